@@ -8,33 +8,37 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/table"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // disputedRows holds the owned rows of a subject whose keys may name another subject's values in backups.
 type disputedRows struct {
 	// rewritten holds the rows that a write has replaced while their owner link was not declared.
 	rewritten []table.MovedRow
-	// reused holds the rows with a lost key, in the backups whose owners an erasure would override.
+	// reused holds the rows with a lost or deleted key, in the backups whose owners an erasure would override.
 	reused  []reusedRow
 	backups []catalog.BackupSummary
 }
 
-// reusedRow is a row whose key the backup at backupTime has given to a row that a restore has lost.
+// reusedRow is a row whose key the backup with backupID has given to a row that was deleted, or lost in a restore.
 type reusedRow struct {
 	table.Partition
-	backupTime txn.Time
+	backupID string
 }
 
 // resolveDisputedRows completes e by the rows of home whose owners differ from those in backups. holder is the caller's answer.
 func (e *ErasureReach) resolveDisputedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, holder keyHolder) error {
 	disputed, err := findDisputedRows(c, backups, home, e.OwnedRows)
+	if err == nil && holder != bothHolders {
+		err = disputed.addDeletedRows(c, backups, home, e.OwnedRows)
+	}
 	if err != nil {
 		return err
 	}
 	if holder == "" && disputed.backups != nil {
 		if !c.IsDeferredCall {
 			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `rows that belong to subject_id of table "%s" may belong to another data subject in a backup`, e.name).
-				WithDetail("The backups %q have rows with the same keys, which were lost in a restore, or rewritten while their subject key was withdrawn.", listBackupNames(disputed.backups)).
+				WithDetail("The backups %q have rows with the same keys, which were deleted, lost in a restore, or rewritten while their subject key was withdrawn.", listBackupNames(disputed.backups)).
 				WithHint("Call domicile.erase_reused_key with the same arguments and '%s' if their values are this subject's, or else '%s'. Or delete the backups.", bothHolders, currentHolder)
 		}
 		e.addUndecidedBackups(disputed.backups)
@@ -80,18 +84,44 @@ func (d *disputedRows) addReusedRows(c *eval.Context, backups []catalog.BackupSu
 		}
 		for _, key := range keys {
 			for _, backup := range catalog.SelectBackups(overridden[t], key.BackupTimes) {
-				d.reused, d.backups = append(d.reused, reusedRow{p, backup.StartedAt}), append(d.backups, backup)
+				d.reused, d.backups = append(d.reused, reusedRow{p, backup.ID}), append(d.backups, backup)
 			}
 		}
 	}
 	return nil
 }
 
-// ListOwnedRows returns those of OwnedRows that count in the backup with the catalog c and a position at backupTime.
-func (e ErasureReach) ListOwnedRows(c *catalog.Catalog, backupTime txn.Time) []table.Partition {
+// addDeletedRows adds those of owned whose key a backup may have for a deleted row whose owner it does not name.
+func (d *disputedRows) addDeletedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, owned []table.Partition) error {
+	ownerless := map[*catalog.Table][]catalog.BackupSummary{nil: nil}
+	for _, p := range owned {
+		t := c.Catalog.FindTableByIdentity(p.Table)
+		if _, isCached := ownerless[t]; !isCached {
+			owner, ownerColumn := c.Catalog.FindOwner(t)
+			ownerless[t] = slices.DeleteFunc(slices.Clone(backups), func(b catalog.BackupSummary) bool {
+				return owner == nil || t.GetSummary().KeyKind == value.UUID ||
+					(t.Columns[ownerColumn].IsNotNull && b.IsInherited || b.IsFilled(t, &t.Columns[ownerColumn])) && !c.Catalog.PrecedesOwnerLink(b, t)
+			})
+		}
+		if len(ownerless[t]) == 0 {
+			continue
+		}
+		if deletion, err := table.FindOwnerlessDeletion(c, home, p); err != nil {
+			return err
+		} else if deletion.RowKey != nil {
+			for _, backup := range selectEarlierBackups(c.Catalog, ownerless[t], deletion) {
+				d.reused, d.backups = append(d.reused, reusedRow{p, backup.ID}), append(d.backups, backup)
+			}
+		}
+	}
+	return nil
+}
+
+// ListOwnedRows returns those of OwnedRows that count in the backup with backupID and the catalog c.
+func (e ErasureReach) ListOwnedRows(backupID string, c *catalog.Catalog) []table.Partition {
 	isSpared := map[table.Partition]bool{}
 	for _, reused := range e.reusedRows {
-		if reused.backupTime == backupTime && e.holder != bothHolders {
+		if reused.backupID == backupID && e.holder != bothHolders {
 			isSpared[reused.Partition] = true
 		}
 	}

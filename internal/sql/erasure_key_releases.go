@@ -43,6 +43,12 @@ func findKeyReuse(c *eval.Context, backups []catalog.BackupSummary, tables []cat
 	}
 	if t := c.Catalog.FindTableByIdentity(tables[0].TableIdentity); t != nil {
 		linked = appendNewTable(linked, c.Catalog.GetTable(t.Subject).GetSummary())
+		for _, owned := range c.Catalog.ListOwnedTables(c.Catalog.GetTable(t.Subject)) {
+			// Until it got its link, it had subjects of its own.
+			if c.Catalog.FindDeclarationTime(owned.GetIdentity()) != 0 {
+				linked = appendNewTable(linked, owned.GetSummary())
+			}
+		}
 	}
 	// A foreign key has declared that these tables give a key to the same subject.
 	linked = c.Catalog.AppendPredecessors(linked)
@@ -63,7 +69,7 @@ func findKeyReuse(c *eval.Context, backups []catalog.BackupSummary, tables []cat
 	var heldUntil txn.Time
 	for index, t := range searched {
 		converted, isKey := convertErasedID(id, t)
-		if live := c.Catalog.FindTableByIdentity(t.TableIdentity); !isKey || live != nil && live.Subject != live.ID {
+		if live := c.Catalog.FindTableByIdentity(t.TableIdentity); !isKey || live != nil && live.Subject != live.ID && c.Catalog.FindDeclarationTime(t.TableIdentity) == 0 {
 			continue
 		}
 		key := searchedKey{table: t.TableIdentity, rowKey: converted.AppendKey(txn.NewKey(home, t.OriginalID))}
@@ -87,7 +93,12 @@ func findKeyReuse(c *eval.Context, backups []catalog.BackupSummary, tables []cat
 			releases = append(releases, release)
 		}
 		remaining := slices.Concat(histories[index].LaterReleases, key.drops)
-		if dropTimes := c.Catalog.ListEventTimes(catalog.TableDropped, key.table); dropTimes != nil && dropTimes[0] < heldUntil {
+		// A table records no deletion after its drop, or once it belongs to another.
+		endTimes := c.Catalog.ListEventTimes(catalog.TableDropped, key.table)
+		if live := c.Catalog.FindTableByIdentity(key.table); live != nil && live.Subject != live.ID {
+			endTimes = append(endTimes, c.Catalog.FindDeclarationTime(key.table))
+		}
+		if endTimes != nil && endTimes[0] < heldUntil {
 			releases = append(releases, remaining...)
 		} else {
 			laterReleases = append(laterReleases, remaining...)

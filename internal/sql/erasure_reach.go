@@ -243,7 +243,7 @@ func (e ErasureReach) encode() string {
 	codec.PutList(&w, e.reusedRows, func(reused reusedRow, w *codec.Writer) {
 		encodeIdentity(reused.Table, w)
 		w.PutString(reused.Value)
-		w.PutInt(int64(reused.backupTime))
+		w.PutString(reused.backupID)
 	})
 	codec.PutList(&w, e.listedBackupIDs, func(id string, w *codec.Writer) { w.PutString(id) })
 	w.PutBool(e.isLastHolderUnknown)
@@ -276,7 +276,7 @@ func (e Erasure) DecodeReach() (reach ErasureReach) {
 		return table.KeyRelease{Table: decodeIdentity(r), Time: txn.Time(r.GetInt()), Kind: catalog.EventKind(r.GetString()), RowKey: r.GetBytes()}
 	})
 	reach.reusedRows = codec.GetList(&r, func(r *codec.Reader) reusedRow {
-		return reusedRow{table.Partition{Table: decodeIdentity(r), Value: r.GetString()}, txn.Time(r.GetInt())}
+		return reusedRow{table.Partition{Table: decodeIdentity(r), Value: r.GetString()}, r.GetString()}
 	})
 	reach.listedBackupIDs, reach.isLastHolderUnknown = codec.GetList(&r, (*codec.Reader).GetString), r.GetBool()
 	return reach

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -253,7 +254,13 @@ func (a *Agent) listBackups() (Response, error) {
 	}
 	if response.Backups, err = callWithTimeout(listTimeout, a.readSummaries); err != nil {
 		response.DirectoryError = err.Error()
+		return response, nil
 	}
+	names, ids := slices.Clone(response.ReadOnly), response.Registered
+	// After a timeout, no backup counts as deleted.
+	response.DeletedByOwner, _ = callWithTimeout(listTimeout, func() ([]string, error) {
+		return slices.DeleteFunc(names, func(name string) bool { return !a.directory.HasDeletionMarker(ids[name]) }), nil
+	})
 	return response, nil
 }
 

@@ -210,3 +210,61 @@ func TestLargeDeletionRecordsItsKeysInFewRows(t *testing.T) {
 		require.Equal(t, isReused, d.executeScript(fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", id)) != nil, "key %d", id)
 	}
 }
+
+func TestDeletionsOfAKeyCountInTheOrderOfTheirCommits(t *testing.T) {
+	d := newModelDatabase(t)
+	d.mustExecute(createReusedTables)
+	d.mustExecute("INSERT INTO riders VALUES (1, 'first')")
+	d.createBackup()
+	earlySerial := d.serial
+	d.serial++
+	d.mustExecute("DELETE FROM riders")
+	d.mustExecute("INSERT INTO riders VALUES (1, 'second')")
+	d.createBackup()
+	lastSerial := d.serial
+	d.serial = earlySerial
+	d.mustExecute("DELETE FROM riders")
+	d.serial = lastSerial
+	d.mustExecute("INSERT INTO riders VALUES (1, 'third')")
+	liveValues := listValues(d.loadCatalog(), d.store)
+	d.requireRefusal("CALL domicile.erase_reused_key('riders', 'eu', 1, 'former')")
+	d.mustExecute("CALL domicile.erase_reused_key('riders', 'eu', 1, 'current')")
+	d.requireErased(liveValues, func(b *modelBackup, _ uint64, _ bool) bool { return b == nil })
+}
+
+func TestDeletionFollowsAnInheritedBackupThatItOverlapped(t *testing.T) {
+	d := newModelDatabase(t)
+	d.mustExecute(createReusedTables)
+	d.mustExecute("INSERT INTO riders VALUES (1, 'first')")
+	d.createBackup()
+	d.mustExecute("DELETE FROM riders")
+	d.backups[0].seal.Time = d.getTime() + 1
+	d.createBackup()
+	d.restoreBackup(1)
+	d.mustExecute("INSERT INTO riders VALUES (1, 'second')")
+	d.requireRefusal("CALL domicile.erase('riders', 'eu', 1)")
+}
+
+func TestReuseOfAKeyOutlivesALaterLinkOfItsTable(t *testing.T) {
+	d := newModelDatabase(t)
+	d.mustExecute(createReusedTables + "; CREATE TABLE accounts (id int PRIMARY KEY)")
+	d.mustExecute("INSERT INTO riders VALUES (1, 'first'); INSERT INTO accounts VALUES (1)")
+	d.createBackup()
+	d.requireAllErased(false, "DELETE FROM riders", "INSERT INTO riders (id) VALUES (1)", "ALTER TABLE riders ADD FOREIGN KEY (id) REFERENCES accounts ON DELETE CASCADE")
+	for range 2 {
+		d.requireRefusal("CALL domicile.erase('riders', 'eu', 1)")
+		d.requireRefusal("CALL domicile.erase('accounts', 'eu', 1)")
+		d.mustExecute("DELETE FROM accounts")
+	}
+}
+
+func TestReusedKeyOfAnOwnerlessRowIsAmbiguous(t *testing.T) {
+	d := newModelDatabase(t)
+	d.mustExecute(createReusedTables)
+	d.mustExecute("INSERT INTO riders (id) VALUES (1); INSERT INTO cards VALUES (7, NULL, 'guest')")
+	d.createBackup()
+	d.requireAllErased(false, "DELETE FROM cards", "INSERT INTO cards VALUES (7, 1, NULL)")
+	d.requireRefusal("CALL domicile.erase('riders', 'eu', 1)")
+	d.requireAllErased(false, "CALL domicile.erase_reused_key('riders', 'eu', 1, 'current')")
+	d.requireAllErased(true, "CALL domicile.erase_reused_key('riders', 'eu', 1, 'both')")
+}

@@ -28,11 +28,12 @@ type backedUpCard struct {
 // ownershipModel changes the owners of cards, and the declaration of their subject key, at random.
 type ownershipModel struct {
 	*modelDatabase
-	random       *rand.Rand
-	isDeclared   bool
-	wasWithdrawn bool
-	cards        map[int]modelCard
-	backedUp     map[*modelBackup]map[int]*backedUpCard
+	random     *rand.Rand
+	isDeclared bool
+	// mayBeDisputed means that a card was deleted after a backup, or written while its key was withdrawn.
+	wasWithdrawn, mayBeDisputed bool
+	cards                       map[int]modelCard
+	backedUp                    map[*modelBackup]map[int]*backedUpCard
 }
 
 func (m *ownershipModel) backUpCards() {
@@ -56,7 +57,7 @@ func (m *ownershipModel) recordLastOwner(id int) {
 func (m *ownershipModel) eraseRider(rider int) {
 	liveValues, isLiveErased := listValues(m.loadCatalog(), m.store), map[uint64]bool{}
 	if err := m.executeScript(fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", rider)); err != nil {
-		require.True(m.t, m.wasWithdrawn && sqlerr.HasCode(err, sqlerr.ObjectNotInPrerequisiteState), "%v after\n%s", err, m)
+		require.True(m.t, m.mayBeDisputed && sqlerr.HasCode(err, sqlerr.ObjectNotInPrerequisiteState), "%v after\n%s", err, m)
 		// The model sends no value twice.
 		m.mustExecute(fmt.Sprintf("CALL domicile.erase_reused_key('riders', 'eu', %d, 'current')", rider))
 	}
@@ -80,7 +81,11 @@ func (m *ownershipModel) eraseRider(rider int) {
 func (m *ownershipModel) runStep() {
 	id, rider := m.random.IntN(2), m.random.IntN(4)
 	card, exists := m.cards[id]
-	switch choice := m.random.IntN(14); {
+	choice := m.random.IntN(14)
+	if exists && (choice == 7 || choice > 8 && m.wasWithdrawn && !m.isDeclared) {
+		m.mayBeDisputed = m.backups != nil
+	}
+	switch {
 	case choice < 2:
 		m.backUpCards()
 	case choice < 5:

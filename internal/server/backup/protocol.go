@@ -114,6 +114,8 @@ type Response struct {
 	SequenceBounds []SequenceBound
 
 	Backups []Summary
+	// DeletedByOwner holds the names in ReadOnly that have a deletion marker.
+	DeletedByOwner []string
 	// DirectoryError says why the region's backup directory cannot be listed, or is "".
 	DirectoryError string
 	// Registered maps the names of the backups that the cluster knows in Era to their IDs. It purges all but those in

@@ -77,7 +77,7 @@ func (g *subjectGraph) translateErasure(entry archive.Erasure, home txn.Home, ha
 	}
 	followed, unchanged, resumed := reach.ListLinks(g.catalog, g.seal.Time, entry.IsFromSuccessor)
 	trusted := g.selectOwnLinks(append(resumed, unchanged...))
-	for _, owned := range reach.ListOwnedRows(g.catalog, g.seal.Time) {
+	for _, owned := range reach.ListOwnedRows(g.backupID, g.catalog) {
 		addOwnedRow(owned, trusted)
 	}
 	for _, moved := range reach.MovedRows {

@@ -132,7 +132,7 @@ func (m *tableModel) answerAmbiguity(named *modelTable, id int, detail string) {
 	}
 	for _, t := range same {
 		// All holders of a key in one population are one subject.
-		for _, answer := range []string{holder, "former"} {
+		for _, answer := range map[string][]string{"both": {"both"}, "current": {"current", "former"}}[holder] {
 			call := fmt.Sprintf("CALL domicile.erase_reused_key('%s', 'eu', %d, '%%s')", t.formatArgument(), id)
 			err := m.executeScript(fmt.Sprintf(call, answer))
 			if err != nil && strings.Contains(sqlerr.Convert(err).Hint, "backups:") {

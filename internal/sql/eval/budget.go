@@ -52,9 +52,10 @@ type Budget struct {
 	// allocatedBytes counts large values since the last measurement of the stack.
 	allocatedBytes int
 	// ReleasedKeyBytes is positive once the transaction has recorded the deletion of a data subject, which WrittenBytes omits.
-	// With ReleaseBatchCount, it selects the row of the next such record. MaxBackupStart is a field of all.
+	// With ReleaseBatchCount, it selects the row of the next such record. MaxBackupStart and LastBackupHash are fields of all.
 	ReleasedKeyBytes, ReleaseBatchCount int
 	MaxBackupStart                      txn.Time
+	LastBackupHash                      int64
 }
 
 // minReplayLimitExponent lets every replay take 2^16 steps.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -15,7 +17,7 @@ import (
 // KeyReleaseRelation records the deletions and erasures of subjects while the cluster has backups. A backup keeps a deleted
 // subject, whose key a later transaction may give to the same person or to another. Tables are given by their original IDs:
 //
-//	(subject's ID, table, start time of the deleting transaction)   (upper bound of StartedAt of the earlier backups, that start time)
+//	(subject's ID, table, start time of the deleting transaction)   (upper bound of StartedAt of the earlier backups, that start time, hash of the last one's ID)
 //	(subject's ID, table, erasureElement)                           (upper bound of StartedAt of the backups that have lost the key's values)
 const KeyReleaseRelation txn.RelationID = 38
 
@@ -32,6 +34,17 @@ type KeyRelease struct {
 	// RowKey and MaxBackupStart are the key and the first field of a deletion's row.
 	RowKey         txn.Key
 	MaxBackupStart txn.Time
+	lastBackupHash int64
+}
+
+func hashBackupID(b catalog.BackupSummary) int64 { return int64(xxhash.Sum64String(b.ID)) }
+
+// findMaxBackupStart is r.MaxBackupStart for backups, whose StartedAt a restore raises to their positions.
+func (r KeyRelease) findMaxBackupStart(backups []catalog.BackupSummary) txn.Time {
+	if index := slices.IndexFunc(backups, func(b catalog.BackupSummary) bool { return hashBackupID(b) == r.lastBackupHash }); index >= 0 {
+		return max(r.MaxBackupStart, backups[index].StartedAt)
+	}
+	return r.MaxBackupStart
 }
 
 // KeyHistory is what the cluster has recorded about one key of a table.
@@ -70,7 +83,8 @@ func (w *Writer) recordKeyRelease(t *Table, old Stored) error {
 		if backups == nil || err != nil {
 			return err
 		}
-		ctx.MaxBackupStart = catalog.FindMaxBackupStart(backups, ctx.Now)
+		last := slices.MaxFunc(backups, func(a, b catalog.BackupSummary) int { return cmp.Compare(a.StartedAt, b.StartedAt) })
+		ctx.MaxBackupStart, ctx.LastBackupHash = max(last.StartedAt, ctx.Now), hashBackupID(last)
 	}
 	return w.writeKeyRelease(t, old.Key, false)
 }
@@ -117,8 +131,15 @@ func ReadKeyHistory(ctx *eval.Context, identity catalog.TableIdentity, rowKey tx
 	return history, err
 }
 
+// maxOverlappingDeletionCount bounds the further rows that ListKeyDeletions reads.
+const maxOverlappingDeletionCount = 10_000
+
 // ListKeyDeletions returns the last maxCount deletions of the partition value of rowKey in the table with identity, newest first.
 func ListKeyDeletions(ctx *eval.Context, identity catalog.TableIdentity, rowKey txn.Key, maxCount int) (deletions []KeyRelease, err error) {
+	backups, err := catalog.ListBackups(ctx.Store)
+	if err != nil {
+		return nil, err
+	}
 	batched, err := findBatchedReleases(ctx, identity, rowKey)
 	if err != nil {
 		return nil, err
@@ -128,19 +149,44 @@ func ListKeyDeletions(ctx *eval.Context, identity catalog.TableIdentity, rowKey 
 		if _, isSuperseded := batched[deletion.Time]; IsKeyDeletion(key, stored) && !isSuperseded {
 			deletions = append(deletions, deletion)
 		}
-		return len(deletions) < maxCount, ctx.ChargeRow()
+		// A transaction that has started earlier may have committed later.
+		return len(deletions) < maxCount || len(deletions) < maxCount+maxOverlappingDeletionCount && deletion.Time.Add(maxDeclarationDelay) > deletions[maxCount-1].Time, ctx.ChargeRow()
 	})
 	for _, release := range batched {
 		if release.RowKey != nil {
 			deletions = append(deletions, release)
 		}
 	}
-	slices.SortFunc(deletions, func(a, b KeyRelease) int { return cmp.Compare(b.Time, a.Time) })
+	for i := range deletions {
+		deletions[i].MaxBackupStart = deletions[i].findMaxBackupStart(backups)
+	}
+	// MaxBackupStart is in the order of two commits if a backup has started between them.
+	slices.SortFunc(deletions, func(a, b KeyRelease) int {
+		return cmp.Or(cmp.Compare(b.MaxBackupStart, a.MaxBackupStart), cmp.Compare(b.Time, a.Time))
+	})
 	return deletions[:min(len(deletions), maxCount)], err
 }
 
 func decodeKeyDeletion(identity catalog.TableIdentity, key txn.Key, stored row.Row) KeyRelease {
-	return KeyRelease{Table: identity, Time: txn.Time(getField(stored, 1).Int), RowKey: key, MaxBackupStart: txn.Time(getField(stored, 0).Int)}
+	return KeyRelease{
+		Table: identity, Time: txn.Time(getField(stored, 1).Int), RowKey: key, MaxBackupStart: txn.Time(getField(stored, 0).Int), lastBackupHash: getField(stored, 2).Int,
+	}
+}
+
+// FindOwnerlessDeletion returns the last deletion before the insertion of p, an owned row of home. It returns zero if there is
+// none, or if the cluster has recorded the owner of an earlier row with that key.
+func FindOwnerlessDeletion(ctx *eval.Context, home txn.Home, p Partition) (KeyRelease, error) {
+	if slices.ContainsFunc(ctx.Catalog.ListRetainedIndexes(), func(event catalog.HistoryEvent) bool { return event.Link.Child == p.Table }) {
+		return KeyRelease{}, nil
+	}
+	history, err := ReadKeyHistory(ctx, p.Table, append(txn.NewKey(home, p.Table.OriginalID), p.Value...))
+	if history.Release.RowKey == nil || err != nil {
+		return KeyRelease{}, err
+	}
+	if detachment, err := getRow(ctx, p.buildKey(home, detachedRowElement), 0); detachment != nil || err != nil {
+		return KeyRelease{}, err
+	}
+	return history.Release, nil
 }
 
 // ListTableReleases returns the events of kind in the history of the table with identity.
@@ -170,7 +216,7 @@ func DeleteObsoleteKeyReleases(ctx *eval.Context, start txn.Key, maxRowCount int
 	}
 	rows, err := collectRows(ctx, txn.Span{Start: start, End: txn.NewPrefixSpan(txn.NewKey(start.GetHome(), KeyReleaseRelation)).End}, 0, maxRowCount)
 	for i := 0; i < len(rows) && err == nil; i++ {
-		maxBackupStart := txn.Time(getField(rows[i].Row, 0).Int)
+		maxBackupStart := decodeKeyDeletion(catalog.TableIdentity{}, rows[i].Key, rows[i].Row).findMaxBackupStart(backups)
 		if !slices.ContainsFunc(backups, func(b catalog.BackupSummary) bool { return b.StartedAt <= maxBackupStart }) {
 			err = putRow(ctx, rows[i].Key, nil)
 		}

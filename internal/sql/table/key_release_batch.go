@@ -68,7 +68,7 @@ type releaseBatch struct {
 }
 
 func encodeKeyDeletion(ctx *eval.Context) row.Row {
-	return row.Row{}.AppendInt(int64(ctx.MaxBackupStart)).AppendInt(int64(ctx.Now))
+	return row.Row{}.AppendInt(int64(ctx.MaxBackupStart)).AppendInt(int64(ctx.Now)).AppendInt(ctx.LastBackupHash)
 }
 
 // writeKeyRelease records the deletion of the subject at rowKey, or cancels it if isInserted is set.
@@ -124,7 +124,7 @@ func (w *Writer) flushKeyReleases() (err error) {
 
 // findLastEntry searches stored, a batch, for the result of HashReleasedKey.
 func findLastEntry(stored row.Row, hash uint64) (isDeleted, exists bool) {
-	for encoded := range slices.Chunk(getField(stored, 2).Bytes, batchEntryBytes) {
+	for encoded := range slices.Chunk(getField(stored, 3).Bytes, batchEntryBytes) {
 		if entry := binary.BigEndian.Uint64(encoded); entry&^insertionFlag == hash {
 			isDeleted, exists = entry == hash, true
 		}
@@ -173,7 +173,7 @@ func (s DeletedKeySet) AddRow(identity catalog.TableIdentity, key txn.Key, store
 		addEntry(HashReleasedKey(key), nil)
 	} else if bytes.HasPrefix(key, buildBatchPrefix(identity, key)) {
 		key = slices.Clone(key)
-		for encoded := range slices.Chunk(getField(stored, 2).Bytes, batchEntryBytes) {
+		for encoded := range slices.Chunk(getField(stored, 3).Bytes, batchEntryBytes) {
 			addEntry(binary.BigEndian.Uint64(encoded), key)
 		}
 	}

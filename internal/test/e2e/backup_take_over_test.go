@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -38,6 +39,27 @@ func TestTakeOverReportsThatTheRestoredBackupIsDeleted(t *testing.T) {
 	c.waitForErasure(1, "t|")
 	c.requireBackupsPurged("canary-1-")
 	c.runCommand("backup", "take-over")
+}
+
+func TestTakeOverDoesNotForgetAnAbsentBackup(t *testing.T) {
+	t.Parallel()
+	earlier, settings := startBackupClusterWithPeople(t)
+	for _, name := range []string{"lost", "monday", "tuesday"} {
+		earlier.runCommand("backup", "--name", name)
+	}
+	earlier.destroy()
+	c := startBackupCluster(t, settings)
+	c.runCommand("restore", "tuesday")
+	require.NoError(t, os.RemoveAll(c.getBackupPath("eu", "lost")))
+	c.requireRefusal(`backup "lost" is absent`, "backup", "take-over")
+	c.runCommand("backup", "delete", "lost", "--force")
+	require.NoError(t, os.Rename(c.getBackupPath("eu", "monday"), c.getBackupPath("unmounted")))
+	c.requireRefusal(`backup "monday" is absent`, "backup", "take-over")
+	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu", "monday")))
+	c.runCommand("backup", "take-over")
+	c.erase(1)
+	c.waitForErasure(1, "t|")
+	c.requireBackupsPurged("canary-1-")
 }
 
 func TestRestoreTakesOverAlthoughItChangesThePassword(t *testing.T) {

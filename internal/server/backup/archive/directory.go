@@ -171,6 +171,19 @@ func (d Directory) ListNames() (names []string, err error) {
 	return names, errors.Join(err, root.Close())
 }
 
+// deletionMarkerPrefix precedes the ID in the name of an empty file, which tells a deleted backup from an absent one.
+const deletionMarkerPrefix = ".deleted-"
+
+// HasDeletionMarker reports whether d is known to have deleted the backup with id.
+func (d Directory) HasDeletionMarker(id string) bool {
+	root, err := d.open()
+	if err != nil {
+		return false
+	}
+	_, err = root.Stat(deletionMarkerPrefix + id)
+	return errors.Join(err, root.Close()) == nil
+}
+
 // Delete removes the backup with name, if d has it. It fails if d cannot be reached, or if the subdirectory
 // remains because it has files that no backup has.
 func (d Directory) Delete(name string) error {
@@ -217,6 +230,10 @@ func (d Directory) deleteIf(name string, isSelected func(*Backup) (bool, error))
 	defer b.Close()
 	if proceeds, err := isSelected(b); !proceeds || err != nil {
 		return err
+	}
+	if b.readDescription(headerFileName, &b.Header) == nil {
+		// A full volume must not prevent a deletion. Without the marker, a take-over asks the operator.
+		_ = root.WriteFile(deletionMarkerPrefix+b.ID, nil, 0o600)
 	}
 	if err := b.deleteFiles(); err != nil {
 		return err

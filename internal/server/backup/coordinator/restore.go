@@ -87,6 +87,8 @@ func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet, existi
 	for _, name := range inheritedNames {
 		if existing.mayHaveFiles(name) {
 			continue
+		} else if slices.ContainsFunc(existing, func(region backup.Response) bool { return !slices.Contains(region.DeletedByOwner, name) }) {
+			return fmt.Errorf("backup %q is absent, and not known to be deleted: mount it, or else run 'domicile backup delete %[1]s --force' and, if it is the restored one, repeat the erasures that the earlier cluster has made since", name)
 		}
 		if _, err := existing.writeRegistry(ctx, regions, backup.Unregister, backup.Request{Name: name, ID: existing.getRegistry().Registered[name]}); err != nil {
 			return err
