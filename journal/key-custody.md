@@ -48,5 +48,5 @@ with progress, and checks the rules above with clocks that stop.
 
 - An owner can return during the destruction, and commit with one sibling while it reaches no other holder. Until it does, that sibling's disk has the only stored
   key. If that disk is lost and the owner restarts, the values that the other sibling lacks are lost. The model finds this, and exempts it.
-- An owner without a log replica is fenced only by its siblings. Its lease alone keeps the log's nodes from counting its later checkpoints.
+- An owner without a log replica is fenced only by its siblings. If it reached the log's nodes and no holder, even by a detour through them, they would count its later checkpoints.
 - The model has one value, one foreign holder and one key, and the owner's disk is never restored.

@@ -29,6 +29,8 @@ const (
 
 // Replica is a node's copy of the personal values of its home.
 type Replica interface {
+	// IsFollowingLog reports whether the node is receiving the commits of its home, and so its erasures.
+	IsFollowingLog() bool
 	// FindBarrier returns a seal that covers every batch that the home has committed or this node has appended. It returns
 	// the zero Seal if that is unknown.
 	FindBarrier() txn.Seal

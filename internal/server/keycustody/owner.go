@@ -54,6 +54,10 @@ func (m *machine) advanceOwnership(hasPlainFiles bool) {
 	if own.IsDestroyed || m.now >= m.getLeaseEnd() {
 		return
 	}
+	// Such a node is not isolated, and may be the last that serves its buckets.
+	if extendedEnd := m.now + m.Deadline.GetKeyLease()/2; m.key != nil && m.leaseEnd < extendedEnd && m.Replica.IsFollowingLog() {
+		m.leaseEnd = extendedEnd
+	}
 	if own.LocalCopy != nil && !hasPlainFiles && m.haveAllReplied(m.holders, func(r *reply) bool { return r.RenewsLease }) {
 		own.LocalCopy, m.isDirty = nil, true
 		m.Logger.Info("the key of the personal files is now stored only on other nodes", "key_id", own.ID)

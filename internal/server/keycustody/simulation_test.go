@@ -86,6 +86,9 @@ func (n *testNode) isRunning() bool { return n.machine != nil && !n.isPaused }
 
 func (n *testNode) hasKey() bool { return n.isRunning() && n.machine.key != nil }
 
+// IsFollowingLog is false, since a zone of one node follows its log only through a sibling, which renews the lease.
+func (n *testNode) IsFollowingLog() bool { return false }
+
 func (n *testNode) FindBarrier() txn.Seal {
 	return txn.Seal{Era: 1, Time: txn.Time(n.valueCount)}
 }

@@ -144,6 +144,9 @@ func (n *node) queueLogMessage(m message.Message) {
 	}
 }
 
+// IsFollowingLog implements keycustody.Replica.
+func (n *node) IsFollowingLog() bool { return n.isAssembled.Load() && n.isOwnHomeCurrent() }
+
 // FindBarrier implements keycustody.Replica.
 func (n *node) FindBarrier() txn.Seal {
 	if !n.isAssembled.Load() {

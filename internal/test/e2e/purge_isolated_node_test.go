@@ -92,10 +92,7 @@ func checkPurgeOfIsolatedNode(t *testing.T, isRestarted bool) {
 
 func TestTransactionInDoubtDoesNotStopTheScrub(t *testing.T) {
 	t.Parallel()
-	// Capture disables the encryption, with which eu-a-2 would stop once it reaches no holder of its key.
-	c := createPurgeSchema(t, devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
-		Regions: []string{"eu", "br"}, NodesPerZone: 2, PurgeDeadline: purgeDeadline, Capture: true,
-	}}))
+	c := startTwoNodePurgeCluster(t, "eu", "br")
 	writer := connect(t, c.Cluster, "eu-a-1")
 	writer.query("SET statement_timeout = '3s'")
 	waitUntil(t, "a write is in doubt", func() bool {

@@ -201,8 +201,13 @@ func TestNodeThatMissesTheDeadlineIsReportedAndPurgesBeforeItServes(t *testing.T
 // The cut leaves a transaction in doubt that has read subject 1, and keeps eu's log from being truncated.
 func TestCutOffRegionPurgesAroundATransactionInDoubt(t *testing.T) {
 	t.Parallel()
-	// Capture disables the encryption, with which a node that restarts alone would wait for its key.
-	c := createPurgeSchema(t, devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, PurgeDeadline: purgeDeadline, Capture: true}}))
+	t.Run("encrypted", func(t *testing.T) { testPurgeAroundTransactionInDoubt(t, true) })
+	t.Run("plain", func(t *testing.T) { testPurgeAroundTransactionInDoubt(t, false) })
+}
+
+func testPurgeAroundTransactionInDoubt(t *testing.T, isEncrypted bool) {
+	t.Parallel()
+	c := createPurgeSchema(t, devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, PurgeDeadline: purgeDeadline, Capture: !isEncrypted}}))
 	foreign := connect(t, c.Cluster, "us-a")
 	foreign.continueSession(c.writer)
 	foreign.query("INSERT INTO people VALUES ('us', 1, 'foreign', NULL, 0)")
@@ -233,6 +238,10 @@ func TestCutOffRegionPurgesAroundATransactionInDoubt(t *testing.T) {
 	live := c.insertPerson(4)
 	applyFault(t, c.Kill, "eu")
 	applyFault(t, c.Start, "eu-a")
+	if isEncrypted {
+		waitUntilReasonIsGiven(t, c.GetNode("eu-a"), "waits for the key of its personal files")
+		applyFault(t, c.Start, "eu-b")
+	}
 	waitUntil(t, "the restarted node has purged", func() bool { return len(c.findCanaries("eu-a", unpurged...)) == 0 })
 	require.NotEmpty(t, c.findCanaries("eu-a", live...))
 
