@@ -61,14 +61,14 @@ func (s *Store) loadDiscardMarker() error {
 	} else if err != nil {
 		return err
 	}
-	s.discardedSegment = math.MaxUint32
+	s.discardedSegment, s.hasDiscardMarker = math.MaxUint32, true
 	// Recovery deletes the files that an interrupted call has left, which may not have synced the marker.
 	return filesync.SyncDirectory(s.config.FS, s.public.path)
 }
 
 // removeDiscardMarker must follow the first Job, and precede the first new personal section.
 func (s *Store) removeDiscardMarker() error {
-	if s.discardedSegment == 0 {
+	if !s.hasDiscardMarker {
 		return nil
 	}
 	return errors.Join(s.config.FS.RemoveAll(s.getDiscardMarkerPath()), filesync.SyncDirectory(s.config.FS, s.public.path))

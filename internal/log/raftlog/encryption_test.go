@@ -176,3 +176,18 @@ func TestReplicaWithDiscardedSectionsRestoresTheQuorum(t *testing.T) {
 	require.Equal(t, []string{"first/alice", "second/bob"}, leader.applied)
 	require.Equal(t, []string{"first/" + purgedSection, "second/bob"}, returned.applied)
 }
+
+func TestDiscardOfALogWithoutAValidSegmentSparesLaterSections(t *testing.T) {
+	memory := vfs.NewMem()
+	directory := newStoreConfig(memory).Directory
+	publicPath := memory.PathJoin(directory, PublicDirectory)
+	require.NoError(t, memory.MkdirAll(publicPath, 0o700))
+	torn, err := memory.Create(memory.PathJoin(publicPath, formatSegmentName(1)), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	require.NoError(t, torn.Close())
+	require.NoError(t, DiscardPersonalFiles(memory, directory))
+	require.NoError(t, openStoreWithCipher(t, memory, filecipher.New(otherKey)).Close())
+	names, err := memory.List(publicPath)
+	require.NoError(t, err)
+	require.NotContains(t, names, discardMarkerName)
+}

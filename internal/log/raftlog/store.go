@@ -103,6 +103,7 @@ type Store struct {
 	exclusions      map[replicaID]*exclusionRecord
 	// discardedSegment is the last segment whose personal file DiscardPersonalFiles has deleted, or 0.
 	discardedSegment uint32
+	hasDiscardMarker bool
 	// firstEncryptedSegment is above the number, as in PersonalSegments, of each plain personal file that Open has kept.
 	firstEncryptedSegment uint32
 	// setAsidePaths lists the personal directories of earlier, corrupt stores.
