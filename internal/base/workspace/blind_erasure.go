@@ -45,18 +45,34 @@ func (r *Recorder) TryDeclareBlindSpans(footprint *txn.Footprint) bool {
 	if r.blind == nil {
 		return true
 	}
-	untracked, spans, isValid := r.blind.untracked.BuildFootprint(), slices.Clone(footprint.Spans), true
-	for start, span := range r.blind.spans {
-		if touchesSpan(footprint, span) || touchesSpan(&untracked, span) {
-			r.blind.policy.isExcluded[start], isValid = true, false
-		}
+	if r.blind.excludeTouchedSpans(footprint) {
+		return false
+	}
+	spans := slices.Clone(footprint.Spans)
+	for _, span := range r.blind.spans {
 		spans = append(spans, txn.SpanAccess{Span: span, Mode: txn.Write, IsBlind: true})
 	}
-	if isValid {
-		slices.SortFunc(spans, func(a, b txn.SpanAccess) int { return bytes.Compare(a.Start, b.Start) })
-		footprint.Spans = spans
+	slices.SortFunc(spans, func(a, b txn.SpanAccess) int { return bytes.Compare(a.Start, b.Start) })
+	footprint.Spans = spans
+	return true
+}
+
+// ExcludeAccessedBlindSpans excludes the spans that r has both erased blindly and accessed, and reports whether there were
+// any. The dry run may then have read unerased rows, so its results and its error are void. It requires AllowBlindErasures.
+func (r *Recorder) ExcludeAccessedBlindSpans() bool {
+	footprint := r.accesses.BuildFootprint()
+	return r.blind.excludeTouchedSpans(&footprint)
+}
+
+// excludeTouchedSpans excludes the spans that footprint or an untracked read touches, and reports whether there were any.
+func (b *blindErasures) excludeTouchedSpans(footprint *txn.Footprint) bool {
+	untracked, hasExcluded := b.untracked.BuildFootprint(), false
+	for start, span := range b.spans {
+		if touchesSpan(footprint, span) || touchesSpan(&untracked, span) {
+			b.policy.isExcluded[start], hasExcluded = true, true
+		}
 	}
-	return isValid
+	return hasExcluded
 }
 
 func touchesSpan(footprint *txn.Footprint, span txn.Span) bool {

@@ -73,7 +73,7 @@ func (s *session) reconnoiter(t *transaction, isRetry bool) (guess, error) {
 }
 
 // dryRun runs t on src, which has only its guesses or its snapshot set. It returns errRestart if it should be repeated.
-func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (guess, error) {
+func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (_ guess, runError error) {
 	g, rows := s.gateway, src.guesses
 	if s.ownsFunctionLog(t) {
 		s.rewindFunctions(0)
@@ -91,6 +91,11 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (guess, 
 	s.restartExecution(&result.recorder.Resolver)
 	if t.blindPolicy != nil && !t.isGlobal {
 		result.recorder.AllowBlindErasures(t.blindPolicy)
+		defer func() {
+			if result.recorder.ExcludeAccessedBlindSpans() {
+				runError = errRestart
+			}
+		}()
 	}
 	if rows.isObserving() && !t.isInteractive {
 		result.recorder.StartTrace()

@@ -53,3 +53,23 @@ func TestErasureBeyondTheMemoryBudgetIsAtomic(t *testing.T) {
 	}
 	requireEqualDigests(t, c.Cluster)
 }
+
+func TestStatementsAfterASweptErasureGetNoErrorFromUnerasedRows(t *testing.T) {
+	t.Parallel()
+	const rowCount, batchSize = 2000, 50
+	c := createPurgeSchema(t, devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: 512}}))
+	c.writer.query("SET statement_timeout = 0")
+	c.writer.query(`CREATE TABLE trips (home region, person_id bigint, id int, address personal.text, route text,
+		PRIMARY KEY (home, person_id, id), FOREIGN KEY (home, person_id) REFERENCES people)`)
+	c.insertPerson(1)
+	c.insertPerson(2)
+	for id := 0; id < rowCount; id += batchSize {
+		c.writer.query(fmt.Sprintf("INSERT INTO trips SELECT 'eu', 1, g, 'address', repeat('x', 120000) FROM generate_series(%d, %d) g", id+1, id+batchSize))
+	}
+
+	// Copying an unerased value to another subject gets 42501.
+	c.writer.query(`CALL domicile.erase('people', 'eu', 1);
+		UPDATE notes SET body = (SELECT body FROM notes WHERE home = 'eu' AND person_id = 1) WHERE home = 'eu' AND person_id = 2`)
+	c.writer.requireRows("NULL;NULL", "SELECT body FROM notes WHERE home = 'eu'")
+	c.writer.requireRows("0", "SELECT count(address) FROM trips WHERE home = 'eu' AND person_id = 1")
+}
