@@ -18,9 +18,13 @@ public sections while the replica is silent, and `recover` takes them from there
 **Follow-up.** The spool started 800 ms after the executors' failover, and never beside a replica that ran but lagged. An executor that takes a batch from another zone now starts it
 (`TestSpoolStartsWhenAnExecutorBypassesTheReplica`). Making the executors wait for it was rejected, since a partial cut would then stop a zone. Making their checkpoints wait would break the purge deadline.
 
+**Attempt.** Commit `424989a` made all logs of the zone keep the absent node's batches within the spool's bounds, instead of `log_retention_s`. After 150 s without the home log's node, `recover` returned every commit.
+After 150 s without the other node it exited 0, and the region served nothing: the home log must purge the personal sections that this node needs. Replaying those as lost values was not tried.
+So only nodes without a replica of the home log keep the batches (`TestRecoverRevivesAZoneWhoseLogNodeWasDownPastTheRetention`, `TestMirrorKeepsTheBatchesOfItsZoneWithinTheBoundsOfASpool`).
+
 **Remains.** The spool follows within a round trip, is bounded and is not synced. If it ends before the executors, `recover` still refuses.
-So it does once the node has been down for `log_retention_s`, because the zone's other logs have then dropped what its checkpoint needs. The `forks` tester found that `recover` exited 0 there after the fix of F168.
+So it does once the node has been down for `log_retention_s`, if another node of its zone has a replica of the home log, which has then dropped what its checkpoint needs. The `forks` tester found that `recover` exited 0 there after the fix of F168.
 That is the expected failure `F143` in `knownissues`. No fix fits a bounded disk: the later writes to the node's rows were only in the lost zones, and the other rows at its position would be a backup.
 The plan now compares each checkpoint with the logs' first batches (`TestRecoveryPlanFindsTheCheckpointsThatALogHasTruncated`).
 
-**Cost.** In a cluster of one region with several nodes in a zone: a heartbeat for each log replica every 200 ms, and while one is down, a second copy of its stream on the network and on disk.
+**Cost.** In a cluster of one region with several nodes in a zone: a heartbeat for each log replica every 200 ms, and while one is down, a second copy of its stream on the network and on disk. The zone's mirrors then grow up to `log_retention_mib`.

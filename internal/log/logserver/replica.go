@@ -121,6 +121,7 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 	if !r.isCrossRegion {
 		group.Witnesses = listWitnesses(config.Topology, config.Self)
 		r.checkpoints = newCheckpointTracker(config.Topology, config.Topology.GetLocation(config.Self).Region, config.Retention)
+		r.checkpoints.zoneExecutors = listRetainedExecutors(config.Topology, config.Self)
 	}
 	log, err := batchlog.Start(now, store, group, r.createWriter(config))
 	if err != nil {

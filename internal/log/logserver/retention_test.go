@@ -55,3 +55,27 @@ func TestRetentionStopsTruncatingWhenASecondZoneLosesItsCheckpoint(t *testing.T)
 	tracker.sequences[3] = 0
 	require.EqualValues(t, 5, tracker.findUnneededSequence(startTime.Add(time.Hour), 0))
 }
+
+func TestMirrorKeepsTheBatchesOfItsZoneWithinTheBoundsOfASpool(t *testing.T) {
+	topology := placement.NewUniformTopology([]string{"eu"}, 1, 2)
+	for name, test := range map[string]struct {
+		self                                 txn.NodeID
+		maxBytes, batchesPerSecond, expected uint64
+	}{
+		"within the bounds": {2, 0, 1, 0},
+		"past the bytes":    {2, 50_000, 1, 70},
+		"past the count":    {2, 0, 20_000, 1_400_000},
+		"another zone":      {4, 0, 1, 70},
+		"the home log":      {1, 0, 1, 70},
+	} {
+		tracker := newCheckpointTracker(topology, 0, Retention{MaxAge: 30 * time.Second, MaxBytes: test.maxBytes})
+		tracker.zoneExecutors = listRetainedExecutors(topology, test.self)
+		for second := uint64(1); second <= 100; second++ {
+			for executor := txn.NodeID(2); executor <= 6; executor++ {
+				tracker.sequences[executor] = second * test.batchesPerSecond
+			}
+			tracker.findUnneededSequence(startTime.Add(time.Duration(second)*time.Second), 1000*second)
+		}
+		require.Equal(t, test.expected, tracker.unneededSequence, name)
+	}
+}

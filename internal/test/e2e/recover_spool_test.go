@@ -44,3 +44,28 @@ func TestRecoverTakesBackTheBatchesThatANodeOfTheLastZoneMissed(t *testing.T) {
 		waitUntil(t, "the spools are removed", func() bool { return len(listSpools()) == 0 })
 	}
 }
+
+func TestRecoverRevivesAZoneWhoseLogNodeWasDownPastTheRetention(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
+		Regions: []string{"eu"}, NodesPerZone: 2, CheckpointInterval: time.Second, LogRetention: 10 * time.Second,
+	}})
+	session, other := connect(t, cluster, "eu-a-1"), cluster.GetNode("eu-c-2")
+	session.query("CREATE TABLE accounts (home region, id int, state text, PRIMARY KEY (home, id))")
+	session.query("INSERT INTO accounts SELECT 'eu', id FROM generate_series(1, 100) id")
+	waitForCheckpoints(t, cluster, 2)
+	applyFault(t, cluster.Kill, "eu-c-1")
+	session.query("UPDATE accounts SET state = 'updated' WHERE home = 'eu'")
+	// A truncation is durable from the next segment on, which starts within 10 s.
+	for range 30 {
+		checkpointCount := readMetric(t, other, "domicile_checkpoints_total")
+		waitUntil(t, other.Name+" has checkpointed", func() bool { return readMetric(t, other, "domicile_checkpoints_total") > checkpointCount })
+	}
+	applyFault(t, cluster.Kill, "eu")
+	applyFault(t, cluster.Wipe, "eu-a")
+	applyFault(t, cluster.Wipe, "eu-b")
+	applyFault(t, cluster.Start, "eu")
+	recoverOnceReady(t, cluster, "Region eu returns the commits")
+	connect(t, cluster, "eu-b-1").requireRows("100", "SELECT count(*) FROM accounts WHERE state = 'updated'")
+	requireEqualDigests(t, cluster)
+}

@@ -40,10 +40,10 @@ func recoverFromZoneWithNodeDown(c *cluster) string {
 	s := c.openSession("eu")
 	insertRiders(s)
 	logNode, otherNode := c.findLogNode("eu-c")
-	c.applyToNodes(c.Kill, logNode)
+	c.applyToNodes(c.Kill, otherNode)
 	s.runSQL("UPDATE riders SET state = 'busy' WHERE home = 'eu'")
-	time.Sleep(30 * time.Second) // The logs on otherNode drop the batches after the checkpoint of logNode.
-	c.waitForCheckpoints(otherNode)
+	time.Sleep(30 * time.Second) // The log on logNode drops the batches after the checkpoint of otherNode.
+	c.waitForCheckpoints(logNode)
 	c.applyToNodes(c.Wipe, "eu-a", "eu-b")
 	c.applyToNodes(c.Start, "eu")
 	return probeRecover(c, lastCheckpointPattern)
