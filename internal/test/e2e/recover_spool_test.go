@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -68,4 +69,22 @@ func TestRecoverRevivesAZoneWhoseLogNodeWasDownPastTheRetention(t *testing.T) {
 	recoverOnceReady(t, cluster, "Region eu returns the commits")
 	connect(t, cluster, "eu-b-1").requireRows("100", "SELECT count(*) FROM accounts WHERE state = 'updated'")
 	requireEqualDigests(t, cluster)
+}
+
+// removeSpools deletes the spools that a late heartbeat or an executor's failover has started on the named node. If there
+// are any, it first lets the node checkpoint, and kills it.
+func removeSpools(t *testing.T, cluster *devtest.Cluster, name string) {
+	t.Helper()
+	node := cluster.GetNode(name)
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "log", "*.spool"))
+	require.NoError(t, err)
+	if len(paths) == 0 {
+		return
+	}
+	checkpointCount := readMetric(t, node, "domicile_checkpoints_total")
+	waitUntil(t, name+" has checkpointed", func() bool { return readMetric(t, node, "domicile_checkpoints_total") >= checkpointCount+2 })
+	applyFault(t, cluster.Kill, name)
+	for _, path := range paths {
+		require.NoError(t, os.RemoveAll(path))
+	}
 }

@@ -118,6 +118,8 @@ func TestRecoverLeavesNoNodeBeyondTheLogOfWorld(t *testing.T) {
 	applyFault(t, cluster.Wipe, "eu-a-2")
 	applyFault(t, cluster.Wipe, "eu-b-2")
 	require.NoError(t, cluster.Heal(t.Context()))
+	removeSpools(t, cluster, "eu-a-1")
+	removeSpools(t, cluster, "eu-b-1")
 	applyFault(t, cluster.Start, "eu")
 	waitUntil(t, "recover names the node with the lost commit", func() bool {
 		output, err := runOperatorCommand(t, cluster, "recover", "eu")
