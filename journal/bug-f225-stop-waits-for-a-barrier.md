@@ -4,4 +4,4 @@
 - **Symptom:** A node without a quorum never exited.
 - **Cause:** The key agent waited for a read index, after the timer of the read client had stopped.
 - **Fix:** The wait has a timeout.
-- **Test:** the tester's script only. No test of the project forces the order.
+- **Test:** `TestFindBarrierReturnsAfterTheReadClientHasStopped`.
