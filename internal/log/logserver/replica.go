@@ -121,6 +121,9 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 	if !r.isCrossRegion {
 		group.Witnesses = listWitnesses(config.Topology, config.Self)
 		r.checkpoints = newCheckpointTracker(config.Topology, config.Topology.GetLocation(config.Self).Region, config.Retention)
+		if location := config.Topology.GetLocation(config.Self); findSpoolNode(config.Topology, config.Self) != 0 {
+			r.checkpoints.zoneExecutors = config.Topology.ListZoneNodes(location.Region, location.Zone)
+		}
 	}
 	log, err := batchlog.Start(now, store, group, r.createWriter(config))
 	if err != nil {

@@ -52,6 +52,9 @@ type checkpointTracker struct {
 	expiredSequence uint64
 	// unneededSequence is the last result of findUnneededSequence.
 	unneededSequence uint64
+	// zoneExecutors is the nodes of this zone if it has spools. zoneByteCount is the log's volume when they last delayed no truncation.
+	zoneExecutors []txn.NodeID
+	zoneByteCount uint64
 }
 
 func newCheckpointTracker(topology *placement.Topology, region txn.Home, limits Retention) *checkpointTracker {
@@ -77,8 +80,24 @@ func (t *checkpointTracker) findUnneededSequence(now txn.Time, byteCount uint64)
 		return isExpired || age < 0
 	})
 	// A node that has lost its checkpoint since the sample lowers recoverable again.
-	t.unneededSequence = max(lowest, min(t.expiredSequence, recoverable))
+	t.unneededSequence = t.limitToZoneCheckpoints(max(lowest, min(t.expiredSequence, recoverable)), byteCount)
 	return t.unneededSequence
+}
+
+// limitToZoneCheckpoints lowers sequence to the checkpoints of zoneExecutors, within the bounds of a spool. A spool is
+// useless once the zone's other logs have dropped the batches that its absent node needs.
+func (t *checkpointTracker) limitToZoneCheckpoints(sequence, byteCount uint64) uint64 {
+	zoneSequence := sequence
+	for _, executor := range t.zoneExecutors {
+		zoneSequence = min(zoneSequence, t.sequences[executor])
+	}
+	if zoneSequence == sequence {
+		t.zoneByteCount = t.samples[0].byteCount
+	}
+	if sequence-zoneSequence > maxSpooledBatchCount || byteCount-t.zoneByteCount > t.limits.MaxBytes {
+		return sequence
+	}
+	return zoneSequence
 }
 
 // getReleasedSequence returns the batch above which the other regions must keep the stream. Each keeps what any keeps for a
