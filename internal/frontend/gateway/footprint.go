@@ -30,11 +30,17 @@ type footprintState struct {
 	runCount int
 	// wasTooLarge is set if a widened footprint has exceeded the input limit.
 	wasTooLarge bool
+	// isBlind is set once an attempt with blind erasures has been declared.
+	isBlind bool
 }
 
 // declareFootprint returns the footprint of t's next attempt. If its keys are known to move, that covers more than its
 // guess: the next values of a counter, the keys of further runs, and in the end whole ranges.
 func (s *session) declareFootprint(t *transaction, f *footprintState, guess *guess) txn.Footprint {
+	if t.blindPolicy != nil && !f.isBlind {
+		// The earlier attempts declared the erased spans as inputs, which would exclude them from blind erasure.
+		f.declared, f.stale, f.isBlind = workspace.Accesses{}, nil, true
+	}
 	g, latest := s.gateway, guess.recorder.GetAccesses()
 	isLocal := latest.CollectTakenHomes().Without(g.region) == 0
 	// A pending write is usually a cross-border transaction, or waits for one.

@@ -18,9 +18,10 @@ type trial struct {
 	recorder *workspace.Recorder
 }
 
-// startTrial returns nil if t allows none.
+// startTrial returns nil if t allows none. A trial would declare the spans of blind erasures as inputs.
 func (s *session) startTrial(t *transaction) *trial {
-	if t.isInteractive || t.isStaged || slices.ContainsFunc(t.bound, func(call *sql.Call) bool { return call == nil || call.Prepared.UsesPersonal }) {
+	if t.isInteractive || t.isStaged || t.blindPolicy != nil ||
+		slices.ContainsFunc(t.bound, func(call *sql.Call) bool { return call == nil || call.Prepared.UsesPersonal }) {
 		return nil
 	}
 	g := s.gateway
