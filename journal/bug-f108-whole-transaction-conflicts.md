@@ -37,8 +37,6 @@ its field, since both serial orders agree. For a moved or replaced one no right 
 cannot precede it, and after it the fields reach other columns. That is now 22P04, which no client retries. `bd2cc5f` matched
 the fields by name, which equals neither order.
 
-**Savepoints (partly fixed).** An error must leave the block open at its savepoints, so the first run stays interactive. If its `COMMIT`
-conflicts while all responses are still buffered, the calls run again as one request, whose results replace them (`pgwire/rerun.go`).
-That equals a retry by the client. The test is `TestWholeTransactionWithASavepointRunsAgainAfterAConflict`. It costs a second execution
-with a timeout of its own, and the first one's sequence values. 40001 remains after `ROLLBACK TO`, which the expected failure now uses, with
-session functions whose effects cannot be undone, and if a statement of the rerun fails, since no open block then exists for its error.
+**Savepoints: a failed attempt (`03d9cb5`).** If the `COMMIT` conflicted while all responses were still buffered, the calls ran again as one request,
+whose results replaced them. The `reruns` tester made that second run end in 40003 and commit. The client then kept the discarded run's rows:
+`RETURNING` gave 47, and 48 was stored. A wrong answer is worse than the 40001, so it is undone.

@@ -112,9 +112,6 @@ type Session interface {
 	Begin()
 	// Commit ends the interactive transaction, whether or not it succeeds.
 	Commit() error
-	// PrepareRerun precedes Commit. It returns nil unless the calls can be executed again after a conflict, once undoDraws
-	// has restored currval and lastval.
-	PrepareRerun() (undoDraws func())
 	// Rollback discards the interactive transaction, if there is one.
 	Rollback()
 	// TakeIdempotencyKeyUse reports whether a write has used Settings.IdempotencyKey since the last call.

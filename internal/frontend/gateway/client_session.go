@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"slices"
-
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
@@ -66,23 +64,6 @@ func (c clientSession) Commit() error {
 	}
 	c.finishCopy(err)
 	return c.settleFunctions(c.confirmReclassification(err))
-}
-
-// PrepareRerun implements Session.
-func (c clientSession) PrepareRerun() (undoDraws func()) {
-	t := c.interactive
-	if t == nil || t.schema != nil {
-		return nil
-	}
-	for i, bound := range t.bound {
-		if p := bound.Prepared; p.ChangesSettings || p.CallsSetval || p.TakesAdvisoryLock || p.Erases || slices.ContainsFunc(t.calls[i].functionCalls, hasEffect) {
-			return nil
-		}
-	}
-	if t.restoreSequences == nil {
-		return func() {}
-	}
-	return t.restoreSequences
 }
 
 // Rollback implements Session.

@@ -250,8 +250,6 @@ func (*fakeSession) Discard() {}
 
 func (*fakeSession) DiscardSequences() {}
 
-func (*fakeSession) PrepareRerun() func() { return nil }
-
 func (s *fakeSession) Close() { s.recordEvent("close") }
 
 const testSessionLimit = 4

@@ -64,7 +64,6 @@ type output struct {
 	tokenOffsets []int
 	// hasSentToken is set if flushIfFull has sent such a token during the request in progress.
 	hasSentToken bool
-	flushCount   int
 }
 
 // markToken notes that the last rows have token.
@@ -95,7 +94,6 @@ func (o *output) appendStaged(staged *output, start, end int) {
 }
 
 func (o *output) flushBuffer() {
-	o.flushCount++
 	if len(o.buffer) > 0 && !o.hasFailed {
 		_, err := o.writer.Write(o.buffer)
 		o.hasFailed = err != nil

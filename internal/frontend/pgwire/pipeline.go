@@ -113,7 +113,6 @@ func (c *connection) enforcePipelineBounds() error {
 
 // drainPipeline runs the queued calls without committing them.
 func (c *connection) drainPipeline() error {
-	c.transaction.rerun = nil
 	if len(c.pipeline.calls) > 0 {
 		c.beginInteractive()
 	}
@@ -175,7 +174,6 @@ func (c *connection) runPipeline() error {
 	start := requeststats.ReadClock()
 	c.transaction.hasDDL = c.transaction.hasDDL || p.hasDDL
 	c.transaction.hasNonCopyCall = c.transaction.hasNonCopyCall || hasNonCopyEntry(p.entries)
-	c.transaction.rerun = c.transaction.rerun.addCalls(p, c.settings.current)
 	var results []*sql.Result
 	err := c.reportHeldMemory()
 	if err == nil {
@@ -193,7 +191,7 @@ func (c *connection) runPipeline() error {
 		t.hasWrite = slices.ContainsFunc(p.calls[:len(results)], func(call gateway.Call) bool { return mayWrite(call.Statement) })
 	}
 	calls, entries, segments, changes, staged := p.calls, p.entries, p.segments, p.statementChanges, c.output
-	c.output = output{writer: staged.writer, buffer: p.spareBuffer, hasFailed: staged.hasFailed, hasSentToken: staged.hasSentToken, flushCount: staged.flushCount}
+	c.output = output{writer: staged.writer, buffer: p.spareBuffer, hasFailed: staged.hasFailed, hasSentToken: staged.hasSentToken}
 	*p = pipeline{spareBuffer: recycleBuffer(staged.buffer)}
 
 	succeededCount, stagedEnd := len(entries), len(staged.buffer)
@@ -219,9 +217,7 @@ func (c *connection) runPipeline() error {
 		for index, entry := range entries[start:end] {
 			c.output.appendStaged(&staged, copied, entry.outputOffset)
 			copied = entry.outputOffset
-			responseStart := len(c.output.buffer)
 			c.sendResult(entry, results[start+index])
-			c.transaction.rerun.addResponse(entry, responseStart, len(c.output.buffer))
 		}
 		return nil
 	})

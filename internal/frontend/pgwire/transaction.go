@@ -42,8 +42,6 @@ type transaction struct {
 	savepoints                              []savepoint
 	// savepointSerial counts the savepoints so far, released ones included.
 	savepointSerial int
-	// rerun is nil unless the transaction can run again after a conflict.
-	rerun *rerunLog
 	// firstWrite is the first portal of the extended protocol that writes. unboundWriteDigest identifies a write whose Bind failed.
 	firstWrite         *portal
 	unboundWriteDigest callDigest
@@ -83,7 +81,7 @@ func (c *connection) commitTransaction(isImplicit bool) error {
 			c.settings.effective.StatementTimeout += copyCommitFactor * c.transaction.copyDuration
 		}
 		start := requeststats.ReadClock()
-		err = c.commitInteractive()
+		err = c.session.Commit()
 		c.recordRequest(requeststats.Commit, 1, start, err)
 		c.setTimeoutExemption(false)
 		if err != nil && isImplicit {

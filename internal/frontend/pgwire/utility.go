@@ -22,11 +22,7 @@ func (c *connection) runUtility(p *portal) (*sql.Result, error) {
 	node := parsed.Node
 	// COMMIT runs the queued calls itself, in one shot, and COPY TO joins them.
 	isCommit, isCopyTo := node.GetTransactionStmt().GetKind() == pg_query.TransactionStmtKind_TRANS_STMT_COMMIT, parsed.Kind == parser.Copy && !node.GetCopyStmt().IsFrom
-	if kind := node.GetTransactionStmt().GetKind(); kind == pg_query.TransactionStmtKind_TRANS_STMT_SAVEPOINT || kind == pg_query.TransactionStmtKind_TRANS_STMT_RELEASE {
-		if err := c.drainBeforeSavepoint(); err != nil {
-			return nil, err
-		}
-	} else if !isCommit && !isCopyTo && (!c.mayPrecedeQueuedCalls(parsed) || !c.closeSegment()) {
+	if !isCommit && !isCopyTo && (!c.mayPrecedeQueuedCalls(parsed) || !c.closeSegment()) {
 		if err := c.drainPipeline(); err != nil {
 			return nil, err
 		}

@@ -62,7 +62,7 @@ func sendWholeTransactionWithSavepoint(c *cluster) (violation string) {
 	s.runSQL("INSERT INTO counters VALUES (1, 0)")
 	defer repeatInBackground(func() { _, _ = other.trySQL(update) })()
 	pollCondition(10*time.Second, func() bool {
-		violation = s.probeSQL("BEGIN; SAVEPOINT a; ROLLBACK TO a; "+update+"; SELECT pg_sleep(0.2); COMMIT", "40001")
+		violation = s.probeSQL("BEGIN; SAVEPOINT a; "+update+"; SELECT pg_sleep(0.2); COMMIT", "40001")
 		return violation != ""
 	})
 	return violation
