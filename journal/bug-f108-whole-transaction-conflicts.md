@@ -39,4 +39,4 @@ the fields by name, which equals neither order.
 
 **Savepoints: a failed attempt (`03d9cb5`).** If the `COMMIT` conflicted while all responses were still buffered, the calls ran again as one request,
 whose results replaced them. The `reruns` tester made that second run end in 40003 and commit. The client then kept the discarded run's rows:
-`RETURNING` gave 47, and 48 was stored. A wrong answer is worse than the 40001, so it is undone.
+`RETURNING` gave 47, and 48 was stored. It also stored a personal value in a column that DDL had made shared. Both are worse than the 40001, so it is undone.
