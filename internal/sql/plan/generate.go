@@ -251,6 +251,7 @@ type filter []eval.Expr
 func (b *compiler) generateFilter(conjuncts []*expr) filter {
 	if !b.scope.IsBeforeVersion3 && slices.ContainsFunc(conjuncts, func(e *expr) bool { return e.contains(isCallWithSideEffects) }) {
 		conjuncts = splitInlinedCalls(conjuncts)
+		b.recordStableReads(conjuncts)
 	}
 	var simple, nested, personal, volatile []*expr
 	defersVolatile := hasPersonal(conjuncts) && !b.scope.IsBeforeVersion3

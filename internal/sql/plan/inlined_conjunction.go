@@ -44,13 +44,18 @@ func copyBody(e, call *expr) *expr {
 	for i, arg := range e.args {
 		args[i] = copyBody(arg, call)
 	}
-	copied := e.withArguments(args...)
-	if e.op == opRoutine && !call.routine.IsStable {
-		// The snapshot of the caller does not cover the tables that a VOLATILE function reads.
-		routine := *e.routine
-		routine.IsStable, copied.routine = false, &routine
+	return e.withArguments(args...)
+}
+
+// recordStableReads extends the statement's snapshot to the tables of the STABLE routines in exprs. The call of
+// a VOLATILE function from which they were inlined has recorded those tables as volatile reads only.
+func (b *compiler) recordStableReads(exprs []*expr) {
+	for _, e := range exprs {
+		if e.op == opRoutine {
+			b.summary.RoutineReads.Merge(RoutineReads{Stable: e.routine.Reads.Stable})
+		}
+		b.recordStableReads(e.args)
 	}
-	return copied
 }
 
 // maxInlinedConjunctionSize bounds the expr.size of an InlineBody.conjunction, which nested functions could grow exponentially.

@@ -227,3 +227,11 @@ CREATE FUNCTION log_due_fee(p int, q int) RETURNS boolean LANGUAGE sql AS 'SELEC
 DELETE FROM p_calls; SELECT id FROM p_fees WHERE log_call(id) IS NOT NULL AND is_due_fee(id, k); SELECT * FROM p_calls
 DELETE FROM p_calls; SELECT id FROM p_fees WHERE log_due_fee(id, k); SELECT * FROM p_calls
 DELETE FROM p_calls; SELECT id FROM p_fees WHERE NOT log_due_fee(id, k); SELECT * FROM p_calls
+
+-- A STABLE operand of an inlined AND reads the snapshot of the calling statement.
+CREATE TABLE p_bills (id int PRIMARY KEY, is_paid boolean); INSERT INTO p_bills VALUES (1, false), (2, true), (3, false)
+CREATE FUNCTION pay_bill(p int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN UPDATE p_bills SET is_paid = true WHERE id = p; RETURN FOUND; END'
+CREATE FUNCTION is_unpaid_bill(p int) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT NOT is_paid FROM p_bills WHERE id = p'
+CREATE FUNCTION settle_bill(p int) RETURNS boolean LANGUAGE sql AS 'SELECT pay_bill(p) AND is_unpaid_bill(p)'
+SELECT id FROM p_bills WHERE settle_bill(id)
+UPDATE p_bills SET is_paid = (id = 2); SELECT i FROM unnest(ARRAY[1, 2, 3, 1]) i WHERE settle_bill(i)
