@@ -18,6 +18,10 @@ const minTruncatedRowCount = 1024
 func (b *compiler) buildQuery(q *query) *operator {
 	defer func(saved bool) { b.isCorrelated = saved }(b.isCorrelated)
 	b.isCorrelated = b.isCorrelated || len(q.outer) > 0
+	if b.isChunkedQuery(q) {
+		b.isInChunkedQuery = true
+		defer func() { b.isInChunkedQuery = false }()
+	}
 	input, isSorted := b.buildQueryInput(q)
 	if q.isGrouped {
 		input = b.buildFilter(b.buildGrouping(q, input), q.having)
@@ -61,7 +65,7 @@ func (b *compiler) buildQuery(q *query) *operator {
 		} else {
 			registers = append(registers, listUsedRegisters(q.lockedKeys...)...)
 		}
-		if expandsLater || len(q.distinctTargets) > 0 || b.maySkipLockedRows(q) {
+		if expandsLater || len(q.distinctTargets) > 0 || b.maySkipLockedRows(q) && !b.isChunkedQuery(q) {
 			input = b.buildSort(q, input, registers, nil)
 		} else {
 			input = b.buildSort(q, input, registers, window)
@@ -74,7 +78,7 @@ func (b *compiler) buildQuery(q *query) *operator {
 		}
 		input = buildDistinct(input, b.generateKeys(keys))
 	}
-	input = b.buildLocking(q, buildProjection(buildTargetSets(input, lateSets), late))
+	input = b.buildLocking(q, buildProjection(buildTargetSets(input, lateSets), late), window)
 	if window != nil {
 		input = buildLimit(input, window)
 	}

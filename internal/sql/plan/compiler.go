@@ -91,6 +91,8 @@ type compiler struct {
 	skipsModifiedRows bool
 	// scansInChunks makes the scans of a snapshot read only about as far as their rows are used.
 	scansInChunks bool
+	// isInChunkedQuery means that a buffer separates the operators being built from the loop's body. See isChunkedQuery.
+	isInChunkedQuery bool
 	// resolvesPersonal is Effects.ResolvesPersonal without the routines that the statement calls.
 	resolvesPersonal bool
 	subplans         []*operator

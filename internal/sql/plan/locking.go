@@ -83,9 +83,15 @@ func (b *compiler) maySkipLockedRows(q *query) bool {
 	return len(q.lockedKeys) > 0 && b.writes.target == nil && (b.needsSnapshot || b.isInterleaved)
 }
 
+// isChunkedQuery reports whether q, the only locking query of a loop, first computes just the rows up to its LIMIT.
+// If it omits some of them, it runs again on the statement's snapshot with a higher limit.
+func (b *compiler) isChunkedQuery(q *query) bool {
+	return b.scansInChunks && b.lockingQueryCount == 1 && len(q.lockedKeys) > 0 && q.limit != nil
+}
+
 // buildLocking omits the rows of input, the result of q before its LIMIT, that derive from a locked row which
 // the transaction has modified since the statement started. For a client's cursor it reports the locked rows.
-func (b *compiler) buildLocking(q *query, input *operator) *operator {
+func (b *compiler) buildLocking(q *query, input *operator, window *rowWindow) *operator {
 	registers, maySkip := listUsedRegisters(q.lockedKeys...), b.maySkipLockedRows(q)
 	isClientQuery := b.scope.ResolveVariable == nil && b.writes.target == nil
 	if len(registers) == 0 || !maySkip && !isClientQuery {
@@ -93,6 +99,8 @@ func (b *compiler) buildLocking(q *query, input *operator) *operator {
 	}
 	if maySkip && !b.needsSnapshot {
 		input = buildBuffer(input, append(q.outputs.listRegisters(), registers...))
+	} else if b.isChunkedQuery(q) {
+		input = buildChunkedBuffer(input, append(q.outputs.listRegisters(), registers...), window)
 	}
 	b.skipsModifiedRows = b.skipsModifiedRows || maySkip
 	affectsOtherRows := !q.isStatement || q.hasRowWindow()

@@ -222,11 +222,19 @@ func buildBuffer(input *operator, registers []int) *operator {
 }
 
 // buildChunkedBuffer is buildBuffer for an input whose runs all produce the same rows. It runs input again for each
-// chunk, and the chunks grow geometrically.
-func buildChunkedBuffer(input *operator, registers []int) *operator {
+// chunk, and the chunks grow geometrically. With a window, the first chunk ends where it does, and its
+// endRegister receives the end of each chunk.
+func buildChunkedBuffer(input *operator, registers []int, window *rowWindow) *operator {
 	const growthFactor = 8
 	return newOperator("", func(c *eval.Context, next consumer) error {
-		for startIndex, endIndex := 0, 1; ; startIndex, endIndex = endIndex, endIndex*growthFactor {
+		endIndex := 1
+		if window != nil {
+			endIndex = int(c.Row[window.endRegister].GetInt())
+		}
+		for startIndex := 0; ; startIndex, endIndex = endIndex, endIndex*growthFactor {
+			if window != nil {
+				c.Row[window.endRegister] = value.NewInt(int64(endIndex))
+			}
 			rows, rowCount := &rowBuffer{registers: registers}, 0
 			err := input.run(c, func(c *eval.Context) error {
 				if rowCount++; rowCount <= startIndex {

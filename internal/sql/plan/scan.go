@@ -25,8 +25,10 @@ type tableScan struct {
 	lower, upper keyBound
 	residual     filter
 	isPoint      bool
-	// usesSnapshot means that the statement may have written by the time that the scan runs.
+	// usesSnapshot means that the statement may write between two rows of the scan, which therefore buffers them.
 	usesSnapshot bool
+	// defersResidual means that residual is applied after that buffer, since it may write or differ between two runs.
+	defersResidual bool
 	// maySuspend means that the scan may be part of a cursor, and so cannot hold values on the Context's stack.
 	maySuspend bool
 	// isChunked is compiler.scansInChunks.
@@ -101,9 +103,11 @@ func (b *compiler) generateScan(path *accessPath) *tableScan {
 		label: path.describe(), relation: item.relation, stored: item.stored,
 		reader: item.table.NewReader(path.index, item.relation.listUsedOrdinals()), flags: b.getReadFlags(item.relation),
 		hasHome: path.home != nil, lower: b.generateBound(path.lower), upper: b.generateBound(path.upper),
-		residual: b.generateFilter(path.listResidualConjuncts()), isPoint: path.isPoint(), usesSnapshot: b.needsSnapshot, maySuspend: b.hasCursors,
+		residual: b.generateFilter(path.listResidualConjuncts()), isPoint: path.isPoint(), maySuspend: b.hasCursors,
 		pruner: b.newListPruner(path), isChunked: b.scansInChunks,
 	}
+	s.usesSnapshot = b.needsSnapshot && (!b.isInChunkedQuery || s.maySuspend)
+	s.defersResidual = s.usesSnapshot && (!s.isChunked || slices.ContainsFunc(path.listResidualConjuncts(), (*expr).hasSubquery))
 	if item.stored != nil {
 		s.flags |= kv.ForWrite
 	} else if len(item.lockedKeys) > 0 {
@@ -177,11 +181,15 @@ func (s *tableScan) buildOperator() *operator {
 	if s.stored != nil {
 		relations = append(relations, s.stored)
 	}
-	build := buildBuffer
-	if s.isChunked {
-		build = buildChunkedBuffer
+	var buffer *operator
+	if input, registers := newOperator(s.label, s.scanRows), listUsedRegisters(relations...); s.isChunked {
+		buffer = buildChunkedBuffer(input, registers, nil)
+	} else {
+		buffer = buildBuffer(input, registers)
 	}
-	buffer := build(newOperator(s.label, s.scanRows), listUsedRegisters(relations...))
+	if !s.defersResidual {
+		return buffer
+	}
 	return newOperator("", func(c *eval.Context, next consumer) error {
 		return buffer.run(c, func(c *eval.Context) error { return s.filterRow(c, next) })
 	}, buffer)
@@ -245,8 +253,8 @@ func (s *tableScan) selectStore(c *eval.Context) kv.Store {
 	return store
 }
 
-// scanRows reads a range for each combination of the values of the equalities, in key order. If the
-// scan uses the snapshot, it leaves the residual filter to its consumer.
+// scanRows reads a range for each combination of the values of the equalities, in key order. With
+// defersResidual, it leaves the residual filter to its consumer.
 func (s *tableScan) scanRows(c *eval.Context, next consumer) (err error) {
 	keys := &table.Range{HasHome: s.hasHome}
 	if keys.Lower, err = s.lower.evaluate(c); err != nil {
@@ -277,7 +285,7 @@ func (s *tableScan) scanRows(c *eval.Context, next consumer) (err error) {
 	defer func() { c.Store = store }()
 	visit := func(stored table.Stored) (bool, error) {
 		c.Store = store // the consumer may call a VOLATILE routine
-		if s.saveStored(c, stored); s.usesSnapshot {
+		if s.saveStored(c, stored); s.defersResidual {
 			consumerErr = next(c)
 		} else {
 			consumerErr = s.filterRow(c, next)
