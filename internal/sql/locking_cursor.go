@@ -81,7 +81,7 @@ func (r *Result) SkipModifiedRows(firstIndex, rowLimit int) (int, error) {
 	}
 	startIndex := endIndex - len(keptIndexes)
 	for offset, index := range slices.Backward(keptIndexes) {
-		r.Rows[startIndex+offset] = r.Rows[index]
+		r.Rows[startIndex+offset], k.lockedRows[startIndex+offset] = r.Rows[index], k.lockedRows[index]
 	}
 	origins := r.SliceOrigins(firstIndex, endIndex)
 	for i, origin := range origins {

@@ -78,3 +78,19 @@ func TestCommitVerifiesTheRowsThatALockingCursorOmitted(t *testing.T) {
 		require.Equal(t, each.expectedCode, getCode(err))
 	}
 }
+
+func TestRepeatedFetchOfALockingCursorOmitsNoUnmodifiedRow(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
+	c, other := connect(t, cluster, "eu"), connect(t, cluster, "eu")
+	other.query("CREATE TABLE pages (id int PRIMARY KEY, n int, author personal.text)")
+	other.query("INSERT INTO pages VALUES (1, 0, 'first'), (2, 0, 'second'), (3, 0, 'third')")
+	c.query("BEGIN; DECLARE page CURSOR FOR SELECT author FROM pages ORDER BY id FOR UPDATE")
+	c.query("UPDATE pages SET n = 1 WHERE id = 2; SAVEPOINT before_fetch")
+	other.query("CALL domicile.erase('pages', 'eu', 1)")
+	for attempt := range 2 {
+		_, err := c.tryQuery("FETCH ALL page")
+		require.Equal(t, "40001", getCode(err), "attempt %d", attempt)
+		c.query("ROLLBACK TO before_fetch")
+	}
+}
