@@ -75,12 +75,13 @@ func (t *Table) hasReusableKeys(ctx *eval.Context) bool {
 // recordKeyRelease precedes the removal of old from its key. It reads no homed row, and does not count toward eval.MaxWrittenBytes.
 func (w *Writer) recordKeyRelease(t *Table, old Stored) error {
 	ctx := w.ctx
-	if !t.hasReusableKeys(ctx) || old.Key.GetHome() == ctx.GetWorld() {
+	if w.hasNoBackups || !t.hasReusableKeys(ctx) || old.Key.GetHome() == ctx.GetWorld() {
 		return nil
 	}
 	if ctx.ReleasedKeyBytes == 0 {
 		backups, err := catalog.ListBackups(ctx.Store)
 		if backups == nil || err != nil {
+			w.hasNoBackups = err == nil
 			return err
 		}
 		last := slices.MaxFunc(backups, func(a, b catalog.BackupSummary) int { return cmp.Compare(a.StartedAt, b.StartedAt) })

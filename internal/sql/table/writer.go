@@ -26,6 +26,8 @@ type Writer struct {
 	pending []pendingCheck
 	// releases is nil until the statement adds to a batch of KeyReleaseRelation.
 	releases *releaseBatches
+	// hasNoBackups means that recordKeyRelease has found catalog.BackupRelation empty.
+	hasNoBackups bool
 }
 
 // NewWriter starts a statement. check may be nil if the table has no CHECK or the statement only deletes.
