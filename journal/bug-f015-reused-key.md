@@ -41,7 +41,7 @@
 
 - **Regression:** the tombstones doubled a deletion's footprint. 400,000 subjects took 6.6 s, and 600,000 got 40003, against 1.8 and 2.8 s on `bd2cc5f`.
 - **Failed attempt:** appending each key to a row of its bucket was no faster, because each append searched the write buffer at random.
-- **Fix:** after 256 KiB of tombstones, a statement collects hashes and writes one row for each bucket at its end. 900,000 subjects took 8.0 and 8.6 s with a backup, 8.4 and 9.9 s without, and 4.4 and 6.4 s on `bd2cc5f`, on a loaded machine. Test: `TestLargeDeletionRecordsItsKeysInFewRows`.
+- **Fix:** after 256 KiB of tombstones, a statement collects hashes and writes one row for each bucket at its end. 900,000 subjects took 8.0 and 8.6 s with a backup, 8.4 and 9.9 s without, and 4.4 and 6.4 s on `bd2cc5f`, on a loaded machine and before the fix of F273. Test: `TestLargeDeletionRecordsItsKeysInFewRows`.
 - **Remaining cost:** a loop of 100,000 single deletions takes 2.5 s instead of 0.7 s, and one of 400,000 gets 40003 instead of taking 3.8 s (one run each). Under a savepoint, each tombstone also costs a read: with two nodes in a zone, a `DELETE` of 30,000 subjects got 57014, where the whole transaction took 13 s on `bd2cc5f`.
 
 ## Finds of the `archives` tester

@@ -8,4 +8,4 @@
 - **What failed:** A preview of later calls shared the transaction's log, and so added its keys to the running call's digest. `difftest` showed the false 40001.
 - **Still different:** A cursor holds only its result, so it cannot replace an omitted row under `LIMIT`, `OFFSET` or a locking subquery. That fetch gets 0A000. A locking subquery of an `INSERT`, `UPDATE` or `DELETE` omits nothing.
 - **Tests:** The suite `unfetched rows` in `difftest`, `TestCommitVerifiesTheRowsThatALockingCursorOmitted` and `TestVersion2KeepsItsPlans`.
-- **Cost:** After a locking cursor, a transaction gets 40001 if a statement would now modify other rows of the cursor's tables. A locking loop with `LIMIT` may read eight times the rows that it uses, and its sort keeps all rows.
+- **Cost:** After a locking cursor, a transaction gets 40001 if a statement would now modify other rows of the cursor's tables. A locking loop with `LIMIT` may read eight times the rows that it uses. F271 bounds its memory.

@@ -9,6 +9,11 @@ var testCases = []testCase{
 
 	// Wrong answers.
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
+	{"F229", insertFromLockingQuery, nil, deterministic, `^2 receipts`},
+	{"F229", fetchModifiedRowUnderLimit, nil, deterministic, `^0A000.*since modified`},
+	{"F185", filterByUndividedConjunction, nil, deterministic, `^2 charges`},
+	{"F040", truncateBeforeFill, nil, deterministic, `^55000`},
+	{"F230", copyNoRowsWithoutPrivilege, nil, deterministic, `^COPY succeeded`},
 
 	// Residency and erasure.
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},
