@@ -8,3 +8,7 @@
 - **Cost:** both commands read the backup once more. `domicile.erasures` lists each table that the pass has changed.
 - **Limits:** tables are visible before that pass. It misses copies that clients have made in the successor.
 - **Still open:** the earlier cluster's deletion of the restored backup destroys both the ledger and the references. Newer backups lack the reach of the erasures before them, and may not exist. The take-over then exits 1 and names the backup (`TestTakeOverReportsThatTheRestoredBackupIsDeleted`). Letting a restore pin its backup was not tried: an abandoned drill would block its deletion.
+
+## A retry lost the report
+
+The `reruns` tester found that a take-over unregistered the deleted restored backup before it refused because of an absent one. Its retry exited 0. It now checks all names first, and each later error names the deleted backup. Test: `TestRetriedTakeOverReportsThatTheRestoredBackupIsDeleted`. A command that is killed after it has unregistered the backup still loses the report, and only the nodes' logs warn in its retry.

@@ -41,6 +41,21 @@ func TestTakeOverReportsThatTheRestoredBackupIsDeleted(t *testing.T) {
 	c.runCommand("backup", "take-over")
 }
 
+func TestRetriedTakeOverReportsThatTheRestoredBackupIsDeleted(t *testing.T) {
+	t.Parallel()
+	earlier, settings := startBackupClusterWithPeople(t)
+	earlier.runCommand("backup", "--name", "weekly")
+	earlier.runCommand("backup", "--name", "daily")
+	c := startBackupCluster(t, settings)
+	c.runCommand("restore", "daily")
+	earlier.runCommand("backup", "delete", "daily")
+	earlier.destroy()
+	require.NoError(t, os.Rename(c.getBackupPath("eu", "weekly"), c.getBackupPath("unmounted")))
+	c.requireRefusal(`backup "weekly" is absent`, "backup", "take-over")
+	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu", "weekly")))
+	c.requireRefusal(`the take-over is complete, but the restored backup "daily" is deleted`, "backup", "take-over")
+}
+
 func TestTakeOverDoesNotForgetAnAbsentBackup(t *testing.T) {
 	t.Parallel()
 	earlier, settings := startBackupClusterWithPeople(t)

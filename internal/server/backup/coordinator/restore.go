@@ -79,17 +79,26 @@ func (c *Cluster) TakeOver(ctx context.Context) error {
 }
 
 // takeOverBackups unregisters those of inheritedNames that the earlier cluster has deleted.
-func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet, existing listing, inheritedNames []string) error {
+func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet, existing listing, inheritedNames []string) (err error) {
 	adopted, err := existing.planTakeOver()
 	if err != nil {
 		return err
 	}
-	for _, name := range inheritedNames {
-		if existing.mayHaveFiles(name) {
-			continue
-		} else if slices.ContainsFunc(existing, func(region backup.Response) bool { return !slices.Contains(region.DeletedByOwner, name) }) {
+	absentNames := slices.DeleteFunc(slices.Clone(inheritedNames), existing.mayHaveFiles)
+	for _, name := range absentNames {
+		if slices.ContainsFunc(existing, func(region backup.Response) bool { return !slices.Contains(region.DeletedByOwner, name) }) {
 			return fmt.Errorf("backup %q is absent, and not known to be deleted: mount it, or else run 'domicile backup delete %[1]s --force' and, if it is the restored one, repeat the erasures that the earlier cluster has made since", name)
 		}
+	}
+	restoredName := existing.getRegistry().RestoredName
+	isRestoredDeleted := slices.Contains(absentNames, restoredName) || slices.Contains(inheritedNames, restoredName) && adopted[restoredName] != ""
+	if isRestoredDeleted {
+		// A retry no longer finds the registration, so every result from here on reports the deletion.
+		defer func() {
+			err = fmt.Errorf("%w, but the restored backup %q is deleted: repeat the erasures that the earlier cluster has made since the restore", err, restoredName)
+		}()
+	}
+	for _, name := range absentNames {
 		if _, err := existing.writeRegistry(ctx, regions, backup.Unregister, backup.Request{Name: name, ID: existing.getRegistry().Registered[name]}); err != nil {
 			return err
 		}
@@ -112,8 +121,8 @@ func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet, existi
 	if _, err := regions.runCommand(ctx, backup.AwaitToken, request); err != nil {
 		return err
 	}
-	if name := existing.getRegistry().RestoredName; slices.Contains(inheritedNames, name) && (!existing.mayHaveFiles(name) || adopted[name] != "") {
-		return fmt.Errorf("the take-over is complete, but the restored backup %q is deleted: repeat the erasures that the earlier cluster has made since the restore", name)
+	if isRestoredDeleted {
+		return errors.New("the take-over is complete")
 	}
 	return c.applyLateErasures(ctx, regions, request)
 }
