@@ -268,3 +268,36 @@ func TestReusedKeyOfAnOwnerlessRowIsAmbiguous(t *testing.T) {
 	d.requireAllErased(false, "CALL domicile.erase_reused_key('riders', 'eu', 1, 'current')")
 	d.requireAllErased(true, "CALL domicile.erase_reused_key('riders', 'eu', 1, 'both')")
 }
+
+// newLateLinkDatabase returns a database whose backup has card 7 without an owner, and precedes the subject key of "cards".
+func newLateLinkDatabase(t *testing.T) *modelDatabase {
+	d := newModelDatabase(t)
+	d.mustExecute("CREATE TABLE riders (id int PRIMARY KEY, name personal.text); CREATE TABLE cards (id int PRIMARY KEY, rider_id int, token personal.text)")
+	d.mustExecute("INSERT INTO riders (id) VALUES (1), (2); INSERT INTO cards VALUES (7, NULL, 'token')")
+	d.createBackup()
+	d.mustExecute("ALTER TABLE cards ADD CONSTRAINT c_data_subject FOREIGN KEY (rider_id) REFERENCES riders")
+	return d
+}
+
+func TestReusedKeyOfAnOwnerlessRowStaysAmbiguousAfterItLeavesItsOwner(t *testing.T) {
+	for name, statements := range map[string][]string{
+		"deleted":    {"DELETE FROM cards"},
+		"reassigned": {"UPDATE cards SET rider_id = 2"},
+		"reinserted": {"DELETE FROM cards", "INSERT INTO cards VALUES (7, 2, NULL)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newLateLinkDatabase(t)
+			d.requireAllErased(false, "DELETE FROM cards", "INSERT INTO cards VALUES (7, 1, NULL)")
+			d.requireAllErased(false, statements...)
+			d.requireRefusal("CALL domicile.erase('riders', 'eu', 1)")
+			d.requireAllErased(false, "CALL domicile.erase_reused_key('riders', 'eu', 1, 'current')", "CALL domicile.erase('riders', 'eu', 2)")
+			d.requireAllErased(true, "CALL domicile.erase_reused_key('riders', 'eu', 1, 'both')")
+
+			// If the backed-up row itself gets the owner, the erasure needs no answer.
+			d = newLateLinkDatabase(t)
+			d.mustExecute("UPDATE cards SET rider_id = 1, token = NULL")
+			d.requireAllErased(false, statements...)
+			d.requireAllErased(true, "CALL domicile.erase('riders', 'eu', 1)")
+		})
+	}
+}

@@ -17,7 +17,7 @@ import (
 // formerOwnerRelation. Tables are given by their original IDs:
 //
 //	(owner's ID, ownedRowElement, owner's table, row's table, row's ID, detachedAt)   (row's table, its CreatedAt, row's ID, detachedAt, time of the write)
-//	(row's ID, detachedRowElement, row's table)                                       (time of the link's declaration)
+//	(row's ID, detachedRowElement, row's table)                                       (time of the link's declaration, time of the first write)
 //	(row's ID, movedRowElement, row's table)                                          (MovedRow.DeclaredAt)
 //	(row's ID, rewrittenRowElement, row's table)                                      (MovedRow.DeclaredAt)
 //
@@ -124,7 +124,13 @@ func (t *Table) recordOwnerColumn(ctx *eval.Context, old Stored, owner catalog.T
 	if detachedAt == declaredAt || err != nil || values[ownerColumn].IsNull() {
 		return err
 	}
-	if err := ctx.Store.Put(child.buildKey(home, detachedRowElement), row.Row{}.AppendInt(int64(declaredAt))); err != nil {
+	detachmentKey, firstWriteTime := child.buildKey(home, detachedRowElement), int64(ctx.Now)
+	if previous, err := getRow(ctx, detachmentKey, kv.ForWrite); err != nil {
+		return err
+	} else if previous != nil {
+		firstWriteTime = getField(previous, 1).Int
+	}
+	if err := ctx.Store.Put(detachmentKey, row.Row{}.AppendInt(int64(declaredAt)).AppendInt(firstWriteTime)); err != nil {
 		return err
 	}
 	key := append(Partition{owner, string(values[ownerColumn].AppendKey(nil))}.buildKey(home, ownedRowElement).AppendInt(int64(child.Table.OriginalID)), child.Value...)

@@ -175,19 +175,27 @@ func decodeKeyDeletion(identity catalog.TableIdentity, key txn.Key, stored row.R
 }
 
 // FindOwnerlessDeletion returns the last deletion before the insertion of p, an owned row of home. It returns zero if there is
-// none, or if the cluster has recorded the owner of an earlier row with that key.
+// none. If the cluster has recorded that a row with that key left its owner, only the deletions before that record count.
 func FindOwnerlessDeletion(ctx *eval.Context, home txn.Home, p Partition) (KeyRelease, error) {
 	if slices.ContainsFunc(ctx.Catalog.ListRetainedIndexes(), func(event catalog.HistoryEvent) bool { return event.Link.Child == p.Table }) {
 		return KeyRelease{}, nil
 	}
-	history, err := ReadKeyHistory(ctx, p.Table, append(txn.NewKey(home, p.Table.OriginalID), p.Value...))
+	rowKey := append(txn.NewKey(home, p.Table.OriginalID), p.Value...)
+	history, err := ReadKeyHistory(ctx, p.Table, rowKey)
 	if history.Release.RowKey == nil || err != nil {
 		return KeyRelease{}, err
 	}
-	if detachment, err := getRow(ctx, p.buildKey(home, detachedRowElement), 0); detachment != nil || err != nil {
-		return KeyRelease{}, err
+	detachment, err := getRow(ctx, p.buildKey(home, detachedRowElement), 0)
+	if detachment == nil || err != nil {
+		return history.Release, err
 	}
-	return history.Release, nil
+	deletions, err := ListKeyDeletions(ctx, p.Table, rowKey, maxOverlappingDeletionCount)
+	for _, deletion := range deletions {
+		if deletion.Time < txn.Time(getField(detachment, 1).Int) {
+			return deletion, err
+		}
+	}
+	return KeyRelease{}, err
 }
 
 // ListTableReleases returns the events of kind in the history of the table with identity.
