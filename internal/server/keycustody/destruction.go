@@ -42,7 +42,8 @@ func (m *machine) advanceDestruction(c *custody) {
 	isOwnerAbsent := m.isLeaseExpired(c) && m.haveAllReplied(c.peers, func(r *reply) bool { return r.KeyID == record.ID && r.IsCurrent && r.IsLeaseExpired })
 	// Reading all values takes long, so it starts early, but not for a mere restart.
 	isDestroyable := record.Key != nil && record.IsExternal && !record.IsRetained && m.now-c.renewedAt >= m.Deadline.GetKeyDestructionAge()/3
-	if isDestroyable && m.Replica.HasReadAllValues(c.renewedAt) && isOwnerAbsent && m.advanceVerification(c, record) {
+	// Corruption that it finds stops this node until another repairs it, so it does not start in vain.
+	if isDestroyable && m.haveAllReplied(c.peers, func(*reply) bool { return true }) && m.Replica.HasReadAllValues(c.renewedAt) && isOwnerAbsent && m.advanceVerification(c, record) {
 		m.destroyKey(c, record.ID, record.Epoch)
 	}
 	for _, p := range c.peers {

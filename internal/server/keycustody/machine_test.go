@@ -221,3 +221,10 @@ func TestDiskThatReturnsAfterARecoveryKeepsItsKey(t *testing.T) {
 	c.runFor(2 * testDeadline)
 	require.Equal(t, 5, c.countKeyCopies(owner))
 }
+
+func TestLastZoneDoesNotSearchForCorruption(t *testing.T) {
+	c, owner, a, b := startTestCluster(t)
+	owner.machine, b.machine = nil, nil
+	c.runFor(testDeadline)
+	require.False(t, a.hasScanned)
+}

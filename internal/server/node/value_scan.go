@@ -34,9 +34,9 @@ func (n *node) scanValuesOnRequest(ctx context.Context) error {
 	return nil
 }
 
+// readAllValues includes the rows of other homes, since a node can supply its values only as part of an intact snapshot.
 func (n *node) readAllValues(ctx context.Context) error {
-	home := n.topology.GetLocation(n.self).Region
-	for span := (txn.Span{Start: txn.NewKey(home, 0), End: txn.NewKey(home+1, 0)}); !span.IsEmpty() && ctx.Err() == nil; {
+	for span := (txn.Span{Start: txn.NewKey(0, 0), End: txn.NewKey(txn.Global, 0)}); !span.IsEmpty() && ctx.Err() == nil; {
 		rowCount, nextStart := 0, span.End
 		if err := n.store.Scan(span, false, true, func(stored storage.KeyVersion) bool {
 			if rowCount++; rowCount == valueScanPageRowCount {
