@@ -16,6 +16,7 @@ var testCases = []testCase{
 	{"F229", insertFromLockingQuery, nil, deterministic, `^2 receipts`},
 	{"F229", fetchModifiedRowUnderLimit, nil, deterministic, `^0A000.*since modified`},
 	{"F185", filterByUndividedConjunction, nil, deterministic, `^2 charges`},
+	{"F228", filterWritingSubqueryByNegation, nil, deterministic, `^2 charges`},
 	{"F040", truncateBeforeFill, nil, deterministic, `^55000`},
 	{"F230", copyNoRowsWithoutPrivilege, nil, deterministic, `^COPY succeeded`},
 

@@ -61,3 +61,15 @@ func copyNoRowsWithoutPrivilege(c *cluster) string {
 	require.Equal(c.t, "42501", getServerError(err).Code)
 	return ""
 }
+
+func filterWritingSubqueryByNegation(c *cluster) string {
+	s := c.openSession("eu")
+	s.runSQL("CREATE TABLE tolls (id int PRIMARY KEY); CREATE TABLE toll_charges (id int)")
+	s.runSQL("CREATE FUNCTION charge_toll(p int) RETURNS int LANGUAGE sql AS 'INSERT INTO toll_charges VALUES (p) RETURNING id'")
+	s.runSQL("INSERT INTO tolls VALUES (1), (2)")
+	s.runSQL("SELECT id FROM (SELECT id, charge_toll(id) amount FROM tolls) q WHERE NOT (id <> 1 OR amount <> 1)")
+	if rowCount := s.runSQL("SELECT count(*) FROM toll_charges"); rowCount != "1" {
+		return rowCount + " charges instead of 1"
+	}
+	return ""
+}
