@@ -18,3 +18,10 @@
 - **Fixed:** if the directory was absent during a `recover` that lost the only registration, erasures got `purged_at` and never reached that backup. They now wait for a scan. Before the first backup, a marker of each node shows that the directory is mounted. Test: `TestErasureWaitsForTheBackupDirectoryAfterRecover`.
 - **Cost:** nodes create the directory at their start. If it is lost or was never writable, erasures after `recover` get 40003 until a backup is taken. A marker that a node wrote into an empty mount point defeats the check.
 - **Open:** under the default timeout, a `nextval` that waits for the directory gets 57014, not 55R01.
+
+## A wait that ended with an outdated registry
+
+- **Found by** `TestKeyThatRecoverHasLostIsReused`, which failed in 4 of 13 runs, and in none of 60 with the fix.
+- **Cause:** `listOwnBackups` loaded an era, slept, and then compared it with the list of unverified backups. A repair during the sleep emptied that list, so the caller got a registry without the backup. The listing of its keys was skipped, and a waiting erasure could be acknowledged before that ledger had it.
+- **Fix:** each caller takes the list before it loads the era. A node also enters the era of another node's repair before it empties its list.
+- **Not checked:** the purge reads the era of its frontier, which may briefly precede the home era.

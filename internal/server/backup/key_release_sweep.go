@@ -18,8 +18,9 @@ func (a *Agent) sweepKeyReleases(ctx context.Context) {
 		if !a.Runner.IsCaughtUp() || a.IsAdvancingSequences() {
 			continue
 		}
+		hasLostRegistration := a.newRegistrationCheck()
 		global, _, err := a.Gateway.LoadEra(a.Runner.GetHomeEra())
-		if err != nil || a.hasLostRegistration(global) {
+		if err != nil || hasLostRegistration(global) {
 			continue
 		}
 		registrations := listRegistrations(global)

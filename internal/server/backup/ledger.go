@@ -30,18 +30,20 @@ type lockedLedgerWriter struct {
 // listOwnBackups returns the backups that may hold values which an erasure in era removes, and that this cluster
 // may change. A backup that is registered in a later era has a position above the erasure.
 func (a *Agent) listOwnBackups(era txn.Era) ([]registration, error) {
-	// The newest era omits the backups that have been deleted since.
-	global, _, err := a.Gateway.LoadEra(max(era, a.Runner.GetHomeEra()))
-	for startedAt := time.Now(); err == nil && a.hasLostRegistration(global); time.Sleep(pollInterval) {
+	for startedAt := time.Now(); ; time.Sleep(pollInterval) {
+		hasLostRegistration := a.newRegistrationCheck()
+		// The newest era omits the backups that have been deleted since.
+		global, _, err := a.Gateway.LoadEra(max(era, a.Runner.GetHomeEra()))
+		if err != nil {
+			return nil, err
+		}
+		if !hasLostRegistration(global) {
+			return slices.DeleteFunc(slices.Collect(maps.Values(listRegistrations(global))), func(entry registration) bool { return entry.isReadOnly }), nil
+		}
 		if time.Since(startedAt) > lostRegistrationTimeout {
 			return nil, errRegistrationLost
 		}
-		global, _, err = a.Gateway.LoadEra(max(era, a.Runner.GetHomeEra()))
 	}
-	if err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(slices.Collect(maps.Values(listRegistrations(global))), func(entry registration) bool { return entry.isReadOnly }), nil
 }
 
 // readPendingErasures returns the rows of span at position or later, as the ledgers take them, and the positions of

@@ -42,11 +42,15 @@ func (s *storedBackups) setUnverified(backups []storedBackup) {
 	s.unverified = backups
 }
 
-// hasLostRegistration reports whether global may lack a backup that has yet to be checked.
-func (a *Agent) hasLostRegistration(global *globallog.Snapshot) bool {
+// newRegistrationCheck returns a function that reports whether global may lack a backup that has yet to be checked. Call
+// it before loading global: a check of the registry that completes afterwards has verified only a later era.
+func (a *Agent) newRegistrationCheck() func(global *globallog.Snapshot) bool {
 	a.stored.mutex.Lock()
 	defer a.stored.mutex.Unlock()
-	return a.recovery.isDirectoryUnscanned.Load() || slices.ContainsFunc(a.stored.unverified, func(b storedBackup) bool { return a.isRegistrationLost(global, b) })
+	unverified, isDirectoryUnscanned := a.stored.unverified, a.recovery.isDirectoryUnscanned.Load()
+	return func(global *globallog.Snapshot) bool {
+		return isDirectoryUnscanned || slices.ContainsFunc(unverified, func(b storedBackup) bool { return a.isRegistrationLost(global, b) })
+	}
 }
 
 func (a *Agent) isRegistrationLost(global *globallog.Snapshot, b storedBackup) bool {
@@ -97,7 +101,15 @@ func (a *Agent) registerLostBackups(ctx context.Context, stored []storedBackup) 
 	if err != nil || !slices.ContainsFunc(stored, func(b storedBackup) bool { return a.isRegistrationLost(global, b) }) {
 		return err
 	}
-	global, _, err = a.loadFreshEra()
+	index, err := a.Gateway.FetchReadIndex(txn.NewHomeSet(a.region))
+	if err != nil {
+		return err
+	}
+	// listOwnBackups reads the home era, so that must have a registration which another node has written.
+	if err := a.awaitEra(index[a.region].Era); err != nil {
+		return err
+	}
+	global, _, err = a.Gateway.LoadEra(index[a.region].Era)
 	for i := 0; i < len(stored) && err == nil; i++ {
 		if !a.isRegistrationLost(global, stored[i]) {
 			continue

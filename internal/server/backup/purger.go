@@ -108,6 +108,7 @@ func (p *purger) run(ctx context.Context) {
 
 func (p *purger) runPass(ctx context.Context) {
 	a := p.agent
+	hasLostRegistration := a.newRegistrationCheck()
 	// A backup that is registered in a later era than this has a position above every erasure that point covers.
 	var point purge.Point
 	var frontier txn.Seal
@@ -119,7 +120,7 @@ func (p *purger) runPass(ctx context.Context) {
 			point, registrations = x.GetPurgePoint().Intersect(x.GetDroppedPurgePoint()), listRegistrations(global)
 		}
 	})
-	if registrations == nil || a.hasLostRegistration(global) {
+	if registrations == nil || hasLostRegistration(global) {
 		return
 	}
 	p.publishRegistrations(registrations, point)

@@ -125,7 +125,7 @@ func (a *Agent) checkDirectory(ctx context.Context, generation int64) {
 	})
 }
 
-// scanDirectory reports whether hasLostRegistration now covers every backup in the directory of listing.
+// scanDirectory reports whether newRegistrationCheck now covers every backup in the directory of listing.
 func (a *Agent) scanDirectory(listing Response) bool {
 	if listing.DirectoryError != "" {
 		return a.directory.IsUnused(a.Self)
