@@ -92,8 +92,10 @@ func (m *machine) destroyKey(c *custody, id filecipher.KeyID, epoch uint64) {
 
 func (m *machine) answerSibling(c *custody, sender *peer, r *request) reply {
 	sender.suspectsUntil = m.now + suspicionTimeout
-	isLeaseExpired := m.isLeaseExpired(c)
-	if record := m.findRecord(r.Owner, r.KeyID); r.IsDestroyed && isLeaseExpired && (record == nil || record.Epoch <= r.Epoch) {
+	record := m.findRecord(r.Owner, r.KeyID)
+	// The lease of a retained key never expires, so any one holder keeps it from being destroyed.
+	isLeaseExpired := m.isLeaseExpired(c) && (record == nil || record.Key == nil || !record.IsRetained)
+	if r.IsDestroyed && isLeaseExpired && (record == nil || record.Epoch <= r.Epoch) {
 		m.destroyKey(c, r.KeyID, r.Epoch)
 	}
 	answer := m.describeRecord(r)

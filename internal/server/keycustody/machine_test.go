@@ -107,9 +107,10 @@ func TestKeyIsKeptWhileItsDestructionIsUnsafeOrUseless(t *testing.T) {
 			c.runFor(time.Second)
 			c.nodes[1].startProcess()
 		},
-		"a sibling is down":                func(c *testCluster) { c.nodes[1].machine = nil },
-		"a foreign holder is down":         func(c *testCluster) { c.nodes[3].machine = nil },
-		"a moved holder still has its key": func(c *testCluster) { c.nodes[3].hasRetiredFiles = true },
+		"only a foreign holder knows of a recovery": func(c *testCluster) { c.nodes[3].machine.retainKeys([]txn.NodeID{1}) },
+		"a sibling is down":                         func(c *testCluster) { c.nodes[1].machine = nil },
+		"a foreign holder is down":                  func(c *testCluster) { c.nodes[3].machine = nil },
+		"a moved holder still has its key":          func(c *testCluster) { c.nodes[3].hasRetiredFiles = true },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, owner, _, _ := startTestCluster(t)

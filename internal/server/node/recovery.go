@@ -140,9 +140,9 @@ func (h *host) AcceptLoss(loss membership.AcceptedLoss) {
 		if n.isAssembled.Load() {
 			if slices.Contains(loss.Regions, h.own.Region) {
 				n.backups.NoteRecovery()
-				if n.keys != nil {
-					n.keys.RetainKeys(abandoned)
-				}
+			}
+			if n.keys != nil {
+				n.keys.RetainKeys(abandoned)
 			}
 			n.logs.AcceptLoss(abandoned, slices.Contains(loss.Regions, h.own.Region))
 		}
