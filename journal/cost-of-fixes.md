@@ -15,6 +15,9 @@ Each bug's file has its other costs, most of which are not measured.
 `f799ce2` has most later fixes. At 5,000 a second, again in three alternating runs, its local p50 is 11.6, 11.5 and 11.5 ms against 10.0, 9.7 and 9.7, and its cross-border p50 257, 257 and 256 ms
 against 254. It uses 2,161, 2,067 and 1,961 µs against 2,195, 2,049 and 1,941. So those fixes add nothing measurable to a local write.
 
+`f03d703` also encrypts personal files. At the same rate its local p50 is 11.5, 11.6 and 11.6 ms against 9.8, 9.7 and 9.5. It uses 2,216, 2,105 and 2,100 µs against 2,013, 1,995 and 1,831,
+so the median is 5.5% higher, and outside the old range. Encryption was not timed alone. An earlier set of runs, on a starved host, missed the latency limits with both builds.
+
 These runs replaced the following ones, which were from a more heavily shared host:
 
 | Offered a second | Build | Server µs for one, with its 7.5 reads | Local p99, ms (limit 25) | Local read p99, ms (limit 10) | Cross-border p99, ms |

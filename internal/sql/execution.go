@@ -2,7 +2,6 @@ package sql
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -164,7 +163,8 @@ func (x *execution) takeRows() [][]value.Value {
 	if cap(x.rowValues) > maxRetainedValues {
 		return splitRows(x.rowValues, x.rowCount) // releaseExecution discards x
 	}
-	return splitRows(slices.Clone(x.rowValues), x.rowCount)
+	// A row without columns is never nil, whether or not x has been used before.
+	return splitRows(append([]value.Value{}, x.rowValues...), x.rowCount)
 }
 
 // splitRows divides values into rowCount rows of equal width. It returns nil for no row.
