@@ -15,7 +15,10 @@ func (m *Manifest) ListKeyFiles() (paths []string) {
 			// Glob fails only for a malformed pattern.
 			names, _ := fs.Glob(os.DirFS(node.DataDirectory), filepath.Join(subdirectory, keycustody.FileName+"*"))
 			for _, name := range names {
-				paths = append(paths, filepath.Join(node.DataDirectory, name))
+				// A running node may rename a temporary file before the caller opens it.
+				if filepath.Ext(name) != ".tmp" {
+					paths = append(paths, filepath.Join(node.DataDirectory, name))
+				}
 			}
 		}
 	}
