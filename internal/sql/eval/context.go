@@ -81,6 +81,8 @@ type Context struct {
 	IsPastRowLimit bool
 	// Modifications is nil unless a locking query is open.
 	Modifications *ModificationLog
+	// CachedSettings is nil unless the running operator must produce the same rows when it runs again.
+	CachedSettings SettingCache
 	// LockedRows collects the rows that a statement whose Portal IsPartial has locked since its last result row.
 	LockedRows []LockedRow
 	// Savepoints is the Store once the transaction has set a savepoint, and else nil.

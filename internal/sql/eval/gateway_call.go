@@ -64,6 +64,32 @@ func (c *Context) CallGateway(call GatewayCall) (value.Value, error) {
 	})
 }
 
+// SettingCache holds the first outcome of current_setting for each name and missing_ok.
+type SettingCache map[settingQuery]settingOutcome
+
+type settingQuery struct {
+	name       string
+	isOptional bool
+}
+
+type settingOutcome struct {
+	result value.Value
+	err    error
+}
+
+// ReadSetting returns the result of current_setting for arguments, from c.CachedSettings if that has it.
+func (c *Context) ReadSetting(arguments []value.Value) (value.Value, error) {
+	query := settingQuery{arguments[0].GetText(), len(arguments) == 2 && arguments[1].GetBool()}
+	outcome, isCached := c.CachedSettings[query]
+	if !isCached || c.probeDepth > 0 {
+		outcome.result, outcome.err = c.CallGateway(GatewayCall{Function: "current_setting", Arguments: arguments})
+	}
+	if c.CachedSettings != nil && c.probeDepth == 0 {
+		c.CachedSettings[query] = outcome
+	}
+	return outcome.result, outcome.err
+}
+
 func (o *Oracle) addSettingValue(result value.Value) {
 	if o.settingValues == nil {
 		o.settingValues = map[value.Value]bool{}

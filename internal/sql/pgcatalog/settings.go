@@ -1,10 +1,6 @@
 package pgcatalog
 
-import (
-	"strings"
-
-	"github.com/domicile-db/domicile/internal/sql/eval"
-)
+import "strings"
 
 // fixedSettings holds the name and value of the settings that are the same in every session. The
 // gateway supplies the others.
@@ -39,5 +35,5 @@ func getSetting(c *call) (any, error) {
 	if setting := findFixedSetting(name); setting != "" {
 		return setting, nil
 	}
-	return c.context.CallGateway(eval.GatewayCall{Function: "current_setting", Arguments: c.arguments})
+	return c.context.ReadSetting(c.arguments)
 }

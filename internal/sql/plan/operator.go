@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -221,23 +222,28 @@ func buildBuffer(input *operator, registers []int) *operator {
 	}, input)
 }
 
-// buildChunkedBuffer is buildBuffer for an input whose runs all produce the same rows. It runs input again for each
-// chunk, and the chunks grow geometrically. With a window, the first chunk ends where it does, and its
+// buildChunkedBuffer is buildBuffer for an input whose rows depend only on a snapshot and on settings. It runs input
+// again for each chunk, and the chunks grow geometrically. With a window, the first chunk ends where it does, and its
 // endRegister receives the end of each chunk.
 func buildChunkedBuffer(input *operator, registers []int, window *rowWindow) *operator {
 	const growthFactor = 8
 	return newOperator("", func(c *eval.Context, next consumer) error {
-		endIndex := 1
+		endIndex, outerSettings, settings := 1, c.CachedSettings, c.CachedSettings
 		if window != nil {
 			endIndex = int(c.Row[window.endRegister].GetInt())
+		}
+		if settings == nil {
+			settings = eval.SettingCache{}
 		}
 		for startIndex := 0; ; startIndex, endIndex = endIndex, endIndex*growthFactor {
 			if window != nil {
 				c.Row[window.endRegister] = value.NewInt(int64(endIndex))
 			}
-			rows, rowCount := &rowBuffer{registers: registers}, 0
+			rows, rowCount, noticeCount := &rowBuffer{registers: registers}, 0, len(c.Notices)
+			c.CachedSettings = settings
 			err := input.run(c, func(c *eval.Context) error {
 				if rowCount++; rowCount <= startIndex {
+					c.Notices = c.Notices[:noticeCount] // an earlier run has queued them
 					return nil
 				}
 				if err := rows.saveRow(c); err != nil || rowCount < endIndex {
@@ -245,8 +251,13 @@ func buildChunkedBuffer(input *operator, registers []int, window *rowWindow) *op
 				}
 				return errEnoughRows
 			})
-			if err == nil || errors.Is(err, errEnoughRows) {
-				err = rows.produceRows(c, next)
+			c.CachedSettings = outerSettings
+			if errors.Is(err, errEnoughRows) {
+				err = nil
+			}
+			// The error of a row follows the rows before it, since next may stop at one of those.
+			if err == nil || eval.FindRecoverableError(err) != nil {
+				err = cmp.Or(rows.produceRows(c, next), err)
 			}
 			if rows.release(c); err != nil || rowCount < endIndex {
 				return err

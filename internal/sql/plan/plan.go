@@ -160,7 +160,9 @@ func (b *compiler) bindSelect(statement *pg_query.SelectStmt, into []Column) fun
 		b.isInterleaved = true
 		if q.limit != nil || len(q.lockedKeys) == 0 || b.lockingQueryCount > 1 {
 			// The omitted rows decide how many others are read.
-			b.scansInChunks, b.needsSnapshot, b.writes.hasAllTables = true, true, true
+			b.needsSnapshot, b.writes.hasAllTables = true, true
+			// Each chunk repeats the earlier ones, and even a STABLE routine may have effects or random results.
+			b.scansInChunks = !b.summary.CallsSessionFunction && !b.summary.DrawsSharedRandom
 		}
 	}
 	exprs, columns := b.convertResult(q.readOutputs(), into)
