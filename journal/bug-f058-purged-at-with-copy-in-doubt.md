@@ -24,3 +24,5 @@ the record's position, or derives from one that is, all values leave the section
 
 **Cost.** While such a record has any value, erasures of other subjects in that interval, about a second, also wait for the decision.
 An interactive transaction that stores personal values logs about 11 bytes for each listed reference, in its home only.
+
+**Expected failure.** `F058` leaves four copies in doubt that write one common row. With one copy, the value is purged.

@@ -28,3 +28,5 @@ and `TestGlobalReplayExceedsItsBoundOnlyInStepsAndForStalledHomes`.
 **Not covered.** While one transaction stalls a home, the history of such a node still grows by those steps.
 
 **Cost.** In a long cut, DDL and global writes stop after 64 MiB of superseded rows or 15,000 small writes with the smallest memory, and proportionally later with more.
+
+**Expected failure.** `executor.TestKnownIssueF085` stalls the homes for 24 simulated seconds: 144 MiB with a bound of 64 MiB.

@@ -34,3 +34,5 @@ No fix was tried, for lack of time. One would be a second round of snapshots bet
 its transfer keeps its old checkpoint, whose count of copies between regions can then differ from its peers'.
 
 **Cost.** Each checkpoint compares the references of its rows with their values. The first start after an upgrade or a rebuild reads all rows of the home, at 10 MiB/s. A receiver whose source may lack a value keeps its old personal files until the end of the transfer. During a rebuild, `personal/` takes twice its space, and a source's outbox up to 256 MiB.
+
+**Expected failure.** `F098` changes a key within its partition, once the log has purged the value. A move to another partition logs the value again, and so keeps it.

@@ -25,3 +25,5 @@
 - **Cause:** `listOwnBackups` loaded an era, slept, and then compared it with the list of unverified backups. A repair during the sleep emptied that list, so the caller got a registry without the backup. The listing of its keys was skipped, and a waiting erasure could be acknowledged before that ledger had it.
 - **Fix:** each caller takes the list before it loads the era. A node also enters the era of another node's repair before it empties its list.
 - **Not checked:** the purge reads the era of its frontier, which may briefly precede the home era.
+
+**Expected failure.** `F147` draws a key while the directory of the only backup is absent.

@@ -14,3 +14,5 @@ The first version also replayed nothing until then. A node that restarts without
 **Tests.** `TestNodeStopsOnACheckpointFromACopyOfTheCluster`, `TestNodeSubscribesOnlyAfterTheLogHasVerifiedItsCheckpoint`, `TestSummarizeListsEachKindOfProblem`.
 
 **Cost.** One round trip at each start. A node catches up only once each partition of its region's log has had a leader.
+
+**Expected failure.** `digestcheck.TestKnownIssueF168`. No known input makes real processes diverge.

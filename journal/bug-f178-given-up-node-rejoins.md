@@ -23,3 +23,5 @@ The tests are `TestGivenUpReplicaKeepsTheEntriesThatMayHaveCommitted` and `TestG
 **Not covered.** A recovery that an earlier release ran and truncated; commits within 1 s of the recovered log's next seal, which takes clocks that were ahead; and entries that the node
 did not know to be committed, in a cross-region log or after a second recovery. A log keeps 256 outages, and evicts short old ones.
 A node without a log replica that kept running, and returns within the retention, is stopped only by its digests, as diverged.
+
+**Expected failure.** `raftlog.TestKnownIssueF178` uses five voters, whose recovery puts no epoch into the term, like that of an earlier release.

@@ -8,3 +8,4 @@
 - **No safe fix:** Five of nine voters are then empty or away, and may have been the only ones with a commit. A cut-off region cannot tell whether another has moved a voter, so only refusing all such moves would prevent it.
 - **Test:** `membership.TestMoveKeepsTheCrossRegionQuorum`.
 - **Cost:** One wide-area exchange for each change, or 3 s if a voter is unreachable.
+- **Expected failure:** `F195` replaces one node each in eu and us, which are cut off from each other while br is down. With one replacement, `world` commits after the heal.

@@ -5,3 +5,4 @@
 - **Cause:** It sets a corrupt log aside by renaming its directories.
 - **Fix:** The error now tells the operator to move the files. The repair is not automatic there: that needs another place for files that are set aside, which the purge must then know. The manual never promised mounted subdirectories, and now states the limit.
 - **Test:** `raftlog.TestCorruptLogOnAMountPointNamesTheRemedy`.
+- **Expected failure:** `raftlog.TestKnownIssueF205`, on a file system that refuses renames.

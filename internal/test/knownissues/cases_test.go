@@ -10,6 +10,9 @@ var testCases = []testCase{
 	{"F015", reuseOwnerlessKeyDuringTransaction, oneRegion, race, `^the backup lost the value`},
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
 	{"F143", recoverFromZoneWithNodeDown, newShortRetentionSettings(), race, lastCheckpointPattern},
+	{"F098", rebuildRegionAfterKeyChange, twoRegions, race, `^XX001.*was lost`},
+	newPackageCase("F178"),
+	{"F147", drawBackedUpKeyWithoutBackupDirectory, oneRegion, race, `^the sequence reused the key`},
 
 	// Wrong answers.
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
@@ -17,10 +20,12 @@ var testCases = []testCase{
 	{"F228", filterWritingSubqueryByNegation, nil, deterministic, `^2 charges`},
 	{"F040", truncateBeforeFill, nil, deterministic, `^55000`},
 	{"F230", copyNoRowsWithoutPrivilege, nil, deterministic, `^COPY succeeded`},
+	newPackageCase("F168"),
 
 	// Residency and erasure.
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},
 	{"F100", restartIsolatedNodeAfterErasure, twoNodesPerZone, race, `^an erased value remains on eu-a`},
+	{"F058", eraseSourceOfCopyBehindAnother, twoRegions, race, `^an erased value remains on eu-a`},
 	{"F209", takeOverWithoutRestoredBackup, oneRegion, deterministic, `^the successor serves an erased value$`},
 	{"F055", eraseAfterLateLinkAndMove, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
@@ -28,11 +33,17 @@ var testCases = []testCase{
 	{"F060", lookUpErasedValueInOldSnapshot, nil, race, `^40001`},
 	{"F118", eraseSubjectInDoubt, twoRegions, race, `^55P03`},
 	{"F061", eraseLargeSubject, compressedRegion, deterministic, `^53200`},
+	{"F011", eraseInTableWithRenamedTablesName, oneRegion, deterministic, `^55000.*may name another data subject`},
 
 	// Memory and availability.
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
+	{"F195", replaceNodesOnBothSidesOfCut, threeRegions, race, `^55R01.*"world"`},
+	newPackageCase("F085"),
+	{"F084", replayLargeInsert, lowMemoryRegion, race, `^the replica used \d+ MiB`},
+	{"F306", deleteSubjectsInLoopWithBackup, oneRegion, race, `^(57014|40003)`},
+	newPackageCase("F205"),
 
 	// False errors and misleading reports.
 	{"F108", sendWholeTransactionWithSavepoint, nil, race, `^40001`},

@@ -27,6 +27,8 @@ const (
 	pollInterval  = 250 * time.Millisecond
 	purgeDeadline = 10 * time.Second
 	memoryMiB     = 512
+	// maxAddedNodeCount is the number of nodes that a case may add to its cluster.
+	maxAddedNodeCount = 2
 )
 
 var (
@@ -35,6 +37,7 @@ var (
 	threeRegions     = newSettings(1, "eu", "us", "br")
 	fiveRegions      = newSettings(1, "eu", "us", "in", "br", "jp")
 	twoNodesPerZone  = newSettings(2, "eu")
+	lowMemoryRegion  = &devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: memoryMiB / 2}
 	compressedRegion = &devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: memoryMiB}
 )
 
@@ -53,7 +56,7 @@ type cluster struct {
 
 func startCluster(t *testing.T, settings *devcluster.Settings) *cluster {
 	t.Helper()
-	c := &cluster{Cluster: devtest.Create(t, devtest.Options{Settings: *settings}), t: t}
+	c := &cluster{Cluster: devtest.Create(t, devtest.Options{Settings: *settings, AddedNodeCount: maxAddedNodeCount}), t: t}
 	c.startAllNodes()
 	return c
 }

@@ -30,6 +30,18 @@ func probeRecover(c *cluster, refusalPattern string) (violation string) {
 	return violation
 }
 
+// recoverWithAllNodes runs 'domicile recover' for eu once its plan gives up no node, and returns once every node is ready.
+func (c *cluster) recoverWithAllNodes() {
+	c.t.Helper()
+	arguments := []string{"recover", "--config", filepath.Join(c.GetDirectory(), "config.json"), "eu"}
+	c.waitUntil("the plan of recover has all nodes", func() bool {
+		output, _ := c.tryCommand(arguments...) // It fails without --accept-data-loss.
+		return strings.Contains(output, "pass --accept-data-loss") && !strings.Contains(output, "not answer") && !strings.Contains(output, "may fork")
+	})
+	c.runCommand(append(arguments, "--accept-data-loss")...)
+	c.startAllNodes()
+}
+
 func newShortRetentionSettings() *devcluster.Settings {
 	settings := *twoNodesPerZone
 	settings.LogRetention = 5 * time.Second

@@ -42,6 +42,23 @@ type testCase struct {
 	violationPattern string
 }
 
+// newPackageCase lists a case that calls RequireViolation in the known_issue_test.go of another package.
+func newPackageCase(id string) testCase { return testCase{id: id} }
+
+// listPackageCaseIDs returns the IDs that other packages pass to RequireViolation.
+func listPackageCaseIDs(t *testing.T) (ids []string) {
+	paths, err := filepath.Glob(filepath.Join(repositoryRoot, "internal", "*", "*", "known_issue_test.go"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		source, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, call := range regexp.MustCompile(`RequireViolation\(t, "(F\d+)"`).FindAllSubmatch(source, -1) {
+			ids = append(ids, string(call[1]))
+		}
+	}
+	return ids
+}
+
 // checkViolation returns an error unless violation, a result of reproduce, is acceptable.
 func (c testCase) checkViolation(violation string) error {
 	switch {
@@ -68,7 +85,7 @@ func TestOnSharedCluster(t *testing.T) {
 	t.Parallel()
 	shared := startCluster(t, twoRegions)
 	for _, c := range testCases {
-		if c.settings == nil {
+		if c.settings == nil && c.reproduce != nil {
 			t.Run(c.id, func(t *testing.T) { runCase(c, &cluster{Cluster: shared.Cluster, t: t}) })
 		}
 	}
@@ -111,14 +128,19 @@ func TestCheckViolation(t *testing.T) {
 }
 
 func TestCasesMatchReadmeAndJournal(t *testing.T) {
-	var caseIDs, readmeIDs []string
+	var caseIDs, packageCaseIDs, readmeIDs []string
 	for _, c := range testCases {
-		assert.NotRegexp(t, c.violationPattern, "", "the pattern of %s accepts every violation", c.id)
+		if c.reproduce == nil {
+			packageCaseIDs = append(packageCaseIDs, c.id)
+		} else {
+			assert.NotRegexp(t, c.violationPattern, "", "the pattern of %s accepts every violation", c.id)
+		}
 		paths, err := filepath.Glob(filepath.Join(repositoryRoot, "journal", "bug-"+strings.ToLower(c.id)+"-*.md"))
 		require.NoError(t, err)
 		assert.NotEmpty(t, paths, "%s has no file in journal/", c.id)
 		caseIDs = append(caseIDs, c.id)
 	}
+	assert.ElementsMatch(t, packageCaseIDs, listPackageCaseIDs(t), "each newPackageCase needs one call of RequireViolation")
 	readme, err := os.ReadFile(filepath.Join(repositoryRoot, "README.md"))
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
