@@ -32,3 +32,9 @@
 - **Test:** `TestSetvalPrecedesDrawsUnlocksAndCommit`. The expected failure now waits for a lock, since a short sleep no longer shows the bug.
 - **Cost:** Those writers wait for one global write. Reserving scanned ranges too was undone in [F235](bug-f235-setval-serializes-inserts.md).
 - **Remains:** A write that was submitted before the reservation arrived or after it ended, or one into a range that was only scanned. No complete fix exists without row locks: the next holder of a lock must see the `setval` before the commit, and may then make that commit fail.
+
+## Reserving during a lock wait (failed)
+
+- **Tried** in commit 891dca9a: renew the reservation while the transaction waits for an advisory lock.
+- **Result:** In the case of the expected failure, the lock's holder then waits for the row, and the transaction for the lock. The 23505 is gone, but both hung until the transaction's `statement_timeout` of 12 s, against 1.7 s before. PostgreSQL reports 40P01 there.
+- **Why it is not kept:** Deadlock detection sees only advisory locks, and not the gateways' reservations. Writes in flight and scanned ranges would remain too.

@@ -14,3 +14,9 @@
 - **`DISCARD SEQUENCES`:** the `constraints` tester found that a pending fill defined `lastval` afterwards. The session now ignores the draws of such a fill.
 - **Tests:** `TestStagedMigrationIsOneTransaction`, `TestFillKeepsTheTypeOfItsStatement`, `TestRollbackKeepsTheFilledValuesThatWereRead`, `TestDroppedConstraintIsValidatedInSteps`, `TestPendingWorkInAnotherHomeReachesItsSession` and the suite `migrations` in `difftest`.
 - **Cost:** such a fill is subject to the limits of one transaction. A migration that adds and drops a constraint is staged, so it needs the homes of the table.
+
+## `TRUNCATE` and `DROP TABLE` after the new column (open)
+
+- **Tried** in commit e2126dbd: fill the table first, as before `DROP COLUMN`. `currval` and the later keys then match PostgreSQL in `difftest`.
+- **Why it failed:** With rows of 200 bytes, `ADD COLUMN number serial; TRUNCATE` took 5.3 s instead of 0.08 s on 100,000 rows. On 400,000 it got 54000 instead of committing in 0.4 s. That is worse than a sequence with fewer gaps.
+- **Considered, not built:** Drawing in steps at `COMMIT`, as part of a `DroppedValidation`. A later `INSERT` or `setval` of the transaction must follow those draws, so a truncation with a reload would still have the limits of one transaction.
