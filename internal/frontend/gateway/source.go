@@ -286,7 +286,7 @@ func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shar
 		} else if err != nil {
 			return page, err
 		}
-		if page.Status == shard.ReadTooOld && (request.Mode == shard.ReadWithoutWaiting || src.snapshot.isFixed) {
+		if page.Status == shard.ReadTooOld && src.snapshot != nil && (request.Mode == shard.ReadWithoutWaiting || src.snapshot.isFixed) {
 			page = s.readFromReplicas(owner, request, page)
 		}
 		switch page.Status {
@@ -294,7 +294,11 @@ func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shar
 			src.newest = txn.MaxPosition(src.newest, page.Position)
 			return page, nil
 		case shard.ReadTooOld:
-			return page, src.snapshot.replaceTooOld(page.Position)
+			if src.snapshot != nil {
+				return page, src.snapshot.replaceTooOld(page.Position)
+			}
+			// Without a snapshot, request.Position is only a lower bound, so the owner's frontier replaces it.
+			request.Position = txn.MaxPosition(request.Position, page.Position)
 		case shard.ReadBehind:
 			if hadReachedRead {
 				owner = g.replaceLaggingOwner(owner, request)

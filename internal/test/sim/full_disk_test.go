@@ -24,3 +24,10 @@ func TestFullDiskLosesNothingAcknowledged(t *testing.T) {
 		require.Positive(t, summary.FullDiskCount)
 	})
 }
+
+// In this schedule a write checks its keys against a quarantined bulk write, at an owner that has no version at the gateway's frontier.
+func TestQuarantineCheckSurvivesAnOwnerWithOnlyNewerVersions(t *testing.T) {
+	t.Parallel()
+	_, err := sim.Run(deriveFullDiskOptions(1700272))
+	require.NoError(t, err)
+}
