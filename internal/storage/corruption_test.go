@@ -66,3 +66,30 @@ func TestCorruptionFoundByAWatcherFailsTheNextCheckpoint(t *testing.T) {
 	}))
 	require.ErrorIs(t, store.WriteCheckpoint(Checkpoint{}), ErrCorrupt)
 }
+
+func TestVerificationFindsDamageUnderCachedBlocks(t *testing.T) {
+	for subdirectory, suffix := range map[string]string{RowsDirectory: ".sst", personalDirectory: ".values"} {
+		fs, _ := createCheckpoint(t)
+		store := openReplaceable(t, fs)
+		require.NoError(t, store.VerifyFiles(t.Context()))
+		store.ReportDamage()
+		names, err := fs.List(fs.PathJoin(testDirectory, subdirectory))
+		require.NoError(t, err)
+		for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, suffix) }) {
+			file, err := fs.OpenReadWrite(fs.PathJoin(testDirectory, subdirectory, name), vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, err = file.WriteAt([]byte("damage"), 0)
+			require.NoError(t, errors.Join(err, file.Close()))
+		}
+
+		require.True(t, isCorruption(store.VerifyFiles(t.Context())), subdirectory)
+		require.False(t, store.IsCorrupt(), subdirectory)
+		store.ReportDamage()
+		require.ErrorIs(t, store.WriteCheckpoint(Checkpoint{}), ErrCorrupt, subdirectory)
+
+		require.NoError(t, store.Reset())
+		store.ReportDamage()
+		require.False(t, store.IsCorrupt(), subdirectory)
+		require.NoError(t, errors.Join(store.VerifyFiles(t.Context()), store.Close()))
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,6 +71,8 @@ type Store struct {
 	// cachedRows holds no personal value, only their locations.
 	cachedRows  *rangecache.Cache
 	cacheShares cacheShares
+	// damage is what the last ReplaceableStore.VerifyFiles has found, or nil.
+	damage atomic.Pointer[error]
 
 	checkpointMutex  sync.Mutex
 	checkpointNumber uint64

@@ -31,7 +31,7 @@ func (c *custody) findBarrier(keyID filecipher.KeyID, epoch uint64) txn.Seal {
 
 func (m *machine) advanceDestruction(c *custody) {
 	_, record := m.findCurrentRecord(c.owner)
-	if record == nil || m.now-c.renewedAt < suspicionTimeout {
+	if c.hasReadAllValues = false; record == nil || m.now-c.renewedAt < suspicionTimeout {
 		return
 	}
 	for _, p := range c.peers {
@@ -42,8 +42,13 @@ func (m *machine) advanceDestruction(c *custody) {
 	isOwnerAbsent := m.isLeaseExpired(c) && m.haveAllReplied(c.peers, func(r *reply) bool { return r.KeyID == record.ID && r.IsCurrent && r.IsLeaseExpired })
 	// Reading all values takes long, so it starts early, but not for a mere restart.
 	isDestroyable := record.Key != nil && record.IsExternal && !record.IsRetained && m.now-c.renewedAt >= m.Deadline.GetKeyDestructionAge()/3
-	// Corruption that it finds stops this node until another repairs it, so it does not start in vain.
-	if isDestroyable && m.haveAllReplied(c.peers, func(*reply) bool { return true }) && m.Replica.HasReadAllValues(c.renewedAt) && isOwnerAbsent && m.advanceVerification(c, record) {
+	if isDestroyable && m.haveAllReplied(c.peers, func(*reply) bool { return true }) {
+		// A repair stops this node, so the other sibling must be able to serve, and to supply every row.
+		if c.hasReadAllValues = m.Replica.HasReadAllValues(c.renewedAt); !c.hasReadAllValues && c.peers[0].reply.HasReadAllValues {
+			m.Replica.StartDamageRepair()
+		}
+	}
+	if c.hasReadAllValues && isOwnerAbsent && m.advanceVerification(c, record) {
 		m.destroyKey(c, record.ID, record.Epoch)
 	}
 	for _, p := range c.peers {
@@ -99,8 +104,9 @@ func (m *machine) answerSibling(c *custody, sender *peer, r *request) reply {
 		m.destroyKey(c, r.KeyID, r.Epoch)
 	}
 	answer := m.describeRecord(r)
-	answer.IsLeaseExpired, answer.Barrier = isLeaseExpired, c.findBarrier(r.KeyID, r.Epoch)
-	answer.IsVerified = answer.State == keyStored && answer.Barrier != (txn.Seal{}) && r.Barrier != (txn.Seal{}) && m.Replica.HasAllValues(txn.MaxSeal(answer.Barrier, r.Barrier))
+	answer.IsLeaseExpired, answer.HasReadAllValues, answer.Barrier = isLeaseExpired, c.hasReadAllValues, c.findBarrier(r.KeyID, r.Epoch)
+	answer.IsVerified = answer.State == keyStored && c.hasReadAllValues && answer.Barrier != (txn.Seal{}) && r.Barrier != (txn.Seal{}) &&
+		m.Replica.HasAllValues(txn.MaxSeal(answer.Barrier, r.Barrier))
 	return answer
 }
 

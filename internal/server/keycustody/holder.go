@@ -22,6 +22,8 @@ type custody struct {
 	fence uint64
 	// verification is nil unless this sibling is about to destroy the key.
 	verification *verification
+	// hasReadAllValues is reply.HasReadAllValues.
+	hasReadAllValues bool
 }
 
 // newCustody assumes that an earlier process has just granted a lease and set a fence, so neither needs to be stored.

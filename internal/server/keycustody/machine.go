@@ -39,6 +39,8 @@ type Replica interface {
 	// HasReadAllValues reports whether the node has read all its stored values without an error, after the first call with since or a
 	// later time. Otherwise it starts to.
 	HasReadAllValues(since time.Duration) bool
+	// StartDamageRepair makes the node stop serving until it has repaired the damage that those reads have found, if any.
+	StartDamageRepair()
 }
 
 // Config is what an Agent needs from its virtual node.

@@ -229,3 +229,14 @@ func TestLastZoneDoesNotSearchForCorruption(t *testing.T) {
 	c.runFor(testDeadline)
 	require.False(t, a.hasScanned)
 }
+
+func TestDamagedSiblingStopsForARepairOnlyIfTheOtherIsIntact(t *testing.T) {
+	c, owner, a, b := startTestCluster(t)
+	owner.machine, a.isCorrupt, b.isCorrupt = nil, true, true
+	c.runFor(testDeadline)
+	require.False(t, a.isRepairing || b.isRepairing)
+	b.isCorrupt = false
+	c.runFor(testDeadline)
+	require.True(t, a.isRepairing)
+	require.Equal(t, 5, c.countKeyCopies(owner))
+}

@@ -32,8 +32,8 @@ type testNode struct {
 
 	valueCount int
 	// wipedCount is the valueCount that a wipe has taken.
-	wipedCount                                                                 int
-	isPaused, isLagging, isCorrupt, hasScanned, hasPlainFiles, hasRetiredFiles bool
+	wipedCount                                                                              int
+	isPaused, isLagging, isCorrupt, hasScanned, isRepairing, hasPlainFiles, hasRetiredFiles bool
 }
 
 // testCluster has two regions of three nodes. Only the first has data.
@@ -97,6 +97,8 @@ func (n *testNode) HasReadAllValues(time.Duration) bool {
 	n.hasScanned = true
 	return !n.isCorrupt
 }
+
+func (n *testNode) StartDamageRepair() { n.isRepairing = n.isCorrupt }
 
 func (n *testNode) HasAllValues(barrier txn.Seal) bool {
 	return n.hasKey() && n.valueCount >= max(int(barrier.Time), n.wipedCount) || n.cluster.skipsVerification

@@ -64,6 +64,8 @@ type reply struct {
 
 	// These fields answer a sibling.
 	IsLeaseExpired bool `json:"lease_expired,omitempty"`
+	// HasReadAllValues is the last result of Replica.HasReadAllValues.
+	HasReadAllValues bool `json:"has_read_all_values,omitempty"`
 	// Barrier is set if this sibling has fenced the request's key and epoch. IsVerified then means that it has every value
 	// through both barriers.
 	Barrier    txn.Seal `json:"barrier,omitzero"`

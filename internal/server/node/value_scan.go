@@ -6,47 +6,40 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
-	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/storage"
 )
 
-const (
-	valueScanPollInterval = 500 * time.Millisecond
-	valueScanPageRowCount = 1024
-)
+const valueScanPollInterval = 500 * time.Millisecond
 
-// valueScan holds arguments of HasReadAllValues: the highest, and the highest that preceded a complete scan.
+// valueScan holds arguments of HasReadAllValues: the highest since the last failed scan, and the highest that preceded a complete scan.
 type valueScan struct{ requested, completed atomic.Int64 }
 
 // HasReadAllValues implements keycustody.Replica.
 func (n *node) HasReadAllValues(since time.Duration) bool {
 	n.valueScan.requested.Store(max(n.valueScan.requested.Load(), int64(since)))
-	return n.valueScan.completed.Load() >= int64(since)
+	return n.valueScan.completed.Load() >= int64(since) && n.executor.IsCaughtUp() && !n.store.IsCorrupt()
 }
 
-// scanValuesOnRequest runs until ctx ends. The store starts the repair of any corruption that a scan finds.
+// StartDamageRepair implements keycustody.Replica.
+func (n *node) StartDamageRepair() {
+	if n.isAssembled.Load() {
+		n.store.ReportDamage()
+	}
+}
+
+// scanValuesOnRequest runs until ctx ends.
 func (n *node) scanValuesOnRequest(ctx context.Context) error {
 	for clock.SleepUnlessDone(ctx, valueScanPollInterval) {
-		if requested := n.valueScan.requested.Load(); requested > n.valueScan.completed.Load() && n.executor.IsCaughtUp() && n.readAllValues(ctx) == nil {
+		requested := n.valueScan.requested.Load()
+		if requested <= n.valueScan.completed.Load() || !n.executor.IsCaughtUp() || n.store.IsCorrupt() {
+			continue
+		}
+		if err := n.store.VerifyFiles(ctx); err == nil {
 			n.valueScan.completed.Store(requested)
+		} else if ctx.Err() == nil {
+			n.logger.Error("cannot read all rows, so the key of an absent node is kept; this node repairs its files only if the other running zone is intact", "error", err)
+			clock.SleepUnlessDone(ctx, n.getPurgeDeadline().GetKeyDestructionAge()/6)
+			n.valueScan.requested.Store(0)
 		}
 	}
 	return nil
-}
-
-// readAllValues includes the rows of other homes, since a node can supply its values only as part of an intact snapshot.
-func (n *node) readAllValues(ctx context.Context) error {
-	for span := (txn.Span{Start: txn.NewKey(0, 0), End: txn.NewKey(txn.Global, 0)}); !span.IsEmpty() && ctx.Err() == nil; {
-		rowCount, nextStart := 0, span.End
-		if err := n.store.Scan(span, false, true, func(stored storage.KeyVersion) bool {
-			if rowCount++; rowCount == valueScanPageRowCount {
-				nextStart = stored.Key.GetSuccessor()
-			}
-			return rowCount < valueScanPageRowCount
-		}); err != nil {
-			return err
-		}
-		span.Start = nextStart
-	}
-	return ctx.Err()
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -175,6 +176,23 @@ func TestNodeRestartsWhileItsLinkToOneZoneIsCut(t *testing.T) {
 	}
 }
 
+// overwriteFiles damages the files of a running node that match pattern, in place.
+func (c purgeCluster) overwriteFiles(selector, pattern string) {
+	paths, err := filepath.Glob(filepath.Join(c.GetNode(selector).DataDirectory, pattern))
+	require.NoError(c.t, err)
+	for _, path := range paths {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		require.NoError(c.t, err)
+		info, err := file.Stat()
+		require.NoError(c.t, err)
+		_, err = file.Write(bytes.Repeat([]byte{0xFF}, int(info.Size())))
+		require.NoError(c.t, errors.Join(err, file.Close()))
+	}
+}
+
 func TestKeyOutlastsUnreadCorruptionInBothOtherZones(t *testing.T) {
 	t.Parallel()
 	c := startKeyCluster(t, devcluster.Settings{})
@@ -182,15 +200,36 @@ func TestKeyOutlastsUnreadCorruptionInBothOtherZones(t *testing.T) {
 	keyID := c.readKeyID("eu-c")
 	waitForCheckpoints(t, c.Cluster, 2)
 	for _, zone := range euZones[:2] {
-		paths, err := filepath.Glob(filepath.Join(c.GetNode(zone).DataDirectory, "personal", "*.values"))
-		require.NoError(t, err)
-		for _, path := range paths {
-			content, err := os.ReadFile(path)
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(path, bytes.Repeat([]byte{0xFF}, len(content)), 0o600))
-		}
+		c.overwriteFiles(zone, "personal/*.values")
 	}
 	applyFault(t, c.Kill, "eu-c")
 	time.Sleep(keyPurgeDeadline)
 	require.Len(t, c.listKeyHolders(keyID), 5)
+	// The scans have stopped neither zone.
+	for _, zone := range euZones[:2] {
+		waitUntilHealthy(t, c.GetNode(zone))
+	}
+}
+
+func TestZoneRepairsItsDamageBeforeAKeyIsDestroyed(t *testing.T) {
+	t.Parallel()
+	for name, pattern := range map[string]string{"values": "personal/*.values", "rows": "rows/*.sst"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startKeyCluster(t, devcluster.Settings{})
+			c.insertPerson(1, euZones...)
+			keyID := c.readKeyID("eu-c")
+			waitForCheckpoints(t, c.Cluster, 2)
+			applyFault(t, c.Kill, "eu-c")
+			c.overwriteFiles("eu-a", pattern)
+			waitUntil(t, "the key of eu-c is destroyed", func() bool { return len(c.listKeyHolders(keyID)) == 0 })
+
+			applyFault(t, c.Kill, "eu-a")
+			applyFault(t, c.Kill, "eu-b")
+			applyFault(t, c.Start, "eu-a")
+			applyFault(t, c.Start, "eu-c")
+			waitUntilHealthy(t, c.GetNode("eu-c"))
+			connect(t, c.Cluster, "eu-c").requireRows("canary-1-name", "SELECT name FROM people WHERE home = 'eu' AND id = 1")
+		})
+	}
 }
