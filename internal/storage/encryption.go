@@ -44,6 +44,9 @@ func (s *ReplaceableStore) CanAcceptValueLoss() bool {
 	return store != nil && store.personal.HasAbandonedValues()
 }
 
+// HasAcceptedValueLoss reports whether AcceptValueLoss has been called. It may run concurrently with any method.
+func (s *ReplaceableStore) HasAcceptedValueLoss() bool { return s.hasAcceptedValueLoss.Load() }
+
 // AcceptValueLoss makes those rows a checkpoint again, which lacks their personal values. CanAcceptValueLoss must hold.
 func (s *ReplaceableStore) AcceptValueLoss() error {
 	if s.hasAcceptedValueLoss.Store(true); !s.IsCorrupt() {

@@ -170,3 +170,12 @@ func (l *Log) FindFirstPersonalSequence() uint64 {
 	}
 	return l.truncatedSequence + 1
 }
+
+// FindLastPurgedSequence returns the last retained batch that had a personal section which is now purged, or 0.
+func (l *Log) FindLastPurgedSequence() uint64 {
+	index := l.group.FindLastPurgedSection()
+	if count := sort.Search(len(l.positions), func(i int) bool { return l.positions[i].index > index }); count > 0 {
+		return l.positions[count-1].lastSequence
+	}
+	return 0
+}

@@ -53,6 +53,8 @@ type ReplicaExtent struct {
 	IsSynced bool
 	// FirstPersonalSequence is batchlog.Log.FindFirstPersonalSequence.
 	FirstPersonalSequence uint64
+	// LastPurgedSequence is batchlog.Log.FindLastPurgedSequence.
+	LastPurgedSequence uint64
 	// CanPad is set if PadLog has an effect.
 	CanPad bool
 	// Checkpoints has the last batch in the checkpoint of each executor of the region. It is nil for a cross-region group.
@@ -74,7 +76,7 @@ func (r *Runner) ListExtents() (extents []ReplicaExtent, _ error) {
 		extent := ReplicaExtent{
 			ReplicaStatus: status, Voters: replica.voters, AppendedSeal: replica.log.GetHighestAppendedSeal(),
 			LastBatches: lastBatches, IsSynced: replica.log.IsSynced(), ForkedSources: replica.forkedSources,
-			FirstPersonalSequence: replica.log.FindFirstPersonalSequence(),
+			FirstPersonalSequence: replica.log.FindFirstPersonalSequence(), LastPurgedSequence: replica.log.FindLastPurgedSequence(),
 		}
 		if replica.mayPad() {
 			if _, extent.CanPad, err = replica.log.FindPaddableTail(); err != nil {

@@ -107,3 +107,13 @@ func (s *Store) trackRemoval(job *Job) {
 
 // GetPurgedIndex returns the entry through which personal sections are no longer read from the files.
 func (g *Group) GetPurgedIndex() uint64 { return g.log.purgedIndex }
+
+// FindLastPurgedSection returns the last retained entry whose personal section PurgePersonal has dropped, or 0.
+func (g *Group) FindLastPurgedSection() uint64 {
+	for index := min(g.log.purgedIndex, g.log.getLastIndex()); index > g.log.snapshot.Index; index-- {
+		if g.log.getRecord(index).personalOffset != 0 {
+			return index
+		}
+	}
+	return 0
+}

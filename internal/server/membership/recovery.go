@@ -57,6 +57,8 @@ type ReplicaReport struct {
 	CommittedSequence uint64 `json:"committed_sequence"`
 	// FirstPersonalSequence is the first of them that has its personal sections.
 	FirstPersonalSequence uint64 `json:"first_personal_sequence"`
+	// LastPurgedSequence is the last of them that had a personal section and has lost it, or 0.
+	LastPurgedSequence uint64 `json:"last_purged_sequence"`
 	// End is the seal of the last batch, committed or not. LastBatches ends with that batch, and is not empty.
 	End         txn.Seal           `json:"end"`
 	LastBatches []batchlog.BatchID `json:"last_batches"`
@@ -86,6 +88,8 @@ type ExecutorReport struct {
 	HasValues bool `json:"has_values"`
 	// CanAcceptValueLoss is set if it has rows whose personal values it deleted after the destruction of their key.
 	CanAcceptValueLoss bool `json:"can_accept_value_loss"`
+	// HasAcceptedValueLoss is set once it continues from those rows. It then replays batches whose personal sections are purged.
+	HasAcceptedValueLoss bool `json:"has_accepted_value_loss"`
 }
 
 // StreamReport is an executor.StreamProgress.

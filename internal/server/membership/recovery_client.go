@@ -108,8 +108,15 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan *RecoveryPlan, checkPla
 	if plan, err = c.waitForPlan(ctx, plan.Regions, plan.participants); err != nil {
 		return err
 	}
-	if err := checkPlan(plan); err != nil || len(plan.rebuilds) == 0 {
+	if err := checkPlan(plan); err != nil {
 		return err
+	}
+	if len(plan.rebuilds) == 0 {
+		// A node learns that it needs a snapshot only when its replay reaches a purged batch.
+		if waiting := plan.selectExecutors(func(e ExecutorReport) bool { return slices.Contains(plan.Regions, e.Region) && !e.IsReady }); len(waiting) > 0 {
+			return fmt.Errorf("the logs have resumed, but %s has not caught up; repeat the command if its log says that it needs a snapshot", waiting[0].Node)
+		}
+		return nil
 	}
 	return c.applyRebuilds(ctx, plan)
 }

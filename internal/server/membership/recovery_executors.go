@@ -20,8 +20,8 @@ func (p *RecoveryPlan) getProgress(e ExecutorReport, log ReplicaReport) StreamRe
 	return e.Streams[index]
 }
 
-// markTruncatedExecutors sets NeedsSnapshot if an executor's region has dropped its next batch of some stream. The executor
-// reports that only once a leader has verified its checkpoint.
+// markTruncatedExecutors sets NeedsSnapshot if an executor's region has dropped its next batch of some stream, or a later
+// personal section. The executor reports that only once a leader has verified its checkpoint.
 func (p *RecoveryPlan) markTruncatedExecutors() {
 	for i := range p.executors {
 		e := &p.executors[i]
@@ -30,7 +30,9 @@ func (p *RecoveryPlan) markTruncatedExecutors() {
 			for j := range p.replicas {
 				if log := &p.replicas[j]; !log.IsCrossRegion && log.Region == e.Region && log.Home == progress.Home && log.Partition == progress.Partition &&
 					log.CommittedSequence > progress.Sequence {
-					isCommitted, isHeld = true, isHeld || log.FirstSequence <= progress.Sequence+1
+					// The report of an executor that follows a working log may be older than its last checkpoint.
+					isPurged := log.LastPurgedSequence > progress.Sequence && (!e.IsReady || !log.HasLeader) && !e.CanAcceptValueLoss && !e.HasAcceptedValueLoss
+					isCommitted, isHeld = true, isHeld || log.FirstSequence <= progress.Sequence+1 && !isPurged
 				}
 			}
 			e.NeedsSnapshot = e.NeedsSnapshot || isCommitted && !isHeld

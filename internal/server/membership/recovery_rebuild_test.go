@@ -63,3 +63,23 @@ func TestRecoveryPlanFindsTheCheckpointsThatALogHasTruncated(t *testing.T) {
 		require.Equal(t, isLost, len(buildPlanForEU(reports...).Obstacles) > 0)
 	}
 }
+
+func TestRecoveryPlanFindsTheCheckpointsThatNeedAPurgedSection(t *testing.T) {
+	for name, test := range map[string]struct {
+		sequence                              uint64
+		isReady, hasAcceptedValueLoss, isLost bool
+	}{
+		"before the section": {sequence: 49, isLost: true},
+		"at the section":     {sequence: 50},
+		"outdated report":    {sequence: 49, isReady: true},
+		"accepted loss":      {sequence: 49, hasAcceptedValueLoss: true},
+	} {
+		reports := listReportsWithLostCheckpoints()[:3]
+		for _, report := range reports {
+			report.Replicas[0].LastPurgedSequence = 50
+		}
+		e := &reports[2].Executors[0]
+		e.NeedsSnapshot, e.Streams[0].Sequence, e.IsReady, e.HasAcceptedValueLoss = false, test.sequence, test.isReady, test.hasAcceptedValueLoss
+		require.Equal(t, test.isLost, len(buildPlanForEU(reports...).Obstacles) > 0, name)
+	}
+}

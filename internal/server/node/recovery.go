@@ -48,7 +48,7 @@ func (n *node) buildReplicaReport(extent *logserver.ReplicaExtent) membership.Re
 		IsCrossRegion: extent.IsCrossRegion, IsRejoining: extent.IsRejoining(true), HasLeader: extent.Leader != 0,
 		LastTerm: extent.LastTerm, LastIndex: extent.LastIndex, IsSynced: extent.IsSynced, FirstSequence: extent.FirstSequence, CommittedSequence: extent.LastSequence,
 		End: extent.AppendedSeal, LastBatches: extent.LastBatches, Checkpoints: map[string]uint64{}, ForkedSources: extent.ForkedSources, CanPad: extent.CanPad,
-		FirstPersonalSequence: extent.FirstPersonalSequence,
+		FirstPersonalSequence: extent.FirstPersonalSequence, LastPurgedSequence: extent.LastPurgedSequence,
 	}
 	for _, id := range extent.Voters {
 		report.Voters = append(report.Voters, n.host.directory.GetHost(id).Name)
@@ -69,6 +69,7 @@ func (n *node) buildExecutorReport() membership.ExecutorReport {
 	hasValues, err := n.store.HasValueFiles()
 	report.ZoneNodes, report.HasValues, report.IsRebuilding = n.topology.ListZoneNodes(location.Region, location.Zone), hasValues || err != nil, n.executor.IsRebuilding()
 	report.CanAcceptValueLoss = n.store.CanAcceptValueLoss() || n.executor.IsAcceptingValueLoss()
+	report.HasAcceptedValueLoss = n.store.HasAcceptedValueLoss()
 	n.executor.View(func(x *executor.Executor) {
 		report.NeedsSnapshot, report.IsReady = x.GetSnapshotRole() == snapshot.Receiver, x.IsReady()
 		for _, progress := range x.ListStreamProgress() {

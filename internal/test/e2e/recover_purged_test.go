@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+// loseTwoZonesAfterAPurge leaves only eu-c, whose log has purged the personal sections of update. eu-c-2 was down for that.
+func loseTwoZonesAfterAPurge(t *testing.T, regions []string, update string) *devtest.Cluster {
+	// Capture disables the encryption, so that eu-c-2 keeps its values.
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
+		Regions: regions, NodesPerZone: 2, PurgeDeadline: 10 * time.Second, LogRetention: time.Hour, Capture: true,
+	}})
+	session := connect(t, cluster, "eu-a-1")
+	session.query("CREATE TABLE riders (home region, id int, name personal.text, state text, PRIMARY KEY (home, id))")
+	session.query("INSERT INTO riders SELECT 'eu', id, 'old' FROM generate_series(1, 20) id")
+	session.requireRows("20", "SELECT count(*) FROM riders WHERE home = 'eu'")
+	waitForCheckpoints(t, cluster, 2)
+	applyFault(t, cluster.Kill, "eu-c-2")
+	session.query(update)
+	connect(t, cluster, "eu-c-1").requireRows("20", "SELECT count(*) FROM riders WHERE home = 'eu' AND state = 'updated'")
+	updatedAt := time.Now()
+	waitUntil(t, "eu-c-1 has purged the update", func() bool {
+		node := cluster.GetNode("eu-c-1")
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "personal-log", "*.log"))
+		return err == nil && len(paths) == 0 && readMetric(t, node, "domicile_purged_through_timestamp_seconds") > float64(updatedAt.Unix()+1)
+	})
+	applyFault(t, cluster.Wipe, "eu-a")
+	applyFault(t, cluster.Wipe, "eu-b")
+	applyFault(t, cluster.Start, "eu")
+	return cluster
+}
+
+const updateRiderNames = "UPDATE riders SET name = 'new', state = 'updated' WHERE home = 'eu'"
+
+func TestRecoverRebuildsANodeThatNeedsAPurgedSection(t *testing.T) {
+	t.Parallel()
+	cluster := loseTwoZonesAfterAPurge(t, []string{"eu", "us"}, updateRiderNames)
+	recoverOnceReady(t, cluster, "It loses the personal values that are in none of its own files")
+	connect(t, cluster, "eu-b-1").requireRows("20", "SELECT count(*) FROM riders WHERE home = 'eu' AND state = 'updated'")
+}
+
+func TestRecoverRefusesASingleRegionThatNeedsAPurgedSection(t *testing.T) {
+	t.Parallel()
+	cluster := loseTwoZonesAfterAPurge(t, []string{"eu"}, updateRiderNames)
+	waitUntil(t, "recover refuses", func() bool {
+		output, err := runOperatorCommand(t, cluster, "recover", "eu")
+		require.Error(t, err, output)
+		return strings.Contains(output, "No running node has a usable checkpoint of the rows of")
+	})
+}
+
+func TestRecoverReplaysPurgedBatchesThatHadNoPersonalSection(t *testing.T) {
+	t.Parallel()
+	cluster := loseTwoZonesAfterAPurge(t, []string{"eu"}, "UPDATE riders SET state = 'updated' WHERE home = 'eu'")
+	recoverOnceReady(t, cluster, "is on eu-c-1")
+	connect(t, cluster, "eu-b-1").requireRows("20", "SELECT count(*) FROM riders WHERE home = 'eu' AND state = 'updated' AND name = 'old'")
+}
