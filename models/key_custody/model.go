@@ -46,8 +46,8 @@ func findViolation(s *state) string {
 	switch {
 	case !s.isDecryptable() && s.destroyedEpoch == 0:
 		return lostKey
-	// A disk fault may take the last copy of a key whose destruction the owner's return has interrupted.
-	case s.isCommitted && copyCount < 2 && (s.diskFaultCount == 0 || s.isDecryptable() && !s.wasKeyMissing):
+	// Two disk faults may take the last copies of a key whose destruction the owner's return has interrupted.
+	case s.isCommitted && copyCount < 2 && (s.diskFaultCount <= 1 || s.isDecryptable() && !s.wasKeyMissing):
 		return lostCopy
 	default:
 		return ""

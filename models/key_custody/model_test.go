@@ -22,8 +22,13 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	t.Parallel()
 	for planted, expected := range violationByMutation {
 		m := model{epochLimit: 2, mutation: planted}
-		if expected == lostKey {
+		switch planted {
+		case withoutForeignHolder:
 			m.diskFaultLimit = 2
+		case withoutConfirmation, withoutEpochs:
+			m.diskFaultLimit = 1
+		case withReusedFence:
+			m.diskFaultLimit, m.epochLimit = 1, 3
 		}
 		require.Contains(t, m.exploreStates().Violations, expected, planted)
 	}

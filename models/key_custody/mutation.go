@@ -14,6 +14,7 @@ const (
 	withoutPeerCheck       mutation = "no-peer-verification"
 	withStaleTombstone     mutation = "stale-tombstone"
 	withStaleDestruction   mutation = "stale-destruction"
+	withoutConfirmation    mutation = "no-confirmation"
 )
 
 // violationByMutation holds the violation that each rule prevents.
@@ -28,4 +29,5 @@ var violationByMutation = map[mutation]string{
 	withoutPeerCheck:       lostCopy,
 	withStaleTombstone:     lostCopy,
 	withStaleDestruction:   lostCopy,
+	withoutConfirmation:    lostCopy,
 }

@@ -64,7 +64,7 @@ func (m *model) tryHolderSteps(s *state, holder int, tryStep stepper) {
 func (m *model) trySiblingSteps(s *state, index int, tryStep stepper) {
 	r, self, peer := s.records[index], s.siblings[index], s.siblings[1-index]
 	tryStep("restart", true, func(next *state) {
-		next.siblings[index] = sibling{isFenced: m.mutation != withoutFenceAtStart, hasValue: self.hasValue, hasLostValue: self.hasLostValue}
+		next.siblings[index] = sibling{isFenced: m.mutation != withoutFenceAtStart, doubtedEpoch: self.doubtedEpoch, hasValue: self.hasValue, hasLostValue: self.hasLostValue}
 	})
 	tryStep("answer the fence of", s.process.hasKey && self.isFenced && self.answerEpoch == 0 && int(s.epoch) < m.epochLimit, func(next *state) {
 		if m.mutation != withoutEpochs {
@@ -72,7 +72,11 @@ func (m *model) trySiblingSteps(s *state, index int, tryStep stepper) {
 		}
 		next.siblings[index].answerEpoch = next.epoch
 	})
-	tryStep("admit the owner at", r.state == keyStored && self.answerEpoch >= r.epoch, func(next *state) {
+	isConfirmed := self.doubtedEpoch == 0 || m.mutation == withoutConfirmation
+	for holder, other := range s.records {
+		isConfirmed = isConfirmed || holder != index && other.state == keyStored && other.epoch > self.doubtedEpoch
+	}
+	tryStep("admit the owner at", r.state == keyStored && self.answerEpoch >= r.epoch && isConfirmed, func(next *state) {
 		next.records[index].epoch, next.siblings[index] = self.answerEpoch, sibling{hasValue: self.hasValue, hasLostValue: self.hasLostValue}
 	})
 	tryStep("repeat the answer to", s.process.hasKey && self.answerEpoch != 0, func(next *state) { next.siblings[index].answerEpoch = s.epoch })
@@ -88,7 +92,7 @@ func (m *model) trySiblingSteps(s *state, index int, tryStep stepper) {
 	tryStep("fence at", r.state == keyStored && !s.hasLocalKey && !self.hasLostValue, func(next *state) {
 		fenced := &next.siblings[index]
 		fenced.isFenced, fenced.verification = self.isFenced || m.mutation != withoutFence, verification{epoch: r.epoch, coversValue: self.hasValue}
-		if m.mutation != withReusedFence {
+		if fenced.doubtedEpoch = r.epoch; m.mutation != withReusedFence {
 			fenced.answerEpoch = 0
 		}
 	})

@@ -31,6 +31,8 @@ type sibling struct {
 	// answerEpoch is that of the owner's answer to the fence, which may arrive at any later time, or 0.
 	answerEpoch  uint8
 	verification verification
+	// doubtedEpoch is the last that it has verified since it admitted the owner, or 0. It is on disk.
+	doubtedEpoch uint8
 	// hasLostValue is set if a disk fault has taken the value.
 	hasValue, hasLostValue bool
 }

@@ -76,6 +76,7 @@ func (m *machine) advanceVerification(c *custody, record *heldKey) bool {
 		// The fence takes effect only after this call, so the barrier has to wait for the next.
 		c.verification = &verification{keyID: record.ID, epoch: record.Epoch}
 		m.setFence(c)
+		record.DoubtedEpoch, m.isDirty = record.Epoch, true
 		return false
 	}
 	if v.barrier == (txn.Seal{}) {

@@ -131,7 +131,11 @@ func (m *machine) answerOwner(c *custody, r *request) reply {
 	if record := m.findRecord(r.Owner, r.KeyID); record != nil && record.Key != nil {
 		m.updateRecord(*record, r.Epoch, r.IsExternal)
 	} else if r.Key != nil && filecipher.Key(*r.Key).GetID() == r.KeyID && (record == nil || r.Epoch > record.Epoch) {
-		m.storeRecord(heldKey{Owner: r.Owner, ID: r.KeyID, Epoch: r.Epoch, Key: r.Key, IsExternal: r.IsExternal, IsRetained: record == nil && r.IsExternal && m.file.HasRecovered})
+		deposit := heldKey{Owner: r.Owner, ID: r.KeyID, Epoch: r.Epoch, Key: r.Key, IsExternal: r.IsExternal, IsRetained: record == nil && r.IsExternal && m.file.HasRecovered}
+		if record != nil {
+			deposit.DoubtedEpoch = record.Epoch
+		}
+		m.storeRecord(deposit)
 	}
 	answer := m.describeRecord(r)
 	// An owner that reaches only foreign holders learns of no erasure, so it must not keep its key alive through them.
@@ -143,7 +147,11 @@ func (m *machine) answerOwner(c *custody, r *request) reply {
 		answer.Key = m.findRecord(r.Owner, r.KeyID).Key
 	}
 	if c.isSibling && answer.RenewsLease && answer.IsCurrent && r.Epoch == answer.Epoch && (c.fence == 0 || c.fence == r.AnsweredFence) {
-		c.fence, answer.AdmitsSender = 0, true
+		// New values must not depend on a key that only this node stores, since one lost disk would then take both copies.
+		if record := *m.findRecord(r.Owner, r.KeyID); record.DoubtedEpoch == 0 || r.ConfirmedEpoch > record.DoubtedEpoch {
+			c.fence, answer.AdmitsSender, record.DoubtedEpoch = 0, true, 0
+			m.storeRecord(record)
+		}
 	}
 	if c.isSibling && r.NeedsKey && m.key != nil {
 		// The sibling has restarted, and waits for an answer to its fence.

@@ -57,6 +57,8 @@ type heldKey struct {
 	Key *keyBytes `json:"key,omitempty"`
 	// IsExternal means that the owner has deleted its ownKey.LocalCopy.
 	IsExternal bool `json:"external,omitempty"`
+	// DoubtedEpoch is an epoch at which the other holders may have destroyed the key, or 0. A sibling keeps it until it admits the owner.
+	DoubtedEpoch uint64 `json:"doubted_epoch,omitempty"`
 	// IsRetained means that a recovery has given the owner up, so that its files may have values that no barrier covers.
 	IsRetained bool `json:"retained,omitempty"`
 }

@@ -240,3 +240,37 @@ func TestDamagedSiblingStopsForARepairOnlyIfTheOtherIsIntact(t *testing.T) {
 	require.True(t, a.isRepairing)
 	require.Equal(t, 5, c.countKeyCopies(owner))
 }
+
+func TestOwnerThatInterruptsADestructionWaitsForASecondHolder(t *testing.T) {
+	c, owner, a, b := startTestCluster(t)
+	keyID := owner.file.Own.ID
+	owner.machine = nil
+	for c.countKeyCopies(owner) == 5 {
+		c.runFor(tickInterval)
+	}
+	if a.machine.findRecord(1, keyID).Key != nil {
+		a, b = b, a
+	}
+	c.setCut(b, true, c.nodes[1:]...)
+	c.runFor(3 * time.Second)
+	require.Equal(t, 1, c.countKeyCopies(owner))
+
+	c.setCut(owner, true, a, c.nodes[3], c.nodes[4], c.nodes[5])
+	b.startProcess()
+	owner.startProcess()
+	c.runFor(5 * time.Second)
+	require.True(t, owner.hasKey())
+	require.False(t, c.canReplicate(owner, b))
+
+	c.setCut(owner, false, c.nodes[3])
+	c.runFor(3 * time.Second)
+	require.True(t, c.canReplicate(owner, b))
+	require.Equal(t, 2, c.countKeyCopies(owner))
+
+	// Later starts need only the sibling again.
+	c.setCut(owner, true, c.nodes[3])
+	b.startProcess()
+	owner.startProcess()
+	c.runFor(3 * time.Second)
+	require.True(t, c.canReplicate(owner, b))
+}

@@ -66,13 +66,23 @@ func (m *machine) advanceOwnership(hasPlainFiles bool) {
 	for _, p := range m.holders {
 		r := request{
 			header: header{Owner: m.Self, KeyID: own.ID}, Epoch: own.Epoch,
-			NeedsKey: m.key == nil, IsExternal: own.LocalCopy == nil, AnsweredFence: p.answeredFence,
+			NeedsKey: m.key == nil, IsExternal: own.LocalCopy == nil, AnsweredFence: p.answeredFence, ConfirmedEpoch: m.findConfirmedEpoch(p),
 		}
 		if p.reply != nil && p.reply.State != keyStored {
 			r.Key = m.key
 		}
 		m.queueRequestIfDue(p, r)
 	}
+}
+
+// findConfirmedEpoch returns request.ConfirmedEpoch for recipient.
+func (m *machine) findConfirmedEpoch(recipient *peer) (epoch uint64) {
+	for _, p := range m.holders {
+		if p != recipient && p.reply != nil && p.reply.State == keyStored {
+			epoch = max(epoch, p.reply.KeyEpoch)
+		}
+	}
+	return epoch
 }
 
 func (m *machine) scheduleRequests() {

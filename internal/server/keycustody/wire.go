@@ -27,6 +27,8 @@ type request struct {
 	IsExternal bool      `json:"external,omitempty"`
 	// AnsweredFence is the last reply.Fence of this holder. Epoch has risen since the owner learned of it.
 	AnsweredFence uint64 `json:"answered_fence,omitempty"`
+	// ConfirmedEpoch is the highest at which another holder has reported that it stores the key.
+	ConfirmedEpoch uint64 `json:"confirmed_epoch,omitempty"`
 
 	// A sibling sets these fields. Barrier is that of its verification, if it has one.
 	Barrier     txn.Seal `json:"barrier,omitzero"`
