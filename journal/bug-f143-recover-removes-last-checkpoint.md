@@ -25,6 +25,6 @@ So only nodes without a replica of the home log keep the batches (`TestRecoverRe
 **Remains.** The spool follows within a round trip, is bounded and is not synced. If it ends before the executors, `recover` still refuses.
 So it does once the node has been down for `log_retention_s`, if another node of its zone has a replica of the home log, which has then dropped what its checkpoint needs. The `forks` tester found that `recover` exited 0 there after the fix of F168.
 That is the expected failure `F143` in `knownissues`. No fix fits a bounded disk: the later writes to the node's rows were only in the lost zones, and the other rows at its position would be a backup.
-The plan now compares each checkpoint with the logs' first batches (`TestRecoveryPlanFindsTheCheckpointsThatALogHasTruncated`).
+The plan now compares each checkpoint with the logs' first batches (`TestRecoveryPlanFindsTheCheckpointsThatALogHasTruncated`), and with their purged personal sections ([F301](bug-f301-recover-ignores-purged-sections.md)).
 
 **Cost.** In a cluster of one region with several nodes in a zone: a heartbeat for each log replica every 200 ms, and while one is down, a second copy of its stream on the network and on disk. The zone's mirrors then grow up to `log_retention_mib`.

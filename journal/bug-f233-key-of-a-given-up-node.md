@@ -5,7 +5,7 @@
 - **Cause:** After a recovery, the siblings' logs no longer cover what the node has, so their verification proves nothing.
 - **Fix:** Before a node accepts the loss, it durably marks the keys of the given-up nodes, and never verifies those. The `absences` tester broke that with siblings
   on empty disks, which got the key only later. They now also mark any key that was in use before they knew it. The `holders` tester then replaced both siblings' disks,
-  so the foreign holders store the mark too.
+  so the foreign holders store the mark too. [F302](bug-f302-recover-retains-live-keys.md) limits it to the disks that took no part.
 - **Test:** `TestKeyIsKeptWhileItsDestructionIsUnsafeOrUseless` and `TestDiskThatReturnsAfterARecoveryKeepsItsKey`.
 - **Cost:** Erasures wait until that node starts on an empty disk.
 - **Open:** A foreign holder that is wiped or moved copies only the current key. Once all five holders have new disks, the keys of earlier disks are gone.

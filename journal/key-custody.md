@@ -16,9 +16,10 @@ None depends on a clock. The last column is the defect that `go run ./models/key
 | Answer | The owner raises its stored epoch, and then repeats the number. That lifts the fence | `no-epochs` |
 | Verify | Each sibling sets a new fence, for the same epoch, and then takes a barrier: its log's end and the read index. Both checkpoint past both barriers, with no value missing | `reused-fence`, `unequal-epochs`, `no-own-verification`, `no-peer-verification` |
 | Destroy | A sibling stores a tombstone with the epoch, and sends it on. A holder that knows a later epoch ignores it, and a deposit with a later epoch replaces it | `stale-destruction` |
+| Confirm | A sibling that has started a verification, or had a tombstone, stores that epoch. It admits the owner only once another holder has reported the key at a later one ([F300](bug-f300-last-key-on-one-sibling.md)) | `no-confirmation` |
 | Replace | The owner deletes its personal files for a tombstone of its own epoch, or for any tombstone if no holder has the key | `stale-tombstone` |
 
-With three epochs and two wiped or restored disks, the model has 1,695,983 states. None has a committed value on fewer than two disks that can be decrypted,
+With three epochs and two wiped or restored disks, the model has 2,460,561 states. None has a committed value on fewer than two disks that can be decrypted,
 or a lost key, apart from the first case under [What remains](#what-remains).
 
 ## Rules that make `purged_at` true
@@ -46,7 +47,7 @@ with progress, and checks the rules above with clocks that stop.
 
 ## What remains
 
-- An owner can return during the destruction, and commit with one sibling while it reaches no other holder. Until it does, that sibling's disk has the only stored
-  key. If that disk is lost and the owner restarts, the values that the other sibling lacks are lost. The model finds this, and exempts it.
+- An owner that interrupts its destruction may have its key on only two holders until it reaches the others. The loss of both disks then takes the values that the
+  other sibling lacks. The model exempts that case of two disk faults.
 - An owner without a log replica is fenced only by its siblings. If it reached the log's nodes and no holder, even by a detour through them, they would count its later checkpoints.
 - The model has one value, one foreign holder and one key, and the owner's disk is never restored.

@@ -34,7 +34,7 @@ type Agent struct {
 	lock     io.Closer
 	received chan message.Message
 	// retained takes the argument of RetainKeys. stopped is closed when Run returns.
-	retained chan []txn.NodeID
+	retained chan Recovery
 	stopped  chan struct{}
 
 	key             atomic.Pointer[filecipher.Key]
@@ -63,7 +63,7 @@ func Open(config Config) (*Agent, error) {
 	}
 	a := &Agent{
 		HasKey: make(chan struct{}), lock: lock, received: make(chan message.Message, maxQueuedCount), isBlocked: make([]atomic.Bool, config.Topology.GetNodeCount()+1),
-		retained: make(chan []txn.NodeID), stopped: make(chan struct{}),
+		retained: make(chan Recovery), stopped: make(chan struct{}),
 		machine: newMachine(readBootTime(), &config, file, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 	}
 	if err := a.commitState(); err != nil {
@@ -94,8 +94,8 @@ func (a *Agent) Run(ctx context.Context, send message.Sender, hasPlainFiles func
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-		case owners := <-a.retained:
-			m.retainKeys(owners)
+		case recovery := <-a.retained:
+			m.retainKeys(recovery)
 		case received := <-a.received:
 			a.handleMessage(received)
 		}
@@ -139,12 +139,12 @@ func (a *Agent) Receive(received message.Message) {
 	}
 }
 
-// RetainKeys returns once this node will never agree to destroy the present keys of owners, or has stopped.
-func (a *Agent) RetainKeys(owners []txn.NodeID) {
+// RetainKeys returns once this node will never agree to destroy the keys of the disks that recovery gives up, or has stopped.
+func (a *Agent) RetainKeys(recovery Recovery) {
 	// Run stores its state before it receives again.
 	for range 2 {
 		select {
-		case a.retained <- owners:
+		case a.retained <- recovery:
 		case <-a.stopped:
 		}
 	}

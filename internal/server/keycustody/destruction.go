@@ -58,15 +58,19 @@ func (m *machine) advanceDestruction(c *custody) {
 	}
 }
 
-// retainKeys is called before a recovery, which covers only the present disks of the nodes other than abandoned.
-func (m *machine) retainKeys(abandoned []txn.NodeID) {
-	m.file.HasRecovered, m.isDirty = true, true
+// retainKeys is called before recovery takes effect.
+func (m *machine) retainKeys(recovery Recovery) {
 	for i := range m.file.Held {
 		record := &m.file.Held[i]
-		if _, current := m.findCurrentRecord(record.Owner); record != current || slices.Contains(abandoned, record.Owner) {
-			record.IsRetained = true
-		}
+		record.IsRetained = record.IsRetained || m.isGivenUp(recovery, record.Owner, record.ID)
 	}
+	recovery.Regions |= m.file.Recovery.Regions
+	m.file.Recovery, m.isDirty = recovery, true
+}
+
+// isGivenUp reports whether recovery has continued the log of owner without the disk that has the given key.
+func (m *machine) isGivenUp(recovery Recovery, owner txn.NodeID, id filecipher.KeyID) bool {
+	return recovery.Regions.Contains(m.Topology.GetLocation(owner).Region) && !slices.Contains(recovery.KeyIDs, id)
 }
 
 // advanceVerification reports whether both siblings have fenced the epoch of record, and have every value that the owner may have.

@@ -131,9 +131,12 @@ func (m *machine) answerOwner(c *custody, r *request) reply {
 	if record := m.findRecord(r.Owner, r.KeyID); record != nil && record.Key != nil {
 		m.updateRecord(*record, r.Epoch, r.IsExternal)
 	} else if r.Key != nil && filecipher.Key(*r.Key).GetID() == r.KeyID && (record == nil || r.Epoch > record.Epoch) {
-		deposit := heldKey{Owner: r.Owner, ID: r.KeyID, Epoch: r.Epoch, Key: r.Key, IsExternal: r.IsExternal, IsRetained: record == nil && r.IsExternal && m.file.HasRecovered}
+		deposit := heldKey{Owner: r.Owner, ID: r.KeyID, Epoch: r.Epoch, Key: r.Key, IsExternal: r.IsExternal}
 		if record != nil {
 			deposit.DoubtedEpoch = record.Epoch
+		} else {
+			// A key that its owner still stores may be newer than the recovery.
+			deposit.IsRetained = r.IsExternal && m.isGivenUp(m.file.Recovery, r.Owner, r.KeyID)
 		}
 		m.storeRecord(deposit)
 	}

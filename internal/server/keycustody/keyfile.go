@@ -33,8 +33,14 @@ type keyFile struct {
 	Format int       `json:"format"`
 	Own    ownKey    `json:"own"`
 	Held   []heldKey `json:"held"`
-	// HasRecovered is set once the node has taken part in a recovery. A disk whose key it does not know may have missed that.
-	HasRecovered bool `json:"recovered,omitempty"`
+	// Recovery has the regions of all recoveries in which the node has taken part, and the keys of the last. It is for the keys that arrive later.
+	Recovery Recovery `json:"recovery,omitzero"`
+}
+
+// Recovery describes an operator's decision to continue the logs of Regions from the disks whose keys are KeyIDs.
+type Recovery struct {
+	Regions txn.HomeSet        `json:"regions"`
+	KeyIDs  []filecipher.KeyID `json:"key_ids"`
 }
 
 // ownKey describes the key of the node's own personal files.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -103,11 +104,11 @@ func TestKeyIsKeptWhileItsDestructionIsUnsafeOrUseless(t *testing.T) {
 		},
 		"a sibling cannot read a value": func(c *testCluster) { c.nodes[1].isCorrupt = true },
 		"a recovery has given the owner up": func(c *testCluster) {
-			c.nodes[1].machine.retainKeys([]txn.NodeID{1})
+			c.nodes[1].machine.retainKeys(Recovery{Regions: txn.NewHomeSet(0)})
 			c.runFor(time.Second)
 			c.nodes[1].startProcess()
 		},
-		"only a foreign holder knows of a recovery": func(c *testCluster) { c.nodes[3].machine.retainKeys([]txn.NodeID{1}) },
+		"only a foreign holder knows of a recovery": func(c *testCluster) { c.nodes[3].machine.retainKeys(Recovery{Regions: txn.NewHomeSet(0)}) },
 		"a sibling is down":                         func(c *testCluster) { c.nodes[1].machine = nil },
 		"a foreign holder is down":                  func(c *testCluster) { c.nodes[3].machine = nil },
 		"a moved holder still has its key":          func(c *testCluster) { c.nodes[3].hasRetiredFiles = true },
@@ -215,7 +216,7 @@ func TestDiskThatReturnsAfterARecoveryKeepsItsKey(t *testing.T) {
 	c.runFor(time.Second)
 	wiped.wipeDisk()
 	wiped.startProcess()
-	wiped.machine.retainKeys([]txn.NodeID{1})
+	wiped.machine.retainKeys(Recovery{Regions: txn.NewHomeSet(0)})
 	owner.startProcess()
 	c.runFor(5 * time.Second)
 	owner.machine = nil
@@ -273,4 +274,42 @@ func TestOwnerThatInterruptsADestructionWaitsForASecondHolder(t *testing.T) {
 	owner.startProcess()
 	c.runFor(3 * time.Second)
 	require.True(t, c.canReplicate(owner, b))
+}
+
+func TestRecoveryRetainsNoKeyOfAParticipantOrOfAnotherRegion(t *testing.T) {
+	for name, startRecovery := range map[string]func(c *testCluster, owner, holder *testNode){
+		"the holder gets the key afterwards": func(_ *testCluster, owner, holder *testNode) {
+			holder.wipeDisk()
+			holder.startProcess()
+			holder.machine.retainKeys(Recovery{Regions: txn.NewHomeSet(0), KeyIDs: []filecipher.KeyID{owner.file.Own.ID}})
+		},
+		"the key is not yet current": func(c *testCluster, owner, holder *testNode) {
+			owner.wipeDisk()
+			owner.startProcess()
+			id := owner.machine.file.Own.ID
+			for holder.machine.findRecord(1, id) == nil {
+				c.runFor(tickInterval)
+			}
+			holder.machine.retainKeys(Recovery{Regions: txn.NewHomeSet(0), KeyIDs: []filecipher.KeyID{id}})
+		},
+		"another region recovers": func(c *testCluster, _, _ *testNode) {
+			for _, n := range c.nodes[3:] {
+				n.wipeDisk()
+				n.startProcess()
+				n.machine.retainKeys(Recovery{Regions: txn.NewHomeSet(1)})
+				c.setCut(n, true, c.nodes[1:3]...)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, owner, a, _ := startTestCluster(t)
+			startRecovery(c, owner, a)
+			c.runFor(5 * time.Second)
+			c.healAll()
+			c.runFor(5 * time.Second)
+			owner.machine = nil
+			c.runFor(testDeadline)
+			require.True(t, c.isReportedKeyless(owner))
+		})
+	}
 }

@@ -14,7 +14,8 @@ const Path = "/membership"
 
 const (
 	jsonContentType = "application/json"
-	maxChangeBytes  = 4 << 10
+	// maxChangeBytes allows an AcceptedLoss with the key IDs of config.MaxNodeCount nodes.
+	maxChangeBytes = 8 << 20
 )
 
 // Status describes the members of one region.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/batchlog"
 )
@@ -84,6 +85,8 @@ type ExecutorReport struct {
 	ZoneNodes    []txn.NodeID `json:"zone_nodes"`
 	IsReady      bool         `json:"ready"`
 	IsRebuilding bool         `json:"rebuilding"`
+	// KeyID names the key of its personal files, or is zero if they are plain.
+	KeyID filecipher.KeyID `json:"key_id"`
 	// HasValues is set if it may have files with personal values.
 	HasValues bool `json:"has_values"`
 	// CanAcceptValueLoss is set if it has rows whose personal values it deleted after the destruction of their key.
@@ -120,6 +123,8 @@ type LogRepair struct {
 type AcceptedLoss struct {
 	Regions        []string `json:"regions"`
 	AbandonedNodes []string `json:"abandoned_nodes"`
+	// KeyIDs has ExecutorReport.KeyID of the nodes that take part.
+	KeyIDs []filecipher.KeyID `json:"key_ids"`
 }
 
 // RecoveryHost is the process that RecoveryPath serves.

@@ -1,14 +1,18 @@
 package membership
 
 import (
+	"bytes"
+	"context"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/server/config"
 )
 
@@ -51,4 +55,12 @@ func TestRecoveryWaitsUntilTheGlobalLogVotes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAcceptedLossOfTheLargestClusterFitsInARequest(t *testing.T) {
+	loss := AcceptedLoss{KeyIDs: slices.Repeat([]filecipher.KeyID{filecipher.GenerateKey().GetID()}, config.MaxNodeCount)}
+	request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPost, RecoveryPath, bytes.NewReader(encodeJSON(loss))), httptest.NewRecorder()
+	request.Header.Set("Content-Type", jsonContentType)
+	newPostHandler(func(context.Context, AcceptedLoss) error { return nil }, func(http.ResponseWriter, *http.Request) {})(response, request)
+	require.Equal(t, http.StatusOK, response.Code)
 }

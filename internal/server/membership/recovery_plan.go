@@ -140,6 +140,9 @@ func (p *RecoveryPlan) addParticipants(reports []RecoveryReport) {
 			p.executors, p.spools = append(p.executors, report.Executors...), append(p.spools, report.Spools...)
 		}
 	}
+	for _, e := range p.executors {
+		p.KeyIDs = append(p.KeyIDs, e.KeyID)
+	}
 	for _, node := range p.cluster.Nodes {
 		isHost := slices.ContainsFunc(reports, func(r RecoveryReport) bool { return r.ClusterID != "" && slices.Contains(r.Hosts, node.Name) })
 		if isHost && slices.Contains(p.Regions, node.Region) && !hasReport(reports, node.Name) {

@@ -7,6 +7,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/log/logserver"
+	"github.com/domicile-db/domicile/internal/server/keycustody"
 	"github.com/domicile-db/domicile/internal/server/membership"
 	"github.com/domicile-db/domicile/internal/storage/snapshot"
 )
@@ -70,6 +71,9 @@ func (n *node) buildExecutorReport() membership.ExecutorReport {
 	report.ZoneNodes, report.HasValues, report.IsRebuilding = n.topology.ListZoneNodes(location.Region, location.Zone), hasValues || err != nil, n.executor.IsRebuilding()
 	report.CanAcceptValueLoss = n.store.CanAcceptValueLoss() || n.executor.IsAcceptingValueLoss()
 	report.HasAcceptedValueLoss = n.store.HasAcceptedValueLoss()
+	if n.cipher != nil {
+		report.KeyID = n.cipher.GetKeyID()
+	}
 	n.executor.View(func(x *executor.Executor) {
 		report.NeedsSnapshot, report.IsReady = x.GetSnapshotRole() == snapshot.Receiver, x.IsReady()
 		for _, progress := range x.ListStreamProgress() {
@@ -137,13 +141,19 @@ func (h *host) AcceptLoss(loss membership.AcceptedLoss) {
 			abandoned = append(abandoned, id)
 		}
 	}
+	recovery := keycustody.Recovery{KeyIDs: loss.KeyIDs}
+	for region := range h.topology.GetRegions().All() {
+		if slices.Contains(loss.Regions, h.topology.GetHomeName(region)) {
+			recovery.Regions = recovery.Regions.With(region)
+		}
+	}
 	for _, n := range h.listNodes() {
 		if n.isAssembled.Load() {
 			if slices.Contains(loss.Regions, h.own.Region) {
 				n.backups.NoteRecovery()
 			}
 			if n.keys != nil {
-				n.keys.RetainKeys(abandoned)
+				n.keys.RetainKeys(recovery)
 			}
 			n.logs.AcceptLoss(abandoned, slices.Contains(loss.Regions, h.own.Region))
 		}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -232,4 +233,27 @@ func TestZoneRepairsItsDamageBeforeAKeyIsDestroyed(t *testing.T) {
 			connect(t, c.Cluster, "eu-c").requireRows("canary-1-name", "SELECT name FROM people WHERE home = 'eu' AND id = 1")
 		})
 	}
+}
+
+func TestKeyOfARecoveredZoneIsDestroyedInALaterAbsence(t *testing.T) {
+	t.Parallel()
+	c := startKeyCluster(t, devcluster.Settings{})
+	c.insertPerson(1, euZones...)
+	lostZones := []string{"eu-a", "eu-b", "us-a", "us-b"}
+	for _, fault := range []func(string) ([]string, error){c.Kill, c.Wipe, c.Start} {
+		for _, zone := range lostZones {
+			applyFault(t, fault, zone)
+		}
+	}
+	waitUntil(t, "eu and us have recovered", func() bool {
+		if output, _ := runOperatorCommand(t, c.Cluster, "recover", "eu,us"); strings.Contains(output, "not answer") {
+			return false
+		}
+		output, err := runOperatorCommand(t, c.Cluster, "recover", "eu,us", "--accept-data-loss")
+		return err == nil && strings.Contains(output, "have resumed")
+	})
+	require.NoError(t, c.WaitUntilReady(newProgressContext(t)))
+	keyID := c.readKeyID("eu-c")
+	applyFault(t, c.Kill, "eu-c")
+	waitUntil(t, "the key of eu-c is destroyed", func() bool { return len(c.listKeyHolders(keyID)) == 0 })
 }
