@@ -70,7 +70,8 @@ func TestCorruptionFoundByAWatcherFailsTheNextCheckpoint(t *testing.T) {
 func TestVerificationFindsDamageUnderCachedBlocks(t *testing.T) {
 	for subdirectory, suffix := range map[string]string{RowsDirectory: ".sst", personalDirectory: ".values"} {
 		fs, _ := createCheckpoint(t)
-		store := openReplaceable(t, fs)
+		store, err := OpenReplaceable(Options{FS: fs, Directory: testDirectory})
+		require.NoError(t, err)
 		require.NoError(t, store.VerifyFiles(t.Context()))
 		store.ReportDamage()
 		names, err := fs.List(fs.PathJoin(testDirectory, subdirectory))
@@ -82,6 +83,10 @@ func TestVerificationFindsDamageUnderCachedBlocks(t *testing.T) {
 			require.NoError(t, errors.Join(err, file.Close()))
 		}
 
+		if subdirectory == RowsDirectory {
+			span := txn.Span{Start: txn.NewKey(0, 0), End: txn.NewKey(txn.Global, 0)}
+			require.NoError(t, store.Scan(span, false, true, func(KeyVersion) bool { return true }), "the caches hide the damage")
+		}
 		require.True(t, isCorruption(store.VerifyFiles(t.Context())), subdirectory)
 		require.False(t, store.IsCorrupt(), subdirectory)
 		store.ReportDamage()

@@ -283,13 +283,11 @@ func TestRecoveryRetainsNoKeyOfAParticipantOrOfAnotherRegion(t *testing.T) {
 			holder.startProcess()
 			holder.machine.retainKeys(Recovery{Regions: txn.NewHomeSet(0), KeyIDs: []filecipher.KeyID{owner.file.Own.ID}})
 		},
-		"the key is not yet current": func(c *testCluster, owner, holder *testNode) {
+		"the key is not yet current": func(_ *testCluster, owner, holder *testNode) {
 			owner.wipeDisk()
 			owner.startProcess()
 			id := owner.machine.file.Own.ID
-			for holder.machine.findRecord(1, id) == nil {
-				c.runFor(tickInterval)
-			}
+			holder.machine.storeRecord(heldKey{Owner: 1, ID: id, Epoch: 1, Key: owner.machine.key})
 			holder.machine.retainKeys(Recovery{Regions: txn.NewHomeSet(0), KeyIDs: []filecipher.KeyID{id}})
 		},
 		"another region recovers": func(c *testCluster, _, _ *testNode) {

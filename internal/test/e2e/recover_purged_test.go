@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
@@ -52,8 +50,7 @@ func TestRecoverRefusesASingleRegionThatNeedsAPurgedSection(t *testing.T) {
 	cluster := loseTwoZonesAfterAPurge(t, []string{"eu"}, updateRiderNames)
 	waitUntil(t, "recover refuses", func() bool {
 		output, err := runOperatorCommand(t, cluster, "recover", "eu")
-		require.Error(t, err, output)
-		return strings.Contains(output, "No running node has a usable checkpoint of the rows of")
+		return err != nil && strings.Contains(output, "No running node has a usable checkpoint of the rows of")
 	})
 }
 
