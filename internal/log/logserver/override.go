@@ -19,6 +19,17 @@ func (r *Runner) AcceptLoss(abandoned []txn.NodeID, includesRegional bool) {
 	}
 }
 
+// AcceptMirrorLoss is AcceptLoss for only the mirror of stream, if this node has a replica of it.
+func (r *Runner) AcceptMirrorLoss(abandoned []txn.NodeID, stream txn.Stream) {
+	r.serverMutex.Lock()
+	defer r.serverMutex.Unlock()
+	for _, replica := range r.server.replicas {
+		if replica.stream == stream && !replica.isCrossRegion && stream.Home != r.server.region {
+			replica.log.AcceptLoss(abandoned)
+		}
+	}
+}
+
 // StartRepair is Server.StartRepair.
 func (r *Runner) StartRepair(stream txn.Stream, source txn.NodeID, sourceFirstSequence uint64) error {
 	r.serverMutex.Lock()

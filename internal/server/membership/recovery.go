@@ -15,9 +15,10 @@ const RecoveryPath = "/recovery"
 
 // The steps that precede an AcceptedLoss.
 const (
-	adoptionPath  = RecoveryPath + "/cluster-id"
-	repairPath    = RecoveryPath + "/repair"
-	valueLossPath = RecoveryPath + "/value-loss"
+	adoptionPath   = RecoveryPath + "/cluster-id"
+	repairPath     = RecoveryPath + "/repair"
+	valueLossPath  = RecoveryPath + "/value-loss"
+	mirrorLossPath = RecoveryPath + "/mirror-loss"
 )
 
 // RecoveryReport describes one process to `domicile recover`.
@@ -127,6 +128,13 @@ type AcceptedLoss struct {
 	KeyIDs []filecipher.KeyID `json:"key_ids"`
 }
 
+// MirrorLoss is an AcceptedLoss for only the recipient's mirror of the log of Home and Partition.
+type MirrorLoss struct {
+	Home           string   `json:"home"`
+	Partition      int      `json:"partition"`
+	AbandonedNodes []string `json:"abandoned_nodes"`
+}
+
 // RecoveryHost is the process that RecoveryPath serves.
 type RecoveryHost interface {
 	BuildRecoveryReport() (RecoveryReport, error)
@@ -135,6 +143,7 @@ type RecoveryHost interface {
 	StartRepair(LogRepair) error
 	StartRebuild(Rebuild) error
 	AcceptValueLoss(virtualNode txn.NodeID) error
+	AcceptMirrorLoss(MirrorLoss)
 	AcceptLoss(AcceptedLoss)
 }
 
@@ -153,6 +162,10 @@ func RegisterRecoveryHandlers(mux *http.ServeMux, host RecoveryHost) {
 	mux.HandleFunc("POST "+repairPath, newPostHandler(func(_ context.Context, repair LogRepair) error { return host.StartRepair(repair) }, serveReport))
 	mux.HandleFunc("POST "+valueLossPath, newPostHandler(func(_ context.Context, id txn.NodeID) error { return host.AcceptValueLoss(id) }, serveReport))
 	mux.HandleFunc("POST "+rebuildPath, newPostHandler(func(_ context.Context, rebuild Rebuild) error { return host.StartRebuild(rebuild) }, serveReport))
+	mux.HandleFunc("POST "+mirrorLossPath, newPostHandler(func(_ context.Context, loss MirrorLoss) error {
+		host.AcceptMirrorLoss(loss)
+		return nil
+	}, serveReport))
 	mux.HandleFunc("POST "+RecoveryPath, newPostHandler(func(_ context.Context, loss AcceptedLoss) error {
 		if len(loss.Regions) == 0 {
 			return errors.New("regions is empty")

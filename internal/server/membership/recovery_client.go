@@ -94,6 +94,11 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan *RecoveryPlan, checkPla
 		if err := c.prepareRecovery(ctx, plan); errors.Is(err, errRefused) {
 			return err
 		}
+		for i := 0; i < len(plan.leaderlessMirrors) && len(plan.nodesWithoutID) == 0; i++ {
+			if err := c.resumeMirror(ctx, plan, plan.leaderlessMirrors[i]); err != nil {
+				return fmt.Errorf("%w; repeat the command to continue", err)
+			}
+		}
 		time.Sleep(clientPollInterval)
 		if plan, err = c.waitForPlan(ctx, plan.Regions, plan.participants); err != nil {
 			return err
@@ -119,6 +124,27 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan *RecoveryPlan, checkPla
 		return nil
 	}
 	return c.applyRebuilds(ctx, plan)
+}
+
+// resumeMirror returns once mirror has a leader. It sends the loss only once, because that restarts a replica's verification.
+func (c *Client) resumeMirror(ctx context.Context, plan *RecoveryPlan, mirror ReplicaReport) error {
+	var names []string
+	for _, member := range selectReplicas(plan.replicas, mirror.isInGroupOf) {
+		names = append(names, member.Node)
+	}
+	reports, err := c.callRecoveryPath(ctx, names, mirrorLossPath, MirrorLoss{Home: mirror.Home, Partition: mirror.Partition, AbandonedNodes: plan.AbandonedNodes})
+	for deadline := time.Now().Add(electionTimeout); err == nil; {
+		if slices.ContainsFunc(listReplicas(reports), func(r ReplicaReport) bool { return r.Node == mirror.Node && r.isInGroupOf(mirror) && r.HasLeader }) {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("the mirror of %s on %s has had no leader for %v", mirror.formatLogName(), mirror.Node, electionTimeout)
+		}
+		c.reportProgress("waiting for the mirrors that have the lost batches to elect leaders")
+		time.Sleep(clientPollInterval)
+		reports, err = c.callRecoveryPath(ctx, names, RecoveryPath, nil)
+	}
+	return err
 }
 
 func (c *Client) resumeLogs(ctx context.Context, plan *RecoveryPlan) error {

@@ -49,9 +49,17 @@ func (p *RecoveryPlan) compareMirrors(longest ReplicaReport, replicas []ReplicaR
 	if sources := selectReplicas(copies, func(r ReplicaReport) bool { return isAhead(r) && r.canRepair(longest) }); len(sources) > 0 {
 		source := slices.MaxFunc(sources, func(a, b ReplicaReport) int { return cmp.Compare(a.CommittedSequence, b.CommittedSequence) })
 		p.repairs = append(p.repairs, LogRepair{Home: longest.Home, Partition: longest.Partition, Source: source.VirtualNode, FirstSequence: source.FirstSequence, node: longest.Node})
-		appendOnce(&p.Losses, "%s Region %s returns the commits and erasures through %s, but their personal values are lost. Every later commit and erasure is lost.",
-			longest.describeCopy(), source.Region, source.formatEnd())
+		p.addReturnedBatches(longest, source)
 		return true
+	}
+	for _, mirror := range mirrors {
+		// A mirror sends only the batches that it knows to be committed. One that is being recovered has no leader to tell it.
+		resumed := mirror
+		if resumed.HasLeader = true; !longest.IsCrossRegion && p.isRegional(mirror) && isAhead(mirror) && resumed.canRepair(longest) {
+			p.leaderlessMirrors = append(p.leaderlessMirrors, mirror)
+			p.addReturnedBatches(longest, mirror)
+			return true
+		}
 	}
 	for _, mirror := range mirrors {
 		if isAhead(mirror) {
@@ -62,6 +70,11 @@ func (p *RecoveryPlan) compareMirrors(longest ReplicaReport, replicas []ReplicaR
 		}
 	}
 	return false
+}
+
+func (p *RecoveryPlan) addReturnedBatches(longest, source ReplicaReport) {
+	appendOnce(&p.Losses, "%s Region %s returns the commits and erasures through %s, but their personal values are lost. Every later commit and erasure is lost.",
+		longest.describeCopy(), source.Region, source.formatEnd())
 }
 
 // isMirrorKnown reports whether members, the replicas of one mirror that have answered, have every batch that it has committed

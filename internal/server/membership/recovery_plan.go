@@ -38,12 +38,14 @@ type RecoveryPlan struct {
 	nodesWithoutID  []string
 	repairs         []LogRepair
 	hasUnsyncedCopy bool
+	// leaderlessMirrors must first elect a leader, which commits the batches that a repair needs.
+	leaderlessMirrors []ReplicaReport
 	// valueLosses is the executors that must first continue from their own rows, without personal values.
 	valueLosses []ExecutorReport
 }
 
 func (p *RecoveryPlan) isPrepared() bool {
-	return len(p.nodesWithoutID) == 0 && len(p.repairs) == 0 && !p.hasUnsyncedCopy && len(p.valueLosses) == 0
+	return len(p.nodesWithoutID) == 0 && len(p.repairs) == 0 && len(p.leaderlessMirrors) == 0 && !p.hasUnsyncedCopy && len(p.valueLosses) == 0
 }
 
 // isRegional reports whether replica belongs to a group within one of the plan's regions.

@@ -121,3 +121,19 @@ func TestRecoveryPadsACrossRegionLogOnlyIfItsQuorumIsLost(t *testing.T) {
 	require.Empty(t, plan.repairs)
 	require.NotEmpty(t, plan.Forks)
 }
+
+func TestRecoveryPlanResumesAMirrorWhoseLastBatchIsNotCommitted(t *testing.T) {
+	mirror, wiped := newRecoveryReport("us-c", 3), newRecoveryReport("us-b", 0)
+	mirror.Replicas[0].FirstSequence, mirror.Replicas[0].CommittedSequence, wiped.Replicas[0].IsRejoining = 1, 2, true
+	reports := []RecoveryReport{newRecoveryReport("eu-b", 1), newRecoveryReport("eu-c", 2), wiped, mirror}
+	cluster := buildPlanForEU(reports...).cluster
+	plan := buildRecoveryPlan(cluster, []string{"eu", "us"}, reports)
+	require.Empty(t, plan.Forks)
+	require.Equal(t, mirror.Replicas, plan.leaderlessMirrors)
+	require.False(t, plan.isPrepared())
+
+	mirror.Replicas[0].HasLeader = true
+	plan = buildRecoveryPlan(cluster, []string{"eu", "us"}, reports)
+	require.Empty(t, plan.leaderlessMirrors)
+	require.Len(t, plan.repairs, 1)
+}

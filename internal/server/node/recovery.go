@@ -133,14 +133,29 @@ func (h *host) AcceptValueLoss(virtualNode txn.NodeID) error {
 	return fmt.Errorf("node %s does not run virtual node %d", h.own.Name, virtualNode)
 }
 
-// AcceptLoss passes the operator's decision to the log replicas of all virtual nodes.
-func (h *host) AcceptLoss(loss membership.AcceptedLoss) {
-	var abandoned []txn.NodeID
+func (h *host) listVirtualNodeIDs(hostNames []string) (ids []txn.NodeID) {
 	for index := range h.topology.GetNodeCount() {
-		if id := txn.NodeID(index + 1); slices.Contains(loss.AbandonedNodes, h.directory.GetHost(id).Name) {
-			abandoned = append(abandoned, id)
+		if id := txn.NodeID(index + 1); slices.Contains(hostNames, h.directory.GetHost(id).Name) {
+			ids = append(ids, id)
 		}
 	}
+	return ids
+}
+
+// AcceptMirrorLoss passes loss to the replicas of its mirror.
+func (h *host) AcceptMirrorLoss(loss membership.MirrorLoss) {
+	for _, stream := range h.topology.ListStreams() {
+		for _, n := range h.listNodes() {
+			if n.isAssembled.Load() && h.topology.GetHomeName(stream.Home) == loss.Home && int(stream.Partition) == loss.Partition {
+				n.logs.AcceptMirrorLoss(h.listVirtualNodeIDs(loss.AbandonedNodes), stream)
+			}
+		}
+	}
+}
+
+// AcceptLoss passes the operator's decision to the log replicas of all virtual nodes.
+func (h *host) AcceptLoss(loss membership.AcceptedLoss) {
+	abandoned := h.listVirtualNodeIDs(loss.AbandonedNodes)
 	recovery := keycustody.Recovery{KeyIDs: loss.KeyIDs}
 	for region := range h.topology.GetRegions().All() {
 		if slices.Contains(loss.Regions, h.topology.GetHomeName(region)) {
