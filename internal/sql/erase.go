@@ -116,7 +116,7 @@ func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, hom
 		}
 		reach.OwnedRows = append(reach.OwnedRows, rows...)
 	}
-	retainedRows, err := table.ListRetainedRows(c, home, slices.Concat(reach.roots, reach.OwnedRows), 0)
+	retainedRows, retentions, err := table.ListRetainedRows(c, home, slices.Concat(reach.roots, reach.OwnedRows), 0)
 	if reach.OwnedRows = append(reach.OwnedRows, retainedRows...); err != nil {
 		return reach, err
 	}
@@ -126,7 +126,7 @@ func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, hom
 		err = reach.eraseRenamedChildren(c, tables.ambiguousLinks, home)
 	}
 	if err == nil {
-		err = reach.resolveDisputedRows(c, backups, home, holder)
+		err = reach.resolveDisputedRows(c, backups, home, holder, retentions)
 	}
 	if err != nil {
 		return reach, err

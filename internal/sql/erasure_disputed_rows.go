@@ -27,10 +27,11 @@ type reusedRow struct {
 }
 
 // resolveDisputedRows completes e by the rows of home whose owners differ from those in backups. holder is the caller's answer.
-func (e *ErasureReach) resolveDisputedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, holder keyHolder) error {
+// retentions is a result of table.ListRetainedRows.
+func (e *ErasureReach) resolveDisputedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, holder keyHolder, retentions map[table.Partition]table.Retention) error {
 	disputed, err := findDisputedRows(c, backups, home, e.OwnedRows)
 	if err == nil && holder != bothHolders {
-		err = disputed.addDeletedRows(c, backups, home, e.OwnedRows)
+		err = disputed.addDeletedRows(c, backups, home, e.OwnedRows, retentions)
 	}
 	if err != nil {
 		return err
@@ -38,7 +39,7 @@ func (e *ErasureReach) resolveDisputedRows(c *eval.Context, backups []catalog.Ba
 	if holder == "" && disputed.backups != nil {
 		if !c.IsDeferredCall {
 			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `rows that belong to subject_id of table "%s" may belong to another data subject in a backup`, e.name).
-				WithDetail("The backups %q have rows with the same keys, which were deleted, lost in a restore, or rewritten while their subject key was withdrawn.", listBackupNames(disputed.backups)).
+				WithDetail("The backups %q have rows with the same keys, which were deleted, truncated, lost in a restore, or rewritten while their subject key was withdrawn.", listBackupNames(disputed.backups)).
 				WithHint("Call domicile.erase_reused_key with the same arguments and '%s' if their values are this subject's, or else '%s'. Or delete the backups.", bothHolders, currentHolder)
 		}
 		e.addUndecidedBackups(disputed.backups)
@@ -91,30 +92,51 @@ func (d *disputedRows) addReusedRows(c *eval.Context, backups []catalog.BackupSu
 	return nil
 }
 
-// addDeletedRows adds those of owned whose key a backup may have for a deleted row whose owner it does not name.
-func (d *disputedRows) addDeletedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, owned []table.Partition) error {
-	ownerless := map[*catalog.Table][]catalog.BackupSummary{nil: nil}
+// addDeletedRows adds those of owned whose key a backup may have for a deleted or truncated row whose owner it does not name.
+// It also adds, without a question, the backups that follow the last state in which a row was the subject's.
+func (d *disputedRows) addDeletedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, owned []table.Partition, retentions map[table.Partition]table.Retention) error {
+	ownerless := map[catalog.TableIdentity][]catalog.BackupSummary{}
 	for _, p := range owned {
-		t := c.Catalog.FindTableByIdentity(p.Table)
-		if _, isCached := ownerless[t]; !isCached {
-			owner, ownerColumn := c.Catalog.FindOwner(t)
-			ownerless[t] = slices.DeleteFunc(slices.Clone(backups), func(b catalog.BackupSummary) bool {
-				return owner == nil || t.GetSummary().KeyKind == value.UUID ||
-					(t.Columns[ownerColumn].IsNotNull && b.IsInherited || b.IsFilled(t, &t.Columns[ownerColumn])) && !c.Catalog.PrecedesOwnerLink(b, t)
-			})
+		if _, isCached := ownerless[p.Table]; !isCached {
+			ownerless[p.Table] = selectOwnerlessBackups(c.Catalog, backups, p.Table)
 		}
-		if len(ownerless[t]) == 0 {
+		if len(ownerless[p.Table]) == 0 {
 			continue
 		}
-		if deletion, err := table.FindOwnerlessDeletion(c, home, p); err != nil {
+		releases, err := table.ListReleasesBeforeOwner(c, home, p, retentions[p].First)
+		if err != nil {
 			return err
-		} else if deletion.RowKey != nil {
-			for _, backup := range selectEarlierBackups(c.Catalog, ownerless[t], deletion) {
-				d.reused, d.backups = append(d.reused, reusedRow{p, backup.ID}), append(d.backups, backup)
-			}
+		}
+		for _, backup := range selectEarlierBackups(c.Catalog, ownerless[p.Table], releases...) {
+			d.reused, d.backups = append(d.reused, reusedRow{p, backup.ID}), append(d.backups, backup)
+		}
+		laterBackups, err := table.SelectBackupsAfterOwner(c, ownerless[p.Table], home, p, retentions[p])
+		if err != nil {
+			return err
+		}
+		for _, backup := range laterBackups {
+			d.reused = append(d.reused, reusedRow{p, backup.ID})
 		}
 	}
 	return nil
+}
+
+// selectOwnerlessBackups returns those of backups that may name no owner of a row of the table with identity, which may be dropped.
+func selectOwnerlessBackups(c *catalog.Catalog, backups []catalog.BackupSummary, identity catalog.TableIdentity) []catalog.BackupSummary {
+	if last, _ := findLastSummary(c, catalog.TableSummary{TableIdentity: identity}); last.KeyKind == value.UUID {
+		return nil
+	}
+	if t := c.FindTableByIdentity(identity); t != nil {
+		if owner, ownerColumn := c.FindOwner(t); owner != nil {
+			return slices.DeleteFunc(slices.Clone(backups), func(b catalog.BackupSummary) bool {
+				return (t.Columns[ownerColumn].IsNotNull && b.IsInherited || b.IsFilled(t, &t.Columns[ownerColumn])) && !c.PrecedesOwnerLink(b, t)
+			})
+		}
+	}
+	if c.ListEndedOwnerLinks(identity) == nil {
+		return nil
+	}
+	return backups
 }
 
 // ListOwnedRows returns those of OwnedRows that count in the backup with backupID and the catalog c.

@@ -194,7 +194,7 @@ func (r keyReuse) listFormerHolderRows(c *eval.Context, home txn.Home, roots []t
 			if err != nil {
 				return nil, err
 			}
-			retained, err := table.ListRetainedRows(c, home, append(found, roots[index]), release.Time)
+			retained, _, err := table.ListRetainedRows(c, home, append(found, roots[index]), release.Time)
 			if err != nil {
 				return nil, err
 			}

@@ -23,6 +23,11 @@ type backedUpCard struct {
 	isDeclared bool
 	isOwner    map[int]bool
 	isErased   bool
+	// isReleased means that the card was deleted or truncated. heldOwners has each rider_id from the backup until then.
+	isReleased bool
+	heldOwners map[int]bool
+	// mayBeErased means that one of heldOwners was erased, or any rider after a withdrawal of the key.
+	mayBeErased bool
 }
 
 // ownershipModel changes the owners of cards, and the declaration of their subject key, at random.
@@ -30,7 +35,7 @@ type ownershipModel struct {
 	*modelDatabase
 	random     *rand.Rand
 	isDeclared bool
-	// mayBeDisputed means that a card was deleted after a backup, or written while its key was withdrawn.
+	// mayBeDisputed means that a card was deleted or truncated after a backup, or written while its key was withdrawn.
 	wasWithdrawn, mayBeDisputed bool
 	cards                       map[int]modelCard
 	backedUp                    map[*modelBackup]map[int]*backedUpCard
@@ -40,7 +45,7 @@ func (m *ownershipModel) backUpCards() {
 	m.createBackup()
 	cards := map[int]*backedUpCard{}
 	for id, card := range m.cards {
-		cards[id] = &backedUpCard{modelCard: card, isDeclared: m.isDeclared && card.owner != 0, isOwner: map[int]bool{card.owner: m.isDeclared}}
+		cards[id] = &backedUpCard{modelCard: card, isDeclared: m.isDeclared && card.owner != 0, isOwner: map[int]bool{card.owner: m.isDeclared}, heldOwners: map[int]bool{card.owner: true}}
 	}
 	m.backedUp[m.backups[len(m.backups)-1]] = cards
 }
@@ -50,6 +55,15 @@ func (m *ownershipModel) recordLastOwner(id int) {
 	for _, cards := range m.backedUp {
 		if card := cards[id]; m.isDeclared && card != nil && card.serial == m.cards[id].serial {
 			card.isOwner[m.cards[id].owner] = true
+		}
+	}
+}
+
+func (m *ownershipModel) releaseKey(id int) {
+	delete(m.cards, id)
+	for _, cards := range m.backedUp {
+		if cards[id] != nil {
+			cards[id].isReleased = true
 		}
 	}
 }
@@ -70,7 +84,8 @@ func (m *ownershipModel) eraseRider(rider int) {
 	m.requireErased(liveValues, func(b *modelBackup, serial uint64, isRemoved bool) bool {
 		for _, card := range m.backedUp[b] {
 			if card.serial == serial {
-				card.isErased = card.isErased || card.isOwner[rider] && (m.isDeclared || card.isDeclared) || isRemoved && !card.isDeclared
+				card.mayBeErased = card.mayBeErased || card.heldOwners[rider] || m.wasWithdrawn
+				card.isErased = card.isErased || card.isOwner[rider] && (m.isDeclared || card.isDeclared) || isRemoved && !card.isDeclared && card.mayBeErased
 				return card.isErased
 			}
 		}
@@ -97,7 +112,7 @@ func (m *ownershipModel) runStep() {
 	case choice == 7:
 		m.recordLastOwner(id)
 		m.mustExecute(fmt.Sprintf("DELETE FROM cards WHERE id = %d", id))
-		delete(m.cards, id)
+		m.releaseKey(id)
 	case choice == 8:
 		if err := m.executeScript("TRUNCATE cards"); err != nil {
 			require.True(m.t, sqlerr.HasCode(err, sqlerr.ObjectNotInPrerequisiteState), "%v after\n%s", err, m)
@@ -105,8 +120,9 @@ func (m *ownershipModel) runStep() {
 		}
 		for id := range m.cards {
 			m.recordLastOwner(id)
-			delete(m.cards, id)
+			m.releaseKey(id)
 		}
+		m.mayBeDisputed = m.backups != nil
 	case choice < 11 && exists && !m.isDeclared:
 		m.mustExecute(fmt.Sprintf("UPDATE cards SET rider_id = nullif(%d, 0) WHERE id = %d", rider, id))
 		m.cards[id] = modelCard{rider, card.serial}
@@ -119,6 +135,11 @@ func (m *ownershipModel) runStep() {
 		m.recordLastOwner(id)
 		m.mustExecute(fmt.Sprintf("INSERT INTO cards VALUES (%d, nullif(%d, 0), 'value %d') ON CONFLICT (id) DO UPDATE SET rider_id = excluded.rider_id, token = excluded.token", id, rider, m.serial+1))
 		m.cards[id] = modelCard{rider, m.serial}
+	}
+	for _, cards := range m.backedUp {
+		if card := cards[id]; card != nil && !card.isReleased {
+			card.heldOwners[m.cards[id].owner] = true
+		}
 	}
 }
 

@@ -17,9 +17,10 @@ import (
 // formerOwnerRelation. Tables are given by their original IDs:
 //
 //	(owner's ID, ownedRowElement, owner's table, row's table, row's ID, detachedAt)   (row's table, its CreatedAt, row's ID, detachedAt, time of the write)
-//	(row's ID, detachedRowElement, row's table)                                       (time of the link's declaration, time of the first write)
+//	(row's ID, detachedRowElement, row's table)                                       (time of the link's declaration, time of the first write, last truncation before it, encodeKeyDeletion at the last write)
 //	(row's ID, movedRowElement, row's table)                                          (MovedRow.DeclaredAt)
 //	(row's ID, rewrittenRowElement, row's table)                                      (MovedRow.DeclaredAt)
+//	(row's ID, ownerlessDeletionElement, row's table)                                 (encodeKeyDeletion, time of the last retained index)
 //
 // detachedAt is the result of findDetachment before that write.
 const formerOwnerRelation txn.RelationID = 36
@@ -29,6 +30,7 @@ const (
 	detachedRowElement
 	movedRowElement
 	rewrittenRowElement
+	ownerlessDeletionElement
 )
 
 // maxDeclarationDelay exceeds the time from the start of a transaction until its DDL is committed or staged.
@@ -125,12 +127,19 @@ func (t *Table) recordOwnerColumn(ctx *eval.Context, old Stored, owner catalog.T
 		return err
 	}
 	detachmentKey, firstWriteTime := child.buildKey(home, detachedRowElement), int64(ctx.Now)
+	truncatedAt := int64(slices.Max(append(ctx.Catalog.ListEventTimes(catalog.TableTruncated, child.Table), 0)))
 	if previous, err := getRow(ctx, detachmentKey, kv.ForWrite); err != nil {
 		return err
 	} else if previous != nil {
-		firstWriteTime = getField(previous, 1).Int
+		firstWriteTime, truncatedAt = getField(previous, 1).Int, getField(previous, 2).Int
 	}
-	if err := ctx.Store.Put(detachmentKey, row.Row{}.AppendInt(int64(declaredAt)).AppendInt(firstWriteTime)); err != nil {
+	backups, err := catalog.ListBackups(ctx.Store)
+	if err != nil {
+		return err
+	}
+	setLastBackup(ctx, backups)
+	detachment := row.Row{}.AppendInt(int64(declaredAt)).AppendInt(firstWriteTime).AppendInt(truncatedAt)
+	if err := ctx.Store.Put(detachmentKey, append(detachment, encodeKeyDeletion(ctx)...)); err != nil {
 		return err
 	}
 	key := append(Partition{owner, string(values[ownerColumn].AppendKey(nil))}.buildKey(home, ownedRowElement).AppendInt(int64(child.Table.OriginalID)), child.Value...)

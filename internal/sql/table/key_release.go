@@ -84,10 +84,15 @@ func (w *Writer) recordKeyRelease(t *Table, old Stored) error {
 			w.hasNoBackups = err == nil
 			return err
 		}
-		last := slices.MaxFunc(backups, func(a, b catalog.BackupSummary) int { return cmp.Compare(a.StartedAt, b.StartedAt) })
-		ctx.MaxBackupStart, ctx.LastBackupHash = max(last.StartedAt, ctx.Now), hashBackupID(last)
+		setLastBackup(ctx, backups)
 	}
 	return w.writeKeyRelease(t, old.Key, false)
+}
+
+// setLastBackup sets the fields of ctx that encodeKeyDeletion reads. backups must not be empty.
+func setLastBackup(ctx *eval.Context, backups []catalog.BackupSummary) {
+	last := slices.MaxFunc(backups, func(a, b catalog.BackupSummary) int { return cmp.Compare(a.StartedAt, b.StartedAt) })
+	ctx.MaxBackupStart, ctx.LastBackupHash = max(last.StartedAt, ctx.Now), hashBackupID(last)
 }
 
 // cancelKeyRelease precedes the insertion of a row at key. A transaction that deletes and inserts a key has updated its subject.
@@ -172,30 +177,6 @@ func decodeKeyDeletion(identity catalog.TableIdentity, key txn.Key, stored row.R
 	return KeyRelease{
 		Table: identity, Time: txn.Time(getField(stored, 1).Int), RowKey: key, MaxBackupStart: txn.Time(getField(stored, 0).Int), lastBackupHash: getField(stored, 2).Int,
 	}
-}
-
-// FindOwnerlessDeletion returns the last deletion before the insertion of p, an owned row of home. It returns zero if there is
-// none. If the cluster has recorded that a row with that key left its owner, only the deletions before that record count.
-func FindOwnerlessDeletion(ctx *eval.Context, home txn.Home, p Partition) (KeyRelease, error) {
-	if slices.ContainsFunc(ctx.Catalog.ListRetainedIndexes(), func(event catalog.HistoryEvent) bool { return event.Link.Child == p.Table }) {
-		return KeyRelease{}, nil
-	}
-	rowKey := append(txn.NewKey(home, p.Table.OriginalID), p.Value...)
-	history, err := ReadKeyHistory(ctx, p.Table, rowKey)
-	if history.Release.RowKey == nil || err != nil {
-		return KeyRelease{}, err
-	}
-	detachment, err := getRow(ctx, p.buildKey(home, detachedRowElement), 0)
-	if detachment == nil || err != nil {
-		return history.Release, err
-	}
-	deletions, err := ListKeyDeletions(ctx, p.Table, rowKey, maxOverlappingDeletionCount)
-	for _, deletion := range deletions {
-		if deletion.Time < txn.Time(getField(detachment, 1).Int) {
-			return deletion, err
-		}
-	}
-	return KeyRelease{}, err
 }
 
 // ListTableReleases returns the events of kind in the history of the table with identity.

@@ -246,6 +246,9 @@ func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stor
 		if err := w.recordKeyRelease(t, old.Stored); err != nil {
 			return Stored{}, err
 		}
+		if err := w.recordOwnerlessDeletion(t, old.Stored); err != nil {
+			return Stored{}, err
+		}
 		return next.Stored, putRow(w.ctx, old.Key, nil)
 	}
 	return next.Stored, nil
