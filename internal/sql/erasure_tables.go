@@ -9,7 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// Two tables have the same data subjects if a statement has said so: one was dropped under the name of the other, one
+// Two tables have the same data subjects if a statement has said so: one was dropped under the name of the other (but see isRenamedSuccessor), one
 // referenced the other by its key prefix until that was dropped, or the caller of the erasure passes bothHolders. Any other
 // shared name is evidence of neither answer, so it makes the erasure ambiguous.
 
@@ -47,7 +47,7 @@ func classifyTables(c *catalog.Catalog, backups []catalog.BackupSummary, name st
 			case !isKey || last.Kind == catalog.HomedInRegion && last.Home != home:
 			case isLive && backedUp.Name == last.Name:
 				// The cluster keeps this table beside the named one, and so does a restore.
-			case isDroppedUnderName(c, backup, backedUp, name, named):
+			case isDroppedUnderName(c, backup, backedUp, name, named) && !isRenamedSuccessor(c, backup, backedUp, named):
 				tables.certain = appendNewTable(tables.certain, last)
 			default:
 				candidates = append(candidates, candidate{last, backup})
@@ -75,6 +75,14 @@ func isDroppedUnderName(c *catalog.Catalog, backup catalog.BackupSummary, t cata
 	return !slices.ContainsFunc(c.ListCachedTables(backup), func(other catalog.BackupTable) bool {
 		return predecessors[other.TableIdentity] || other.TableIdentity == t.TableIdentity && hasPredecessor(other, predecessors)
 	})
+}
+
+// isRenamedSuccessor reports whether named was created after backup, and a rename has given it the name of t, a dropped table of backup.
+// Unlike those of a table that is created under that name, its keys do not count as reused.
+func isRenamedSuccessor(c *catalog.Catalog, backup catalog.BackupSummary, t, named catalog.TableSummary) bool {
+	_, isDropped := c.FindDroppedTable(t.TableIdentity)
+	return isDropped && t.TableIdentity != named.TableIdentity && c.ListEventTimes(catalog.TableRenamed, named.TableIdentity) != nil &&
+		!slices.ContainsFunc(c.ListCachedTables(backup), func(other catalog.BackupTable) bool { return other.TableIdentity == named.TableIdentity })
 }
 
 func hasPredecessor(t catalog.BackupTable, predecessors map[catalog.TableIdentity]bool) bool {

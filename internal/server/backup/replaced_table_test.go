@@ -224,3 +224,17 @@ func TestRowWhoseOwnerRowIsUnwrittenIsNotOwnerless(t *testing.T) {
 	require.NoError(t, b.store.Put(txn.NewKey(0, b.catalog.FindTable("", "cards").ID).AppendInt(7), nil))
 	d.requireAllErased(false)
 }
+
+func TestTableThatIsRenamedToADroppedOnesNameIsAmbiguous(t *testing.T) {
+	d := newModelDatabase(t)
+	d.mustExecute("CREATE TABLE riders (id int PRIMARY KEY, name personal.text)")
+	d.mustExecute("INSERT INTO riders VALUES (1, 'rider')")
+	d.createBackup()
+	d.mustExecute("CREATE TABLE users (id int PRIMARY KEY, name personal.text)")
+	d.mustExecute("INSERT INTO users VALUES (1, 'user')")
+	d.mustExecute("DROP TABLE riders; ALTER TABLE users RENAME TO riders")
+	d.requireRefusal("CALL domicile.erase('riders', 'eu', 1)")
+	d.requireAllErased(false, "CALL domicile.erase_reused_key('riders', 'eu', 1, 'current')")
+	require.Empty(t, listValues(d.loadCatalog(), d.store))
+	d.requireAllErased(true, "CALL domicile.erase_reused_key('riders', 'eu', 1, 'both')")
+}
