@@ -238,3 +238,12 @@ func TestTableThatIsRenamedToADroppedOnesNameIsAmbiguous(t *testing.T) {
 	require.Empty(t, listValues(d.loadCatalog(), d.store))
 	d.requireAllErased(true, "CALL domicile.erase_reused_key('riders', 'eu', 1, 'both')")
 }
+
+func TestLostKeyThatWasInsertedWithoutAMarkIsAmbiguous(t *testing.T) {
+	d := newRiderDatabase(t)
+	// The cluster has key 1 before it looks up lost keys, as after an insertion during a take-over.
+	d.markFirstKeyLost("cards")
+	d.requireRefusal("CALL domicile.erase('cards', 'eu', 1)")
+	d.mustExecute("DELETE FROM cards")
+	d.requireRefusal("CALL domicile.erase('cards', 'eu', 1)")
+}

@@ -72,7 +72,7 @@ func (t *Table) hasReusableKeys(ctx *eval.Context) bool {
 		(mayHoldValues(definition) || len(ctx.Catalog.ListChildren(definition.ID)) > 0 && slices.ContainsFunc(ctx.Catalog.ListErasedTables(definition), mayHoldValues))
 }
 
-// recordKeyRelease precedes the removal of old from its key. It reads no homed row, and does not count toward eval.MaxWrittenBytes.
+// recordKeyRelease precedes the removal of old from its key. It does not count toward eval.MaxWrittenBytes.
 func (w *Writer) recordKeyRelease(t *Table, old Stored) error {
 	ctx := w.ctx
 	if w.hasNoBackups || !t.hasReusableKeys(ctx) || old.Key.GetHome() == ctx.GetWorld() {
@@ -85,6 +85,9 @@ func (w *Writer) recordKeyRelease(t *Table, old Stored) error {
 			return err
 		}
 		setLastBackup(ctx, backups)
+	}
+	if err := t.preserveKeyReuse(ctx, old.Key); err != nil {
+		return err
 	}
 	return w.writeKeyRelease(t, old.Key, false)
 }

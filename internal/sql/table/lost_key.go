@@ -52,7 +52,26 @@ func IsReusedKey(key txn.Key, stored row.Row) bool {
 
 // FindLostKeys returns the lost keys that the subject of rowKey, a key of t, equals. It omits those that no backup has any more.
 func FindLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key) ([]LostKey, error) {
-	return findLostKeys(ctx, t, rowKey, false)
+	keys, err := findLostKeys(ctx, t, rowKey, false)
+	for i := 0; i < len(keys) && err == nil; i++ {
+		// An insertion leaves no mark between MarkKeyLost and the backup's registration or event.
+		if !keys[i].IsReused && keys[i].Table == t.TableIdentity {
+			keys[i].IsReused, err = hasKeyHolder(ctx, t, KeyPossiblyRestored, rowKey)
+		}
+	}
+	return keys, err
+}
+
+// preserveKeyReuse precedes the removal of the row at key, which may be the only evidence that a lost key is reused.
+func (t *Table) preserveKeyReuse(ctx *eval.Context, key txn.Key) error {
+	if !ctx.Catalog.HasKeyLosses() {
+		return nil
+	}
+	keys, err := FindLostKeys(ctx, t.Definition.GetSummary(), key)
+	for i := 0; i < len(keys) && err == nil; i++ {
+		err = ctx.Store.Put(keys[i].Key, keys[i].Encode())
+	}
+	return err
 }
 
 // findLostKeys also returns the keys whose former holder is erased, if includesErased is set.
@@ -113,7 +132,25 @@ const (
 	KeyNotRestored
 	// KeyReplaced means that the restored backup has an earlier holder of its key.
 	KeyReplaced
+	// KeyUnverified means that no restored backup can be read. It counts as KeyNotRestored unless HasSharedReference holds.
+	KeyUnverified
 )
+
+// HasSharedReference reports whether the row of t with the partition value of rowKey has one of the references of backedUp. A restore
+// keeps references, and a value never moves to another subject, so both rows then have the same subject.
+func HasSharedReference(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key, backedUp []txn.Reference) (bool, error) {
+	live := ctx.Catalog.FindTableByIdentity(t.TableIdentity)
+	if live == nil {
+		return false, nil
+	}
+	stored, err := getRow(ctx, append(txn.NewKey(rowKey.GetHome(), live.ID), rowKey.PartitionValue()...), 0)
+	for reference := range stored.IterateReferences() {
+		if slices.Contains(backedUp, reference) {
+			return true, err
+		}
+	}
+	return false, err
+}
 
 // MarkKeyLost records that the backup at backupTime has the subject of rowKey in t, unless the cluster has it.
 func MarkKeyLost(ctx *eval.Context, t catalog.TableSummary, backupTime txn.Time, origin KeyOrigin, rowKey txn.Key) error {
