@@ -61,6 +61,10 @@ var backupRoutines = []plpgsql.SystemRoutine{
 		Definition: defineSystemRoutine("erase_restored_values", value.Void, defineInput("rows", value.Bytea)),
 		Effects:    plan.Effects{WritesHomed: true, Erases: true}, Run: eraseRestoredValues, IsInternal: true,
 	},
+	{
+		Definition: defineSystemRoutine("mark_undecided_erasures", value.Void, defineInput("backup_id", value.Text), keyLossParameters[1], keyLossParameters[2]),
+		Effects:    plan.Effects{WritesHomed: true}, Run: markUndecidedErasures, IsInternal: true,
+	},
 	{Definition: defineSystemRoutine("mark_lost_keys", value.Void, keyLossParameters...), Effects: plan.Effects{WritesHomed: true}, Run: markLostKeys, IsInternal: true},
 }
 

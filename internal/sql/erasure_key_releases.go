@@ -209,7 +209,7 @@ func (r keyReuse) listFormerHolderRows(c *eval.Context, home txn.Home, roots []t
 func (e ErasureReach) SelectHolderRoots(backupID string, c *catalog.Catalog, backupTime txn.Time, roots []table.Partition, hasRow func(txn.Key) (bool, error)) (_ []table.Partition, isApplied bool, err error) {
 	if isListed := slices.Contains(e.listedBackupIDs, backupID); isListed {
 		return roots, true, nil
-	} else if e.holder == listedHolder {
+	} else if e.holder == listedHolder || slices.Contains(e.sparedBackupIDs, backupID) {
 		return nil, false, nil
 	} else if e.holder != currentHolder && e.holder != formerHolder {
 		return roots, true, nil

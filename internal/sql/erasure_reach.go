@@ -45,6 +45,8 @@ type ErasureReach struct {
 	restoredTimes []txn.Time
 	// undecidedBackupIDs holds the backups that may have the subject in a table that the erasure does not reach.
 	undecidedBackupIDs []string
+	// sparedBackupIDs holds the backups that this row does not apply to. See NewUndecidedErasureMarking.
+	sparedBackupIDs []string
 	// listedBackupIDs holds the backups that the caller has named. The erasure reaches them whatever holder is.
 	listedBackupIDs []string
 	// isLastHolderUnknown is that of keyReuse.
@@ -247,6 +249,7 @@ func (e ErasureReach) encode() string {
 	})
 	codec.PutList(&w, e.listedBackupIDs, func(id string, w *codec.Writer) { w.PutString(id) })
 	w.PutBool(e.isLastHolderUnknown)
+	codec.PutList(&w, e.sparedBackupIDs, func(id string, w *codec.Writer) { w.PutString(id) })
 	return string(w)
 }
 
@@ -279,6 +282,7 @@ func (e Erasure) DecodeReach() (reach ErasureReach) {
 		return reusedRow{table.Partition{Table: decodeIdentity(r), Value: r.GetString()}, r.GetString()}
 	})
 	reach.listedBackupIDs, reach.isLastHolderUnknown = codec.GetList(&r, (*codec.Reader).GetString), r.GetBool()
+	reach.sparedBackupIDs = codec.GetList(&r, (*codec.Reader).GetString)
 	return reach
 }
 

@@ -2,8 +2,10 @@ package sql
 
 import (
 	"encoding/json"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -65,6 +67,53 @@ func markLostKeys(c *eval.Context, arguments []value.Value) (value.Value, error)
 			origin = table.KeyNotRestored
 		}
 		if err := table.MarkKeyLost(c, t, txn.Time(arguments[1].GetInt()), origin, rowKey); err != nil {
+			return value.Null, err
+		}
+	}
+	return value.Null, nil
+}
+
+// NewUndecidedErasureMarking returns the call that leaves undecided on an adopted backup those of the pending erasures at keys whose
+// subject's key is reused there. It must follow the calls of NewLostKeyMarking for that backup, and precede its registration.
+// The ledgers of the cluster's own backups must have those erasures, because a rewritten row has a later position.
+func NewUndecidedErasureMarking(backupID string, backupTime txn.Time, keys []txn.Key) InternalCall {
+	return InternalCall{"CALL domicile.mark_undecided_erasures($1, $2, $3)", []value.Value{value.NewText(backupID), value.NewInt(int64(backupTime)), encodeKeyList(keys)}}
+}
+
+func markUndecidedErasures(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	backupID, backupTime, r := arguments[0].GetText(), txn.Time(arguments[1].GetInt()), codec.NewReader(arguments[2].GetBytes())
+	backups, err := catalog.ListBackups(c.Store)
+	if err != nil {
+		return value.Null, err
+	}
+	sparedIDs := []string{backupID}
+	for _, backup := range backups {
+		if !backup.IsInherited {
+			sparedIDs = append(sparedIDs, backup.ID)
+		}
+	}
+	for _, key := range codec.GetList(&r, txn.DecodeKey) {
+		stored, err := c.Store.Get(key, kv.ForWrite)
+		if err != nil {
+			return value.Null, err
+		} else if stored == nil {
+			continue
+		}
+		erasure := DecodeErasure(stored)
+		reach := erasure.DecodeReach()
+		if reach.isBeforeVersion3 || reach.holder != "" && reach.holder != currentHolder || slices.Contains(reach.sparedBackupIDs, backupID) {
+			continue
+		}
+		isReused := false
+		for i := 0; i < len(reach.roots) && !isReused && err == nil; i++ {
+			isReused, err = table.IsKeyReusedInBackup(c, key.GetHome(), reach.roots[i], backupTime)
+		}
+		if isReused {
+			reach.sparedBackupIDs, reach.undecidedBackupIDs = mergeLists(reach.sparedBackupIDs, slices.Clone(sparedIDs)), append(reach.undecidedBackupIDs, backupID)
+			erasure.reach = reach.encode()
+			err = erasure.putRow(c, key.GetHome(), pendingErasureRelation)
+		}
+		if err != nil {
 			return value.Null, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/table"
+	"github.com/domicile-db/domicile/internal/storage"
 )
 
 // adoptedBatch is what the keys of one call of sql.NewLostKeyMarking share.
@@ -95,6 +96,43 @@ func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 	}
 	if err == nil {
 		err = context.Cause(ctx)
+	}
+	return m.finishBatches(ctx, err)
+}
+
+// markTakenOverKeys is markAdoptedKeys for a take-over, whose earlier erasures could not ask which holder of a key they mean.
+func (a *Agent) markTakenOverKeys(ctx context.Context, j *job) error {
+	if err := a.markAdoptedKeys(ctx, j); err != nil {
+		return err
+	}
+	index, err := a.Gateway.FetchReadIndex(txn.NewHomeSet(a.region))
+	if err != nil {
+		return err
+	}
+	global, _, err := a.Gateway.LoadEra(index[a.region].Era)
+	if err != nil {
+		return err
+	}
+	erasures, _, err := a.readPendingErasures(sql.NewPendingErasureSpan(a.region), index[a.region].GetLastPosition())
+	// The rows that the restore wrote are erasures of the earlier cluster.
+	erasures = slices.DeleteFunc(erasures, func(erasure storage.KeyVersion) bool { return erasure.Position.Time <= readRestoreSeal(global).Time })
+	if len(erasures) == 0 || err != nil {
+		return err
+	}
+	err = a.writeLedgers(erasures, index[a.region].Era)
+	var keys []txn.Key
+	for _, erasure := range erasures {
+		keys = append(keys, erasure.Key)
+	}
+	token := j.token
+	m, ctx := a.newImporter(ctx, j)
+	j.token = token
+	for _, newer := range a.listNewerBackups(j.request) {
+		for batch := range slices.Chunk(keys, maxBatchRowCount) {
+			if err == nil {
+				err = m.write(ctx, sql.NewUndecidedErasureMarking(newer.request.ID, newer.time, batch), nil)
+			}
+		}
 	}
 	return m.finishBatches(ctx, err)
 }

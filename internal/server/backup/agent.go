@@ -146,7 +146,7 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 	case FindSequenceBounds:
 		err = a.jobs.startReadingJob(request, a.findSequenceBounds)
 	case MarkLostKeys:
-		err = a.jobs.startReadingJob(request, a.markAdoptedKeys)
+		err = a.jobs.startReadingJob(request, a.markTakenOverKeys)
 	case ApplyLateErasures:
 		err = a.jobs.startReadingJob(request, a.applyLateErasures)
 	case Complete:

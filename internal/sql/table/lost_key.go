@@ -45,6 +45,22 @@ func (k LostKey) Encode() row.Row {
 	return stored
 }
 
+func (k *LostKey) decodeRow(stored row.Row) {
+	var field row.Field
+	stored = stored.DecodeNext(&field)
+	for k.IsReused = field.Int != 0; len(stored) > 0; k.BackupTimes = append(k.BackupTimes, txn.Time(field.Int)) {
+		stored = stored.DecodeNext(&field)
+	}
+}
+
+// IsKeyReusedInBackup reports whether subject, of home, has a lost key that is marked as reused in the backup at backupTime.
+func IsKeyReusedInBackup(ctx *eval.Context, home txn.Home, subject Partition, backupTime txn.Time) (bool, error) {
+	stored, err := getRow(ctx, BuildLostKey(subject.Table, append(txn.NewKey(home, subject.Table.OriginalID), subject.Value...)), 0)
+	var lost LostKey
+	lost.decodeRow(stored)
+	return lost.IsReused && slices.Contains(lost.BackupTimes, backupTime), err
+}
+
 // IsReusedKey reports whether stored, the row at key, is a LostKey with IsReused.
 func IsReusedKey(key txn.Key, stored row.Row) bool {
 	return key.GetRelation() == lostKeyRelation && getField(stored, 0).Int != 0
@@ -91,12 +107,7 @@ func findLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key, inc
 		} else if stored == nil {
 			continue
 		}
-		var field row.Field
-		stored = stored.DecodeNext(&field)
-		for lost.IsReused = field.Int != 0; len(stored) > 0; lost.BackupTimes = append(lost.BackupTimes, txn.Time(field.Int)) {
-			stored = stored.DecodeNext(&field)
-		}
-		if includesErased || catalog.SelectBackups(backups, lost.BackupTimes) != nil {
+		if lost.decodeRow(stored); includesErased || catalog.SelectBackups(backups, lost.BackupTimes) != nil {
 			keys = append(keys, lost)
 		}
 	}

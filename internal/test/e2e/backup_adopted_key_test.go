@@ -103,3 +103,33 @@ func TestTakeOverWithoutTheRestoredBackupComparesReferences(t *testing.T) {
 	c.requireBackupsPurged("canary-1-")
 	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-3-name"))
 }
+
+func TestErasureBeforeTheTakeOverStaysPendingOnAReusedKey(t *testing.T) {
+	t.Parallel()
+	original, settings := startBackupClusterWithPeople(t)
+	original.runCommand("backup", "--name", "first")
+	c := startBackupCluster(t, settings)
+	c.runCommand("restore", "first")
+	original.insertPerson(3)
+	original.insertPerson(4)
+	original.runCommand("backup", "--name", "final")
+	original.destroy()
+
+	c.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 3, 'other-3')")
+	c.erase(3)
+	c.erase(4)
+	c.writer.query("UPDATE people SET name = 'canary-new-3' WHERE home = 'eu' AND id = 3")
+	c.runCommand("backup", "--name", "successor")
+	c.runCommand("backup", "take-over")
+	c.erase(1)
+	c.waitForErasure(1, "t|")
+	c.waitForErasure(4, "t|")
+	c.waitForErasure(3, "f|backup:final")
+	c.requireBackupsPurged("canary-1-", "canary-4-")
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-3-name"))
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-new-3"))
+
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 3, 'both')")
+	waitUntil(t, "all erasures are purged", func() bool { return c.writer.query("SELECT count(*) FROM domicile.erasures WHERE purged_at IS NULL") == "0" })
+	c.requireBackupsPurged("canary-3-")
+}
