@@ -17,4 +17,7 @@ could have committed gets one. Test: `TestDeferredErasureWithADuplicateKeyNeverE
 The ledger and the log are separate stores. Lose the region just before the commit, or just after it: the backup has the same bytes in both
 runs, and the log is gone. In the second run a client may have seen the call's writes, so the restore must apply the erasure, and therefore does
 in the first too. Only hiding every write of a committed call until a second ledger entry would separate them, and a backup that cannot be
-reached would then block those rows. This is an argument: nothing was built.
+reached would then block those rows.
+
+**Failed attempt (`dc43f5f`):** a restore ignored tentative entries, and relied on the entry that follows the commit. The existing test passed. A new one unmounted the backup after the tentative
+entry, waited until a read returned NULL, and lost the region. The restore returned the erased name, so the attempt trades the loss for a leak.

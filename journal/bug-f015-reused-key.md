@@ -22,7 +22,10 @@
 - **Fix:** the take-over lists their keys too, by looking each up in the cluster. Test: `TestErasureOfAReusedKeySparesItsHolderInAnAdoptedBackup`. Cost: one transaction for every 1,000 of their subjects.
 - The nodes do the same for a backup whose registration `recover` has lost. Test: `TestKeyThatRecoverHasLostIsReused`.
 - The take-over also compares them with the restored backup, which finds the keys that either cluster has reused before it. Test: `TestKeysThatAreReusedBeforeTheTakeOverAreAmbiguous`. Cost: one more read of each of these backups.
-- **Still open:** a key that clients insert during the take-over, before one that lacks the restored backup, or before the listing after `recover`.
+- Without the restored backup, and after `recover`, only a shared reference shows that two rows are one subject. Test: `TestTakeOverWithoutTheRestoredBackupComparesReferences`. Cost: a subject whose own row has kept no value of that backup needs an answer.
+- An insertion between the listing and the registration left no mark. A live row now counts as one, and its deletion stores it. Test: `TestLostKeyThatWasInsertedWithoutAMarkIsAmbiguous`. Cost: deletions look up lost keys, as insertions do.
+- An erasure before the take-over could not ask. The take-over now leaves it undecided on that backup. Test: `TestErasureBeforeTheTakeOverStaysPendingOnAReusedKey`.
+- **Still open, not attempted:** an erasure during the take-over, or before the listing after `recover`. So is a key that is inserted during either, and is deleted before its end or truncated later.
 
 ## A key that is deleted and reused
 
@@ -51,3 +54,11 @@
 - **Fixed:** after a lost declaration was repeated, an erasure distrusted the owners in the newer backup, so a reused key of a child row destroyed the former row's value. It now asks if the row has a lost key. Test: `TestLostKeyOfAnOwnedRowIsAmbiguous`.
 
 The `corrections` tester found that `'both'` linked the partition columns of a dropped child table and its successor although they differed. It now follows the old table's column with the new key's name, or gets 55000. Test: `TestRekeyedChildIsMatchedByTheColumnOfItsNewKey`. Cost: a backup's summary lists the shared columns of its subject tables.
+
+## A table that is renamed to a dropped one's name
+
+- **Fix:** unless a backup has both tables, or a foreign key links them, the erasure gets 55000 as in F011. Test: `TestTableThatIsRenamedToADroppedOnesNameIsAmbiguous`.
+- **Cost:** after a client has copied a table and swapped the copy in, erasures need `'both'` until the older backups are deleted.
+- **Still open:** a backup has both tables. F053's script has exactly those statements, means one subject, and requires a plain erasure to succeed. The expected failure differs from it only in a personal value, so no rule satisfies both.
+
+[F244](bug-f244-reused-key-of-ownerless-row.md) has the cases of ownerless rows.

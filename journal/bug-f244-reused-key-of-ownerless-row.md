@@ -13,6 +13,9 @@
 - **Cause:** any record of a former owner suppressed the question, even one that followed the ownerless row's deletion.
 - **Fix:** the record keeps the time of its first write, and earlier deletions count. Test: `TestReusedKeyOfAnOwnerlessRowStaysAmbiguousAfterItLeavesItsOwner`. Cost: one more read for each such record, and an erasure scans that key's tombstones again.
 
-## Still open, as cases of F015
+## Truncations, drops and older transactions
 
-The erasure does not ask after a `TRUNCATE`, or while the table has a retained index. Nor does it if the transaction that wrote the record started before the one that deleted the ownerless row, since both times are starts. No fix of these was tried.
+- **Cause:** only tombstones counted, a retained index suppressed the question, and the times that ordered the records were starts.
+- **Fix:** truncations count, also for a dropped table or key. A retained index suppresses only the releases after it. The mark of [F282](bug-f282-key-reused-in-one-transaction.md) has the order of the commits.
+- **Tests:** `ownerless_key_test.go`. The model of owners now admits 55000 after a `TRUNCATE`, and rejects the removal of a value by a rider who never had its row.
+- **Cost:** after a `TRUNCATE` and a reload, every owner's erasure asks while a backup may have a row without an owner.

@@ -1,8 +1,11 @@
-# F282: a key that one transaction reuses and frees loses a backed-up value (open)
+# F282: a key that one transaction reused and freed lost a backed-up value
 
 - **Found by** the `loops` tester.
 - **Symptom:** `ALTER TABLE` gives `c` a subject key, and a backup has its ownerless row 3. One transaction deletes that row, inserts row 3 for rider 1, and deletes or
-  reassigns it. Erasing rider 1 gets no 55000, and a restore has NULL for the ownerless value. Three separate transactions keep it.
-- **Cause:** By reading, `key_release.go` compares the two equal times with `<`.
-- **Fix:** Not attempted.
-- **Test:** None yet.
+  reassigns it. Erasing rider 1 got no 55000, and a restore had NULL for the ownerless value.
+- **Cause:** the insertion cancels the tombstone. A second deletion writes it again with the time of the former owner's record, and a reassignment leaves none. So `<=` would miss the
+  reassignment, and would ask after every deletion of an owned row.
+- **Fix:** the deletion of an ownerless row leaves a mark unless its key has left an owner before. No insertion cancels it.
+- **Test:** `TestOwnerlessKeyThatOneTransactionReusesAndReleasesIsAmbiguous`.
+- **Cost:** a read and a small permanent row for each such deletion, while a backup precedes the subject key.
+- **Unchanged:** if the new row stays with its owner, the transaction counts as an update of that row, as the manual says.

@@ -10,7 +10,7 @@ only exception is a table that the cluster still has under its name in the backu
 A table keeps one identity for life. Two tables have the same subjects only if a statement has said so:
 
 - one referenced the other by its key prefix, and that one is dropped;
-- one was dropped under the name that the other has, which the released manual equates with `TRUNCATE`;
+- one was dropped under the name that the other has, which the released manual equates with `TRUNCATE`. If the other got it by a rename, a backup must have both;
 - the caller of the erasure answers `'both'`.
 
 Names decide nothing else. They only raise the question: one backward pass over the catalog's history finds the tables that the erased

@@ -4,10 +4,7 @@ package knownissues
 var testCases = []testCase{
 	// Lost data.
 	{"F015", eraseInSwappedTable, oneRegion, deterministic, `^the backup lost the value`},
-	{"F015", reuseKeyBeforeTakeOverWithoutRestoredBackup, oneRegion, deterministic, `^the backup lost the value`},
-	{"F015", reuseOwnerlessKeyAfterTruncation, oneRegion, deterministic, `^the backup lost the value`},
-	{"F015", reuseOwnerlessKeyBeforeDrop, oneRegion, deterministic, `^the backup lost the value`},
-	{"F015", reuseOwnerlessKeyDuringTransaction, oneRegion, race, `^the backup lost the value`},
+	{"F285", eraseFormerOwnerAfterRedeclaration, oneRegion, deterministic, `^the backup lost the value`},
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
 	{"F143", recoverFromZoneWithNodeDown, newShortRetentionSettings(), race, lastCheckpointPattern},
 	{"F098", rebuildRegionAfterKeyChange, twoRegions, race, `^XX001.*was lost`},
