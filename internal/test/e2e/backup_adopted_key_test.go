@@ -130,6 +130,8 @@ func TestErasureBeforeTheTakeOverStaysPendingOnAReusedKey(t *testing.T) {
 	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-new-3"))
 
 	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 3, 'both')")
-	waitUntil(t, "all erasures are purged", func() bool { return c.writer.query("SELECT count(*) FROM domicile.erasures WHERE purged_at IS NULL") == "0" })
+	waitUntil(t, "all erasures are purged", func() bool {
+		return c.writer.query("SELECT count(*) FROM domicile.erasures WHERE purged_at IS NULL") == "0"
+	})
 	c.requireBackupsPurged("canary-3-")
 }
