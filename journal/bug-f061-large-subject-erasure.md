@@ -22,8 +22,10 @@ It is idempotent, so checkpoints fall between its slices, and a restart repeats 
 At `memory_mib` 512, a subject of 1.2 GB was acknowledged after 9 s and readable after 39 s, on an overloaded machine. The peak memory was 770 to 790 MiB, after about 570 for the load. The gateway had
 1,444 MiB, since its first dry run fills the sessions' budget. A subject of 1,200,000 small rows took 26 s with two nodes in each zone.
 
+**Third fix.** `SELECT forget(id) FROM people` still got 53200, because the statement's snapshot wraps the store. It now forwards a blind erasure, whose rows nothing reads (`TestFunctionThatAQueryCallsSweepsItsErasure`).
+
 **Remains.** The limits still apply to the rows of a table with a personal unique index, whose entries lie in other buckets, and to a partition that the transaction also reads or writes.
-They also apply where another store wraps the transaction's: after a savepoint, even a released one, in an `EXCEPTION` block, and in a function that a query over tables calls. An interactive transaction holds one copy of the rows before `COMMIT`. Each row behind an owner link takes a span in the record.
+They also apply where another store wraps the transaction's: after a savepoint, even a released one, and in an `EXCEPTION` block, since a rollback would have to withdraw the blind span. An interactive transaction holds one copy of the rows before `COMMIT`. Each row behind an owner link takes a span in the record.
 
 **Tests.** `TestErasureIsExemptFromTheWriteLimit`, `TestBlindSpanAdmitsNoOtherAccess`, `TestSweepHidesItsRowsAcrossCheckpointsAndRestarts`, `TestBlindErasuresMatchSerialExecution`,
 `TestErasureBeyondTheMemoryBudgetIsAtomic`, and the expected failure `F061`.

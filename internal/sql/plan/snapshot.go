@@ -54,6 +54,12 @@ func (s *snapshot) Add(key txn.Key, deltas []row.Delta, decide func(low, high ro
 	return s.Store.Add(key, deltas, decide)
 }
 
+// TryEraseBlindly implements kv.BlindEraser. No row needs saving, since a transaction never reads a span that it erases blindly.
+func (s *snapshot) TryEraseBlindly(span txn.Span) bool {
+	eraser, isEraser := s.Store.(kv.BlindEraser)
+	return isEraser && eraser.TryEraseBlindly(span)
+}
+
 // snapshotReader is a kv.Store whose reads return the rows at the start of a snapshot.
 type snapshotReader struct{ *snapshot }
 

@@ -73,3 +73,32 @@ func TestStatementsAfterASweptErasureGetNoErrorFromUnerasedRows(t *testing.T) {
 	c.writer.requireRows("NULL;NULL", "SELECT body FROM notes WHERE home = 'eu'")
 	c.writer.requireRows("0", "SELECT count(address) FROM trips WHERE home = 'eu' AND person_id = 1")
 }
+
+func TestFunctionThatAQueryCallsSweepsItsErasure(t *testing.T) {
+	t.Parallel()
+	const rowCount, batchSize = 2000, 50
+	c := createPurgeSchema(t, devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: 512}}))
+	c.writer.query("SET statement_timeout = 0")
+	c.writer.query(`CREATE TABLE trips (home region, person_id bigint, id int, address personal.text, route text,
+		PRIMARY KEY (home, person_id, id), FOREIGN KEY (home, person_id) REFERENCES people)`)
+	c.writer.query(`CREATE FUNCTION forget(subject_id bigint) RETURNS bigint LANGUAGE plpgsql AS
+		$$ BEGIN CALL domicile.erase('people', 'eu', subject_id); RETURN subject_id; END $$`)
+	c.insertPerson(1)
+	c.insertPerson(2)
+	c.insertPerson(3)
+	c.writer.query("INSERT INTO trips VALUES ('eu', 2, 1, 'erased', ''), ('eu', 3, 1, 'kept', '')")
+	for id := 0; id < rowCount; id += batchSize {
+		c.writer.query(fmt.Sprintf("INSERT INTO trips SELECT 'eu', 1, g, 'address', repeat('x', 120000) FROM generate_series(%d, %d) g", id+1, id+batchSize))
+	}
+
+	// The subquery reads the statement's snapshot, in which the address of subject 2 is not erased.
+	c.writer.requireRows("1;2", `SELECT forget(id) * (SELECT count(address) FROM trips WHERE home = 'eu' AND person_id = 2)
+		FROM people WHERE home = 'eu' AND id IN (1, 2) ORDER BY id`)
+	for _, zone := range euZones {
+		reader := connect(t, c.Cluster, zone)
+		reader.query("SET statement_timeout = 0")
+		reader.requireRows("kept", "SELECT address FROM trips WHERE home = 'eu' AND address IS NOT NULL")
+		reader.requireRows("3", "SELECT person_id FROM notes WHERE home = 'eu' AND person_id > 0 AND body IS NOT NULL")
+	}
+	requireEqualDigests(t, c.Cluster)
+}
