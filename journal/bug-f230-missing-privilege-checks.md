@@ -4,6 +4,6 @@
 - **Symptom:** `SELECT ... FOR UPDATE` succeeded without `UPDATE`, and `ON CONFLICT (id) DO NOTHING` without `SELECT`. PostgreSQL gives 42501.
 - **Cause:** Neither clause recorded a use of its table.
 - **Fix:** Both do, from program version 3.
-- **Still different:** A `COPY FROM` without rows runs no `INSERT`, and so needs no privilege. It reads and writes nothing.
-- **Test:** `TestLockingClausesAndConflictTargetsNeedPrivileges`.
+- **`COPY FROM` without rows** ran no `INSERT`, and so needed no privilege. The gateway now checks that `INSERT` when it describes it, so the error precedes the data, as in PostgreSQL.
+- **Tests:** `TestLockingClausesAndConflictTargetsNeedPrivileges` and `TestCopyFromNeedsInsertPrivilege`.
 - **Cost:** A role that relied on the gap needs a `GRANT`.

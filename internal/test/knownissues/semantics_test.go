@@ -1,11 +1,5 @@
 package knownissues
 
-import (
-	"strings"
-
-	"github.com/stretchr/testify/require"
-)
-
 func fetchModifiedRowUnderLimit(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL("CREATE TABLE queued_jobs (id int PRIMARY KEY)")
@@ -14,15 +8,15 @@ func fetchModifiedRowUnderLimit(c *cluster) string {
 		DELETE FROM queued_jobs WHERE id = 1; FETCH due; ROLLBACK`)
 }
 
-func filterByUndividedConjunction(c *cluster) string {
+func filterAfterCostlierRoutine(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL("CREATE TABLE fees (id int PRIMARY KEY); CREATE TABLE charges (id int)")
 	s.runSQL("CREATE FUNCTION charge_fee(p int) RETURNS bool LANGUAGE sql AS 'INSERT INTO charges VALUES (p) RETURNING true'")
-	s.runSQL("CREATE FUNCTION charge_due_fee(p int) RETURNS bool LANGUAGE sql AS 'SELECT charge_fee(p) AND p = 1 AND random() < 2'")
+	s.runSQL("CREATE FUNCTION is_due(p int) RETURNS bool LANGUAGE plpgsql COST 1000 AS 'BEGIN RETURN p = 1; END'")
 	s.runSQL("INSERT INTO fees VALUES (1), (2)")
-	s.runSQL("SELECT id FROM fees WHERE charge_due_fee(id)")
-	if rowCount := s.runSQL("SELECT count(*) FROM charges"); rowCount != "1" {
-		return rowCount + " charges instead of 1"
+	s.runSQL("SELECT id FROM fees WHERE is_due(id) AND charge_fee(id)")
+	if rowCount := s.runSQL("SELECT count(*) FROM charges"); rowCount != "2" {
+		return rowCount + " charge instead of 2"
 	}
 	return ""
 }
@@ -35,27 +29,12 @@ func truncateBeforeFill(c *cluster) string {
 	return s.probeSQL("SELECT currval('draft_numbers')")
 }
 
-func copyNoRowsWithoutPrivilege(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE vaults (id int); CREATE ROLE visitor")
-	s.runSQL("SET ROLE visitor")
-	err := retryOperation(func() error {
-		_, err := s.CopyFrom(c.t.Context(), strings.NewReader(""), "COPY vaults FROM STDIN")
-		return err
-	})
-	if err == nil {
-		return "COPY succeeded without INSERT"
-	}
-	require.Equal(c.t, "42501", getServerError(err).Code)
-	return ""
-}
-
-func filterWritingSubqueryByNegation(c *cluster) string {
+func filterWritingSubqueryByRepeatedLiteral(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL("CREATE TABLE tolls (id int PRIMARY KEY); CREATE TABLE toll_charges (id int)")
 	s.runSQL("CREATE FUNCTION charge_toll(p int) RETURNS int LANGUAGE sql AS 'INSERT INTO toll_charges VALUES (p) RETURNING id'")
 	s.runSQL("INSERT INTO tolls VALUES (1), (2)")
-	s.runSQL("SELECT id FROM (SELECT id, charge_toll(id) amount FROM tolls) q WHERE NOT (id <> 1 OR amount <> 1)")
+	s.runSQL("SELECT id FROM (SELECT id, charge_toll(id) amount FROM tolls) q WHERE id = 1 AND amount = 1 OR id = 1 AND amount = 2")
 	if rowCount := s.runSQL("SELECT count(*) FROM toll_charges"); rowCount != "1" {
 		return rowCount + " charges instead of 1"
 	}
