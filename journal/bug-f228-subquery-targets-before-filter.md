@@ -8,7 +8,7 @@
   - A condition that reads no row is tested once before a `FROM` clause with side effects, also a `WITH` query or a function (`one_time_filter.go`). A volatile one moves into the only subquery.
   - An `AND` is extracted from `NOT`, `OR` and SQL functions, as in `prepqual.c` (`implied_conjunct.go`).
   - A condition that rejects an outer join's NULL row is copied into a subquery on that side.
-  - An output reads the value of a sort key with side effects that it contains.
+  - An output reads the value of a sort key with a volatile routine or `nextval` that it contains, unless it is personal.
 - **Measured:** 2,725 generated queries returned PostgreSQL's rows. Their calls differed in 764 before, and in 378 of those afterwards.
 - **Still different:** Dividing a personal `NOT` or `OR` would show other regions the result of each part, and recognizing equal literals would publish their equality, so neither is done.
   A condition stays outside if it is in the `ON` of an outer join or on its nullable side with a routine or a subquery, if it is volatile and the subquery has `UNION` or `GROUP BY`, or if it is a negated SQL function. Those need PostgreSQL's plan.

@@ -85,9 +85,9 @@ func (b *compiler) buildQuery(q *query) *operator {
 }
 
 // reuseKeyValues returns target, which is evaluated after the keys of q, with a read in place of each shared key with
-// side effects. As in PostgreSQL, that call then runs once for a row.
+// a volatile call of a routine. As in PostgreSQL, that call then runs once for a row.
 func (b *compiler) reuseKeyValues(q *query, target *expr) *expr {
-	if b.scope.IsBeforeVersion3 || !target.contains(isCallWithSideEffects) || target.contains((*expr).isPersonal) {
+	if b.scope.IsBeforeVersion3 || !target.isVolatile || target.contains((*expr).isPersonal) {
 		return target
 	}
 	keyIndexes := slices.Clone(q.distinctTargets)
@@ -96,7 +96,7 @@ func (b *compiler) reuseKeyValues(q *query, target *expr) *expr {
 	}
 	return replaceNodes([]*expr{target}, func(node *expr) *expr {
 		for _, index := range keyIndexes {
-			if areEqual(node, q.targets[index].expr) && node.contains(isCallWithSideEffects) {
+			if areEqual(node, q.targets[index].expr) && node.isVolatile && node.contains(isRoutineCall) {
 				return q.outputs.columns[index].newRead().withType(node.typ)
 			}
 		}
