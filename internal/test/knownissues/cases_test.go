@@ -13,10 +13,9 @@ var testCases = []testCase{
 
 	// Wrong answers.
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
-	{"F185", filterByUndividedConjunction, nil, deterministic, `^2 charges`},
-	{"F228", filterWritingSubqueryByNegation, nil, deterministic, `^2 charges`},
+	{"F185", filterAfterCostlierRoutine, nil, deterministic, `^1 charge `},
+	{"F228", filterWritingSubqueryByRepeatedLiteral, nil, deterministic, `^2 charges`},
 	{"F040", truncateBeforeFill, nil, deterministic, `^55000`},
-	{"F230", copyNoRowsWithoutPrivilege, nil, deterministic, `^COPY succeeded`},
 	newPackageCase("F168"),
 
 	// Residency and erasure.
