@@ -6,17 +6,16 @@
 - **Fix:** While such a query is open, `eval.ModificationLog` records the keys of updated and deleted rows. Rollbacks and probes truncate it. The plan tests each row before `LIMIT`, and a loop fetches in PostgreSQL's batches. A cursor or portal keeps the keys of its rows, and tests them at each fetch. The client thereby learns which rows later statements modified, so those statements carry a digest of their keys, which replay verifies. Programs before version 3 omit nothing.
 - **Rejected:** Comparing the stored row misses an update that changes nothing. Giving every locking loop the snapshot of a volatile loop would read a whole queue for `LIMIT 1`; a loop with `LIMIT` scans in growing chunks instead.
 - **What failed:** A preview of later calls shared the transaction's log, and so added its keys to the running call's digest. `difftest` showed the false 40001.
-- **Still different:** A cursor holds only its result, so it cannot replace an omitted row under `LIMIT`, `OFFSET` or a locking subquery. That fetch gets 0A000.
+- **Still different:** A cursor holds only its result, so it cannot replace an omitted row under `LIMIT`, `OFFSET` or a locking subquery. That fetch gets 0A000. A locking subquery of an `INSERT`, `UPDATE` or `DELETE` omits nothing.
 - **Tests:** The suite `unfetched rows` in `difftest`, `TestCommitVerifiesTheRowsThatALockingCursorOmitted` and `TestVersion2KeepsItsPlans`.
 - **Cost:** After a locking cursor, a transaction gets 40001 if a statement would now modify other rows of the cursor's tables. A locking loop with `LIMIT` may read eight times the rows that it uses. F271 bounds its memory.
 
-## The locking query of a write
+## The locking query of a write (open)
 
-- **Symptom:** `INSERT INTO receipts SELECT id, settle_payout(id + 1) FROM payouts FOR UPDATE` gave a receipt for each settled payout.
-- **Fix:** A write tests its locked rows if it calls a writing routine. It also does if it locks its own table in `RETURNING` or `ON CONFLICT`, or in the source of an `ON CONFLICT DO UPDATE`.
-- **Left as it is:** Any other `UPDATE` or `DELETE` reads before it writes. PostgreSQL differs only if it runs the subquery again between writes, which depends on its plan and on the physical order. Copying that would make a queue's `UPDATE` take more rows than its `LIMIT`.
-- **Test:** The suite `unfetched rows` in `difftest`.
-- **Cost:** Such a query's sort keeps all rows, beside the scan that already did. An upsert that locks its own table now buffers its scans too.
+- **Symptom:** `INSERT INTO receipts SELECT id, settle_payout(id + 1) FROM payouts FOR UPDATE` gives a receipt for each settled payout.
+- **Attempt:** 79a86dc3 made a write test its locked rows if it called a writing routine, or locked its own table in `RETURNING`, in `ON CONFLICT` or in the source of an upsert.
+- **Why it was undone:** The `queues` tester showed that it was worse than the bug. The planner runs a subquery again between writes, or streams one that PostgreSQL reads first. The subquery then omitted the rows just written and refilled its `LIMIT`, so a `DELETE` of 6 jobs deleted all 60. Its sort also lost its bound (53200), and an upsert of 3 rows buffered its whole table.
+- **Tests:** `TestWriteKeepsTheLimitOfItsLockingSubquery` and `TestWriteWithLockingSubqueryDoesNotHoldItsTableInMemory` fail with that attempt. The bug has an expected failure.
 
 ## The cursor's refusal (open)
 

@@ -87,10 +87,6 @@ type compiler struct {
 	locksRows bool
 	// lockingQueryCount counts the queries with lockedKeys.
 	lockingQueryCount int
-	// lockedTables lists the table of each of their lockedKeys.
-	lockedTables []*catalog.Table
-	// locksAfterWrites means that a locking query may reach a row which the statement itself has modified.
-	locksAfterWrites bool
 	// skipsModifiedRows means that the statement needs an eval.ModificationLog.
 	skipsModifiedRows bool
 	// scansInChunks makes the scans of a snapshot read only about as far as their rows are used.

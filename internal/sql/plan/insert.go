@@ -64,9 +64,6 @@ func (b *compiler) bindInsert(statement *pg_query.InsertStmt, into []Column) fun
 	n.checks = b.bindChecks(definition, nil)
 	if statement.OnConflictClause != nil {
 		b.bindAfterWrites(func() { n.conflict = b.bindConflict(n, statement.OnConflictClause) })
-		if n.conflict.update != nil && (n.query != nil || len(n.rows) > 1) {
-			b.noteLocksAfterWrites(0)
-		}
 		n.xmax = b.newTemporary(int4Type)
 		if !b.scope.IsVersion1 {
 			b.names.xmax = n.xmax

@@ -65,7 +65,6 @@ func (b *compiler) lockItems(items []*fromItem, name string) (keys []*relation) 
 				item.lockedKeys = []*relation{b.newStoredRelation()}
 				item.lockedKeys[0].columns[0].isUsed = true
 				b.recordTableUse(item.relation, catalog.Update)
-				b.lockedTables = append(b.lockedTables, item.table.Definition)
 			}
 		}
 		keys = append(keys, item.lockedKeys...)
@@ -79,16 +78,9 @@ func (q *query) isMergeable() bool {
 		!slices.ContainsFunc(q.targets, func(target namedExpr) bool { return target.expr.mustEvaluate() })
 }
 
-// noteLocksAfterWrites marks the locking queries of b.lockedTables[startIndex:] as running between the statement's writes.
-func (b *compiler) noteLocksAfterWrites(startIndex int) {
-	if slices.Contains(b.lockedTables[startIndex:], b.writes.target) {
-		b.locksAfterWrites, b.needsSnapshot = true, true
-	}
-}
-
-// maySkipLockedRows reports whether the statement, a routine or a loop's body may modify a row before q locks it.
+// maySkipLockedRows reports whether a routine or a loop's body may modify a row before q locks it.
 func (b *compiler) maySkipLockedRows(q *query) bool {
-	return len(q.lockedKeys) > 0 && (b.writes.target == nil || b.writes.hasAllTables || b.locksAfterWrites) && (b.needsSnapshot || b.isInterleaved)
+	return len(q.lockedKeys) > 0 && b.writes.target == nil && (b.needsSnapshot || b.isInterleaved)
 }
 
 // isChunkedQuery reports whether q, the only locking query of a loop, first computes just the rows up to its LIMIT.

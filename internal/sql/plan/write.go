@@ -70,9 +70,7 @@ func (b *compiler) bindReturning(nodes []*pg_query.Node, into []Column) *returni
 // subqueries must not see them, and its volatile calls alternate with those that compute the rows.
 func (b *compiler) bindAfterWrites(bind func()) {
 	scannedCount, commonTableUseCount, volatileCount := len(b.scanned), b.commonTableUseCount, b.volatileCount
-	lockedCount := len(b.lockedTables)
 	bind()
-	b.noteLocksAfterWrites(lockedCount)
 	b.needsSnapshot = b.needsSnapshot || len(b.scanned) > scannedCount || b.commonTableUseCount > commonTableUseCount ||
 		b.volatileCount > volatileCount && !b.scope.IsVersion1
 }

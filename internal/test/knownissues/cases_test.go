@@ -13,6 +13,8 @@ var testCases = []testCase{
 
 	// Wrong answers.
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
+	{"F229", insertFromLockingQuery, nil, deterministic, `^2 receipts`},
+	{"F229", fetchModifiedRowUnderLimit, nil, deterministic, `^0A000.*since modified`},
 	{"F185", filterAfterCostlierRoutine, nil, deterministic, `^1 charge `},
 	{"F228", filterWritingSubqueryByRepeatedLiteral, nil, deterministic, `^2 charges`},
 	{"F040", truncateBeforeFill, nil, deterministic, `^55000`},
@@ -44,7 +46,6 @@ var testCases = []testCase{
 	// False errors and misleading reports.
 	{"F108", sendWholeTransactionWithSavepoint, nil, race, `^40001`},
 	{"F137", readResultBeforeSync, nil, deterministic, `^40001`},
-	{"F229", fetchModifiedRowUnderLimit, nil, deterministic, `^0A000.*since modified`},
 	{"F160", callReplacedFunctionInCut, threeRegions, race, `^55R01`},
 	{"F162", prepareStaleReadAfterDDLInCut, threeRegions, race, `^55R01`},
 	{"F130", copyForOverAMinute, oneRegion, race, `^72000`},

@@ -1,5 +1,17 @@
 package knownissues
 
+func insertFromLockingQuery(c *cluster) string {
+	s := c.openSession("eu")
+	s.runSQL("CREATE TABLE payouts (id int PRIMARY KEY, is_paid bool); CREATE TABLE receipts (id int, settled_id int)")
+	s.runSQL("CREATE FUNCTION settle_payout(p int) RETURNS int LANGUAGE sql AS 'UPDATE payouts SET is_paid = true WHERE id = p RETURNING id'")
+	s.runSQL("INSERT INTO payouts VALUES (1), (2)")
+	s.runSQL("INSERT INTO receipts SELECT id, settle_payout(id + 1) FROM payouts ORDER BY id FOR UPDATE")
+	if rowCount := s.runSQL("SELECT count(*) FROM receipts"); rowCount != "1" {
+		return rowCount + " receipts instead of 1"
+	}
+	return ""
+}
+
 func fetchModifiedRowUnderLimit(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL("CREATE TABLE queued_jobs (id int PRIMARY KEY)")

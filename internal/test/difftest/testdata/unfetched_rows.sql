@@ -84,22 +84,7 @@ DO $$ DECLARE r record; seen text := ''; BEGIN CALL reset_payouts(); PERFORM set
 DO $$ DECLARE r record; seen text := ''; BEGIN CALL reset_payouts(); PERFORM set_config('application_name', '1', true); FOR r IN SELECT id FROM (SELECT id FROM payouts WHERE id + 0 >= get_first_payout() ORDER BY v, id FOR UPDATE) s LOOP seen := seen || ' ' || r.id; UPDATE payouts SET v = v + 1 WHERE id = 15; PERFORM set_config('application_name', r.id::text, true); END LOOP; RAISE NOTICE 'raised%', seen; END $$
 DO $$ DECLARE r record; seen text := ''; BEGIN CALL reset_payouts(); FOR r IN SELECT id FROM payouts ORDER BY draw_payout_rank() * id * 0, id LIMIT 20 FOR UPDATE LOOP seen := seen || ' ' || r.id; UPDATE payouts SET v = v + 1 WHERE id = 15; END LOOP; RAISE NOTICE 'raised%', seen; END $$; SELECT lastval()
 
--- The locking query of a write omits the rows that the statement or its routines have modified.
-CALL reset_payouts(); INSERT INTO payees SELECT id + 100, settle_payout(id + 1) FROM payouts ORDER BY payouts.id FOR UPDATE RETURNING *; SELECT sum(v) FROM payouts
-CALL reset_payouts(); INSERT INTO payees SELECT id + 100, settle_payout(id * 2) FROM payouts ORDER BY v, payouts.id LIMIT 5 OFFSET 1 FOR UPDATE RETURNING *; SELECT sum(v) FROM payouts
-CALL reset_payouts(); INSERT INTO payees SELECT id + 100, settle_payout(id + 1) FROM (SELECT id FROM payouts ORDER BY id LIMIT 5 FOR UPDATE) due RETURNING *
-CALL reset_payouts(); INSERT INTO payees SELECT id + 100, id FROM payouts ORDER BY payouts.id LIMIT 5 FOR SHARE RETURNING w, settle_payout(w + 1)
-CALL reset_payouts(); WITH due AS (SELECT id FROM payouts ORDER BY id LIMIT 5 FOR UPDATE) INSERT INTO payees SELECT id + 100, settle_payout(id + 1) FROM due RETURNING *
-CALL reset_payouts(); UPDATE payees SET w = 0 WHERE id IN (SELECT settle_payout(id + 1) FROM payouts ORDER BY id LIMIT 9 FOR UPDATE) RETURNING id; SELECT sum(v) FROM payouts
-CALL reset_payouts(); DELETE FROM payees USING (SELECT settle_payout(id + 1) AS paid FROM payouts ORDER BY id LIMIT 9 FOR UPDATE) due WHERE payees.id = paid RETURNING id
+-- A write takes the rows of its locking subquery's LIMIT.
 CALL reset_payouts(); UPDATE payees SET w = settle_payout(id) WHERE id IN (SELECT id FROM payees ORDER BY id LIMIT 4 FOR UPDATE) RETURNING *
 CALL reset_payouts(); UPDATE payees SET w = settle_payout(due.id) FROM (SELECT id FROM payees ORDER BY id LIMIT 4 FOR UPDATE) due WHERE payees.id = due.id RETURNING *
 CALL reset_payouts(); DELETE FROM payees WHERE id = (SELECT id FROM payees ORDER BY id LIMIT 1 FOR UPDATE) RETURNING settle_payout(id)
-CALL reset_payouts(); INSERT INTO payees VALUES (100, settle_payout(1)), (101, (SELECT id FROM payouts ORDER BY id LIMIT 1 FOR UPDATE)) RETURNING *
-CALL reset_payouts(); INSERT INTO payouts SELECT id + 1, 5 FROM payouts ORDER BY payouts.id LIMIT 5 FOR UPDATE ON CONFLICT (id) DO UPDATE SET v = 7 RETURNING *
-CALL reset_payouts(); INSERT INTO payouts SELECT id, 5 FROM payouts ORDER BY v, payouts.id LIMIT 5 FOR UPDATE ON CONFLICT (id) DO UPDATE SET v = 7 RETURNING *
-CALL reset_payouts(); INSERT INTO payouts SELECT id + 88, 5 FROM payouts WHERE id < 6 FOR UPDATE ON CONFLICT (id) DO UPDATE SET v = 7 RETURNING *
-CALL reset_payouts(); UPDATE payouts SET v = 1 WHERE id = 1 RETURNING (SELECT id FROM payouts ORDER BY id LIMIT 1 FOR UPDATE)
-CALL reset_payouts(); UPDATE payouts SET v = v + 1 WHERE id = 1 RETURNING (SELECT v FROM payouts WHERE id = 1 FOR UPDATE)
-CALL reset_payouts(); DELETE FROM payouts WHERE id = (SELECT id FROM payouts ORDER BY id LIMIT 1 FOR UPDATE) RETURNING id, (SELECT id FROM payouts ORDER BY id LIMIT 1 FOR UPDATE)
-CALL reset_payouts(); INSERT INTO payouts VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET v = (SELECT id FROM payouts WHERE id = 1 FOR UPDATE) RETURNING *

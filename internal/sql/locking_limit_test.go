@@ -1,0 +1,65 @@
+package sql
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// The expected counts in this file are those of PostgreSQL's default plans. Other plans differ, so difftest cannot check them.
+
+const (
+	firstJobs  = "(SELECT id FROM jobs ORDER BY id LIMIT 3 FOR UPDATE)"
+	tenantJobs = "tenants x, LATERAL (SELECT id FROM jobs k WHERE k.tenant = x.tenant ORDER BY id LIMIT 2 FOR UPDATE) d"
+	isDueJob   = "EXISTS (SELECT 1 FROM d WHERE d.id = j.id)"
+)
+
+// newJobQueue returns a database with 60 jobs of 3 tenants.
+func newJobQueue(t *testing.T) *testDatabase {
+	d := newTestDatabase(t)
+	d.mustExecute(`CREATE TABLE jobs (id int PRIMARY KEY, tenant int, state int, payload text);
+		CREATE TABLE tenants (tenant int PRIMARY KEY); CREATE TABLE audits (job_id int);
+		CREATE FUNCTION audit_job(p int) RETURNS int LANGUAGE sql AS 'INSERT INTO audits VALUES (p) RETURNING job_id';
+		CREATE FUNCTION claim_job(p int) RETURNS int LANGUAGE sql AS 'UPDATE jobs SET state = 1 WHERE id = p RETURNING id'`)
+	d.mustExecute("INSERT INTO tenants VALUES (0), (1), (2); INSERT INTO jobs SELECT i, i % 3, 0 FROM generate_series(1, 60) i")
+	return d
+}
+
+// assertClaimedCount checks that statement updates or deletes expected jobs of a new queue.
+func assertClaimedCount(t *testing.T, statement, expected string) {
+	d := newJobQueue(t)
+	d.mustExecute(statement)
+	assert.Contains(t, d.mustExecute("SELECT concat('claimed ', 60 - count(*), ' jobs') FROM jobs WHERE state = 0"), "claimed "+expected+" jobs", statement)
+}
+
+func TestWriteKeepsTheLimitOfItsLockingSubquery(t *testing.T) {
+	for statement, expected := range map[string]string{
+		"DELETE FROM jobs j USING " + tenantJobs + " WHERE d.id = j.id RETURNING audit_job(j.id)":                                                                 "6",
+		"WITH d AS MATERIALIZED " + firstJobs + " DELETE FROM jobs j WHERE " + isDueJob + " RETURNING audit_job(j.id)":                                            "3",
+		"UPDATE jobs j SET state = 1 FROM (SELECT tenant FROM jobs ORDER BY tenant, id LIMIT 2 FOR UPDATE) d WHERE d.tenant = j.tenant RETURNING audit_job(j.id)": "20",
+		"WITH d AS " + firstJobs + " INSERT INTO jobs SELECT * FROM jobs j WHERE " + isDueJob + " ON CONFLICT (id) DO UPDATE SET state = 1":                       "3",
+	} {
+		assertClaimedCount(t, statement, expected)
+	}
+}
+
+func TestWriteWithLockingSubqueryDoesNotHoldItsTableInMemory(t *testing.T) {
+	d := newJobQueue(t)
+	d.mustExecute("INSERT INTO jobs SELECT i, i % 3, 0, repeat('x', 400) FROM generate_series(61, 20000) i")
+	for _, statement := range []string{
+		"INSERT INTO jobs SELECT * FROM jobs WHERE state = 0 ORDER BY id LIMIT 3 FOR UPDATE ON CONFLICT (id) DO UPDATE SET state = 1",
+		`UPDATE jobs SET state = 1 FROM (SELECT * FROM jobs WHERE state = 0 ORDER BY tenant, id LIMIT 3 FOR UPDATE) d
+			WHERE d.id = jobs.id RETURNING audit_job(d.id), d.payload`,
+	} {
+		// A writing routine makes the scan buffer its rows with or without the clause.
+		assert.Less(t, d.measurePeakMemory(statement), d.measurePeakMemory(strings.Replace(statement, "FOR UPDATE", "", 1))+1<<20, statement)
+	}
+}
+
+// measurePeakMemory returns the most bytes that statement reserves.
+func (d *testDatabase) measurePeakMemory(statement string) int {
+	store := &peakMemoryStore{Store: d.cloneStore(d.home)}
+	d.runOnStore(store, statement)
+	return store.peakBytes
+}
