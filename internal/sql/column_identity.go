@@ -22,7 +22,7 @@ func (p *Prepared) StartsWithColumnsOf(earlier *Prepared) bool {
 func (p *Prepared) findSourceField(column Column) int {
 	for _, table := range p.ListTables() {
 		if pgcatalog.GetTableOID(table) == column.TableOID {
-			return table.Columns[column.Number-1].Field
+			return table.Columns[table.GetAttributeOrdinal(int(column.Number))].Field
 		}
 	}
 	return -1

@@ -49,6 +49,8 @@ type Table struct {
 	Grants  Grants `json:",omitempty"`
 	// DroppedPersonalCount counts the personal columns that have been dropped. Each home deletes their values.
 	DroppedPersonalCount int `json:",omitempty"`
+	// DroppedAttributeNumbers is sorted. It lacks the columns that program versions 1 and 2 dropped, which renumbered the others.
+	DroppedAttributeNumbers []int `json:",omitempty"`
 	// OriginalID is the ID that the table had before TRUNCATE or a rewrite first replaced it, or 0.
 	OriginalID txn.RelationID `json:",omitempty"`
 	// KeylessID is the ID that the table had before ADD PRIMARY KEY, or 0 without one since the last TRUNCATE. It keeps the OID.
@@ -242,6 +244,6 @@ func (t *Table) Clone() *Table {
 	clone := *t
 	clone.Columns, clone.Indexes = slices.Clone(t.Columns), slices.Clone(t.Indexes)
 	clone.Checks, clone.ForeignKeys = slices.Clone(t.Checks), slices.Clone(t.ForeignKeys)
-	clone.DroppedLinks = slices.Clone(t.DroppedLinks)
+	clone.DroppedLinks, clone.DroppedAttributeNumbers = slices.Clone(t.DroppedLinks), slices.Clone(t.DroppedAttributeNumbers)
 	return &clone
 }

@@ -145,6 +145,9 @@ func (b *tableBuilder) dropColumn(command columnCommand) error {
 		return slices.Contains(b.listUsedColumns(node), column.Name)
 	})
 	sequence := b.Catalog.FindOwnedSequence(t, ordinal)
+	if !b.ctx.IsBeforeVersion3 {
+		t.RetireAttributeNumber(ordinal)
+	}
 	if t.Columns = slices.Delete(t.Columns, ordinal, ordinal+1); column.Type.IsPersonal {
 		t.DroppedPersonalCount++
 	}

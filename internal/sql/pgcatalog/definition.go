@@ -68,7 +68,7 @@ func (k *constraint) formatDefinition(isPretty bool) string {
 	}
 	if key := k.foreignKey; key != nil {
 		parent := k.index.owner
-		text += " REFERENCES " + formatName(parent.schema, parent.name) + parent.formatColumnList(listAttributeNumbers(key.ParentColumns))
+		text += " REFERENCES " + formatName(parent.schema, parent.name) + parent.formatColumnList(listAttributeNumbers(parent.table, key.ParentColumns))
 		if key.IsUpdateRestricted {
 			text += " ON UPDATE RESTRICT"
 		}

@@ -79,7 +79,7 @@ func listStandardColumnRows(s *snapshot) (rows []fields) {
 	for _, c := range s.listClasses(tableKind + viewKind) {
 		for i, column := range c.columns {
 			row := fields{
-				"table_schema": c.schema, "table_name": c.name, "column_name": column.Name, "ordinal_position": i + 1,
+				"table_schema": c.schema, "table_name": c.name, "column_name": column.Name, "ordinal_position": c.getAttributeNumber(i),
 				"is_nullable": formatYesOrNo(!column.IsNotNull), "data_type": formatDataType(column.Type), "udt_name": getVisibleType(column.Type).Kind.GetName(),
 				"is_identity": formatYesOrNo(column.Identity != ""), "identity_generation": generations[column.Identity], "is_updatable": formatYesOrNo(c.table != nil),
 			}
@@ -135,7 +135,7 @@ func listKeyColumnRows(s *snapshot) (rows []fields) {
 		for i, name := range k.owner.listColumnNames(k.keyNumbers) {
 			row := describeConstraint(k, k.owner)
 			if row["column_name"], row["ordinal_position"] = name, i+1; k.foreignKey != nil {
-				row["position_in_unique_constraint"] = slices.Index(k.index.keyNumbers, k.foreignKey.ParentColumns[i]+1) + 1
+				row["position_in_unique_constraint"] = slices.Index(k.index.keyNumbers, k.index.owner.getAttributeNumber(k.foreignKey.ParentColumns[i])) + 1
 			}
 			rows = append(rows, row)
 		}

@@ -179,10 +179,17 @@ func getObject[T any](s *snapshot, oid uint32) *T {
 	return object
 }
 
-func listAttributeNumbers(ordinals []int) []int {
+func (c *class) getAttributeNumber(ordinal int) int {
+	if c.table == nil {
+		return ordinal + 1
+	}
+	return c.table.GetAttributeNumber(ordinal)
+}
+
+func listAttributeNumbers(table *catalog.Table, ordinals []int) []int {
 	numbers := make([]int, len(ordinals))
 	for i, ordinal := range ordinals {
-		numbers[i] = ordinal + 1
+		numbers[i] = table.GetAttributeNumber(ordinal)
 	}
 	return numbers
 }
@@ -195,7 +202,7 @@ func (s *snapshot) addTable(table *catalog.Table) {
 	addIndex := func(oid uint32, name string, ordinals []int, isUnique bool, constraintKind string) {
 		index := s.addClass(&class{
 			oid: oid, schema: table.Schema, name: name, kind: indexKind,
-			owner: owner, keyNumbers: listAttributeNumbers(ordinals), isUnique: isUnique, isPrimary: constraintKind == primaryKeyKind,
+			owner: owner, keyNumbers: listAttributeNumbers(table, ordinals), isUnique: isUnique, isPrimary: constraintKind == primaryKeyKind,
 		})
 		for _, ordinal := range ordinals {
 			index.columns = append(index.columns, catalog.Column{Name: table.Columns[ordinal].Name, Type: table.Columns[ordinal].Type})
@@ -220,7 +227,7 @@ func (s *snapshot) addTable(table *catalog.Table) {
 		if !check.IsValidating {
 			s.addConstraint(&constraint{
 				name: check.Name, kind: checkKind, owner: owner, expression: check.Expression, isNotValid: check.IsNotValid,
-				keyNumbers: listAttributeNumbers(listReadOrdinals(table, check.Expression)),
+				keyNumbers: listAttributeNumbers(table, listReadOrdinals(table, check.Expression)),
 			})
 		}
 	}
@@ -237,7 +244,7 @@ func (s *snapshot) addForeignKeys(table *catalog.Table) {
 			index = s.findClass(parent.Schema, parent.PrimaryKeyName)
 		}
 		s.addConstraint(&constraint{
-			name: key.Name, kind: foreignKeyKind, owner: getObject[class](s, GetTableOID(table)), keyNumbers: listAttributeNumbers(key.Columns),
+			name: key.Name, kind: foreignKeyKind, owner: getObject[class](s, GetTableOID(table)), keyNumbers: listAttributeNumbers(table, key.Columns),
 			index: index, foreignKey: &table.ForeignKeys[i], isNotValid: key.IsNotValid,
 		})
 	}
@@ -276,7 +283,7 @@ func (s *snapshot) listClasses(kinds string) []*class {
 func (c *class) listColumnNames(numbers []int) []string {
 	names := make([]string, len(numbers))
 	for i, number := range numbers {
-		names[i] = c.columns[number-1].Name
+		names[i] = c.columns[c.table.GetAttributeOrdinal(number)].Name
 	}
 	return names
 }

@@ -118,6 +118,7 @@ func listClassRows(s *snapshot) (rows []fields) {
 			// psql lists foreign keys only for a table with triggers, which is how PostgreSQL enforces them.
 			row["relhastriggers"] = len(t.ForeignKeys) > 0 || len(s.catalog.ListChildren(t.ID)) > 0
 			row["relhasindex"], row["relreplident"], row["relacl"] = c.hasIndex(), "d", formatGrants(t.Grants)
+			row["relnatts"] = len(c.columns) + len(t.DroppedAttributeNumbers)
 		} else if c.kind == indexKind {
 			row["reltuples"] = 0
 		}
@@ -152,7 +153,7 @@ func listAttributeRows(s *snapshot) (rows []fields) {
 		for i, column := range c.columns {
 			typ := column.Type
 			row := fields{
-				"attrelid": c.oid, "attname": column.Name, "atttypid": typ.OID(), "attlen": typ.GetSize(), "attnum": i + 1, "atttypmod": typ.GetTypmod(),
+				"attrelid": c.oid, "attname": column.Name, "atttypid": typ.OID(), "attlen": typ.GetSize(), "attnum": c.getAttributeNumber(i), "atttypmod": typ.GetTypmod(),
 				"attbyval": isPassedByValue(typ), "attstorage": getStorage(typ), "attnotnull": column.IsNotNull, "atthasdef": hasDefault(column),
 				"attidentity": column.Identity, "attcollation": getCollation(typ),
 			}
@@ -168,7 +169,7 @@ func listDefaultRows(s *snapshot) (rows []fields) {
 	for _, c := range s.classes {
 		for i, column := range c.columns {
 			if hasDefault(column) {
-				rows = append(rows, fields{"oid": s.allocateOID("default", c.oid, column.Field), "adrelid": c.oid, "adnum": i + 1, "adbin": s.formatDefault(column)})
+				rows = append(rows, fields{"oid": s.allocateOID("default", c.oid, column.Field), "adrelid": c.oid, "adnum": c.getAttributeNumber(i), "adbin": s.formatDefault(column)})
 			}
 		}
 	}
@@ -202,7 +203,7 @@ func listConstraintRows(s *snapshot) (rows []fields) {
 			row["conindid"] = k.index.oid
 		}
 		if key := k.foreignKey; key != nil {
-			row["confrelid"], row["confkey"], row["confmatchtype"] = k.index.owner.oid, listAttributeNumbers(key.ParentColumns), "s"
+			row["confrelid"], row["confkey"], row["confmatchtype"] = k.index.owner.oid, listAttributeNumbers(k.index.owner.table, key.ParentColumns), "s"
 			row["confupdtype"], row["confdeltype"] = referentialActions[getUpdateAction(key)].code, referentialActions[key.OnDelete].code
 		}
 		rows = append(rows, row)
@@ -232,7 +233,7 @@ func listDependencyRows(s *snapshot) (rows []fields) {
 			if column.Field != c.sequence.OwnerField {
 				continue
 			}
-			row := fields{"objid": c.oid, "refobjid": owner.oid, "refobjsubid": i + 1, "deptype": "a"}
+			row := fields{"objid": c.oid, "refobjid": owner.oid, "refobjsubid": owner.getAttributeNumber(i), "deptype": "a"}
 			if rows = append(rows, row); column.Identity != "" {
 				row["deptype"] = "i"
 			}

@@ -25,6 +25,7 @@ func compareProtocolDetails(c *comparison) {
 	} {
 		assert.Equal(c.t, c.listColumnSources(c.reference, query), c.listColumnSources(subject, query), query)
 	}
+	compareAttributeNumbers(c)
 	const voidOID, int4OID = 2278, 23
 	for _, query := range []string{"SELECT * FROM add_one($1, $2) AS result", "SELECT add_one($2, $1)", "SELECT * FROM abs($1, $2)"} {
 		var results [2][][][]byte
@@ -34,6 +35,34 @@ func compareProtocolDetails(c *comparison) {
 			results[i] = result.Rows
 		}
 		assert.Equal(c.t, results[0], results[1], query)
+	}
+}
+
+// compareAttributeNumbers checks that DDL never gives a column's number to another one, since JDBC caches the names by number.
+func compareAttributeNumbers(c *comparison) {
+	c.runSetup(`CREATE TABLE payers (legacy int, id int PRIMARY KEY, code int UNIQUE);
+		CREATE TABLE payments (legacy int, id int NOT NULL, fare int CHECK (fare > 0), tip serial, payer int REFERENCES payers (code), note text);
+		CREATE INDEX ON payments (payer, fare)`)
+	for _, change := range []string{
+		"ALTER TABLE payments DROP note, ADD toll int DEFAULT 1", "ALTER TABLE payments DROP legacy", "ALTER TABLE payers DROP legacy",
+		"ALTER TABLE payments ADD PRIMARY KEY (id)", "TRUNCATE payments", "ALTER TABLE payments DROP toll, DROP fare, ADD fare int UNIQUE",
+	} {
+		c.runSetup(change)
+		const tables = " IN ('payments'::regclass, 'payers'::regclass)"
+		for _, query := range []string{
+			"SELECT attname, attnum FROM pg_attribute WHERE attnum > 0 AND NOT attisdropped AND attrelid" + tables,
+			"SELECT relname, relnatts FROM pg_class WHERE oid" + tables,
+			"SELECT adnum FROM pg_attrdef WHERE adrelid" + tables,
+			"SELECT indkey::text, pg_get_indexdef(indexrelid) FROM pg_index WHERE indrelid" + tables,
+			"SELECT conkey, confkey, CASE WHEN contype <> 'c' THEN pg_get_constraintdef(oid) END FROM pg_constraint WHERE conrelid" + tables,
+			"SELECT refobjsubid FROM pg_depend WHERE objid = 'payments_tip_seq'::regclass AND refobjid" + tables,
+			"SELECT column_name::text, ordinal_position::int FROM information_schema.columns WHERE table_name = 'payments'",
+			"SELECT column_name::text, position_in_unique_constraint::int FROM information_schema.key_column_usage WHERE table_name = 'payments'",
+		} {
+			c.compare(newSimpleRequest(query))
+		}
+		const query = "SELECT * FROM payments, payers"
+		assert.Equal(c.t, c.listColumnSources(c.reference, query), c.listColumnSources(c.subjects[c.region], query), change)
 	}
 }
 
