@@ -40,6 +40,9 @@ func (h *Handle) IsReady() bool { return h.published.Load().isReady }
 // GetNewestEra is Executor.GetNewestEra.
 func (h *Handle) GetNewestEra() txn.Era { return h.published.Load().history.GetNewestEra() }
 
+// GetOldestEra returns the lowest era that has not been dropped. Every home has entered it.
+func (h *Handle) GetOldestEra() txn.Era { return h.published.Load().history.GetOldestEra() }
+
 // GetGlobalSnapshot is Executor.GetGlobalSnapshot.
 func (h *Handle) GetGlobalSnapshot(era txn.Era) *globallog.Snapshot {
 	return h.published.Load().history.GetSnapshot(era)

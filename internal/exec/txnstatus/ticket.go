@@ -32,6 +32,10 @@ type Ticket struct {
 	IsKeptEverywhere bool
 	// IsSideEffect means that the record holds the calls of setval of a statement that has failed.
 	IsSideEffect bool
+	// IsStaged means that the record holds the rows of a staged schema change, which takes effect at its publication.
+	IsStaged bool
+	// MayReclassify means that a commit may be reported only once every region knows which inputs are personal.
+	MayReclassify bool
 }
 
 const (
@@ -40,6 +44,8 @@ const (
 	keptAtHomesFlag
 	keptEverywhereFlag
 	sideEffectFlag
+	stagedFlag
+	mayReclassifyFlag
 )
 
 // Encode appends t.
@@ -67,6 +73,12 @@ func (t *Ticket) Encode(w *codec.Writer) {
 	if t.IsSideEffect {
 		flags |= sideEffectFlag
 	}
+	if t.IsStaged {
+		flags |= stagedFlag
+	}
+	if t.MayReclassify {
+		flags |= mayReclassifyFlag
+	}
 	w.PutByte(flags)
 }
 
@@ -82,6 +94,7 @@ func decodeTicket(r *codec.Reader) Ticket {
 	ticket.IsCommitted, ticket.MayErase = flags&committedFlag != 0, flags&mayEraseFlag != 0
 	ticket.IsKeptAtHomes, ticket.IsKeptEverywhere = flags&keptAtHomesFlag != 0, flags&keptEverywhereFlag != 0
 	ticket.IsSideEffect = flags&sideEffectFlag != 0
+	ticket.IsStaged, ticket.MayReclassify = flags&stagedFlag != 0, flags&mayReclassifyFlag != 0
 	return ticket
 }
 

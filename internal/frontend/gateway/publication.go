@@ -11,12 +11,28 @@ import (
 
 // The rows of a staged schema change commit before its publication. Nothing acknowledges the change between the two.
 
+// loadRetainedEra returns the state of era number, or of the oldest era if the node has dropped that one.
+func (s *session) loadRetainedEra(number txn.Era) (*eraState, error) {
+	for {
+		era, err := s.loadEra(number)
+		oldest := s.gateway.Executor.GetOldestEra()
+		if err == nil || number >= oldest {
+			return era, err
+		}
+		number = oldest
+	}
+}
+
 // awaitClaimPublication returns once the DDL of the transaction that wrote claim has taken effect, or returns 40003.
 func (s *session) awaitClaimPublication(claim shard.KeyVersion) error {
 	g := s.gateway
-	era, err := s.loadEra(max(g.Executor.GetHomeEra(), claim.Position.Era))
-	if err != nil || !era.catalog.MayStageTransaction(g.region, sql.DecodeClaimStartTime(claim.Row)) {
+	era, err := s.loadRetainedEra(claim.Position.Era)
+	if err != nil {
 		return err
+	}
+	if !era.catalog.MayStageTransaction(g.region, sql.DecodeClaimStartTime(claim.Row)) {
+		s.observe(era.getCatalogPosition()) // the publication, if the era of claim has been dropped
+		return nil
 	}
 	var publishedAt txn.Position
 	hasEnded := func() (isPublished bool) {
@@ -36,20 +52,17 @@ func (s *session) awaitClaimPublication(claim shard.KeyVersion) error {
 // findEffectivePosition returns the position from which all effects of the transaction of ticket, which has committed
 // at position, are visible. It returns false if that is not known yet.
 func (s *session) findEffectivePosition(ticket *txnstatus.Ticket, position txn.Position) (txn.Position, bool) {
-	g, world := s.gateway, s.gateway.Topology.GetWorld()
-	if !ticket.Homes.Contains(world) {
+	if !ticket.IsStaged {
 		return position, true
 	}
-	era, err := s.loadEra(max(g.Executor.GetHomeEra(), position.Era))
-	if err != nil || era.catalog.Stage == nil || !era.catalog.Stage.HasHomedRecord {
-		return position, err == nil
+	era, err := s.loadRetainedEra(position.Era)
+	if err != nil {
+		return position, false
 	}
-	stage := era.catalog.Stage
-	decisions, err := s.newNestedSession(statusRoundTimeout).readSystemRows(txn.NewPrefixSpan(sql.BuildDecisionKey(stage, world)), position)
-	if len(decisions) == 0 || decisions[0].Position != position {
-		return position, err == nil
+	if stage := era.catalog.Stage; stage != nil {
+		return schemaSession{s}.FindStageEnd(stage.ID, era.number)
 	}
-	return schemaSession{s}.FindStageEnd(stage.ID, era.number)
+	return txn.MaxPosition(position, era.getCatalogPosition()), true
 }
 
 // awaitEffectivePosition returns a position that covers the result of findEffectivePosition, once that is known or the node has stopped.
@@ -57,8 +70,7 @@ func (g *Gateway) awaitEffectivePosition(ticket *txnstatus.Ticket, position txn.
 	for s := newSession(g, &Settings{StatementTimeout: internalTimeout}); ; {
 		s.startCall()
 		if effective, isKnown := s.findEffectivePosition(ticket, position); isKnown || s.sleep(outcomePollInterval) != nil {
-			// A publication may have preceded the first poll.
-			return txn.MaxPosition(txn.MaxPosition(position, effective), txn.Position{Era: g.Executor.GetHomeEra()})
+			return txn.MaxPosition(position, effective)
 		}
 	}
 }

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/exec/txnstatus"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
@@ -82,9 +84,16 @@ func (s *session) awaitClassification(position txn.Position) error {
 func (s *session) confirmReclassification(failure error) error {
 	mayReclassify := s.mayReclassify
 	s.mayReclassify = false
-	if mayReclassify && (failure == nil || sql.IsDuplicateTransaction(failure)) && s.awaitClassification(s.token) != nil {
+	if !mayReclassify {
+		return failure
+	}
+	if (failure == nil || sql.IsDuplicateTransaction(failure)) && s.awaitClassification(s.token) != nil {
 		outcome := shard.Outcome{ID: txn.ID{Origin: s.gateway.Self}, Position: s.token}
-		return newLostResultsError(outcome, "the transaction committed, but a region does not yet know which values it has made personal")
+		failure = newLostResultsError(outcome, "the transaction committed, but a region does not yet know which values it has made personal")
+	}
+	if ticket := findTicket(failure); ticket != nil {
+		ticket.MayReclassify = true
+		return ticket.NewError(sqlerr.Convert(failure).Message)
 	}
 	return failure
 }
@@ -106,9 +115,9 @@ func (s *session) confirmClaimClassification(claim sql.IdempotencyClaim, failure
 	}
 	// A global transaction has at most a reservation there, which has no start time.
 	if len(claims) > 0 && sql.DecodeClaimStartTime(claims[0].Row) != 0 {
-		original, err := g.loadDeliveredEra(claims[0].Position.Era)
+		original, err := s.loadRetainedEra(claims[0].Position.Era)
 		if err != nil || !original.catalog.MayStageTransaction(g.region, sql.DecodeClaimStartTime(claims[0].Row)) {
-			return failure
+			return cmp.Or(err, failure)
 		}
 	}
 	s.observe(era.getCatalogPosition())
@@ -117,9 +126,9 @@ func (s *session) confirmClaimClassification(claim sql.IdempotencyClaim, failure
 }
 
 // isClassificationPending reports whether the era of position began with DDL that confirmReclassification would not acknowledge.
-// If id is from confirmReclassification, which sets only its Origin, the DDL may be in an earlier era.
-func (g *Gateway) isClassificationPending(id txn.ID, position txn.Position) bool {
+// With ticket.MayReclassify the DDL may be in an earlier era. Every region has passed an era that has been dropped.
+func (g *Gateway) isClassificationPending(ticket *txnstatus.Ticket, position txn.Position) bool {
 	era, err := g.loadDeliveredEra(position.Era)
-	return err == nil && (id == txn.ID{Origin: id.Origin} || era.getCatalogPosition().Era == position.Era) &&
+	return err == nil && (ticket.MayReclassify || era.getCatalogPosition().Era == position.Era) &&
 		g.listOutdatedRegions(era, era.catalog.ListInputs(true)) != 0
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/frontend/schemachange"
@@ -174,6 +175,10 @@ func (t schemaTransaction) WriteHomedRecord(leading []sql.InternalCall, trailing
 	record.bound = slices.Concat(added.bound[:leadingCount], record.bound, added.bound[leadingCount:])
 	record.isGlobal, record.isStaged = false, true
 	results, err := t.writeOnce(record)
+	if ticket := findTicket(err); ticket != nil {
+		ticket.IsStaged = true
+		err = ticket.NewError(sqlerr.Convert(err).Message)
+	}
 	return append([]*sql.Result{}, results[min(leadingCount, len(results)):]...), err
 }
 

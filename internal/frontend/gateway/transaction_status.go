@@ -63,7 +63,8 @@ func (s *session) acknowledgeCommit(ticket *txnstatus.Ticket, position txn.Posit
 	waiter := s.newNestedSession(statusRoundTimeout)
 	waiter.startCall()
 	position, isEffective := waiter.findEffectivePosition(ticket, position)
-	if !isEffective || s.gateway.isClassificationPending(ticket.ID, position) || waiter.awaitOwnFrontier(position) != nil || s.confirmCommit(ticket, position) != "committed" {
+	// isClassificationPending needs the era of position, which this node has only after awaitOwnFrontier.
+	if !isEffective || waiter.awaitOwnFrontier(position) != nil || s.gateway.isClassificationPending(ticket, position) || s.confirmCommit(ticket, position) != "committed" {
 		return "pending", nil
 	}
 	if s.observe(position); ticket.IsSideEffect {

@@ -241,7 +241,6 @@ func (c *Coordinator) publishCommittedStage(s Session, id int64) error {
 
 // NewUnpublishedError returns the 40003 of a change whose homed record has the position committedAt.
 func (c *Coordinator) NewUnpublishedError(committedAt txn.Position) error {
-	header := txn.Header{ID: txn.ID{Origin: c.Self}, Position: committedAt, Homes: txn.NewHomeSet(c.Topology.GetWorld())}
-	ticket := txnstatus.Ticket{Header: header, IsCommitted: true}
+	ticket := txnstatus.Ticket{Header: txn.Header{ID: txn.ID{Origin: c.Self}, Position: committedAt}, IsCommitted: true, IsStaged: true}
 	return ticket.NewError("the transaction committed, but its schema change is not published yet")
 }
