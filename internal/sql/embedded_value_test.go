@@ -19,12 +19,23 @@ func TestEmbeddedPersonalValueIsNotStoredAsShared(t *testing.T) {
 		{"ada@example.com", "note = $2", "ref: ada@example.com"},
 		{"4915181726354", "note = $2", "ref:eu:4915181726354"},
 		{"090-1234-5678", "note = $2", "電話番号は09012345678です"},
+		{"山田太郎", "note = $2", "お客様は山田太郎さんです"},
+		{"山田太郎", "note = $2", "山田太郎様"},
+		{"山田 太郎", "note = $2", "宛名：山田太郎"},
+		{"東京都港区芝公園", "note = $2", "配達先東京都港区芝公園四丁目"},
 		{"ada@example.com", "data = $2", `\377ada@example.com\000`},
 		{padding + "x" + padding, "extra = $2", `{"token": "` + padding + "x" + padding + `"}`},
 	} {
 		assert.Contains(t, d.executeScript("UPDATE p SET card = $1, "+c.assignment, c.personal, c.shared), repetitionRefusal, c.shared)
 	}
 	d.mustExecute("UPDATE p SET card = $1, note = $2", padding+"x"+padding, "token "+padding+"y"+padding)
+}
+
+func TestFourSyllablesInsideACompoundAreACoincidence(t *testing.T) {
+	d := newCardsDatabase(t)
+	for _, c := range []struct{ personal, shared string }{{"キャロル", "クリスマスキャロル割"}, {"羽田空港", "羽田空港定額"}, {"キャロル", "キャロルーム"}} {
+		assert.NotContains(t, d.executeScript("UPDATE p SET card = $1, note = $2", c.personal, c.shared), "ERROR", c.shared)
+	}
 }
 
 func TestConcealingACoincidenceDoesNotFailTheCommit(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -110,6 +111,7 @@ func (p *personalSet) findLongKey(folded string) string {
 }
 
 // findEmbeddedKey returns the key of the least likely personal value among the runs of whole words of text, or "".
+// A value with fewer than minEntropy letters must not start or end inside a compound.
 func (p *personalSet) findEmbeddedKey(text string) (found string) {
 	if len(p.embeddedKeys) == 0 || len(text) <= minEmbeddedEntropy || isDigits(text) {
 		return ""
@@ -118,18 +120,24 @@ func (p *personalSet) findEmbeddedKey(text string) (found string) {
 		found = p.findLongKey(foldText(text))
 	}
 	var folded []byte
-	var starts []int
-	for word := range iterateWords(text) {
-		starts = append(starts, len(folded)+len(word)-len(strings.TrimLeft(word, "0")))
-		folded = append(folded, foldText(word)...)
-		for len(starts) > 0 && len(folded)-starts[0] > maxEmbeddedLength {
+	type wordStart struct {
+		offset       int
+		isInCompound bool
+	}
+	var starts []wordStart
+	startsInCompound := false
+	for word, endsInCompound := range iterateWords(text) {
+		starts = append(starts, wordStart{len(folded) + len(word) - len(strings.TrimLeft(word, "0")), startsInCompound})
+		folded, startsInCompound = append(folded, foldText(word)...), endsInCompound
+		for len(starts) > 0 && len(folded)-starts[0].offset > maxEmbeddedLength {
 			starts = starts[1:]
 		}
 		for _, start := range starts {
-			if !p.hasEmbeddedLength[len(folded)-start] {
+			candidate := folded[start.offset:]
+			if !p.hasEmbeddedLength[len(candidate)] || (start.isInCompound || endsInCompound) && utf8.RuneCount(candidate) < minEntropy {
 				continue
 			}
-			if key, isFound := p.embeddedKeys[string(folded[start:])]; isFound && p.entropies[key] > p.entropies[found] {
+			if key, isFound := p.embeddedKeys[string(candidate)]; isFound && p.entropies[key] > p.entropies[found] {
 				found = key
 			}
 		}

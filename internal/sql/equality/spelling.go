@@ -103,9 +103,20 @@ func decodeEscapes(escapes string) string {
 // isSyllable reports whether character, a letter, is a syllable or an ideograph.
 func isSyllable(character rune) bool { return utf8.RuneLen(character) > 2 }
 
+// honorifics is the ideographs that follow a Japanese name without a change of script.
+const honorifics = "様殿氏君宛"
+
+// continuesCompound reports whether next is in the same compound word as previous, the letter before it. Japanese
+// marks most word boundaries by a change between hiragana, katakana and ideographs.
+func continuesCompound(previous, next rune) bool {
+	return isSyllable(previous) && isSyllable(next) && !strings.ContainsRune(honorifics, next) &&
+		unicode.Is(unicode.Han, previous) == unicode.Is(unicode.Han, next) && unicode.Is(unicode.Hiragana, previous) == unicode.Is(unicode.Hiragana, next)
+}
+
 // iterateWords yields the runs of letters and digits of text. A syllable is a word, since its script has no spaces.
-func iterateWords(text string) iter.Seq[string] {
-	return func(yield func(string) bool) {
+// The boolean is true if the next word is in the same compound.
+func iterateWords(text string) iter.Seq2[string, bool] {
+	return func(yield func(string, bool) bool) {
 		for run := range strings.FieldsFuncSeq(text, func(character rune) bool { return !isAlphanumeric(character) }) {
 			for length := 0; run != ""; run = run[length:] {
 				if length = strings.IndexFunc(run, isSyllable); length < 0 {
@@ -113,7 +124,9 @@ func iterateWords(text string) iter.Seq[string] {
 				} else if length == 0 {
 					_, length = utf8.DecodeRuneInString(run)
 				}
-				if !yield(run[:length]) {
+				last, _ := utf8.DecodeLastRuneInString(run[:length])
+				next, nextSize := utf8.DecodeRuneInString(run[length:])
+				if !yield(run[:length], nextSize > 0 && continuesCompound(last, next)) {
 					return
 				}
 			}
