@@ -63,3 +63,26 @@ func TestSharedRandomValueCannotBecomePersonal(t *testing.T) {
 	assert.Contains(t, d.executeScript("UPDATE riders SET code = (SELECT max(random()) FROM generate_series(1, 2))"), "ERROR 0A000")
 	assert.Equal(t, "UPDATE 0", d.replayAsVersion2("UPDATE riders SET token = draw_shared() WHERE id = 0"))
 }
+
+func TestRandomDefaultReachesAResultOnlyThroughItsColumn(t *testing.T) {
+	d := newTokenDatabase(t)
+	d.mustExecute(`CREATE TABLE receipts (number int PRIMARY KEY, request_id uuid DEFAULT gen_random_uuid(), copy uuid);
+		CREATE FUNCTION read_request() RETURNS uuid LANGUAGE sql AS 'SELECT request_id FROM receipts'`)
+	const insertion = "INSERT INTO receipts (number) VALUES (1) "
+	for body, expected := range map[string]string{
+		insertion + "RETURNING number::text":                                                             "UPDATE 0",
+		"UPDATE receipts SET request_id = DEFAULT RETURNING number::text":                                "UPDATE 0",
+		"SELECT request_id::text FROM receipts":                                                          "UPDATE 0",
+		insertion + "RETURNING request_id::text":                                                         "ERROR 42501",
+		insertion + "RETURNING receipts::text":                                                           "ERROR 42501",
+		insertion + "RETURNING ROW(receipts.*)::text":                                                    "ERROR 42501",
+		insertion + "ON CONFLICT (number) DO UPDATE SET copy = excluded.request_id RETURNING copy::text": "ERROR 42501",
+		insertion + "; SELECT s::text FROM (SELECT * FROM receipts) s":                                   "ERROR 42501",
+		insertion + "; SELECT request_id::text FROM receipts JOIN receipts r USING (request_id)":         "ERROR 42501",
+		insertion + "; SELECT read_request()::text":                                                      "ERROR 42501",
+		"INSERT INTO receipts (number, copy) VALUES (1, gen_random_uuid()) RETURNING copy::text":         "ERROR 42501",
+	} {
+		d.mustExecute("CREATE OR REPLACE FUNCTION issue_receipt() RETURNS text LANGUAGE sql AS $$ " + body + " $$")
+		assert.Contains(t, d.executeScript("UPDATE riders SET code = code || issue_receipt() WHERE id = 0"), expected, body)
+	}
+}

@@ -238,7 +238,7 @@ func (b *compiler) newRoutineItem(name string, routine *Routine, args []*expr, o
 	args = b.passArguments(args, routine)
 	r := b.newRelation(name, routine.Columns)
 	origins := args
-	if routine.Effects.DrawsSharedRandom {
+	if routine.Effects.mayReturnSharedRandom() {
 		origins = append(slices.Clip(args), newNode(expr{op: opRoutine, name: name, routine: routine}))
 	}
 	for _, output := range r.columns {

@@ -69,9 +69,15 @@ func (b *compiler) bindDefault(definition *catalog.Table, ordinal int) *expr {
 	if target.Default == "" {
 		return newConstant(value.Null, target.Type)
 	}
-	return b.bindStored(defaultClause, target.Default, target.DefaultTimeZone, nameList{}, func(e *expr) *expr {
+	drawsOutsideDefault := b.summary.DrawsOutsideDefault
+	bound := b.bindStored(defaultClause, target.Default, target.DefaultTimeZone, nameList{}, func(e *expr) *expr {
 		return b.assignColumn(e, definition, ordinal)
 	})
+	// A routine in the default may store its draw elsewhere too.
+	if isRandomColumn(&target) && !bound.contains(func(e *expr) bool { return e.op == opRoutine }) {
+		b.summary.DrawsOutsideDefault = drawsOutsideDefault
+	}
+	return bound
 }
 
 func (b *compiler) assignColumn(e *expr, definition *catalog.Table, ordinal int) *expr {

@@ -202,7 +202,7 @@ func (b *compiler) bindColumnReference(node *pg_query.Node) *expr {
 		abortWith(sqlerr.New(sqlerr.AmbiguousColumn, `column reference "%s" is ambiguous`, strings.Join(path, ".")).
 			WithDetail("It could refer to either a PL/pgSQL variable or a table column."))
 	case found != nil:
-		return b.recordUse(found)
+		return b.recordNamedUse(found)
 	case err != nil:
 		abortWith(err)
 	case variable != nil:
@@ -252,7 +252,7 @@ func (b *compiler) findStarColumns(node *pg_query.Node) []namedExpr {
 func (b *compiler) expandNames(columns []namedExpr) []*expr {
 	exprs := make([]*expr, len(columns))
 	for i, named := range columns {
-		exprs[i] = b.recordUse(named.expr)
+		exprs[i] = b.recordNamedUse(named.expr)
 	}
 	return exprs
 }

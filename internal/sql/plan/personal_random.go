@@ -1,8 +1,11 @@
 package plan
 
 import (
+	"strings"
+
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -16,7 +19,7 @@ func (b *compiler) bindDraw(name string, function *builtin.Function) *expr {
 	b.drawCount++
 	if !b.personalDraws[b.drawCount] {
 		call := b.newCall(name, function)
-		call.drawNumber, b.summary.DrawsSharedRandom = b.drawCount, true
+		call.drawNumber, b.summary.DrawsSharedRandom, b.summary.DrawsOutsideDefault = b.drawCount, true, true
 		return call
 	}
 	result := function.Result
@@ -27,12 +30,33 @@ func (b *compiler) bindDraw(name string, function *builtin.Function) *expr {
 	}, nil)
 }
 
+// isRandomColumn reports whether column is shared and its default may draw. Either error is safe: the draw of a default
+// that it misses counts as one outside a default.
+func isRandomColumn(column *catalog.Column) bool {
+	return !column.Type.IsPersonal && strings.Contains(strings.ToLower(column.Default), "random")
+}
+
+// recordNamedUse is recordUse for e, the expression of a column that the statement names.
+func (b *compiler) recordNamedUse(e *expr) *expr {
+	for read := range e.iterateColumns() {
+		if definition := read.relation.definition; definition != nil && isRandomColumn(&definition.Columns[read.getOrdinal()]) {
+			b.summary.ReadsRandomColumn = true
+		}
+	}
+	return b.recordUse(e)
+}
+
+// mayReturnSharedRandom reports whether a draw may reach the result of a routine with e. That of a default does so only through its column.
+func (e *Effects) mayReturnSharedRandom() bool {
+	return e.DrawsOutsideDefault || e.DrawsSharedRandom && e.ReadsRandomColumn
+}
+
 // markDraw is markPersonal for the node e alone, if it is a draw or a call of a routine that draws.
 func (b *compiler) markDraw(e *expr) {
 	if e.drawNumber != 0 {
 		b.personalDraws[e.drawNumber], b.hasChangedParameters = true, true
 	}
-	if e.op == opRoutine && e.routine.Effects.DrawsSharedRandom {
+	if e.op == opRoutine && e.routine.Effects.mayReturnSharedRandom() {
 		abortWith(sqlerr.New(sqlerr.InsufficientPrivilege, "the shared result of %s may be random, and flows into or meets a personal value", e.name).
 			WithDetail("Every region can compute a shared random value.").WithHint("Declare the result with a type of schema personal."))
 	}

@@ -146,6 +146,8 @@ type Effects struct {
 	IsVolatile bool
 	// DrawsSharedRandom means a call of random() or the like whose result is not personal.
 	DrawsSharedRandom bool
+	// DrawsOutsideDefault means such a call other than as the default of a random column, and ReadsRandomColumn a read of such a column.
+	DrawsOutsideDefault, ReadsRandomColumn bool
 	// CallsSessionFunction means a call of nextval, set_config or the like, of which TakesAdvisoryLock is one case.
 	CallsSessionFunction, TakesAdvisoryLock bool
 	// ChangesSettings means a call of set_config.
@@ -166,6 +168,8 @@ func (e *Effects) Merge(other Effects) {
 	e.LocksRows = e.LocksRows || other.LocksRows
 	e.IsVolatile = e.IsVolatile || other.IsVolatile
 	e.DrawsSharedRandom = e.DrawsSharedRandom || other.DrawsSharedRandom
+	e.DrawsOutsideDefault = e.DrawsOutsideDefault || other.DrawsOutsideDefault
+	e.ReadsRandomColumn = e.ReadsRandomColumn || other.ReadsRandomColumn
 	e.CallsSessionFunction = e.CallsSessionFunction || other.CallsSessionFunction
 	e.TakesAdvisoryLock = e.TakesAdvisoryLock || other.TakesAdvisoryLock
 	e.ChangesSettings = e.ChangesSettings || other.ChangesSettings
