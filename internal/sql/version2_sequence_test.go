@@ -31,3 +31,12 @@ func TestVersion2KeepsTheRowsOfASequence(t *testing.T) {
 		require.Equal(t, expected, stored)
 	}
 }
+
+func TestSequenceOfVersion2KeepsItsRangesUntilARestart(t *testing.T) {
+	d := newTestDatabase(t)
+	d.replayAsVersion2("CREATE SEQUENCE invoices START 1000")
+	d.mustExecute("ALTER SEQUENCE invoices START 900")
+	require.False(t, d.loadCatalog().FindSequence("public", "invoices").HomeOwnsEarlierValues)
+	d.mustExecute("ALTER SEQUENCE invoices RESTART")
+	require.True(t, d.loadCatalog().FindSequence("public", "invoices").HomeOwnsEarlierValues)
+}

@@ -22,6 +22,9 @@ type Sequence struct {
 	First int64
 	// Home is the region that draws First. The other regions draw from later ranges.
 	Home txn.Home
+	// HomeOwnsEarlierValues gives Home all values before First, which only setval reaches. It is false if program version 1 or 2
+	// last restarted the sequence, whose counters index ranges that continue before First.
+	HomeOwnsEarlierValues bool `json:",omitempty"`
 	// RangeLength is the number of consecutive values that one region owns.
 	RangeLength int64
 	// CounterID names the counters. It changes with every restart. Unlike ID, it is not reused after

@@ -38,10 +38,26 @@ func (s *Sequence) FindValue(region txn.Home, regionCount int, base, skippedCoun
 		baseOffset.Neg(baseOffset)
 	}
 	baseOffset.Div(baseOffset, new(big.Int).Abs(number(s.Increment)))
-	cycle, remainder := new(big.Int).DivMod(new(big.Int).Add(baseOffset, number(skippedCount)), number(cycleLength), new(big.Int))
+	startOffset := new(big.Int).Add(baseOffset, number(skippedCount))
+	if s.HomeOwnsEarlierValues && startOffset.Sign() < 0 {
+		if rank == 0 {
+			offset := startOffset.Add(startOffset, number(index))
+			if offset.Sign() < 0 {
+				return s.addIncrements(base, offset.Sub(offset, baseOffset))
+			}
+			index = offset.Int64()
+		}
+		startOffset.SetInt64(0)
+	}
+	cycle, remainder := new(big.Int).DivMod(startOffset, number(cycleLength), new(big.Int))
 	owned := min(max(remainder.Int64()-rank*length, 0), length) + index
 	result := cycle.Add(cycle, number(owned/length))
 	result.Mul(result, number(cycleLength)).Add(result, number(rank*length+owned%length)).Sub(result, baseOffset)
-	result.Mul(result, number(s.Increment)).Add(result, number(base))
+	return s.addIncrements(base, result)
+}
+
+// addIncrements returns the value count increments after base, or false past the sequence's bounds. It overwrites count.
+func (s *Sequence) addIncrements(base int64, count *big.Int) (int64, bool) {
+	result := count.Mul(count, big.NewInt(s.Increment)).Add(count, big.NewInt(base))
 	return result.Int64(), result.IsInt64() && result.Int64() >= s.Min && result.Int64() <= s.Max
 }

@@ -13,10 +13,11 @@ import (
 // The regions together must draw exactly the values that PostgreSQL would draw from base on.
 func TestRegionsPartitionTheValuesOfASequence(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for range 300 {
+	for range 600 {
 		regionCount := 1 + random.IntN(6)
 		s := &Sequence{Min: -random.Int64N(900), Max: 1 + random.Int64N(900), Increment: []int64{1, -1, 3, -7}[random.IntN(4)], Home: txn.Home(random.IntN(regionCount))}
 		s.First, s.RangeLength = s.Min+random.Int64N(s.Max-s.Min), s.ChooseRangeLength(regionCount)
+		s.HomeOwnsEarlierValues = random.IntN(2) == 0
 		base, skippedCount := s.Min+random.Int64N(s.Max-s.Min), random.Int64N(2)
 		expected, actual := map[int64]int{}, map[int64]int{}
 		for v := base + skippedCount*s.Increment; v >= s.Min && v <= s.Max; v += s.Increment {

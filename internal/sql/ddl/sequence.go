@@ -148,6 +148,7 @@ func checkSequence(s *catalog.Sequence) error {
 // restartSequence gives s new counters, and ranges that start at first in the gateway's region.
 func (e *execution) restartSequence(s *catalog.Sequence, first int64) {
 	s.First, s.Home, s.RangeLength = first, e.ctx.Home, s.ChooseRangeLength(len(e.ctx.RegionNames))
+	s.HomeOwnsEarlierValues = !e.ctx.IsBeforeVersion3
 	s.CounterID = int64(xxhash.Sum64(fmt.Append(nil, e.ctx.Now, e.ctx.Home, e.Catalog.Version, s.Schema, s.Name)))
 }
 

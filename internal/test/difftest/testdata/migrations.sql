@@ -41,6 +41,11 @@ CREATE SEQUENCE m_down AS smallint INCREMENT -3 START -2
 SELECT nextval('m_down'), nextval('m_down'::regclass)
 SELECT setval('m_down', -20, false), nextval('m_down'), nextval('m_down')
 ! SELECT setval('m_down', 5)
+CREATE SEQUENCE m_invoices START 1000; CREATE SEQUENCE m_credits INCREMENT -3 START -100
+SELECT setval('m_invoices', 20), nextval('m_invoices'), nextval('m_invoices')
+SELECT setval('m_invoices', 500, false), nextval('m_invoices')
+SELECT setval('m_invoices', 998), nextval('m_invoices'), nextval('m_invoices'), nextval('m_invoices')
+SELECT setval('m_credits', -95), nextval('m_credits'), nextval('m_credits'), nextval('m_credits')
 ALTER SEQUENCE m_down RESTART WITH -7
 ALTER TABLE m_users ADD COLUMN down int, ALTER down SET DEFAULT nextval('m_down')
 ALTER SEQUENCE m_down RENAME TO m_lower
