@@ -6,7 +6,7 @@
 - **Fix:** While such a query is open, `eval.ModificationLog` records the keys of updated and deleted rows. Rollbacks and probes truncate it. The plan tests each row before `LIMIT`, and a loop fetches in PostgreSQL's batches. A cursor or portal keeps the keys of its rows, and tests them at each fetch. The client thereby learns which rows later statements modified, so those statements carry a digest of their keys, which replay verifies. Programs before version 3 omit nothing.
 - **Rejected:** Comparing the stored row misses an update that changes nothing. Giving every locking loop the snapshot of a volatile loop would read a whole queue for `LIMIT 1`; a loop with `LIMIT` scans in growing chunks instead.
 - **What failed:** A preview of later calls shared the transaction's log, and so added its keys to the running call's digest. `difftest` showed the false 40001.
-- **Still different:** A cursor holds only its result, so it cannot replace an omitted row under `LIMIT`, `OFFSET` or a locking subquery. That fetch gets 0A000. A locking subquery of an `INSERT`, `UPDATE` or `DELETE` omits nothing.
+- **Still different:** A cursor holds only its result, so it cannot replace an omitted row under `LIMIT`, `OFFSET` or a locking subquery. That fetch gets 0A000. A locking subquery omits nothing in a write, or unless it is the only source of a `SELECT` (F311).
 - **Tests:** The suite `unfetched rows` in `difftest`, `TestCommitVerifiesTheRowsThatALockingCursorOmitted` and `TestVersion2KeepsItsPlans`.
 - **Cost:** After a locking cursor, a transaction gets 40001 if a statement would now modify other rows of the cursor's tables. A locking loop with `LIMIT` may read eight times the rows that it uses. F271 bounds its memory.
 

@@ -63,3 +63,15 @@ func (d *testDatabase) measurePeakMemory(statement string) int {
 	d.runOnStore(store, statement)
 	return store.peakBytes
 }
+
+func TestRepeatedLockingSubqueryKeepsItsLimit(t *testing.T) {
+	for _, c := range []struct{ with, from, expected string }{
+		{"WITH d AS " + firstJobs, "jobs j WHERE " + isDueJob, "3"},
+		{"", "jobs j WHERE EXISTS (SELECT 1 FROM " + firstJobs + " d WHERE d.id = j.id)", "3"},
+		{"", "jobs j, " + tenantJobs + " WHERE d.id = j.id", "6"},
+		{"", "(SELECT tenant FROM jobs ORDER BY tenant, id LIMIT 2 FOR UPDATE) d JOIN jobs j USING (tenant)", "20"},
+	} {
+		assertClaimedCount(t, c.with+" SELECT claim_job(j.id) FROM "+c.from, c.expected)
+		assertClaimedCount(t, "DO $$ DECLARE n int; BEGIN FOR n IN "+c.with+" SELECT j.id FROM "+c.from+" LOOP PERFORM claim_job(n); END LOOP; END $$", c.expected)
+	}
+}

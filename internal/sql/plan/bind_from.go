@@ -44,6 +44,8 @@ type fromItem struct {
 	inputs []*query
 	// query is set for a subquery.
 	query *query
+	// commonTable is set for a reference to one.
+	commonTable *commonTable
 	// restrict, if set, is called before build with conditions on the rows. It returns those that build does not apply.
 	restrict func(conjuncts []*expr) []*expr
 	// hasSideEffects marks a subquery or a set operation with query.hasSideEffects.

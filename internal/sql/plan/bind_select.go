@@ -50,6 +50,8 @@ type query struct {
 
 	// lockedKeys is fromItem.lockedKeys for all items that a locking clause of the query covers.
 	lockedKeys []*relation
+	// checksLockedRows means that the query omits modified rows, or reports its lockedKeys to a cursor. See markLockingQueries.
+	checksLockedRows bool
 	// isStatement marks the outermost query of a SELECT.
 	isStatement bool
 }

@@ -85,7 +85,7 @@ type compiler struct {
 	hasCursors bool
 	// locksRows is Effects.LocksRows without the routines that the statement calls.
 	locksRows bool
-	// lockingQueryCount counts the queries with lockedKeys.
+	// lockingQueryCount counts the queries with checksLockedRows.
 	lockingQueryCount int
 	// skipsModifiedRows means that the statement needs an eval.ModificationLog.
 	skipsModifiedRows bool

@@ -41,9 +41,6 @@ func (b *compiler) bindLockingClauses(q *query, statement *pg_query.SelectStmt) 
 // lockQuery applies a locking clause to the relations of q that have name, or to all of them if it is "".
 func (b *compiler) lockQuery(q *query, name string) {
 	keys := b.lockItems(q.from, name)
-	if len(keys) > 0 && len(q.lockedKeys) == 0 {
-		b.lockingQueryCount++
-	}
 	q.lockedKeys = append(q.lockedKeys, subtractRelations(keys, q.lockedKeys)...)
 }
 
@@ -78,23 +75,50 @@ func (q *query) isMergeable() bool {
 		!slices.ContainsFunc(q.targets, func(target namedExpr) bool { return target.expr.mustEvaluate() })
 }
 
+// markLockingQueries sets checksLockedRows in the locking queries among q, the outermost query of a SELECT, and its
+// chain of streamed inputs. Those run once, and reach each row at the same time as in PostgreSQL. Any other may run
+// again, or later than there, and would replace the rows that the statement has processed by further ones.
+func (b *compiler) markLockingQueries(q *query) {
+	for ; q != nil; q = q.findStreamedInput() {
+		if len(q.lockedKeys) > 0 {
+			q.checksLockedRows = true
+			b.lockingQueryCount++
+		}
+	}
+}
+
+// findStreamedInput returns the subquery or common table that is the only source of q and has no other reader. It returns
+// nil if there is none, or if PostgreSQL may read it whole first. A subquery in WHERE can become a join there.
+func (q *query) findStreamedInput() *query {
+	hasSubquery := func(conjunct *expr) bool {
+		return conjunct.contains(func(node *expr) bool { return node.op == opSubquery })
+	}
+	if len(q.from) != 1 || q.isGrouped || len(q.distinctTargets)+len(q.windows) > 0 || slices.ContainsFunc(q.where, hasSubquery) {
+		return nil
+	}
+	if common := q.from[0].commonTable; common != nil && common.referenceCount == 1 {
+		return common.query
+	}
+	return q.from[0].query
+}
+
 // maySkipLockedRows reports whether a routine or a loop's body may modify a row before q locks it.
 func (b *compiler) maySkipLockedRows(q *query) bool {
-	return len(q.lockedKeys) > 0 && b.writes.target == nil && (b.needsSnapshot || b.isInterleaved)
+	return q.checksLockedRows && (b.needsSnapshot || b.isInterleaved)
 }
 
 // isChunkedQuery reports whether q, the only locking query of a loop, first computes just the rows up to its LIMIT.
 // If it omits some of them, it runs again on the statement's snapshot with a higher limit.
 func (b *compiler) isChunkedQuery(q *query) bool {
-	return b.scansInChunks && b.lockingQueryCount == 1 && len(q.lockedKeys) > 0 && q.limit != nil
+	return b.scansInChunks && b.lockingQueryCount == 1 && q.checksLockedRows && q.limit != nil
 }
 
 // buildLocking omits the rows of input, the result of q before its LIMIT, that derive from a locked row which
 // the transaction has modified since the statement started. For a client's cursor it reports the locked rows.
 func (b *compiler) buildLocking(q *query, input *operator, window *rowWindow) *operator {
 	registers, maySkip := listUsedRegisters(q.lockedKeys...), b.maySkipLockedRows(q)
-	isClientQuery := b.scope.ResolveVariable == nil && b.writes.target == nil
-	if len(registers) == 0 || !maySkip && !isClientQuery {
+	isClientQuery := b.scope.ResolveVariable == nil
+	if !q.checksLockedRows || !maySkip && !isClientQuery {
 		return input
 	}
 	if maySkip && !b.needsSnapshot {

@@ -154,6 +154,7 @@ func (p *Plan) setResult(result *relation) {
 func (b *compiler) bindSelect(statement *pg_query.SelectStmt, into []Column) func() *Plan {
 	q := b.bindQuery(statement)
 	q.isStatement = true
+	b.markLockingQueries(q)
 	if b.scope.IsLoopQuery && q.mustEvaluate && !b.scope.IsVersion1 {
 		b.isInterleaved, b.needsSnapshot, b.writes.hasAllTables = true, true, true
 	} else if b.scope.IsLoopQuery && b.lockingQueryCount > 0 {

@@ -95,7 +95,7 @@ func (b *compiler) newCommonTableItem(common *commonTable) *fromItem {
 		}
 		return conjuncts
 	}
-	return &fromItem{relation: r, inputs: []*query{common.query}, restrict: restrict, build: func() *operator {
+	return &fromItem{relation: r, commonTable: common, inputs: []*query{common.query}, restrict: restrict, build: func() *operator {
 		source := b.buildCommonTable(common)
 		scan := newOperator("CTE Scan on "+common.name, source.run)
 		return buildProjection(scan, b.generateProjection(r, exprs))

@@ -14,6 +14,7 @@ var testCases = []testCase{
 	// Wrong answers.
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
 	{"F229", insertFromLockingQuery, nil, deterministic, `^2 receipts`},
+	{"F229", selectFromJoinedLockingQuery, nil, deterministic, `^2 refunds`},
 	{"F229", fetchModifiedRowUnderLimit, nil, deterministic, `^0A000.*since modified`},
 	{"F185", filterAfterCostlierRoutine, nil, deterministic, `^1 charge `},
 	{"F228", filterWritingSubqueryByRepeatedLiteral, nil, deterministic, `^2 charges`},

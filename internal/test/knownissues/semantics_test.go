@@ -12,6 +12,19 @@ func insertFromLockingQuery(c *cluster) string {
 	return ""
 }
 
+func selectFromJoinedLockingQuery(c *cluster) string {
+	s := c.openSession("eu")
+	s.runSQL("CREATE TABLE refunds (id int PRIMARY KEY, is_paid bool)")
+	s.runSQL("CREATE FUNCTION settle_refund(p int) RETURNS int LANGUAGE sql AS 'UPDATE refunds SET is_paid = true WHERE id = p RETURNING id'")
+	s.runSQL("INSERT INTO refunds VALUES (1), (2), (3)")
+	s.runSQL(`SELECT settle_refund(due.id) FROM (VALUES (1), (2)) v (id),
+		LATERAL (SELECT id + 1 AS id FROM refunds WHERE id = v.id FOR UPDATE) due`)
+	if rowCount := s.runSQL("SELECT count(*) FROM refunds WHERE is_paid"); rowCount != "1" {
+		return rowCount + " refunds instead of 1"
+	}
+	return ""
+}
+
 func fetchModifiedRowUnderLimit(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL("CREATE TABLE queued_jobs (id int PRIMARY KEY)")

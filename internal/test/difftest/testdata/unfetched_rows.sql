@@ -88,3 +88,8 @@ DO $$ DECLARE r record; seen text := ''; BEGIN CALL reset_payouts(); FOR r IN SE
 CALL reset_payouts(); UPDATE payees SET w = settle_payout(id) WHERE id IN (SELECT id FROM payees ORDER BY id LIMIT 4 FOR UPDATE) RETURNING *
 CALL reset_payouts(); UPDATE payees SET w = settle_payout(due.id) FROM (SELECT id FROM payees ORDER BY id LIMIT 4 FOR UPDATE) due WHERE payees.id = due.id RETURNING *
 CALL reset_payouts(); DELETE FROM payees WHERE id = (SELECT id FROM payees ORDER BY id LIMIT 1 FOR UPDATE) RETURNING settle_payout(id)
+
+-- A cursor's locking CTE does not lock its rows again for each row of the result.
+CALL reset_payouts()
+BEGIN; DECLARE due CURSOR FOR WITH d AS (SELECT id FROM payouts ORDER BY id LIMIT 3 FOR UPDATE) SELECT id FROM payouts p WHERE id <= (SELECT max(id) FROM d WHERE d.id >= p.id) ORDER BY id; FETCH due
+UPDATE payouts SET v = 1 WHERE id = 1; FETCH ALL due; COMMIT
