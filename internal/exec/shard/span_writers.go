@@ -12,6 +12,8 @@ type spanWriter struct {
 	writer *transaction
 	// coversKeys is set if span is one of writer.coveringSpans, in which it writes only its declared keys.
 	coversKeys bool
+	// precedingCount is the number of elements of writer that directly precede this one in its list.
+	precedingCount int
 }
 
 // mayWrite reports whether w may write in span. If span.End is nil, span is the single key span.Start.
@@ -33,6 +35,15 @@ func (w *spanWriter) mayWrite(span txn.Span) bool {
 
 // spanWriters holds the span writers of one home by relation, in the order of their installation. It has no empty list.
 type spanWriters map[relationKey][]spanWriter
+
+func (s spanWriters) addWriter(added spanWriter) {
+	relation := getRelationKey(added.span.Start)
+	list := s[relation]
+	if last := len(list) - 1; last >= 0 && list[last].writer == added.writer {
+		added.precedingCount = list[last].precedingCount + 1
+	}
+	s[relation] = append(list, added)
+}
 
 // coverKey extends spans, which has one for each relation, to key. The keys come in ascending order.
 func coverKey(spans []txn.SpanAccess, key txn.Key) []txn.SpanAccess {
@@ -68,8 +79,7 @@ func (e *homeEngine) installSpanWriter(t *transaction) {
 		if e.spanWriters == nil {
 			e.spanWriters = spanWriters{}
 		}
-		relation := getRelationKey(access.Start)
-		e.spanWriters[relation] = append(e.spanWriters[relation], spanWriter{span: access.Span, writer: t, coversKeys: index >= len(t.record.Footprint.Spans)})
+		e.spanWriters.addWriter(spanWriter{span: access.Span, writer: t, coversKeys: index >= len(t.record.Footprint.Spans)})
 		e.rows.latch.endWrite()
 	}
 }
@@ -101,8 +111,11 @@ func (e *homeEngine) findSpanWriter(span txn.Span, position txn.Position, skippe
 	if len(writers) == 0 {
 		return nil
 	}
-	for _, w := range slices.Backward(writers[getRelationKey(span.Start)]) {
-		if !position.Less(w.writer.position) && w.mayWrite(span) && !slices.Contains(skipped, w.writer.position) {
+	list := writers[getRelationKey(span.Start)]
+	for index := len(list) - 1; index >= 0; index-- {
+		if w := &list[index]; position.Less(w.writer.position) {
+			index -= w.precedingCount // a transaction would otherwise visit all its own spans for each of them
+		} else if w.mayWrite(span) && !slices.Contains(skipped, w.writer.position) {
 			return w.writer
 		}
 	}
