@@ -86,14 +86,21 @@ func (s *session) storeTentativeErasures(erasures TentativeErasures) error {
 		WithHint("Run 'domicile backup list'. Mount the backup again, or delete it.")
 }
 
-// cancelErasures returns failure, the result of the deferred call t, once the backups know that it has erased nothing.
+// cancelErasures cancels the tentative entries of the deferred call t unless its outcome is unknown, and returns failure,
+// its result. It does so after a commit too: the replay may have erased less than the dry run, and recordErasures has
+// stored what it did erase.
 func (s *session) cancelErasures(t *transaction, failure error) error {
 	last := t.tentativeErasures
-	if failure == nil || last == nil || sqlerr.HasCode(failure, sqlerr.StatementCompletionUnknown) && !sqlerr.Convert(failure).IsRaised {
+	if last == nil || !t.isCommitRecorded && sqlerr.HasCode(failure, sqlerr.StatementCompletionUnknown) && !sqlerr.Convert(failure).IsRaised {
 		return failure
 	}
 	s.startCall()
-	return cmp.Or(s.storeTentativeErasures(TentativeErasures{Transaction: last.Transaction, AttemptNumber: last.AttemptNumber + 1, Home: last.Home}), failure)
+	err := s.storeTentativeErasures(TentativeErasures{Transaction: last.Transaction, AttemptNumber: last.AttemptNumber + 1, Home: last.Home})
+	if t.isCommitRecorded {
+		// The call cannot be retried. After an error, the purge settles the entries.
+		return failure
+	}
+	return cmp.Or(err, failure)
 }
 
 // restrictErasures makes keys the only pending erasures in footprint. A replay that erases another subject is then retried.

@@ -342,6 +342,8 @@ type transaction struct {
 	priority reservation.Priority
 	// tentativeErasures is what the backups have last received for a deferred call.
 	tentativeErasures *TentativeErasures
+	// isCommitRecorded is set once an attempt has committed and the backups have its erasures.
+	isCommitRecorded bool
 	// blindPolicy is nil until trySwitchToBlindErasures.
 	blindPolicy *workspace.BlindPolicy
 	// restoredValues is the personal section of a restore, whose references belong to earlier transactions.

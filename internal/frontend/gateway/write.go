@@ -156,6 +156,7 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 			if err := s.awaitAcknowledgement(outcome, &request.Record.Footprint, homes, guess.erases); err != nil {
 				return nil, err
 			}
+			t.isCommitRecorded = outcome.Status == shard.StatusCommitted
 			return s.finishWrite(t, recordCalls, outcome, guess.recorder)
 		}
 	}

@@ -1,9 +1,14 @@
 package e2e
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
 )
 
 func TestDeferredErasureStaysPendingOnAnUndecidedBackup(t *testing.T) {
@@ -75,4 +80,52 @@ func TestDeferredErasureWithADuplicateKeyNeverEntersTheLedger(t *testing.T) {
 	c.writer.query("CALL domicile.defer('forget')")
 	waitUntil(t, "the call has failed", func() bool { return c.writer.query("SELECT error_code FROM domicile.deferred_calls") == "23505" })
 	require.Empty(t, scanForCanaries(t, c.getBackupPath(), "tentative"))
+}
+
+// hasUncanceledErasure reports whether the last attempt of a transaction in the ledger of backupName is tentative.
+func (c backupCluster) hasUncanceledErasure(backupName string) bool {
+	b, err := archive.Directory{Path: c.getBackupPath("eu"), Region: "eu"}.Open(backupName, "")
+	require.NoError(c.t, err)
+	defer b.Close()
+	entries, err := b.ReadLedger(archive.LedgerOffsets{})
+	require.NoError(c.t, err)
+	lastEntries := map[txn.ID]archive.Erasure{}
+	for _, entry := range entries {
+		if entry.AttemptNumber > lastEntries[entry.Transaction].AttemptNumber {
+			lastEntries[entry.Transaction] = entry
+		}
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(lastEntries)), func(entry archive.Erasure) bool { return entry.Kind == archive.Tentative })
+}
+
+func TestRestoreAppliesOnlyTheErasuresThatADeferredCallCommitted(t *testing.T) {
+	t.Parallel()
+	c, settings := startBackupClusterWithPeople(t)
+	c.writer.query(`CREATE TABLE guests (id int PRIMARY KEY, name personal.text); CREATE TABLE quotas (id int PRIMARY KEY, remaining int CHECK (remaining >= 0));
+		CREATE PROCEDURE erase_in_branch(p_id int) LANGUAGE plpgsql AS $$ BEGIN
+			UPDATE quotas SET remaining = remaining - 1 WHERE id = 1 AND remaining > 0;
+			IF FOUND THEN CALL domicile.erase('guests', 'eu', p_id); END IF;
+		END $$;
+		CREATE PROCEDURE erase_in_block(p_id int) LANGUAGE plpgsql AS $$ BEGIN
+			CALL domicile.erase('guests', 'eu', p_id + 100);
+			BEGIN
+				UPDATE quotas SET remaining = remaining - 1 WHERE id = 2;
+				CALL domicile.erase('guests', 'eu', p_id);
+			EXCEPTION WHEN check_violation THEN NULL;
+			END;
+		END $$`)
+	c.writer.query("INSERT INTO quotas VALUES (1, 1), (2, 1); INSERT INTO guests SELECT i + j, 'guest' FROM generate_series(1, 8) i, (VALUES (0), (10), (110)) v (j)")
+	c.runCommand("backup", "--name", "nightly")
+	// The calls run concurrently, so more dry runs than replays find a quota.
+	c.writer.query("DO $$ BEGIN FOR i IN 1..8 LOOP CALL domicile.defer('erase_in_branch', i); CALL domicile.defer('erase_in_block', i + 10); END LOOP; END $$")
+	waitUntil(t, "the calls have committed", func() bool { return c.writer.query("SELECT count(*) FROM domicile.deferred_calls") == "0" })
+	waitUntil(t, "the tentative entries are canceled", func() bool { return !c.hasUncanceledErasure("nightly") })
+	c.writer.requireRows("10", "SELECT count(*) FROM guests WHERE name IS NULL")
+	const erasedQuery = "SELECT id FROM guests WHERE name IS NULL ORDER BY id"
+	expectedIDs := c.writer.query(erasedQuery)
+	c.destroy()
+
+	c = startBackupCluster(t, settings)
+	c.runCommand("restore", "nightly")
+	c.writer.requireRows(expectedIDs, erasedQuery)
 }

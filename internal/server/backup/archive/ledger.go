@@ -53,7 +53,7 @@ const (
 	Committed EntryKind = ""
 	// Tentative is an erasure that may commit until Position.Time.
 	Tentative EntryKind = "tentative"
-	// Cancellation is an attempt that erases nothing. It has no Row.
+	// Cancellation follows attempts that erase nothing beyond the Committed entries. It has no Row.
 	Cancellation EntryKind = "cancellation"
 	// Settlement states that the ledger has every erasure that its writer has committed until Position.Time. It has no Row.
 	Settlement EntryKind = "settlement"
