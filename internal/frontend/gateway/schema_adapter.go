@@ -24,7 +24,7 @@ const memoryRetryDelay = 200 * time.Millisecond
 func (g *Gateway) newSchemaCoordinator() *schemachange.Coordinator {
 	return &schemachange.Coordinator{
 		Gateway: schemaGateway{g}, Topology: g.Topology, Self: g.Self, Region: g.region,
-		StepTimeout: internalTimeout, UnavailableAfter: unavailableAfter,
+		StepTimeout: internalTimeout, CancelGrace: cancelGrace, UnavailableAfter: unavailableAfter,
 	}
 }
 
@@ -100,6 +100,30 @@ func (s schemaSession) FindStageEnd(id int64, stagedEra txn.Era) (txn.Position, 
 
 func (s schemaSession) AwaitPosition(position txn.Position) error {
 	return s.awaitOwnFrontier(position)
+}
+
+func (s schemaSession) QueryDetached(timeout, grace time.Duration, call sql.InternalCall) ([]value.Value, txn.Position, error) {
+	type queryResult struct {
+		values []value.Value
+		token  txn.Position
+		err    error
+	}
+	var results mailbox[queryResult]
+	results.initialize(s.session)
+	go func(token txn.Position) {
+		values, token, err := schemaGateway{s.gateway}.QueryInternal(token, timeout, call)
+		results.put(queryResult{values, token, err})
+	}(s.token)
+	var deadline time.Time
+	for !results.isFull() {
+		if deadline.IsZero() && s.isCanceled.Load() {
+			deadline = s.gateway.Now().Add(grace)
+		}
+		if !s.parkUntil(deadline) {
+			return nil, s.token, cmp.Or(s.checkDeadline(), newShutdownError())
+		}
+	}
+	return results.result.values, results.result.token, results.result.err
 }
 
 func (s schemaSession) WriteInternal(call sql.InternalCall) error {

@@ -83,7 +83,7 @@ func (c *Coordinator) finishStage(t Transaction, stage *catalog.Stage) ([]*sql.R
 		}
 	}
 	// If this fails, the change expires.
-	_, token, _ := c.Gateway.QueryInternal(t.GetToken(), c.StepTimeout, sql.NewStageFinish(stage.ID, sql.StageFailed))
+	_, token, _ := t.QueryDetached(c.StepTimeout, c.CancelGrace, sql.NewStageFinish(stage.ID, sql.StageFailed))
 	t.ObservePosition(token)
 	return results, err
 }
@@ -199,7 +199,7 @@ func (c *Coordinator) fetchProgress(s Session, id int64, home txn.Home) (sql.Pro
 		stored, err := c.Gateway.GuessRow(sql.BuildStageProgressKey(home))
 		return sql.DecodeProgress(stored, id), err
 	}
-	values, token, err := c.Gateway.QueryInternal(s.GetToken(), c.StepTimeout, sql.NewStageStep(id, home))
+	values, token, err := s.QueryDetached(c.StepTimeout, 0, sql.NewStageStep(id, home))
 	s.ObservePosition(token)
 	if isStepRepeatable(err) {
 		return sql.Progress{}, nil
@@ -228,7 +228,7 @@ func (c *Coordinator) publishCommittedStage(s Session, id int64) error {
 	committedAt := s.GetToken()
 	for {
 		// Another node may publish the change first, so the catalog has the outcome, and a lost record is not awaited.
-		_, _, _ = c.Gateway.QueryInternal(committedAt, stageLifetime/2, sql.NewStageFinish(id, sql.StageDone))
+		_, _, _ = s.QueryDetached(stageLifetime/2, c.CancelGrace, sql.NewStageFinish(id, sql.StageDone))
 		if publishedAt, isPublished := s.FindStageEnd(id, committedAt.Era); isPublished && s.AwaitPosition(publishedAt) == nil {
 			s.ObservePosition(publishedAt)
 			return nil

@@ -53,6 +53,9 @@ type Session interface {
 	FindStageEnd(id int64, era txn.Era) (txn.Position, bool)
 	// AwaitPosition returns once the fresh reads of the region include position.
 	AwaitPosition(position txn.Position) error
+	// QueryDetached is Gateway.QueryInternal after the session's token. It returns 57014 once the call in progress has been
+	// canceled for grace. The execution of call then continues.
+	QueryDetached(timeout, grace time.Duration, call sql.InternalCall) ([]value.Value, txn.Position, error)
 	// WriteInternal sequences call in the session.
 	WriteInternal(call sql.InternalCall) error
 }
@@ -65,6 +68,8 @@ type Coordinator struct {
 	Region   txn.Home
 	// StepTimeout bounds each transaction of the Coordinator's own.
 	StepTimeout time.Duration
+	// CancelGrace is how long a canceled call still waits for the publication or the discard of its change.
+	CancelGrace time.Duration
 	// UnavailableAfter is how long a statement waits for a change whose outcome a cut has hidden.
 	UnavailableAfter time.Duration
 }

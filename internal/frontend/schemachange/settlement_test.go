@@ -78,6 +78,10 @@ type publishedSession struct {
 func (s *publishedSession) GetToken() txn.Position                { return s.token }
 func (s *publishedSession) ObservePosition(position txn.Position) { s.token = position }
 
+func (s *publishedSession) QueryDetached(time.Duration, time.Duration, sql.InternalCall) ([]value.Value, txn.Position, error) {
+	return nil, s.token, sqlerr.New(sqlerr.StatementCompletionUnknown, "outcome is unknown")
+}
+
 func (s *publishedSession) FindStageEnd(int64, txn.Era) (txn.Position, bool) {
 	return s.publishedAt, true
 }
