@@ -47,6 +47,7 @@ var testCases = []testCase{
 	// False errors and misleading reports.
 	{"F108", sendWholeTransactionWithSavepoint, nil, race, `^40001`},
 	{"F137", readResultBeforeSync, nil, deterministic, `^40001`},
+	{"F317", resendBlockThatReadsDroppedColumn, nil, deterministic, `^42703`},
 	{"F160", callReplacedFunctionInCut, threeRegions, race, `^55R01`},
 	{"F162", prepareStaleReadAfterDDLInCut, threeRegions, race, `^55R01`},
 	{"F130", copyForOverAMinute, oneRegion, race, `^72000`},
