@@ -26,6 +26,8 @@
 - An insertion between the listing and the registration left no mark. A live row now counts as one, and its deletion stores it. Test: `TestLostKeyThatWasInsertedWithoutAMarkIsAmbiguous`. Cost: deletions look up lost keys, as insertions do.
 - An erasure before the take-over could not ask. The take-over now leaves it undecided on that backup. Test: `TestErasureBeforeTheTakeOverStaysPendingOnAReusedKey`.
 - **Still open, not attempted:** an erasure during the take-over, or before the listing after `recover`. So is a key that is inserted during either, and is deleted before its end or truncated later.
+- `eraseReusedKeysDuringTakeOver` shows the first of these: back-to-back erasures cost the adopted backup 11 to 17 values in each of 3 runs, and 39 erasures before the take-over cost none. They commit after the take-over has read the pending erasures, and before the registration makes them ask. The other triggers have no expected failure.
+- **Why no small fix is safe:** that read is in the home's log and the registration in the global one, so no transaction has both. A second marking after the registration races with the purge, which cannot be undone. Asking about an unregistered backup would also refuse keys of deleted backups, and misses an erasure before the listing. A fix needs a registry state in which a backup makes erasures ask but is not yet purged, for the take-over and for `recover`, where erasures would wait for a read of every lost backup.
 
 ## A key that is deleted and reused
 

@@ -86,6 +86,45 @@ func eraseAfterLateLinkAndMove(c *cluster) string {
 	return probeBackupLeak(s, name, canary)
 }
 
+func eraseReusedKeysDuringTakeOver(c *cluster) string {
+	const keyCount = 2000
+	insertSubjects := func(s session, name string) {
+		s.runSQL(fmt.Sprintf("INSERT INTO riders SELECT 'eu', i, '%s' FROM generate_series(1001, %d) i", name, 1000+keyCount))
+	}
+	s := c.openSession("eu")
+	insertRiders(s)
+	restoredName, settings := c.createBackup(), *oneRegion
+	settings.BackupDirectory = c.getBackupPath()
+	successor := startCluster(c.t, &settings)
+	successor.runCommand("restore", restoredName, "--dir", successor.GetDirectory())
+	insertSubjects(s, "former holder")
+	adoptedName := c.createBackup()
+	c.applyToNodes(c.Kill, "eu")
+	s = successor.openSession("eu")
+	insertSubjects(s, "current holder")
+
+	takeOverResults := make(chan error, 1)
+	go func() {
+		_, err := successor.tryCommand("backup", "take-over", "--dir", successor.GetDirectory())
+		takeOverResults <- err
+	}()
+	for id := 1001; id <= 1000+keyCount && len(takeOverResults) == 0; id++ {
+		_, _ = s.trySQL(fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", id)) // 55000 follows the take-over
+	}
+	require.NoError(c.t, <-takeOverResults)
+	s.runSQL("CALL domicile.erase('riders', 'eu', 1)")
+	successor.waitUntil("the last erasure is purged", func() bool {
+		return s.runSQL("SELECT count(purged_at) FROM domicile.erasures WHERE subject_id = '1'") != "0"
+	})
+	successor.applyToNodes(successor.Kill, "eu")
+	successor = startCluster(c.t, &settings)
+	successor.runCommand("restore", adoptedName, "--dir", successor.GetDirectory())
+	if count := successor.openSession("eu").runSQL("SELECT count(*) FROM riders WHERE home = 'eu' AND id > 1000 AND name IS NULL"); count != "0" {
+		return "the backup lost the values of " + count + " subjects that were not erased"
+	}
+	return ""
+}
+
 func takeOverWithoutRestoredBackup(c *cluster) string {
 	s := c.openSession("eu")
 	insertRiders(s)
