@@ -4,6 +4,7 @@ package knownissues
 var testCases = []testCase{
 	// Lost data.
 	{"F015", eraseInSwappedTable, oneRegion, deterministic, `^the backup lost the value`},
+	{"F015", eraseReusedKeysDuringTakeOver, oneRegion, race, `^the backup lost the values`},
 	{"F285", eraseFormerOwnerAfterRedeclaration, oneRegion, deterministic, `^the backup lost the value`},
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
 	{"F143", recoverFromZoneWithNodeDown, newShortRetentionSettings(), race, lastCheckpointPattern},
