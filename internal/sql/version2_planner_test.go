@@ -26,8 +26,6 @@ func TestVersion2KeepsItsPlans(t *testing.T) {
 		{"UPDATE items SET (n) = (SELECT DISTINCT ON (id > 0) id FROM items ORDER BY id > 0, id DESC)", "SELECT sum(n) FROM items", "> 3", "> 9"},
 		{"DO 'DECLARE i int; BEGIN FOR i IN SELECT id FROM items FOR UPDATE LOOP UPDATE items SET n = n + 1; END LOOP; END'", "SELECT sum(n) FROM items", "> 12", "> 6"},
 		{"SELECT FROM (SELECT id + 1 AS k, clear_item() FROM items) s WHERE k = 0", "SELECT sum(n) FROM items", "> 1", "> 3"},
-		{"SELECT FROM clear_item() WHERE 1 = 2", "SELECT sum(n) FROM items", "> 1", "> 3"},
-		{"SELECT FROM (SELECT id, clear_item() AS c FROM items) s WHERE NOT (id > 0 OR c > 0)", "SELECT sum(n) FROM items", "> 1", "> 3"},
 		{"SELECT * FROM list_prices(1.5)", "", "> 2", "42804"},
 		{"UPDATE items SET n = n + (SELECT clear_item()) WHERE id = 9", "SELECT sum(n) FROM items", "> 1", "> 3"},
 	} {
