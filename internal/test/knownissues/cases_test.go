@@ -17,8 +17,10 @@ var testCases = []testCase{
 	{"F229", insertFromLockingQuery, nil, deterministic, `^2 receipts`},
 	{"F229", selectFromJoinedLockingQuery, nil, deterministic, `^2 refunds`},
 	{"F229", fetchModifiedRowUnderLimit, nil, deterministic, `^0A000.*since modified`},
+	{"F185", filterByUndividedConjunction, nil, deterministic, `^2 charges`},
 	{"F185", filterAfterCostlierRoutine, nil, deterministic, `^1 charge `},
-	{"F228", filterWritingSubqueryByRepeatedLiteral, nil, deterministic, `^2 charges`},
+	{"F228", filterWritingSubqueryByNegation, nil, deterministic, `^2 charges`},
+	{"F228", sortByRepeatedNextval, nil, deterministic, `^2 rows with two different values`},
 	{"F040", truncateBeforeFill, nil, deterministic, `^55000`},
 	newPackageCase("F168"),
 
