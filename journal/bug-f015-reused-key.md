@@ -22,7 +22,7 @@
 - **Fix:** the take-over lists their keys too, by looking each up in the cluster. Test: `TestErasureOfAReusedKeySparesItsHolderInAnAdoptedBackup`. Cost: one transaction for every 1,000 of their subjects.
 - The nodes do the same for a backup whose registration `recover` has lost. Test: `TestKeyThatRecoverHasLostIsReused`.
 - The take-over also compares them with the restored backup, which finds the keys that either cluster has reused before it. Test: `TestKeysThatAreReusedBeforeTheTakeOverAreAmbiguous`. Cost: one more read of each of these backups.
-- Without the restored backup, and after `recover`, only a shared reference shows that two rows are one subject. Test: `TestTakeOverWithoutTheRestoredBackupComparesReferences`. Cost: a subject whose own row has kept no value of that backup needs an answer.
+- **Still open, failed attempt (`23261e4f`):** without the restored backup, and after `recover`, a key that both sides have passes for one subject. Requiring a shared reference caused [F336](bug-f336-erasure-withdrawn-by-take-over.md), and is undone: an erased or updated subject looks like another holder. Expected failure: `reuseKeyBeforeTakeOverWithoutRestoredBackup`.
 - An insertion between the listing and the registration left no mark. A live row now counts as one, and its deletion stores it. Test: `TestLostKeyThatWasInsertedWithoutAMarkIsAmbiguous`. Cost: deletions look up lost keys, as insertions do.
 - An erasure before the take-over could not ask. The take-over now leaves it undecided on that backup. Test: `TestErasureBeforeTheTakeOverStaysPendingOnAReusedKey`.
 - **Still open, not attempted:** an erasure during the take-over, or before the listing after `recover`. So is a key that is inserted during either, and is deleted before its end or truncated later.

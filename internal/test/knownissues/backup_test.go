@@ -1,6 +1,7 @@
 package knownissues
 
 import (
+	"cmp"
 	"bytes"
 	"fmt"
 	"os"
@@ -18,7 +19,7 @@ const (
 )
 
 func (c *cluster) getBackupPath(elements ...string) string {
-	return filepath.Join(c.GetDirectory(), "backups", filepath.Join(elements...))
+	return filepath.Join(cmp.Or(c.GetSettings().BackupDirectory, filepath.Join(c.GetDirectory(), "backups")), filepath.Join(elements...))
 }
 
 // createBackup returns the name of a new, complete backup. Each attempt has its own name.
