@@ -5,6 +5,9 @@ var testCases = []testCase{
 	// Lost data.
 	{"F015", eraseInSwappedTable, oneRegion, deterministic, `^the backup lost the value`},
 	{"F015", eraseReusedKeysDuringTakeOver, oneRegion, race, `^the backup lost the values`},
+	{"F015", reuseKeyBeforeTakeOverWithoutRestoredBackup, oneRegion, deterministic, `^the backup lost the value`},
+	{"F338", eraseReusedKeyBeforeSecondSuccessor, oneRegion, deterministic, `^the backup lost the value`},
+	{"F284", eraseFormerOwnerAfterRestore, oneRegion, deterministic, `^the backup lost the value`},
 	{"F285", eraseFormerOwnerAfterRedeclaration, oneRegion, deterministic, `^the backup lost the value`},
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
 	{"F143", recoverFromZoneWithNodeDown, newShortRetentionSettings(), race, lastCheckpointPattern},
@@ -35,6 +38,8 @@ var testCases = []testCase{
 	{"F060", lookUpErasedValueInOldSnapshot, nil, race, `^40001`},
 	{"F118", eraseSubjectInDoubt, twoRegions, race, `^55P03`},
 	{"F061", eraseLargeSubject, compressedRegion, deterministic, `^53200`},
+	{"F011", eraseAfterCopyAndSwap, oneRegion, deterministic, `^55000.*another data subject`},
+	{"F011", eraseAfterTruncationOfOwnerlessRow, oneRegion, deterministic, `^55000.*another data subject`},
 	{"F011", eraseInTableWithRenamedTablesName, oneRegion, deterministic, `^55000.*may name another data subject`},
 
 	// Memory and availability.
