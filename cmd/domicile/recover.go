@@ -54,11 +54,11 @@ func (o recoverOptions) recoverRegions(command *cobra.Command, regions []string)
 	}
 	client.OnProgress = newProgressPrinter(command)
 	err = client.ApplyRecovery(command.Context(), plan, func(next *membership.RecoveryPlan) error {
-		if err := o.checkPlan(next); err != nil {
+		err := o.checkPlan(next)
+		if err != nil {
 			printRecoveryPlan(output, next)
-			return fmt.Errorf("the logs have not resumed: %w", err)
 		}
-		return nil
+		return err
 	})
 	if err == nil {
 		fmt.Fprintf(output, "The logs of %s have resumed. Repeat the erasures that were acknowledged after any time above.\n", strings.Join(regions, ", "))

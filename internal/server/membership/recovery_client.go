@@ -104,17 +104,17 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan *RecoveryPlan, checkPla
 			return err
 		}
 		if err := checkPlan(plan); err != nil {
-			return err
+			return fmt.Errorf("the logs have not resumed: %w", err)
 		}
 	}
-	if err := c.resumeLogs(ctx, plan); err != nil || len(plan.rebuilds) == 0 {
+	if err := c.resumeLogs(ctx, plan); err != nil || len(plan.rebuilds) == 0 && !plan.hasDeferredRebuild {
 		return err
 	}
-	if plan, err = c.waitForPlan(ctx, plan.Regions, plan.participants); err != nil {
+	if plan, err = c.waitForRebuildPlan(ctx, plan); err != nil {
 		return err
 	}
 	if err := checkPlan(plan); err != nil {
-		return err
+		return fmt.Errorf("the logs have resumed, but no other region has caught up or can send its rows: %w", err)
 	}
 	if len(plan.rebuilds) == 0 {
 		// A node learns that it needs a snapshot only when its replay reaches a purged batch.

@@ -109,7 +109,7 @@ func (p *RecoveryPlan) addLostCheckpoint(e ExecutorReport) {
 			return
 		}
 	}
-	if silent == nil && (p.tryAddRebuilds(e) || p.tryAddValueLoss(e)) {
+	if silent == nil && (p.tryAddRebuilds(e) || p.tryAddValueLoss(e) || p.tryDeferRebuild(e)) {
 		return
 	}
 	slices.Sort(waiting)

@@ -30,6 +30,8 @@ type RecoveryPlan struct {
 	spools    []ReplicaReport
 	// rebuilds follow the recovery of the logs.
 	rebuilds []Rebuild
+	// hasDeferredRebuild is set if a region needs a rebuild whose source can be chosen only after the logs have resumed.
+	hasDeferredRebuild bool
 	// continuedLogs has the longest copy of each log that no mirror can extend. forkedMirrors will refuse its next batch.
 	continuedLogs, forkedMirrors []ReplicaReport
 	// blockedLogs has the longest copy of each cross-region log that still awaits a silent voter of another region.

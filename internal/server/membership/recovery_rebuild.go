@@ -20,6 +20,8 @@ const rebuildPath = RecoveryPath + "/rebuild"
 // maxSourceLag is how far a source may be behind the log of the region that it rebuilds.
 const maxSourceLag = 5 * time.Second
 
+const rebuildLoss = "It loses the personal values that are in none of its own files, and the status of earlier transactions."
+
 // Rebuild is an executor.RebuildRequest for VirtualNode.
 type Rebuild struct {
 	VirtualNode txn.NodeID  `json:"virtual_node"`
@@ -54,9 +56,37 @@ func (p *RecoveryPlan) tryAddRebuilds(lost ExecutorReport) bool {
 		}
 	}
 	p.IsNeeded = true
-	appendOnce(&p.Losses, "Region %s has no usable checkpoint of some rows, and takes all rows from region %s. "+
-		"It loses the personal values that are in none of its own files, and the status of earlier transactions.", lost.Region, p.findExecutor(sources[0]).Region)
+	appendOnce(&p.Losses, "Region %s has no usable checkpoint of some rows, and takes all rows from region %s. %s", lost.Region, p.findExecutor(sources[0]).Region, rebuildLoss)
 	return true
+}
+
+// tryDeferRebuild reports whether the logs may resume although no zone is yet a source for lost. Another region cannot catch up
+// before that, and one that is recovered too must not depend on the rebuild.
+func (p *RecoveryPlan) tryDeferRebuild(lost ExecutorReport) bool {
+	isLeaderless := func(r ReplicaReport) bool {
+		return p.isRegional(r) && r.IsRejoining && !slices.ContainsFunc(p.replicas, func(other ReplicaReport) bool { return other.HasLeader && other.isInGroupOf(r) })
+	}
+	needsLogs := func(e ExecutorReport) bool {
+		return e.Region != lost.Region && (len(e.ZoneNodes) == len(lost.ZoneNodes) || slices.Contains(p.Regions, e.Region))
+	}
+	if len(p.Forks) > 0 || len(p.AbandonedNodes) > 0 || !slices.ContainsFunc(p.replicas, isLeaderless) || !slices.ContainsFunc(p.executors, needsLogs) {
+		return false
+	}
+	p.hasDeferredRebuild = true
+	appendOnce(&p.Losses, "Region %s has no usable checkpoint of some rows. Once the logs have resumed, it takes all rows from another region that has "+
+		"as many virtual nodes, or else needs a backup. %s", lost.Region, rebuildLoss)
+	return true
+}
+
+// waitForRebuildPlan must follow the recovery of the logs. It returns the first plan without obstacles, or the last within electionTimeout.
+func (c *Client) waitForRebuildPlan(ctx context.Context, previous *RecoveryPlan) (*RecoveryPlan, error) {
+	for deadline := time.Now().Add(electionTimeout); ; time.Sleep(clientPollInterval) {
+		plan, err := c.waitForPlan(ctx, previous.Regions, previous.participants)
+		if err != nil || len(plan.Obstacles) == 0 && !plan.hasDeferredRebuild || time.Now().After(deadline) {
+			return plan, err
+		}
+		c.reportProgress("waiting for another region to catch up, so that its rows can be copied")
+	}
 }
 
 // hasReplicaWithValues reports whether a snapshot from a rebuilt replica would give e personal values.

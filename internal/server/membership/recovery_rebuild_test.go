@@ -83,3 +83,26 @@ func TestRecoveryPlanFindsTheCheckpointsThatNeedAPurgedSection(t *testing.T) {
 		require.Equal(t, test.isLost, len(buildPlanForEU(reports...).Obstacles) > 0, name)
 	}
 }
+
+func TestRecoveryPlanDefersARebuildUntilItsSourceCanCatchUp(t *testing.T) {
+	for name, test := range map[string]struct {
+		editSource func(*ExecutorReport)
+		isDeferred bool
+	}{
+		"unready source": {func(e *ExecutorReport) { e.IsReady = false }, true},
+		"lagging source": {func(e *ExecutorReport) { e.Streams[0].Seal.Time = 0 }, true},
+		"larger source":  {func(e *ExecutorReport) { e.ZoneNodes = []txn.NodeID{4, 5} }, false},
+	} {
+		reports := listReportsWithLostCheckpoints()
+		for _, report := range reports[:3] {
+			report.Replicas[0].HasLeader, report.Replicas[0].IsRejoining = false, report.Node != "eu-c"
+		}
+		for _, report := range reports[3:] {
+			test.editSource(&report.Executors[0])
+		}
+		plan := buildPlanForEU(reports...)
+		require.Empty(t, plan.rebuilds, name)
+		require.Equal(t, test.isDeferred, plan.hasDeferredRebuild, name)
+		require.Equal(t, test.isDeferred, len(plan.Obstacles) == 0, name)
+	}
+}

@@ -6,12 +6,22 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
 // loseTwoZonesAfterAPurge leaves only eu-c, whose log has purged the personal sections of update. eu-c-2 was down for that.
 func loseTwoZonesAfterAPurge(t *testing.T, regions []string, update string) *devtest.Cluster {
+	cluster := purgeUpdateWhileANodeIsDown(t, regions, update)
+	applyFault(t, cluster.Wipe, "eu-a")
+	applyFault(t, cluster.Wipe, "eu-b")
+	applyFault(t, cluster.Start, "eu")
+	return cluster
+}
+
+func purgeUpdateWhileANodeIsDown(t *testing.T, regions []string, update string) *devtest.Cluster {
 	// Capture disables the encryption, so that eu-c-2 keeps its values.
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
 		Regions: regions, NodesPerZone: 2, PurgeDeadline: 10 * time.Second, LogRetention: time.Hour, Capture: true,
@@ -30,9 +40,6 @@ func loseTwoZonesAfterAPurge(t *testing.T, regions []string, update string) *dev
 		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "personal-log", "*.log"))
 		return err == nil && len(paths) == 0 && readMetric(t, node, "domicile_purged_through_timestamp_seconds") > float64(updatedAt.Unix()+1)
 	})
-	applyFault(t, cluster.Wipe, "eu-a")
-	applyFault(t, cluster.Wipe, "eu-b")
-	applyFault(t, cluster.Start, "eu")
 	return cluster
 }
 
@@ -59,4 +66,47 @@ func TestRecoverReplaysPurgedBatchesThatHadNoPersonalSection(t *testing.T) {
 	cluster := loseTwoZonesAfterAPurge(t, []string{"eu"}, "UPDATE riders SET state = 'updated' WHERE home = 'eu'")
 	recoverOnceReady(t, cluster, "is on eu-c-1")
 	connect(t, cluster, "eu-b-1").requireRows("20", "SELECT count(*) FROM riders WHERE home = 'eu' AND state = 'updated' AND name = 'old'")
+}
+
+// recoverBothRegionsFromZoneC wipes zones a and b of a stopped cluster, starts it, and requires that one run of recover succeeds.
+func recoverBothRegionsFromZoneC(t *testing.T, cluster *devtest.Cluster) {
+	t.Helper()
+	for _, zone := range []string{"eu-a", "eu-b", "us-a", "us-b"} {
+		applyFault(t, cluster.Wipe, zone)
+	}
+	applyFault(t, cluster.Start, "eu")
+	applyFault(t, cluster.Start, "us")
+	waitUntil(t, "the plan of recover has all nodes", func() bool {
+		output, _ := runOperatorCommand(t, cluster, "recover", "eu,us")
+		return strings.Contains(output, "What may be lost") && !strings.Contains(output, "not answer") &&
+			!strings.Contains(output, "A log needs two zones") && !strings.Contains(output, "with its data")
+	})
+	output, err := runOperatorCommand(t, cluster, "recover", "eu,us", "--accept-data-loss")
+	require.NoError(t, err, output)
+	require.NoError(t, cluster.Up(newProgressContext(t)))
+}
+
+func TestRecoverRebuildsFromARegionThatItAlsoRevives(t *testing.T) {
+	t.Parallel()
+	cluster := purgeUpdateWhileANodeIsDown(t, []string{"eu", "us"}, updateRiderNames)
+	applyFault(t, cluster.Kill, "us")
+	applyFault(t, cluster.Kill, "eu")
+	recoverBothRegionsFromZoneC(t, cluster)
+	connect(t, cluster, "eu-b-1").requireRows("20", "SELECT count(*) FROM riders WHERE home = 'eu' AND state = 'updated'")
+}
+
+// After its restart, the mirror on us-c has no leader that could commit its last entry, which eu-c lacks.
+func TestRecoverTakesBackTheLastBatchOfALeaderlessMirror(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}}})
+	connect(t, cluster, "eu-a").query("CREATE TABLE riders (home region, id int, PRIMARY KEY (home, id))")
+	waitForCheckpoints(t, cluster, 1)
+	applyFault(t, cluster.Kill, "eu-c")
+	connect(t, cluster, "eu-a").query("INSERT INTO riders VALUES ('eu', 1), ('us', 1)")
+	connect(t, cluster, "us-c").requireRows("2", "SELECT count(*) FROM riders")
+	applyFault(t, cluster.Kill, "us-c")
+	applyFault(t, cluster.Kill, "us")
+	applyFault(t, cluster.Kill, "eu")
+	recoverBothRegionsFromZoneC(t, cluster)
+	connect(t, cluster, "eu-b").requireRows("2", "SELECT count(*) FROM riders")
 }
