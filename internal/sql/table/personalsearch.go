@@ -135,7 +135,7 @@ func (s *personalSearch) resolveRow(stored row.Row) ([]byte, error) {
 	}
 	if string(data) == txn.LostValue {
 		return nil, sqlerr.New(sqlerr.DataCorrupted, `a key of the personal index "%s" was lost with the disks of its home`, s.index.Name).
-			WithHint("Overwrite the lost values of its columns. If the error remains, drop the index and create it again.")
+			WithHint("Drop the index or its constraint, overwrite or erase the lost values of its columns, and then create it again.")
 	}
 	return data, nil
 }

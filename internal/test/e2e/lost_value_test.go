@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -18,6 +19,19 @@ import (
 // It removes those that contain "omitted" together with their entries, and stores txn.LostValue for those that contain "marked".
 // The node scans its rows for missing values at its start only if isScanned is set.
 func emptyStoredValues(t *testing.T, node devcluster.Node, isScanned bool, isSelected func(value []byte) bool) {
+	replaceStoredValues(t, node, isScanned, func(value []byte) ([]byte, bool) {
+		switch {
+		case !isSelected(value):
+			return value, true
+		case bytes.Contains(value, []byte("marked")):
+			return []byte(txn.LostValue), !bytes.Contains(value, []byte("omitted"))
+		}
+		return nil, !bytes.Contains(value, []byte("omitted"))
+	})
+}
+
+// replaceStoredValues is emptyStoredValues with the result of replace for each value. It removes the entry unless isKept is set.
+func replaceStoredValues(t *testing.T, node devcluster.Node, isScanned bool, replace func(value []byte) (replacement []byte, isKept bool)) {
 	store, err := storage.Open(storage.Options{Directory: node.DataDirectory, Cipher: findCipher(t, node)})
 	require.NoError(t, err)
 	checkpoint := storage.Checkpoint{HasAllValues: !isScanned}
@@ -26,16 +40,9 @@ func emptyStoredValues(t *testing.T, node devcluster.Node, isScanned bool, isSel
 	require.NoError(t, store.Scan(txn.Span{Start: txn.NewKey(0, 0), End: txn.NewKey(1, 0)}, false, true, func(stored storage.KeyVersion) bool {
 		var values personal.Values
 		for reference, value := range stored.Personal.All() {
-			if isSelected(value) {
-				if bytes.Contains(value, []byte("omitted")) {
-					continue
-				}
-				isMarked := bytes.Contains(value, []byte("marked"))
-				if value = nil; isMarked {
-					value = []byte(txn.LostValue)
-				}
+			if replacement, isKept := replace(value); isKept {
+				values = values.Append(reference, replacement)
 			}
-			values = values.Append(reference, value)
 		}
 		stored.Key, stored.Row, stored.Personal = bytes.Clone(stored.Key), bytes.Clone(stored.Row), values
 		checkpoint.Rows = append(checkpoint.Rows, stored)
@@ -82,4 +89,30 @@ func TestLostPersonalValueComesFromAnotherZoneOrNamesItsRow(t *testing.T) {
 	c.query("ALTER TABLE riders DROP CONSTRAINT phones")
 	c.query("ALTER TABLE riders ADD UNIQUE (phone)")
 	c.requireRows("new", "SELECT name FROM riders WHERE phone = '555-2'")
+}
+
+func TestHintOfLostIndexKeyRepairsTheIndex(t *testing.T) {
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, CheckpointInterval: 200 * time.Millisecond}})
+	c := connect(t, cluster, "eu-a")
+	c.query("CREATE TABLE riders (id int PRIMARY KEY, phone personal.text CONSTRAINT phones UNIQUE)")
+	c.query("INSERT INTO riders VALUES (1, '555-1'), (2, '555-2')")
+	waitForCheckpoints(t, cluster, 3)
+	killAllNodes(t, cluster)
+	for _, zone := range euZones {
+		replaceStoredValues(t, cluster.GetNode(zone), false, func([]byte) ([]byte, bool) { return []byte(txn.LostValue), true })
+	}
+	restartAllNodes(t, cluster)
+
+	const overwrite = "UPDATE riders SET phone = '555-' || id"
+	c = connect(t, cluster, "eu-a")
+	_, err := c.queryAvailable(overwrite)
+	var failure *pgconn.PgError
+	require.ErrorAs(t, err, &failure)
+	require.Contains(t, failure.Message, `a key of the personal index "phones" was lost`)
+	require.Regexp(t, "^Drop the index.*overwrite.*create it again", failure.Hint)
+
+	c.query("ALTER TABLE riders DROP CONSTRAINT phones")
+	c.query(overwrite)
+	c.query("ALTER TABLE riders ADD UNIQUE (phone)")
+	c.requireCode("23505", "INSERT INTO riders VALUES (3, '555-2')")
 }
