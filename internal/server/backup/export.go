@@ -36,6 +36,9 @@ const (
 var errSealNotReached = fmt.Errorf("this node has not executed and checkpointed through the backup's position within %v: a region may be cut off or slow",
 	shard.MaxSnapshotAge)
 
+var errVersionsCollected = errors.New("this node can no longer read at the backup's position: its versions for open snapshots have exceeded their memory or age limit, " +
+	"as during a large erasure or update; take the backup again after that")
+
 // export writes this node's rows as of one seal, however long that takes. It opens a snapshot of the
 // checkpoint before the seal is chosen. Once the seal is checkpointed too, it reads the rows that have changed
 // since, at the seal, and from then on needs no old version in memory. The backup is the snapshot with those rows.
@@ -289,7 +292,9 @@ func (e *export) captureChanges(ctx context.Context) (err error) {
 func (e *export) appendRowsAtSeal(rows []archive.Row, x *executor.Executor, keys []txn.Key) ([]archive.Row, error) {
 	for _, key := range keys {
 		result, _ := x.TryRead(&shard.ReadRequest{Span: txn.Span{Start: key}, Position: e.seal.GetLastPosition(), WithPersonal: key.GetHome() == e.region, Limit: 1})
-		if result.Status != shard.ReadServed {
+		if result.Status == shard.ReadTooOld {
+			return nil, errVersionsCollected
+		} else if result.Status != shard.ReadServed {
 			return nil, errors.New("this node can no longer read at the backup's position")
 		}
 		if len(result.Rows) > 0 && len(result.Rows[0].Row) > 0 {
