@@ -31,6 +31,8 @@ var testCases = []testCase{
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},
 	{"F100", restartIsolatedNodeAfterErasure, twoNodesPerZone, race, `^an erased value remains on eu-a`},
 	{"F058", eraseSourceOfCopyBehindAnother, twoRegions, race, `^an erased value remains on eu-a`},
+	{"F347", restoreBackupOfDrill, oneRegion, deterministic, `^the restore returned an erased value$`},
+	{"F347", adoptBackupOfDrill, oneRegion, deterministic, `^an erased value remains in the adopted backup$`},
 	{"F209", takeOverWithoutRestoredBackup, oneRegion, deterministic, `^the successor serves an erased value$`},
 	{"F055", eraseAfterLateLinkAndMove, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
@@ -50,6 +52,7 @@ var testCases = []testCase{
 	newPackageCase("F085"),
 	{"F084", replayLargeInsert, lowMemoryRegion, race, `^the replica used \d+ MiB`},
 	{"F306", deleteSubjectsInLoopWithBackup, oneRegion, race, `^(57014|40003)`},
+	{"F348", backUpDuringLargeErasure, compressedRegion, race, `^the backup failed without a fault$`},
 	newPackageCase("F205"),
 
 	// False errors and misleading reports.
