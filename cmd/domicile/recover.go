@@ -40,6 +40,10 @@ func (o recoverOptions) recoverRegions(command *cobra.Command, regions []string)
 		return err
 	}
 	plan, err := client.PlanRecovery(command.Context(), regions)
+	var missing *membership.MissingClusterIDError
+	if errors.As(err, &missing) {
+		return o.adoptClusterID(command, client, missing)
+	}
 	if err != nil {
 		return err
 	}
@@ -64,6 +68,20 @@ func (o recoverOptions) recoverRegions(command *cobra.Command, regions []string)
 		fmt.Fprintf(output, "The logs of %s have resumed. Repeat the erasures that were acknowledged after any time above.\n", strings.Join(regions, ", "))
 	}
 	return err
+}
+
+// adoptClusterID never resumes the logs, because no earlier run could state what may be lost.
+func (o recoverOptions) adoptClusterID(command *cobra.Command, client *membership.Client, missing *membership.MissingClusterIDError) error {
+	if !o.acceptsDataLoss {
+		return fmt.Errorf("nothing was changed: %w; pass --accept-data-loss to give them that ID", missing)
+	}
+	client.OnProgress = newProgressPrinter(command)
+	plan, err := client.AdoptClusterID(command.Context(), missing)
+	if err != nil {
+		return err
+	}
+	printRecoveryPlan(command.OutOrStdout(), plan)
+	return errors.New("the nodes have started, but the logs have not resumed; repeat the command to continue")
 }
 
 // checkPlan returns what the operator must do before plan may be applied, or nil.

@@ -64,7 +64,7 @@ func (c *Client) waitForPlan(ctx context.Context, regions, requiredNodes []strin
 			return buildRecoveryPlan(c.cluster, regions, reports), nil
 		}
 		if time.Now().After(deadline) {
-			return nil, fmt.Errorf("%s did not start within %v; repeat the command to continue", strings.Join(awaited, ", "), startTimeout)
+			return nil, c.buildStartTimeoutError(regions, awaited, reports)
 		}
 		// A node closes its HTTP port while it replaces its first virtual node.
 		requiredNodes = append(slices.Clip(requiredNodes), awaited...)

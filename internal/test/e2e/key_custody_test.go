@@ -239,21 +239,60 @@ func TestKeyOfARecoveredZoneIsDestroyedInALaterAbsence(t *testing.T) {
 	t.Parallel()
 	c := startKeyCluster(t, devcluster.Settings{})
 	c.insertPerson(1, euZones...)
+	// us-a gets the key of us-c only after the recovery. A foreign holder would copy it earlier from the other holders.
+	require.NoError(t, c.Cut(t.Context(), "us-a", "us-c"))
 	lostZones := []string{"eu-a", "eu-b", "us-a", "us-b"}
 	for _, fault := range []func(string) ([]string, error){c.Kill, c.Wipe, c.Start} {
 		for _, zone := range lostZones {
 			applyFault(t, fault, zone)
 		}
 	}
-	waitUntil(t, "eu and us have recovered", func() bool {
-		if output, _ := runOperatorCommand(t, c.Cluster, "recover", "eu,us"); strings.Contains(output, "not answer") {
-			return false
-		}
-		output, err := runOperatorCommand(t, c.Cluster, "recover", "eu,us", "--accept-data-loss")
-		return err == nil && strings.Contains(output, "have resumed")
+	waitUntil(t, "the plan of recover has all nodes", func() bool {
+		output, _ := runOperatorCommand(t, c.Cluster, "recover", "eu,us")
+		return strings.Contains(output, "What may be lost") && !strings.Contains(output, "not answer")
 	})
+	// The command cannot finish during the cut, since the logs have voters on both of its sides.
+	var output string
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		output, err = runOperatorCommand(t, c.Cluster, "recover", "eu,us", "--accept-data-loss")
+		result <- err
+	}()
+	waitUntil(t, "us-a has accepted the loss", func() bool { return strings.Contains(readText(t, c.GetNode("us-a").LogFile), "has accepted the loss") })
+	require.NoError(t, c.Heal(t.Context()))
+	err := <-result
+	require.NoError(t, err, output)
 	require.NoError(t, c.WaitUntilReady(newProgressContext(t)))
+	keyID := c.readKeyID("us-c")
+	waitUntil(t, "all holders have the key of us-c", func() bool { return len(c.listKeyHolders(keyID)) == 5 })
+	applyFault(t, c.Kill, "us-c")
+	waitUntil(t, "the key of us-c is destroyed", func() bool { return len(c.listKeyHolders(keyID)) == 0 })
+}
+
+// The empty disks are a majority, so only recover can give them the cluster ID, and eu-c needs their answer to replace its key.
+func TestRecoverStartsAKeylessZoneWhoseHoldersLackTheClusterID(t *testing.T) {
+	t.Parallel()
+	c := startKeyCluster(t, devcluster.Settings{})
+	c.insertPerson(1, euZones...)
 	keyID := c.readKeyID("eu-c")
 	applyFault(t, c.Kill, "eu-c")
+	connect(t, c.Cluster, "us-a").query("INSERT INTO people VALUES ('us', 2, 'Bo', NULL, 0)")
 	waitUntil(t, "the key of eu-c is destroyed", func() bool { return len(c.listKeyHolders(keyID)) == 0 })
+	for _, zone := range []string{"eu-a", "eu-b", "us-a", "us-b"} {
+		applyFault(t, c.Kill, zone)
+	}
+	startWithOnlyZoneCIntact(t, c.Cluster)
+	waitUntilReasonIsGiven(t, c.GetNode("eu-c"), "us-c-1 has destroyed it")
+
+	output, err := runOperatorCommand(t, c.Cluster, "recover", "eu,us", "--accept-data-loss")
+	require.Error(t, err, output)
+	require.Contains(t, output, "The longest copy of partition 0 of eu is on eu-c-1")
+	output, err = runOperatorCommand(t, c.Cluster, "recover", "eu,us", "--accept-data-loss")
+	require.NoError(t, err, output)
+	require.NoError(t, c.WaitUntilReady(newProgressContext(t)))
+	eu := connect(t, c.Cluster, "eu-b")
+	eu.requireRows("1", "SELECT id FROM people WHERE home = 'eu' AND id = 1")
+	eu.requireCode("XX001", "SELECT name FROM people WHERE home = 'eu' AND id = 1")
+	connect(t, c.Cluster, "us-b").requireRows("Bo", "SELECT name FROM people WHERE home = 'us' AND id = 2")
 }

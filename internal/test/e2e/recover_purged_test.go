@@ -68,14 +68,19 @@ func TestRecoverReplaysPurgedBatchesThatHadNoPersonalSection(t *testing.T) {
 	connect(t, cluster, "eu-b-1").requireRows("20", "SELECT count(*) FROM riders WHERE home = 'eu' AND state = 'updated' AND name = 'old'")
 }
 
-// recoverBothRegionsFromZoneC wipes zones a and b of a stopped cluster, starts it, and requires that one run of recover succeeds.
-func recoverBothRegionsFromZoneC(t *testing.T, cluster *devtest.Cluster) {
+func startWithOnlyZoneCIntact(t *testing.T, cluster *devtest.Cluster) {
 	t.Helper()
 	for _, zone := range []string{"eu-a", "eu-b", "us-a", "us-b"} {
 		applyFault(t, cluster.Wipe, zone)
 	}
 	applyFault(t, cluster.Start, "eu")
 	applyFault(t, cluster.Start, "us")
+}
+
+// recoverBothRegionsFromZoneC wipes zones a and b of a stopped cluster, starts it, and requires that one run of recover succeeds.
+func recoverBothRegionsFromZoneC(t *testing.T, cluster *devtest.Cluster) {
+	t.Helper()
+	startWithOnlyZoneCIntact(t, cluster)
 	waitUntil(t, "the plan of recover has all nodes", func() bool {
 		output, _ := runOperatorCommand(t, cluster, "recover", "eu,us")
 		return strings.Contains(output, "What may be lost") && !strings.Contains(output, "not answer") &&
