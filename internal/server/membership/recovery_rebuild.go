@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/config"
 )
 
 // A region without a usable checkpoint of some buckets takes those of one zone of another region. Its other nodes must too: they
@@ -41,11 +42,15 @@ func (p *RecoveryPlan) selectExecutors(isSelected func(ExecutorReport) bool) []E
 	return slices.DeleteFunc(slices.Clone(p.executors), func(e ExecutorReport) bool { return !isSelected(e) })
 }
 
+func (p *RecoveryPlan) hasAbandonedNode(region string) bool {
+	return slices.ContainsFunc(p.cluster.Nodes, func(n config.Node) bool { return n.Region == region && slices.Contains(p.AbandonedNodes, n.Name) })
+}
+
 // tryAddRebuilds reports whether the region of lost can be rebuilt.
 func (p *RecoveryPlan) tryAddRebuilds(lost ExecutorReport) bool {
 	logs := selectReplicas(p.replicas, func(r ReplicaReport) bool { return !r.IsCrossRegion && r.Region == lost.Region })
 	sources := p.findSourceZone(lost, logs)
-	if sources == nil || len(p.Forks) > 0 || len(p.AbandonedNodes) > 0 {
+	if sources == nil || len(p.Forks) > 0 || p.hasAbandonedNode(lost.Region) {
 		return false
 	}
 	for _, e := range p.selectExecutors(func(e ExecutorReport) bool { return e.Region == lost.Region }) {
@@ -69,7 +74,7 @@ func (p *RecoveryPlan) tryDeferRebuild(lost ExecutorReport) bool {
 	needsLogs := func(e ExecutorReport) bool {
 		return e.Region != lost.Region && (len(e.ZoneNodes) == len(lost.ZoneNodes) || slices.Contains(p.Regions, e.Region))
 	}
-	if len(p.Forks) > 0 || len(p.AbandonedNodes) > 0 || !slices.ContainsFunc(p.replicas, isLeaderless) || !slices.ContainsFunc(p.executors, needsLogs) {
+	if len(p.Forks) > 0 || p.hasAbandonedNode(lost.Region) || !slices.ContainsFunc(p.replicas, isLeaderless) || !slices.ContainsFunc(p.executors, needsLogs) {
 		return false
 	}
 	p.hasDeferredRebuild = true

@@ -115,3 +115,25 @@ func TestRecoverTakesBackTheLastBatchOfALeaderlessMirror(t *testing.T) {
 	recoverBothRegionsFromZoneC(t, cluster)
 	connect(t, cluster, "eu-b").requireRows("2", "SELECT count(*) FROM riders")
 }
+
+func TestRecoverRebuildsFromARegionWithASilentZone(t *testing.T) {
+	t.Parallel()
+	cluster := purgeUpdateWhileANodeIsDown(t, []string{"eu", "us"}, updateRiderNames)
+	for _, fault := range []func(string) ([]string, error){cluster.Kill, cluster.Wipe} {
+		for _, zone := range []string{"eu-a", "eu-b", "us-a", "us-b"} {
+			applyFault(t, fault, zone)
+		}
+	}
+	applyFault(t, cluster.Start, "eu")
+	applyFault(t, cluster.Start, "us-b")
+	waitUntil(t, "the plan of recover gives up only us-a", func() bool {
+		output, _ := runOperatorCommand(t, cluster, "recover", "eu,us")
+		return strings.Contains(output, "empty disks:\n  us-a-1\n  us-a-2\n") && !strings.Contains(output, "\n  us-b-")
+	})
+	output, err := runOperatorCommand(t, cluster, "recover", "eu,us", "--accept-data-loss")
+	require.NoError(t, err, output)
+	for _, name := range []string{"eu-b-1", "us-b-1"} {
+		waitUntilHealthy(t, cluster.GetNode(name))
+		connect(t, cluster, name).requireRows("20", "SELECT count(*) FROM riders WHERE home = 'eu' AND state = 'updated'")
+	}
+}
