@@ -30,11 +30,23 @@ func (c *connection) noteFailedStatement(s *gateway.Statement) {
 	}
 }
 
-// noteFailedQuery is noteFailedStatement for each of statements.
+// noteFailedQuery is noteFailedStatement for each of statements. A write after one that ends the scope of the key may have
+// another key or none, so it does not make the failed transaction a duplicate.
 func (c *connection) noteFailedQuery(statements []*parser.Statement) {
+	t, isInKeyScope := &c.transaction, true
 	for _, parsed := range statements {
-		c.noteFailedStatement(&gateway.Statement{Parsed: parsed})
+		s := &gateway.Statement{Parsed: parsed}
+		if isInKeyScope = isInKeyScope && !mayEndKeyScope(parsed); isInKeyScope {
+			c.noteFailedStatement(s)
+		} else if !t.hasSkippedLaterWrite && c.settings.hasIdempotencyKey() {
+			t.hasSkippedLaterWrite = mayWrite(s)
+		}
 	}
+}
+
+// mayEndKeyScope reports whether the statements after parsed may have another transaction or another key.
+func mayEndKeyScope(parsed *parser.Statement) bool {
+	return isCommitOrRollback(parsed) || changesIdempotencyKey(parsed)
 }
 
 // noteFailedMessage is noteFailedStatement for the statement of a message of the extended protocol.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/frontend/requeststats"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
 // transactionStatus is the status that ReadyForQuery reports.
@@ -39,7 +40,9 @@ type transaction struct {
 	// endsIdempotencyKey is set by a write that may not reach the gateway. hasFailedAsWritable is set while a
 	// block that is not READ ONLY is failed: its client may have had a write still to send.
 	endsIdempotencyKey, hasFailedAsWritable bool
-	savepoints                              []savepoint
+	// hasSkippedLaterWrite replaces endsIdempotencyKey for a write that follows a statement with mayEndKeyScope.
+	hasSkippedLaterWrite bool
+	savepoints           []savepoint
 	// savepointSerial counts the savepoints so far, released ones included.
 	savepointSerial int
 	// firstWrite is the first portal of the extended protocol that writes. unboundWriteDigest identifies a write whose Bind failed.
@@ -106,7 +109,7 @@ func (c *connection) rollBackTransaction() {
 }
 
 func (c *connection) resetTransaction() {
-	if t := &c.transaction; c.session.TakeIdempotencyKeyUse() || (t.endsIdempotencyKey || t.hasFailedAsWritable) && c.settings.hasIdempotencyKey() {
+	if t := &c.transaction; c.session.TakeIdempotencyKeyUse() || (t.endsIdempotencyKey || t.hasFailedAsWritable || t.hasSkippedLaterWrite) && c.settings.hasIdempotencyKey() {
 		c.settings.clearIdempotencyKey()
 	}
 	c.output.updateTokens(c.session.GetToken())
@@ -133,14 +136,19 @@ func (c *connection) abortTransaction() {
 
 // checkNotFailed returns 25P02 in a failed block, unless s is empty or ends the block.
 func (c *connection) checkNotFailed(s *statement) error {
-	if c.transaction.status != statusFailed || s.Parsed == nil {
+	if c.transaction.status != statusFailed || s.Parsed == nil || isCommitOrRollback(s.Parsed) {
 		return nil
 	}
-	switch s.Parsed.Node.GetTransactionStmt().GetKind() {
+	return sqlerr.New(sqlerr.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
+}
+
+// isCommitOrRollback includes ROLLBACK TO.
+func isCommitOrRollback(parsed *parser.Statement) bool {
+	switch parsed.Node.GetTransactionStmt().GetKind() {
 	case pg_query.TransactionStmtKind_TRANS_STMT_COMMIT, pg_query.TransactionStmtKind_TRANS_STMT_ROLLBACK, pg_query.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
-		return nil
+		return true
 	default:
-		return sqlerr.New(sqlerr.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
+		return false
 	}
 }
 

@@ -121,3 +121,42 @@ func TestIdempotencyKeyScope(t *testing.T) {
 		require.Equal(t, "55000", getCode(c.PgConn().ExecParams(t.Context(), text, arguments, nil, nil, nil).Read().Err))
 	})
 }
+
+func TestFailedReadIsADuplicateOnlyBeforeAWriteWithItsKey(t *testing.T) {
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
+	const (
+		setKey = "SET domicile.idempotency_key = 'claimed'; "
+		read   = "SELECT note FROM payments; "
+		insert = "INSERT INTO payments VALUES (1); "
+	)
+	original := connect(t, cluster, "eu-a")
+	original.query("CREATE TABLE payments (amount int, note text)")
+	original.query(setKey + read + "ALTER TABLE payments DROP COLUMN note")
+	for _, each := range []struct{ text, expectedCode string }{
+		{setKey + read + insert, "23505"},
+		{setKey + read + "SET TimeZone = 'UTC'; " + insert, "23505"},
+		{setKey + read + insert + "RESET domicile.idempotency_key", "23505"},
+		{setKey + "BEGIN; " + read + insert + "COMMIT", "23505"},
+		{setKey + read + "BEGIN; SAVEPOINT s; " + insert + "RELEASE s; COMMIT", "23505"},
+
+		{setKey + read + "SET domicile.idempotency_key = 'unclaimed'; " + insert, "42703"},
+		{setKey + read + "RESET domicile.idempotency_key; " + insert, "42703"},
+		{setKey + read + "RESET ALL; " + insert, "42703"},
+		{"BEGIN; " + setKey + read + "ROLLBACK; " + insert, "42703"},
+		{"BEGIN; SET LOCAL domicile.idempotency_key = 'claimed'; " + read + "COMMIT; " + insert, "42703"},
+		{"BEGIN; SAVEPOINT s; " + setKey + read + "ROLLBACK TO s; " + insert + "COMMIT", "42703"},
+	} {
+		t.Run(each.text, func(t *testing.T) {
+			_, err := connect(t, cluster, "eu-a").tryQuery(each.text)
+			require.Equal(t, each.expectedCode, getCode(err))
+		})
+	}
+
+	t.Run("a skipped write of a later transaction ends the key", func(t *testing.T) {
+		c := connect(t, cluster, "eu-a")
+		c.query(setKey)
+		_, err := c.tryQuery(read + "COMMIT; " + insert)
+		require.Equal(t, "42703", getCode(err))
+		c.requireRows("", "SHOW domicile.idempotency_key")
+	})
+}
