@@ -4,5 +4,5 @@
 - **Symptom:** deferred calls erased a subject and stored a new name between a backup's registration and its position. A restore 5 s later returned NULL for those names.
 - **Cause:** a restore skips a committed entry that precedes the backup. The tentative entry of the same erasure has no such position, and counted until it was settled.
 - **Fix:** that of [F327](bug-f327-deferred-erasure-that-the-replay-skips.md), whose commit cancels the tentative entry. The tester's script fails before it, and holds with it.
-- **Test:** F327's, which requires the cancellation. No test places an erasure between a backup's registration and its position.
+- **Test:** `TestRestoreKeepsValuesThatFollowADeferredErasureBeforeTheBackupPosition`.
 - **What remains** is [F010](bug-f010-failed-deferred-erasure.md).
