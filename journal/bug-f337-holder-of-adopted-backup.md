@@ -6,3 +6,4 @@
 - **Fix:** a backup that descends from the restored one, and has not replaced the key, has the restored holder. It is not added while that holder is live. Any other backup still is, because its history may have given the key to another subject.
 - **Tests:** `TestTakeOverTellsTheHoldersOfAdoptedBackupsApart` and `TestRestoredReuseMarkDoesNotApplyToAnAdoptedBackup`.
 - **Limit:** the fix needs the restored backup. Without it, the take-over cannot tell holders apart, as [F015](bug-f015-reused-key.md) says.
+- **What remains** is [F339](bug-f339-holder-deleted-before-take-over.md) and [F340](bug-f340-several-adopted-backups.md).

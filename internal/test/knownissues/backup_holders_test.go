@@ -104,3 +104,49 @@ func eraseAfterTruncationOfOwnerlessRow(c *cluster) string {
 	s.runSQL("INSERT INTO cards VALUES ('eu', 900, 1, 'Ada')")
 	return s.probeSQL("CALL domicile.erase('riders', 'eu', 1)")
 }
+
+func eraseHolderDeletedBeforeTakeOver(c *cluster) string {
+	insertRiders(c.openSession("eu"))
+	successor := restoreSuccessor(c, c.createBackup())
+	name := c.createBackup()
+	successor.openSession("eu").runSQL("DELETE FROM riders WHERE home = 'eu' AND id = 1")
+	return probeRestoredHolderErasure(c, successor, name)
+}
+
+func eraseHolderOfSeveralAdoptedBackups(c *cluster) string {
+	insertRiders(c.openSession("eu"))
+	successor := restoreSuccessor(c, c.createBackup())
+	c.createBackup()
+	return probeRestoredHolderErasure(c, successor, c.createBackup())
+}
+
+// probeRestoredHolderErasure backs up another holder of key 1 in c. successor then takes over and erases the restored holder, which backupName has.
+func probeRestoredHolderErasure(c, successor *cluster, backupName string) string {
+	s := c.openSession("eu")
+	s.runSQL("DELETE FROM riders WHERE home = 'eu' AND id = 1")
+	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'another person')")
+	c.createBackup()
+	c.applyToNodes(c.Kill, "eu")
+	successor.runCommand("backup", "take-over", "--dir", successor.GetDirectory())
+	s = successor.openSession("eu")
+	s.runSQL("CALL domicile.erase_reused_key('riders', 'eu', 1, 'current')")
+	waitForFirstPurge(s)
+	if c.containsText(c.getBackupPath("eu", backupName), canary+"-01") {
+		return "an erased value remains in the backup"
+	}
+	return ""
+}
+
+func eraseKeyReplacedBeforeAdoptedBackup(c *cluster) string {
+	insertRiders(c.openSession("eu"))
+	restoredName := c.createBackup()
+	successor := restoreSuccessor(c, restoredName)
+	s := successor.openSession("eu")
+	s.runSQL("DELETE FROM riders WHERE home = 'eu' AND id = 1")
+	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'another person')")
+	adoptedName := c.createBackup()
+	c.applyToNodes(c.Kill, "eu")
+	successor.runCommand("backup", "take-over", "--dir", successor.GetDirectory())
+	successor.runCommand("backup", "delete", restoredName, "--dir", successor.GetDirectory())
+	return probeBackupLoss(s, adoptedName, canary+"-01")
+}

@@ -1,0 +1,14 @@
+# F339: a take-over counts a deleted subject's backup as another holder's (open)
+
+- **Found by** a review of [F337](bug-f337-holder-of-adopted-backup.md)'s fix. `85433039` has it too, so it is no regression of that fix.
+- **Symptom:** the earlier cluster takes `tuesday`, reuses a key and takes `friday`. The successor deletes the restored holder and takes over. `'current'` then leaves its values in `tuesday`, and `'former'` destroys them. So it is after a `TRUNCATE` or drop.
+- **Cause:** `MarkKeyLost` adds `tuesday` to the lost key unless the restored holder is live. A lost key has one list of backups for all holders.
+- **Failed attempt (`6c6fabc4`):** it left out a backup of the last holder, raised the bound of the deletion's row to that backup, and included the change for [F340](bug-f340-several-adopted-backups.md). Real clusters ran 1,100 histories of a key with and without it:
+
+  | The restored backup | Backed-up values wrongly kept or removed | With the attempt | Of those, new |
+  |---|---|---|---|
+  | Stays | 122 | 42 | 0 |
+  | Is deleted after the take-over | 200 | 134 | 14 |
+
+  The 42 follow a drop, or a large `DELETE` before the adopted backup. The 14 have the trigger of [F352](bug-f352-deletion-before-adopted-backup.md), which a fix must remove first.
+- **Test:** the expected failure `eraseHolderDeletedBeforeTakeOver`.
