@@ -34,10 +34,10 @@ func (c backupCluster) createBackupWithDelayedExport(name string, beforeExport f
 	require.NoError(c.t, err)
 	server, err := net.Dial("tcp", nodeURL.Host)
 	require.NoError(c.t, err)
-	defer server.Close()
+	defer func() { _ = server.Close() }()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
-	defer listener.Close()
+	defer func() { _ = listener.Close() }()
 	paused, resumed := make(chan struct{}), make(chan struct{})
 	resumeExport := sync.OnceFunc(func() { close(resumed) })
 	defer resumeExport()
@@ -47,7 +47,7 @@ func (c backupCluster) createBackupWithDelayedExport(name string, beforeExport f
 		if err != nil {
 			return
 		}
-		defer client.Close()
+		defer func() { _ = client.Close() }()
 		go func() { _, _ = io.Copy(client, server) }()
 		_, _ = io.Copy(exportInterceptor{server, func() { close(paused); <-resumed }}, client)
 	}()

@@ -1,5 +1,7 @@
 package knownissues
 
+import "strings"
+
 func eraseInSwappedTable(c *cluster) string {
 	s := c.openSession("eu")
 	insertRiders(s)
@@ -148,5 +150,9 @@ func eraseKeyReplacedBeforeAdoptedBackup(c *cluster) string {
 	c.applyToNodes(c.Kill, "eu")
 	successor.runCommand("backup", "take-over", "--dir", successor.GetDirectory())
 	successor.runCommand("backup", "delete", restoredName, "--dir", successor.GetDirectory())
+	successor.waitUntil("the restored backup is unregistered", func() bool {
+		output, err := successor.tryCommand("backup", "list", "--dir", successor.GetDirectory())
+		return err == nil && !strings.Contains(output, restoredName)
+	})
 	return probeBackupLoss(s, adoptedName, canary+"-01")
 }
