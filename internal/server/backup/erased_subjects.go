@@ -84,6 +84,8 @@ func (s *erasedSubjects) readLedger(b *archive.Backup, owner *registration) (add
 		case s.ignoredWriter != 0 && entry.WriterRestoredAt == s.ignoredWriter:
 		case isTentative && owner != nil && owner.restoredAt.Time == entry.WriterRestoredAt:
 			s.unsettled = append(s.unsettled, entry)
+		case isTentative:
+			// Only the entry that follows the commit applies.
 		case !isTentative && s.precedesBackup(entry):
 			// Values that were written after an erasure are new data.
 		default:
