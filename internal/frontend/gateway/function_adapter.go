@@ -56,7 +56,7 @@ func (s functionSession) QueryInternal(token txn.Position, timeout time.Duration
 func (s functionSession) GuessRow(key txn.Key) (row.Row, error) { return s.gateway.guessRow(key) }
 
 func (s functionSession) PauseLockWait(duration time.Duration, start time.Time) error {
-	s.releaseResetRows() // the holder of the lock may be waiting for them
+	s.renewResetRows()
 	return cmp.Or(s.pause(duration), s.checkLockTimeout(start))
 }
 

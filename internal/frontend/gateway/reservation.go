@@ -101,6 +101,7 @@ func (s *session) reserveResetRows(t *transaction, guess *guess) error {
 		s.resetEndsAt = g.Now().Add(maxSideEffectDuration + minReservationDuration)
 	}
 	if remaining := s.resetEndsAt.Sub(g.Now()); remaining > 0 {
+		s.resetFootprint = reserved
 		s.resetHolder.Reserve(reservation.BuildSpans(&reserved, reservation.ScopeKeys), remaining)
 	}
 	return s.awaitReservations(t.priority, &footprint)
@@ -110,5 +111,13 @@ func (s *session) releaseResetRows() {
 	if s.resetHolder != nil {
 		s.resetHolder.Release()
 		s.resetHolder = nil
+	}
+}
+
+// renewResetRows extends the reservation of reserveResetRows during a lock wait.
+func (s *session) renewResetRows() {
+	if s.resetHolder != nil {
+		s.resetEndsAt = s.gateway.Now().Add(maxSideEffectDuration + minReservationDuration)
+		s.resetHolder.Reserve(reservation.BuildSpans(&s.resetFootprint, reservation.ScopeKeys), maxSideEffectDuration+minReservationDuration)
 	}
 }

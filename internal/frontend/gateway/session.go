@@ -42,8 +42,9 @@ type session struct {
 	source       *source
 	verification callVerification
 	// resetHolder is set from reserveResetRows until releaseResetRows. It reserves nothing after resetEndsAt.
-	resetHolder *reservation.Holder
-	resetEndsAt time.Time
+	resetHolder    *reservation.Holder
+	resetEndsAt    time.Time
+	resetFootprint txn.Footprint
 	// sideEffectSession is set during runSideEffect.
 	sideEffectSession atomic.Pointer[session]
 	// isClient is false in the gateway's own sessions. hasSlot is set while the limiter counts the call.
