@@ -217,7 +217,25 @@ func (s *session) describeStatement(statement *Statement) error {
 	} else {
 		_, err = s.prepareCurrent(statement, s.settings.ReadMode == ReadFresh || statement.DescribesWrite)
 	}
+	if err == nil && statement.Parsed.IsCopyRow {
+		err = s.authorizeCopy(statement.Prepared)
+	}
 	statement.isDescribed = statement.isDescribed || err == nil
+	return err
+}
+
+// authorizeCopy returns 42501 unless the role may run insert, the statement for the rows of a COPY FROM that may have none.
+func (s *session) authorizeCopy(insert *sql.Prepared) error {
+	if t := s.interactive; t != nil && t.recorder != nil {
+		return insert.AuthorizeRole(t.getCatalog(t.source.era), s.settings.Role)
+	}
+	era, err := s.loadWriteEra(false)
+	if err != nil || !insert.IsCurrent(era.catalog) { // it has the grants of an earlier era, and each row is checked anyway
+		return err
+	}
+	if err = insert.AuthorizeRole(era.catalog, s.settings.Role); err != nil {
+		s.observe(era.getCatalogPosition())
+	}
 	return err
 }
 
