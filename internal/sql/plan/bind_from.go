@@ -52,6 +52,10 @@ type fromItem struct {
 	pushCondition func(conjunct *expr) bool
 	// pushedConditions lists those that it has accepted.
 	pushedConditions []*expr
+	// conditionParts caches splitImpliedConjuncts, so that pushedConditions recognizes a part if the item is built again.
+	conditionParts map[*expr][]*expr
+	// callsSideEffects means that the text of the item, such as a function in FROM, calls a routine with side effects.
+	callsSideEffects bool
 	// isRepeatable means that each run of build's operator in one statement produces the same rows.
 	isRepeatable bool
 
@@ -104,9 +108,10 @@ func checkJoinedCount(items ...*fromItem) {
 
 // bindFromItem binds node, which sees the names in lateral if it is LATERAL or a function.
 func (b *compiler) bindFromItem(node *pg_query.Node, lateral nameList) (item *fromItem, names nameList) {
-	volatileCount := b.volatileCount
+	volatileCount, sideEffectCount := b.volatileCount, b.sideEffectCount
 	outer := b.collectOuterUses(func() { item, names = b.bindFromNode(node, lateral) })
 	item.isRepeatable = len(outer) == 0 && b.volatileCount == volatileCount
+	item.callsSideEffects = b.sideEffectCount > sideEffectCount
 	return item, names
 }
 

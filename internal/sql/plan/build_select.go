@@ -42,13 +42,12 @@ func (b *compiler) buildQuery(q *query) *operator {
 	// A target that has effects or needs a personal value is evaluated only for the rows that LIMIT keeps.
 	var early, late projection
 	for i, target := range q.targets {
-		step := b.generateAssignment(q.outputs.columns[i], target.expr)
 		isLate := target.expr.mustEvaluate() && isOrdered || target.expr.readsAny(listRelations(lateSets...)) ||
 			needsSort && (target.expr.isVolatile || target.expr.contains((*expr).isComputation))
 		if isLate && !q.isKeyTarget(i) {
-			late = append(late, step)
+			late = append(late, b.generateAssignment(q.outputs.columns[i], b.reuseKeyValues(q, target.expr)))
 		} else {
-			early = append(early, step)
+			early = append(early, b.generateAssignment(q.outputs.columns[i], target.expr))
 		}
 	}
 	input = buildProjection(input, early)
@@ -83,6 +82,26 @@ func (b *compiler) buildQuery(q *query) *operator {
 		input = buildLimit(input, window)
 	}
 	return buildCacheReset(input, q.commonTables)
+}
+
+// reuseKeyValues returns target, which is evaluated after the keys of q, with a read in place of each shared key with
+// side effects. As in PostgreSQL, that call then runs once for a row.
+func (b *compiler) reuseKeyValues(q *query, target *expr) *expr {
+	if b.scope.IsBeforeVersion3 || !target.contains(isCallWithSideEffects) || target.contains((*expr).isPersonal) {
+		return target
+	}
+	keyIndexes := slices.Clone(q.distinctTargets)
+	for _, key := range q.order {
+		keyIndexes = append(keyIndexes, key.target)
+	}
+	return replaceNodes([]*expr{target}, func(node *expr) *expr {
+		for _, index := range keyIndexes {
+			if areEqual(node, q.targets[index].expr) && node.contains(isCallWithSideEffects) {
+				return q.outputs.columns[index].newRead().withType(node.typ)
+			}
+		}
+		return nil
+	})[0]
 }
 
 func (q *query) isKeyTarget(target int) bool {

@@ -250,7 +250,7 @@ type filter []eval.Expr
 // The others keep their written order around it.
 func (b *compiler) generateFilter(conjuncts []*expr) filter {
 	if !b.scope.IsBeforeVersion3 && slices.ContainsFunc(conjuncts, func(e *expr) bool { return e.contains(isCallWithSideEffects) }) {
-		conjuncts = splitInlinedCalls(conjuncts)
+		conjuncts = splitConditionsWithCalls(conjuncts)
 		b.recordStableReads(conjuncts)
 	}
 	var simple, nested, personal, volatile []*expr

@@ -4,7 +4,7 @@ import "slices"
 
 // isPortable reports whether e, an expression of a function's body, can be generated in the statement of a caller.
 func (e *expr) isPortable() bool {
-	return !e.contains(func(node *expr) bool { return node.column != nil || node.drawNumber != 0 || node.isPersonal() })
+	return !e.contains(func(node *expr) bool { return node.column != nil || node.isPersonal() })
 }
 
 // splitInlinedCalls replaces each conjunct that PostgreSQL inlines as an AND by the operands of that AND, which it orders separately.
@@ -44,7 +44,10 @@ func copyBody(e, call *expr) *expr {
 	for i, arg := range e.args {
 		args[i] = copyBody(arg, call)
 	}
-	return e.withArguments(args...)
+	copied := e.withArguments(args...)
+	// The calling statement may write a table that the routine reads.
+	copied.isVolatile = copied.isVolatile || call.isVolatile && e.op == opRoutine && len(e.routine.Reads.Volatile) > 0
+	return copied
 }
 
 // recordStableReads extends the statement's snapshot to the tables of the STABLE routines in exprs. The call of

@@ -21,17 +21,48 @@ func (p *joinPlanner) pushIntoVolatileItems(items []*fromItem, conjuncts []*expr
 		case item.relation == nil && item.kind == leftJoin:
 			conjuncts = p.pushIntoVolatileItems([]*fromItem{item.left}, conjuncts)
 		case item.hasSideEffects:
-			own := listRelations(item)
-			others := subtractRelations(p.pending, own)
-			var pushed []*expr
-			pushed, conjuncts = partition(conjuncts, func(conjunct *expr) bool {
-				return slices.Contains(item.pushedConditions, conjunct) ||
-					conjunct.readsAny(own) && !conjunct.readsAny(others) && !conjunct.contains(isSubplan) && item.pushCondition(conjunct)
-			})
-			item.pushedConditions = append(item.pushedConditions, pushed...)
+			var rest []*expr
+			for _, conjunct := range conjuncts {
+				rest = append(rest, p.pushConjunctOrParts(item, conjunct)...)
+			}
+			conjuncts = rest
 		}
 	}
 	return conjuncts
+}
+
+// pushConjunctOrParts moves conjunct, or else some of its implied conjuncts, into item. It returns the conditions that remain.
+func (p *joinPlanner) pushConjunctOrParts(item *fromItem, conjunct *expr) []*expr {
+	if p.pushConjunct(item, conjunct) {
+		return nil
+	}
+	if item.conditionParts == nil {
+		item.conditionParts = map[*expr][]*expr{}
+	}
+	if item.conditionParts[conjunct] == nil {
+		item.conditionParts[conjunct] = splitImpliedConjuncts(conjunct)
+	}
+	parts := item.conditionParts[conjunct]
+	pushed, rest := partition(parts, func(part *expr) bool { return part != conjunct && p.pushConjunct(item, part) })
+	if len(pushed) == 0 {
+		return []*expr{conjunct}
+	}
+	p.recordStableReads(parts)
+	return rest
+}
+
+// pushConjunct offers conjunct to item if it is a condition on item alone, and reports whether item applies it.
+func (p *joinPlanner) pushConjunct(item *fromItem, conjunct *expr) bool {
+	if slices.Contains(item.pushedConditions, conjunct) {
+		return true
+	}
+	own := listRelations(item)
+	isLocal := conjunct.readsAny(own) && !conjunct.readsAny(subtractRelations(p.pending, own)) || p.isSingleItem && !conjunct.isPersonal()
+	if !isLocal || conjunct.contains(isSubplan) || !item.pushCondition(conjunct) {
+		return false
+	}
+	item.pushedConditions = append(item.pushedConditions, conjunct)
+	return true
 }
 
 // isSubplan reports whether e is a subquery that PostgreSQL does not replace by a parameter.

@@ -235,3 +235,48 @@ CREATE FUNCTION is_unpaid_bill(p int) RETURNS boolean LANGUAGE sql STABLE AS 'SE
 CREATE FUNCTION settle_bill(p int) RETURNS boolean LANGUAGE sql AS 'SELECT pay_bill(p) AND is_unpaid_bill(p)'
 SELECT id FROM p_bills WHERE settle_bill(id)
 UPDATE p_bills SET is_paid = (id = 2); SELECT i FROM unnest(ARRAY[1, 2, 3, 1]) i WHERE settle_bill(i)
+
+-- A condition that reads no row is tested before a FROM item with side effects runs.
+CREATE FUNCTION is_stable_flag(f boolean) RETURNS boolean LANGUAGE plpgsql STABLE AS 'BEGIN RETURN f; END'
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees) q WHERE EXISTS (SELECT FROM p_fees WHERE k = 9); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees) q WHERE EXISTS (SELECT FROM p_fees WHERE k = 1) AND id = 2; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees LIMIT 5) q WHERE 1 = 2; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT count(*) FROM (SELECT log_call(id) FROM p_fees EXCEPT SELECT 1) q WHERE is_stable_flag(NULL); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees) q WHERE (SELECT log_call(9)) = 8; SELECT * FROM p_calls
+DELETE FROM p_calls; WITH q AS (SELECT id, log_call(id) AS c FROM p_fees) SELECT * FROM q WHERE is_stable_flag(false); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM log_call(7) WHERE is_stable_flag(false); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees) q JOIN p_bills b ON b.id = q.id AND 9 IN (SELECT k FROM p_fees); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees) q FULL JOIN p_bills b ON b.id = q.id WHERE is_stable_flag(false); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT (SELECT count(*) FROM (SELECT log_call(id) FROM p_fees LIMIT 5) q WHERE b.id = 2) FROM p_bills b; SELECT * FROM p_calls
+DELETE FROM p_calls; UPDATE p_bills b SET is_paid = true FROM (SELECT id, log_call(id) FROM p_fees) q WHERE q.id = b.id AND EXISTS (SELECT FROM p_fees WHERE k = 9); SELECT * FROM p_calls
+-- A volatile one runs for each row, inside the only subquery if that accepts it.
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees) q WHERE is_first_fee(2); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees) q WHERE log_call(9) = 8; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees LIMIT 5) q WHERE log_call(9) = 8; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees) q, generate_series(1, 1) g WHERE log_call(9) = 8; SELECT * FROM p_calls
+
+-- An AND is extracted from NOT, OR and SQL functions.
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees) q WHERE NOT (id <> 1 OR c <> 1); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees) q WHERE NOT (NOT (id < 3 AND c > 1) OR nullif(id, 1) IS NULL); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees) q WHERE NOT (id = 1 AND c = 1); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, k, log_call(id) AS c FROM p_fees) q WHERE id > k AND c = 2 OR c = 1 AND id > k; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, k, log_call(id) AS c FROM p_fees) q WHERE id > k AND c = 2 OR id > k; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, k, log_call(id) AS c FROM p_fees) q WHERE id > k AND c = 2 OR id = k AND c = 1; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, k, log_call(id) AS c FROM p_fees) q WHERE is_due_fee(c, k); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees UNION ALL SELECT id, log_call(id) FROM p_fees) q WHERE NOT (log_call(id + 10) <> 11 OR c <> 1); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees) q, p_bills b WHERE NOT (q.id <> 2 OR b.id <> q.c); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees) q WHERE NOT (c <> 1 OR EXISTS (SELECT FROM p_fees)); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT id FROM p_fees WHERE NOT (log_call(id) IS NULL OR k = 1); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT id FROM p_fees WHERE log_call(id) = 2 AND id > k OR id > k AND k = 2; SELECT * FROM p_calls
+CREATE FUNCTION log_sampled_fee(p int) RETURNS boolean LANGUAGE sql AS 'SELECT log_call(p) IS NOT NULL AND p = 1 AND random() < 2'
+DELETE FROM p_calls; SELECT id FROM p_fees WHERE log_sampled_fee(id); SELECT * FROM p_calls
+
+-- A target reads the value of a sort key that it contains.
+DELETE FROM p_calls; SELECT log_call(id + 2) * 2 FROM p_fees ORDER BY log_call(id + 2) DESC LIMIT 2; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT log_call(id), log_call(id), log_call(k), log_call(id)::bigint FROM p_fees ORDER BY 1; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT DISTINCT log_call(id), log_call(id) + 1 FROM p_fees ORDER BY 1; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT log_call(log_call(k)), count(*) FROM p_fees GROUP BY k ORDER BY log_call(k); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT DISTINCT ON (k) -log_call(id) FROM p_fees ORDER BY k, log_call(id) DESC; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT log_call(id) + 1, generate_series(1, 2) FROM p_fees ORDER BY log_call(id); SELECT * FROM p_calls
+CREATE SEQUENCE p_tickets; CREATE FUNCTION draw_ticket() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN nextval('p_tickets'); END $$
+SELECT draw_ticket() + 10 FROM p_fees ORDER BY draw_ticket()
