@@ -48,11 +48,25 @@ func negateCondition(condition *expr) *expr {
 	return newLogical(opAnd, negated...)
 }
 
+// splitDisjuncts appends conditions whose OR equals condition to list.
+func splitDisjuncts(list []*expr, condition *expr) []*expr {
+	if condition.op == opNot {
+		condition = negateCondition(cmp.Or(inlineConjunction(condition.args[0]), condition.args[0]))
+	}
+	if condition.op != opOr {
+		return append(list, condition)
+	}
+	for _, arg := range condition.args {
+		list = splitDisjuncts(list, arg)
+	}
+	return list
+}
+
 // factorDisjunction returns the conjuncts that all operands of disjunction have, and the OR of the others, cheapest first.
 func factorDisjunction(disjunction *expr) []*expr {
-	operands := make([][]*expr, len(disjunction.args))
-	for i, arg := range disjunction.args {
-		operands[i] = splitImpliedConjuncts(arg)
+	var operands [][]*expr
+	for _, disjunct := range splitDisjuncts(nil, disjunction) {
+		operands = append(operands, splitImpliedConjuncts(disjunct))
 	}
 	hasEqual := func(list []*expr, e *expr) bool {
 		return slices.ContainsFunc(list, func(other *expr) bool { return areEqual(e, other) })

@@ -20,6 +20,9 @@ func (p *joinPlanner) pushIntoVolatileItems(items []*fromItem, conjuncts []*expr
 			conjuncts = p.pushIntoVolatileItems([]*fromItem{item.left, item.right}, conjuncts)
 		case item.relation == nil && item.kind == leftJoin:
 			conjuncts = p.pushIntoVolatileItems([]*fromItem{item.left}, conjuncts)
+			p.copyIntoNullableItem(item.right, conjuncts)
+		case item.relation == nil:
+			p.copyIntoNullableItem(item, conjuncts)
 		case item.hasSideEffects:
 			var rest []*expr
 			for _, conjunct := range conjuncts {
@@ -36,19 +39,66 @@ func (p *joinPlanner) pushConjunctOrParts(item *fromItem, conjunct *expr) []*exp
 	if p.pushConjunct(item, conjunct) {
 		return nil
 	}
-	if item.conditionParts == nil {
-		item.conditionParts = map[*expr][]*expr{}
-	}
-	if item.conditionParts[conjunct] == nil {
-		item.conditionParts[conjunct] = splitImpliedConjuncts(conjunct)
-	}
-	parts := item.conditionParts[conjunct]
+	parts := item.splitCondition(conjunct)
 	pushed, rest := partition(parts, func(part *expr) bool { return part != conjunct && p.pushConjunct(item, part) })
 	if len(pushed) == 0 {
 		return []*expr{conjunct}
 	}
 	p.recordStableReads(parts)
 	return rest
+}
+
+// splitCondition returns the same result of splitImpliedConjuncts for each call with conjunct.
+func (item *fromItem) splitCondition(conjunct *expr) []*expr {
+	if item.conditionParts == nil {
+		item.conditionParts = map[*expr][]*expr{}
+	}
+	if item.conditionParts[conjunct] == nil {
+		item.conditionParts[conjunct] = splitImpliedConjuncts(conjunct)
+	}
+	return item.conditionParts[conjunct]
+}
+
+// copyIntoNullableItem offers the volatile subqueries of item, which an outer join may replace by NULL, the shared conjuncts that
+// reject such a row. PostgreSQL makes that an inner join. Here the caller still applies conjuncts, and so rejects the added rows.
+func (p *joinPlanner) copyIntoNullableItem(item *fromItem, conjuncts []*expr) {
+	if item.relation == nil {
+		p.copyIntoNullableItem(item.left, conjuncts)
+		p.copyIntoNullableItem(item.right, conjuncts)
+	}
+	if !item.hasSideEffects {
+		return
+	}
+	for _, conjunct := range conjuncts {
+		for _, part := range item.splitCondition(conjunct) {
+			if part.isRepeatable() && rejectsNullRow(part, item.relation) {
+				p.pushConjunct(item, part)
+			}
+		}
+	}
+}
+
+// rejectsNullRow reports whether condition is certain not to be true if all columns of r are NULL.
+func rejectsNullRow(condition *expr, r *relation) bool {
+	rejectsOperand := func(operand *expr) bool { return rejectsNullRow(operand, r) }
+	switch {
+	case condition.op == opAnd:
+		return slices.ContainsFunc(condition.args, rejectsOperand)
+	case condition.op == opOr:
+		return !slices.ContainsFunc(condition.args, func(operand *expr) bool { return !rejectsOperand(operand) })
+	case condition.op == opNot && condition.args[0].op == opIsNull:
+		return isNullForNullRow(condition.args[0].args[0], r)
+	}
+	return isNullForNullRow(condition, r)
+}
+
+// isNullForNullRow reports whether e is certain to be NULL if all columns of r are.
+func isNullForNullRow(e *expr, r *relation) bool {
+	if e.op == opColumn {
+		return e.column.relation == r
+	}
+	return (e.op == opNot || e.op == opFunction && e.function.IsStrict) &&
+		slices.ContainsFunc(e.args, func(arg *expr) bool { return isNullForNullRow(arg, r) })
 }
 
 // pushConjunct offers conjunct to item if it is a condition on item alone, and reports whether item applies it.

@@ -271,6 +271,12 @@ DELETE FROM p_calls; SELECT id FROM p_fees WHERE log_call(id) = 2 AND id > k OR 
 CREATE FUNCTION log_sampled_fee(p int) RETURNS boolean LANGUAGE sql AS 'SELECT log_call(p) IS NOT NULL AND p = 1 AND random() < 2'
 DELETE FROM p_calls; SELECT id FROM p_fees WHERE log_sampled_fee(id); SELECT * FROM p_calls
 
+-- A condition that rejects the NULL row of an outer join also moves into a subquery on that side.
+DELETE FROM p_calls; SELECT * FROM p_bills b LEFT JOIN (SELECT id, log_call(id) AS c FROM p_fees) q ON b.id = q.id WHERE q.id + 1 < 4; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, k, log_call(id) AS c FROM p_fees) q FULL JOIN p_bills b ON b.id = q.id WHERE q.id = 3 OR q.id > q.k AND q.k IS NOT NULL; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM p_bills b LEFT JOIN (SELECT id, log_call(id) AS c FROM p_fees) q ON b.id = q.id + 1 WHERE q.id IS NULL OR q.id = 1; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM p_bills b LEFT JOIN (SELECT id, log_call(id) AS c FROM p_fees) q ON b.id = q.id + 1 WHERE coalesce(q.id, 1) = 1; SELECT * FROM p_calls
+
 -- A target reads the value of a sort key that it contains.
 DELETE FROM p_calls; SELECT log_call(id + 2) * 2 FROM p_fees ORDER BY log_call(id + 2) DESC LIMIT 2; SELECT * FROM p_calls
 DELETE FROM p_calls; SELECT log_call(id), log_call(id), log_call(k), log_call(id)::bigint FROM p_fees ORDER BY 1; SELECT * FROM p_calls
@@ -280,3 +286,4 @@ DELETE FROM p_calls; SELECT DISTINCT ON (k) -log_call(id) FROM p_fees ORDER BY k
 DELETE FROM p_calls; SELECT log_call(id) + 1, generate_series(1, 2) FROM p_fees ORDER BY log_call(id); SELECT * FROM p_calls
 CREATE SEQUENCE p_tickets; CREATE FUNCTION draw_ticket() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN nextval('p_tickets'); END $$
 SELECT draw_ticket() + 10 FROM p_fees ORDER BY draw_ticket()
+SELECT nextval('p_tickets') + 10, nextval('purse_draws') FROM p_fees ORDER BY nextval('p_tickets')
