@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -252,6 +253,7 @@ func (b *compiler) generateFilter(conjuncts []*expr) filter {
 	if !b.scope.IsBeforeVersion3 && slices.ContainsFunc(conjuncts, func(e *expr) bool { return e.contains(isCallWithSideEffects) }) {
 		conjuncts = splitConditionsWithCalls(conjuncts)
 		b.recordStableReads(conjuncts)
+		slices.SortStableFunc(conjuncts, func(x, y *expr) int { return cmp.Compare(estimateRowCost(x), estimateRowCost(y)) })
 	}
 	var simple, nested, personal, volatile []*expr
 	defersVolatile := hasPersonal(conjuncts) && !b.scope.IsBeforeVersion3
