@@ -35,16 +35,20 @@ type ownershipModel struct {
 	*modelDatabase
 	random     *rand.Rand
 	isDeclared bool
-	// mayBeDisputed means that a card was deleted or truncated after a backup, or written while its key was withdrawn.
+	// mayBeDisputed means that a card was deleted after a backup, or written while its key was withdrawn.
 	wasWithdrawn, mayBeDisputed bool
-	cards                       map[int]modelCard
-	backedUp                    map[*modelBackup]map[int]*backedUpCard
+	// hasOwnerlessBackup means that a backup precedes the declaration, or has a card without an owner.
+	hasOwnerlessBackup, isTruncatedAfterBackup bool
+	cards                                      map[int]modelCard
+	backedUp                                   map[*modelBackup]map[int]*backedUpCard
 }
 
 func (m *ownershipModel) backUpCards() {
 	m.createBackup()
 	cards := map[int]*backedUpCard{}
+	m.hasOwnerlessBackup = m.hasOwnerlessBackup || !m.isDeclared
 	for id, card := range m.cards {
+		m.hasOwnerlessBackup = m.hasOwnerlessBackup || card.owner == 0
 		cards[id] = &backedUpCard{modelCard: card, isDeclared: m.isDeclared && card.owner != 0, isOwner: map[int]bool{card.owner: m.isDeclared}, heldOwners: map[int]bool{card.owner: true}}
 	}
 	m.backedUp[m.backups[len(m.backups)-1]] = cards
@@ -71,7 +75,8 @@ func (m *ownershipModel) releaseKey(id int) {
 func (m *ownershipModel) eraseRider(rider int) {
 	liveValues, isLiveErased := listValues(m.loadCatalog(), m.store), map[uint64]bool{}
 	if err := m.executeScript(fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", rider)); err != nil {
-		require.True(m.t, m.mayBeDisputed && sqlerr.HasCode(err, sqlerr.ObjectNotInPrerequisiteState), "%v after\n%s", err, m)
+		isAmbiguous := m.mayBeDisputed || m.isTruncatedAfterBackup && (m.hasOwnerlessBackup || m.wasWithdrawn)
+		require.True(m.t, isAmbiguous && sqlerr.HasCode(err, sqlerr.ObjectNotInPrerequisiteState), "%v after\n%s", err, m)
 		// The model sends no value twice.
 		m.mustExecute(fmt.Sprintf("CALL domicile.erase_reused_key('riders', 'eu', %d, 'current')", rider))
 	}
@@ -122,7 +127,7 @@ func (m *ownershipModel) runStep() {
 			m.recordLastOwner(id)
 			m.releaseKey(id)
 		}
-		m.mayBeDisputed = m.backups != nil
+		m.isTruncatedAfterBackup = m.backups != nil
 	case choice < 11 && exists && !m.isDeclared:
 		m.mustExecute(fmt.Sprintf("UPDATE cards SET rider_id = nullif(%d, 0) WHERE id = %d", rider, id))
 		m.cards[id] = modelCard{rider, card.serial}
