@@ -75,8 +75,10 @@ func ListReleasesBeforeOwner(ctx *eval.Context, home txn.Home, p Partition, reta
 // SelectBackupsAfterOwner returns those of backups that follow every state in which p, a row of home, had the owner that an erasure
 // has found. Each of those names that owner itself if it has any of the owner's values under the key of p.
 func SelectBackupsAfterOwner(ctx *eval.Context, backups []catalog.BackupSummary, home txn.Home, p Partition, retention Retention) ([]catalog.BackupSummary, error) {
+	// An inherited backup may belong to another history, in which a later time does not imply that p has left its owner.
+	backups = slices.DeleteFunc(slices.Clone(backups), func(b catalog.BackupSummary) bool { return b.IsInherited })
 	if retention.Last != 0 {
-		return slices.DeleteFunc(slices.Clone(backups), func(b catalog.BackupSummary) bool {
+		return slices.DeleteFunc(backups, func(b catalog.BackupSummary) bool {
 			return !slices.ContainsFunc(ctx.Catalog.ListCachedTables(b), func(t catalog.BackupTable) bool {
 				return t.TableIdentity == p.Table && t.TruncatedAt >= retention.Last
 			})
@@ -94,5 +96,5 @@ func SelectBackupsAfterOwner(ctx *eval.Context, backups []catalog.BackupSummary,
 	detachment, err := getRow(ctx, p.buildKey(home, detachedRowElement), 0)
 	lastWrite := KeyRelease{MaxBackupStart: txn.Time(getField(detachment, 3).Int), lastBackupHash: getField(detachment, 5).Int}
 	maxBackupStart := lastWrite.findMaxBackupStart(backups)
-	return slices.DeleteFunc(slices.Clone(backups), func(b catalog.BackupSummary) bool { return maxBackupStart == 0 || b.StartedAt <= maxBackupStart }), err
+	return slices.DeleteFunc(backups, func(b catalog.BackupSummary) bool { return maxBackupStart == 0 || b.StartedAt <= maxBackupStart }), err
 }
