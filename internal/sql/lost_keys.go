@@ -33,44 +33,19 @@ func addKeyLoss(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	return value.Null, c.Catalog.AddKeyLoss(c.Store, t, txn.Time(arguments[1].GetInt()))
 }
 
-// AdoptedSubject is a subject's row in a backup that the cluster adopts. Only table.KeyUnverified needs its References.
-type AdoptedSubject struct {
-	Key        txn.Key
-	References []txn.Reference
-}
-
-// NewLostKeyMarking returns the call of table.MarkKeyLost for each of subjects, which have one home.
-func NewLostKeyMarking(t catalog.TableSummary, backupTime txn.Time, origin table.KeyOrigin, subjects []AdoptedSubject) InternalCall {
-	var w codec.Writer
-	codec.PutList(&w, subjects, func(subject AdoptedSubject, w *codec.Writer) {
-		if w.PutBytes(subject.Key); origin == table.KeyUnverified {
-			codec.PutList(w, subject.References, txn.Reference.Encode)
-		}
-	})
-	return InternalCall{"CALL domicile.mark_lost_keys($1, $2, $3, $4)", append(encodeKeyLoss(t, backupTime), value.NewBytea(w), value.NewInt(int64(origin)))}
+// NewLostKeyMarking returns the call of table.MarkKeyLost for each of rowKeys, which have one home.
+func NewLostKeyMarking(t catalog.TableSummary, backupTime txn.Time, origin table.KeyOrigin, rowKeys []txn.Key) InternalCall {
+	return InternalCall{"CALL domicile.mark_lost_keys($1, $2, $3, $4)", append(encodeKeyLoss(t, backupTime), encodeKeyList(rowKeys), value.NewInt(int64(origin)))}
 }
 
 func markLostKeys(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	var t catalog.TableSummary
-	if err := json.Unmarshal(arguments[0].GetBytes(), &t); err != nil {
-		return value.Null, err
-	}
 	r := codec.NewReader(arguments[2].GetBytes())
-	for range r.GetCount() {
-		rowKey, origin := txn.DecodeKey(&r), table.KeyOrigin(arguments[3].GetInt())
-		if origin == table.KeyUnverified {
-			if isShared, err := table.HasSharedReference(c, t, rowKey, codec.GetList(&r, txn.DecodeReference)); err != nil {
-				return value.Null, err
-			} else if isShared {
-				continue
-			}
-			origin = table.KeyNotRestored
-		}
-		if err := table.MarkKeyLost(c, t, txn.Time(arguments[1].GetInt()), origin, rowKey); err != nil {
-			return value.Null, err
-		}
+	rowKeys, err := codec.GetList(&r, txn.DecodeKey), json.Unmarshal(arguments[0].GetBytes(), &t)
+	for i := 0; i < len(rowKeys) && err == nil; i++ {
+		err = table.MarkKeyLost(c, t, txn.Time(arguments[1].GetInt()), table.KeyOrigin(arguments[3].GetInt()), rowKeys[i])
 	}
-	return value.Null, nil
+	return value.Null, err
 }
 
 // NewUndecidedErasureMarking returns the call that leaves undecided on an adopted backup those of the pending erasures at keys whose

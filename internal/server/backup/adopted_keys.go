@@ -49,7 +49,7 @@ func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 	backups := a.listNewerBackups(j.request)
 	finder := a.readRestoredKeys(ctx, j)
 	for _, newer := range backups {
-		batches := map[adoptedBatch][]sql.AdoptedSubject{}
+		batches := map[adoptedBatch][]txn.Key{}
 		submitBatch := func(batch adoptedBatch) {
 			submitCall(sql.NewLostKeyMarking(newer.tables[batch.tableID], newer.time, batch.origin, batches[batch]))
 			delete(batches, batch)
@@ -66,20 +66,15 @@ func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 				if !exists {
 					return nil
 				}
-				subject := sql.AdoptedSubject{Key: slices.Clone(found.Key)}
 				switch {
 				case finder == nil:
-					// A subject without any value in the backup loses nothing to the erasure of another holder.
-					if found.Row.HasReference() || len(newer.catalog.ListChildren(batch.tableID)) > 0 {
-						batch.origin, subject.References = table.KeyUnverified, slices.Collect(found.Row.IterateReferences())
-					}
 				case finder.isKeyReplaced(newer, deleted, found.Key):
 					batch.origin = table.KeyReplaced
 				case !finder.isRestored(table.BuildLostKey(t.TableIdentity, found.Key)):
 					batch.origin = table.KeyNotRestored
 				}
 				j.rowCount.Add(1)
-				if batches[batch] = append(batches[batch], subject); len(batches[batch]) == maxBatchRowCount {
+				if batches[batch] = append(batches[batch], slices.Clone(found.Key)); len(batches[batch]) == maxBatchRowCount {
 					submitBatch(batch)
 				}
 				return nil

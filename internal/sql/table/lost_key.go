@@ -143,25 +143,7 @@ const (
 	KeyNotRestored
 	// KeyReplaced means that the restored backup has an earlier holder of its key.
 	KeyReplaced
-	// KeyUnverified means that no restored backup can be read. It counts as KeyNotRestored unless HasSharedReference holds.
-	KeyUnverified
 )
-
-// HasSharedReference reports whether the row of t with the partition value of rowKey has one of the references of backedUp. A restore
-// keeps references, and a value never moves to another subject, so both rows then have the same subject.
-func HasSharedReference(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key, backedUp []txn.Reference) (bool, error) {
-	live := ctx.Catalog.FindTableByIdentity(t.TableIdentity)
-	if live == nil {
-		return false, nil
-	}
-	stored, err := getRow(ctx, append(txn.NewKey(rowKey.GetHome(), live.ID), rowKey.PartitionValue()...), 0)
-	for reference := range stored.IterateReferences() {
-		if slices.Contains(backedUp, reference) {
-			return true, err
-		}
-	}
-	return false, err
-}
 
 // MarkKeyLost records that the backup at backupTime has the subject of rowKey in t, unless the cluster has it.
 func MarkKeyLost(ctx *eval.Context, t catalog.TableSummary, backupTime txn.Time, origin KeyOrigin, rowKey txn.Key) error {

@@ -83,27 +83,6 @@ func TestSecondRestoreKnowsOfAReuseWhoseFormerHolderIsErased(t *testing.T) {
 	c.erase(1)
 }
 
-func TestTakeOverWithoutTheRestoredBackupComparesReferences(t *testing.T) {
-	t.Parallel()
-	original, settings := startBackupClusterWithPeople(t)
-	original.runCommand("backup", "--name", "first")
-	c := startBackupCluster(t, settings)
-	c.runCommand("restore", "first")
-	original.insertPerson(3)
-	original.runCommand("backup", "--name", "final")
-	original.runCommand("backup", "delete", "first")
-	original.destroy()
-
-	c.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 3, 'other-3')")
-	c.requireRefusal(`the restored backup "first" is deleted`, "backup", "take-over")
-	c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', 3)")
-	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 3, 'current')")
-	c.erase(1)
-	c.waitForErasure(1, "t|")
-	c.requireBackupsPurged("canary-1-")
-	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-3-name"))
-}
-
 func TestErasureBeforeTheTakeOverStaysPendingOnAReusedKey(t *testing.T) {
 	t.Parallel()
 	original, settings := startBackupClusterWithPeople(t)
