@@ -23,11 +23,12 @@ func (a *Agent) readRestoredKeys(ctx context.Context, j *job) (finder *lostKeyFi
 		return nil
 	}
 	err := a.useRestoredBackup(func(b *archive.Backup, _ txn.Time) error {
-		c, _, err := loadCatalog(b)
+		c, seal, err := loadCatalog(b)
 		if err != nil {
 			return err
 		}
 		finder = a.newLostKeyFinder(j.request, c)
+		finder.restoredTime = seal.Time
 		return visitRows(ctx, b, func(home txn.Home) bool { return home == a.region }, func(found *archive.Row) error {
 			j.rowCount.Add(1)
 			finder.observeRestoredRow(found.Key, found.Row)
@@ -55,6 +56,7 @@ func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 			delete(batches, batch)
 		}
 		var deleted map[txn.RelationID]table.DeletedKeySet
+		isDescendant := finder != nil && newer.catalog.IsDescendantOf(finder.restored, finder.restoredTime)
 		if finder != nil {
 			deleted = m.findLostDeletions(ctx, finder, newer)
 		}
@@ -72,6 +74,8 @@ func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 					batch.origin = table.KeyReplaced
 				case !finder.isRestored(table.BuildLostKey(t.TableIdentity, found.Key)):
 					batch.origin = table.KeyNotRestored
+				case isDescendant:
+					batch.origin = table.KeyRestored
 				}
 				j.rowCount.Add(1)
 				if batches[batch] = append(batches[batch], slices.Clone(found.Key)); len(batches[batch]) == maxBatchRowCount {

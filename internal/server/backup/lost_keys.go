@@ -54,6 +54,8 @@ func (a *Agent) listNewerBackups(request *Request) (backups []newerBackup) {
 type lostKeyFinder struct {
 	backups  []newerBackup
 	restored *catalog.Catalog
+	// restoredTime is the time of the restored backup. Only readRestoredKeys sets it.
+	restoredTime txn.Time
 	// identities is keyed by the IDs of the restored catalog.
 	identities     map[txn.RelationID]catalog.TableIdentity
 	restoredHashes []uint64

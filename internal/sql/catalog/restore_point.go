@@ -41,12 +41,26 @@ func (c *Catalog) ListEarlierRestores(link DroppedLink) (points []RestorePoint) 
 	return points
 }
 
-// ListRestoredTimes returns RestorePoint.BackupTime of each restore of c. c has the field numbers of the backups at those times.
-func (c *Catalog) ListRestoredTimes() (times []txn.Time) {
+// ListRestorePoints returns the restores of c, oldest first.
+func (c *Catalog) ListRestorePoints() (points []RestorePoint) {
 	for _, event := range c.history {
 		if event.Kind == BackupRestored {
-			times = append(times, event.BackupTimes[0])
+			points = append(points, RestorePoint{event.Time, event.BackupTimes[0]})
 		}
+	}
+	return points
+}
+
+// IsDescendantOf reports whether the history of c, the catalog of a later backup, includes the backup at backupTime with the catalog ancestor.
+func (c *Catalog) IsDescendantOf(ancestor *Catalog, backupTime txn.Time) bool {
+	points, prefix := c.ListRestorePoints(), ancestor.ListRestorePoints()
+	return len(points) >= len(prefix) && slices.Equal(points[:len(prefix)], prefix) && (len(points) == len(prefix) || points[len(prefix)].BackupTime >= backupTime)
+}
+
+// ListRestoredTimes returns RestorePoint.BackupTime of each restore of c. c has the field numbers of the backups at those times.
+func (c *Catalog) ListRestoredTimes() (times []txn.Time) {
+	for _, point := range c.ListRestorePoints() {
+		times = append(times, point.BackupTime)
 	}
 	return times
 }

@@ -143,6 +143,8 @@ const (
 	KeyNotRestored
 	// KeyReplaced means that the restored backup has an earlier holder of its key.
 	KeyReplaced
+	// KeyRestored means that it is the subject that the restored backup has under its key.
+	KeyRestored
 )
 
 // MarkKeyLost records that the backup at backupTime has the subject of rowKey in t, unless the cluster has it.
@@ -152,6 +154,14 @@ func MarkKeyLost(ctx *eval.Context, t catalog.TableSummary, backupTime txn.Time,
 	if err != nil {
 		return err
 	}
+	if origin == KeyRestored {
+		// stored concerns other backups, which have another holder of the key.
+		if origin = KeyPossiblyRestored; stored != nil {
+			if isLive, err := isRestoredHolderLive(ctx, t, rowKey); isLive || err != nil {
+				return err
+			}
+		}
+	}
 	if stored == nil || origin == KeyReplaced {
 		hasHolder, err := hasKeyHolder(ctx, t, origin, rowKey)
 		if hasHolder && origin == KeyPossiblyRestored || err != nil {
@@ -160,6 +170,13 @@ func MarkKeyLost(ctx *eval.Context, t catalog.TableSummary, backupTime txn.Time,
 		stored = append(LostKey{IsReused: hasHolder || origin == KeyReplaced}.Encode(), stored.DecodeNext(&row.Field{})...)
 	}
 	return ctx.Store.Put(key, slices.Clip(stored).AppendInt(int64(backupTime)))
+}
+
+// isRestoredHolderLive reports whether t has the key of rowKey, and has not released it since the last restore.
+func isRestoredHolderLive(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key) (bool, error) {
+	history, err := ReadKeyHistory(ctx, t.TableIdentity, rowKey)
+	isLive := history.HasHolder && history.LaterReleases == nil
+	return isLive && slices.ContainsFunc(ctx.Catalog.ListRestorePoints(), func(p catalog.RestorePoint) bool { return history.Release.Time < p.RestoredAt }), err
 }
 
 // hasKeyHolder reports whether t has the key of rowKey. For KeyNotRestored, a deleted row counts too, as does another table with the name of t.

@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestErasureReachesAReassignedRowInABackupOfAnotherHistory(t *testing.T) {
+	t.Parallel()
+	original, settings := startBackupClusterWithPeople(t)
+	original.writer.query("CREATE TABLE cards (home region, id bigint, holder_id bigint, token personal.text, PRIMARY KEY (home, id))")
+	original.writer.query("INSERT INTO cards VALUES ('eu', 5, 1, 'canary-1-token'), ('eu', 6, 2, 'canary-2-token')")
+	original.runCommand("backup", "--name", "first")
+	c := startBackupCluster(t, settings)
+	c.runCommand("restore", "first")
+	c.writer.query("ALTER TABLE cards ADD COLUMN person_id bigint")
+	c.writer.query("UPDATE cards SET person_id = holder_id WHERE home = 'eu'")
+	c.writer.query("ALTER TABLE cards ADD CONSTRAINT cards_data_subject FOREIGN KEY (home, person_id) REFERENCES people")
+	c.writer.query("UPDATE cards SET person_id = 2, token = 'reissued' WHERE home = 'eu' AND id = 5")
+	original.runCommand("backup", "--name", "final")
+	original.destroy()
+
+	c.runCommand("backup", "take-over")
+	c.erase(1)
+	c.waitForErasure(1, "t|")
+	c.requireBackupsPurged("canary-1-")
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-2-token"))
+}
+
+func TestErasuresReachAnAdoptedBackupWithoutTheRestoredOne(t *testing.T) {
+	t.Parallel()
+	original, settings := startBackupClusterWithPeople(t)
+	original.runCommand("backup", "--name", "first")
+	c := startBackupCluster(t, settings)
+	c.runCommand("restore", "first")
+	original.runCommand("backup", "--name", "final")
+	original.runCommand("backup", "delete", "first")
+	original.destroy()
+
+	c.erase(1)
+	c.writer.query("UPDATE people SET name = 'changed', phone = 'changed' WHERE home = 'eu' AND id = 2")
+	c.requireRefusal(`the restored backup "first" is deleted`, "backup", "take-over")
+	c.erase(2)
+	c.waitForErasure(1, "t|")
+	c.waitForErasure(2, "t|")
+	c.requireBackupsPurged("canary-1-", "canary-2-")
+}
+
+func TestTakeOverTellsTheHoldersOfAdoptedBackupsApart(t *testing.T) {
+	t.Parallel()
+	original, settings := startBackupClusterWithPeople(t)
+	original.runCommand("backup", "--name", "monday")
+	c := startBackupCluster(t, settings)
+	c.runCommand("restore", "monday")
+	original.runCommand("backup", "--name", "tuesday")
+	original.writer.query("DELETE FROM notes WHERE home = 'eu'; DELETE FROM people WHERE home = 'eu'")
+	original.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 1, 'canary-other-1'), ('eu', 2, 'canary-other-2')")
+	original.runCommand("backup", "--name", "friday")
+	original.destroy()
+
+	c.runCommand("backup", "take-over")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 1, 'current')")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 2, 'former')")
+	c.waitForErasure(1, "t|")
+	c.waitForErasure(2, "t|")
+	c.requireBackupsPurged("canary-1-", "canary-other-2")
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath("eu", "tuesday"), "canary-2-name"))
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath("eu", "friday"), "canary-other-1"))
+}
+
+func TestRestoredReuseMarkDoesNotApplyToAnAdoptedBackup(t *testing.T) {
+	t.Parallel()
+	original, settings := startBackupClusterWithPeople(t)
+	original.runCommand("backup", "--name", "older")
+	original.insertPerson(3)
+	original.runCommand("backup", "--name", "newer")
+	original.destroy()
+
+	original = startBackupCluster(t, settings)
+	original.runCommand("restore", "older", "--take-over")
+	original.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 3, 'canary-new-3')")
+	original.runCommand("backup", "delete", "older")
+	original.runCommand("backup", "delete", "newer")
+	original.runCommand("backup", "--name", "first")
+	c := startBackupCluster(t, settings)
+	c.runCommand("restore", "first")
+	original.runCommand("backup", "--name", "final")
+	original.destroy()
+
+	c.runCommand("backup", "take-over")
+	c.erase(3)
+	c.waitForErasure(3, "t|")
+	c.requireBackupsPurged("canary-new-3")
+}
