@@ -8,7 +8,6 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/table"
-	"github.com/domicile-db/domicile/internal/storage"
 )
 
 // adoptedBatch is what the keys of one call of sql.NewLostKeyMarking share.
@@ -108,13 +107,7 @@ func (a *Agent) markTakenOverKeys(ctx context.Context, j *job) error {
 	if err != nil {
 		return err
 	}
-	global, _, err := a.Gateway.LoadEra(index[a.region].Era)
-	if err != nil {
-		return err
-	}
 	erasures, _, err := a.readPendingErasures(sql.NewPendingErasureSpan(a.region), index[a.region].GetLastPosition())
-	// The rows that the restore wrote are erasures of the earlier cluster.
-	erasures = slices.DeleteFunc(erasures, func(erasure storage.KeyVersion) bool { return erasure.Position.Time <= readRestoreSeal(global).Time })
 	if len(erasures) == 0 || err != nil {
 		return err
 	}

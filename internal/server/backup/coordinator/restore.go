@@ -37,7 +37,7 @@ func (c *Cluster) Restore(ctx context.Context, name string, takesOver bool) (res
 			restored.MissingValues[regions[i].Region] = response.MissingValues
 		}
 		request.Newer = existing.selectBackups(func(other Backup) bool {
-			return other.Lineage == restored.Lineage && other.CreatedAt.After(restored.CreatedAt)
+			return other.Lineage == restored.Lineage && other.ID != restored.ID
 		})
 		if err := c.findSequenceBounds(ctx, regions, &request); err != nil {
 			return err
