@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -45,6 +46,21 @@ func (r KeyRelease) findMaxBackupStart(backups []catalog.BackupSummary) txn.Time
 		return max(r.MaxBackupStart, backups[index].StartedAt)
 	}
 	return r.MaxBackupStart
+}
+
+// extendToBackup makes r, the last release of rowKey, follow the backup at backupTime, which another cluster may have taken later.
+// It returns false if that needs a change to a batch, which would reorder the deletions of its other keys.
+func (r KeyRelease) extendToBackup(ctx *eval.Context, rowKey txn.Key, backupTime txn.Time) (bool, error) {
+	if r.Kind != "" || backupTime <= r.MaxBackupStart {
+		return true, nil
+	} else if !bytes.Equal(r.RowKey, BuildReleasePrefix(r.Table, rowKey).AppendInt(int64(r.Time))) {
+		return false, nil
+	}
+	stored, err := getRow(ctx, r.RowKey, kv.ForWrite)
+	if stored == nil || err != nil {
+		return false, err
+	}
+	return true, ctx.Store.Put(r.RowKey, append(row.Row{}.AppendInt(int64(backupTime)), stored.DecodeNext(&row.Field{})...))
 }
 
 // KeyHistory is what the cluster has recorded about one key of a table.

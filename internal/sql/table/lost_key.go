@@ -92,7 +92,8 @@ func (t *Table) preserveKeyReuse(ctx *eval.Context, key txn.Key) error {
 
 // findLostKeys also returns the keys whose former holder is erased, if includesErased is set.
 func findLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key, includesErased bool) (keys []LostKey, err error) {
-	for _, event := range ctx.Catalog.ListKeyLosses(t) {
+	events := ctx.Catalog.ListKeyLosses(t)
+	for _, event := range events {
 		backups, err := catalog.ListBackups(ctx.Store)
 		if err != nil {
 			return nil, err
@@ -100,7 +101,7 @@ func findLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key, inc
 			continue
 		}
 		lost := LostKey{Key: BuildLostKey(event.Table.TableIdentity, rowKey), Table: event.Table.TableIdentity}
-		lost.Restore = catalog.RestorePoint{RestoredAt: event.Time, BackupTime: slices.Max(event.BackupTimes)}
+		lost.Restore = catalog.RestorePoint{RestoredAt: event.Time, BackupTime: findLastListedBackup(events, event)}
 		stored, err := ctx.Store.Get(lost.Key, kv.ForWrite)
 		if err != nil {
 			return nil, err
@@ -112,6 +113,17 @@ func findLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key, inc
 		}
 	}
 	return keys, nil
+}
+
+// findLastListedBackup returns the time of the newest backup in those of events that share the restore and the table of event.
+// A take-over adds one event for each backup.
+func findLastListedBackup(events []catalog.HistoryEvent, event catalog.HistoryEvent) (backupTime txn.Time) {
+	for _, other := range events {
+		if other.Time == event.Time && other.Table.TableIdentity == event.Table.TableIdentity {
+			backupTime = max(backupTime, slices.Max(other.BackupTimes))
+		}
+	}
+	return backupTime
 }
 
 // markKeyReused precedes the insertion of a row at key.
@@ -154,29 +166,39 @@ func MarkKeyLost(ctx *eval.Context, t catalog.TableSummary, backupTime txn.Time,
 	if err != nil {
 		return err
 	}
-	if origin == KeyRestored {
-		// stored concerns other backups, which have another holder of the key.
-		if origin = KeyPossiblyRestored; stored != nil {
-			if isLive, err := isRestoredHolderLive(ctx, t, rowKey); isLive || err != nil {
-				return err
-			}
-		}
-	}
 	if stored == nil || origin == KeyReplaced {
 		hasHolder, err := hasKeyHolder(ctx, t, origin, rowKey)
-		if hasHolder && origin == KeyPossiblyRestored || err != nil {
+		if hasHolder && (origin == KeyPossiblyRestored || origin == KeyRestored) || err != nil {
 			return err
 		}
 		stored = append(LostKey{IsReused: hasHolder || origin == KeyReplaced}.Encode(), stored.DecodeNext(&row.Field{})...)
 	}
+	if origin == KeyRestored {
+		// stored may list other backups, which have another holder of the key.
+		if isAdopted, err := adoptRestoredHolder(ctx, t, backupTime, rowKey); isAdopted || err != nil {
+			return err
+		}
+	}
 	return ctx.Store.Put(key, slices.Clip(stored).AppendInt(int64(backupTime)))
 }
 
-// isRestoredHolderLive reports whether t has the key of rowKey, and has not released it since the last restore.
-func isRestoredHolderLive(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key) (bool, error) {
+// adoptRestoredHolder reports whether the restored holder of rowKey in t, which the backup at backupTime has, is the last holder
+// of that key. If a KeyRelease has removed it, the result is true only once that release applies to the backup.
+func adoptRestoredHolder(ctx *eval.Context, t catalog.TableSummary, backupTime txn.Time, rowKey txn.Key) (bool, error) {
 	history, err := ReadKeyHistory(ctx, t.TableIdentity, rowKey)
-	isLive := history.HasHolder && history.LaterReleases == nil
-	return isLive && slices.ContainsFunc(ctx.Catalog.ListRestorePoints(), func(p catalog.RestorePoint) bool { return history.Release.Time < p.RestoredAt }), err
+	restores := ctx.Catalog.ListRestorePoints()
+	precedesRestore := func(release KeyRelease) bool {
+		return slices.ContainsFunc(restores, func(p catalog.RestorePoint) bool { return release.Time < p.RestoredAt })
+	}
+	if !precedesRestore(history.Release) || err != nil {
+		return false, err
+	} else if history.LaterReleases == nil {
+		return history.HasHolder, nil
+	}
+	if releases := slices.DeleteFunc(history.LaterReleases, precedesRestore); len(releases) == 1 {
+		return releases[0].extendToBackup(ctx, rowKey, backupTime)
+	}
+	return false, nil
 }
 
 // hasKeyHolder reports whether t has the key of rowKey. For KeyNotRestored, a deleted row counts too, as does another table with the name of t.
