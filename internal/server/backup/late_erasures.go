@@ -18,6 +18,9 @@ import (
 
 // applyLateErasures erases the restored values that a restore of the same backup would now omit.
 func (a *Agent) applyLateErasures(ctx context.Context, j *job) error {
+	if err := a.applyAncestorErasures(ctx, j); err != nil {
+		return err
+	}
 	err := a.useRestoredBackup(func(b *archive.Backup, restoredAt txn.Time) error {
 		return a.eraseRestoredValues(ctx, j, b, restoredAt)
 	})
@@ -26,6 +29,32 @@ func (a *Agent) applyLateErasures(ctx context.Context, j *job) error {
 		return nil
 	}
 	return err
+}
+
+// applyAncestorErasures applies, by reference, the ledger of each backup that an earlier cluster of the history restored.
+func (a *Agent) applyAncestorErasures(ctx context.Context, j *job) error {
+	global, c, err := a.loadFreshEra()
+	if err != nil {
+		return err
+	}
+	backups, err := catalog.ListBackups(workspace.NewBuffer(global))
+	if err != nil {
+		return err
+	}
+	for _, event := range c.GetHistory() {
+		if event.Kind != catalog.BackupRestored || event.Time == readRestoreSeal(global).Time {
+			continue
+		}
+		for _, ancestor := range catalog.SelectBackups(backups, event.BackupTimes) {
+			err := a.useBackup(&Request{Name: ancestor.Name, ID: ancestor.ID}, func(b *archive.Backup) error {
+				return a.eraseRestoredValues(ctx, j, b, event.Time)
+			})
+			if err != nil && !errors.Is(err, archive.ErrNoBackup) {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // useRestoredBackup calls use if the history has the cluster's restore. It returns archive.ErrNoBackup if that backup is deleted.
