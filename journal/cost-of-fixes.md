@@ -18,6 +18,9 @@ against 254. It uses 2,161, 2,067 and 1,961 µs against 2,195, 2,049 and 1,941. 
 `f03d703` also encrypts personal files. At the same rate its local p50 is 11.5, 11.6 and 11.6 ms against 9.8, 9.7 and 9.5. It uses 2,216, 2,105 and 2,100 µs against 2,013, 1,995 and 1,831,
 so the median is 5.5% higher, and outside the old range. Encryption was not timed alone. An earlier set of runs, on a starved host, missed the latency limits with both builds.
 
+`211227e` has a local p50 of 11.6 ms against 9.9 at 5,000 a second, and uses 2,252 µs against 2,112. At 15,000 it uses 1,169, 1,174 and 1,173 µs against 1,191, 1,136 and 1,136,
+and the invariants hold. The latencies at that rate were not recorded, so the manual keeps those of `e194baf`.
+
 These runs replaced the following ones, which were from a more heavily shared host:
 
 | Offered a second | Build | Server µs for one, with its 7.5 reads | Local p99, ms (limit 25) | Local read p99, ms (limit 10) | Cross-border p99, ms |

@@ -79,6 +79,7 @@ func TestRandomDefaultReachesAResultOnlyThroughItsColumn(t *testing.T) {
 		insertion + "ON CONFLICT (number) DO UPDATE SET copy = excluded.request_id RETURNING copy::text": "ERROR 42501",
 		insertion + "; SELECT s::text FROM (SELECT * FROM receipts) s":                                   "ERROR 42501",
 		insertion + "; SELECT request_id::text FROM receipts JOIN receipts r USING (request_id)":         "ERROR 42501",
+		insertion + "; SELECT 1::text FROM receipts JOIN receipts r USING (request_id)":                  "ERROR 42501",
 		insertion + "; SELECT read_request()::text":                                                      "ERROR 42501",
 		"INSERT INTO receipts (number, copy) VALUES (1, gen_random_uuid()) RETURNING copy::text":         "ERROR 42501",
 	} {

@@ -303,7 +303,7 @@ func (b *compiler) mergeColumns(item *fromItem, kind pg_query.JoinType, merged [
 		}
 		either := b.newCoalesce("JOIN/USING", left, right)
 		b.summary.Merge(Effects{Branches: either.isPersonal() && !b.scope.IsBeforeVersion3})
-		item.conditions = append(item.conditions, b.newOperator("=", b.recordUse(left), b.recordUse(right)))
+		item.conditions = append(item.conditions, b.newOperator("=", b.recordNamedUse(left), b.recordNamedUse(right)))
 		switch kind {
 		case pg_query.JoinType_JOIN_FULL:
 			columns[i] = namedExpr{name, either}
