@@ -87,3 +87,20 @@ func TestRandomDefaultReachesAResultOnlyThroughItsColumn(t *testing.T) {
 		assert.Contains(t, d.executeScript("UPDATE riders SET code = code || issue_receipt() WHERE id = 0"), expected, body)
 	}
 }
+
+func TestErrorDetailCountsAsAReadOfARandomColumn(t *testing.T) {
+	d := newTokenDatabase(t)
+	d.mustExecute(`CREATE TABLE receipts (number int PRIMARY KEY, request_id uuid DEFAULT gen_random_uuid());
+		CREATE TABLE invoices (number int PRIMARY KEY)`)
+	for _, test := range []struct{ table, item, expected string }{
+		{"receipts", "PG_EXCEPTION_DETAIL", "ERROR 42501"},
+		{"receipts", "MESSAGE_TEXT", "UPDATE 0"},
+		{"invoices", "PG_EXCEPTION_DETAIL", "UPDATE 0"},
+	} {
+		d.mustExecute(`CREATE OR REPLACE FUNCTION describe_failure() RETURNS text LANGUAGE plpgsql AS $$ DECLARE description text; BEGIN
+			BEGIN INSERT INTO ` + test.table + ` (number) VALUES (NULL);
+			EXCEPTION WHEN others THEN GET STACKED DIAGNOSTICS description = ` + test.item + `; END;
+			RETURN description; END $$`)
+		assert.Contains(t, d.executeScript("UPDATE riders SET code = code || describe_failure() WHERE id = 0"), test.expected, test)
+	}
+}

@@ -177,6 +177,8 @@ func (b *bodyCompiler) compileStackedDiagnostics(syntax *stackedDiagnosticsSynta
 		if index < 0 {
 			return b.fail(sqlerr.NewUnsupported("the diagnostics item %s", item))
 		}
+		// The detail of a constraint's violation quotes the row or its key.
+		b.effects.Merge(plan.Effects{ReadsRandomColumn: item == "pg_exception_detail"})
 		statements = append(statements, b.compileCopy(syntax.targets[i], b.caught[index]))
 	}
 	return statements.run
