@@ -42,6 +42,11 @@ func (c *Cluster) Restore(ctx context.Context, name string, takesOver bool) (res
 		if err := c.findSequenceBounds(ctx, regions, &request); err != nil {
 			return err
 		}
+		// The earlier cluster may yet complete these backups, so the take-over reads them. A later command adopts them.
+		incomplete := existing.extractIncomplete(request.Newer)
+		if !takesOver {
+			maps.DeleteFunc(request.Inherited, func(name, _ string) bool { return incomplete[name] != "" })
+		}
 		begun, err := regions[0].runCommand(ctx, backup.BeginRestore, request)
 		if err != nil {
 			return err
@@ -61,7 +66,7 @@ func (c *Cluster) Restore(ctx context.Context, name string, takesOver bool) (res
 		}
 		// The earlier cluster may have changed its backups meanwhile. A new connection would need the backup's password.
 		if existing, err = listBackups(ctx, regions); err == nil {
-			err = c.takeOverBackups(ctx, regions, existing, slices.Collect(maps.Keys(request.Inherited)))
+			err = c.takeOverBackups(ctx, regions, existing, slices.Collect(maps.Keys(request.Inherited)), incomplete)
 		}
 		if err != nil {
 			return fmt.Errorf("the restore is complete, but its take-over is not; run 'domicile backup take-over': %w", err)
@@ -74,12 +79,13 @@ func (c *Cluster) Restore(ctx context.Context, name string, takesOver bool) (res
 // TakeOver makes a restored cluster purge the backups of the cluster that it replaces, also those that followed the restore.
 func (c *Cluster) TakeOver(ctx context.Context) error {
 	return c.useRegions(ctx, func(regions clientSet, existing listing) error {
-		return c.takeOverBackups(ctx, regions, existing, existing.getRegistry().ReadOnly)
+		return c.takeOverBackups(ctx, regions, existing, existing.getRegistry().ReadOnly, nil)
 	})
 }
 
-// takeOverBackups unregisters those of inheritedNames that the earlier cluster has deleted.
-func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet, existing listing, inheritedNames []string) (err error) {
+// takeOverBackups unregisters those of inheritedNames that the earlier cluster has deleted. unread has the IDs, by name, of
+// the newer backups that the restore has registered without reading their keys.
+func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet, existing listing, inheritedNames []string, unread map[string]string) (err error) {
 	adopted, err := existing.planTakeOver()
 	if err != nil {
 		return err
@@ -103,14 +109,17 @@ func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet, existi
 			return err
 		}
 	}
-	request := backup.Request{JobID: rand.Text(), Inherited: adopted, Newer: adopted}
+	request := backup.Request{JobID: rand.Text(), Inherited: adopted, Newer: existing.selectBackups(func(other Backup) bool {
+		return other.ID != "" && (other.ID == adopted[other.Name] || other.ID == unread[other.Name])
+	})}
 	if err := c.findSequenceBounds(ctx, regions, &request); err != nil {
 		return err
 	}
 	if _, err := regions.runCommand(ctx, backup.AdvanceSequences, request); err != nil {
 		return err
 	}
-	if len(adopted) > 0 {
+	existing.extractIncomplete(request.Newer)
+	if len(request.Newer) > 0 {
 		if _, err := c.runJobs(ctx, regions, backup.MarkLostKeys, &request, "listing the keys of newer backups"); err != nil {
 			return err
 		}
@@ -125,6 +134,20 @@ func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet, existi
 		return errors.New("the take-over is complete")
 	}
 	return c.applyLateErasures(ctx, regions, request)
+}
+
+// extractIncomplete removes from ids, which maps names to IDs, the backups that lack the manifest of a region, and returns those.
+func (l listing) extractIncomplete(ids map[string]string) map[string]string {
+	incomplete := map[string]string{}
+	for _, region := range l {
+		for _, part := range region.Backups {
+			if id, exists := ids[part.Name]; exists && part.ID == id && part.Error == archive.ErrIncomplete.Error() {
+				incomplete[part.Name] = id
+				delete(ids, part.Name)
+			}
+		}
+	}
+	return incomplete
 }
 
 func (l listing) mayHaveFiles(name string) bool {

@@ -1,0 +1,9 @@
+# A backup that ran during a restore was never read for its keys
+
+- **Found by** the `inheritance` tester, without any fault.
+- **Symptom:** the earlier cluster was writing a backup during a restore, and completed it before the take-over. The successor's sequence drew keys that this backup has for other riders. Erasing the new riders destroyed those riders' names in it.
+- **Cause:** the restore registered the backup, although it could not read it without a manifest. The take-over read only unregistered backups.
+- **Fix:** a restore leaves a newer, incomplete backup to the take-over, which adopts it like one that started after the restore. `restore --take-over` still registers it at once, so that every erasure reaches it, and reads it in its last step.
+- **Test:** `TestTakeOverReadsABackupThatWasRunningDuringTheRestore`.
+- **Cost:** none. The take-over reads the backup instead of the restore.
+- **Limits:** a backup that completes after the take-over is not read. The manual requires that the earlier cluster has stopped by then. Nor is a backup read again whose files gave an I/O error during the restore, which the nodes log.
