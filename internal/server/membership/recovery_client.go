@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,6 +91,7 @@ func listAwaitedNodes(regions, requiredNodes []string, reports []RecoveryReport)
 // ApplyRecovery carries out plan, and waits until the logs of its regions, and the cross-region logs, have resumed. Each preparatory step leads
 // to a new plan, which is applied only if checkPlan accepts it.
 func (c *Client) ApplyRecovery(ctx context.Context, plan *RecoveryPlan, checkPlan func(*RecoveryPlan) error) (err error) {
+	accepted := plan
 	for !plan.isPrepared() {
 		if err := c.prepareRecovery(ctx, plan); errors.Is(err, errRefused) {
 			return err
@@ -103,12 +105,18 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan *RecoveryPlan, checkPla
 		if plan, err = c.waitForPlan(ctx, plan.Regions, plan.participants); err != nil {
 			return err
 		}
-		if err := checkPlan(plan); err != nil {
+		if err := cmp.Or(checkPlan(plan), plan.checkValueLossesStated(accepted)); err != nil {
 			return fmt.Errorf("the logs have not resumed: %w", err)
 		}
 	}
-	if err := c.resumeLogs(ctx, plan); err != nil || len(plan.rebuilds) == 0 && !plan.hasDeferredRebuild {
+	if err := c.resumeLogs(ctx, plan); err != nil {
 		return err
+	}
+	if len(plan.rebuilds) == 0 && !plan.hasDeferredRebuild {
+		if len(accepted.valueLosses) > 0 && len(plan.Forks) == 0 {
+			return c.waitForKeylessRows(ctx, plan)
+		}
+		return nil
 	}
 	if plan, err = c.waitForRebuildPlan(ctx, plan); err != nil {
 		return err
@@ -117,13 +125,18 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan *RecoveryPlan, checkPla
 		return fmt.Errorf("the logs have resumed, but no other region has caught up or can send its rows: %w", err)
 	}
 	if len(plan.rebuilds) == 0 {
-		// A node learns that it needs a snapshot only when its replay reaches a purged batch.
-		if waiting := plan.selectExecutors(func(e ExecutorReport) bool { return slices.Contains(plan.Regions, e.Region) && !e.IsReady }); len(waiting) > 0 {
-			return fmt.Errorf("the logs have resumed, but %s has not caught up; repeat the command if its log says that it needs a snapshot", waiting[0].Node)
-		}
-		return nil
+		return plan.checkCaughtUp()
 	}
 	return c.applyRebuilds(ctx, plan)
+}
+
+// checkCaughtUp returns an error unless every executor of p.Regions is ready.
+func (p *RecoveryPlan) checkCaughtUp() error {
+	// A node learns that it needs a snapshot only when its replay reaches a purged batch.
+	if waiting := p.selectExecutors(func(e ExecutorReport) bool { return slices.Contains(p.Regions, e.Region) && !e.IsReady }); len(waiting) > 0 {
+		return fmt.Errorf("the logs have resumed, but %s has not caught up; repeat the command if its log says that it needs a snapshot", waiting[0].Node)
+	}
+	return nil
 }
 
 // resumeMirror returns once mirror has a leader. It sends the loss only once, because that restarts a replica's verification.

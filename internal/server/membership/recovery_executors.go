@@ -121,19 +121,3 @@ func (p *RecoveryPlan) addLostCheckpoint(e ExecutorReport) {
 	}
 	appendOnce(&p.Obstacles, "No running node has a usable checkpoint of the rows of %s. %s", strings.Join(waiting, ", "), advice)
 }
-
-// tryAddValueLoss reports whether lost or a replica can continue from rows whose key was destroyed. That is for a log that
-// forks, since no other region's checkpoint fits such a log.
-func (p *RecoveryPlan) tryAddValueLoss(lost ExecutorReport) bool {
-	if len(p.Forks) == 0 {
-		return false
-	}
-	if !lost.CanAcceptValueLoss {
-		return slices.ContainsFunc(p.executors, func(other ExecutorReport) bool {
-			return other.CanAcceptValueLoss && lost.Replicas[other.VirtualNode] != ""
-		})
-	}
-	p.IsNeeded, p.valueLosses = true, append(p.valueLosses, lost)
-	appendOnce(&p.Losses, "The key of %s was destroyed while it was absent. Its rows continue without their personal values.", lost.Node)
-	return true
-}
