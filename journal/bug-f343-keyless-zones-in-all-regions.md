@@ -1,6 +1,11 @@
-# F343: `recover` refuses if the last zone of every region has lost its key
+# F343: `recover` refused if the last zone of every region had lost its key
 
-- **Found** while reproducing F342. It is open.
-- **Symptom:** The keys of eu-c and us-c were destroyed, and both regions lost zones a and b. The command resumes the logs, and then says that no node has a usable checkpoint.
-- **Cause:** Each region needs the other as the source of its rebuild. The plan continues from a node's own rows without their values only if the log forks.
-- **Fix:** None was attempted. `tryAddValueLoss` could also apply if no region can become a source.
+- **Found** while reproducing F342.
+- **Symptom:** The keys of eu-c and us-c were destroyed, and both regions lost zones a and b. The command resumed the logs, and then said that no node had a usable checkpoint.
+- **Cause:** Each region needed the other as the source of its rebuild. The plan continued from a node's own rows without their values only if the log forked.
+- **Fix:** It also does so if every other region's reports show that it cannot become a source. A value loss that the printed plan did not state stops the command.
+- **Tests:** `TestRecoverContinuesFromKeylessZonesInAllRegions`, and `TestValueLoss*` in `membership`. It was also tried with 600 rows and 60 erasures, and after the earlier command had resumed the logs.
+- **Cost:** The command waits up to a minute for the nodes to catch up.
+- **Past the retention:** The log of `world` had dropped batches that neither last zone had, and the first version of the fix reported success. The plan now states that gap and needs `--accept-fork`.
+  The regions' own rows then work, but `world` never becomes current, and `/readyz` stays at 503.
+- **Not examined:** Such a gap after the logs have already resumed, and more than two regions.

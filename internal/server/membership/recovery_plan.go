@@ -63,6 +63,8 @@ func (r ReplicaReport) isInGroupOf(other ReplicaReport) bool {
 	return r.hasStreamOf(other) && r.IsCrossRegion == other.IsCrossRegion && (r.IsCrossRegion || r.Region == other.Region)
 }
 
+func (r ReplicaReport) isMirror() bool { return !r.IsCrossRegion && r.Home != r.Region }
+
 func (r ReplicaReport) formatEnd() string {
 	if r.End.Time == 0 {
 		return "its first batch"
@@ -130,6 +132,7 @@ func buildRecoveryPlan(cluster *config.Cluster, regions []string, reports []Reco
 		p.markTruncatedExecutors()
 		p.addGroups(p.replicas)
 		p.addExecutorObstacles()
+		p.addMirrorGaps()
 	}
 	p.IsNeeded = p.IsNeeded || len(p.Obstacles) > 0
 	return p
@@ -197,8 +200,7 @@ func (p *RecoveryPlan) addGroup(members, replicas []ReplicaReport) {
 	}
 	p.IsNeeded = true
 	// A mirror takes the batches that it has lost from their home again.
-	isMirror := !longest.IsCrossRegion && longest.Home != longest.Region
-	if isMirror || hasEveryCommit(members) || p.compareMirrors(longest, replicas) {
+	if longest.isMirror() || hasEveryCommit(members) || p.compareMirrors(longest, replicas) {
 		return
 	}
 	p.hasUnsyncedCopy = p.hasUnsyncedCopy || !longest.IsSynced

@@ -58,6 +58,26 @@ func (p *RecoveryPlan) isLostInAllZones(e ExecutorReport) bool {
 	return isLost(&e)
 }
 
+// addMirrorGaps adds a fork for each mirror of a region in p.valueLosses whose next batch its log has dropped. The lost zones have
+// acknowledged that batch, and their checkpoints may have been its only copies.
+func (p *RecoveryPlan) addMirrorGaps() {
+	for _, e := range p.valueLosses {
+		for _, mirror := range selectReplicas(p.replicas, func(r ReplicaReport) bool { return r.Region == e.Region && r.isMirror() }) {
+			var lastSequence uint64
+			for _, member := range selectReplicas(p.replicas, mirror.isInGroupOf) {
+				lastSequence = max(lastSequence, member.getLastSequence())
+			}
+			sources := selectReplicas(p.replicas, func(r ReplicaReport) bool {
+				return r.hasStreamOf(mirror) && !r.isMirror() && r.CommittedSequence > lastSequence
+			})
+			if len(sources) > 0 && !slices.ContainsFunc(sources, func(r ReplicaReport) bool { return r.FirstSequence <= lastSequence+1 }) {
+				appendOnce(&p.Forks, "Region %s lacks batches of %s that the log has dropped. Their commits may be lost, and it may never use that home again.",
+					e.Region, mirror.formatLogName())
+			}
+		}
+	}
+}
+
 // checkValueLossesStated returns an error if p has a value loss that the operator has not seen in accepted.
 func (p *RecoveryPlan) checkValueLossesStated(accepted *RecoveryPlan) error {
 	for _, e := range p.valueLosses {

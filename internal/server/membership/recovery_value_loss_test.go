@@ -62,3 +62,14 @@ func TestValueLossMustBeInTheAcceptedPlan(t *testing.T) {
 	require.NoError(t, plan.checkValueLossesStated(plan))
 	require.ErrorContains(t, plan.checkValueLossesStated(buildPlanForEU(listReportsWithLostCheckpoints()...)), "eu-c can continue only without")
 }
+
+func TestValueLossWithAMirrorPastTheRetentionIsAFork(t *testing.T) {
+	for lastSequence, expectedForkCount := range map[uint64]int{48: 1, 49: 0, 100: 0} {
+		reports := listKeylessReports()
+		for i := range 3 {
+			reports[i].Replicas[0].FirstSequence, reports[3+i].Replicas[0].LastBatches[0].Sequence = 50, 0
+		}
+		reports[5].Replicas[0].LastBatches[0].Sequence = lastSequence
+		require.Len(t, buildPlanForBothRegions(reports).Forks, expectedForkCount)
+	}
+}

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +18,7 @@ func TestRecoverContinuesFromKeylessZonesInAllRegions(t *testing.T) {
 	for _, nodesPerZone := range []int{1, 2} {
 		t.Run(fmt.Sprintf("%d nodes per zone", nodesPerZone), func(t *testing.T) {
 			t.Parallel()
-			c := startKeyCluster(t, devcluster.Settings{NodesPerZone: nodesPerZone})
+			c := startKeyCluster(t, devcluster.Settings{NodesPerZone: nodesPerZone, LogRetention: time.Hour})
 			us := connect(t, c.Cluster, "us-a")
 			c.writer.query("INSERT INTO people VALUES ('eu', 1, 'Ada', NULL, 10)")
 			us.query("INSERT INTO people VALUES ('us', 2, 'Bo', NULL, 20)")
@@ -35,9 +36,9 @@ func TestRecoverContinuesFromKeylessZonesInAllRegions(t *testing.T) {
 				// A destruction needs all holders, so zone c must stay connected to the other region.
 				require.NoError(t, c.Cut(t.Context(), region+"-c", region+"-a"))
 				require.NoError(t, c.Cut(t.Context(), region+"-c", region+"-b"))
-			}
-			for name, keyID := range keyIDs {
-				waitUntil(t, "the key of "+name+" is destroyed", func() bool { return len(c.listKeyHolders(keyID)) == 0 })
+				for name, keyID := range keyIDs {
+					waitUntil(t, "the key of "+name+" is destroyed", func() bool { return len(c.listKeyHolders(keyID)) == 0 })
+				}
 			}
 			applyFault(t, c.Kill, "eu")
 			applyFault(t, c.Kill, "us")
