@@ -7,5 +7,5 @@
 - **Tests:** `TestRecoverContinuesFromKeylessZonesInAllRegions`, and `TestValueLoss*` in `membership`. It was also tried with 600 rows and 60 erasures, and after the earlier command had resumed the logs.
 - **Cost:** The command waits up to a minute for the nodes to catch up.
 - **Past the retention:** The log of `world` had dropped batches that neither last zone had, and the first version of the fix reported success. The plan now states that gap and needs `--accept-fork`.
-  The regions' own rows then work, but `world` never becomes current, and `/readyz` stays at 503.
+  The regions' own rows then work, but `world` never becomes current, and `/readyz` stays at 503. A read of it in the default mode returns the rows from before the gap.
 - **Not examined:** Such a gap after the logs have already resumed, and more than two regions.
