@@ -3,6 +3,7 @@ package equality
 import (
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // In a large load, chance explains any one match of two long numbers, but not many of them.
@@ -66,8 +67,10 @@ func countSharedWords(statements []Statement) (wordCount float64) {
 	for _, statement := range statements {
 		for _, v := range statement.Shared {
 			for _, s := range appendSpellings(nil, v) {
-				for range iterateWords(s.text) {
-					wordCount++
+				for word := range iterateWords(s.text) {
+					if !strings.ContainsFunc(word, isVowelSign) {
+						wordCount++
+					}
 				}
 			}
 		}

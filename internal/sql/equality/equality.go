@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -134,7 +133,7 @@ func (p *personalSet) findEmbeddedKey(text string) (found string) {
 		}
 		for _, start := range starts {
 			candidate := folded[start.offset:]
-			if !p.hasEmbeddedLength[len(candidate)] || (start.isInCompound || endsInCompound) && utf8.RuneCount(candidate) < minEntropy {
+			if !p.hasEmbeddedLength[len(candidate)] || (start.isInCompound || endsInCompound) && countLetters(candidate) < minEntropy {
 				continue
 			}
 			if key, isFound := p.embeddedKeys[string(candidate)]; isFound && p.entropies[key] > p.entropies[found] {

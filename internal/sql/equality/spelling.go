@@ -109,15 +109,15 @@ const honorifics = "様殿氏君宛"
 // continuesCompound reports whether next is in the same compound word as previous, the letter before it. Japanese
 // marks most word boundaries by a change between hiragana, katakana and ideographs.
 func continuesCompound(previous, next rune) bool {
-	return isSyllable(previous) && isSyllable(next) && !strings.ContainsRune(honorifics, next) &&
+	return isSyllable(previous) && isSyllable(next) && !strings.ContainsRune(honorifics, next) && !isVowelSign(previous) && !isVowelSign(next) &&
 		unicode.Is(unicode.Han, previous) == unicode.Is(unicode.Han, next) && unicode.Is(unicode.Hiragana, previous) == unicode.Is(unicode.Hiragana, next)
 }
 
 // iterateWords yields the runs of letters and digits of text. A syllable is a word, since its script has no spaces.
-// The boolean is true if the next word is in the same compound.
+// So is a vowel sign, which may start a suffix. The boolean is true if the next word is in the same compound.
 func iterateWords(text string) iter.Seq2[string, bool] {
 	return func(yield func(string, bool) bool) {
-		for run := range strings.FieldsFuncSeq(text, func(character rune) bool { return !isAlphanumeric(character) }) {
+		for run := range strings.FieldsFuncSeq(text, func(character rune) bool { return !isAlphanumeric(character) && !isVowelSign(character) }) {
 			for length := 0; run != ""; run = run[length:] {
 				if length = strings.IndexFunc(run, isSyllable); length < 0 {
 					length = len(run)
@@ -149,7 +149,7 @@ func isDigits(text string) bool {
 	return !strings.ContainsFunc(text, func(character rune) bool { return character < '0' || character > '9' })
 }
 
-// foldText returns the letters and digits of text in lower case.
+// foldText returns the letters, vowel signs and digits of text in lower case.
 func foldText(text string) string {
 	folded := make([]byte, 0, maxEmbeddedLength)
 	for _, character := range []byte(text) {
@@ -167,12 +167,16 @@ func foldText(text string) string {
 }
 
 func foldUnicodeText(text string) string {
-	return strings.Map(func(character rune) rune {
+	var folded strings.Builder
+	folded.Grow(len(text))
+	for _, character := range text {
 		if isAlphanumeric(character) {
-			return unicode.ToLower(character)
+			folded.WriteRune(unicode.ToLower(character))
+		} else if isVowelSign(character) {
+			writeVowelSign(&folded, character)
 		}
-		return -1
-	}, text)
+	}
+	return folded.String()
 }
 
 // computeKey returns the same text for spellings that differ in case, punctuation, sign or padding zeros.
