@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"bytes"
 	"slices"
+	"sort"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -12,7 +14,8 @@ type spanWriter struct {
 	writer *transaction
 	// coversKeys is set if span is one of writer.coveringSpans, in which it writes only its declared keys.
 	coversKeys bool
-	// precedingCount is the number of elements of writer that directly precede this one in its list.
+	// precedingCount is the number of elements that precede this one in its run: consecutive elements of one writer
+	// whose spans are sorted and disjoint.
 	precedingCount int
 }
 
@@ -33,13 +36,36 @@ func (w *spanWriter) mayWrite(span txn.Span) bool {
 	return index < end && slices.ContainsFunc(footprint.Keys[index:end], func(access txn.KeyAccess) bool { return access.Mode != txn.Read })
 }
 
+func (w *spanWriter) continuesRun(previous *spanWriter) bool {
+	return w.writer == previous.writer && slices.IsSortedFunc([][]byte{previous.span.Start, previous.span.End, w.span.Start, w.span.End}, bytes.Compare)
+}
+
+// splitLastRun divides list, which is not empty, before its last run.
+func splitLastRun(list []spanWriter) (rest, run []spanWriter, writer *transaction) {
+	last := &list[len(list)-1]
+	start := len(list) - 1 - last.precedingCount
+	return list[:start], list[start:], last.writer
+}
+
+// mayRunWrite reports whether mayWrite is true for an element of run.
+func mayRunWrite(run []spanWriter, span txn.Span) bool {
+	// The last element is the only candidate if all others end before span.
+	first := sort.Search(len(run)-1, func(index int) bool { return bytes.Compare(span.Start, run[index].span.End) < 0 })
+	for index := first; index == first || index < len(run) && bytes.Compare(run[index].span.Start, span.End) < 0; index++ {
+		if run[index].mayWrite(span) {
+			return true
+		}
+	}
+	return false
+}
+
 // spanWriters holds the span writers of one home by relation, in the order of their installation. It has no empty list.
 type spanWriters map[relationKey][]spanWriter
 
 func (s spanWriters) addWriter(added spanWriter) {
 	relation := getRelationKey(added.span.Start)
 	list := s[relation]
-	if last := len(list) - 1; last >= 0 && list[last].writer == added.writer {
+	if last := len(list) - 1; last >= 0 && added.continuesRun(&list[last]) {
 		added.precedingCount = list[last].precedingCount + 1
 	}
 	s[relation] = append(list, added)
@@ -111,13 +137,12 @@ func (e *homeEngine) findSpanWriter(span txn.Span, position txn.Position, skippe
 	if len(writers) == 0 {
 		return nil
 	}
-	list := writers[getRelationKey(span.Start)]
-	for index := len(list) - 1; index >= 0; index-- {
-		if w := &list[index]; position.Less(w.writer.position) {
-			index -= w.precedingCount // a transaction would otherwise visit all its own spans for each of them
-		} else if w.mayWrite(span) && !slices.Contains(skipped, w.writer.position) {
-			return w.writer
+	for list := writers[getRelationKey(span.Start)]; len(list) > 0; {
+		rest, run, writer := splitLastRun(list)
+		if !position.Less(writer.position) && mayRunWrite(run, span) && !slices.Contains(skipped, writer.position) {
+			return writer
 		}
+		list = rest
 	}
 	return nil
 }

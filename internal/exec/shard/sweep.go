@@ -41,13 +41,15 @@ func (e *homeEngine) startSweep(committed *transaction, spanIndexes []int) {
 }
 
 // findSweep returns a sweep that may still write in span, or nil. If span.End is nil, span is the single key span.Start.
-func (e *homeEngine) findSweep(span txn.Span) *transaction {
-	for _, w := range e.spanWriters[getRelationKey(span.Start)] {
-		if w.writer.isSweep() && w.mayWrite(span) {
-			return w.writer
+func (e *homeEngine) findSweep(span txn.Span) (oldest *transaction) {
+	for list := e.spanWriters[getRelationKey(span.Start)]; len(list) > 0; {
+		rest, run, writer := splitLastRun(list)
+		if writer.isSweep() && mayRunWrite(run, span) {
+			oldest = writer
 		}
+		list = rest
 	}
-	return nil
+	return oldest
 }
 
 // advanceSweep starts the next slice of t. It waits for a checkpoint before other transactions would have to.
