@@ -389,7 +389,7 @@ func (c *connection) handleQuery(text string) error {
 	for index, each := range parsed {
 		c.transaction.isMultiStatementQuery = len(parsed) > 1
 		if err := c.runSimpleStatement(each); err != nil {
-			c.noteFailedQuery(parsed[index:])
+			c.noteFailedQuery(parsed[index:], true)
 			return err
 		}
 	}

@@ -118,6 +118,7 @@ func (c *connection) handleParse(m *pgproto3.Parse) error {
 	s := newStatement(nil, append([]uint32(nil), m.ParameterOIDs...))
 	if len(parsed) == 1 {
 		s.Parsed = parsed[0]
+		c.transaction.hasParsedScopeEnd = c.transaction.hasParsedScopeEnd || mayEndKeyScope(s.Parsed)
 	}
 	if err = c.checkNotFailed(s); err == nil && s.isForGateway() {
 		err = c.describeStatement(s)

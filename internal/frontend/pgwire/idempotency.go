@@ -32,8 +32,8 @@ func (c *connection) noteFailedStatement(s *gateway.Statement) {
 
 // noteFailedQuery is noteFailedStatement for each of statements. A write after one that ends the scope of the key may have
 // another key or none, so it does not make the failed transaction a duplicate.
-func (c *connection) noteFailedQuery(statements []*parser.Statement) {
-	t, isInKeyScope := &c.transaction, true
+func (c *connection) noteFailedQuery(statements []*parser.Statement, isInKeyScope bool) {
+	t := &c.transaction
 	for _, parsed := range statements {
 		s := &gateway.Statement{Parsed: parsed}
 		if isInKeyScope = isInKeyScope && !mayEndKeyScope(parsed); isInKeyScope {
@@ -57,7 +57,7 @@ func (c *connection) noteFailedMessage(message pgproto3.FrontendMessage) {
 	switch m := message.(type) {
 	case *pgproto3.Parse:
 		parsed, err := c.parseQuery(m.Query)
-		if c.noteFailedQuery(parsed); err != nil {
+		if c.noteFailedQuery(parsed, !c.transaction.hasParsedScopeEnd); err != nil {
 			c.transaction.endsIdempotencyKey = true
 		}
 	case *pgproto3.Describe:

@@ -69,6 +69,7 @@ func (c *connection) executePortal(p *portal, rowLimit uint32) error {
 	if err := c.checkNotFailed(s); err != nil {
 		return err
 	}
+	c.transaction.hasParsedScopeEnd = false
 	if err := c.trackResend(p); err != nil {
 		return err
 	}

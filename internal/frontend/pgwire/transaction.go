@@ -42,7 +42,10 @@ type transaction struct {
 	endsIdempotencyKey, hasFailedAsWritable bool
 	// hasSkippedLaterWrite replaces endsIdempotencyKey for a write that follows a statement with mayEndKeyScope.
 	hasSkippedLaterWrite bool
-	savepoints           []savepoint
+	// hasParsedScopeEnd is set from the Parse of a statement with mayEndKeyScope until the next execution. A driver may
+	// prepare a whole batch first, so a write that is parsed meanwhile may have another key.
+	hasParsedScopeEnd bool
+	savepoints        []savepoint
 	// savepointSerial counts the savepoints so far, released ones included.
 	savepointSerial int
 	// firstWrite is the first portal of the extended protocol that writes. unboundWriteDigest identifies a write whose Bind failed.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
@@ -158,5 +159,34 @@ func TestFailedReadIsADuplicateOnlyBeforeAWriteWithItsKey(t *testing.T) {
 		_, err := c.tryQuery(read + "COMMIT; " + insert)
 		require.Equal(t, "42703", getCode(err))
 		c.requireRows("", "SHOW domicile.idempotency_key")
+	})
+}
+
+func TestFailedParseIsNoDuplicateAfterAPreparedChangeOfTheKey(t *testing.T) {
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
+	const setKey, insert = "SET domicile.idempotency_key = 'claimed'", "INSERT INTO payments (note) VALUES ('tip')"
+	connect(t, cluster, "eu-a").query(setKey + "; CREATE TABLE payments (amount int)")
+	for first, expectedCode := range map[string]string{
+		"SET domicile.idempotency_key = 'unclaimed'": "42703",
+		"RESET domicile.idempotency_key":             "42703",
+		"ROLLBACK":                                   "42703",
+		"SET TimeZone = 'UTC'":                       "23505",
+	} {
+		t.Run(first, func(t *testing.T) {
+			c, batch := connect(t, cluster, "eu-a"), &pgx.Batch{}
+			c.query(setKey)
+			// pgx prepares both statements before it executes the first.
+			batch.Queue(first)
+			batch.Queue(insert)
+			require.Equal(t, expectedCode, getCode(c.SendBatch(t.Context(), batch).Close()))
+			c.requireRows("", "SHOW domicile.idempotency_key")
+		})
+	}
+
+	t.Run("an executed SET applies", func(t *testing.T) {
+		batch := &pgconn.Batch{}
+		batch.ExecParams(setKey, nil, nil, nil, nil)
+		batch.ExecParams(insert, nil, nil, nil, nil)
+		require.Equal(t, "23505", getCode(connect(t, cluster, "eu-a").PgConn().ExecBatch(t.Context(), batch).Close()))
 	})
 }
