@@ -35,7 +35,9 @@ func scanDeferredCalls(c *eval.Context, emit func(...value.Value) error) error {
 	scan := func(span txn.Span, awaitedHome value.Value) error {
 		return c.Store.Scan(span, 0, func(_ txn.Key, stored row.Row) (bool, error) {
 			call := DecodeDeferredCall(stored)
-			if !role.IsSuperuser && principal.Decode(call.Role).GetCurrentUser() != role.Name {
+			caller := principal.Decode(call.Role)
+			isOtherLogin := !c.IsBeforeVersion3 && caller.Role == "" && caller.UserID != "" && caller.UserID != role.ID
+			if !role.IsSuperuser && (caller.GetCurrentUser() != role.Name || isOtherLogin) {
 				return true, nil
 			}
 			state, failedAt, code, message := "pending", value.Null, value.Null, value.Null

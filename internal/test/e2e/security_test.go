@@ -188,6 +188,15 @@ func checkRevoke(t *testing.T, cluster *devtest.Cluster, password string) {
 	admin.query("DROP USER replaced; CREATE USER replaced SUPERUSER PASSWORD '" + password + "'")
 	session.requireCode("42501", "SELECT balance FROM riders")
 	logIn(t, cluster.GetNode("eu-b"), "replaced", password).query("SELECT balance FROM riders")
+
+	// A new role does not see the deferred calls of a dropped one with the same name.
+	createCaller := "CREATE USER caller PASSWORD '" + password + "'"
+	admin.query(createCaller)
+	session = logIn(t, cluster.GetNode("eu-a"), "caller", password)
+	session.query("CALL domicile.defer('pay', 5)")
+	session.requireRows("1", "SELECT count(*) FROM domicile.deferred_calls")
+	admin.query("DROP USER caller; " + createCaller)
+	logIn(t, cluster.GetNode("eu-a"), "caller", password).requireRows("0", "SELECT count(*) FROM domicile.deferred_calls")
 }
 
 func checkHTTPToken(t *testing.T, cluster *devtest.Cluster, _ string) {

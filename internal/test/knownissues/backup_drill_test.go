@@ -41,3 +41,29 @@ func adoptBackupOfDrill(c *cluster) string {
 	}
 	return ""
 }
+
+func takeOverAfterOverwritingBackedUpValue(c *cluster) string {
+	const ownName = "own"
+	earlier := c.openSession("eu")
+	insertRiders(earlier)
+	restoredName, settings := c.createBackup(), *oneRegion
+	settings.BackupDirectory = c.getBackupPath()
+	successor := startCluster(c.t, &settings)
+	successor.runCommand("restore", restoredName, "--dir", successor.GetDirectory())
+	successor.waitUntil("the successor's backup is complete", func() bool {
+		_, err := successor.tryCommand("backup", "--dir", successor.GetDirectory(), "--name", ownName)
+		return err == nil
+	})
+	s := successor.openSession("eu")
+	s.runSQL("UPDATE riders SET name = 'Anne' WHERE home = 'eu' AND id = 1")
+	purgeFirstRider(earlier)
+	c.applyToNodes(c.Kill, "eu")
+	successor.runCommand("backup", "take-over", "--dir", successor.GetDirectory())
+	// The purge of a later erasure shows that the successor has processed its backup.
+	s.runSQL("CALL domicile.erase('riders', 'eu', 2)")
+	successor.waitUntil("the successor's backup is purged", func() bool { return !c.containsText(c.getBackupPath("eu", ownName), canary+"-02") })
+	if c.containsText(c.getBackupPath("eu", ownName), canary+"-01") {
+		return "an erased value remains in the successor's backup"
+	}
+	return ""
+}

@@ -28,6 +28,7 @@ var testCases = []testCase{
 	{"F228", filterWritingSubqueryByNegation, nil, deterministic, `^2 charges`},
 	{"F228", sortByRepeatedNextval, nil, deterministic, `^2 rows with two different values`},
 	{"F040", truncateBeforeFill, nil, deterministic, `^55000`},
+	{"F371", recreateRoleOfSession, nil, deterministic, `^the session acts as the new role$`},
 	newPackageCase("F168"),
 
 	// Residency and erasure.
@@ -36,6 +37,7 @@ var testCases = []testCase{
 	{"F058", eraseSourceOfCopyBehindAnother, twoRegions, race, `^an erased value remains on eu-a`},
 	{"F347", restoreBackupOfDrill, oneRegion, deterministic, `^the restore returned an erased value$`},
 	{"F347", adoptBackupOfDrill, oneRegion, deterministic, `^an erased value remains in the adopted backup$`},
+	{"F373", takeOverAfterOverwritingBackedUpValue, oneRegion, deterministic, `^an erased value remains in the successor's backup$`},
 	{"F209", takeOverWithoutRestoredBackup, oneRegion, deterministic, `^the successor serves an erased value$`},
 	{"F055", eraseAfterLateLinkAndMove, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},

@@ -1,0 +1,7 @@
+# F373: the take-over misses an erased value in the successor's own backup (open)
+
+- **Found by** the `inheritance` tester.
+- **Symptom:** A restored cluster takes a backup and overwrites a name. The earlier cluster erases that rider. After the take-over, the successor's backup still restores the name.
+- **Cause:** The take-over records an erasure only for a live row that still has the erased reference.
+- **Not attempted:** A fix must remove the old value, and spare the newer one in the successor's later backups. See also [F347](bug-f347-backup-of-a-drill.md).
+- **Test:** the expected failure `takeOverAfterOverwritingBackedUpValue`.
