@@ -83,7 +83,7 @@ func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, hom
 	lostBackups := catalog.SelectBackups(backups, reach.formerBackupTimes)
 	isUnresolved := reuse.isLastHolderUnknown && (holder == formerHolder || holder != bothHolders && !c.IsDeferredCall)
 	if holder == formerHolder && !isUnresolved {
-		if isUnresolved, err = reuse.hasSeveralFormerHolders(c, lostBackups); err != nil {
+		if isUnresolved, err = reuse.hasSeveralFormerHolders(c, lostBackups, tables.ambiguous != nil); err != nil {
 			return reach, err
 		}
 	}

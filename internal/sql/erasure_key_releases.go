@@ -104,8 +104,10 @@ func findKeyReuse(c *eval.Context, backups []catalog.BackupSummary, tables []cat
 			laterReleases = append(laterReleases, remaining...)
 		}
 	}
-	backups = slices.DeleteFunc(slices.Clone(backups), func(b catalog.BackupSummary) bool { return b.StartedAt <= reuse.erasedThrough })
 	uncertain := selectUncertainReleases(laterReleases)
+	backups = slices.DeleteFunc(slices.Clone(backups), func(b catalog.BackupSummary) bool {
+		return b.StartedAt <= reuse.erasedThrough || c.Catalog.FindHistoryTime(b) <= reuse.erasedThrough && !mayStartBefore(b, slices.Concat(releases, uncertain)...)
+	})
 	reuse.isLastHolderUnknown = heldUntil != math.MaxInt64 && selectEarlierBackups(c.Catalog, backups, uncertain...) != nil
 	if reuse.isLastHolderUnknown {
 		releases = append(releases, laterReleases...)
@@ -114,6 +116,13 @@ func findKeyReuse(c *eval.Context, backups []catalog.BackupSummary, tables []cat
 		reuse.releases = releases
 	}
 	return reuse, nil
+}
+
+// mayStartBefore reports whether b may precede one of releases by its StartedAt, and not only by catalog.Catalog.FindHistoryTime.
+func mayStartBefore(b catalog.BackupSummary, releases ...table.KeyRelease) bool {
+	return slices.ContainsFunc(releases, func(release table.KeyRelease) bool {
+		return release.Kind != "" || b.StartedAt <= release.MaxBackupStart
+	})
 }
 
 // selectUncertainReleases returns those of releases that a truncation or drop among them has followed.
@@ -141,8 +150,13 @@ func selectEarlierBackups(c *catalog.Catalog, backups []catalog.BackupSummary, r
 const maxComparedDeletionCount = 1000
 
 // hasSeveralFormerHolders reports whether a release or a restore may separate two of r.backups and lostBackups, which have a lost key.
-func (r keyReuse) hasSeveralFormerHolders(c *eval.Context, lostBackups []catalog.BackupSummary) (bool, error) {
+// hasAmbiguousTable means that a backup may have a further holder in one of erasedTables.ambiguous.
+func (r keyReuse) hasSeveralFormerHolders(c *eval.Context, lostBackups []catalog.BackupSummary, hasAmbiguousTable bool) (bool, error) {
 	if lostBackups != nil && len(listBackupNames(slices.Concat(lostBackups, r.backups))) > len(lostBackups) {
+		return true, nil
+	}
+	older := slices.DeleteFunc(slices.Clone(r.backups), func(b catalog.BackupSummary) bool { return !mayStartBefore(b, r.releases...) })
+	if hasAmbiguousTable && lostBackups == nil && r.backups != nil && len(older) == 0 {
 		return true, nil
 	}
 	for i := 0; i < len(r.keys) && len(r.backups) > 1; i++ {
@@ -155,6 +169,10 @@ func (r keyReuse) hasSeveralFormerHolders(c *eval.Context, lostBackups []catalog
 			if earlier := selectEarlierBackups(c.Catalog, r.backups, release); earlier != nil && len(earlier) < len(r.backups) {
 				return true, nil
 			}
+			// An adopted backup that started after release may have another holder than one that started before it.
+			if later := slices.DeleteFunc(slices.Clone(older), func(b catalog.BackupSummary) bool { return mayStartBefore(b, release) }); len(later) > 0 && len(later) < len(older) {
+				return true, nil
+			}
 		}
 	}
 	return false, nil
@@ -162,7 +180,7 @@ func (r keyReuse) hasSeveralFormerHolders(c *eval.Context, lostBackups []catalog
 
 // mayHaveFormerHolder reports whether b may precede release, and have values that belong to the rows of its table.
 func mayHaveFormerHolder(c *catalog.Catalog, b catalog.BackupSummary, release table.KeyRelease) bool {
-	if release.Kind == "" && b.StartedAt > release.MaxBackupStart {
+	if release.Kind == "" && c.FindHistoryTime(b) > release.MaxBackupStart {
 		return false
 	}
 	for _, t := range c.ListCachedTables(b) {
@@ -181,9 +199,24 @@ func (r keyReuse) markErased(c *eval.Context, backups []catalog.BackupSummary, n
 	}
 	erasedThrough := catalog.FindMaxBackupStart(backups, c.Now)
 	if holder == formerHolder {
-		erasedThrough = catalog.FindMaxBackupStart(r.backups, r.erasedThrough)
+		erasedThrough = r.erasedThrough
+		for _, b := range r.backups {
+			erasedThrough = max(erasedThrough, r.findErasedTime(c.Catalog, backups, b))
+		}
 	}
 	return table.MarkKeyErased(c, named.TableIdentity, id.AppendKey(txn.NewKey(home, named.OriginalID)), erasedThrough)
+}
+
+// findErasedTime returns the StartedAt of erased, one of r.backups. It returns its history time instead if another of backups,
+// which may have the current holder, has started between those two.
+func (r keyReuse) findErasedTime(c *catalog.Catalog, backups []catalog.BackupSummary, erased catalog.BackupSummary) txn.Time {
+	historyTime := c.FindHistoryTime(erased)
+	for _, b := range backups {
+		if historyTime < b.StartedAt && b.StartedAt < erased.StartedAt && catalog.SelectBackups(r.backups, []txn.Time{b.StartedAt}) == nil {
+			return historyTime
+		}
+	}
+	return erased.StartedAt
 }
 
 // listFormerHolderRows returns the rows that have left the key's former holders while a backup lacked their link.

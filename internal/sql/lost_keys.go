@@ -15,27 +15,33 @@ import (
 
 // A take-over lists the lost keys of the backups that followed the restore with these calls. See table.LostKey.
 
-func encodeKeyLoss(t catalog.TableSummary, backupTime txn.Time) []value.Value {
+// adoptedTable is a table of an adopted backup, with catalog.HistoryEvent.IsDescendant.
+type adoptedTable struct {
+	catalog.TableSummary
+	IsDescendant bool `json:",omitempty"`
+}
+
+func encodeKeyLoss(t adoptedTable, backupTime txn.Time) []value.Value {
 	encoded, _ := json.Marshal(t) // it has only numbers and strings
 	return []value.Value{value.NewBytea(encoded), value.NewInt(int64(backupTime))}
 }
 
 // NewKeyLoss returns the call that makes the cluster look up the lost keys of t, a table of the backup at backupTime.
-func NewKeyLoss(t catalog.TableSummary, backupTime txn.Time) InternalCall {
-	return InternalCall{"CALL domicile.add_key_loss($1, $2)", encodeKeyLoss(t, backupTime)}
+func NewKeyLoss(t catalog.TableSummary, backupTime txn.Time, isDescendant bool) InternalCall {
+	return InternalCall{"CALL domicile.add_key_loss($1, $2)", encodeKeyLoss(adoptedTable{t, isDescendant}, backupTime)}
 }
 
 func addKeyLoss(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	var t catalog.TableSummary
+	var t adoptedTable
 	if err := json.Unmarshal(arguments[0].GetBytes(), &t); err != nil {
 		return value.Null, err
 	}
-	return value.Null, c.Catalog.AddKeyLoss(c.Store, t, txn.Time(arguments[1].GetInt()))
+	return value.Null, c.Catalog.AddKeyLoss(c.Store, t.TableSummary, txn.Time(arguments[1].GetInt()), t.IsDescendant)
 }
 
 // NewLostKeyMarking returns the call of table.MarkKeyLost for each of rowKeys, which have one home.
 func NewLostKeyMarking(t catalog.TableSummary, backupTime txn.Time, origin table.KeyOrigin, rowKeys []txn.Key) InternalCall {
-	return InternalCall{"CALL domicile.mark_lost_keys($1, $2, $3, $4)", append(encodeKeyLoss(t, backupTime), encodeKeyList(rowKeys), value.NewInt(int64(origin)))}
+	return InternalCall{"CALL domicile.mark_lost_keys($1, $2, $3, $4)", append(encodeKeyLoss(adoptedTable{TableSummary: t}, backupTime), encodeKeyList(rowKeys), value.NewInt(int64(origin)))}
 }
 
 func markLostKeys(c *eval.Context, arguments []value.Value) (value.Value, error) {

@@ -61,7 +61,7 @@ func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 			deleted = m.findLostDeletions(ctx, finder, newer)
 		}
 		// findSequenceBounds has logged any error.
-		_ = a.useBackup(newer.request, func(b *archive.Backup) error {
+		readErr := a.useBackup(newer.request, func(b *archive.Backup) error {
 			return visitRows(ctx, b, func(home txn.Home) bool { return home == a.region }, func(found *archive.Row) error {
 				batch := adoptedBatch{found.Key.GetRelation(), table.KeyPossiblyRestored}
 				t, exists := newer.tables[batch.tableID]
@@ -87,9 +87,11 @@ func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 		for batch := range batches {
 			submitBatch(batch)
 		}
+		// A backup that could not be read may have another holder of any key.
+		isCompared := isDescendant && readErr == nil && len(backups) == len(j.request.Newer)
 		for _, t := range newer.tables {
 			if a.region == 0 && err == nil {
-				err = m.write(ctx, sql.NewKeyLoss(t, newer.time), nil)
+				err = m.write(ctx, sql.NewKeyLoss(t, newer.time, isCompared), nil)
 			}
 		}
 	}

@@ -136,7 +136,7 @@ func TestSweepKeepsTheDeletionsThatFollowABackup(t *testing.T) {
 	require.NoError(t, d.store.Put(buildRegistrationKey("a"), nil))
 	for start := txn.NewKey(0, table.KeyReleaseRelation); start != nil; {
 		var err error
-		start, err = table.DeleteObsoleteKeyReleases(&eval.Context{Store: d.store, Mode: eval.Reconnaissance}, start, 2)
+		start, err = table.DeleteObsoleteKeyReleases(&eval.Context{Store: d.store, Catalog: d.loadCatalog(), Mode: eval.Reconnaissance}, start, 2)
 		require.NoError(t, err)
 	}
 	rowCount := 0

@@ -66,6 +66,8 @@ type Catalog struct {
 	indexOwners map[txn.RelationID]*Table
 	children    map[txn.RelationID][]*Table
 	identities  map[TableIdentity]*Table
+	// adoptedBackupTimes is the result of indexAdoptedBackups.
+	adoptedBackupTimes map[txn.Time]txn.Time
 
 	backupTables backupTableCache
 }
@@ -86,7 +88,7 @@ func (c *Catalog) buildLookupMaps(base *Catalog, changed []*Table) {
 			c.endedOwnerLinks[link.Child] = append(c.endedOwnerLinks[link.Child], event)
 		}
 	}
-	c.retainedIndexes = findRetainedIndexes(c.history)
+	c.retainedIndexes, c.adoptedBackupTimes = findRetainedIndexes(c.history), c.indexAdoptedBackups()
 	c.sortedTables = slices.Clone(base.sortedTables)
 	c.relations, c.indexOwners = cloneMap(base.relations), cloneMap(base.indexOwners)
 	c.children, c.identities = map[txn.RelationID][]*Table{}, cloneMap(base.identities)

@@ -97,6 +97,8 @@ type HistoryEvent struct {
 	IsParentDropped bool           `json:",omitempty"`
 	HasValues       bool           `json:",omitempty"`
 	Index           *RetainedIndex `json:",omitempty"`
+	// IsDescendant means that a take-over has compared the backup at BackupTimes[0] with the restored one, which its history includes.
+	IsDescendant bool `json:",omitempty"`
 	// FieldCounts is keyed by original ID.
 	FieldCounts map[txn.RelationID]int `json:",omitempty"`
 }

@@ -65,6 +65,28 @@ func (c *Catalog) ListRestoredTimes() (times []txn.Time) {
 	return times
 }
 
+// FindHistoryTime returns the time that orders b among the transactions of c. That is b.StartedAt, unless another cluster took b
+// after a restore of c. Such a backup lacks every transaction since that restore, so it gets the time of the restored backup.
+func (c *Catalog) FindHistoryTime(b BackupSummary) txn.Time {
+	if time, isAdopted := c.adoptedBackupTimes[b.StartedAt]; isAdopted {
+		return time
+	}
+	return b.StartedAt
+}
+
+// indexAdoptedBackups returns the results of FindHistoryTime that differ from StartedAt, keyed by that.
+func (c *Catalog) indexAdoptedBackups() map[txn.Time]txn.Time {
+	times := map[txn.Time]txn.Time{}
+	for _, point := range c.ListRestorePoints() {
+		for _, event := range c.keyLosses {
+			if backupTime := slices.Max(event.BackupTimes); event.Time == point.RestoredAt && backupTime > point.RestoredAt {
+				times[backupTime] = point.BackupTime
+			}
+		}
+	}
+	return times
+}
+
 // AddDivergence records that c, which store holds, may have lost DDL that the backup at backupTime has. It is idempotent.
 func (c *Catalog) AddDivergence(store kv.Store, backupTime, now txn.Time) error {
 	point := RestorePoint{RestoredAt: now, BackupTime: backupTime - 1}
@@ -78,11 +100,11 @@ func (c *Catalog) AddDivergence(store kv.Store, backupTime, now txn.Time) error 
 }
 
 // AddKeyLoss adds an event KeysLost to the last restore of c, which store holds. It does nothing if the history has no restore.
-func (c *Catalog) AddKeyLoss(store kv.Store, t TableSummary, backupTime txn.Time) error {
+func (c *Catalog) AddKeyLoss(store kv.Store, t TableSummary, backupTime txn.Time, isDescendant bool) error {
 	change := c.NewChange()
 	for _, event := range c.history {
 		if event.Kind == BackupRestored {
-			change.events = []HistoryEvent{{Kind: KeysLost, Time: event.Time, Table: t, BackupTimes: []txn.Time{backupTime}}}
+			change.events = []HistoryEvent{{Kind: KeysLost, Time: event.Time, Table: t, BackupTimes: []txn.Time{backupTime}, IsDescendant: isDescendant}}
 		}
 	}
 	_, err := change.Save(store)

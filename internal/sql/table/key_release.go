@@ -210,7 +210,7 @@ func DeleteObsoleteKeyReleases(ctx *eval.Context, start txn.Key, maxRowCount int
 	rows, err := collectRows(ctx, txn.Span{Start: start, End: txn.NewPrefixSpan(txn.NewKey(start.GetHome(), KeyReleaseRelation)).End}, 0, maxRowCount)
 	for i := 0; i < len(rows) && err == nil; i++ {
 		maxBackupStart := decodeKeyDeletion(catalog.TableIdentity{}, rows[i].Key, rows[i].Row).findMaxBackupStart(backups)
-		if !slices.ContainsFunc(backups, func(b catalog.BackupSummary) bool { return b.StartedAt <= maxBackupStart }) {
+		if !slices.ContainsFunc(backups, func(b catalog.BackupSummary) bool { return ctx.Catalog.FindHistoryTime(b) <= maxBackupStart }) {
 			err = putRow(ctx, rows[i].Key, nil)
 		}
 	}

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -92,7 +93,8 @@ func (t *Table) preserveKeyReuse(ctx *eval.Context, key txn.Key) error {
 
 // findLostKeys also returns the keys whose former holder is erased, if includesErased is set.
 func findLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key, includesErased bool) (keys []LostKey, err error) {
-	for _, event := range ctx.Catalog.ListKeyLosses(t) {
+	events := ctx.Catalog.ListKeyLosses(t)
+	for _, event := range events {
 		backups, err := catalog.ListBackups(ctx.Store)
 		if err != nil {
 			return nil, err
@@ -100,7 +102,6 @@ func findLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key, inc
 			continue
 		}
 		lost := LostKey{Key: BuildLostKey(event.Table.TableIdentity, rowKey), Table: event.Table.TableIdentity}
-		lost.Restore = catalog.RestorePoint{RestoredAt: event.Time, BackupTime: slices.Max(event.BackupTimes)}
 		stored, err := ctx.Store.Get(lost.Key, kv.ForWrite)
 		if err != nil {
 			return nil, err
@@ -108,10 +109,28 @@ func findLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key, inc
 			continue
 		}
 		if lost.decodeRow(stored); includesErased || catalog.SelectBackups(backups, lost.BackupTimes) != nil {
+			lost.Restore = catalog.RestorePoint{RestoredAt: event.Time, BackupTime: findLastListedBackup(events, event)}
 			keys = append(keys, lost)
 		}
 	}
 	return keys, nil
+}
+
+// findLastListedBackup returns the time of the newest backup of event, or of the last of the descendants that directly follow it among
+// events. A take-over adds one event for each backup, and a lost key lists each descendant that has another holder than the restored one.
+func findLastListedBackup(events []catalog.HistoryEvent, event catalog.HistoryEvent) txn.Time {
+	backupTime := slices.Max(event.BackupTimes)
+	later := slices.DeleteFunc(slices.Clone(events), func(other catalog.HistoryEvent) bool { return slices.Max(other.BackupTimes) <= backupTime })
+	slices.SortStableFunc(later, func(a, b catalog.HistoryEvent) int {
+		return cmp.Compare(slices.Min(a.BackupTimes), slices.Min(b.BackupTimes))
+	})
+	for _, other := range later {
+		if !other.IsDescendant || other.Time != event.Time {
+			break
+		}
+		backupTime = other.BackupTimes[0]
+	}
+	return backupTime
 }
 
 // markKeyReused precedes the insertion of a row at key.
@@ -154,29 +173,31 @@ func MarkKeyLost(ctx *eval.Context, t catalog.TableSummary, backupTime txn.Time,
 	if err != nil {
 		return err
 	}
-	if origin == KeyRestored {
-		// stored concerns other backups, which have another holder of the key.
-		if origin = KeyPossiblyRestored; stored != nil {
-			if isLive, err := isRestoredHolderLive(ctx, t, rowKey); isLive || err != nil {
-				return err
-			}
-		}
-	}
 	if stored == nil || origin == KeyReplaced {
 		hasHolder, err := hasKeyHolder(ctx, t, origin, rowKey)
-		if hasHolder && origin == KeyPossiblyRestored || err != nil {
+		if hasHolder && (origin == KeyPossiblyRestored || origin == KeyRestored) || err != nil {
 			return err
 		}
 		stored = append(LostKey{IsReused: hasHolder || origin == KeyReplaced}.Encode(), stored.DecodeNext(&row.Field{})...)
 	}
+	if origin == KeyRestored {
+		// stored may list other backups, which have another holder of the key.
+		if isRecorded, err := isRestoredHolderRecorded(ctx, t, rowKey); isRecorded || err != nil {
+			return err
+		}
+	}
 	return ctx.Store.Put(key, slices.Clip(stored).AppendInt(int64(backupTime)))
 }
 
-// isRestoredHolderLive reports whether t has the key of rowKey, and has not released it since the last restore.
-func isRestoredHolderLive(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key) (bool, error) {
+// isRestoredHolderRecorded reports whether t has the key of rowKey, or has a record of its release since the last restore.
+// An erasure then tells the restored holder from a later one by the key's history.
+func isRestoredHolderRecorded(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key) (bool, error) {
 	history, err := ReadKeyHistory(ctx, t.TableIdentity, rowKey)
-	isLive := history.HasHolder && history.LaterReleases == nil
-	return isLive && slices.ContainsFunc(ctx.Catalog.ListRestorePoints(), func(p catalog.RestorePoint) bool { return history.Release.Time < p.RestoredAt }), err
+	if history.LaterReleases == nil || err != nil {
+		return history.HasHolder, err
+	}
+	restores := ctx.Catalog.ListRestorePoints()
+	return restores != nil && slices.ContainsFunc(history.LaterReleases, func(release KeyRelease) bool { return release.Time >= restores[len(restores)-1].RestoredAt }), nil
 }
 
 // hasKeyHolder reports whether t has the key of rowKey. For KeyNotRestored, a deleted row counts too, as does another table with the name of t.
