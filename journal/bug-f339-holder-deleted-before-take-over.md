@@ -11,4 +11,6 @@
   | Is deleted after the take-over | 200 | 134 | 14 |
 
   The 42 follow a drop, or a large `DELETE` before the adopted backup. The 14 have the trigger of [F352](bug-f352-deletion-before-adopted-backup.md), which a fix must remove first.
-- **Test:** the expected failure `eraseHolderDeletedBeforeTakeOver`.
+- **Fixed for `DELETE` and `TRUNCATE`:** since the fix of F352 their records apply to every adopted backup, so the take-over adds no backup of the restored holder to a lost key. Test: `TestAdoptedBackupKeepsTheHolderThatTheSuccessorDeleted`. Cost: the take-over reads the history of each restored key that the successor lacks.
+- **Still open after a drop:** a table that is later renamed to the dropped one's name counts as its copy. Only the lost key then makes the erasure of a reused key ask, so omitting it would destroy other values.
+- **Test:** the expected failure `eraseHolderDeletedBeforeTakeOver`, which drops the table.

@@ -1,7 +1,10 @@
-# F352: a successor's deletion does not apply to a later backup of the earlier cluster (open)
+# F352: a successor's deletion did not apply to a later backup of the earlier cluster
 
 - **Found by** the comparison that tested the attempt at [F339](bug-f339-holder-deleted-before-take-over.md).
-- **Symptom:** a restored cluster deletes a subject and reuses its key. The earlier cluster then takes `tuesday`. After the take-over and the deletion of the restored backup, `domicile.erase` of the new holder destroys the former one's values in `tuesday`.
-- **Cause:** the take-over finds a live row, and takes it for the restored holder. The deletion's row applies only to backups that started before it, and `tuesday` started later, in another history.
-- **Not attempted:** the take-over could read the history of every restored key, and mark those that were released. That adds two scans for each subject of each adopted backup.
-- **Test:** the expected failure `eraseKeyReplacedBeforeAdoptedBackup`.
+- **Symptom:** a restored cluster deletes a subject and reuses its key. The earlier cluster then takes `tuesday`. After the take-over and the deletion of the restored backup, `domicile.erase` of the new holder destroyed the former one's values in `tuesday`.
+- **Cause:** the deletion's row applied only to backups that started before it, and `tuesday` started later, in another history.
+- **Fix:** erasures and the sweep order an adopted backup at the time of the restored one (`FindHistoryTime`). The mark that `'former'` leaves no longer covers the successor's own backups before `tuesday`.
+- **Failed attempt:** that order alone made 4 of 2,408 histories worse, because it accepted a `'former'` that the start times had refused. Those refusals stay.
+- **Test:** `TestDeletionAppliesToALaterBackupOfTheEarlierCluster`. Real clusters ran 7,224 random histories of a key, each with two rounds of erasures, with and without the fixes of F352, F339 and F340. The values wrongly kept or removed fell from 3,845 to 1,600, summed over both rounds, and none was new.
+- **Cost:** a key that is deleted before a drop or `TRUNCATE` needs an answer while an adopted backup exists, as it does while the restored one exists.
+- **Wrong with and without the fix:** `'former'` erases all holders that the earlier cluster's later backups have under one lost key. A drill of an older backup that gives a restored key to another subject passes for the restored holder once its backup is adopted. The other remaining histories were not classified.

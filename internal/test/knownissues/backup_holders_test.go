@@ -111,7 +111,7 @@ func eraseHolderDeletedBeforeTakeOver(c *cluster) string {
 	insertRiders(c.openSession("eu"))
 	successor := restoreSuccessor(c, c.createBackup())
 	name := c.createBackup()
-	successor.openSession("eu").runSQL("DELETE FROM riders WHERE home = 'eu' AND id = 1")
+	successor.openSession("eu").runSQL("DROP TABLE riders")
 	return probeRestoredHolderErasure(c, successor, name)
 }
 
