@@ -69,19 +69,14 @@ func newErasedSubjects(b *archive.Backup) (*erasedSubjects, error) {
 // may have been visible in its cluster, and so counts as committed unless it is settled.
 func (s *erasedSubjects) readLedger(b *archive.Backup, owner *registration) (added []txn.Key, err error) {
 	entries, err := b.ReadLedger(s.offsets)
-	lastAttempts := map[txn.ID]int{}
-	for _, entry := range entries {
-		lastAttempts[entry.Transaction] = max(lastAttempts[entry.Transaction], entry.AttemptNumber)
-		if entry.Kind == archive.Settlement {
-			s.settledThrough[entry.WriterRestoredAt] = max(s.settledThrough[entry.WriterRestoredAt], entry.Position.Time)
-		}
+	if owner == nil && err == nil {
+		entries, err = s.awaitOutcomes(b, entries)
 	}
+	isIgnored := s.observeOutcomes(entries)
 	entries, s.unsettled, s.postponed, s.postponementErr = slices.Concat(entries, s.unsettled, s.postponed), nil, nil, nil
 	for _, entry := range entries {
 		switch isTentative := entry.Kind == archive.Tentative; {
-		case entry.Kind == archive.Settlement, isTentative && entry.Position.Time <= s.settledThrough[entry.WriterRestoredAt]:
-		case entry.Kind == archive.Cancellation, entry.AttemptNumber < lastAttempts[entry.Transaction]:
-		case s.ignoredWriter != 0 && entry.WriterRestoredAt == s.ignoredWriter:
+		case isIgnored(entry):
 		case isTentative && owner != nil && owner.restoredAt.Time == entry.WriterRestoredAt:
 			s.unsettled = append(s.unsettled, entry)
 		case !isTentative && s.precedesBackup(entry):
@@ -101,6 +96,22 @@ func (s *erasedSubjects) readLedger(b *archive.Backup, owner *registration) (add
 		}
 	}
 	return added, err
+}
+
+// observeOutcomes records the settlements in entries. isIgnored reports whether an entry has no erasure that counts after entries.
+func (s *erasedSubjects) observeOutcomes(entries []archive.Erasure) (isIgnored func(archive.Erasure) bool) {
+	lastAttempts := map[txn.ID]int{}
+	for _, entry := range entries {
+		lastAttempts[entry.Transaction] = max(lastAttempts[entry.Transaction], entry.AttemptNumber)
+		if entry.Kind == archive.Settlement {
+			s.settledThrough[entry.WriterRestoredAt] = max(s.settledThrough[entry.WriterRestoredAt], entry.Position.Time)
+		}
+	}
+	return func(entry archive.Erasure) bool {
+		return entry.Kind == archive.Settlement || entry.Kind == archive.Tentative && entry.Position.Time <= s.settledThrough[entry.WriterRestoredAt] ||
+			entry.Kind == archive.Cancellation || entry.AttemptNumber < lastAttempts[entry.Transaction] ||
+			s.ignoredWriter != 0 && entry.WriterRestoredAt == s.ignoredWriter
+	}
 }
 
 // precedesBackup reports whether the backup has the effects of entry, a committed erasure.
