@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,8 +19,6 @@ func TestRestoreWaitsForTheOutcomesOfErasuresInFlight(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const commitTimeout = 20 * time.Second
-				// The clock of synctest starts before the epoch of txn.Time.
-				time.Sleep(40 * 365 * 24 * time.Hour)
 				b, startedAt := createTestBackup(t), time.Now()
 				newEntry := func(kind archive.EntryKind, attemptNumber int, id string) archive.Erasure {
 					return archive.Erasure{
@@ -27,7 +26,10 @@ func TestRestoreWaitsForTheOutcomesOfErasuresInFlight(t *testing.T) {
 						Transaction: txn.ID{Origin: 1, Serial: uint64(id[0])}, AttemptNumber: attemptNumber, Row: encodeErasureRow(20, id),
 					}
 				}
-				time.AfterFunc(time.Second, func() {
+				var writer sync.WaitGroup
+				defer writer.Wait()
+				writer.Go(func() {
+					time.Sleep(time.Second)
 					committed := archive.Erasure{Position: txn.Position{Era: 1000, Time: executor.ReadClock()}, Row: encodeErasureRow(20, "2")}
 					// Call 4 starts after the restore has read the ledger.
 					entries := []archive.Erasure{newEntry(archive.Cancellation, 2, "1"), committed, newEntry(archive.Cancellation, 2, "2"), newEntry(archive.Tentative, 1, "4")}
