@@ -68,9 +68,12 @@ func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, hom
 		reach.addLinks(tables.ambiguousLinks)
 	}
 	reach.holder = holder
-	isKeyReused, err := reach.resolveLostKeys(c, tables, home)
+	lostKeys, isKeyReused, err := reach.resolveLostKeys(c, tables, home)
 	if err != nil {
 		return reach, err
+	}
+	if reach.keyLosses != nil {
+		reach.comparedTimes = c.Catalog.ListComparedTimes(backups)
 	}
 	reuse, err := findKeyReuse(c, backups, tables.certain, home, id)
 	if err != nil {
@@ -83,7 +86,11 @@ func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, hom
 	lostBackups := catalog.SelectBackups(backups, reach.formerBackupTimes)
 	isUnresolved := reuse.isLastHolderUnknown && (holder == formerHolder || holder != bothHolders && !c.IsDeferredCall)
 	if holder == formerHolder && !isUnresolved {
-		if isUnresolved, err = reuse.hasSeveralFormerHolders(c, lostBackups, tables.ambiguous != nil); err != nil {
+		isUnresolved, err = reuse.hasSeveralFormerHolders(c, lostBackups, tables.ambiguous != nil)
+		for i := 0; i < len(lostKeys) && !isUnresolved && err == nil; i++ {
+			isUnresolved, err = lostKeys[i].HasSeveralHolders(c, backups)
+		}
+		if err != nil {
 			return reach, err
 		}
 	}

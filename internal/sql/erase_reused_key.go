@@ -95,10 +95,10 @@ func mergeLists[T comparable](list, added []T) []T {
 }
 
 // resolveLostKeys adds to e the backups that have a lost subject with its ID in one of tables, and reports whether the
-// cluster may have reused that key. A key ceases to be lost once its former holder is erased.
-func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, home txn.Home) (isReused bool, err error) {
+// cluster may have reused that key. A key ceases to be lost once its former holder is erased. lostKeys has the state before that.
+func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, home txn.Home) (lostKeys []table.LostKey, isReused bool, err error) {
 	if !c.Catalog.HasKeyLosses() {
-		return false, nil
+		return nil, false, nil
 	}
 	searched := slices.Clone(tables.certain)
 	if e.holder == "" || e.holder == bothHolders {
@@ -112,7 +112,7 @@ func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, hom
 	for index, t := range searched {
 		keys, err := table.FindLostKeys(c, t, e.id.AppendKey(txn.NewKey(home, t.OriginalID)))
 		if err != nil {
-			return false, err
+			return nil, false, err
 		}
 		for _, key := range keys {
 			// A key that matches by the name alone may be that of an ambiguous table.
@@ -120,6 +120,7 @@ func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, hom
 			if isSpared && e.holder == formerHolder {
 				continue
 			}
+			lostKeys = append(lostKeys, key)
 			e.keyLosses, e.formerBackupTimes = append(e.keyLosses, key.Restore), append(e.formerBackupTimes, key.BackupTimes...)
 			if isReused = isReused || key.IsReused; index < erasedCount && !isSpared {
 				erasedKeys = append(erasedKeys, key)
@@ -139,9 +140,9 @@ func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, hom
 		var stored row.Row
 		if e.holder != bothHolders || !erasedKeys[i].IsReused {
 			// A restore of the former holder's backup needs the mark of reuse in this cluster's backups.
-			stored = table.LostKey{IsReused: erasedKeys[i].IsReused}.Encode()
+			stored = erasedKeys[i].MarkErased().Encode()
 		}
 		err = putSystemRow(c, erasedKeys[i].Key, stored)
 	}
-	return isReused, err
+	return lostKeys, isReused, err
 }

@@ -39,6 +39,8 @@ type ErasureReach struct {
 	formerBackupTimes []txn.Time
 	// keyLosses extends formerBackupTimes to the backups that the earlier cluster took after a restore had listed them.
 	keyLosses []catalog.RestorePoint
+	// comparedTimes holds the backups that keyLosses does not apply to, because a later restore has listed their holders.
+	comparedTimes []txn.Time
 	// releases adds the backups that precede one of them.
 	releases []table.KeyRelease
 	// restoredTimes is the result of catalog.Catalog.ListRestoredTimes.
@@ -162,7 +164,8 @@ func (e ErasureReach) findSubject(t catalog.TableSummary) (table.Partition, bool
 
 // hasLostHolder reports whether the erasure's key names a subject that a restore has lost, in a backup with the catalog c and a position at backupTime.
 func (e ErasureReach) hasLostHolder(c *catalog.Catalog, backupTime txn.Time) bool {
-	return slices.Contains(e.formerBackupTimes, backupTime) || slices.ContainsFunc(e.keyLosses, func(p catalog.RestorePoint) bool { return p.IsDiverged(c, backupTime) })
+	return slices.Contains(e.formerBackupTimes, backupTime) ||
+		!slices.Contains(e.comparedTimes, backupTime) && slices.ContainsFunc(e.keyLosses, func(p catalog.RestorePoint) bool { return p.IsDiverged(c, backupTime) })
 }
 
 // ListRoots returns the subject's own rows in a backup with the catalog c. c may lack their tables.
@@ -250,6 +253,7 @@ func (e ErasureReach) encode() string {
 	codec.PutList(&w, e.listedBackupIDs, func(id string, w *codec.Writer) { w.PutString(id) })
 	w.PutBool(e.isLastHolderUnknown)
 	codec.PutList(&w, e.sparedBackupIDs, func(id string, w *codec.Writer) { w.PutString(id) })
+	codec.PutList(&w, e.comparedTimes, encodeBackupTime)
 	return string(w)
 }
 
@@ -283,6 +287,7 @@ func (e Erasure) DecodeReach() (reach ErasureReach) {
 	})
 	reach.listedBackupIDs, reach.isLastHolderUnknown = codec.GetList(&r, (*codec.Reader).GetString), r.GetBool()
 	reach.sparedBackupIDs = codec.GetList(&r, (*codec.Reader).GetString)
+	reach.comparedTimes = codec.GetList(&r, decodeBackupTime)
 	return reach
 }
 

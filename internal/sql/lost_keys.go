@@ -7,6 +7,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/table"
@@ -53,6 +54,10 @@ func markLostKeys(c *eval.Context, arguments []value.Value) (value.Value, error)
 	}
 	return value.Null, err
 }
+
+// NewLostHolderRecording returns the call that makes writes, which are results of table.EncodeLostHolder in one home. Those
+// rows never change, so the call is idempotent. The empty ID requires that no restore is in progress.
+func NewLostHolderRecording(writes []workspace.Write) InternalCall { return NewRowRestore("", writes) }
 
 // NewUndecidedErasureMarking returns the call that leaves undecided on an adopted backup those of the pending erasures at keys whose
 // subject's key is reused there. It must follow the calls of NewLostKeyMarking for that backup, and precede its registration.

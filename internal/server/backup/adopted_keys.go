@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/table"
@@ -27,8 +28,7 @@ func (a *Agent) readRestoredKeys(ctx context.Context, j *job) (finder *lostKeyFi
 		if err != nil {
 			return err
 		}
-		finder = a.newLostKeyFinder(j.request, c)
-		finder.restoredTime = seal.Time
+		finder = a.newLostKeyFinder(j.request, c, seal.Time)
 		return visitRows(ctx, b, func(home txn.Home) bool { return home == a.region }, func(found *archive.Row) error {
 			j.rowCount.Add(1)
 			finder.observeRestoredRow(found.Key, found.Row)
@@ -55,10 +55,11 @@ func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 			submitCall(sql.NewLostKeyMarking(newer.tables[batch.tableID], newer.time, batch.origin, batches[batch]))
 			delete(batches, batch)
 		}
-		var deleted map[txn.RelationID]table.DeletedKeySet
+		var history lostHistory
+		var holders []workspace.Write
 		isDescendant := finder != nil && newer.catalog.IsDescendantOf(finder.restored, finder.restoredTime)
 		if finder != nil {
-			deleted = m.findLostDeletions(ctx, finder, newer)
+			history = m.readLostHistory(ctx, finder, newer)
 		}
 		// findSequenceBounds has logged any error.
 		readErr := a.useBackup(newer.request, func(b *archive.Backup) error {
@@ -70,13 +71,14 @@ func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 				}
 				switch {
 				case finder == nil:
-				case finder.isKeyReplaced(newer, deleted, found.Key):
+				case finder.isKeyReplaced(newer, history, found.Key):
 					batch.origin = table.KeyReplaced
 				case !finder.isRestored(table.BuildLostKey(t.TableIdentity, found.Key)):
 					batch.origin = table.KeyNotRestored
 				case isDescendant:
 					batch.origin = table.KeyRestored
 				}
+				holders = history.appendHolder(holders, newer, found.Key)
 				j.rowCount.Add(1)
 				if batches[batch] = append(batches[batch], slices.Clone(found.Key)); len(batches[batch]) == maxBatchRowCount {
 					submitBatch(batch)
@@ -86,6 +88,9 @@ func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 		})
 		for batch := range batches {
 			submitBatch(batch)
+		}
+		for batch := range slices.Chunk(holders, maxBatchRowCount) {
+			submitCall(sql.NewLostHolderRecording(batch))
 		}
 		// A backup that could not be read may have another holder of any key.
 		isCompared := isDescendant && readErr == nil && len(backups) == len(j.request.Newer)

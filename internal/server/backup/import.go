@@ -197,10 +197,16 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 	if err != nil {
 		return err
 	}
+	_, seal, err := loadCatalog(b)
+	if err != nil {
+		return err
+	}
 	m, ctx := a.newImporter(ctx, j)
-	restorer, counters, lostKeys := table.NewRestorer(c), map[string]row.Row{}, a.newLostKeyFinder(j.request, c)
+	restorer, counters, lostKeys := table.NewRestorer(c), map[string]row.Row{}, a.newLostKeyFinder(j.request, c, seal.Time)
 	err = visitRows(ctx, b, func(home txn.Home) bool { return !isGlobal(home) }, func(found *archive.Row) error {
-		if lostKeys.observeRestoredRow(found.Key, found.Row); sql.IsCounterRow(found.Key) {
+		if isLostKey := lostKeys.observeRestoredRow(found.Key, found.Row); isLostKey {
+			return nil
+		} else if sql.IsCounterRow(found.Key) {
 			counters[string(found.Key)] = slices.Clone(found.Row)
 			return nil
 		}

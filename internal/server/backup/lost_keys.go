@@ -54,17 +54,20 @@ func (a *Agent) listNewerBackups(request *Request) (backups []newerBackup) {
 type lostKeyFinder struct {
 	backups  []newerBackup
 	restored *catalog.Catalog
-	// restoredTime is the time of the restored backup. Only readRestoredKeys sets it.
+	// restoredTime is the time of the restored backup.
 	restoredTime txn.Time
 	// identities is keyed by the IDs of the restored catalog.
 	identities     map[txn.RelationID]catalog.TableIdentity
 	restoredHashes []uint64
-	// restoredReuses holds the lost keys that the restored backup has as reused.
-	restoredReuses map[string]bool
+	// restoredLostKeys holds the lost keys of earlier restores that the restored backup has.
+	restoredLostKeys map[string]table.LostKey
 }
 
-func (a *Agent) newLostKeyFinder(request *Request, restored *catalog.Catalog) *lostKeyFinder {
-	f := &lostKeyFinder{backups: a.listNewerBackups(request), restored: restored, identities: map[txn.RelationID]catalog.TableIdentity{}, restoredReuses: map[string]bool{}}
+func (a *Agent) newLostKeyFinder(request *Request, restored *catalog.Catalog, restoredTime txn.Time) *lostKeyFinder {
+	f := &lostKeyFinder{
+		backups: a.listNewerBackups(request), restored: restored, restoredTime: restoredTime,
+		identities: map[txn.RelationID]catalog.TableIdentity{}, restoredLostKeys: map[string]table.LostKey{},
+	}
 	for _, newer := range f.backups {
 		for _, summary := range newer.tables {
 			if t := restored.FindTableByIdentity(summary.TableIdentity); t != nil {
@@ -75,9 +78,11 @@ func (a *Agent) newLostKeyFinder(request *Request, restored *catalog.Catalog) *l
 	return f
 }
 
-func (f *lostKeyFinder) observeRestoredRow(key txn.Key, stored row.Row) {
-	if table.IsReusedKey(key, stored) {
-		f.restoredReuses[string(key)] = true
+// observeRestoredRow reports whether the row is a table.LostKey, which only importLostKeys may write.
+func (f *lostKeyFinder) observeRestoredRow(key txn.Key, stored row.Row) bool {
+	lost, isLostKey := table.DecodeLostKey(key, stored)
+	if isLostKey {
+		f.restoredLostKeys[string(key)] = lost
 	}
 	if f.backups != nil && table.IsKeyDeletion(key, stored) {
 		f.restoredHashes = append(f.restoredHashes, xxhash.Sum64(key))
@@ -85,6 +90,7 @@ func (f *lostKeyFinder) observeRestoredRow(key txn.Key, stored row.Row) {
 	if identity, exists := f.identities[key.GetRelation()]; exists {
 		f.restoredHashes = append(f.restoredHashes, xxhash.Sum64(table.BuildLostKey(identity, key)))
 	}
+	return isLostKey
 }
 
 func (f *lostKeyFinder) isRestored(lostKey txn.Key) bool {
@@ -97,9 +103,26 @@ func (f *lostKeyFinder) hasLostTruncation(newer newerBackup, identity catalog.Ta
 	return !slices.Equal(newer.catalog.ListEventTimes(catalog.TableTruncated, identity), f.restored.ListEventTimes(catalog.TableTruncated, identity))
 }
 
-// findLostDeletions returns the subjects whose deletion only newer records, by the IDs of their tables in newer.
-func (m *importer) findLostDeletions(ctx context.Context, f *lostKeyFinder, newer newerBackup) map[txn.RelationID]table.DeletedKeySet {
-	deleted := map[txn.RelationID]table.DeletedKeySet{}
+// lostHistory is what a newer backup records about the earlier holders of its keys.
+type lostHistory struct {
+	// deleted holds the subjects whose deletion the restored backup lacks, by the IDs of their tables in the newer one.
+	deleted map[txn.RelationID]table.DeletedKeySet
+	// reuses holds its lost keys that are marked as reused.
+	reuses map[string]table.LostKey
+}
+
+// appendHolder appends the result of table.EncodeLostHolder for rowKey, a subject of newer, if there is one.
+func (h lostHistory) appendHolder(writes []workspace.Write, newer newerBackup, rowKey txn.Key) []workspace.Write {
+	identity := newer.tables[rowKey.GetRelation()].TableIdentity
+	reuse := h.reuses[string(table.BuildLostKey(identity, rowKey))]
+	if holder, exists := table.EncodeLostHolder(identity, rowKey, newer.time, h.deleted[rowKey.GetRelation()], reuse); exists {
+		return append(writes, workspace.Write{Key: holder.Key, Row: holder.Row})
+	}
+	return writes
+}
+
+func (m *importer) readLostHistory(ctx context.Context, f *lostKeyFinder, newer newerBackup) lostHistory {
+	deleted, reuses := map[txn.RelationID]table.DeletedKeySet{}, map[string]table.LostKey{}
 	for id := range newer.tables {
 		deleted[id] = table.DeletedKeySet{}
 	}
@@ -110,51 +133,78 @@ func (m *importer) findLostDeletions(ctx context.Context, f *lostKeyFinder, newe
 				for id, t := range newer.tables {
 					deleted[id].AddRow(t.TableIdentity, found.Key, found.Row)
 				}
+			} else if lost, _ := table.DecodeLostKey(found.Key, found.Row); lost.IsReused {
+				reuses[string(found.Key)] = lost
 			}
 			return nil
 		})
 	})
-	return deleted
+	return lostHistory{deleted, reuses}
 }
 
 // isKeyReplaced reports whether the cluster of newer has inserted a restored key again, possibly for another person. rowKey is
-// that of a subject in newer, and deleted the result of findLostDeletions.
-func (f *lostKeyFinder) isKeyReplaced(newer newerBackup, deleted map[txn.RelationID]table.DeletedKeySet, rowKey txn.Key) bool {
+// that of a subject in newer.
+func (f *lostKeyFinder) isKeyReplaced(newer newerBackup, history lostHistory, rowKey txn.Key) bool {
 	identity := newer.tables[rowKey.GetRelation()].TableIdentity
-	return f.isRestored(table.BuildLostKey(identity, rowKey)) && (deleted[rowKey.GetRelation()].ContainsKey(rowKey) || f.hasLostTruncation(newer, identity))
+	return f.isRestored(table.BuildLostKey(identity, rowKey)) && (history.deleted[rowKey.GetRelation()].ContainsKey(rowKey) || f.hasLostTruncation(newer, identity))
 }
 
-// importLostKeys follows observeRestoredRow of every homed row.
+// hasLostRestoredHolder reports whether the cluster of newer had lost the restored subject of key, which it has marked with reuse.
+// The mark may instead concern a third backup, whose holder differs from the one that newer and the restored backup share.
+func (f *lostKeyFinder) hasLostRestoredHolder(newer newerBackup, key string, reuse table.LostKey) bool {
+	if !f.isRestored(txn.Key(key)) {
+		return false
+	} else if reuse.ListsBackup(f.restoredTime) {
+		return true
+	}
+	// The mark cannot list a backup whose keys that cluster has never read.
+	return !newer.catalog.TracksHoldersOf(f.restored, f.restoredTime) && !f.restoredLostKeys[key].IsReused
+}
+
+// importLostKeys follows observeRestoredRow of every homed row. It extends the restored lost keys, whose backups may remain.
 func (m *importer) importLostKeys(ctx context.Context, f *lostKeyFinder) error {
 	slices.Sort(f.restoredHashes)
-	backupTimes, isReused := map[string][]txn.Time{}, map[string]bool{}
+	lostKeys := maps.Clone(f.restoredLostKeys)
 	for _, newer := range f.backups {
-		deleted := m.findLostDeletions(ctx, f, newer)
+		addBackup := func(key string, isReused bool) {
+			lost := lostKeys[key]
+			if lost.IsReused = lost.IsReused || isReused; !slices.Contains(lost.BackupTimes, newer.time) {
+				lost.BackupTimes = append(lost.BackupTimes, newer.time)
+			}
+			lostKeys[key] = lost
+		}
+		history := m.readLostHistory(ctx, f, newer)
+		for key, reuse := range history.reuses {
+			if f.hasLostRestoredHolder(newer, key, reuse) {
+				addBackup(key, true)
+			}
+		}
+		var holders []workspace.Write
 		// findSequenceBounds has logged any error.
 		_ = m.useBackup(newer.request, func(b *archive.Backup) error {
 			return visitRows(ctx, b, func(home txn.Home) bool { return home == m.region }, func(found *archive.Row) error {
 				if summary, exists := newer.tables[found.Key.GetRelation()]; exists {
 					key := table.BuildLostKey(summary.TableIdentity, found.Key)
-					isReplaced := f.isKeyReplaced(newer, deleted, found.Key)
-					if isReplaced {
-						isReused[string(key)] = true
+					if isReplaced := f.isKeyReplaced(newer, history, found.Key); isReplaced || !f.isRestored(key) {
+						addBackup(string(key), isReplaced)
 					}
-					if (isReplaced || !f.isRestored(key)) && !slices.Contains(backupTimes[string(key)], newer.time) {
-						backupTimes[string(key)] = append(backupTimes[string(key)], newer.time)
-					}
-				} else if key := found.Key; table.IsReusedKey(key, found.Row) && f.isRestored(key) && !f.restoredReuses[string(key)] {
-					// The cluster of newer had lost the restored subject, and has given its key to another row.
-					backupTimes[string(key)], isReused[string(key)] = append(backupTimes[string(key)], newer.time), true
+					holders = history.appendHolder(holders, newer, found.Key)
 				}
 				return nil
 			})
 		})
+		for _, holder := range holders {
+			if err := m.prepareBatch(ctx, m.region); err != nil {
+				return err
+			}
+			m.Put(holder.Key, holder.Row)
+		}
 	}
-	for _, key := range slices.Sorted(maps.Keys(backupTimes)) {
-		if err := m.prepareBatch(ctx, m.region); err != nil {
+	for _, key := range slices.Sorted(maps.Keys(lostKeys)) {
+		if err := m.prepareBatch(ctx, txn.Key(key).GetHome()); err != nil {
 			return err
 		}
-		m.Put(txn.Key(key), table.LostKey{IsReused: isReused[key], BackupTimes: backupTimes[key]}.Encode())
+		m.Put(txn.Key(key), lostKeys[key].Encode())
 	}
 	return context.Cause(ctx)
 }
@@ -167,13 +217,20 @@ func (a *Agent) buildHistoryRows(request *Request, restored *catalog.Catalog, ba
 		writes = append(writes, workspace.Write{Key: key, Row: stored})
 	}
 	backupTimes := map[catalog.TableSummary][]txn.Time{}
+	var comparedTimes []txn.Time
 	for _, newer := range a.listNewerBackups(request) {
+		if newer.catalog.TracksHoldersOf(restored, backupTime) {
+			comparedTimes = append(comparedTimes, newer.time)
+		}
 		for _, summary := range newer.tables {
 			backupTimes[summary] = append(backupTimes[summary], newer.time)
 		}
 	}
 	for summary, times := range backupTimes {
 		addEvent(catalog.HistoryEvent{Kind: catalog.KeysLost, Time: request.Token.Time, Table: summary, BackupTimes: times})
+	}
+	if comparedTimes != nil && restored.HasKeyLosses() {
+		addEvent(catalog.HistoryEvent{Kind: catalog.HoldersCompared, Time: request.Token.Time, BackupTimes: comparedTimes})
 	}
 	if writes != nil || len(restored.ListTables()) > 0 {
 		addEvent(restored.NewRestoreEvent(catalog.RestorePoint{RestoredAt: request.Token.Time, BackupTime: backupTime}))

@@ -80,6 +80,8 @@ const (
 	IndexReleased EventKind = "index_released"
 	// KeysLost means that the backups at BackupTimes followed the restored one, and may have subjects in Table that it lacks.
 	KeysLost EventKind = "keys_lost"
+	// HoldersCompared means that a restore has listed every key whose holder in the backups at BackupTimes is not the restored one.
+	HoldersCompared EventKind = "holders_compared"
 	// BackupRestored means that the cluster was restored from the backup at BackupTimes[0], whose tables had FieldCounts.
 	BackupRestored EventKind = "restored"
 )

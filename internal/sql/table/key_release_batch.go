@@ -153,17 +153,18 @@ type DeletedKeySet map[uint64][]lastRelease
 
 // lastRelease is the last known record of a transaction about one key. batchKey is nil for the row of a single subject.
 type lastRelease struct {
-	time      txn.Time
+	release   *KeyRelease
 	batchKey  txn.Key
 	isDeleted bool
 }
 
 // AddRow takes a row that satisfies IsKeyDeletion, and ignores it unless it is about the table with identity.
 func (s DeletedKeySet) AddRow(identity catalog.TableIdentity, key txn.Key, stored row.Row) {
+	release := decodeKeyDeletion(identity, nil, stored)
 	addEntry := func(entry uint64, batchKey txn.Key) {
-		hash, time := entry&^insertionFlag, decodeKeyDeletion(identity, key, stored).Time
-		added := lastRelease{time, batchKey, entry == hash}
-		if index := slices.IndexFunc(s[hash], func(other lastRelease) bool { return other.time == time }); index < 0 {
+		hash := entry &^ insertionFlag
+		added := lastRelease{&release, batchKey, entry == hash}
+		if index := slices.IndexFunc(s[hash], func(other lastRelease) bool { return other.release.Time == release.Time }); index < 0 {
 			s[hash] = append(s[hash], added)
 		} else if bytes.Compare(batchKey, s[hash][index].batchKey) >= 0 {
 			s[hash][index] = added
@@ -177,6 +178,16 @@ func (s DeletedKeySet) AddRow(identity catalog.TableIdentity, key txn.Key, store
 			addEntry(binary.BigEndian.Uint64(encoded), key)
 		}
 	}
+}
+
+// findLastDeletion returns the deletion of the subject of rowKey that follows the most backups, without its RowKey, or zero.
+func (s DeletedKeySet) findLastDeletion(rowKey txn.Key) (deletion KeyRelease) {
+	for _, last := range s[HashReleasedKey(rowKey)] {
+		if last.isDeleted && last.release.MaxBackupStart > deletion.MaxBackupStart {
+			deletion = *last.release
+		}
+	}
+	return deletion
 }
 
 // ContainsKey reports whether a transaction has deleted the subject of rowKey, and has not inserted it again.

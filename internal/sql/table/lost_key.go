@@ -16,7 +16,7 @@ import (
 //
 //	(subject's ID, original ID of its table)   (1 if a row has reused the key, time of each backup that has it)
 //
-// An erasure of the former holder removes only the times.
+// An erasure of the former holder negates the times, which then select no backup. A later restore reads them with ListsBackup.
 const lostKeyRelation txn.RelationID = 37
 
 // LostKey is a row of lostKeyRelation.
@@ -62,9 +62,26 @@ func IsKeyReusedInBackup(ctx *eval.Context, home txn.Home, subject Partition, ba
 	return lost.IsReused && slices.Contains(lost.BackupTimes, backupTime), err
 }
 
-// IsReusedKey reports whether stored, the row at key, is a LostKey with IsReused.
-func IsReusedKey(key txn.Key, stored row.Row) bool {
-	return key.GetRelation() == lostKeyRelation && getField(stored, 0).Int != 0
+// DecodeLostKey returns false unless stored, the row at key, is a LostKey.
+func DecodeLostKey(key txn.Key, stored row.Row) (lost LostKey, isLostKey bool) {
+	if isLostKey = key.GetRelation() == lostKeyRelation && getField(stored, 0).Tag != row.TagNull; isLostKey {
+		lost.decodeRow(stored)
+	}
+	return lost, isLostKey
+}
+
+// MarkErased returns k after the erasure of its former holder.
+func (k LostKey) MarkErased() LostKey {
+	k.BackupTimes = slices.Clone(k.BackupTimes)
+	for i, time := range k.BackupTimes {
+		k.BackupTimes[i] = min(time, -time)
+	}
+	return k
+}
+
+// ListsBackup reports whether the backup at backupTime has a former holder of k, erased or not.
+func (k LostKey) ListsBackup(backupTime txn.Time) bool {
+	return slices.Contains(k.BackupTimes, backupTime) || slices.Contains(k.BackupTimes, -backupTime)
 }
 
 // FindLostKeys returns the lost keys that the subject of rowKey, a key of t, equals. It omits those that no backup has any more.
