@@ -66,6 +66,9 @@ func (o recoverOptions) recoverRegions(command *cobra.Command, regions []string)
 	})
 	if err == nil {
 		fmt.Fprintf(output, "The logs of %s have resumed. Repeat the erasures that were acknowledged after any time above.\n", strings.Join(regions, ", "))
+		if len(plan.Forks) > 0 {
+			fmt.Fprintln(output, "After a fork, some regions may never become ready. Check 'domicile status'.")
+		}
 	}
 	return err
 }

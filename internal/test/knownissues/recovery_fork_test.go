@@ -17,7 +17,7 @@ const transferToUS = "UPDATE accounts SET balance = balance + CASE WHEN home = '
 
 func newKeylessSettings() *devcluster.Settings {
 	settings := *twoRegions
-	settings.LogRetention, settings.Capture = time.Second, false // Capture turns the encryption off.
+	settings.LogRetention, settings.Capture = 4*time.Second, false // Capture turns the encryption off.
 	return &settings
 }
 
@@ -96,12 +96,12 @@ func recoverKeylessZonesPastRetention(c *cluster) string {
 		// A destruction needs all holders, so zone c must stay connected to the other region.
 		require.NoError(c.t, c.Cut(c.t.Context(), region+"-c", region+"-a"))
 		require.NoError(c.t, c.Cut(c.t.Context(), region+"-c", region+"-b"))
-		if !pollCondition(time.Minute, func() bool { return c.countKeyHolders(region+"-c") == 0 }) {
-			c.t.Logf("the key of %s-c was not destroyed", region)
-			return ""
-		}
 	}
-	time.Sleep(5 * time.Second) // The log of world drops the batches after the mirrors on eu-c and us-c.
+	if !pollCondition(time.Minute, func() bool { return c.countKeyHolders("eu-c") == 0 && c.countKeyHolders("us-c") == 0 }) {
+		c.t.Log("the key of eu-c or us-c was not destroyed")
+		return ""
+	}
+	time.Sleep(15 * time.Second) // The log of world drops the batches after the mirrors on eu-c and us-c.
 	c.applyToNodes(c.Kill, "eu", "us")
 	c.healLinks()
 	c.applyToNodes(c.Wipe, "eu-a", "eu-b", "us-a", "us-b")
