@@ -1,6 +1,6 @@
 # What the fixes since `bd2cc5f` cost
 
-[docs/performance.md](../docs/performance.md#the-reference-workload) has three alternating runs of `bd2cc5f` and `e194baf`.
+[docs/performance.md](../docs/performance.md#the-reference-workload) has the latest runs. The first three alternating ones were of `bd2cc5f` and `e194baf`.
 
 | Offered a second | Median of three | `bd2cc5f` | `e194baf` |
 |---|---|---|---|
@@ -19,7 +19,11 @@ against 254. It uses 2,161, 2,067 and 1,961 µs against 2,195, 2,049 and 1,941. 
 so the median is 5.5% higher, and outside the old range. Encryption was not timed alone. An earlier set of runs, on a starved host, missed the latency limits with both builds.
 
 `211227e` has a local p50 of 11.6 ms against 9.9 at 5,000 a second, and uses 2,252 µs against 2,112. At 15,000 it uses 1,169, 1,174 and 1,173 µs against 1,191, 1,136 and 1,136,
-and the invariants hold. The latencies at that rate were not recorded, so the manual keeps those of `e194baf`.
+and the invariants hold. The latencies at that rate were not recorded.
+
+At 15,000 a second, `bf0d085` uses 1,168 µs against 1,116, or 4.7% more. Its local p50 is 28.3 ms against 21.6, within the old build's range of 17 to 46.
+In a set of runs of `bcbe038`, the host withheld 89 to 384 CPU seconds from each, and both builds fell behind: the local p50 was 107, 62 and 68 ms against 73, 50 and 34,
+and the local read p99 was 10.0, 2.5 and 5.4 s against 10.1, 1.7 and 0.3. So the new build has less headroom on a full machine.
 
 These runs replaced the following ones, which were from a more heavily shared host:
 
