@@ -1,7 +1,5 @@
 package knownissues
 
-import "strings"
-
 func eraseInSwappedTable(c *cluster) string {
 	s := c.openSession("eu")
 	insertRiders(s)
@@ -115,13 +113,6 @@ func eraseHolderDeletedBeforeTakeOver(c *cluster) string {
 	return probeRestoredHolderErasure(c, successor, name)
 }
 
-func eraseHolderOfSeveralAdoptedBackups(c *cluster) string {
-	insertRiders(c.openSession("eu"))
-	successor := restoreSuccessor(c, c.createBackup())
-	c.createBackup()
-	return probeRestoredHolderErasure(c, successor, c.createBackup())
-}
-
 // probeRestoredHolderErasure backs up another holder of key 1 in c. successor then takes over and erases the restored holder, which backupName has.
 func probeRestoredHolderErasure(c, successor *cluster, backupName string) string {
 	s := c.openSession("eu")
@@ -137,22 +128,4 @@ func probeRestoredHolderErasure(c, successor *cluster, backupName string) string
 		return "an erased value remains in the backup"
 	}
 	return ""
-}
-
-func eraseKeyReplacedBeforeAdoptedBackup(c *cluster) string {
-	insertRiders(c.openSession("eu"))
-	restoredName := c.createBackup()
-	successor := restoreSuccessor(c, restoredName)
-	s := successor.openSession("eu")
-	s.runSQL("DELETE FROM riders WHERE home = 'eu' AND id = 1")
-	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'another person')")
-	adoptedName := c.createBackup()
-	c.applyToNodes(c.Kill, "eu")
-	successor.runCommand("backup", "take-over", "--dir", successor.GetDirectory())
-	successor.runCommand("backup", "delete", restoredName, "--dir", successor.GetDirectory())
-	successor.waitUntil("the restored backup is unregistered", func() bool {
-		output, err := successor.tryCommand("backup", "list", "--dir", successor.GetDirectory())
-		return err == nil && !strings.Contains(output, restoredName)
-	})
-	return probeBackupLoss(s, adoptedName, canary+"-01")
 }

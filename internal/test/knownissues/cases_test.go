@@ -8,8 +8,6 @@ var testCases = []testCase{
 	{"F015", reuseKeyBeforeTakeOverWithoutRestoredBackup, oneRegion, deterministic, `^the backup lost the value`},
 	{"F338", eraseReusedKeyBeforeSecondSuccessor, oneRegion, deterministic, `^the backup lost the value`},
 	{"F339", eraseHolderDeletedBeforeTakeOver, oneRegion, deterministic, `^an erased value remains in the backup$`},
-	{"F340", eraseHolderOfSeveralAdoptedBackups, oneRegion, deterministic, `^an erased value remains in the backup$`},
-	{"F352", eraseKeyReplacedBeforeAdoptedBackup, oneRegion, deterministic, `^the backup lost the value`},
 	{"F284", eraseFormerOwnerAfterRestore, oneRegion, deterministic, `^the backup lost the value`},
 	{"F285", eraseFormerOwnerAfterRedeclaration, oneRegion, deterministic, `^the backup lost the value`},
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
