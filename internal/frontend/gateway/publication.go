@@ -59,7 +59,8 @@ func (s *session) findEffectivePosition(ticket *txnstatus.Ticket, position txn.P
 	if err != nil {
 		return position, false
 	}
-	if stage := era.catalog.Stage; stage != nil {
+	// Staging is the last change of a catalog with a stage. One in an era after position belongs to a later transaction.
+	if stage := era.catalog.Stage; stage != nil && era.getCatalogPosition().Era <= position.Era {
 		return schemaSession{s}.FindStageEnd(stage.ID, era.number)
 	}
 	return txn.MaxPosition(position, era.getCatalogPosition()), true
