@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/exec/txnstatus"
@@ -58,17 +59,34 @@ func (s *session) awaitErasureRecord(span txn.Span, outcome shard.Outcome) error
 	return ticket.NewError("the transaction committed, but its erasure is not recorded in every backup yet")
 }
 
-// confirmCommit returns the status of a transaction that has committed at position. 'committed' acknowledges its
-// erasures, so it is 'pending' until the backups have them.
-func (s *session) confirmCommit(ticket *txnstatus.Ticket, position txn.Position) string {
+// confirmedErasureCapacity is the number of entries in Gateway.confirmedErasures.
+const confirmedErasureCapacity = 4096
+
+// confirmErasures reports whether the backups have the erasures of the transaction of ticket, which has committed at position.
+// It returns 55R01 if a home is silent, because that home may have confirmed them to another gateway.
+func (s *session) confirmErasures(ticket *txnstatus.Ticket, position txn.Position) (bool, error) {
+	if !ticket.MayErase {
+		return true, nil
+	}
+	g := s.gateway
 	ctx, cancel := context.WithTimeout(context.Background(), statusRoundCount*statusRoundTimeout)
 	defer cancel()
-	for home := range (ticket.Homes & s.gateway.Topology.GetRegions()).All() {
-		if ticket.MayErase && s.gateway.RecordErasures(ctx, sql.NewPendingErasureSpan(home), position) != nil {
-			return "pending"
+	for home := range (ticket.Homes & g.Topology.GetRegions()).All() {
+		key := codec.Writer{byte(home)}
+		position.Encode(&key)
+		if _, isConfirmed := g.confirmedErasures.GetBytes(key); isConfirmed {
+			continue
 		}
+		wasCurrent := g.IsHomeCurrent(home)
+		if g.RecordErasures(ctx, sql.NewPendingErasureSpan(home), position) != nil {
+			if !wasCurrent || !g.IsHomeCurrent(home) {
+				return false, g.newUnavailableError(home)
+			}
+			return false, nil
+		}
+		g.confirmedErasures.Put(string(key), struct{}{}, 1)
 	}
-	return "committed"
+	return true, nil
 }
 
 // confirmDuplicate returns failure, the result of a use of claim. 23505 acknowledges the transaction that holds

@@ -92,6 +92,8 @@ type Gateway struct {
 	verifiesWriteSets bool
 	// unusedReservations holds the reservations of idempotency keys that their sessions could not remove.
 	unusedReservations chan *unusedReservation
+	// confirmedErasures is keyed by the home and the position for which confirmErasures has succeeded.
+	confirmedErasures *cache.Cache[struct{}]
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}
@@ -109,6 +111,7 @@ func New(config Config) *Gateway {
 		RunAfter: func(delay time.Duration, run func()) { g.AfterFunc(delay, run) }}
 	g.unusedReservations = make(chan *unusedReservation, maxUnusedReservationCount)
 	g.movementHints = cache.New[*movementHint](movementHintCapacity)
+	g.confirmedErasures = cache.New[struct{}](confirmedErasureCapacity)
 	g.limiter, g.attemptCounters = admission.NewLimiter(), resolveAttemptCounters(config.Attempts)
 	g.verifiesWriteSets = os.Getenv(workspace.VerifyWriteSetsVariable) == "1"
 	g.nextReferenceSerial.Store(g.Uint64())

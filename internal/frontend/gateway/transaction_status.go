@@ -64,8 +64,11 @@ func (s *session) acknowledgeCommit(ticket *txnstatus.Ticket, position txn.Posit
 	waiter.startCall()
 	position, isEffective := waiter.findEffectivePosition(ticket, position)
 	// isClassificationPending needs the era of position, which this node has only after awaitOwnFrontier.
-	if !isEffective || waiter.awaitOwnFrontier(position) != nil || s.gateway.isClassificationPending(ticket, position) || s.confirmCommit(ticket, position) != "committed" {
+	if !isEffective || waiter.awaitOwnFrontier(position) != nil || s.gateway.isClassificationPending(ticket, position) {
 		return "pending", nil
+	}
+	if isConfirmed, err := s.confirmErasures(ticket, position); !isConfirmed {
+		return "pending", err
 	}
 	if s.observe(position); ticket.IsSideEffect {
 		return "aborted", nil
