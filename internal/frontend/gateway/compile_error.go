@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 )
@@ -12,6 +14,7 @@ import (
 // runUntilCompileError runs the calls before the one at index, which failed to compile with failure. writes says whether
 // any of them may write.
 func (s *session) runUntilCompileError(calls []Call, index int, writes bool, failure error) (results []*sql.Result, err error) {
+	failureEra := s.token.Era
 	if index == 0 {
 		return nil, failure
 	} else if writes {
@@ -25,8 +28,28 @@ func (s *session) runUntilCompileError(calls []Call, index int, writes bool, fai
 			return s.executeCalls(calls)
 		}
 	}
-	return results, cmp.Or(err, failure)
+	if err != nil {
+		return results, err
+	}
+	return results, s.confirmFailure(failure, failureEra)
 }
+
+// confirmFailure follows the run of the calls that precede failure, at which the token was in failureEra. It returns
+// failure, or errChangedCatalog if their results may come from a newer catalog, in which the failed call may succeed.
+func (s *session) confirmFailure(failure error, failureEra txn.Era) error {
+	if s.token.Era == failureEra {
+		return failure
+	}
+	era, err := s.loadEra(s.token.Era)
+	if err != nil || era.getCatalogPosition().Era <= failureEra {
+		return failure
+	}
+	s.minimumEra = max(s.minimumEra, era.number)
+	return errChangedCatalog
+}
+
+// errChangedCatalog reports that DDL has outdated the error of a call. The whole transaction must start again.
+var errChangedCatalog = errors.New("the catalog has changed since a call failed")
 
 // MayTakeAdvisoryLock reports whether any of calls that has been compiled may take an advisory lock.
 func MayTakeAdvisoryLock(calls []Call) bool {
@@ -38,11 +61,29 @@ func MayTakeAdvisoryLock(calls []Call) bool {
 // runBeforeError returns the results of calls, which precede a call that failed to compile with
 // failure, and then rolls them back, as PostgreSQL does. An error of theirs replaces failure.
 func (s *session) runBeforeError(calls []Call, failure error) ([]*sql.Result, error) {
+	for {
+		results, err := s.runAndRollBack(calls)
+		if !isSnapshotConflict(err) {
+			return results, cmp.Or(err, failure)
+		}
+		// The client has seen no result, so the calls run again on a newer snapshot.
+		if err := cmp.Or(s.sleep(pollInterval), s.checkDeadline()); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *session) runAndRollBack(calls []Call) ([]*sql.Result, error) {
 	s.rewindFunctions(0)
 	s.Begin()
 	defer s.Rollback()
-	results, err := s.executeInteractive(calls)
-	return results, cmp.Or(err, failure)
+	return s.executeInteractive(calls)
+}
+
+// isSnapshotConflict reports whether err is a 40001 that the same calls may avoid on a newer snapshot.
+func isSnapshotConflict(err error) bool {
+	failure, isSQL := errors.AsType[*sqlerr.Error](err)
+	return isSQL && failure.Code == sqlerr.SerializationFailure && !failure.IsRaised && !errors.Is(err, ErrChangedColumns)
 }
 
 // addEarlierResults is for a failure of t that came without results. If the dry run stopped at a
@@ -59,7 +100,12 @@ func (s *session) addEarlierResults(t *transaction, calls []Call, failure error)
 	if index <= 0 || !slices.Contains(statementErrorClasses, string(sqlerr.Convert(failure).Code[:2])) {
 		return nil, failure
 	}
-	return s.runBeforeError(calls[:index], failure)
+	failureEra := s.token.Era
+	results, err := s.runBeforeError(calls[:index], nil)
+	if err != nil {
+		return results, err
+	}
+	return results, s.confirmFailure(failure, failureEra)
 }
 
 // statementErrorClasses are the SQLSTATE classes of errors in a statement's names, literals or dependencies.

@@ -258,7 +258,7 @@ func (s *session) executeCalls(calls []Call) ([]*sql.Result, error) {
 		return s.executeInteractive(calls)
 	}
 	for {
-		if results, err := s.executeWhole(calls); !errors.Is(err, errMayWrite) {
+		if results, err := s.executeWhole(calls); !errors.Is(err, errMayWrite) && !errors.Is(err, errChangedCatalog) {
 			return results, err
 		}
 		if err := s.checkDeadline(); err != nil {
@@ -267,7 +267,7 @@ func (s *session) executeCalls(calls []Call) ([]*sql.Result, error) {
 	}
 }
 
-// executeWhole runs calls as one transaction, or returns errMayWrite.
+// executeWhole runs calls as one transaction, or returns errMayWrite or errChangedCatalog.
 func (s *session) executeWhole(calls []Call) ([]*sql.Result, error) {
 	s.rewindFunctions(0)
 	writes, isGlobal := false, false

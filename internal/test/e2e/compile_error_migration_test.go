@@ -1,0 +1,49 @@
+package e2e
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+func TestCompileErrorDuringAMigration(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, RTT: devcluster.RTTNone}})
+	migrator := connect(t, cluster, "eu-a")
+	for _, table := range []string{"riders", "trips", "drivers"} {
+		migrator.query("CREATE TABLE " + table + " (home region, id int, total int, PRIMARY KEY (home, id))")
+		migrator.query("INSERT INTO " + table + " VALUES ('eu', 1, 0)")
+	}
+	var isDone atomic.Bool
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	defer isDone.Store(true)
+	const assignment = " SET total = 1 WHERE home = 'eu' AND id = 1;"
+	for _, prefix := range []string{"", "UPDATE riders" + assignment, "UPDATE trips" + assignment + "UPDATE riders" + assignment} {
+		sender, text := connect(t, cluster, "eu-a"), prefix+"SELECT * FROM drivers; SELECT tier FROM drivers"
+		senders.Go(func() {
+			for !isDone.Load() && !t.Failed() {
+				results, hasColumn := sender.PgConn().Exec(t.Context(), text), false
+				for results.NextResult() {
+					result := results.ResultReader()
+					hasColumn = hasColumn || slices.ContainsFunc(result.FieldDescriptions(), func(field pgconn.FieldDescription) bool { return field.Name == "tier" })
+					_, _ = result.Close() // results.Close returns the error
+				}
+				code := getCode(results.Close())
+				assert.NotEqual(t, "40001", code, text)
+				assert.False(t, hasColumn && code == "42703", "42703 follows a result with that column: %s", text)
+			}
+		})
+	}
+	for range 15 {
+		migrator.query("ALTER TABLE drivers ADD tier text; UPDATE riders SET total = 0")
+		migrator.query("ALTER TABLE drivers DROP tier")
+	}
+}
