@@ -80,7 +80,7 @@ func TestParameterTypes(t *testing.T) {
 	p, err := d.prepareText("SELECT name, 7 FROM riders WHERE id = $1 AND account_id = $2 AND phone = $3", int4OID, 0, 0, boolOID)
 	require.NoError(t, err)
 	require.Equal(t, []value.Type{{Kind: value.Int4}, {Kind: value.Int8}, {Kind: value.Text, IsPersonal: true}, {Kind: value.Bool}}, p.ParameterTypes)
-	require.Equal(t, Column{Name: "name", Type: value.NewType(value.Text), TableOID: 17412, Number: 3}, p.Columns[0])
+	require.Equal(t, Column{Name: "name", Type: value.NewType(value.Text), TableOID: d.loadCatalog().FindTable("", "riders").OID, Number: 3}, p.Columns[0])
 
 	_, err = d.gateway.NewTransaction(Environment{}).Bind(p, nil)
 	require.True(t, sqlerr.HasCode(err, sqlerr.UndefinedParameter), err)

@@ -53,7 +53,9 @@ type Table struct {
 	DroppedAttributeNumbers []int `json:",omitempty"`
 	// OriginalID is the ID that the table had before TRUNCATE or a rewrite first replaced it, or 0.
 	OriginalID txn.RelationID `json:",omitempty"`
-	// KeylessID is the ID that the table had before ADD PRIMARY KEY, or 0 without one since the last TRUNCATE. It keeps the OID.
+	// OID is the result of Catalog.ComputeTableOID, or 0 if program version 1 or 2 created or last truncated the table.
+	OID uint32 `json:",omitempty"`
+	// KeylessID is the ID that the table had before ADD PRIMARY KEY, or 0 without one since the last TRUNCATE. It stands in for an OID of 0.
 	KeylessID txn.RelationID `json:",omitempty"`
 	// CreatedAt tells the table from one with the same ID in a backup, since a restore returns to earlier IDs. It is 0
 	// if program version 1 created the table.

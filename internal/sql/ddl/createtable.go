@@ -91,8 +91,16 @@ func (e *execution) createTable(statement *pg_query.CreateStmt) error {
 			return err
 		}
 	}
+	e.assignOID(b.table)
 	e.change.PutTable(b.table.Publish())
 	return nil
+}
+
+// assignOID gives t, which the caller owns, a new OID.
+func (e *execution) assignOID(t *catalog.Table) {
+	if t.OID = 0; !e.ctx.IsBeforeVersion3 {
+		t.OID = e.Catalog.ComputeTableOID(t)
+	}
 }
 
 func (b *tableBuilder) addElement(element *pg_query.Node) error {

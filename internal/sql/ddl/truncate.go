@@ -23,6 +23,7 @@ func (e *execution) truncateTables(statement *pg_query.TruncateStmt) error {
 	for _, listed := range tables {
 		t := e.Catalog.GetTable(listed.ID).Publish()
 		t.DroppedPersonalCount, t.KeylessID = 0, 0
+		e.assignOID(t)
 		for ordinal := range t.Columns {
 			t.Columns[ordinal].MissingField = nil
 			if sequence := e.Catalog.FindOwnedSequence(t, ordinal); sequence != nil && statement.RestartSeqs {

@@ -31,7 +31,7 @@ const (
 	plpgsqlLanguageOID  = 13000
 	firstSystemViewOID  = 12000
 	databaseOID         = 16383
-	// firstRelationOID plus a relation ID is the OID of a table, an index or a sequence.
+	// firstRelationOID plus a relation ID is the OID of an index, a sequence, or a table without a catalog.Table.OID.
 	firstRelationOID = 16384
 	// Objects without a relation ID get an OID from firstHashedOID up to twice that, which fits an integer.
 	firstHashedOID = 1 << 30
@@ -148,7 +148,7 @@ func newSnapshot(c *catalog.Catalog, version builtin.ProgramVersion) *snapshot {
 
 // GetTableOID returns the OID of table, which only TRUNCATE changes.
 func GetTableOID(table *catalog.Table) uint32 {
-	return GetRelationOID(cmp.Or(table.KeylessID, table.ID))
+	return cmp.Or(table.OID, GetRelationOID(cmp.Or(table.KeylessID, table.ID)))
 }
 
 // GetRelationOID returns the OID of an index or a sequence.
