@@ -1,6 +1,8 @@
 package knownissues
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -17,7 +19,9 @@ const transferToUS = "UPDATE accounts SET balance = balance + CASE WHEN home = '
 
 func newKeylessSettings() *devcluster.Settings {
 	settings := *twoRegions
-	settings.LogRetention, settings.Capture = 4*time.Second, false // Capture turns the encryption off.
+	settings.LogRetention, settings.Capture = 2*time.Second, false // Capture turns the encryption off.
+	// An isolated node stops following the log of world after half of the deadline.
+	settings.PurgeDeadline = 20 * time.Second
 	return &settings
 }
 
@@ -25,6 +29,12 @@ func newKeylessSettings() *devcluster.Settings {
 func newForkSettings() *devcluster.Settings {
 	settings := *threeRegions
 	settings.PurgeDeadline = 0
+	return &settings
+}
+
+func newLongRetentionSettings() *devcluster.Settings {
+	settings := *twoRegions
+	settings.PurgeDeadline, settings.LogRetention = 0, time.Hour
 	return &settings
 }
 
@@ -67,7 +77,7 @@ func (c *cluster) tryResumeLogs(regions string, flags ...string) (output string,
 		if strings.Contains(output, "Before a recovery") || strings.Contains(output, "pass --accept-fork") {
 			refusalCount++
 		}
-		return strings.Contains(output, "have resumed") || refusalCount == 3
+		return strings.Contains(output, "have resumed. Repeat") || strings.Contains(output, "have resumed, but") || refusalCount == 3
 	})
 	return output, err
 }
@@ -89,7 +99,11 @@ func (c *cluster) countKeyHolders(selector string) (holderCount int) {
 
 func recoverKeylessZonesPastRetention(c *cluster) string {
 	c.createTransferAccounts()
-	insertRiders(c.openSession("eu-a"))
+	for _, region := range []string{"eu", "us"} {
+		s := c.openSession(region + "-a")
+		s.runSQL("CREATE TABLE IF NOT EXISTS people (home region, id int, name personal.text, PRIMARY KEY (home, id))")
+		s.runSQL("INSERT INTO people VALUES ('" + region + "', 1, 'Ada')")
+	}
 	c.waitUntil("the keys have all holders", func() bool { return c.countKeyHolders("eu-c") == 5 && c.countKeyHolders("us-c") == 5 })
 	c.waitForCheckpoints("eu-c", "us-c")
 	for _, region := range []string{"eu", "us"} {
@@ -101,7 +115,6 @@ func recoverKeylessZonesPastRetention(c *cluster) string {
 		c.t.Log("the key of eu-c or us-c was not destroyed")
 		return ""
 	}
-	time.Sleep(15 * time.Second) // The log of world drops the batches after the mirrors on eu-c and us-c.
 	c.applyToNodes(c.Kill, "eu", "us")
 	c.healLinks()
 	c.applyToNodes(c.Wipe, "eu-a", "eu-b", "us-a", "us-b")
@@ -150,6 +163,35 @@ func recoverWriteThatDependsOnLostTransfer(c *cluster) string {
 	}
 	if pollCondition(30*time.Second, func() bool { return c.tryReadValue("us-c", "SELECT sum(balance) FROM accounts") == "250" }) {
 		return "half of the transfer remains"
+	}
+	return ""
+}
+
+func startOldDiskWithLostEras(c *cluster) string {
+	c.createTransferAccounts()
+	c.applyToNodes(c.Kill, "eu-c", "us-c")
+	s := c.openSession("eu-a")
+	for i := range 12 {
+		s.runSQL(fmt.Sprintf("CREATE TABLE lost_%d (id int PRIMARY KEY)", i))
+	}
+	c.waitForCheckpoints("eu-a")
+	c.applyToNodes(c.Kill, "eu-a", "eu-b", "us-a", "us-b")
+	directory, oldDirectory := c.GetNode("eu-a").DataDirectory, c.t.TempDir()
+	require.NoError(c.t, os.CopyFS(oldDirectory, os.DirFS(directory)))
+	c.applyToNodes(c.Wipe, "eu-a", "eu-b", "us-a", "us-b")
+	c.applyToNodes(c.Start, "eu", "us")
+	canWrite := func() bool {
+		return c.tryReadValue("eu-c", "SET statement_timeout = '5s'; UPDATE accounts SET note = 'probe' WHERE home = 'eu' AND id = 1 RETURNING id") == "1"
+	}
+	if _, err := c.tryResumeLogs("eu,us"); err != nil || !pollCondition(time.Minute, func() bool { return c.isNodeReady("eu-b-1") && canWrite() }) {
+		return ""
+	}
+	c.applyToNodes(c.Wipe, "eu-a")
+	require.NoError(c.t, os.CopyFS(directory, os.DirFS(oldDirectory)))
+	_, _ = c.Start("eu-a") // It may have exited already.
+	time.Sleep(10 * time.Second)
+	if !pollCondition(20*time.Second, canWrite) {
+		return "eu commits nothing after a start on an old disk"
 	}
 	return ""
 }
