@@ -42,7 +42,6 @@ var testCases = []testCase{
 	{"F209", takeOverWithoutRestoredBackup, oneRegion, deterministic, `^the successor serves an erased value$`},
 	{"F365", takeOverAfterDeferredDerivation, oneRegion, deterministic, `^the successor serves a value derived from an erased one$`},
 	{"F055", eraseAfterLateLinkAndMove, oneRegion, deterministic, `^an erased value remains in the backup$`},
-	{"F378", storeRandomDefaultFromErrorMessage, nil, deterministic, `^a shared random value became personal$`},
 	{"F359", storeRandomDefaultFromErrorMessage, nil, deterministic, `^a shared random value became personal$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
