@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -87,6 +88,8 @@ func formatTransfer(worker int) string {
 func (r release) writeArchive(t *testing.T) {
 	settings := upgradeSettings
 	settings.CheckpointInterval = logTailDuration
+	// A claim stores its expiry, which must follow every run that opens the archive.
+	settings.IdempotencyKeyLifetimeS = math.MaxInt32
 	cluster := devtest.Start(t, devtest.Options{Settings: settings, Executable: *releasedExecutable})
 	eu := connect(t, cluster, "eu-a")
 	for _, statement := range []string{
