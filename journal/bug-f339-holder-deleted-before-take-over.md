@@ -14,3 +14,11 @@
 - **Fixed for `DELETE` and `TRUNCATE`:** since the fix of F352 their records apply to every adopted backup, so the take-over adds no backup of the restored holder to a lost key. Test: `TestAdoptedBackupKeepsTheHolderThatTheSuccessorDeleted`. Cost: the take-over reads the history of each restored key that the successor lacks.
 - **Still open after a drop:** a table that is later renamed to the dropped one's name counts as its copy. Only the lost key then makes the erasure of a reused key ask, so omitting it would destroy other values.
 - **Test:** the expected failure `eraseHolderDeletedBeforeTakeOver`, which drops the table.
+
+## A reused key that is truncated or dropped before the take-over (open)
+
+- **Found by** the comparison of [F352](bug-f352-deletion-before-adopted-backup.md), repeated after the fix of [F364](bug-f364-several-lost-holders.md).
+- **Symptom:** after the restore, both clusters give one new key to different subjects, and the earlier one takes `tuesday`. The successor truncates or drops the table, and takes over. `domicile.erase` of its subject then destroys the other's values in `tuesday`. It gets 55000 after a `DELETE`, or if the `TRUNCATE` follows the take-over.
+- **Cause:** a `TRUNCATE` or drop does not record its keys, so the take-over finds no holder in the successor and does not mark the lost key as reused.
+- **Fix:** none was attempted, for lack of time.
+- **Test:** the expected failure `eraseReusedKeyTruncatedBeforeTakeOver`.

@@ -7,4 +7,4 @@
 - **Failed attempt:** that order alone made 4 of 2,408 histories worse, because it accepted a `'former'` that the start times had refused. Those refusals stay.
 - **Test:** `TestDeletionAppliesToALaterBackupOfTheEarlierCluster`. Real clusters ran 7,224 random histories of a key, each with two rounds of erasures, with and without the fixes of F352, F339 and F340. The values wrongly kept or removed fell from 3,845 to 1,600, summed over both rounds, and none was new.
 - **Cost:** a key that is deleted before a drop or `TRUNCATE` needs an answer while an adopted backup exists, as it does while the restored one exists.
-- **Wrong with and without the fix:** `'former'` erases all holders that the earlier cluster's later backups have under one lost key. A drill of an older backup that gives a restored key to another subject passes for the restored holder once its backup is adopted. The other remaining histories were not classified.
+- **Wrong with and without the fix:** [F388](bug-f388-several-adopted-holders.md) and [F389](bug-f389-key-reused-in-older-drill.md). The other remaining histories were not classified.

@@ -1,4 +1,4 @@
-# A backup that ran during a restore was never read for its keys
+# F361: a backup that ran during a restore was never read for its keys (partly open)
 
 - **Found by** the `inheritance` tester, without any fault.
 - **Symptom:** the earlier cluster was writing a backup during a restore, and completed it before the take-over. The successor's sequence drew keys that this backup has for other riders. Erasing the new riders destroyed those riders' names in it.
@@ -6,4 +6,5 @@
 - **Fix:** a restore leaves a newer, incomplete backup to the take-over, which adopts it like one that started after the restore. `restore --take-over` still registers it at once, so that every erasure reaches it, and reads it in its last step.
 - **Test:** `TestTakeOverReadsABackupThatWasRunningDuringTheRestore`.
 - **Cost:** none. The take-over reads the backup instead of the restore.
-- **Limits:** a backup that completes after the take-over is not read. The manual requires that the earlier cluster has stopped by then. Nor is a backup read again whose files gave an I/O error during the restore, which the nodes log.
+- **Limits:** a backup that completes after the take-over is not read. The manual requires that the earlier cluster has stopped by then.
+- **Still open:** a restore or take-over also registers a newer backup whose row files it cannot read, and exits 0. Only the nodes log the error, and no later take-over reads that backup. If the files return and the successor reuses one of its keys, `domicile.erase` destroys the other subject's values instead of getting 55000. No fix was attempted, for lack of time. Test: the expected failure `reuseKeyOfUnreadableBackup`.

@@ -1,0 +1,7 @@
+# F389: a drill's subject counts as the restored holder of its key (open)
+
+- **Found by** the comparison that tested the fix of [F352](bug-f352-deletion-before-adopted-backup.md). It occurs with and without that fix.
+- **Symptom:** `monday` has a key that `sunday` lacks, and the successor restores `monday`. A drill restores `sunday`, gives that key to another subject and takes a backup, which the take-over adopts. `domicile.erase` of the restored subject then destroys the other's values in that backup, without 55000.
+- **Cause:** the take-over recognizes another holder of a restored key by the adopted backup's record of its replacement. The drill never had the restored holder, so it has no such record.
+- **Fix:** none was attempted, for lack of time.
+- **Test:** the expected failure `eraseKeyReusedInOlderDrill`.
