@@ -3,6 +3,10 @@
 - **Found** by the `disasters` tester. bd2cc5f has it too.
 - **Symptom:** eu and us each lost two zones. The log of eu ended before a transfer to us, and that of us after a later update of the credited row. The command exited 0, and the balances added up to 250 instead of 200.
 - **Cause:** The update's write set has the whole row. The replay aborts the transfer, and then installs that row. The plan compares a log with mirrors and executors, but not with what other logs have read.
-- **Open:** No fix was attempted, for lack of time. The logs would have to be cut at a common position, which gives up further commits and has no mechanism yet.
-  A refusal cannot be precise with today's reports, since the ends of any two logs differ. The plan now states the risk.
-- **Test:** the expected failure `recoverWriteThatDependsOnLostTransfer`.
+- **Fix:** Once the mirrors have returned their batches, and before any padding, the command reads the footprints in the surviving logs, from 10 s before the earliest end.
+  A cross-border record is lost if one of its logs ends below its position without it. Its writes count as changed, and so do those of each replayed record that touches a changed row.
+  A write set to a changed row is stated as a fork, and needs `--accept-fork`. No consistent state has all surviving commits then.
+  Monitoring has the HTTP token, so the nodes send keyed hashes instead of keys.
+- **Limits:** Read sets are not logged, so a write set that only read a changed row is not detected. The plan states that risk. Values are not compared, so a harmless write set to such a row needs the flag too.
+- **Test:** `TestRecoverNeedsAcceptForkToKeepHalfOfALostTransfer`, its control `TestRecoverAbortsALostTransferWithoutDependentCommits`, and `TestFindDependentHomes`.
+- **Cost:** The HTTP path `/recovery/footprints`. Each plan that continues a log reads those suffixes, and the command holds their footprints in memory. No stored format changes.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -30,7 +31,8 @@ func newRecoverCommand() *cobra.Command {
 	}
 	command.Flags().String("config", "", "the cluster `FILE` (required)")
 	command.Flags().BoolVar(&options.acceptsDataLoss, "accept-data-loss", false, "continue, and lose the commits that no running node has")
-	command.Flags().BoolVar(&options.acceptsFork, "accept-fork", false, "continue even if another region has mirrored lost commits that it cannot return, or does not answer")
+	command.Flags().BoolVar(&options.acceptsFork, "accept-fork", false,
+		"continue even if a part of a lost transaction remains, or another region has mirrored lost commits that it cannot return, or does not answer")
 	return command
 }
 
@@ -57,16 +59,18 @@ func (o recoverOptions) recoverRegions(command *cobra.Command, regions []string)
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	client.OnProgress = newProgressPrinter(command)
+	statedForks := plan.Forks
 	err = client.ApplyRecovery(command.Context(), plan, func(next *membership.RecoveryPlan) error {
 		err := o.checkPlan(next)
-		if err != nil {
+		if err != nil || slices.ContainsFunc(next.Forks, func(fork string) bool { return !slices.Contains(statedForks, fork) }) {
 			printRecoveryPlan(output, next)
+			statedForks = slices.Concat(statedForks, next.Forks)
 		}
 		return err
 	})
 	if err == nil {
 		fmt.Fprintf(output, "The logs of %s have resumed. Repeat the erasures that were acknowledged after any time above.\n", strings.Join(regions, ", "))
-		if len(plan.Forks) > 0 {
+		if len(statedForks) > 0 {
 			fmt.Fprintln(output, "After a fork, some regions may never become ready. Check 'domicile status'.")
 		}
 	}

@@ -48,6 +48,17 @@ func (r *Runner) PadLog(stream txn.Stream, lastSequence uint64, minSeal txn.Seal
 	return replica.log.Pad(lastSequence, minSeal)
 }
 
+// ReadRecords is batchlog.Log.ReadRecords for the log that sequences stream.
+func (r *Runner) ReadRecords(stream txn.Stream, since txn.Time, firstIndex uint64) (records []txn.Record, nextIndex uint64, _ error) {
+	r.serverMutex.Lock()
+	defer r.serverMutex.Unlock()
+	replica, err := r.server.findSequencer(stream)
+	if err != nil {
+		return nil, 0, err
+	}
+	return replica.log.ReadRecords(stream, since, firstIndex)
+}
+
 // mayPad is false for the global log, in which an empty batch opens an era too.
 func (r *replica) mayPad() bool {
 	return r.sequencer != nil && r.stream != txn.GlobalStream && r.log.GetGroupStatus().Leader == 0

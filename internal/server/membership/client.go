@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	maxResponseBytes   = 16 << 20
+	maxResponseBytes   = 512 << 20 // A FootprintPage holds at least one whole record.
 	statusTimeout      = 2 * exchangeTimeout
 	clientPollInterval = 250 * time.Millisecond
 )

@@ -16,6 +16,7 @@ const RecoveryPath = "/recovery"
 // The steps that precede an AcceptedLoss.
 const (
 	adoptionPath   = RecoveryPath + "/cluster-id"
+	footprintsPath = RecoveryPath + "/footprints"
 	repairPath     = RecoveryPath + "/repair"
 	valueLossPath  = RecoveryPath + "/value-loss"
 	mirrorLossPath = RecoveryPath + "/mirror-loss"
@@ -45,6 +46,7 @@ type ReplicaReport struct {
 	Region      string     `json:"region"`
 	// Home and Partition name the stream. A regional replica in another region than Home is a mirror.
 	Home          string   `json:"home"`
+	HomeID        txn.Home `json:"home_id"`
 	Partition     int      `json:"partition"`
 	IsCrossRegion bool     `json:"cross_region"`
 	Voters        []string `json:"voters"`
@@ -140,6 +142,7 @@ type RecoveryHost interface {
 	BuildRecoveryReport() (RecoveryReport, error)
 	// AdoptClusterID gives an empty disk the cluster ID of the remaining nodes.
 	AdoptClusterID() error
+	ReadFootprints(FootprintRequest) (FootprintPage, error)
 	StartRepair(LogRepair) error
 	StartRebuild(Rebuild) error
 	AcceptValueLoss(virtualNode txn.NodeID) error
@@ -159,6 +162,13 @@ func RegisterRecoveryHandlers(mux *http.ServeMux, host RecoveryHost) {
 	}
 	mux.HandleFunc("GET "+RecoveryPath, serveReport)
 	mux.HandleFunc("POST "+adoptionPath, newPostHandler(func(context.Context, struct{}) error { return host.AdoptClusterID() }, serveReport))
+	mux.HandleFunc("POST "+footprintsPath, func(w http.ResponseWriter, r *http.Request) {
+		var page FootprintPage
+		newPostHandler(func(_ context.Context, request FootprintRequest) (err error) {
+			page, err = host.ReadFootprints(request)
+			return err
+		}, func(w http.ResponseWriter, _ *http.Request) { serveJSON(w, page) })(w, r)
+	})
 	mux.HandleFunc("POST "+repairPath, newPostHandler(func(_ context.Context, repair LogRepair) error { return host.StartRepair(repair) }, serveReport))
 	mux.HandleFunc("POST "+valueLossPath, newPostHandler(func(_ context.Context, id txn.NodeID) error { return host.AcceptValueLoss(id) }, serveReport))
 	mux.HandleFunc("POST "+rebuildPath, newPostHandler(func(_ context.Context, rebuild Rebuild) error { return host.StartRebuild(rebuild) }, serveReport))

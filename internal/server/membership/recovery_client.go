@@ -70,7 +70,7 @@ func (c *Client) waitForPlan(ctx context.Context, regions, requiredNodes []strin
 		}
 		awaited := listAwaitedNodes(regions, requiredNodes, reports)
 		if len(awaited) == 0 {
-			return buildRecoveryPlan(c.cluster, regions, reports), nil
+			return c.buildPlan(ctx, regions, reports), nil
 		}
 		if time.Now().After(deadline) {
 			err := c.buildStartTimeoutError(regions, awaited, reports)
@@ -78,12 +78,18 @@ func (c *Client) waitForPlan(ctx context.Context, regions, requiredNodes []strin
 			if optionalCount := len(reports) - len(remaining); optionalCount < len(awaited) || errors.As(err, new(*MissingClusterIDError)) {
 				return nil, err
 			}
-			return buildRecoveryPlan(c.cluster, regions, remaining), nil
+			return c.buildPlan(ctx, regions, remaining), nil
 		}
 		// A node closes its HTTP port while it replaces its first virtual node.
 		requiredNodes = append(slices.Clip(requiredNodes), awaited...)
 		c.reportProgress("waiting for " + strings.Join(awaited, ", ") + " to start")
 	}
+}
+
+func (c *Client) buildPlan(ctx context.Context, regions []string, reports []RecoveryReport) *RecoveryPlan {
+	plan := buildRecoveryPlan(c.cluster, regions, reports)
+	c.addDependencyForks(ctx, plan)
+	return plan
 }
 
 // listAwaitedNodes returns those of requiredNodes without a report, and the nodes that do not run their current virtual nodes.
@@ -211,6 +217,10 @@ func (c *Client) prepareRecovery(ctx context.Context, plan *RecoveryPlan) (err e
 		return err
 	}
 	for _, repair := range plan.repairs {
+		// Padding hides the end of a log from addDependencyForks, which must first see all returned batches.
+		if repair.Source == 0 && plan.isAwaitingBatches() {
+			continue
+		}
 		c.reportProgress("waiting for the longest copies to take the lost batches")
 		_, repairErr := c.callRecoveryPath(ctx, []string{repair.node}, repairPath, repair)
 		err = errors.Join(err, repairErr)

@@ -117,7 +117,7 @@ func listReplicas(reports []RecoveryReport) []ReplicaReport {
 		for _, report := range reports {
 			if report.ClusterID == "" && slices.Contains(r.Voters, report.Node) && slices.IndexFunc(known, r.isInGroupOf) == i {
 				replicas = append(replicas, ReplicaReport{
-					Node: report.Node, Region: report.Region, Home: r.Home, Partition: r.Partition, IsCrossRegion: r.IsCrossRegion, Voters: r.Voters,
+					Node: report.Node, Region: report.Region, Home: r.Home, HomeID: r.HomeID, Partition: r.Partition, IsCrossRegion: r.IsCrossRegion, Voters: r.Voters,
 					IsRejoining: true, LastBatches: []batchlog.BatchID{{}},
 				})
 			}
@@ -184,15 +184,19 @@ func (p *RecoveryPlan) addGroups(replicas []ReplicaReport) {
 	}
 }
 
+// findLongestCopy returns the one of members whose log Raft prefers.
+func findLongestCopy(members []ReplicaReport) ReplicaReport {
+	return slices.MaxFunc(members, func(a, b ReplicaReport) int {
+		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+	})
+}
+
 // addGroup adds the consequences for one Raft group, of which members have answered.
 func (p *RecoveryPlan) addGroup(members, replicas []ReplicaReport) {
 	if slices.ContainsFunc(members, func(r ReplicaReport) bool { return r.HasLeader }) {
 		return
 	}
-	// This is the order in which Raft prefers logs.
-	longest := slices.MaxFunc(members, func(a, b ReplicaReport) int {
-		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
-	})
+	longest := findLongestCopy(members)
 	if !longest.IsCrossRegion && 2*len(members) <= len(longest.Voters) {
 		silent := slices.DeleteFunc(slices.Clone(longest.Voters), func(name string) bool { return containsNode(members, name) })
 		appendOnce(&p.Obstacles, "A log needs two zones. Start %s, on an empty disk if need be.", strings.Join(silent, " or "))
@@ -208,8 +212,8 @@ func (p *RecoveryPlan) addGroup(members, replicas []ReplicaReport) {
 	p.hasUnsyncedCopy = p.hasUnsyncedCopy || !longest.IsSynced
 	appendOnce(&p.Losses, "%s Every later commit and erasure is lost.", longest.describeCopy())
 	if len(p.Regions) > 1 {
-		// No report says which lost batches the write sets in another log have read.
-		appendOnce(&p.Losses, "A lost cross-border transaction can remain in part, in the rows that a surviving commit has written since. Check such rows.")
+		// No log says which rows a write set has only read.
+		appendOnce(&p.Losses, "A surviving commit may have read the rows of a lost cross-border transaction. It keeps what it wrote to other rows.")
 	}
 	// The log still awaits the voters of other regions, which may have a longer copy, or a quorum of their own.
 	if index := slices.IndexFunc(longest.Voters, p.isSilentAndKept); index >= 0 {

@@ -46,7 +46,7 @@ func (h *host) BuildRecoveryReport() (membership.RecoveryReport, error) {
 func (n *node) buildReplicaReport(extent *logserver.ReplicaExtent) membership.ReplicaReport {
 	report := membership.ReplicaReport{
 		Node: n.own.Name, VirtualNode: n.self, Region: n.own.Region, Home: n.topology.GetHomeName(extent.Stream.Home), Partition: int(extent.Stream.Partition),
-		IsCrossRegion: extent.IsCrossRegion, IsRejoining: extent.IsRejoining(true), HasLeader: extent.Leader != 0,
+		HomeID: extent.Stream.Home, IsCrossRegion: extent.IsCrossRegion, IsRejoining: extent.IsRejoining(true), HasLeader: extent.Leader != 0,
 		LastTerm: extent.LastTerm, LastIndex: extent.LastIndex, IsSynced: extent.IsSynced, FirstSequence: extent.FirstSequence, CommittedSequence: extent.LastSequence,
 		End: extent.AppendedSeal, LastBatches: extent.LastBatches, Checkpoints: map[string]uint64{}, ForkedSources: extent.ForkedSources, CanPad: extent.CanPad,
 		FirstPersonalSequence: extent.FirstPersonalSequence, LastPurgedSequence: extent.LastPurgedSequence,
@@ -88,6 +88,21 @@ func (n *node) buildExecutorReport() membership.ExecutorReport {
 
 // AdoptClusterID is clusterid.Agent.AdoptSoleID.
 func (h *host) AdoptClusterID() error { return h.clusterID.AdoptSoleID() }
+
+// ReadFootprints passes request to its virtual node.
+func (h *host) ReadFootprints(request membership.FootprintRequest) (membership.FootprintPage, error) {
+	var secret string
+	if h.credentials != nil {
+		secret = h.credentials.AdminVerifier
+	}
+	for _, n := range h.listNodes() {
+		if n.self == request.VirtualNode && n.isAssembled.Load() {
+			records, nextIndex, err := n.logs.ReadRecords(txn.Stream{Home: request.Home}, request.Since, request.FirstIndex)
+			return membership.NewFootprintPage(records, nextIndex, secret), err
+		}
+	}
+	return membership.FootprintPage{}, fmt.Errorf("node %s does not run virtual node %d", h.own.Name, request.VirtualNode)
+}
 
 // StartRepair passes repair to the virtual node that stores its partition.
 func (h *host) StartRepair(repair membership.LogRepair) error {

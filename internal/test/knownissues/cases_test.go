@@ -22,7 +22,6 @@ var testCases = []testCase{
 	{"F147", drawBackedUpKeyWithoutBackupDirectory, oneRegion, race, `^the sequence reused the key`},
 
 	// Wrong answers.
-	{"F374", recoverWriteThatDependsOnLostTransfer, newRareCheckpointSettings(), race, `^half of the transfer remains$`},
 	{"F375", acceptForkWhileOtherRegionsAreDown, newForkSettings(), race, `^eu-c has exited`},
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
 	{"F229", insertFromLockingQuery, nil, deterministic, `^2 receipts`},

@@ -38,10 +38,6 @@ func newLongRetentionSettings() *devcluster.Settings {
 	return &settings
 }
 
-func newRareCheckpointSettings() *devcluster.Settings {
-	return &devcluster.Settings{Regions: []string{"eu", "us"}, NodesPerZone: 2, MemoryMiB: memoryMiB, CheckpointInterval: 30 * time.Second}
-}
-
 // createTransferAccounts returns once eu-c and us-c have both accounts of transferToUS.
 func (c *cluster) createTransferAccounts() {
 	c.t.Helper()
@@ -141,28 +137,6 @@ func acceptForkWhileOtherRegionsAreDown(c *cluster) string {
 	c.applyToNodes(c.Start, "us", "br")
 	if pollCondition(40*time.Second, func() bool { return c.hasLogged("eu-c", "this region has diverged") }) {
 		return "eu-c has exited after an accepted fork"
-	}
-	return ""
-}
-
-func recoverWriteThatDependsOnLostTransfer(c *cluster) string {
-	c.createTransferAccounts()
-	c.applyToNodes(c.Kill, "eu-c", "us-c-2") // us-c-2 has its zone's mirror of eu.
-	time.Sleep(3 * time.Second)
-	c.openSession("eu-a").runSQL(transferToUS)
-	c.waitUntil("us has the transfer", func() bool {
-		return c.tryReadValue("us-a", "SELECT balance FROM accounts WHERE home = 'us' AND id = 1") == "150"
-	})
-	c.openSession("us-a").runSQL("UPDATE accounts SET note = 'seen' WHERE home = 'us' AND id = 1")
-	time.Sleep(pollInterval)
-	c.applyToNodes(c.Kill, "us", "eu") // The race is with the next checkpoint of us-c-1.
-	c.applyToNodes(c.Wipe, "eu-a", "eu-b", "us-a", "us-b")
-	c.applyToNodes(c.Start, "eu", "us")
-	if _, err := c.tryResumeLogs("eu,us"); err != nil {
-		return ""
-	}
-	if pollCondition(30*time.Second, func() bool { return c.tryReadValue("us-c", "SELECT sum(balance) FROM accounts") == "250" }) {
-		return "half of the transfer remains"
 	}
 	return ""
 }
