@@ -17,8 +17,8 @@ const verificationInterval = 20 * time.Millisecond
 var errForkedCheckpoint = errors.New("the log has forked: this node's checkpoint is from a copy of the cluster, " +
 	"or has commits that a recovery has given up and may be their only copy, so keep the data directory")
 
-// checkpointVerification keeps a node from serving or replacing its restored checkpoint until the region's own
-// log has confirmed it. That log seals batches even when it is idle, so it differs between any two histories.
+// checkpointVerification keeps a node from serving or replacing its restored checkpoint, and from announcing its eras, until the
+// region's own log has confirmed it. That log seals batches even when it is idle, so it differs between any two histories.
 type checkpointVerification struct {
 	unverified []logserver.SealedBatch
 	timer      periodicTimer

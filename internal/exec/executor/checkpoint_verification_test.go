@@ -85,3 +85,22 @@ func TestRunningNodeTakesNoSnapshotBeforeTheLogHasVerifiedItsRows(t *testing.T) 
 	require.NoError(t, x.Tick(testStartTime))
 	require.True(t, x.isAwaitingSnapshot())
 }
+
+func TestNodeAnnouncesNoEraBeforeTheLogHasVerifiedItsCheckpoint(t *testing.T) {
+	sentCounts := map[message.Kind]int{}
+	x, err := New(testStartTime, newTestConfig(func(m message.Message) { sentCounts[m.Kind]++ }))
+	require.NoError(t, err)
+	f, batch := x.followers.find(txn.Stream{}), logserver.SealedBatch{StreamSequence: logserver.StreamSequence{Sequence: 7}, SealTime: testStartTime}
+	f.sequence, f.seal.Time = batch.Sequence, batch.SealTime
+	x.followers.byHome[x.config.Topology.GetWorld()][0].leader = 2
+	x.requireVerification()
+
+	now := testStartTime
+	for _, isFinal := range []bool{false, true} {
+		now = now.Add(eraScheduleInterval)
+		require.NoError(t, x.Step(now, newVerificationReply(2, logserver.BatchVerification{Batch: batch, IsValid: true, IsFinal: isFinal})))
+		require.NoError(t, x.Tick(now))
+		require.Equal(t, isFinal, sentCounts[message.EraSchedule] > 0)
+		require.Equal(t, isFinal, sentCounts[message.WorldEraSchedule] > 0)
+	}
+}

@@ -205,6 +205,9 @@ func (x *Executor) appendGlobalBatch(now txn.Time, batch *txn.Batch) error {
 // sendEraSchedule tells the home logs on this node when to enter the eras that the region has mirrored. One
 // node of each zone also tells the leader of home world, whose own region may have lost its quorum.
 func (x *Executor) sendEraSchedule(now txn.Time) {
+	if !x.isCheckpointVerified() {
+		return
+	}
 	topology, schedule := x.config.Topology, logserver.NewEraSchedule(x.config.Self, x.followers.lateEra.postponeStarts(x.history.ListStarts(now)))
 	x.config.Send(schedule)
 	if leader := x.followers.byHome[topology.GetWorld()][0].leader; leader != 0 && leader != x.config.Self &&
@@ -216,7 +219,7 @@ func (x *Executor) sendEraSchedule(now txn.Time) {
 
 // broadcastEraSchedule makes one node of each zone tell the region's other log replicas, whose own executors may await a snapshot.
 func (x *Executor) broadcastEraSchedule(now txn.Time) {
-	if topology, region := x.config.Topology, x.location.Region; slices.Contains(topology.ListReplicas(region, txn.GlobalStream), x.config.Self) {
+	if topology, region := x.config.Topology, x.location.Region; x.isCheckpointVerified() && slices.Contains(topology.ListReplicas(region, txn.GlobalStream), x.config.Self) {
 		logserver.BroadcastEraSchedule(topology, region, x.followers.lateEra.postponeStarts(x.history.ListStarts(now)), x.config.Send)
 	}
 }

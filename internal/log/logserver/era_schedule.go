@@ -44,10 +44,33 @@ func (s *Server) tickEraSchedule(now txn.Time) {
 		return
 	}
 	s.eraSchedule = eraScheduleState{checkedAt: now}
-	if r := s.findReplica(newGroupID(txn.GlobalStream, false)); r != nil {
+	// An unconfirmed replica may hold eras that a recovery has given up.
+	if r := s.findReplica(newGroupID(txn.GlobalStream, false)); r != nil && r.log.IsHistoryConfirmed() {
 		s.eraSchedule.mirroredStart = r.log.GetTail().Seal
 	}
 	if !previous.hasReceivedSchedule && previous.mirroredStart.Era > 0 {
 		BroadcastEraSchedule(s.config.Topology, s.region, []txn.Seal{previous.mirroredStart}, s.config.Send)
 	}
+}
+
+// executorEra is the newest start in the last schedule of this node's executor.
+type executorEra struct {
+	start      txn.Seal
+	receivedAt txn.Time
+}
+
+// dropLostEras removes the starts that contradict the newest one that this node knows. Start times ascend with the eras, and
+// a recovered global log opens an era at once. So a higher era with an earlier start is one that the recovery has given up.
+func (s *Server) dropLostEras(now txn.Time, from txn.NodeID, starts []txn.Seal) []txn.Seal {
+	if from == s.config.Self && len(starts) > 0 {
+		s.executorEra = executorEra{start: starts[len(starts)-1], receivedAt: now}
+	}
+	var known txn.Seal
+	if r := s.findReplica(newGroupID(txn.GlobalStream, false)); r != nil {
+		known = r.log.GetTail().Seal
+	} else if !now.HasElapsed(s.executorEra.receivedAt, eraScheduleTimeout) {
+		// This start may be postponed beyond that of the next era, so it must not outlast an executor that has stopped.
+		known = s.executorEra.start
+	}
+	return slices.DeleteFunc(starts, func(start txn.Seal) bool { return start.Era > known.Era && start.Time < known.Time })
 }

@@ -72,7 +72,7 @@ func (s *Server) dispatchMessage(now txn.Time, m message.Message) error {
 	case message.Freeze:
 		return s.handleFreeze(m)
 	case message.EraSchedule, message.WorldEraSchedule:
-		return s.handleEraSchedule(m)
+		return s.handleEraSchedule(now, m)
 	default:
 		return errors.New("the log server does not handle this kind")
 	}
@@ -220,11 +220,12 @@ func (s *Server) handleClockProbe(now txn.Time, m message.Message) error {
 	return err
 }
 
-func (s *Server) handleEraSchedule(m message.Message) error {
+func (s *Server) handleEraSchedule(now txn.Time, m message.Message) error {
 	starts, err := decodeEraSchedule(m)
 	if err != nil {
 		return err
 	}
+	starts = s.dropLostEras(now, m.From, starts)
 	// Home world takes any region's schedule, since its leader's region may be the one that cannot mirror.
 	if m.Kind == message.WorldEraSchedule {
 		r, err := s.findSequencer(txn.Stream{Home: s.config.Topology.GetWorld()})

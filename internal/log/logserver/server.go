@@ -65,6 +65,7 @@ type Server struct {
 	truncatedAt txn.Time
 	purge       purgeProgress
 	eraSchedule eraScheduleState
+	executorEra executorEra
 
 	witnesses          []txn.NodeID
 	promisesReportedAt txn.Time
