@@ -108,6 +108,20 @@ func (x *Executor) subscribe() {
 	}
 }
 
+// receiveDeliveries is feed.Subscriber.Receive, except that global batches which a recovery has given up leave the subscriber unchanged.
+func (f *follower) receiveDeliveries(now txn.Time, m message.Message) ([]feed.Delivery, error) {
+	if f.stream != txn.GlobalStream {
+		return f.subscriber.Receive(now, m)
+	}
+	previous := *f.subscriber
+	deliveries, err := f.subscriber.Receive(now, m)
+	if len(deliveries) > 0 && logserver.IsEraLost(deliveries[0].Batch.Seal, f.seal) {
+		*f.subscriber = previous
+		return nil, fmt.Errorf("seal %v cannot follow seal %v: %w", deliveries[0].Batch.Seal, f.seal, batchlog.ErrFork)
+	}
+	return deliveries, err
+}
+
 func (x *Executor) receiveBatches(now txn.Time, m message.Message) error {
 	stream, err := feed.PeekStream(m)
 	f := x.followers.find(stream)
@@ -118,7 +132,7 @@ func (x *Executor) receiveBatches(now txn.Time, m message.Message) error {
 	if x.isStopped(f) || !x.mayFollowLogs() {
 		return nil
 	}
-	deliveries, err := f.subscriber.Receive(now, m)
+	deliveries, err := f.receiveDeliveries(now, m)
 	if errors.Is(err, feed.ErrTruncated) {
 		x.requireSnapshotAfterVerification(err)
 	} else if err != nil {

@@ -59,8 +59,11 @@ type executorEra struct {
 	receivedAt txn.Time
 }
 
-// dropLostEras removes the starts that contradict the newest one that this node knows. Start times ascend with the eras, and
-// a recovered global log opens an era at once. So a higher era with an earlier start is one that the recovery has given up.
+// IsEraLost reports whether start cannot follow known in the global log. Start times ascend with the eras, and a
+// recovered global log opens an era at once. So a higher era with an earlier start is one that the recovery has given up.
+func IsEraLost(start, known txn.Seal) bool { return start.Era > known.Era && start.Time < known.Time }
+
+// dropLostEras removes the starts that contradict the newest one that this node knows.
 func (s *Server) dropLostEras(now txn.Time, from txn.NodeID, starts []txn.Seal) []txn.Seal {
 	if from == s.config.Self && len(starts) > 0 {
 		s.executorEra = executorEra{start: starts[len(starts)-1], receivedAt: now}
@@ -72,5 +75,5 @@ func (s *Server) dropLostEras(now txn.Time, from txn.NodeID, starts []txn.Seal) 
 		// This start may be postponed beyond that of the next era, so it must not outlast an executor that has stopped.
 		known = s.executorEra.start
 	}
-	return slices.DeleteFunc(starts, func(start txn.Seal) bool { return start.Era > known.Era && start.Time < known.Time })
+	return slices.DeleteFunc(starts, func(start txn.Seal) bool { return IsEraLost(start, known) })
 }
