@@ -6,3 +6,4 @@
 - **Fix:** `CREATE TABLE` and `TRUNCATE` store an OID that is a hash of the definition, including its ID and creation time, and that no existing table has. A counter outside transactions would need a log entry before each such statement.
 - **Test:** `TestOIDOfARolledBackTableIsNotReused`.
 - **Cost:** The stored definition has one more optional field, which only program version 3 writes, so an upgrade changes no OID. The OIDs of tables are not in creation order. A new table has the OID of a given former one with a chance of 1 in 800 million.
+- **Limit:** The `migrators` tester found that an identical `CREATE TABLE` after `ROLLBACK TO` in the same transaction gets the same OID. It was not tried with JDBC.

@@ -6,3 +6,4 @@
 - **Fix:** It keeps the vowel signs of those scripts, decomposed. It still drops the other marks, such as accents, Arabic and Hebrew points, nuktas and viramas, which vary between spellings. The entropy of a value is unchanged, and a name is still found before a suffix that starts with a vowel sign.
 - **Test:** `TestWordsWithDifferentVowelSignsDoNotMatch`. `TestRepetitionWithCombiningMarksIsFound` passes with and without the fix.
 - **Cost:** An inflection that replaces a vowel of a name no longer matches it, as in Latin letters. Words that differ only in a dropped mark, such as a Thai tone mark, still match.
+- **Also a cost:** The `migrators` tester showed that another spelling of a name's vowel no longer counts as a repetition, as with Latin letters.

@@ -6,3 +6,4 @@
 - **Fix:** A Parse is not checked if it follows that of a statement which may end the key's scope, with no execution between them.
 - **Test:** `TestFailedParseIsNoDuplicateAfterAPreparedChangeOfTheKey`.
 - **Limit:** If the driver has cached that very `SET`, it sends only the write's Parse. The server then receives the same messages as for a resend with the old key, and answers 23505.
+- **Cost:** A resend whose batch sets the claimed key again gets the error of its name, as it does if no key was set before the batch. The `migrators` tester showed that.

@@ -6,3 +6,4 @@
 - **Fix:** `runBeforeError` retries a conflict. `confirmFailure` restarts the whole transaction if that run has seen newer DDL than the error. It covers reads, writes and the errors of a dry run.
 - **Test:** `TestCompileErrorDuringAMigration`.
 - **Cost:** A failing transaction may run again during DDL.
+- **Regression:** The `migrators` tester found that a long failing script restarted for as long as unrelated DDL committed. After three retries the error is now reported without the earlier results, so nothing contradicts it. Test: `TestFailingScriptEndsDuringContinuousDDL`.

@@ -31,21 +31,33 @@ func (s *session) runUntilCompileError(calls []Call, index int, writes bool, fai
 	if err != nil {
 		return results, err
 	}
-	return results, s.confirmFailure(failure, failureEra)
+	return s.confirmFailure(results, failure, failureEra)
 }
 
 // confirmFailure follows the run of the calls that precede failure, at which the token was in failureEra. It returns
 // failure, or errChangedCatalog if their results may come from a newer catalog, in which the failed call may succeed.
-func (s *session) confirmFailure(failure error, failureEra txn.Era) error {
+func (s *session) confirmFailure(results []*sql.Result, failure error, failureEra txn.Era) ([]*sql.Result, error) {
 	if s.token.Era == failureEra {
-		return failure
+		return results, failure
 	}
 	era, err := s.loadEra(s.token.Era)
 	if err != nil || era.getCatalogPosition().Era <= failureEra {
-		return failure
+		return results, failure
+	}
+	if !s.takeFailureRetry() {
+		return nil, failure
 	}
 	s.minimumEra = max(s.minimumEra, era.number)
-	return errChangedCatalog
+	return nil, errChangedCatalog
+}
+
+// maxFailureRetryCount bounds the runs for the results that precede an error, since DDL has no deadline.
+// After them, the error is reported without those results.
+const maxFailureRetryCount = 3
+
+func (s *session) takeFailureRetry() bool {
+	s.failureRetryCount++
+	return s.failureRetryCount <= maxFailureRetryCount
 }
 
 // errChangedCatalog reports that DDL has outdated the error of a call. The whole transaction must start again.
@@ -65,6 +77,9 @@ func (s *session) runBeforeError(calls []Call, failure error) ([]*sql.Result, er
 		results, err := s.runAndRollBack(calls)
 		if !isSnapshotConflict(err) {
 			return results, cmp.Or(err, failure)
+		}
+		if !s.takeFailureRetry() {
+			return nil, failure
 		}
 		// The client has seen no result, so the calls run again on a newer snapshot.
 		if err := cmp.Or(s.sleep(pollInterval), s.checkDeadline()); err != nil {
@@ -105,7 +120,7 @@ func (s *session) addEarlierResults(t *transaction, calls []Call, failure error)
 	if err != nil {
 		return results, err
 	}
-	return results, s.confirmFailure(failure, failureEra)
+	return s.confirmFailure(results, failure, failureEra)
 }
 
 // statementErrorClasses are the SQLSTATE classes of errors in a statement's names, literals or dependencies.

@@ -67,6 +67,8 @@ type session struct {
 	// covers all that the region had acknowledged when the call began.
 	minimumEra     txn.Era
 	isEraConfirmed bool
+	// failureRetryCount counts the calls of takeFailureRetry during the call in progress.
+	failureRetryCount int
 	// staleGuessPosition and staleGuessHomes are those of the last stale attempt in runAttempts. The retry's reads of those
 	// homes wait for that position, since an owner whose log is paused would otherwise serve the same rows again.
 	staleGuessPosition txn.Position
@@ -125,7 +127,7 @@ func (s *session) limitTimeout(timeout time.Duration) time.Duration {
 // startCall starts the timeout of one call from the protocol layer.
 func (s *session) startCall() {
 	s.arrivalMark, s.settings.ArrivalMark = s.settings.ArrivalMark, 0
-	s.pollCount, s.minimumEra, s.isEraConfirmed = 0, 0, false
+	s.pollCount, s.failureRetryCount, s.minimumEra, s.isEraConfirmed = 0, 0, 0, false
 	s.isCanceled.Store(false)
 	if s.deadline = (time.Time{}); s.settings.StatementTimeout > 0 {
 		s.deadline = s.gateway.Now().Add(s.settings.StatementTimeout)

@@ -1,10 +1,14 @@
 package e2e
 
 import (
+	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
@@ -45,5 +49,28 @@ func TestCompileErrorDuringAMigration(t *testing.T) {
 	for range 15 {
 		migrator.query("ALTER TABLE drivers ADD tier text; UPDATE riders SET total = 0")
 		migrator.query("ALTER TABLE drivers DROP tier")
+	}
+}
+
+func TestFailingScriptEndsDuringContinuousDDL(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, RTT: devcluster.RTTNone}})
+	truncator, sender := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-a")
+	truncator.query("CREATE TABLE staging (id int PRIMARY KEY)")
+	var script strings.Builder
+	for index := range 400 {
+		fmt.Fprintf(&script, "CREATE TABLE report_%d (id serial PRIMARY KEY, code text UNIQUE, total int CHECK (total > 0)); CREATE INDEX ON report_%[1]d (total);", index)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	defer cancel()
+	senders.Go(func() {
+		defer cancel()
+		assert.Equal(t, "42P01", getCode(sender.PgConn().Exec(ctx, script.String()+"ALTER TABLE missing ADD note text").Close()))
+	})
+	for ctx.Err() == nil {
+		truncator.query("TRUNCATE staging")
+		time.Sleep(20 * time.Millisecond)
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
@@ -164,6 +165,8 @@ func (r release) checkDataDirectories(t *testing.T) {
 	var state releasedState
 	statePath := filepath.Join(cluster.GetDirectory(), releasedStateFile)
 	require.NoError(t, json.Unmarshal([]byte(readText(t, statePath)), &state))
+	stateFile, err := os.Stat(statePath)
+	require.NoError(t, err)
 	require.NoError(t, os.Remove(statePath))
 	require.Equal(t, r.ranks, state.Results[0], "the archive must hold results of the released evaluator")
 	require.NoError(t, cluster.Up(t.Context()))
@@ -201,7 +204,14 @@ func (r release) checkDataDirectories(t *testing.T) {
 	eu.requireRows(r.updatedRanks, `UPDATE ranks SET v = next_v() RETURNING v`)
 	require.NotEmpty(t, scanForCanaries(t, filepath.Join(cluster.GetDirectory(), "backups"), "canary-note"))
 	eu.query(`CALL domicile.erase('people', 'eu', 1)`)
-	waitUntil(t, "the erasure is purged", func() bool { return eu.query(`SELECT count(purged_at) FROM domicile.erasures`) == "2" })
+	waitUntil(t, "the erasure is purged", func() bool {
+		return eu.query(`SELECT count(purged_at) FROM domicile.erasures WHERE subject_id = '1'`) == "1"
+	})
+	// The row of the archive's erasure expires. It is less than an hour older than stateFile.
+	if time.Since(stateFile.ModTime()) < sql.PurgedErasureRetention-time.Hour {
+		eu.requireRows("2", `SELECT count(purged_at) FROM domicile.erasures`)
+	}
+	eu.requireRows("0", `SELECT count(*) FROM domicile.erasures WHERE purged_at IS NULL`)
 	require.Empty(t, scanForCanaries(t, cluster.GetDirectory(), "canary-1", "canary-phone-1", "canary-note"))
 	eu.query(`SET domicile.idempotency_key = 'once'`)
 	eu.requireCode("23505", `DELETE FROM tickets`)
