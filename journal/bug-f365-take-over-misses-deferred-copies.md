@@ -5,7 +5,7 @@
 - **Cause:** the pass of [F209](bug-f209-erasure-during-restore.md) visited only the keys of the backup.
 - **Fix:** it then scans the rows under each erased subject's key prefix for the erased references, and repeats that until one snapshot has none. A copy in a table that the erasure does not reach stays. No logged call has changed.
 - **Test:** `TestTakeOverErasesTheCopiesOfARestoredDeferredCall`.
-- **Cost:** a restore and a take-over read one span for each erased subject and table, and keep the erased references in memory.
+- **Cost:** a restore and a take-over read one span for each table and each subject erased since the import (see [F392](bug-f392-restore-scans-erased-subjects.md)), and keep the erased references in memory.
 
 ## Still open
 

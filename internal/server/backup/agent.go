@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -77,6 +78,8 @@ type Agent struct {
 	// awaitedReplies maps the ID of each unanswered ErasureRecordRequest to a channel that the reply closes.
 	awaitedReplies sync.Map
 	recovery       recoveryChecks
+	// omittedRows is nil unless this process has completed an import.
+	omittedRows atomic.Pointer[omittedRowSet]
 }
 
 // NewAgent returns an Agent. The caller must call Run.

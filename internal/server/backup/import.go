@@ -203,6 +203,7 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 	}
 	m, ctx := a.newImporter(ctx, j)
 	restorer, counters, lostKeys := table.NewRestorer(c), map[string]row.Row{}, a.newLostKeyFinder(j.request, c, seal.Time)
+	omitted := &omittedRowSet{backupID: b.ID, keyHashes: map[uint64]bool{}}
 	err = visitRows(ctx, b, func(home txn.Home) bool { return !isGlobal(home) }, func(found *archive.Row) error {
 		if isLostKey := lostKeys.observeRestoredRow(found.Key, found.Row); isLostKey {
 			return nil
@@ -217,6 +218,7 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 			return err
 		} else if isErased {
 			found.Values = nil
+			omitted.addRow(found.Key)
 		}
 		if err := restorer.RestoreRow(found.Key, found.Row, found.Values.Find, m); err != nil {
 			return err
@@ -229,7 +231,10 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 	if err == nil {
 		err = m.importLostKeys(ctx, lostKeys)
 	}
-	return m.finishBatches(ctx, err)
+	if err = m.finishBatches(ctx, err); err == nil {
+		a.omittedRows.Store(omitted)
+	}
+	return err
 }
 
 // importGlobalRows ends a restore whose other rows are all at or below Request.Token.

@@ -70,13 +70,15 @@ func (a *Agent) eraseRestoredValues(ctx context.Context, j *job, b *archive.Back
 	}
 	m, batchCtx := a.newImporter(ctx, j)
 	batcher := erasureBatcher{submit: func(call sql.InternalCall) { m.group.Go(func() error { return m.write(batchCtx, call, nil) }) }}
-	finder := newCopyFinder(c, filter)
+	finder, omitted := newCopyFinder(c, filter), a.omittedRows.Load()
 	err = visitRows(batchCtx, b, func(home txn.Home) bool { return home == a.region }, func(found *archive.Row) error {
 		j.rowCount.Add(1)
 		if isErased, err := filter.IsRowErased(found); !isErased || err != nil {
 			return err
 		}
-		finder.addErasedRow(found)
+		if !omitted.containsRow(b.ID, found.Key) {
+			finder.addErasedRow(found)
+		}
 		batcher.addRow(sql.BackedUpRow{Table: c.GetTable(found.Key.GetRelation()).GetIdentity(), Key: slices.Clone(found.Key), Row: slices.Clone(found.Row)})
 		return nil
 	})

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -18,6 +20,19 @@ import (
 
 // maxScannedSubjectCount is the number of subjects that one snapshot serves.
 const maxScannedSubjectCount = 200
+
+// omittedRowSet holds the rows of a backup whose values an import has omitted as erased. The cluster has no copies of those.
+type omittedRowSet struct {
+	backupID  string
+	keyHashes map[uint64]bool
+}
+
+func (s *omittedRowSet) addRow(key txn.Key) { s.keyHashes[xxhash.Sum64(key)] = true }
+
+// containsRow returns false if s is nil.
+func (s *omittedRowSet) containsRow(backupID string, key txn.Key) bool {
+	return s != nil && s.backupID == backupID && s.keyHashes[xxhash.Sum64(key)]
+}
 
 // copyFinder finds the cluster's rows that have a reference of an erased row of the restored backup.
 type copyFinder struct {
