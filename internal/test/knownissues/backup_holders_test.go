@@ -116,8 +116,7 @@ func eraseHolderDeletedBeforeTakeOver(c *cluster) string {
 // probeRestoredHolderErasure backs up another holder of key 1 in c. successor then takes over and erases the restored holder, which backupName has.
 func probeRestoredHolderErasure(c, successor *cluster, backupName string) string {
 	s := c.openSession("eu")
-	s.runSQL("DELETE FROM riders WHERE home = 'eu' AND id = 1")
-	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'another person')")
+	replaceFirstRider(s)
 	c.createBackup()
 	c.applyToNodes(c.Kill, "eu")
 	successor.runCommand("backup", "take-over", "--dir", successor.GetDirectory())
