@@ -23,3 +23,5 @@ So receivers also check. Start times ascend with the eras, and a recovered globa
 
 **Not covered.** A receiver that does not know the first era after the recovery yet, and lost eras that start after that one, which takes clocks that were ahead. Neither was tried.
 A log that has already sealed a lost era is not repaired.
+
+This bug was also recorded as F379. That attempt, `0905bfa`, only silenced the senders.

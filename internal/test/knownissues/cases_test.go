@@ -59,7 +59,6 @@ var testCases = []testCase{
 	{"F011", eraseInTableWithRenamedTablesName, oneRegion, deterministic, `^55000.*may name another data subject`},
 
 	// Memory and availability.
-	{"F379", startOldDiskWithLostEras, newLongRetentionSettings(), race, `^eu commits nothing`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},

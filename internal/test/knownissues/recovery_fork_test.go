@@ -1,8 +1,6 @@
 package knownissues
 
 import (
-	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -29,12 +27,6 @@ func newKeylessSettings() *devcluster.Settings {
 func newForkSettings() *devcluster.Settings {
 	settings := *threeRegions
 	settings.PurgeDeadline = 0
-	return &settings
-}
-
-func newLongRetentionSettings() *devcluster.Settings {
-	settings := *twoRegions
-	settings.PurgeDeadline, settings.LogRetention = 0, time.Hour
 	return &settings
 }
 
@@ -137,35 +129,6 @@ func acceptForkWhileOtherRegionsAreDown(c *cluster) string {
 	c.applyToNodes(c.Start, "us", "br")
 	if pollCondition(40*time.Second, func() bool { return c.hasLogged("eu-c", "this region has diverged") }) {
 		return "eu-c has exited after an accepted fork"
-	}
-	return ""
-}
-
-func startOldDiskWithLostEras(c *cluster) string {
-	c.createTransferAccounts()
-	c.applyToNodes(c.Kill, "eu-c", "us-c")
-	s := c.openSession("eu-a")
-	for i := range 12 {
-		s.runSQL(fmt.Sprintf("CREATE TABLE lost_%d (id int PRIMARY KEY)", i))
-	}
-	c.waitForCheckpoints("eu-a")
-	c.applyToNodes(c.Kill, "eu-a", "eu-b", "us-a", "us-b")
-	directory, oldDirectory := c.GetNode("eu-a").DataDirectory, c.t.TempDir()
-	require.NoError(c.t, os.CopyFS(oldDirectory, os.DirFS(directory)))
-	c.applyToNodes(c.Wipe, "eu-a", "eu-b", "us-a", "us-b")
-	c.applyToNodes(c.Start, "eu", "us")
-	canWrite := func() bool {
-		return c.tryReadValue("eu-c", "SET statement_timeout = '5s'; UPDATE accounts SET note = 'probe' WHERE home = 'eu' AND id = 1 RETURNING id") == "1"
-	}
-	if _, err := c.tryResumeLogs("eu,us"); err != nil || !pollCondition(time.Minute, func() bool { return c.isNodeReady("eu-b-1") && canWrite() }) {
-		return ""
-	}
-	c.applyToNodes(c.Wipe, "eu-a")
-	require.NoError(c.t, os.CopyFS(directory, os.DirFS(oldDirectory)))
-	_, _ = c.Start("eu-a") // It may have exited already.
-	time.Sleep(10 * time.Second)
-	if !pollCondition(20*time.Second, canWrite) {
-		return "eu commits nothing after a start on an old disk"
 	}
 	return ""
 }
