@@ -1,6 +1,8 @@
-# F393: a take-over ignores the reuse marks of an adopted backup (open)
+# F393: a take-over ignored the reuse marks of an adopted backup
 
 - **Found by** the `takeovers` tester, without any fault.
 - **Symptom:** `monday` lacks Ann, and `tuesday` has her. B restores `monday`, takes over, and gives her key to Bob. C restores `tuesday`, B takes `wednesday`, and C takes over. `domicile.erase` of Ann gets no 55000, and destroys Bob's values in `wednesday`.
-- **Cause:** `markAdoptedKeys` recognizes another holder only by a deletion or truncation. A restore also tests the backup's reuse marks, with `hasLostRestoredHolder`.
-- **Test:** the expected failure `eraseKeyReusedInAdoptedBranch`.
+- **Cause:** `markAdoptedKeys` recognized another holder only by a deletion or truncation. A restore also tests the backup's reuse marks, with `hasLostRestoredHolder`.
+- **Fix:** the take-over makes the same test.
+- **Test:** `TestTakeOverReadsTheReuseMarksOfAnAdoptedBackup`.
+- **Cost:** such a key now counts as having one more holder, so `'former'` can get a needless 55000.

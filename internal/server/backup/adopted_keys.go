@@ -69,11 +69,13 @@ func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 				if !exists {
 					return nil
 				}
+				lostKey := table.BuildLostKey(t.TableIdentity, found.Key)
+				reuse, isMarked := history.reuses[string(lostKey)]
 				switch {
 				case finder == nil:
-				case finder.isKeyReplaced(newer, history, found.Key):
+				case finder.isKeyReplaced(newer, history, found.Key), isMarked && finder.hasLostRestoredHolder(newer, string(lostKey), reuse):
 					batch.origin = table.KeyReplaced
-				case !finder.isRestored(table.BuildLostKey(t.TableIdentity, found.Key)):
+				case !finder.isRestored(lostKey):
 					batch.origin = table.KeyNotRestored
 				case isDescendant:
 					batch.origin = table.KeyRestored

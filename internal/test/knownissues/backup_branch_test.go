@@ -8,18 +8,6 @@ func replaceFirstRider(s session) {
 	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'another person')")
 }
 
-func eraseKeyReusedInAdoptedBranch(c *cluster) string {
-	olderName, newerName := createBackupsAroundFirstRider(c)
-	c.applyToNodes(c.Kill, "eu")
-	earlier := restoreSuccessor(c, olderName, "--take-over")
-	earlier.openSession("eu").runSQL("INSERT INTO riders VALUES ('eu', 1, '" + canary + "-branch')")
-	successor := restoreSuccessor(c, newerName)
-	adoptedName := earlier.createBackup()
-	earlier.applyToNodes(earlier.Kill, "eu")
-	successor.runCommand("backup", "take-over", "--dir", successor.GetDirectory())
-	return probeBackupLoss(successor.openSession("eu"), adoptedName, canary+"-branch")
-}
-
 func eraseRestoredHolderInAdoptedBranch(c *cluster) string {
 	insertRiders(c.openSession("eu"))
 	olderName, newerName := c.createBackup(), c.createBackup()

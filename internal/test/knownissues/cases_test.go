@@ -11,7 +11,6 @@ var testCases = []testCase{
 	{"F339", eraseHolderDeletedBeforeTakeOver, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F361", reuseKeyOfUnreadableBackup, oneRegion, deterministic, `^the backup lost the value`},
 	{"F389", eraseKeyReusedInOlderDrill, oneRegion, deterministic, `^the backup lost the value`},
-	{"F393", eraseKeyReusedInAdoptedBranch, oneRegion, deterministic, `^the backup lost the value`},
 	{"F340", eraseHolderAdoptedAfterOlderDrill, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F394", eraseRestoredHolderInAdoptedBranch, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F284", eraseFormerOwnerAfterRestore, oneRegion, deterministic, `^the backup lost the value`},
