@@ -44,7 +44,8 @@ func (a *Agent) readRestoredKeys(ctx context.Context, j *job) (finder *lostKeyFi
 }
 
 // markAdoptedKeys does for the backups of a take-over what importLostKeys and buildHistoryRows do for those of a restore.
-func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
+// comparedTimes holds the descendants of the restored backup in which it has found every other holder of a key.
+func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (comparedTimes []txn.Time, err error) {
 	m, ctx := a.newImporter(ctx, j)
 	submitCall := func(call sql.InternalCall) { m.group.Go(func() error { return m.write(ctx, call, nil) }) }
 	backups := a.listNewerBackups(j.request)
@@ -96,6 +97,9 @@ func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 		}
 		// A backup that could not be read may have another holder of any key.
 		isCompared := isDescendant && readErr == nil && len(backups) == len(j.request.Newer)
+		if isCompared {
+			comparedTimes = append(comparedTimes, newer.time)
+		}
 		for _, t := range newer.tables {
 			if a.region == 0 && err == nil {
 				err = m.write(ctx, sql.NewKeyLoss(t, newer.time, isCompared), nil)
@@ -105,12 +109,13 @@ func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 	if err == nil {
 		err = context.Cause(ctx)
 	}
-	return m.finishBatches(ctx, err)
+	return comparedTimes, m.finishBatches(ctx, err)
 }
 
 // markTakenOverKeys is markAdoptedKeys for a take-over, whose earlier erasures could not ask which holder of a key they mean.
 func (a *Agent) markTakenOverKeys(ctx context.Context, j *job) error {
-	if err := a.markAdoptedKeys(ctx, j); err != nil {
+	comparedTimes, err := a.markAdoptedKeys(ctx, j)
+	if err != nil {
 		return err
 	}
 	index, err := a.Gateway.FetchReadIndex(txn.NewHomeSet(a.region))
@@ -138,7 +143,7 @@ func (a *Agent) markTakenOverKeys(ctx context.Context, j *job) error {
 	for _, newer := range a.listNewerBackups(j.request) {
 		for batch := range slices.Chunk(keys, maxBatchRowCount) {
 			if err == nil {
-				err = m.write(ctx, sql.NewUndecidedErasureMarking(newer.request.ID, newer.time, batch), nil)
+				err = m.write(ctx, sql.NewUndecidedErasureMarking(newer.request.ID, newer.time, batch, slices.Contains(comparedTimes, newer.time)), nil)
 			}
 		}
 	}
@@ -160,7 +165,7 @@ func (a *Agent) markRecoveredKeys(ctx context.Context) error {
 			j.request.Newer[entry.name] = entry.id
 		}
 	}
-	if err := a.markAdoptedKeys(ctx, j); err != nil {
+	if _, err := a.markAdoptedKeys(ctx, j); err != nil {
 		return err
 	}
 	return a.awaitEra(j.token.Era)
