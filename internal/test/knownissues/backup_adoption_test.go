@@ -44,9 +44,15 @@ func reuseKeyOfUnreadableBackup(c *cluster) string {
 }
 
 func eraseKeyReusedInOlderDrill(c *cluster) string {
-	olderName, newerName := createBackupsAroundFirstRider(c)
+	s := c.openSession("eu")
+	s.runSQL(createRiders)
+	s.runSQL("INSERT INTO riders VALUES ('eu', 2, '" + canary + "-02')")
+	// This restore precedes the newer backup, so the drill does not mark key 1 as reused.
+	drill := restoreSuccessor(c, c.createBackup())
+	s.runSQL("INSERT INTO riders VALUES ('eu', 1, '" + canary + "-01')")
+	newerName := c.createBackup()
 	c.applyToNodes(c.Kill, "eu")
-	successor, drill := restoreSuccessor(c, newerName), restoreSuccessor(c, olderName)
+	successor := restoreSuccessor(c, newerName)
 	drill.openSession("eu").runSQL("INSERT INTO riders VALUES ('eu', 1, '" + canary + "-drill')")
 	drillName := drill.createBackup()
 	drill.applyToNodes(drill.Kill, "eu")
