@@ -6,3 +6,4 @@
 - **Fix:** the take-over makes the same test.
 - **Test:** `TestTakeOverReadsTheReuseMarksOfAnAdoptedBackup`.
 - **Cost:** such a key now counts as having one more holder, so `'former'` can get a needless 55000.
+- **Comparison:** on 16 seeds of the tester's random histories, the wrong keys fell from 145 to 120. None was worse, and 3 calls got a new, needless 55000.

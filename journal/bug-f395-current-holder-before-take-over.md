@@ -6,3 +6,4 @@
 - **Fix:** if the adopted backup descends from the restored one and has not reused the key, the take-over adds it to the erasure's `comparedTimes`. A backup of another branch is still missed, as in [F394](bug-f394-restored-holder-in-adopted-branch.md).
 - **Test:** `TestErasureOfCurrentHolderReachesABackupAdoptedLater`.
 - **Cost:** the internal call `mark_undecided_erasures`, which no release has, gets a fourth argument.
+- **Comparison:** on 9 seeds of the tester's random histories with erasures before the take-over, this fix and that of F393 reduced the wrong keys from 58 to 39. None was worse, and 2 calls got a new, needless 55000. The remaining keys were not classified. They include plain erasures that destroy another holder's values, with and without the fixes.
