@@ -7,6 +7,9 @@
   A cross-border record is lost if one of its logs ends below its position without it. Its writes count as changed, and so do those of each replayed record that touches a changed row.
   A write set to a changed row is stated as a fork, and needs `--accept-fork`. No consistent state has all surviving commits then.
   Monitoring has the HTTP token, so the nodes send keyed hashes instead of keys.
-- **Limits:** Read sets are not logged, so a write set that only read a changed row is not detected. The plan states that risk. Values are not compared, so a harmless write set to such a row needs the flag too.
+- **Limits:** Values are not compared, so a harmless write set to a changed row needs the flag too. F396 and F397 correct which records count.
+- **Open:** A write set that only read a changed row is not detected, and the plan only warns. `recoverCommitThatReadLostTransfer` in `knownissues` shows it.
+  No code was tried. The leader drops the read set when it resolves a record, so detection needs a new log format.
+  Counting every later write set instead would demand the flag in lossless recoveries under load.
 - **Test:** `TestRecoverNeedsAcceptForkToKeepHalfOfALostTransfer`, its control `TestRecoverAbortsALostTransferWithoutDependentCommits`, and `TestFindDependentHomes`.
 - **Cost:** The HTTP path `/recovery/footprints`. Each plan that continues a log reads those suffixes, and the command holds their footprints in memory. No stored format changes.

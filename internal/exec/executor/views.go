@@ -65,6 +65,9 @@ func (x *viewChanger) applyViews() {
 // GetNewestView returns the last view that this node knows to be installed.
 func (x *nodeContext) GetNewestView() commit.View { return x.history.GetViews().GetNewest() }
 
+// GetViews returns the views and fences that this node has not dropped.
+func (x *nodeContext) GetViews() *commit.Views { return x.history.GetViews() }
+
 // GetAdmittedHomes returns the regions that a cross-border record submitted now may name. A readmitted
 // home joins them when the era of its view starts.
 func (x *Executor) GetAdmittedHomes(now txn.Time) txn.HomeSet {

@@ -96,6 +96,8 @@ type ExecutorReport struct {
 	CanAcceptValueLoss bool `json:"can_accept_value_loss"`
 	// HasAcceptedValueLoss is set once it continues from those rows. It then replays batches whose personal sections are purged.
 	HasAcceptedValueLoss bool `json:"has_accepted_value_loss"`
+	// Views is its encoded commit.Views.
+	Views []byte `json:"views"`
 }
 
 // StreamReport is an executor.StreamProgress.

@@ -7,12 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/server/config"
 )
 
-// The replay aborts a cross-border record whose fragment one log has lost. A later write set in another log is installed
-// without running SQL, so its rows keep what that record wrote. The plan states this as a fork.
+// The replay aborts a cross-border record whose fragment one log has lost, and may give it another result if a log has lost a write below its position.
+// A later write set in another log is installed without running SQL, so its rows keep what that record first wrote. The plan states this as a fork.
 
 const footprintPageTimeout = time.Minute
 
@@ -53,22 +55,25 @@ func (c *Client) addDependencyForks(ctx context.Context, p *RecoveryPlan) {
 	// A log accepts a fragment before its seal reaches the position.
 	since := slices.Min(endTimes).Add(-txn.MaxRecordLifetime)
 	var records []loggedRecord
+	var comparedHomes txn.HomeSet
 	ends, secretIDs := map[txn.Home]txn.Seal{}, map[int64]bool{}
 	for _, log := range logs {
 		logRecords, err := c.readFootprints(ctx, log, since, secretIDs)
 		if err != nil {
-			appendOnce(&p.Forks, "The commits in %s cannot be compared with the other logs: %v. Repeat the command.", log.formatLogName(), err)
+			appendOnce(&p.Forks, "The commits in %s cannot be compared with the other logs: %v. "+
+				"Check that the nodes run the same release as this command, and repeat it.", log.formatLogName(), err)
 			return
 		}
+		comparedHomes = comparedHomes.With(log.HomeID)
 		if records = append(records, logRecords...); p.isContinued(log) {
 			ends[log.HomeID] = log.End
 		}
 	}
-	homes := findDependentHomes(records, ends)
+	homes := findDependentHomes(deleteFencedRecords(records, p.executors), comparedHomes, ends)
 	for _, log := range logs {
 		if homes.Contains(log.HomeID) {
-			appendOnce(&p.Forks, "A cross-border transaction is lost, but %s has a later commit to rows that depend on it. "+
-				"Those rows can keep a part of the lost transaction.", log.formatLogName())
+			appendOnce(&p.Forks, "A cross-border transaction is lost or may replay with another result, but %s has a later commit to rows that depend on it. "+
+				"Those rows can keep a part of its original result.", log.formatLogName())
 		}
 	}
 }
@@ -111,17 +116,33 @@ type loggedRecord struct {
 	logHome txn.Home
 }
 
-// findDependentHomes returns the homes with a write set to a row whose replay may change, because a log lacks a fragment above its
-// seal in ends. It sorts records.
-func findDependentHomes(records []loggedRecord, ends map[txn.Home]txn.Seal) (homes txn.HomeSet) {
+// deleteFencedRecords removes the records that a closed fence of any of executors has aborted. No write set has read their writes.
+func deleteFencedRecords(records []loggedRecord, executors []ExecutorReport) []loggedRecord {
+	for i := range executors {
+		reader := codec.NewReader(executors[i].Views)
+		if views := commit.DecodeViews(&reader); reader.Finish() == nil {
+			records = slices.DeleteFunc(records, func(r loggedRecord) bool { return r.IsCrossBorder() && views.IsFencedOff(&r.Header) })
+		}
+	}
+	return records
+}
+
+// findDependentHomes returns the homes with a write set to a row whose replay may change, because a cross-border record lies above
+// the seal in ends of one of its homes. It sorts records, which come from the logs of comparedHomes.
+func findDependentHomes(records []loggedRecord, comparedHomes txn.HomeSet, ends map[txn.Home]txn.Seal) (homes txn.HomeSet) {
 	acceptingHomes := map[txn.ID]txn.HomeSet{}
 	for _, r := range records {
 		if r.IsCrossBorder() {
 			acceptingHomes[r.ID] = acceptingHomes[r.ID].With(r.logHome)
 		}
 	}
-	isLost := func(r loggedRecord) bool {
-		for home := range (r.Homes &^ acceptingHomes[r.ID]).All() {
+	mayChangeResult := func(r loggedRecord) bool {
+		// If a log lacks the fragment, the record has committed only if that log lost it. Otherwise any log may have lost an earlier write.
+		candidateHomes := r.Homes & comparedHomes &^ acceptingHomes[r.ID]
+		if candidateHomes == 0 {
+			candidateHomes = r.Homes
+		}
+		for home := range candidateHomes.All() {
 			if end, isContinued := ends[home]; isContinued && !end.Covers(r.Position) {
 				return true
 			}
@@ -137,7 +158,7 @@ func findDependentHomes(records []loggedRecord, ends map[txn.Home]txn.Seal) (hom
 			if changed.affectsFootprint(&r.Footprint) {
 				homes = homes.With(r.logHome)
 			}
-		case r.IsCrossBorder() && isLost(r) || changed.affectsFootprint(&r.Footprint):
+		case r.IsCrossBorder() && mayChangeResult(r) || changed.affectsFootprint(&r.Footprint):
 			changed.addWrites(&r.Footprint)
 		}
 	}

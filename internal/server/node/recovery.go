@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/log/logserver"
@@ -76,6 +77,7 @@ func (n *node) buildExecutorReport() membership.ExecutorReport {
 	}
 	n.executor.View(func(x *executor.Executor) {
 		report.NeedsSnapshot, report.IsReady = x.GetSnapshotRole() == snapshot.Receiver, x.IsReady()
+		x.GetViews().Encode((*codec.Writer)(&report.Views))
 		for _, progress := range x.ListStreamProgress() {
 			report.Streams = append(report.Streams, membership.StreamReport{
 				Home: n.topology.GetHomeName(progress.Stream.Home), Partition: int(progress.Stream.Partition),

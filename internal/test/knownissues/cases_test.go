@@ -23,6 +23,7 @@ var testCases = []testCase{
 	{"F147", drawBackedUpKeyWithoutBackupDirectory, oneRegion, race, `^the sequence reused the key`},
 
 	// Wrong answers.
+	{"F374", recoverCommitThatReadLostTransfer, newRareCheckpointSettings(), race, `^a copy of the lost credit remains$`},
 	{"F375", acceptForkWhileOtherRegionsAreDown, newForkSettings(), race, `^eu-c has exited`},
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
 	{"F229", insertFromLockingQuery, nil, deterministic, `^2 receipts`},

@@ -30,6 +30,12 @@ func newForkSettings() *devcluster.Settings {
 	return &settings
 }
 
+func newRareCheckpointSettings() *devcluster.Settings {
+	return &devcluster.Settings{
+		Regions: []string{"eu", "us"}, NodesPerZone: 2, MemoryMiB: memoryMiB, CheckpointInterval: 10 * time.Minute, PurgeDeadline: 24 * time.Hour,
+	}
+}
+
 // createTransferAccounts returns once eu-c and us-c have both accounts of transferToUS.
 func (c *cluster) createTransferAccounts() {
 	c.t.Helper()
@@ -113,6 +119,29 @@ func recoverKeylessZonesPastRetention(c *cluster) string {
 	}
 	require.Error(c.t, err, "recover has reported success, but eu-c-1 is not ready")
 	return "eu-c-1 is not ready after recover"
+}
+
+func recoverCommitThatReadLostTransfer(c *cluster) string {
+	const selectBalance = "SELECT balance FROM accounts WHERE home = 'us' AND id = "
+	c.createTransferAccounts()
+	c.applyToNodes(c.Kill, "eu-c", "us-c-2") // us-c-2 has its zone's mirror of eu.
+	time.Sleep(3 * time.Second)
+	c.openSession("eu-a").runSQL(transferToUS)
+	c.waitUntil("us has the transfer", func() bool { return c.tryReadValue("us-a", selectBalance+"1") == "150" })
+	c.openSession("us-a").runSQL("INSERT INTO accounts VALUES ('us', 2, (" + selectBalance + "1))")
+	time.Sleep(pollInterval)
+	c.applyToNodes(c.Kill, "us", "eu")
+	c.applyToNodes(c.Wipe, "eu-a", "eu-b", "us-a", "us-b")
+	c.applyToNodes(c.Start, "eu", "us")
+	if _, err := c.tryResumeLogs("eu,us"); err != nil {
+		return ""
+	}
+	if pollCondition(30*time.Second, func() bool {
+		return c.tryReadValue("us-c", selectBalance+"1") == "100" && c.tryReadValue("us-c", selectBalance+"2") == "150"
+	}) {
+		return "a copy of the lost credit remains"
+	}
+	return ""
 }
 
 func acceptForkWhileOtherRegionsAreDown(c *cluster) string {
