@@ -6,7 +6,7 @@
 - **Fix:** the restore and the take-over end with another pass over the ledger and the backup. It sets to NULL each column that still has the reference of an erased row. Repeating the erasures by key was rejected, since that would destroy values written in the successor.
 - **Test:** `TestTakeOverAppliesTheErasuresThatFollowedTheRestore`.
 - **Cost:** both commands read the backup once more. `domicile.erasures` lists each table that the pass has changed.
-- **Limits:** tables are visible before that pass. It misses copies that clients have made in the successor.
+- **Limits:** tables are visible before that pass. For copies in the successor, see [F365](bug-f365-take-over-misses-deferred-copies.md).
 - **Still open:** the earlier cluster's deletion of the restored backup destroys both the ledger and the references. Newer backups lack the reach of the erasures before them, and may not exist. The take-over then exits 1 and names the backup (`TestTakeOverReportsThatTheRestoredBackupIsDeleted`). Letting a restore pin its backup was not tried: an abandoned drill would block its deletion.
 
 ## A retry lost the report

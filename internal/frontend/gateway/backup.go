@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"context"
+
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
@@ -67,4 +69,14 @@ func (g *Gateway) WriteWithValues(token txn.Position, call sql.InternalCall, val
 func (g *Gateway) isRestoring() bool {
 	_, c, err := g.LoadEra(g.Executor.GetHomeEra())
 	return err != nil || c.RestoreID != ""
+}
+
+// ScanSpans calls visit with each page that spans, which are in the gateway's home, have at seal.
+func (g *Gateway) ScanSpans(ctx context.Context, spans []txn.Span, seal txn.Seal, visit func([]shard.KeyVersion)) (err error) {
+	defer g.HoldSnapshot(seal.Time)()
+	s := g.startInternalSession()
+	for i := 0; i < len(spans) && err == nil; i++ {
+		err = s.scanAtFloor(ctx, spans[i], &snapshot{floor: seal.GetLastPosition(), isFixed: true}, visit)
+	}
+	return err
 }

@@ -68,27 +68,44 @@ func (a *Agent) eraseRestoredValues(ctx context.Context, j *job, b *archive.Back
 	if err != nil {
 		return err
 	}
-	m, ctx := a.newImporter(ctx, j)
-	var batch []sql.BackedUpRow
-	byteCount := 0
-	submitBatch := func() {
-		call := sql.NewRestoredValueErasure(batch)
-		m.group.Go(func() error { return m.write(ctx, call, nil) })
-		batch, byteCount = nil, 0
-	}
-	err = visitRows(ctx, b, func(home txn.Home) bool { return home == a.region }, func(found *archive.Row) error {
+	m, batchCtx := a.newImporter(ctx, j)
+	batcher := erasureBatcher{submit: func(call sql.InternalCall) { m.group.Go(func() error { return m.write(batchCtx, call, nil) }) }}
+	finder := newCopyFinder(c, filter)
+	err = visitRows(batchCtx, b, func(home txn.Home) bool { return home == a.region }, func(found *archive.Row) error {
 		j.rowCount.Add(1)
 		if isErased, err := filter.IsRowErased(found); !isErased || err != nil {
 			return err
 		}
-		batch = append(batch, sql.BackedUpRow{Table: c.GetTable(found.Key.GetRelation()).GetIdentity(), Key: slices.Clone(found.Key), Row: slices.Clone(found.Row)})
-		if byteCount += len(found.Key) + len(found.Row); len(batch) == maxBatchRowCount || byteCount >= maxBatchBytes {
-			submitBatch()
-		}
+		finder.addErasedRow(found)
+		batcher.addRow(sql.BackedUpRow{Table: c.GetTable(found.Key.GetRelation()).GetIdentity(), Key: slices.Clone(found.Key), Row: slices.Clone(found.Row)})
 		return nil
 	})
-	if batch != nil && err == nil {
-		submitBatch()
+	if err == nil {
+		batcher.flushRows()
 	}
-	return m.finishBatches(ctx, err)
+	if err := m.finishBatches(batchCtx, err); err != nil {
+		return err
+	}
+	return m.eraseCopies(ctx, finder)
+}
+
+// erasureBatcher divides rows among calls of sql.NewRestoredValueErasure.
+type erasureBatcher struct {
+	submit    func(sql.InternalCall)
+	rows      []sql.BackedUpRow
+	byteCount int
+}
+
+func (b *erasureBatcher) addRow(erased sql.BackedUpRow) {
+	b.rows = append(b.rows, erased)
+	if b.byteCount += len(erased.Key) + len(erased.Row); len(b.rows) == maxBatchRowCount || b.byteCount >= maxBatchBytes {
+		b.flushRows()
+	}
+}
+
+func (b *erasureBatcher) flushRows() {
+	if b.rows != nil {
+		b.submit(sql.NewRestoredValueErasure(b.rows))
+	}
+	b.rows, b.byteCount = nil, 0
 }

@@ -37,6 +37,7 @@ var testCases = []testCase{
 	{"F347", restoreBackupOfDrill, oneRegion, deterministic, `^the restore returned an erased value$`},
 	{"F347", adoptBackupOfDrill, oneRegion, deterministic, `^an erased value remains in the adopted backup$`},
 	{"F209", takeOverWithoutRestoredBackup, oneRegion, deterministic, `^the successor serves an erased value$`},
+	{"F365", takeOverAfterDeferredDerivation, oneRegion, deterministic, `^the successor serves a value derived from an erased one$`},
 	{"F055", eraseAfterLateLinkAndMove, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
