@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"context"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -67,8 +69,13 @@ func (g *Gateway) WriteWithValues(token txn.Position, call sql.InternalCall, val
 
 // isRestoring reports whether the region's rows may be part of a restore whose catalog is not installed yet.
 func (g *Gateway) isRestoring() bool {
-	_, c, err := g.LoadEra(g.Executor.GetHomeEra())
-	return err != nil || c.RestoreID != ""
+	global, c, err := g.LoadEra(g.Executor.GetHomeEra())
+	if err != nil || c.RestoreID != "" {
+		return true
+	}
+	// Until the take-over, the rows may have values that the earlier cluster has erased.
+	backups, err := catalog.ListBackups(workspace.NewBuffer(global))
+	return err != nil || slices.ContainsFunc(backups, func(b catalog.BackupSummary) bool { return b.IsReadOnly })
 }
 
 // ScanSpans calls visit with each page that spans, which are in the gateway's home, have at seal.

@@ -27,6 +27,8 @@ type BackupSummary struct {
 	Name, ID string
 	// IsInherited means that an earlier cluster took the backup.
 	IsInherited bool
+	// IsReadOnly means that the cluster has not taken it over.
+	IsReadOnly bool
 	// StartedAt is no later than the backup's position, and equals its time if the backup is inherited. It is 0 if the row predates program version 3.
 	StartedAt txn.Time
 	// tables is one field of JSON, or a field for each table's name if StartedAt is 0.
@@ -136,6 +138,8 @@ func DecodeBackupSummary(stored row.Row) BackupSummary {
 	for number := range BackupSummaryField {
 		if summary.tables = summary.tables.DecodeNext(&field); number == restoreTimeField {
 			summary.IsInherited = field.Int != 0
+		} else if number == restoreTimeField+1 {
+			summary.IsReadOnly = field.Int == 1
 		}
 	}
 	if rest := summary.tables.DecodeNext(&field); field.Tag == row.TagInt {
