@@ -8,4 +8,6 @@
 - **Cost:** The command waits up to a minute for the nodes to catch up.
 - **Past the retention:** The log of `world` had dropped batches that neither last zone had, and the first version of the fix reported success. The plan now states that gap and needs `--accept-fork`.
   The regions' own rows then work, but `world` never becomes current, and `/readyz` stays at 503. A read of it in the default mode returns the rows from before the gap.
-- **Not examined:** Such a gap after the logs have already resumed, and more than two regions.
+  The command still exited 0. It now waits a minute for `/readyz` of those nodes, and then exits 1 with the reason (`TestRecoveryWithAMirrorGapSucceedsOnlyOnceTheNodeIsReady`).
+- **Open:** No disk has the dropped batches or a checkpoint after them, so no copy of the home has a source. Skipping them would apply later write sets to older rows. `recoverKeylessZonesPastRetention` is the expected failure.
+- **Not examined:** Such a gap after the logs have already resumed or an interrupted command has accepted the value loss, and more than two regions.

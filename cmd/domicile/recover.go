@@ -104,7 +104,8 @@ func printRecoveryPlan(output io.Writer, plan *membership.RecoveryPlan) {
 	}{
 		{"What may be lost:", plan.Losses},
 		{"These nodes do not answer. If one still has its data, start it instead. After a recovery, start them only on empty disks:", plan.AbandonedNodes},
-		{"The log may fork. A region that has mirrored lost batches can never use that home again:", plan.Forks},
+		{"The log may fork. The regions can then return different rows of any home, and one that differs from a majority of them exits. " +
+			"A region that has mirrored lost batches can never use that home again:", plan.Forks},
 		{"Before a recovery:", plan.Obstacles},
 	} {
 		if len(section.lines) > 0 {

@@ -96,6 +96,8 @@ func (c *Client) callPath(ctx context.Context, node config.Node, method, path st
 	switch {
 	case err != nil:
 		return err
+	case response.StatusCode == http.StatusOK && result == nil:
+		return nil
 	case response.StatusCode == http.StatusOK:
 		return json.Unmarshal(data, result)
 	case response.StatusCode < http.StatusInternalServerError:

@@ -50,22 +50,35 @@ func (c *Client) PlanRecovery(ctx context.Context, regions []string) (*RecoveryP
 }
 
 // waitForPlan returns a plan once no node is starting and all of requiredNodes answer, so that it gives up no running node.
+// A node of another region that is still starting after startTimeout counts as silent, as it does in the later plans, whose requiredNodes omit it.
 func (c *Client) waitForPlan(ctx context.Context, regions, requiredNodes []string) (*RecoveryPlan, error) {
 	var names []string
 	for _, node := range c.cluster.Nodes {
 		names = append(names, node.Name)
+	}
+	participants := requiredNodes
+	isOptional := func(r RecoveryReport) bool {
+		return r.IsStarting && r.ClusterID != "" && !slices.Contains(regions, r.Region) && !slices.Contains(participants, r.Node)
 	}
 	for deadline := time.Now().Add(startTimeout); ; time.Sleep(clientPollInterval) {
 		reports, err := c.callRecoveryPath(ctx, names, RecoveryPath, nil)
 		if len(reports) == 0 || errors.Is(err, errRefused) {
 			return nil, fmt.Errorf("list the log replicas: %w", err)
 		}
+		if len(participants) > 0 {
+			reports = slices.DeleteFunc(reports, isOptional)
+		}
 		awaited := listAwaitedNodes(regions, requiredNodes, reports)
 		if len(awaited) == 0 {
 			return buildRecoveryPlan(c.cluster, regions, reports), nil
 		}
 		if time.Now().After(deadline) {
-			return nil, c.buildStartTimeoutError(regions, awaited, reports)
+			err := c.buildStartTimeoutError(regions, awaited, reports)
+			remaining := slices.DeleteFunc(slices.Clone(reports), isOptional)
+			if optionalCount := len(reports) - len(remaining); optionalCount < len(awaited) || errors.As(err, new(*MissingClusterIDError)) {
+				return nil, err
+			}
+			return buildRecoveryPlan(c.cluster, regions, remaining), nil
 		}
 		// A node closes its HTTP port while it replaces its first virtual node.
 		requiredNodes = append(slices.Clip(requiredNodes), awaited...)
@@ -91,7 +104,7 @@ func listAwaitedNodes(regions, requiredNodes []string, reports []RecoveryReport)
 // ApplyRecovery carries out plan, and waits until the logs of its regions, and the cross-region logs, have resumed. Each preparatory step leads
 // to a new plan, which is applied only if checkPlan accepts it.
 func (c *Client) ApplyRecovery(ctx context.Context, plan *RecoveryPlan, checkPlan func(*RecoveryPlan) error) (err error) {
-	accepted := plan
+	accepted, nodesWithMirrorGap := plan, plan.nodesWithMirrorGap
 	for !plan.isPrepared() {
 		if err := c.prepareRecovery(ctx, plan); errors.Is(err, errRefused) {
 			return err
@@ -108,11 +121,15 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan *RecoveryPlan, checkPla
 		if err := cmp.Or(checkPlan(plan), plan.checkValueLossesStated(accepted)); err != nil {
 			return fmt.Errorf("the logs have not resumed: %w", err)
 		}
+		nodesWithMirrorGap = slices.Concat(nodesWithMirrorGap, plan.nodesWithMirrorGap)
 	}
 	if err := c.resumeLogs(ctx, plan); err != nil {
 		return err
 	}
 	if len(plan.rebuilds) == 0 && !plan.hasDeferredRebuild {
+		if err := c.waitForCurrentHomes(ctx, nodesWithMirrorGap); err != nil {
+			return err
+		}
 		if len(accepted.valueLosses) > 0 && len(plan.Forks) == 0 {
 			return c.waitForKeylessRows(ctx, plan)
 		}

@@ -44,6 +44,8 @@ type RecoveryPlan struct {
 	leaderlessMirrors []ReplicaReport
 	// valueLosses is the executors that must first continue from their own rows, without personal values.
 	valueLosses []ExecutorReport
+	// nodesWithMirrorGap is the nodes of valueLosses whose region lacks batches that a log has dropped. It is empty if Forks has another cause.
+	nodesWithMirrorGap []string
 }
 
 func (p *RecoveryPlan) isPrepared() bool {
@@ -205,6 +207,10 @@ func (p *RecoveryPlan) addGroup(members, replicas []ReplicaReport) {
 	}
 	p.hasUnsyncedCopy = p.hasUnsyncedCopy || !longest.IsSynced
 	appendOnce(&p.Losses, "%s Every later commit and erasure is lost.", longest.describeCopy())
+	if len(p.Regions) > 1 {
+		// No report says which lost batches the write sets in another log have read.
+		appendOnce(&p.Losses, "A lost cross-border transaction can remain in part, in the rows that a surviving commit has written since. Check such rows.")
+	}
 	// The log still awaits the voters of other regions, which may have a longer copy, or a quorum of their own.
 	if index := slices.IndexFunc(longest.Voters, p.isSilentAndKept); index >= 0 {
 		appendOnce(&p.Forks, "%s does not answer, so the end of %s is unknown.", longest.Voters[index], longest.formatLogName())

@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 )
@@ -61,6 +62,8 @@ func (p *RecoveryPlan) isLostInAllZones(e ExecutorReport) bool {
 // addMirrorGaps adds a fork for each mirror of a region in p.valueLosses whose next batch its log has dropped. The lost zones have
 // acknowledged that batch, and their checkpoints may have been its only copies.
 func (p *RecoveryPlan) addMirrorGaps() {
+	// After any other fork, only the regions' own rows are expected to work.
+	isReadinessExpected := len(p.Forks) == 0
 	for _, e := range p.valueLosses {
 		for _, mirror := range selectReplicas(p.replicas, func(r ReplicaReport) bool { return r.Region == e.Region && r.isMirror() }) {
 			var lastSequence uint64
@@ -73,6 +76,9 @@ func (p *RecoveryPlan) addMirrorGaps() {
 			if len(sources) > 0 && !slices.ContainsFunc(sources, func(r ReplicaReport) bool { return r.FirstSequence <= lastSequence+1 }) {
 				appendOnce(&p.Forks, "Region %s lacks batches of %s that the log has dropped. Their commits may be lost, and it may never use that home again.",
 					e.Region, mirror.formatLogName())
+				if isReadinessExpected {
+					appendOnce(&p.nodesWithMirrorGap, "%s", e.Node)
+				}
 			}
 		}
 	}
@@ -100,4 +106,25 @@ func (c *Client) waitForKeylessRows(ctx context.Context, previous *RecoveryPlan)
 		}
 		c.reportProgress("waiting for the nodes to catch up from the rows without personal values")
 	}
+}
+
+// waitForCurrentHomes returns once the named nodes pass /readyz. An executor is ready even if its mirror of some home never continues.
+func (c *Client) waitForCurrentHomes(ctx context.Context, names []string) error {
+	deadline := time.Now().Add(startTimeout)
+	for _, node := range c.cluster.Nodes {
+		for ; slices.Contains(names, node.Name); time.Sleep(clientPollInterval) {
+			probeContext, cancel := context.WithTimeout(ctx, statusTimeout)
+			err := c.callPath(probeContext, node, http.MethodGet, "/readyz", nil, nil)
+			cancel()
+			if err == nil {
+				break
+			}
+			if ctx.Err() != nil || time.Now().After(deadline) {
+				return fmt.Errorf("the logs have resumed, but a region that lacks dropped batches is not ready (%w); unless its log says that it is "+
+					"copying the rows of homes, it never will be: repeat the erasures and export its rows, or restore a backup into a new cluster", err)
+			}
+			c.reportProgress("waiting for the homes with dropped batches to become current")
+		}
+	}
+	return nil
 }

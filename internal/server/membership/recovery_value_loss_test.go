@@ -70,6 +70,8 @@ func TestValueLossWithAMirrorPastTheRetentionIsAFork(t *testing.T) {
 			reports[i].Replicas[0].FirstSequence, reports[3+i].Replicas[0].LastBatches[0].Sequence = 50, 0
 		}
 		reports[5].Replicas[0].LastBatches[0].Sequence = lastSequence
-		require.Len(t, buildPlanForBothRegions(reports).Forks, expectedForkCount)
+		plan := buildPlanForBothRegions(reports)
+		require.Len(t, plan.Forks, expectedForkCount)
+		require.Len(t, plan.nodesWithMirrorGap, expectedForkCount)
 	}
 }

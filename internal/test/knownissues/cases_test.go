@@ -15,10 +15,13 @@ var testCases = []testCase{
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
 	{"F143", recoverFromZoneWithNodeDown, newShortRetentionSettings(), race, lastCheckpointPattern},
 	{"F098", rebuildRegionAfterKeyChange, twoRegions, race, `^XX001.*was lost`},
+	{"F343", recoverKeylessZonesPastRetention, newKeylessSettings(), race, `^eu-c-1 is not ready`},
 	newPackageCase("F178"),
 	{"F147", drawBackedUpKeyWithoutBackupDirectory, oneRegion, race, `^the sequence reused the key`},
 
 	// Wrong answers.
+	{"F374", recoverWriteThatDependsOnLostTransfer, newRareCheckpointSettings(), race, `^half of the transfer remains$`},
+	{"F375", acceptForkWhileOtherRegionsAreDown, newForkSettings(), race, `^eu-c has exited`},
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
 	{"F229", insertFromLockingQuery, nil, deterministic, `^2 receipts`},
 	{"F229", selectFromJoinedLockingQuery, nil, deterministic, `^2 refunds`},

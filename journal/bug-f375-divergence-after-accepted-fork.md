@@ -1,0 +1,8 @@
+# F375: the regions diverge after `recover --accept-fork`
+
+- **Found** by the tester of disasters.
+- **Symptom:** With two regions, eu returned a balance of us without an acknowledged transfer. With three, the region in the minority exited with `this region has diverged`, even if it had lost nothing.
+  bd2cc5f returns the wrong balance too, but no node exits.
+- **Cause:** Regions on the new branch lack the fragment of eu and abort the transaction, which the others have committed. The comparison of digests does not know about forks.
+- **Open:** The command now states both effects before it takes `--accept-fork`.
+- **Test:** the expected failure `acceptForkWhileOtherRegionsAreDown`.
