@@ -19,7 +19,9 @@ const (
 
 // HasValueFiles is personal.HasValueFiles. It may run concurrently with any method.
 func (s *ReplaceableStore) HasValueFiles() (bool, error) {
-	return personal.HasValueFiles(s.options.FS, s.getPath(personalDirectory))
+	store := s.store.Load()
+	mayHaveRowValues := store == nil || s.IsCorrupt() || store.personal.MayHaveRowValues()
+	return personal.HasValueFiles(s.options.FS, s.getPath(personalDirectory), mayHaveRowValues)
 }
 
 // HasAllValues returns Checkpoint.HasAllValues of the newest checkpoint.

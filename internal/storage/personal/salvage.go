@@ -33,10 +33,11 @@ const (
 	slotAlignment = minSlotBytes / 4
 )
 
-// HasValueFiles reports whether directory has files from which a Salvage could take values.
-func HasValueFiles(fs vfs.FS, directory string) (bool, error) {
+// HasValueFiles reports whether directory has files from which a Salvage could take values. Unless includesSlotFiles is set, only those
+// of SetFilesAside count.
+func HasValueFiles(fs vfs.FS, directory string, includesSlotFiles bool) (bool, error) {
 	names, err := fs.List(directory)
-	return slices.ContainsFunc(names, isValueFile), err
+	return slices.ContainsFunc(names, func(name string) bool { return isValueFile(name) && (includesSlotFiles || !isSlotFile(name)) }), err
 }
 
 func isValueFile(name string) bool {

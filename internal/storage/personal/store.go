@@ -85,6 +85,8 @@ type Store struct {
 	stateLocator Locator
 
 	finishCount, diskUsage atomic.Uint64
+	// hasRelations is set unless relations is empty, for other goroutines.
+	hasRelations atomic.Bool
 }
 
 // OpenStore opens or creates the Store that belongs with rows, whose newest checkpoint has the given
@@ -177,7 +179,7 @@ func (s *Store) loadRoot(rows *lsm.Store) ([]uint64, error) {
 	r := codec.NewReader(root)
 	s.lastFileNumber, s.stateLocator = uint32(r.GetUint()), DecodeLocator(&r)
 	for _, prefix := range codec.GetList(&r, txn.DecodeKey) {
-		s.relations[relationPrefix(prefix)] = struct{}{}
+		s.addRelation(relationPrefix(prefix))
 	}
 	numbers := codec.GetList(&r, (*codec.Reader).GetUint)
 	if len(r.GetRemaining()) > 0 {
@@ -322,3 +324,11 @@ func (s *Store) Close() (err error) {
 	s.files, s.stamp = nil, nil
 	return err
 }
+
+func (s *Store) addRelation(prefix relationPrefix) {
+	s.relations[prefix] = struct{}{}
+	s.hasRelations.Store(true)
+}
+
+// MayHaveRowValues is false if no row has had an entry, so that the files hold at most the state. It may run concurrently with any method.
+func (s *Store) MayHaveRowValues() bool { return s.hasRelations.Load() }

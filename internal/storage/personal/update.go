@@ -60,7 +60,7 @@ func (u *Update) AddRow(key txn.Key, r row.Row, values Values, previousRow row.R
 	if len(referenced) > 0 && bytes.Equal(referenced, stored) {
 		return previous, nil
 	}
-	u.store.relations[relationPrefix(key)] = struct{}{}
+	u.store.addRelation(relationPrefix(key))
 	return u.replaceEntry(key, referenced, previous)
 }
 
