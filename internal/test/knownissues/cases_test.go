@@ -41,6 +41,7 @@ var testCases = []testCase{
 	{"F347", adoptBackupOfDrill, oneRegion, deterministic, `^an erased value remains in the adopted backup$`},
 	{"F209", takeOverWithoutRestoredBackup, oneRegion, deterministic, `^the successor serves an erased value$`},
 	{"F055", eraseAfterLateLinkAndMove, oneRegion, deterministic, `^an erased value remains in the backup$`},
+	{"F378", storeRandomDefaultFromErrorMessage, nil, deterministic, `^a shared random value became personal$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
 	{"F060", lookUpErasedValueInOldSnapshot, nil, race, `^40001`},

@@ -17,7 +17,7 @@ const transferToUS = "UPDATE accounts SET balance = balance + CASE WHEN home = '
 
 func newKeylessSettings() *devcluster.Settings {
 	settings := *twoRegions
-	settings.LogRetention = 5 * time.Second
+	settings.LogRetention, settings.Capture = time.Second, false // Capture turns the encryption off.
 	return &settings
 }
 
@@ -72,35 +72,42 @@ func (c *cluster) tryResumeLogs(regions string, flags ...string) (output string,
 	return output, err
 }
 
-// isKeyHeld is false once no key file has the key of the selected node.
-func (c *cluster) isKeyHeld(selector string) bool {
-	keyID, _, err := keycustody.ReadKeyFile(filepath.Join(c.GetNode(selector).DataDirectory, keycustody.FileName))
-	return err != nil || slices.ContainsFunc(c.ReadManifest().Nodes, func(node devcluster.Node) bool {
+// countKeyHolders returns the number of key files with the key of the selected node, or -1 if one is being replaced.
+func (c *cluster) countKeyHolders(selector string) (holderCount int) {
+	keyID, _, ownErr := keycustody.ReadKeyFile(filepath.Join(c.GetNode(selector).DataDirectory, keycustody.FileName))
+	for _, node := range c.ReadManifest().Nodes {
 		_, keys, err := keycustody.ReadKeyFile(filepath.Join(node.DataDirectory, keycustody.FileName))
-		return err != nil || slices.ContainsFunc(keys, func(key filecipher.Key) bool { return key.GetID() == keyID })
-	})
+		if err != nil || ownErr != nil {
+			return -1
+		}
+		if slices.ContainsFunc(keys, func(key filecipher.Key) bool { return key.GetID() == keyID }) {
+			holderCount++
+		}
+	}
+	return holderCount
 }
 
 func recoverKeylessZonesPastRetention(c *cluster) string {
 	c.createTransferAccounts()
 	insertRiders(c.openSession("eu-a"))
+	c.waitUntil("the keys have all holders", func() bool { return c.countKeyHolders("eu-c") == 5 && c.countKeyHolders("us-c") == 5 })
 	c.waitForCheckpoints("eu-c", "us-c")
 	for _, region := range []string{"eu", "us"} {
 		// A destruction needs all holders, so zone c must stay connected to the other region.
 		require.NoError(c.t, c.Cut(c.t.Context(), region+"-c", region+"-a"))
 		require.NoError(c.t, c.Cut(c.t.Context(), region+"-c", region+"-b"))
-		if !pollCondition(time.Minute, func() bool { return !c.isKeyHeld(region + "-c") }) {
+		if !pollCondition(time.Minute, func() bool { return c.countKeyHolders(region+"-c") == 0 }) {
 			c.t.Logf("the key of %s-c was not destroyed", region)
 			return ""
 		}
 	}
-	time.Sleep(15 * time.Second) // The log of world drops the batches after the mirrors on eu-c and us-c.
+	time.Sleep(5 * time.Second) // The log of world drops the batches after the mirrors on eu-c and us-c.
 	c.applyToNodes(c.Kill, "eu", "us")
 	c.healLinks()
 	c.applyToNodes(c.Wipe, "eu-a", "eu-b", "us-a", "us-b")
 	c.applyToNodes(c.Start, "eu", "us")
 	output, err := c.tryResumeLogs("eu,us", "--accept-fork")
-	if !strings.Contains(output, "of world that the log has dropped") || pollCondition(15*time.Second, func() bool { return c.isNodeReady("eu-c-1") }) {
+	if !strings.Contains(output, "Region eu lacks batches of partition 0 of world") || pollCondition(5*time.Second, func() bool { return c.isNodeReady("eu-c-1") }) {
 		return ""
 	}
 	require.Error(c.t, err, "recover has reported success, but eu-c-1 is not ready")
