@@ -2,7 +2,8 @@
 // any zone's nodes add up to the same sums, whatever the number of those nodes.
 //
 // One node of each zone asks all nodes for their sums below a recent limit. A region has a sum if two of its
-// zones agree on it. A region whose sum differs from that of a majority of the regions stops.
+// zones agree on it. A region whose sum differs from that of a majority of the regions stops,
+// unless a log has forked: its mirror then has acknowledged commits that the majority has lost.
 package digestcheck
 
 import (
@@ -33,6 +34,8 @@ type Config struct {
 	CollectDigests func() []shard.Digest
 	Send           message.Sender
 	Logger         *slog.Logger
+	// LeadsForkedMirror reports whether this node leads a mirror that refuses the batches of its log. Nil means false.
+	LeadsForkedMirror func() bool
 }
 
 // Checker is one node's part of the comparison. It is a state machine.
@@ -48,6 +51,9 @@ type Checker struct {
 	differingHomes, outvotedHomes txn.HomeSet
 	// announcedHomes become outvotedHomes one round later, so that the node sends its notices before it stops.
 	announcedHomes txn.HomeSet
+	// hasForkedMirror is set once a node of the region has led a forked mirror. It stays set, because a new leader learns that late.
+	hasForkedMirror bool
+	forkAnnouncedAt txn.Time
 }
 
 // New returns a Checker that has compared nothing.
@@ -61,11 +67,15 @@ func (c *Checker) GetDifferingHomes() txn.HomeSet { return c.differingHomes }
 
 // Tick finishes and starts rounds. After an error the node must stop.
 func (c *Checker) Tick(now txn.Time) error {
+	if c.config.LeadsForkedMirror != nil && c.config.LeadsForkedMirror() && now.HasElapsed(c.forkAnnouncedAt, roundInterval/2) {
+		c.hasForkedMirror, c.forkAnnouncedAt = true, now
+		c.announceDivergence(0)
+	}
 	if c.runsRounds && now.HasElapsed(c.startedAt, roundInterval) {
 		c.finishRound()
 		c.startRound(now)
 	}
-	if c.outvotedHomes == 0 {
+	if c.outvotedHomes == 0 || c.hasForkedMirror {
 		return nil
 	}
 	var names []string
@@ -104,15 +114,15 @@ func (c *Checker) finishRound() {
 			c.announcedHomes = c.announcedHomes.With(home)
 		}
 	}
-	if c.announcedHomes != 0 {
-		c.announceDivergence()
+	if c.announcedHomes != 0 && !c.hasForkedMirror {
+		c.announceDivergence(c.announcedHomes)
 	}
 }
 
-// announceDivergence stops the other nodes of the region.
-func (c *Checker) announceDivergence() {
+// announceDivergence stops the other nodes of the region. Without homes, it tells them of a forked mirror instead.
+func (c *Checker) announceDivergence(homes txn.HomeSet) {
 	var w codec.Writer
-	w.PutUint(uint64(c.announcedHomes))
+	w.PutUint(uint64(homes))
 	for _, node := range c.config.Topology.ListRegionNodes(c.region) {
 		if node != c.config.Self {
 			c.config.Send(message.Message{To: node, Kind: message.DivergenceNotice, Public: w})
@@ -134,6 +144,7 @@ func (c *Checker) Step(m message.Message) error {
 	default:
 		homes := txn.HomeSet(r.GetUint())
 		if r.Finish() == nil && c.config.Topology.GetLocation(m.From).Region == c.region {
+			c.hasForkedMirror = c.hasForkedMirror || homes == 0
 			c.outvotedHomes |= homes & c.config.Topology.GetHomes().With(txn.Global)
 		}
 	}

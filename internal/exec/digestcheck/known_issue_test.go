@@ -10,7 +10,7 @@ import (
 )
 
 func TestKnownIssueF168(t *testing.T) {
-	stopped, reporterCount := runRounds(t, 2, []txn.NodeID{1, 3, 5}, nil)
+	stopped, reporterCount := runRounds(t, 2, []txn.NodeID{1, 3, 5}, nil, 0)
 	var violation string
 	if len(stopped) == 0 {
 		require.NotZero(t, reporterCount, "no node has compared the digests")
