@@ -216,7 +216,8 @@ func (x *Executor) sendEraSchedule(now txn.Time) {
 
 // broadcastEraSchedule makes one node of each zone tell the region's other log replicas, whose own executors may await a snapshot.
 func (x *Executor) broadcastEraSchedule(now txn.Time) {
-	if topology, region := x.config.Topology, x.location.Region; slices.Contains(topology.ListReplicas(region, txn.GlobalStream), x.config.Self) {
+	if topology, region := x.config.Topology, x.location.Region; x.isCheckpointVerified() &&
+		slices.Contains(topology.ListReplicas(region, txn.GlobalStream), x.config.Self) {
 		logserver.BroadcastEraSchedule(topology, region, x.followers.lateEra.postponeStarts(x.history.ListStarts(now)), x.config.Send)
 	}
 }

@@ -44,7 +44,7 @@ func (s *Server) tickEraSchedule(now txn.Time) {
 		return
 	}
 	s.eraSchedule = eraScheduleState{checkedAt: now}
-	if r := s.findReplica(newGroupID(txn.GlobalStream, false)); r != nil {
+	if r := s.findReplica(newGroupID(txn.GlobalStream, false)); r != nil && r.log.IsHistoryConfirmed() {
 		s.eraSchedule.mirroredStart = r.log.GetTail().Seal
 	}
 	if !previous.hasReceivedSchedule && previous.mirroredStart.Era > 0 {
