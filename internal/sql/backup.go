@@ -62,7 +62,7 @@ var backupRoutines = []plpgsql.SystemRoutine{
 		Effects:    plan.Effects{WritesHomed: true, Erases: true}, Run: eraseRestoredValues, IsInternal: true,
 	},
 	{
-		Definition: defineSystemRoutine("mark_undecided_erasures", value.Void, defineInput("backup_id", value.Text), keyLossParameters[1], keyLossParameters[2], defineInput("is_compared", value.Bool)),
+		Definition: defineSystemRoutine("mark_undecided_erasures", value.Void, defineInput("backup_id", value.Text), keyLossParameters[1], keyLossParameters[2]),
 		Effects:    plan.Effects{WritesHomed: true}, Run: markUndecidedErasures, IsInternal: true,
 	},
 	{Definition: defineSystemRoutine("mark_lost_keys", value.Void, keyLossParameters...), Effects: plan.Effects{WritesHomed: true}, Run: markLostKeys, IsInternal: true},

@@ -62,9 +62,8 @@ func NewLostHolderRecording(writes []workspace.Write) InternalCall { return NewR
 // NewUndecidedErasureMarking returns the call that leaves undecided on an adopted backup those of the pending erasures at keys whose
 // subject's key is reused there. It must follow the calls of NewLostKeyMarking for that backup, and precede its registration.
 // The ledgers of the cluster's own backups must have those erasures, because a rewritten row has a later position.
-// isCompared means that the lost keys list each other holder in that backup, so the remaining erasures of a current holder reach it.
-func NewUndecidedErasureMarking(backupID string, backupTime txn.Time, keys []txn.Key, isCompared bool) InternalCall {
-	return InternalCall{"CALL domicile.mark_undecided_erasures($1, $2, $3, $4)", []value.Value{value.NewText(backupID), value.NewInt(int64(backupTime)), encodeKeyList(keys), value.NewBool(isCompared)}}
+func NewUndecidedErasureMarking(backupID string, backupTime txn.Time, keys []txn.Key) InternalCall {
+	return InternalCall{"CALL domicile.mark_undecided_erasures($1, $2, $3)", []value.Value{value.NewText(backupID), value.NewInt(int64(backupTime)), encodeKeyList(keys)}}
 }
 
 func markUndecidedErasures(c *eval.Context, arguments []value.Value) (value.Value, error) {
@@ -73,10 +72,10 @@ func markUndecidedErasures(c *eval.Context, arguments []value.Value) (value.Valu
 	if err != nil {
 		return value.Null, err
 	}
-	var ownIDs []string
+	sparedIDs := []string{backupID}
 	for _, backup := range backups {
 		if !backup.IsInherited {
-			ownIDs = append(ownIDs, backup.ID)
+			sparedIDs = append(sparedIDs, backup.ID)
 		}
 	}
 	for _, key := range codec.GetList(&r, txn.DecodeKey) {
@@ -95,19 +94,12 @@ func markUndecidedErasures(c *eval.Context, arguments []value.Value) (value.Valu
 		for i := 0; i < len(reach.roots) && !isReused && err == nil; i++ {
 			isReused, err = table.IsKeyReusedInBackup(c, key.GetHome(), reach.roots[i], backupTime)
 		}
-		switch {
-		case err != nil:
-			return value.Null, err
-		case isReused:
-			reach.sparedBackupIDs, reach.undecidedBackupIDs = append(reach.sparedBackupIDs, backupID), append(reach.undecidedBackupIDs, backupID)
-		case arguments[3].GetBool() && reach.holder == currentHolder && len(reach.keyLosses) > 0 && !slices.Contains(reach.comparedTimes, backupTime):
-			reach.comparedTimes = append(reach.comparedTimes, backupTime)
-		default:
-			continue
+		if isReused {
+			reach.sparedBackupIDs, reach.undecidedBackupIDs = mergeLists(reach.sparedBackupIDs, slices.Clone(sparedIDs)), append(reach.undecidedBackupIDs, backupID)
+			erasure.reach = reach.encode()
+			err = erasure.putRow(c, key.GetHome(), pendingErasureRelation)
 		}
-		reach.sparedBackupIDs = mergeLists(reach.sparedBackupIDs, slices.Clone(ownIDs))
-		erasure.reach = reach.encode()
-		if err := erasure.putRow(c, key.GetHome(), pendingErasureRelation); err != nil {
+		if err != nil {
 			return value.Null, err
 		}
 	}

@@ -44,8 +44,7 @@ func (a *Agent) readRestoredKeys(ctx context.Context, j *job) (finder *lostKeyFi
 }
 
 // markAdoptedKeys does for the backups of a take-over what importLostKeys and buildHistoryRows do for those of a restore.
-// comparedTimes holds the descendants of the restored backup in which it has found every other holder of a key.
-func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (comparedTimes []txn.Time, err error) {
+func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 	m, ctx := a.newImporter(ctx, j)
 	submitCall := func(call sql.InternalCall) { m.group.Go(func() error { return m.write(ctx, call, nil) }) }
 	backups := a.listNewerBackups(j.request)
@@ -97,9 +96,6 @@ func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (comparedTimes []tx
 		}
 		// A backup that could not be read may have another holder of any key.
 		isCompared := isDescendant && readErr == nil && len(backups) == len(j.request.Newer)
-		if isCompared {
-			comparedTimes = append(comparedTimes, newer.time)
-		}
 		for _, t := range newer.tables {
 			if a.region == 0 && err == nil {
 				err = m.write(ctx, sql.NewKeyLoss(t, newer.time, isCompared), nil)
@@ -109,13 +105,12 @@ func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (comparedTimes []tx
 	if err == nil {
 		err = context.Cause(ctx)
 	}
-	return comparedTimes, m.finishBatches(ctx, err)
+	return m.finishBatches(ctx, err)
 }
 
 // markTakenOverKeys is markAdoptedKeys for a take-over, whose earlier erasures could not ask which holder of a key they mean.
 func (a *Agent) markTakenOverKeys(ctx context.Context, j *job) error {
-	comparedTimes, err := a.markAdoptedKeys(ctx, j)
-	if err != nil {
+	if err := a.markAdoptedKeys(ctx, j); err != nil {
 		return err
 	}
 	index, err := a.Gateway.FetchReadIndex(txn.NewHomeSet(a.region))
@@ -143,7 +138,7 @@ func (a *Agent) markTakenOverKeys(ctx context.Context, j *job) error {
 	for _, newer := range a.listNewerBackups(j.request) {
 		for batch := range slices.Chunk(keys, maxBatchRowCount) {
 			if err == nil {
-				err = m.write(ctx, sql.NewUndecidedErasureMarking(newer.request.ID, newer.time, batch, slices.Contains(comparedTimes, newer.time)), nil)
+				err = m.write(ctx, sql.NewUndecidedErasureMarking(newer.request.ID, newer.time, batch), nil)
 			}
 		}
 	}
@@ -165,7 +160,7 @@ func (a *Agent) markRecoveredKeys(ctx context.Context) error {
 			j.request.Newer[entry.name] = entry.id
 		}
 	}
-	if _, err := a.markAdoptedKeys(ctx, j); err != nil {
+	if err := a.markAdoptedKeys(ctx, j); err != nil {
 		return err
 	}
 	return a.awaitEra(j.token.Era)

@@ -29,26 +29,3 @@ func TestTakeOverReadsTheReuseMarksOfAnAdoptedBackup(t *testing.T) {
 	c.requireBackupsPurged("canary-1-", "canary-3-")
 	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-other"))
 }
-
-func TestErasureOfCurrentHolderReachesABackupAdoptedLater(t *testing.T) {
-	t.Parallel()
-	original, settings := startBackupClusterWithPeople(t)
-	original.runCommand("backup", "--name", "monday")
-	original.writer.query("DELETE FROM notes WHERE home = 'eu'; DELETE FROM people WHERE home = 'eu'")
-	original.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 1, 'canary-other')")
-	original.runCommand("backup", "--name", "tuesday")
-	original.destroy()
-	earlier, c := startBackupCluster(t, settings), startBackupCluster(t, settings)
-	earlier.runCommand("restore", "monday", "--take-over")
-	earlier.runCommand("backup", "--name", "wednesday")
-	earlier.runCommand("backup", "--name", "thursday")
-	c.runCommand("restore", "wednesday")
-	earlier.runCommand("backup", "--name", "friday")
-	earlier.destroy()
-
-	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 1, 'current')")
-	c.runCommand("backup", "take-over")
-	c.waitForErasure(1, "t|")
-	c.requireBackupsPurged("canary-1-")
-	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-other"))
-}

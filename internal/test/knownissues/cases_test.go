@@ -44,6 +44,7 @@ var testCases = []testCase{
 	{"F347", restoreBackupOfDrill, oneRegion, deterministic, `^the restore returned an erased value$`},
 	{"F347", adoptBackupOfDrill, oneRegion, deterministic, `^an erased value remains in the adopted backup$`},
 	{"F373", takeOverAfterOverwritingBackedUpValue, oneRegion, deterministic, `^an erased value remains in the successor's backup$`},
+	{"F395", eraseCurrentHolderBeforeTakeOver, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F209", takeOverWithoutRestoredBackup, oneRegion, deterministic, `^the successor serves an erased value$`},
 	{"F365", takeOverAfterDeferredDerivation, oneRegion, deterministic, `^the successor serves a value derived from an erased one$`},
 	{"F055", eraseAfterLateLinkAndMove, oneRegion, deterministic, `^an erased value remains in the backup$`},
