@@ -6,4 +6,5 @@
 - **Fix:** the take-over makes the same test.
 - **Test:** `TestTakeOverReadsTheReuseMarksOfAnAdoptedBackup`.
 - **Cost:** such a key now counts as having one more holder, so `'former'` can get a needless 55000.
+- **Regression:** the fix caused [F400](bug-f400-unrelated-reuse-mark.md). It stays, because F400 keeps a value, and this bug destroyed one.
 - **Comparison:** on 16 seeds of the tester's random histories, the wrong keys fell from 145 to 120. None was worse, and 3 calls got a new, needless 55000.

@@ -76,3 +76,73 @@ func eraseReusedKeyTruncatedBeforeTakeOver(c *cluster) string {
 	successor.runCommand("backup", "take-over", "--dir", successor.GetDirectory())
 	return probeBackupLoss(s, finalName, canary+"-01")
 }
+
+// probeErasureBeforeTakeOver backs up c, in which another holder of key 1 has otherValue. successor erases that key in tableName, and then takes over.
+func probeErasureBeforeTakeOver(c, successor *cluster, tableName, otherValue string) string {
+	path := c.getBackupPath("eu", c.createBackup())
+	require.True(c.t, c.containsText(path, otherValue), "the backup lacks otherValue before the erasure")
+	c.applyToNodes(c.Kill, "eu")
+	s := successor.openSession("eu")
+	s.runSQL("CALL domicile.erase('" + tableName + "', 'eu', 1)")
+	successor.runCommand("backup", "take-over", "--dir", successor.GetDirectory())
+	waitForFirstPurge(s)
+	if !c.containsText(path, otherValue) {
+		return "the backup lost the value of a subject that was not erased"
+	}
+	return ""
+}
+
+func eraseInRecreatedTableBeforeTakeOver(c *cluster) string {
+	s := c.openSession("eu")
+	insertRiders(s)
+	successor := restoreSuccessor(c, c.createBackup())
+	s.runSQL("DROP TABLE riders")
+	s.runSQL(createRiders)
+	s.runSQL("INSERT INTO riders VALUES ('eu', 1, '" + canary + "-other')")
+	return probeErasureBeforeTakeOver(c, successor, "riders", canary+"-other")
+}
+
+func eraseInChildTableBeforeTakeOver(c *cluster) string {
+	s := c.openSession("eu")
+	insertRiders(s)
+	s.runSQL(`CREATE TABLE trips (home region, rider_id bigint, id bigint, pickup personal.text, PRIMARY KEY (home, rider_id, id),
+		FOREIGN KEY (home, rider_id) REFERENCES riders ON DELETE CASCADE)`)
+	s.runSQL("INSERT INTO trips VALUES ('eu', 1, 10, 'Ash Street')")
+	successor := restoreSuccessor(c, c.createBackup())
+	replaceFirstRider(s)
+	s.runSQL("INSERT INTO trips VALUES ('eu', 1, 20, '" + canary + "-other')")
+	return probeErasureBeforeTakeOver(c, successor, "trips", canary+"-other")
+}
+
+func eraseKeyDeletedBeforeRestoredBackup(c *cluster) string {
+	s := c.openSession("eu")
+	insertRiders(s)
+	olderPath := c.getBackupPath("eu", c.createBackup())
+	s.runSQL("DELETE FROM riders WHERE home = 'eu' AND id = 1")
+	restoredName := c.createBackup()
+	s.runSQL("INSERT INTO riders VALUES ('eu', 1, '" + canary + "-other')")
+	newerPath := c.getBackupPath("eu", c.createBackup())
+	require.True(c.t, c.containsText(olderPath, canary+"-01") && c.containsText(newerPath, canary+"-other"), "a backup lacks its holder of key 1")
+	c.applyToNodes(c.Kill, "eu")
+	purgeFirstRider(restoreSuccessor(c, restoredName, "--take-over").openSession("eu"))
+	if !c.containsText(olderPath, canary+"-01") && !c.containsText(newerPath, canary+"-other") {
+		return "one erasure removed the values of two subjects"
+	}
+	return ""
+}
+
+func eraseHolderWithUnrelatedReuseMark(c *cluster) string {
+	insertRiders(c.openSession("eu"))
+	olderName := c.createBackup()
+	firstDrill := restoreSuccessor(c, olderName)
+	replaceFirstRider(firstDrill.openSession("eu"))
+	deletedName := firstDrill.createBackup()
+	// This restore marks key 1 as reused in the backup deletedName.
+	secondDrill := restoreSuccessor(c, olderName)
+	firstDrill.runCommand("backup", "delete", deletedName, "--dir", firstDrill.GetDirectory())
+	firstDrill.applyToNodes(firstDrill.Kill, "eu")
+	restoredName := c.createBackup()
+	c.applyToNodes(c.Kill, "eu")
+	successor := restoreSuccessor(c, restoredName)
+	return probeCurrentHolderAfterTakeOver(secondDrill, successor, secondDrill.createBackup())
+}

@@ -118,9 +118,14 @@ func probeRestoredHolderErasure(c, successor *cluster, backupName string) string
 	s := c.openSession("eu")
 	replaceFirstRider(s)
 	c.createBackup()
+	return probeCurrentHolderAfterTakeOver(c, successor, backupName)
+}
+
+// probeCurrentHolderAfterTakeOver kills c. successor then takes over and erases the current holder of key 1, which backupName has.
+func probeCurrentHolderAfterTakeOver(c, successor *cluster, backupName string) string {
 	c.applyToNodes(c.Kill, "eu")
 	successor.runCommand("backup", "take-over", "--dir", successor.GetDirectory())
-	s = successor.openSession("eu")
+	s := successor.openSession("eu")
 	s.runSQL("CALL domicile.erase_reused_key('riders', 'eu', 1, 'current')")
 	waitForFirstPurge(s)
 	if c.containsText(c.getBackupPath("eu", backupName), canary+"-01") {
