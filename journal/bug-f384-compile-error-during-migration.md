@@ -6,4 +6,6 @@
 - **Fix:** `runBeforeError` retries a conflict. `confirmFailure` restarts the whole transaction if that run has seen newer DDL than the error. It covers reads, writes and the errors of a dry run.
 - **Test:** `TestCompileErrorDuringAMigration`.
 - **Cost:** A failing transaction may run again during DDL.
-- **Regression:** The `migrators` tester found that a long failing script restarted for as long as unrelated DDL committed. After three retries the error is now reported without the earlier results, so nothing contradicts it. Test: `TestFailingScriptEndsDuringContinuousDDL`.
+- **Regression:** The `migrators` tester found that a long failing script restarted for as long as unrelated DDL committed. The retries now end after nine. Test: `TestFailingScriptEndsDuringContinuousDDL`.
+- **Failed attempt:** At that bound, the error came without the earlier results. The `settlements` tester showed that this also skipped a `BEGIN` among them, so later statements committed.
+- **Limit:** If DDL overtakes ten runs in a row, the last one can still show the original symptom. That was not reproduced.

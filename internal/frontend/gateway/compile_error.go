@@ -41,19 +41,16 @@ func (s *session) confirmFailure(results []*sql.Result, failure error, failureEr
 		return results, failure
 	}
 	era, err := s.loadEra(s.token.Era)
-	if err != nil || era.getCatalogPosition().Era <= failureEra {
+	if err != nil || era.getCatalogPosition().Era <= failureEra || !s.takeFailureRetry() {
 		return results, failure
-	}
-	if !s.takeFailureRetry() {
-		return nil, failure
 	}
 	s.minimumEra = max(s.minimumEra, era.number)
 	return nil, errChangedCatalog
 }
 
 // maxFailureRetryCount bounds the runs for the results that precede an error, since DDL has no deadline.
-// After them, the error is reported without those results.
-const maxFailureRetryCount = 3
+// The last run's results are reported, because their number tells the caller which call has failed.
+const maxFailureRetryCount = 9
 
 func (s *session) takeFailureRetry() bool {
 	s.failureRetryCount++
@@ -75,11 +72,8 @@ func MayTakeAdvisoryLock(calls []Call) bool {
 func (s *session) runBeforeError(calls []Call, failure error) ([]*sql.Result, error) {
 	for {
 		results, err := s.runAndRollBack(calls)
-		if !isSnapshotConflict(err) {
+		if !isSnapshotConflict(err) || !s.takeFailureRetry() {
 			return results, cmp.Or(err, failure)
-		}
-		if !s.takeFailureRetry() {
-			return nil, failure
 		}
 		// The client has seen no result, so the calls run again on a newer snapshot.
 		if err := cmp.Or(s.sleep(pollInterval), s.checkDeadline()); err != nil {

@@ -61,13 +61,14 @@ func TestFailingScriptEndsDuringContinuousDDL(t *testing.T) {
 	for index := range 400 {
 		fmt.Fprintf(&script, "CREATE TABLE report_%d (id serial PRIMARY KEY, code text UNIQUE, total int CHECK (total > 0)); CREATE INDEX ON report_%[1]d (total);", index)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Minute)
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	defer cancel()
 	senders.Go(func() {
 		defer cancel()
-		assert.Equal(t, "42P01", getCode(sender.PgConn().Exec(ctx, script.String()+"ALTER TABLE missing ADD note text").Close()))
+		assert.Equal(t, "42P01", getCode(sender.PgConn().Exec(ctx, script.String()+"BEGIN; ALTER TABLE missing ADD note text; COMMIT").Close()))
+		assert.EqualValues(t, 'E', sender.PgConn().TxStatus(), "the error must follow BEGIN")
 	})
 	for ctx.Err() == nil {
 		truncator.query("TRUNCATE staging")
