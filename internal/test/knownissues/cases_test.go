@@ -80,6 +80,8 @@ var testCases = []testCase{
 	{"F317", resendBlockThatReadsDroppedColumn, nil, deterministic, `^42703`},
 	{"F358", callRoutineInFailedReadWithClaimedKey, nil, deterministic, `^23505`},
 	{"F383", pollErasureAfterBackupIsUnmounted, oneRegion, deterministic, `^the status changed from committed to pending$`},
+	{"F401", pollStatusFromEmptyZone, newLinkDelaySettings("eu", "us", "br"), race, `^the status changed from committed to pending$`},
+	{"F402", pollStatusAtIsolatedNode, newLinkDelaySettings("eu", "us"), race, `^the status changed from committed to pending$`},
 	{"F160", callReplacedFunctionInCut, threeRegions, race, `^55R01`},
 	{"F162", prepareStaleReadAfterDDLInCut, threeRegions, race, `^55R01`},
 	{"F130", copyForOverAMinute, oneRegion, race, `^72000`},
