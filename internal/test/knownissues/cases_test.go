@@ -3,6 +3,7 @@ package knownissues
 // testCases is in the order of README.md: worst first.
 var testCases = []testCase{
 	// Lost data.
+	{"F403", fenceTransferAfterMirrorRecovery, newFencedRecoverySettings(), race, `^the sum of the balances is`},
 	{"F015", eraseInSwappedTable, oneRegion, deterministic, `^the backup lost the value`},
 	{"F015", eraseReusedKeysDuringTakeOver, oneRegion, race, `^the backup lost the values`},
 	{"F015", reuseKeyBeforeTakeOverWithoutRestoredBackup, oneRegion, deterministic, `^the backup lost the value`},
@@ -27,6 +28,8 @@ var testCases = []testCase{
 
 	// Wrong answers.
 	{"F374", recoverCommitThatReadLostTransfer, newRareCheckpointSettings(), race, `^a copy of the lost credit remains$`},
+	{"F404", recoverRegionsInSeparateCommands, newRareCheckpointSettings(), race, `^the sum of the balances is`},
+	{"F405", recoverTransferThatReadLostGlobalWrite, newRareCheckpointSettings(), race, `^the sum of the balances is`},
 	{"F375", acceptForkWhileOtherRegionsAreDown, newForkSettings(), race, `^eu-c has exited`},
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
 	{"F229", insertFromLockingQuery, nil, deterministic, `^2 receipts`},
