@@ -132,7 +132,10 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan *RecoveryPlan, checkPla
 	if err := c.resumeLogs(ctx, plan); err != nil {
 		return err
 	}
-	if len(plan.rebuilds) == 0 && !plan.hasDeferredRebuild {
+	// The replicas of a keyless node may learn only now that they cannot send it a snapshot.
+	mayNeedRebuild := len(plan.Forks) == 0 && len(accepted.valueLosses) == 0 &&
+		slices.ContainsFunc(plan.executors, func(e ExecutorReport) bool { return e.CanAcceptValueLoss && slices.Contains(plan.Regions, e.Region) })
+	if len(plan.rebuilds) == 0 && !plan.hasDeferredRebuild && !mayNeedRebuild {
 		if err := c.waitForCurrentHomes(ctx, nodesWithMirrorGap); err != nil {
 			return err
 		}

@@ -83,11 +83,13 @@ func (p *RecoveryPlan) tryDeferRebuild(lost ExecutorReport) bool {
 	return true
 }
 
-// waitForRebuildPlan must follow the recovery of the logs. It returns the first plan without obstacles, or the last within electionTimeout.
+// waitForRebuildPlan must follow the recovery of the logs. It returns the first plan without obstacles that has rebuilds or needs none,
+// or the last within electionTimeout.
 func (c *Client) waitForRebuildPlan(ctx context.Context, previous *RecoveryPlan) (*RecoveryPlan, error) {
 	for deadline := time.Now().Add(electionTimeout); ; time.Sleep(clientPollInterval) {
 		plan, err := c.waitForPlan(ctx, previous.Regions, previous.participants)
-		if err != nil || len(plan.Obstacles) == 0 && !plan.hasDeferredRebuild || time.Now().After(deadline) {
+		if err != nil || time.Now().After(deadline) ||
+			len(plan.Obstacles) == 0 && !plan.hasDeferredRebuild && (len(plan.rebuilds) > 0 || plan.checkCaughtUp() == nil) {
 			return plan, err
 		}
 		c.reportProgress("waiting for another region to catch up, so that its rows can be copied")
