@@ -46,21 +46,25 @@ type Engine struct {
 	executions sync.Pool
 	// compileMemory counts the bytes of maxReplayCompileBytes.
 	compileMemory *semaphore.Weighted
-	// version1 and version2 compile and cache the statements of programs of those versions.
-	version1, version2 *Engine
-	version            builtin.ProgramVersion
+	// version1, version2 and version3 compile and cache the statements of programs of those versions.
+	version1, version2, version3 *Engine
+	version                      builtin.ProgramVersion
 }
 
 // NewEngine returns an Engine for a cluster whose region with Home h is regionNames[h].
 func NewEngine(regionNames []string) *Engine {
 	compileMemory := semaphore.NewWeighted(maxReplayCompileBytes)
+	newVersionEngine := func(version builtin.ProgramVersion) *Engine {
+		return &Engine{version: version, compileMemory: compileMemory, statements: cache.New[*compiledStatement](statementCacheCapacity)}
+	}
 	return &Engine{
 		compileMemory: compileMemory,
 		regionNames:   slices.Clone(regionNames),
 		catalogs:      cache.New[*catalog.Catalog](catalogCacheCapacity),
 		statements:    cache.New[*compiledStatement](statementCacheCapacity),
-		version1:      &Engine{version: builtin.ProgramVersion1, compileMemory: compileMemory, statements: cache.New[*compiledStatement](statementCacheCapacity)},
-		version2:      &Engine{version: builtin.ProgramVersion2, compileMemory: compileMemory, statements: cache.New[*compiledStatement](statementCacheCapacity)},
+		version1:      newVersionEngine(builtin.ProgramVersion1),
+		version2:      newVersionEngine(builtin.ProgramVersion2),
+		version3:      newVersionEngine(builtin.ProgramVersion3),
 		executions:    sync.Pool{New: func() any { return newExecution() }},
 	}
 }

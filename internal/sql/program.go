@@ -30,7 +30,7 @@ import (
 //	    one value for each parameter
 //
 // The version also selects the evaluator: see builtin.ProgramVersion.
-const programVersion = 3
+const programVersion = 4
 
 // The flags in the header of a call.
 const (
@@ -167,6 +167,8 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 		e = e.version1
 	case builtin.ProgramVersion2:
 		e = e.version2
+	case builtin.ProgramVersion3:
+		e = e.version3
 	}
 	for range r.GetCount() {
 		header := r.GetUint()
@@ -225,6 +227,9 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 func (x *execution) decodeEnvironment(r *codec.Reader) (err error) {
 	switch r.GetByte() {
 	case programVersion:
+		x.LimitReplay(r.GetByte())
+	case 3:
+		x.ProgramVersion = builtin.ProgramVersion3
 		x.LimitReplay(r.GetByte())
 	case 2:
 		x.ProgramVersion = builtin.ProgramVersion2

@@ -13,7 +13,7 @@ import (
 func TestVersion2KeepsTheRowsOfASequence(t *testing.T) {
 	d := newTestDatabase(t)
 	x := d.gateway.acquireExecution(d.loadCatalog(), d.store, eval.Reconnaissance)
-	x.IsBeforeVersion3 = true
+	x.IsBeforeVersion3, x.IsBeforeVersion4 = true, true
 	for _, base := range []int64{50, 70} {
 		_, err := setCounter(&x.Context, NewCounterReset(1, base, true).Arguments)
 		require.NoError(t, err)

@@ -12,7 +12,7 @@ const (
 	// PreambleSize is the encoded size of a Preamble in bytes.
 	PreambleSize = 40
 	// WireVersion is the version of the preamble, the framing and the message payloads.
-	WireVersion = 3
+	WireVersion = 4
 
 	preambleMagic = "DMCL"
 	// clusterIDCallFlag is the only defined bit of the flags field.

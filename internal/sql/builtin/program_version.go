@@ -7,10 +7,13 @@ type ProgramVersion struct {
 	IsVersion1 bool
 	// IsBeforeVersion3 is set for a program of version 1 or 2.
 	IsBeforeVersion3 bool
+	// IsBeforeVersion4 is set for a program of version 1, 2 or 3.
+	IsBeforeVersion4 bool
 }
 
 // The versions of earlier releases.
 var (
-	ProgramVersion1 = ProgramVersion{IsVersion1: true, IsBeforeVersion3: true}
-	ProgramVersion2 = ProgramVersion{IsBeforeVersion3: true}
+	ProgramVersion1 = ProgramVersion{IsVersion1: true, IsBeforeVersion3: true, IsBeforeVersion4: true}
+	ProgramVersion2 = ProgramVersion{IsBeforeVersion3: true, IsBeforeVersion4: true}
+	ProgramVersion3 = ProgramVersion{IsBeforeVersion4: true}
 )
