@@ -49,4 +49,4 @@ cluster of that release was then refused. One run.
 
 - A node that was down past the retention before the upgrade, and whose sampled rows have all changed since, is refused until it is wiped.
   It needed a snapshot anyway.
-- A foreign `log/` is [detected by its stamp](bug-f096-foreign-subdirectory.md), but not if it was copied in before the upgrade that added stamps.
+- A foreign `log/` is [detected by its stamp](bugs/bug-f096-foreign-subdirectory.md), but not if it was copied in before the upgrade that added stamps.

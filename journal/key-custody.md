@@ -1,6 +1,6 @@
 # Destroying the key of an absent node
 
-This is the protocol of `internal/server/keycustody`, for [F102](bug-f102-dead-node-keeps-plain-text.md). [The manual](../docs/encryption.md) has its behavior.
+This is the protocol of `internal/server/keycustody`, for [F102](bugs/bug-f102-dead-node-keeps-plain-text.md). [The manual](../docs/encryption.md) has its behavior.
 
 A node, the *owner*, encrypts its personal files with one random key. Its *holders* store the key: its two *siblings* in the other zones, and three
 nodes of the next region. The public log and the Raft state stay plain, so an owner that loses its key forgets no vote.
@@ -16,7 +16,7 @@ None depends on a clock. The last column is the defect that `go run ./models/key
 | Answer | The owner raises its stored epoch, and then repeats the number. That lifts the fence | `no-epochs` |
 | Verify | Each sibling sets a new fence, for the same epoch, and then takes a barrier: its log's end and the read index. Both checkpoint past both barriers, with no value missing | `reused-fence`, `unequal-epochs`, `no-own-verification`, `no-peer-verification` |
 | Destroy | A sibling stores a tombstone with the epoch, and sends it on. A holder that knows a later epoch ignores it, and a deposit with a later epoch replaces it | `stale-destruction` |
-| Confirm | A sibling that has started a verification, or had a tombstone, stores that epoch. It admits the owner only once another holder has reported the key at a later one ([F300](bug-f300-last-key-on-one-sibling.md)) | `no-confirmation` |
+| Confirm | A sibling that has started a verification, or had a tombstone, stores that epoch. It admits the owner only once another holder has reported the key at a later one ([F300](bugs/bug-f300-last-key-on-one-sibling.md)) | `no-confirmation` |
 | Replace | The owner deletes its personal files for a tombstone of its own epoch, or for any tombstone if no holder has the key | `stale-tombstone` |
 
 With three epochs and two wiped or restored disks, the model has 2,460,561 states. None has a committed value on fewer than two disks that can be decrypted,

@@ -75,7 +75,7 @@ func listBrokenLinks(t *testing.T, files fs.FS, page string) (broken []string) {
 }
 
 func TestRelativeLinksResolve(t *testing.T) {
-	for _, page := range listFiles(t, "*.md", "docs/*.md", "journal/*.md") {
+	for _, page := range listFiles(t, "*.md", "docs/*.md", "journal/*.md", "journal/bugs/*.md") {
 		assert.Empty(t, listBrokenLinks(t, repository, page), page)
 	}
 }

@@ -1,6 +1,6 @@
 package knownissues
 
-// testCases is in the order of README.md: worst first.
+// testCases is in the order of docs/known-issues.md: worst first.
 var testCases = []testCase{
 	// Lost data.
 	{"F403", fenceTransferAfterMirrorRecovery, newFencedRecoverySettings(), race, `^the sum of the balances is`},

@@ -63,7 +63,7 @@ func listPackageCaseIDs(t *testing.T) (ids []string) {
 func (c testCase) checkViolation(violation string) error {
 	switch {
 	case violation == "" && c.reproducibility == deterministic:
-		return fmt.Errorf("%s no longer fails: remove this case from testCases, and with the bug's last case its row in README.md", c.id)
+		return fmt.Errorf("%s no longer fails: remove this case from testCases, and with the bug's last case its row in docs/known-issues.md", c.id)
 	case violation != "" && !regexp.MustCompile(c.violationPattern).MatchString(violation):
 		return fmt.Errorf("%s: violation %q does not match %q", c.id, violation, c.violationPattern)
 	}
@@ -127,26 +127,24 @@ func TestCheckViolation(t *testing.T) {
 	}
 }
 
-func TestCasesMatchReadmeAndJournal(t *testing.T) {
-	var caseIDs, packageCaseIDs, readmeIDs []string
+func TestCasesMatchManualAndJournal(t *testing.T) {
+	var caseIDs, packageCaseIDs, listedIDs []string
 	for _, c := range testCases {
 		if c.reproduce == nil {
 			packageCaseIDs = append(packageCaseIDs, c.id)
 		} else {
 			assert.NotRegexp(t, c.violationPattern, "", "the pattern of %s accepts every violation", c.id)
 		}
-		paths, err := filepath.Glob(filepath.Join(repositoryRoot, "journal", "bug-"+strings.ToLower(c.id)+"-*.md"))
+		paths, err := filepath.Glob(filepath.Join(repositoryRoot, "journal", "bugs", "bug-"+strings.ToLower(c.id)+"-*.md"))
 		require.NoError(t, err)
-		assert.NotEmpty(t, paths, "%s has no file in journal/", c.id)
+		assert.NotEmpty(t, paths, "%s has no file in journal/bugs", c.id)
 		caseIDs = append(caseIDs, c.id)
 	}
 	assert.ElementsMatch(t, packageCaseIDs, listPackageCaseIDs(t), "each newPackageCase needs one call of RequireViolation")
-	readme, err := os.ReadFile(filepath.Join(repositoryRoot, "README.md"))
+	page, err := os.ReadFile(filepath.Join(repositoryRoot, "docs", "known-issues.md"))
 	require.NoError(t, err)
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	for _, row := range regexp.MustCompile(`(?m)^\| (F\d+) \|`).FindAllStringSubmatch(section, -1) {
-		readmeIDs = append(readmeIDs, row[1])
+	for _, row := range regexp.MustCompile(`(?m)^\| (F\d+) \|`).FindAllStringSubmatch(string(page), -1) {
+		listedIDs = append(listedIDs, row[1])
 	}
-	assert.Equal(t, slices.Compact(caseIDs), readmeIDs, "README.md must list the IDs of testCases, in the same order")
+	assert.Equal(t, slices.Compact(caseIDs), listedIDs, "docs/known-issues.md must list the IDs of testCases, in the same order")
 }

@@ -10,7 +10,7 @@ import (
 // is "" if the case has observed none, matches violationPattern.
 func RequireViolation(t testing.TB, id, violation, violationPattern string) {
 	t.Helper()
-	require.NotEmpty(t, violation, "%s no longer fails: remove this test, its entry in testCases and its row in README.md", id)
+	require.NotEmpty(t, violation, "%s no longer fails: remove this test, its entry in testCases and its row in docs/known-issues.md", id)
 	require.Regexp(t, violationPattern, violation, id)
 	t.Logf("%s failed as expected: %s", id, violation)
 }

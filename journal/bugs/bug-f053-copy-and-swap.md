@@ -17,7 +17,7 @@
 - **Regression:** a swap through a staging name destroyed the backed-up values of an unrelated dropped table of that name. A name that the erased table has left now never selects a table: the erasure gets 55000. So does one after a drop, a creation and a rename, which is the same DDL.
 - A restore returned erased values if the backup fell between a swap and the drop, or preceded a rename and a swap. One rule replaces the special cases: every earlier holder of one of the table's names is ambiguous while a backup has it under a name that the erasure does not select.
 - **Test:** `TestErasureReachesExactlyItsSubjectInABackup`. **Cost:** more refusals, also for unrelated tables, until those backups are deleted.
-- A [later design](erasure-identity.md) replaced these rules.
+- A [later design](../erasure-identity.md) replaced these rules.
 
 ## Gaps that the `identity` tester found
 

@@ -1,6 +1,6 @@
 # F017: a resumed import skipped corrected personal values
 
-**Found by** the `known` tester, from an admission in [csv-import.md](csv-import.md).
+**Found by** the `known` tester, from an admission in [csv-import.md](../csv-import.md).
 
 **Symptom.** A phone number in a committed chunk was corrected, and the repeated import exited 0 without storing it.
 

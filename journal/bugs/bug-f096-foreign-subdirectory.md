@@ -1,6 +1,6 @@
 # F096: another cluster's `log/` stopped both intact zones
 
-**Found by** the `known` tester, from a limit in [cluster-id.md](cluster-id.md).
+**Found by** the `known` tester, from a limit in [cluster-id.md](../cluster-id.md).
 
 **Symptom.** One node started with `log/` and `personal-log/` of another cluster. Both other zones declared their data lost, and
 `domicile recover` chose the foreign log as the longest.

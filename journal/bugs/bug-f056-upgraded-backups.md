@@ -14,7 +14,7 @@
 
 ## Renames and drops that an earlier release ran
 
-- The history lacks them, so an erasure missed a table that its own had replaced. If the history does not explain what became of a backup's table, each newer table of that release [may have replaced it](erasure-identity.md), and its erasures get 55000. Test: `TestErasureDetectsASwapThatVersion2HasRun`.
+- The history lacks them, so an erasure missed a table that its own had replaced. If the history does not explain what became of a backup's table, each newer table of that release [may have replaced it](../erasure-identity.md), and its erasures get 55000. Test: `TestErasureDetectsASwapThatVersion2HasRun`.
 - **Cost:** an unrelated table of data subjects that the earlier release dropped causes that error too, until the backups that have it are deleted.
 
 ## Gaps that the `identity` tester found

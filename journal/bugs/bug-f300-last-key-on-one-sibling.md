@@ -1,6 +1,6 @@
 # F300: one disk had a value and the last key of its second copy
 
-- **Found by** the model of [key custody](key-custody.md), which exempted it.
+- **Found by** the model of [key custody](../key-custody.md), which exempted it.
 - **Symptom:** A destruction reached four holders. The owner returned, got its key from the fifth, a sibling, and committed with it. If that sibling lost its disk and the owner
   restarted before it reached another holder, the owner deleted the last copy. It was not reproduced on real processes, where the window is a few hundred milliseconds.
 - **Cause:** A sibling admitted the owner without knowing whether any other holder still had the key.
