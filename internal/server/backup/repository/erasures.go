@@ -1,0 +1,302 @@
+package repository
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// Erasure is an erasure in the ledger.
+type Erasure struct {
+	// ID is the same in every cluster that has the erasure's row, and "" if the erasure is tentative.
+	ID string
+	// Number is that of its batch.
+	Number uint64
+	Stamp  Stamp
+	holder.Request
+	Decision
+}
+
+func (e Erasure) encode(w *codec.Writer) {
+	w.PutString(e.ID)
+	e.Stamp.encode(w)
+	e.Request.Encode(w)
+	codec.PutList(w, e.Selected, holder.Target.Encode)
+	codec.PutList(w, e.Spared, holder.Target.Encode)
+	codec.PutList(w, e.Undecided, func(c Candidate, w *codec.Writer) {
+		c.Encode(w)
+		codec.PutList(w, c.BackupNumbers, func(number uint64, w *codec.Writer) { w.PutUint(number) })
+	})
+}
+
+func decodeErasure(r *codec.Reader) Erasure {
+	return Erasure{ID: r.GetString(), Stamp: decodeStamp(r), Request: holder.DecodeRequest(r), Decision: Decision{
+		Selected: codec.GetList(r, holder.DecodeTarget), Spared: codec.GetList(r, holder.DecodeTarget),
+		Undecided: codec.GetList(r, func(r *codec.Reader) Candidate {
+			return Candidate{Target: holder.DecodeTarget(r), BackupNumbers: codec.GetList(r, (*codec.Reader).GetUint)}
+		}),
+	}}
+}
+
+// Cluster answers what the rule needs to know of the erasing cluster. Its methods must not call the Repository.
+type Cluster interface {
+	// ListRelatedSubjects returns the key of request in its table, and in each table of backups that may have the same subjects.
+	ListRelatedSubjects(request holder.Request, backups []Backup) []holder.Subject
+}
+
+// Commit is an erasure that has committed.
+type Commit struct {
+	ID       string
+	Position txn.Position
+	holder.Request
+	// InsertedBy is a position by which Request.Last had been inserted. Position always is one.
+	InsertedBy txn.Position
+}
+
+// Outcome says whether an erasure may be acknowledged.
+type Outcome struct {
+	// IsRecorded is false while the erasure waits for the registration of AwaitedBackup, or after an error.
+	IsRecorded    bool
+	AwaitedBackup string
+	// Undecided holds the holders about which no erasure has decided yet.
+	Undecided []Candidate
+}
+
+// decider applies the rule with one state, and reads each shard once. Its user holds ledgerMutex.
+type decider struct {
+	*state
+	copies   copies
+	cluster  Cluster
+	retained []Backup
+	shards   map[ShardNumber]*shard
+}
+
+func (r *Repository) newDecider(s *state, cluster Cluster) *decider {
+	return &decider{s, r.copies, cluster, s.listBackups(), map[ShardNumber]*shard{}}
+}
+
+func (d *decider) decideErasure(request holder.Request, stamp Stamp, isSuperseded bool) (Erasure, error) {
+	var candidates []Candidate
+	for _, subject := range d.cluster.ListRelatedSubjects(request, d.retained) {
+		number := GetShardNumber(subject.Key)
+		if d.shards[number] == nil {
+			s, err := d.copies.readShard(number)
+			if err != nil {
+				return Erasure{}, err
+			}
+			d.shards[number] = s
+		}
+		for _, e := range d.shards[number].listEntries(subject.Key) {
+			if numbers := d.selectUnerasedBackups(e.target, e.backupNumbers, stamp); e.target.Table == subject.Table && numbers != nil {
+				candidates = append(candidates, Candidate{e.target, numbers})
+			}
+		}
+	}
+	decision := decideHolders(request, candidates, isSuperseded, func(number uint64) string { return d.getBackup(number).ID })
+	return Erasure{Stamp: stamp, Request: request, Decision: decision}, nil
+}
+
+// selectUnerasedBackups returns those of numbers that are retained, precede stamp, and follow every erasure of target.
+func (s *state) selectUnerasedBackups(target holder.Target, numbers []uint64, stamp Stamp) (selected []uint64) {
+	for _, number := range numbers {
+		if b := s.getBackup(number); b.Phase != Unknown && !b.IsRemoved() && b.Stamp.Less(stamp) && !b.Stamp.Less(s.erasedThrough[target]) {
+			selected = append(selected, number)
+		}
+	}
+	return selected
+}
+
+// findAwaitedBackup returns the name of a backup that may yet register another holder of the key of commit, or "".
+func (d *decider) findAwaitedBackup(commit Commit) string {
+	if commit.Answer == holder.Repeated || commit.Answer == holder.Unconfirmed {
+		return ""
+	}
+	for _, b := range d.retained {
+		if b.Phase >= Registered || !b.Stamp.Less(Stamp{d.epoch, commit.Position}) {
+			continue
+		}
+		hasOnlyLastHolder := b.Phase == Started && commit.Last != holder.Target{} && !b.Stamp.Less(Stamp{d.epoch, commit.InsertedBy})
+		if !hasOnlyLastHolder || commit.Answer == holder.ListedBackups || len(d.cluster.ListRelatedSubjects(commit.Request, d.retained)) > 1 {
+			return b.Name
+		}
+	}
+	return ""
+}
+
+// decideUncommitted applies the rule to erasures that will follow every backup.
+func (d *decider) decideUncommitted(requests []holder.Request) ([]Erasure, error) {
+	erasures := make([]Erasure, len(requests))
+	for i, request := range requests {
+		var err error
+		if erasures[i], err = d.decideErasure(request, Stamp{Epoch: d.epoch + 1}, false); err != nil {
+			return nil, err
+		}
+	}
+	return erasures, nil
+}
+
+// PreviewErasures applies the rule to requests, which have not committed, and writes nothing.
+func (r *Repository) PreviewErasures(cluster Cluster, requests []holder.Request) ([]Erasure, error) {
+	r.ledgerMutex.Lock()
+	defer r.ledgerMutex.Unlock()
+	if err := r.refreshLocked(); err != nil {
+		return nil, err
+	}
+	return r.newDecider(r.state, cluster).decideUncommitted(requests)
+}
+
+// RecordErasures appends those of commits that the ledger lacks. It returns the outcome of each, also with an error, which
+// may concern only some.
+func (r *Repository) RecordErasures(cluster Cluster, commits []Commit) ([]Outcome, error) {
+	outcomes := make([]Outcome, len(commits))
+	var shardErr error
+	err := r.appendAsOwner(func(s *state) (*batch, error) {
+		d, isAdded := r.newDecider(s, cluster), map[string]bool{}
+		var erasures []Erasure
+		for i, commit := range commits {
+			outcomes[i] = Outcome{}
+			if _, isRecorded := s.erasureIndexes[commit.ID]; isRecorded || isAdded[commit.ID] {
+				continue
+			} else if outcomes[i].AwaitedBackup = d.findAwaitedBackup(commit); outcomes[i].AwaitedBackup != "" {
+				continue
+			}
+			erasure, err := d.decideErasure(commit.Request, Stamp{s.epoch, commit.Position}, commit.IsFromDrill)
+			if shardErr = cmp.Or(shardErr, err); err == nil {
+				erasure.ID, isAdded[commit.ID] = commit.ID, true
+				erasures = append(erasures, erasure)
+			}
+		}
+		if erasures == nil {
+			return nil, nil
+		}
+		return &batch{erasures: erasures}, nil
+	})
+	if err != nil {
+		return outcomes, err
+	}
+	r.stateMutex.RLock()
+	defer r.stateMutex.RUnlock()
+	for i, commit := range commits {
+		if index, isRecorded := r.state.erasureIndexes[commit.ID]; isRecorded {
+			outcomes[i] = Outcome{IsRecorded: true, Undecided: r.state.listUndecided(index)}
+		}
+	}
+	return outcomes, shardErr
+}
+
+// HasErasure reports whether the ledger has the erasure with id.
+func (r *Repository) HasErasure(id string) bool {
+	return readState(r, func(s *state) bool {
+		_, exists := s.erasureIndexes[id]
+		return exists
+	})
+}
+
+// listUndecided returns the undecided holders of an erasure that no later erasure has decided, and that backups still have.
+func (s *state) listUndecided(index int) (undecided []Candidate) {
+	e := &s.erasures[index]
+	for _, c := range e.Undecided {
+		isAnswered := slices.ContainsFunc(s.indexesByKey[c.Holder.Key], func(otherIndex int) bool {
+			other := &s.erasures[otherIndex]
+			if other.Stamp.Less(e.Stamp) || other.Answer == holder.Repeated || other.Answer == holder.Unconfirmed {
+				return false
+			}
+			// The live holder in question may have been deleted, so that no later erasure can name it.
+			return slices.Contains(other.Selected, c.Target) || slices.Contains(other.Spared, c.Target) || e.Answer == holder.Unconfirmed && other.Subject == e.Subject
+		})
+		if c.BackupNumbers = s.selectUnerasedBackups(c.Target, c.BackupNumbers, e.Stamp); !isAnswered && (c.BackupNumbers != nil || e.Answer == holder.Unconfirmed) {
+			undecided = append(undecided, c)
+		}
+	}
+	return undecided
+}
+
+// ListBackupNames returns the sorted names of the backups that have candidates.
+func (r *Repository) ListBackupNames(candidates ...Candidate) []string {
+	return readState(r, func(s *state) (names []string) {
+		for _, c := range candidates {
+			for _, number := range c.BackupNumbers {
+				names = append(names, s.getBackup(number).Name)
+			}
+		}
+		slices.Sort(names)
+		return slices.Compact(names)
+	})
+}
+
+// ListErasuresAfter returns the committed erasures in the batches after number, and the number of the last batch.
+func (r *Repository) ListErasuresAfter(number uint64) (erasures []Erasure, lastNumber uint64) {
+	r.stateMutex.RLock()
+	defer r.stateMutex.RUnlock()
+	start, _ := slices.BinarySearchFunc(r.state.erasures, number+1, func(e Erasure, number uint64) int { return cmp.Compare(e.Number, number) })
+	return slices.Clone(r.state.erasures[start:]), r.state.lastNumber
+}
+
+// ListUndecidedErasures returns the committed erasures that still have undecided holders, with only those in Undecided.
+func (r *Repository) ListUndecidedErasures() []Erasure {
+	return readState(r, func(s *state) (erasures []Erasure) {
+		for index, e := range s.erasures {
+			if e.Undecided = s.listUndecided(index); e.Undecided != nil {
+				erasures = append(erasures, e)
+			}
+		}
+		return erasures
+	})
+}
+
+// Attempt identifies one attempt of a deferred call. No client awaits its acknowledgement, so its erasures enter the
+// ledger before it can commit. They are tentative, and destroy no secret.
+type Attempt struct {
+	Transaction txn.ID
+	Number      int
+	// CommitDeadline is the latest time at which it can commit.
+	CommitDeadline txn.Time
+}
+
+// RecordAttempt replaces the tentative erasures of the earlier attempts by requests, which may be empty.
+func (r *Repository) RecordAttempt(cluster Cluster, attempt Attempt, requests []holder.Request) error {
+	return r.appendAsOwner(func(s *state) (*batch, error) {
+		if s.attempts[attempt.Transaction].Number >= attempt.Number {
+			return nil, nil
+		}
+		erasures, err := r.newDecider(s, cluster).decideUncommitted(requests)
+		return &batch{Attempt: &attempt, erasures: erasures}, err
+	})
+}
+
+// SettleAttempts ends the attempts that cannot commit after through. The caller must have recorded every erasure until then.
+func (r *Repository) SettleAttempts(through txn.Time) error {
+	return r.appendAsOwner(func(s *state) (*batch, error) {
+		for _, attempt := range s.attempts {
+			if s.isSettled(attempt, through) {
+				return &batch{SettledThrough: through}, nil
+			}
+		}
+		return nil, nil
+	})
+}
+
+// TentativeErasure is an erasure whose outcome the ledger lacks.
+type TentativeErasure struct {
+	Erasure
+	Attempt Attempt
+}
+
+// ListTentativeErasures returns the tentative erasures that may have committed after b, in the ledger's order.
+func (r *Repository) ListTentativeErasures(b Backup) []TentativeErasure {
+	return readState(r, func(s *state) (erasures []TentativeErasure) {
+		for attempt := range maps.Values(s.attempts) {
+			if cmp.Or(cmp.Compare(attempt.epoch, b.Stamp.Epoch), cmp.Compare(attempt.CommitDeadline, b.Stamp.Position.Time)) >= 0 {
+				for _, e := range attempt.erasures {
+					erasures = append(erasures, TentativeErasure{e, attempt.Attempt})
+				}
+			}
+		}
+		slices.SortStableFunc(erasures, func(a, b TentativeErasure) int { return cmp.Compare(a.Number, b.Number) })
+		return erasures
+	})
+}

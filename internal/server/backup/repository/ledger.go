@@ -1,0 +1,189 @@
+package repository
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+const ledgerDirectory = "ledger"
+
+// batch is one object of the ledger. It holds only shared data.
+type batch struct {
+	Epoch             *epochStart `json:",omitempty"`
+	CompletesTakeOver bool        `json:",omitempty"`
+	// Backup replaces the backup with its ID, but keeps the tables of that if it has none.
+	Backup *Backup `json:",omitempty"`
+	// Attempt makes erasures tentative, and cancels those of the earlier attempts.
+	Attempt *Attempt `json:",omitempty"`
+	// SettledThrough states that the ledger has every erasure that has committed in this epoch until that time.
+	SettledThrough txn.Time `json:",omitempty"`
+
+	erasures []Erasure
+}
+
+// epochStart raises the epoch. RaisedAt is 0 unless it follows a recovery.
+type epochStart struct {
+	Owner    string
+	RaisedAt txn.Time `json:",omitempty"`
+}
+
+func (b *batch) encode() []byte {
+	description, _ := json.Marshal(b) // it has only plain fields
+	var w codec.Writer
+	w.PutBytes(description)
+	codec.PutList(&w, b.erasures, Erasure.encode)
+	return w
+}
+
+func decodeBatch(payload []byte) (*batch, error) {
+	r, b := codec.NewReader(payload), &batch{}
+	err := json.Unmarshal(r.GetBytes(), b)
+	b.erasures = codec.GetList(&r, decodeErasure)
+	return b, errors.Join(err, r.Finish())
+}
+
+func formatBatchName(number uint64) string { return fmt.Sprintf("%s/%012d", ledgerDirectory, number) }
+
+// parseBatchName returns 0 for a foreign name.
+func parseBatchName(element string) (number uint64, isTemporary bool) {
+	digits, _, isTemporary := strings.Cut(element, temporarySeparator)
+	number, _ = strconv.ParseUint(digits, 10, 64)
+	return number, isTemporary
+}
+
+// Refresh reads the batches that were appended since the last call. It fails with ErrAbsent if neither copy exists.
+func (r *Repository) Refresh() error {
+	r.ledgerMutex.Lock()
+	defer r.ledgerMutex.Unlock()
+	return r.refreshLocked()
+}
+
+func (r *Repository) refreshLocked() error {
+	if s := r.state; s.lastNumber > 0 {
+		payload, err := r.copies.readObject(formatBatchName(s.lastNumber))
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrAbsent) || err == nil && !bytes.Equal(payload, s.lastPayload) {
+			// The directory was replaced.
+			r.stateMutex.Lock()
+			r.state, r.replicatedNumber = newState(), 0
+			r.stateMutex.Unlock()
+		} else if err != nil {
+			return err
+		}
+	}
+	var listedNumber uint64
+	if r.state.lastNumber == 0 {
+		elements, err := r.copies.listObjects(ledgerDirectory)
+		if err != nil {
+			return err
+		}
+		for _, element := range elements {
+			if number, isTemporary := parseBatchName(element); !isTemporary {
+				listedNumber = max(listedNumber, number)
+			}
+		}
+		r.state.listedNumber = listedNumber
+	}
+	for {
+		name := formatBatchName(r.state.lastNumber + 1)
+		payload, err := r.copies.readObject(name)
+		if errors.Is(err, fs.ErrNotExist) && r.state.lastNumber < r.state.listedNumber {
+			return fmt.Errorf("the repository's file %s is missing: %w", name, ErrCorrupt)
+		} else if err != nil {
+			return ignoreError(err, fs.ErrNotExist)
+		}
+		if err := r.applyPayloadLocked(payload); err != nil {
+			return fmt.Errorf("cannot decode the repository's file %s: %w", name, err)
+		}
+	}
+}
+
+func (r *Repository) applyPayloadLocked(payload []byte) error {
+	b, err := decodeBatch(payload)
+	if err == nil {
+		r.stateMutex.Lock()
+		defer r.stateMutex.Unlock()
+		r.state.applyBatch(b)
+		r.state.lastPayload = payload
+	}
+	return err
+}
+
+// appendBatch appends the result of build, unless that is nil. It calls build with the whole ledger, and again after each
+// collision. On success both copies have every batch that build has seen or returned.
+func (r *Repository) appendBatch(build func(*state) (*batch, error)) error {
+	r.ledgerMutex.Lock()
+	defer r.ledgerMutex.Unlock()
+	for range maxCollisionCount {
+		if err := r.refreshLocked(); err != nil {
+			return err
+		}
+		b, err := build(r.state)
+		if err != nil {
+			return err
+		}
+		if b != nil {
+			name, payload := formatBatchName(r.state.lastNumber+1), b.encode()
+			if err = r.copies[0].Create(name, encodeObject(name, payload)); isCollision(err) {
+				continue
+			} else if err == nil {
+				err = r.applyPayloadLocked(payload)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return r.replicateLedgerLocked()
+	}
+	return errContention
+}
+
+// maxCollisionCount bounds the attempts of one write. Each collision means that another writer has succeeded.
+const maxCollisionCount = 1000
+
+var errContention = fmt.Errorf("an access to the backup repository has collided with other writers %d times", maxCollisionCount)
+
+func (r *Repository) appendAsOwner(build func(*state) (*batch, error)) error {
+	return r.appendBatch(func(s *state) (*batch, error) {
+		if err := s.checkOwner(r.clusterID); err != nil {
+			return nil, err
+		}
+		return build(s)
+	})
+}
+
+// replicateLedgerLocked completes the appends of writers that have stopped, and fills a copy that was replaced by an empty one.
+func (r *Repository) replicateLedgerLocked() error {
+	for _, store := range r.copies {
+		if _, err := store.Get(formatBatchName(r.replicatedNumber)); errors.Is(err, fs.ErrNotExist) {
+			r.replicatedNumber = 0
+		} else if err != nil {
+			return err
+		}
+	}
+	if r.replicatedNumber == r.state.lastNumber {
+		return nil
+	}
+	for number := r.replicatedNumber + 1; number <= r.state.lastNumber; number++ {
+		payload, err := r.copies.readObject(formatBatchName(number))
+		if err == nil {
+			err = r.copies.replicateObject(formatBatchName(number), payload)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	// Another writer may have linked a batch without having synced it.
+	err := errors.Join(r.copies[0].Delete(ledgerDirectory, nil), r.copies[1].Delete(ledgerDirectory, nil))
+	if err == nil {
+		r.replicatedNumber = r.state.lastNumber
+	}
+	return err
+}

@@ -1,0 +1,108 @@
+package repository
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// Share selects the directories of shards whose index is Index modulo Count. The nodes of a zone have one each.
+type Share struct{ Index, Count int }
+
+func (s Share) contains(number ShardNumber) bool {
+	return int(number/shardsPerDirectory)%s.Count == s.Index
+}
+
+// purgeProgress is how far a process has purged its share. Discarding it only causes a read of all those shards.
+type purgeProgress struct {
+	state                      *state
+	share                      Share
+	erasureCount, removedCount int
+}
+
+// Purge destroys, in both copies of share, the secrets of every erasure that the ledger has at the call, and the secrets that
+// no backup needs. It also deletes what interrupted writers have left, and replaces a shard that one copy lacks.
+//
+// The first call, and the first after the removal of a backup, reads every shard of share and repairs a corrupt copy.
+func (r *Repository) Purge(share Share) error {
+	r.purgeMutex.Lock()
+	defer r.purgeMutex.Unlock()
+	var next purgeProgress
+	var targets []holder.Target
+	if err := r.appendAsOwner(func(s *state) (*batch, error) {
+		if next = (purgeProgress{s, share, len(s.erasures), s.removedCount}); r.purged.state != s || r.purged.share != share {
+			r.purged = purgeProgress{removedCount: -1}
+		}
+		for _, e := range s.erasures[r.purged.erasureCount:] {
+			targets = append(targets, e.Selected...)
+		}
+		return nil, nil
+	}); err != nil {
+		return err
+	}
+	groups := groupByShard(slices.DeleteFunc(targets, func(target holder.Target) bool { return !share.contains(GetShardNumber(target.Holder.Key)) }))
+	for first := ShardNumber(0); first < txn.BucketCount; first += shardsPerDirectory {
+		if !share.contains(first) {
+			continue
+		}
+		isConsistent, err := r.copies.inspectDirectory(first.getDirectory())
+		if err != nil {
+			return err
+		}
+		for number := range isConsistent {
+			if _, exists := groups[number]; !exists && (!isConsistent[number] || next.removedCount != r.purged.removedCount) {
+				groups[number] = nil
+			}
+		}
+	}
+	err := updateShards(r.copies, groups, func(s *shard, targets []holder.Target) bool {
+		for _, target := range targets {
+			s.getOrAddEntry(target)
+		}
+		r.stateMutex.RLock()
+		defer r.stateMutex.RUnlock()
+		return next.state.purgeShard(s)
+	})
+	if err == nil {
+		r.purged = next
+	}
+	return err
+}
+
+// inspectDirectory reports, for each shard of directory, whether both copies have the same version of it and no other name.
+func (c copies) inspectDirectory(directory string) (map[ShardNumber]bool, error) {
+	elementsByShard := map[ShardNumber][]string{}
+	for _, store := range c {
+		elements, err := store.List(directory)
+		if err != nil {
+			return nil, err
+		}
+		for _, element := range elements {
+			if number, version, _ := parseShardName(element); version > 0 {
+				elementsByShard[number] = append(elementsByShard[number], element)
+			}
+		}
+	}
+	isConsistent := map[ShardNumber]bool{}
+	for number, elements := range elementsByShard {
+		isConsistent[number] = len(elements) == len(c) && elements[0] == elements[1]
+	}
+	return isConsistent, nil
+}
+
+// purgeShard keeps the entry of an erased target for good, so that a stalled RegisterTargets cannot give it a secret.
+func (s *state) purgeShard(purged *shard) (isChanged bool) {
+	for i := range purged.entries {
+		e := &purged.entries[i]
+		isChanged = e.applyErasure(s.erasedThrough[e.target]) || isChanged
+		// A backup that s does not know yet is retained.
+		previousCount := len(e.backupNumbers)
+		e.backupNumbers = slices.DeleteFunc(e.backupNumbers, func(number uint64) bool { return s.getBackup(number).IsRemoved() })
+		if isChanged = isChanged || len(e.backupNumbers) < previousCount; len(e.backupNumbers) == 0 {
+			e.secret = Secret{}
+		}
+	}
+	purged.entries = slices.DeleteFunc(purged.entries, func(e entry) bool { return len(e.backupNumbers) == 0 && e.erasedThrough == Stamp{} })
+	return isChanged
+}
