@@ -44,10 +44,10 @@ func (t *Transport) receiveMessages(connection net.Conn, preamble Preamble) erro
 	reader := bufio.NewReaderSize(deliveries, readBufferSize)
 	for {
 		m, err := readMessage(reader, !source.isWideArea)
-		switch {
+		switch routes := t.config.Directory.GetRoutes(); {
 		case err != nil:
 			return fmt.Errorf("node %d: %w", source.node, err)
-		case !source.isCurrent(t.config.Directory.GetRoutes(), preamble.getSourceEndpoint()):
+		case routes.ConnectionID != preamble.ClusterID || !source.isCurrent(routes, preamble.getSourceEndpoint()):
 			return ErrSuperseded
 		case m.Kind != message.Placements:
 			m.From, m.To = source.node, t.config.Self

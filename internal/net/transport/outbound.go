@@ -133,6 +133,8 @@ type outboundConnection struct {
 	deadline time.Time
 	buffer   []byte
 	endpoint Endpoint
+	// connectionID is that of the preamble.
+	connectionID ClusterID
 	// sentRoutes is the view whose placements the peer has been sent.
 	sentRoutes *Routes
 }
@@ -146,7 +148,7 @@ func (p *peer) dialConnection() (*outboundConnection, error) {
 	}
 	preamble := Preamble{
 		Source: t.config.Endpoint.Host, SourceVirtualNode: t.config.Self, SourceIncarnation: t.config.Endpoint.Incarnation,
-		Destination: route.Host, DestinationVirtualNode: p.node, DestinationIncarnation: route.Incarnation, ClusterID: routes.ClusterID,
+		Destination: route.Host, DestinationVirtualNode: p.node, DestinationIncarnation: route.Incarnation, ClusterID: routes.ConnectionID,
 	}
 	dialer := net.Dialer{Timeout: dialTimeout, Control: setRetransmissionTimeout}
 	socket, err := dialer.DialContext(t.lifetime, "tcp", route.Address)
@@ -154,7 +156,7 @@ func (p *peer) dialConnection() (*outboundConnection, error) {
 		return nil, err
 	}
 	direct := &directSocket{Conn: netbatch.BypassScheduler(socket)}
-	c := &outboundConnection{peer: p, socket: direct, direct: direct, ended: make(chan struct{}), endpoint: route.Endpoint}
+	c := &outboundConnection{peer: p, socket: direct, direct: direct, ended: make(chan struct{}), endpoint: route.Endpoint, connectionID: routes.ConnectionID}
 	if t.config.NewTLSConfig == nil {
 		c.buffer = preamble.Append(nil)
 	} else if c.socket, err = p.dialTLS(direct, preamble); err != nil {
@@ -222,7 +224,7 @@ func (c *outboundConnection) writeAndRecycle(batch []message.Message) error {
 // writeBatch reads the routes after batch was taken, so they are as new as those that its senders knew.
 func (c *outboundConnection) writeBatch(batch []message.Message) error {
 	if routes := c.peer.transport.config.Directory.GetRoutes(); routes != c.sentRoutes {
-		if !c.peer.isCurrent(routes, c.endpoint) {
+		if routes.ConnectionID != c.connectionID || !c.peer.isCurrent(routes, c.endpoint) {
 			return ErrSuperseded
 		}
 		if c.sentRoutes = routes; len(routes.Placements) > 0 {

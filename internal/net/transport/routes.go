@@ -10,7 +10,7 @@ import (
 // from a node that knows of the move, directly or through other nodes: each connection carries the sender's
 // placements ahead of the messages that follow their adoption. journal/membership.md has the argument.
 
-// ErrSuperseded ends a connection on whose placements its two ends differ. That is no protocol violation.
+// ErrSuperseded ends a connection on whose placements or ConnectionID its two ends differ. That is no protocol violation.
 var ErrSuperseded = errors.New("one end of the connection has an outdated placement")
 
 // Endpoint identifies one incarnation of a virtual node.
@@ -29,7 +29,8 @@ type Route struct {
 
 // Routes is an immutable view of the whole cluster.
 type Routes struct {
-	ClusterID ClusterID
+	// ConnectionID is the Preamble.ClusterID of every open connection. Unlike ClusterID, it changes with each recovery.
+	ClusterID, ConnectionID ClusterID
 	// ByVirtualNode is indexed by NodeID-1.
 	ByVirtualNode []Route
 	// Placements is the argument of Directory.Merge that gives another process this view. It is empty

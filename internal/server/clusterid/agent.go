@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/transport"
 	"github.com/domicile-db/domicile/internal/server/membership"
 )
@@ -45,8 +47,10 @@ type Config struct {
 	// ReadFingerprints returns hashes of the data in DataDirectory that no other cluster has, or none if it
 	// holds no data. It is called only if DataDirectory has no ID.
 	ReadFingerprints func() ([]uint64, error)
-	// SetID receives the ID of the process's connections, and each later one, once it is durable.
-	SetID func(transport.ClusterID)
+	// HasData reports whether DataDirectory may have logs or rows.
+	HasData func() bool
+	// SetIDs receives the ClusterID and ConnectionID of transport.Routes, and each later pair, once it is durable.
+	SetIDs func(clusterID, connectionID transport.ClusterID)
 	// NewTLSConfig is membership.Coordinator.NewTLSConfig. AnswerTLSConfig must accept the certificate of
 	// every node, since a node needs the ID before it can join. Both are nil without TLS.
 	NewTLSConfig    func(membership.Member) *tls.Config
@@ -62,6 +66,8 @@ type Agent struct {
 	// Shared is closed once a peer has been seen with the same ID.
 	Shared      chan struct{}
 	closeShared func()
+	// failures passes the first error of updateSurvey to Run.
+	failures chan error
 
 	mutex  sync.Mutex
 	survey survey
@@ -85,16 +91,22 @@ func Open(config Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.SetID(deriveConnectionID(own.ID, config.Layout))
 	a := &Agent{
-		config: config, wakeups: map[membership.MemberKey]chan struct{}{}, Shared: make(chan struct{}),
+		config: config, wakeups: map[membership.MemberKey]chan struct{}{}, Shared: make(chan struct{}), failures: make(chan error, 1),
 		survey: newSurvey(config.Self, config.Peers, own.record, config.Layout), stampIDs: own.StampIDs,
 	}
+	a.survey.generations, a.survey.hasData = own.GenerationState, config.HasData
+	a.publishIDs()
 	a.closeShared = sync.OnceFunc(func() { close(a.Shared) })
 	for _, peer := range config.Peers {
 		a.wakeups[peer.GetKey()] = make(chan struct{}, 1)
 	}
 	return a, nil
+}
+
+func (a *Agent) publishIDs() {
+	s := &a.survey
+	a.config.SetIDs(deriveConnectionID(s.own.ID, s.layout, nil), deriveConnectionID(s.own.ID, s.layout, s.generations.Current))
 }
 
 // Run compares IDs with the peers until ctx ends. After an error, such as ErrForeignDisk, the process must stop.
@@ -113,6 +125,7 @@ func (a *Agent) runTimers(ctx context.Context) (err error) {
 		select {
 		case <-ctx.Done():
 			return nil
+		case err = <-a.failures:
 		case <-quorumTimer:
 			err = a.updateSurvey(func(s *survey) { s.allowsRegionalQuorum = true })
 		case <-logTicker:
@@ -155,9 +168,10 @@ func (a *Agent) callPeer(ctx context.Context, peer Peer) (transport.ClusterID, *
 	}
 	a.mutex.Lock()
 	preamble := transport.Preamble{Source: a.config.Self.ID, Destination: peer.ID, ClusterID: a.survey.own.ID, IsClusterIDCall: true}
+	sent := request{Generations: a.survey.generations.Current}
 	a.mutex.Unlock()
 	var received reply
-	if err := transport.Call(ctx, peer.PeerAddress, preamble, tlsConfig, struct{}{}, &received); err != nil {
+	if err := transport.Call(ctx, peer.PeerAddress, preamble, tlsConfig, sent, &received); err != nil {
 		return preamble.ClusterID, nil, err
 	}
 	return preamble.ClusterID, &received, nil
@@ -168,7 +182,12 @@ func (a *Agent) ServeCall(connection net.Conn, preamble transport.Preamble) {
 	if preamble.Destination != a.config.Self.ID || connection.SetDeadline(time.Now().Add(callTimeout)) != nil {
 		return
 	}
-	transport.AnswerCall(connection, a.config.AnswerTLSConfig, func(struct{}) *reply {
+	transport.AnswerCall(connection, a.config.AnswerTLSConfig, func(received request) *reply {
+		_ = a.updateSurvey(func(s *survey) { // Run returns the error
+			if preamble.ClusterID == s.own.ID {
+				s.mergeGenerations(membership.GenerationState{Current: received.Generations})
+			}
+		})
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		for key := range a.wakeups {
@@ -181,6 +200,18 @@ func (a *Agent) ServeCall(connection net.Conn, preamble transport.Preamble) {
 	})
 }
 
+// NoteRefusedConnection exchanges generations with the process source, which has dialed with another connection ID.
+func (a *Agent) NoteRefusedConnection(source txn.NodeID) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, peer := range a.config.Peers {
+		// The poller of a peer that has answered with another ID or layout has a timer.
+		if peer.ID == source && (a.survey.hasOwnID(peer) || a.survey.callErrors[peer.GetKey()] != nil) {
+			a.wakePoller(peer.GetKey())
+		}
+	}
+}
+
 func (a *Agent) wakePoller(peer membership.MemberKey) {
 	select {
 	case a.wakeups[peer] <- struct{}{}:
@@ -189,23 +220,32 @@ func (a *Agent) wakePoller(peer membership.MemberKey) {
 }
 
 // updateSurvey applies change, and then stores and announces the record that follows from it.
-func (a *Agent) updateSurvey(change func(*survey)) error {
+func (a *Agent) updateSurvey(change func(*survey)) (err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	s, previous := &a.survey, a.survey.own
+	defer func() {
+		if err != nil && len(a.failures) == 0 {
+			a.failures <- err
+		}
+	}()
+	s, previous, previousGenerations := &a.survey, a.survey.own, a.survey.generations
 	change(s)
 	s.updateRecord()
-	if s.own.ID != previous.ID || len(s.own.Fingerprints) != len(previous.Fingerprints) {
-		stored := storedRecord{record: s.own, StampIDs: slices.Compact(append(slices.Clone(a.stampIDs), s.own.ID))}
+	hasNewConnectionID := s.own.ID != previous.ID || !maps.Equal(s.generations.Current, previousGenerations.Current)
+	if hasNewConnectionID || len(s.own.Fingerprints) != len(previous.Fingerprints) || !slices.Equal(s.generations.Prepared, previousGenerations.Prepared) {
+		stored := storedRecord{record: s.own, StampIDs: slices.Compact(append(slices.Clone(a.stampIDs), s.own.ID)), GenerationState: s.generations}
 		if err := saveRecord(a.config.DataDirectory, stored); err != nil {
-			s.own = previous
+			s.own, s.generations = previous, previousGenerations
 			return err
 		}
 		a.stampIDs = stored.StampIDs
 	}
-	if s.own.ID != previous.ID {
-		a.config.Logger.Info("adopted a cluster ID", "cluster_id", s.own.ID)
-		a.config.SetID(deriveConnectionID(s.own.ID, s.layout))
+	if err := a.checkAbandoned(); err != nil {
+		return err
+	}
+	if hasNewConnectionID {
+		a.config.Logger.Info("adopted a cluster ID", "cluster_id", s.own.ID, "generations", s.generations.Current)
+		a.publishIDs()
 		for _, peer := range s.peers {
 			a.wakePoller(peer.GetKey())
 		}

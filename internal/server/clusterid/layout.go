@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/net/transport"
+	"github.com/domicile-db/domicile/internal/server/membership"
 )
 
 // ErrOtherLayout reports that a majority of the nodes has another Config.Layout than this one.
@@ -15,8 +16,12 @@ var ErrOtherLayout = errors.New("the cluster file has another layout than the cl
 
 // deriveConnectionID returns the ID that connections carry. It covers layout, because processes with different
 // layouts give different meanings to the same home, partition or node number.
-func deriveConnectionID(id transport.ClusterID, layout string) transport.ClusterID {
-	hash := sha256.Sum256(append(id[:], layout...))
+func deriveConnectionID(id transport.ClusterID, layout string, generations membership.Generations) transport.ClusterID {
+	input := append(id[:], layout...)
+	for _, region := range slices.Sorted(maps.Keys(generations)) {
+		input = fmt.Appendf(input, "\n%s %d", region, generations[region])
+	}
+	hash := sha256.Sum256(input)
 	return transport.ClusterID(hash[:])
 }
 

@@ -37,7 +37,7 @@ func TestEmptyDiskNamesARefusedCertificate(t *testing.T) {
 	}}
 	agent, err := Open(Config{
 		Self: membership.Member{ID: 2}, Peers: []Peer{{Member: membership.Member{ID: 1, Name: "eu-a-1", PeerAddress: listener.Addr().String()}}},
-		DataDirectory: t.TempDir(), ReadFingerprints: func() ([]uint64, error) { return nil, nil }, SetID: func(transport.ClusterID) {},
+		DataDirectory: t.TempDir(), ReadFingerprints: func() ([]uint64, error) { return nil, nil }, SetIDs: func(_, _ transport.ClusterID) {},
 		NewTLSConfig: func(membership.Member) *tls.Config { return ownConfig }, Logger: logger,
 	})
 	require.NoError(t, err)

@@ -4,6 +4,8 @@
 // A new cluster's ID is created by its first node. An empty disk adopts the ID of a quorum. Disks that were
 // written before clusters had IDs each create one, and those with a common history converge on the lowest.
 // journal/cluster-id.md has the reasons.
+//
+// Connections also need equal membership.Generations, which keeps out the disks that a recovery has abandoned.
 package clusterid
 
 import (
@@ -19,9 +21,11 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/net/transport"
+	"github.com/domicile-db/domicile/internal/server/membership"
 )
 
-const formatVersion = 1
+// formatVersion 2 has the generations.
+const formatVersion = 2
 
 // fileNames are two copies of the record, so that one corrupt file does not make a disk foreign.
 var fileNames = [...]string{"cluster-id", "cluster-id.copy"}
@@ -43,6 +47,7 @@ type storedRecord struct {
 	record
 	// StampIDs lists every ID that the data directory has had since its subdirectories were stamped.
 	StampIDs []transport.ClusterID `json:"stamp_ids,omitempty"`
+	membership.GenerationState
 }
 
 // newRecord returns the record of a disk that has none. Its ID starts with the time, so that a node that is
@@ -81,8 +86,8 @@ func loadRecord(directory string, readFingerprints func() ([]uint64, error)) (r 
 		if err != nil {
 			return storedRecord{}, fmt.Errorf("read %s: %w", path, err)
 		}
-		if r.Format != formatVersion {
-			return storedRecord{}, fmt.Errorf("%s has format version %d, and this release reads version %d", path, r.Format, formatVersion)
+		if r.Format < 1 || r.Format > formatVersion {
+			return storedRecord{}, fmt.Errorf("%s has format version %d, and this release reads versions 1 to %d", path, r.Format, formatVersion)
 		}
 		return r, nil
 	}
@@ -91,6 +96,7 @@ func loadRecord(directory string, readFingerprints func() ([]uint64, error)) (r 
 }
 
 func saveRecord(directory string, r storedRecord) error {
+	r.Format = formatVersion
 	content, err := json.Marshal(r)
 	for _, name := range fileNames {
 		if err == nil {

@@ -20,7 +20,7 @@ func TestSubdirectoryIsAcceptedOnlyWithAnIDOfItsDataDirectory(t *testing.T) {
 	openAgent := func() *Agent {
 		agent, err := Open(Config{
 			DataDirectory: directory, Subdirectories: []string{logDirectory}, Logger: slog.New(slog.DiscardHandler),
-			ReadFingerprints: func() ([]uint64, error) { return []uint64{1}, nil }, SetID: func(transport.ClusterID) {},
+			ReadFingerprints: func() ([]uint64, error) { return []uint64{1}, nil }, SetIDs: func(_, _ transport.ClusterID) {},
 		})
 		require.NoError(t, err)
 		return agent

@@ -24,13 +24,20 @@ type Peer struct {
 type answer struct {
 	record
 	// isRelated is set if the peer has had this process's ID, or shares its history.
-	isRelated bool
+	isRelated   bool
+	generations membership.Generations
+}
+
+// request is what a caller tells a process.
+type request struct {
+	Generations membership.Generations `json:"generations,omitempty"`
 }
 
 // reply is what a process tells a caller.
 type reply struct {
 	record
-	Layout string `json:"layout"`
+	Layout      string                 `json:"layout"`
+	Generations membership.Generations `json:"generations,omitempty"`
 }
 
 // survey decides the ID of one process from the answers of its peers. It is a state machine.
@@ -46,6 +53,12 @@ type survey struct {
 	callErrors map[membership.MemberKey]error
 	// allowsRegionalQuorum is set once the peers have had time to contradict such a quorum.
 	allowsRegionalQuorum bool
+
+	generations membership.GenerationState
+	// abandoningGeneration is that of a recovery which has continued without this disk, or 0.
+	abandoningGeneration membership.Generation
+	// hasData is Config.HasData.
+	hasData func() bool
 }
 
 func newSurvey(self membership.Member, peers []Peer, own record, layout string) survey {
@@ -61,9 +74,9 @@ type holderGroup struct {
 // buildReply returns s.own, without the lists that a caller with the same ID does not need.
 func (s *survey) buildReply(callerID transport.ClusterID) *reply {
 	if callerID == s.own.ID {
-		return &reply{record{ID: callerID}, s.layout}
+		return &reply{record{ID: callerID}, s.layout, s.generations.Current}
 	}
-	return &reply{s.own, s.layout}
+	return &reply{s.own, s.layout, s.generations.Current}
 }
 
 // storeReply records what peer answered to a call with callerID. received is nil if the call failed.
@@ -73,7 +86,7 @@ func (s *survey) storeReply(peer membership.MemberKey, callerID transport.Cluste
 	switch {
 	case received == nil:
 	case received.Layout == s.layout:
-		s.answers[peer] = answer{record: received.record, isRelated: received.ID == callerID}
+		s.answers[peer] = answer{record: received.record, isRelated: received.ID == callerID, generations: received.Generations}
 	default:
 		s.otherLayouts[peer] = received.Layout
 	}
@@ -82,9 +95,21 @@ func (s *survey) storeReply(peer membership.MemberKey, callerID transport.Cluste
 // updateRecord advances s.own as far as the answers allow. The caller stores it before it tells any peer.
 func (s *survey) updateRecord() {
 	if s.own.IsProvisional {
-		s.own = s.chooseFirstRecord()
+		first := s.chooseFirstRecord()
+		s.mergeAnsweredGenerations(first.ID)
+		s.own = first
 	}
 	for s.mergeRelatedAnswer() {
+	}
+	s.mergeAnsweredGenerations(s.own.ID)
+}
+
+// mergeAnsweredGenerations takes the generations of the peers that have answered with id.
+func (s *survey) mergeAnsweredGenerations(id transport.ClusterID) {
+	for _, a := range s.answers {
+		if a.ID == id {
+			s.mergeGenerations(membership.GenerationState{Current: a.generations})
+		}
 	}
 }
 
@@ -115,7 +140,7 @@ func (s *survey) mergeRelatedAnswer() bool {
 		if a.isRelated || !s.own.sharesHistory(a.record) {
 			continue
 		}
-		s.answers[id] = answer{record: a.record, isRelated: true}
+		s.answers[id] = answer{record: a.record, isRelated: true, generations: a.generations}
 		s.own.Fingerprints = mergeFingerprints(s.own.Fingerprints, a.Fingerprints)
 		if bytes.Compare(a.ID[:], s.own.ID[:]) < 0 {
 			s.own.ID = a.ID

@@ -114,7 +114,7 @@ func TestConnectionIDDependsOnTheLayout(t *testing.T) {
 		_, err := Open(Config{
 			DataDirectory: directory, Layout: layout,
 			ReadFingerprints: func() ([]uint64, error) { return []uint64{1}, nil },
-			SetID:            func(id transport.ClusterID) { ids = append(ids, id) },
+			SetIDs:           func(_, id transport.ClusterID) { ids = append(ids, id) },
 		})
 		require.NoError(t, err)
 	}
@@ -127,7 +127,7 @@ func TestIDSurvivesTheCorruptionOfEitherFile(t *testing.T) {
 	config := Config{
 		DataDirectory:    t.TempDir(),
 		ReadFingerprints: func() ([]uint64, error) { return []uint64{1}, nil },
-		SetID:            func(id transport.ClusterID) { ids = append(ids, id) },
+		SetIDs:           func(_, id transport.ClusterID) { ids = append(ids, id) },
 	}
 	for _, name := range slices.Repeat(fileNames[:], 2) {
 		_, err := Open(config)

@@ -53,9 +53,9 @@ type Directory struct {
 	// Changed is signalled after each adoption.
 	Changed chan struct{}
 
-	mutex     sync.Mutex // serializes adoptions
-	clusterID transport.ClusterID
-	current   atomic.Pointer[view]
+	mutex                   sync.Mutex // serializes adoptions
+	clusterID, connectionID transport.ClusterID
+	current                 atomic.Pointer[view]
 	// isCorrupt keeps the file as it is until Coordinator.VerifyDirectory has finished.
 	isCorrupt atomic.Bool
 	// foreignCopy is the newest Placement of the own region that Merge has refused, or nil.
@@ -136,11 +136,11 @@ func (d *Directory) DescribeLayout() string {
 // GetRoutes implements transport.Directory.
 func (d *Directory) GetRoutes() *transport.Routes { return &d.current.Load().routes }
 
-// SetClusterID sets the ID that the process's later connections carry.
-func (d *Directory) SetClusterID(id transport.ClusterID) {
+// SetIDs sets those fields of transport.Routes.
+func (d *Directory) SetIDs(clusterID, connectionID transport.ClusterID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.clusterID = id
+	d.clusterID, d.connectionID = clusterID, connectionID
 	d.current.Store(d.buildView(d.current.Load().placements))
 }
 
@@ -251,7 +251,7 @@ func listChanged(placements []*Placement) []*Placement {
 }
 
 func (d *Directory) buildView(placements []*Placement) *view {
-	v := &view{placements: placements, members: map[MemberKey]Member{}, routes: transport.Routes{ClusterID: d.clusterID}}
+	v := &view{placements: placements, members: map[MemberKey]Member{}, routes: transport.Routes{ClusterID: d.clusterID, ConnectionID: d.connectionID}}
 	for index := range d.cluster.Nodes {
 		member := convertEntry(d.cluster, index)
 		v.members[member.GetKey()] = member

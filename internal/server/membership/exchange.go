@@ -99,7 +99,7 @@ func (c *Coordinator) callMember(ctx context.Context, member Member, request exc
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	preamble := transport.Preamble{
-		Source: c.Self.ID, SourceVirtualNode: c.Topology.ListRegionNodes(c.Region)[0], Destination: member.ID, ClusterID: c.Directory.GetRoutes().ClusterID,
+		Source: c.Self.ID, SourceVirtualNode: c.Topology.ListRegionNodes(c.Region)[0], Destination: member.ID, ClusterID: c.Directory.GetRoutes().ConnectionID,
 	}
 	return transport.Call(ctx, member.PeerAddress, preamble, c.buildTLSConfig(member), request, reply)
 }

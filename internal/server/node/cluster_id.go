@@ -18,7 +18,7 @@ func (h *host) openClusterID() (*clusterid.Agent, error) {
 		return nil, err
 	}
 	config := clusterid.Config{
-		Self: h.coordinator.Self, DataDirectory: h.own.DataDirectory, ReadFingerprints: h.readFingerprints, SetID: h.directory.SetClusterID,
+		Self: h.coordinator.Self, DataDirectory: h.own.DataDirectory, ReadFingerprints: h.readFingerprints, SetIDs: h.directory.SetIDs, HasData: h.hasData,
 		Subdirectories: subdirectories, Layout: h.directory.DescribeLayout(), NewTLSConfig: h.getMemberTLS(), Logger: h.logger,
 	}
 	if h.credentials != nil {
@@ -34,6 +34,12 @@ func (h *host) openClusterID() (*clusterid.Agent, error) {
 		}
 	}
 	return clusterid.Open(config)
+}
+
+// hasData is clusterid.Config.HasData.
+func (h *host) hasData() bool {
+	subdirectories, err := membership.ListStorageDirectories(h.own.DataDirectory)
+	return err != nil || len(subdirectories) > 0
 }
 
 // waitForSharedID delays the start until peers accept this process's connections. After the timeout the

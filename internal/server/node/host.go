@@ -139,7 +139,8 @@ func (h *host) serveConnection(connection net.Conn, preamble transport.Preamble)
 		return
 	}
 	// h.clusterID logs the nodes whose IDs keep differing.
-	if preamble.ClusterID != h.directory.GetRoutes().ClusterID {
+	if preamble.ClusterID != h.directory.GetRoutes().ConnectionID {
+		h.clusterID.NoteRefusedConnection(preamble.Source)
 		return
 	}
 	if preamble.DestinationVirtualNode == 0 {
@@ -282,6 +283,7 @@ func (h *host) startSpareServer(listener net.Listener, checkReady func() error) 
 	mux.Handle("/", newProbeHandler(checkReady))
 	// A replacement that has lost its disk counts as a spare until it has the cluster ID, which may take a recovery.
 	membership.RegisterRecoveryHandlers(mux, h)
+	membership.RegisterGenerationHandler(mux, h.clusterID.MergeGenerations)
 	server := h.newHTTPServer(mux)
 	listener = h.secureHTTPServer(server, listener)
 	go func() { _ = server.Serve(listener) }()

@@ -19,6 +19,7 @@ func (n *node) newHTTPHandler(metrics *metrics) http.Handler {
 	console.Register(mux)
 	n.host.coordinator.RegisterHandlers(mux)
 	membership.RegisterRecoveryHandlers(mux, n.host)
+	membership.RegisterGenerationHandler(mux, n.host.clusterID.MergeGenerations)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics.registry, promhttp.HandlerOpts{}))
 	n.publishDigests(mux, metrics.registry)
 	// Profiles hold call stacks and counts, never data.

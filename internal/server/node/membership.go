@@ -102,9 +102,9 @@ func (h *host) SwapPlacement(expectedVersion uint32, next []byte) ([]byte, error
 	return g.SwapPlacement(expectedVersion, next)
 }
 
-// isSuperseded reports whether n has moved, so that no other node listens to it.
+// isSuperseded reports whether n has moved or is on an abandoned disk, so that no other node listens to it.
 func (n *node) isSuperseded() bool {
-	return n.host.directory.GetRoutes().ByVirtualNode[n.self-1].Incarnation != n.assignment.Incarnation
+	return n.host.directory.GetRoutes().ByVirtualNode[n.self-1].Incarnation != n.assignment.Incarnation || n.host.clusterID.IsAbandoned()
 }
 
 // formatNodeName returns the name of the host of a virtual node, with the ID unless it is the primary.
