@@ -60,6 +60,10 @@ type Table struct {
 	// CreatedAt tells the table from one with the same ID in a backup, since a restore returns to earlier IDs. It is 0
 	// if program version 1 created the table.
 	CreatedAt txn.Time `json:",omitempty"`
+	// HolderGeneration is when the table last changed its HolderSource, or 0.
+	HolderGeneration txn.Time `json:",omitempty"`
+	// KeepsHolders means that the table still records holders, although its subjects have lost all personal columns.
+	KeepsHolders bool `json:",omitempty"`
 	// DroppedLinks lists the links that an erasure of a row of this table follows only in backups.
 	DroppedLinks []DroppedLink `json:",omitempty"`
 	// CopiedFrom is the relation, in Home, whose rows are yet to be inserted under a new primary key, or 0.

@@ -51,11 +51,21 @@ type Budget struct {
 	ReplayLimitExponent uint8
 	// allocatedBytes counts large values since the last measurement of the stack.
 	allocatedBytes int
+	// Nonce tells the transaction from others with the same start time.
+	Nonce uint32
+	// DeletedSubjects holds the keys of the data subjects that the transaction has deleted.
+	DeletedSubjects KeySet
 	// ReleasedKeyBytes is positive once the transaction has recorded the deletion of a data subject, which WrittenBytes omits.
 	// With ReleaseBatchCount, it selects the row of the next such record. MaxBackupStart and LastBackupHash are fields of all.
 	ReleasedKeyBytes, ReleaseBatchCount int
 	MaxBackupStart                      txn.Time
 	LastBackupHash                      int64
+}
+
+// SetSeed derives the random state and the Nonce from the seed of the transaction.
+func (c *Context) SetSeed(seed uint64) {
+	c.Environment.SetSeed(seed)
+	c.Nonce = uint32(seed)
 }
 
 // minReplayLimitExponent lets every replay take 2^16 steps.
