@@ -10,15 +10,12 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure/legacy"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/plpgsql"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
-
-// LineageRelation is in home Global. It holds the ID that a cluster shares with those that are restored from its backups, and
-// its own. Package backup defines its rows.
-const LineageRelation txn.RelationID = 35
 
 // BackupFunction is the eval.GatewayCall.Function of domicile.backup_command.
 const BackupFunction = "backup_command"
@@ -54,18 +51,18 @@ var backupRoutines = []plpgsql.SystemRoutine{
 	{Definition: defineSystemRoutine("restore_fields", value.Void, restoreParameters...), Effects: plan.Effects{WritesHomed: true}, Run: restoreFields, IsInternal: true},
 	{Definition: defineSystemRoutine("restore_global_fields", value.Void, restoreParameters...), Effects: globalWrite, Run: restoreFields, IsInternal: true},
 	{Definition: defineSystemRoutine("end_restore", value.Void, restoreParameters...), Effects: globalWrite, Run: endRestore, IsInternal: true},
-	{Definition: defineSystemRoutine("add_key_loss", value.Void, keyLossParameters[:2]...), Effects: globalWrite, Run: addKeyLoss, IsInternal: true},
-	{Definition: defineSystemRoutine("add_divergence", value.Void, keyLossParameters[1:2]...), Effects: globalWrite, Run: addDivergence, IsInternal: true},
-	{Definition: defineSystemRoutine("sweep_key_releases", value.Bytea, keyParameters[0]), Effects: plan.Effects{WritesHomed: true}, Run: sweepKeyReleases, IsInternal: true},
+	{Definition: defineSystemRoutine("add_key_loss", value.Void, keyLossParameters[:2]...), Effects: globalWrite, Run: legacy.AddKeyLoss, IsInternal: true},
+	{Definition: defineSystemRoutine("add_divergence", value.Void, keyLossParameters[1:2]...), Effects: globalWrite, Run: legacy.AddDivergence, IsInternal: true},
+	{Definition: defineSystemRoutine("sweep_key_releases", value.Bytea, keyParameters[0]), Effects: plan.Effects{WritesHomed: true}, Run: legacy.SweepKeyReleases, IsInternal: true},
 	{
 		Definition: defineSystemRoutine("erase_restored_values", value.Void, defineInput("rows", value.Bytea)),
-		Effects:    plan.Effects{WritesHomed: true, Erases: true}, Run: eraseRestoredValues, IsInternal: true,
+		Effects:    plan.Effects{WritesHomed: true, Erases: true}, Run: legacy.EraseRestoredValues, IsInternal: true,
 	},
 	{
 		Definition: defineSystemRoutine("mark_undecided_erasures", value.Void, defineInput("backup_id", value.Text), keyLossParameters[1], keyLossParameters[2]),
-		Effects:    plan.Effects{WritesHomed: true}, Run: markUndecidedErasures, IsInternal: true,
+		Effects:    plan.Effects{WritesHomed: true}, Run: legacy.MarkUndecidedErasures, IsInternal: true,
 	},
-	{Definition: defineSystemRoutine("mark_lost_keys", value.Void, keyLossParameters...), Effects: plan.Effects{WritesHomed: true}, Run: markLostKeys, IsInternal: true},
+	{Definition: defineSystemRoutine("mark_lost_keys", value.Void, keyLossParameters...), Effects: plan.Effects{WritesHomed: true}, Run: legacy.MarkLostKeys, IsInternal: true},
 }
 
 // runBackupCommand is for superusers. It cannot run in a sequenced transaction, since it acts on one node.
@@ -128,12 +125,16 @@ func beginRestore(c *eval.Context, arguments []value.Value) (value.Value, error)
 }
 
 func newRestoreCall(routine, id string, writes []workspace.Write) InternalCall {
+	return InternalCall{"CALL domicile." + routine + "($1, $2)", []value.Value{value.NewText(id), encodeWrites(writes)}}
+}
+
+func encodeWrites(writes []workspace.Write) value.Value {
 	var w codec.Writer
 	codec.PutList(&w, writes, func(write workspace.Write, w *codec.Writer) {
 		w.PutBytes(write.Key)
 		w.PutBytes(write.Row)
 	})
-	return InternalCall{"CALL domicile." + routine + "($1, $2)", []value.Value{value.NewText(id), value.NewBytea(w)}}
+	return value.NewBytea(w)
 }
 
 // NewRowRestore returns the call that makes writes, which are at least one and all in one home.
@@ -183,13 +184,18 @@ func applyRestoreWrites(c *eval.Context, arguments []value.Value, write func(*ev
 	if c.Catalog.RestoreID != arguments[0].GetText() {
 		return value.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "restore %s is not in progress", arguments[0].GetText())
 	}
-	r := codec.NewReader([]byte(arguments[1].GetText()))
+	return value.Null, applyWrites(c, arguments[1], write)
+}
+
+// applyWrites passes each element of encoded, a result of encodeWrites, to write.
+func applyWrites(c *eval.Context, encoded value.Value, write func(*eval.Context, txn.Key, row.Row) error) error {
+	r := codec.NewReader([]byte(encoded.GetText()))
 	for range r.GetCount() {
 		if err := write(c, txn.DecodeKey(&r), r.GetBytes()); err != nil {
-			return value.Null, err
+			return err
 		}
 	}
-	return value.Null, nil
+	return nil
 }
 
 // NewRestoreEnd returns the call that ends the restore id with writes, which hold the catalog. Repeating it

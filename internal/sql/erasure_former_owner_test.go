@@ -8,6 +8,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
+	"github.com/domicile-db/domicile/internal/sql/erasure/legacy"
 	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
@@ -26,10 +28,10 @@ func TestSubjectKeyOfVersion2RecordsFormerOwners(t *testing.T) {
 		require.NoError(t, d.store.Put(txn.NewKey(txn.Global, catalog.BackupRelation).AppendString("first"), catalog.AppendBackupSummary(registration, 5, tables)))
 		d.mustExecute("INSERT INTO riders VALUES (1); INSERT INTO cards VALUES (7, 'canary-a', 1), (8, 'canary-b', 1)")
 		require.Equal(t, "DELETE 1", d.replayAsVersion2("DELETE FROM cards WHERE id = 8"))
-		d.mustExecute("DELETE FROM cards WHERE id = 7")
-		d.mustExecute("CALL domicile.erase('riders', 'eu', 1)")
-		require.NoError(t, d.store.Scan(NewPendingErasureSpan(0), 0, func(_ txn.Key, stored row.Row) (bool, error) {
-			owned = append(owned, DecodeErasure(stored).DecodeReach().OwnedRows...)
+		d.mustReplayAsVersion3("DELETE FROM cards WHERE id = 7")
+		d.mustReplayAsVersion3("CALL domicile.erase('riders', 'eu', 1)")
+		require.NoError(t, d.store.Scan(erasure.NewPendingSpan(0), 0, func(_ txn.Key, stored row.Row) (bool, error) {
+			owned = append(owned, legacy.DecodeErasure(stored).DecodeReach().OwnedRows...)
 			return true, nil
 		}))
 		require.Equal(t, expected, owned)

@@ -11,6 +11,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/ddl"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
+	"github.com/domicile-db/domicile/internal/sql/erasure/legacy"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
@@ -91,7 +93,7 @@ func TestErasureOfADroppedTableNeedsNoBackupSummary(t *testing.T) {
 
 func TestErasureOfEachVersionFindsItsTableInABackup(t *testing.T) {
 	for version, execute := range map[int]func(*testDatabase, string) string{
-		1: (*testDatabase).replayAsVersion1, 2: (*testDatabase).replayAsVersion2, 3: func(d *testDatabase, text string) string { return d.mustExecute(text) },
+		1: (*testDatabase).replayAsVersion1, 2: (*testDatabase).replayAsVersion2, 3: (*testDatabase).replayErasureAsVersion3,
 	} {
 		d := newTestDatabase(t)
 		execute(d, "CREATE TABLE users (id int PRIMARY KEY, name personal.text)")
@@ -109,14 +111,14 @@ func TestErasureSparesATableThatVersion2HasRenamed(t *testing.T) {
 	backedUp := d.loadCatalog()
 	d.replayAsVersion2("ALTER TABLE users RENAME TO staff")
 	d.mustExecute("CREATE TABLE users (id int PRIMARY KEY, name personal.text)")
-	d.mustExecute("CALL domicile.erase('users', 'eu', 1)")
+	d.mustReplayAsVersion3("CALL domicile.erase('users', 'eu', 1)")
 	require.Empty(t, d.listErasedBackupTables(backedUp))
 }
 
 // listErasedBackupTables returns the tables of backedUp that hold the subjects of the pending erasures.
 func (d *testDatabase) listErasedBackupTables(backedUp *catalog.Catalog) (names []string) {
-	require.NoError(d.t, d.store.Scan(NewPendingErasureSpan(0), 0, func(_ txn.Key, stored row.Row) (bool, error) {
-		for _, root := range DecodeErasure(AddVersion1Reach(d.loadCatalog(), stored)).DecodeReach().ListRoots(backedUp) {
+	require.NoError(d.t, d.store.Scan(erasure.NewPendingSpan(0), 0, func(_ txn.Key, stored row.Row) (bool, error) {
+		for _, root := range legacy.DecodeErasure(legacy.AddVersion1Reach(d.loadCatalog(), stored)).DecodeReach().ListRoots(backedUp) {
 			if found := backedUp.FindTableByIdentity(root.Table); found != nil {
 				names = append(names, found.Name)
 			}

@@ -5,6 +5,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/sql/erasure"
+	"github.com/domicile-db/domicile/internal/sql/erasure/legacy"
 )
 
 func TestRenamedOwnerColumnOfAVersion2TableIsFoundInAnInheritedBackup(t *testing.T) {
@@ -22,10 +25,10 @@ func TestRenamedOwnerColumnOfAVersion2TableIsFoundInAnInheritedBackup(t *testing
 			require.NoError(t, d.loadCatalog().AddDivergence(d.store, testNow+1, testNow+2))
 		}
 		d.mustExecute("ALTER TABLE cards RENAME rider_id TO user_id")
-		d.mustExecute("CALL domicile.erase('riders', 'eu', 1)")
-		stored, err := d.store.Get(d.listKeys(NewPendingErasureSpan(0))[0], 0)
+		d.mustReplayAsVersion3("CALL domicile.erase('riders', 'eu', 1)")
+		stored, err := d.store.Get(d.listKeys(erasure.NewPendingSpan(0))[0], 0)
 		require.NoError(t, err)
-		links, _, _ := DecodeErasure(stored).DecodeReach().ListLinks(backedUp, testNow, true)
+		links, _, _ := legacy.DecodeErasure(stored).DecodeReach().ListLinks(backedUp, testNow, true)
 		if assert.Len(t, links, 1, "isRestored=%t", isRestored) {
 			assert.Equal(t, backedUp.FindTable("", "cards").Columns[2].Field, links[0].OwnerField)
 		}

@@ -25,8 +25,8 @@ func TestErasureDetectsASwapInASummaryWithoutIdentities(t *testing.T) {
 	}
 	registration = registration.AppendString("stores").AppendString("drivers").AppendString("riders")
 	require.NoError(t, d.store.Put(txn.NewKey(txn.Global, catalog.BackupRelation).AppendString("first"), registration))
-	require.Contains(t, d.executeScript("CALL domicile.erase('riders', 'eu', 1)"), "ERROR 55000")
-	d.mustExecute("CALL domicile.erase('drivers', 'eu', 1)")
+	require.Contains(t, d.replayErasureAsVersion3("CALL domicile.erase('riders', 'eu', 1)"), "ERROR 55000")
+	d.mustReplayAsVersion3("CALL domicile.erase('drivers', 'eu', 1)")
 }
 
 // registerBackup lists a backup of the present catalog.
@@ -51,11 +51,11 @@ func TestErasureDetectsASwapThatVersion2HasRun(t *testing.T) {
 				backedUp = d.loadCatalog()
 			}
 		}
-		require.Contains(t, d.executeScript("CALL domicile.erase('users', 'eu', 1)"), "ERROR 55000")
-		d.mustExecute("CALL domicile.erase_reused_key('users', 'eu', 1, 'both')")
+		require.Contains(t, d.replayErasureAsVersion3("CALL domicile.erase('users', 'eu', 1)"), "ERROR 55000")
+		d.mustReplayAsVersion3("CALL domicile.erase_reused_key('users', 'eu', 1, 'both')")
 		require.Len(t, d.listErasedBackupTables(backedUp), len(backedUp.ListTables())-1)
 		require.NotContains(t, d.listErasedBackupTables(backedUp), "stores")
-		d.mustExecute("CALL domicile.erase('stores', 'eu', 1)")
+		d.mustReplayAsVersion3("CALL domicile.erase('stores', 'eu', 1)")
 	}
 }
 
@@ -66,7 +66,7 @@ func TestRenameInTheTransactionOfADropCausesNoAmbiguity(t *testing.T) {
 	d.registerBackup("first", "id")
 	backedUp := d.loadCatalog()
 	d.mustExecute("ALTER TABLE riders RENAME TO old; " + createRiders + "; DROP TABLE old")
-	d.mustExecute("CALL domicile.erase('riders', 'eu', 1)")
+	d.mustReplayAsVersion3("CALL domicile.erase('riders', 'eu', 1)")
 	require.Equal(t, []string{"riders"}, d.listErasedBackupTables(backedUp))
 }
 
@@ -78,10 +78,18 @@ func TestErasureDetectsACopyOfVersion2AfterASecondCopy(t *testing.T) {
 	d.replayAsVersion2("DROP TABLE riders CASCADE")
 	d.mustExecute("CREATE TABLE members (id int PRIMARY KEY REFERENCES users, name personal.text)")
 	d.mustExecute("DROP TABLE users CASCADE")
-	require.Contains(t, d.executeScript("CALL domicile.erase('members', 'eu', 1)"), "ERROR 55000")
+	require.Contains(t, d.replayErasureAsVersion3("CALL domicile.erase('members', 'eu', 1)"), "ERROR 55000")
 
 	// No answer can reach the table while the summary has only its name.
 	registration := row.Row{}.AppendString("first").AppendString("id").AppendInt(0).AppendInt(0).AppendInt(0).AppendString("riders")
 	require.NoError(t, d.store.Put(txn.NewKey(txn.Global, catalog.BackupRelation).AppendString("first"), registration))
-	require.Contains(t, d.executeScript("CALL domicile.erase_reused_key('members', 'eu', 1, 'both')"), "ERROR 55000")
+	require.Contains(t, d.replayErasureAsVersion3("CALL domicile.erase_reused_key('members', 'eu', 1, 'both')"), "ERROR 55000")
+}
+
+func (d *testDatabase) replayErasureAsVersion3(text string) string {
+	return d.replayConverted(d.gateway.version3, func(program []byte) []byte { return append([]byte{3}, program[1:]...) }, text)
+}
+
+func (d *testDatabase) mustReplayAsVersion3(text string) {
+	require.NotContains(d.t, d.replayErasureAsVersion3(text), "ERROR", text)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/plpgsql"
@@ -210,7 +211,7 @@ func DecodeClaimStartTime(stored row.Row) txn.Time {
 
 // NewClaimedErasureSpan returns the pending erasures of the transaction that wrote stored, a claim of home.
 func NewClaimedErasureSpan(home txn.Home, stored row.Row) txn.Span {
-	return txn.NewPrefixSpan(txn.NewKey(home, pendingErasureRelation).AppendInt(int64(DecodeClaimStartTime(stored))))
+	return txn.NewPrefixSpan(txn.NewKey(home, erasure.PendingRelation).AppendInt(int64(DecodeClaimStartTime(stored))))
 }
 
 func claimKey(c *eval.Context, arguments []value.Value) (value.Value, error) {

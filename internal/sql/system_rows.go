@@ -5,6 +5,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/plpgsql"
@@ -27,7 +28,7 @@ const (
 // ListExpiringSpans returns the relations of home whose rows start with an expiry time.
 func ListExpiringSpans(home txn.Home) []txn.Span {
 	return []txn.Span{txn.NewPrefixSpan(txn.NewKey(home, idempotencyKeyRelation)), txn.NewPrefixSpan(txn.NewKey(home, failedCallRelation)),
-		txn.NewPrefixSpan(txn.NewKey(home, purgedErasureRelation))}
+		erasure.NewPurgedSpan(home)}
 }
 
 // IsExpired reports whether a row of an expiring relation may be deleted at now.
@@ -68,9 +69,4 @@ func deleteExpiredRows(c *eval.Context, arguments []value.Value) (value.Value, e
 	return value.Null, nil
 }
 
-func putSystemRow(c *eval.Context, key txn.Key, stored row.Row) error {
-	if err := c.ChargeWrite(len(key) + len(stored)); err != nil {
-		return err
-	}
-	return c.Store.Put(key, stored)
-}
+var putSystemRow = (*eval.Context).PutSystemRow

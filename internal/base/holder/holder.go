@@ -36,6 +36,17 @@ type Subject struct {
 	Key string
 }
 
+// Encode appends s to w.
+func (s Subject) Encode(w *codec.Writer) {
+	s.Table.Encode(w)
+	w.PutString(s.Key)
+}
+
+// DecodeSubject reads what Subject.Encode wrote.
+func DecodeSubject(r *codec.Reader) Subject {
+	return Subject{Table: DecodeTable(r), Key: r.GetString()}
+}
+
 // ID identifies a holder within its home.
 type ID struct {
 	// Table is the subject table. Generation is renewed whenever it becomes one.
@@ -43,8 +54,15 @@ type ID struct {
 	Generation uint64
 	// Key is as in Subject.
 	Key string
-	// Owner is the reference owner of the inserting transaction, or zero if the key has no holder row.
-	Owner txn.ID
+	// Insertion is zero if the key has no holder row.
+	Insertion Insertion
+}
+
+// Insertion identifies the transaction that has inserted a key.
+type Insertion struct {
+	// Time is the start of that transaction, and Nonce is random.
+	Time  txn.Time
+	Nonce uint32
 }
 
 // Encode appends id to w.
@@ -52,12 +70,13 @@ func (id ID) Encode(w *codec.Writer) {
 	id.Table.Encode(w)
 	w.PutUint(id.Generation)
 	w.PutString(id.Key)
-	id.Owner.Encode(w)
+	w.PutInt(int64(id.Insertion.Time))
+	w.PutUint(uint64(id.Insertion.Nonce))
 }
 
 // DecodeID reads what ID.Encode wrote.
 func DecodeID(r *codec.Reader) ID {
-	return ID{Table: DecodeTable(r), Generation: r.GetUint(), Key: r.GetString(), Owner: txn.DecodeID(r)}
+	return ID{Table: DecodeTable(r), Generation: r.GetUint(), Key: r.GetString(), Insertion: Insertion{txn.Time(r.GetInt()), uint32(r.GetUint())}}
 }
 
 // String returns the text that errors show and that the answer ListedHolders takes.

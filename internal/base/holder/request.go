@@ -31,6 +31,10 @@ type Request struct {
 	TableName, KeyText string
 	// Subject is the key in the table that TableName resolves to.
 	Subject Subject
+	// KeyValue is that key as an encoded SQL value, from which the keys of other tables derive.
+	KeyValue string
+	// Related holds the key in the tables that the transaction knew to be related.
+	Related []Subject
 	// Last is the last holder of Subject in the cluster, or zero if the cluster knows none.
 	Last Target
 	// Erased holds the targets whose live values the transaction has cleared. The repository always selects them.
@@ -46,8 +50,9 @@ type Request struct {
 func (q Request) Encode(w *codec.Writer) {
 	w.PutString(q.TableName)
 	w.PutString(q.KeyText)
-	q.Subject.Table.Encode(w)
-	w.PutString(q.Subject.Key)
+	q.Subject.Encode(w)
+	w.PutString(q.KeyValue)
+	codec.PutList(w, q.Related, Subject.Encode)
 	q.Last.Encode(w)
 	codec.PutList(w, q.Erased, Target.Encode)
 	w.PutString(string(q.Answer))
@@ -59,7 +64,7 @@ func (q Request) Encode(w *codec.Writer) {
 // DecodeRequest reads what Request.Encode wrote.
 func DecodeRequest(r *codec.Reader) Request {
 	return Request{
-		TableName: r.GetString(), KeyText: r.GetString(), Subject: Subject{Table: DecodeTable(r), Key: r.GetString()},
+		TableName: r.GetString(), KeyText: r.GetString(), Subject: DecodeSubject(r), KeyValue: r.GetString(), Related: codec.GetList(r, DecodeSubject),
 		Last: DecodeTarget(r), Erased: codec.GetList(r, DecodeTarget), Answer: Answer(r.GetString()),
 		BackupIDs: codec.GetList(r, (*codec.Reader).GetString), Holders: codec.GetList(r, DecodeID), IsFromDrill: r.GetBool(),
 	}

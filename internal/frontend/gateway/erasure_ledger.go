@@ -3,12 +3,16 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
+	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/exec/txnstatus"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 )
 
 // readSystemRows returns all rows of span, which is in the gateway's home, at position or later.
@@ -30,7 +34,7 @@ func (s *session) recordErasures(footprint *txn.Footprint, outcome shard.Outcome
 		}
 	}
 	for _, access := range footprint.Spans {
-		if pending := sql.NewPendingErasureSpan(access.Start.GetHome()); pending.Overlaps(access.Span) {
+		if pending := erasure.NewPendingSpan(access.Start.GetHome()); pending.Overlaps(access.Span) {
 			return s.awaitErasureRecord(pending, outcome)
 		}
 	}
@@ -56,7 +60,12 @@ func (s *session) awaitErasureRecord(span txn.Span, outcome shard.Outcome) error
 	s.gateway.Logger.Warn("cannot record an erasure in the backups, so it is not acknowledged", "error", err)
 	header := txn.Header{ID: outcome.ID, Position: outcome.Position, Homes: txn.NewHomeSet(span.Start.GetHome())}
 	ticket := txnstatus.Ticket{Header: header, IsCommitted: true, MayErase: true}
-	return ticket.NewError("the transaction committed, but its erasure is not recorded in every backup yet")
+	failure := ticket.NewError("the transaction committed, but its erasure is not recorded in every backup yet")
+	if cause, isRefusal := errors.AsType[*sqlerr.Error](err); isRefusal {
+		// The detail is the transaction's ID.
+		return sqlerr.Convert(failure).WithHint("%s", strings.TrimSpace(cause.Message+". "+cause.Detail+" "+cause.Hint))
+	}
+	return failure
 }
 
 // confirmedErasureCapacity is the number of entries in Gateway.confirmedErasures.
@@ -78,7 +87,7 @@ func (s *session) confirmErasures(ticket *txnstatus.Ticket, position txn.Positio
 			continue
 		}
 		wasCurrent := g.IsHomeCurrent(home)
-		if g.RecordErasures(ctx, sql.NewPendingErasureSpan(home), position) != nil {
+		if g.RecordErasures(ctx, erasure.NewPendingSpan(home), position) != nil {
 			if !wasCurrent || !g.IsHomeCurrent(home) {
 				return false, g.newUnavailableError(home)
 			}

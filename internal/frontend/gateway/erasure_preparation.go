@@ -3,19 +3,23 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 )
 
 // TentativeErasures is the erasures of one attempt of a deferred call. It cancels those of the earlier attempts.
 type TentativeErasures struct {
 	Transaction txn.ID
-	// AttemptNumber counts from 1.
+	// AttemptNumber counts from 1. It is 0 for the erasures of a client, which are only checked and not stored.
 	AttemptNumber int
 	Home          txn.Home
 	// Rows holds the pending erasures that the attempt may commit until CommitDeadline.
@@ -42,7 +46,7 @@ func (t *transaction) appendErasureCheck() error {
 // erasures therefore enter the backups before they can commit.
 func (s *session) prepareErasures(t *transaction, recorder *workspace.Recorder, footprint *txn.Footprint) error {
 	if !t.isDeferred {
-		return nil
+		return s.checkErasedHolders(t, recorder)
 	}
 	next := TentativeErasures{Transaction: t.referenceOwner, AttemptNumber: 1}
 	var keys []txn.KeyAccess
@@ -73,6 +77,36 @@ func (s *session) prepareErasures(t *transaction, recorder *workspace.Recorder, 
 	}
 	t.tentativeErasures = &next
 	return cmp.Or(s.storeTentativeErasures(next), s.checkDeadline())
+}
+
+// maxHolderCheckDuration bounds the wait of checkErasedHolders for a repository that does not answer.
+const maxHolderCheckDuration = 3 * time.Second
+
+// checkErasedHolders returns the repository's refusal of the erasures in recorder, the dry run of t. If the repository cannot be
+// reached, they commit unchecked, and recordErasures finds the undecided holders.
+func (s *session) checkErasedHolders(t *transaction, recorder *workspace.Recorder) error {
+	erasures := TentativeErasures{Transaction: t.referenceOwner}
+	recorder.VisitWrites(func(write workspace.Write) {
+		if isPendingErasure(write.Key) && write.Row != nil {
+			erasures.Home, erasures.Rows = write.Key.GetHome(), append(erasures.Rows, write.Row)
+		}
+	})
+	if erasures.Rows == nil || t.isInternal {
+		return nil
+	}
+	if err := s.awaitHomes(txn.NewHomeSet(erasures.Home)); err != nil {
+		return err
+	}
+	timeout := maxHolderCheckDuration
+	if !s.deadline.IsZero() {
+		timeout = min(timeout, s.getRemainingTime()/2)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	if refusal, isRefusal := errors.AsType[*sqlerr.Error](s.gateway.PrepareErasures(ctx, erasures)); isRefusal {
+		return refusal
+	}
+	return nil
 }
 
 func (s *session) storeTentativeErasures(erasures TentativeErasures) error {
@@ -111,5 +145,5 @@ func restrictErasures(footprint *txn.Footprint, keys []txn.KeyAccess) {
 }
 
 func isPendingErasure(key txn.Key) bool {
-	return sql.NewPendingErasureSpan(key.GetHome()).Contains(key)
+	return erasure.NewPendingSpan(key.GetHome()).Contains(key)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 )
 
 const (
@@ -56,22 +57,14 @@ func (g *Gateway) passOverErasures(ctx context.Context) time.Duration {
 	}
 	backlog := purge.Backlog{IsComplete: canWrite}
 	var writeDuration time.Duration
-	err := g.scanOwnBuckets(ctx, sql.NewPendingErasureSpan(g.region), func(rows []shard.KeyVersion) error {
+	err := g.scanOwnBuckets(ctx, erasure.NewPendingSpan(g.region), func(rows []shard.KeyVersion) error {
 		var keys []txn.Key
-		var decisions []shard.KeyVersion
 		for _, found := range rows {
-			isCovered := confirmed.Covers(found.Position)
-			if isCovered && sql.DecodeErasure(found.Row).IsDecision() {
-				decisions = append(decisions, found)
-			} else if isCovered {
+			if confirmed.Covers(found.Position) {
 				keys = append(keys, found.Key)
-			}
-			if !isCovered || sql.DecodeErasure(found.Row).IsUndecided() {
+			} else {
 				backlog.Count, backlog.OldestAt = backlog.Count+1, cmp.Or(backlog.OldestAt, found.Position.Time)
 			}
-		}
-		if decisions != nil && canWrite {
-			keys = append(keys, g.listDecisionKeys(decisions, confirmed)...)
 		}
 		if keys != nil && canWrite {
 			// After an error the rows stay pending, and the next pass repeats the report.
@@ -87,31 +80,4 @@ func (g *Gateway) passOverErasures(ctx context.Context) time.Duration {
 		g.Purge.MarkBacklogIncomplete()
 	}
 	return g.measureSince(startedAt) - writeDuration
-}
-
-// listDecisionKeys returns the keys of decisions, and of the erasures that they may decide, which must be in the same report.
-// It leaves a decision to a later pass unless confirmed is known to cover all of those.
-func (g *Gateway) listDecisionKeys(decisions []shard.KeyVersion, confirmed purge.Point) (keys []txn.Key) {
-	rows, _, err := g.ReadPendingErasures(sql.NewPendingErasureSpan(g.region), g.getFrontier(g.region).GetLastPosition())
-	if err != nil {
-		return nil
-	}
-	undecided := map[string][]shard.KeyVersion{}
-	for _, found := range rows {
-		if erasure := sql.DecodeErasure(found.Row); erasure.IsUndecided() {
-			undecided[erasure.SubjectID] = append(undecided[erasure.SubjectID], found)
-		}
-	}
-	for _, found := range decisions {
-		decision, related, isCovered := sql.DecodeErasure(found.Row), []txn.Key{found.Key}, true
-		for _, other := range undecided[decision.SubjectID] {
-			if sql.DecodeErasure(other.Row).AcknowledgedAt <= decision.AcknowledgedAt {
-				related, isCovered = append(related, other.Key), isCovered && confirmed.Covers(other.Position)
-			}
-		}
-		if isCovered {
-			keys = append(keys, related...)
-		}
-	}
-	return keys
 }

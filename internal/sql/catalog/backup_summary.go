@@ -58,6 +58,8 @@ type BackupTable struct {
 	SharedFields map[string]int `json:",omitempty"`
 	// Predecessors holds the other tables that FindPossiblePredecessors returns for it.
 	Predecessors []TableIdentity `json:",omitempty"`
+	// FormerNames is the result of ListFormerNames.
+	FormerNames []string `json:",omitempty"`
 }
 
 // ListBackupTables returns the tables of a backup that has the catalog c.
@@ -66,6 +68,7 @@ func (c *Catalog) ListBackupTables() (tables []BackupTable) {
 		backedUp := BackupTable{
 			TableSummary: t.GetSummary(), FieldCount: t.FieldCount, HasPersonalColumn: t.HasPersonalColumn(),
 			HasSubjects: c.appendLinks(nil, t) == nil && c.ErasesPersonalColumn(t), DeclaredAt: c.FindDeclarationTime(t.GetIdentity()),
+			FormerNames: c.ListFormerNames(t.GetIdentity()),
 		}
 		if owner, ownerColumn := c.FindOwner(t); owner != nil {
 			backedUp.OwnerColumn = t.Columns[ownerColumn].Name
@@ -108,6 +111,15 @@ func ListBackups(store kv.Store) (backups []BackupSummary, err error) {
 		return true, nil
 	})
 	return backups, err
+}
+
+// ListBackupNames returns the distinct names of backups, sorted.
+func ListBackupNames(backups []BackupSummary) (names []string) {
+	for _, backup := range backups {
+		names = append(names, backup.Name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // FindMaxBackupStart returns the greatest of minimum and the StartedAt of backups.

@@ -99,6 +99,8 @@ type HistoryEvent struct {
 	IsParentDropped bool           `json:",omitempty"`
 	HasValues       bool           `json:",omitempty"`
 	Index           *RetainedIndex `json:",omitempty"`
+	// HolderSource is that of Table until its drop. It is zero before program version 4.
+	HolderSource HolderSource `json:",omitzero"`
 	// IsDescendant means that a take-over has compared the backup at BackupTimes[0] with the restored one, which its history includes.
 	IsDescendant bool `json:",omitempty"`
 	// FieldCounts is keyed by original ID.

@@ -71,3 +71,61 @@ func (c *Catalog) IsNameKnown(name string) bool {
 	return slices.ContainsFunc(c.sortedTables, func(t *Table) bool { return FormatName(t.Schema, t.Name) == name }) ||
 		slices.ContainsFunc(c.history, func(event HistoryEvent) bool { return event.Table.Name == name })
 }
+
+// ListDroppedTablesIn returns the dropped tables among identities, oldest drop first.
+func (c *Catalog) ListDroppedTablesIn(identities map[TableIdentity]bool) (tables []TableSummary) {
+	for _, event := range c.GetHistory() {
+		if event.Kind == TableDropped && identities[event.Table.TableIdentity] {
+			tables = append(tables, event.Table)
+		}
+	}
+	return tables
+}
+
+// MayBeReplacedBeforeHistory reports whether DDL that the history lacks may have replaced t, one of backedUp, by one of successors.
+func (c *Catalog) MayBeReplacedBeforeHistory(backedUp []BackupTable, t BackupTable, successors map[TableIdentity]bool) bool {
+	for successor := range successors {
+		if !t.HasSubjects || t.OriginalID >= successor.OriginalID || !c.PredatesHistory(successor) || c.IsNameRecorded(t.TableSummary) {
+			continue
+		}
+		if c.FindTableByIdentity(t.TableIdentity) == nil || !slices.ContainsFunc(backedUp, func(other BackupTable) bool {
+			return other.TableIdentity == successor && c.IsNameRecorded(other.TableSummary)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// FindLastSummary returns backedUp itself if c has neither that table nor its drop.
+func (c *Catalog) FindLastSummary(backedUp TableSummary) (_ TableSummary, isLive bool) {
+	if live := c.FindTableByIdentity(backedUp.TableIdentity); live != nil {
+		return live.GetSummary(), true
+	} else if dropped, exists := c.FindDroppedTable(backedUp.TableIdentity); exists {
+		return dropped, false
+	}
+	return backedUp, false
+}
+
+// ContainsSummary reports whether one of tables has identity.
+func ContainsSummary(tables []TableSummary, identity TableIdentity) bool {
+	return slices.ContainsFunc(tables, func(t TableSummary) bool { return t.TableIdentity == identity })
+}
+
+// AppendNewSummary appends t unless tables has its identity.
+func AppendNewSummary(tables []TableSummary, t TableSummary) []TableSummary {
+	if ContainsSummary(tables, t.TableIdentity) {
+		return tables
+	}
+	return append(tables, t)
+}
+
+// ListFormerNames returns the names that the table with identity has lost by renames.
+func (c *Catalog) ListFormerNames(identity TableIdentity) (names []string) {
+	for i := range c.history {
+		if event := &c.history[i]; event.Kind == TableRenamed && event.Table.TableIdentity == identity {
+			names = append(names, event.Table.Name)
+		}
+	}
+	return names
+}

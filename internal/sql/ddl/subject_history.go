@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
@@ -11,7 +12,16 @@ import (
 func (e *execution) recordHistory(before *catalog.Catalog) error {
 	if e.ctx.IsBeforeVersion3 {
 		return nil
+	} else if e.ctx.IsBeforeVersion4 {
+		return e.recordVersion3History(before)
 	}
+	e.change.ReleaseIndexes(nil, e.ctx.Now)
+	e.change.RecordHistory(e.Committed, before, e.ctx.Now, e.redeclaresSubject)
+	e.change.RecordHolderSources(before, e.ctx.Now)
+	return e.saveChange()
+}
+
+func (e *execution) recordVersion3History(before *catalog.Catalog) error {
 	if err := e.checkBackedUpOwnersKept(before); err != nil {
 		return err
 	}
@@ -63,7 +73,7 @@ func (e *execution) checkBackedUpOwnersKept(before *catalog.Catalog) error {
 
 // recordTruncations precedes the truncation of tables. It records those whose data subjects a backup may keep.
 func (e *execution) recordTruncations(tables []*catalog.Table) error {
-	if e.ctx.IsBeforeVersion3 {
+	if e.ctx.ProgramVersion != builtin.ProgramVersion3 {
 		return nil
 	}
 	backups, err := catalog.ListBackups(e.ctx.Store)

@@ -7,6 +7,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -56,7 +57,7 @@ func newPartition(t *catalog.Table, id value.Value) Partition {
 
 // findLateDeclaration returns when t, or a table that belongs to it, last got a link. It returns 0 if no backup is older.
 func findLateDeclaration(ctx *eval.Context, c *catalog.Catalog, t *catalog.Table) (txn.Time, error) {
-	if ctx.IsBeforeVersion3 {
+	if ctx.ProgramVersion != builtin.ProgramVersion3 {
 		return 0, nil
 	}
 	erased := c.ListErasedTables(t)

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -67,9 +68,9 @@ func BuildReleasePrefix(identity catalog.TableIdentity, rowKey txn.Key) txn.Key 
 // hasReusableKeys reports whether the rows of t may be data subjects whose keys are not UUIDs.
 func (t *Table) hasReusableKeys(ctx *eval.Context) bool {
 	definition := t.Definition
-	return !ctx.IsBeforeVersion3 && definition.Subject == definition.ID && definition.Kind != catalog.Global && definition.PrimaryKeyName != "" &&
+	return ctx.ProgramVersion == builtin.ProgramVersion3 && definition.Subject == definition.ID && definition.Kind != catalog.Global && definition.PrimaryKeyName != "" &&
 		len(t.keyColumns) == 1 && definition.Columns[t.keyColumns[0]].Type.Kind != value.UUID &&
-		(mayHoldValues(definition) || len(ctx.Catalog.ListChildren(definition.ID)) > 0 && slices.ContainsFunc(ctx.Catalog.ListErasedTables(definition), mayHoldValues))
+		(definition.MayHoldValues() || len(ctx.Catalog.ListChildren(definition.ID)) > 0 && slices.ContainsFunc(ctx.Catalog.ListErasedTables(definition), (*catalog.Table).MayHoldValues))
 }
 
 // recordKeyRelease precedes the removal of old from its key. It does not count toward eval.MaxWrittenBytes.
@@ -218,4 +219,9 @@ func DeleteObsoleteKeyReleases(ctx *eval.Context, start txn.Key, maxRowCount int
 		return nil, err
 	}
 	return rows[len(rows)-1].Key.GetSuccessor(), nil
+}
+
+// MayFollowBackup reports whether b may precede the deletion in stored, a row of KeyReleaseRelation.
+func MayFollowBackup(c *catalog.Catalog, stored row.Row, b catalog.BackupSummary) bool {
+	return c.FindHistoryTime(b) <= decodeKeyDeletion(catalog.TableIdentity{}, nil, stored).findMaxBackupStart([]catalog.BackupSummary{b})
 }

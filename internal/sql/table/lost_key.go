@@ -11,15 +11,15 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
-// After the restore of an older backup, the newer ones may hold subjects that the cluster lacks. A new row with the key of
-// such a subject may be that subject again, or another. So the restore lists those keys in lostKeyRelation:
+// LostKeyRelation is for the restore of an older backup. The newer ones may hold subjects that the cluster lacks. A new row with the key of
+// such a subject may be that subject again, or another. So the restore lists those keys in LostKeyRelation:
 //
 //	(subject's ID, original ID of its table)   (1 if a row has reused the key, time of each backup that has it)
 //
 // An erasure of the former holder negates the times, which then select no backup. A later restore reads them with ListsBackup.
-const lostKeyRelation txn.RelationID = 37
+const LostKeyRelation txn.RelationID = 37
 
-// LostKey is a row of lostKeyRelation.
+// LostKey is a row of LostKeyRelation.
 type LostKey struct {
 	Key         txn.Key
 	IsReused    bool
@@ -31,7 +31,7 @@ type LostKey struct {
 
 // BuildLostKey returns LostKey.Key for the subject of rowKey in the table with identity.
 func BuildLostKey(identity catalog.TableIdentity, rowKey txn.Key) txn.Key {
-	return append(txn.NewKey(rowKey.GetHome(), lostKeyRelation), rowKey.PartitionValue()...).AppendInt(int64(identity.OriginalID))
+	return append(txn.NewKey(rowKey.GetHome(), LostKeyRelation), rowKey.PartitionValue()...).AppendInt(int64(identity.OriginalID))
 }
 
 // Encode returns the row of k.
@@ -64,7 +64,7 @@ func IsKeyReusedInBackup(ctx *eval.Context, home txn.Home, subject Partition, ba
 
 // DecodeLostKey returns false unless stored, the row at key, is a LostKey.
 func DecodeLostKey(key txn.Key, stored row.Row) (lost LostKey, isLostKey bool) {
-	if isLostKey = key.GetRelation() == lostKeyRelation && getField(stored, 0).Tag != row.TagNull; isLostKey {
+	if isLostKey = key.GetRelation() == LostKeyRelation && getField(stored, 0).Tag != row.TagNull; isLostKey {
 		lost.decodeRow(stored)
 	}
 	return lost, isLostKey

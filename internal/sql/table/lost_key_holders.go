@@ -10,7 +10,7 @@ import (
 )
 
 // The backups of one LostKey may have different holders. A backup that has a record of an earlier holder gets a further row
-// in lostKeyRelation, which says where that holder is:
+// in LostKeyRelation, which says where that holder is:
 //
 //	(subject's ID, original ID of its table, time of the backup)   (NULL, the fields of a deletion's row, LostKey.BackupTimes in the backup)
 

@@ -25,7 +25,7 @@ func visitOwnedSpans(ctx *eval.Context, c *catalog.Catalog, root *catalog.Table,
 				return err
 			}
 		}
-		if mayHoldValues(definition) {
+		if definition.MayHoldValues() {
 			if err := definition.CheckUnlocked(); err != nil {
 				return err
 			}
@@ -59,11 +59,11 @@ func readCopyTargets(ctx *eval.Context, c *catalog.Catalog, erased []*catalog.Ta
 	}
 	covered := slices.Clip(erased)
 	for _, source := range erased {
-		if !mayHoldValues(source) || catalog.ContainsTable(erased, source.Subject) {
+		if !source.MayHoldValues() || catalog.ContainsTable(erased, source.Subject) {
 			continue
 		}
 		for _, target := range c.ListTables() {
-			if target.Subject != source.Subject || !mayHoldValues(target) || catalog.ContainsTable(covered, target.ID) {
+			if target.Subject != source.Subject || !target.MayHoldValues() || catalog.ContainsTable(covered, target.ID) {
 				continue
 			}
 			covered = append(covered, target)
@@ -127,8 +127,6 @@ func (t *Table) detachFromOwner(ctx *eval.Context, old image, isDeleted bool) er
 	})
 }
 
-func mayHoldValues(t *catalog.Table) bool { return t.HasPersonalColumn() || t.DroppedPersonalCount > 0 }
-
 // checkNotDetached returns 42501 if the row of source may have had another data subject when source was read from it.
 // A value that the row holds now belongs to its present subject.
 func checkNotDetached(ctx *eval.Context, source value.Reference) error {
@@ -152,7 +150,7 @@ func checkNotDetached(ctx *eval.Context, source value.Reference) error {
 func (t *Table) checkSubjectKey(ctx *eval.Context, old Stored, key txn.Key) error {
 	definition := t.Definition
 	if ctx.IsVersion1 || definition.Subject != definition.ID || bytes.Equal(old.Key, key) ||
-		!slices.ContainsFunc(ctx.Catalog.ListErasedTables(definition), mayHoldValues) || bytes.Equal(old.Key.PartitionValue(), key.PartitionValue()) {
+		!slices.ContainsFunc(ctx.Catalog.ListErasedTables(definition), (*catalog.Table).MayHoldValues) || bytes.Equal(old.Key.PartitionValue(), key.PartitionValue()) {
 		return nil
 	}
 	if owner, ownerColumn := ctx.Catalog.FindOwner(definition); owner != nil && !t.decodeAll(ctx, old)[ownerColumn].IsNull() {

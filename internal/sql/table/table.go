@@ -48,6 +48,8 @@ type Table struct {
 	// parentKeys are this table's foreign keys, and childKeys are those that reference it.
 	parentKeys, childKeys          []*foreignKey
 	allColumns, constrainedColumns decoder
+	// recordsHolders is the result of catalog.Catalog.RecordsHolders.
+	recordsHolders bool
 }
 
 // Stored is a row as the Store holds it. The zero Stored means no row.
@@ -85,7 +87,7 @@ func openWithChildren(c *catalog.Catalog, definition *catalog.Table, opened map[
 		return t
 	}
 	t := newTable(definition)
-	opened[definition.ID] = t
+	opened[definition.ID], t.recordsHolders = t, c.RecordsHolders(definition)
 	for i := range definition.ForeignKeys {
 		key := &definition.ForeignKeys[i]
 		t.parentKeys = append(t.parentKeys, newForeignKey(key, t, newTable(c.GetTable(key.Parent))))

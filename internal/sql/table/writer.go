@@ -205,6 +205,8 @@ func (w *Writer) claimKey(key txn.Key, values []value.Value) error {
 		return err
 	} else if existing != nil {
 		return t.newUniqueViolation(ctx, t.Definition.PrimaryKeyName, t.Definition.PrimaryKey, values)
+	} else if !ctx.IsBeforeVersion4 {
+		return nil
 	}
 	if err := w.cancelKeyRelease(key); err != nil {
 		return err
@@ -234,7 +236,13 @@ func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stor
 		}
 		w.queueChecks(t, old, next)
 	}
-	if err := t.recordMovedValues(w.ctx, old.Stored, next.Stored); err != nil {
+	var err error
+	if w.ctx.IsBeforeVersion4 {
+		err = t.recordMovedValues(w.ctx, old.Stored, next.Stored)
+	} else if t.recordsHolders {
+		err = t.recordHolder(w.ctx, old.Stored, next.Stored)
+	}
+	if err != nil {
 		return Stored{}, err
 	}
 	if next.Exists() {

@@ -1,4 +1,4 @@
-package sql
+package legacy
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -42,18 +43,18 @@ func eraseBeforeVersion3(c *eval.Context, schema, name string, home, id value.Va
 		return err
 	}
 	reached := slices.DeleteFunc(collector.keys, func(key txn.Key) bool { return c.Catalog.GetTable(key.GetRelation()) == nil })
-	return Erasure{SubjectTable: FormatTableName(subject), reach: encodeReach(c.Catalog, subject, reached)}.putPendingRow(c, home, id)
+	return newErasure(subject.GetSummary().Name, encodeReach(c.Catalog, subject, reached)).putPendingRow(c, home, id)
 }
 
 // eraseFromDroppedTable erases a subject that only backups hold. It returns undefinedErr unless one of them has the table.
 func eraseFromDroppedTable(c *eval.Context, name string, home, id value.Value, undefinedErr error) error {
-	switch tables, _, err := listBackedUpTables(c, func(t catalog.TableSummary) bool { return t.Name == name }); {
+	switch tables, _, err := erasure.ListBackedUpTables(c, func(t catalog.TableSummary) bool { return t.Name == name }); {
 	case err != nil || tables == nil:
 		return cmp.Or(err, undefinedErr)
 	case home.IsNull() || id.IsNull():
 		return sqlerr.New(sqlerr.NullValueNotAllowed, "subject_home and subject_id must not be null")
 	}
-	return Erasure{SubjectTable: name}.putPendingRow(c, home, id)
+	return newErasure(name, "").putPendingRow(c, home, id)
 }
 
 // The reach of version 2 has three lists: the tables that the erasure reached, starting with the subject's, the links
@@ -96,7 +97,8 @@ func encodeReach(c *catalog.Catalog, subject *catalog.Table, clearedKeys []txn.K
 		w.PutUint(uint64(link.Parent))
 		w.PutInt(int64(link.OwnerField))
 	})
-	return string(w) + encodeKeyList(clearedKeys).GetText()
+	codec.PutList(&w, clearedKeys, func(key txn.Key, w *codec.Writer) { w.PutBytes(key) })
+	return string(w)
 }
 
 // decodeVersion2Reach decodes the result of encodeReach. The root has no partition value.

@@ -1,4 +1,4 @@
-package sql
+package legacy
 
 import (
 	"fmt"
@@ -24,10 +24,10 @@ func (tables *erasedTables) describeAmbiguity(c *catalog.Catalog) (details []str
 		tableNames = append(tableNames, t.Name)
 	}
 	if tableNames != nil {
-		details = append(details, fmt.Sprintf("The backups %q have the tables %q, which may have the same subjects.", listBackupNames(tables.ambiguousBackups), tableNames))
+		details = append(details, fmt.Sprintf("The backups %q have the tables %q, which may have the same subjects.", catalog.ListBackupNames(tables.ambiguousBackups), tableNames))
 	}
 	if tables.hasUnknownTable {
-		details = append(details, fmt.Sprintf("The nodes have not read the backups %q since the upgrade. Repeat the call.", listBackupNames(tables.ambiguousBackups)))
+		details = append(details, fmt.Sprintf("The nodes have not read the backups %q since the upgrade. Repeat the call.", catalog.ListBackupNames(tables.ambiguousBackups)))
 	}
 	if tables.hasUnmatchedChild {
 		details = append(details, fmt.Sprintf("One has another key than its successor: pass '%s', and erase its rows by their own keys.", currentHolder))
@@ -45,7 +45,7 @@ func newMissingHolderError(c *catalog.Catalog, tables erasedTables) error {
 func newAmbiguityError(c *catalog.Catalog, name string, tables erasedTables, formerBackups []catalog.BackupSummary) error {
 	details := tables.describeAmbiguity(c)
 	if formerBackups != nil {
-		details = append(details, fmt.Sprintf("The backups %q may have a subject with this key that was deleted, or lost in a restore. The key may have been reused.", listBackupNames(formerBackups)))
+		details = append(details, fmt.Sprintf("The backups %q may have a subject with this key that was deleted, or lost in a restore. The key may have been reused.", catalog.ListBackupNames(formerBackups)))
 	}
 	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `subject_id of table "%s" may name another data subject in a backup`, name).
 		WithDetail("%s", strings.Join(details, " ")).
@@ -56,17 +56,9 @@ func newAmbiguityError(c *catalog.Catalog, name string, tables erasedTables, for
 // newUnknownHolderError returns the error of an erasure in name whose subject may be in any subset of backups.
 func newUnknownHolderError(name string, backups []catalog.BackupSummary) error {
 	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `subject_id of table "%s" may have had several data subjects`, name).
-		WithDetail("The backups %q may have a subject with this key. It may have been reused between them, or before a truncation or drop of the table.", listBackupNames(backups)).
+		WithDetail("The backups %q may have a subject with this key. It may have been reused between them, or before a truncation or drop of the table.", catalog.ListBackupNames(backups)).
 		WithHint("Call domicile.erase_reused_key with the same arguments and '%s' if the key has had one subject, or else '%sNAME,...' with the backups that have this subject. Or delete the backups.",
 			bothHolders, listedHolder)
-}
-
-func listBackupNames(backups []catalog.BackupSummary) (names []string) {
-	for _, backup := range backups {
-		names = append(names, backup.Name)
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
 }
 
 func (e *ErasureReach) addUndecidedBackups(backups []catalog.BackupSummary) {
@@ -122,5 +114,5 @@ func (e Erasure) isDecidedBy(c *catalog.Catalog, decision Erasure) bool {
 	for _, root := range decision.DecodeReach().roots {
 		tables = append(tables, catalog.TableSummary{TableIdentity: root.Table})
 	}
-	return containsTable(tables, e.DecodeReach().roots[0].Table)
+	return catalog.ContainsSummary(tables, e.DecodeReach().roots[0].Table)
 }

@@ -1,4 +1,4 @@
-package sql
+package legacy
 
 import (
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -17,8 +17,8 @@ type BackedUpRow struct {
 	Row   row.Row
 }
 
-// NewRestoredValueErasure returns the idempotent call that erases the values of rows, which have one home, wherever a restored row still has them.
-func NewRestoredValueErasure(rows []BackedUpRow) InternalCall {
+// EncodeBackedUpRows returns the argument of EraseRestoredValues.
+func EncodeBackedUpRows(rows []BackedUpRow) value.Value {
 	var w codec.Writer
 	codec.PutList(&w, rows, func(backedUp BackedUpRow, w *codec.Writer) {
 		var references row.Row
@@ -29,10 +29,11 @@ func NewRestoredValueErasure(rows []BackedUpRow) InternalCall {
 		w.PutBytes(backedUp.Key)
 		w.PutBytes(references)
 	})
-	return InternalCall{"CALL domicile.erase_restored_values($1)", []value.Value{value.NewBytea(w)}}
+	return value.NewBytea(w)
 }
 
-func eraseRestoredValues(c *eval.Context, arguments []value.Value) (value.Value, error) {
+// EraseRestoredValues implements domicile.erase_restored_values.
+func EraseRestoredValues(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	backups, err := catalog.ListBackups(c.Store)
 	if err != nil {
 		return value.Null, err
@@ -57,7 +58,7 @@ func eraseRestoredValues(c *eval.Context, arguments []value.Value) (value.Value,
 		}
 		if reach.id, err = table.EraseReferences(c, t, key, references); err == nil && !reach.id.IsNull() {
 			reach.roots = []table.Partition{{Table: t.GetIdentity(), Value: string(key.PartitionValue())}}
-			err = Erasure{SubjectTable: FormatTableName(t), reach: reach.encode()}.putPendingRow(c, value.NewText(c.GetHomeName(key.GetHome())), reach.id)
+			err = newErasure(t.GetSummary().Name, reach.encode()).putPendingRow(c, value.NewText(c.GetHomeName(key.GetHome())), reach.id)
 		}
 		if err != nil {
 			return value.Null, err

@@ -1,4 +1,4 @@
-package sql
+package legacy
 
 import (
 	"slices"
@@ -21,20 +21,20 @@ func (tables *erasedTables) classifyChildren(c *catalog.Catalog, backups []catal
 	for _, backup := range backups {
 		var unlinked []catalog.TableSummary
 		for _, t := range c.ListCachedTables(backup) {
-			if !t.HasSubjects || containsTable(roots, t.TableIdentity) || slices.ContainsFunc(links, func(link reachedLink) bool { return link.Child == t.TableIdentity }) {
+			if !t.HasSubjects || catalog.ContainsSummary(roots, t.TableIdentity) || slices.ContainsFunc(links, func(link reachedLink) bool { return link.Child == t.TableIdentity }) {
 				continue
 			}
-			if last, isLive := findLastSummary(c, t.TableSummary); !isLive || last.Name != t.Name {
+			if last, isLive := c.FindLastSummary(t.TableSummary); !isLive || last.Name != t.Name {
 				unlinked = append(unlinked, t.TableSummary)
 			}
 		}
 		for i := 0; i < len(links) && unlinked != nil; i++ {
-			child, _ := findLastSummary(c, catalog.TableSummary{TableIdentity: links[i].Child})
+			child, _ := c.FindLastSummary(catalog.TableSummary{TableIdentity: links[i].Child})
 			for _, backedUp := range listReplaceableTables(c, backup, child.Name, child, c.FindPossiblePredecessors(child)) {
-				last, _ := findLastSummary(c, backedUp)
+				last, _ := c.FindLastSummary(backedUp)
 				link := catalog.DroppedLink{Child: last.TableIdentity, Parent: child.TableIdentity, OwnerField: -1}
 				switch {
-				case !containsTable(unlinked, last.TableIdentity):
+				case !catalog.ContainsSummary(unlinked, last.TableIdentity):
 				case last.KeyColumn == child.KeyColumn && isDroppedUnderName(c, backup, backedUp, child.Name, child):
 					tables.certainLinks = mergeLists(tables.certainLinks, []catalog.DroppedLink{link})
 				default:
@@ -44,7 +44,7 @@ func (tables *erasedTables) classifyChildren(c *catalog.Catalog, backups []catal
 					} else {
 						tables.hasUnmatchedChild = true
 					}
-					tables.ambiguousChildren, tables.ambiguousBackups = appendNewTable(tables.ambiguousChildren, last), append(tables.ambiguousBackups, backup)
+					tables.ambiguousChildren, tables.ambiguousBackups = catalog.AppendNewSummary(tables.ambiguousChildren, last), append(tables.ambiguousBackups, backup)
 				}
 			}
 		}

@@ -1,4 +1,4 @@
-package sql
+package legacy
 
 import (
 	"slices"
@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -25,13 +26,11 @@ const (
 	listedHolder keyHolder = "backups:"
 )
 
-var eraseReusedKeyDefinition = defineSystemRoutine("erase_reused_key", value.Void, append(slices.Clip(eraseDefinition.Parameters), defineInput("holder", value.Text))...)
-
-// eraseReusedKey implements domicile.erase_reused_key.
-func eraseReusedKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
+// EraseReusedKey implements domicile.erase_reused_key.
+func EraseReusedKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	holder := keyHolder(arguments[3].GetText())
 	if names, isList := strings.CutPrefix(string(holder), string(listedHolder)); isList {
-		backupIDs, err := resolveBackupIDs(c, names)
+		backupIDs, err := erasure.ResolveBackupIDs(c, names)
 		if err != nil {
 			return value.Null, err
 		}
@@ -40,23 +39,6 @@ func eraseReusedKey(c *eval.Context, arguments []value.Value) (value.Value, erro
 		return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, "holder must be '%s', '%s', '%s' or '%sNAME,...'", currentHolder, formerHolder, bothHolders, listedHolder)
 	}
 	return value.Null, eraseKeyHolder(c, arguments, holder, nil)
-}
-
-// resolveBackupIDs takes names that are separated by commas.
-func resolveBackupIDs(c *eval.Context, names string) (ids []string, err error) {
-	backups, err := catalog.ListBackups(c.Store)
-	if names == "" || err != nil {
-		return nil, err
-	}
-	for name := range strings.SplitSeq(names, ",") {
-		index := slices.IndexFunc(backups, func(b catalog.BackupSummary) bool { return b.Name == strings.TrimSpace(name) })
-		if index < 0 {
-			return nil, sqlerr.New(sqlerr.InvalidParameterValue, "holder names a backup other than %q", listBackupNames(backups))
-		} else if !slices.Contains(ids, backups[index].ID) {
-			ids = append(ids, backups[index].ID)
-		}
-	}
-	return ids, nil
 }
 
 // mergeEarlierCall adds to e the reach of the pending row at key, which a call in this transaction has written and e replaces.
@@ -116,7 +98,7 @@ func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, hom
 		}
 		for _, key := range keys {
 			// A key that matches by the name alone may be that of an ambiguous table.
-			isSpared := e.holder != bothHolders && containsTable(tables.ambiguous, key.Table)
+			isSpared := e.holder != bothHolders && catalog.ContainsSummary(tables.ambiguous, key.Table)
 			if isSpared && e.holder == formerHolder {
 				continue
 			}
@@ -126,7 +108,7 @@ func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, hom
 				erasedKeys = append(erasedKeys, key)
 			}
 		}
-		if _, exists := e.findSubject(t); exists && keys != nil && containsTable(tables.ambiguous, t.TableIdentity) {
+		if _, exists := e.findSubject(t); exists && keys != nil && catalog.ContainsSummary(tables.ambiguous, t.TableIdentity) {
 			// An insertion into the successor of t leaves no mark.
 			isReused = true
 		}
@@ -142,7 +124,7 @@ func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, hom
 			// A restore of the former holder's backup needs the mark of reuse in this cluster's backups.
 			stored = erasedKeys[i].MarkErased().Encode()
 		}
-		err = putSystemRow(c, erasedKeys[i].Key, stored)
+		err = c.PutSystemRow(erasedKeys[i].Key, stored)
 	}
 	return lostKeys, isReused, err
 }

@@ -1,51 +1,50 @@
-package sql
+package legacy
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// eraseSubject implements domicile.erase.
-func eraseSubject(c *eval.Context, arguments []value.Value) (value.Value, error) {
+// EraseSubject implements domicile.erase.
+func EraseSubject(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	return value.Null, eraseKeyHolder(c, arguments, "", nil)
 }
 
 func eraseKeyHolder(c *eval.Context, arguments []value.Value, holder keyHolder, listedBackupIDs []string) error {
-	if arguments[0].IsNull() {
-		return sqlerr.New(sqlerr.NullValueNotAllowed, "subject_table must not be null")
+	schema, name, err := erasure.SplitTableName(arguments[0])
+	if err != nil {
+		return err
 	}
-	schema, name := parser.SplitQualifiedName(arguments[0].GetText())
 	homeName, id := arguments[1], arguments[2]
 	if c.IsBeforeVersion3 {
 		return eraseBeforeVersion3(c, schema, name, homeName, id)
 	}
-	erasure := Erasure{SubjectTable: catalog.FormatName(schema, name)}
-	named, home, key, err := resolveNamedTable(c, schema, name, homeName, id)
+	pending := newErasure(catalog.FormatName(schema, name), "")
+	named, home, key, err := erasure.ResolveNamedTable(c, schema, name, homeName, id)
 	if err != nil {
 		return err
 	}
-	reach, err := eraseLiveRows(c, erasure.SubjectTable, named, home, key, holder)
+	reach, err := eraseLiveRows(c, pending.SubjectTable, named, home, key, holder)
 	if err != nil {
 		return err
 	}
-	erasure.AcknowledgedAt, erasure.SubjectID = c.Now, id.FormatText(time.UTC)
+	pending.AcknowledgedAt, pending.SubjectID = c.Now, id.FormatText(time.UTC)
 	reach.listedBackupIDs = listedBackupIDs
 	if holder != "" || c.IsDeferredCall {
-		if err := reach.mergeEarlierCall(c, erasure.buildKey(home, pendingErasureRelation), holder != ""); err != nil {
+		if err := reach.mergeEarlierCall(c, pending.BuildKey(home, erasure.PendingRelation), holder != ""); err != nil {
 			return err
 		}
 	}
-	erasure.reach = reach.encode()
-	return erasure.putPendingRow(c, homeName, id)
+	pending.reach = reach.encode()
+	return pending.putPendingRow(c, homeName, id)
 }
 
 // eraseLiveRows erases the subject of id in named, which the caller has given as name. It returns what backups must lose.
@@ -143,59 +142,13 @@ func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, hom
 
 // eraseTable is table.Erase if the cluster has t. Otherwise it returns the rows that had left the subject in t.
 func eraseTable(c *eval.Context, t catalog.TableSummary, home txn.Home, id value.Value) ([]table.Partition, error) {
-	key, isKey := convertErasedID(id, t)
+	key, isKey := erasure.ConvertKey(id, t)
 	if live := c.Catalog.FindTableByIdentity(t.TableIdentity); live != nil {
 		return table.Erase(c, c.Catalog, live, value.NewText(c.GetHomeName(home)), key)
 	} else if _, isDropped := c.Catalog.FindDroppedTable(t.TableIdentity); !isDropped || !isKey {
 		return nil, nil
 	}
 	return table.ListFormerRows(c, home, table.Partition{Table: t.TableIdentity, Value: string(key.AppendKey(nil))}, 0)
-}
-
-// resolveNamedTable is table.ResolveSubject for the table with the given name, or else for the last dropped one that the
-// arguments suit. Dropped tables of one name may differ in their key types and homes.
-func resolveNamedTable(c *eval.Context, schema, name string, homeName, id value.Value) (named catalog.TableSummary, home txn.Home, key value.Value, err error) {
-	var tables []catalog.TableSummary
-	if live, undefinedErr := c.Catalog.ResolveTable(schema, name); undefinedErr == nil {
-		tables = append(tables, live.GetSummary())
-	} else {
-		tables, err = resolveDroppedTables(c, catalog.FormatName(schema, name), undefinedErr)
-	}
-	for _, named = range tables {
-		if home, key, err = table.ResolveSubject(c, named, homeName, id); err == nil {
-			break
-		}
-	}
-	return named, home, key, err
-}
-
-// resolveDroppedTables returns the dropped tables that had name at their end, or have it in a backup. It returns
-// undefinedErr if there is none, or no backup.
-func resolveDroppedTables(c *eval.Context, name string, undefinedErr error) ([]catalog.TableSummary, error) {
-	backedUp, hasBackups, err := listBackedUpTables(c, func(t catalog.TableSummary) bool { return t.HasName(name) })
-	tables := c.Catalog.ListDroppedTables(name)
-	for _, t := range backedUp {
-		if t.OriginalID != 0 && c.Catalog.FindTableByIdentity(t.TableIdentity) == nil {
-			tables = appendNewTable(tables, t)
-		}
-	}
-	if err != nil || tables == nil || !hasBackups {
-		return nil, cmp.Or(err, undefinedErr)
-	}
-	return tables, nil
-}
-
-// listBackedUpTables returns the tables of each backup that isSelected accepts.
-func listBackedUpTables(c *eval.Context, isSelected func(catalog.TableSummary) bool) (tables []catalog.TableSummary, hasBackups bool, err error) {
-	backups, err := catalog.ListBackups(c.Store)
-	for _, backup := range backups {
-		for _, t := range backup.ListTables() {
-			if isSelected(t.TableSummary) {
-				tables = append(tables, t.TableSummary)
-			}
-		}
-	}
-	return tables, len(backups) > 0, err
 }
 
 // putPendingRow lists an erasure that has succeeded. Home world holds no personal value and has no gateway.
@@ -207,8 +160,5 @@ func (e Erasure) putPendingRow(c *eval.Context, homeName, id value.Value) error 
 		return nil
 	}
 	e.AcknowledgedAt, e.SubjectID = c.Now, id.FormatText(time.UTC)
-	return e.putRow(c, home, pendingErasureRelation)
+	return e.putRow(c, home, erasure.PendingRelation)
 }
-
-// FormatTableName returns the name of t as Erasure.SubjectTable has it.
-func FormatTableName(t *catalog.Table) string { return catalog.FormatName(t.Schema, t.Name) }

@@ -1,4 +1,4 @@
-package sql
+package legacy
 
 import (
 	"math"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -42,11 +43,11 @@ func findKeyReuse(c *eval.Context, backups []catalog.BackupSummary, tables []cat
 		return reuse, nil
 	}
 	if t := c.Catalog.FindTableByIdentity(tables[0].TableIdentity); t != nil {
-		linked = appendNewTable(linked, c.Catalog.GetTable(t.Subject).GetSummary())
+		linked = catalog.AppendNewSummary(linked, c.Catalog.GetTable(t.Subject).GetSummary())
 		for _, owned := range c.Catalog.ListOwnedTables(c.Catalog.GetTable(t.Subject)) {
 			// Until it got its link, it had subjects of its own.
 			if c.Catalog.FindDeclarationTime(owned.GetIdentity()) != 0 {
-				linked = appendNewTable(linked, owned.GetSummary())
+				linked = catalog.AppendNewSummary(linked, owned.GetSummary())
 			}
 		}
 	}
@@ -56,19 +57,19 @@ func findKeyReuse(c *eval.Context, backups []catalog.BackupSummary, tables []cat
 	isCopy := c.Catalog.ListEventTimes(catalog.TableRenamed, tables[0].TableIdentity) != nil
 	searched := slices.Clone(linked)
 	for _, t := range tables {
-		searched = appendNewTable(searched, t)
+		searched = catalog.AppendNewSummary(searched, t)
 	}
 	for _, t := range c.Catalog.ListDroppedTables(tables[0].Name) {
 		// A table that no backup has may have had the last holder.
 		if !isCopy && selectEarlierBackups(c.Catalog, backups, table.ListTableReleases(c.Catalog, catalog.TableDropped, t.TableIdentity)...) == nil {
-			searched = appendNewTable(searched, t)
+			searched = catalog.AppendNewSummary(searched, t)
 		}
 	}
 	var histories []table.KeyHistory
 	// heldUntil is when the last known holder was deleted.
 	var heldUntil txn.Time
 	for index, t := range searched {
-		converted, isKey := convertErasedID(id, t)
+		converted, isKey := erasure.ConvertKey(id, t)
 		if live := c.Catalog.FindTableByIdentity(t.TableIdentity); !isKey || live != nil && live.Subject != live.ID && c.Catalog.FindDeclarationTime(t.TableIdentity) == 0 {
 			continue
 		}
@@ -152,7 +153,7 @@ const maxComparedDeletionCount = 1000
 // hasSeveralFormerHolders reports whether a release or a restore may separate two of r.backups and lostBackups, which have a lost key.
 // hasAmbiguousTable means that a backup may have a further holder in one of erasedTables.ambiguous.
 func (r keyReuse) hasSeveralFormerHolders(c *eval.Context, lostBackups []catalog.BackupSummary, hasAmbiguousTable bool) (bool, error) {
-	if lostBackups != nil && len(listBackupNames(slices.Concat(lostBackups, r.backups))) > len(lostBackups) {
+	if lostBackups != nil && len(catalog.ListBackupNames(slices.Concat(lostBackups, r.backups))) > len(lostBackups) {
 		return true, nil
 	}
 	older := slices.DeleteFunc(slices.Clone(r.backups), func(b catalog.BackupSummary) bool { return !mayStartBefore(b, r.releases...) })
@@ -266,15 +267,11 @@ func (e ErasureReach) SelectHolderRoots(backupID string, c *catalog.Catalog, bac
 	return nil, e.holder == currentHolder, nil
 }
 
-// maxSweptReleaseCount bounds the rows that one call of NewKeyReleaseSweep reads.
+// maxSweptReleaseCount bounds the rows that one call of SweepKeyReleases reads.
 const maxSweptReleaseCount = 1000
 
-// NewKeyReleaseSweep returns the query of table.DeleteObsoleteKeyReleases.
-func NewKeyReleaseSweep(start txn.Key) InternalCall {
-	return InternalCall{"SELECT domicile.sweep_key_releases($1)", []value.Value{value.NewBytea(start)}}
-}
-
-func sweepKeyReleases(c *eval.Context, arguments []value.Value) (value.Value, error) {
+// SweepKeyReleases implements domicile.sweep_key_releases.
+func SweepKeyReleases(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	next, err := table.DeleteObsoleteKeyReleases(c, txn.Key(arguments[0].GetText()), maxSweptReleaseCount)
 	return value.NewBytea(next), err
 }

@@ -1,15 +1,14 @@
-package sql
+package legacy
 
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -47,7 +46,7 @@ type ErasureReach struct {
 	restoredTimes []txn.Time
 	// undecidedBackupIDs holds the backups that may have the subject in a table that the erasure does not reach.
 	undecidedBackupIDs []string
-	// sparedBackupIDs holds the backups that this row does not apply to. See NewUndecidedErasureMarking.
+	// sparedBackupIDs holds the backups that this row does not apply to. See MarkUndecidedErasures.
 	sparedBackupIDs []string
 	// listedBackupIDs holds the backups that the caller has named. The erasure reaches them whatever holder is.
 	listedBackupIDs []string
@@ -142,23 +141,9 @@ func listLinksTo(c *catalog.Catalog, roots []table.Partition) (links []reachedLi
 	return links
 }
 
-// convertErasedID returns false if no key of t equals id. A migration may have changed the type of the key, so id also
-// matches by its text.
-func convertErasedID(id value.Value, t catalog.TableSummary) (value.Value, bool) {
-	if t.KeyKind == value.Unknown {
-		return value.Null, false
-	}
-	env := &builtin.Environment{TimeZone: time.UTC}
-	key, err := table.ConvertSubjectID(env, id, t.KeyKind)
-	if err != nil {
-		key, err = table.ConvertSubjectID(env, value.NewText(id.FormatText(time.UTC)), t.KeyKind)
-	}
-	return key, err == nil
-}
-
 // findSubject returns false if no key of t equals the erased ID.
 func (e ErasureReach) findSubject(t catalog.TableSummary) (table.Partition, bool) {
-	key, exists := convertErasedID(e.id, t)
+	key, exists := erasure.ConvertKey(e.id, t)
 	return table.Partition{Table: t.TableIdentity, Value: string(key.AppendKey(nil))}, exists
 }
 
@@ -294,16 +279,16 @@ func (e Erasure) DecodeReach() (reach ErasureReach) {
 // AddVersion1Reach returns stored, the row of a pending erasure. If program version 1 wrote it, it has only a table name,
 // and gets the reach of the table that had this name in c.
 func AddVersion1Reach(c *catalog.Catalog, stored row.Row) row.Row {
-	erasure := DecodeErasure(stored)
-	if !erasure.isVersion1 {
+	pending := DecodeErasure(stored)
+	if !pending.isVersion1 {
 		return stored
 	}
-	t := c.FindTableByFormerName(erasure.SubjectTable, erasure.AcknowledgedAt)
+	t := c.FindTableByFormerName(pending.SubjectTable, pending.AcknowledgedAt)
 	if t == nil || t.CreatedAt != 0 {
 		return stored
 	}
-	tables := c.AppendPredecessors(append([]catalog.TableSummary{t.GetSummary()}, c.ListDroppedTables(erasure.SubjectTable)...))
-	reach := newErasureReach(c, erasure.SubjectTable, tables, value.NewText(erasure.SubjectID))
+	tables := c.AppendPredecessors(append([]catalog.TableSummary{t.GetSummary()}, c.ListDroppedTables(pending.SubjectTable)...))
+	reach := newErasureReach(c, pending.SubjectTable, tables, value.NewText(pending.SubjectID))
 	return slices.Clip(stored).AppendString(reach.encode())
 }
 

@@ -1,4 +1,4 @@
-package sql
+package legacy
 
 import (
 	"slices"
@@ -39,7 +39,7 @@ func (e *ErasureReach) resolveDisputedRows(c *eval.Context, backups []catalog.Ba
 	if holder == "" && disputed.backups != nil {
 		if !c.IsDeferredCall {
 			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `rows that belong to subject_id of table "%s" may belong to another data subject in a backup`, e.name).
-				WithDetail("The backups %q have rows with the same keys, which were deleted, truncated, lost in a restore, or rewritten while their subject key was withdrawn.", listBackupNames(disputed.backups)).
+				WithDetail("The backups %q have rows with the same keys, which were deleted, truncated, lost in a restore, or rewritten while their subject key was withdrawn.", catalog.ListBackupNames(disputed.backups)).
 				WithHint("Call domicile.erase_reused_key with the same arguments and '%s' if their values are this subject's, or else '%s'. Or delete the backups.", bothHolders, currentHolder)
 		}
 		e.addUndecidedBackups(disputed.backups)
@@ -123,7 +123,7 @@ func (d *disputedRows) addDeletedRows(c *eval.Context, backups []catalog.BackupS
 
 // selectOwnerlessBackups returns those of backups that may name no owner of a row of the table with identity, which may be dropped.
 func selectOwnerlessBackups(c *catalog.Catalog, backups []catalog.BackupSummary, identity catalog.TableIdentity) []catalog.BackupSummary {
-	if last, _ := findLastSummary(c, catalog.TableSummary{TableIdentity: identity}); last.KeyKind == value.UUID {
+	if last, _ := c.FindLastSummary(catalog.TableSummary{TableIdentity: identity}); last.KeyKind == value.UUID {
 		return nil
 	}
 	if t := c.FindTableByIdentity(identity); t != nil {

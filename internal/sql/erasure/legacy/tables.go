@@ -1,10 +1,11 @@
-package sql
+package legacy
 
 import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -42,13 +43,13 @@ func classifyTables(c *catalog.Catalog, backups []catalog.BackupSummary, name st
 			tables.hasUnknownTable, tables.ambiguousBackups = true, append(tables.ambiguousBackups, backup)
 		}
 		for _, backedUp := range listReplaceableTables(c, backup, name, named, predecessors) {
-			last, isLive := findLastSummary(c, backedUp)
-			switch _, isKey := convertErasedID(id, last); {
+			last, isLive := c.FindLastSummary(backedUp)
+			switch _, isKey := erasure.ConvertKey(id, last); {
 			case !isKey || last.Kind == catalog.HomedInRegion && last.Home != home:
 			case isLive && backedUp.Name == last.Name:
 				// The cluster keeps this table beside the named one, and so does a restore.
 			case isDroppedUnderName(c, backup, backedUp, name, named) && !isRenamedSuccessor(c, backup, backedUp, named):
-				tables.certain = appendNewTable(tables.certain, last)
+				tables.certain = catalog.AppendNewSummary(tables.certain, last)
 			default:
 				candidates = append(candidates, candidate{last, backup})
 			}
@@ -56,8 +57,8 @@ func classifyTables(c *catalog.Catalog, backups []catalog.BackupSummary, name st
 	}
 	tables.certain = c.AppendPredecessors(tables.certain)
 	for _, t := range candidates {
-		if !containsTable(tables.certain, t.TableIdentity) {
-			tables.ambiguous, tables.ambiguousBackups = appendNewTable(tables.ambiguous, t.TableSummary), append(tables.ambiguousBackups, t.backup)
+		if !catalog.ContainsSummary(tables.certain, t.TableIdentity) {
+			tables.ambiguous, tables.ambiguousBackups = catalog.AppendNewSummary(tables.ambiguous, t.TableSummary), append(tables.ambiguousBackups, t.backup)
 		}
 	}
 	return tables
@@ -98,7 +99,7 @@ func listReplaceableTables(c *catalog.Catalog, backup catalog.BackupSummary, nam
 	}
 	for _, t := range backedUp {
 		if predecessors[t.TableIdentity] || t.Name == name || backup.IsInherited && hasPredecessor(t, predecessors) ||
-			mayBeReplacedBeforeHistory(c, backedUp, t, predecessors) {
+			c.MayBeReplacedBeforeHistory(backedUp, t, predecessors) {
 			tables = append(tables, t.TableSummary)
 		}
 	}
@@ -106,7 +107,7 @@ func listReplaceableTables(c *catalog.Catalog, backup catalog.BackupSummary, nam
 	isBackedUp := func(identity catalog.TableIdentity) bool {
 		return slices.ContainsFunc(backedUp, func(t catalog.BackupTable) bool { return t.TableIdentity == identity })
 	}
-	for _, t := range listDroppedPredecessors(c, predecessors) {
+	for _, t := range c.ListDroppedTablesIn(predecessors) {
 		if !isBackedUp(t.TableIdentity) && slices.ContainsFunc(listLinksTo(c, []table.Partition{{Table: t.TableIdentity}}), func(link reachedLink) bool {
 			return link.removedAt >= backup.StartedAt && isBackedUp(link.Child)
 		}) {
@@ -114,30 +115,6 @@ func listReplaceableTables(c *catalog.Catalog, backup catalog.BackupSummary, nam
 		}
 	}
 	return tables
-}
-
-func listDroppedPredecessors(c *catalog.Catalog, predecessors map[catalog.TableIdentity]bool) (tables []catalog.TableSummary) {
-	for _, event := range c.GetHistory() {
-		if event.Kind == catalog.TableDropped && predecessors[event.Table.TableIdentity] {
-			tables = append(tables, event.Table)
-		}
-	}
-	return tables
-}
-
-// mayBeReplacedBeforeHistory reports whether DDL that the history lacks may have replaced t, one of backedUp, by one of successors.
-func mayBeReplacedBeforeHistory(c *catalog.Catalog, backedUp []catalog.BackupTable, t catalog.BackupTable, successors map[catalog.TableIdentity]bool) bool {
-	for successor := range successors {
-		if !t.HasSubjects || t.OriginalID >= successor.OriginalID || !c.PredatesHistory(successor) || c.IsNameRecorded(t.TableSummary) {
-			continue
-		}
-		if c.FindTableByIdentity(t.TableIdentity) == nil || !slices.ContainsFunc(backedUp, func(other catalog.BackupTable) bool {
-			return other.TableIdentity == successor && c.IsNameRecorded(other.TableSummary)
-		}) {
-			return true
-		}
-	}
-	return false
 }
 
 // listUnidentifiedTables is listReplaceableTables for a summary without identities, which a node has yet to rewrite. The
@@ -150,30 +127,9 @@ func listUnidentifiedTables(c *catalog.Catalog, backedUp []catalog.BackupTable, 
 			tables = append(tables, t)
 		}
 	}
-	tables = append(tables, listDroppedPredecessors(c, predecessors)...)
+	tables = append(tables, c.ListDroppedTablesIn(predecessors)...)
 	for i := range tables {
 		tables[i].Name = name
 	}
 	return tables
-}
-
-// findLastSummary returns backedUp itself if c has neither that table nor its drop.
-func findLastSummary(c *catalog.Catalog, backedUp catalog.TableSummary) (_ catalog.TableSummary, isLive bool) {
-	if live := c.FindTableByIdentity(backedUp.TableIdentity); live != nil {
-		return live.GetSummary(), true
-	} else if dropped, exists := c.FindDroppedTable(backedUp.TableIdentity); exists {
-		return dropped, false
-	}
-	return backedUp, false
-}
-
-func containsTable(tables []catalog.TableSummary, identity catalog.TableIdentity) bool {
-	return slices.ContainsFunc(tables, func(t catalog.TableSummary) bool { return t.TableIdentity == identity })
-}
-
-func appendNewTable(tables []catalog.TableSummary, t catalog.TableSummary) []catalog.TableSummary {
-	if containsTable(tables, t.TableIdentity) {
-		return tables
-	}
-	return append(tables, t)
 }

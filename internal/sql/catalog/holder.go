@@ -1,0 +1,125 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// HolderRelation has the last holder of each key of the tables for which RecordsHolders is true. Each row is in the bucket of its
+// subject, and outlives that subject's row and table. A key without a row has the zero holder.Insertion.
+//
+//	(partition value, original ID of the table, generation)   (time, nonce)
+const HolderRelation txn.RelationID = 39
+
+// HolderSource is the table whose insertions create the holders of a table's keys: the end of its subject links.
+type HolderSource struct {
+	Table      TableIdentity
+	Generation txn.Time `json:",omitempty"`
+}
+
+// GetHolderSource returns the source of t, a table of c.
+func (c *Catalog) GetHolderSource(t *Table) HolderSource {
+	if index := slices.IndexFunc(t.ForeignKeys, isSubjectLink); index >= 0 {
+		return c.GetHolderSource(c.tables[t.ForeignKeys[index].Parent])
+	}
+	return HolderSource{t.GetIdentity(), t.HolderGeneration}
+}
+
+func isSubjectLink(key ForeignKey) bool { return key.IsSubjectLink }
+
+// FindHolderSource is GetHolderSource for a table that may be dropped. It returns false if c has no holder rows of it.
+func (c *Catalog) FindHolderSource(identity TableIdentity) (HolderSource, bool) {
+	if t := c.identities[identity]; t != nil {
+		return c.GetHolderSource(t), true
+	}
+	for i := range c.history {
+		if event := &c.history[i]; event.Kind == TableDropped && event.Table.TableIdentity == identity {
+			return event.HolderSource, event.HolderSource != HolderSource{}
+		}
+	}
+	return HolderSource{}, false
+}
+
+// RecordsHolders reports whether an insertion into t writes a row of HolderRelation. A UUID has only one holder.
+func (c *Catalog) RecordsHolders(t *Table) bool {
+	return t.hasReusableSubjectKeys() && (t.KeepsHolders || t.MayHoldValues() ||
+		len(c.children[t.ID]) > 0 && slices.ContainsFunc(c.ListErasedTables(t), (*Table).MayHoldValues))
+}
+
+func (t *Table) hasReusableSubjectKeys() bool {
+	keyColumns := t.GetKeyColumns()
+	return t.Kind != Global && t.HasPrimaryKey() && len(keyColumns) == 1 && t.Columns[keyColumns[0]].Type.Kind != value.UUID &&
+		!slices.ContainsFunc(t.ForeignKeys, isSubjectLink)
+}
+
+// MayHoldValues reports whether a row of t may refer to a personal value.
+func (t *Table) MayHoldValues() bool { return t.HasPersonalColumn() || t.DroppedPersonalCount > 0 }
+
+// BuildKey returns the key of the holder row of partitionValue, a key element.
+func (s HolderSource) BuildKey(home txn.Home, partitionValue []byte) txn.Key {
+	return append(txn.NewKey(home, HolderRelation), partitionValue...).AppendInt(int64(s.Table.OriginalID)).AppendInt(int64(s.Generation))
+}
+
+// DecodeHolder returns the holder of partitionValue, given stored, which is the row at BuildKey or nil.
+func (s HolderSource) DecodeHolder(partitionValue []byte, stored row.Row) holder.ID {
+	id := holder.ID{Table: holder.Table(s.Table), Generation: uint64(s.Generation), Key: string(partitionValue)}
+	if stored != nil {
+		var time, nonce row.Field
+		stored.DecodeNext(&time).DecodeNext(&nonce)
+		id.Insertion = holder.Insertion{Time: txn.Time(time.Int), Nonce: uint32(nonce.Int)}
+	}
+	return id
+}
+
+// EncodeHolderRow returns a row of HolderRelation.
+func EncodeHolderRow(insertion holder.Insertion) row.Row {
+	const maxRowLength = 20
+	return make(row.Row, 0, maxRowLength).AppendInt(int64(insertion.Time)).AppendInt(int64(insertion.Nonce))
+}
+
+// ReadTarget returns the target of subjectKey, an element of ListSubjectKeys. getRow returns a row of HolderRelation, or nil.
+func (c *Catalog) ReadTarget(subjectKey txn.Key, getRow func(txn.Key) (row.Row, error)) (holder.Target, error) {
+	t, partitionValue := c.tables[subjectKey.GetRelation()], subjectKey.PartitionValue()
+	source := c.GetHolderSource(t)
+	stored, err := getRow(source.BuildKey(subjectKey.GetHome(), partitionValue))
+	return holder.Target{Holder: source.DecodeHolder(partitionValue, stored), Table: holder.Table(t.GetIdentity())}, err
+}
+
+// FindHeldKey returns the key of the subject of the holder row at holderKey. It returns nil if c has no table of that generation.
+func (c *Catalog) FindHeldKey(holderKey txn.Key) txn.Key {
+	elements := holderKey[len(holderKey.PartitionPrefix()):]
+	originalID, _ := txn.DecodeIntElement(elements)
+	generation, _ := txn.DecodeIntElement(elements[txn.MeasureElement(elements):])
+	for _, t := range c.sortedTables {
+		if int64(t.GetIdentity().OriginalID) == originalID && int64(t.HolderGeneration) == generation {
+			return append(txn.NewKey(holderKey.GetHome(), t.ID), holderKey.PartitionValue()...)
+		}
+	}
+	return nil
+}
+
+// RecordHolderSources follows RecordHistory with the same before. A table that starts to record holders gets a new generation,
+// because its keys may have changed their holders meanwhile. It continues after it has lost its personal columns, which backups may have.
+func (ch *Change) RecordHolderSources(before *Catalog, now txn.Time) {
+	for i := range ch.events {
+		if event := &ch.events[i]; event.Kind == TableDropped {
+			event.HolderSource = before.GetHolderSource(before.identities[event.Table.TableIdentity])
+		}
+	}
+	for _, previous := range before.sortedTables {
+		current := ch.base.identities[previous.GetIdentity()]
+		if current == nil || current == previous || !current.hasReusableSubjectKeys() || before.RecordsHolders(previous) == ch.base.RecordsHolders(current) {
+			continue
+		}
+		if current = current.Clone(); before.RecordsHolders(previous) {
+			current.KeepsHolders = true
+		} else {
+			current.HolderGeneration = now
+		}
+		ch.PutTable(current)
+	}
+}

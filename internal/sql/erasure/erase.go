@@ -1,0 +1,193 @@
+package erasure
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/table"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// EraseSubject implements domicile.erase.
+func EraseSubject(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	return value.Null, runRequest(c, arguments, holder.Request{})
+}
+
+// EraseReusedKey implements domicile.erase_reused_key.
+func EraseReusedKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	request, err := parseAnswer(c, arguments[3].GetText())
+	if err != nil {
+		return value.Null, err
+	}
+	return value.Null, runRequest(c, arguments, request)
+}
+
+// parseAnswer returns a request that has only the answer in text.
+func parseAnswer(c *eval.Context, text string) (request holder.Request, err error) {
+	name, list, hasList := strings.Cut(text, ":")
+	switch request.Answer = holder.Answer(name); {
+	case hasList && request.Answer == holder.ListedBackups:
+		request.BackupIDs, err = ResolveBackupIDs(c, list)
+	case hasList && request.Answer == holder.ListedHolders:
+		for _, element := range splitList(list) {
+			id, err := holder.ParseID(strings.TrimSpace(element))
+			if err != nil {
+				return request, sqlerr.New(sqlerr.InvalidParameterValue, "holder lists a malformed ID").WithHint("Copy the IDs from the error of domicile.erase.")
+			}
+			request.Holders = append(request.Holders, id)
+		}
+	case hasList || !slices.Contains([]holder.Answer{holder.Current, holder.Former, holder.Both}, request.Answer):
+		err = sqlerr.New(sqlerr.InvalidParameterValue, "holder must be '%s', '%s', '%s', '%s:ID,...' or '%s:NAME,...'",
+			holder.Current, holder.Former, holder.Both, holder.ListedHolders, holder.ListedBackups)
+	}
+	return request, err
+}
+
+func splitList(list string) []string {
+	if list == "" {
+		return nil
+	}
+	return strings.Split(list, ",")
+}
+
+// ResolveBackupIDs returns the distinct IDs of the backups with names, which are separated by commas.
+func ResolveBackupIDs(c *eval.Context, names string) (ids []string, err error) {
+	backups, err := catalog.ListBackups(c.Store)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range splitList(names) {
+		index := slices.IndexFunc(backups, func(b catalog.BackupSummary) bool { return b.Name == strings.TrimSpace(name) })
+		if index < 0 {
+			return nil, sqlerr.New(sqlerr.InvalidParameterValue, "holder names a backup other than %q", catalog.ListBackupNames(backups))
+		} else if !slices.Contains(ids, backups[index].ID) {
+			ids = append(ids, backups[index].ID)
+		}
+	}
+	return ids, nil
+}
+
+// runRequest completes request, which has only its answer, from the arguments of domicile.erase. It clears the live values that the
+// answer selects, and writes the pending row.
+func runRequest(c *eval.Context, arguments []value.Value, request holder.Request) error {
+	schema, name, err := SplitTableName(arguments[0])
+	if err != nil {
+		return err
+	}
+	named, home, key, err := ResolveNamedTable(c, schema, name, arguments[1], arguments[2])
+	if err != nil {
+		return err
+	}
+	backups, err := catalog.ListBackups(c.Store)
+	if err != nil {
+		return err
+	}
+	var encodedKey codec.Writer
+	key.Encode(&encodedKey)
+	request.TableName, request.KeyText, request.KeyValue = catalog.FormatName(schema, name), arguments[2].FormatText(time.UTC), string(encodedKey)
+	request.Subject = holder.Subject{Table: holder.Table(named.TableIdentity), Key: string(key.AppendKey(nil))}
+	request.Related = ListRelatedSubjects(c.Catalog, request, listBackupTables(c.Catalog, backups))[1:]
+	children := findReplacedChildren(c.Catalog, backups, request)
+	request.Related = appendSubjects(request.Related, children.matched, key)
+	if request.Last, err = findLastHolder(c, home, request.Subject); err != nil {
+		return err
+	}
+	isUndecided := children.unmatched != nil && (request.Answer == holder.NoAnswer || request.Answer == holder.Both)
+	if isUndecided && !c.IsDeferredCall {
+		return children.newUnmatchedError(c.Catalog, request.TableName)
+	}
+	if request.Erased, err = eraseSelectedHolders(c, home, request); err != nil {
+		return err
+	}
+	if err := addRequest(c, home, request); err != nil || !isUndecided {
+		return err
+	}
+	// A deferred call has no caller to ask.
+	request.Answer, request.Erased = holder.Unconfirmed, nil
+	return addRequest(c, home, request)
+}
+
+// SplitTableName parses the argument subject_table.
+func SplitTableName(argument value.Value) (schema, name string, err error) {
+	if argument.IsNull() {
+		return "", "", sqlerr.New(sqlerr.NullValueNotAllowed, "subject_table must not be null")
+	}
+	schema, name = parser.SplitQualifiedName(argument.GetText())
+	return schema, name, nil
+}
+
+// eraseSelectedHolders clears the live values of the last holders that the answer of request selects, and returns those holders.
+func eraseSelectedHolders(c *eval.Context, home txn.Home, request holder.Request) (erased []holder.Target, err error) {
+	subjects := []holder.Subject{request.Subject}
+	switch request.Answer {
+	case holder.Former, holder.ListedBackups:
+		return nil, nil
+	case holder.Both, holder.ListedHolders:
+		subjects = append(subjects, request.Related...)
+	}
+	for _, id := range request.Holders {
+		if !slices.ContainsFunc(subjects, func(subject holder.Subject) bool { return subject.Key == id.Key }) {
+			return nil, sqlerr.New(sqlerr.InvalidParameterValue, "holder lists an ID of another key than subject_id")
+		}
+	}
+	for index, subject := range subjects {
+		last := request.Last
+		if index > 0 {
+			if last, err = findLastHolder(c, home, subject); err != nil {
+				return nil, err
+			}
+		}
+		if request.Answer == holder.ListedHolders && !slices.Contains(request.Holders, last.Holder) {
+			continue
+		}
+		if err := eraseLiveRows(c, home, subject.Table, request); err != nil {
+			return nil, err
+		}
+		if last != (holder.Target{}) {
+			erased = append(erased, last)
+		}
+	}
+	return erased, nil
+}
+
+// eraseLiveRows erases the key of request in the table with identity, unless that is dropped.
+func eraseLiveRows(c *eval.Context, home txn.Home, identity holder.Table, request holder.Request) error {
+	t := c.Catalog.FindTableByIdentity(catalog.TableIdentity(identity))
+	if t == nil || !t.MayHaveRowsIn(home) {
+		return nil
+	}
+	key, _ := ConvertKey(decodeKey(request), t.GetSummary())
+	_, err := table.Erase(c, c.Catalog, t, value.NewText(c.GetHomeName(home)), key)
+	return err
+}
+
+// findLastHolder returns the zero Target if the cluster knows no holder of subject.
+func findLastHolder(c *eval.Context, home txn.Home, subject holder.Subject) (holder.Target, error) {
+	source, exists := c.Catalog.FindHolderSource(catalog.TableIdentity(subject.Table))
+	if !exists {
+		return holder.Target{}, nil
+	}
+	stored, err := c.Store.Get(source.BuildKey(home, []byte(subject.Key)), 0)
+	last := holder.Target{Holder: source.DecodeHolder([]byte(subject.Key), stored), Table: subject.Table}
+	if stored != nil || err != nil {
+		return last, err
+	}
+	switch t := c.Catalog.FindTableByIdentity(source.Table); {
+	case t == nil || t.HolderGeneration != source.Generation:
+		return holder.Target{}, nil
+	case c.Catalog.RecordsHolders(t):
+		// A subject that is older than the generation has no holder row.
+		if stored, err = c.Store.Get(append(txn.NewKey(home, t.ID), subject.Key...), 0); stored == nil {
+			return holder.Target{}, err
+		}
+	}
+	return last, err
+}

@@ -1,0 +1,58 @@
+package legacy
+
+import (
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/table"
+)
+
+// ScanFunc visits the live rows of span.
+type ScanFunc func(span txn.Span, visit func(txn.Key, row.Row)) error
+
+// FindUncertainKeys returns a predicate on the subject keys of home in b, a backup of format 1 to 3 with the catalog backedUp and a position at
+// backupTime. It reports whether the cluster, whose catalog is live, may have given the key to another subject before it wrote holder rows.
+func FindUncertainKeys(live *catalog.Catalog, scan ScanFunc, home txn.Home, b catalog.BackupSummary, backedUp *catalog.Catalog, backupTime txn.Time) (func(subjectKey txn.Key) bool, error) {
+	if !live.IsDescendantOf(backedUp, backupTime) {
+		return func(txn.Key) bool { return true }, nil
+	}
+	deletedKeys, isEmptied, isLost := map[catalog.TableIdentity]table.DeletedKeySet{}, map[catalog.TableIdentity]bool{}, map[string]bool{}
+	for _, t := range backedUp.ListTables() {
+		deletedKeys[t.GetIdentity()] = table.DeletedKeySet{}
+	}
+	for _, event := range live.GetHistory()[min(len(backedUp.GetHistory()), len(live.GetHistory())):] {
+		if event.Kind == catalog.TableTruncated {
+			isEmptied[event.Table.TableIdentity] = true
+		} else if event.Kind == catalog.LinkAdded && event.Link.OwnerField < 0 {
+			// A table records no deletion while it belongs to another.
+			isEmptied[event.Link.Child] = true
+		}
+	}
+	err := scan(txn.NewPrefixSpan(txn.NewKey(home, table.KeyReleaseRelation)), func(key txn.Key, stored row.Row) {
+		if table.IsKeyDeletion(key, stored) && table.MayFollowBackup(live, stored, b) {
+			for identity, keys := range deletedKeys {
+				keys.AddRow(identity, key, stored)
+			}
+		}
+	})
+	if err == nil {
+		err = scan(txn.NewPrefixSpan(txn.NewKey(home, table.LostKeyRelation)), func(key txn.Key, _ row.Row) { isLost[string(key)] = true })
+	}
+	return func(subjectKey txn.Key) bool {
+		identity := backedUp.GetTable(subjectKey.GetRelation()).GetIdentity()
+		return isEmptied[identity] || deletedKeys[identity].ContainsKey(subjectKey) || isLost[string(table.BuildLostKey(identity, subjectKey))]
+	}, err
+}
+
+// BuildOpenRequest returns the question that e, an erasure for which IsUndecided is true, has left to a later erasure of its key.
+func (e Erasure) BuildOpenRequest() holder.Request {
+	reach := e.DecodeReach()
+	var encodedKey codec.Writer
+	reach.id.Encode(&encodedKey)
+	return holder.Request{
+		TableName: e.SubjectTable, KeyText: e.SubjectID, KeyValue: string(encodedKey), Answer: holder.Unconfirmed,
+		Subject: holder.Subject{Table: holder.Table(reach.roots[0].Table), Key: reach.roots[0].Value},
+	}
+}
