@@ -3,11 +3,12 @@
 //
 // The nodes of one zone of each region write that region's rows at one position (export.go). A restore writes
 // them to a new cluster as transactions (import.go), so it does not depend on the number of nodes. The cluster
-// lists its backups in home Global (registry.go). An erasure enters the ledger of each before it is acknowledged
-// (ledger.go), and every node then removes the erased values from them (purger.go).
+// lists its backups in home Global (registry.go). An erasure enters the ledger of package repository before it is
+// acknowledged (erasure_record.go), and the nodes then destroy the secrets of its holders (purger.go).
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,6 +30,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/storage"
 )
@@ -51,13 +53,15 @@ type Config struct {
 	// DataDirectory is that of the virtual node.
 	DataDirectory string
 	// Path is the backup directory of the node's region, or "".
-	Path     string
-	Deadline purge.Deadline
-	Store    *storage.ReplaceableStore
-	Runner   *executor.Runner
-	Gateway  *gateway.Gateway
-	Send     message.Sender
-	Logger   *slog.Logger
+	Path string
+	// MirrorPath is the directory of the second copy of the repository, or "" for Path.
+	MirrorPath string
+	Deadline   purge.Deadline
+	Store      *storage.ReplaceableStore
+	Runner     *executor.Runner
+	Gateway    *gateway.Gateway
+	Send       message.Sender
+	Logger     *slog.Logger
 }
 
 // Agent runs one node's commands and its purge of backups. Its methods are safe for concurrent use.
@@ -67,26 +71,30 @@ type Agent struct {
 	directory archive.Directory
 	jobs      jobRunner
 	purger    purger
-	stored    storedBackups
+	// repositories holds the results of openRepository.
+	repositories sync.Map
+	// ownLineage is that of the repository which the cluster is known to own, or "". It outlives a lost row at lineageKey.
+	ownLineage   atomic.Pointer[string]
+	acknowledged acknowledgedErasures
+	// stalledWriteCount counts the calls that writeRepository has left running.
+	stalledWriteCount atomic.Int64
 	// segmentMutex is held from reading personal values until the segment with them has its name. So the
 	// listing that a purge takes under it has every value that this node has read before.
 	segmentMutex sync.Mutex
 	// runningExport is guarded by segmentMutex, and may be nil.
 	runningExport  *export
-	ledgers        ledgerWriters
 	recordRequests errgroup.Group
-	// awaitedReplies maps the ID of each unanswered ErasureRecordRequest to a channel that the reply closes.
+	// awaitedReplies maps the ID of each unanswered ErasureRecordRequest to a channel for its question or nil.
 	awaitedReplies sync.Map
 	recovery       recoveryChecks
-	// omittedRows is nil unless this process has completed an import.
-	omittedRows atomic.Pointer[omittedRowSet]
 }
 
 // NewAgent returns an Agent. The caller must call Run.
 func NewAgent(config Config) *Agent {
 	a := &Agent{Config: config, region: config.Topology.GetLocation(config.Self).Region}
 	a.directory, a.purger.agent = archive.Directory{Path: config.Path, Region: config.Topology.GetHomeName(a.region)}, a
-	a.ledgers.writers = map[registration]*lockedLedgerWriter{}
+	a.purger.marks = map[string]observedMark{}
+	a.ownLineage.Store(new(""))
 	a.recordRequests.SetLimit(maxRecordRequestCount)
 	a.resumeRecoveryChecks()
 	return a
@@ -96,11 +104,10 @@ func NewAgent(config Config) *Agent {
 func (a *Agent) Run(ctx context.Context) error {
 	var repairer sync.WaitGroup
 	defer repairer.Wait()
-	repairer.Go(func() { a.repairSummaries(ctx) })
-	repairer.Go(func() { a.repairRegistry(ctx) })
+	repairer.Go(func() { a.runRewrites(ctx) })
+	repairer.Go(func() { a.runRegistryRepairs(ctx) })
 	repairer.Go(func() { a.runRecoveryChecks(ctx) })
 	repairer.Go(func() { a.markDirectory(ctx) })
-	repairer.Go(func() { a.sweepKeyReleases(ctx) })
 	a.purger.run(ctx)
 	a.jobs.stop()
 	return nil
@@ -130,16 +137,12 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 		err = changeVolume(func() error { return a.createBackup(request) })
 	case Register:
 		response.Token, err = a.registerBackup(request.Name, request.ID)
-	case RecordFields:
-		response.Token, err = a.recordUnfilledFields(request)
 	case TakeOver:
 		response.Token, err = a.takeOverBackups(request.Inherited)
 	case Unregister:
 		response.Token, err = a.unregisterBackup(request.Name, request.ID)
 	case Forget:
-		if _, err = a.loadOrInsertID(buildForgottenKey(request.ID), request.ID); err == nil {
-			response.Token, err = a.unregisterBackup(request.Name, request.ID)
-		}
+		response.Token, err = a.forgetBackup(request.Name, request.ID)
 	case CheckRegion:
 		_, _, err = a.loadFreshEra()
 	case MarkDeleted:
@@ -148,14 +151,12 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 		err = a.advanceSequences(request.SequenceBounds)
 	case FindSequenceBounds:
 		err = a.jobs.startReadingJob(request, a.findSequenceBounds)
-	case MarkLostKeys:
-		err = a.jobs.startReadingJob(request, a.markTakenOverKeys)
-	case ApplyLateErasures:
-		err = a.jobs.startReadingJob(request, a.applyLateErasures)
+	case RepeatErasures:
+		err = a.jobs.startReadingJob(request, a.repeatErasures)
+	case CompleteTakeOver:
+		err = a.jobs.startReadingJob(request, a.completeTakeOver)
 	case Complete:
-		err = changeVolume(func() error {
-			return a.useBackup(request, func(b *archive.Backup) error { return b.Complete(request.Seal, request.Segments) })
-		})
+		err = changeVolume(func() error { return a.completeBackup(request) })
 	case Delete:
 		err = changeVolume(func() error { return a.deleteBackup(request) })
 	case BeginRestore:
@@ -172,7 +173,7 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 		err = a.startJob(request, a.importRows)
 	case EndRestore:
 		err = a.startJob(request, a.importGlobalRows)
-	case SetSeal, GetStatus, Cancel:
+	case SetSeal, WriteRows, GetStatus, Cancel:
 		return a.jobs.controlJob(request)
 	default:
 		err = fmt.Errorf("unknown command %q", request.Command)
@@ -195,22 +196,12 @@ func (a *Agent) startJob(request *Request, run func(context.Context, *job, *arch
 	})
 }
 
-func (a *Agent) createBackup(request *Request) error {
-	lineage, err := a.loadLineage()
-	if err != nil {
-		return err
-	}
-	return a.directory.Create(archive.Header{
-		Name: request.Name, ID: request.ID, Lineage: lineage, WriterID: a.GetClusterID(), CreatedAt: request.CreatedAt, Regions: a.Topology.GetRegionNames(),
-	})
-}
-
 // deleteBackup deletes a backup that is marked as deleted, or that this cluster has written and does not list.
 func (a *Agent) deleteBackup(request *Request) error {
 	if err := a.awaitEra(request.Token.Era); err != nil {
 		return err
 	}
-	global, _, err := a.loadFreshEra()
+	global, c, err := a.loadFreshEra()
 	if err != nil {
 		return err
 	}
@@ -222,11 +213,12 @@ func (a *Agent) deleteBackup(request *Request) error {
 	})
 	isMarked := entry.isDeleted && entry.id == request.ID
 	isUnlisted := entry.id != request.ID && header.WriterID == a.GetClusterID()
+	r := a.newRepositoryView(global, c).Repository
 	switch {
 	case err == nil && header.ID != request.ID:
 		return nil
 	case isMarked || isUnlisted:
-		return a.directory.Delete(request.Name)
+		return removeBackup(r, request.ID, func() error { return a.directory.Delete(request.Name) })
 	case errors.Is(err, archive.ErrNoBackup):
 		return nil
 	}
@@ -250,19 +242,17 @@ func (a *Agent) listBackups() (Response, error) {
 			response.Deleted = append(response.Deleted, name)
 		}
 	}
-	response.Lineage, response.WriterID, response.IsRestored = readID(global, lineageKey), a.GetClusterID(), readRestoreSeal(global) != txn.Seal{}
-	restored, _, err := findRestoredBackup(global, c)
-	if response.RestoredName = restored.Name; err != nil {
-		return response, err
-	}
+	response.Lineage, response.WriterID = readID(global, lineageKey), a.GetClusterID()
 	if response.Backups, err = callWithTimeout(listTimeout, a.readSummaries); err != nil {
 		response.DirectoryError = err.Error()
 		return response, nil
 	}
-	names, ids := slices.Clone(response.ReadOnly), response.Registered
+	names, ids, r := slices.Clone(response.ReadOnly), response.Registered, a.openRepository(response.Lineage)
 	// After a timeout, no backup counts as deleted.
 	response.DeletedByOwner, _ = callWithTimeout(listTimeout, func() ([]string, error) {
-		return slices.DeleteFunc(names, func(name string) bool { return !a.directory.HasDeletionMarker(ids[name]) }), nil
+		return slices.DeleteFunc(names, func(name string) bool {
+			return r.FindBackup(ids[name]).Phase != repository.Deleted && !a.directory.HasDeletionMarker(ids[name])
+		}), nil
 	})
 	return response, nil
 }
@@ -271,7 +261,7 @@ func (a *Agent) readSummaries() (summaries []Summary, err error) {
 	names, err := a.directory.ListNames()
 	for _, name := range names {
 		summary := Summary{Header: archive.Header{Name: name}}
-		if err := a.useBackup(&Request{Name: name}, summary.load); err != nil {
+		if err := a.useBackup(&Request{Name: name}, func(b *archive.Backup) error { return summary.load(b, a.openRepository(b.Lineage)) }); err != nil {
 			summary.Error = err.Error()
 		}
 		summaries = append(summaries, summary)
@@ -279,13 +269,29 @@ func (a *Agent) readSummaries() (summaries []Summary, err error) {
 	return summaries, err
 }
 
-func (s *Summary) load(b *archive.Backup) error {
+func (s *Summary) load(b *archive.Backup, r *repository.Repository) error {
 	manifest, err := b.ReadManifest()
 	s.Header, s.Seal, s.ForeignFile = b.Header, manifest.Seal, b.FindForeignFile()
 	for _, segment := range manifest.Segments {
 		s.RowCount, s.ByteCount = s.RowCount+segment.RowCount, s.ByteCount+segment.ByteCount
 	}
-	return err
+	ledgerErr := r.Refresh()
+	if b.IsLegacy() && errors.Is(ledgerErr, repository.ErrAbsent) {
+		ledgerErr = nil
+	}
+	phase := r.FindBackup(b.ID).Phase
+	s.LedgerNumber, s.IsDeleted = r.GetLastNumber(), phase == repository.Deleted
+	switch {
+	case err != nil || ledgerErr != nil:
+		return cmp.Or(err, ledgerErr)
+	case s.IsDeleted:
+		return errors.New("the backup was deleted, and only its files remain")
+	case b.IsLegacy() || phase == repository.Complete:
+		return nil
+	case phase == repository.Unknown:
+		return errors.New("the repository's ledger does not list the backup")
+	}
+	return archive.ErrIncomplete
 }
 
 // awaitEra returns once every fresh read in this region sees era.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"crypto/rand"
 
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -14,9 +15,30 @@ var (
 	lineageKey = txn.NewKey(txn.Global, sql.LineageRelation).AppendInt(0)
 	// restoreKey has the era and the time of a seal that covers the restore of the cluster.
 	restoreKey = txn.NewKey(txn.Global, sql.LineageRelation).AppendInt(1)
+	// drillRow is the row at sql.DrillKey.
+	drillRow = row.Row{}.AppendInt(1)
 )
 
-// buildForgottenKey returns the key that has a row once the operator has unregistered the backup id despite its files.
+func hasDrillRow(global *globallog.Snapshot) bool {
+	stored, _ := global.Get(sql.DrillKey, 0) // a snapshot is in memory
+	return len(stored) > 0
+}
+
+// buildCursorKey returns the key of the ledger number through which a restored cluster has applied the erasures of region.
+func buildCursorKey(region string) txn.Key {
+	return txn.NewKey(txn.Global, sql.LineageRelation).AppendInt(4).AppendString(region)
+}
+
+func encodeCursor(number uint64) row.Row { return row.Row{}.AppendInt(int64(number)) }
+
+func readCursor(global *globallog.Snapshot, region string) uint64 {
+	stored, _ := global.Get(buildCursorKey(region), 0) // a snapshot is in memory
+	var number row.Field
+	stored.DecodeNext(&number)
+	return uint64(number.Int)
+}
+
+// buildForgottenKey returns the key that has the owner's cluster ID once that has unregistered the backup id despite its files.
 func buildForgottenKey(id string) txn.Key {
 	return txn.NewKey(txn.Global, sql.LineageRelation).AppendInt(2).AppendString(id)
 }
@@ -61,4 +83,11 @@ func (a *Agent) loadOrInsertID(key txn.Key, id string) (string, error) {
 	return decodeID(stored), err
 }
 
-func (a *Agent) loadLineage() (string, error) { return a.loadOrInsertID(lineageKey, rand.Text()) }
+// findLineage returns "" if the cluster has had neither a backup nor a restore.
+func (a *Agent) findLineage(global *globallog.Snapshot) string {
+	return cmp.Or(readID(global, lineageKey), *a.ownLineage.Load())
+}
+
+func (a *Agent) loadLineage() (string, error) {
+	return a.loadOrInsertID(lineageKey, cmp.Or(*a.ownLineage.Load(), rand.Text()))
+}

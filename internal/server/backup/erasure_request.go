@@ -12,6 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -22,12 +23,31 @@ const (
 	recordRetryInterval = 750 * time.Millisecond
 	// maxRecordRequestCount bounds the requests that a node serves at once. Further ones are dropped.
 	maxRecordRequestCount = 256
+	// maxPreviewDuration bounds the check that precedes the commit of an erasure.
+	maxPreviewDuration = 5 * time.Second
 )
 
 // PrepareErasures implements gateway.Config.PrepareErasures.
 func (a *Agent) PrepareErasures(ctx context.Context, erasures gateway.TentativeErasures) error {
-	backups, err := a.listOwnBackups(0)
-	if len(backups) == 0 {
+	if !isPreview(erasures) {
+		return a.prepareErasures(ctx, erasures)
+	}
+	// An unreachable repository must leave the erasure time to commit. RecordErasures then raises the question.
+	timeout := maxPreviewDuration
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if _, err := callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.prepareErasures(ctx, erasures) }); isQuestion(err) {
+		return err
+	}
+	return nil
+}
+
+func (a *Agent) prepareErasures(ctx context.Context, erasures gateway.TentativeErasures) error {
+	view, err := a.loadRepositoryView(0)
+	if len(view.own) == 0 && (len(view.readOnly) == 0 || !isPreview(erasures)) {
 		return err
 	}
 	if erasures.Home == a.region {
@@ -44,8 +64,8 @@ func (a *Agent) PrepareErasures(ctx context.Context, erasures gateway.TentativeE
 
 // RecordErasures implements gateway.Config.RecordErasures.
 func (a *Agent) RecordErasures(ctx context.Context, span txn.Span, position txn.Position) error {
-	backups, err := a.listOwnBackups(position.Era)
-	if err != nil || len(backups) == 0 {
+	view, err := a.loadRepositoryView(position.Era)
+	if err != nil || !view.recordsErasures() {
 		return err
 	}
 	var request codec.Writer
@@ -57,7 +77,7 @@ func (a *Agent) RecordErasures(ctx context.Context, span txn.Span, position txn.
 // askHome returns once a node of home has served a request. Only those nodes can reach its backups, and any of them
 // will do, so it asks them in turn, starting with itself if it is one.
 func (a *Agent) askHome(ctx context.Context, home txn.Home, kind message.Kind, body []byte) error {
-	id, replied := rand.Uint64(), make(chan struct{})
+	id, replied := rand.Uint64(), make(chan error, 1)
 	a.awaitedReplies.Store(id, replied)
 	defer a.awaitedReplies.Delete(id)
 	var request codec.Writer
@@ -71,8 +91,8 @@ func (a *Agent) askHome(ctx context.Context, home txn.Home, kind message.Kind, b
 	for ; ; index += 1 + rand.IntN(len(nodes)-1) {
 		a.Send(message.Message{To: nodes[index%len(nodes)], Kind: kind, Public: request})
 		select {
-		case <-replied:
-			return nil
+		case question := <-replied:
+			return question
 		case <-ctx.Done():
 			return fmt.Errorf("no node of region %q has confirmed it: %w", a.Topology.GetHomeName(home), ctx.Err())
 		case <-time.After(recordRetryInterval):
@@ -85,16 +105,23 @@ func (a *Agent) Receive(m message.Message) error {
 	r := codec.NewReader(slices.Clone(m.Public))
 	id := r.GetFixed64()
 	var serve func() error
+	var repliesAfterError bool
 	switch m.Kind {
 	case message.ErasureRecordReply:
-		if replied, isAwaited := a.awaitedReplies.LoadAndDelete(id); isAwaited {
-			close(replied.(chan struct{}))
+		var question error
+		if text := r.GetString(); r.Finish() != nil {
+			return r.Finish()
+		} else if text != "" {
+			question = newQuestion(text)
 		}
-		return r.Finish()
+		if replied, isAwaited := a.awaitedReplies.LoadAndDelete(id); isAwaited {
+			replied.(chan error) <- question
+		}
+		return nil
 	case message.ErasurePrepareRequest:
 		erasures := gateway.TentativeErasures{Transaction: txn.DecodeID(&r), AttemptNumber: int(r.GetInt()), CommitDeadline: txn.Time(r.GetInt())}
 		erasures.Rows = codec.GetList(&r, func(r *codec.Reader) row.Row { return r.GetBytes() })
-		serve = func() error { return a.prepareOwnErasures(erasures) }
+		serve, repliesAfterError = func() error { return a.prepareOwnErasures(erasures) }, isPreview(erasures)
 	default:
 		span, position := txn.DecodeSpan(&r), txn.DecodePosition(&r)
 		if pending := sql.NewPendingErasureSpan(a.region); !pending.Contains(span.Start) || bytes.Compare(span.End, pending.End) > 0 {
@@ -106,12 +133,17 @@ func (a *Agent) Receive(m message.Message) error {
 		return err
 	}
 	a.recordRequests.TryGo(func() error {
-		// The purge meets the same error, and logs it once.
-		if serve() == nil {
-			var reply codec.Writer
-			reply.PutFixed64(id)
-			a.Send(message.Message{To: m.From, Kind: message.ErasureRecordReply, Public: reply})
+		var reply codec.Writer
+		reply.PutFixed64(id)
+		if err := serve(); isQuestion(err) {
+			reply.PutString(sqlerr.Convert(err).Message)
+		} else if err == nil || repliesAfterError {
+			reply.PutString("")
+		} else {
+			// The purge meets the same error, and logs it once.
+			return nil
 		}
+		a.Send(message.Message{To: m.From, Kind: message.ErasureRecordReply, Public: reply})
 		return nil
 	})
 	return nil

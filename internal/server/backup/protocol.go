@@ -5,11 +5,10 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
-	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
 // ProtocolVersion is the version of Request and Response.
-const ProtocolVersion = 3
+const ProtocolVersion = 4
 
 // Command names one step of a backup or a restore.
 type Command string
@@ -26,8 +25,6 @@ const (
 	Register Command = "register"
 	// Complete writes the region's manifest, with Seal and Segments.
 	Complete Command = "complete"
-	// RecordFields adds UnfilledFields to the registration, and returns Response.Token.
-	RecordFields Command = "record_fields"
 	// MarkDeleted makes the nodes delete the backup with Name and ID, and returns Response.Token.
 	MarkDeleted Command = "mark_deleted"
 	// Delete removes the region's files of Name and ID. It fails unless they are this cluster's, and no erasure needs them.
@@ -52,6 +49,8 @@ const (
 	Cancel Command = "cancel"
 	// SetSeal lets the Export job JobID proceed at Seal.
 	SetSeal Command = "set_seal"
+	// WriteRows lets the Export job JobID write its rows, once every node has reported Response.IsRegistered.
+	WriteRows Command = "write_rows"
 )
 
 // The commands that start the job JobID. A node runs one at a time.
@@ -63,14 +62,15 @@ const (
 	// FindSequenceBounds returns Response.SequenceBounds: the values that the backups in Newer have drawn from the sequences
 	// of the backup Name, or from those of the cluster if Name is "".
 	FindSequenceBounds Command = "find_sequence_bounds"
-	// MarkLostKeys lists the subjects that the backups in Newer have and the cluster lacks.
-	MarkLostKeys Command = "mark_lost_keys"
 	// Import writes the region's rows to the cluster, with its counters past SequenceBounds.
 	Import Command = "import"
 	// EndRestore writes the global rows, installs the catalog and registers Inherited.
 	EndRestore Command = "end_restore"
-	// ApplyLateErasures erases the restored values whose erasures have entered the restored backup's ledger since Import.
-	ApplyLateErasures Command = "apply_late_erasures"
+	// RepeatErasures applies the erasures that have entered the ledger since the restore. With TakesOver, it first makes the
+	// cluster the owner of the region's repository.
+	RepeatErasures Command = "repeat_erasures"
+	// CompleteTakeOver follows TakeOver. It records the cluster's earlier erasures, and returns Response.UndecidedErasures.
+	CompleteTakeOver Command = "complete_take_over"
 )
 
 // Request is the argument of domicile.backup_command, as JSON.
@@ -85,13 +85,15 @@ type Request struct {
 	Token    txn.Position
 	Seal     txn.Seal
 	Segments []archive.Segment
-	// UnfilledFields joins those of all Export jobs.
-	UnfilledFields []catalog.TableField
 	// MaxRowsPerSecond limits Export, unless it is 0.
 	MaxRowsPerSecond int
-	// Inherited maps the names of the earlier cluster's backups to their IDs. They are read-only unless TakesOver is set.
+	// Inherited maps the names of the earlier cluster's backups to their IDs.
 	Inherited map[string]string
 	TakesOver bool
+	// LedgerNumbers holds, by region, a Summary.LedgerNumber from before Import.
+	LedgerNumbers map[string]uint64
+	// IgnoresTentativeErasures makes a restore return the values of deferred erasures whose outcome is unknown.
+	IgnoresTentativeErasures bool
 	// Newer is the part of Inherited that may hold subjects which the cluster lacks.
 	Newer          map[string]string
 	SequenceBounds []SequenceBound
@@ -105,16 +107,21 @@ type Response struct {
 
 	IsDone   bool
 	RowCount int64
-	// Segments and UnfilledFields are set once an Export is done.
-	Segments       []archive.Segment
-	UnfilledFields []catalog.TableField
+	// IsRegistered means that the key store has the holders of an Export.
+	IsRegistered bool
+	// Segments is set once an Export is done.
+	Segments []archive.Segment
+	// TentativeErasures describes the deferred erasures whose outcome a restore does not know.
+	TentativeErasures []string
+	// UndecidedErasures describes the erasures that stay pending after a CompleteTakeOver.
+	UndecidedErasures []string
 	// MissingValues is set once a Verify is done.
 	MissingValues []MissingValues
 	// SequenceBounds is set once a FindSequenceBounds is done.
 	SequenceBounds []SequenceBound
 
 	Backups []Summary
-	// DeletedByOwner holds the names in ReadOnly that have a deletion marker.
+	// DeletedByOwner holds the names in ReadOnly whose owner has deleted them.
 	DeletedByOwner []string
 	// DirectoryError says why the region's backup directory cannot be listed, or is "".
 	DirectoryError string
@@ -125,10 +132,6 @@ type Response struct {
 	Era               txn.Era
 	// Lineage and WriterID are those of the backups that the cluster writes. Lineage is "" before its first backup or restore.
 	Lineage, WriterID string
-	// IsRestored means that the cluster is known to be restored from a backup.
-	IsRestored bool
-	// RestoredName is the name of that backup while it is registered, and else "".
-	RestoredName string
 	// CatalogError says why the cluster cannot take a restore, or is "".
 	CatalogError string
 	// Region and Regions are the node's and the cluster's.
@@ -153,6 +156,10 @@ type Summary struct {
 	RowCount, ByteCount int64
 	// Error says why it cannot be restored, as far as its header and manifest show, or is "".
 	Error string
+	// LedgerNumber is that of the last batch in the ledger of its repository.
+	LedgerNumber uint64
+	// IsDeleted means that the ledger has its deletion.
+	IsDeleted bool `json:",omitempty"`
 	// ForeignFile is a file in its directory that no backup has, or is "".
 	ForeignFile string `json:",omitempty"`
 }

@@ -8,27 +8,38 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/filesync"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
 )
 
-// After 'domicile recover' the registry may lack a backup, so each node that takes part must scan the directory. Only a backup
-// initializes that. So until the cluster has one, each node keeps a marker there, which tells an unused directory from an unmounted one.
+// 'domicile recover' can lower positions and lose registrations, so each node that takes part raises the repository's epoch
+// and repairs the registry before it records an erasure. Only a backup initializes the directory. So until the cluster has
+// one, each node keeps a marker there, which tells an unused directory from an unmounted one.
 
-// recoveryFileName exists in Config.DataDirectory from NoteRecovery until the node has completed its checks.
-const recoveryFileName = "backup-recovery-pending"
+const (
+	// recoveryFileName exists in Config.DataDirectory from NoteRecovery until the node has completed its checks.
+	recoveryFileName      = "backup-recovery-pending"
+	recoveryCheckInterval = time.Second
+	// recoveryCheckTimeout is how long an erasure waits for those checks before it gets 40003.
+	recoveryCheckTimeout = 5 * time.Second
+)
 
 // recoveryChecks is the work that NoteRecovery has started.
 type recoveryChecks struct {
 	// mutex is held while the file or an atomic field changes.
 	mutex      sync.Mutex
 	generation atomic.Int64
+	// recoveredAt is the txn.Time of the last NoteRecovery.
+	recoveredAt atomic.Int64
 
-	isAdvancingSequences, isDirectoryUnscanned atomic.Bool
+	isAdvancingSequences, isRepositoryUnchecked atomic.Bool
 
-	// These belong to runRecoveryChecks. The purge of a registered backup waits for the directory until the operator deletes it by force.
-	hadRegistration, hasWarned bool
+	// hasWarned belongs to runRecoveryChecks.
+	hasWarned bool
 }
 
 func (a *Agent) getRecoveryPath() string { return filepath.Join(a.DataDirectory, recoveryFileName) }
@@ -49,7 +60,8 @@ func (a *Agent) NoteRecovery() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isAdvancingSequences.Store(true)
-	r.isDirectoryUnscanned.Store(true)
+	r.isRepositoryUnchecked.Store(true)
+	r.recoveredAt.Store(int64(executor.ReadClock()))
 	r.generation.Add(1)
 	if err := filesync.ReplaceFile(a.getRecoveryPath(), nil, 0o600); err != nil {
 		a.Logger.Warn("cannot store the pending checks of the backups, so a restart would skip them", "error", err)
@@ -59,7 +71,7 @@ func (a *Agent) NoteRecovery() {
 // markDirectory writes this node's marker once the cluster is known to have no backup.
 func (a *Agent) markDirectory(ctx context.Context) {
 	for a.Path != "" && clock.WaitForTick(ctx, pollInterval) {
-		if !a.Runner.IsCaughtUp() || a.recovery.isDirectoryUnscanned.Load() {
+		if !a.Runner.IsCaughtUp() || a.recovery.isRepositoryUnchecked.Load() {
 			continue
 		}
 		if global, _, err := a.Gateway.LoadEra(a.Runner.GetHomeEra()); err == nil {
@@ -72,25 +84,43 @@ func (a *Agent) markDirectory(ctx context.Context) {
 	}
 }
 
+func (a *Agent) awaitRecoveryChecks() error {
+	for startedAt := time.Now(); a.recovery.isRepositoryUnchecked.Load(); time.Sleep(pollInterval) {
+		if time.Since(startedAt) > recoveryCheckTimeout {
+			return errors.New("this node has not reached the backup directory since the recovery")
+		}
+	}
+	return nil
+}
+
 // runRecoveryChecks runs until ctx ends.
 func (a *Agent) runRecoveryChecks(ctx context.Context) {
 	r := &a.recovery
-	for completedGeneration := int64(0); clock.WaitForTick(ctx, summaryRetryInterval); {
+	for hadRegistration := false; clock.WaitForTick(ctx, recoveryCheckInterval); {
 		generation := r.generation.Load()
-		if generation == completedGeneration || !a.Runner.IsCaughtUp() {
+		if !r.isRepositoryUnchecked.Load() || !a.Runner.IsCaughtUp() {
 			continue
 		}
-		if r.isDirectoryUnscanned.Load() {
-			a.checkDirectory(ctx, generation)
+		listing, err := callUnlessObsolete(ctx, nil, a.listBackups)
+		hasRegistration := len(listing.Registered) > len(listing.ReadOnly)
+		if hadRegistration = hadRegistration || len(listing.Registered) > 0; err == nil {
+			_, err = callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.skipBackedUpValues(ctx, listing) })
 		}
-		if r.isDirectoryUnscanned.Load() {
+		if err != nil {
 			continue
 		}
-		if _, err := callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.markRecoveredKeys(ctx) }); err == nil {
+		r.updateIfCurrent(generation, func() { r.isAdvancingSequences.Store(false) })
+		_, err = callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.checkRepository(listing) })
+		// An operator who has deleted every backup by force has given the directory up.
+		if err == nil || listing.DirectoryError != "" && hadRegistration && !hasRegistration {
 			r.updateIfCurrent(generation, func() {
-				completedGeneration = generation
+				r.isRepositoryUnchecked.Store(false)
+				hadRegistration, r.hasWarned = false, false
 				_ = os.Remove(a.getRecoveryPath()) // otherwise a restart repeats the checks
 			})
+		} else if !r.hasWarned {
+			r.hasWarned = true
+			a.Logger.Warn("erasures wait for the backup directory after a recovery; mount it, or take a backup if it is lost", "error", err)
 		}
 	}
 }
@@ -103,36 +133,22 @@ func (r *recoveryChecks) updateIfCurrent(generation int64, update func()) {
 	}
 }
 
-// checkDirectory makes one attempt to advance the sequences and to scan the directory.
-func (a *Agent) checkDirectory(ctx context.Context, generation int64) {
-	r := &a.recovery
-	listing, err := callUnlessObsolete(ctx, nil, a.listBackups)
-	if r.hadRegistration = r.hadRegistration || len(listing.Registered) > 0; err != nil {
-		return
+// checkRepository raises the epoch and repairs the registry, if the cluster owns a repository in the directory of listing.
+func (a *Agent) checkRepository(listing Response) error {
+	if listing.DirectoryError != "" && a.directory.IsUnused(a.Self) {
+		return nil
+	} else if listing.DirectoryError != "" {
+		return errors.New(listing.DirectoryError)
 	}
-	isScanned, err := callUnlessObsolete(ctx, nil, func() (bool, error) { return a.scanDirectory(listing), a.skipBackedUpValues(ctx, listing) })
+	global, _, err := a.loadFreshEra()
 	if err != nil {
-		return
+		return err
 	}
-	r.updateIfCurrent(generation, func() {
-		if r.isAdvancingSequences.Store(false); isScanned || r.hadRegistration {
-			r.isDirectoryUnscanned.Store(false)
-			r.hadRegistration, r.hasWarned = false, false
-		} else if !r.hasWarned {
-			r.hasWarned = true
-			a.Logger.Warn("erasures wait for the backup directory after a recovery; mount it, or take a backup if it is lost", "error", listing.DirectoryError)
-		}
-	})
-}
-
-// scanDirectory reports whether newRegistrationCheck now covers every backup in the directory of listing.
-func (a *Agent) scanDirectory(listing Response) bool {
-	if listing.DirectoryError != "" {
-		return a.directory.IsUnused(a.Self)
+	r, _, err := a.findOwnRepository(global)
+	if r == nil {
+		return err
+	} else if err := r.RaiseEpoch(txn.Time(a.recovery.recoveredAt.Load()), executor.ReadClock()); err != nil {
+		return err
 	}
-	stored, err := a.listStoredBackups()
-	if err == nil {
-		a.stored.setUnverified(stored)
-	}
-	return err == nil
+	return a.repairRegistry()
 }

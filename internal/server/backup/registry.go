@@ -88,12 +88,6 @@ func listRegistrations(global *globallog.Snapshot) map[string]registration {
 	return found
 }
 
-// isRegistered is true unless this node's newest era shows otherwise.
-func (a *Agent) isRegistered(entry registration) bool {
-	global, _, err := a.Gateway.LoadEra(a.Runner.GetHomeEra())
-	return err != nil || listRegistrations(global)[entry.name] == entry
-}
-
 // loadFreshEra returns an era with every global write that this region has acknowledged.
 func (a *Agent) loadFreshEra() (*globallog.Snapshot, *catalog.Catalog, error) {
 	index, err := a.Gateway.FetchReadIndex(txn.NewHomeSet(a.region))
@@ -127,14 +121,17 @@ func (a *Agent) registerBackup(name, id string) (txn.Position, error) {
 	return position, err
 }
 
-// updateRegistration atomically replaces the row of name, which is empty if it is absent, by the result of update.
+func (a *Agent) updateRegistration(name string, update func(row.Row) row.Row) (txn.Position, error) {
+	return a.updateGlobalRow(buildRegistrationKey(name), update)
+}
+
+// updateGlobalRow atomically replaces the row at key, which is empty if it is absent, by the result of update.
 // It always writes to the global log, because this region's era may be outdated.
-func (a *Agent) updateRegistration(name string, update func(row.Row) row.Row) (position txn.Position, err error) {
+func (a *Agent) updateGlobalRow(key txn.Key, update func(row.Row) row.Row) (position txn.Position, err error) {
 	global, _, err := a.loadFreshEra()
 	if err != nil {
 		return position, err
 	}
-	key := buildRegistrationKey(name)
 	expected, err := global.Get(key, 0)
 	for err == nil {
 		var previous value.Value
@@ -167,7 +164,19 @@ func (a *Agent) unregisterBackup(name, id string) (txn.Position, error) {
 	})
 }
 
-// takeOverBackups makes the read-only backups this cluster's, and registers adopted, which maps names to IDs.
+// forgetBackup unregisters a backup whose files may remain. If the cluster owns it, the nodes then destroy its secrets.
+func (a *Agent) forgetBackup(name, id string) (txn.Position, error) {
+	global, _, err := a.loadFreshEra()
+	if err == nil && !listRegistrations(global)[name].isReadOnly {
+		_, err = a.updateGlobalRow(buildForgottenKey(id), func(row.Row) row.Row { return row.Row{}.AppendString(a.GetClusterID()) })
+	}
+	if err != nil {
+		return txn.Position{}, err
+	}
+	return a.unregisterBackup(name, id)
+}
+
+// takeOverBackups ends the drill. It makes the read-only backups this cluster's, and registers adopted, which maps names to IDs.
 func (a *Agent) takeOverBackups(adopted map[string]string) (position txn.Position, err error) {
 	global, _, err := a.loadFreshEra()
 	if err != nil {
@@ -187,5 +196,8 @@ func (a *Agent) takeOverBackups(adopted map[string]string) (position txn.Positio
 			return a.encodeInherited(entry)
 		})
 	}
-	return position, err
+	if err != nil {
+		return position, err
+	}
+	return a.updateGlobalRow(sql.DrillKey, func(row.Row) row.Row { return nil })
 }

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -12,12 +14,11 @@ import (
 // viewRecordTimeout bounds the wait of domicile.erasures for a backup directory that hangs.
 const viewRecordTimeout = 5 * time.Second
 
-// FindUnrecordedErasures implements eval.Context.FindUnrecordedErasures. Like an acknowledgement, it first writes to the
-// ledgers the erasures that this node does not know to be there.
+// FindUnrecordedErasures implements eval.Context.FindUnrecordedErasures. Like an acknowledgement, it first appends to the
+// ledger the erasures that this node does not know to be there.
 func (a *Agent) FindUnrecordedErasures() (map[string]bool, error) {
-	isDirectoryUnscanned := a.recovery.isDirectoryUnscanned.Load()
-	if !isDirectoryUnscanned {
-		if backups, err := a.listOwnBackups(0); len(backups) == 0 {
+	if !a.recovery.isRepositoryUnchecked.Load() {
+		if view, err := a.loadRepositoryView(0); err != nil || !view.recordsErasures() {
 			return nil, err
 		}
 	}
@@ -25,42 +26,52 @@ func (a *Agent) FindUnrecordedErasures() (map[string]bool, error) {
 	if err != nil {
 		return nil, err
 	}
-	position, recordedThrough := index[a.region].GetLastPosition(), a.purger.advanceRecordedPosition(txn.Position{})
-	erasures, skipped, err := a.readPendingErasures(sql.NewPendingErasureSpan(a.region), position)
-	erasures = slices.DeleteFunc(erasures, func(erasure storage.KeyVersion) bool { return !recordedThrough.Less(erasure.Position) })
-	if len(erasures) == 0 {
+	rows, _, err := a.Gateway.ReadPendingErasures(sql.NewPendingErasureSpan(a.region), index[a.region].GetLastPosition())
+	if rows = a.acknowledged.selectUnknown(rows); len(rows) == 0 {
 		return nil, err
 	}
-	results := make(chan error, 1)
+	erasures, done := decodePendingErasures(rows), make(chan struct{})
 	a.recordRequests.TryGo(func() error {
-		if isDirectoryUnscanned {
-			results <- errRegistrationLost
-		} else {
-			results <- a.writeLedgers(erasures, position.Era)
+		defer close(done)
+		if view, err := a.loadRepositoryView(index[a.region].Era); err == nil {
+			_ = a.confirmErasures(view, erasures) // the purge meets the same error, and logs it once
 		}
 		return nil
 	})
 	select {
-	case err := <-results:
-		if err == nil {
-			if len(skipped) == 0 {
-				a.purger.advanceRecordedPosition(position)
-			}
-			return nil, nil
-		}
+	case <-done:
 	case <-time.After(viewRecordTimeout):
 	}
 	isUnrecorded := map[string]bool{}
-	for _, erasure := range erasures {
-		isUnrecorded[string(erasure.Key)] = true
+	for _, stored := range a.acknowledged.selectUnknown(rows) {
+		isUnrecorded[string(stored.Key)] = true
 	}
 	return isUnrecorded, nil
 }
 
-// advanceRecordedPosition raises recordedThrough to position, and returns it.
-func (p *purger) advanceRecordedPosition(position txn.Position) txn.Position {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.recordedThrough = txn.MaxPosition(p.recordedThrough, position)
-	return p.recordedThrough
+// acknowledgedErasures holds the position of each pending erasure that this node has found acknowledgeable, by the key of
+// its row. Such an erasure keeps its acknowledged_at while the repository is unreachable.
+type acknowledgedErasures struct{ positions sync.Map }
+
+func (s *acknowledgedErasures) addRow(stored storage.KeyVersion) {
+	s.positions.Store(string(stored.Key), stored.Position)
+}
+
+// selectUnknown removes from rows the erasures that s has.
+func (s *acknowledgedErasures) selectUnknown(rows []storage.KeyVersion) []storage.KeyVersion {
+	return slices.DeleteFunc(rows, func(stored storage.KeyVersion) bool {
+		_, exists := s.positions.Load(string(stored.Key))
+		return exists
+	})
+}
+
+// dropPurged forgets the erasures that frontier covers, other than pending, which is sorted by key.
+func (s *acknowledgedErasures) dropPurged(pending []storage.KeyVersion, frontier txn.Seal) {
+	s.positions.Range(func(key, position any) bool {
+		_, isPending := slices.BinarySearchFunc(pending, key.(string), func(stored storage.KeyVersion, key string) int { return strings.Compare(string(stored.Key), key) })
+		if !isPending && frontier.Covers(position.(txn.Position)) {
+			s.positions.Delete(key)
+		}
+		return true
+	})
 }

@@ -2,7 +2,6 @@ package repository
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -55,6 +54,8 @@ type Commit struct {
 	holder.Request
 	// InsertedBy is a position by which Request.Last had been inserted. Position always is one.
 	InsertedBy txn.Position
+	// LaterBackupID is that of a backup which is known to follow the erasure, although it has no position yet, or "".
+	LaterBackupID string
 }
 
 // Outcome says whether an erasure may be acknowledged.
@@ -116,7 +117,7 @@ func (d *decider) findAwaitedBackup(commit Commit) string {
 		return ""
 	}
 	for _, b := range d.retained {
-		if b.Phase >= Registered || !b.Stamp.Less(Stamp{d.epoch, commit.Position}) {
+		if b.Phase >= Registered || b.ID == commit.LaterBackupID || !b.Stamp.Less(Stamp{d.epoch, commit.Position}) {
 			continue
 		}
 		hasOnlyLastHolder := b.Phase == Started && commit.Last != holder.Target{} && !b.Stamp.Less(Stamp{d.epoch, commit.InsertedBy})
@@ -188,14 +189,6 @@ func (r *Repository) RecordErasures(cluster Cluster, commits []Commit) ([]Outcom
 	return outcomes, shardErr
 }
 
-// HasErasure reports whether the ledger has the erasure with id.
-func (r *Repository) HasErasure(id string) bool {
-	return readState(r, func(s *state) bool {
-		_, exists := s.erasureIndexes[id]
-		return exists
-	})
-}
-
 // listUndecided returns the undecided holders of an erasure that no later erasure has decided, and that backups still have.
 func (s *state) listUndecided(index int) (undecided []Candidate) {
 	e := &s.erasures[index]
@@ -228,24 +221,39 @@ func (r *Repository) ListBackupNames(candidates ...Candidate) []string {
 	})
 }
 
-// ListErasuresAfter returns the committed erasures in the batches after number, and the number of the last batch.
-func (r *Repository) ListErasuresAfter(number uint64) (erasures []Erasure, lastNumber uint64) {
+// ListErasuresToRepeat returns the erasures of other clusters that a cluster may lack if it has applied the ledger through
+// the batch at cursor, and its next cursor.
+//
+// Those without a known outcome select nothing: a tentative erasure, and an earlier one that still has undecided holders.
+// Only a take-over gets them.
+func (r *Repository) ListErasuresToRepeat(cursor uint64) (erasures []Erasure, nextCursor uint64) {
 	r.stateMutex.RLock()
 	defer r.stateMutex.RUnlock()
-	start, _ := slices.BinarySearchFunc(r.state.erasures, number+1, func(e Erasure, number uint64) int { return cmp.Compare(e.Number, number) })
-	return slices.Clone(r.state.erasures[start:]), r.state.lastNumber
-}
-
-// ListUndecidedErasures returns the committed erasures that still have undecided holders, with only those in Undecided.
-func (r *Repository) ListUndecidedErasures() []Erasure {
-	return readState(r, func(s *state) (erasures []Erasure) {
-		for index, e := range s.erasures {
-			if e.Undecided = s.listUndecided(index); e.Undecided != nil {
-				erasures = append(erasures, e)
-			}
+	s := r.state
+	cursor, nextCursor = max(cursor, s.lastOwnNumbers[r.clusterID]), s.lastNumber
+	isOwner := s.checkOwner(r.clusterID) == nil
+	if isOwner {
+		nextCursor = s.takeOverNumber
+	}
+	if cursor >= nextCursor {
+		return nil, cursor
+	}
+	for index, e := range s.erasures {
+		if e.Number > nextCursor || e.Answer == holder.Repeated || e.Answer == holder.Unconfirmed {
+			continue
+		} else if e.Number > cursor {
+			erasures = append(erasures, e)
+		} else if isOwner && s.listUndecided(index) != nil {
+			e.Selected, e.Spared = nil, slices.Concat(e.Selected, e.Spared)
+			erasures = append(erasures, e)
 		}
-		return erasures
-	})
+	}
+	for _, tentative := range s.listTentativeErasures(Backup{}) {
+		if tentative.Selected = nil; isOwner && tentative.Number > cursor && tentative.Number <= nextCursor {
+			erasures = append(erasures, tentative.Erasure)
+		}
+	}
+	return erasures, nextCursor
 }
 
 // Attempt identifies one attempt of a deferred call. No client awaits its acknowledgement, so its erasures enter the
@@ -288,15 +296,17 @@ type TentativeErasure struct {
 
 // ListTentativeErasures returns the tentative erasures that may have committed after b, in the ledger's order.
 func (r *Repository) ListTentativeErasures(b Backup) []TentativeErasure {
-	return readState(r, func(s *state) (erasures []TentativeErasure) {
-		for attempt := range maps.Values(s.attempts) {
-			if cmp.Or(cmp.Compare(attempt.epoch, b.Stamp.Epoch), cmp.Compare(attempt.CommitDeadline, b.Stamp.Position.Time)) >= 0 {
-				for _, e := range attempt.erasures {
-					erasures = append(erasures, TentativeErasure{e, attempt.Attempt})
-				}
+	return readState(r, func(s *state) []TentativeErasure { return s.listTentativeErasures(b) })
+}
+
+func (s *state) listTentativeErasures(b Backup) (erasures []TentativeErasure) {
+	for _, attempt := range s.attempts {
+		if cmp.Or(cmp.Compare(attempt.epoch, b.Stamp.Epoch), cmp.Compare(attempt.CommitDeadline, b.Stamp.Position.Time)) >= 0 {
+			for _, e := range attempt.erasures {
+				erasures = append(erasures, TentativeErasure{e, attempt.Attempt})
 			}
 		}
-		slices.SortStableFunc(erasures, func(a, b TentativeErasure) int { return cmp.Compare(a.Number, b.Number) })
-		return erasures
-	})
+	}
+	slices.SortStableFunc(erasures, func(a, b TentativeErasure) int { return cmp.Compare(a.Number, b.Number) })
+	return erasures
 }

@@ -72,6 +72,24 @@ func (r *Repository) getErasedThrough(target holder.Target) Stamp {
 	return readState(r, func(s *state) Stamp { return s.erasedThrough[target] })
 }
 
+// SelectUnusedKeys returns those of keys, which are holder.Subject.Key values, that no backup has in any table.
+func (r *Repository) SelectUnusedKeys(keys []string) (unused []string, err error) {
+	keysByShard := map[ShardNumber][]string{}
+	for _, key := range keys {
+		keysByShard[GetShardNumber(key)] = append(keysByShard[GetShardNumber(key)], key)
+	}
+	for number, keys := range keysByShard {
+		s, err := r.copies.readShard(number)
+		if err != nil {
+			return nil, err
+		}
+		unused = append(unused, slices.DeleteFunc(keys, func(key string) bool {
+			return slices.ContainsFunc(s.listEntries(key), func(e entry) bool { return len(e.backupNumbers) > 0 })
+		})...)
+	}
+	return unused, nil
+}
+
 // Keyring reads the secrets of one backup. It reads each shard once, and then keeps that backup's entries in memory, so it
 // must follow the RegisterTargets that it needs. Its methods are safe for concurrent use.
 type Keyring struct {

@@ -162,14 +162,12 @@ type Ownership struct {
 	HasOwner, IsOwner bool
 	// IsTakingOver means that the owner has yet to call CompleteTakeOver.
 	IsTakingOver bool
-	// LastOwnNumber is that of the last batch during a completed ownership of this cluster, or 0.
-	LastOwnNumber uint64
 }
 
 // GetOwnership returns the cluster's relation to the repository.
 func (r *Repository) GetOwnership() Ownership {
 	return readState(r, func(s *state) Ownership {
-		return Ownership{HasOwner: s.owner != "", IsOwner: s.checkOwner(r.clusterID) == nil, IsTakingOver: s.isTakingOver, LastOwnNumber: s.lastOwnNumbers[r.clusterID]}
+		return Ownership{HasOwner: s.owner != "", IsOwner: s.checkOwner(r.clusterID) == nil, IsTakingOver: s.isTakingOver}
 	})
 }
 

@@ -20,7 +20,9 @@ type state struct {
 	raisedAt     txn.Time
 	owner        string
 	isTakingOver bool
-	// lastOwnNumbers holds Ownership.LastOwnNumber by cluster ID.
+	// takeOverNumber is that of the batch which has made owner the owner.
+	takeOverNumber uint64
+	// lastOwnNumbers holds, by cluster ID, the number of the last batch during a completed ownership of that cluster.
 	lastOwnNumbers map[string]uint64
 
 	// backups is in the order of Backup.Number, and includes the removed ones.
@@ -98,6 +100,9 @@ func (s *state) startEpoch(start epochStart) {
 			b.Phase = Abandoned
 			s.putBackup(b)
 		}
+	}
+	if isTakeOver {
+		s.takeOverNumber = s.lastNumber
 	}
 	s.epoch, s.raisedAt, s.owner, s.isTakingOver = s.epoch+1, start.RaisedAt, start.Owner, s.isTakingOver || isTakeOver
 }

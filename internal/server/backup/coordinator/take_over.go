@@ -1,0 +1,91 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/server/backup"
+)
+
+// TakeOver makes a restored cluster the owner of the backups of the cluster that it replaces, also those that followed the restore.
+func (c *Cluster) TakeOver(ctx context.Context) error {
+	return c.useRegions(ctx, func(regions clientSet, existing listing) error {
+		// No region may fence the earlier cluster unless all can.
+		for _, region := range existing {
+			if region.DirectoryError != "" && region.Lineage != "" {
+				return fmt.Errorf("region %s cannot list the backups: %s", region.Region, region.DirectoryError)
+			}
+		}
+		return c.takeOverBackups(ctx, regions)
+	})
+}
+
+// finishRestore applies the erasures that the earlier cluster has made during a restore.
+func (c *Cluster) finishRestore(ctx context.Context, regions clientSet, takesOver bool) error {
+	if !takesOver {
+		return c.repeatErasures(ctx, regions, false)
+	} else if err := c.takeOverBackups(ctx, regions); err != nil {
+		return fmt.Errorf("the restore is complete, but its take-over is not; run 'domicile backup take-over': %w", err)
+	}
+	return nil
+}
+
+func (c *Cluster) repeatErasures(ctx context.Context, regions clientSet, takesOver bool) error {
+	if _, err := c.runJobs(ctx, regions, backup.RepeatErasures, &backup.Request{JobID: rand.Text(), TakesOver: takesOver}, "applying later erasures"); err != nil {
+		return fmt.Errorf("the cluster may have values that the earlier cluster has erased, until 'domicile backup take-over' succeeds: %w", err)
+	}
+	return nil
+}
+
+func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet) error {
+	if err := c.repeatErasures(ctx, regions, true); err != nil {
+		return err
+	}
+	// The earlier cluster can no longer change the backups.
+	existing, err := listBackups(ctx, regions)
+	if err != nil {
+		return err
+	}
+	registry := existing.getRegistry()
+	for _, name := range registry.ReadOnly {
+		if slices.ContainsFunc(existing, func(region backup.Response) bool { return !slices.Contains(region.DeletedByOwner, name) }) {
+			continue
+		}
+		if _, err := existing.writeRegistry(ctx, regions, backup.Unregister, backup.Request{Name: name, ID: registry.Registered[name]}); err != nil {
+			return err
+		}
+	}
+	request := backup.Request{JobID: rand.Text(), Inherited: existing.selectBackups(func(other Backup) bool {
+		return other.ID != "" && other.Lineage == registry.Lineage && other.ID != registry.Registered[other.Name] && !other.IsDeleted
+	})}
+	if request.Token, err = existing.writeRegistry(ctx, regions, backup.TakeOver, request); err != nil {
+		return err
+	}
+	if _, err := regions.runCommand(ctx, backup.AwaitToken, request); err != nil {
+		return err
+	}
+	responses, err := c.runJobs(ctx, regions, backup.CompleteTakeOver, &request, "recording this cluster's erasures")
+	for _, response := range responses {
+		for _, description := range slices.Compact(slices.Sorted(slices.Values(response.UndecidedErasures))) {
+			if c.Progress != nil {
+				fmt.Fprintf(c.Progress, "an erasure stays pending until you call domicile.erase_reused_key for it: %s\n", description)
+			}
+		}
+	}
+	return err
+}
+
+// listLedgerNumbers returns backup.Request.LedgerNumbers for a restore of the backup name that follows l.
+func (l listing) listLedgerNumbers(name string) map[string]uint64 {
+	numbers := map[string]uint64{}
+	for _, region := range l {
+		for _, part := range region.Backups {
+			if part.Name == name {
+				numbers[region.Region] = part.LedgerNumber
+			}
+		}
+	}
+	return numbers
+}

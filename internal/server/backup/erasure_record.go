@@ -1,0 +1,172 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/server/backup/repository"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+// optionalRecordTimeout bounds the wait of an erasure for the repository of a cluster without backups.
+const optionalRecordTimeout = 2 * time.Second
+
+// recordOwnErasures is RecordErasures for this node's home. An erasure that is no longer pending has left every backup.
+func (a *Agent) recordOwnErasures(span txn.Span, position txn.Position) error {
+	rows, skipped, err := a.Gateway.ReadPendingErasures(span, position)
+	if err != nil {
+		return err
+	} else if slices.Contains(skipped, position) {
+		return fmt.Errorf("the erasure at position %v has not executed in this zone", position)
+	}
+	view, err := a.loadRepositoryView(position.Era)
+	if err != nil {
+		return err
+	}
+	return a.confirmErasures(view, decodePendingErasures(slices.DeleteFunc(rows, func(stored storage.KeyVersion) bool { return stored.Position != position })))
+}
+
+// confirmErasures records erasures, and fails unless all may then be acknowledged.
+func (a *Agent) confirmErasures(view repositoryView, erasures []pendingErasure) (failure error) {
+	if view.recordsErasures() {
+		recorded, err := writeRepository(a, view, func() ([]pendingErasure, error) {
+			recorded := slices.Clone(erasures)
+			return recorded, a.recordPendingErasures(view, recorded)
+		})
+		if failure = err; recorded != nil {
+			copy(erasures, recorded)
+		}
+	}
+	for _, e := range erasures {
+		if !a.noteProgress(view, e) {
+			failure = cmp.Or(e.question, failure, fmt.Errorf("the erasure waits for the backups %q", e.awaitedBackups))
+		}
+	}
+	return failure
+}
+
+// noteProgress reports whether e may be acknowledged, and remembers that.
+func (a *Agent) noteProgress(view repositoryView, e pendingErasure) bool {
+	isAcknowledged := e.isAcknowledgeable() || e.question == nil && (len(view.own) == 0 || !view.recordsErasures())
+	if isAcknowledged && view.Repository != nil {
+		a.acknowledged.addRow(e.KeyVersion)
+	}
+	return isAcknowledged
+}
+
+// writeRepository returns the result of write, and its error only if the cluster has backups. Without any, only a later
+// take-over reads the ledger, so a directory that is gone or stalled must not block erasures.
+func writeRepository[T any](a *Agent, view repositoryView, write func() (T, error)) (zero T, _ error) {
+	if len(view.own) > 0 {
+		return write()
+	} else if a.stalledWriteCount.Load() > 0 {
+		return zero, nil
+	}
+	results := make(chan T, 1)
+	go func() {
+		result, _ := write()
+		results <- result
+	}()
+	select {
+	case result := <-results:
+		return result, nil
+	case <-time.After(optionalRecordTimeout):
+		a.stalledWriteCount.Add(1)
+		go func() {
+			<-results
+			a.stalledWriteCount.Add(-1)
+		}()
+		return zero, nil
+	}
+}
+
+// prepareOwnErasures is PrepareErasures for this node's home.
+func (a *Agent) prepareOwnErasures(tentative gateway.TentativeErasures) error {
+	index, err := a.Gateway.FetchReadIndex(txn.NewHomeSet(a.region))
+	if err != nil {
+		return err
+	}
+	view, err := a.loadRepositoryView(index[a.region].Era)
+	if err != nil {
+		return err
+	}
+	var requests []holder.Request
+	for _, stored := range tentative.Rows {
+		requests = append(requests, listRequests(stored)...)
+	}
+	if isPreview(tentative) {
+		return view.previewErasures(requests)
+	} else if !view.recordsErasures() || len(view.own) == 0 {
+		return nil
+	}
+	if err := view.Refresh(); err != nil {
+		return err
+	}
+	if unlisted, _, err := a.listUnconvertedBackups(view); len(requests) > 0 && (err != nil || len(unlisted) > 0) {
+		return errors.Join(fmt.Errorf("the repository lacks the backups %q", unlisted), err)
+	}
+	return view.RecordAttempt(view, repository.Attempt{Transaction: tentative.Transaction, Number: tentative.AttemptNumber, CommitDeadline: tentative.CommitDeadline}, requests)
+}
+
+// isPreview reports whether a client waits for erasures, so that they need no tentative entries.
+func isPreview(erasures gateway.TentativeErasures) bool { return erasures.AttemptNumber == 0 }
+
+// previewErasures returns the question that one of requests would raise after its commit.
+func (v repositoryView) previewErasures(requests []holder.Request) error {
+	if v.Repository == nil {
+		return nil
+	}
+	erasures, err := v.PreviewErasures(v, requests)
+	for _, e := range erasures {
+		if e.Undecided != nil {
+			return v.newUndecidedError(e.Request, e.Undecided)
+		}
+	}
+	return err
+}
+
+func (v repositoryView) newUndecidedError(request holder.Request, undecided []repository.Candidate) error {
+	var descriptions []string
+	for _, c := range undecided {
+		descriptions = append(descriptions, fmt.Sprintf("%v in table %q of the backups %q", c.Holder, v.findTableName(c), v.ListBackupNames(c)))
+	}
+	last := "no holder in this cluster"
+	if request.Last != (holder.Target{}) {
+		last = fmt.Sprintf("the last holder %v in this cluster", request.Last.Holder)
+	}
+	return newQuestion(fmt.Sprintf("the key %s of table %q has %s, and backups have holders of it that may be other subjects: %s",
+		request.KeyText, request.TableName, last, strings.Join(descriptions, "; ")))
+}
+
+func newQuestion(message string) error {
+	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "%s", message).WithHint(questionHint)
+}
+
+const questionHint = "Call domicile.erase_reused_key with 'current', 'former', 'both', 'backups:NAME,...' or 'holders:ID,...'."
+
+// isQuestion reports whether err asks the caller of an erasure which holders it means. No retry ends such an error.
+func isQuestion(err error) bool {
+	converted, isSQLError := errors.AsType[*sqlerr.Error](err)
+	return isSQLError && converted.Hint == questionHint
+}
+
+// findTableName returns the name that the table of c has in its first backup.
+func (v repositoryView) findTableName(c repository.Candidate) string {
+	for _, b := range v.ListBackups() {
+		for _, t := range b.Tables {
+			if t.TableIdentity == catalog.TableIdentity(c.Table) && slices.Contains(c.BackupNumbers, b.Number) {
+				return t.Name
+			}
+		}
+	}
+	return ""
+}

@@ -1,0 +1,143 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/repository"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+// pendingErasure is the row of an erasure, and its progress in the repository.
+type pendingErasure struct {
+	storage.KeyVersion
+	// commits is empty if a program before version 4 wrote the row. The conversion of each earlier backup applies such a row.
+	commits []repository.Commit
+
+	// recordPendingErasures sets the remaining fields.
+	isRecorded bool
+	// awaitedBackups names the backups that may return the erasure's values.
+	awaitedBackups []string
+	// question is the error that lists its undecided holders, or nil.
+	question error
+}
+
+// isAcknowledgeable reports whether no restore can return the values of e.
+func (e *pendingErasure) isAcknowledgeable() bool {
+	return e.isRecorded && len(e.awaitedBackups) == 0 && e.question == nil
+}
+
+func decodePendingErasures(rows []storage.KeyVersion) []pendingErasure {
+	erasures := make([]pendingErasure, len(rows))
+	for i, stored := range rows {
+		erasures[i].KeyVersion = stored
+		for index, request := range listRequests(stored.Row) {
+			// A restore gives a row another position, and keeps its key.
+			id := string(stored.Key) + strconv.Itoa(index)
+			erasures[i].commits = append(erasures[i].commits, repository.Commit{ID: id, Position: stored.Position, Request: request, InsertedBy: stored.Position})
+		}
+	}
+	return erasures
+}
+
+func checkRecorded(erasures []pendingErasure) error {
+	for _, e := range erasures {
+		if !e.isRecorded {
+			return fmt.Errorf("an erasure waits until the key store has the holders of the backups %q", e.awaitedBackups)
+		}
+	}
+	return nil
+}
+
+// ListRelatedSubjects implements repository.Cluster.
+func (v repositoryView) ListRelatedSubjects(request holder.Request, backups []repository.Backup) []holder.Subject {
+	tables := make([][]catalog.BackupTable, len(backups))
+	for i, b := range backups {
+		tables[i] = b.Tables
+	}
+	return erasure.ListRelatedSubjects(v.catalog, tables, v.region, request)
+}
+
+// recordPendingErasures appends to the ledger those of erasures that it can take, and sets the progress of each. An error
+// may concern only some of them.
+func (a *Agent) recordPendingErasures(view repositoryView, erasures []pendingErasure) error {
+	if err := refreshUnlessAbsent(view.Repository); err != nil {
+		return err
+	}
+	unlisted, unconverted, err := a.listUnconvertedBackups(view)
+	if err != nil {
+		return err
+	}
+	var commits []repository.Commit
+	for i := range erasures {
+		e := &erasures[i]
+		if e.isRecorded, e.awaitedBackups, e.question = len(e.commits) == 0, slices.Clone(unlisted), nil; e.isRecorded {
+			e.awaitedBackups = append(e.awaitedBackups, unconverted...)
+		}
+		commits = append(commits, e.commits...)
+	}
+	if len(commits) == 0 || len(unlisted) > 0 {
+		return nil
+	}
+	outcomes, err := view.RecordErasures(view, commits)
+	if a.findInsertionPositions(commits, outcomes) {
+		outcomes, err = view.RecordErasures(view, commits)
+	}
+	for i := range erasures {
+		e := &erasures[i]
+		e.isRecorded = true
+		for _, commit := range e.commits {
+			a.addOutcome(view, e, commit.Request, outcomes[0])
+			outcomes = outcomes[1:]
+		}
+	}
+	return err
+}
+
+func (a *Agent) addOutcome(view repositoryView, e *pendingErasure, request holder.Request, outcome repository.Outcome) {
+	if e.isRecorded = e.isRecorded && outcome.IsRecorded; outcome.AwaitedBackup != "" {
+		e.awaitedBackups = append(e.awaitedBackups, outcome.AwaitedBackup)
+	}
+	if outcome.Undecided != nil {
+		e.awaitedBackups = append(e.awaitedBackups, view.ListBackupNames(outcome.Undecided...)...)
+		e.question = cmp.Or(e.question, view.newUndecidedError(request, outcome.Undecided))
+	}
+	if outcome.IsRecorded {
+		e.awaitedBackups = append(e.awaitedBackups, a.listBackupsLackingLinks(view.catalog, request)...)
+	}
+}
+
+// listUnconvertedBackups returns the names of the own backups that the ledger lacks, and of those whose conversion runs.
+// It completes the deletion of one that the ledger lacks, since no secret protects its values.
+func (a *Agent) listUnconvertedBackups(view repositoryView) (unlisted, unconverted []string, err error) {
+	for _, entry := range view.own {
+		switch b := view.FindBackup(entry.id); {
+		case entry.isDeleted && b.Phase == repository.Unknown:
+			err = cmp.Or(err, a.directory.DeleteByID(entry.name, entry.id))
+		case b.Phase == repository.Unknown:
+			unlisted = append(unlisted, entry.name)
+		case b.IsConverted() && b.Phase < repository.Complete:
+			unconverted = append(unconverted, entry.name)
+		}
+	}
+	return unlisted, unconverted, err
+}
+
+// findInsertionPositions lowers InsertedBy of the commits that await a backup, and reports whether it has changed one.
+func (a *Agent) findInsertionPositions(commits []repository.Commit, outcomes []repository.Outcome) (isChanged bool) {
+	for i := range commits {
+		if commit := &commits[i]; outcomes[i].AwaitedBackup != "" && commit.Last != (holder.Target{}) {
+			if position, isKnown := a.readInsertionPosition(commit.Last.Holder, commit.Position); isKnown {
+				commit.InsertedBy, isChanged = position, true
+			}
+		}
+	}
+	return isChanged
+}

@@ -1,0 +1,168 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/server/backup/repository"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+// A restored cluster is a drill, which only reads the repository, until it takes over. That has three steps, each of which
+// ends in all regions before the next, and may be repeated: RepeatErasures, TakeOver and CompleteTakeOver.
+
+// legacyLedgerDelay exceeds the time from the commit of an erasure to its acknowledgement by a release before format 4.
+const legacyLedgerDelay = time.Minute
+
+// buildRestoreRows returns the global rows that end the restore of the backup with catalog c and position seal.
+func (a *Agent) buildRestoreRows(request *Request, c *catalog.Catalog, seal txn.Seal) []workspace.Write {
+	restoredAt := request.Token.GetSeal()
+	writes := []workspace.Write{
+		{Key: restoreKey, Row: row.Row{}.AppendInt(int64(restoredAt.Era)).AppendInt(int64(restoredAt.Time))},
+		{Key: sql.DrillKey, Row: drillRow},
+	}
+	if len(c.ListTables()) > 0 {
+		key, stored := c.EncodeRestoreEvent(0, c.NewRestoreEvent(catalog.RestorePoint{RestoredAt: restoredAt.Time, BackupTime: seal.Time}))
+		writes = append(writes, workspace.Write{Key: key, Row: stored})
+	}
+	for _, region := range a.Topology.GetRegionNames() {
+		writes = append(writes, workspace.Write{Key: buildCursorKey(region), Row: encodeCursor(request.LedgerNumbers[region])})
+	}
+	for _, name := range slices.Sorted(maps.Keys(request.Inherited)) {
+		inherited := registration{name: name, id: request.Inherited[name], restoredAt: restoredAt, isReadOnly: true}
+		writes = append(writes, workspace.Write{Key: buildRegistrationKey(name), Row: a.encodeInherited(inherited)})
+	}
+	return writes
+}
+
+// repeatErasures applies to the cluster the erasures that have entered the ledger since its restore. With
+// Request.TakesOver, it first makes the cluster the owner, so that no further one can follow.
+func (a *Agent) repeatErasures(ctx context.Context, j *job) error {
+	global, c, err := a.loadFreshEra()
+	if err != nil {
+		return err
+	}
+	view := a.newRepositoryView(global, c)
+	if view.Repository == nil {
+		return nil
+	} else if _, err = a.directory.ListNames(); err != nil {
+		return err
+	} else if j.request.TakesOver {
+		err = view.TakeOver()
+	} else {
+		err = refreshUnlessAbsent(view.Repository)
+	}
+	ownership := view.GetOwnership()
+	if err != nil || ownership.IsOwner && !ownership.IsTakingOver {
+		return err
+	}
+	erasures, cursor := view.ListErasuresToRepeat(readCursor(global, a.directory.Region))
+	if j.request.TakesOver {
+		legacy, err := a.listLateLegacyErasures(global, c)
+		if erasures = append(erasures, legacy...); err != nil {
+			return err
+		}
+	}
+	m, batchCtx := a.newImporter(ctx, j)
+	for i := 0; i < len(erasures) && batchCtx.Err() == nil; i++ {
+		j.rowCount.Add(1)
+		m.group.Go(func() error { return m.write(batchCtx, newRepetition(a.region, erasures[i]), nil) })
+	}
+	if err := m.finishBatches(batchCtx, context.Cause(ctx)); err != nil || len(erasures) == 0 {
+		return err
+	}
+	_, err = a.updateGlobalRow(buildCursorKey(a.directory.Region), func(row.Row) row.Row { return encodeCursor(cursor) })
+	return err
+}
+
+// listLateLegacyErasures returns the erasures that a release before format 4 may have added to the restored backup since
+// its restore. They name no holder, so their repetition only asks.
+func (a *Agent) listLateLegacyErasures(global *globallog.Snapshot, c *catalog.Catalog) (erasures []repository.Erasure, err error) {
+	restoredAt := readRestoreSeal(global).Time
+	index := slices.IndexFunc(c.GetHistory(), func(event catalog.HistoryEvent) bool {
+		return event.Kind == catalog.BackupRestored && event.Time == restoredAt
+	})
+	backups, err := catalog.ListBackups(workspace.NewBuffer(global))
+	if index < 0 || err != nil {
+		return nil, err
+	}
+	for _, restored := range catalog.SelectBackups(backups, c.GetHistory()[index].BackupTimes) {
+		err := a.useBackup(&Request{Name: restored.Name, ID: restored.ID}, func(b *archive.Backup) error {
+			requests, err := a.listLegacyErasuresAfter(b, restoredAt.Add(-legacyLedgerDelay))
+			for _, request := range requests {
+				erasures = append(erasures, repository.Erasure{Request: request})
+			}
+			return err
+		})
+		if err != nil && !errors.Is(err, archive.ErrNoBackup) {
+			return nil, err
+		}
+	}
+	return erasures, nil
+}
+
+// completeTakeOver records and purges the erasures that the cluster has made as a drill, and lists the undecided ones.
+func (a *Agent) completeTakeOver(ctx context.Context, j *job) error {
+	view, err := a.loadFreshView()
+	if err != nil || view.Repository == nil {
+		return err
+	}
+	var erasures []pendingErasure
+	// The conversion of an inherited backup must register its holders first.
+	if err := retryUntilTimeout(ctx, retryTimeout, func() (err error) {
+		erasures, err = a.recordDrillErasures(view)
+		return err
+	}); err != nil {
+		return err
+	}
+	m, _ := a.newImporter(ctx, j)
+	for _, e := range erasures {
+		if !e.isAcknowledgeable() && !sql.NewPendingErasureSpan(a.region).Contains(e.Key) {
+			if err := m.write(ctx, sql.NewErasureReopening([]txn.Key{e.Key}), nil); err != nil {
+				return err
+			}
+		}
+		if decoded := sql.DecodeErasure(e.Row); e.question != nil {
+			j.undecidedErasures = append(j.undecidedErasures, fmt.Sprintf("table %q, home %q, key %s", decoded.SubjectTable, a.directory.Region, decoded.SubjectID))
+		}
+	}
+	// The drill's erasures have their purged_at already.
+	if len(erasures) > 0 {
+		if err := view.Purge(repository.Share{Count: 1}); err != nil {
+			return err
+		}
+	}
+	return view.CompleteTakeOver()
+}
+
+// recordDrillErasures reads the pending rows before the purged ones, so that it misses none that moves meanwhile.
+func (a *Agent) recordDrillErasures(view repositoryView) ([]pendingErasure, error) {
+	var rows []storage.KeyVersion
+	for _, span := range []txn.Span{sql.NewPendingErasureSpan(a.region), sql.NewPurgedErasureSpan(a.region)} {
+		index, err := a.Gateway.FetchReadIndex(txn.NewHomeSet(a.region))
+		if err != nil {
+			return nil, err
+		}
+		found, _, err := a.Gateway.ReadPendingErasures(span, index[a.region].GetLastPosition())
+		if rows = append(rows, found...); err != nil {
+			return nil, err
+		}
+	}
+	erasures := slices.DeleteFunc(decodePendingErasures(rows), func(e pendingErasure) bool { return len(e.commits) == 0 })
+	if err := a.recordPendingErasures(view, erasures); err != nil {
+		return nil, err
+	}
+	return erasures, checkRecorded(erasures)
+}
