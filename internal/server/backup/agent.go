@@ -242,7 +242,7 @@ func (a *Agent) listBackups() (Response, error) {
 			response.Deleted = append(response.Deleted, name)
 		}
 	}
-	response.Lineage, response.WriterID = readID(global, lineageKey), a.GetClusterID()
+	response.Lineage, response.WriterID, response.RestoredTime = readID(global, lineageKey), a.GetClusterID(), findRestoredTime(global, c)
 	if response.Backups, err = callWithTimeout(listTimeout, a.readSummaries); err != nil {
 		response.DirectoryError = err.Error()
 		return response, nil

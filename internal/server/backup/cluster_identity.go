@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
 var (
@@ -56,6 +57,16 @@ func readRestoreSeal(global *globallog.Snapshot) txn.Seal {
 		}
 	}
 	return seal
+}
+
+// findRestoredTime returns Response.RestoredTime.
+func findRestoredTime(global *globallog.Snapshot, c *catalog.Catalog) txn.Time {
+	for _, event := range c.GetHistory() {
+		if event.Kind == catalog.BackupRestored && event.Time == readRestoreSeal(global).Time {
+			return event.BackupTimes[0]
+		}
+	}
+	return 0
 }
 
 // readID returns the first field of the row at key, or "".

@@ -91,14 +91,11 @@ func (a *Agent) repeatErasures(ctx context.Context, j *job) error {
 // its restore. They name no holder, so their repetition only asks.
 func (a *Agent) listLateLegacyErasures(global *globallog.Snapshot, c *catalog.Catalog) (erasures []repository.Erasure, err error) {
 	restoredAt := readRestoreSeal(global).Time
-	index := slices.IndexFunc(c.GetHistory(), func(event catalog.HistoryEvent) bool {
-		return event.Kind == catalog.BackupRestored && event.Time == restoredAt
-	})
 	backups, err := catalog.ListBackups(workspace.NewBuffer(global))
-	if index < 0 || err != nil {
+	if err != nil {
 		return nil, err
 	}
-	for _, restored := range catalog.SelectBackups(backups, c.GetHistory()[index].BackupTimes) {
+	for _, restored := range catalog.SelectBackups(backups, []txn.Time{findRestoredTime(global, c)}) {
 		err := a.useBackup(&Request{Name: restored.Name, ID: restored.ID}, func(b *archive.Backup) error {
 			requests, err := a.listLegacyErasuresAfter(b, restoredAt.Add(-legacyLedgerDelay))
 			for _, request := range requests {

@@ -60,6 +60,16 @@ func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet) error 
 	request := backup.Request{JobID: rand.Text(), Inherited: existing.selectBackups(func(other Backup) bool {
 		return other.ID != "" && other.Lineage == registry.Lineage && other.ID != registry.Registered[other.Name] && !other.IsDeleted
 	})}
+	// A backup that was running during the restore may have drawn further values.
+	request.Newer = existing.selectBackups(func(other Backup) bool {
+		return other.ID != "" && other.Error == "" && (other.ID == request.Inherited[other.Name] || slices.Contains(registry.ReadOnly, other.Name) && registry.RestoredTime < other.Seal.Time)
+	})
+	if err := c.findSequenceBounds(ctx, regions, &request); err != nil {
+		return err
+	}
+	if _, err := regions.runCommand(ctx, backup.AdvanceSequences, request); err != nil {
+		return err
+	}
 	if request.Token, err = existing.writeRegistry(ctx, regions, backup.TakeOver, request); err != nil {
 		return err
 	}
