@@ -14,6 +14,7 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
@@ -101,7 +102,7 @@ func (a *Agent) prepareOwnErasures(tentative gateway.TentativeErasures) error {
 	}
 	var requests []holder.Request
 	for _, stored := range tentative.Rows {
-		requests = append(requests, listRequests(stored)...)
+		requests = append(requests, erasure.DecodeRow(stored).Requests...)
 	}
 	if isPreview(tentative) {
 		return view.previewErasures(requests)

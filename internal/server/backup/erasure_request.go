@@ -15,7 +15,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
-	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 )
 
 const (
@@ -124,7 +124,7 @@ func (a *Agent) Receive(m message.Message) error {
 		serve, repliesAfterError = func() error { return a.prepareOwnErasures(erasures) }, isPreview(erasures)
 	default:
 		span, position := txn.DecodeSpan(&r), txn.DecodePosition(&r)
-		if pending := sql.NewPendingErasureSpan(a.region); !pending.Contains(span.Start) || bytes.Compare(span.End, pending.End) > 0 {
+		if pending := erasure.NewPendingSpan(a.region); !pending.Contains(span.Start) || bytes.Compare(span.End, pending.End) > 0 {
 			return errors.New("the span is outside the pending erasures of this node's home")
 		}
 		serve = func() error { return a.recordOwnErasures(span, position) }

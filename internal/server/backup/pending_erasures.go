@@ -9,17 +9,18 @@ import (
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
-	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
+	"github.com/domicile-db/domicile/internal/sql/erasure/legacy"
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
 // pendingErasure is the row of an erasure, and its progress in the repository.
 type pendingErasure struct {
 	storage.KeyVersion
-	// commits is empty if a program before version 4 wrote the row. The conversion of each earlier backup applies such a row.
-	commits []repository.Commit
+	// isLegacy means that a program before version 4 wrote the row. The conversion of each earlier backup applies such a row.
+	isLegacy bool
+	commits  []repository.Commit
 
 	// recordPendingErasures sets the remaining fields.
 	isRecorded bool
@@ -37,8 +38,11 @@ func (e *pendingErasure) isAcknowledgeable() bool {
 func decodePendingErasures(rows []storage.KeyVersion) []pendingErasure {
 	erasures := make([]pendingErasure, len(rows))
 	for i, stored := range rows {
-		erasures[i].KeyVersion = stored
-		for index, request := range listRequests(stored.Row) {
+		requests := erasure.DecodeRow(stored.Row).Requests
+		if erasures[i].KeyVersion, erasures[i].isLegacy = stored, requests == nil; requests == nil && legacy.DecodeErasure(stored.Row).IsUndecided() {
+			requests = append(requests, legacy.DecodeErasure(stored.Row).BuildOpenRequest())
+		}
+		for index, request := range requests {
 			// A restore gives a row another position, and keeps its key.
 			id := string(stored.Key) + strconv.Itoa(index)
 			erasures[i].commits = append(erasures[i].commits, repository.Commit{ID: id, Position: stored.Position, Request: request, InsertedBy: stored.Position})
@@ -62,7 +66,7 @@ func (v repositoryView) ListRelatedSubjects(request holder.Request, backups []re
 	for i, b := range backups {
 		tables[i] = b.Tables
 	}
-	return erasure.ListRelatedSubjects(v.catalog, tables, v.region, request)
+	return erasure.ListRelatedSubjects(v.catalog, request, tables)
 }
 
 // recordPendingErasures appends to the ledger those of erasures that it can take, and sets the progress of each. An error
@@ -78,7 +82,7 @@ func (a *Agent) recordPendingErasures(view repositoryView, erasures []pendingEra
 	var commits []repository.Commit
 	for i := range erasures {
 		e := &erasures[i]
-		if e.isRecorded, e.awaitedBackups, e.question = len(e.commits) == 0, slices.Clone(unlisted), nil; e.isRecorded {
+		if e.isRecorded, e.awaitedBackups, e.question = len(e.commits) == 0, slices.Clone(unlisted), nil; e.isLegacy {
 			e.awaitedBackups = append(e.awaitedBackups, unconverted...)
 		}
 		commits = append(commits, e.commits...)
@@ -140,4 +144,18 @@ func (a *Agent) findInsertionPositions(commits []repository.Commit, outcomes []r
 		}
 	}
 	return isChanged
+}
+
+// readInsertionPosition returns a position by which id, the last holder of its key at erasedAt, had been inserted.
+func (a *Agent) readInsertionPosition(id holder.ID, erasedAt txn.Position) (_ txn.Position, isKnown bool) {
+	if id.Insertion == (holder.Insertion{}) {
+		// A later generation may have replaced the holders that the backup has.
+		return txn.Position{}, id.Generation == 0
+	}
+	source := catalog.HolderSource{Table: catalog.TableIdentity(id.Table), Generation: txn.Time(id.Generation)}
+	rows, _, err := a.Gateway.ReadPendingErasures(txn.NewPrefixSpan(source.BuildKey(a.region, []byte(id.Key))), erasedAt)
+	if err != nil || len(rows) == 0 {
+		return txn.Position{}, false
+	}
+	return rows[0].Position, source.DecodeHolder([]byte(id.Key), rows[0].Row) == id
 }

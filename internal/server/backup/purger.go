@@ -15,7 +15,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
-	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 )
 
 const (
@@ -158,7 +158,7 @@ func (p *purger) visitRepository(ctx context.Context, view repositoryView, front
 		return passResult{}, nil
 	}
 	// Without these rows, the erasures that the ledger has already are purged all the same.
-	rows, skipped, readErr := a.Gateway.ReadPendingErasures(sql.NewPendingErasureSpan(a.region), frontier.GetLastPosition())
+	rows, skipped, readErr := a.Gateway.ReadPendingErasures(erasure.NewPendingSpan(a.region), frontier.GetLastPosition())
 	var settledThrough txn.Time
 	if readErr == nil && len(skipped) == 0 {
 		a.acknowledged.dropPurged(rows, frontier)
@@ -203,7 +203,7 @@ func (p *purger) purgeRepository(view repositoryView, erasures []pendingErasure,
 		if a.noteProgress(view, e) {
 			continue
 		}
-		startedAt := sql.DecodeErasure(e.Row).AcknowledgedAt
+		startedAt := erasure.DecodeRow(e.Row).AcknowledgedAt
 		result.excluded, result.awaitedNames[startedAt] = append(result.excluded, e.Position), appendBackupNames(result.awaitedNames[startedAt], e.awaitedBackups)
 		if e.question != nil && len(e.awaitedBackups) == 0 {
 			result.awaitedNames[startedAt] = append(result.awaitedNames[startedAt], takeOverName)

@@ -13,6 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -199,5 +200,5 @@ func (a *Agent) takeOverBackups(adopted map[string]string) (position txn.Positio
 	if err != nil {
 		return position, err
 	}
-	return a.updateGlobalRow(sql.DrillKey, func(row.Row) row.Row { return nil })
+	return a.updateGlobalRow(erasure.DrillKey, func(row.Row) row.Row { return nil })
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 )
 
 // The ledger decides which backups exist, and the registry follows it. They differ once 'domicile recover' has lost the
@@ -54,7 +55,7 @@ func (a *Agent) repairRegistry() error {
 	if r == nil {
 		if err == nil && !hasDrillRow(global) && a.newRepositoryView(global, c).isDrill {
 			// A restore before protocol version 4 has not written the row.
-			_, _, err = a.insertGlobalRow(sql.DrillKey, drillRow)
+			_, _, err = a.insertGlobalRow(erasure.DrillKey, drillRow)
 		}
 		return err
 	}

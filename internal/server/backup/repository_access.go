@@ -13,8 +13,8 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
-	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 )
 
 // heartbeatInterval is how often a node that writes a backup shows the purge that it runs.
@@ -37,7 +37,6 @@ func (a *Agent) openRepository(lineage string) *repository.Repository {
 type repositoryView struct {
 	// Repository is nil if the cluster has had neither a backup nor a restore.
 	*repository.Repository
-	region  txn.Home
 	catalog *catalog.Catalog
 	// own holds the backups that the cluster may change, and readOnly the others. Both are sorted by name.
 	own, readOnly []registration
@@ -45,7 +44,7 @@ type repositoryView struct {
 }
 
 func (a *Agent) newRepositoryView(global *globallog.Snapshot, c *catalog.Catalog) repositoryView {
-	view := repositoryView{region: a.region, catalog: c, isDrill: hasDrillRow(global)}
+	view := repositoryView{catalog: c, isDrill: hasDrillRow(global)}
 	if lineage := a.findLineage(global); lineage != "" {
 		view.Repository = a.openRepository(lineage)
 	}
@@ -167,7 +166,7 @@ func (a *Agent) beginBackup(ctx context.Context, b *archive.Backup, seal txn.Sea
 
 // recordErasuresThrough fails unless the ledger then has every erasure that seal, the position of the backup id, covers.
 func (a *Agent) recordErasuresThrough(seal txn.Seal, id string) error {
-	rows, skipped, err := a.Gateway.ReadPendingErasures(sql.NewPendingErasureSpan(a.region), seal.GetLastPosition())
+	rows, skipped, err := a.Gateway.ReadPendingErasures(erasure.NewPendingSpan(a.region), seal.GetLastPosition())
 	if err != nil {
 		return err
 	} else if slices.ContainsFunc(skipped, seal.Covers) {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -17,6 +16,7 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
@@ -31,7 +31,7 @@ func (a *Agent) buildRestoreRows(request *Request, c *catalog.Catalog, seal txn.
 	restoredAt := request.Token.GetSeal()
 	writes := []workspace.Write{
 		{Key: restoreKey, Row: row.Row{}.AppendInt(int64(restoredAt.Era)).AppendInt(int64(restoredAt.Time))},
-		{Key: sql.DrillKey, Row: drillRow},
+		{Key: erasure.DrillKey, Row: drillRow},
 	}
 	if len(c.ListTables()) > 0 {
 		key, stored := c.EncodeRestoreEvent(0, c.NewRestoreEvent(catalog.RestorePoint{RestoredAt: restoredAt.Time, BackupTime: seal.Time}))
@@ -78,7 +78,9 @@ func (a *Agent) repeatErasures(ctx context.Context, j *job) error {
 	m, batchCtx := a.newImporter(ctx, j)
 	for i := 0; i < len(erasures) && batchCtx.Err() == nil; i++ {
 		j.rowCount.Add(1)
-		m.group.Go(func() error { return m.write(batchCtx, newRepetition(a.region, erasures[i]), nil) })
+		// The purge tracks erasures by position, so each gets its own transaction.
+		call := sql.NewErasureRepetition(a.region, []erasure.Repetition{{Request: erasures[i].Request, Selected: erasures[i].Selected, Spared: erasures[i].Spared}})
+		m.group.Go(func() error { return m.write(batchCtx, call, nil) })
 	}
 	if err := m.finishBatches(batchCtx, context.Cause(ctx)); err != nil || len(erasures) == 0 {
 		return err
@@ -126,12 +128,12 @@ func (a *Agent) completeTakeOver(ctx context.Context, j *job) error {
 	}
 	m, _ := a.newImporter(ctx, j)
 	for _, e := range erasures {
-		if !e.isAcknowledgeable() && !sql.NewPendingErasureSpan(a.region).Contains(e.Key) {
+		if !e.isAcknowledgeable() && !erasure.NewPendingSpan(a.region).Contains(e.Key) {
 			if err := m.write(ctx, sql.NewErasureReopening([]txn.Key{e.Key}), nil); err != nil {
 				return err
 			}
 		}
-		if decoded := sql.DecodeErasure(e.Row); e.question != nil {
+		if decoded := erasure.DecodeRow(e.Row); e.question != nil {
 			j.undecidedErasures = append(j.undecidedErasures, fmt.Sprintf("table %q, home %q, key %s", decoded.SubjectTable, a.directory.Region, decoded.SubjectID))
 		}
 	}
@@ -147,7 +149,7 @@ func (a *Agent) completeTakeOver(ctx context.Context, j *job) error {
 // recordDrillErasures reads the pending rows before the purged ones, so that it misses none that moves meanwhile.
 func (a *Agent) recordDrillErasures(view repositoryView) ([]pendingErasure, error) {
 	var rows []storage.KeyVersion
-	for _, span := range []txn.Span{sql.NewPendingErasureSpan(a.region), sql.NewPurgedErasureSpan(a.region)} {
+	for _, span := range []txn.Span{erasure.NewPendingSpan(a.region), erasure.NewPurgedSpan(a.region)} {
 		index, err := a.Gateway.FetchReadIndex(txn.NewHomeSet(a.region))
 		if err != nil {
 			return nil, err

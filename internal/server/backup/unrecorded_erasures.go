@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
@@ -26,7 +26,7 @@ func (a *Agent) FindUnrecordedErasures() (map[string]bool, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows, _, err := a.Gateway.ReadPendingErasures(sql.NewPendingErasureSpan(a.region), index[a.region].GetLastPosition())
+	rows, _, err := a.Gateway.ReadPendingErasures(erasure.NewPendingSpan(a.region), index[a.region].GetLastPosition())
 	if rows = a.acknowledged.selectUnknown(rows); len(rows) == 0 {
 		return nil, err
 	}

@@ -11,7 +11,8 @@ func (n *node) newBackupAgent() *backup.Agent {
 	agent := backup.NewAgent(backup.Config{
 		Self: n.self, Topology: n.topology, Path: n.cluster.BackupDirectories[n.own.Region], ListLocalAgents: n.host.listBackupAgents,
 		Deadline: n.getPurgeDeadline(), Store: n.store, Runner: n.executor, Gateway: n.gateway, Send: n.router.Send, Logger: n.logger,
-		DataDirectory: n.directory, GetClusterID: func() string { return n.host.directory.GetRoutes().ClusterID.String() },
+		MirrorPath: n.cluster.BackupMirrorDirectories[n.own.Region], DataDirectory: n.directory,
+		GetClusterID: func() string { return n.host.directory.GetRoutes().ClusterID.String() },
 	})
 	n.gateway.RunBackupCommand, n.gateway.PrepareErasures, n.gateway.RecordErasures = agent.RunCommand, agent.PrepareErasures, agent.RecordErasures
 	n.gateway.IsAdvancingSequences = agent.IsAdvancingSequences

@@ -103,8 +103,10 @@ func (d *decider) decideErasure(request holder.Request, stamp Stamp, isSupersede
 
 // selectUnerasedBackups returns those of numbers that are retained, precede stamp, and follow every erasure of target.
 func (s *state) selectUnerasedBackups(target holder.Target, numbers []uint64, stamp Stamp) (selected []uint64) {
+	// The secret of the subject table protects the rows of its children too.
+	erasedThrough := maxStamp(s.erasedThrough[target], s.erasedThrough[holder.Target{Holder: target.Holder, Table: target.Holder.Table}])
 	for _, number := range numbers {
-		if b := s.getBackup(number); b.Phase != Unknown && !b.IsRemoved() && b.Stamp.Less(stamp) && !b.Stamp.Less(s.erasedThrough[target]) {
+		if b := s.getBackup(number); b.Phase != Unknown && !b.IsRemoved() && b.Stamp.Less(stamp) && !b.Stamp.Less(erasedThrough) {
 			selected = append(selected, number)
 		}
 	}
@@ -197,9 +199,11 @@ func (s *state) listUndecided(index int) (undecided []Candidate) {
 			other := &s.erasures[otherIndex]
 			if other.Stamp.Less(e.Stamp) || other.Answer == holder.Repeated || other.Answer == holder.Unconfirmed {
 				return false
+			} else if e.Answer == holder.Unconfirmed && other.Subject == e.Subject {
+				// The live holder in question may have been deleted, so that no later erasure can name it.
+				return e.Stamp.Less(other.Stamp)
 			}
-			// The live holder in question may have been deleted, so that no later erasure can name it.
-			return slices.Contains(other.Selected, c.Target) || slices.Contains(other.Spared, c.Target) || e.Answer == holder.Unconfirmed && other.Subject == e.Subject
+			return slices.Contains(other.Selected, c.Target) || slices.Contains(other.Spared, c.Target)
 		})
 		if c.BackupNumbers = s.selectUnerasedBackups(c.Target, c.BackupNumbers, e.Stamp); !isAnswered && (c.BackupNumbers != nil || e.Answer == holder.Unconfirmed) {
 			undecided = append(undecided, c)
