@@ -14,6 +14,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
 const (
@@ -23,12 +24,13 @@ const (
 	// abandonedFileName is an empty file that keeps an incomplete backup from being completed.
 	abandonedFileName = "abandoned"
 	segmentPrefix     = "rows-"
+	subjectPrefix     = "subjects-"
 	// temporaryPrefix and the ID of a node is the segment that it is writing.
 	temporaryPrefix = ".writing-"
 )
 
 // filePattern matches the files that a backup's directory can have. NFS renames a deleted file that is open to .nfs*.
-var filePattern = regexp.MustCompile(`^((header|manifest)(\.new)?|catalog|abandoned|erasures-\w+|synced-erasures-\w+\.\d+|rows-\d+-\d+|\.writing-.+|\.nfs.+)$`)
+var filePattern = regexp.MustCompile(`^((header|manifest)(\.new)?|catalog|abandoned|erasures-\w+|synced-erasures-\w+\.\d+|(rows|subjects)-\d+-\d+|manifest\.\d+|rewrite-\d+-\w+-\w+|rewrite-lease|\.writing-.+|\.nfs.+)$`)
 
 // ErrIncomplete marks a backup without a manifest.
 var ErrIncomplete = errors.New("the backup is incomplete: it is still running, or was interrupted")
@@ -47,14 +49,25 @@ type Header struct {
 	Region string
 	// HasCatalogFile is unset in format version 1.
 	HasCatalogFile bool
+	// IsEncrypted is unset if the backup was taken before format version 4, even once a Rewrite has converted it.
+	IsEncrypted bool
 }
 
 // Manifest lists a region's segments. It has no node names: a restore does not depend on who wrote them.
 type Manifest struct {
 	BackupID, Region string
 	// Seal is the position of the backup, the same in every region.
-	Seal     txn.Seal
+	Seal txn.Seal
+	// Epoch is that of the repository at Seal. It is 0 for a backup that was taken before format version 4.
+	Epoch    uint64
 	Segments []Segment
+	// Generation counts the rewrites of the backup.
+	Generation int
+	// TableGenerations holds the Generation at which a table was last re-encrypted, and AddedLinks the links that it got then.
+	TableGenerations map[txn.RelationID]int `json:",omitempty"`
+	AddedLinks       []catalog.DroppedLink  `json:",omitempty"`
+	// IsPlaintext means that the manifest and its segments precede format version 4.
+	IsPlaintext bool `json:"-"`
 }
 
 // Segment describes one file of rows of one home.
@@ -94,9 +107,21 @@ func (b *Backup) readDescription(name string, description any) error {
 	return b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) error { return r.readDescription(description) })
 }
 
-// ReadManifest returns ErrIncomplete if b has none.
+// ReadManifest returns the manifest of the highest generation, or ErrIncomplete if b has none.
 func (b *Backup) ReadManifest() (manifest Manifest, err error) {
-	if err = b.readDescription(manifestFileName, &manifest); errors.Is(err, fs.ErrNotExist) {
+	name, err := b.findManifestName()
+	if err != nil {
+		return Manifest{}, err
+	}
+	err = b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) error {
+		err := r.readDescription(&manifest)
+		// No checksum covers the format version.
+		if manifest.IsPlaintext = r.isPlaintext; err == nil && r.isPlaintext != (!b.IsEncrypted && name == manifestFileName) {
+			return ErrCorrupt
+		}
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
 		return Manifest{}, ErrIncomplete
 	} else if err == nil && (manifest.BackupID != b.ID || manifest.Region != b.Region) {
 		return Manifest{}, fmt.Errorf("the manifest in %s belongs to another backup or region", b.root.Name())
@@ -105,7 +130,7 @@ func (b *Backup) ReadManifest() (manifest Manifest, err error) {
 }
 
 // Complete writes the manifest. It fails unless b has every segment, also those that other nodes wrote.
-func (b *Backup) Complete(seal txn.Seal, segments []Segment) error {
+func (b *Backup) Complete(epoch uint64, seal txn.Seal, segments []Segment) error {
 	if _, err := b.ReadManifest(); !errors.Is(err, ErrIncomplete) {
 		return errors.Join(fmt.Errorf("%s already has a manifest", b.root.Name()), err)
 	}
@@ -114,8 +139,11 @@ func (b *Backup) Complete(seal txn.Seal, segments []Segment) error {
 			return fmt.Errorf("%s lacks %q: all nodes of a region must share its backup directory", b.root.Name(), segment.Name)
 		}
 	}
-	manifest := Manifest{BackupID: b.ID, Region: b.Region, Seal: seal, Segments: segments}
+	manifest := Manifest{BackupID: b.ID, Region: b.Region, Seal: seal, Epoch: epoch, Segments: segments}
 	if err := b.checkNotAbandoned(); err != nil {
+		return err
+	}
+	if err := b.deleteMatchingFiles(func(name string) bool { return strings.HasPrefix(name, subjectPrefix) }); err != nil {
 		return err
 	}
 	if err := filesync.ReplaceFileInRoot(b.root, manifestFileName+".new", manifestFileName, newFileBuilder(manifest).data, 0o600); err != nil {

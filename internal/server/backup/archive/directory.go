@@ -114,7 +114,7 @@ func (d Directory) Create(header Header) error {
 	} else if err != nil {
 		return err
 	}
-	header.Region, header.HasCatalogFile = d.Region, true
+	header.Region, header.HasCatalogFile, header.IsEncrypted = d.Region, true, true
 	created, err := root.OpenRoot(header.Name)
 	if err == nil {
 		err = errors.Join(filesync.ReplaceFileInRoot(created, headerFileName+".new", headerFileName, newFileBuilder(header).data, 0o600), created.Close())

@@ -15,6 +15,7 @@ type RowFinder struct{ segments map[string]*segmentBlocks }
 // segmentBlocks locates the blocks of one segment, in key order, and caches the last that was read.
 type segmentBlocks struct {
 	ranges       []blockRange
+	isPlaintext  bool
 	cachedOffset int64
 	cachedRows   []Row
 }
@@ -55,6 +56,7 @@ func (f *RowFinder) loadSegment(b *Backup, name string) (*segmentBlocks, error) 
 	err := b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) error {
 		return b.visitBlocks(r, name, func(offset int64, next *block) error {
 			s.ranges = append(s.ranges, blockRange{bytes.Clone(next.rows[0].Key), bytes.Clone(next.rows[len(next.rows)-1].Key), offset})
+			s.isPlaintext = r.isPlaintext
 			return nil
 		})
 	})
@@ -69,7 +71,7 @@ func (s *segmentBlocks) loadBlock(b *Backup, name string, offset int64) error {
 		return nil
 	}
 	return b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) error {
-		r.offset = offset
+		r.offset, r.isPlaintext = offset, s.isPlaintext
 		next, err := r.readBlock()
 		if err == nil {
 			s.cachedOffset, s.cachedRows = offset, next.rows

@@ -1,17 +1,19 @@
 // Package archive is the files of backups. Each region has one directory, with a subdirectory for each backup:
 //
-//	.region              the region's name, so that no other region uses the directory
-//	NAME/header          a Header, written first
-//	NAME/catalog         a segment with the rows of the catalog
-//	NAME/rows-PART-NUMBER  segments: rows in key order, with their personal values
-//	NAME/manifest        a Manifest, written last
-//	NAME/abandoned       marks a backup that will get no manifest
-//	NAME/erasures-RANDOM the ledger of later erasures
-//	NAME/synced-FILE.LENGTH  the synced length of a ledger file
+//	.region                    the region's name, so that no other region uses the directory
+//	NAME/header                a Header, written first
+//	NAME/catalog               a segment with the rows of the catalog
+//	NAME/subjects-PART-NUMBER  segments with the shared rows that the nodes exchange while they write
+//	NAME/rows-PART-NUMBER      segments: rows in key order, with their encrypted personal values
+//	NAME/manifest              a Manifest, written last
+//	NAME/abandoned             marks a backup that will get no manifest
+//	NAME/rewrite-GENERATION-*  the segments of a Rewrite
+//	NAME/manifest.GENERATION   the Manifest of a Rewrite; the highest generation is valid
 //
-// A header, segment or manifest starts with fileMagic and formatVersion, followed by frames: a length, a
-// CRC-32C of the length and the payload, and the payload. Nothing is compressed or encrypted, so a search of
-// the bytes finds every value. Other files than the ledger's never change, except that a purge overwrites values in place.
+// A header, segment or manifest starts with fileMagic and its format version, followed by frames: a length, a
+// CRC-32C of the length and the payload, and the payload. No file changes once it has its name.
+//
+// Before format version 4, personal values are plaintext (plaintext.go), and each backup has its own ledger (ledger.go).
 package archive
 
 import (
@@ -27,8 +29,10 @@ const (
 	fileMagic = "domicile backup\n"
 	// formatVersion also covers the encodings of keys, rows and personal values. Version 1 has no catalog file,
 	// and its release ignores the ledger. Version 2 has no Header.WriterID.
-	formatVersion     = 3
-	frameHeaderLength = 8
+	formatVersion = 4
+	// firstEncryptedVersion is the first format version with EncryptedValues.
+	firstEncryptedVersion = 4
+	frameHeaderLength     = 8
 )
 
 // ErrCorrupt marks a file that is truncated or fails a checksum.
@@ -39,7 +43,7 @@ var crcTable = crc32.MakeTable(crc32.Castagnoli)
 // fileBuilder holds a whole file in memory.
 type fileBuilder struct {
 	data []byte
-	// checksum is a CRC of all frames, and so of everything that a purge leaves unchanged.
+	// checksum is a CRC of all frames.
 	checksum uint32
 }
 
@@ -69,6 +73,8 @@ type fileReader struct {
 	file         io.ReaderAt
 	offset, size int64
 	checksum     uint32
+	// isPlaintext is set by readDescription for a version below firstEncryptedVersion.
+	isPlaintext bool
 }
 
 func (r *fileReader) readBytes(length int64) ([]byte, error) {
@@ -105,7 +111,8 @@ func (r *fileReader) readDescription(description any) error {
 	if string(start[:len(fileMagic)]) != fileMagic {
 		return errors.New("the file is not part of a Domicile backup")
 	}
-	if version := binary.BigEndian.Uint32(start[len(fileMagic):]); version < 1 || version > formatVersion {
+	version := binary.BigEndian.Uint32(start[len(fileMagic):])
+	if r.isPlaintext = version < firstEncryptedVersion; version < 1 || version > formatVersion {
 		return fmt.Errorf("the file has format version %d, and this release reads versions 1 to %d", version, formatVersion)
 	}
 	payload, err := r.readFrame()

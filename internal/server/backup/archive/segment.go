@@ -1,10 +1,10 @@
 package archive
 
 import (
-	"encoding/binary"
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"os"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -14,16 +14,13 @@ import (
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
-// After its description a segment has blocks, and then an empty frame. A block is a frame with rows, each with
-// the references and lengths of its personal values, and then one slot for each value: a state byte, the
-// CRC-32C of the value, and the value. The slots are outside the frame, so that a purge can zero one. It sets the
-// state first, so a zeroed slot is never mistaken for a corrupt one, nor the reverse.
+// After its description a segment has blocks, and then an empty frame. A block is a frame with rows: the key, the
+// shared row and the ciphertext. A nonempty ciphertext is followed by its binding, which is empty if it equals the
+// previous one of the block.
 const (
-	slotLive         = 0xA5
-	slotPurged       = 0x5A
-	slotHeaderLength = 5
-	// targetBlockBytes is what a purge reads for each dead value, and has one index entry for.
-	targetBlockBytes = 32 << 10
+	// targetBlockBytes and targetSubjectBlockBytes are what a RowFinder reads for one row.
+	targetBlockBytes        = 32 << 10
+	targetSubjectBlockBytes = 2 << 10
 )
 
 // segmentDescription is the first frame of a segment.
@@ -32,19 +29,32 @@ type segmentDescription struct {
 	Seal                   txn.Seal
 }
 
-// Row is a row of a backup. Values lacks those that have been purged.
+// EncryptedValues is the personal values of one row. Package rowcipher defines both fields.
+type EncryptedValues struct {
+	// Binding names the secrets from which the key of Ciphertext is derived.
+	Binding, Ciphertext []byte
+}
+
+// Row is a row of a backup.
 type Row struct {
-	Key    txn.Key
-	Row    row.Row
-	Values personal.Values
+	Key txn.Key
+	Row row.Row
+	// Values is never written. A segment before format version 4 yields those that were not purged.
+	Values    personal.Values
+	Encrypted EncryptedValues
 }
 
 // SegmentBuilder collects the rows of one segment in memory.
 type SegmentBuilder struct {
-	backup      *Backup
-	segment     Segment
-	file        *fileBuilder
-	rows, slots codec.Writer
+	backup     *Backup
+	segment    Segment
+	file       *fileBuilder
+	blockBytes int
+	// temporaryName overrides the name that Write derives from its argument.
+	temporaryName string
+	// rows and lastBinding belong to the current block.
+	rows        codec.Writer
+	lastBinding []byte
 }
 
 // NewSegment starts segment number of a part, which is what one node writes.
@@ -52,23 +62,32 @@ func (b *Backup) NewSegment(part, number int, seal txn.Seal) *SegmentBuilder {
 	return b.newSegmentBuilder(fmt.Sprintf("%s%04d-%06d", segmentPrefix, part, number), seal)
 }
 
-func (b *Backup) newSegmentBuilder(name string, seal txn.Seal) *SegmentBuilder {
-	return &SegmentBuilder{backup: b, segment: Segment{Name: name}, file: newFileBuilder(segmentDescription{b.ID, b.Region, name, seal})}
+// NewSubjectSegment is NewSegment for the rows that other nodes need in order to write theirs. Complete deletes it.
+func (b *Backup) NewSubjectSegment(part, number int, seal txn.Seal) *SegmentBuilder {
+	builder := b.newSegmentBuilder(fmt.Sprintf("%s%04d-%06d", subjectPrefix, part, number), seal)
+	builder.blockBytes = targetSubjectBlockBytes
+	return builder
 }
 
-// Add appends a row. Keys must ascend and have one home.
+func (b *Backup) newSegmentBuilder(name string, seal txn.Seal) *SegmentBuilder {
+	return &SegmentBuilder{backup: b, segment: Segment{Name: name}, blockBytes: targetBlockBytes, file: newFileBuilder(segmentDescription{b.ID, b.Region, name, seal})}
+}
+
+// Add appends a row, without its plaintext Values. Keys must ascend and have one home.
 func (s *SegmentBuilder) Add(added Row) {
 	s.segment.Home = added.Key.GetHome()
 	s.segment.RowCount++
 	s.rows.PutBytes(added.Key)
 	s.rows.PutBytes(added.Row)
-	for reference, value := range added.Values.All() {
-		s.rows.PutBool(true)
-		reference.Encode(&s.rows)
-		s.rows.PutCount(len(value))
-		s.slots = append(binary.BigEndian.AppendUint32(append(s.slots, slotLive), crc32.Checksum(value, crcTable)), value...)
+	switch s.rows.PutBytes(added.Encrypted.Ciphertext); {
+	case len(added.Encrypted.Ciphertext) == 0:
+	case bytes.Equal(added.Encrypted.Binding, s.lastBinding):
+		s.rows.PutBytes(nil)
+	default:
+		s.rows.PutBytes(added.Encrypted.Binding)
+		s.lastBinding = added.Encrypted.Binding
 	}
-	if s.rows.PutBool(false); len(s.rows)+len(s.slots) >= targetBlockBytes {
+	if len(s.rows) >= s.blockBytes {
 		s.finishBlock()
 	}
 }
@@ -76,28 +95,19 @@ func (s *SegmentBuilder) Add(added Row) {
 func (s *SegmentBuilder) finishBlock() {
 	if len(s.rows) > 0 {
 		s.file.appendFrame(s.rows)
-		s.file.data, s.rows, s.slots = append(s.file.data, s.slots...), s.rows[:0], s.slots[:0]
+		s.rows, s.lastBinding = s.rows[:0], nil
 	}
 }
 
 // CountBytes returns about the size of the segment so far.
-func (s *SegmentBuilder) CountBytes() int { return len(s.file.data) + len(s.rows) + len(s.slots) }
+func (s *SegmentBuilder) CountBytes() int { return len(s.file.data) + len(s.rows) }
 
 // Write stores the segment durably. writer is this node.
 func (s *SegmentBuilder) Write(writer txn.NodeID) (Segment, error) {
 	s.finishBlock()
 	s.file.appendFrame(nil)
 	s.segment.ByteCount, s.segment.Checksum = int64(len(s.file.data)), s.file.checksum
-	return s.segment, filesync.ReplaceFileInRoot(s.backup.root, fmt.Sprint(temporaryPrefix, writer), s.segment.Name, s.file.data, 0o600)
-}
-
-// slot is the location of one personal value.
-type slot struct {
-	rowIndex  int
-	reference txn.Reference
-	offset    int64
-	// data is the whole slot.
-	data []byte
+	return s.segment, filesync.ReplaceFileInRoot(s.backup.root, cmp.Or(s.temporaryName, fmt.Sprint(temporaryPrefix, writer)), s.segment.Name, s.file.data, 0o600)
 }
 
 // block has no rows at the end of a segment. Its rows have no Values.
@@ -110,24 +120,25 @@ func (r *fileReader) readBlock() (b block, err error) {
 	payload, err := r.readFrame()
 	if err != nil {
 		return block{}, err
+	} else if r.isPlaintext {
+		return r.readPlaintextBlock(payload)
 	}
-	decoder, end := codec.NewReader(payload), r.offset
+	decoder := codec.NewReader(payload)
+	var lastBinding []byte
 	for len(decoder.GetRemaining()) > 0 {
-		b.rows = append(b.rows, Row{Key: txn.DecodeKey(&decoder), Row: decoder.GetBytes()})
-		for decoder.GetBool() {
-			b.slots = append(b.slots, slot{rowIndex: len(b.rows) - 1, reference: txn.DecodeReference(&decoder), offset: end})
-			end += slotHeaderLength + int64(uint32(decoder.GetUint()))
+		next := Row{Key: txn.DecodeKey(&decoder), Row: decoder.GetBytes()}
+		if ciphertext := decoder.GetBytes(); len(ciphertext) > 0 {
+			if binding := decoder.GetBytes(); len(binding) > 0 {
+				lastBinding = binding
+			}
+			next.Encrypted = EncryptedValues{lastBinding, ciphertext}
 		}
+		b.rows = append(b.rows, next)
 	}
 	if decoder.Err() != nil {
 		return block{}, ErrCorrupt
 	}
-	start := r.offset
-	data, err := r.readBytes(end - start)
-	for i := len(b.slots) - 1; i >= 0 && err == nil; i-- {
-		data, b.slots[i].data = data[:b.slots[i].offset-start], data[b.slots[i].offset-start:]
-	}
-	return b, err
+	return b, nil
 }
 
 // readSegmentStart returns the seal of the segment name, at whose start r is.
@@ -182,17 +193,4 @@ func (b *Backup) ReadSegment(segment Segment) (rows []Row, err error) {
 		return nil, err
 	}
 	return rows, nil
-}
-
-func (b *block) loadValues() error {
-	for _, s := range b.slots {
-		switch value := s.data[slotHeaderLength:]; {
-		case s.data[0] == slotPurged:
-		case s.data[0] == slotLive && crc32.Checksum(value, crcTable) == binary.BigEndian.Uint32(s.data[1:]):
-			b.rows[s.rowIndex].Values = b.rows[s.rowIndex].Values.Append(s.reference, value)
-		default:
-			return ErrCorrupt
-		}
-	}
-	return nil
 }

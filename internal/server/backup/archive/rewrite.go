@@ -1,0 +1,138 @@
+package archive
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/filesync"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// leaseFileName is an empty file whose modification time shows that a node is running a Rewrite.
+const leaseFileName = "rewrite-lease"
+
+var (
+	manifestPattern = regexp.MustCompile(`^manifest\.(\d+)$`)
+	rewritePattern  = regexp.MustCompile(`^rewrite-(\d+)-\w+-\w+$`)
+)
+
+// Rewrite replaces segments of a complete backup. Commit is atomic, and until then a reader sees no change. Several
+// nodes may rewrite one generation at once: their files have distinct names, and only one Commit succeeds.
+type Rewrite struct {
+	// Manifest is what Commit writes. It starts without Segments.
+	Manifest
+	backup       *Backup
+	namePrefix   string
+	segmentCount int
+}
+
+// NewRewrite starts the generation after that of current.
+func (b *Backup) NewRewrite(current Manifest) *Rewrite {
+	next := current
+	next.Generation, next.Segments, next.IsPlaintext = current.Generation+1, nil, false
+	next.TableGenerations, next.AddedLinks = map[txn.RelationID]int{}, slices.Clone(current.AddedLinks)
+	maps.Copy(next.TableGenerations, current.TableGenerations)
+	return &Rewrite{Manifest: next, backup: b, namePrefix: fmt.Sprintf("rewrite-%d-%s-", next.Generation, rand.Text())}
+}
+
+// NewSegment starts a further segment. The caller adds it to r.Segments once it is written.
+func (r *Rewrite) NewSegment() *SegmentBuilder {
+	r.segmentCount++
+	builder := r.backup.newSegmentBuilder(fmt.Sprintf("%s%06d", r.namePrefix, r.segmentCount), r.Seal)
+	builder.temporaryName = r.namePrefix + "new"
+	return builder
+}
+
+// Commit publishes r.Manifest. It returns fs.ErrExist if another Rewrite of the generation has committed.
+func (r *Rewrite) Commit() error {
+	root, name := r.backup.root, r.namePrefix+manifestFileName
+	if err := filesync.ReplaceFileInRoot(root, r.namePrefix+"new", name, newFileBuilder(r.Manifest).data, 0o600); err != nil {
+		return err
+	}
+	// No manifest is deleted before its backup, so a delayed Commit cannot take the name of an earlier generation.
+	return errors.Join(root.Link(name, fmt.Sprintf("%s.%d", manifestFileName, r.Generation)), filesync.SyncRoot(root))
+}
+
+// Discard deletes the files of r, which must not have called Commit.
+func (r *Rewrite) Discard() error {
+	return r.backup.deleteMatchingFiles(func(name string) bool { return strings.HasPrefix(name, r.namePrefix) })
+}
+
+// parseGeneration returns 0 unless name matches pattern.
+func parseGeneration(pattern *regexp.Regexp, name string) (generation int) {
+	if match := pattern.FindStringSubmatch(name); match != nil {
+		generation, _ = strconv.Atoi(match[1]) // an overflow gives the highest generation
+	}
+	return generation
+}
+
+func (b *Backup) listFileNames(isSelected func(name string) bool) (names []string, err error) {
+	entries, err := fs.ReadDir(b.root.FS(), ".")
+	for _, entry := range entries {
+		if isSelected(entry.Name()) && filePattern.MatchString(entry.Name()) {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func (b *Backup) deleteMatchingFiles(isSelected func(name string) bool) error {
+	names, err := b.listFileNames(isSelected)
+	for _, name := range names {
+		err = errors.Join(err, b.root.RemoveAll(name))
+	}
+	// An earlier call may have been interrupted before its sync.
+	return errors.Join(err, filesync.SyncRoot(b.root))
+}
+
+func (b *Backup) findManifestName() (string, error) {
+	names, err := b.listFileNames(manifestPattern.MatchString)
+	return slices.MaxFunc(append(names, manifestFileName), func(first, second string) int {
+		return parseGeneration(manifestPattern, first) - parseGeneration(manifestPattern, second)
+	}), err
+}
+
+// DeleteReplacedSegments deletes the segments that current, a committed manifest, does not list, apart from those of later generations.
+func (b *Backup) DeleteReplacedSegments(current Manifest) error {
+	isListed := map[string]bool{}
+	for _, segment := range current.Segments {
+		isListed[segment.Name] = true
+	}
+	return b.deleteMatchingFiles(func(name string) bool {
+		return isSegmentFile(name) && !isListed[name] && parseGeneration(rewritePattern, name) <= current.Generation
+	})
+}
+
+// DeleteAbandonedSegments deletes all segments of b if it is abandoned, and reports whether it is.
+func (b *Backup) DeleteAbandonedSegments() (isAbandoned bool, err error) {
+	if !b.IsAbandoned() {
+		return false, nil
+	}
+	return true, b.deleteMatchingFiles(isSegmentFile)
+}
+
+func isSegmentFile(name string) bool {
+	return strings.HasPrefix(name, segmentPrefix) || strings.HasPrefix(name, subjectPrefix) || strings.HasPrefix(name, temporaryPrefix) || rewritePattern.MatchString(name)
+}
+
+// RenewRewriteLease sets the result of ReadRewriteLease to now. The lease only avoids duplicate work.
+func (b *Backup) RenewRewriteLease() error {
+	return errors.Join(b.root.WriteFile(leaseFileName, nil, 0o600), b.root.Chtimes(leaseFileName, time.Time{}, time.Now()))
+}
+
+// ReadRewriteLease returns the time of the last RenewRewriteLease, or the zero time.
+func (b *Backup) ReadRewriteLease() (time.Time, error) {
+	info, err := b.root.Stat(leaseFileName)
+	if err != nil {
+		return time.Time{}, ignoreAbsence(err)
+	}
+	return info.ModTime(), nil
+}
