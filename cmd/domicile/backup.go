@@ -138,24 +138,36 @@ func printBackups(output io.Writer, backups []coordinator.Backup) error {
 
 func newRestoreCommand() *cobra.Command {
 	var flags clusterFlags
-	var takesOver bool
+	var options coordinator.RestoreOptions
 	command := flags.newSubcommand("restore NAME", "Load a backup into a new, running cluster with the same regions", 1, 1,
 		func(command *cobra.Command, cluster *coordinator.Cluster, name string) error {
-			restored, err := cluster.Restore(command.Context(), name, takesOver)
+			restored, err := cluster.Restore(command.Context(), name, options)
 			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "restored backup %s: %d rows\n", restored.Name, restored.RowCount)
-			if !takesOver {
-				fmt.Fprintln(command.ErrOrStderr(), "Erasures in this cluster do not reach the existing backups. If it replaces their cluster, run 'domicile backup take-over'.")
+			reportTentativeErasures(command.ErrOrStderr(), restored, options)
+			if !options.TakesOver {
+				fmt.Fprintln(command.ErrOrStderr(), "This cluster takes no backups, and its erasures do not reach the existing ones. If it replaces their cluster, run 'domicile backup take-over'.")
 			}
 			return reportMissingValues(command.ErrOrStderr(), restored)
 		})
 	flags.register(command)
-	command.Flags().BoolVar(&takesOver, "take-over", false, "this cluster replaces the backup's, so its erasures reach all backups of that one")
-	command.Flags().BoolVar(&takesOver, "purge-newer", false, "")
+	command.Flags().BoolVar(&options.TakesOver, "take-over", false, "this cluster replaces the backup's, so its erasures reach all backups of that one")
+	command.Flags().BoolVar(&options.IgnoresTentativeErasures, "ignore-tentative-erasures", false, "also restore the values of deferred erasures whose outcome is unknown")
+	command.Flags().BoolVar(&options.TakesOver, "purge-newer", false, "")
 	_ = command.Flags().MarkDeprecated("purge-newer", "use --take-over") // the flag exists
 	return command
+}
+
+func reportTentativeErasures(output io.Writer, restored coordinator.Backup, options coordinator.RestoreOptions) {
+	effect := "its values are omitted; if it failed, restore again with --ignore-tentative-erasures"
+	if options.IgnoresTentativeErasures {
+		effect = "its values are restored; if it committed, erase them again"
+	}
+	for _, description := range restored.TentativeErasures {
+		fmt.Fprintf(output, "warning: the outcome of a deferred erasure is unknown (%s): %s\n", description, effect)
+	}
 }
 
 // reportMissingValues fails if a NOT NULL column lacks a value that was certainly not erased.

@@ -78,8 +78,8 @@ type Agent struct {
 	acknowledged acknowledgedErasures
 	// stalledWriteCount counts the calls that writeRepository has left running.
 	stalledWriteCount atomic.Int64
-	// segmentMutex is held from reading personal values until the segment with them has its name. So the
-	// listing that a purge takes under it has every value that this node has read before.
+	lateLinks         lateLinkCache
+	// segmentMutex is held from reading personal values until they are encrypted and written.
 	segmentMutex sync.Mutex
 	// runningExport is guarded by segmentMutex, and may be nil.
 	runningExport  *export
@@ -168,7 +168,7 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 	case ListParts:
 		response.Parts = listParts(a.ListLocalAgents())
 	case Verify:
-		err = a.startJob(request, verifyBackup)
+		err = a.startJob(request, a.verifyBackup)
 	case Import:
 		err = a.startJob(request, a.importRows)
 	case EndRestore:

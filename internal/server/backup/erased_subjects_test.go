@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,31 +12,38 @@ import (
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/server/backup/archive/archivetest"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 const tableID, backupTime = 1024, 10
 
+// plaintextBackup has format version 3.
+type plaintextBackup struct {
+	*archive.Backup
+	path string
+}
+
 // createTestBackup returns a backup at backupTime whose catalog has the table "people".
-func createTestBackup(t *testing.T) *archive.Backup {
-	directory := archive.Directory{Path: t.TempDir(), Region: "eu"}
-	require.NoError(t, directory.Create(archive.Header{Name: "test", ID: "id", Regions: []string{"eu"}}))
-	b, err := directory.Open("test", "id")
-	require.NoError(t, err)
-	t.Cleanup(b.Close)
+func createTestBackup(t *testing.T) plaintextBackup {
 	change, store := catalog.NewEmpty().NewChange(), workspace.NewBuffer(globallog.NewEmptySnapshot())
 	change.PutTable(&catalog.Table{
 		ID: tableID, Subject: tableID, Schema: catalog.PublicSchema, Name: "people", Kind: catalog.HomedInRegion,
 		Columns: []catalog.Column{{Name: "id", Type: value.NewType(value.Int8)}}, PrimaryKey: []int{0},
 	})
-	_, err = change.Save(store)
+	_, err := change.Save(store)
 	require.NoError(t, err)
-	builder := b.NewCatalog(txn.Seal{Era: 1, Time: backupTime})
-	store.VisitWrites(func(write workspace.Write) { builder.Add(archive.Row{Key: write.Key, Row: write.Row}) })
-	_, err = builder.Write(1)
+	var catalogRows []archive.Row
+	store.VisitWrites(func(write workspace.Write) {
+		catalogRows = append(catalogRows, archive.Row{Key: write.Key, Row: write.Row})
+	})
+	directory := archive.Directory{Path: t.TempDir(), Region: "eu"}
+	path := archivetest.WriteBackup(t, directory, archive.Header{Name: "test", ID: "id", Regions: []string{"eu"}}, txn.Seal{Era: 1, Time: backupTime}, catalogRows)
+	b, err := directory.Open("test", "id")
 	require.NoError(t, err)
-	return b
+	t.Cleanup(b.Close)
+	return plaintextBackup{b, path}
 }
 
 func encodeErasureRow(startedAt txn.Time, id string) row.Row {
@@ -42,12 +51,17 @@ func encodeErasureRow(startedAt txn.Time, id string) row.Row {
 }
 
 // listRestoreErasures appends entries to the ledger of b, and returns the keys that a restore then erases.
-func listRestoreErasures(t *testing.T, b *archive.Backup, entries ...archive.Erasure) []txn.Key {
-	require.NoError(t, new(archive.LedgerWriter).Append(b, entries))
-	subjects, err := newErasedSubjects(b)
+func listRestoreErasures(t *testing.T, b plaintextBackup, entries ...archive.Erasure) (keys []txn.Key) {
+	archivetest.WriteLedgerFile(t, b.path, entries)
+	c, seal, err := loadCatalog(b.Backup)
 	require.NoError(t, err)
-	keys, err := subjects.readLedger(b, nil)
+	subjects := newErasedSubjects(b.Backup, c, archive.Manifest{Seal: seal})
+	entries, err = subjects.readLedger()
 	require.NoError(t, err)
+	require.NoError(t, subjects.applyErasures(entries))
+	for _, key := range slices.Sorted(maps.Keys(subjects.keys)) {
+		keys = append(keys, txn.Key(key))
+	}
 	return keys
 }
 
@@ -61,46 +75,15 @@ func TestRestoredErasureDoesNotApplyToALaterBackup(t *testing.T) {
 	require.Equal(t, []txn.Key{txn.NewKey(0, tableID).AppendInt(2), txn.NewKey(0, tableID).AppendInt(3)}, keys)
 }
 
-func TestAbandonedBackupIsNeverCompleted(t *testing.T) {
-	abandoned, complete := createTestBackup(t), createTestBackup(t)
-	require.False(t, abandoned.IsAbandoned())
-	require.NoError(t, abandoned.Abandon())
-	require.ErrorContains(t, abandoned.Complete(txn.Seal{}, nil), "abandoned")
-	require.True(t, abandoned.IsAbandoned())
-
-	require.NoError(t, complete.Complete(txn.Seal{}, nil))
-	require.NoError(t, complete.Abandon())
-	require.False(t, complete.IsAbandoned())
-}
-
 func TestTentativeErasureAppliesUnlessItsClusterSettlesIt(t *testing.T) {
-	const commitDeadline = 100
+	const commitDeadline, successorRestoredAt = 100, 50
 	b := createTestBackup(t)
-	appendEntry := func(kind archive.EntryKind, time, writerRestoredAt txn.Time) {
-		require.NoError(t, new(archive.LedgerWriter).Append(b, []archive.Erasure{{
-			Kind: kind, Position: txn.Position{Time: time}, WriterRestoredAt: writerRestoredAt,
-			Row: encodeErasureRow(1, "7"),
-		}}))
+	newEntry := func(kind archive.EntryKind, time, writerRestoredAt txn.Time) archive.Erasure {
+		return archive.Erasure{Kind: kind, Position: txn.Position{Time: time}, WriterRestoredAt: writerRestoredAt, Row: encodeErasureRow(1, "7")}
 	}
-	listErasedKeys := func(owner *registration) []txn.Key {
-		subjects, err := newErasedSubjects(b)
-		require.NoError(t, err)
-		keys, err := subjects.readLedger(b, owner)
-		require.NoError(t, err)
-		return keys
-	}
-	expected, successor := []txn.Key{txn.NewKey(0, tableID).AppendInt(7)}, &registration{restoredAt: txn.Seal{Time: 50}}
-
-	appendEntry(archive.Tentative, commitDeadline, 0)
-	appendEntry(archive.Settlement, commitDeadline-1, 0)
-	appendEntry(archive.Settlement, commitDeadline, successor.restoredAt.Time)
-	require.Empty(t, listErasedKeys(&registration{}), "the writer's purge waits for the outcome")
-	require.Equal(t, expected, listErasedKeys(nil))
-	require.Equal(t, expected, listErasedKeys(successor))
-
-	appendEntry(archive.Settlement, commitDeadline, 0)
-	require.Empty(t, listErasedKeys(nil))
-	require.Empty(t, listErasedKeys(successor))
+	require.Equal(t, []txn.Key{txn.NewKey(0, tableID).AppendInt(7)}, listRestoreErasures(t, b,
+		newEntry(archive.Tentative, commitDeadline, 0), newEntry(archive.Settlement, commitDeadline-1, 0), newEntry(archive.Settlement, commitDeadline, successorRestoredAt)))
+	require.Empty(t, listRestoreErasures(t, b, newEntry(archive.Settlement, commitDeadline, 0)))
 }
 
 func TestLaterAttemptCancelsATentativeErasure(t *testing.T) {
@@ -112,17 +95,4 @@ func TestLaterAttemptCancelsATentativeErasure(t *testing.T) {
 		newEntry(archive.Tentative, 2, 1, encodeErasureRow(20, "2")), newEntry(archive.Tentative, 2, 2, encodeErasureRow(20, "3")),
 		newEntry(archive.Tentative, 3, 1, encodeErasureRow(20, "4")))
 	require.Equal(t, []txn.Key{txn.NewKey(0, tableID).AppendInt(3), txn.NewKey(0, tableID).AppendInt(4)}, keys)
-}
-
-func TestPurgeSettlesATentativeErasureAtItsDeadline(t *testing.T) {
-	const commitDeadline = 100
-	b := createTestBackup(t)
-	p := &purger{agent: &Agent{ledgers: ledgerWriters{writers: map[registration]*lockedLedgerWriter{}}}}
-	listRestoreErasures(t, b, archive.Erasure{Kind: archive.Tentative, Position: txn.Position{Time: commitDeadline}, Row: encodeErasureRow(20, "1")})
-	for _, frontier := range []txn.Time{commitDeadline - 1, commitDeadline} {
-		_, erased, err := p.updateFilter(b, registration{}, &backupState{}, pendingErasures{frontier: txn.Position{Time: frontier}})
-		require.NoError(t, err)
-		require.Empty(t, erased)
-		require.Equal(t, frontier < commitDeadline, len(listRestoreErasures(t, b)) > 0)
-	}
 }

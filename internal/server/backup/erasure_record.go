@@ -104,6 +104,7 @@ func (a *Agent) prepareOwnErasures(tentative gateway.TentativeErasures) error {
 	for _, stored := range tentative.Rows {
 		requests = append(requests, erasure.DecodeRow(stored).Requests...)
 	}
+	a.awaitLateLinks(view, requests)
 	if isPreview(tentative) {
 		return view.previewErasures(requests)
 	} else if !view.recordsErasures() || len(view.own) == 0 {

@@ -6,12 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -20,6 +17,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/storage"
@@ -42,6 +40,7 @@ var errVersionsCollected = errors.New("this node can no longer read at the backu
 // export writes this node's rows as of one seal, however long that takes. It opens a snapshot of the
 // checkpoint before the seal is chosen. Once the seal is checkpointed too, it reads the rows that have changed
 // since, at the seal, and from then on needs no old version in memory. The backup is the snapshot with those rows.
+// It scans them twice: first for their holders (export_holders.go), and then to write them.
 type export struct {
 	*Agent
 	job   *job
@@ -61,15 +60,20 @@ type export struct {
 	backup  *archive.Backup
 	global  *globallog.Snapshot
 	catalog *catalog.Catalog
+	// repository and ledgerEntry are those of backup.
+	repository  *repository.Repository
+	ledgerEntry repository.Backup
+	// changedRows holds, by key, each row at the seal that may differ from the snapshot's. A deleted one is nil.
+	changedRows map[string]row.Row
 	// queued is the rows of the next segments, without their values.
 	queued      []archive.Row
 	queuedBytes int
 	startedAt   time.Time
 
 	// The remaining fields are guarded by segmentMutex.
-	segments           []archive.Segment
-	hasCapturedChanges bool
-	unfilledFields     unfilledFieldFinder
+	segments []archive.Segment
+	// encrypter is nil until all nodes have registered their holders.
+	encrypter *exportEncrypter
 	// The snapshot's rows through writtenThrough, and those at writtenKeys, need not be written any more.
 	// writtenThrough is keyed by home and relation.
 	writtenThrough map[string]txn.Key
@@ -109,13 +113,13 @@ func (a *Agent) startExport(request *Request) (response Response, err error) {
 				return err
 			}
 			err := runExports(ctx, j, b, exports)
-			// After an error, the purge abandons the backup once stalledBackupTimeout has passed.
+			// If this call fails, the purge abandons the backup.
 			_ = j.callExportVolume(func() error {
 				defer b.Close()
 				if err == nil {
 					return nil
 				}
-				return b.Abandon()
+				return a.openRepository(b.Lineage).AbandonBackup(b.ID)
 			})
 			return err
 		})
@@ -127,26 +131,49 @@ func (a *Agent) startExport(request *Request) (response Response, err error) {
 }
 
 func runExports(ctx context.Context, j *job, b *archive.Backup, exports []*export) error {
-	var seal txn.Seal
-	select {
-	case seal = <-j.seals:
-	case <-ctx.Done():
+	seal, err := receiveUnlessDone(ctx, j.seals)
+	if err != nil {
+		return err
+	}
+	// runStep cancels the job after the first error, as does a flush that fails.
+	runStep := func(step func(index int, e *export) error) error {
+		var group sync.WaitGroup
+		for i, e := range exports {
+			group.Go(func() {
+				if err := step(i, e); err != nil {
+					j.cancel(err)
+				}
+			})
+		}
+		group.Wait()
 		return context.Cause(ctx)
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	for _, e := range exports {
+	changed, subjectSegments := make([][]archive.Row, len(exports)), make([][]archive.Segment, len(exports))
+	if err := runStep(func(i int, e *export) (err error) {
 		e.job, e.backup, e.seal = j, b, seal
-		group.Go(func() error {
-			err := e.run(ctx)
-			e.stopFlushes()
-			// A flush that fails cancels the job.
-			return cmp.Or(err, context.Cause(ctx))
-		})
+		if changed[i], err = e.captureChanges(ctx); err == nil {
+			e.releaseSnapshot()
+			subjectSegments[i], err = e.registerHolders(ctx, changed[i])
+		}
+		return err
+	}); err != nil {
+		return err
 	}
-	err := group.Wait()
+	j.ownSubjectSegments.Store(new(slices.Concat(subjectSegments...)))
+	allSubjectSegments, err := receiveUnlessDone(ctx, j.allSubjectSegments)
+	if err != nil {
+		return err
+	}
+	err = runStep(func(i int, e *export) error {
+		defer e.stopFlushes()
+		err := e.startWriting(allSubjectSegments, changed[i])
+		if changed[i] = nil; err != nil {
+			return err
+		}
+		return e.writeSnapshot(ctx)
+	})
 	for _, e := range exports {
 		j.segments = append(j.segments, e.segments...)
-		j.unfilledFields = slices.AppendSeq(j.unfilledFields, maps.Keys(e.unfilledFields.isUnfilled))
 	}
 	return err
 }
@@ -215,14 +242,25 @@ func (e *export) openSnapshot(token txn.Position) (err error) {
 	return nil
 }
 
-func (e *export) run(ctx context.Context) error {
-	if err := e.captureChanges(ctx); err != nil {
+// startWriting follows the registration of all nodes. It writes changed, the result of captureChanges.
+func (e *export) startWriting(subjectSegments []archive.Segment, changed []archive.Row) error {
+	if err := e.job.callExportVolume(func() error { return e.repository.MarkRegistered(e.backup.ID) }); err != nil {
 		return err
 	}
-	e.releaseSnapshot()
+	e.segmentMutex.Lock()
+	defer e.segmentMutex.Unlock()
+	e.encrypter = e.newEncrypter(subjectSegments)
+	for key := range e.changedRows {
+		e.writtenKeys[key] = true
+	}
+	e.job.rowCount.Add(int64(len(changed)))
+	return e.writeRowsLocked(changed)
+}
+
+func (e *export) writeSnapshot(ctx context.Context) error {
 	e.startedAt = time.Now()
 	for home := range e.homes.All() {
-		if err := e.exportHome(ctx, home); err != nil {
+		if err := e.scanSnapshot(ctx, getHomeSpan(home), func(found archive.Row) error { return e.addRow(ctx, found) }); err != nil {
 			return err
 		}
 	}
@@ -242,51 +280,50 @@ func getHomeSpan(home txn.Home) txn.Span {
 	return txn.Span{Start: txn.NewKey(home, 0), End: txn.NewKey(home+1, 0)}
 }
 
-// captureChanges waits until the seal is checkpointed, and sets everything that depends on it.
-func (e *export) captureChanges(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, shard.MaxSnapshotAge, errSealNotReached)
+// captureChanges waits until the seal is checkpointed, and sets everything that depends on it. It returns the rows of
+// changedRows that exist, in key order, with the values that no checkpoint may have.
+func (e *export) captureChanges(ctx context.Context) (changed []archive.Row, err error) {
+	sealCtx, cancel := context.WithTimeoutCause(ctx, shard.MaxSnapshotAge, errSealNotReached)
 	defer cancel()
 	if e.seal.Less(e.minSeal) {
-		return fmt.Errorf("seal %v is below this node's %v", e.seal, e.minSeal)
+		return nil, fmt.Errorf("seal %v is below this node's %v", e.seal, e.minSeal)
 	}
 	if e.global, e.catalog, err = e.Gateway.LoadEra(e.seal.Era); err != nil {
-		return err
+		return nil, err
 	}
 	switch request := e.job.request; {
 	case e.catalog.Stage != nil || e.catalog.RestoreID != "":
-		return errors.New("a schema change or a restore is in progress; take the backup after it")
+		return nil, errors.New("a schema change or a restore is in progress; take the backup after it")
 	case listRegistrations(e.global)[request.Name].id != e.backup.ID:
-		return fmt.Errorf("backup %q is not registered, so it would not be purged", request.Name)
+		return nil, fmt.Errorf("backup %q is not registered, so it would not be purged", request.Name)
 	}
-	if err := e.awaitCheckpoint(ctx, e.watcher, e.homes, e.seal); err != nil {
-		return err
+	if e.repository, e.ledgerEntry, err = e.beginBackup(ctx, e.backup, e.seal, e.catalog); err != nil {
+		return nil, err
+	}
+	if err := e.awaitCheckpoint(sealCtx, e.watcher, e.homes, e.seal); err != nil {
+		return nil, err
 	}
 	e.watcher.StopCollecting()
 	keys, err := e.watcher.TakeKeys()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	keys = slices.DeleteFunc(keys, func(key txn.Key) bool { return !sql.IsBackedUp(e.catalog, key.GetRelation()) })
-	var changed []archive.Row
 	for chunk := range slices.Chunk(keys, readsPerLock) {
 		e.Runner.View(func(x *executor.Executor) { changed, err = e.appendRowsAtSeal(changed, x, chunk) })
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
 	e.setErasureObserver(nil)
-	e.erasedValues = nil
-	e.segmentMutex.Lock()
-	defer e.segmentMutex.Unlock()
+	e.erasedValues, e.changedRows = nil, map[string]row.Row{}
 	for _, key := range keys {
-		e.writtenKeys[string(key)] = true
+		e.changedRows[string(key)] = nil
 	}
-	if err := e.writeCatalogLocked(); err != nil {
-		return err
+	for _, found := range changed {
+		e.changedRows[string(found.Key)] = found.Row
 	}
-	e.hasCapturedChanges, e.unfilledFields = true, newUnfilledFieldFinder(e.catalog)
-	e.job.rowCount.Add(int64(len(changed)))
-	return e.writeEarlyRowsLocked(changed)
+	return changed, e.writeCatalog()
 }
 
 func (e *export) appendRowsAtSeal(rows []archive.Row, x *executor.Executor, keys []txn.Key) ([]archive.Row, error) {
@@ -306,55 +343,48 @@ func (e *export) appendRowsAtSeal(rows []archive.Row, x *executor.Executor, keys
 	return rows, nil
 }
 
-// writeCatalogLocked writes the same bytes on every node.
-func (e *export) writeCatalogLocked() error {
+// writeCatalog writes the same bytes on every node.
+func (e *export) writeCatalog() error {
 	builder := e.backup.NewCatalog(e.seal)
 	err := e.global.Scan(txn.NewPrefixSpan(txn.NewKey(txn.Global, catalog.RelationID)), 0, func(key txn.Key, stored row.Row) (bool, error) {
 		builder.Add(archive.Row{Key: key, Row: stored})
 		return true, nil
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = e.writeSegment(builder)
 	}
-	return e.job.callExportVolume(func() error {
-		_, err := builder.Write(e.Self)
-		return err
-	})
+	return err
 }
 
-// exportHome writes the rows of the snapshot.
-func (e *export) exportHome(ctx context.Context, home txn.Home) error {
-	var spans []txn.Span
-	for _, t := range listLinkedTables(e.catalog) {
-		spans = append(spans, txn.NewPrefixSpan(txn.NewKey(home, t.ID)))
-	}
-	remainder := getHomeSpan(home)
-	for _, linked := range slices.SortedFunc(slices.Values(spans), func(a, b txn.Span) int { return bytes.Compare(a.Start, b.Start) }) {
-		spans, remainder.Start = append(spans, txn.Span{Start: remainder.Start, End: linked.Start}), linked.End
-	}
-	for _, span := range slices.DeleteFunc(append(spans, remainder), txn.Span.IsEmpty) {
-		if err := e.exportSpan(ctx, span); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (e *export) exportSpan(ctx context.Context, span txn.Span) error {
+// scanSnapshot calls visit with each row of span in the snapshot.
+func (e *export) scanSnapshot(ctx context.Context, span txn.Span, visit func(archive.Row) error) error {
 	for {
 		page, err := e.watcher.ScanSnapshot(span, scanPageBytes)
-		if err != nil {
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil || len(page) == 0 {
 			return err
-		} else if len(page) == 0 {
-			return e.writeQueuedRows()
 		}
 		for _, stored := range page {
-			if err := e.addRow(ctx, archive.Row{Key: stored.Key, Row: stored.Row}); err != nil {
+			if stored.Row == nil {
+				continue
+			}
+			if err := visit(archive.Row{Key: stored.Key, Row: stored.Row}); err != nil {
 				return err
 			}
 		}
 		span.Start = page[len(page)-1].Key.GetSuccessor()
 	}
+}
+
+// readRowAtSeal returns this node's row at key, or nil.
+func (e *export) readRowAtSeal(key txn.Key) (row.Row, error) {
+	if stored, isChanged := e.changedRows[string(key)]; isChanged {
+		return stored, nil
+	}
+	page, err := e.watcher.ScanSnapshot(txn.Span{Start: key, End: key.GetSuccessor()}, 1)
+	if len(page) == 0 {
+		return nil, err
+	}
+	return page[0].Row, err
 }
 
 func (e *export) addRow(ctx context.Context, added archive.Row) error {
@@ -399,23 +429,33 @@ func (e *export) writeRowsLocked(rows []archive.Row) error {
 		builder, home := e.backup.NewSegment(e.part, len(e.segments), e.seal), rows[0].Key.GetHome()
 		for len(rows) > 0 && rows[0].Key.GetHome() == home && builder.CountBytes() < targetSegmentBytes {
 			batch, err := e.loadBatchLocked(rows, min(scanPageBytes, targetSegmentBytes-builder.CountBytes()))
+			if err == nil {
+				err = e.encrypter.encryptRows(batch)
+			}
 			if err != nil {
 				return err
 			}
 			for _, next := range batch {
 				builder.Add(next)
-				e.unfilledFields.observeRow(next)
 			}
 			rows = rows[len(batch):]
 		}
-		var segment archive.Segment
-		if err := e.job.callExportVolume(func() (err error) {
-			segment, err = builder.Write(e.Self)
-			return err
-		}); err != nil {
+		segment, err := e.writeSegment(builder)
+		if err != nil {
 			return err
 		}
 		e.segments = append(e.segments, segment)
 	}
 	return nil
+}
+
+func (e *export) writeSegment(builder *archive.SegmentBuilder) (archive.Segment, error) {
+	var segment archive.Segment
+	if err := e.job.callExportVolume(func() (err error) {
+		segment, err = builder.Write(e.Self)
+		return err
+	}); err != nil {
+		return archive.Segment{}, err
+	}
+	return segment, nil
 }

@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -18,7 +20,7 @@ import (
 
 // The personal store has no snapshots. So an export takes values from the newest checkpoint, or from its
 // watcher if a checkpoint has replaced them. It writes the rows of the latter out of key order, with each pass of
-// the purge, so that no erased value stays in memory or enters the backup after that pass.
+// the purge, so that no erased value stays in memory after that pass.
 
 // pendingWriteTimeout bounds a wait under segmentMutex, which delays the purge.
 const pendingWriteTimeout = 2 * time.Second
@@ -30,7 +32,7 @@ func (e *export) setErasureObserver(observe shard.ErasureObserver) {
 }
 
 // keepErasedValues is needed because deleting or reassigning a row with an owner link also drops the values of its old
-// versions, which no checkpoint may have. The ledger removes those of erased subjects from the backup.
+// versions, which no checkpoint may have. Those of erased subjects have no secret, and so are not written.
 func (e *export) keepErasedValues(key txn.Key, version storage.Version) {
 	e.erasedMutex.Lock()
 	defer e.erasedMutex.Unlock()
@@ -125,9 +127,11 @@ func (e *export) writeReplacedRowsLocked() error {
 	}
 	var rows []archive.Row
 	for _, key := range keys {
-		stored, err := e.readUnwrittenRowLocked(key)
-		if err != nil {
-			return err
+		var stored row.Row
+		if !e.writtenKeys[string(key)] && bytes.Compare(key, e.writtenThrough[string(key[:txn.KeyPrefixLength])]) > 0 {
+			if stored, err = e.readRowAtSeal(key); err != nil {
+				return err
+			}
 		}
 		if stored == nil || e.catalog.GetTable(key.GetRelation()) == nil {
 			e.replaced.TakeReplacedValues(key)
@@ -135,13 +139,15 @@ func (e *export) writeReplacedRowsLocked() error {
 			rows, e.writtenKeys[string(key)] = append(rows, archive.Row{Key: key, Row: stored}), true
 		}
 	}
-	return e.writeEarlyRowsLocked(rows)
+	return e.writeRowsLocked(rows)
 }
 
-// flushExportLocked reports whether the running export, if any, has written all values that checkpoints have replaced.
-func (a *Agent) flushExportLocked() bool {
+// flushExport reports whether the running export, if any, has written all values that checkpoints have replaced.
+func (a *Agent) flushExport() bool {
+	a.segmentMutex.Lock()
+	defer a.segmentMutex.Unlock()
 	e := a.runningExport
-	if e == nil || !e.hasCapturedChanges {
+	if e == nil || e.encrypter == nil {
 		return e == nil
 	}
 	err := e.writeReplacedRowsLocked()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -44,7 +43,11 @@ func visitRows(ctx context.Context, b *archive.Backup, isSelected func(txn.Home)
 	if err != nil {
 		return err
 	}
-	for _, segment := range manifest.Segments {
+	return visitSegments(ctx, b, manifest.Segments, isSelected, visit)
+}
+
+func visitSegments(ctx context.Context, b *archive.Backup, segments []archive.Segment, isSelected func(txn.Home) bool, visit func(*archive.Row) error) error {
+	for _, segment := range segments {
 		if !isSelected(segment.Home) {
 			continue
 		}
@@ -164,61 +167,29 @@ func (m *importer) write(ctx context.Context, call sql.InternalCall, values pers
 	}
 }
 
-// loadRestoreFilter returns the catalog of b, which must be complete, and the filter of its whole ledger.
-func loadRestoreFilter(b *archive.Backup) (*catalog.Catalog, archive.Filter, error) {
-	return loadFilterWithoutWriter(b, 0)
-}
-
-// loadFilterWithoutWriter is loadRestoreFilter with erasedSubjects.ignoredWriter.
-func loadFilterWithoutWriter(b *archive.Backup, ignoredWriter txn.Time) (*catalog.Catalog, archive.Filter, error) {
-	manifest, err := b.ReadManifest()
-	if err != nil {
-		return nil, archive.Filter{}, err
-	}
-	subjects, err := newErasedSubjects(b)
-	if err != nil {
-		return nil, archive.Filter{}, err
-	}
-	for _, segment := range manifest.Segments {
-		subjects.segmentNames = append(subjects.segmentNames, segment.Name)
-	}
-	subjects.ignoredWriter = ignoredWriter
-	_, err = subjects.readLedger(b, nil)
-	return subjects.catalog, subjects.newFilter(b), errors.Join(err, subjects.postponementErr)
-}
-
 // importRows writes the rows of the region's home, and those of home world if b has them. Only this region
-// knows which values are purged, and the others take the resulting rows from its log.
+// knows which values are erased, and the others take the resulting rows from its log.
 func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error {
 	if regions := a.Topology.GetRegionNames(); !slices.Equal(b.Regions, regions) {
 		return fmt.Errorf("the backup has the regions %v, and the cluster %v", b.Regions, regions)
 	}
-	c, filter, err := loadRestoreFilter(b)
+	source, err := a.openRestoreSource(ctx, b, j.request.IgnoresTentativeErasures)
 	if err != nil {
 		return err
 	}
-	_, seal, err := loadCatalog(b)
-	if err != nil {
-		return err
-	}
+	j.tentativeErasures = source.tentativeErasures
 	m, ctx := a.newImporter(ctx, j)
-	restorer, counters, lostKeys := table.NewRestorer(c), map[string]row.Row{}, a.newLostKeyFinder(j.request, c, seal.Time)
-	omitted := &omittedRowSet{backupID: b.ID, keyHashes: map[uint64]bool{}}
-	err = visitRows(ctx, b, func(home txn.Home) bool { return !isGlobal(home) }, func(found *archive.Row) error {
-		if isLostKey := lostKeys.observeRestoredRow(found.Key, found.Row); isLostKey {
-			return nil
-		} else if sql.IsCounterRow(found.Key) {
+	restorer, counters := table.NewRestorer(source.catalog), map[string]row.Row{}
+	err = visitSegments(ctx, b, source.segments, func(home txn.Home) bool { return !isGlobal(home) }, func(found *archive.Row) error {
+		if sql.IsCounterRow(found.Key) {
 			counters[string(found.Key)] = slices.Clone(found.Row)
 			return nil
 		}
 		if err := m.prepareBatch(ctx, found.Key.GetHome()); err != nil {
 			return err
 		}
-		if isErased, err := filter.IsRowErased(found); err != nil {
+		if _, err := source.loadValues(found); err != nil {
 			return err
-		} else if isErased {
-			found.Values = nil
-			omitted.addRow(found.Key)
 		}
 		if err := restorer.RestoreRow(found.Key, found.Row, found.Values.Find, m); err != nil {
 			return err
@@ -228,13 +199,7 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 	if err == nil {
 		err = m.importCounters(ctx, b, counters)
 	}
-	if err == nil {
-		err = m.importLostKeys(ctx, lostKeys)
-	}
-	if err = m.finishBatches(ctx, err); err == nil {
-		a.omittedRows.Store(omitted)
-	}
-	return err
+	return m.finishBatches(ctx, err)
 }
 
 // importGlobalRows ends a restore whose other rows are all at or below Request.Token.
@@ -243,12 +208,7 @@ func (a *Agent) importGlobalRows(ctx context.Context, j *job, b *archive.Backup)
 	if err != nil {
 		return err
 	}
-	restoredAt := j.request.Token.GetSeal()
-	finalWrites := append(a.buildHistoryRows(j.request, c, seal.Time), workspace.Write{Key: restoreKey, Row: row.Row{}.AppendInt(int64(restoredAt.Era)).AppendInt(int64(restoredAt.Time))})
-	for _, name := range slices.Sorted(maps.Keys(j.request.Inherited)) {
-		inherited := registration{name: name, id: j.request.Inherited[name], restoredAt: restoredAt, isReadOnly: !j.request.TakesOver}
-		finalWrites = append(finalWrites, workspace.Write{Key: buildRegistrationKey(name), Row: a.encodeInherited(inherited)})
-	}
+	finalWrites := a.buildRestoreRows(j.request, c, seal)
 	m, batchCtx := a.newImporter(ctx, j)
 	err = m.finishBatches(batchCtx, visitRows(batchCtx, b, isGlobal, func(found *archive.Row) error {
 		err := m.prepareBatch(batchCtx, txn.Global)

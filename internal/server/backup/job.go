@@ -10,7 +10,6 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
-	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
 // jobLease is how long a job runs without a GetStatus, so that a lost coordinator leaves nothing open.
@@ -22,19 +21,22 @@ type job struct {
 	cancel  context.CancelCauseFunc
 	lease   *time.Timer
 	// seals receives the argument of SetSeal.
-	seals    chan txn.Seal
-	rowCount atomic.Int64
+	seals chan txn.Seal
+	// ownSubjectSegments is set once an export has registered its holders. allSubjectSegments receives the argument of WriteRows.
+	ownSubjectSegments atomic.Pointer[[]archive.Segment]
+	allSubjectSegments chan []archive.Segment
+	rowCount           atomic.Int64
 	// isAbandoned is set canceledCallTimeout after the cancellation.
 	isAbandoned atomic.Bool
 
 	// The remaining fields belong to the job's goroutine until done is closed. After an error only err is valid.
-	done           chan struct{}
-	err            error
-	token          txn.Position
-	segments       []archive.Segment
-	missingValues  []MissingValues
-	sequenceBounds []SequenceBound
-	unfilledFields []catalog.TableField
+	done                                 chan struct{}
+	err                                  error
+	token                                txn.Position
+	segments                             []archive.Segment
+	missingValues                        []MissingValues
+	sequenceBounds                       []SequenceBound
+	tentativeErasures, undecidedErasures []string
 }
 
 func (j *job) isDone() bool {
@@ -67,7 +69,7 @@ func (r *jobRunner) startJob(request *Request, run func(context.Context, *job) e
 		return fmt.Errorf("this node is running the step %q of backup %q", r.last.request.Command, r.last.request.Name)
 	}
 	ctx, cancel := context.WithCancelCause(context.Background())
-	j := &job{request: request, cancel: cancel, seals: make(chan txn.Seal, 1), done: make(chan struct{})}
+	j := &job{request: request, cancel: cancel, seals: make(chan txn.Seal, 1), allSubjectSegments: make(chan []archive.Segment, 1), done: make(chan struct{})}
 	j.lease = time.AfterFunc(jobLease, func() {
 		cancel(fmt.Errorf("the client has been silent for %v", jobLease))
 		r.leased.CompareAndDelete(request.JobID, j)
@@ -104,20 +106,40 @@ func (r *jobRunner) controlJob(request *Request) (Response, error) {
 		return Response{}, nil
 	}
 	if request.Command == SetSeal {
-		select {
-		case j.seals <- request.Seal:
-		default:
-		}
+		sendUnlessFull(j.seals, request.Seal)
+	}
+	if request.Command == WriteRows {
+		sendUnlessFull(j.allSubjectSegments, request.Segments)
 	}
 	if j.lease.Reset(jobLease); !j.isDone() {
-		return Response{RowCount: j.rowCount.Load()}, nil
+		response := Response{RowCount: j.rowCount.Load()}
+		if segments := j.ownSubjectSegments.Load(); segments != nil {
+			response.IsRegistered, response.Segments = true, *segments
+		}
+		return response, nil
 	} else if j.err != nil {
 		return Response{}, j.err
 	}
 	return Response{
 		IsDone: true, RowCount: j.rowCount.Load(), Token: j.token, Segments: j.segments,
-		UnfilledFields: j.unfilledFields, MissingValues: j.missingValues, SequenceBounds: j.sequenceBounds,
+		MissingValues: j.missingValues, SequenceBounds: j.sequenceBounds, TentativeErasures: j.tentativeErasures, UndecidedErasures: j.undecidedErasures,
 	}, nil
+}
+
+func sendUnlessFull[T any](channel chan<- T, sent T) {
+	select {
+	case channel <- sent:
+	default:
+	}
+}
+
+func receiveUnlessDone[T any](ctx context.Context, channel <-chan T) (received T, err error) {
+	select {
+	case received = <-channel:
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	}
+	return received, err
 }
 
 // stop cancels the job in progress and waits for it.

@@ -142,7 +142,7 @@ func (s *sequenceState) isSameSequence(sequence *catalog.Sequence, newer *sequen
 	case owner == nil || otherOwner == nil:
 		return sequence.ID == other.ID
 	}
-	return sequence.OwnerField == other.OwnerField && (owner.GetIdentity() == otherOwner.GetIdentity() || sql.FormatTableName(owner) == sql.FormatTableName(otherOwner))
+	return sequence.OwnerField == other.OwnerField && (owner.GetIdentity() == otherOwner.GetIdentity() || owner.GetSummary().Name == otherOwner.GetSummary().Name)
 }
 
 // findSequenceBounds skips the backups that cannot be read, since they must not prevent a restore.

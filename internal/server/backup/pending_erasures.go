@@ -15,6 +15,9 @@ import (
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
+// provisionalSuffix ends the ID under which the ledger has an erasure while a backup lacks one of its links.
+const provisionalSuffix = "?"
+
 // pendingErasure is the row of an erasure, and its progress in the repository.
 type pendingErasure struct {
 	storage.KeyVersion
@@ -90,6 +93,15 @@ func (a *Agent) recordPendingErasures(view repositoryView, erasures []pendingEra
 	if len(commits) == 0 || len(unlisted) > 0 {
 		return nil
 	}
+	lackingBackups := make([][]string, len(commits))
+	for i := range commits {
+		// The re-encryption may register further holders of the key, so the ledger must decide again after it.
+		if lackingBackups[i] = a.listBackupsLackingLinks(view, commits[i].Request); lackingBackups[i] != nil && !view.HasErasure(commits[i].ID) {
+			commits[i].ID += provisionalSuffix
+		} else {
+			lackingBackups[i] = nil
+		}
+	}
 	outcomes, err := view.RecordErasures(view, commits)
 	if a.findInsertionPositions(commits, outcomes) {
 		outcomes, err = view.RecordErasures(view, commits)
@@ -99,7 +111,7 @@ func (a *Agent) recordPendingErasures(view repositoryView, erasures []pendingEra
 		e.isRecorded = true
 		for _, commit := range e.commits {
 			a.addOutcome(view, e, commit.Request, outcomes[0])
-			outcomes = outcomes[1:]
+			e.awaitedBackups, outcomes, lackingBackups = append(e.awaitedBackups, lackingBackups[0]...), outcomes[1:], lackingBackups[1:]
 		}
 	}
 	return err
@@ -112,9 +124,6 @@ func (a *Agent) addOutcome(view repositoryView, e *pendingErasure, request holde
 	if outcome.Undecided != nil {
 		e.awaitedBackups = append(e.awaitedBackups, view.ListBackupNames(outcome.Undecided...)...)
 		e.question = cmp.Or(e.question, view.newUndecidedError(request, outcome.Undecided))
-	}
-	if outcome.IsRecorded {
-		e.awaitedBackups = append(e.awaitedBackups, a.listBackupsLackingLinks(view.catalog, request)...)
 	}
 }
 

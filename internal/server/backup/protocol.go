@@ -50,6 +50,7 @@ const (
 	// SetSeal lets the Export job JobID proceed at Seal.
 	SetSeal Command = "set_seal"
 	// WriteRows lets the Export job JobID write its rows, once every node has reported Response.IsRegistered.
+	// Segments joins the subject segments of the region.
 	WriteRows Command = "write_rows"
 )
 
@@ -109,7 +110,7 @@ type Response struct {
 	RowCount int64
 	// IsRegistered means that the key store has the holders of an Export.
 	IsRegistered bool
-	// Segments is set once an Export is done.
+	// Segments holds the subject segments of an Export with IsRegistered, and its other segments once it is done.
 	Segments []archive.Segment
 	// TentativeErasures describes the deferred erasures whose outcome a restore does not know.
 	TentativeErasures []string

@@ -1,46 +1,21 @@
 package backup
 
 import (
-	"math"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
-	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure/legacy"
 	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
-// subjectGraph says whom the rows of one backup belong to. It follows the backup's own links, and those that erasures add.
+// subjectGraph says whom the rows of a backup before format version 4 belong to. Its addedLinks are those of erasures.
 type subjectGraph struct {
+	linkGraph
 	backupID string
-	catalog  *catalog.Catalog
 	seal     txn.Seal
-	// ownLinks and addedLinks are keyed by catalog.Link.Child.
-	ownLinks, addedLinks map[txn.RelationID][]catalog.Link
-	// absentIDs gives an unused ID to each table that an erasure names and the backup lacks.
-	absentIDs map[catalog.TableIdentity]txn.RelationID
-	// isIncomplete means that the backup may yet get a row that it lacks.
-	isIncomplete bool
-}
-
-func newSubjectGraph(backupID string, c *catalog.Catalog, seal txn.Seal) subjectGraph {
-	g := subjectGraph{backupID, c, seal, map[txn.RelationID][]catalog.Link{}, map[txn.RelationID][]catalog.Link{}, map[catalog.TableIdentity]txn.RelationID{}, false}
-	for _, t := range c.ListTables() {
-		g.ownLinks[t.ID] = c.ListBackupLinks(t)
-	}
-	return g
-}
-
-func (g *subjectGraph) getRelation(identity catalog.TableIdentity) txn.RelationID {
-	if t := g.catalog.FindTableByIdentity(identity); t != nil {
-		return t.ID
-	}
-	if g.absentIDs[identity] == 0 {
-		g.absentIDs[identity] = math.MaxUint32 - txn.RelationID(len(g.absentIDs))
-	}
-	return g.absentIDs[identity]
 }
 
 // markOwnerless returns the subject key that erases the rows of prefix only if the backup names no owner of them.
@@ -50,7 +25,7 @@ func markOwnerless(prefix txn.Key) txn.Key { return slices.Clip(prefix).AppendNu
 // hasRow searches the backup, and is the only source of errors.
 func (g *subjectGraph) translateErasure(entry archive.Erasure, home txn.Home, hasRow func(txn.Key) (bool, error)) (keys []txn.Key, links []catalog.Link, err error) {
 	buildKey := func(p table.Partition) txn.Key { return append(txn.NewKey(home, g.getRelation(p.Table)), p.Value...) }
-	reach := sql.DecodeErasure(entry.Row).DecodeReach()
+	reach := legacy.DecodeErasure(entry.Row).DecodeReach()
 	if entry.IsFromSuccessor && entry.WriterRestoredAt == g.seal.Time {
 		// The writer had lost the backup's registration, and may have assigned fields before it recorded that divergence.
 		reach.DistrustFieldNumbers()
@@ -115,19 +90,10 @@ func hasOwnerPath(links []catalog.Link, child txn.RelationID, roots []txn.Relati
 		})
 }
 
-func (g *subjectGraph) listLinks(child txn.RelationID) []catalog.Link {
-	return append(slices.Clip(g.ownLinks[child]), g.addedLinks[child]...)
-}
-
 // listSubjectKeys returns the subject keys whose erasure reaches the row at key.
 func (g *subjectGraph) listSubjectKeys(key txn.Key, getRow func(txn.Key) (row.Row, error)) ([]txn.Key, error) {
-	mayGainOwner := false
-	keys, err := g.catalog.FollowLinks(key, func(key txn.Key) (row.Row, error) {
-		stored, err := getRow(key)
-		mayGainOwner = mayGainOwner || stored == nil && g.isIncomplete
-		return stored, err
-	}, g.listLinks)
-	isOwnerless := !mayGainOwner && slices.ContainsFunc(keys, func(prefix txn.Key) bool {
+	keys, err := g.followLinks(key, getRow)
+	isOwnerless := slices.ContainsFunc(keys, func(prefix txn.Key) bool {
 		return slices.ContainsFunc(g.ownLinks[prefix.GetRelation()], func(link catalog.Link) bool {
 			return !slices.ContainsFunc(keys, func(parent txn.Key) bool { return parent.GetRelation() == link.Parent })
 		})

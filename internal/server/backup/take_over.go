@@ -23,14 +23,11 @@ import (
 // A restored cluster is a drill, which only reads the repository, until it takes over. That has three steps, each of which
 // ends in all regions before the next, and may be repeated: RepeatErasures, TakeOver and CompleteTakeOver.
 
-// legacyLedgerDelay exceeds the time from the commit of an erasure to its acknowledgement by a release before format 4.
-const legacyLedgerDelay = time.Minute
-
 // buildRestoreRows returns the global rows that end the restore of the backup with catalog c and position seal.
 func (a *Agent) buildRestoreRows(request *Request, c *catalog.Catalog, seal txn.Seal) []workspace.Write {
 	restoredAt := request.Token.GetSeal()
 	writes := []workspace.Write{
-		{Key: restoreKey, Row: row.Row{}.AppendInt(int64(restoredAt.Era)).AppendInt(int64(restoredAt.Time))},
+		{Key: restoreKey, Row: row.Row{}.AppendInt(int64(restoredAt.Era)).AppendInt(int64(restoredAt.Time)).AppendInt(int64(request.Seal.Time))},
 		{Key: erasure.DrillKey, Row: drillRow},
 	}
 	if len(c.ListTables()) > 0 {
@@ -69,11 +66,9 @@ func (a *Agent) repeatErasures(ctx context.Context, j *job) error {
 		return err
 	}
 	erasures, cursor := view.ListErasuresToRepeat(readCursor(global, a.directory.Region))
-	if j.request.TakesOver {
-		legacy, err := a.listLateLegacyErasures(global, c)
-		if erasures = append(erasures, legacy...); err != nil {
-			return err
-		}
+	legacy, err := a.listLateLegacyErasures(global, c)
+	if erasures = append(erasures, legacy...); err != nil {
+		return err
 	}
 	m, batchCtx := a.newImporter(ctx, j)
 	for i := 0; i < len(erasures) && batchCtx.Err() == nil; i++ {
@@ -90,19 +85,16 @@ func (a *Agent) repeatErasures(ctx context.Context, j *job) error {
 }
 
 // listLateLegacyErasures returns the erasures that a release before format 4 may have added to the restored backup since
-// its restore. They name no holder, so their repetition only asks.
+// its restore.
 func (a *Agent) listLateLegacyErasures(global *globallog.Snapshot, c *catalog.Catalog) (erasures []repository.Erasure, err error) {
-	restoredAt := readRestoreSeal(global).Time
 	backups, err := catalog.ListBackups(workspace.NewBuffer(global))
 	if err != nil {
 		return nil, err
 	}
 	for _, restored := range catalog.SelectBackups(backups, []txn.Time{findRestoredTime(global, c)}) {
 		err := a.useBackup(&Request{Name: restored.Name, ID: restored.ID}, func(b *archive.Backup) error {
-			requests, err := a.listLegacyErasuresAfter(b, restoredAt.Add(-legacyLedgerDelay))
-			for _, request := range requests {
-				erasures = append(erasures, repository.Erasure{Request: request})
-			}
+			listed, err := listLegacyErasuresAfter(b, readRestoreStart(global))
+			erasures = append(erasures, listed...)
 			return err
 		})
 		if err != nil && !errors.Is(err, archive.ErrNoBackup) {

@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/server/backup/repository"
 )
 
 const (
@@ -16,9 +19,27 @@ const (
 	outcomePollInterval = 100 * time.Millisecond
 )
 
-// awaitOutcomes appends to entries, the ledger of b so far, the outcomes of its tentative entries that a running cluster
+// awaitTentativeErasures refreshes r, and returns those of its tentative erasures of the backup with id whose outcome no running
+// cluster records in time. It omits later attempts, since those had not committed at the call.
+func awaitTentativeErasures(ctx context.Context, r *repository.Repository, id string) ([]repository.TentativeErasure, error) {
+	err := r.Refresh()
+	awaited := r.ListTentativeErasures(r.FindBackup(id))
+	mayGetOutcome := func(e repository.TentativeErasure) bool {
+		return executor.ReadClock() <= e.Attempt.CommitDeadline.Add(outcomeTimeout)
+	}
+	for startedAt, lastNumber := time.Now(), r.GetLastNumber(); err == nil && slices.ContainsFunc(awaited, mayGetOutcome) && time.Since(startedAt) < maxOutcomeWait; {
+		if !clock.SleepUnlessDone(ctx, outcomePollInterval) {
+			return nil, context.Cause(ctx)
+		}
+		err = r.Refresh()
+		awaited = slices.DeleteFunc(r.ListTentativeErasures(r.FindBackup(id)), func(e repository.TentativeErasure) bool { return e.Number > lastNumber })
+	}
+	return awaited, err
+}
+
+// awaitOutcomes is awaitTentativeErasures before format version 4. It appends to entries, the backup's own ledger so far, the outcomes of its tentative entries that a running cluster
 // records in time. It omits the erasures of later attempts, since those had not committed when entries was read.
-func (s *erasedSubjects) awaitOutcomes(b *archive.Backup, entries []archive.Erasure) ([]archive.Erasure, error) {
+func (s *erasedSubjects) awaitOutcomes(entries []archive.Erasure) ([]archive.Erasure, error) {
 	awaited := slices.DeleteFunc(slices.Clone(entries), func(entry archive.Erasure) bool { return entry.Kind != archive.Tentative })
 	for appended, startedAt := entries, time.Now(); len(awaited) > 0 && time.Since(startedAt) < maxOutcomeWait; {
 		isIgnored, now := s.observeOutcomes(appended), executor.ReadClock()
@@ -30,7 +51,7 @@ func (s *erasedSubjects) awaitOutcomes(b *archive.Backup, entries []archive.Eras
 		}
 		// One read follows the last outcome: the read that has found a cancellation may have missed the committed entry in another file.
 		var err error
-		if appended, err = b.ReadLedger(s.offsets); err != nil {
+		if appended, err = s.backup.ReadLedger(s.offsets); err != nil {
 			return entries, err
 		}
 		for i := range appended {

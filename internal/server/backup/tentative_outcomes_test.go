@@ -6,12 +6,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/server/backup/archive/archivetest"
 )
 
 func TestRestoreWaitsForTheOutcomesOfErasuresInFlight(t *testing.T) {
@@ -36,7 +36,7 @@ func TestRestoreWaitsForTheOutcomesOfErasuresInFlight(t *testing.T) {
 					if !isOutcomeLost {
 						entries = append(entries, newEntry(archive.Cancellation, 2, "3"))
 					}
-					assert.NoError(t, new(archive.LedgerWriter).Append(b, entries))
+					archivetest.WriteLedgerFile(t, b.path, entries)
 				})
 				keys := listRestoreErasures(t, b, newEntry(archive.Tentative, 1, "1"), newEntry(archive.Tentative, 1, "2"), newEntry(archive.Tentative, 1, "3"))
 				expected := []txn.Key{txn.NewKey(0, tableID).AppendInt(2)}

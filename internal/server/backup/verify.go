@@ -10,16 +10,16 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
-// verifyBackup reads every file of b, and counts the values that it lacks although its ledger has no erasure of them.
-func verifyBackup(ctx context.Context, j *job, b *archive.Backup) error {
-	c, filter, err := loadRestoreFilter(b)
+// verifyBackup reads and decrypts every file of b, and counts the values that it lacks although no erasure explains that.
+func (a *Agent) verifyBackup(ctx context.Context, j *job, b *archive.Backup) error {
+	source, err := a.openRestoreSource(ctx, b, j.request.IgnoresTentativeErasures)
 	if err != nil {
 		return err
 	}
-	return visitRows(ctx, b, func(txn.Home) bool { return true }, func(found *archive.Row) error {
+	return visitSegments(ctx, b, source.segments, func(txn.Home) bool { return true }, func(found *archive.Row) error {
 		j.rowCount.Add(1)
-		isErased, err := filter.IsRowErased(found)
-		if t := c.GetTable(found.Key.GetRelation()); t != nil && !isErased && found.Row.HasReference() {
+		isErased, err := source.loadValues(found)
+		if t := source.catalog.GetTable(found.Key.GetRelation()); t != nil && !isErased && found.Row.HasReference() {
 			j.countMissingValues(t, found)
 		}
 		return err

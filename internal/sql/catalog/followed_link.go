@@ -35,18 +35,41 @@ type MissingLink struct {
 }
 
 // ListMissingLinks returns the results of ListFollowedLinks that the catalog backup lacks, although an erasure of their child
-// reaches a personal column there. isAncestor means that c descends from backup, so that both have the same field numbers.
+// reaches a personal column there, possibly through other such links.
+// isAncestor means that c descends from backup, so that both have the same field numbers.
 //
 // A link to a table that Parent may have replaced counts as the same: an erasure asks about that table's holders.
 func (c *Catalog) ListMissingLinks(backup *Catalog, isAncestor bool) (missing []MissingLink) {
-	for _, link := range c.ListFollowedLinks() {
-		child := backup.identities[link.Child]
-		if child == nil || !backup.ErasesPersonalColumn(child) || link.removal != nil && slices.ContainsFunc(backup.history, func(event HistoryEvent) bool {
+	followed, reachesValues := c.ListFollowedLinks(), map[TableIdentity]bool{}
+	links := slices.Concat(followed, backup.ListFollowedLinks())
+	var markAncestors func(TableIdentity)
+	markAncestors = func(identity TableIdentity) {
+		if reachesValues[identity] {
+			return
+		}
+		reachesValues[identity] = true
+		for _, link := range links {
+			if link.Child == identity {
+				markAncestors(link.Parent)
+			}
+		}
+	}
+	for _, t := range backup.sortedTables {
+		if t.HasPersonalColumn() {
+			markAncestors(t.GetIdentity())
+		}
+	}
+	for _, link := range followed {
+		if !reachesValues[link.Child] || link.removal != nil && slices.ContainsFunc(backup.history, func(event HistoryEvent) bool {
 			return event.Kind == LinkRemoved && event.Link == link.DroppedLink && event.Time == link.removal.Time
 		}) {
 			continue
 		}
-		found := MissingLink{link, -1, link.OwnerField < 0}
+		found, child := MissingLink{link, -1, link.OwnerField < 0}, backup.identities[link.Child]
+		if child == nil {
+			missing = append(missing, found)
+			continue
+		}
 		for _, column := range child.Columns {
 			isSameColumn := column.Name == link.OwnerColumn
 			if isAncestor || link.OwnerColumn == "" {

@@ -7,10 +7,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/log/raftlog"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/server/keycustody"
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
@@ -57,8 +60,10 @@ func (r keyRing) findKey(id filecipher.KeyID) (_ filecipher.Key, isFound bool) {
 }
 
 type encryptedFile struct {
-	path  string
-	keyID filecipher.KeyID
+	path string
+	// keyID is zero if isBackupFile is set.
+	keyID        filecipher.KeyID
+	isBackupFile bool
 }
 
 // classifyFile reads path if it is a key file, and queues it if it may be encrypted.
@@ -76,7 +81,9 @@ func (s *scanner) classifyFile(path string) error {
 		return err
 	}
 	header, err := io.ReadAll(io.LimitReader(file, int64(raftlog.EncryptedFileHeaderBytes)))
-	if keyID, mayBeEncrypted := raftlog.ParseKeyID(name, header); mayBeEncrypted {
+	if archive.HasMagic(header) {
+		s.queuedFiles = append(s.queuedFiles, encryptedFile{path: path, isBackupFile: true})
+	} else if keyID, mayBeEncrypted := raftlog.ParseKeyID(name, header); mayBeEncrypted {
 		s.queuedFiles = append(s.queuedFiles, encryptedFile{path: path, keyID: keyID})
 	}
 	return errors.Join(err, file.Close())
@@ -84,8 +91,12 @@ func (s *scanner) classifyFile(path string) error {
 
 // searchQueuedFiles follows a pass over the directories, which has read all key files.
 func (s *scanner) searchQueuedFiles() (err error) {
+	decrypter := &backupDecrypter{inspectors: map[[2]string]*repository.Inspector{}, copyPaths: slices.DeleteFunc(slices.Clone(s.directories), func(path string) bool {
+		_, isCopy := repository.ParseCopyName(filepath.Base(path))
+		return !isCopy
+	})}
 	for _, file := range s.queuedFiles {
-		if fileError := s.searchEncryptedFile(file); errors.Is(fileError, fs.ErrNotExist) {
+		if fileError := s.searchEncryptedFile(decrypter, file); errors.Is(fileError, fs.ErrNotExist) {
 			s.hasVanishedFile = true
 		} else if fileError != nil {
 			err = errors.Join(err, fmt.Errorf("decrypt %s: %w", file.path, fileError))
@@ -95,7 +106,10 @@ func (s *scanner) searchQueuedFiles() (err error) {
 	return err
 }
 
-func (s *scanner) searchEncryptedFile(file encryptedFile) error {
+func (s *scanner) searchEncryptedFile(decrypter *backupDecrypter, file encryptedFile) error {
+	if file.isBackupFile {
+		return s.searchSegment(decrypter, file.path)
+	}
 	data, err := os.ReadFile(file.path)
 	if err != nil {
 		return err

@@ -2,7 +2,8 @@
 //
 // Every file is searched as it is. That covers log segments, the personal store, backups, text logs and link
 // captures, none of which compresses or splits a value. Pebble's tables and manifests do, and are also
-// decoded. Encrypted personal files are also decrypted, with the keys in the scanned files and those of running nodes.
+// decoded. Encrypted personal files are also decrypted, with the keys in the scanned files and those of running nodes,
+// and so are backups, with their key stores.
 // Files are found by listing directories, so obsolete, unfinished and set-aside ones count too.
 package audit
 

@@ -5,15 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 type testSegment struct {
@@ -34,7 +31,7 @@ func writeTestSegment(t testing.TB, rowCount int) testSegment {
 	s, builder := testSegment{Backup: b}, b.NewSegment(0, 0, txn.Seal{Era: 1})
 	for i := range rowCount {
 		reference := txn.Reference{Slot: uint32(i)}
-		s.rows = append(s.rows, Row{txn.NewKey(0, 1024).AppendInt(int64(i)), row.Row{}.AppendReference(reference), personal.Values{}.Append(reference, formatValue(i))})
+		s.rows = append(s.rows, Row{txn.NewKey(0, 1024).AppendInt(int64(i)), row.Row{}.AppendReference(reference), nil, EncryptedValues{[]byte{byte(i / 2)}, formatValue(i)}})
 		builder.Add(s.rows[i])
 	}
 	s.segment, err = builder.Write(1)
@@ -65,44 +62,57 @@ func TestEveryChangedByteAndTruncationIsDetected(t *testing.T) {
 	original[len(fileMagic)+3]++
 	require.NoError(t, os.WriteFile(s.path, original, 0o600))
 	_, err := s.ReadSegment(s.segment)
-	require.ErrorContains(t, err, "format version 4")
+	require.ErrorContains(t, err, "format version 5")
 }
 
-func TestPurgeRemovesOnlyDeadValuesAndFinishesAnInterruptedOne(t *testing.T) {
+func TestSegmentOfSeveralBlocksReturnsItsRowsAndNoPlaintext(t *testing.T) {
 	s := writeTestSegment(t, 5000)
-	data := s.readFile(t)
-	data[bytes.Index(data, formatValue(7))-slotHeaderLength] = slotPurged
-	require.NoError(t, os.WriteFile(s.path, data, 0o600))
-	index, err := s.PurgeSegment(s.segment.Name, newKeyFilter(s.rows[2500].Key))
-	require.NoError(t, err)
-	blocks, err := new(RowFinder).loadSegment(s.Backup, s.segment.Name)
-	require.NoError(t, err)
-	require.Greater(t, len(blocks.ranges), 3)
-	keys := []txn.Key{s.rows[0].Key, blocks.ranges[1].firstKey, blocks.ranges[1].lastKey, s.rows[4999].Key}
-	require.NoError(t, s.PurgeSubjects(s.segment.Name, index, keys, newKeyFilter(keys...)))
-
-	data = s.readFile(t)
-	for i := range s.rows {
-		if newKeyFilter(keys...).IsErased(s.rows[i].Key) || i == 7 || i == 2500 {
-			s.rows[i].Values = nil
-		}
-		require.Equal(t, s.rows[i].Values != nil, bytes.Contains(data, formatValue(i)), "row %d", i)
-	}
 	rows, err := s.ReadSegment(s.segment)
 	require.NoError(t, err)
 	require.Equal(t, s.rows, rows)
+	finder := s.NewRowFinder([]Segment{s.segment})
+	for _, expected := range append(rows, Row{Key: txn.NewKey(0, 1025)}) {
+		found, err := finder.FindRow(expected.Key)
+		require.NoError(t, err)
+		require.Equal(t, expected.Row, found)
+	}
+	require.Greater(t, len(finder.blocks[0].ranges), 3)
+
+	builder := s.NewSegment(0, 0, txn.Seal{})
+	builder.Add(Row{Key: rows[0].Key, Row: rows[0].Row, Values: []byte("canary")})
+	_, err = builder.Write(1)
+	require.NoError(t, err)
+	require.NotContains(t, string(s.readFile(t)), "canary")
 }
 
-func TestAbandonedSegmentIsDeleted(t *testing.T) {
+func TestOnlyOneRewriteOfAGenerationCommits(t *testing.T) {
 	s := writeTestSegment(t, 1)
-	abandoned, running := filepath.Join(filepath.Dir(s.path), temporaryPrefix+"1"), filepath.Join(filepath.Dir(s.path), temporaryPrefix+"2")
-	require.NoError(t, os.WriteFile(abandoned, nil, 0o600))
-	require.NoError(t, os.WriteFile(running, nil, 0o600))
-	names, err := s.ListSegmentNames(func(writer txn.NodeID, _ time.Time) bool { return writer == 1 })
+	require.NoError(t, s.Complete(txn.Seal{}, []Segment{s.segment}))
+	startRewrite := func() *Rewrite {
+		current, err := s.ReadManifest()
+		require.NoError(t, err)
+		r := s.NewRewrite(current)
+		builder := r.NewSegment()
+		builder.Add(s.rows[0])
+		segment, err := builder.Write(1)
+		require.NoError(t, err)
+		r.Segments = []Segment{segment}
+		return r
+	}
+	winner, loser := startRewrite(), startRewrite()
+	require.NoError(t, winner.Commit())
+	successor := startRewrite()
+	require.NoError(t, s.DeleteReplacedSegments(winner.Manifest))
+	names, err := s.listFileNames(isSegmentFile)
 	require.NoError(t, err)
-	require.Equal(t, []string{s.segment.Name}, names)
-	require.NoFileExists(t, abandoned)
-	require.FileExists(t, running)
+	require.Equal(t, []string{winner.Segments[0].Name, successor.Segments[0].Name}, names)
+
+	require.NoError(t, successor.Commit())
+	require.NoError(t, s.DeleteReplacedSegments(successor.Manifest))
+	require.ErrorIs(t, loser.Commit(), os.ErrExist)
+	current, err := s.ReadManifest()
+	require.NoError(t, err)
+	require.Equal(t, successor.Segments, current.Segments)
 }
 
 func TestDirectoryTouchesNothingElse(t *testing.T) {
@@ -120,41 +130,4 @@ func TestDirectoryTouchesNothingElse(t *testing.T) {
 	require.ErrorContains(t, Directory{Path: directory.Path, Region: "us"}.Create(Header{Name: "other"}), `region "eu"`)
 	require.NoError(t, os.WriteFile(filepath.Join(directory.Path, "test", "notes.txt"), nil, 0o600))
 	require.ErrorContains(t, directory.Delete("test"), "not part of a backup")
-}
-
-// newKeyFilter makes each row its own subject.
-func newKeyFilter(erased ...txn.Key) Filter {
-	return Filter{
-		ListSubjects: func(found *Row) ([]txn.Key, error) { return []txn.Key{found.Key}, nil },
-		IsErased: func(subject txn.Key) bool {
-			return slices.ContainsFunc(erased, func(key txn.Key) bool { return bytes.Equal(key, subject) })
-		},
-	}
-}
-
-func TestLedgerIgnoresATornAppendAndDetectsEveryChangedByte(t *testing.T) {
-	s, writer := writeTestSegment(t, 1), LedgerWriter{}
-	expected := []Erasure{{Row: []byte("first")}, {Row: []byte("second")}}
-	require.NoError(t, writer.Append(s.Backup, expected[:1]))
-	s.path = filepath.Join(filepath.Dir(s.path), writer.fileName)
-	firstLength := len(s.readFile(t))
-	require.NoError(t, writer.Append(s.Backup, expected[1:]))
-	original, offsets := s.readFile(t), LedgerOffsets{}
-	// An append that is torn has not recorded its length.
-	require.NoError(t, s.root.Rename(formatLengthName(writer.fileName, len(original)), formatLengthName(writer.fileName, firstLength)))
-	var entries []Erasure
-	for length := firstLength; length <= len(original); length++ {
-		require.NoError(t, os.WriteFile(s.path, original[:length], 0o600))
-		added, err := s.ReadLedger(offsets)
-		require.NoError(t, err)
-		entries = append(entries, added...)
-	}
-	require.Equal(t, expected, entries)
-	for offset := range original {
-		flipped := bytes.Clone(original)
-		flipped[offset] ^= 1 << (offset % 8)
-		require.NoError(t, os.WriteFile(s.path, flipped, 0o600))
-		_, err := s.ReadLedger(LedgerOffsets{})
-		require.ErrorIs(t, err, ErrCorrupt, "offset %d", offset)
-	}
 }

@@ -1,14 +1,12 @@
 package archive
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"strings"
 	"time"
 
@@ -21,7 +19,7 @@ const (
 	headerFileName   = "header"
 	manifestFileName = "manifest"
 	catalogFileName  = "catalog"
-	// abandonedFileName is an empty file that keeps an incomplete backup from being completed.
+	// abandonedFileName is an empty file that keeps a release before format version 4 from completing a backup.
 	abandonedFileName = "abandoned"
 	segmentPrefix     = "rows-"
 	subjectPrefix     = "subjects-"
@@ -57,9 +55,7 @@ type Header struct {
 type Manifest struct {
 	BackupID, Region string
 	// Seal is the position of the backup, the same in every region.
-	Seal txn.Seal
-	// Epoch is that of the repository at Seal. It is 0 for a backup that was taken before format version 4.
-	Epoch    uint64
+	Seal     txn.Seal
 	Segments []Segment
 	// Generation counts the rewrites of the backup.
 	Generation int
@@ -76,6 +72,8 @@ type Segment struct {
 	Home                txn.Home
 	RowCount, ByteCount int64
 	Checksum            uint32
+	// FirstRelation and LastRelation are those of the first and last key. They are 0 before format version 4.
+	FirstRelation, LastRelation txn.RelationID
 }
 
 // Backup is one region's part of a backup.
@@ -130,7 +128,7 @@ func (b *Backup) ReadManifest() (manifest Manifest, err error) {
 }
 
 // Complete writes the manifest. It fails unless b has every segment, also those that other nodes wrote.
-func (b *Backup) Complete(epoch uint64, seal txn.Seal, segments []Segment) error {
+func (b *Backup) Complete(seal txn.Seal, segments []Segment) error {
 	if _, err := b.ReadManifest(); !errors.Is(err, ErrIncomplete) {
 		return errors.Join(fmt.Errorf("%s already has a manifest", b.root.Name()), err)
 	}
@@ -139,66 +137,14 @@ func (b *Backup) Complete(epoch uint64, seal txn.Seal, segments []Segment) error
 			return fmt.Errorf("%s lacks %q: all nodes of a region must share its backup directory", b.root.Name(), segment.Name)
 		}
 	}
-	manifest := Manifest{BackupID: b.ID, Region: b.Region, Seal: seal, Epoch: epoch, Segments: segments}
-	if err := b.checkNotAbandoned(); err != nil {
-		return err
-	}
+	manifest := Manifest{BackupID: b.ID, Region: b.Region, Seal: seal, Segments: segments}
 	if err := b.deleteMatchingFiles(func(name string) bool { return strings.HasPrefix(name, subjectPrefix) }); err != nil {
 		return err
 	}
-	if err := filesync.ReplaceFileInRoot(b.root, manifestFileName+".new", manifestFileName, newFileBuilder(manifest).data, 0o600); err != nil {
-		return err
-	}
-	// A concurrent IsAbandoned may have missed the manifest.
-	if err := b.checkNotAbandoned(); err != nil {
-		return errors.Join(err, b.root.Remove(manifestFileName), filesync.SyncRoot(b.root))
-	}
-	return nil
+	return filesync.ReplaceFileInRoot(b.root, manifestFileName+".new", manifestFileName, newFileBuilder(manifest).data, 0o600)
 }
 
-var errAbandoned = errors.New("the backup was abandoned, because one of its nodes stopped writing")
-
-func (b *Backup) checkNotAbandoned() error {
-	_, err := b.root.Stat(abandonedFileName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return cmp.Or(err, errAbandoned)
-}
-
-// Abandon makes every later Complete fail. It has no effect on a complete backup.
-func (b *Backup) Abandon() error {
-	return errors.Join(b.root.WriteFile(abandonedFileName, nil, 0o600), filesync.SyncRoot(b.root))
-}
-
-// IsAbandoned reports whether b is known to remain incomplete.
-func (b *Backup) IsAbandoned() bool {
-	if !errors.Is(b.checkNotAbandoned(), errAbandoned) {
-		return false
-	}
-	_, err := b.ReadManifest()
-	return errors.Is(err, ErrIncomplete)
-}
-
-// ListSegmentNames returns the segments that b has now. It deletes each unfinished one for which isAbandoned
-// holds, since that may have personal values too.
-func (b *Backup) ListSegmentNames(isAbandoned func(writer txn.NodeID, modifiedAt time.Time) bool) (names []string, err error) {
-	entries, err := fs.ReadDir(b.root.FS(), ".")
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), segmentPrefix) {
-			names = append(names, entry.Name())
-		} else if suffix, isTemporary := strings.CutPrefix(entry.Name(), temporaryPrefix); isTemporary {
-			writer, _ := strconv.ParseUint(suffix, 10, 16) // 0 is no node
-			// Info fails if the writer has finished meanwhile.
-			if info, infoErr := entry.Info(); infoErr == nil && isAbandoned(txn.NodeID(writer), info.ModTime()) {
-				err = errors.Join(err, b.root.RemoveAll(entry.Name()), filesync.SyncRoot(b.root))
-			}
-		}
-	}
-	return names, err
-}
-
-// MarkOwned shows other clusters that a running one purges b. It changes only the time of b's directory.
+// MarkOwned shows other nodes and clusters that a running one writes or purges b. It changes only the time of b's directory.
 func (b *Backup) MarkOwned() error { return b.root.Chtimes(".", time.Time{}, time.Now()) }
 
 // ReadOwnerMark returns a time that changes with each MarkOwned.

@@ -1,32 +1,13 @@
 package archive
 
 import (
-	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
-
-func TestLedgerDetectsTheLossOfASyncedAppend(t *testing.T) {
-	s, writer := writeTestSegment(t, 1), LedgerWriter{}
-	require.NoError(t, writer.Append(s.Backup, []Erasure{{Row: []byte("first")}}))
-	s.path = filepath.Join(filepath.Dir(s.path), writer.fileName)
-	first := s.readFile(t)
-	require.NoError(t, writer.Append(s.Backup, []Erasure{{Row: []byte("second")}}))
-	zeros := make([]byte, len(s.readFile(t)))
-	for _, damaged := range [][]byte{nil, zeros, first, append(first, zeros[len(first):]...)} {
-		require.NoError(t, os.WriteFile(s.path, damaged, 0o600))
-		_, err := s.ReadLedger(LedgerOffsets{})
-		assert.ErrorIs(t, err, ErrCorrupt)
-	}
-	require.NoError(t, os.Remove(s.path))
-	_, err := s.ReadLedger(LedgerOffsets{})
-	require.ErrorContains(t, err, writer.fileName)
-}
 
 // The limit applies to the whole process, so this test is not parallel, and the limit exceeds the log of 'go test'.
 func TestCreateWithoutSpaceLeavesNoDirectory(t *testing.T) {

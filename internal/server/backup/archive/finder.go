@@ -9,8 +9,18 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// RowFinder reads single rows of a backup. The zero value is ready.
-type RowFinder struct{ segments map[string]*segmentBlocks }
+// RowFinder reads single rows of some segments of a backup. It is not safe for concurrent use.
+type RowFinder struct {
+	backup   *Backup
+	segments []Segment
+	// blocks is parallel to segments. An element is nil until its segment is read.
+	blocks []*segmentBlocks
+}
+
+// NewRowFinder returns a RowFinder of segments.
+func (b *Backup) NewRowFinder(segments []Segment) *RowFinder {
+	return &RowFinder{backup: b, segments: segments, blocks: make([]*segmentBlocks, len(segments))}
+}
 
 // segmentBlocks locates the blocks of one segment, in key order, and caches the last that was read.
 type segmentBlocks struct {
@@ -25,10 +35,10 @@ type blockRange struct {
 	offset            int64
 }
 
-// FindRow returns the row at key in the segments names of b, or nil. It reads a whole segment when it first sees it.
-func (f *RowFinder) FindRow(b *Backup, names []string, key txn.Key) (row.Row, error) {
-	for _, name := range names {
-		s, err := f.loadSegment(b, name)
+// FindRow returns the shared row at key, or nil. It reads a whole segment when it first needs it.
+func (f *RowFinder) FindRow(key txn.Key) (row.Row, error) {
+	for i := range f.segments {
+		s, err := f.loadSegment(i)
 		if err != nil {
 			return nil, err
 		}
@@ -36,7 +46,7 @@ func (f *RowFinder) FindRow(b *Backup, names []string, key txn.Key) (row.Row, er
 		if index == len(s.ranges) || bytes.Compare(key, s.ranges[index].firstKey) < 0 {
 			continue
 		}
-		if err := s.loadBlock(b, name, s.ranges[index].offset); err != nil {
+		if err := s.loadBlock(f.backup, f.segments[i].Name, s.ranges[index].offset); err != nil {
 			return nil, err
 		}
 		if index, isFound := slices.BinarySearchFunc(s.cachedRows, key, func(r Row, key txn.Key) int { return bytes.Compare(r.Key, key) }); isFound {
@@ -46,13 +56,11 @@ func (f *RowFinder) FindRow(b *Backup, names []string, key txn.Key) (row.Row, er
 	return nil, nil
 }
 
-func (f *RowFinder) loadSegment(b *Backup, name string) (*segmentBlocks, error) {
-	if f.segments == nil {
-		f.segments = map[string]*segmentBlocks{}
-	} else if s := f.segments[name]; s != nil {
+func (f *RowFinder) loadSegment(index int) (*segmentBlocks, error) {
+	if s := f.blocks[index]; s != nil {
 		return s, nil
 	}
-	s := &segmentBlocks{}
+	s, b, name := &segmentBlocks{}, f.backup, f.segments[index].Name
 	err := b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) error {
 		return b.visitBlocks(r, name, func(offset int64, next *block) error {
 			s.ranges = append(s.ranges, blockRange{bytes.Clone(next.rows[0].Key), bytes.Clone(next.rows[len(next.rows)-1].Key), offset})
@@ -61,7 +69,7 @@ func (f *RowFinder) loadSegment(b *Backup, name string) (*segmentBlocks, error) 
 		})
 	})
 	if err == nil {
-		f.segments[name] = s
+		f.blocks[index] = s
 	}
 	return s, err
 }

@@ -6,7 +6,6 @@
 //	NAME/subjects-PART-NUMBER  segments with the shared rows that the nodes exchange while they write
 //	NAME/rows-PART-NUMBER      segments: rows in key order, with their encrypted personal values
 //	NAME/manifest              a Manifest, written last
-//	NAME/abandoned             marks a backup that will get no manifest
 //	NAME/rewrite-GENERATION-*  the segments of a Rewrite
 //	NAME/manifest.GENERATION   the Manifest of a Rewrite; the highest generation is valid
 //

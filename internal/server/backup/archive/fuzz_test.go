@@ -46,7 +46,11 @@ func FuzzFiles(f *testing.F) {
 				var file fileBuilder
 				end := min(1+int(data[0]), len(data))
 				file.appendFrame(data[1:end])
-				readAllBlocks(newBytesReader(append(file.data, data[end:]...)))
+				for _, isPlaintext := range []bool{false, true} {
+					r := newBytesReader(append(file.data, data[end:]...))
+					r.isPlaintext = isPlaintext
+					readAllBlocks(r)
+				}
 			}
 		},
 	)

@@ -2,11 +2,9 @@ package archive
 
 import (
 	"bytes"
-	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -16,12 +14,11 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// The ledger of a backup lists the erasures that a restore must apply. Each writer appends frames to a file
-// of its own, since appends from several machines are not atomic on a shared file system.
+// Before format version 4, each backup has a ledger of the erasures that a restore must apply. Each writer has appended
+// frames to a file of its own, since appends from several machines are not atomic on a shared file system.
 const ledgerPrefix = "erasures-"
 
 // The name of an empty file, lengthPrefix + FILE + "." + LENGTH, says how much of a ledger file is synced. Without it,
@@ -58,52 +55,6 @@ const (
 	// Settlement states that the ledger has every erasure that its writer has committed until Position.Time. It has no Row.
 	Settlement EntryKind = "settlement"
 )
-
-// LedgerWriter appends to the ledger of one backup. The zero value is ready, and is not safe for concurrent use.
-type LedgerWriter struct {
-	fileName     string
-	syncedLength int
-}
-
-// Append stores erasures durably. After an error it starts a new file, so only a file's last frame can be torn.
-func (w *LedgerWriter) Append(b *Backup, erasures []Erasure) error {
-	payload, err := json.Marshal(erasures)
-	if err != nil {
-		return err
-	}
-	var frame fileBuilder
-	frame.appendFrame(payload)
-	name, flag := w.fileName, os.O_WRONLY|os.O_APPEND
-	isNew := name == ""
-	if isNew {
-		name, flag = ledgerPrefix+rand.Text(), flag|os.O_CREATE|os.O_EXCL
-		w.syncedLength = 0
-	}
-	w.fileName = ""
-	err = b.useFile(name, flag, func(file *os.File, _ *fileReader) error {
-		_, err := file.Write(frame.data)
-		return errors.Join(err, file.Sync())
-	})
-	previousName, nextName := formatLengthName(name, w.syncedLength), formatLengthName(name, w.syncedLength+len(frame.data))
-	if err == nil && isNew {
-		if err = filesync.SyncRoot(b.root); err == nil {
-			err = b.root.WriteFile(nextName, nil, 0o600)
-		}
-	} else if err == nil {
-		err = b.root.Rename(previousName, nextName)
-	}
-	if err == nil {
-		err = filesync.SyncRoot(b.root)
-	}
-	if err == nil {
-		w.fileName, w.syncedLength = name, w.syncedLength+len(frame.data)
-	}
-	return err
-}
-
-func formatLengthName(fileName string, length int) string {
-	return fmt.Sprintf("%s%s.%d", lengthPrefix, fileName, length)
-}
 
 // LedgerOffsets holds how far each file of a ledger has been read.
 type LedgerOffsets map[string]int64

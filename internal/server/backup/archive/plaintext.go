@@ -2,9 +2,11 @@ package archive
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -58,4 +60,24 @@ func (b *block) loadValues() error {
 		}
 	}
 	return nil
+}
+
+// IsLegacy reports whether b may have plaintext values, because it was taken before format version 4 and is not converted.
+func (b *Backup) IsLegacy() bool {
+	if b.IsEncrypted {
+		return false
+	}
+	names, err := b.listFileNames(func(name string) bool { return isSegmentFile(name) && !rewritePattern.MatchString(name) })
+	return err != nil || len(names) > 0
+}
+
+// DeleteIncompleteSegments deletes the segments of b, which a release before format version 4 has left without a manifest.
+func (b *Backup) DeleteIncompleteSegments() error {
+	if err := errors.Join(b.root.WriteFile(abandonedFileName, nil, 0o600), filesync.SyncRoot(b.root)); err != nil {
+		return err
+	}
+	if _, err := b.ReadManifest(); !errors.Is(err, ErrIncomplete) {
+		return errors.Join(errors.New("the backup has a manifest"), err)
+	}
+	return b.deleteMatchingFiles(isSegmentFile)
 }

@@ -20,8 +20,9 @@ import (
 const leaseFileName = "rewrite-lease"
 
 var (
-	manifestPattern = regexp.MustCompile(`^manifest\.(\d+)$`)
-	rewritePattern  = regexp.MustCompile(`^rewrite-(\d+)-\w+-\w+$`)
+	temporaryPattern = regexp.MustCompile(`^(\.writing-.+|rewrite-\d+-\w+-new)$`)
+	manifestPattern  = regexp.MustCompile(`^manifest\.(\d+)$`)
+	rewritePattern   = regexp.MustCompile(`^rewrite-(\d+)-\w+-\w+$`)
 )
 
 // Rewrite replaces segments of a complete backup. Commit is atomic, and until then a reader sees no change. Several
@@ -111,14 +112,6 @@ func (b *Backup) DeleteReplacedSegments(current Manifest) error {
 	})
 }
 
-// DeleteAbandonedSegments deletes all segments of b if it is abandoned, and reports whether it is.
-func (b *Backup) DeleteAbandonedSegments() (isAbandoned bool, err error) {
-	if !b.IsAbandoned() {
-		return false, nil
-	}
-	return true, b.deleteMatchingFiles(isSegmentFile)
-}
-
 func isSegmentFile(name string) bool {
 	return strings.HasPrefix(name, segmentPrefix) || strings.HasPrefix(name, subjectPrefix) || strings.HasPrefix(name, temporaryPrefix) || rewritePattern.MatchString(name)
 }
@@ -127,6 +120,9 @@ func isSegmentFile(name string) bool {
 func (b *Backup) RenewRewriteLease() error {
 	return errors.Join(b.root.WriteFile(leaseFileName, nil, 0o600), b.root.Chtimes(leaseFileName, time.Time{}, time.Now()))
 }
+
+// ReleaseRewriteLease undoes RenewRewriteLease.
+func (b *Backup) ReleaseRewriteLease() error { return b.root.RemoveAll(leaseFileName) }
 
 // ReadRewriteLease returns the time of the last RenewRewriteLease, or the zero time.
 func (b *Backup) ReadRewriteLease() (time.Time, error) {

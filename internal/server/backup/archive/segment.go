@@ -27,6 +27,8 @@ const (
 type segmentDescription struct {
 	BackupID, Region, Name string
 	Seal                   txn.Seal
+	// Lineage is "" before format version 4.
+	Lineage string
 }
 
 // EncryptedValues is the personal values of one row. Package rowcipher defines both fields.
@@ -70,12 +72,14 @@ func (b *Backup) NewSubjectSegment(part, number int, seal txn.Seal) *SegmentBuil
 }
 
 func (b *Backup) newSegmentBuilder(name string, seal txn.Seal) *SegmentBuilder {
-	return &SegmentBuilder{backup: b, segment: Segment{Name: name}, blockBytes: targetBlockBytes, file: newFileBuilder(segmentDescription{b.ID, b.Region, name, seal})}
+	return &SegmentBuilder{backup: b, segment: Segment{Name: name}, blockBytes: targetBlockBytes, file: newFileBuilder(segmentDescription{b.ID, b.Region, name, seal, b.Lineage})}
 }
 
 // Add appends a row, without its plaintext Values. Keys must ascend and have one home.
 func (s *SegmentBuilder) Add(added Row) {
-	s.segment.Home = added.Key.GetHome()
+	if s.segment.LastRelation = added.Key.GetRelation(); s.segment.RowCount == 0 {
+		s.segment.Home, s.segment.FirstRelation = added.Key.GetHome(), added.Key.GetRelation()
+	}
 	s.segment.RowCount++
 	s.rows.PutBytes(added.Key)
 	s.rows.PutBytes(added.Row)
@@ -147,7 +151,7 @@ func (b *Backup) readSegmentStart(r *fileReader, name string) (txn.Seal, error) 
 	if err := r.readDescription(&description); err != nil {
 		return txn.Seal{}, err
 	}
-	if description != (segmentDescription{b.ID, b.Region, name, description.Seal}) {
+	if description != (segmentDescription{b.ID, b.Region, name, description.Seal, description.Lineage}) {
 		return txn.Seal{}, errors.New("the file belongs to another backup or region, or was renamed")
 	}
 	return description.Seal, nil
@@ -164,7 +168,13 @@ func (b *Backup) readSeal(name string) (seal txn.Seal, err error) {
 
 // visitBlocks calls visit with each block of the segment name, at whose start r is.
 func (b *Backup) visitBlocks(r *fileReader, name string, visit func(offset int64, next *block) error) error {
-	_, err := b.readSegmentStart(r, name)
+	if _, err := b.readSegmentStart(r, name); err != nil {
+		return err
+	}
+	return r.visitBlocks(visit)
+}
+
+func (r *fileReader) visitBlocks(visit func(offset int64, next *block) error) (err error) {
 	for err == nil {
 		offset := r.offset
 		next, readErr := r.readBlock()

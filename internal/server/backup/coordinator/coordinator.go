@@ -120,13 +120,18 @@ func (s clientSet) cancelJobs(ctx context.Context, request backup.Request) {
 
 // awaitJobs returns the last status of each job. After an error it cancels them.
 func (c *Cluster) awaitJobs(ctx context.Context, s clientSet, request backup.Request, activity string) ([]backup.Response, error) {
+	return c.pollJobs(ctx, s, request, activity, func(response backup.Response) bool { return response.IsDone })
+}
+
+// pollJobs is awaitJobs until every status satisfies isReady.
+func (c *Cluster) pollJobs(ctx context.Context, s clientSet, request backup.Request, activity string, isReady func(backup.Response) bool) ([]backup.Response, error) {
 	for reportedAt := time.Now(); ; time.Sleep(statusInterval) {
 		responses, err := s.runCommand(ctx, backup.GetStatus, request)
 		if err != nil {
 			s.cancelJobs(ctx, request)
 			return nil, err
 		}
-		if !slices.ContainsFunc(responses, func(response backup.Response) bool { return !response.IsDone }) {
+		if !slices.ContainsFunc(responses, func(response backup.Response) bool { return !isReady(response) }) {
 			return responses, nil
 		}
 		if time.Since(reportedAt) >= progressInterval && c.Progress != nil {

@@ -73,36 +73,39 @@ func (c *Cluster) writeBackup(ctx context.Context, zones []clientSet, leaders cl
 		writers.cancelJobs(ctx, request)
 		return err
 	}
-	responses, err := c.awaitJobs(ctx, writers, request, "writing")
+	responses, err := c.pollJobs(ctx, writers, request, "registering subjects", func(response backup.Response) bool { return response.IsRegistered })
 	if err != nil {
 		return err
 	}
-	recordUnfilledFields(ctx, leaders, request, responses)
+	if err := sendSegments(zones, responses, request, func(zone clientSet, request backup.Request) error {
+		_, err := zone.runCommand(ctx, backup.WriteRows, request)
+		return err
+	}); err != nil {
+		writers.cancelJobs(ctx, request)
+		return err
+	}
+	if responses, err = c.awaitJobs(ctx, writers, request, "writing"); err != nil {
+		return err
+	}
+	return sendSegments(zones, responses, request, func(zone clientSet, request backup.Request) error {
+		_, err := zone[0].runCommand(ctx, backup.Complete, request)
+		return err
+	})
+}
+
+// sendSegments calls send for each of zones, with the segments of its nodes. responses has an element for each node.
+func sendSegments(zones []clientSet, responses []backup.Response, request backup.Request, send func(clientSet, backup.Request) error) error {
 	for _, zone := range zones {
 		request.Segments = nil
 		for _, response := range responses[:len(zone)] {
 			request.Segments = append(request.Segments, response.Segments...)
 		}
-		if _, err := zone[0].runCommand(ctx, backup.Complete, request); err != nil {
+		if err := send(zone, request); err != nil {
 			return err
 		}
 		responses = responses[len(zone):]
 	}
 	return nil
-}
-
-// recordUnfilledFields ignores errors, because a registration without those fields only makes the cluster refuse more DDL.
-func recordUnfilledFields(ctx context.Context, leaders clientSet, request backup.Request, exports []backup.Response) {
-	for _, export := range exports {
-		for _, field := range export.UnfilledFields {
-			if !slices.Contains(request.UnfilledFields, field) {
-				request.UnfilledFields = append(request.UnfilledFields, field)
-			}
-		}
-	}
-	if recorded, err := leaders[0].runCommand(ctx, backup.RecordFields, request); err == nil {
-		_, _ = leaders.runCommand(ctx, backup.AwaitToken, backup.Request{Token: recorded.Token})
-	}
 }
 
 // startExports returns the lowest seal at which every node can write its rows.

@@ -28,7 +28,8 @@ type Binding struct {
 	Targets []holder.Target
 }
 
-func (b Binding) encode() []byte {
+// Encode returns archive.EncryptedValues.Binding, which is never empty.
+func (b Binding) Encode() []byte {
 	var w codec.Writer
 	w.PutUint(b.Generation)
 	codec.PutList(&w, b.Targets, holder.Target.Encode)
@@ -107,7 +108,7 @@ func (c *Cipher) resolveBinding(encoded []byte) (rowKey, error) {
 
 // EncryptRow replaces the Values of r by their ciphertext. It leaves none if a target of binding was erased after the backup.
 func (c *Cipher) EncryptRow(r *archive.Row, binding Binding) error {
-	key, err := c.resolveBinding(binding.encode())
+	key, err := c.resolveBinding(binding.Encode())
 	if r.Encrypted = (archive.EncryptedValues{}); key.cipher != nil {
 		r.Encrypted = archive.EncryptedValues{Binding: key.encodedBinding, Ciphertext: key.cipher.AppendCiphertext(nil, r.Values, r.Key)}
 	}

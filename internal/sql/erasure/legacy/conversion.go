@@ -46,13 +46,16 @@ func FindUncertainKeys(live *catalog.Catalog, scan ScanFunc, home txn.Home, b ca
 	}, err
 }
 
-// BuildOpenRequest returns the question that e, an erasure for which IsUndecided is true, has left to a later erasure of its key.
+// BuildOpenRequest returns the question that e leaves to a later erasure of its key, if IsUndecided is true or if
+// another cluster repeats it.
 func (e Erasure) BuildOpenRequest() holder.Request {
 	reach := e.DecodeReach()
 	var encodedKey codec.Writer
 	reach.id.Encode(&encodedKey)
-	return holder.Request{
-		TableName: e.SubjectTable, KeyText: e.SubjectID, KeyValue: string(encodedKey), Answer: holder.Unconfirmed,
-		Subject: holder.Subject{Table: holder.Table(reach.roots[0].Table), Key: reach.roots[0].Value},
+	request := holder.Request{TableName: e.SubjectTable, KeyText: e.SubjectID, KeyValue: string(encodedKey), Answer: holder.Unconfirmed}
+	// An erasure of program version 1 may have no root.
+	if len(reach.roots) > 0 {
+		request.Subject = holder.Subject{Table: holder.Table(reach.roots[0].Table), Key: reach.roots[0].Value}
 	}
+	return request
 }

@@ -1,0 +1,43 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"os"
+)
+
+// HasMagic reports whether start can be that of a file of a backup.
+func HasMagic(start []byte) bool { return bytes.HasPrefix(start, []byte(fileMagic)) }
+
+// VisitEncryptedRows calls visit with each row that has a ciphertext in the file at path, if that is a segment of any backup,
+// whatever its name. It returns ErrCorrupt if the segment is damaged, unless it has the name of an unfinished one.
+func VisitEncryptedRows(path string, visit func(lineage, backupID string, found Row) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close() //nolint:errcheck // it is only read
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	r := &fileReader{file: file, size: info.Size()}
+	var description segmentDescription
+	// A header has no BackupID, and a manifest no Name.
+	if err = r.readDescription(&description); r.isPlaintext {
+		return nil
+	} else if err == nil && description.BackupID != "" && description.Name != "" {
+		err = r.visitBlocks(func(_ int64, next *block) (err error) {
+			for i := 0; i < len(next.rows) && err == nil; i++ {
+				if len(next.rows[i].Encrypted.Ciphertext) > 0 {
+					err = visit(description.Lineage, description.BackupID, next.rows[i])
+				}
+			}
+			return err
+		})
+	}
+	if errors.Is(err, ErrCorrupt) && temporaryPattern.MatchString(info.Name()) {
+		return nil
+	}
+	return err
+}

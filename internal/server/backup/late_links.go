@@ -1,0 +1,170 @@
+package backup
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
+)
+
+// A subject key may be declared after a backup, whose rows are then not bound to their new owners. Until reencryption.go has
+// added them, each erasure that follows such a late link stays pending on that backup.
+
+// lateLinkCache holds the lateLinks of the cluster's own backups, by ID.
+type lateLinkCache struct {
+	mutex   sync.Mutex
+	backups map[string]lateLinks
+}
+
+// lateLinks compares the links of one backup with those of the cluster. Its slices and maps are never modified.
+type lateLinks struct {
+	backupCatalog *catalog.Catalog
+	backupTime    txn.Time
+	// added is archive.Manifest.AddedLinks of a generation whose predecessors are known to be destroyed.
+	added []catalog.DroppedLink
+
+	// The remaining fields are valid for the cluster's catalog with liveVersion.
+	liveVersion catalog.Version
+	// missing includes added.
+	missing []catalog.MissingLink
+	// isAwaited holds the tables whose erasures follow a link of missing that added lacks.
+	isAwaited map[catalog.TableIdentity]bool
+}
+
+func (l *lateLinks) compareCatalogs(live *catalog.Catalog) {
+	l.liveVersion, l.missing = live.Version, live.ListMissingLinks(l.backupCatalog, live.IsDescendantOf(l.backupCatalog, l.backupTime))
+	l.isAwaited = map[catalog.TableIdentity]bool{}
+	var markAncestors func(catalog.TableIdentity)
+	markAncestors = func(identity catalog.TableIdentity) {
+		if l.isAwaited[identity] {
+			return
+		}
+		l.isAwaited[identity] = true
+		for _, link := range slices.Concat(live.ListFollowedLinks(), l.backupCatalog.ListFollowedLinks()) {
+			if link.Child == identity {
+				markAncestors(link.Parent)
+			}
+		}
+	}
+	for _, link := range l.missing {
+		if !slices.Contains(l.added, link.DroppedLink) {
+			markAncestors(link.Parent)
+		}
+	}
+}
+
+// updateLinks returns the entry of the backup id after update, for the cluster's catalog live. It returns false if update
+// leaves the entry without a backupCatalog.
+func (c *lateLinkCache) updateLinks(id string, live *catalog.Catalog, update func(*lateLinks)) (lateLinks, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	links := c.backups[id]
+	if update(&links); links.backupCatalog == nil {
+		return links, false
+	}
+	if links.isAwaited == nil || links.liveVersion != live.Version {
+		links.compareCatalogs(live)
+	}
+	if c.backups == nil {
+		c.backups = map[string]lateLinks{}
+	}
+	c.backups[id] = links
+	return links, true
+}
+
+func (c *lateLinkCache) retainBackups(own []registration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.backups, func(id string, _ lateLinks) bool {
+		return !slices.ContainsFunc(own, func(entry registration) bool { return entry.id == id })
+	})
+}
+
+// loadLateLinks reads the backup's catalog only once.
+func (a *Agent) loadLateLinks(name, id string, live *catalog.Catalog) (lateLinks, error) {
+	links, isCached := a.lateLinks.updateLinks(id, live, func(*lateLinks) {})
+	if isCached {
+		return links, nil
+	}
+	err := a.useBackup(&Request{Name: name, ID: id}, func(b *archive.Backup) error {
+		c, seal, err := loadCatalog(b)
+		if err == nil {
+			links, _ = a.lateLinks.updateLinks(id, live, func(links *lateLinks) { links.backupCatalog, links.backupTime = c, seal.Time })
+		}
+		return err
+	})
+	return links, err
+}
+
+// listBackupsLackingLinks returns the names of the backups in which request may not reach all rows of its subject yet.
+func (a *Agent) listBackupsLackingLinks(view repositoryView, request holder.Request) (names []string) {
+	for _, entry := range view.own {
+		b := view.FindBackup(entry.id)
+		if b.IsRemoved() {
+			continue
+		}
+		links, err := a.loadLateLinks(entry.name, entry.id, view.catalog)
+		isLacking := len(links.isAwaited) > 0 && slices.ContainsFunc(erasure.ListRelatedSubjects(view.catalog, request, nil), func(subject holder.Subject) bool {
+			return links.isAwaited[catalog.TableIdentity(subject.Table)]
+		})
+		if err != nil {
+			// The backup has no catalog yet, or is not mounted. The history lacks the links of other clusters and earlier releases.
+			isLacking = entry.isInherited() || b.IsConverted() ||
+				slices.ContainsFunc(view.catalog.GetHistory(), func(event catalog.HistoryEvent) bool { return event.Kind == catalog.LinkAdded })
+		}
+		if isLacking {
+			names = append(names, entry.name)
+		}
+	}
+	return names
+}
+
+// lateLinkTimeout bounds awaitLateLinks.
+const lateLinkTimeout = 5 * time.Second
+
+// awaitLateLinks delays the commit of requests until the backups have their links. That commit clears the live values by which
+// a re-encryption can find the owners of backed-up rows.
+func (a *Agent) awaitLateLinks(view repositoryView, requests []holder.Request) {
+	isLacking := func(request holder.Request) bool { return a.listBackupsLackingLinks(view, request) != nil }
+	for startedAt := time.Now(); view.recordsErasures() && slices.ContainsFunc(requests, isLacking) && time.Since(startedAt) < lateLinkTimeout; {
+		time.Sleep(pollInterval)
+	}
+}
+
+// addLateLinks gives b, which is complete, the links of the cluster. It passes any rewrite to runRewrite.
+func (a *Agent) addLateLinks(view repositoryView, b *archive.Backup, runRewrite func(func(context.Context) error) error) error {
+	links, err := a.loadLateLinks(b.Name, b.ID, view.catalog)
+	if err != nil {
+		return err
+	}
+	manifest, err := b.ReadManifest()
+	if err != nil {
+		return err
+	}
+	if r := newReencryption(b, view.Repository, a.region, links, manifest, a.useLiveRows); r != nil {
+		if err := runRewrite(r.run); err != nil {
+			return err
+		}
+		manifest = r.writer.Manifest
+	}
+	if err := destroyReplacedSegments(b, view.Repository, links.backupCatalog, manifest); err != nil {
+		return err
+	}
+	a.lateLinks.updateLinks(b.ID, view.catalog, func(links *lateLinks) { links.added, links.isAwaited = manifest.AddedLinks, nil })
+	return nil
+}
+
+// useLiveRows implements liveRowSource.
+func (a *Agent) useLiveRows(ctx context.Context, use func(*catalog.Catalog, func(txn.Key) (row.Row, error)) error) error {
+	return a.useLiveSnapshot(func(live liveSnapshot) error {
+		return use(live.catalog, func(key txn.Key) (row.Row, error) { return live.readRow(ctx, key) })
+	})
+}

@@ -1,0 +1,55 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+// liveSnapshot reads the shared rows of the region's home at one seal. It expires like the snapshot of a transaction.
+type liveSnapshot struct {
+	gateway *gateway.Gateway
+	seal    txn.Seal
+	global  *globallog.Snapshot
+	catalog *catalog.Catalog
+}
+
+// useLiveSnapshot calls use with a snapshot that has every write that this region has acknowledged.
+func (a *Agent) useLiveSnapshot(use func(liveSnapshot) error) error {
+	// A seal of a later era can have a slightly lower time.
+	defer a.Gateway.HoldSnapshot(executor.ReadClock().Add(-time.Second))()
+	index, err := a.Gateway.FetchReadIndex(txn.NewHomeSet(a.region))
+	if err != nil {
+		return err
+	}
+	s := liveSnapshot{gateway: a.Gateway, seal: index[a.region]}
+	if s.global, s.catalog, err = a.Gateway.LoadEra(s.seal.Era); err != nil {
+		return err
+	}
+	return use(s)
+}
+
+// scanSpan calls visit with a copy of each row of span.
+func (s liveSnapshot) scanSpan(ctx context.Context, span txn.Span, visit func(txn.Key, row.Row)) error {
+	return s.gateway.ScanSpans(ctx, []txn.Span{span}, s.seal, func(page []shard.KeyVersion) {
+		for _, stored := range page {
+			if len(stored.Row) > 0 {
+				visit(bytes.Clone(stored.Key), bytes.Clone(stored.Row))
+			}
+		}
+	})
+}
+
+// readRow returns the row at key, or nil.
+func (s liveSnapshot) readRow(ctx context.Context, key txn.Key) (found row.Row, err error) {
+	err = s.scanSpan(ctx, txn.NewPrefixSpan(key), func(_ txn.Key, stored row.Row) { found = stored })
+	return found, err
+}

@@ -1,0 +1,127 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/server/backup/repository"
+	"github.com/domicile-db/domicile/internal/server/backup/rowcipher"
+)
+
+// rewriter writes the next generation of a complete backup, for a conversion or a late subject key. It reads each replaced
+// segment twice: first to choose and register the bindings of its rows, and then to encrypt them.
+//
+// It may stop at any point. Until its commit, it has only added files that no manifest lists, and secrets that no row uses.
+type rewriter struct {
+	*archive.Rewrite
+	backup      *archive.Backup
+	repository  *repository.Repository
+	ledgerEntry repository.Backup
+	// bindRows returns the new binding of each of rows, which are those of one segment. A row without one keeps its ciphertext,
+	// and loses its plaintext.
+	bindRows func(ctx context.Context, rows []archive.Row) ([]*rowcipher.Binding, error)
+}
+
+// replaceSegments commits the manifest that has new segments for replaced, in addition to w.Segments.
+func (w *rewriter) replaceSegments(ctx context.Context, replaced []archive.Segment) (err error) {
+	targets := newTargetBatch(w.backup.ID, func(targets []holder.Target) error { return w.repository.RegisterTargets(w.ledgerEntry, targets) })
+	plans := make([]archive.Segment, len(replaced))
+	for i := 0; i < len(replaced) && err == nil; i++ {
+		plans[i], err = w.planSegment(ctx, replaced[i], targets)
+	}
+	if err == nil {
+		err = targets.flushTargets()
+	}
+	keyring := w.repository.NewKeyring(w.ledgerEntry)
+	for i := 0; i < len(replaced) && err == nil; i++ {
+		err = cmp.Or(w.rewriteSegment(replaced[i], plans[i], keyring), context.Cause(ctx))
+	}
+	if err != nil {
+		return errors.Join(err, w.Discard())
+	}
+	return w.Commit()
+}
+
+// planSegment writes a temporary segment that has the encoded binding of each row of source instead of that row.
+func (w *rewriter) planSegment(ctx context.Context, source archive.Segment, targets *targetBatch) (archive.Segment, error) {
+	rows, err := w.backup.ReadSegment(source)
+	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+		return archive.Segment{}, err
+	}
+	bindings, err := w.bindRows(ctx, rows)
+	for i := 0; i < len(rows) && err == nil; i++ {
+		if rows[i] = (archive.Row{Key: rows[i].Key}); bindings[i] != nil {
+			rows[i].Row, err = bindings[i].Encode(), targets.addBinding(*bindings[i])
+		}
+	}
+	if err != nil {
+		return archive.Segment{}, err
+	}
+	return w.writeSegment(rows)
+}
+
+func (w *rewriter) writeSegment(rows []archive.Row) (archive.Segment, error) {
+	builder := w.NewSegment()
+	for _, next := range rows {
+		builder.Add(next)
+	}
+	return builder.Write(txn.NodeID(0))
+}
+
+func (w *rewriter) rewriteSegment(source, plan archive.Segment, keyring *repository.Keyring) error {
+	rows, err := w.backup.ReadSegment(source)
+	planned, planErr := w.backup.ReadSegment(plan)
+	if err = cmp.Or(err, planErr); err != nil {
+		return err
+	}
+	decrypter, encrypter := rowcipher.New(keyring, w.backup.ID), rowcipher.New(keyring, w.backup.ID)
+	plaintexts := map[int][]byte{}
+	for i := range rows {
+		if len(planned[i].Row) == 0 {
+			continue
+		}
+		if next := &rows[i]; len(next.Encrypted.Ciphertext) > 0 {
+			_, isReadable, err := decrypter.DecryptRow(next)
+			if next.Encrypted = (archive.EncryptedValues{}); err != nil {
+				return err
+			} else if !isReadable {
+				continue
+			}
+		}
+		binding, err := rowcipher.DecodeBinding(planned[i].Row)
+		plaintext := rows[i].Values
+		if err = cmp.Or(err, encrypter.EncryptRow(&rows[i], binding)); err != nil {
+			return err
+		}
+		if len(rows[i].Encrypted.Ciphertext) > 0 {
+			plaintexts[i] = plaintext
+		}
+	}
+	written, err := w.writeSegment(rows)
+	if w.Segments = append(w.Segments, written); err != nil {
+		return err
+	}
+	return w.verifySegment(written, plaintexts, decrypter)
+}
+
+// verifySegment fails unless the rows of segment decrypt to plaintexts, which is keyed by their indexes, or were erased meanwhile.
+func (w *rewriter) verifySegment(segment archive.Segment, plaintexts map[int][]byte, cipher *rowcipher.Cipher) error {
+	rows, err := w.backup.ReadSegment(segment)
+	for i := 0; i < len(rows) && err == nil; i++ {
+		expected, isRewritten := plaintexts[i]
+		if !isRewritten {
+			continue
+		}
+		var isReadable bool
+		if _, isReadable, err = cipher.DecryptRow(&rows[i]); isReadable && !bytes.Equal(rows[i].Values, expected) {
+			return fmt.Errorf("row %d of the new segment %s does not decrypt to its values", i, segment.Name)
+		}
+	}
+	return err
+}
