@@ -127,8 +127,8 @@ func (a *Agent) listBackupsLackingLinks(view repositoryView, request holder.Requ
 	return names
 }
 
-// lateLinkTimeout bounds awaitLateLinks.
-const lateLinkTimeout = 5 * time.Second
+// lateLinkTimeout bounds awaitLateLinks. It is below the time for which a gateway waits for PrepareErasures.
+const lateLinkTimeout = 2 * time.Second
 
 // awaitLateLinks delays the commit of requests until the backups have their links. That commit clears the live values by which
 // a re-encryption can find the owners of backed-up rows.

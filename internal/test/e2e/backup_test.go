@@ -159,8 +159,8 @@ func TestBackupIsPurgedAndOutlivesItsCluster(t *testing.T) {
 	clerk := logIn(t, c.GetNode("eu"), "clerk", "clerk")
 	clerk.requireRows("first;second;third", "SELECT note FROM tickets ORDER BY id")
 	clerk.requireCode("42501", "SELECT id FROM people")
-	clerk.requireCode("42501", `SELECT domicile.backup_command('{"Version": 3, "Command": "list"}')`)
-	c.writer.requireCode("55000", `SELECT domicile.backup_command('{"Version": 3, "Command": "create", "Name": "../outside"}')`)
+	clerk.requireCode("42501", `SELECT domicile.backup_command('{"Version": 4, "Command": "list"}')`)
+	c.writer.requireCode("55000", `SELECT domicile.backup_command('{"Version": 4, "Command": "create", "Name": "../outside"}')`)
 	require.NoDirExists(t, c.getBackupPath("outside"))
 
 	// The new cluster purges the backups of the old one.

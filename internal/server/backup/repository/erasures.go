@@ -191,6 +191,14 @@ func (r *Repository) RecordErasures(cluster Cluster, commits []Commit) ([]Outcom
 	return outcomes, shardErr
 }
 
+// HasErasure reports whether the ledger has the erasure with id.
+func (r *Repository) HasErasure(id string) bool {
+	return readState(r, func(s *state) bool {
+		_, exists := s.erasureIndexes[id]
+		return exists
+	})
+}
+
 // listUndecided returns the undecided holders of an erasure that no later erasure has decided, and that backups still have.
 func (s *state) listUndecided(index int) (undecided []Candidate) {
 	e := &s.erasures[index]
