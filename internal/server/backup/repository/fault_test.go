@@ -154,10 +154,12 @@ func TestFullVolumeFailsWritesAndLosesNothing(t *testing.T) {
 }
 
 var damages = map[string]func(objects map[string][]byte, element string){
-	"deleted":   func(objects map[string][]byte, element string) { delete(objects, element) },
-	"empty":     func(objects map[string][]byte, element string) { objects[element] = []byte{} },
-	"truncated": func(objects map[string][]byte, element string) { objects[element] = objects[element][:20] },
-	"flipped":   func(objects map[string][]byte, element string) { objects[element][30] ^= 1 },
+	"deleted": func(objects map[string][]byte, element string) { delete(objects, element) },
+	"empty":   func(objects map[string][]byte, element string) { objects[element] = []byte{} },
+	"truncated": func(objects map[string][]byte, element string) {
+		objects[element] = objects[element][:len(objects[element])/2]
+	},
+	"flipped": func(objects map[string][]byte, element string) { objects[element][len(objects[element])/2] ^= 1 },
 }
 
 func TestDamagedFileOfOneCopyIsReadFromTheOtherAndRepaired(t *testing.T) {

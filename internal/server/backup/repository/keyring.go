@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/domicile-db/domicile/internal/base/holder"
-	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // ErrSecretMissing means that the key store has lost a secret that no erasure has destroyed.
@@ -95,22 +94,25 @@ func (r *Repository) SelectUnusedKeys(keys []string) (unused []string, err error
 type Keyring struct {
 	repository *Repository
 	backup     Backup
-	shards     [txn.BucketCount]func() (*shard, error)
+	// shards holds, by ShardNumber, a function that reads that shard once.
+	shards sync.Map
 }
 
 // NewKeyring returns a Keyring for b.
-func (r *Repository) NewKeyring(b Backup) *Keyring {
-	k := &Keyring{repository: r, backup: b}
-	for number := range k.shards {
-		k.shards[number] = sync.OnceValues(func() (*shard, error) {
-			s, err := r.copies.readShard(ShardNumber(number))
+func (r *Repository) NewKeyring(b Backup) *Keyring { return &Keyring{repository: r, backup: b} }
+
+func (k *Keyring) loadShard(number ShardNumber) (*shard, error) {
+	load, exists := k.shards.Load(number)
+	if !exists {
+		load, _ = k.shards.LoadOrStore(number, sync.OnceValues(func() (*shard, error) {
+			s, err := k.repository.copies.readShard(number)
 			if err != nil {
 				return nil, err
 			}
-			return &shard{entries: slices.Clone(slices.DeleteFunc(s.entries, func(e entry) bool { return !slices.Contains(e.backupNumbers, b.Number) }))}, nil
-		})
+			return &shard{entries: slices.Clone(slices.DeleteFunc(s.entries, func(e entry) bool { return !slices.Contains(e.backupNumbers, k.backup.Number) }))}, nil
+		}))
 	}
-	return k
+	return load.(func() (*shard, error))()
 }
 
 // Key is the state of a target in one backup.
@@ -137,7 +139,7 @@ func (k *Keyring) FindKey(subject holder.Subject) (_ Key, exists bool, _ error) 
 }
 
 func (k *Keyring) findKey(subjectKey string, isMatch func(holder.Target) bool) (_ Key, exists bool, _ error) {
-	s, err := k.shards[GetShardNumber(subjectKey)]()
+	s, err := k.loadShard(GetShardNumber(subjectKey))
 	if err != nil {
 		return Key{}, false, err
 	}
