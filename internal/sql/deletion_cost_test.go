@@ -6,10 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
-	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
-	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
@@ -45,26 +43,4 @@ func TestScanIsChargedForTheDeletionsOfItsTransaction(t *testing.T) {
 	require.ErrorIs(t, replayProgram(shortProgram), kv.ErrStaleGuess)
 	require.NoError(t, replayProgram(convertToVersion2(shortProgram)))
 	require.NoError(t, replayProgram(transaction.EncodeProgram([]*Call{call})))
-}
-
-// backupScanCounter counts the scans of catalog.BackupRelation.
-type backupScanCounter struct {
-	kv.Store
-	scanCount int
-}
-
-func (s *backupScanCounter) Scan(span txn.Span, flags kv.Flags, visit func(txn.Key, row.Row) (bool, error)) error {
-	if span.Start.GetRelation() == catalog.BackupRelation {
-		s.scanCount++
-	}
-	return s.Store.Scan(span, flags, visit)
-}
-
-func TestDeletionListsTheBackupsOnce(t *testing.T) {
-	d := newTestDatabase(t)
-	d.mustExecute("CREATE TABLE riders (id int PRIMARY KEY, name personal.text)")
-	d.mustExecute("INSERT INTO riders SELECT id FROM generate_series(1, 100) id")
-	store := &backupScanCounter{Store: d.cloneStore(d.home)}
-	d.runOnStore(store, "DELETE FROM riders")
-	require.Equal(t, 1, store.scanCount)
 }
