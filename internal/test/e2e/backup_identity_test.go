@@ -11,7 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
-// In these statements, $ stands for the prefix of a case's names, and "-- SQLSTATE" for an expected error.
+// In these statements, $ stands for the prefix of a case's names, "-- SQLSTATE" for an expected error, and "=> ROWS" for expected rows.
 const (
 	subjectColumns = " (home region, id bigint, name personal.text, PRIMARY KEY (home, id))"
 	loadRiders     = "CREATE TABLE $riders" + subjectColumns + "; INSERT INTO $riders VALUES ('eu', 1, 'a'), ('eu', 2, 'b');"
@@ -152,26 +152,33 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 	},
 }
 
+func expandScript(index int, script string) string {
+	return strings.ReplaceAll(script, "$", fmt.Sprintf("c%02d_", index))
+}
+
+// runScript runs each statement of the case at index as a transaction.
+func (c backupCluster) runScript(index int, script string) {
+	for line := range strings.FieldsFuncSeq(expandScript(index, script), func(r rune) bool { return r == ';' }) {
+		statement, expectedCode, _ := strings.Cut(line, " -- ")
+		statement, expectedRows, _ := strings.Cut(statement, " => ")
+		if rows, err := c.writer.tryQuery(statement); expectedCode == "" && assert.NoError(c.t, err, statement) {
+			assert.Equal(c.t, expectedRows, rows, statement)
+		} else if expectedCode != "" && assert.Error(c.t, err, statement) {
+			assert.Equal(c.t, expectedCode, getCode(err), statement)
+		}
+	}
+}
+
 func TestErasureReachesExactlyItsSubjectInABackup(t *testing.T) {
 	t.Parallel()
 	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
 	c := startBackupCluster(t, settings)
-	runScript := func(index int, script string) {
-		for line := range strings.SplitSeq(strings.TrimSuffix(strings.ReplaceAll(script, "$", fmt.Sprintf("c%d_", index)), ";"), ";") {
-			statement, expectedCode, _ := strings.Cut(line, " -- ")
-			if _, err := c.writer.tryQuery(statement); expectedCode == "" {
-				assert.NoError(t, err, statement)
-			} else if assert.Error(t, err, statement) {
-				assert.Equal(t, expectedCode, getCode(err), statement)
-			}
-		}
-	}
 	for i, testCase := range backupIdentityCases {
-		runScript(i, testCase.beforeBackup)
+		c.runScript(i, testCase.beforeBackup)
 	}
 	c.runCommand("backup", "--name", "nightly")
 	for i, testCase := range backupIdentityCases {
-		runScript(i, testCase.afterBackup)
+		c.runScript(i, testCase.afterBackup)
 	}
 	c.destroy()
 
