@@ -15,8 +15,8 @@ const referenceWorkload = "rides"
 
 func (b *benchFlags) bindScenarioFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&b.scenario.Name, "workload", referenceWorkload, referenceWorkload+", "+strings.Join(workload.ListScenarios(), ", "))
-	flags.Int64Var(&b.scenario.Size, "size", 0, "wallets, warehouses, lots or depots in each region (default 50000, 4, 5000 or 20)")
-	flags.Float64Var(&b.scenario.ZipfExponent, "zipf", 0, "with --workload transfers: the exponent of the wallets' skew; 0 is uniform")
+	flags.Int64Var(&b.scenario.Size, "size", 0, "wallets, accounts, warehouses, lots or depots in each region (default 50000, 1000, 4, 5000 or 20)")
+	flags.Float64Var(&b.scenario.ZipfExponent, "zipf", 0, "exponent of the skew of the wallets of transfers (default 0, which is uniform), or of a ledger's accounts (default 1.1)")
 }
 
 // checkScenarioFlags rejects the flags that the selected workload would ignore.
@@ -26,6 +26,9 @@ func (b *benchFlags) checkScenarioFlags(flags *pflag.FlagSet) error {
 			return errors.New("--size and --zipf do not apply to --workload " + referenceWorkload)
 		}
 		return nil
+	}
+	if !flags.Changed("zipf") {
+		b.scenario.ZipfExponent = workload.GetDefaultZipfExponent(b.scenario.Name)
 	}
 	if err := b.scenario.Validate(); err != nil {
 		return err

@@ -19,6 +19,7 @@ func TestContendedWorkloadsKeepTheirInvariants(t *testing.T) {
 	for _, scenario := range []workload.ScenarioOptions{
 		{Name: "hot-account", Size: 1000}, {Name: "transfers", Size: 1000, ZipfExponent: 1.1}, {Name: "tpcc", Size: 1}, {Name: "tpcc-interactive", Size: 1},
 		{Name: "auction", Size: 100}, {Name: "fulfillment", Size: 1},
+		{Name: "ledger-fee", Size: 100}, {Name: "ledger-resends", Size: 100}, {Name: "ledger-upsert", Size: 100}, {Name: "ledger-max", Size: 100},
 	} {
 		t.Run(scenario.Name, func(t *testing.T) {
 			report, err := workload.RunScenario(t.Context(), buildTarget(cluster), scenario,

@@ -50,7 +50,7 @@ type Measurements struct {
 
 	// ErrorCounts is keyed by SQLSTATE or connection_lost.
 	ErrorCounts map[string]int64 `json:"errors_by_code"`
-	// PaymentCounts is keyed by the result of complete_trip.
+	// PaymentCounts is keyed by the result of complete_trip, or of a ledger's payment.
 	PaymentCounts map[string]int64 `json:"payments"`
 	// SkippedTripSteps counts the slots in which every sampled rider or driver was busy.
 	SkippedTripSteps int64 `json:"skipped_trip_steps"`
@@ -64,6 +64,9 @@ type Measurements struct {
 	Nodes                       []NodeUsage `json:"nodes"`
 	// ResolvedShare is the fraction of the commits that were logged as write sets.
 	ResolvedShare *float64 `json:"resolved_share"`
+	// AttemptCounts counts the records that the gateways submitted, by outcome. StaleAttemptShare is the fraction with a stale footprint.
+	AttemptCounts     map[string]int64 `json:"attempts_by_outcome"`
+	StaleAttemptShare *float64         `json:"stale_attempt_share"`
 	// FailedResourceSamples is above 0 if the resource figures are incomplete.
 	FailedResourceSamples int `json:"failed_resource_samples"`
 }

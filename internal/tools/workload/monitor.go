@@ -12,7 +12,6 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/clock"
 
-	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 )
 
@@ -36,36 +35,14 @@ type Server struct {
 	MetricsURL string
 }
 
-// serverSample is one reading of a server. A counter is negative if it could not be read.
-type serverSample struct {
-	cpuSeconds, wideAreaBytes, checkpointCount float64
-	commitCount, resolvedCount                 float64
-	memoryBytes, diskBytes, lagSeconds         float64
-}
-
-// counter accumulates the increase of a monotonic value that restarts at 0 with its process.
-type counter struct {
-	last, increase float64
-	isRead         bool
-}
-
-func (c *counter) observe(value float64) {
-	switch {
-	case value < 0:
-		return
-	case !c.isRead:
-	case value >= c.last:
-		c.increase += value - c.last
-	default:
-		c.increase += value
-	}
-	c.last, c.isRead = value, true
-}
+const (
+	cpuMetric    = "process_cpu_seconds_total"
+	memoryMetric = "process_resident_memory_bytes"
+)
 
 type serverUsage struct {
-	cpuSeconds, wideAreaBytes, checkpointCount counter
-	commitCount, resolvedCount                 counter
-	peakMemoryBytes, diskBytes                 float64
+	metricSet
+	peakMemoryBytes float64
 }
 
 // resourceUsage is what the servers and the generator used during the window.
@@ -118,7 +95,7 @@ func (u *resourceUsage) recordFailure(target *Target, err error) {
 }
 
 func (u *resourceUsage) sampleServers(ctx context.Context, target *Target, client *http.Client, servers []Server, spread time.Duration) {
-	samples, failures := make([]serverSample, len(servers)), make([]error, len(servers))
+	samples, failures := make([]model.Vector, len(servers)), make([]error, len(servers))
 	var group sync.WaitGroup
 	for i, server := range servers {
 		group.Go(func() {
@@ -134,19 +111,16 @@ func (u *resourceUsage) sampleServers(ctx context.Context, target *Target, clien
 		}
 		usage := u.servers[servers[i].Name]
 		if usage == nil {
-			usage = &serverUsage{}
+			usage = &serverUsage{metricSet: metricSet{}}
 			u.servers[servers[i].Name] = usage
 		}
-		usage.cpuSeconds.observe(sample.cpuSeconds)
-		usage.wideAreaBytes.observe(sample.wideAreaBytes)
-		usage.checkpointCount.observe(sample.checkpointCount)
-		usage.commitCount.observe(sample.commitCount)
-		usage.resolvedCount.observe(sample.resolvedCount)
-		usage.peakMemoryBytes = max(usage.peakMemoryBytes, sample.memoryBytes)
-		if sample.diskBytes > 0 {
-			usage.diskBytes = sample.diskBytes
+		usage.observe(sample)
+		usage.peakMemoryBytes = max(usage.peakMemoryBytes, usage.sumLastValues(memoryMetric))
+		for _, series := range sample {
+			if series.Metric[model.MetricNameLabel] == "domicile_home_lag_seconds" {
+				lagSeconds = max(lagSeconds, float64(series.Value))
+			}
 		}
-		lagSeconds = max(lagSeconds, sample.lagSeconds)
 	}
 	if lagSeconds >= 0 {
 		u.lagSeconds = append(u.lagSeconds, lagSeconds)
@@ -154,8 +128,7 @@ func (u *resourceUsage) sampleServers(ctx context.Context, target *Target, clien
 }
 
 // sampleServer returns what it could read, also together with an error.
-func sampleServer(ctx context.Context, client *http.Client, server Server, includesDescendants bool) (serverSample, error) {
-	sample := serverSample{-1, -1, -1, -1, -1, -1, -1, -1}
+func sampleServer(ctx context.Context, client *http.Client, server Server, includesDescendants bool) (samples model.Vector, err error) {
 	if server.PID != 0 {
 		read := readProcessStatus
 		if includesDescendants {
@@ -163,64 +136,21 @@ func sampleServer(ctx context.Context, client *http.Client, server Server, inclu
 		}
 		process, err := read(server.PID)
 		if err != nil {
-			return sample, err
+			return nil, err
 		}
-		sample.cpuSeconds, sample.memoryBytes = process.cpuSeconds, process.residentBytes
+		samples = model.Vector{
+			{Metric: model.Metric{model.MetricNameLabel: cpuMetric}, Value: model.SampleValue(process.cpuSeconds)},
+			{Metric: model.Metric{model.MetricNameLabel: memoryMetric}, Value: model.SampleValue(process.residentBytes)},
+		}
 	}
 	if server.MetricsURL == "" {
-		return sample, nil
+		return samples, nil
 	}
-	metrics, err := scrapeMetrics(ctx, client, server.MetricsURL)
-	if err != nil {
-		return sample, err
-	}
-	sumValues := func(name string) float64 {
-		if len(metrics[name]) == 0 {
-			return -1
-		}
-		total := 0.0
-		for _, value := range metrics[name] {
-			total += value
-		}
-		return total
-	}
-	if server.PID == 0 {
-		sample.cpuSeconds, sample.memoryBytes = sumValues("process_cpu_seconds_total"), sumValues("process_resident_memory_bytes")
-	}
-	sample.wideAreaBytes = sumValues("domicile_wan_sent_bytes_total")
-	sample.checkpointCount = sumValues("domicile_checkpoints_total")
-	sample.commitCount, sample.resolvedCount = sumValues("domicile_commits_total"), sumValues("domicile_resolved_commits_total")
-	sample.diskBytes = sumValues("domicile_disk_bytes")
-	sample.lagSeconds = slices.Max(append(metrics["domicile_home_lag_seconds"], -1))
-	return sample, nil
-}
-
-// scrapeMetrics returns the values of each counter and gauge, one for each set of labels.
-func scrapeMetrics(ctx context.Context, client *http.Client, url string) (map[string][]float64, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s returned status %s", url, response.Status)
-	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	if err != nil {
-		return nil, fmt.Errorf("parse %s: %w", url, err)
-	}
-	metrics := map[string][]float64{}
-	for name, family := range families {
-		for _, metric := range family.GetMetric() {
-			metrics[name] = append(metrics[name], metric.GetCounter().GetValue()+metric.GetGauge().GetValue()+metric.GetUntyped().GetValue())
-		}
-	}
-	return metrics, nil
+	scraped, err := scrapeMetrics(ctx, client, server.MetricsURL)
+	return append(samples, slices.DeleteFunc(scraped, func(sample *model.Sample) bool {
+		name := sample.Metric[model.MetricNameLabel]
+		return server.PID != 0 && (name == cpuMetric || name == memoryMetric)
+	})...), err
 }
 
 func computeMedian(values []float64) float64 {
@@ -238,31 +168,54 @@ func (u *resourceUsage) summarizeLag() *Lag {
 		GrowthMS: 1000 * growth, IsGrowing: growth > lagGrowthTolerance.Seconds()}
 }
 
+// sumIncreases returns the increase of a counter over all servers, and whether any of them has it.
+func (u *resourceUsage) sumIncreases(name model.LabelValue) (sum float64, exists bool) {
+	for _, usage := range u.servers {
+		sum, exists = sum+usage.sumIncreases(name), exists || usage.metricSet[name] != nil
+	}
+	return sum, exists
+}
+
+// sumIncreasesByLabel divides the increase of a counter over all servers by the values of one label.
+func (u *resourceUsage) sumIncreasesByLabel(name model.LabelValue, label model.LabelName) map[string]float64 {
+	sums := map[string]float64{}
+	for _, usage := range u.servers {
+		for _, series := range usage.metricSet[name] {
+			if series.increase > 0 {
+				sums[string(series.labels[label])] += series.increase
+			}
+		}
+	}
+	return sums
+}
+
 // fillMeasurements sets the resource figures of m. transactionCount covers all drivers.
 func (u *resourceUsage) fillMeasurements(m *Measurements, transactionCount float64) {
-	var cpuSeconds, wideAreaBytes counter
-	var commitCount, resolvedCount float64
 	for _, name := range slices.Sorted(maps.Keys(u.servers)) {
 		usage := u.servers[name]
-		cpuSeconds.increase += usage.cpuSeconds.increase
-		cpuSeconds.isRead = cpuSeconds.isRead || usage.cpuSeconds.isRead
-		wideAreaBytes.increase += usage.wideAreaBytes.increase
-		wideAreaBytes.isRead = wideAreaBytes.isRead || usage.wideAreaBytes.isRead
-		commitCount, resolvedCount = commitCount+usage.commitCount.increase, resolvedCount+usage.resolvedCount.increase
-		m.Nodes = append(m.Nodes, NodeUsage{Name: name, Cores: usage.cpuSeconds.increase / m.DurationSeconds,
-			PeakMemoryBytes: int64(usage.peakMemoryBytes), DiskBytes: int64(usage.diskBytes),
-			CheckpointCount: int64(usage.checkpointCount.increase)})
+		m.Nodes = append(m.Nodes, NodeUsage{Name: name, Cores: usage.sumIncreases(cpuMetric) / m.DurationSeconds,
+			PeakMemoryBytes: int64(usage.peakMemoryBytes), DiskBytes: int64(usage.sumLastValues("domicile_disk_bytes")),
+			CheckpointCount: int64(usage.sumIncreases("domicile_checkpoints_total"))})
 	}
-	if cpuSeconds.isRead && transactionCount > 0 {
-		m.ServerCPUMicrosecondsPerTransaction = new(1e6 * cpuSeconds.increase / transactionCount)
+	cpuSeconds, hasCPU := u.sumIncreases(cpuMetric)
+	if hasCPU && transactionCount > 0 {
+		m.ServerCPUMicrosecondsPerTransaction = new(1e6 * cpuSeconds / transactionCount)
 	}
-	if wideAreaBytes.isRead && transactionCount > 0 {
-		m.WideAreaBytesPerTransaction = new(wideAreaBytes.increase / transactionCount)
+	if byteCount, exists := u.sumIncreases("domicile_wan_sent_bytes_total"); exists && transactionCount > 0 {
+		m.WideAreaBytesPerTransaction = new(byteCount / transactionCount)
 	}
-	if commitCount > 0 {
+	if commitCount, _ := u.sumIncreases("domicile_commits_total"); commitCount > 0 {
+		resolvedCount, _ := u.sumIncreases("domicile_resolved_commits_total")
 		m.ResolvedShare = new(resolvedCount / commitCount)
 	}
-	m.ServerCores = cpuSeconds.increase / m.DurationSeconds
+	if attemptCount, _ := u.sumIncreases("domicile_attempts_total"); attemptCount > 0 {
+		m.AttemptCounts = map[string]int64{}
+		for outcome, count := range u.sumIncreasesByLabel("domicile_attempts_total", "outcome") {
+			m.AttemptCounts[outcome] = int64(count)
+		}
+		m.StaleAttemptShare = new(float64(m.AttemptCounts["stale_guess"]) / attemptCount)
+	}
+	m.ServerCores = cpuSeconds / m.DurationSeconds
 	m.GeneratorCores = u.generatorCPUSeconds.increase / m.DurationSeconds
 	m.ForeignLag = u.summarizeLag()
 	m.FailedResourceSamples = u.failedSampleCount

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/base/prefetch"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/net/netbatch"
 )
 
@@ -146,7 +148,7 @@ func (p *pool) submit(op *operation) {
 	select {
 	case p.queue <- op:
 	default:
-		p.finish(op, statusDropped, result{}, 0)
+		p.finish(op, statusDropped, result{}, 0, os.ErrDeadlineExceeded)
 	}
 }
 
@@ -159,7 +161,7 @@ func (p *pool) runWorkers(ctx context.Context, isDraining <-chan struct{}) {
 	}
 	workers.Wait()
 	for op := range p.queue {
-		p.finish(op, statusDropped, result{}, 0)
+		p.finish(op, statusDropped, result{}, 0, os.ErrDeadlineExceeded)
 	}
 }
 
@@ -182,7 +184,7 @@ func (p *pool) runWorker(ctx context.Context, worker int, isDraining <-chan stru
 		p.connections[worker].prefetchState()
 		op.sendDelay = time.Since(op.due)
 		if op.sendDelay > queueTimeout {
-			p.finish(op, statusDropped, result{}, 0)
+			p.finish(op, statusDropped, result{}, 0, os.ErrDeadlineExceeded)
 			continue
 		}
 		if !p.execute(p.connections[worker], op) {
@@ -216,15 +218,18 @@ func (p *pool) execute(c *connection, op *operation) bool {
 		if outcome == statusFailed {
 			p.reportError(op, err)
 		}
-		p.finish(op, outcome, reply, retryCount)
+		p.finish(op, outcome, reply, retryCount, err)
 		return isConnected
 	}
 }
 
-func (p *pool) finish(op *operation, outcome status, reply result, retryCount int64) {
+func (p *pool) finish(op *operation, outcome status, reply result, retryCount int64, err error) {
 	endedAt := time.Now()
 	didWork := op.finish(outcome, reply)
 	counts := newCounts(outcome, didWork, retryCount)
+	if err != nil && (errors.Is(err, os.ErrDeadlineExceeded) || hasCode(err, sqlerr.QueryCanceled, sqlerr.StatementCompletionUnknown)) {
+		counts.TimedOut = 1
+	}
 	p.statistics.recordOperation(op, counts, endedAt, p.measured)
 	p.timeline.recordOperation(op, counts, endedAt)
 }

@@ -48,21 +48,23 @@ func formatVerdict(isMet bool) string {
 func (m *Measurements) writeThroughput(w io.Writer) {
 	fmt.Fprintf(w, "Regions %s, %s, %g%% cross-border, %g transactions/s offered for %g s on %d connections\n\n",
 		m.Regions, cmp.Or(m.Workload, fmt.Sprintf("%d riders, %s mix", m.RiderCount, m.Mix)), m.CrossBorderPercent, m.OfferedRate, m.DurationSeconds, m.ConnectionCount)
-	fmt.Fprintf(w, "%-14s %10s %10s %10s %8s %8s %8s %8s %8s\n",
-		"", "per second", "completed", "unchanged", "refused", "unknown", "failed", "dropped", "retries")
+	fmt.Fprintf(w, "%-14s %10s %10s %10s %8s %8s %8s %8s %8s %10s\n",
+		"", "per second", "completed", "unchanged", "refused", "unknown", "failed", "dropped", "retries", "timed out")
 	writeCounts := func(name string, rate float64, c Counts) {
-		fmt.Fprintf(w, "%-14s %10.1f %10d %10d %8d %8d %8d %8d %8d\n",
-			name, rate, c.Completed, c.Unchanged, c.Refused, c.Unknown, c.Failed, c.Dropped, c.Retries)
+		fmt.Fprintf(w, "%-14s %10.1f %10d %10d %8d %8d %8d %8d %8d %10d\n",
+			name, rate, c.Completed, c.Unchanged, c.Refused, c.Unknown, c.Failed, c.Dropped, c.Retries, c.TimedOut)
 	}
 	writeCounts("transactions", m.TransactionsPerSecond, m.Transactions)
 	writeCounts("reads", m.ReadsPerSecond, m.Reads)
-	if m.Workload != "" {
-		fmt.Fprintf(w, "\nCompleted: %s\nErrors: %s\n\n", formatCounters(m.CompletedByName), formatCounters(m.ErrorCounts))
-		return
+	fmt.Fprintf(w, "\nGoodput: %.1f%% of the offered rate\nCompleted: %s\n", 100*m.TransactionsPerSecond/m.OfferedRate, formatCounters(m.CompletedByName))
+	if len(m.PaymentCounts) > 0 {
+		fmt.Fprintf(w, "Payments: %s\n", formatCounters(m.PaymentCounts))
 	}
-	fmt.Fprintf(w, "\nCompleted: %s\nPayments: %s\nErrors: %s\nTrip steps skipped for lack of an idle rider or driver: %d\n",
-		formatCounters(m.CompletedByName), formatCounters(m.PaymentCounts), formatCounters(m.ErrorCounts), m.SkippedTripSteps)
-	fmt.Fprintf(w, "Changes per hot-profile rider: %.2f/s\n\n", m.HotProfileRate)
+	fmt.Fprintf(w, "Errors: %s\n", formatCounters(m.ErrorCounts))
+	if m.Workload == "" {
+		fmt.Fprintf(w, "Trip steps skipped for lack of an idle rider or driver: %d\nChanges per hot-profile rider: %.2f/s\n", m.SkippedTripSteps, m.HotProfileRate)
+	}
+	fmt.Fprintln(w)
 }
 
 func (m *Measurements) writeLatencies(w io.Writer) {
@@ -119,6 +121,9 @@ func (m *Measurements) writeResources(w io.Writer) {
 	}
 	if m.ResolvedShare != nil {
 		fmt.Fprintf(w, "Resolved: %.1f%% of the commits were logged as write sets\n", 100**m.ResolvedShare)
+	}
+	if m.StaleAttemptShare != nil {
+		fmt.Fprintf(w, "Attempts: %.2f%% stale (%s)\n", 100**m.StaleAttemptShare, formatCounters(m.AttemptCounts))
 	}
 	if lag := m.ForeignLag; lag != nil {
 		trend := "not growing"

@@ -26,6 +26,8 @@ type scenario struct {
 	// unitName is what ScenarioOptions.Size counts. unitSize of them make one unit.
 	unitName              string
 	defaultSize, unitSize int64
+	// defaultZipfExponent is nil if the scenario takes no ScenarioOptions.ZipfExponent.
+	defaultZipfExponent *float64
 	// loadGlobalRows is optional. It and loadUnit must be idempotent, also after a run.
 	loadGlobalRows func(ctx context.Context, s *session) error
 	loadUnit       func(ctx context.Context, s *session, home string, unit int64) error
@@ -33,26 +35,44 @@ type scenario struct {
 	fillTraffic func(run *scenarioRun)
 	counters    []*trackedCounter
 	equalities  []equality
+	// checksumQueries have the form of trackedCounter.sql, and are only compared between the regions.
+	checksumQueries []string
 }
 
 var scenarios = map[string]*scenario{
 	"auction":          newAuctionScenario(),
 	"fulfillment":      newFulfillmentScenario(),
-	"hot-account":      newWalletScenario(fillHotAccountTraffic),
-	"transfers":        newWalletScenario(fillTransferTraffic),
+	"hot-account":      newWalletScenario(fillHotAccountTraffic, nil),
+	"transfers":        newWalletScenario(fillTransferTraffic, new(0.0)),
 	"tpcc":             newOrderEntryScenario(false),
 	"tpcc-interactive": newOrderEntryScenario(true),
+
+	"ledger":          newLedgerScenario(ledgerVariant{Prefix: "ledger", Numbering: "account", OpeningCents: regularLedgerCents}),
+	"ledger-fee":      newLedgerScenario(ledgerVariant{Prefix: "ledger_fee", Numbering: "account", OpeningCents: regularLedgerCents, HasFee: true}),
+	"ledger-declines": newLedgerScenario(ledgerVariant{Prefix: "ledger_declines", Numbering: "account", OpeningCents: lowLedgerCents}),
+	"ledger-resends":  newLedgerScenario(ledgerVariant{Prefix: "ledger_resends", Numbering: "account", OpeningCents: regularLedgerCents, HasResends: true}),
+	"ledger-upsert":   newLedgerScenario(ledgerVariant{Prefix: "ledger_upsert", Numbering: "upsert", OpeningCents: regularLedgerCents}),
+	"ledger-counter":  newLedgerScenario(ledgerVariant{Prefix: "ledger_counter", Numbering: "counter", OpeningCents: regularLedgerCents}),
+	"ledger-max":      newLedgerScenario(ledgerVariant{Prefix: "ledger_max", Numbering: "max", OpeningCents: regularLedgerCents}),
 }
 
 // ListScenarios returns the values of ScenarioOptions.Name.
 func ListScenarios() []string { return slices.Sorted(maps.Keys(scenarios)) }
 
+// GetDefaultZipfExponent returns the usual ScenarioOptions.ZipfExponent of a scenario, or 0 if it takes none.
+func GetDefaultZipfExponent(name string) float64 {
+	if s := scenarios[name]; s != nil && s.defaultZipfExponent != nil {
+		return *s.defaultZipfExponent
+	}
+	return 0
+}
+
 // ScenarioOptions selects a workload other than the reference one.
 type ScenarioOptions struct {
 	Name string
-	// Size is the number of wallets, warehouses, lots or depots in each region. 0 selects the scenario's default.
+	// Size is the number of wallets, accounts, warehouses, lots or depots in each region. 0 selects the scenario's default.
 	Size int64
-	// ZipfExponent is the skew of the wallets in the scenario transfers. 0 is uniform.
+	// ZipfExponent is the skew of the wallets in the scenario transfers, and of the accounts of a ledger. 0 is uniform.
 	ZipfExponent float64
 }
 
@@ -65,7 +85,7 @@ func (o ScenarioOptions) Validate() error {
 		return fmt.Errorf("size %d must be a multiple of %d, between 0 and %d", o.Size, scenarios[o.Name].unitSize, maxScenarioSize)
 	case !(o.ZipfExponent >= 0 && o.ZipfExponent <= maxZipfExponent):
 		return fmt.Errorf("the Zipf exponent %v must be between 0 and %d", o.ZipfExponent, maxZipfExponent)
-	case o.ZipfExponent != 0 && o.Name != "transfers":
+	case o.ZipfExponent != 0 && scenarios[o.Name].defaultZipfExponent == nil:
 		return fmt.Errorf("workload %s takes no Zipf exponent", o.Name)
 	}
 	return nil
@@ -86,6 +106,8 @@ type scenarioRun struct {
 	ScenarioOptions
 	options RunOptions
 	traffic traffic
+	// checkRows, if fillTraffic sets it, checks one more invariant on a snapshot that covers token.
+	checkRows func(ctx context.Context, token string) (name string, violations findings, err error)
 
 	mutex   sync.Mutex
 	opening map[homeQuery]valuesByID
@@ -93,6 +115,7 @@ type scenarioRun struct {
 	expected                       map[counterKey]interval
 	lastUnknownAt                  time.Time
 	wrongAnswers, unexpectedErrors findings
+	paymentCounts                  map[string]int64
 }
 
 // RunScenario loads what the database lacks of a scenario, drives it open-loop and checks its invariants. It returns
@@ -121,6 +144,7 @@ func RunScenario(ctx context.Context, unchecked Target, selected ScenarioOptions
 		return report, fmt.Errorf("run: %w", err)
 	}
 	report.Workload, report.Mix = fmt.Sprintf("%s with %d %s a region", r.Name, r.Size, r.unitName), ""
+	report.PaymentCounts = r.paymentCounts
 	if r.ZipfExponent > 0 {
 		report.Workload += fmt.Sprintf(", Zipf(%g)", r.ZipfExponent)
 	}
@@ -218,9 +242,8 @@ type counterChange struct {
 	amount int64
 }
 
-// newWrite returns an operation at the gateway of home that also involves counterpart. Its statement returns a positive
-// integer if it has made changes, and 0 if it has changed nothing.
-func (r *scenarioRun) newWrite(s *statement, home, counterpart homeDataset, changes []counterChange, arguments ...any) *operation {
+// newTransaction returns an operation at the gateway of home whose farthest home is counterpart. finish is called with the mutex held.
+func (r *scenarioRun) newTransaction(s *statement, home, counterpart homeDataset, arguments []any, finish func(status, result) bool) *operation {
 	op := &operation{statement: s, arguments: arguments, region: home.index, class: classLocal, roundTrip: r.getRoundTrip(home, counterpart)}
 	if home.index != counterpart.index {
 		op.class, op.otherRegion = classCrossBorder, counterpart.index
@@ -228,21 +251,34 @@ func (r *scenarioRun) newWrite(s *statement, home, counterpart homeDataset, chan
 	op.finish = func(outcome status, reply result) bool {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		switch {
-		case outcome == statusUnknown:
+		if outcome == statusUnknown {
 			r.lastUnknownAt = time.Now()
+		}
+		return finish(outcome, reply)
+	}
+	return op
+}
+
+// recordChanges requires the mutex.
+func (r *scenarioRun) recordChanges(changes []counterChange, outcome status) {
+	for _, change := range changes {
+		r.expected[change.key] = r.expected[change.key].add(newOutcomeInterval(change.amount, outcome))
+	}
+}
+
+// newWrite returns a transaction whose statement returns a positive integer if it has made changes, and 0 if it has changed nothing.
+func (r *scenarioRun) newWrite(s *statement, home, counterpart homeDataset, changes []counterChange, arguments ...any) *operation {
+	return r.newTransaction(s, home, counterpart, arguments, func(outcome status, reply result) bool {
+		switch {
 		case outcome != statusCommitted:
 		case len(reply.rows) != 1 || reply.rows[0].isNull(0) || reply.rows[0].getInt(0) < 0:
 			r.wrongAnswers.add("%s%v at region %s returned an impossible result", s.name, arguments, home.name)
 		case reply.rows[0].getInt(0) == 0:
 			return false
 		}
-		for _, change := range changes {
-			r.expected[change.key] = r.expected[change.key].add(newOutcomeInterval(change.amount, outcome))
-		}
+		r.recordChanges(changes, outcome)
 		return true
-	}
-	return op
+	})
 }
 
 // newRead returns a read of home at its own gateway.

@@ -1,6 +1,7 @@
 package workload_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ func TestScenarioInvariants(t *testing.T) {
 	wallets := workload.ScenarioOptions{Name: "transfers", Size: 1000, ZipfExponent: 1.1}
 	orders := workload.ScenarioOptions{Name: "tpcc", Size: 1}
 	auction, fulfillment := workload.ScenarioOptions{Name: "auction", Size: 100}, workload.ScenarioOptions{Name: "fulfillment", Size: 1}
+	ledger := workload.ScenarioOptions{Name: "ledger", Size: 100, ZipfExponent: 1.1}
 	runScenario := func(t *testing.T, target workload.Target, scenario workload.ScenarioOptions, onStart func()) workload.Report {
 		options := newRunOptions()
 		options.Rate, options.Duration, options.OnStart = 100, 500*time.Millisecond, onStart
@@ -28,6 +30,18 @@ func TestScenarioInvariants(t *testing.T) {
 	loadedURL := server.CreateEmptyDatabase()
 	for _, scenario := range []workload.ScenarioOptions{wallets, {Name: "hot-account", Size: 1000}, orders, {Name: "tpcc-interactive", Size: 1}, auction, fulfillment} {
 		require.Empty(t, runScenario(t, newTarget(loadedURL, "eu", "jp"), scenario, nil).ListViolated(), scenario.Name)
+	}
+	for _, name := range workload.ListScenarios() {
+		if strings.HasPrefix(name, "ledger") {
+			report := runScenario(t, newTarget(loadedURL, "eu", "jp"), workload.ScenarioOptions{Name: name, Size: 100}, nil)
+			require.Empty(t, report.ListViolated(), name)
+			require.Positive(t, report.PaymentCounts["paid"], name)
+			require.Equal(t, name == "ledger-resends", report.PaymentCounts["duplicate"] > 0, name)
+			require.True(t, name != "ledger-declines" || report.PaymentCounts["declined"] > 0, name)
+		}
+	}
+	replaceInRoutine := func(name, old, replacement string) string {
+		return fmt.Sprintf("DO $d$ BEGIN EXECUTE replace(pg_get_functiondef('%s'::regproc), '%s', '%s'); END $d$", name, old, replacement)
 	}
 
 	for name, test := range map[string]struct {
@@ -51,7 +65,14 @@ func TestScenarioInvariants(t *testing.T) {
 		"lost_unit":   {fulfillment, "DELETE FROM units WHERE product_id = 50 AND serial_number = 50", "shipped_units"},
 		"buyer_total": {fulfillment, "UPDATE buyers SET unit_count = unit_count + 1 WHERE id = 1", "buyer_totals acknowledged_writes"},
 		"wrong_answer": {workload.ScenarioOptions{Name: "hot-account", Size: 1000},
-			"DO $d$ BEGIN EXECUTE replace(pg_get_functiondef('debit_wallet'::regproc), 'RETURN p_cents', 'RETURN -1'); END $d$", "plausible_answers"},
+			replaceInRoutine("debit_wallet", "RETURN p_cents", "RETURN -1"), "plausible_answers"},
+		"skipped_number": {ledger, "UPDATE ledger_accounts SET entry_count = entry_count + 1", "gapless_numbers entry_counters"},
+		"changed_entry":  {ledger, "UPDATE ledger_entries SET cents = cents + 1", "entry_sums"},
+		"wrong_number":   {ledger, replaceInRoutine("ledger_pay", "RETURN v_payer_number", "RETURN v_payer_number + 1"), "entries_exactly_once"},
+		"paid_decline":   {ledger, replaceInRoutine("ledger_pay", "RETURN v_payer_number", "RETURN 0"), "entries_exactly_once acknowledged_writes"},
+		"foreign_entry":  {ledger, replaceInRoutine("ledger_pay", "v_payee_number, p_request_id", "v_payee_number, 2 * p_request_id"), "entries_exactly_once"},
+		"paid_twice": {workload.ScenarioOptions{Name: "ledger-resends", Size: 100},
+			replaceInRoutine("ledger_resends_pay", "RETURN -1", "NULL"), "entries_exactly_once acknowledged_writes plausible_answers"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			url := cloneDatabase(t, loadedURL, name)

@@ -91,7 +91,7 @@ func (r *scenarioRun) verifyInvariants(ctx context.Context) (*Verification, erro
 	if err != nil {
 		return nil, err
 	}
-	queries := r.listCounterQueries()
+	queries := append(r.listCounterQueries(), r.checksumQueries...)
 	for _, e := range r.equalities {
 		queries = append(queries, e.leftSQL, e.rightSQL)
 	}
@@ -118,6 +118,13 @@ func (r *scenarioRun) verifyInvariants(ctx context.Context) (*Verification, erro
 	}
 	for _, e := range r.equalities {
 		addInvariant(e.name, r.checkEquality(e, copies[0]))
+	}
+	if r.checkRows != nil {
+		name, violations, err := r.checkRows(ctx, token)
+		if err != nil {
+			return nil, err
+		}
+		addInvariant(name, violations)
 	}
 	addInvariant(InvariantWrites, r.checkCounters(copies[0]))
 	addInvariant(InvariantReplicas, r.checkCopies(copies))

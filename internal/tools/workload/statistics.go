@@ -58,6 +58,8 @@ type Counts struct {
 	Dropped int64 `json:"dropped"`
 	// Retries counts the attempts repeated after 40001 or 40P01.
 	Retries int64 `json:"retries"`
+	// TimedOut counts those of the refused, unknown and dropped operations that ended with a timeout of the server or the generator.
+	TimedOut int64 `json:"timed_out"`
 }
 
 func (c *Counts) add(other Counts) {
@@ -68,6 +70,7 @@ func (c *Counts) add(other Counts) {
 	c.Failed += other.Failed
 	c.Dropped += other.Dropped
 	c.Retries += other.Retries
+	c.TimedOut += other.TimedOut
 }
 
 func (c Counts) countUnsuccessful() int64 { return c.Refused + c.Unknown + c.Failed + c.Dropped }

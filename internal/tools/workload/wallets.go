@@ -21,9 +21,9 @@ var (
 	walletBalances   = &trackedCounter{name: "balance", sql: "SELECT id, balance FROM wallets WHERE home = $1", isConserved: true}
 )
 
-func newWalletScenario(fillTraffic func(*scenarioRun)) *scenario {
+func newWalletScenario(fillTraffic func(*scenarioRun), defaultZipfExponent *float64) *scenario {
 	return &scenario{schema: walletsSQL, unitName: "wallets", defaultSize: 50 * walletsPerUnit, unitSize: walletsPerUnit,
-		loadUnit: loadWallets, fillTraffic: fillTraffic, counters: []*trackedCounter{walletBalances}}
+		defaultZipfExponent: defaultZipfExponent, loadUnit: loadWallets, fillTraffic: fillTraffic, counters: []*trackedCounter{walletBalances}}
 }
 
 func loadWallets(ctx context.Context, s *session, home string, unit int64) error {
