@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -8,12 +9,16 @@ import (
 )
 
 func (c *Cluster) validateBackupDirectories() error {
-	for _, region := range slices.Sorted(maps.Keys(c.BackupDirectories)) {
+	return cmp.Or(c.validateRegionDirectories("backup_dirs", c.BackupDirectories), c.validateRegionDirectories("backup_mirror_dirs", c.BackupMirrorDirectories))
+}
+
+func (c *Cluster) validateRegionDirectories(fieldName string, paths map[string]string) error {
+	for _, region := range slices.Sorted(maps.Keys(paths)) {
 		if !slices.Contains(c.Regions, region) {
-			return fmt.Errorf("backup_dirs: %q is not in regions", region)
+			return fmt.Errorf("%s: %q is not in regions", fieldName, region)
 		}
-		if path := c.BackupDirectories[region]; !filepath.IsAbs(path) {
-			return fmt.Errorf("backup_dirs: the directory of %q is %q, expected an absolute path", region, path)
+		if path := paths[region]; !filepath.IsAbs(path) {
+			return fmt.Errorf("%s: the directory of %q is %q, expected an absolute path", fieldName, region, path)
 		}
 	}
 	return nil

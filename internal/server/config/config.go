@@ -38,6 +38,8 @@ type Cluster struct {
 	ConnectionDrainS int32 `json:"connection_drain_s,omitempty"`
 	// BackupDirectories maps a region to the directory for its backups, which all of its nodes must share.
 	BackupDirectories map[string]string `json:"backup_dirs,omitempty"`
+	// BackupMirrorDirectories maps a region to the directory for the second copy of its backups' ledger and key store.
+	BackupMirrorDirectories map[string]string `json:"backup_mirror_dirs,omitempty"`
 	// SecurityDirectory holds the files of 'domicile cert'. If it is set, every port uses TLS and authentication.
 	SecurityDirectory string `json:"security_dir,omitempty"`
 	// VirtualNodesPerZone is the number of nodes over which each zone can ever spread its buckets. A region
