@@ -78,9 +78,9 @@ func TestRestoreKeepsValuesThatFollowADeferredErasureBeforeTheBackupPosition(t *
 		waitUntil(t, "the call has committed", func() bool { return c.writer.query("SELECT count(*) FROM domicile.deferred_calls") == "0" })
 		c.writer.query("UPDATE people SET name = 'new name' WHERE home = 'eu' AND id = 1")
 	})
-	waitUntil(t, "the tentative entry is canceled", func() bool { return !c.hasUncanceledErasure("nightly") })
+	waitUntil(t, "the tentative entry is canceled", func() bool { return c.countTentativeErasures("nightly") == 0 })
 	c.destroy()
-	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "tentative"))
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "CommitDeadline"))
 
 	c = startBackupCluster(t, settings)
 	c.runCommand("restore", "nightly")

@@ -2,15 +2,8 @@ package e2e
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"github.com/domicile-db/domicile/internal/base/row"
-	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/executor"
-	"github.com/domicile-db/domicile/internal/server/backup/archive"
 )
 
 func TestErasureTellsTheHistoriesOfRestoredClustersApart(t *testing.T) {
@@ -50,27 +43,4 @@ func TestErasureTellsTheHistoriesOfRestoredClustersApart(t *testing.T) {
 	for _, canary := range []string{"canary-new-3", "canary-new-4"} {
 		assert.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
 	}
-}
-
-func TestRestoreSkipsATentativeErasureThatThePurgeHasSettled(t *testing.T) {
-	t.Parallel()
-	c, settings := startBackupClusterWithPeople(t)
-	c.runCommand("backup", "--name", "nightly")
-
-	// A node that stops before it submits a deferred erasure leaves such an entry.
-	newEntry := func(id string, timeout time.Duration) archive.Erasure {
-		now := executor.ReadClock()
-		stored := row.Row{}.AppendInt(0).AppendInt(int64(now)).AppendInt(0).AppendString("people").AppendString(id)
-		return archive.Erasure{Kind: archive.Tentative, Position: txn.Position{Time: now.Add(timeout)}, Row: stored}
-	}
-	b, err := archive.Directory{Path: c.getBackupPath("eu"), Region: "eu"}.Open("nightly", "")
-	require.NoError(t, err)
-	defer b.Close()
-	require.NoError(t, new(archive.LedgerWriter).Append(b, []archive.Erasure{newEntry("1", 0), newEntry("2", 24*time.Hour)}))
-	waitUntil(t, "the ledger has a settlement", func() bool { return len(scanForCanaries(t, c.getBackupPath(), string(archive.Settlement))) > 0 })
-	c.destroy()
-
-	c = startBackupCluster(t, settings)
-	c.runCommand("restore", "nightly")
-	c.writer.requireRows("canary-1-name;NULL", "SELECT name FROM people WHERE id > 0 ORDER BY id")
 }

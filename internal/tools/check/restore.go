@@ -71,7 +71,7 @@ func (r *run) checkRestore(ctx context.Context, expected map[string]string) erro
 
 func (r *run) restoreAndCompare(ctx context.Context, restored *devcluster.Cluster, expected map[string]string) error {
 	restoreErr := useBackups(ctx, restored, func(ctx context.Context, backups *coordinator.Cluster) (coordinator.Backup, error) {
-		return backups.Restore(ctx, backupName, false)
+		return backups.Restore(ctx, backupName, coordinator.RestoreOptions{})
 	})
 	manifest, err := devcluster.ReadManifest(restored.GetDirectory())
 	if err != nil || restoreErr != nil {

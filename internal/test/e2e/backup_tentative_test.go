@@ -1,0 +1,69 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/server/backup/repository"
+)
+
+// openRepository returns the repository of home eu as the writer of the backup name sees it, and that backup.
+func (c backupCluster) openRepository(name string) (*repository.Repository, repository.Backup) {
+	b, err := archive.Directory{Path: c.getBackupPath("eu"), Region: "eu"}.Open(name, "")
+	require.NoError(c.t, err)
+	defer b.Close()
+	r := repository.Open(c.getBackupPath("eu"), "", b.Lineage, b.WriterID)
+	require.NoError(c.t, r.Refresh())
+	return r, r.FindBackup(b.ID)
+}
+
+func (c backupCluster) countTentativeErasures(backupName string) int {
+	r, b := c.openRepository(backupName)
+	return len(r.ListTentativeErasures(b))
+}
+
+// unrelatedTables implements repository.Cluster.
+type unrelatedTables struct{}
+
+func (unrelatedTables) ListRelatedSubjects(request holder.Request, _ []repository.Backup) []holder.Subject {
+	return []holder.Subject{request.Subject}
+}
+
+func TestRestoreOmitsAndListsTheTentativeErasuresThatThePurgeHasNotSettled(t *testing.T) {
+	t.Parallel()
+	c, settings := startBackupClusterWithPeople(t)
+	c.runCommand("backup", "--name", "nightly")
+
+	// A node that stops before it submits a deferred erasure leaves such an entry.
+	r, b := c.openRepository("nightly")
+	for id, timeout := range map[int64]time.Duration{1: 0, 2: 24 * time.Hour} {
+		request := holder.Request{TableName: "people", KeyText: fmt.Sprint(id)}
+		for _, table := range b.Tables {
+			if table.Name == request.TableName {
+				request.Subject = holder.Subject{Table: holder.Table(table.TableIdentity), Key: string(txn.Key{}.AppendInt(id))}
+			}
+		}
+		attempt := repository.Attempt{Transaction: txn.ID{Origin: 1, Serial: uint64(id)}, Number: 1, CommitDeadline: executor.ReadClock().Add(timeout)}
+		require.NoError(t, r.RecordAttempt(unrelatedTables{}, attempt, []holder.Request{request}))
+	}
+	waitUntil(t, "the purge has settled one attempt", func() bool { return c.countTentativeErasures("nightly") == 1 })
+	c.destroy()
+
+	for flag, expected := range map[string]string{"--ignore-tentative-erasures=false": "NULL|NULL", "--ignore-tentative-erasures": "canary-2-name|canary-2-note"} {
+		t.Run(flag, func(t *testing.T) {
+			t.Parallel()
+			drill := startBackupCluster(t, settings)
+			output := drill.runCommand("restore", "nightly", flag)
+			require.Contains(t, output, `unknown (table "people", home "eu", key 2)`)
+			require.NotContains(t, output, "key 1")
+			drill.writer.requireRows("canary-1-name|canary-1-note;"+expected, "SELECT name, body FROM people p JOIN notes ON person_id = p.id ORDER BY p.id")
+		})
+	}
+}
