@@ -145,17 +145,8 @@ func (a *Agent) addLateLinks(view repositoryView, b *archive.Backup, runRewrite 
 	if err != nil {
 		return err
 	}
-	manifest, err := b.ReadManifest()
+	manifest, err := reencryptBackup(b, view.Repository, a.region, links, a.useLiveRows, runRewrite)
 	if err != nil {
-		return err
-	}
-	if r := newReencryption(b, view.Repository, a.region, links, manifest, a.useLiveRows); r != nil {
-		if err := runRewrite(r.run); err != nil {
-			return err
-		}
-		manifest = r.writer.Manifest
-	}
-	if err := destroyReplacedSegments(b, view.Repository, links.backupCatalog, manifest); err != nil {
 		return err
 	}
 	a.lateLinks.updateLinks(b.ID, view.catalog, func(links *lateLinks) { links.added, links.isAwaited = manifest.AddedLinks, nil })

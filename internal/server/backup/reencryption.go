@@ -48,6 +48,23 @@ type reencryption struct {
 	finder      *archive.RowFinder
 }
 
+// reencryptBackup returns a manifest of b that has all of links, and whose predecessors are destroyed. It passes any rewrite to runRewrite.
+func reencryptBackup(b *archive.Backup, repo *repository.Repository, region txn.Home, links lateLinks, useLiveRows liveRowSource,
+	runRewrite func(func(context.Context) error) error,
+) (archive.Manifest, error) {
+	manifest, err := b.ReadManifest()
+	if err != nil {
+		return manifest, err
+	}
+	if r := newReencryption(b, repo, region, links, manifest, useLiveRows); r != nil {
+		if err := runRewrite(r.run); err != nil {
+			return manifest, err
+		}
+		manifest = r.writer.Manifest
+	}
+	return manifest, destroyReplacedSegments(b, repo, links.backupCatalog, manifest)
+}
+
 // newReencryption returns nil if current, the manifest of b, has all of links.
 func newReencryption(b *archive.Backup, repo *repository.Repository, region txn.Home, links lateLinks, current archive.Manifest, useLiveRows liveRowSource) *reencryption {
 	c := links.backupCatalog
