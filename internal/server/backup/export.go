@@ -265,7 +265,7 @@ func (e *export) writeSnapshot(ctx context.Context) error {
 		}
 	}
 	if e.part > 0 {
-		return nil
+		return e.writeQueuedRows()
 	}
 	err := e.global.Scan(getHomeSpan(txn.Global), 0, func(key txn.Key, stored row.Row) (bool, error) {
 		return true, e.addRow(ctx, archive.Row{Key: key, Row: stored})
@@ -392,7 +392,12 @@ func (e *export) addRow(ctx context.Context, added archive.Row) error {
 		return context.Cause(ctx)
 	}
 	e.queued, e.queuedBytes = append(e.queued, added), e.queuedBytes+len(added.Key)+len(added.Row)
-	rowCount, maxRate := e.job.rowCount.Add(1), e.job.request.MaxRowsPerSecond
+	var rowCount int64
+	var maxRate int
+	// The rate limit omits the holder rows, which the registration has just read.
+	if added.Key.GetRelation() != catalog.HolderRelation {
+		rowCount, maxRate = e.job.rowCount.Add(1), e.job.request.MaxRowsPerSecond
+	}
 	if maxRate > 0 {
 		if lead := time.Duration(float64(rowCount)/float64(maxRate)*float64(time.Second)) - time.Since(e.startedAt); lead > pollInterval {
 			if !clock.SleepUnlessDone(ctx, lead) {
