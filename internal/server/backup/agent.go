@@ -108,6 +108,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	repairer.Go(func() { a.runRegistryRepairs(ctx) })
 	repairer.Go(func() { a.runRecoveryChecks(ctx) })
 	repairer.Go(func() { a.markDirectory(ctx) })
+	repairer.Go(func() { a.Gateway.SweepHolderRows(ctx, a.selectUnusedKeys) })
 	a.purger.run(ctx)
 	a.jobs.stop()
 	return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
+	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
@@ -131,22 +132,46 @@ func (v repositoryView) previewErasures(requests []holder.Request) error {
 	for _, e := range erasures {
 		if e.Undecided != nil {
 			return v.newUndecidedError(e.Request, e.Undecided)
+		} else if v.findUnregisteredBackup() == "" && v.IsAnswerUnmatched(e) {
+			return newQuestion(fmt.Sprintf("the key %s of table %q has no such holder in the cluster or a backup", e.KeyText, e.TableName))
 		}
 	}
 	return err
 }
 
+// findUnregisteredBackup returns the name of one of the cluster's backups whose holders the key store may lack, or "".
+func (v repositoryView) findUnregisteredBackup() string {
+	for _, entry := range v.own {
+		if !entry.isDeleted && v.FindBackup(entry.id).Phase < repository.Registered {
+			return entry.name
+		}
+	}
+	return ""
+}
+
 func (v repositoryView) newUndecidedError(request holder.Request, undecided []repository.Candidate) error {
+	problem := fmt.Sprintf("the key %s of table %q may have belonged to another subject", request.KeyText, request.TableName)
+	if name := v.findUnregisteredBackup(); name != "" {
+		// An answer to an incomplete list would spare the holders that it lacks.
+		return newQuestion(fmt.Sprintf("%s: repeat the call for the list of its holders once backup %q has registered them", problem, name))
+	}
 	var descriptions []string
-	for _, c := range undecided {
-		descriptions = append(descriptions, fmt.Sprintf("%v in table %q of the backups %q", c.Holder, v.findTableName(c), v.ListBackupNames(c)))
-	}
-	last := "no holder in this cluster"
 	if request.Last != (holder.Target{}) {
-		last = fmt.Sprintf("the last holder %v in this cluster", request.Last.Holder)
+		descriptions = append(descriptions, "its last holder is "+describeHolder(request.Last.Holder))
 	}
-	return newQuestion(fmt.Sprintf("the key %s of table %q has %s, and backups have holders of it that may be other subjects: %s",
-		request.KeyText, request.TableName, last, strings.Join(descriptions, "; ")))
+	for _, c := range undecided {
+		if names := v.ListBackupNames(c); names != nil {
+			descriptions = append(descriptions, fmt.Sprintf("table %q of the backups %q has the holder %s", v.findTableName(c), names, describeHolder(c.Holder)))
+		}
+	}
+	return newQuestion(problem + ": " + strings.Join(descriptions, "; "))
+}
+
+func describeHolder(id holder.ID) string {
+	if id.Insertion.Time == 0 {
+		return id.String()
+	}
+	return fmt.Sprintf("%v (inserted by %s)", id, value.NewTimestamptzFromTime(id.Insertion.Time).FormatText(time.UTC))
 }
 
 func newQuestion(message string) error {
@@ -161,14 +186,17 @@ func isQuestion(err error) bool {
 	return isSQLError && converted.Hint == questionHint
 }
 
-// findTableName returns the name that the table of c has in its first backup.
+// findTableName returns the name by which an erasure selects the table of c.
 func (v repositoryView) findTableName(c repository.Candidate) string {
+	summary := catalog.TableSummary{TableIdentity: catalog.TableIdentity(c.Table)}
 	for _, b := range v.ListBackups() {
-		for _, t := range b.Tables {
-			if t.TableIdentity == catalog.TableIdentity(c.Table) && slices.Contains(c.BackupNumbers, b.Number) {
-				return t.Name
-			}
+		if index := slices.IndexFunc(b.Tables, func(t catalog.BackupTable) bool { return t.TableIdentity == summary.TableIdentity }); index >= 0 {
+			summary = b.Tables[index].TableSummary
 		}
 	}
-	return ""
+	summary, isLive := v.catalog.FindLastSummary(summary)
+	if isLive {
+		return summary.Name
+	}
+	return summary.FormatUniqueName()
 }

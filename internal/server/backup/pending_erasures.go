@@ -46,8 +46,8 @@ func decodePendingErasures(rows []storage.KeyVersion) []pendingErasure {
 			requests = append(requests, legacy.DecodeErasure(stored.Row).BuildOpenRequest())
 		}
 		for index, request := range requests {
-			// A restore gives a row another position, and keeps its key.
-			id := string(stored.Key) + strconv.Itoa(index)
+			// A restore gives a row another position, and its purge another relation.
+			id := string(stored.Key[txn.KeyPrefixLength:]) + strconv.Itoa(index)
 			erasures[i].commits = append(erasures[i].commits, repository.Commit{ID: id, Position: stored.Position, Request: request, InsertedBy: stored.Position})
 		}
 	}
@@ -99,7 +99,7 @@ func (a *Agent) recordPendingErasures(view repositoryView, erasures []pendingEra
 		if lackingBackups[i] = a.listBackupsLackingLinks(view, commits[i].Request); lackingBackups[i] != nil && !view.HasErasure(commits[i].ID) {
 			commits[i].ID += provisionalSuffix
 		} else {
-			lackingBackups[i] = nil
+			lackingBackups[i], commits[i].EarlierID = nil, commits[i].ID+provisionalSuffix
 		}
 	}
 	outcomes, err := view.RecordErasures(view, commits)

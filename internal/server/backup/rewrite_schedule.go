@@ -154,7 +154,7 @@ func (a *Agent) loadLegacyHistory(ctx context.Context, live liveSnapshot, entry 
 		return history, errors.New("an erasure waits for a region that is cut off")
 	}
 	for _, e := range decodePendingErasures(rows) {
-		if len(e.commits) == 0 {
+		if e.isLegacy {
 			history.pendingErasures = append(history.pendingErasures, archive.Erasure{
 				Position: e.Position, Row: legacy.AddVersion1Reach(live.catalog, e.Row), IsFromSuccessor: entry.isInherited(), WriterRestoredAt: history.restoredAt,
 			})

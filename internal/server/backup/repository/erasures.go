@@ -56,6 +56,8 @@ type Commit struct {
 	InsertedBy txn.Position
 	// LaterBackupID is that of a backup which is known to follow the erasure, although it has no position yet, or "".
 	LaterBackupID string
+	// EarlierID is another ID under which the ledger may have the erasure, which then keeps that stamp.
+	EarlierID string
 }
 
 // Outcome says whether an erasure may be acknowledged.
@@ -152,6 +154,26 @@ func (r *Repository) PreviewErasures(cluster Cluster, requests []holder.Request)
 	return r.newDecider(r.state, cluster).decideUncommitted(requests)
 }
 
+// IsAnswerUnmatched reports whether e, a result of PreviewErasures, asks for a holder that does not exist.
+func (r *Repository) IsAnswerUnmatched(e Erasure) bool {
+	return readState(r, func(s *state) bool {
+		if e.Answer == holder.Former && e.Selected == nil {
+			// The answer may tell a take-over that the erased holder is not the live one.
+			return !slices.ContainsFunc(s.indexesByKey[e.Subject.Key], func(index int) bool { return s.listUndecided(index) != nil })
+		}
+		known := slices.Clone(e.Selected)
+		for _, id := range e.Holders {
+			for _, index := range s.indexesByKey[id.Key] {
+				known = append(known, s.erasures[index].Selected...)
+			}
+			if !slices.ContainsFunc(known, func(target holder.Target) bool { return target.Holder == id }) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
 // RecordErasures appends those of commits that the ledger lacks. It returns the outcome of each, also with an error, which
 // may concern only some.
 func (r *Repository) RecordErasures(cluster Cluster, commits []Commit) ([]Outcome, error) {
@@ -167,7 +189,11 @@ func (r *Repository) RecordErasures(cluster Cluster, commits []Commit) ([]Outcom
 			} else if outcomes[i].AwaitedBackup = d.findAwaitedBackup(commit); outcomes[i].AwaitedBackup != "" {
 				continue
 			}
-			erasure, err := d.decideErasure(commit.Request, Stamp{s.epoch, commit.Position}, commit.IsFromDrill)
+			stamp := Stamp{s.epoch, commit.Position}
+			if index, exists := s.erasureIndexes[commit.EarlierID]; exists {
+				stamp = s.erasures[index].Stamp
+			}
+			erasure, err := d.decideErasure(commit.Request, stamp, commit.IsFromDrill)
 			if shardErr = cmp.Or(shardErr, err); err == nil {
 				erasure.ID, isAdded[commit.ID] = commit.ID, true
 				erasures = append(erasures, erasure)

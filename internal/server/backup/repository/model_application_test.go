@@ -193,7 +193,9 @@ func (m *model) eraseSubject(c *modelCluster) {
 	request := c.listCommits(c.runCall(sql.InternalCall{Text: call}))[0].Request
 	if preview := mustSucceed(c.repository.PreviewErasures(c, []holder.Request{request}))[0]; preview.Undecided != nil {
 		m.counts["refusals"]++
-		m.checkRefusal(preview)
+		if m.checkRefusal(preview); m.runningBackups[c] != nil && m.runningBackups[c].Phase < Registered && m.defect != incompleteQuestion {
+			return
+		}
 		for _, target := range preview.Selected {
 			preview.Undecided = append(preview.Undecided, Candidate{Target: target})
 		}

@@ -54,6 +54,7 @@ const (
 	noRelatedTables        defect = "no table is related"
 	noRegistrationWait     defect = "an erasure awaits no registration"
 	noRecordBeforeBackup   defect = "a backup starts before earlier erasures are recorded"
+	incompleteQuestion     defect = "a question precedes a registration"
 	noPurge                defect = "no secret is destroyed"
 	unconditionalSweep     defect = "the sweep ignores the key store"
 	noEpochAfterRecovery   defect = "a recovery keeps the epoch"
@@ -65,7 +66,7 @@ func TestRandomHistoriesFindPlantedDefects(t *testing.T) {
 	const maxHistoryCount = 5000
 	for _, planted := range []defect{
 		keyIsIdentity, erasesAllHolders, erasesOnlyLastHolder, singleSubjectSecret, drillWritesLedger, noRepetition, repetitionAsksNothing, takeOverSelectsHolder,
-		noRelatedTables, noRegistrationWait, noRecordBeforeBackup, noPurge, unconditionalSweep, noEpochAfterRecovery, noTentativeEntry, tentativeEntryDestroys,
+		incompleteQuestion, noRelatedTables, noRegistrationWait, noRecordBeforeBackup, noPurge, unconditionalSweep, noEpochAfterRecovery, noTentativeEntry, tentativeEntryDestroys,
 	} {
 		t.Run(string(planted), func(t *testing.T) {
 			t.Parallel()
