@@ -105,6 +105,7 @@ func (a *Agent) startExport(request *Request) (response Response, err error) {
 	if err == nil {
 		err = a.jobs.startJob(request, func(ctx context.Context, j *job) error {
 			defer releaseAll()
+			go a.sendHeartbeats(j)
 			var b *archive.Backup
 			if err := j.callExportVolume(func() (err error) {
 				b, err = a.directory.Open(request.Name, request.ID)

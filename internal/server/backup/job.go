@@ -26,6 +26,8 @@ type job struct {
 	ownSubjectSegments atomic.Pointer[[]archive.Segment]
 	allSubjectSegments chan []archive.Segment
 	rowCount           atomic.Int64
+	// wasPolled is set with each renewal of the lease.
+	wasPolled atomic.Bool
 	// isAbandoned is set canceledCallTimeout after the cancellation.
 	isAbandoned atomic.Bool
 
@@ -111,6 +113,7 @@ func (r *jobRunner) controlJob(request *Request) (Response, error) {
 	if request.Command == WriteRows {
 		sendUnlessFull(j.allSubjectSegments, request.Segments)
 	}
+	j.wasPolled.Store(true)
 	if j.lease.Reset(jobLease); !j.isDone() {
 		response := Response{RowCount: j.rowCount.Load()}
 		if segments := j.ownSubjectSegments.Load(); segments != nil {

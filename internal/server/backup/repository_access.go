@@ -146,14 +146,19 @@ func (a *Agent) checkConverted(entry registration) error {
 	})
 }
 
-// beginBackup records every erasure that seal covers, and then gives b that position and the tables of c. It keeps the purge
-// from abandoning b until ctx ends.
-func (a *Agent) beginBackup(ctx context.Context, b *archive.Backup, seal txn.Seal, c *catalog.Catalog) (*repository.Repository, repository.Backup, error) {
-	go func() {
-		for clock.SleepUnlessDone(ctx, heartbeatInterval) {
-			_ = b.MarkOwned() // the export meets the same error
+// sendHeartbeats keeps the purge from abandoning the backup of j for as long as its coordinator polls j. That may be long after
+// j is done, because the backup is completed only once all regions have written their rows.
+func (a *Agent) sendHeartbeats(j *job) {
+	for polledAt := time.Now(); time.Since(polledAt) < jobLease; {
+		if time.Sleep(heartbeatInterval); j.wasPolled.Swap(false) {
+			polledAt = time.Now()
+			_ = a.useBackup(j.request, (*archive.Backup).MarkOwned) // the export meets the same error
 		}
-	}()
+	}
+}
+
+// beginBackup records every erasure that seal covers, and then gives b that position and the tables of c.
+func (a *Agent) beginBackup(ctx context.Context, b *archive.Backup, seal txn.Seal, c *catalog.Catalog) (*repository.Repository, repository.Backup, error) {
 	r := a.openRepository(b.Lineage)
 	started, err := callUnlessObsolete(ctx, nil, func() (repository.Backup, error) {
 		if err := retryUntilTimeout(ctx, eraTimeout, func() error { return a.recordErasuresThrough(seal, b.ID) }); err != nil {

@@ -53,8 +53,14 @@ func TestStalledBackupBlocksNeitherThePurgeAfterItsDeletionNorAStop(t *testing.T
 	c, _ := startBackupClusterWithPeople(t)
 	c.runCommand("backup", "--name", "nightly")
 	// Opening a FIFO without a writer blocks for good, like a call on a stalled volume.
-	require.NoError(t, syscall.Mkfifo(c.getBackupPath("eu", "nightly", "erasures-stalled"), 0o600))
-	c.erase(1)
+	path := c.getBackupPath("eu", "nightly", "catalog")
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	// A node reads that file once.
+	restartAllNodes(t, c.Cluster)
+	c.writer = connect(t, c.Cluster, "eu-a")
+	c.writer.query("SET statement_timeout = '3s'")
+	c.writer.requireCode("40003", "CALL domicile.erase('people', 'eu', 1)")
 	waitForCheckpoints(t, c.Cluster, 3)
 	c.runCommand("backup", "delete", "nightly", "--force")
 	c.waitForErasure(1, "t|")

@@ -43,18 +43,22 @@ func TestRestoreOmitsAndListsTheTentativeErasuresThatThePurgeHasNotSettled(t *te
 
 	// A node that stops before it submits a deferred erasure leaves such an entry.
 	r, b := c.openRepository("nightly")
-	for id, timeout := range map[int64]time.Duration{1: 0, 2: 24 * time.Hour} {
+	recordAttempt := func(id int64, number int, timeout time.Duration) {
 		request := holder.Request{TableName: "people", KeyText: fmt.Sprint(id)}
 		for _, table := range b.Tables {
 			if table.Name == request.TableName {
 				request.Subject = holder.Subject{Table: holder.Table(table.TableIdentity), Key: string(txn.Key{}.AppendInt(id))}
 			}
 		}
-		attempt := repository.Attempt{Transaction: txn.ID{Origin: 1, Serial: uint64(id)}, Number: 1, CommitDeadline: executor.ReadClock().Add(timeout)}
+		attempt := repository.Attempt{Transaction: txn.ID{Origin: 1, Serial: uint64(id)}, Number: number, CommitDeadline: executor.ReadClock().Add(timeout)}
 		require.NoError(t, r.RecordAttempt(unrelatedTables{}, attempt, []holder.Request{request}))
 	}
+	recordAttempt(2, 1, 24*time.Hour)
+	recordAttempt(1, 1, 0)
 	waitUntil(t, "the purge has settled one attempt", func() bool { return c.countTentativeErasures("nightly") == 1 })
 	c.destroy()
+	// This deadline shortens the wait of each restore for the outcome.
+	recordAttempt(2, 2, 0)
 
 	for flag, expected := range map[string]string{"--ignore-tentative-erasures=false": "NULL|NULL", "--ignore-tentative-erasures": "canary-2-name|canary-2-note"} {
 		t.Run(flag, func(t *testing.T) {
