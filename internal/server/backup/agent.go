@@ -249,6 +249,7 @@ func (a *Agent) listBackups() (Response, error) {
 		return response, nil
 	}
 	names, ids, r := slices.Clone(response.ReadOnly), response.Registered, a.openRepository(response.Lineage)
+	response.IsSuperseded = r.GetOwnership().IsSuperseded
 	// After a timeout, no backup counts as deleted.
 	response.DeletedByOwner, _ = callWithTimeout(listTimeout, func() ([]string, error) {
 		return slices.DeleteFunc(names, func(name string) bool {

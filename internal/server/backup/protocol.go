@@ -133,6 +133,8 @@ type Response struct {
 	Era               txn.Era
 	// Lineage and WriterID are those of the backups that the cluster writes. Lineage is "" before its first backup or restore.
 	Lineage, WriterID string
+	// IsSuperseded means that another cluster has taken over the region's repository from this one.
+	IsSuperseded bool
 	// RestoredTime is the time of the position of the backup from which the cluster was restored, or 0.
 	RestoredTime txn.Time
 	// CatalogError says why the cluster cannot take a restore, or is "".

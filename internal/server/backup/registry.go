@@ -167,8 +167,8 @@ func (a *Agent) unregisterBackup(name, id string) (txn.Position, error) {
 
 // forgetBackup unregisters a backup whose files may remain. If the cluster owns it, the nodes then destroy its secrets.
 func (a *Agent) forgetBackup(name, id string) (txn.Position, error) {
-	global, _, err := a.loadFreshEra()
-	if err == nil && !listRegistrations(global)[name].isReadOnly {
+	view, err := a.loadFreshView()
+	if err == nil && view.Repository != nil && !view.isDrill && !view.GetOwnership().IsSuperseded {
 		_, err = a.updateGlobalRow(buildForgottenKey(id), func(row.Row) row.Row { return row.Row{}.AppendString(a.GetClusterID()) })
 	}
 	if err != nil {

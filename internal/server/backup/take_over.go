@@ -55,10 +55,13 @@ func (a *Agent) repeatErasures(ctx context.Context, j *job) error {
 		return nil
 	} else if _, err = a.directory.ListNames(); err != nil {
 		return err
+	} else if err = refreshUnlessAbsent(view.Repository); err != nil {
+		return err
+	} else if cursor := readCursor(global, a.directory.Region); view.GetLastNumber() < cursor && len(view.readOnly) > 0 {
+		return fmt.Errorf("the ledger in %s has %d batches, and had %d at the restore: put the repository back, or forget each backup with 'domicile backup delete --force'",
+			a.Path, view.GetLastNumber(), cursor)
 	} else if j.request.TakesOver {
 		err = view.TakeOver()
-	} else {
-		err = refreshUnlessAbsent(view.Repository)
 	}
 	ownership := view.GetOwnership()
 	if err != nil || ownership.IsOwner && !ownership.IsTakingOver {

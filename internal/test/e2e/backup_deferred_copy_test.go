@@ -24,7 +24,6 @@ func TestTakeOverErasesTheCopiesOfARestoredDeferredCall(t *testing.T) {
 	c := startBackupCluster(t, settings)
 	c.runCommand("restore", "nightly")
 	waitUntil(t, "the restored call has run", func() bool { return c.writer.query("SELECT count(*) FROM receipts WHERE body IS NOT NULL") == "6" })
-	c.runCommand("backup", "--name", "successor")
 	earlier.erase(1)
 	// This erasure does not reach receipts.
 	earlier.writer.query("CALL domicile.erase('notes', 'eu', 2)")
@@ -32,7 +31,7 @@ func TestTakeOverErasesTheCopiesOfARestoredDeferredCall(t *testing.T) {
 
 	c.writer.query("INSERT INTO receipts VALUES ('eu', 1, 3, 'new')")
 	c.runCommand("backup", "take-over")
-	c.writer.requireRows("1|1;1|2", "SELECT person_id, id FROM receipts WHERE body IS NULL ORDER BY person_id, id")
+	c.writer.requireRows("1|1;1|2;1|3", "SELECT person_id, id FROM receipts WHERE body IS NULL ORDER BY person_id, id")
 	waitUntil(t, "the erasures are purged", func() bool {
 		return c.writer.query("SELECT count(*) FROM domicile.erasures WHERE purged_at IS NULL") == "0"
 	})

@@ -16,7 +16,6 @@ func TestTakeOverAppliesTheErasuresThatFollowedTheRestore(t *testing.T) {
 	earlier.writer.query("CALL domicile.erase('guests', 'eu', 2)")
 	c := startBackupCluster(t, settings)
 	c.runCommand("restore", "nightly")
-	c.runCommand("backup", "--name", "successor")
 	earlier.erase(1)
 	earlier.writer.query("CALL domicile.erase('guests', 'eu', 1)")
 	waitUntil(t, "the erasures are purged", func() bool { return earlier.writer.query("SELECT count(purged_at) FROM domicile.erasures") == "3" })
@@ -27,14 +26,19 @@ func TestTakeOverAppliesTheErasuresThatFollowedTheRestore(t *testing.T) {
 	c.writer.query("UPDATE guests SET phone = 'new-1' WHERE id = 1; UPDATE guests SET phone = 'new-2' WHERE id = 2")
 	c.runCommand("backup", "take-over")
 	c.writer.requireRows("0;2", "SELECT id FROM people WHERE name IS NOT NULL ORDER BY id")
-	c.writer.requireRows("NULL|new-1;NULL|new-2", "SELECT name, phone FROM guests ORDER BY id")
-	c.writer.requireCode("23505", "INSERT INTO guests VALUES (3, NULL, 'new-1')")
+	// The take-over erases guest 1 whole. The restore has applied the erasure of guest 2.
+	c.writer.requireRows("NULL|NULL;NULL|new-2", "SELECT name, phone FROM guests ORDER BY id")
+	c.writer.requireCode("23505", "INSERT INTO guests VALUES (3, NULL, 'new-2')")
 	waitUntil(t, "the erasures are purged", func() bool {
 		return c.writer.query("SELECT count(*) FROM domicile.erasures WHERE purged_at IS NULL") == "0"
 	})
 	c.requireBackupsPurged("canary-1-", "canary-guest-")
 	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-later"))
 	c.writer.query("INSERT INTO guests VALUES (3, 'canary-guest-1', NULL)")
+
+	c.writer.query("UPDATE guests SET phone = 'newest' WHERE id = 1")
+	c.runCommand("backup", "take-over")
+	c.writer.requireRows("newest", "SELECT phone FROM guests WHERE id = 1")
 }
 
 func TestErasureWaitsForTheBackupDirectoryAfterRecover(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -20,14 +21,13 @@ func TestDrillDeletesNoBackupOfAnotherCluster(t *testing.T) {
 	drill := startBackupCluster(t, settings)
 	drill.runCommand("restore", "first")
 	c.runCommand("backup", "--name", "second")
-	drill.runCommand("backup", "--name", "drill")
+	drill.requireRefusal("cannot take backups until it has taken over", "backup", "--name", "drill")
+	require.NoDirExists(t, c.getBackupPath("eu", "drill"))
 
 	drill.requireRefusal("does not belong", "backup", "delete", "second", "--force")
 	require.Contains(t, drill.runCommand("backup", "delete", "first", "--force"), "unregistered")
 	drill.requireRefusal("does not belong", "backup", "delete", "first", "--force")
-	c.requireRefusal("does not belong", "backup", "delete", "drill")
-	c.requireRefusal("no record of a restore", "backup", "take-over")
-	for _, name := range []string{"first", "second", "drill"} {
+	for _, name := range []string{"first", "second"} {
 		require.FileExists(t, c.getBackupPath("eu", name, "manifest"))
 	}
 
@@ -35,6 +35,7 @@ func TestDrillDeletesNoBackupOfAnotherCluster(t *testing.T) {
 	require.NoError(t, os.Rename(c.getBackupPath("eu"), c.getBackupPath("unmounted")))
 	require.Contains(t, c.runCommand("backup", "delete", "second", "--force"), "unregistered")
 	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu")))
+	waitUntil(t, "the ledger has the deletion", func() bool { return strings.Contains(c.runCommand("backup", "list"), "only its files remain") })
 	c.runCommand("backup", "delete", "second")
 	require.NoDirExists(t, c.getBackupPath("eu", "second"))
 }

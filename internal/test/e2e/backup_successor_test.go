@@ -7,7 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestErasureReachesAReassignedRowInABackupOfAnotherHistory(t *testing.T) {
+// Card 5 has a new value before the take-over, so neither the backups nor the cluster name the owner of its backed-up one.
+func TestErasureAwaitsTheDeletionOfBackupsThatLackTheOwnerOfARow(t *testing.T) {
 	t.Parallel()
 	original, settings := startBackupClusterWithPeople(t)
 	original.writer.query("CREATE TABLE cards (home region, id bigint, holder_id bigint, token personal.text, PRIMARY KEY (home, id))")
@@ -23,10 +24,16 @@ func TestErasureReachesAReassignedRowInABackupOfAnotherHistory(t *testing.T) {
 	original.destroy()
 
 	c.runCommand("backup", "take-over")
-	c.erase(1)
+	c.writer.query("SET statement_timeout = '5s'")
+	c.writer.requireCode("40003", "CALL domicile.erase('people', 'eu', 1)")
+	c.waitForErasure(1, "f|backup:final,backup:first")
+	c.writer.requireRows("0", "SELECT count(acknowledged_at) FROM domicile.erasures")
+	require.Len(t, scanForCanaries(t, c.getBackupPath(), "canary-2-token"), 2)
+	c.runCommand("backup", "--name", "own")
+	c.runCommand("backup", "delete", "first")
+	c.runCommand("backup", "delete", "final")
 	c.waitForErasure(1, "t|")
 	c.requireBackupsPurged("canary-1-")
-	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-2-token"))
 }
 
 func TestErasuresReachAnAdoptedBackupWithoutTheRestoredOne(t *testing.T) {
@@ -41,7 +48,7 @@ func TestErasuresReachAnAdoptedBackupWithoutTheRestoredOne(t *testing.T) {
 
 	c.erase(1)
 	c.writer.query("UPDATE people SET name = 'changed', phone = 'changed' WHERE home = 'eu' AND id = 2")
-	c.requireRefusal(`the restored backup "first" is deleted`, "backup", "take-over")
+	c.runCommand("backup", "take-over")
 	c.erase(2)
 	c.waitForErasure(1, "t|")
 	c.waitForErasure(2, "t|")
@@ -166,14 +173,13 @@ func TestDeletionAppliesToALaterBackupOfTheEarlierCluster(t *testing.T) {
 	c := startBackupCluster(t, settings)
 	c.runCommand("restore", "monday")
 	c.writer.query("DELETE FROM notes WHERE home = 'eu'; DELETE FROM people WHERE home = 'eu'")
-	// A batch records the last key of this transaction.
 	c.writer.query("DELETE FROM guests WHERE id < 30000; DELETE FROM guests")
 	c.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 1, 'canary-other-1'), ('eu', 2, 'canary-other-2'); INSERT INTO guests VALUES (30000)")
-	c.runCommand("backup", "--name", "own")
 	original.runCommand("backup", "--name", "tuesday")
 	original.destroy()
 
 	c.runCommand("backup", "take-over")
+	c.runCommand("backup", "--name", "own")
 	c.runCommand("backup", "delete", "monday")
 	// The deletions must also outlive the sweep, which starts within a second.
 	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
@@ -187,7 +193,7 @@ func TestDeletionAppliesToALaterBackupOfTheEarlierCluster(t *testing.T) {
 	c.requireBackupsPurged("canary-other-1", "canary-2-")
 	require.Len(t, scanForCanaries(t, c.getBackupPath(), "canary-1-name", "canary-other-2", "canary-guest"), 3)
 
-	// The erasure of the holder in "tuesday" does not cover the older backup "own", which has the second holder.
+	// The erasure of the holder in "tuesday" does not cover the backup "own", which has the second holder.
 	c.writer.query("DELETE FROM people WHERE home = 'eu' AND id = 2")
 	c.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 2, 'third')")
 	c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', 2)")

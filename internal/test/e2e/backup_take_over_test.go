@@ -25,56 +25,69 @@ func TestTakeOverOmitsABackupThatTheEarlierClusterHasDeleted(t *testing.T) {
 	c.waitForErasure(1, "t|")
 }
 
-func TestTakeOverReportsThatTheRestoredBackupIsDeleted(t *testing.T) {
+func TestTakeOverNeedsNeitherTheRestoredBackupNorAnyOther(t *testing.T) {
 	t.Parallel()
 	earlier, settings := startBackupClusterWithPeople(t)
 	earlier.runCommand("backup", "--name", "monday")
 	c := startBackupCluster(t, settings)
 	c.runCommand("restore", "monday")
 	earlier.runCommand("backup", "delete", "monday")
-	earlier.runCommand("backup", "--name", "tuesday")
+	earlier.erase(1)
+	earlier.reuseKeys("other", 2)
+	earlier.erase(2)
 	earlier.destroy()
-	c.requireRefusal(`the restored backup "monday" is deleted`, "backup", "take-over")
-	c.erase(1)
+
+	require.Contains(t, c.runCommand("backup", "take-over"), `table "people", home "eu", key 2`)
+	c.writer.requireRows("0;2", "SELECT id FROM people WHERE name IS NOT NULL ORDER BY id")
 	c.waitForErasure(1, "t|")
+	c.waitForErasure(2, "f|take-over")
+	c.runCommand("backup", "--name", "tuesday")
+	c.eraseHolder(2, "former")
+	waitUntil(t, "the erasures are purged", func() bool {
+		return c.writer.query("SELECT count(*) FROM domicile.erasures WHERE purged_at IS NULL") == "0"
+	})
 	c.requireBackupsPurged("canary-1-")
-	c.runCommand("backup", "take-over")
+	c.requireBackedUp("tuesday", "canary-2-name")
 }
 
-func TestRetriedTakeOverReportsThatTheRestoredBackupIsDeleted(t *testing.T) {
+func TestErasureReachesABackupThatIsAbsentAtTheTakeOver(t *testing.T) {
 	t.Parallel()
 	earlier, settings := startBackupClusterWithPeople(t)
-	earlier.runCommand("backup", "--name", "weekly")
-	earlier.runCommand("backup", "--name", "daily")
-	c := startBackupCluster(t, settings)
-	c.runCommand("restore", "daily")
-	earlier.runCommand("backup", "delete", "daily")
-	earlier.destroy()
-	require.NoError(t, os.Rename(c.getBackupPath("eu", "weekly"), c.getBackupPath("unmounted")))
-	c.requireRefusal(`backup "weekly" is absent`, "backup", "take-over")
-	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu", "weekly")))
-	c.requireRefusal(`the take-over is complete, but the restored backup "daily" is deleted`, "backup", "take-over")
-}
-
-func TestTakeOverDoesNotForgetAnAbsentBackup(t *testing.T) {
-	t.Parallel()
-	earlier, settings := startBackupClusterWithPeople(t)
-	for _, name := range []string{"lost", "monday", "tuesday"} {
-		earlier.runCommand("backup", "--name", name)
-	}
+	earlier.runCommand("backup", "--name", "monday")
+	earlier.runCommand("backup", "--name", "tuesday")
 	earlier.destroy()
 	c := startBackupCluster(t, settings)
 	c.runCommand("restore", "tuesday")
-	require.NoError(t, os.RemoveAll(c.getBackupPath("eu", "lost")))
-	c.requireRefusal(`backup "lost" is absent`, "backup", "take-over")
-	c.runCommand("backup", "delete", "lost", "--force")
 	require.NoError(t, os.Rename(c.getBackupPath("eu", "monday"), c.getBackupPath("unmounted")))
-	c.requireRefusal(`backup "monday" is absent`, "backup", "take-over")
-	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu", "monday")))
 	c.runCommand("backup", "take-over")
+	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu", "monday")))
 	c.erase(1)
 	c.waitForErasure(1, "t|")
 	c.requireBackupsPurged("canary-1-")
+	c.requireBackedUp("monday", "canary-2-name")
+}
+
+func TestTakeOverFencesTheEarlierClusterUntilThatTakesOverAgain(t *testing.T) {
+	t.Parallel()
+	earlier, settings := startBackupClusterWithPeople(t)
+	earlier.runCommand("backup", "--name", "monday")
+	c := startBackupCluster(t, settings)
+	c.runCommand("restore", "monday", "--take-over")
+	c.erase(1)
+
+	earlier.requireRefusal("does not own the backup repository", "backup", "--name", "tuesday")
+	earlier.requireRefusal("has taken over", "backup", "delete", "monday")
+	require.Contains(t, earlier.runCommand("backup", "list"), "another cluster")
+	earlier.writer.query("SET statement_timeout = '3s'")
+	earlier.writer.requireCode("40003", "CALL domicile.erase('people', 'eu', 2)")
+	c.requireBackedUp("monday", "canary-2-name")
+	c.destroy()
+
+	earlier.runCommand("backup", "take-over")
+	earlier.writer.requireRows("0", "SELECT id FROM people WHERE name IS NOT NULL")
+	earlier.waitForErasure(2, "t|")
+	earlier.requireBackupsPurged("canary-1-", "canary-2-")
+	earlier.runCommand("backup", "--name", "tuesday")
 }
 
 func TestRestoreTakesOverAlthoughItChangesThePassword(t *testing.T) {

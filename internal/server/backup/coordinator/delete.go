@@ -30,7 +30,9 @@ func (c *Cluster) DeleteBackup(ctx context.Context, name string, isForced bool) 
 		}
 		registry := existing.getRegistry()
 		request := backup.Request{Name: name, ID: cmp.Or(registry.Registered[name], found.ID)}
-		switch isReadOnly := slices.Contains(registry.ReadOnly, name); {
+		switch isReadOnly := slices.Contains(registry.ReadOnly, name) || existing.isSuperseded(); {
+		case existing.isSuperseded() && !isForced:
+			return fmt.Errorf("another cluster has taken over backup %q; --force only makes this cluster forget it", name)
 		case isReadOnly && !isForced:
 			return fmt.Errorf("backup %q belongs to the cluster from which this one was restored; --force only makes this cluster forget it", name)
 		case registry.Registered[name] == "" && (found.WriterID == "" || found.WriterID != registry.WriterID):

@@ -59,6 +59,10 @@ func (l listing) getRegistry() backup.Response {
 	return slices.MaxFunc(l, func(a, b backup.Response) int { return cmp.Compare(a.Era, b.Era) })
 }
 
+func (l listing) isSuperseded() bool {
+	return slices.ContainsFunc(l, func(region backup.Response) bool { return region.IsSuperseded })
+}
+
 // findBackup fails if no region has files of name, and it is not registered or is deleted.
 func (l listing) findBackup(name string) (Backup, error) {
 	var found Backup
@@ -88,7 +92,7 @@ func (l listing) findBackup(name string) (Backup, error) {
 		return Backup{}, fmt.Errorf("no region has a backup %q (%s)", name, firstError)
 	}
 	found.Name, found.RowCount, found.ByteCount, found.Error = name, rowCount, byteCount, firstError
-	found.IsRegistered = registeredID != "" && (found.ID == "" || found.ID == registeredID) && !slices.Contains(registry.ReadOnly, name)
+	found.IsRegistered = registeredID != "" && (found.ID == "" || found.ID == registeredID) && !slices.Contains(registry.ReadOnly, name) && !l.isSuperseded()
 	if found.IsRegistered && isDeleted {
 		found.Error = "being deleted"
 	}

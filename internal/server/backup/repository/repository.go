@@ -162,12 +162,15 @@ type Ownership struct {
 	HasOwner, IsOwner bool
 	// IsTakingOver means that the owner has yet to call CompleteTakeOver.
 	IsTakingOver bool
+	// IsSuperseded means that the cluster is a former owner.
+	IsSuperseded bool
 }
 
 // GetOwnership returns the cluster's relation to the repository.
 func (r *Repository) GetOwnership() Ownership {
 	return readState(r, func(s *state) Ownership {
-		return Ownership{HasOwner: s.owner != "", IsOwner: s.checkOwner(r.clusterID) == nil, IsTakingOver: s.isTakingOver}
+		isOwner := s.checkOwner(r.clusterID) == nil
+		return Ownership{HasOwner: s.owner != "", IsOwner: isOwner, IsTakingOver: s.isTakingOver, IsSuperseded: !isOwner && s.lastOwnNumbers[r.clusterID] > 0}
 	})
 }
 
