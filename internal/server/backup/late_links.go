@@ -29,7 +29,7 @@ type lateLinks struct {
 	backupCatalog *catalog.Catalog
 	backupTime    txn.Time
 	// added is archive.Manifest.AddedLinks of a generation whose predecessors are known to be destroyed.
-	added []catalog.DroppedLink
+	added []catalog.Declaration
 
 	// The remaining fields are valid for the cluster's catalog with liveVersion.
 	liveVersion catalog.Version
@@ -55,7 +55,7 @@ func (l *lateLinks) compareCatalogs(live *catalog.Catalog) {
 		}
 	}
 	for _, link := range l.missing {
-		if !slices.Contains(l.added, link.DroppedLink) {
+		if !slices.Contains(l.added, link.GetDeclaration()) {
 			markAncestors(link.Parent)
 		}
 	}

@@ -80,8 +80,8 @@ func newReencryption(b *archive.Backup, repo *repository.Repository, region txn.
 		if r.identities[parent] = link.Parent; link.HasColumn {
 			r.graph.addedLinks[child] = append(r.graph.addedLinks[child], catalog.Link{Child: child, Parent: parent, OwnerField: link.BackupField})
 		}
-		if !slices.Contains(r.writer.AddedLinks, link.DroppedLink) {
-			r.writer.AddedLinks = append(r.writer.AddedLinks, link.DroppedLink)
+		if !slices.Contains(r.writer.AddedLinks, link.GetDeclaration()) {
+			r.writer.AddedLinks = append(r.writer.AddedLinks, link.GetDeclaration())
 			r.markDescendants(link.Child, isVisited)
 		}
 	}
@@ -190,7 +190,8 @@ func (r *reencryption) addOwners(found *archive.Row, previous []holder.Target, l
 		}
 	}
 	for _, link := range r.missing {
-		wasDecided := slices.Contains(r.current.AddedLinks, link.DroppedLink) && containsTable(previous, link.Child)
+		wasAdded := slices.ContainsFunc(r.current.AddedLinks, func(added catalog.Declaration) bool { return added.DroppedLink == link.DroppedLink })
+		wasDecided := link.IsResumed || wasAdded && containsTable(previous, link.Child)
 		if !containsTable(targets, link.Child) || containsTable(targets, link.Parent) || wasDecided {
 			continue
 		}

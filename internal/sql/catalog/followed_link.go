@@ -1,6 +1,10 @@
 package catalog
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
 
 // FollowedLink is a link that erasures follow in backups.
 type FollowedLink struct {
@@ -32,6 +36,28 @@ type MissingLink struct {
 	// BackupField is OwnerField in the backup's rows. HasColumn is false if those lack the column.
 	BackupField int
 	HasColumn   bool
+	// IsResumed means that the backup has the link, but that values may have changed their owner before it was declared again.
+	// The backup's column says nothing about that, so HasColumn is false.
+	IsResumed  bool
+	declaredAt txn.Time
+}
+
+// Declaration is a link with the time of its last event LinkAdded, or 0.
+type Declaration struct {
+	DroppedLink
+	DeclaredAt txn.Time
+}
+
+// GetDeclaration returns a value that changes when l is declared again.
+func (l MissingLink) GetDeclaration() Declaration { return Declaration{l.DroppedLink, l.declaredAt} }
+
+func (c *Catalog) findLinkDeclarationTime(link DroppedLink) txn.Time {
+	for _, event := range slices.Backward(c.history) {
+		if event.Kind == LinkAdded && event.Link == link {
+			return event.Time
+		}
+	}
+	return 0
 }
 
 // ListMissingLinks returns the results of ListFollowedLinks that the catalog backup lacks, although an erasure of their child
@@ -65,7 +91,7 @@ func (c *Catalog) ListMissingLinks(backup *Catalog, isAncestor bool) (missing []
 		}) {
 			continue
 		}
-		found, child := MissingLink{link, -1, link.OwnerField < 0}, backup.identities[link.Child]
+		found, child := MissingLink{link, -1, link.OwnerField < 0, false, c.findLinkDeclarationTime(link.DroppedLink)}, backup.identities[link.Child]
 		if child == nil {
 			missing = append(missing, found)
 			continue
@@ -85,6 +111,9 @@ func (c *Catalog) ListMissingLinks(backup *Catalog, isAncestor bool) (missing []
 			// Without the column's name, a link that the backup has on the same field shows that the column was renamed.
 			return parents[backup.tables[own.Parent].GetIdentity()] && (found.HasColumn && own.OwnerField == found.BackupField || !found.HasColumn && own.OwnerField == link.OwnerField)
 		}) {
+			missing = append(missing, found)
+		} else if link.OwnerField >= 0 && found.declaredAt > backup.findLinkDeclarationTime(link.DroppedLink) {
+			found.HasColumn, found.IsResumed = false, true
 			missing = append(missing, found)
 		}
 	}

@@ -91,26 +91,28 @@ func TestErasureBeforeTheTakeOverStaysPendingOnAReusedKey(t *testing.T) {
 	c.runCommand("restore", "first")
 	original.insertPerson(3)
 	original.insertPerson(4)
-	original.runCommand("backup", "--name", "final")
-	original.destroy()
-
 	c.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 3, 'other-3')")
 	c.erase(3)
 	c.erase(4)
 	c.writer.query("UPDATE people SET name = 'canary-new-3' WHERE home = 'eu' AND id = 3")
-	c.runCommand("backup", "--name", "successor")
+	original.runCommand("backup", "--name", "final")
+	original.destroy()
+
 	c.runCommand("backup", "take-over")
+	c.runCommand("backup", "--name", "successor")
 	c.erase(1)
 	c.waitForErasure(1, "t|")
-	c.waitForErasure(4, "t|")
+	// The drill knew no holder of key 4, so its caller may not have meant the one of the later backup.
+	c.waitForErasure(4, "f|backup:final")
 	c.waitForErasure(3, "f|backup:final")
-	c.requireBackupsPurged("canary-1-", "canary-4-")
+	c.requireBackupsPurged("canary-1-")
 	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-3-name"))
 	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-new-3"))
 
 	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 3, 'both')")
+	c.erase(4)
 	waitUntil(t, "all erasures are purged", func() bool {
 		return c.writer.query("SELECT count(*) FROM domicile.erasures WHERE purged_at IS NULL") == "0"
 	})
-	c.requireBackupsPurged("canary-3-")
+	c.requireBackupsPurged("canary-3-", "canary-4-")
 }

@@ -25,7 +25,8 @@ const (
 	disownCard       = declareOwner + "UPDATE $cards SET rider_id = NULL, name = 'kept-$card' WHERE home = 'eu';"
 )
 
-// A backup follows each of the first four scripts, which the earlier cluster runs. The successor restores the second backup.
+// A backup follows each of the first four scripts, which the earlier cluster runs. The successor restores the second backup,
+// and runs drill before the last.
 var backupHistoryCases = []struct{ name, older, restored, newer, final, afterBackups, drill, afterTakeOver string }{
 	{
 		name:  "table renamed to a dropped one's name",
@@ -116,6 +117,7 @@ func TestErasureReachesExactlyItsHolderAcrossATakeOver(t *testing.T) {
 	c.hideRowFiles("newer", func() { c.runCommand("restore", "restored") })
 	for i, testCase := range backupHistoryCases {
 		earlier.runScript(i, testCase.final)
+		c.runScript(i, testCase.drill)
 	}
 	earlier.runCommand("backup", "--name", "final")
 	for _, value := range listValues("erased") {
@@ -123,7 +125,6 @@ func TestErasureReachesExactlyItsHolderAcrossATakeOver(t *testing.T) {
 	}
 	for i, testCase := range backupHistoryCases {
 		earlier.runScript(i, testCase.afterBackups)
-		c.runScript(i, testCase.drill)
 	}
 	earlier.runCommand("backup", "delete", "restored")
 	earlier.destroy()

@@ -36,7 +36,9 @@ const (
 	eraseUserInBoth    = "CALL domicile.erase('$users', 'eu', 1) -- 55000; CALL domicile.erase_reused_key('$users', 'eu', 1, 'both')"
 	eraseRiderInBoth   = "CALL domicile.erase('$riders', 'eu', '1') -- 55000; CALL domicile.erase_reused_key('$riders', 'eu', '1', 'both')"
 	eraseCurrentRider  = "CALL domicile.erase('$riders', 'eu', 1) -- 55000; CALL domicile.erase_reused_key('$riders', 'eu', 1, 'current')"
-	eraseRider         = "CALL domicile.erase('$riders', 'eu', 1);"
+	// An erasure returns once the backup has the subject keys that it follows.
+	awaitSubjectKeys = "CALL domicile.erase('$riders', 'eu', 99);"
+	eraseRider       = "CALL domicile.erase('$riders', 'eu', 1);"
 )
 
 // Unless expected is set, the restored table must lack the value of its first row and have that of its second.
@@ -45,8 +47,8 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 	{"reused name of a dropped table", loadRiders, reuseName + "DROP TABLE $old;" + eraseCurrentRider, "riders", "a;b"},
 	{"swap by renames", loadRiders, reuseName + eraseRiderInBoth, "riders", ""},
 	{"former name", loadRiders, "ALTER TABLE $riders RENAME TO $staff; CALL domicile.erase('$riders', 'eu', 1) -- 42P01", "riders", "a;b"},
-	{"copy and swap", loadRiders + copyRiders, "DROP TABLE $riders CASCADE; ALTER TABLE $new RENAME TO $riders;" + eraseRider, "riders", ""},
-	{"copy under another name", loadRiders + copyRiders, "DROP TABLE $riders CASCADE; CALL domicile.erase('$new', 'eu', 1)", "riders", ""},
+	{"copy and swap", loadRiders + copyRiders, "DROP TABLE $riders CASCADE; ALTER TABLE $new RENAME TO $riders;" + eraseRiderInBoth, "riders", ""},
+	{"copy under another name", loadRiders + copyRiders, "DROP TABLE $riders CASCADE; CALL domicile.erase('$new', 'eu', 1) -- 55000; CALL domicile.erase_reused_key('$new', 'eu', 1, 'both')", "riders", ""},
 	{
 		"swap with another key type", loadRiders + "CREATE TABLE $new (home region, id text, PRIMARY KEY (home, id))",
 		"ALTER TABLE $riders RENAME TO $old; ALTER TABLE $new RENAME TO $riders; DROP TABLE $old;" + eraseRiderInBoth, "riders", "",
@@ -61,7 +63,7 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 		"DROP TABLE $riders; CALL domicile.erase('$riders', 'eu', '2.0') -- 22P02; CALL domicile.erase('$riders', 'eu', 1.0)", "riders", "",
 	},
 	{"reassigned row", loadRiders + loadCards + addOwnerColumn + declareOwner, reassignCard + eraseRider, "cards", ""},
-	{"row without an owner", loadRiders + loadCards + "ALTER TABLE $cards ADD rider_id bigint;" + declareOwner, reassignCard + eraseRider, "cards", "a;NULL"},
+	{"row without an owner", loadRiders + loadCards + "ALTER TABLE $cards ADD rider_id bigint;" + declareOwner, reassignCard + eraseRider, "cards", "a;b"},
 	{"late link, reassigned row", loadRiders + loadCards + addOwnerColumn, declareOwner + reassignCard + eraseRider, "cards", ""},
 	{"late link, dropped tables", loadRiders + loadCards + addOwnerColumn, declareOwner + "DROP TABLE $cards; DROP TABLE $riders;" + eraseRider, "cards", ""},
 	{
@@ -74,23 +76,26 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 	},
 	{
 		"column filled after the backup", loadRiders + loadCards + "ALTER TABLE $cards ADD rider_id bigint",
-		"UPDATE $cards SET rider_id = id - 6 WHERE home = 'eu';" + declareOwner + "TRUNCATE $cards -- 55000; DROP TABLE $cards -- 55000;" + eraseRider, "cards", "",
+		"UPDATE $cards SET rider_id = id - 6 WHERE home = 'eu';" + declareOwner + awaitSubjectKeys + "TRUNCATE $cards; DROP TABLE $cards;" + eraseRider, "cards", "",
 	},
 	{
 		"column changed after the backup, dropped table", loadRiders + loadCards + "ALTER TABLE $cards ADD rider_id bigint; UPDATE $cards SET rider_id = 0 WHERE home = 'eu'",
-		"UPDATE $cards SET rider_id = id - 6 WHERE home = 'eu';" + declareOwner + "DROP TABLE $cards;" + eraseRider, "cards", "",
+		"UPDATE $cards SET rider_id = id - 6 WHERE home = 'eu';" + declareOwner + awaitSubjectKeys + "DROP TABLE $cards;" + eraseRider, "cards", "",
 	},
 	{"reassigned row, declared again", loadRiders + loadCards + addOwnerColumn + declareOwner, reassignCard + withdrawOwner + redeclareOwner + eraseRider, "cards", ""},
 	{
 		"reassigned row, swapped owner", loadRiders + loadCards + addOwnerColumn + declareOwner, reassignCard + copyRiders + withdrawOwner +
-			strings.ReplaceAll(declareOwner, "$riders", "$new") + "DROP TABLE $riders CASCADE; ALTER TABLE $new RENAME TO $riders;" + eraseRider, "cards", "",
+			strings.ReplaceAll(declareOwner, "$riders", "$new") + "DROP TABLE $riders CASCADE; ALTER TABLE $new RENAME TO $riders;" + eraseRiderInBoth, "cards", "",
 	},
 	{
 		"values of a child moved without a subject key", loadRiders + loadCards + loadNotes + addOwnerColumn + declareOwner + linkNotes,
 		withdrawOwner + reassignCard + redeclareOwner + eraseRider, "notes", "NULL",
 	},
-	{"recreated child", loadRiders + loadDrivers, "DROP TABLE $drivers;" + loadDrivers + linkDrivers + eraseRider, "drivers", ""},
-	{"recreated owned table", loadRiders + loadCards, "DROP TABLE $cards;" + loadCards + addOwnerColumn + declareOwner + eraseRider, "cards", ""},
+	{"recreated child", loadRiders + loadDrivers, "DROP TABLE $drivers;" + loadDrivers + linkDrivers + eraseRiderInBoth, "drivers", ""},
+	{
+		"recreated owned table", loadRiders + loadCards,
+		"DROP TABLE $cards;" + loadCards + addOwnerColumn + declareOwner + "CALL domicile.erase_reused_key('$cards', 'eu', 7, 'both');" + eraseCurrentRider, "cards", "",
+	},
 	{"swapped child", loadRiders + loadDrivers, "ALTER TABLE $drivers RENAME TO $old;" + loadDrivers + linkDrivers + eraseRiderInBoth, "drivers", ""},
 	{"child with a reused name", loadRiders + loadDrivers, "ALTER TABLE $drivers RENAME TO $old;" + loadDrivers + linkDrivers + eraseCurrentRider, "drivers", "a;b"},
 	{
@@ -98,10 +103,10 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 		"ALTER TABLE $drivers DROP CONSTRAINT rider_key; DROP TABLE $riders; CALL domicile.erase('$drivers', 'eu', 1)", "riders", "a;b",
 	},
 	{"late parent, deleted rows", loadCards + addOwnerColumn, loadRiders + declareOwner + deleteRiders + eraseRider, "cards", ""},
-	{"late column, deleted rows", loadRiders + loadCards, addOwnerColumn + declareOwner + reassignCard + deleteRiders + eraseRider, "cards", ""},
+	{"late column, deleted rows", loadRiders + loadCards, addOwnerColumn + declareOwner + awaitSubjectKeys + reassignCard + deleteRiders + eraseRider, "cards", ""},
 	{
 		"late column, discarded rows", loadRiders + loadCards,
-		addOwnerColumn + declareOwner + "TRUNCATE $cards -- 55000; DROP TABLE $cards -- 55000;" + eraseRider, "cards", "",
+		addOwnerColumn + declareOwner + awaitSubjectKeys + "TRUNCATE $cards; DROP TABLE $cards;" + eraseRider, "cards", "",
 	},
 	{
 		"emptied table, same subjects", loadRiders,
@@ -140,15 +145,15 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 		"cards", "NULL;NULL",
 	},
 	{
-		"late column, deleted rows, swapped owner", loadRiders + loadCards, addOwnerColumn + declareOwner + deleteCards + copyRiders + withdrawOwner +
-			strings.ReplaceAll(declareOwner, "$riders", "$new") + "DROP TABLE $riders CASCADE; ALTER TABLE $new RENAME TO $riders;" + eraseRider, "cards", "",
+		"late column, deleted rows, swapped owner", loadRiders + loadCards, addOwnerColumn + declareOwner + awaitSubjectKeys + deleteCards + copyRiders + withdrawOwner +
+			strings.ReplaceAll(declareOwner, "$riders", "$new") + "DROP TABLE $riders CASCADE; ALTER TABLE $new RENAME TO $riders;" + eraseRiderInBoth, "cards", "",
 	},
-	{"second link", loadRiders + loadCards + loadNotes, addOwnerColumn + declareOwner + reassignCard + linkNotes + eraseRider, "cards", ""},
-	{"second link, deleted rows", loadRiders + loadCards + loadNotes, addOwnerColumn + declareOwner + reassignCard + linkNotes + deleteCards + eraseRider, "cards", ""},
-	{"second link's table", loadRiders + loadCards + loadNotes, addOwnerColumn + declareOwner + reassignCard + linkNotes + eraseRider, "notes", "NULL"},
+	{"second link", loadRiders + loadCards + loadNotes, addOwnerColumn + declareOwner + awaitSubjectKeys + reassignCard + linkNotes + eraseRider, "cards", ""},
+	{"second link, deleted rows", loadRiders + loadCards + loadNotes, addOwnerColumn + declareOwner + awaitSubjectKeys + reassignCard + linkNotes + awaitSubjectKeys + deleteCards + eraseRider, "cards", ""},
+	{"second link's table", loadRiders + loadCards + loadNotes, addOwnerColumn + declareOwner + awaitSubjectKeys + reassignCard + linkNotes + eraseRider, "notes", "NULL"},
 	{
 		"second link's table, deleted rows", loadRiders + loadCards + loadNotes,
-		addOwnerColumn + declareOwner + reassignCard + linkNotes + deleteCards + eraseRider, "notes", "NULL",
+		addOwnerColumn + declareOwner + awaitSubjectKeys + reassignCard + linkNotes + awaitSubjectKeys + deleteCards + eraseRider, "notes", "NULL",
 	},
 }
 

@@ -1,14 +1,9 @@
 package e2e
 
 import (
-	"maps"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/server/backup/archive"
 )
 
 func TestDeferredErasureStaysPendingOnAnUndecidedBackup(t *testing.T) {
@@ -19,6 +14,7 @@ func TestDeferredErasureStaysPendingOnAnUndecidedBackup(t *testing.T) {
 	}
 	c.writer.query("CREATE PROCEDURE forget(p_id bigint) LANGUAGE plpgsql AS $$ BEGIN CALL domicile.erase('guests', 'eu', p_id); END $$")
 	c.writer.query("CREATE TABLE guests" + subjectColumns)
+	c.writer.query("INSERT INTO guests VALUES ('eu', 3, 'a'), ('eu', 4, 'b')")
 	c.runCommand("backup", "--name", "nightly")
 	c.writer.query("ALTER TABLE guests RENAME TO guests_old")
 	c.writer.query("CREATE TABLE guests" + subjectColumns)
@@ -79,23 +75,7 @@ func TestDeferredErasureWithADuplicateKeyNeverEntersTheLedger(t *testing.T) {
 	waitForCheckpoints(t, c.Cluster, 2)
 	c.writer.query("CALL domicile.defer('forget')")
 	waitUntil(t, "the call has failed", func() bool { return c.writer.query("SELECT error_code FROM domicile.deferred_calls") == "23505" })
-	require.Empty(t, scanForCanaries(t, c.getBackupPath(), "tentative"))
-}
-
-// hasUncanceledErasure reports whether the last attempt of a transaction in the ledger of backupName is tentative.
-func (c backupCluster) hasUncanceledErasure(backupName string) bool {
-	b, err := archive.Directory{Path: c.getBackupPath("eu"), Region: "eu"}.Open(backupName, "")
-	require.NoError(c.t, err)
-	defer b.Close()
-	entries, err := b.ReadLedger(archive.LedgerOffsets{})
-	require.NoError(c.t, err)
-	lastEntries := map[txn.ID]archive.Erasure{}
-	for _, entry := range entries {
-		if entry.AttemptNumber > lastEntries[entry.Transaction].AttemptNumber {
-			lastEntries[entry.Transaction] = entry
-		}
-	}
-	return slices.ContainsFunc(slices.Collect(maps.Values(lastEntries)), func(entry archive.Erasure) bool { return entry.Kind == archive.Tentative })
+	require.Empty(t, scanForCanaries(t, c.getBackupPath(), "CommitDeadline"))
 }
 
 func TestRestoreAppliesOnlyTheErasuresThatADeferredCallCommitted(t *testing.T) {
@@ -119,7 +99,7 @@ func TestRestoreAppliesOnlyTheErasuresThatADeferredCallCommitted(t *testing.T) {
 	// The calls run concurrently, so more dry runs than replays find a quota.
 	c.writer.query("DO $$ BEGIN FOR i IN 1..8 LOOP CALL domicile.defer('erase_in_branch', i); CALL domicile.defer('erase_in_block', i + 10); END LOOP; END $$")
 	waitUntil(t, "the calls have committed", func() bool { return c.writer.query("SELECT count(*) FROM domicile.deferred_calls") == "0" })
-	waitUntil(t, "the tentative entries are canceled", func() bool { return !c.hasUncanceledErasure("nightly") })
+	waitUntil(t, "the tentative entries are canceled", func() bool { return c.countTentativeErasures("nightly") == 0 })
 	c.writer.requireRows("10", "SELECT count(*) FROM guests WHERE name IS NULL")
 	const erasedQuery = "SELECT id FROM guests WHERE name IS NULL ORDER BY id"
 	expectedIDs := c.writer.query(erasedQuery)

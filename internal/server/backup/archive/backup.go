@@ -61,7 +61,7 @@ type Manifest struct {
 	Generation int
 	// TableGenerations holds the Generation at which a table was last re-encrypted, and AddedLinks the links that it got then.
 	TableGenerations map[txn.RelationID]int `json:",omitempty"`
-	AddedLinks       []catalog.DroppedLink  `json:",omitempty"`
+	AddedLinks       []catalog.Declaration  `json:",omitempty"`
 	// IsPlaintext means that the manifest and its segments precede format version 4.
 	IsPlaintext bool `json:"-"`
 }
