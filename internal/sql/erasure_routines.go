@@ -123,3 +123,8 @@ func sweepHolders(c *eval.Context, arguments []value.Value) (value.Value, error)
 func NewRestoredValueErasure(rows []legacy.BackedUpRow) InternalCall {
 	return InternalCall{"CALL domicile.erase_restored_values($1)", []value.Value{legacy.EncodeBackedUpRows(rows)}}
 }
+
+// NewDivergence returns the call of catalog.Catalog.AddDivergence.
+func NewDivergence(backupTime txn.Time) InternalCall {
+	return InternalCall{"CALL domicile.add_divergence($1)", []value.Value{value.NewInt(int64(backupTime))}}
+}

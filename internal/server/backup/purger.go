@@ -39,6 +39,8 @@ type purger struct {
 	laggingBackups []string
 	// awaitedNames holds pending_nodes of the erasures that are not acknowledgeable, by their start times.
 	awaitedNames map[txn.Time][]string
+	// awaitedPositions holds the positions of the same erasures.
+	awaitedPositions []txn.Position
 	// marks is keyed by backup ID.
 	marks map[string]observedMark
 
@@ -56,9 +58,9 @@ type observedMark struct {
 
 // passResult is what one pass has found.
 type passResult struct {
-	// excluded holds the positions of the erasures that are not acknowledgeable, or have not executed.
-	excluded     []txn.Position
-	awaitedNames map[txn.Time][]string
+	// awaited holds the positions of the erasures that are not acknowledgeable, and skipped of those that have not executed.
+	awaited, skipped []txn.Position
+	awaitedNames     map[txn.Time][]string
 	// failedBackups names the backups that have caused the pass's error, unless the repository has.
 	failedBackups []string
 }
@@ -81,6 +83,13 @@ func (a *Agent) ListPendingBackups(startedAt txn.Time) []string {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// AwaitsBackup implements purge.Tracker.AwaitsBackup.
+func (a *Agent) AwaitsBackup(position txn.Position) bool {
+	a.purger.mutex.Lock()
+	defer a.purger.mutex.Unlock()
+	return slices.Contains(a.purger.awaitedPositions, position)
 }
 
 func appendBackupNames(names, backups []string) []string {
@@ -129,7 +138,8 @@ func (p *purger) runPass(ctx context.Context) bool {
 	result, err := p.visitRepository(ctx, view, frontier)
 	p.update(func() {
 		if p.awaitedNames, p.laggingBackups = result.awaitedNames, names; err == nil {
-			p.point = point.Intersect(purge.NewPoint(point.Through, result.excluded))
+			p.point = point.Intersect(purge.NewPoint(point.Through, slices.Concat(result.awaited, result.skipped)))
+			p.awaitedPositions = result.awaited
 		} else if result.failedBackups != nil {
 			p.laggingBackups = result.failedBackups
 		}
@@ -176,7 +186,7 @@ func (p *purger) visitRepository(ctx context.Context, view repositoryView, front
 			return p.purgeRepository(view, decodePendingErasures(rows), settledThrough)
 		})
 	})
-	result.excluded = append(result.excluded, skipped...)
+	result.skipped = skipped
 	return result, cmp.Or(err, readErr)
 }
 
@@ -204,7 +214,7 @@ func (p *purger) purgeRepository(view repositoryView, erasures []pendingErasure,
 			continue
 		}
 		startedAt := erasure.DecodeRow(e.Row).AcknowledgedAt
-		result.excluded, result.awaitedNames[startedAt] = append(result.excluded, e.Position), appendBackupNames(result.awaitedNames[startedAt], e.awaitedBackups)
+		result.awaited, result.awaitedNames[startedAt] = append(result.awaited, e.Position), appendBackupNames(result.awaitedNames[startedAt], e.awaitedBackups)
 		if e.question != nil && len(e.awaitedBackups) == 0 {
 			result.awaitedNames[startedAt] = append(result.awaitedNames[startedAt], takeOverName)
 		}

@@ -190,7 +190,9 @@ func (r *reencryption) addOwners(found *archive.Row, previous []holder.Target, l
 		}
 	}
 	for _, link := range r.missing {
-		wasAdded := slices.ContainsFunc(r.current.AddedLinks, func(added catalog.Declaration) bool { return added.DroppedLink == link.DroppedLink })
+		wasAdded := slices.ContainsFunc(r.current.AddedLinks, func(added catalog.Declaration) bool {
+			return added.Child == link.Child && added.OwnerField == link.OwnerField
+		})
 		wasDecided := link.IsResumed || wasAdded && containsTable(previous, link.Child)
 		if !containsTable(targets, link.Child) || containsTable(targets, link.Parent) || wasDecided {
 			continue

@@ -102,7 +102,7 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 		"key prefix dropped before its parent", loadRiders + "CREATE TABLE $drivers (home region, id bigint, PRIMARY KEY (home, id));" + linkDrivers,
 		"ALTER TABLE $drivers DROP CONSTRAINT rider_key; DROP TABLE $riders; CALL domicile.erase('$drivers', 'eu', 1)", "riders", "a;b",
 	},
-	{"late parent, deleted rows", loadCards + addOwnerColumn, loadRiders + declareOwner + deleteRiders + eraseRider, "cards", ""},
+	{"late parent, deleted rows", loadCards + addOwnerColumn, loadRiders + declareOwner + awaitSubjectKeys + deleteRiders + eraseRider, "cards", ""},
 	{"late column, deleted rows", loadRiders + loadCards, addOwnerColumn + declareOwner + awaitSubjectKeys + reassignCard + deleteRiders + eraseRider, "cards", ""},
 	{
 		"late column, discarded rows", loadRiders + loadCards,

@@ -16,7 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
@@ -208,7 +208,7 @@ func (r release) checkDataDirectories(t *testing.T) {
 		return eu.query(`SELECT count(purged_at) FROM domicile.erasures WHERE subject_id = '1'`) == "1"
 	})
 	// The row of the archive's erasure expires. It is less than an hour older than stateFile.
-	if time.Since(stateFile.ModTime()) < sql.PurgedErasureRetention-time.Hour {
+	if time.Since(stateFile.ModTime()) < erasure.PurgedRetention-time.Hour {
 		eu.requireRows("2", `SELECT count(purged_at) FROM domicile.erasures`)
 	}
 	eu.requireRows("0", `SELECT count(*) FROM domicile.erasures WHERE purged_at IS NULL`)
