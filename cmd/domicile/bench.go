@@ -8,18 +8,22 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/tools/workload"
 )
 
 const (
 	phaseLoad   = "load"
+	phaseOpen   = "open"
 	phaseRun    = "run"
+	phaseReport = "report"
 	phaseVerify = "verify"
 )
 
@@ -33,6 +37,8 @@ type benchFlags struct {
 	rttProfile        string
 	postmasterPIDs    []int
 	riderCount        int64
+	totalRate         float64
+	nodeNames         []string
 	phases            []string
 	historyPaths      []string
 	startAt           string
@@ -46,18 +52,20 @@ type benchFlags struct {
 func newBenchCommand() *cobra.Command {
 	bench := &benchFlags{}
 	command := &cobra.Command{
-		Use:   "bench (--dir D | --config FILE | --gateway REGION=URL...) --rate N",
+		Use:   "bench (--dir D | --config FILE | --gateway REGION=URL...) --rate N [HISTORY...]",
 		Short: "Load and run the reference workload, and check its invariants",
 		Long: "Loads the reference workload, offers N transactions a second with 7.5 reads each, and checks the\n" +
 			"invariants in every region. Exits 1 if an invariant fails. Progress goes to standard error.",
-		Args: requireArguments(0, 0),
-		RunE: func(command *cobra.Command, _ []string) error {
+		Args: cobra.ArbitraryArgs,
+		RunE: func(command *cobra.Command, historyPaths []string) error {
 			bench.target.Progress = command.ErrOrStderr()
-			if err := cmp.Or(bench.checkScenarioFlags(command.Flags()), bench.resolvePhases()); err != nil {
+			if err := cmp.Or(bench.checkScenarioFlags(command.Flags()), bench.resolvePhases(historyPaths)); err != nil {
 				return addUsageHint(command, err)
 			}
-			if err := bench.resolveTarget(); err != nil {
-				return err
+			if !slices.Equal(bench.phases, []string{phaseReport}) {
+				if err := bench.resolveTarget(); err != nil {
+					return err
+				}
 			}
 			return bench.runPhases(command.Context(), command.OutOrStdout())
 		},
@@ -72,6 +80,8 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&bench.rttProfile, "rtt", "", "round trips for the latency limits: zalenta, none, or one duration for all pairs "+
 		"(default: the cluster's with --dir, none with --postgres, else zalenta)")
 	flags.Float64Var(&bench.options.Rate, "rate", 0, "transactions a second that this driver offers")
+	flags.Float64Var(&bench.totalRate, "total-rate", 0, "transactions a second of all drivers of all regions, of which this one offers its share; instead of --rate")
+	command.MarkFlagsMutuallyExclusive("rate", "total-rate")
 	flags.DurationVar(&bench.options.Duration, "duration", time.Minute, "length of the measured window")
 	flags.DurationVar(&bench.options.Warmup, "warmup", 4*time.Second, "unmeasured load before the window")
 	flags.Int64Var(&bench.riderCount, "riders", 0, "riders to load, over all drivers (default 200 for each offered transaction a second)")
@@ -82,11 +92,13 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&bench.canariesPath, "erased-canaries", "", "file that the run phase writes the erased values to, for domicile audit scan --canary-file")
 	flags.StringVar(&bench.options.TimelinePath, "timeline", "", "file that the run phase writes counts, errors and latencies to, by second and pair of regions")
 	flags.Uint64Var(&bench.options.Seed, "seed", 1, "seed of the operations and their keys")
-	flags.IntVar(&bench.options.MaxConnections, "max-connections", 0, "scale the connection pools down to about this total")
-	flags.StringSliceVar(&bench.phases, "phases", nil, "any of load,run,verify (default: all; load,run with several drivers)")
-	flags.StringArrayVar(&bench.historyPaths, "history", nil, "file that the run phase writes; for a separate verify phase, repeat it for every driver")
+	flags.IntVar(&bench.options.MaxConnections, "max-connections", 0, "limit of all connection pools together (default: the limit of open files)")
+	flags.StringSliceVar(&bench.phases, "phases", nil, "any of load,open,run,report,verify (default: load,run,verify; load,run with several drivers; run with --region)")
+	flags.StringArrayVar(&bench.historyPaths, "history", nil, "file that the open or run phase writes; report and verify read those of all drivers, which may also be arguments")
 	flags.IntVar(&bench.target.DriverIndex, "driver-index", 0, "this driver's index, from 0")
 	flags.IntVar(&bench.target.DriverCount, "driver-count", 1, "number of drivers that load one cluster together")
+	flags.StringVar(&bench.target.DriverRegion, "region", "", "drive only this region's riders, without a scan at the start; --driver-index and --driver-count are then within it")
+	flags.StringSliceVar(&bench.nodeNames, "node", nil, "with --region: the only nodes of that region to use and to monitor, such as the one on this machine")
 	flags.StringVar(&bench.startAt, "start-at", "", "RFC 3339 time at which the warmup starts, to align several drivers")
 	flags.BoolVar(&bench.target.IsPostgres, "postgres", false, "the gateways are one stock PostgreSQL database")
 	flags.StringVar(&bench.target.Isolation, "isolation", "serializable", "with --postgres: serializable, repeatable-read or read-committed")
@@ -98,24 +110,37 @@ func newBenchCommand() *cobra.Command {
 func (b *benchFlags) hasPhase(phase string) bool { return slices.Contains(b.phases, phase) }
 
 // resolvePhases applies defaults, and rejects bad options before a long load starts.
-func (b *benchFlags) resolvePhases() error {
-	if len(b.phases) == 0 {
+func (b *benchFlags) resolvePhases(historyPaths []string) error {
+	switch {
+	case len(b.phases) > 0:
+	case b.target.DriverRegion != "":
+		b.phases = []string{phaseRun}
+	case b.target.DriverCount != 1:
 		b.phases = []string{phaseLoad, phaseRun}
-		if b.target.DriverCount == 1 {
-			b.phases = append(b.phases, phaseVerify)
-		}
+	default:
+		b.phases = []string{phaseLoad, phaseRun, phaseVerify}
 	}
 	for _, phase := range b.phases {
-		if !slices.Contains([]string{phaseLoad, phaseRun, phaseVerify}, phase) {
-			return fmt.Errorf("phase %q is not load, run or verify", phase)
+		if !slices.Contains([]string{phaseLoad, phaseOpen, phaseRun, phaseReport, phaseVerify}, phase) {
+			return fmt.Errorf("phase %q is not load, open, run, report or verify", phase)
 		}
 	}
 	if b.riderCount == 0 {
-		b.riderCount = int64(math.Ceil(b.options.Rate * workload.RidersPerTransactionRate * float64(b.target.DriverCount)))
+		b.riderCount = int64(math.Ceil(cmp.Or(b.totalRate, b.options.Rate*float64(b.target.DriverCount)) * workload.RidersPerTransactionRate))
 	}
+	// resolveTarget reduces the total rate to this driver's share.
+	b.options.Rate, b.historyPaths = cmp.Or(b.totalRate, b.options.Rate), append(b.historyPaths, historyPaths...)
 	switch {
 	case b.target.DriverCount < 1:
 		return fmt.Errorf("--driver-count %d must be positive", b.target.DriverCount)
+	case len(historyPaths) > 0 && (b.hasPhase(phaseOpen) || b.hasPhase(phaseRun)):
+		return fmt.Errorf("unexpected argument %q: the phases open and run write the file of --history", historyPaths[0])
+	case b.hasPhase(phaseOpen) && (len(b.historyPaths) != 1 || b.hasPhase(phaseRun)):
+		return errors.New("the open phase writes one --history file, and excludes the run phase")
+	case b.target.DriverRegion != "" && !slices.Equal(b.phases, []string{phaseRun}):
+		return errors.New("--region applies only to --phases run")
+	case b.target.DriverRegion == "" && len(b.nodeNames) > 0:
+		return errors.New("--node needs --region")
 	case b.options.Rate == 0 && (b.hasPhase(phaseRun) || b.hasPhase(phaseLoad) && b.riderCount == 0):
 		return errors.New("--rate is required")
 	case !b.hasPhase(phaseRun):
@@ -163,36 +188,13 @@ func (b *benchFlags) fillReport(ctx context.Context, report *workload.Report) (e
 			return fmt.Errorf("load: %w", err)
 		}
 	}
-	var histories []*workload.History
-	if b.hasPhase(phaseRun) {
-		var canaries *workload.RiderCanaries
-		if b.canariesPath != "" {
-			if canaries, err = workload.ReadRiderCanaries(ctx, b.target); err != nil {
-				return fmt.Errorf("read the riders' values: %w", err)
-			}
-		}
-		var history *workload.History
-		restoreRuntime := b.tuneRuntimeOnStart()
-		report.Measurements, history, err = workload.Run(ctx, b.target, b.options)
-		restoreRuntime()
-		if canaries != nil && err == nil {
-			err = canaries.WriteErased(b.canariesPath, history)
-		}
-		if err != nil {
-			return fmt.Errorf("run: %w", err)
-		}
-		histories = append(histories, history)
+	histories, err := b.collectHistories(ctx, report)
+	if err != nil {
+		return err
 	}
-	for _, path := range b.historyPaths {
-		if b.hasPhase(phaseRun) {
-			err = histories[0].WriteFile(path)
-		} else {
-			var history *workload.History
-			history, err = workload.ReadHistory(path)
-			histories = append(histories, history)
-		}
-		if err != nil {
-			return err
+	if b.hasPhase(phaseReport) {
+		if report.Measurements, err = workload.MergeMeasurements(histories...); err != nil {
+			return fmt.Errorf("report: %w", err)
 		}
 	}
 	if b.hasPhase(phaseVerify) {
@@ -201,4 +203,57 @@ func (b *benchFlags) fillReport(ctx context.Context, report *workload.Report) (e
 		}
 	}
 	return nil
+}
+
+// collectHistories runs the open or run phase and saves its history. Without either, it reads the history files.
+func (b *benchFlags) collectHistories(ctx context.Context, report *workload.Report) (_ []*workload.History, err error) {
+	var history *workload.History
+	switch {
+	case b.hasPhase(phaseOpen):
+		if history, err = workload.ReadOpeningState(ctx, b.target); err != nil {
+			return nil, fmt.Errorf("open: %w", err)
+		}
+	case b.hasPhase(phaseRun):
+		if report.Measurements, history, err = b.runRides(ctx); err != nil {
+			return nil, fmt.Errorf("run: %w", err)
+		}
+	default:
+		return b.readHistories()
+	}
+	if len(b.historyPaths) > 0 {
+		err = history.WriteFile(b.historyPaths[0])
+	}
+	return []*workload.History{history}, err
+}
+
+func (b *benchFlags) runRides(ctx context.Context) (_ *workload.Measurements, _ *workload.History, err error) {
+	var canaries *workload.RiderCanaries
+	if b.canariesPath != "" {
+		if canaries, err = workload.ReadRiderCanaries(ctx, b.target); err != nil {
+			return nil, nil, fmt.Errorf("read the riders' values: %w", err)
+		}
+	}
+	restoreRuntime := b.tuneRuntimeOnStart()
+	measurements, history, err := workload.Run(ctx, b.target, b.options)
+	restoreRuntime()
+	if canaries != nil && err == nil {
+		err = canaries.WriteErased(b.canariesPath, history)
+	}
+	return measurements, history, err
+}
+
+func (b *benchFlags) readHistories() ([]*workload.History, error) {
+	histories := make([]*workload.History, len(b.historyPaths))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, path := range b.historyPaths {
+		group.Go(func() (err error) {
+			if histories[i], err = workload.ReadHistory(path); err == nil && !b.hasPhase(phaseVerify) {
+				// The operations of a long run take gigabytes, and a report needs none of them.
+				histories[i].Homes, histories[i].Registers = nil, nil
+			}
+			return err
+		})
+	}
+	return histories, group.Wait()
 }

@@ -3,9 +3,12 @@ package main
 import (
 	"cmp"
 	"net/url"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/net/security"
 	"github.com/domicile-db/domicile/internal/server/config"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/workload"
 )
 
 // readClusterConfig lists the gateways and the metrics URLs of the nodes in the file of --config.
@@ -28,13 +31,17 @@ func (b *benchFlags) readClusterConfig() error {
 		gateway.User, b.options.MetricsTransport = url.UserPassword("domicile", password), client.Transport
 		gateway.RawQuery = url.Values{"sslmode": {"verify-full"}, "sslrootcert": {directory.GetPath(security.AuthorityFile)}}.Encode()
 	}
-	for _, node := range cluster.Nodes {
+	var nodes []benchNode
+	var servers []workload.Server
+	for i, httpURL := range cluster.ListHTTPURLs() {
+		node := cluster.Nodes[i]
 		gateway.Host = node.GetDialAddress(node.SQLAddress)
-		b.gateways = append(b.gateways, node.Region+"="+gateway.String())
+		nodes = append(nodes, benchNode{node.Name, node.Region, gateway.String()})
+		servers = append(servers, workload.Server{Name: node.Name, MetricsURL: httpURL + "/metrics"})
 	}
-	// Every driver would read the same figures.
-	if b.target.DriverIndex == 0 {
-		b.metricsURLs = cluster.ListHTTPURLs()
-	}
-	return b.parseGateways()
+	monitoredNames, err := b.addNodes(nodes)
+	servers = slices.DeleteFunc(servers, func(server workload.Server) bool { return !slices.Contains(monitoredNames, server.Name) })
+	b.options.ListServers = func() ([]workload.Server, error) { return servers, nil }
+	b.rttProfile = cmp.Or(b.rttProfile, string(devcluster.RTTZalenta))
+	return err
 }

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// Idle processors spin and wake each other for every reply, which takes CPU time from servers on the same machine.
+	// The collector uses every idle processor, which takes CPU time from servers on the same machine.
 	minGeneratorProcessorCount, ratePerGeneratorProcessor = 2, 1250
-	// Each collection scans a stack for every connection, and delays the operations that are due meanwhile.
+	// Each collection scans the whole history, and delays the operations that are due meanwhile.
 	generatorGCPercent = 1000
 )
 

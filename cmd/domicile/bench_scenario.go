@@ -33,7 +33,7 @@ func (b *benchFlags) checkScenarioFlags(flags *pflag.FlagSet) error {
 	if err := b.scenario.Validate(); err != nil {
 		return err
 	}
-	for _, name := range []string{"riders", "mix", "extra-hot-profile-rate", "erasure-rate", "erased-canaries", "phases", "history", "driver-index", "driver-count"} {
+	for _, name := range []string{"riders", "mix", "extra-hot-profile-rate", "erasure-rate", "erased-canaries", "phases", "history", "driver-index", "driver-count", "region"} {
 		if flags.Changed(name) {
 			return fmt.Errorf("--%s does not apply to --workload %s", name, b.scenario.Name)
 		}

@@ -23,6 +23,8 @@ func (b *benchFlags) resolveTarget() error {
 		return errors.New("--security-dir needs --config")
 	case len(b.gateways) == 0 && (b.target.IsPostgres || len(b.metricsURLs) > 0):
 		return errors.New("--postgres and --metrics need --gateway")
+	case len(b.gateways) > 0 && len(b.nodeNames) > 0:
+		return errors.New("--node needs --dir or --config")
 	case !b.target.IsPostgres && (len(b.postmasterPIDs) > 0 || b.target.Isolation != "serializable"):
 		return errors.New("--postmaster-pid and --isolation need --postgres")
 	}
@@ -35,7 +37,37 @@ func (b *benchFlags) resolveTarget() error {
 	if err := resolveGateways(); err != nil {
 		return err
 	}
+	if b.totalRate != 0 {
+		share, err := b.target.ComputeDriverShare()
+		if err != nil {
+			return err
+		}
+		b.options.Rate = share * b.totalRate
+	}
 	return b.resolveRoundTrips()
+}
+
+// benchNode is a node of the cluster of --dir or --config.
+type benchNode struct{ name, region, gatewayURL string }
+
+// addNodes adds the gateways that this driver uses, and returns the names of the nodes that it monitors.
+func (b *benchFlags) addNodes(nodes []benchNode) (monitoredNames []string, err error) {
+	for _, name := range b.nodeNames {
+		if !slices.ContainsFunc(nodes, func(node benchNode) bool { return node.name == name && node.region == b.target.DriverRegion }) {
+			return nil, fmt.Errorf("--node %q is no node of region %s", name, b.target.DriverRegion)
+		}
+	}
+	for _, node := range nodes {
+		isDriven, isNamed := b.target.DriverRegion == "" || node.region == b.target.DriverRegion, slices.Contains(b.nodeNames, node.name)
+		if !isDriven || isNamed || len(b.nodeNames) == 0 {
+			b.addGateway(node.region, node.gatewayURL)
+		}
+		// Without --node, every driver would read the same figures.
+		if isNamed || isDriven && len(b.nodeNames) == 0 && b.target.DriverIndex == 0 {
+			monitoredNames = append(monitoredNames, node.name)
+		}
+	}
+	return monitoredNames, nil
 }
 
 func (b *benchFlags) addGateway(regionName, url string) {
@@ -52,8 +84,13 @@ func (b *benchFlags) readDevCluster() error {
 	if err != nil {
 		return err
 	}
+	var nodes []benchNode
 	for _, node := range manifest.Nodes {
-		b.addGateway(node.Region, node.SQLURL)
+		nodes = append(nodes, benchNode{node.Name, node.Region, node.SQLURL})
+	}
+	monitoredNames, err := b.addNodes(nodes)
+	if err != nil {
+		return err
 	}
 	// A restart changes a node's PID, so each sample reads the manifest again.
 	b.options.ListServers = func() ([]workload.Server, error) {
@@ -63,7 +100,9 @@ func (b *benchFlags) readDevCluster() error {
 		}
 		var servers []workload.Server
 		for _, node := range current.Nodes {
-			servers = append(servers, workload.Server{Name: node.Name, PID: node.PID, MetricsURL: node.HTTPURL + "/metrics"})
+			if slices.Contains(monitoredNames, node.Name) {
+				servers = append(servers, workload.Server{Name: node.Name, PID: node.PID, MetricsURL: node.HTTPURL + "/metrics"})
+			}
 		}
 		return servers, nil
 	}

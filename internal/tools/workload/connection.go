@@ -14,9 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
-	"github.com/domicile-db/domicile/internal/net/netbatch"
 )
 
 const (
@@ -67,22 +65,23 @@ type connection struct {
 	stopWatching func() bool
 	deadline     time.Time
 
-	bytes  []byte
-	fields [][]byte
-	rows   []resultRow
+	arguments argumentBuffers
+	bytes     []byte
+	fields    [][]byte
+	rows      []resultRow
 }
 
 // openConnection connects to url. The socket is closed when ctx ends; the statements themselves run without a
-// context, because pgx would otherwise register a callback for each of them. poller may be nil.
-func openConnection(ctx context.Context, url string, poller *netbatch.Poller) (*connection, error) {
+// context, because pgx would otherwise register a callback for each of them. wrapSocket may be nil.
+func openConnection(ctx context.Context, url string, wrapSocket func(net.Conn) net.Conn) (*connection, error) {
 	config, err := pgconn.ParseConfig(url)
 	if err != nil {
 		return nil, err
 	}
-	if dial := config.DialFunc; poller != nil {
+	if dial := config.DialFunc; wrapSocket != nil {
 		config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 			socket, err := dial(ctx, network, address)
-			return poller.Adopt(socket), err
+			return wrapSocket(socket), err
 		}
 	}
 	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
@@ -107,12 +106,6 @@ func (c *connection) close() {
 	_ = c.pg.Close(ctx) // No transaction is open, so a failure loses nothing.
 }
 
-// prefetchState spares a connection that has been idle a series of cache misses.
-func (c *connection) prefetchState() {
-	prefetch.GetObjectRange(c.pg).Prefetch()
-	prefetch.GetObjectRange(c.pg.Frontend()).Prefetch()
-}
-
 // extendDeadline leaves at least replyTimeout for the next reply, and rarely modifies the socket's timer.
 func (c *connection) extendDeadline() error {
 	if time.Until(c.deadline) > replyTimeout {
@@ -134,6 +127,8 @@ func (c *connection) executeScript(sql string) ([][][]byte, error) {
 	return results[len(results)-1].Rows, nil
 }
 
+func formatStatementName(index int) string { return fmt.Sprintf("s%d", index) }
+
 func (c *connection) prepare(sql string) (*pgconn.StatementDescription, error) {
 	if err := c.extendDeadline(); err != nil {
 		return nil, err
@@ -141,7 +136,7 @@ func (c *connection) prepare(sql string) (*pgconn.StatementDescription, error) {
 	if statement := c.statements[sql]; statement != nil {
 		return statement, nil
 	}
-	statement, err := c.pg.Prepare(context.Background(), fmt.Sprintf("s%d", len(c.statements)), sql, nil)
+	statement, err := c.pg.Prepare(context.Background(), formatStatementName(len(c.statements)), sql, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -156,21 +151,12 @@ func (c *connection) execute(sql string, arguments []any) (result, error) {
 	if err != nil {
 		return result{}, err
 	}
-	if len(arguments) != len(statement.ParamOIDs) {
-		return result{}, &pgconn.PgError{Severity: "ERROR", Code: string(sqlerr.UndefinedParameter),
-			Message: fmt.Sprintf("the server described %d parameters, expected %d", len(statement.ParamOIDs), len(arguments))}
+	parameters, err := c.arguments.encode(statement, arguments)
+	if err != nil {
+		return result{}, err
 	}
 	c.bytes, c.fields, c.rows = c.bytes[:0], c.fields[:0], c.rows[:0]
-	for i, argument := range arguments {
-		if argument == nil {
-			c.fields = append(c.fields, nil)
-			continue
-		}
-		start := len(c.bytes)
-		c.bytes = appendArgument(c.bytes, argument, statement.ParamOIDs[i])
-		c.fields = append(c.fields, c.bytes[start:])
-	}
-	reader := c.pg.ExecStatement(context.Background(), statement, c.fields, binaryFormat, binaryFormat)
+	reader := c.pg.ExecStatement(context.Background(), statement, parameters, binaryFormat, binaryFormat)
 	for reader.NextRow() {
 		firstField := len(c.fields)
 		for _, field := range reader.Values() {
@@ -184,6 +170,31 @@ func (c *connection) execute(sql string, arguments []any) (result, error) {
 	}
 	tag, err := reader.Close()
 	return result{rows: c.rows, affectedRows: tag.RowsAffected()}, err
+}
+
+// argumentBuffers holds the encoded arguments of one statement.
+type argumentBuffers struct {
+	bytes      []byte
+	parameters [][]byte
+}
+
+func (b *argumentBuffers) encode(statement *pgconn.StatementDescription, arguments []any) ([][]byte, error) {
+	if len(arguments) != len(statement.ParamOIDs) {
+		return nil, &pgconn.PgError{Severity: "ERROR", Code: string(sqlerr.UndefinedParameter),
+			Message: fmt.Sprintf("the server described %d parameters, expected %d", len(statement.ParamOIDs), len(arguments))}
+	}
+	// An empty string must not be a nil slice, which is NULL.
+	b.bytes, b.parameters = slices.Grow(b.bytes[:0], 1), b.parameters[:0]
+	for i, argument := range arguments {
+		if argument == nil {
+			b.parameters = append(b.parameters, nil)
+			continue
+		}
+		start := len(b.bytes)
+		b.bytes = appendArgument(b.bytes, argument, statement.ParamOIDs[i])
+		b.parameters = append(b.parameters, b.bytes[start:])
+	}
+	return b.parameters, nil
 }
 
 func appendArgument(buffer []byte, argument any, oid uint32) []byte {

@@ -160,7 +160,7 @@ func readLoadStatus(ctx context.Context, s *session) (*loadStatus, error) {
 
 // readDataset returns the loaded dataset. With several drivers it waits for the loads of the others.
 func readDataset(ctx context.Context, target *Target) (dataset, error) {
-	s := newSession(target, 0, 0, "")
+	s := newSession(target, target.findDriverRegion(), 0, "")
 	defer s.close()
 	for {
 		status, err := readLoadStatus(ctx, s)

@@ -13,7 +13,7 @@ const (
 
 var generatorLimitAdvice = map[GeneratorLimit]string{
 	limitedByCPU:         "it lacked CPU time. Give it free cores, or divide the rate with --driver-count",
-	limitedByConnections: "all connections of a pool were busy, because of --max-connections or latencies far above the limits",
+	limitedByConnections: "a pool did not grow in time, because of --max-connections, the limit of open files, or latencies far above the limits",
 }
 
 func findGeneratorLimit(schedulingDelay, sendDelay Latency) GeneratorLimit {

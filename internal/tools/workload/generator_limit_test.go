@@ -18,7 +18,7 @@ func TestLateSendsNameTheGeneratorLimit(t *testing.T) {
 			}
 			s.recordOperation(op, Counts{Completed: 1}, start.Add(time.Second), window{start, start.Add(time.Minute)})
 		}
-		return s.sendDelays.summarize(false)
+		return s.SendDelays.summarize(false)
 	}
 	timely, late := summarizeSendDelays(9), summarizeSendDelays(11)
 	require.Empty(t, findGeneratorLimit(timely, timely))

@@ -11,14 +11,17 @@ import (
 	"time"
 )
 
-// historyFormatVersion is the first value in a history file.
-const historyFormatVersion = 1
+// historyFormatVersion is the first value in a history file. Version 1 lacks DriverRegion, StartAt and Results.
+const historyFormatVersion = 2
 
 // History is what one driver's Run read at its start, sent, and saw acknowledged. Verify compares it with the database.
 // Its fields are exported for encoding only.
 type History struct {
 	Regions                  string
 	DriverIndex, DriverCount int
+	DriverRegion             string
+	// StartAt is equal in the drivers of one run. It may be zero without a DriverRegion.
+	StartAt time.Time
 	// OpenedAt is when the driver had read the rows that all drivers share, before its first write.
 	OpenedAt time.Time
 	// LastUnknownAt is the time of the last write whose outcome is unknown, or zero.
@@ -30,7 +33,29 @@ type History struct {
 	Registers map[registerKey]register
 	// WrongAnswers and UnexpectedErrors are the replies that no correct server gives.
 	WrongAnswers, UnexpectedErrors findings
+	// Results is nil in the result of ReadOpeningState.
+	Results *runResults
 }
+
+func newHistory(target *Target, data dataset) *History {
+	history := &History{
+		Regions:      target.joinRegionNames(),
+		DriverIndex:  target.DriverIndex,
+		DriverCount:  target.DriverCount,
+		DriverRegion: target.DriverRegion,
+		OpenedAt:     time.Now(),
+		// A run requests fewer than one trip a microsecond, so its IDs stay below those of every later run.
+		FirstTripID: time.Now().UnixMicro() * maxDriverCount,
+		Registers:   map[registerKey]register{},
+	}
+	for range data {
+		history.Homes = append(history.Homes, newHomeHistory())
+	}
+	return history
+}
+
+// hasOpeningState reports whether the Opening fields of h.Homes are set.
+func (h *History) hasOpeningState() bool { return h.DriverRegion == "" }
 
 // homeHistory is the part of a History about the rows of one home.
 type homeHistory struct {
@@ -46,6 +71,10 @@ type homeHistory struct {
 	// Erasures has an entry for each rider whose erasure may have committed. The value is a trip ID: an acknowledged
 	// erasure followed the request of each of the rider's trips with a lower ID.
 	Erasures map[int64]int64
+}
+
+func newHomeHistory() *homeHistory {
+	return &homeHistory{BalanceChanges: map[int64]interval{}, Trips: map[int64]*tripRecord{}, Erasures: map[int64]int64{}}
 }
 
 // isOwnedBy reports whether the rider, driver or non-corporate account id belongs to one driver of the load.
@@ -148,6 +177,8 @@ type registerWrite struct {
 
 const neverAcknowledged = math.MaxInt64
 
+func (w registerWrite) isAcknowledged() bool { return w.AcknowledgedAt != neverAcknowledged }
+
 // addAcknowledgedWrite drops the writes that were acknowledged before this one was sent: they precede it.
 func (r register) addAcknowledgedWrite(value string, sentAt, acknowledgedAt int64) register {
 	r = slices.DeleteFunc(r, func(write registerWrite) bool { return write.AcknowledgedAt < sentAt })
@@ -156,8 +187,7 @@ func (r register) addAcknowledgedWrite(value string, sentAt, acknowledgedAt int6
 
 // allowsValue reports whether the database may hold value. If no write was acknowledged, it may hold its earlier value.
 func (r register) allowsValue(value string) bool {
-	return slices.ContainsFunc(r, func(write registerWrite) bool { return write.Value == value }) ||
-		!slices.ContainsFunc(r, func(write registerWrite) bool { return write.AcknowledgedAt != neverAcknowledged })
+	return slices.ContainsFunc(r, func(write registerWrite) bool { return write.Value == value }) || !slices.ContainsFunc(r, registerWrite.isAcknowledged)
 }
 
 func formatCoordinates(latitude, longitude float64) string {
@@ -207,8 +237,8 @@ func ReadHistory(path string) (*History, error) {
 	if err := decoder.Decode(&version); err != nil {
 		return nil, fmt.Errorf("%s is not a history file: %w", path, err)
 	}
-	if version != historyFormatVersion {
-		return nil, fmt.Errorf("history file %s has format version %d, expected %d", path, version, historyFormatVersion)
+	if version < 1 || version > historyFormatVersion {
+		return nil, fmt.Errorf("history file %s has format version %d, expected at most %d", path, version, historyFormatVersion)
 	}
 	history := &History{}
 	if err := decoder.Decode(history); err != nil {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Measurements is the result of Run. Unless a field says otherwise, it covers the measured window of one driver.
+// Measurements is the result of Run. Unless a field says otherwise, it covers the measured window of DriverCount drivers.
 type Measurements struct {
 	// Workload describes a scenario. It is empty for the reference workload.
 	Workload           string  `json:"workload,omitempty"`
@@ -15,14 +15,18 @@ type Measurements struct {
 	Mix                Mix     `json:"mix"`
 	CrossBorderPercent float64 `json:"cross_border_percent"`
 	OfferedRate        float64 `json:"offered_transactions_per_second"`
+	WarmupSeconds      float64 `json:"warmup_seconds"`
 	DurationSeconds    float64 `json:"duration_seconds"`
 	ConnectionCount    int     `json:"connections"`
+	// AddedConnectionCount is the part of ConnectionCount that the pools opened during the run.
+	AddedConnectionCount int `json:"added_connections"`
+	DriverCount          int `json:"drivers"`
 
 	// TransactionsPerSecond counts the transactions that changed a row, and were acknowledged in the window.
 	TransactionsPerSecond float64 `json:"transactions_per_second"`
 	ReadsPerSecond        float64 `json:"reads_per_second"`
 	// ServerCPUMicrosecondsPerTransaction includes the transaction's reads. It is nil if no server was monitored.
-	// With several drivers, it assumes that each completes as many transactions as this one.
+	// The report of one of several drivers assumes that all complete the same fraction of their transactions.
 	ServerCPUMicrosecondsPerTransaction *float64 `json:"server_cpu_us_per_transaction"`
 	// LatencyLimitsMet is true if every Latency with a limit meets it.
 	LatencyLimitsMet bool `json:"latency_limits_met"`
@@ -39,6 +43,8 @@ type Measurements struct {
 	SchedulingDelay Latency `json:"scheduling_delay"`
 	// SendDelay is SchedulingDelay plus the wait for a free connection.
 	SendDelay Latency `json:"send_delay"`
+	// RemoteOperationCount counts the operations that drivers sent to another region than theirs. Their latency excludes that network's round trip.
+	RemoteOperationCount int64 `json:"remote_operations"`
 	// GeneratorLimit is empty unless the generator caused a large part of the latencies.
 	GeneratorLimit GeneratorLimit `json:"generator_limit,omitempty"`
 
@@ -62,6 +68,8 @@ type Measurements struct {
 	WideAreaBytesPerTransaction *float64    `json:"wide_area_bytes_per_transaction"`
 	ForeignLag                  *Lag        `json:"foreign_lag"`
 	Nodes                       []NodeUsage `json:"nodes"`
+	// StolenCores is the CPU time that hypervisors withheld from the drivers' machines, by host name.
+	StolenCores map[string]float64 `json:"stolen_cores"`
 	// ResolvedShare is the fraction of the commits that were logged as write sets.
 	ResolvedShare *float64 `json:"resolved_share"`
 	// AttemptCounts counts the records that the gateways submitted, by outcome. StaleAttemptShare is the fraction with a stale footprint.
@@ -111,45 +119,21 @@ type NodeUsage struct {
 const corporateClassName = "corporate_local"
 
 func (s *latencySeries) summarize(hasLimit bool) Latency {
-	getPercentile := func(percent float64) float64 { return float64(s.histogram.ValueAtPercentile(percent)) / 1000 }
-	latency := Latency{Count: s.histogram.TotalCount(), P50MS: getPercentile(50), P99MS: getPercentile(99), P999MS: getPercentile(99.9)}
+	getPercentile := func(percent float64) float64 { return float64(s.Histogram.ValueAtPercentile(percent)) / 1000 }
+	latency := Latency{Count: s.Histogram.TotalCount(), P50MS: getPercentile(50), P99MS: getPercentile(99), P999MS: getPercentile(99.9)}
 	if hasLimit {
-		latency.IsLimitMet = new(s.missCount*100 <= s.operationCount)
+		latency.IsLimitMet = new(s.MissCount*100 <= s.OperationCount)
 	}
 	return latency
 }
 
-func (r *runner) summarize(resources resourceUsage, schedulingDelays *latencySeries) *Measurements {
-	seconds := r.options.Duration.Seconds()
-	m := &Measurements{
-		Regions: r.target.joinRegionNames(), Mix: r.options.Mix,
-		CrossBorderPercent: r.options.CrossBorderPercent, OfferedRate: r.options.Rate, DurationSeconds: seconds,
-		LatencyLimitsMet: true, Latencies: map[string]Latency{}, SchedulingDelay: schedulingDelays.summarize(false),
-		CompletedByName: map[string]int64{}, ErrorCounts: map[string]int64{},
-	}
-	sendDelays := newLatencySeries()
-	for c := range classCount {
-		merged := newStatistics()
-		for _, pools := range r.pools {
-			merged.merge(pools[c].statistics)
-			sendDelays.merge(pools[c].statistics.sendDelays)
-			m.ConnectionCount += len(pools[c].connections)
-		}
-		m.addClass(c, merged)
-	}
-	m.SendDelay = sendDelays.summarize(false)
-	m.GeneratorLimit = findGeneratorLimit(m.SchedulingDelay, m.SendDelay)
-	resources.fillMeasurements(m, m.TransactionsPerSecond*seconds*float64(r.target.DriverCount))
-	return m
-}
-
 func (m *Measurements) addOperations(c class, merged *statistics) {
 	latencies := map[string]Latency{}
-	for key := range merged.series {
-		latencies[key.statement.name] = Latency{}
+	for key := range merged.Series {
+		latencies[key.Name] = Latency{}
 	}
 	for name := range latencies {
-		latencies[name] = merged.mergeSeries(func(key seriesKey) bool { return key.statement.name == name }).summarize(false)
+		latencies[name] = merged.mergeSeries(func(key seriesKey) bool { return key.Name == name }).summarize(false)
 		m.CompletedByName[name] += latencies[name].Count
 	}
 	if m.LatenciesByOperation == nil {
@@ -159,16 +143,17 @@ func (m *Measurements) addOperations(c class, merged *statistics) {
 }
 
 func (m *Measurements) addClass(c class, merged *statistics) {
-	rate := float64(merged.throughputCount) / m.DurationSeconds
+	rate := float64(merged.ThroughputCount) / m.DurationSeconds
 	if c.isRead() {
-		m.Reads.add(merged.due)
+		m.Reads.add(merged.Due)
 		m.ReadsPerSecond += rate
 	} else {
-		m.Transactions.add(merged.due)
+		m.Transactions.add(merged.Due)
 		m.TransactionsPerSecond += rate
 	}
 	m.addOperations(c, merged)
-	addCounters(m.ErrorCounts, merged.errorCounts)
+	m.RemoteOperationCount += merged.RemoteCount
+	addCounters(m.ErrorCounts, merged.ErrorCounts)
 
 	latency := merged.mergeSeries(func(seriesKey) bool { return true }).summarize(c.getLatencyLimit(0) > 0)
 	m.Latencies[classNames[c]] = latency
@@ -178,15 +163,15 @@ func (m *Measurements) addClass(c class, merged *statistics) {
 	switch c {
 	case classLocal:
 		// These count as local for the limit, and are only reported on their own.
-		m.Latencies[corporateClassName] = merged.mergeSeries(func(key seriesKey) bool { return key.isCorporate }).summarize(false)
+		m.Latencies[corporateClassName] = merged.mergeSeries(func(key seriesKey) bool { return key.IsCorporate }).summarize(false)
 	case classCrossBorder:
 		m.CrossBorderExcessP50MS = merged.computeMedianExcess().Seconds() * 1000
 		roundTrips := map[time.Duration]bool{}
-		for key := range merged.series {
-			roundTrips[key.roundTrip] = true
+		for key := range merged.Series {
+			roundTrips[key.RoundTrip] = true
 		}
 		for _, roundTrip := range slices.Sorted(maps.Keys(roundTrips)) {
-			latency := merged.mergeSeries(func(key seriesKey) bool { return key.roundTrip == roundTrip }).summarize(false)
+			latency := merged.mergeSeries(func(key seriesKey) bool { return key.RoundTrip == roundTrip }).summarize(false)
 			roundTripMS := float64(roundTrip) / float64(time.Millisecond)
 			m.CrossBorderByRoundTrip = append(m.CrossBorderByRoundTrip,
 				RoundTripLatency{roundTripMS, latency, latency.P50MS - 1.5*roundTripMS, latency.P99MS - 1.5*roundTripMS})

@@ -35,25 +35,25 @@ func scrapeMetrics(ctx context.Context, client *http.Client, url string) (model.
 
 // counter accumulates the increase of a monotonic value that restarts at 0 with its process.
 type counter struct {
-	last, increase float64
+	Last, Increase float64
 	isRead         bool
 }
 
 func (c *counter) observe(value float64) {
 	switch {
 	case !c.isRead:
-	case value >= c.last:
-		c.increase += value - c.last
+	case value >= c.Last:
+		c.Increase += value - c.Last
 	default:
-		c.increase += value
+		c.Increase += value
 	}
-	c.last, c.isRead = value, true
+	c.Last, c.isRead = value, true
 }
 
 // metricSeries follows one series of one server. Its increase is meaningless for a gauge.
 type metricSeries struct {
-	counter
-	labels model.Metric
+	Counter counter
+	Labels  model.Metric
 }
 
 // metricSet holds the series of one server, by name and labels.
@@ -66,22 +66,22 @@ func (s metricSet) observe(samples model.Vector) {
 			s[name] = map[model.Fingerprint]*metricSeries{}
 		}
 		if s[name][fingerprint] == nil {
-			s[name][fingerprint] = &metricSeries{labels: sample.Metric}
+			s[name][fingerprint] = &metricSeries{Labels: sample.Metric}
 		}
-		s[name][fingerprint].observe(float64(sample.Value))
+		s[name][fingerprint].Counter.observe(float64(sample.Value))
 	}
 }
 
 func (s metricSet) sumIncreases(name model.LabelValue) (sum float64) {
 	for _, series := range s[name] {
-		sum += series.increase
+		sum += series.Counter.Increase
 	}
 	return sum
 }
 
 func (s metricSet) sumLastValues(name model.LabelValue) (sum float64) {
 	for _, series := range s[name] {
-		sum += series.last
+		sum += series.Counter.Last
 	}
 	return sum
 }

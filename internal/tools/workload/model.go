@@ -2,75 +2,131 @@ package workload
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
+	"time"
 )
 
-// runModel merges the histories of all drivers of one run into the state that the database must hold. It is read-only.
+// runModel merges the histories of all drivers of consecutive runs into the state that the database must hold. It is read-only.
 type runModel struct {
 	data dataset
-	// histories is indexed by the driver.
-	histories []*History
-	// earliest is the history that read the shared rows before any driver wrote them.
-	earliest  *History
-	registers map[registerKey]register
+	// homes has the opening state of all rows, and the changes of all drivers.
+	homes []*homeHistory
+	// firstNewTripID is above the IDs of the trips of the opening state, and at most those of all later ones.
+	firstNewTripID int64
+	registers      map[registerKey]register
 }
 
 // newRunModel returns nil if histories is empty.
 func newRunModel(target *Target, data dataset, histories []*History) (*runModel, error) {
-	if len(histories) == 0 {
-		return nil, nil
+	runs, err := groupByRun(histories)
+	if len(runs) == 0 {
+		return nil, err
 	}
-	m := &runModel{data: data, histories: make([]*History, len(histories)), earliest: histories[0], registers: map[registerKey]register{}}
-	for _, history := range histories {
-		switch {
-		case history.DriverCount != len(histories):
-			return nil, fmt.Errorf("the run had %d drivers, but %d histories were given", history.DriverCount, len(histories))
-		case history.DriverIndex < 0 || history.DriverIndex >= len(histories) || m.histories[history.DriverIndex] != nil:
-			return nil, fmt.Errorf("the history of driver %d is a duplicate or is out of range", history.DriverIndex)
-		case history.Regions != target.joinRegionNames() || !slices.EqualFunc(history.Homes, data, matchesDataset):
-			return nil, fmt.Errorf("the history of driver %d is of another dataset, with regions %s", history.DriverIndex, history.Regions)
+	m := &runModel{data: data, registers: map[registerKey]register{}}
+	for range data {
+		m.homes = append(m.homes, newHomeHistory())
+	}
+	for runIndex, run := range runs {
+		for _, history := range run {
+			switch {
+			case history.Regions != target.joinRegionNames() || !history.matchesDataset(data):
+				return nil, fmt.Errorf("the history of %s is of another dataset, with regions %s", history.describeDriver(), history.Regions)
+			case runIndex > 0 && history.hasOpeningState():
+				return nil, fmt.Errorf("%s read an opening state at %s: omit the histories before it", history.describeDriver(), history.OpenedAt.Format(time.RFC3339))
+			}
 		}
-		m.histories[history.DriverIndex] = history
-		if history.OpenedAt.Before(m.earliest.OpenedAt) {
-			m.earliest = history
-		}
-		// The order of the writes of different drivers is unknown, so the last write of each may be the last of all.
-		for key, writes := range history.Registers {
-			m.registers[key] = append(m.registers[key], writes...)
-		}
+		m.addRun(run)
+	}
+	if runs[0][0].hasOpeningState() {
+		m.mergeOpeningStates(runs[0])
+	} else {
+		m.assumeLoadedState()
 	}
 	return m, nil
 }
 
-func matchesDataset(history *homeHistory, home homeDataset) bool {
-	return int64(len(history.OpeningBalances)) == home.countAccounts()
-}
-
-// getOwner returns the history of the driver to which a rider, a driver or a rider's account belongs.
-func (m *runModel) getOwner(id int64) *History { return m.histories[(id-1)%int64(len(m.histories))] }
-
-func (m *runModel) getOpeningBalance(home homeDataset, accountID int64) int64 {
-	history := m.getOwner(accountID)
-	if home.isCorporateAccount(accountID) {
-		history = m.earliest
+func (h *History) matchesDataset(data dataset) bool {
+	if !h.hasOpeningState() {
+		return len(h.Homes) == len(data) && h.Results != nil && h.Results.Totals.RiderCount == data.countRiders()
 	}
-	return history.Homes[home.index].OpeningBalances[accountID-1]
+	return slices.EqualFunc(h.Homes, data, func(history *homeHistory, home homeDataset) bool {
+		return int64(len(history.OpeningBalances)) == home.countAccounts()
+	})
 }
 
-func (m *runModel) getOpeningEarnings(home homeDataset, driverID int64) int64 {
-	return m.getOwner(driverID).Homes[home.index].OpeningEarnings[driverID-1]
-}
-
-// findFirstTripID returns the lowest ID of a trip that the run requested or resumed.
-func (m *runModel) findFirstTripID() int64 {
-	first := m.earliest.FirstTripID
-	for _, history := range m.histories {
-		first = min(first, history.FirstTripID)
-		for _, home := range history.Homes {
-			for id := range home.Trips {
-				first = min(first, id)
+// addRun adds the changes of concurrent drivers, which follow those added so far.
+func (m *runModel) addRun(histories []*History) {
+	// The order of the writes of different drivers is unknown, so the last write of each may be the last of all.
+	registers := map[registerKey]register{}
+	for _, history := range histories {
+		for key, writes := range history.Registers {
+			registers[key] = append(registers[key], writes...)
+		}
+		for i, changes := range history.Homes {
+			merged := m.homes[i]
+			merged.TopUpCents = merged.TopUpCents.add(changes.TopUpCents)
+			maps.Copy(merged.Trips, changes.Trips)
+			for id, change := range changes.BalanceChanges {
+				merged.BalanceChanges[id] = merged.BalanceChanges[id].add(change)
 			}
+			for riderID, tripBound := range changes.Erasures {
+				merged.Erasures[riderID] = max(merged.Erasures[riderID], tripBound)
+			}
+		}
+	}
+	for key, writes := range registers {
+		if slices.ContainsFunc(writes, registerWrite.isAcknowledged) {
+			m.registers[key] = slices.DeleteFunc(m.registers[key], registerWrite.isAcknowledged)
+		}
+		m.registers[key] = append(m.registers[key], writes...)
+	}
+}
+
+// mergeOpeningStates takes each row from the driver that owns it, and the shared rows from the first of histories,
+// which read them before any driver wrote them.
+func (m *runModel) mergeOpeningStates(histories []*History) {
+	m.firstNewTripID = histories[0].FirstTripID
+	for i, merged := range m.homes {
+		earliest := histories[0].Homes[i]
+		merged.OpeningBalances, merged.OpeningLedgers = slices.Clone(earliest.OpeningBalances), earliest.OpeningLedgers
+		merged.OpeningEarnings, merged.OpeningChargeCents = slices.Clone(earliest.OpeningEarnings), slices.Clone(earliest.OpeningChargeCents)
+		for _, history := range histories {
+			m.firstNewTripID = min(m.firstNewTripID, history.FirstTripID)
+			copyOwned := func(destination, source []int64) {
+				for index := history.DriverIndex; index < len(destination); index += history.DriverCount {
+					destination[index] = source[index]
+				}
+			}
+			copyOwned(merged.OpeningBalances[:m.data[i].riderCount], history.Homes[i].OpeningBalances)
+			copyOwned(merged.OpeningEarnings, history.Homes[i].OpeningEarnings)
+			copyOwned(merged.OpeningChargeCents, history.Homes[i].OpeningChargeCents)
+		}
+	}
+}
+
+// assumeLoadedState sets the opening state to what Load inserts.
+func (m *runModel) assumeLoadedState() {
+	m.firstNewTripID = m.data.countRiders()*loadedTripsPerRider + 1
+	for i, home := range m.data {
+		merged := m.homes[i]
+		merged.OpeningEarnings, merged.OpeningChargeCents = make([]int64, home.countDrivers()), make([]int64, home.riderCount)
+		for index := range home.countAccounts() {
+			merged.OpeningBalances = append(merged.OpeningBalances, home.getLoadedBalance(index+1))
+		}
+		for index := range int64(cityCount) {
+			merged.OpeningLedgers = append(merged.OpeningLedgers, ledger{TripCount: home.countLoadedTrips(index + 1)})
+		}
+	}
+}
+
+// findFirstTripID returns the lowest ID of a trip that the runs requested or resumed.
+func (m *runModel) findFirstTripID() int64 {
+	first := m.firstNewTripID
+	for _, home := range m.homes {
+		for id := range home.Trips {
+			first = min(first, id)
 		}
 	}
 	return first
@@ -80,24 +136,23 @@ func (m *runModel) checkMoney(states []*homeState, violations *findings) {
 	var actual, opening, chargeCents int64
 	var topUpCents interval
 	for _, state := range states {
+		history := m.homes[state.index]
 		for i, balance := range state.balances {
 			actual += balance
-			opening += m.getOpeningBalance(state.homeDataset, int64(i+1))
+			opening += history.OpeningBalances[i]
 		}
 		for i, driver := range state.drivers {
 			actual += driver.earningsCents
-			opening += m.getOpeningEarnings(state.homeDataset, int64(i+1))
+			opening += history.OpeningEarnings[i]
 		}
 		for i, entry := range state.ledgers {
 			actual += entry.FeeCents
-			opening += m.earliest.Homes[state.index].OpeningLedgers[i].FeeCents
+			opening += history.OpeningLedgers[i].FeeCents
 		}
 		for i, cents := range state.chargeCents {
-			chargeCents += cents - m.getOwner(int64(i + 1)).Homes[state.index].OpeningChargeCents[i]
+			chargeCents += cents - history.OpeningChargeCents[i]
 		}
-		for _, history := range m.histories {
-			topUpCents = topUpCents.add(history.Homes[state.index].TopUpCents)
-		}
+		topUpCents = topUpCents.add(history.TopUpCents)
 	}
 	if expected := topUpCents.add(newExactInterval(opening + chargeCents)); !expected.contains(actual) {
 		violations.add("balances + earnings + fees = %d, expected %v (opening money %d + top-ups %v + card charges %d)",
@@ -116,14 +171,13 @@ type tripEffects struct {
 func (m *runModel) checkSharedWrites(states []*homeState, fareRules []fareRule, violations *findings) {
 	effects := tripEffects{map[entityKey]int64{}, map[entityKey]int64{}, map[entityKey]ledger{}}
 	for _, state := range states {
-		for _, history := range m.histories {
-			for id, record := range history.Homes[state.index].Trips {
-				m.checkTrip(state, id, record, effects, violations)
-			}
+		records := m.homes[state.index].Trips
+		for id, record := range records {
+			m.checkTrip(state, id, record, effects, violations)
 		}
 		for id, trip := range state.trips {
-			if owner := m.getOwner(trip.riderID); id >= owner.FirstTripID && owner.Homes[state.index].Trips[id] == nil {
-				violations.add("trip %s/%d/%d exists, but no driver requested it", state.name, trip.riderID, id)
+			if id >= m.firstNewTripID && records[id] == nil {
+				violations.add("trip %s/%d/%d exists, but none of the given histories has its request", state.name, trip.riderID, id)
 			}
 		}
 	}
@@ -193,33 +247,28 @@ func (m *runModel) checkTrip(state *homeState, id int64, record *tripRecord, eff
 }
 
 func (m *runModel) mayBeErased(home homeDataset, riderID int64) bool {
-	_, exists := m.getOwner(riderID).Homes[home.index].Erasures[riderID]
+	_, exists := m.homes[home.index].Erasures[riderID]
 	return exists
 }
 
 // checkTotals checks each balance, each driver's earnings and each ledger of one home.
 func (m *runModel) checkTotals(state *homeState, effects tripEffects, violations *findings) {
-	changes := map[int64]interval{}
-	for _, history := range m.histories {
-		for id, change := range history.Homes[state.index].BalanceChanges {
-			changes[id] = changes[id].add(change)
-		}
-	}
+	history := m.homes[state.index]
 	for i, balance := range state.balances {
 		id := int64(i + 1)
-		expected := changes[id].add(newExactInterval(m.getOpeningBalance(state.homeDataset, id) - effects.debitCents[entityKey{state.index, id}]))
+		expected := history.BalanceChanges[id].add(newExactInterval(history.OpeningBalances[i] - effects.debitCents[entityKey{state.index, id}]))
 		if !expected.contains(balance) {
 			violations.add("account %s/%d has balance %d, expected %v", state.name, id, balance, expected)
 		}
 	}
 	for i, driver := range state.drivers {
 		id := int64(i + 1)
-		if expected := m.getOpeningEarnings(state.homeDataset, id) + effects.earningsCents[entityKey{state.index, id}]; driver.earningsCents != expected {
+		if expected := history.OpeningEarnings[i] + effects.earningsCents[entityKey{state.index, id}]; driver.earningsCents != expected {
 			violations.add("driver %s/%d has earnings %d, expected %d", state.name, id, driver.earningsCents, expected)
 		}
 	}
 	for i, entry := range state.ledgers {
-		opening, change := m.earliest.Homes[state.index].OpeningLedgers[i], effects.ledgers[entityKey{state.index, int64(i + 1)}]
+		opening, change := history.OpeningLedgers[i], effects.ledgers[entityKey{state.index, int64(i + 1)}]
 		if expected := (ledger{opening.TripCount + change.TripCount, opening.FeeCents + change.FeeCents}); entry != expected {
 			violations.add("ledger %s/%d is %+v, expected %+v", state.name, i+1, entry, expected)
 		}

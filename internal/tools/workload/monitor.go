@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/clock"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/procfs"
 )
 
 const (
@@ -41,23 +43,64 @@ const (
 )
 
 type serverUsage struct {
-	metricSet
-	peakMemoryBytes float64
+	Metrics         metricSet
+	PeakMemoryBytes float64
 }
 
-// resourceUsage is what the servers and the generator used during the window.
+// resourceUsage is what the servers and the generator used during the window. Its fields are exported for encoding.
 type resourceUsage struct {
-	servers map[string]*serverUsage
-	// lagSeconds has one entry for each sample: the highest lag of any home at any node.
-	lagSeconds          []float64
-	generatorCPUSeconds counter
-	failedSampleCount   int
+	Servers map[string]*serverUsage
+	// LagSeconds has one entry for each sample: the highest lag of any home at any node.
+	LagSeconds          []float64
+	GeneratorCPUSeconds float64
+	// StolenSeconds is keyed by the host name of a driver's machine.
+	StolenSeconds     map[string]float64
+	FailedSampleCount int
+}
+
+func newResourceUsage() resourceUsage {
+	return resourceUsage{Servers: map[string]*serverUsage{}, StolenSeconds: map[string]float64{}}
+}
+
+// merge counts a server or a machine once, even if several drivers have monitored it.
+func (u *resourceUsage) merge(other resourceUsage) {
+	maps.Copy(u.Servers, other.Servers)
+	maps.Copy(u.StolenSeconds, other.StolenSeconds)
+	for i, seconds := range other.LagSeconds {
+		if i == len(u.LagSeconds) {
+			u.LagSeconds = append(u.LagSeconds, 0)
+		}
+		u.LagSeconds[i] = max(u.LagSeconds[i], seconds)
+	}
+	u.GeneratorCPUSeconds += other.GeneratorCPUSeconds
+	u.FailedSampleCount += other.FailedSampleCount
+}
+
+// driverMonitor follows this process and its machine.
+type driverMonitor struct{ cpuSeconds, stolenSeconds counter }
+
+func (m *driverMonitor) sample(usage *resourceUsage) error {
+	self, processError := readProcessStatus(os.Getpid())
+	hostName, hostError := os.Hostname()
+	filesystem, err := procfs.NewDefaultFS()
+	if err := errors.Join(processError, hostError, err); err != nil {
+		return err
+	}
+	machine, err := filesystem.Stat()
+	if err != nil {
+		return err
+	}
+	m.cpuSeconds.observe(self.cpuSeconds)
+	m.stolenSeconds.observe(machine.CPUTotal.Steal)
+	usage.GeneratorCPUSeconds, usage.StolenSeconds[hostName] = m.cpuSeconds.Increase, m.stolenSeconds.Increase
+	return nil
 }
 
 // monitorResources samples the servers from the start of measured to its end.
 func monitorResources(ctx context.Context, target *Target, options *RunOptions, measured window) resourceUsage {
 	listServers := options.ListServers
-	usage := resourceUsage{servers: map[string]*serverUsage{}}
+	usage := newResourceUsage()
+	var driver driverMonitor
 	// The zero Transport uses no proxy from the environment.
 	client := &http.Client{Transport: &http.Transport{}, Timeout: scrapeTimeout}
 	if options.MetricsTransport != nil {
@@ -72,8 +115,8 @@ func monitorResources(ctx context.Context, target *Target, options *RunOptions, 
 		if !clock.SleepUnlessDone(ctx, time.Until(measured.start.Add(length/time.Duration(intervalCount)*time.Duration(i)-spread))) {
 			break
 		}
-		if self, err := readProcessStatus(os.Getpid()); err == nil {
-			usage.generatorCPUSeconds.observe(self.cpuSeconds)
+		if err := driver.sample(&usage); err != nil {
+			usage.recordFailure(target, err)
 		}
 		if listServers == nil {
 			continue
@@ -88,10 +131,10 @@ func monitorResources(ctx context.Context, target *Target, options *RunOptions, 
 }
 
 func (u *resourceUsage) recordFailure(target *Target, err error) {
-	if u.failedSampleCount == 0 {
+	if u.FailedSampleCount == 0 {
 		target.printProgress("run: resource figures will be incomplete: %v", err)
 	}
-	u.failedSampleCount++
+	u.FailedSampleCount++
 }
 
 func (u *resourceUsage) sampleServers(ctx context.Context, target *Target, client *http.Client, servers []Server, spread time.Duration) {
@@ -109,13 +152,13 @@ func (u *resourceUsage) sampleServers(ctx context.Context, target *Target, clien
 		if failures[i] != nil {
 			u.recordFailure(target, fmt.Errorf("server %s: %w", servers[i].Name, failures[i]))
 		}
-		usage := u.servers[servers[i].Name]
+		usage := u.Servers[servers[i].Name]
 		if usage == nil {
-			usage = &serverUsage{metricSet: metricSet{}}
-			u.servers[servers[i].Name] = usage
+			usage = &serverUsage{Metrics: metricSet{}}
+			u.Servers[servers[i].Name] = usage
 		}
-		usage.observe(sample)
-		usage.peakMemoryBytes = max(usage.peakMemoryBytes, usage.sumLastValues(memoryMetric))
+		usage.Metrics.observe(sample)
+		usage.PeakMemoryBytes = max(usage.PeakMemoryBytes, usage.Metrics.sumLastValues(memoryMetric))
 		for _, series := range sample {
 			if series.Metric[model.MetricNameLabel] == "domicile_home_lag_seconds" {
 				lagSeconds = max(lagSeconds, float64(series.Value))
@@ -123,7 +166,7 @@ func (u *resourceUsage) sampleServers(ctx context.Context, target *Target, clien
 		}
 	}
 	if lagSeconds >= 0 {
-		u.lagSeconds = append(u.lagSeconds, lagSeconds)
+		u.LagSeconds = append(u.LagSeconds, lagSeconds)
 	}
 }
 
@@ -159,19 +202,19 @@ func computeMedian(values []float64) float64 {
 
 // summarizeLag returns nil if there are too few samples to see a trend.
 func (u *resourceUsage) summarizeLag() *Lag {
-	third := len(u.lagSeconds) / 3
+	third := len(u.LagSeconds) / 3
 	if third == 0 {
 		return nil
 	}
-	growth := computeMedian(u.lagSeconds[len(u.lagSeconds)-third:]) - computeMedian(u.lagSeconds[:third])
-	return &Lag{MedianMS: 1000 * computeMedian(u.lagSeconds), MaxMS: 1000 * slices.Max(u.lagSeconds),
+	growth := computeMedian(u.LagSeconds[len(u.LagSeconds)-third:]) - computeMedian(u.LagSeconds[:third])
+	return &Lag{MedianMS: 1000 * computeMedian(u.LagSeconds), MaxMS: 1000 * slices.Max(u.LagSeconds),
 		GrowthMS: 1000 * growth, IsGrowing: growth > lagGrowthTolerance.Seconds()}
 }
 
 // sumIncreases returns the increase of a counter over all servers, and whether any of them has it.
 func (u *resourceUsage) sumIncreases(name model.LabelValue) (sum float64, exists bool) {
-	for _, usage := range u.servers {
-		sum, exists = sum+usage.sumIncreases(name), exists || usage.metricSet[name] != nil
+	for _, usage := range u.Servers {
+		sum, exists = sum+usage.Metrics.sumIncreases(name), exists || usage.Metrics[name] != nil
 	}
 	return sum, exists
 }
@@ -179,10 +222,10 @@ func (u *resourceUsage) sumIncreases(name model.LabelValue) (sum float64, exists
 // sumIncreasesByLabel divides the increase of a counter over all servers by the values of one label.
 func (u *resourceUsage) sumIncreasesByLabel(name model.LabelValue, label model.LabelName) map[string]float64 {
 	sums := map[string]float64{}
-	for _, usage := range u.servers {
-		for _, series := range usage.metricSet[name] {
-			if series.increase > 0 {
-				sums[string(series.labels[label])] += series.increase
+	for _, usage := range u.Servers {
+		for _, series := range usage.Metrics[name] {
+			if series.Counter.Increase > 0 {
+				sums[string(series.Labels[label])] += series.Counter.Increase
 			}
 		}
 	}
@@ -191,11 +234,11 @@ func (u *resourceUsage) sumIncreasesByLabel(name model.LabelValue, label model.L
 
 // fillMeasurements sets the resource figures of m. transactionCount covers all drivers.
 func (u *resourceUsage) fillMeasurements(m *Measurements, transactionCount float64) {
-	for _, name := range slices.Sorted(maps.Keys(u.servers)) {
-		usage := u.servers[name]
-		m.Nodes = append(m.Nodes, NodeUsage{Name: name, Cores: usage.sumIncreases(cpuMetric) / m.DurationSeconds,
-			PeakMemoryBytes: int64(usage.peakMemoryBytes), DiskBytes: int64(usage.sumLastValues("domicile_disk_bytes")),
-			CheckpointCount: int64(usage.sumIncreases("domicile_checkpoints_total"))})
+	for _, name := range slices.Sorted(maps.Keys(u.Servers)) {
+		usage := u.Servers[name]
+		m.Nodes = append(m.Nodes, NodeUsage{Name: name, Cores: usage.Metrics.sumIncreases(cpuMetric) / m.DurationSeconds,
+			PeakMemoryBytes: int64(usage.PeakMemoryBytes), DiskBytes: int64(usage.Metrics.sumLastValues("domicile_disk_bytes")),
+			CheckpointCount: int64(usage.Metrics.sumIncreases("domicile_checkpoints_total"))})
 	}
 	cpuSeconds, hasCPU := u.sumIncreases(cpuMetric)
 	if hasCPU && transactionCount > 0 {
@@ -216,7 +259,11 @@ func (u *resourceUsage) fillMeasurements(m *Measurements, transactionCount float
 		m.StaleAttemptShare = new(float64(m.AttemptCounts["stale_guess"]) / attemptCount)
 	}
 	m.ServerCores = cpuSeconds / m.DurationSeconds
-	m.GeneratorCores = u.generatorCPUSeconds.increase / m.DurationSeconds
+	m.GeneratorCores = u.GeneratorCPUSeconds / m.DurationSeconds
+	m.StolenCores = map[string]float64{}
+	for hostName, seconds := range u.StolenSeconds {
+		m.StolenCores[hostName] = seconds / m.DurationSeconds
+	}
 	m.ForeignLag = u.summarizeLag()
-	m.FailedResourceSamples = u.failedSampleCount
+	m.FailedResourceSamples = u.FailedSampleCount
 }

@@ -3,54 +3,76 @@ package workload
 import (
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 )
 
-// completeSplitTrips completes the unfinished trips whose rider and driver belong to different drivers of the load,
-// which a run with another driver count leaves. Every driver does so for all of them before it reads its opening state,
-// so none is completed after any driver has read that state.
-func completeSplitTrips(ctx context.Context, target *Target, data dataset, token string) error {
+// ReadOpeningState completes all unfinished trips, and returns a History without operations. With it, Verify needs
+// no history of an earlier run. Nothing else may be writing.
+func ReadOpeningState(ctx context.Context, unchecked Target) (*History, error) {
+	unchecked.DriverIndex, unchecked.DriverCount, unchecked.DriverRegion = 0, 1, ""
+	target, err := unchecked.normalize()
+	if err != nil {
+		return nil, err
+	}
+	data, err := readDataset(ctx, target)
+	if err != nil {
+		return nil, err
+	}
+	history, _, err := openHistory(ctx, target, data, func(tripRow) bool { return true })
+	return history, err
+}
+
+// openHistory starts a History from the state of the database, so that a run can follow any earlier run. It first completes
+// the unfinished trips that satisfy mustComplete, unless that is nil. The token covers the state.
+func openHistory(ctx context.Context, target *Target, data dataset, mustComplete func(tripRow) bool) (_ *History, token string, err error) {
+	target.printProgress("reading the opening state of %d riders", data.countRiders())
+	token, err = waitForReplay(ctx, target)
+	if err == nil && mustComplete != nil {
+		if err = completeTrips(ctx, target, data, token, mustComplete); err == nil {
+			token, err = waitForReplay(ctx, target)
+		}
+	}
+	if err != nil {
+		return nil, "", err
+	}
+	history := newHistory(target, data)
+	return history, token, history.scanOpeningState(ctx, target, data, token)
+}
+
+// newCompletionTask completes a trip in any state.
+func newCompletionTask(home homeDataset, riderID, tripID int64) sessionTask {
+	return func(ctx context.Context, s *session) error {
+		_, err := s.query(ctx, startTripStatement.sql, home.name, riderID, tripID)
+		if err == nil {
+			_, err = s.query(ctx, completeTripStatement.sql, home.name, riderID, tripID)
+		}
+		return err
+	}
+}
+
+func completeTrips(ctx context.Context, target *Target, data dataset, token string, isSelected func(tripRow) bool) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, home := range data {
 		group.Go(func() error {
 			reader := newStateReader(home)
-			if err := runTasks(groupContext, target, home.index, scanSessionsPerRegion, token, reader.listTasks(newTripScan(math.MaxInt64))); err != nil {
+			if err := runTasks(groupContext, target, home.index, target.countScanSessions(home.index), token, reader.listTasks(activeTripScan)); err != nil {
 				return err
 			}
 			var tasks []sessionTask
 			for id, trip := range reader.state.trips {
-				if (trip.riderID-trip.driverID)%int64(target.DriverCount) == 0 {
-					continue
+				if isSelected(trip) {
+					tasks = append(tasks, newCompletionTask(home, trip.riderID, id))
 				}
-				tasks = append(tasks, func(ctx context.Context, s *session) error {
-					_, err := s.query(ctx, startTripStatement.sql, home.name, trip.riderID, id)
-					if err == nil {
-						_, err = s.query(ctx, completeTripStatement.sql, home.name, trip.riderID, id)
-					}
-					return err
-				})
 			}
-			return runTasks(groupContext, target, home.index, scanSessionsPerRegion, token, tasks)
+			return runTasks(groupContext, target, home.index, target.countScanSessions(home.index), token, tasks)
 		})
 	}
 	return group.Wait()
 }
 
-// openHistory starts a History from the state of the database, so that a run can follow any earlier run.
-func openHistory(ctx context.Context, target *Target, data dataset, token string) (*History, error) {
-	history := &History{
-		Regions:     target.joinRegionNames(),
-		DriverIndex: target.DriverIndex,
-		DriverCount: target.DriverCount,
-		// A run requests fewer than one trip a microsecond, so its IDs stay below those of every later run.
-		FirstTripID: time.Now().UnixMicro() * maxDriverCount,
-		Homes:       make([]*homeHistory, len(data)),
-		Registers:   map[registerKey]register{},
-	}
-
+func (h *History) scanOpeningState(ctx context.Context, target *Target, data dataset, token string) error {
 	// The rows that all drivers write are read first. The driver with the earliest OpenedAt therefore read them
 	// well before any driver wrote them, even if the drivers' clocks differ a little.
 	shared := make([]*stateReader, len(data))
@@ -64,52 +86,45 @@ func openHistory(ctx context.Context, target *Target, data dataset, token string
 		group.Go(func() error { return runTasks(groupContext, target, home.index, 1, token, tasks) })
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return err
 	}
-	history.OpenedAt = time.Now()
+	h.OpenedAt = time.Now()
 
 	group, groupContext = errgroup.WithContext(ctx)
 	for _, home := range data {
 		group.Go(func() error {
-			states, err := readHomeStates(groupContext, target, home.index, token, dataset{home}, scanOptions{firstTripID: math.MaxInt64})
-			if err != nil {
+			reader := newStateReader(home)
+			tasks := reader.listTasks(activeTripScan, accountScan, riderScan, driverScan, chargeScan, ledgerScan, cityScan)
+			if err := runTasks(groupContext, target, home.index, target.countScanSessions(home.index), token, tasks); err != nil {
 				return err
 			}
-			history.Homes[home.index], err = newHomeHistory(target, data, states[0], shared[home.index].state)
-			return err
+			return h.Homes[home.index].setOpeningState(target, data, reader.state, shared[home.index].state)
 		})
 	}
-	return history, group.Wait()
+	return group.Wait()
 }
 
-// newHomeHistory takes the ledgers and the corporate accounts from shared, and all else from state.
-func newHomeHistory(target *Target, data dataset, state, shared *homeState) (*homeHistory, error) {
+// setOpeningState takes the ledgers and the corporate accounts from shared, and all else from state.
+func (h *homeHistory) setOpeningState(target *Target, data dataset, state, shared *homeState) error {
 	var violations findings
 	if state.checkRowCounts(&violations); violations.Count > 0 {
-		return nil, fmt.Errorf("the database does not hold the loaded dataset: %s", violations.Examples[0])
+		return fmt.Errorf("the database does not hold the loaded dataset: %s", violations.Examples[0])
 	}
-	history := &homeHistory{
-		OpeningBalances:    state.balances,
-		OpeningChargeCents: state.chargeCents,
-		OpeningLedgers:     shared.ledgers,
-		BalanceChanges:     map[int64]interval{},
-		Trips:              map[int64]*tripRecord{},
-		Erasures:           map[int64]int64{},
-	}
-	copy(history.OpeningBalances[state.riderCount:], shared.balances[state.riderCount:])
+	h.OpeningBalances, h.OpeningChargeCents, h.OpeningLedgers = state.balances, state.chargeCents, shared.ledgers
+	copy(h.OpeningBalances[state.riderCount:], shared.balances[state.riderCount:])
 	for _, driver := range state.drivers {
-		history.OpeningEarnings = append(history.OpeningEarnings, driver.earningsCents)
+		h.OpeningEarnings = append(h.OpeningEarnings, driver.earningsCents)
 	}
 	for id, trip := range state.trips {
 		if trip.state == tripAbsent || !data.hasParticipants(trip) {
-			return nil, fmt.Errorf("trip %s/%d/%d has a state, driver or city that the workload never writes", state.name, trip.riderID, id)
+			return fmt.Errorf("trip %s/%d/%d has a state, driver or city that the workload never writes", state.name, trip.riderID, id)
 		}
 		if isOwnedBy(trip.riderID, target.DriverIndex, target.DriverCount) {
-			history.Trips[id] = &tripRecord{RiderID: trip.riderID, DriverID: trip.driverID, CityID: trip.cityID,
+			h.Trips[id] = &tripRecord{RiderID: trip.riderID, DriverID: trip.driverID, CityID: trip.cityID,
 				DriverHome: trip.driverHome, Acknowledged: trip.state, Possible: trip.state, FareCents: trip.fareCents}
 		}
 	}
-	return history, nil
+	return nil
 }
 
 // hasParticipants reports whether the driver and the city of trip exist.

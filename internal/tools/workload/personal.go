@@ -52,16 +52,14 @@ func (m *runModel) checkPersonalValues(ctx context.Context, target *Target, toke
 	for _, id := range slices.Sorted(maps.Keys(changedRiders)) {
 		addTask("SELECT id, name, phone, card_token FROM riders WHERE home = $1 AND id = $2", c.checkRider, id)
 	}
-	for _, history := range m.histories {
-		for riderID, tripBound := range history.Homes[home.index].Erasures {
-			addTask(`SELECT rider_id, id FROM trips WHERE home = $1 AND rider_id = $2 AND id < $3
+	for riderID, tripBound := range m.homes[home.index].Erasures {
+		addTask(`SELECT rider_id, id FROM trips WHERE home = $1 AND rider_id = $2 AND id < $3
 				AND (pickup_lat IS NOT NULL OR pickup_lng IS NOT NULL OR dropoff IS NOT NULL)`, c.reportUnerased("trip"), riderID, tripBound)
-			// The trip that was unfinished during the erasure has ID tripBound - 1, and may be charged to a later card.
-			addTask(`SELECT rider_id, trip_id FROM card_charges WHERE home = $1 AND rider_id = $2 AND trip_id < $3
+		// The trip that was unfinished during the erasure has ID tripBound - 1, and may be charged to a later card.
+		addTask(`SELECT rider_id, trip_id FROM card_charges WHERE home = $1 AND rider_id = $2 AND trip_id < $3
 				AND card_token IS NOT NULL`, c.reportUnerased("card charge"), riderID, tripBound-1)
-		}
 	}
-	return runTasks(ctx, target, home.index, scanSessionsPerRegion, token, tasks)
+	return runTasks(ctx, target, home.index, target.countScanSessions(home.index), token, tasks)
 }
 
 func (c *personalChecker) checkRegister(column registerColumn, id int64, actual string) {
@@ -82,10 +80,7 @@ func (c *personalChecker) checkRider(row resultRow) {
 
 func (c *personalChecker) checkTrip(row resultRow) {
 	riderID, id := row.getInt(0), row.getInt(1)
-	if riderID < 1 {
-		return
-	}
-	record := c.model.getOwner(riderID).Homes[c.home.index].Trips[id]
+	record := c.model.homes[c.home.index].Trips[id]
 	if record == nil || record.Dropoff == "" {
 		return
 	}

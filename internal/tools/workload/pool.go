@@ -2,234 +2,206 @@ package workload
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
-	"os"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/prefetch"
-	"github.com/domicile-db/domicile/internal/base/sqlerr"
-	"github.com/domicile-db/domicile/internal/net/netbatch"
 )
 
 const (
 	// queueTimeout is how long an operation may wait for a connection before it is dropped.
-	queueTimeout       = 10 * time.Second
-	reconnectDelay     = 250 * time.Millisecond
-	maxConflictRetries = 50
-	// immediateConflictRetries precede the retries that back off.
-	immediateConflictRetries = 3
+	queueTimeout   = 10 * time.Second
+	reconnectDelay = 250 * time.Millisecond
+	// maxDialsPerGateway bounds the connections that one pool adds at a time, so that a gateway that hangs delays no other.
+	maxDialsPerGateway = 4
+	maxInitialDials    = 16
 )
 
-// statement is one SQL statement of the mix.
-type statement struct{ name, sql string }
-
-// operation is one scheduled execution of a statement.
-type operation struct {
-	statement *statement
-	arguments []any
-	// runBlock, if set, runs between BEGIN and COMMIT instead of statement. Its result becomes the reply's only value.
-	runBlock func(*transactionBlock) int64
-	// region indexes the region whose gateway runs the statement.
-	region int
-	// otherRegion indexes the second home of an operation of classCrossBorder or classForeignRead.
-	otherRegion int
-	class       class
-	// roundTrip is the round-trip time from the gateway's region to the farthest home of the operation.
-	roundTrip   time.Duration
-	isCorporate bool
-	due         time.Time
-	// sendDelay is the time from due until a worker took the operation.
-	sendDelay time.Duration
-	// finish is called exactly once, and reports whether the operation did work. reply is set if it committed.
-	finish func(outcome status, reply result) bool
-}
-
-// pool runs the operations of one class at one region. Classes do not share connections, so a slow class cannot
-// delay a fast one, and a session token that covers foreign rows cannot make a local read wait.
+// pool holds one eventLoop's connections for one class at one region. Classes do not share connections, so a slow class
+// cannot delay a fast one, and a session token that covers foreign rows cannot make a local read wait.
 type pool struct {
-	target     *Target
-	pollers    []*netbatch.Poller
-	region     Region
-	token      string
-	statements []*statement
-	queue      chan *operation
-	// connections has one entry for each worker. An entry is nil while its worker is disconnected.
-	connections []*connection
-	statistics  *statistics
-	timeline    *timeline
-	// measured is set before the workers start.
-	measured window
-	// reportError receives the errors of statusFailed.
-	reportError func(*operation, error)
+	loop        *eventLoop
+	regionIndex int
+	class       class
+	// size includes the connections that are being opened. It grows to maxSize.
+	size, maxSize             int
+	connectedCount, busyCount int
+	// idle is in the order of the last use, so all gateways get equal shares while they are equally fast.
+	idle []*client
+	// spares is a stack of the idle connections that grow has added. They are used last, so that a stall leaves the server no more connections to cycle through.
+	spares []*client
+	queue  []*operation
+	// descriptions holds the statements that every connection prepares under the same names.
+	descriptions map[string]*pgconn.StatementDescription
+	// growthCount counts the connections that are being added, and growthCounts divides it by gateway.
+	growthCount  int
+	growthCounts []int
+	nextGateway  int
 }
 
-// openConnection connects worker to its gateway, and prepares every statement of the class.
-func (p *pool) openConnection(ctx context.Context, worker int) error {
-	c, err := openConnection(ctx, p.region.GatewayURLs[worker%len(p.region.GatewayURLs)], p.pollers[rand.IntN(len(p.pollers))])
+// dialResult is the end of an attempt to open a connection during the run.
+type dialResult struct {
+	pool         *pool
+	gatewayIndex int
+	isGrowth     bool
+	// client is nil after a failure.
+	client *client
+}
+
+// openClient may be called on any goroutine.
+func (p *pool) openClient(ctx context.Context, gatewayIndex int) (*client, error) {
+	target, offered := p.loop.target, p.loop.traffic
+	setupSQL := ""
+	if target.IsPostgres {
+		setupSQL = "SET default_transaction_isolation = '" + target.Isolation + "'"
+	} else if offered.token != "" {
+		setupSQL = formatSetToken(offered.token)
+	}
+	c, err := openClient(ctx, target.Regions[p.regionIndex].GatewayURLs[gatewayIndex], setupSQL, offered.statements[p.class])
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if p.target.IsPostgres {
-		_, err = c.executeScript("SET default_transaction_isolation = '" + p.target.Isolation + "'")
-	} else {
-		_, err = c.executeScript(formatSetToken(p.token))
-	}
-	for _, s := range p.statements {
-		if err == nil {
-			if _, err = c.prepare(s.sql); err != nil {
-				err = fmt.Errorf("prepare %s: %w", s.name, err)
-			}
+	if c.pool, c.gatewayIndex = p, gatewayIndex; !target.isDriven(p.regionIndex) {
+		if err := c.measureNetworkDelay(); err != nil {
+			c.close()
+			return nil, err
 		}
 	}
-	if err != nil {
-		c.close()
-		return err
-	}
-	p.connections[worker] = c
-	return nil
+	return c, nil
 }
 
-// openConnections opens all connections before the run. It tolerates gateways that are down, unless all are.
-func (p *pool) openConnections(ctx context.Context) error {
-	failures := make([]error, len(p.connections))
+// openInitialClients returns nil for each connection to a gateway that is down, unless all are.
+func (p *pool) openInitialClients(ctx context.Context) ([]*client, error) {
+	clients, failures := make([]*client, p.size), make([]error, p.size)
 	var group errgroup.Group
-	group.SetLimit(8)
-	for worker := range p.connections {
+	group.SetLimit(maxInitialDials)
+	for i := range clients {
 		group.Go(func() error {
-			failures[worker] = p.openConnection(ctx, worker)
-			if classifyError(failures[worker]) == statusFailed {
-				return failures[worker]
+			if clients[i], failures[i] = p.openClient(ctx, i%len(p.growthCounts)); classifyError(failures[i]) == statusFailed {
+				return failures[i]
 			}
 			return nil
 		})
 	}
+	regionName := p.loop.target.Regions[p.regionIndex].Name
 	if err := group.Wait(); err != nil {
-		return fmt.Errorf("region %s: %w", p.region.Name, err)
+		return clients, fmt.Errorf("region %s: %w", regionName, err)
 	}
-	var lastFailure error
-	failureCount := 0
-	for _, failure := range failures {
-		if failure != nil {
-			lastFailure = failure
-			failureCount++
-		}
-	}
-	if failureCount > 0 && failureCount == len(failures) {
-		return fmt.Errorf("region %s: %w", p.region.Name, lastFailure)
-	}
-	if failureCount > 0 {
-		p.target.printProgress("run: %d of %d connections to region %s failed, and will be retried: %v",
-			failureCount, len(failures), p.region.Name, lastFailure)
-	}
-	return nil
-}
-
-func (p *pool) closeConnections() {
-	for worker := range p.connections {
-		p.closeConnection(worker)
-	}
-}
-
-func (p *pool) closeConnection(worker int) {
-	if p.connections[worker] != nil {
-		p.connections[worker].close()
-		p.connections[worker] = nil
-	}
-}
-
-// submit never blocks, which keeps the load open-loop.
-func (p *pool) submit(op *operation) {
-	select {
-	case p.queue <- op:
+	switch failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) {
+	case 0:
+	case p.size:
+		return clients, fmt.Errorf("region %s: %w", regionName, failures[0])
 	default:
-		p.finish(op, statusDropped, result{}, 0, os.ErrDeadlineExceeded)
+		p.loop.target.printProgress("run: %d of %d connections to region %s failed, and will be retried: %v", len(failures), p.size, regionName, failures[0])
+	}
+	return clients, nil
+}
+
+// addClient makes c idle. If c is nil, its connection is opened in the background.
+func (p *pool) addClient(ctx context.Context, c *client, gatewayIndex int) {
+	if c == nil {
+		p.startDial(ctx, gatewayIndex, false)
+		return
+	}
+	if p.descriptions == nil {
+		p.descriptions = maps.Clone(c.statements)
+	}
+	p.connectedCount++
+	p.loop.clients[int32(c.socket.descriptor)] = c
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(c.socket.descriptor)}
+	if unix.EpollCtl(p.loop.epollSet, unix.EPOLL_CTL_ADD, c.socket.descriptor, &event) != nil {
+		p.replaceClient(ctx, c)
+		return
+	}
+	p.releaseClient(c)
+}
+
+func (p *pool) releaseClient(c *client) {
+	if c.isSpare {
+		p.spares = append(p.spares, c)
+	} else {
+		p.idle = append(p.idle, c)
 	}
 }
 
-// runWorkers returns once the queue is closed and every operation in it has finished. isDraining must be closed
-// together with the queue, and stops the workers that cannot reconnect.
-func (p *pool) runWorkers(ctx context.Context, isDraining <-chan struct{}) {
-	var workers sync.WaitGroup
-	for worker := range p.connections {
-		workers.Go(func() { p.runWorker(ctx, worker, isDraining) })
+// takeClient requires an idle connection.
+func (p *pool) takeClient() *client {
+	if len(p.idle) == 0 {
+		c := p.spares[len(p.spares)-1]
+		p.spares = p.spares[:len(p.spares)-1]
+		return c
 	}
-	workers.Wait()
-	for op := range p.queue {
-		p.finish(op, statusDropped, result{}, 0, os.ErrDeadlineExceeded)
+	// An idle connection has left the processor's cache.
+	if len(p.idle) > 2 {
+		prefetch.GetObjectRange(p.idle[1].socket).Prefetch()
+		prefetch.GetObjectRange(p.idle[2]).Prefetch()
+	}
+	return popFirst(&p.idle)
+}
+
+// replaceClient closes c, which is not idle. The region's other gateways take its load until it has reconnected.
+func (p *pool) replaceClient(ctx context.Context, c *client) {
+	p.connectedCount--
+	delete(p.loop.clients, int32(c.socket.descriptor))
+	c.close()
+	if c.isSpare {
+		p.size--
+	} else {
+		p.startDial(ctx, c.gatewayIndex, false)
 	}
 }
 
-// runWorker takes operations only while it is connected, so the region's other gateways absorb a failed one's load.
-func (p *pool) runWorker(ctx context.Context, worker int, isDraining <-chan struct{}) {
-	for {
-		if p.connections[worker] == nil && p.openConnection(ctx, worker) != nil {
-			select {
-			case <-time.After(reconnectDelay + rand.N(reconnectDelay)):
-				continue
-			case <-isDraining:
-				return
-			}
+// startDial makes one attempt if isGrowth, and else repeats it until ctx ends.
+func (p *pool) startDial(ctx context.Context, gatewayIndex int, isGrowth bool) {
+	p.loop.dialers.Go(func() {
+		c, err := p.openClient(ctx, gatewayIndex)
+		for err != nil && clock.SleepUnlessDone(ctx, reconnectDelay+rand.N(reconnectDelay)) && !isGrowth {
+			c, err = p.openClient(ctx, gatewayIndex)
 		}
-		op, isOpen := <-p.queue
-		if !isOpen {
+		// The channel has room for every connection.
+		p.loop.dialResults <- dialResult{p, gatewayIndex, isGrowth, c}
+	})
+}
+
+func (p *pool) finishDial(ctx context.Context, dial dialResult) {
+	if dial.isGrowth {
+		p.growthCount--
+		p.growthCounts[dial.gatewayIndex]--
+	}
+	if dial.client == nil {
+		p.size--
+		return
+	}
+	dial.client.isSpare = dial.isGrowth
+	p.addClient(ctx, dial.client, dial.gatewayIndex)
+}
+
+// grow adds connections once three quarters are busy, so that they are open before an operation has to wait.
+func (p *pool) grow(ctx context.Context) {
+	for range p.growthCounts {
+		if p.size >= p.maxSize || 4*(p.busyCount+len(p.queue)) <= 3*(p.connectedCount+p.growthCount) {
 			return
 		}
-		prefetch.GetStackRange().Prefetch()
-		p.connections[worker].prefetchState()
-		op.sendDelay = time.Since(op.due)
-		if op.sendDelay > queueTimeout {
-			p.finish(op, statusDropped, result{}, 0, os.ErrDeadlineExceeded)
-			continue
-		}
-		if !p.execute(p.connections[worker], op) {
-			p.closeConnection(worker)
+		if p.nextGateway = (p.nextGateway + 1) % len(p.growthCounts); p.growthCounts[p.nextGateway] < maxDialsPerGateway {
+			p.size++
+			p.growthCount++
+			p.growthCounts[p.nextGateway]++
+			p.startDial(ctx, p.nextGateway, true)
 		}
 	}
 }
 
-// execute runs op and reports whether c is still usable.
-func (p *pool) execute(c *connection, op *operation) bool {
-	sentAt := time.Now()
-	for retryCount := int64(0); ; retryCount++ {
-		reply, err := c.executeOperation(op)
-		outcome, isConnected := classifyError(err), true
-		if err != nil {
-			code := "connection_lost"
-			serverError, isServerError := errors.AsType[*pgconn.PgError](err)
-			if isServerError {
-				code = serverError.Code
-			}
-			p.statistics.recordError(code)
-			p.timeline.recordError(op, code, time.Since(sentAt))
-			isConnected = isServerError && !c.pg.IsClosed()
-		}
-		if outcome == statusConflict && isConnected && retryCount < maxConflictRetries {
-			if retryCount >= immediateConflictRetries {
-				time.Sleep(rand.N(time.Duration(retryCount) * time.Millisecond))
-			}
-			continue
-		}
-		if outcome == statusFailed {
-			p.reportError(op, err)
-		}
-		p.finish(op, outcome, reply, retryCount, err)
-		return isConnected
-	}
-}
-
-func (p *pool) finish(op *operation, outcome status, reply result, retryCount int64, err error) {
-	endedAt := time.Now()
-	didWork := op.finish(outcome, reply)
-	counts := newCounts(outcome, didWork, retryCount)
-	if err != nil && (errors.Is(err, os.ErrDeadlineExceeded) || hasCode(err, sqlerr.QueryCanceled, sqlerr.StatementCompletionUnknown)) {
-		counts.TimedOut = 1
-	}
-	p.statistics.recordOperation(op, counts, endedAt, p.measured)
-	p.timeline.recordOperation(op, counts, endedAt)
+// popFirst clears the vacated element, so that the array does not retain it.
+func popFirst[T any](queue *[]*T) *T {
+	first := (*queue)[0]
+	(*queue)[0], *queue = nil, (*queue)[1:]
+	return first
 }

@@ -46,8 +46,9 @@ func formatVerdict(isMet bool) string {
 }
 
 func (m *Measurements) writeThroughput(w io.Writer) {
-	fmt.Fprintf(w, "Regions %s, %s, %g%% cross-border, %g transactions/s offered for %g s on %d connections\n\n",
-		m.Regions, cmp.Or(m.Workload, fmt.Sprintf("%d riders, %s mix", m.RiderCount, m.Mix)), m.CrossBorderPercent, m.OfferedRate, m.DurationSeconds, m.ConnectionCount)
+	fmt.Fprintf(w, "Regions %s, %s, %g%% cross-border, %.6g transactions/s offered for %g s\nDrivers: %d, with %d connections, of which the run added %d\n\n",
+		m.Regions, cmp.Or(m.Workload, fmt.Sprintf("%d riders, %s mix", m.RiderCount, m.Mix)), m.CrossBorderPercent, m.OfferedRate, m.DurationSeconds,
+		m.DriverCount, m.ConnectionCount, m.AddedConnectionCount)
 	fmt.Fprintf(w, "%-14s %10s %10s %10s %8s %8s %8s %8s %8s %10s\n",
 		"", "per second", "completed", "unchanged", "refused", "unknown", "failed", "dropped", "retries", "timed out")
 	writeCounts := func(name string, rate float64, c Counts) {
@@ -98,6 +99,9 @@ func (m *Measurements) writeLatencies(w io.Writer) {
 	}
 	writeLatency("scheduling delay", m.SchedulingDelay, "  included above")
 	writeLatency("send delay", m.SendDelay, "  the same, plus the wait for a connection")
+	if m.RemoteOperationCount > 0 {
+		fmt.Fprintf(w, "%d trip steps went from a driver to another region's gateway. Their latency excludes that connection's lowest round trip\n", m.RemoteOperationCount)
+	}
 	if m.GeneratorLimit != "" {
 		fmt.Fprintf(w, "The generator was a limit: %s\n", generatorLimitAdvice[m.GeneratorLimit])
 	}
@@ -115,7 +119,12 @@ func (m *Measurements) writeResources(w io.Writer) {
 	if cpu := m.ServerCPUMicrosecondsPerTransaction; cpu != nil {
 		fmt.Fprintf(w, "Server CPU: %.0f us per transaction with its reads (%.2f cores)\n", *cpu, m.ServerCores)
 	}
-	fmt.Fprintf(w, "Generator CPU: %.2f cores\n", m.GeneratorCores)
+	fmt.Fprintf(w, "Generator CPU: %.2f cores, %.1f us per operation\n", m.GeneratorCores, 1e6*m.GeneratorCores/max(1, m.TransactionsPerSecond+m.ReadsPerSecond))
+	var stolenCores, maxStolenCores float64
+	for _, cores := range m.StolenCores {
+		stolenCores, maxStolenCores = stolenCores+cores, max(maxStolenCores, cores)
+	}
+	fmt.Fprintf(w, "Stolen CPU on the drivers' machines: %.2f cores, and at most %.2f on one\n", stolenCores, maxStolenCores)
 	if m.WideAreaBytesPerTransaction != nil {
 		fmt.Fprintf(w, "Wide-area traffic: %.0f bytes per transaction\n", *m.WideAreaBytesPerTransaction)
 	}

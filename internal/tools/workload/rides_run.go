@@ -3,6 +3,14 @@ package workload
 import (
 	"context"
 	"fmt"
+	"time"
+)
+
+const (
+	// completionTimeout bounds how long a driver of one region completes its trips after the run.
+	completionTimeout         = 15 * time.Second
+	tripsPerCompletionSession = 10
+	maxCompletionSessions     = 256
 )
 
 // Run drives a loaded database open-loop, and returns the measurements and the history that Verify needs.
@@ -18,21 +26,53 @@ func Run(ctx context.Context, unchecked Target, options RunOptions) (*Measuremen
 	if err := options.Validate(); err != nil {
 		return nil, nil, err
 	}
-	var g *generator
-	m, err := driveTraffic(ctx, target, options, func(ctx context.Context) (offered *traffic, err error) {
-		g, offered, err = prepareRides(ctx, target, options)
-		return offered, err
-	})
-	if m == nil {
+	if target.DriverRegion != "" && options.StartAt.IsZero() && (target.DriverCount > 1 || len(target.Regions) > 1) {
+		return nil, nil, fmt.Errorf("the drivers of region %s need the start time that all drivers of the run share", target.DriverRegion)
+	}
+	g, offered, err := prepareRides(ctx, target, options)
+	if err != nil {
 		return nil, nil, err
 	}
-	hotRiderCount := float64(len(g.data)) * float64(max(1, g.countOwnedIDs(hotProfileRidersPerRegion)))
-	m.RiderCount, m.PaymentCounts, m.SkippedTripSteps = g.data.countRiders(), g.paymentCounts, g.skippedTripStepCount
-	m.HotProfileRate = float64(g.hotProfileChangeCount) / hotRiderCount / (options.Warmup + options.Duration).Seconds()
+	results, err := driveTraffic(ctx, target, options, offered)
+	if results == nil {
+		return nil, nil, err
+	}
+	hotRiderCount := float64(len(g.drivenHomes)) * float64(max(1, g.countOwnedIDs(hotProfileRidersPerRegion)))
+	totals := &results.Totals
+	totals.RiderCount, totals.PaymentCounts, totals.SkippedTripSteps = g.data.countRiders(), g.paymentCounts, g.skippedTripStepCount
+	totals.HotProfileRate = float64(g.hotProfileChangeCount) / hotRiderCount / (options.Warmup + options.Duration).Seconds()
+	g.history.Results, g.history.StartAt = results, options.StartAt
+	if target.DriverRegion == "" {
+		return results.summarize(target.computeDriverShare()), g.history, err
+	}
+	if options.StartAt.IsZero() {
+		g.history.StartAt = g.history.OpenedAt
+	}
+	g.completeActiveTrips(ctx)
+	// The monitored servers also work for other drivers, so only MergeMeasurements can divide their work by the transactions.
+	m := results.summarize(1)
+	if target.computeDriverShare() < 1 {
+		m.ServerCPUMicrosecondsPerTransaction, m.WideAreaBytesPerTransaction = nil, nil
+	}
 	return m, g.history, err
 }
 
-// prepareRides reads the opening state of the reference workload.
+// completeActiveTrips frees the riders and drivers for the next run, which reads no opening state. The run must have ended.
+func (g *generator) completeActiveTrips(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
+	defer cancel()
+	var tasks []sessionTask
+	for _, trip := range g.trips.busyRiders {
+		trip.Possible = tripCompleted
+		tasks = append(tasks, newCompletionTask(trip.home, trip.RiderID, trip.id))
+	}
+	if err := runTasks(ctx, g.target, g.target.findDriverRegion(), min(1+len(tasks)/tripsPerCompletionSession, maxCompletionSessions), "", tasks); err != nil {
+		g.history.LastUnknownAt = time.Now()
+		g.target.printProgress("run: some of the last %d trips remain unfinished: %v", len(tasks), err)
+	}
+}
+
+// prepareRides reads the opening state of the reference workload, unless the driver is of one region.
 func prepareRides(ctx context.Context, target *Target, options RunOptions) (*generator, *traffic, error) {
 	data, err := readDataset(ctx, target)
 	if err != nil {
@@ -43,19 +83,17 @@ func prepareRides(ctx context.Context, target *Target, options RunOptions) (*gen
 			return nil, nil, fmt.Errorf("home %s has %d riders, too few for driver count %d", home.name, home.riderCount, target.DriverCount)
 		}
 	}
-	target.printProgress("run: reading the opening state of %d riders", data.countRiders())
-	token, err := waitForReplay(ctx, target)
-	if err == nil && target.DriverCount > 1 {
-		if err = completeSplitTrips(ctx, target, data, token); err == nil {
-			token, err = waitForReplay(ctx, target)
+	history, token := newHistory(target, data), ""
+	if history.hasOpeningState() {
+		// A run with another driver count leaves trips whose rider and driver belong to different drivers of the load. Every
+		// driver completes all of them first, so none is completed after any driver has read its opening state.
+		var isSplit func(tripRow) bool
+		if target.DriverCount > 1 {
+			isSplit = func(trip tripRow) bool { return (trip.riderID-trip.driverID)%int64(target.DriverCount) != 0 }
 		}
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	history, err := openHistory(ctx, target, data, token)
-	if err != nil {
-		return nil, nil, err
+		if history, token, err = openHistory(ctx, target, data, isSplit); err != nil {
+			return nil, nil, err
+		}
 	}
 	mixShares, err := options.Mix.computeShares()
 	if err != nil {
@@ -66,8 +104,8 @@ func prepareRides(ctx context.Context, target *Target, options RunOptions) (*gen
 }
 
 func buildRidesTraffic(g *generator, options RunOptions, token string, mixShares []float64) *traffic {
-	driverCount := float64(g.target.DriverCount)
-	extraHotProfileRate := options.ExtraHotProfileRate * float64(hotProfileRidersPerRegion*len(g.data)) / driverCount
+	driverShare := g.target.computeDriverShare()
+	extraHotProfileRate := options.ExtraHotProfileRate * float64(hotProfileRidersPerRegion*len(g.drivenHomes)) / float64(g.target.DriverCount)
 	crossBorderShare := (mixShares[writeTripStep] + mixShares[writeTransfer]) * g.crossBorderFraction
 	rates := [classCount]float64{
 		classLocal:       options.Rate + extraHotProfileRate,
@@ -79,15 +117,20 @@ func buildRidesTraffic(g *generator, options RunOptions, token string, mixShares
 	}
 	offered := &traffic{token: token, statements: classStatements, reportError: g.recordUnexpectedError, sources: []operationSource{
 		{options.Rate, g.lockAndGenerate(g.generateTransaction)},
-		{globalWritesPerSecond / driverCount, g.lockAndGenerate(g.generateFareRuleChange)},
-		{options.getErasureRate() / driverCount, g.lockAndGenerate(g.generateErasure)},
+		{globalWritesPerSecond * driverShare, g.lockAndGenerate(g.generateFareRuleChange)},
+		{options.getErasureRate() * driverShare, g.lockAndGenerate(g.generateErasure)},
 		{extraHotProfileRate, g.lockAndGenerate(g.generateHotProfileChange)},
 	}}
-	for i, share := range g.target.computeShares() {
-		offered.sources = append(offered.sources, operationSource{rates[classLocalRead] * share, newReadGenerator(g, g.data[i], options.Seed).generateRead})
+	for i, share := range g.target.computeDrivenShares() {
 		offered.rates = append(offered.rates, rates)
 		for c := range classCount {
 			offered.rates[i][c] *= share
+		}
+		if g.target.isDriven(i) {
+			offered.sources = append(offered.sources, operationSource{rates[classLocalRead] * share, newReadGenerator(g, g.data[i], options.Seed).generateRead})
+		} else {
+			// start_trip and complete_trip run at the gateway of the trip's driver.
+			offered.rates[i][classCrossBorder] = rates[classCrossBorder] * g.target.computeShares()[i]
 		}
 	}
 	return offered

@@ -4,16 +4,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"net/http"
-	"strconv"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
-	"github.com/domicile-db/domicile/internal/net/netbatch"
 )
 
 const (
@@ -22,6 +21,8 @@ const (
 	progressInterval = 2 * time.Second
 	maxErasureRate   = 10_000
 	maxRate          = 1_000_000
+	// operationRatePerLoop keeps an event loop less than half busy.
+	operationRatePerLoop = 25_000
 )
 
 // RunOptions configures Run.
@@ -40,13 +41,13 @@ type RunOptions struct {
 	ErasureRate *float64
 	// Seed determines the choice of operations and keys, apart from the effects of timing.
 	Seed uint64
-	// MaxConnections scales all connection pools down. 0 means no limit, or max_connections for PostgreSQL.
+	// MaxConnections bounds the sum of the connection pools. 0 means the limit of open files, or max_connections for PostgreSQL.
 	MaxConnections int
 	// StartAt, if set, delays the first operation, so that several drivers measure the same window.
 	StartAt time.Time
 	// TimelinePath, if set, is the file that receives a TimelineRow for each second, class and pair of regions.
 	TimelinePath string
-	// OnStart, if set, is called just before the first operation.
+	// OnStart, if set, is called once the connections are open. The first operation follows at once, or at StartAt.
 	OnStart func()
 	// ListServers, if set, returns the server processes to monitor. It is called for each sample.
 	ListServers func() ([]Server, error)
@@ -100,208 +101,114 @@ type traffic struct {
 	reportError func(*operation, error)
 }
 
-// runner holds the state of one run of any workload.
+// runner holds the state of one run of any workload that its event loops share.
 type runner struct {
 	target  *Target
 	options RunOptions
 	traffic *traffic
-	pollers []*netbatch.Poller
-	// pools is indexed by region and class.
-	pools    [][classCount]*pool
-	start    time.Time
-	measured window
+	// sourceMutexes serializes the calls of each operationSource.generate.
+	sourceMutexes []sync.Mutex
+	loopCount     int
+	loops         []*eventLoop
+	// timelines is indexed by region and class. Its elements are nil without RunOptions.TimelinePath.
+	timelines [][classCount]*timeline
+	start     time.Time
+	measured  window
 }
 
-// driveTraffic opens the connections for the result of prepare, and runs it. The context of prepare ends with the connections.
-func driveTraffic(ctx context.Context, target *Target, options RunOptions, prepare func(context.Context) (*traffic, error)) (_ *Measurements, err error) {
-	// The connections close when connectionContext ends.
-	connectionContext, closeConnections := context.WithCancel(ctx)
-	defer closeConnections()
-	r := &runner{target: target, options: options}
-	defer r.closePollers()
-	defer r.forEachPool((*pool).closeConnections)
-	if r.traffic, err = prepare(connectionContext); err != nil {
-		return nil, err
-	}
-	if err := r.openPools(connectionContext); err != nil {
-		return nil, err
-	}
-	if !options.StartAt.IsZero() {
-		if late := time.Since(options.StartAt); late > 0 {
-			return nil, fmt.Errorf("the driver was ready %v after the start time %v", late.Round(time.Millisecond), options.StartAt)
-		}
-		if !clock.SleepUnlessDone(ctx, time.Until(options.StartAt)) {
-			return nil, context.Cause(ctx)
-		}
-	}
+// driveTraffic opens the connections for offered, and runs it.
+func driveTraffic(ctx context.Context, target *Target, options RunOptions, offered *traffic) (*runResults, error) {
+	r := &runner{target: target, options: options, traffic: offered,
+		sourceMutexes: make([]sync.Mutex, len(offered.sources)), timelines: make([][classCount]*timeline, len(target.Regions))}
 	var timelines []*timeline
 	if options.TimelinePath != "" {
 		// An unwritable path fails before the run.
 		if err := writeTimelines(options.TimelinePath, nil); err != nil {
 			return nil, err
 		}
-		r.forEachPool(func(p *pool) {
-			p.timeline = newTimeline(target)
-			timelines = append(timelines, p.timeline)
-		})
+		for i := range r.timelines {
+			for c := range classCount {
+				r.timelines[i][c] = newTimeline(target)
+			}
+			timelines = slices.Concat(timelines, r.timelines[i][:])
+		}
+	}
+	connectionContext, cancelDials := context.WithCancel(ctx)
+	defer func() {
+		cancelDials()
+		for _, l := range r.loops {
+			l.close()
+		}
+	}()
+	if err := r.openLoops(connectionContext); err != nil {
+		return nil, err
 	}
 	if options.OnStart != nil {
 		options.OnStart()
 	}
-	measurements := r.run(connectionContext, closeConnections)
+	if r.start = time.Now(); !options.StartAt.IsZero() {
+		wait := options.StartAt.Sub(r.start)
+		if wait < 0 {
+			return nil, fmt.Errorf("the driver was ready %v after the start time %v", -wait.Round(time.Millisecond), options.StartAt)
+		}
+		r.start = r.start.Add(wait)
+	}
+	results := r.run(connectionContext)
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
-	if options.TimelinePath != "" {
-		err = writeTimelines(options.TimelinePath, timelines)
+	if options.TimelinePath == "" {
+		return results, nil
 	}
-	return measurements, err
+	return results, writeTimelines(options.TimelinePath, timelines)
 }
 
-func (r *runner) forEachPool(visit func(*pool)) {
-	for _, pools := range r.pools {
-		for _, p := range pools {
-			visit(p)
-		}
-	}
-}
-
-func (r *runner) openPools(ctx context.Context) (err error) {
-	if r.target.IsPostgres && r.options.MaxConnections == 0 {
-		if r.options.MaxConnections, err = readPostgresConnectionLimit(ctx, r.target); err != nil {
-			return err
-		}
-	}
-	err = r.startPollers()
+func (r *runner) openLoops(ctx context.Context) error {
+	connectionLimit, err := r.readConnectionLimit(ctx)
 	if err != nil {
 		return err
 	}
-	r.createPools()
+	operationRate := 0.0
+	for _, source := range r.traffic.sources {
+		operationRate += source.rate
+	}
+	// Each loop needs a connection in each pool.
+	poolCount := len(r.target.Regions) * int(classCount)
+	r.loopCount = max(1, min(1+int(operationRate/operationRatePerLoop), runtime.GOMAXPROCS(0)-1, connectionLimit/(minPoolSize*poolCount)))
+	for index := range r.loopCount {
+		l, err := newEventLoop(r, index, connectionLimit)
+		if err != nil {
+			return err
+		}
+		r.loops = append(r.loops, l)
+	}
 	var group errgroup.Group
-	r.forEachPool(func(p *pool) { group.Go(func() error { return p.openConnections(ctx) }) })
+	for _, l := range r.loops {
+		group.Go(func() error { return l.openClients(ctx) })
+	}
 	return group.Wait()
 }
 
-// readPostgresConnectionLimit returns this driver's share of max_connections, less a reserve for other clients.
-func readPostgresConnectionLimit(ctx context.Context, target *Target) (int, error) {
-	s := newSession(target, 0, 0, "")
-	defer s.close()
-	rows, err := s.query(ctx, "SELECT current_setting('max_connections')")
-	if err != nil {
-		return 0, err
-	}
-	limit, err := strconv.Atoi(rows[0].getText(0))
-	return max(1, (limit-10)/target.DriverCount), err
-}
-
-// createPools gives each pool enough connections for its rate at several times its latency limit (Little's law),
-// so that operations queue in the generator only when the server is far beyond its limits.
-func (r *runner) createPools() {
-	var longestRoundTrip time.Duration
-	for i, a := range r.target.Regions {
-		for _, b := range r.target.Regions[:i] {
-			longestRoundTrip = max(longestRoundTrip, r.target.GetRoundTrip(a.Name, b.Name))
-		}
-	}
-	latencies := [classCount]time.Duration{
-		classLocal:       3 * classLocal.getLatencyLimit(0),
-		classCrossBorder: 3 * classCrossBorder.getLatencyLimit(longestRoundTrip),
-		classGlobalWrite: 4 * time.Second,
-		classErasure:     time.Second,
-		classLocalRead:   3 * classLocalRead.getLatencyLimit(0),
-		classForeignRead: classForeignRead.getLatencyLimit(longestRoundTrip),
-	}
-	if r.traffic.isLocalBehindCrossBorder {
-		latencies[classLocal] = max(latencies[classLocal], classCrossBorder.getLatencyLimit(longestRoundTrip))
-		latencies[classLocalRead] = max(latencies[classLocalRead], longestRoundTrip)
-	}
-	rates := r.traffic.rates
-	sizes := make([][classCount]int, len(rates))
-	totalSize := 0
-	for i, region := range r.target.Regions {
-		for c := range classCount {
-			if len(r.traffic.statements[c]) == 0 {
-				continue
-			}
-			// The constant term covers bursts at low rates, and puts a connection on every gateway.
-			sizes[i][c] = int(math.Ceil(rates[i][c]*latencies[c].Seconds())) + max(3, len(region.GatewayURLs))
-			totalSize += sizes[i][c]
-		}
-	}
-	poolCount := len(rates) * int(classCount)
-	r.pools = make([][classCount]*pool, len(rates))
-	for i, region := range r.target.Regions {
-		for c := range classCount {
-			size := sizes[i][c]
-			if limit := r.options.MaxConnections; limit > 0 && size > 0 && totalSize > limit {
-				size = 1 + size*max(0, limit-poolCount)/totalSize
-			}
-			r.pools[i][c] = &pool{target: r.target, pollers: r.pollers, region: region, token: r.traffic.token, statements: r.traffic.statements[c],
-				queue:       make(chan *operation, 64+int(rates[i][c]*queueTimeout.Seconds())),
-				connections: make([]*connection, size), statistics: newStatistics(), reportError: r.traffic.reportError}
-		}
-	}
-}
-
-func (r *runner) run(ctx context.Context, closeConnections func()) *Measurements {
-	r.start = time.Now()
+func (r *runner) run(ctx context.Context) *runResults {
 	r.measured = window{r.start.Add(r.options.Warmup), r.start.Add(r.options.Warmup + r.options.Duration)}
-	var workers, schedulers sync.WaitGroup
-	isDraining := make(chan struct{})
-	r.forEachPool(func(p *pool) {
-		p.measured = r.measured
-		workers.Go(func() { p.runWorkers(ctx, isDraining) })
-	})
-
-	var delayMutex sync.Mutex
-	delays := newLatencySeries()
-	for _, source := range r.traffic.sources {
-		schedulers.Go(func() {
-			series := r.schedule(ctx, source.rate, source.generate)
-			delayMutex.Lock()
-			defer delayMutex.Unlock()
-			delays.merge(series)
-		})
+	results := newRunResults()
+	totals := &results.Totals
+	*totals = Measurements{Regions: r.target.joinRegionNames(), Mix: r.options.Mix, CrossBorderPercent: r.options.CrossBorderPercent,
+		OfferedRate: r.options.Rate, WarmupSeconds: r.options.Warmup.Seconds(), DurationSeconds: r.options.Duration.Seconds(), DriverCount: 1}
+	var group sync.WaitGroup
+	for _, l := range r.loops {
+		totals.AddedConnectionCount -= l.countConnections()
+		group.Go(func() { l.run(ctx) })
 	}
-	var resources resourceUsage
-	var observers sync.WaitGroup
-	observers.Go(func() { resources = monitorResources(ctx, r.target, &r.options, r.measured) })
-	observers.Go(func() { r.printProgress(ctx) })
-
-	schedulers.Wait()
-	close(isDraining)
-	r.forEachPool(func(p *pool) { close(p.queue) })
-	drainTimer := time.AfterFunc(drainTimeout, closeConnections)
-	workers.Wait()
-	observers.Wait()
-	drainTimer.Stop()
-	return r.summarize(resources, delays)
-}
-
-// schedule submits operations at even intervals until the window ends, and returns how late it submitted them.
-// After a delay it catches up, and each operation keeps the time at which it was due.
-func (r *runner) schedule(ctx context.Context, rate float64, generate func() *operation) *latencySeries {
-	delays := newLatencySeries()
-	runSeconds := r.measured.end.Sub(r.start).Seconds()
-	for count := 0.5; count < rate*runSeconds; count++ {
-		due := r.start.Add(time.Duration(count / rate * float64(time.Second)))
-		for wait := time.Until(due); wait > 0 && ctx.Err() == nil; wait = time.Until(due) {
-			time.Sleep(min(wait, 100*time.Millisecond))
-		}
-		if ctx.Err() != nil {
-			break
-		}
-		op := generate()
-		if op == nil {
-			continue
-		}
-		op.due = due
-		if r.measured.contains(due) {
-			delays.record(time.Since(due), 0, Counts{Completed: 1})
-		}
-		r.pools[op.region][op.class].submit(op)
+	group.Go(func() { results.Resources = monitorResources(ctx, r.target, &r.options, r.measured) })
+	group.Go(func() { r.printProgress(ctx) })
+	group.Wait()
+	for _, l := range r.loops {
+		totals.ConnectionCount += l.countConnections()
+		results.addStatistics(l.statistics, l.schedulingDelays)
 	}
-	return delays
+	totals.AddedConnectionCount += totals.ConnectionCount
+	return results
 }
 
 func (r *runner) printProgress(ctx context.Context) {
@@ -311,14 +218,14 @@ func (r *runner) printProgress(ctx context.Context) {
 			return
 		}
 		var writes, reads Counts
-		queuedCount := 0
-		for _, pools := range r.pools {
-			for c, p := range pools {
-				queuedCount += len(p.queue)
+		var queuedCount int64
+		for _, l := range r.loops {
+			queuedCount += l.queuedCount.Load()
+			for c, s := range l.statistics {
 				if class(c).isRead() {
-					reads.add(p.statistics.getTotal())
+					reads.add(s.getTotal())
 				} else {
-					writes.add(p.statistics.getTotal())
+					writes.add(s.getTotal())
 				}
 			}
 		}

@@ -128,8 +128,8 @@ func RunScenario(ctx context.Context, unchecked Target, selected ScenarioOptions
 	if err := cmp.Or(selected.Validate(), options.Validate()); err != nil {
 		return report, err
 	}
-	if target.DriverCount > 1 {
-		return report, fmt.Errorf("workload %s takes one driver, not %d", selected.Name, target.DriverCount)
+	if target.DriverCount > 1 || target.DriverRegion != "" {
+		return report, fmt.Errorf("workload %s takes one driver for all regions", selected.Name)
 	}
 	var homes dataset
 	for i, region := range target.Regions {
@@ -140,9 +140,14 @@ func RunScenario(ctx context.Context, unchecked Target, selected ScenarioOptions
 	if err := r.loadData(ctx); err != nil {
 		return report, fmt.Errorf("load: %w", err)
 	}
-	if report.Measurements, err = driveTraffic(ctx, target, options, r.prepareTraffic); err != nil {
+	if err := r.prepareTraffic(ctx); err != nil {
 		return report, fmt.Errorf("run: %w", err)
 	}
+	results, err := driveTraffic(ctx, target, options, &r.traffic)
+	if err != nil {
+		return report, fmt.Errorf("run: %w", err)
+	}
+	report.Measurements = results.summarize(1)
 	report.Workload, report.Mix = fmt.Sprintf("%s with %d %s a region", r.Name, r.Size, r.unitName), ""
 	report.PaymentCounts = r.paymentCounts
 	if r.ZipfExponent > 0 {
@@ -197,13 +202,13 @@ func executeSchemaScripts(ctx context.Context, s *session, scripts ...string) er
 	return nil
 }
 
-func (r *scenarioRun) prepareTraffic(ctx context.Context) (*traffic, error) {
+func (r *scenarioRun) prepareTraffic(ctx context.Context) error {
 	token, err := scenarioBarrier.waitForReplay(ctx, r.target)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := r.readOpeningCounters(ctx, token); err != nil {
-		return nil, err
+		return err
 	}
 	r.traffic = traffic{token: token, rates: make([][classCount]float64, len(r.data)), reportError: func(op *operation, err error) {
 		r.mutex.Lock()
@@ -211,7 +216,7 @@ func (r *scenarioRun) prepareTraffic(ctx context.Context) (*traffic, error) {
 		r.unexpectedErrors.add("%s at region %s: %v", op.statement.name, r.data[op.region].name, err)
 	}}
 	r.fillTraffic(r)
-	return &r.traffic, nil
+	return nil
 }
 
 // getCrossBorderFraction returns 0 for a single region.

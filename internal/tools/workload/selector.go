@@ -20,10 +20,10 @@ type selector struct {
 func newSelector(target *Target, data dataset, seed, stream uint64) *selector {
 	shares := target.computeShares()
 	s := &selector{
-		Rand:    rand.New(rand.NewPCG(seed, stream*maxDriverCount+uint64(target.DriverIndex))),
+		Rand:    rand.New(rand.NewPCG(seed, (stream*uint64(len(regionShares))+uint64(target.findDriverRegion()))*maxDriverCount+uint64(target.DriverIndex))),
 		target:  target,
 		data:    data,
-		regions: newDistribution(shares),
+		regions: newDistribution(target.computeDrivenShares()),
 	}
 	for i := 0; i < len(shares) && len(shares) > 1; i++ {
 		others := slices.Clone(shares)
@@ -73,6 +73,26 @@ func (s *selector) selectHotProfileRider(home homeDataset) int64 {
 
 func (s *selector) selectDriver(home homeDataset) int64 {
 	return s.getOwnedID(s.Int64N(s.countOwnedIDs(home.countDrivers())))
+}
+
+// selectTripDriver is selectDriver for a trip. Each region has its own drivers of the load with Target.DriverRegion, so the
+// first foreignFraction of a home's IDs is then divided among the other regions, by their shares of the traffic.
+func (s *selector) selectTripDriver(home homeDataset, foreignFraction float64) int64 {
+	if s.target.DriverRegion == "" || len(s.data) == 1 {
+		return s.selectDriver(home)
+	}
+	low, high := foreignFraction, 1.0
+	if own, bounds := s.target.findDriverRegion(), s.foreignRegions[home.index]; own != home.index {
+		if low, high = 0, foreignFraction*bounds[own]; own > 0 {
+			low = foreignFraction * bounds[own-1]
+		}
+	}
+	offset, end := int64(low*float64(home.countDrivers())), int64(high*float64(home.countDrivers()))
+	if ownedCount := s.countOwnedIDs(end - offset); ownedCount > 0 {
+		return offset + s.getOwnedID(s.Int64N(ownedCount))
+	}
+	// The dataset is too small to divide, so a request may find its driver busy.
+	return s.selectDriver(home)
 }
 
 func (s *selector) selectCity() int64 { return int64(cityDistribution.selectIndex(s.Float64()) + 1) }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,6 +15,11 @@ const (
 	idsPerScan            = 10_000
 	scanSessionsPerRegion = 6
 )
+
+// countScanSessions lets scans get faster with the cluster's size.
+func (t *Target) countScanSessions(regionIndex int) int {
+	return max(scanSessionsPerRegion, 2*len(t.Regions[regionIndex].GatewayURLs))
+}
 
 type ledger struct{ TripCount, FeeCents int64 }
 
@@ -51,7 +55,7 @@ type homeState struct {
 	drivers      []driverRow
 	ledgers      []ledger
 	surgePercent []int64
-	// trips holds the unfinished trips and those selected by scanOptions, by trip ID.
+	// trips holds the unfinished trips and those that newTripScan selects, by trip ID.
 	trips              map[int64]tripRow
 	completedTripCount int64
 	loadedTripCount    int64
@@ -59,14 +63,6 @@ type homeState struct {
 	charges     map[int64]chargeRow
 	chargeCents []int64
 	summaries   map[string]tableSummary
-}
-
-// scanOptions selects what readHomeStates reads.
-type scanOptions struct {
-	// firstTripID is the lowest ID of a completed trip that is read row by row.
-	firstTripID int64
-	// summarizesTrips also aggregates all trips, for completedTripCount and the table's summary.
-	summarizesTrips bool
 }
 
 // tableScan is a query over the rows of home $1 whose partition column is between $2 and $3.
@@ -128,13 +124,20 @@ var (
 		}}
 )
 
+const tripColumns = "t.rider_id, t.id, t.driver_id, t.city_id, t.fare_cents, t.driver_home, t.state, t.requested_at"
+
+func storeTrip(s *homeState, riderID int64, row resultRow) {
+	s.trips[row.getInt(1)] = tripRow{riderID, row.getInt(2), row.getInt(3), row.getInt(4), row.getText(5), parseTripState(row.getText(6))}
+}
+
+// activeTripScan finds the unfinished trips without reading the others. It relies on InvariantRiders.
+var activeTripScan = tableScan{"trips", "SELECT " + tripColumns + ` FROM riders r JOIN trips t ON t.home = r.home AND t.rider_id = r.id AND t.id = r.active_trip
+	WHERE r.home = $1 AND r.id >= $2 AND r.id <= $3 AND r.active_trip IS NOT NULL AND t.state <> 'completed'`, getRiderCount, storeTrip}
+
+// newTripScan reads the unfinished trips, and the completed ones from firstTripID on.
 func newTripScan(firstTripID int64) tableScan {
-	return tableScan{"trips", fmt.Sprintf(`SELECT rider_id, id, driver_id, city_id, fare_cents, driver_home, state, requested_at
-		FROM trips WHERE home = $1 AND rider_id >= $2 AND rider_id <= $3 AND (id >= %d OR state <> 'completed')`, firstTripID),
-		getRiderCount,
-		func(s *homeState, id int64, row resultRow) {
-			s.trips[row.getInt(1)] = tripRow{id, row.getInt(2), row.getInt(3), row.getInt(4), row.getText(5), parseTripState(row.getText(6))}
-		}}
+	return tableScan{"trips", fmt.Sprintf(`SELECT %s FROM trips t
+		WHERE home = $1 AND rider_id >= $2 AND rider_id <= $3 AND (id >= %d OR state <> 'completed')`, tripColumns, firstTripID), getRiderCount, storeTrip}
 }
 
 // stateReader fills a homeState from concurrent scans.
@@ -204,11 +207,8 @@ func (r *stateReader) readRange(ctx context.Context, s *session, scan tableScan,
 
 // readHomeStates reads homes through the gateways of one region. The statements use different snapshots, so the
 // result is consistent only for rows that nothing is writing.
-func readHomeStates(ctx context.Context, target *Target, regionIndex int, token string, homes dataset, options scanOptions) ([]*homeState, error) {
-	scans := []tableScan{newTripScan(options.firstTripID), accountScan, riderScan, driverScan, chargeScan, ledgerScan, cityScan}
-	if options.summarizesTrips {
-		scans = slices.Insert(scans, 0, tripSummaryScan)
-	}
+func readHomeStates(ctx context.Context, target *Target, regionIndex int, token string, homes dataset, firstTripID int64) ([]*homeState, error) {
+	scans := []tableScan{tripSummaryScan, newTripScan(firstTripID), accountScan, riderScan, driverScan, chargeScan, ledgerScan, cityScan}
 	var states []*homeState
 	var tasks []sessionTask
 	for _, home := range homes {
@@ -216,7 +216,7 @@ func readHomeStates(ctx context.Context, target *Target, regionIndex int, token 
 		states = append(states, reader.state)
 		tasks = append(tasks, reader.listTasks(scans...)...)
 	}
-	return states, runTasks(ctx, target, regionIndex, scanSessionsPerRegion, token, tasks)
+	return states, runTasks(ctx, target, regionIndex, target.countScanSessions(regionIndex), token, tasks)
 }
 
 // checkRowCounts reports the tables of fixed size whose number of rows differs from the dataset's.

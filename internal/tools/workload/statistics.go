@@ -98,41 +98,60 @@ func newCounts(outcome status, didWork bool, retryCount int64) Counts {
 
 const maxRecordedLatency = 10 * time.Minute
 
+// histogram makes a histogram part of a history file.
+type histogram struct{ *hdrhistogram.Histogram }
+
+// GobEncode implements gob.GobEncoder.
+func (h *histogram) GobEncode() ([]byte, error) {
+	return h.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+}
+
+// GobDecode implements gob.GobDecoder.
+func (h *histogram) GobDecode(encoded []byte) (err error) {
+	h.Histogram, err = hdrhistogram.Decode(encoded)
+	return err
+}
+
 // latencySeries holds the latencies of completed operations, in microseconds.
 type latencySeries struct {
-	histogram *hdrhistogram.Histogram
-	// missCount counts the operations that exceeded their limit or did not succeed.
-	missCount, operationCount int64
+	Histogram histogram
+	// MissCount counts the operations that exceeded their limit or did not succeed.
+	MissCount, OperationCount int64
 }
 
 func newLatencySeries() *latencySeries {
-	return &latencySeries{histogram: hdrhistogram.New(1, maxRecordedLatency.Microseconds(), 3)}
+	return &latencySeries{Histogram: histogram{hdrhistogram.New(1, maxRecordedLatency.Microseconds(), 3)}}
+}
+
+// newDelaySeries has two digits instead of three, so that it stays in the processor's cache.
+func newDelaySeries() *latencySeries {
+	return &latencySeries{Histogram: histogram{hdrhistogram.New(1, maxRecordedLatency.Microseconds(), 2)}}
 }
 
 func (s *latencySeries) record(latency, limit time.Duration, counts Counts) {
 	if counts.Unchanged > 0 {
 		return
 	}
-	s.operationCount++
+	s.OperationCount++
 	if counts.Completed == 0 || latency > limit {
-		s.missCount++
+		s.MissCount++
 	}
 	if counts.Completed > 0 {
-		_ = s.histogram.RecordValue(min(max(latency, 0), maxRecordedLatency).Microseconds()) // The value is in range.
+		_ = s.Histogram.RecordValue(min(max(latency, 0), maxRecordedLatency).Microseconds()) // The value is in range.
 	}
 }
 
 func (s *latencySeries) merge(other *latencySeries) {
-	s.histogram.Merge(other.histogram)
-	s.missCount += other.missCount
-	s.operationCount += other.operationCount
+	s.Histogram.Merge(other.Histogram.Histogram)
+	s.MissCount += other.MissCount
+	s.OperationCount += other.OperationCount
 }
 
 // seriesKey identifies a latencySeries within a class.
 type seriesKey struct {
-	statement   *statement
-	roundTrip   time.Duration
-	isCorporate bool
+	Name        string
+	RoundTrip   time.Duration
+	IsCorporate bool
 }
 
 // window is the measured part of a run.
@@ -142,30 +161,32 @@ func (w window) contains(instant time.Time) bool {
 	return !instant.Before(w.start) && instant.Before(w.end)
 }
 
-// statistics accumulates the operations of one class at one region.
+// statistics accumulates the operations of one class. Its exported fields are part of a history file.
 type statistics struct {
 	mutex sync.Mutex
 	// total covers the whole run, for the progress line.
 	total Counts
-	// due, series and sendDelays cover the operations that were due in the window, whenever they ended.
-	due        Counts
-	series     map[seriesKey]*latencySeries
-	sendDelays *latencySeries
-	// throughputCount counts the operations that completed in the window, so a backlog that drains later adds nothing.
-	throughputCount int64
-	// errorCounts covers the whole run, by SQLSTATE.
-	errorCounts map[string]int64
+	// Due, Series and SendDelays cover the operations that were due in the window, whenever they ended.
+	Due        Counts
+	Series     map[seriesKey]*latencySeries
+	SendDelays *latencySeries
+	// ThroughputCount counts the operations that completed in the window, so a backlog that drains later adds nothing.
+	ThroughputCount int64
+	// ErrorCounts covers the whole run, by SQLSTATE.
+	ErrorCounts map[string]int64
+	// RemoteCount counts the operations in Series that have a networkDelay.
+	RemoteCount int64
 }
 
 func newStatistics() *statistics {
-	return &statistics{series: map[seriesKey]*latencySeries{}, sendDelays: newLatencySeries(), errorCounts: map[string]int64{}}
+	return &statistics{Series: map[seriesKey]*latencySeries{}, SendDelays: newDelaySeries(), ErrorCounts: map[string]int64{}}
 }
 
 func (s *statistics) getSeries(key seriesKey) *latencySeries {
-	if s.series[key] == nil {
-		s.series[key] = newLatencySeries()
+	if s.Series[key] == nil {
+		s.Series[key] = newLatencySeries()
 	}
-	return s.series[key]
+	return s.Series[key]
 }
 
 func (s *statistics) recordOperation(op *operation, counts Counts, endedAt time.Time, measured window) {
@@ -173,20 +194,23 @@ func (s *statistics) recordOperation(op *operation, counts Counts, endedAt time.
 	defer s.mutex.Unlock()
 	s.total.add(counts)
 	if measured.contains(endedAt) {
-		s.throughputCount += counts.Completed
+		s.ThroughputCount += counts.Completed
 	}
 	if measured.contains(op.due) {
-		s.due.add(counts)
-		s.sendDelays.record(op.sendDelay, 0, counts)
-		series := s.getSeries(seriesKey{op.statement, op.roundTrip, op.isCorporate})
-		series.record(endedAt.Sub(op.due), op.class.getLatencyLimit(op.roundTrip), counts)
+		s.Due.add(counts)
+		if op.networkDelay > 0 {
+			s.RemoteCount++
+		}
+		s.SendDelays.record(op.sendDelay, 0, counts)
+		series := s.getSeries(seriesKey{op.statement.name, op.roundTrip, op.isCorporate})
+		series.record(op.computeLatency(endedAt), op.class.getLatencyLimit(op.roundTrip), counts)
 	}
 }
 
 func (s *statistics) recordError(code string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.errorCounts[code]++
+	s.ErrorCounts[code]++
 }
 
 func (s *statistics) getTotal() Counts {
@@ -198,13 +222,13 @@ func (s *statistics) getTotal() Counts {
 // computeMedianExcess returns the median of each latency minus 1.5 of its own round trips.
 func (s *statistics) computeMedianExcess() time.Duration {
 	counts, remaining := map[time.Duration]int64{}, int64(0)
-	for key, series := range s.series {
-		for _, bar := range series.histogram.Distribution() {
+	for key, series := range s.Series {
+		for _, bar := range series.Histogram.Distribution() {
 			if bar.Count > 0 {
-				counts[time.Duration(bar.To)*time.Microsecond-key.roundTrip*3/2] += bar.Count
+				counts[time.Duration(bar.To)*time.Microsecond-key.RoundTrip*3/2] += bar.Count
 			}
 		}
-		remaining += series.histogram.TotalCount()
+		remaining += series.Histogram.TotalCount()
 	}
 	for _, excess := range slices.Sorted(maps.Keys(counts)) {
 		if remaining -= 2 * counts[excess]; remaining <= 0 {
@@ -216,12 +240,14 @@ func (s *statistics) computeMedianExcess() time.Duration {
 
 // merge adds other to s. Nothing may be recording into either.
 func (s *statistics) merge(other *statistics) {
-	s.due.add(other.due)
-	s.throughputCount += other.throughputCount
-	for key, series := range other.series {
+	s.Due.add(other.Due)
+	s.SendDelays.merge(other.SendDelays)
+	s.RemoteCount += other.RemoteCount
+	s.ThroughputCount += other.ThroughputCount
+	for key, series := range other.Series {
 		s.getSeries(key).merge(series)
 	}
-	addCounters(s.errorCounts, other.errorCounts)
+	addCounters(s.ErrorCounts, other.ErrorCounts)
 }
 
 func addCounters(sum, other map[string]int64) {
@@ -233,7 +259,7 @@ func addCounters(sum, other map[string]int64) {
 // mergeSeries returns the union of the series whose key satisfies isSelected.
 func (s *statistics) mergeSeries(isSelected func(seriesKey) bool) *latencySeries {
 	merged := newLatencySeries()
-	for key, series := range s.series {
+	for key, series := range s.Series {
 		if isSelected(key) {
 			merged.merge(series)
 		}

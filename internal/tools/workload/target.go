@@ -29,6 +29,9 @@ type Target struct {
 	// DriverIndex is this driver's position among DriverCount concurrent drivers, which use disjoint
 	// riders, drivers and trip IDs. A DriverCount of 0 means 1.
 	DriverIndex, DriverCount int
+	// DriverRegion, if set, restricts Run to the riders and the traffic of that region. DriverIndex and DriverCount then
+	// refer to that region's drivers. Such a run reads no opening state, and completes its trips at the end.
+	DriverRegion string
 	// Progress receives progress lines. nil discards them.
 	Progress io.Writer
 }
@@ -65,6 +68,9 @@ func (t Target) normalize() (*Target, error) {
 			return nil, fmt.Errorf("region %q has no gateway URL", region.Name)
 		}
 		seen[region.Name] = true
+	}
+	if t.DriverRegion != "" && !seen[t.DriverRegion] {
+		return nil, fmt.Errorf("the driver's region %q is not one of %s", t.DriverRegion, t.joinRegionNames())
 	}
 	t.Regions = slices.SortedFunc(slices.Values(t.Regions), func(a, b Region) int {
 		return findRegionShare(a.Name) - findRegionShare(b.Name)
@@ -103,6 +109,42 @@ func (t *Target) computeShares() []float64 {
 		shares[i] = regionShares[findRegionShare(region.Name)].percent
 	}
 	return normalizeWeights(shares)
+}
+
+// isDriven reports whether this driver generates traffic of the region's riders.
+func (t *Target) isDriven(regionIndex int) bool {
+	return t.DriverRegion == "" || t.DriverRegion == t.Regions[regionIndex].Name
+}
+
+// findDriverRegion returns the index of DriverRegion, or 0 without one.
+func (t *Target) findDriverRegion() int {
+	return max(0, slices.IndexFunc(t.Regions, func(region Region) bool { return region.Name == t.DriverRegion }))
+}
+
+// computeDrivenShares returns each region's fraction of this driver's traffic.
+func (t *Target) computeDrivenShares() []float64 {
+	shares := t.computeShares()
+	if t.DriverRegion != "" {
+		clear(shares)
+		shares[t.findDriverRegion()] = 1
+	}
+	return shares
+}
+
+func (t *Target) computeDriverShare() float64 {
+	if t.DriverRegion == "" {
+		return 1 / float64(t.DriverCount)
+	}
+	return t.computeShares()[t.findDriverRegion()] / float64(t.DriverCount)
+}
+
+// ComputeDriverShare returns this driver's fraction of the traffic of all drivers of all regions.
+func (t Target) ComputeDriverShare() (float64, error) {
+	target, err := t.normalize()
+	if err != nil {
+		return 0, err
+	}
+	return target.computeDriverShare(), nil
 }
 
 func (t *Target) joinRegionNames() string {

@@ -68,7 +68,7 @@ func (t *timeline) recordOperation(op *operation, counts Counts, endedAt time.Ti
 	if t == nil {
 		return
 	}
-	bucket := math.Ceil(math.Log(float64(max(1, endedAt.Sub(op.due).Microseconds()))) / math.Log(timelineBucketRatio))
+	bucket := math.Ceil(math.Log(float64(max(1, op.computeLatency(endedAt).Microseconds()))) / math.Log(timelineBucketRatio))
 	upperBound := int64(math.Ceil(math.Pow(timelineBucketRatio, bucket)))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

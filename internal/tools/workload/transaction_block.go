@@ -3,16 +3,54 @@ package workload
 import (
 	"encoding/binary"
 	"fmt"
+	"iter"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
-// transactionBlock runs the statements of an interactive transaction. After an error it skips the remaining ones.
+// statementCall is a statement with its arguments.
+type statementCall struct {
+	sql       string
+	arguments []any
+}
+
+// transactionBlock is a coroutine that runs one attempt of an interactive transaction. After an error it skips the remaining statements.
 type transactionBlock struct {
-	connection *connection
-	err        error
+	// call is the statement whose reply the coroutine awaits.
+	call statementCall
+	// reply is that of the last statement, and that of the whole attempt once resume has returned false.
+	reply serverReply
+	err   error
+	yield func(statementCall) bool
+	next  func() (statementCall, bool)
+}
+
+// startTransactionBlock returns a block that awaits the reply to BEGIN. It leaves no transaction open.
+func startTransactionBlock(runBlock func(*transactionBlock) int64) *transactionBlock {
+	b := &transactionBlock{}
+	// The coroutine needs no stop function, because it ends after the reply that reports a lost connection.
+	b.next, _ = iter.Pull(func(yield func(statementCall) bool) {
+		b.yield = yield
+		b.queryRows("BEGIN")
+		value := runBlock(b)
+		if b.queryRows("COMMIT"); b.reply.transactionStatus != 0 && b.reply.transactionStatus != 'I' {
+			if yield(statementCall{sql: "ROLLBACK"}); b.reply.err != nil {
+				b.reply.transactionStatus = 0
+			}
+		}
+		b.reply.result, b.reply.err = result{rows: []resultRow{{binary.BigEndian.AppendUint64(nil, uint64(value))}}}, b.err
+	})
+	b.resume(serverReply{})
+	return b
+}
+
+// resume passes the reply to b.call, and reports whether the block has set another call.
+func (b *transactionBlock) resume(reply serverReply) (hasCall bool) {
+	b.reply = reply
+	b.call, hasCall = b.next()
+	return hasCall
 }
 
 // queryRows returns rows that are valid until the next statement.
@@ -20,9 +58,9 @@ func (b *transactionBlock) queryRows(sql string, arguments ...any) []resultRow {
 	if b.err != nil {
 		return nil
 	}
-	var reply result
-	reply, b.err = b.connection.execute(sql, arguments)
-	return reply.rows
+	b.yield(statementCall{sql, arguments})
+	b.err = b.reply.err
+	return b.reply.rows
 }
 
 // queryRow fails the block unless sql returns one row. After a failure it returns NULLs.
@@ -36,20 +74,4 @@ func (b *transactionBlock) queryRow(sql string, arguments ...any) resultRow {
 		return make(resultRow, maxColumnCount)
 	}
 	return rows[0]
-}
-
-// executeOperation runs one attempt of op, and leaves no transaction open.
-func (c *connection) executeOperation(op *operation) (result, error) {
-	if op.runBlock == nil {
-		return c.execute(op.statement.sql, op.arguments)
-	}
-	b := &transactionBlock{connection: c}
-	b.queryRows("BEGIN")
-	value := op.runBlock(b)
-	if b.queryRows("COMMIT"); !c.pg.IsClosed() && c.pg.TxStatus() != 'I' {
-		if _, err := c.executeScript("ROLLBACK"); err != nil {
-			c.close()
-		}
-	}
-	return result{rows: []resultRow{{binary.BigEndian.AppendUint64(nil, uint64(value))}}}, b.err
 }

@@ -140,7 +140,7 @@ func (g *generator) createTrip() *activeTrip {
 	home := g.selectHome()
 	driverHome := g.selectCounterpart(home, g.crossBorderFraction)
 	for range maxSelectionAttempts {
-		riderID, driverID := g.selectRider(home), g.selectDriver(driverHome)
+		riderID, driverID := g.selectRider(home), g.selectTripDriver(driverHome, g.crossBorderFraction)
 		if g.trips.busyRiders[entityKey{home.index, riderID}] != nil || g.trips.busyDrivers[entityKey{driverHome.index, driverID}] {
 			continue
 		}
@@ -223,7 +223,7 @@ func (g *generator) recordTripReply(trip *activeTrip, row resultRow) {
 		trip.Payment = row.getText(0)
 		g.paymentCounts[trip.Payment]++
 		if trip.Payment == paymentBalance {
-			g.balanceEstimates[trip.home.index][trip.home.getPayingAccount(trip.RiderID)-1] -= trip.FareCents
+			g.estimatedChanges[entityKey{trip.home.index, trip.home.getPayingAccount(trip.RiderID)}] -= trip.FareCents
 		}
 	}
 }

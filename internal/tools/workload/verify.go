@@ -93,7 +93,8 @@ type regionResult struct {
 }
 
 // Verify checks the invariants on every region's copy of the data, through that region's gateways. Nothing else may
-// be writing. histories has the History of every driver of the last run, or is empty to check the state alone.
+// be writing. histories has the History of every driver of every run from the last one with an opening state on,
+// or since the load. It is empty to check the state alone.
 // A violated invariant is part of the result; the error reports that the check could not be made.
 func Verify(ctx context.Context, unchecked Target, histories ...*History) (*Verification, error) {
 	target, err := unchecked.normalize()
@@ -148,11 +149,11 @@ func waitForUnknownOutcomes(ctx context.Context, target *Target, histories []*Hi
 
 // verifyRegion checks one region's copy of all homes, and the personal values of its own. model may be nil.
 func verifyRegion(ctx context.Context, target *Target, regionIndex int, token string, data dataset, model *runModel) (regionResult, error) {
-	options := scanOptions{firstTripID: math.MaxInt64, summarizesTrips: true}
+	firstTripID := int64(math.MaxInt64)
 	if model != nil {
-		options.firstTripID = model.findFirstTripID()
+		firstTripID = model.findFirstTripID()
 	}
-	states, err := readHomeStates(ctx, target, regionIndex, token, data, options)
+	states, err := readHomeStates(ctx, target, regionIndex, token, data, firstTripID)
 	if err != nil {
 		return regionResult{}, err
 	}

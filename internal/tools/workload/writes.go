@@ -2,6 +2,7 @@ package workload
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -23,9 +24,11 @@ type generator struct {
 	canaries           canarySource
 	// clock is a logical clock that orders the sending and the acknowledgement of writes.
 	clock int64
-	// balanceEstimates, by home and account ID - 1, only steer transfers to accounts with funds.
-	balanceEstimates [][]int64
-	trips            tripTracker
+	// estimatedChanges, by account, only steers transfers to accounts with funds.
+	estimatedChanges map[entityKey]int64
+	// drivenHomes are those whose riders this driver has.
+	drivenHomes dataset
+	trips       tripTracker
 
 	// skippedTripStepCount counts the slots for which no trip was ready and no rider and driver were idle.
 	skippedTripStepCount  int64
@@ -34,7 +37,8 @@ type generator struct {
 }
 
 func newGenerator(target *Target, data dataset, history *History, options RunOptions, mixShares []float64) *generator {
-	hotProfileRate := float64(len(data)*hotProfileRidersPerRegion*hotProfileChangesPerSecond) / float64(target.DriverCount)
+	drivenHomes := slices.DeleteFunc(slices.Clone(data), func(home homeDataset) bool { return !target.isDriven(home.index) })
+	hotProfileRate := float64(len(drivenHomes)*hotProfileRidersPerRegion*hotProfileChangesPerSecond) / float64(target.DriverCount)
 	g := &generator{
 		selector:            newSelector(target, data, options.Seed, 0),
 		history:             history,
@@ -43,9 +47,8 @@ func newGenerator(target *Target, data dataset, history *History, options RunOpt
 		hotProfileFraction:  min(maxHotProfileFraction, hotProfileRate/(options.Rate*mixShares[writeProfile])),
 		canaries:            canarySource(rand.Uint64()),
 		paymentCounts:       map[string]int64{},
-	}
-	for _, home := range history.Homes {
-		g.balanceEstimates = append(g.balanceEstimates, append([]int64(nil), home.OpeningBalances...))
+		estimatedChanges:    map[entityKey]int64{},
+		drivenHomes:         drivenHomes,
 	}
 	g.initializeTrips()
 	return g
@@ -108,7 +111,15 @@ func (g *generator) recordBalanceChange(home homeDataset, accountID, cents int64
 	change := newOutcomeInterval(cents, outcome)
 	changes := g.history.Homes[home.index].BalanceChanges
 	changes[accountID] = changes[accountID].add(change)
-	g.balanceEstimates[home.index][accountID-1] += change.Low
+	g.estimatedChanges[entityKey{home.index, accountID}] += change.Low
+}
+
+func (g *generator) estimateBalance(home homeDataset, accountID int64) int64 {
+	change := g.estimatedChanges[entityKey{home.index, accountID}]
+	if g.history.hasOpeningState() {
+		return g.history.Homes[home.index].OpeningBalances[accountID-1] + change
+	}
+	return home.getLoadedBalance(accountID) + change
 }
 
 // generateTransaction returns the next transaction of the mix, or nil if the slot has no work.
@@ -156,7 +167,7 @@ func (g *generator) generateTransfer() *operation {
 	if g.Float64() < corporateTransferFraction {
 		fromID = from.selectCorporateAccount(g.Float64())
 	}
-	for i := 0; i < maxSelectionAttempts && g.balanceEstimates[from.index][fromID-1] < cents; i++ {
+	for i := 0; i < maxSelectionAttempts && g.estimateBalance(from, fromID) < cents; i++ {
 		fromID = g.selectRider(from)
 	}
 	toID := g.selectRider(to)
@@ -196,7 +207,7 @@ func (g *generator) generateTopUp() *operation {
 
 func (g *generator) generateHotProfileChange() *operation {
 	g.hotProfileChangeCount++
-	home := g.data[g.IntN(len(g.data))]
+	home := g.drivenHomes[g.IntN(len(g.drivenHomes))]
 	return g.generateProfileChange(home, g.selectHotProfileRider(home))
 }
 
