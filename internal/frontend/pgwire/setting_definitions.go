@@ -59,7 +59,7 @@ var settingDefinitions = []settingDefinition{
 	{name: "is_superuser", defaultValue: "on", isReported: true},
 	{name: "jit", defaultValue: "off", normalize: restrictValues(normalizeBool, "off")},
 	{name: "lc_collate", defaultValue: "C"},
-	{name: "lc_ctype", defaultValue: "C"},
+	{name: "lc_ctype", defaultValue: "C.UTF-8"},
 	{name: "lock_timeout", defaultValue: "0", normalize: normalizeDuration},
 	{name: "max_identifier_length", defaultValue: "63"},
 	{name: "password_encryption", defaultValue: "scram-sha-256", normalize: restrictValues(normalizeKeyword("scram-sha-256", "md5"), "scram-sha-256")},

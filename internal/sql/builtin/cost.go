@@ -6,6 +6,7 @@ const (
 	regexpTransitionsPerStep   = 64
 	regexpDivisionStepsPerStep = 8
 	stepsPerRegexpInstruction  = 8
+	regexpRangesPerStep        = 4
 	// maxChargedPatternCount is the number of patterns that an execution may alternate between without paying to compile
 	// them again.
 	maxChargedPatternCount = 32
@@ -27,16 +28,20 @@ func (e *Environment) TakeSteps() (count int) {
 // loadRegexp compiles pattern, and counts the work of that and of one search of text. The count does not depend on
 // what the process has cached.
 func (e *Environment) loadRegexp(text, pattern string, isCaseInsensitive bool) (compiledRegexp, error) {
-	compiled, err := e.selectRegexpCache().findOrCompile(pattern, isCaseInsensitive)
+	key := regexpKey{pattern, isCaseInsensitive, e.selectAlphabet(text)}
+	compiled, err := e.selectRegexpCache().findOrCompile(key)
 	if e == nil || e.HasPersonalArguments {
 		return compiled, err
 	}
-	if !e.chargedPatterns[pattern] {
+	if e.IsBeforeVersion4 {
+		key = regexpKey{pattern: pattern}
+	}
+	if !e.chargedPatterns[key] {
 		if e.chargedPatterns == nil || len(e.chargedPatterns) == maxChargedPatternCount {
-			e.chargedPatterns = map[string]bool{}
+			e.chargedPatterns = map[regexpKey]bool{}
 		}
-		e.chargedPatterns[pattern] = err == nil
-		e.addSteps(stepsPerRegexpInstruction * max(compiled.instructionCount, len(pattern)))
+		e.chargedPatterns[key] = err == nil
+		e.addSteps(stepsPerRegexpInstruction*max(compiled.instructionCount, len(pattern)) + compiled.rangeCount/regexpRangesPerStep)
 	}
 	e.addSteps(len(text) * compiled.instructionCount / regexpTransitionsPerStep)
 	return compiled, err

@@ -37,9 +37,6 @@ func listFormattingFunctions() []*Function {
 		declare("translate", text, text, text, text).withVariadic(translateCharacters),
 		declare("string_to_array", value.Array+text, text, text).withVariadic(splitText).acceptNull(),
 		declare("string_to_array", value.Array+text, text, text, text).withVariadic(splitText).acceptNull(),
-		defineTextMapping("initcap", func(s string) string {
-			return wordPattern.ReplaceAllStringFunc(lowercaseASCII(s), func(word string) string { return shiftLetters(word[:1], 'a', 'A') + word[1:] })
-		}),
 		formatHexadecimal(value.Int4, 1<<32-1), formatHexadecimal(value.Int8, 1<<64-1),
 		defineUnary("pg_size_pretty", value.Int8, text, formatByteCount), declare("pg_size_pretty", text, value.Numeric),
 	}

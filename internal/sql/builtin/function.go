@@ -33,7 +33,9 @@ type Environment struct {
 
 	personalRegexps *regexpCache
 	stepCount       int
-	chargedPatterns map[string]bool
+	chargedPatterns map[regexpKey]bool
+	// hasCollationC is set during a call of a Function with HasCollationC.
+	hasCollationC bool
 }
 
 // SetSeed resets the random state to the sequence of seed.
@@ -73,6 +75,8 @@ type Function struct {
 	// IsStrict means that the result is NULL if any argument is NULL. The caller of Unary, Binary or
 	// Variadic checks this.
 	IsStrict bool
+	// HasCollationC marks a result of WithCollationC.
+	HasCollationC bool
 
 	Unary    UnaryFunc
 	Binary   BinaryFunc

@@ -39,7 +39,7 @@ func listPatternFunctions() []*Function {
 			return matchLike(env, text, pattern, true)
 		})
 		addMatcher("~~*", kind, value.Text, func(env *Environment, text, pattern string) (bool, error) {
-			return matchLike(env, lowercaseASCII(text), lowercaseASCII(pattern), true)
+			return matchLike(env, env.convertToLowercase(text), env.convertToLowercase(pattern), true)
 		})
 		addMatcher("~", kind, value.Text, func(env *Environment, text, pattern string) (bool, error) {
 			return matchRegexp(env, text, pattern, false)

@@ -19,11 +19,14 @@ const (
 	maxRegexpInstructionCount = 1 << 14
 	maxRepetitionCount        = 255
 	regexpCacheCapacity       = 128
+	// regexpCacheRangeCapacity bounds the sum of compiledRegexp.rangeCount in a cache, apart from its newest entry.
+	regexpCacheRangeCapacity = 1 << 20
 )
 
 type regexpKey struct {
 	pattern           string
 	isCaseInsensitive bool
+	alphabet          regexpAlphabet
 }
 
 type compiledRegexp struct {
@@ -31,34 +34,40 @@ type compiledRegexp struct {
 	instructionCount int
 	// ambiguousTree is nil unless matches need divideMatches.
 	ambiguousTree *syntax.Regexp
+	// boundaryTree is nil unless searchMatches must replace Regexp.
+	boundaryTree *syntax.Regexp
+	// rangeCount is the number of character ranges in all instructions, or 0 outside unicodeAlphabet.
+	rangeCount int
 }
 
 // regexpCache is emptied when it is full.
 type regexpCache struct {
-	mutex   sync.Mutex
-	entries map[regexpKey]compiledRegexp
+	mutex      sync.Mutex
+	entries    map[regexpKey]compiledRegexp
+	rangeCount int
 }
 
 // sharedRegexps holds no personal pattern, since that would outlive an erasure.
 var sharedRegexps regexpCache
 
-func (c *regexpCache) findOrCompile(pattern string, isCaseInsensitive bool) (compiledRegexp, error) {
+func (c *regexpCache) findOrCompile(key regexpKey) (compiledRegexp, error) {
 	c.mutex.Lock()
-	compiled, isCached := c.entries[regexpKey{pattern, isCaseInsensitive}]
+	compiled, isCached := c.entries[key]
 	c.mutex.Unlock()
 	if isCached {
 		return compiled, nil
 	}
-	compiled, err := compileRegexp(pattern, isCaseInsensitive)
+	compiled, err := compileRegexp(key)
 	if err != nil {
 		return compiledRegexp{}, err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.entries == nil || len(c.entries) >= regexpCacheCapacity {
-		c.entries = map[regexpKey]compiledRegexp{}
+	if c.entries == nil || len(c.entries) >= regexpCacheCapacity || c.rangeCount > regexpCacheRangeCapacity {
+		c.entries, c.rangeCount = map[regexpKey]compiledRegexp{}, 0
 	}
-	c.entries[regexpKey{strings.Clone(pattern), isCaseInsensitive}] = compiled
+	key.pattern = strings.Clone(key.pattern)
+	c.entries[key], c.rangeCount = compiled, c.rangeCount+compiled.rangeCount
 	return compiled, nil
 }
 
@@ -80,19 +89,23 @@ func matchRegexp(env *Environment, text, pattern string, isCaseInsensitive bool)
 	if int64(len(text))*int64(compiled.instructionCount) > maxMatchSteps {
 		return false, newMatchLimitError()
 	}
+	if compiled.boundaryTree != nil {
+		matches, err := searchMatches(env, compiled.boundaryTree, text, 1)
+		return len(matches) > 0, err
+	}
 	return compiled.MatchString(text), nil
 }
 
-func compileRegexp(pattern string, isCaseInsensitive bool) (compiledRegexp, error) {
+func compileRegexp(key regexpKey) (compiledRegexp, error) {
 	limitError := sqlerr.New(sqlerr.ProgramLimitExceeded, "regular expression exceeds %d bytes or %d instructions",
 		maxRegexpLength, maxRegexpInstructionCount)
-	if len(pattern) > maxRegexpLength {
+	if len(key.pattern) > maxRegexpLength {
 		return compiledRegexp{}, limitError
 	}
-	if rest, hasOption := strings.CutPrefix(pattern, "(?i)"); hasOption {
-		pattern, isCaseInsensitive = rest, true
+	if rest, hasOption := strings.CutPrefix(key.pattern, "(?i)"); hasOption {
+		key.pattern, key.isCaseInsensitive = rest, true
 	}
-	translated, err := translateRegexp(pattern, isCaseInsensitive)
+	translated, err := translateRegexp(key)
 	if err != nil {
 		return compiledRegexp{}, err
 	}
@@ -104,11 +117,19 @@ func compileRegexp(pattern string, isCaseInsensitive bool) (compiledRegexp, erro
 	if err != nil || len(program.Inst) > maxRegexpInstructionCount {
 		return compiledRegexp{}, limitError
 	}
-	compiled, err := regexp.Compile(translated)
-	if !mayDivideDifferently(tree) {
-		tree = nil
+	compiled := compiledRegexp{instructionCount: len(program.Inst)}
+	if compiled.Regexp, err = regexp.Compile(translated); mayDivideDifferently(tree) {
+		compiled.ambiguousTree = tree
 	}
-	return compiledRegexp{Regexp: compiled, instructionCount: len(program.Inst), ambiguousTree: tree}, err
+	if key.alphabet == unicodeAlphabet {
+		for _, instruction := range program.Inst {
+			compiled.rangeCount += len(instruction.Rune) / 2
+		}
+		if hasWordBoundary(tree) {
+			compiled.boundaryTree = tree
+		}
+	}
+	return compiled, err
 }
 
 // regexpToken splits a pattern into the constructs that translateRegexp treats as units.
@@ -123,32 +144,35 @@ var regexpEscapes = map[byte]string{
 
 // translateRegexp converts an advanced regular expression to RE2. What RE2 cannot express, such as
 // back references and lookaround, is 0A000.
-func translateRegexp(pattern string, isCaseInsensitive bool) (string, error) {
-	if strings.HasPrefix(pattern, "***") {
+func translateRegexp(key regexpKey) (string, error) {
+	if strings.HasPrefix(key.pattern, "***") {
 		return "", sqlerr.NewUnsupported("a regular expression director")
 	}
-	translated := "(?s)"
-	if isCaseInsensitive {
-		translated = "(?si)"
+	translated := []byte("(?s)")
+	if key.isCaseInsensitive && key.alphabet == collationCAlphabet {
+		translated = []byte("(?si)")
 	}
 	previous := ""
-	for _, token := range regexpToken.FindAllString(pattern, -1) {
+	for _, token := range regexpToken.FindAllString(key.pattern, -1) {
 		isQuantifier := strings.Contains("*+?", token) || token[0] == '{' && token != "{"
 		if isQuantifier && slices.Contains([]string{"", "^", "$", `\A`, `\Z`, `\y`, `\Y`}, previous) {
 			return "", newInvalidRegexpError("quantifier operand invalid")
 		}
-		replacement, err := translateRegexpToken(token, isCaseInsensitive)
+		replacement, err := key.translateToken(token)
 		if err != nil {
 			return "", err
 		}
-		translated, previous = translated+replacement, token
+		if translated, previous = append(translated, replacement...), token; len(translated) > maxTranslatedLength {
+			return "", newClassLimitError()
+		}
 	}
-	return translated, nil
+	return string(translated), nil
 }
 
-func translateRegexpToken(token string, isCaseInsensitive bool) (string, error) {
-	isASCII := utf8.RuneCountInString(token) == len(token)
+func (key regexpKey) translateToken(token string) (string, error) {
 	switch {
+	case key.alphabet != collationCAlphabet && matchesOneCharacter(token):
+		return key.translateClass(token)
 	case token == `\s` || token == `\S`:
 		return "[" + regexpEscapes[token[1]] + "]", nil
 	case token[0] == '\\':
@@ -163,11 +187,11 @@ func translateRegexpToken(token string, isCaseInsensitive bool) (string, error) 
 	case token == "[":
 		return "", newInvalidRegexpError("brackets [] not balanced")
 	case token[0] == '[':
-		if strings.Contains(token[1:], "[.") || strings.Contains(token[1:], "[=") || isCaseInsensitive && !isASCII {
+		if strings.Contains(token[1:], "[.") || strings.Contains(token[1:], "[=") || key.isCaseInsensitive && !isASCII(token) {
 			return "", sqlerr.NewUnsupported(`the bracket expression "%s"`, token)
 		}
 		return translateBracketEscapes(token)
-	case !isASCII:
+	case !isASCII(token):
 		// Collation C folds the case of ASCII letters only.
 		return "(?-i:" + token + ")", nil
 	}

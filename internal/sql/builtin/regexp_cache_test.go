@@ -12,7 +12,7 @@ func TestPersonalPatternStaysOutOfSharedCache(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, isMatch)
 		sharedRegexps.mutex.Lock()
-		_, isCached := sharedRegexps.entries[regexpKey{pattern: pattern}]
+		_, isCached := sharedRegexps.entries[regexpKey{pattern: pattern, alphabet: asciiAlphabet}]
 		sharedRegexps.mutex.Unlock()
 		require.Equal(t, !isPersonal, isCached, pattern)
 	}

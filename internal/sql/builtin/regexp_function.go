@@ -55,6 +55,13 @@ func findMatches(env *Environment, text, pattern string, flags []value.Value) ([
 		return nil, newMatchLimitError()
 	}
 	env.addSteps(len(pattern))
+	if compiled.boundaryTree != nil {
+		matches, err := searchMatches(env, compiled.boundaryTree, text, matchCount)
+		if matchCount > 1 && len(matches) == matchCount {
+			return nil, newMatchLimitError()
+		}
+		return matches, err
+	}
 	matcher := *compiled.Regexp
 	if !hasLazyQuantifier(pattern) {
 		matcher.Longest() // as in POSIX

@@ -71,11 +71,13 @@ type matchDivider struct {
 	stepCount int
 	// match holds the offsets of the match and of its groups.
 	match []int
+	// usesASCIIRules is the result of Environment.usesASCIIRules.
+	usesASCIIRules bool
 }
 
 // divideMatches replaces the groups of matches, which package regexp found for tree in text.
 func divideMatches(env *Environment, tree *syntax.Regexp, text string, matches [][]int, hasLazyQuantifier bool) error {
-	d := matchDivider{text: text}
+	d := matchDivider{text: text, usesASCIIRules: env.usesASCIIRules()}
 	defer func() { env.addSteps(d.stepCount / regexpDivisionStepsPerStep) }()
 	for _, d.match = range matches {
 		start, end := d.match[0], d.match[1]
@@ -168,7 +170,9 @@ func (d *matchDivider) listEnds(node *syntax.Regexp, starts []int) (ends []int) 
 	case node.Op == syntax.OpConcat || node.Op == syntax.OpCapture:
 		ends = slices.Clone(starts)
 		for _, part := range node.Sub {
-			ends = d.listEnds(part, ends)
+			if ends = d.listEnds(part, ends); len(ends) == 0 && !d.usesASCIIRules {
+				break
+			}
 		}
 	case node.Op == syntax.OpAlternate:
 		for _, branch := range node.Sub {
@@ -215,7 +219,12 @@ func (d *matchDivider) matchAtom(node *syntax.Regexp, offset int) (end int, isMa
 		if size == 0 {
 			next = -1
 		}
-		return offset, syntax.EmptyOpContext(previous, next)&required == required
+		return offset, syntax.EmptyOpContext(d.convertWordCharacter(previous), d.convertWordCharacter(next))&required == required
+	}
+	if node.Op == syntax.OpCharClass && !d.usesASCIIRules {
+		// Rune holds the bounds of ranges in ascending order, so an odd index lies within one.
+		index, isBound := slices.BinarySearch(node.Rune, next)
+		return offset + size, size > 0 && (isBound || index%2 == 1)
 	}
 	d.stepCount += len(node.Rune)
 	if node.Op == syntax.OpLiteral {

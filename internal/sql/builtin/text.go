@@ -57,8 +57,6 @@ func listTextFunctions() []*Function {
 		}),
 		defineLength("octet_length", text, countBytes),
 		defineLength("octet_length", value.Char, countBytes),
-		defineTextMapping("lower", lowercaseASCII),
-		defineTextMapping("upper", func(s string) string { return shiftLetters(s, 'a', 'A') }),
 		defineTextMapping("reverse", reverseText),
 		declare("substr substring", text, text, integer).withVariadic(getSubstring),
 		declare("substr substring", text, text, integer, integer).withVariadic(getSubstring),
@@ -97,7 +95,7 @@ func listTextFunctions() []*Function {
 				return joinValues(env, arguments[0].GetText(), arguments[1:])
 			}),
 	}
-	return slices.Concat(functions,
+	return slices.Concat(functions, listCaseFunctions(),
 		listTrimFunctions("btrim", strings.TrimFunc), listTrimFunctions("ltrim", strings.TrimLeftFunc),
 		listTrimFunctions("rtrim", strings.TrimRightFunc), listPadFunctions("lpad", true), listPadFunctions("rpad", false))
 }
@@ -154,18 +152,6 @@ func findOffset(text string, index int64) int {
 		}
 	}
 	return len(text)
-}
-
-// lowercaseASCII maps only ASCII letters, as collation C does.
-func lowercaseASCII(text string) string { return shiftLetters(text, 'A', 'a') }
-
-func shiftLetters(text string, from, to rune) string {
-	return strings.Map(func(r rune) rune {
-		if r >= from && r < from+26 {
-			return r - from + to
-		}
-		return r
-	}, text)
 }
 
 func reverseText(text string) string {

@@ -109,8 +109,8 @@ func indexFunctions() map[string][]*Function {
 		describeObject(func(_ *call, r *routine) any { return r.formatParameters(false) }), "oid")
 	define("pg_get_functiondef", text, describeObject(func(_ *call, r *routine) any { return r.formatDefinition() }), "oid")
 	define("pg_get_userbyid", value.Name, getRoleName, "oid")
-	define("pg_table_is_visible", value.Bool, describeObject(func(_ *call, relation *class) any {
-		return isVisible(relation.schema) && (relation.schema == CatalogSchema || FindRelation("", relation.name) == nil)
+	define("pg_table_is_visible", value.Bool, describeObject(func(c *call, relation *class) any {
+		return isVisible(relation.schema) && (relation.schema == CatalogSchema || FindRelation("", relation.name, c.version) == nil)
 	}), "oid")
 	define("pg_function_is_visible", value.Bool, describeObject(func(_ *call, r *routine) any { return isVisible(r.Schema) }), "oid")
 	define("pg_type_is_visible pg_collation_is_visible pg_statistics_obj_is_visible", value.Bool, returnField(true), "oid")

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -31,6 +32,8 @@ type Relation struct {
 	oid      uint32
 	isView   bool
 	defaults []value.Value
+	// version4Columns names the columns that earlier programs do not see.
+	version4Columns []string
 	// listRows is nil for a relation that describes a feature which Domicile does not have.
 	listRows func(*snapshot) []fields
 }
@@ -39,18 +42,41 @@ type Relation struct {
 // or anything else that prints as the text format of its column. A missing column has its default.
 type fields map[string]any
 
-// relations has no initializer, because pg_class refers to it.
-var relations []*Relation
+// relations has no initializer, because pg_class refers to it. version3Relations holds them as earlier programs see them.
+var relations, version3Relations []*Relation
 
-func init() { relations = slices.Concat(defineTables(), defineViews(), defineInformationSchema()) }
+func init() {
+	relations = slices.Concat(defineTables(), defineViews(), defineInformationSchema())
+	for _, current := range relations {
+		earlier := *current
+		earlier.Columns, earlier.defaults = nil, nil
+		for i, column := range current.Columns {
+			if !slices.Contains(current.version4Columns, column.Name) {
+				earlier.Columns, earlier.defaults = append(earlier.Columns, column), append(earlier.defaults, current.defaults[i])
+			}
+		}
+		version3Relations = append(version3Relations, &earlier)
+	}
+}
+
+func listRelations(version builtin.ProgramVersion) []*Relation {
+	if version.IsBeforeVersion4 {
+		return version3Relations
+	}
+	return relations
+}
 
 // defineRelation parses columns, a list of `name:type` or `name:type=default`. `a,b:type` defines two
 // columns, and _type is an array. Booleans, numbers and "char" default to their zero, unless the
-// default is "null", and other types to NULL.
+// default is "null", and other types to NULL. A leading + hides the columns from programs before version 4.
 func defineRelation(name string, oid uint32, listRows func(*snapshot) []fields, columns string) *Relation {
 	r := &Relation{Schema: CatalogSchema, name: name, oid: oid, listRows: listRows}
 	for definition := range strings.FieldsSeq(columns) {
 		names, typeAndDefault, _ := strings.Cut(definition, ":")
+		names, isVersion4 := strings.CutPrefix(names, "+")
+		if isVersion4 {
+			r.version4Columns = append(r.version4Columns, strings.Split(names, ",")...)
+		}
 		typeName, defaultText, hasDefault := strings.Cut(typeAndDefault, "=")
 		typ := getResult(value.LookupType([]string{typeName}, nil))
 		var defaultValue value.Value
@@ -116,8 +142,8 @@ func selectIf(condition bool, field any) any {
 }
 
 // FindRelation returns the named relation, or nil. schema is "" for an unqualified name.
-func FindRelation(schema, name string) *Relation {
-	for _, r := range relations {
+func FindRelation(schema, name string, version builtin.ProgramVersion) *Relation {
+	for _, r := range listRelations(version) {
 		if r.name == name && (r.Schema == schema || schema == "" && r.Schema == CatalogSchema) {
 			return r
 		}
@@ -145,7 +171,7 @@ func (r *Relation) buildRows(s *snapshot) (rows [][]value.Value) {
 				row[i], usedCount = convertField(column.Type, field), usedCount+1
 			}
 		}
-		if rows = append(rows, row); usedCount < len(named) {
+		if rows = append(rows, row); usedCount < len(named) && !s.version.IsBeforeVersion4 {
 			panic("pgcatalog: a row of " + r.name + " has a field that is not a column")
 		}
 	}

@@ -111,7 +111,7 @@ func loadSnapshot(c *eval.Context) (*snapshot, error) {
 
 func newSnapshot(c *catalog.Catalog, version builtin.ProgramVersion) *snapshot {
 	s := &snapshot{catalog: c, version: version, roleOIDs: map[string]uint32{}, objects: map[uint32]any{}, rows: map[*Relation]func() [][]value.Value{}}
-	for i, r := range relations {
+	for i, r := range listRelations(version) {
 		s.rows[r] = sync.OnceValue(func() [][]value.Value { return r.buildRows(s) })
 		system := &class{oid: cmp.Or(r.oid, firstSystemViewOID+uint32(i)), schema: r.Schema, name: r.name, kind: tableKind, columns: r.Columns}
 		if s.addClass(system); r.isView {

@@ -44,7 +44,7 @@ func defineTables() []*Relation {
 			proparallel:char=u pronargs,pronargdefaults:int2 prorettype:oid proargtypes:oidvector proallargtypes:_oid proargmodes:_char proargnames:_text
 			proargdefaults:text protrftypes:_oid prosrc,probin,prosqlbody:text proconfig,proacl:_text`),
 		defineRelation("pg_auth_members", 1261, listMembershipRows, `roleid,member:oid grantor:oid=10 admin_option:bool`),
-		defineRelation("pg_database", 1262, listFixedRows(fields{"oid": databaseOID, "datname": databaseName}), `oid:oid datname:name datdba:oid=10
+		defineRelation("pg_database", 1262, listDatabaseRows, `oid:oid datname:name datdba:oid=10
 			encoding:int4=6 datlocprovider:char=c datistemplate:bool datallowconn:bool=t datconnlimit:int4=-1 dattablespace:oid=1663
 			datcollate,datctype:text=C daticulocale,datcollversion:text datacl:_text`),
 		defineRelation("pg_tablespace", 1213, listFixedRows(fields{"oid": defaultSpaceOID, "spcname": "pg_default"}),
@@ -91,6 +91,10 @@ func defineEmptyTables() []*Relation {
 
 func listFixedRows(rows ...fields) func(*snapshot) []fields {
 	return func(*snapshot) []fields { return rows }
+}
+
+func listDatabaseRows(s *snapshot) []fields {
+	return []fields{{"oid": databaseOID, "datname": databaseName, "datctype": s.findFixedSetting("lc_ctype")}}
 }
 
 func listSchemas() []string { return slices.Sorted(maps.Keys(schemaOIDs)) }

@@ -76,7 +76,7 @@ func (b *compiler) bindAggregate(name string, node *pg_query.FuncCall) *expr {
 		}
 	}
 	isEqual := func(other *aggregate) bool {
-		return a.isEqual(other) && (b.scope.IsBeforeVersion3 || haveSameKinds(listTypes(a.inputs), listTypes(other.inputs)))
+		return a.isEqual(other) && b.deriveCollation(arguments...) == b.deriveCollation(other.result.origins...) && (b.scope.IsBeforeVersion3 || haveSameKinds(listTypes(a.inputs), listTypes(other.inputs)))
 	}
 	if index := slices.IndexFunc(q.aggregates, isEqual); index >= 0 && (b.volatileCount == volatileCount || b.scope.IsVersion1) {
 		return b.recordUse(q.aggregates[index].result.newRead())

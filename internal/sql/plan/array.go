@@ -83,7 +83,7 @@ func (b *compiler) bindArrayComparison(name string, isAny bool, tested, array *e
 	} else if array.typ.Kind != value.Unknown {
 		abort(sqlerr.WrongObjectType, "op ANY/ALL (array) requires array on right side")
 	}
-	comparison := abortOnError(builtin.ResolveOperator(name, tested.typ.GetBase(), elementType))
+	comparison := b.applyCollation(abortOnError(builtin.ResolveOperator(name, tested.typ.GetBase(), elementType)), tested, array)
 	if comparison.Result.Kind != value.Bool {
 		abort(sqlerr.WrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")
 	}
@@ -95,7 +95,7 @@ func (b *compiler) bindArrayComparison(name string, isAny bool, tested, array *e
 		return compareQuantified(env, compare, isAny, tested, array.GetLength(), array.GetElement)
 	}
 	args := b.coerceArguments([]*expr{tested, array}, []value.Type{comparison.Parameters[0], abortOnError(value.NewArrayType(comparison.Parameters[1]))})
-	return b.newCall(name+formatQuantifier(isAny)+" array", &builtin.Function{Result: boolType, Volatility: comparison.Volatility, Binary: compareAll}, args...)
+	return b.newCall(name+formatQuantifier(isAny)+" array", &builtin.Function{Result: boolType, Volatility: comparison.Volatility, HasCollationC: comparison.HasCollationC, Binary: compareAll}, args...)
 }
 
 func formatQuantifier(isAny bool) string {

@@ -212,17 +212,6 @@ func (b *compiler) bindCast(cast *pg_query.TypeCast) *expr {
 	return operand
 }
 
-func (b *compiler) bindCollation(clause *pg_query.CollateClause) *expr {
-	operand := b.bindExpr(clause.Arg)
-	if _, name := splitQualifiedName(clause.Collname); name != "C" && name != "POSIX" && name != "default" {
-		abortUnsupported(`collation "%s"`, name)
-	}
-	if operand.typ.Kind != value.Unknown && !operand.typ.Kind.IsText() {
-		abort(sqlerr.DatatypeMismatch, "collations are not supported by type %s", operand.typ.Kind)
-	}
-	return operand
-}
-
 // evaluateOnce returns bind(operand), in a form that evaluates operand once if that is observable.
 func (b *compiler) evaluateOnce(operand *expr, bind func(*expr) *expr) *expr {
 	if !operand.isVolatile {

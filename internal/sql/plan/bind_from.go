@@ -158,7 +158,7 @@ func (b *compiler) resolveTable(name *pg_query.RangeVar) *catalog.Table {
 	if name.Catalogname != "" {
 		abortUnsupported("a cross-database reference")
 	}
-	if pgcatalog.FindRelation(name.Schemaname, name.Relname) != nil {
+	if pgcatalog.FindRelation(name.Schemaname, name.Relname, b.scope.ProgramVersion) != nil {
 		abort(sqlerr.InsufficientPrivilege, `permission denied: "%s" is a system catalog`, name.Relname)
 	}
 	definition := abortOnError(b.scope.Catalog.ResolveTable(name.Schemaname, name.Relname))

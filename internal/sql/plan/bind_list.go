@@ -97,7 +97,7 @@ func (b *compiler) newListComparison(name string, isAny bool, args []*expr) *exp
 // compareWithElements compares args[0] with the rest, which it converts to common.
 func (b *compiler) compareWithElements(name string, isAny bool, args []*expr, common value.Type) *expr {
 	common.Modifier = 0
-	comparison := abortOnError(builtin.ResolveOperator(name, args[0].typ.GetBase(), common))
+	comparison := b.applyCollation(abortOnError(builtin.ResolveOperator(name, args[0].typ.GetBase(), common)), args...)
 	if comparison.Result.Kind != value.Bool {
 		abort(sqlerr.WrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")
 	}
@@ -114,5 +114,5 @@ func (b *compiler) compareWithElements(name string, isAny bool, args []*expr, co
 	compareAll := func(env *builtin.Environment, arguments []value.Value) (value.Value, error) {
 		return compareQuantified(env, compare, isAny, arguments[0], len(arguments)-1, func(index int) value.Value { return arguments[index+1] })
 	}
-	return b.newCall(name+formatQuantifier(isAny), &builtin.Function{Result: boolType, Volatility: comparison.Volatility, Variadic: compareAll}, args...)
+	return b.newCall(name+formatQuantifier(isAny), &builtin.Function{Result: boolType, Volatility: comparison.Volatility, HasCollationC: comparison.HasCollationC, Variadic: compareAll}, args...)
 }

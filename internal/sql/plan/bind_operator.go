@@ -94,7 +94,7 @@ func (b *compiler) resolveOperator(name string, left, right *expr) (*builtin.Fun
 // refreshParameter gives a client's parameter that is used twice the type that its first use inferred.
 func (b *compiler) refreshParameter(e *expr) *expr {
 	if e.op == opParameter && e.typ.Kind == value.Unknown && !b.mayHaveSeveralTypes(e.slot) {
-		return b.bindParameter(e.slot + 1)
+		return b.bindParameter(e.slot + 1).withCollation(e.collation)
 	}
 	return e
 }

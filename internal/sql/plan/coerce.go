@@ -24,7 +24,7 @@ func (b *compiler) coerce(e *expr, target value.Type, context builtin.CastContex
 			// The modifier gives an interval literal its unit, as in INTERVAL '2' DAY.
 			b.scope.Parameters[e.slot].Modifier = target.Modifier
 		}
-		e = b.inferParameter(e.slot, target.Kind)
+		e = b.inferParameter(e.slot, target.Kind).withCollation(e.collation)
 	}
 	b.recordConversion(e, target.Kind)
 	target = target.GetBase()
@@ -66,7 +66,7 @@ func (b *compiler) resolveUnknown(e *expr) *expr {
 		return e
 	}
 	if e.op == opParameter && !b.recordLiteralUse(e.slot, value.Text) {
-		return b.inferParameter(e.slot, value.Text)
+		return b.inferParameter(e.slot, value.Text).withCollation(e.collation)
 	}
 	return b.coerce(e, textType, builtin.Implicit)
 }
@@ -127,6 +127,7 @@ func (b *compiler) assign(e *expr, targetKind string, target Column, context bui
 // newCall applies function to args, which have its parameter types. If one of them is personal, so is
 // the result, and so are the parameters that flow into the others.
 func (b *compiler) newCall(name string, function *builtin.Function, args ...*expr) *expr {
+	function = b.applyCollation(function, args...)
 	e := newNode(expr{
 		op: opFunction, typ: function.Result, name: name, function: function, args: args,
 		isVolatile: function.Volatility == builtin.Volatile,
@@ -169,7 +170,7 @@ func (b *compiler) foldConstants(call *expr) *expr {
 	if err != nil || result.GetSize() > maxFoldedSize {
 		return call
 	}
-	return newNode(expr{op: opConstant, typ: call.typ, constant: result, isLiteral: isLiteral})
+	return newNode(expr{op: opConstant, typ: call.typ, constant: result, isLiteral: isLiteral, collation: b.deriveCollation(call)})
 }
 
 // maxFoldedSize keeps large results, such as those of repeat(), out of cached plans.

@@ -51,6 +51,8 @@ type compiler struct {
 	parameterUses        []parameterUse
 	numberCalls          []NumberCall
 	names                *namespace
+	// hasCollateClause is false while all expressions have the default collation.
+	hasCollateClause bool
 	// uses lists the columns that the queries being bound have read.
 	uses []*column
 
@@ -174,6 +176,9 @@ type column struct {
 	mayHoldFailure bool
 	// meetsPersonal means that markPersonal has visited the origins.
 	meetsPersonal bool
+	// collation is that of the origins, once hasDerivedCollation is set.
+	collation           collation
+	hasDerivedCollation bool
 }
 
 func (b *compiler) newRelation(name string, columns []Column) *relation {

@@ -71,6 +71,8 @@ type expr struct {
 	argumentTypes []value.Type
 	// fieldNames is parallel to the args of a row constructor, if its fields have names.
 	fieldNames []string
+	// collation is that of a COLLATE clause on the node, or on an operand that was folded into it.
+	collation collation
 	// drawNumber identifies a shared draw among the draws of its statement. It is 0 for any other node.
 	drawNumber int
 
@@ -181,7 +183,7 @@ func areEqual(a, b *expr) bool {
 		a.constant != b.constant || a.subquery != b.subquery {
 		return false
 	}
-	if a.op == opFunction && a.function.Result != b.function.Result || a.op == opConstant && a.typ != b.typ {
+	if a.op == opFunction && (a.function.Result != b.function.Result || a.function.HasCollationC != b.function.HasCollationC) || a.op == opConstant && a.typ != b.typ {
 		return false
 	}
 	return haveSameKinds(a.argumentTypes, b.argumentTypes) && slices.EqualFunc(a.args, b.args, areEqual)

@@ -131,6 +131,9 @@ func (p *computation) extractBody(e *expr, isTested bool) *expr {
 	p.description.WriteString(" " + strconv.Itoa(int(e.op)) + strconv.Quote(e.name))
 	if e.op == opFunction {
 		p.description.WriteString(e.function.Result.String())
+		if e.function.HasCollationC {
+			p.description.WriteString(" COLLATE C")
+		}
 		if e.function.Result.Modifier != 0 && !p.compiler.scope.IsBeforeVersion3 {
 			// The name of an interval type omits its fields and its precision.
 			p.description.WriteString(strconv.Itoa(int(e.function.Result.Modifier)))

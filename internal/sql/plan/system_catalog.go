@@ -14,7 +14,7 @@ import (
 
 // findSystemRelation returns the rows of a relation of pg_catalog or information_schema, or nil.
 func (b *compiler) findSystemRelation(name *pg_query.RangeVar) *fromItem {
-	system := pgcatalog.FindRelation(name.Schemaname, name.Relname)
+	system := pgcatalog.FindRelation(name.Schemaname, name.Relname, b.scope.ProgramVersion)
 	if system == nil {
 		return nil
 	}

@@ -33,6 +33,7 @@ var suites = map[string]func(*comparison){
 	"rewrites":       compareRewrites,
 	"migrations":     compareMigrations,
 	"schema changes": compareSchemaChanges,
+	"unicode":        newScriptSuite("unicode.sql"),
 }
 
 func TestDomicileMatchesPostgres(t *testing.T) {

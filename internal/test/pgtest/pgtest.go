@@ -28,7 +28,7 @@ const (
 	startupTimeout = time.Minute
 )
 
-// Server is a PostgreSQL server on a loopback port, with the C locale and the UTC time zone.
+// Server is a PostgreSQL server on a loopback port, with collation C, the character classes of C.UTF-8 and the UTC time zone.
 type Server struct {
 	t                testing.TB
 	binaryDirectory  string
@@ -58,7 +58,7 @@ func Start(t testing.TB) *Server {
 	}
 
 	output, err := server.newCommand("initdb", "--pgdata=data", "--username=postgres", "--auth=trust",
-		"--locale=C", "--encoding=UTF8", "--no-sync").CombinedOutput()
+		"--locale=C", "--lc-ctype=C.UTF-8", "--encoding=UTF8", "--no-sync").CombinedOutput()
 	require.NoError(t, err, "initdb: %s", output)
 	t.Cleanup(server.Kill)
 	server.Restart()
