@@ -10,17 +10,16 @@ import (
 	"github.com/domicile-db/domicile/internal/test/pgtest"
 )
 
-// builtinCallsQuery lists a call of each function of PostgreSQL, apart from those that only implement an
-// operator, a type, an aggregate or an index.
+// builtinCallsQuery lists a use of each function, type, system relation and system column of PostgreSQL.
 const builtinCallsQuery = `
-	SELECT DISTINCT format('SELECT %I(%s)', proname, array_to_string(array_fill('NULL'::text, ARRAY[pronargs::int]), ', '))
-	FROM pg_proc
-	WHERE pronamespace = 'pg_catalog'::regnamespace
-		AND NOT (prorettype || proargtypes::oid[])::regtype[] && '{internal, cstring, trigger}'::regtype[]
-		AND coalesce(obj_description(oid, 'pg_proc'), '') !~ '^(implementation of|I/O|aggregate .*function|deprecated|hash$|less-equal-greater|(larger|smaller) of two|window RANGE|for use by pg_upgrade)'
+	SELECT format('SELECT %I(%s)', proname, array_to_string(array_fill('NULL'::text, ARRAY[pronargs::int]), ', '))
+	FROM pg_proc WHERE pronamespace = 'pg_catalog'::regnamespace
+	UNION SELECT format('SELECT NULL::%I', typname) FROM pg_type WHERE typnamespace = 'pg_catalog'::regnamespace
+	UNION SELECT format('SELECT %I FROM %s LIMIT 0', attname, attrelid::regclass)
+	FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE attnum > 0 AND relkind IN ('r', 'v')
 	ORDER BY 1`
 
-func TestMissingFunctionsAreUnsupported(t *testing.T) {
+func TestMissingBuiltinsAreUnsupported(t *testing.T) {
 	connection, err := pgx.Connect(t.Context(), pgtest.Start(t).CreateEmptyDatabase())
 	require.NoError(t, err)
 	defer func() { assert.NoError(t, connection.Close(t.Context())) }()
@@ -32,6 +31,6 @@ func TestMissingFunctionsAreUnsupported(t *testing.T) {
 	d := newTestDatabase(t)
 	require.Contains(t, d.executeScript("SELECT missing(NULL)"), "ERROR 42883")
 	for _, call := range calls {
-		assert.NotContains(t, d.executeScript(call), "ERROR 42883", call)
+		assert.NotRegexp(t, "ERROR (42883|42704|42703|42P01)", d.executeScript(call), call)
 	}
 }

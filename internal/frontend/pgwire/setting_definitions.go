@@ -13,6 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sql/value/datetime"
 )
 
 // A normalizer validates the text of a setting's value and returns the form that SHOW displays. It
@@ -34,7 +35,7 @@ type settingDefinition struct {
 
 var readModes = map[string]gateway.ReadMode{"fresh": gateway.ReadFresh, "session": gateway.ReadSession, "stale": gateway.ReadStale}
 
-var settingDefinitions = []settingDefinition{
+var settingDefinitions = append([]settingDefinition{
 	{name: "application_name", normalize: normalizeApplicationName, isReported: true},
 	{name: "bytea_output", defaultValue: "hex", normalize: restrictValues(normalizeKeyword("hex", "escape"), "hex")},
 	{name: "check_function_bodies", defaultValue: "on", normalize: restrictValues(normalizeBool, "on")},
@@ -42,6 +43,8 @@ var settingDefinitions = []settingDefinition{
 	{name: "client_min_messages", defaultValue: "notice", normalize: normalizeKeyword(
 		"debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning", "error")},
 	{name: "DateStyle", defaultValue: "ISO, MDY", normalize: normalizeDateStyle, isReported: true, isList: true},
+	{name: "default_table_access_method", defaultValue: "heap", normalize: restrictValues(keepValue, "heap")},
+	{name: "default_tablespace", normalize: restrictValues(keepValue, "")},
 	{name: "default_transaction_deferrable", defaultValue: "off", normalize: normalizeBool},
 	{name: "default_transaction_isolation", defaultValue: "serializable", normalize: normalizeIsolation},
 	{name: "default_transaction_read_only", defaultValue: "off", normalize: normalizeBool, isReported: true},
@@ -78,7 +81,7 @@ var settingDefinitions = []settingDefinition{
 	{name: "transaction_isolation", defaultValue: "serializable", normalize: normalizeIsolation},
 	// The empty value stands for default_transaction_read_only as of the start of the transaction.
 	{name: "transaction_read_only", normalize: normalizeBool},
-}
+}, listTuningSettings()...)
 
 // Indexes in settingDefinitions of the settings that have an effect.
 var (
@@ -104,7 +107,19 @@ func findSetting(name string) (int, error) {
 	if index := getSettingIndex(name); index >= 0 {
 		return index, nil
 	}
+	if slices.Contains(missingSettingNames, strings.ToLower(name)) {
+		return 0, sqlerr.NewUnsupported("the configuration parameter %q", name)
+	}
 	return 0, sqlerr.New(sqlerr.UndefinedObject, "unrecognized configuration parameter %q", name)
+}
+
+// findAssignedSetting is findSetting for SET, with which PostgreSQL defines any name that has a dot.
+func findAssignedSetting(name string) (int, error) {
+	index, err := findSetting(name)
+	if prefix, _, isQualified := strings.Cut(name, "."); err != nil && isQualified && !strings.EqualFold(prefix, "domicile") {
+		err = sqlerr.NewUnsupported("the custom configuration parameter %q", name)
+	}
+	return index, err
 }
 
 func newUnchangeableError(name string) error {
@@ -218,7 +233,9 @@ func normalizeSearchPath(text string) (string, error) {
 
 func normalizeTimeZone(text string) (string, error) {
 	zone, err := value.LoadTimeZone(text)
-	if err != nil {
+	if err != nil && datetime.RefuseDaylightZone(text) != nil {
+		return "", errUnsupportedValue
+	} else if err != nil {
 		return "", err
 	}
 	return zone.String(), nil

@@ -142,7 +142,7 @@ func (c *connection) runSet(node *pg_query.VariableSetStmt) (string, error) {
 }
 
 func formatSetArguments(node *pg_query.VariableSetStmt) (string, error) {
-	if index, err := findSetting(node.Name); err != nil {
+	if index, err := findAssignedSetting(node.Name); err != nil {
 		return "", err
 	} else if len(node.Args) > 1 && !settingDefinitions[index].isList {
 		return "", sqlerr.New(sqlerr.InvalidParameterValue, "SET %s takes only one argument", node.Name)
@@ -182,7 +182,7 @@ func formatConstant(node *pg_query.Node) (string, error) {
 type assignment struct{ name, text string }
 
 func (c *connection) assignSetting(a assignment, isLocal bool) error {
-	index, err := findSetting(a.name)
+	index, err := findAssignedSetting(a.name)
 	if err != nil {
 		return err
 	}

@@ -234,5 +234,30 @@ func (env *Environment) ParseText(t value.Type, text string, zone *time.Location
 	if env.IsVersion1 {
 		return value.ParseVersion1Text(t, text, zone)
 	}
+	if env.IsBeforeVersion4 {
+		return value.ParseVersion3Text(t, text, zone)
+	}
 	return value.ParseText(t, text, zone)
+}
+
+// ResolveComparisonCast returns the conversion of a date or a timestamp to the later kind that it is compared with, or nil
+// for other kinds. A value outside the range of that kind becomes one that orders just outside it.
+func ResolveComparisonCast(from, to value.Kind) *Function {
+	if !isDatetime(from) || !isDatetime(to) || from >= to {
+		return nil
+	}
+	f := defineUnary("", from, to, func(env *Environment, v value.Value) (value.Value, error) {
+		converted, err := castDatetime(v, to, env.TimeZone)
+		if err != nil {
+			converted = newTimestamp(to, datetime.TimestampInfinity-1)
+			if v.GetInt() < 0 {
+				converted = newTimestamp(to, datetime.TimestampNegativeInfinity+1)
+			}
+		}
+		return converted, nil
+	})
+	if to == value.Timestamptz {
+		f.Volatility = Stable
+	}
+	return f
 }

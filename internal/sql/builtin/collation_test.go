@@ -4,6 +4,7 @@ import (
 	"crypto/md5"
 	"encoding/hex"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"unicode"
@@ -28,11 +29,12 @@ func TestAllCodePointsMatchPostgres(t *testing.T) {
 		words := strings.Fields(line)
 		t.Run(strings.Join(words[1:], " "), func(t *testing.T) {
 			t.Parallel()
-			function, env, digest := overloadsByName[words[1]][0], &Environment{HasPersonalArguments: true}, md5.New()
+			overloads, env, digest := overloadsByName[words[1]], &Environment{HasPersonalArguments: true}, md5.New()
+			function := overloads[slices.IndexFunc(overloads, func(f *Function) bool { return f.Parameters[0].Kind == value.Text })]
+			arguments := []value.Value{value.Null, value.NewText(words[len(words)-1])}[:len(words)-1]
 			for character := rune(1); character <= utf8.MaxRune; character++ {
-				arguments := []value.Value{value.NewText(string(character) + "x")}
-				if len(words) > 2 {
-					arguments = []value.Value{value.NewText(string(character)), value.NewText(words[2])}
+				if arguments[0] = value.NewText(string(character)); len(arguments) == 1 {
+					arguments[0] = value.NewText(string(character) + "x")
 				}
 				result, err := function.Call(env, arguments)
 				if err != nil {

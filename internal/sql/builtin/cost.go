@@ -28,7 +28,7 @@ func (e *Environment) TakeSteps() (count int) {
 // loadRegexp compiles pattern, and counts the work of that and of one search of text. The count does not depend on
 // what the process has cached.
 func (e *Environment) loadRegexp(text, pattern string, isCaseInsensitive bool) (compiledRegexp, error) {
-	key := regexpKey{pattern, isCaseInsensitive, e.selectAlphabet(text)}
+	key := regexpKey{pattern, isCaseInsensitive, e.selectAlphabet(text), e != nil && e.IsBeforeVersion4}
 	compiled, err := e.selectRegexpCache().findOrCompile(key)
 	if e == nil || e.HasPersonalArguments {
 		return compiled, err

@@ -127,6 +127,9 @@ func listTimestampFunctions(kind, otherKind value.Kind, volatility Volatility) [
 			if err != nil && !env.IsVersion1 {
 				err = cmp.Or(datetime.RefuseAbbreviation(name.GetText()), err)
 			}
+			if err != nil && !env.IsBeforeVersion4 {
+				err = cmp.Or(datetime.RefuseDaylightZone(name.GetText()), err)
+			}
 			if err != nil && v.GetTimestamp().IsFinite() {
 				return value.Null, err
 			}

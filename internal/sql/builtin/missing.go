@@ -25,6 +25,20 @@ func IsMissingFunction(name string, argumentCount int) bool {
 	return isListed || isFormListed || IsUnsupported(name)
 }
 
+// supportFunctionNames is like missingFunctionNames, for the functions that implement PostgreSQL's operators, types, aggregates
+// and indexes. It does not apply to programs before version 4.
+//
+//go:embed missing_support_functions.txt
+var supportFunctionNames string
+
+var sortedSupportFunctions = slices.Sorted(strings.FieldsSeq(supportFunctionNames))
+
+// IsSupportFunction reports whether name is in supportFunctionNames.
+func IsSupportFunction(name string) bool {
+	_, isListed := slices.BinarySearch(sortedSupportFunctions, name)
+	return isListed
+}
+
 // IsMissingOperator is IsMissingFunction for a binary operator.
 func IsMissingOperator(name string, left, right value.Kind) bool {
 	return slices.Contains([]string{"~<~", "~<=~", "~>=~", "~>~"}, name) || left == value.JSON && (name == "#>" || name == "#>>") ||

@@ -27,6 +27,8 @@ type regexpKey struct {
 	pattern           string
 	isCaseInsensitive bool
 	alphabet          regexpAlphabet
+	// foldsEscapedLetters lets \é match É in collationCAlphabet, as it did before program version 4.
+	foldsEscapedLetters bool
 }
 
 type compiledRegexp struct {
@@ -173,6 +175,8 @@ func (key regexpKey) translateToken(token string) (string, error) {
 	switch {
 	case key.alphabet != collationCAlphabet && matchesOneCharacter(token):
 		return key.translateClass(token)
+	case key.alphabet == collationCAlphabet && !key.foldsEscapedLetters && token[0] == '\\' && !isASCII(token):
+		return "(?-i:" + token[1:] + ")", nil
 	case token == `\s` || token == `\S`:
 		return "[" + regexpEscapes[token[1]] + "]", nil
 	case token[0] == '\\':

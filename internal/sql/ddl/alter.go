@@ -50,24 +50,52 @@ func (e *execution) alterTable(statement *pg_query.AlterTableStmt) error {
 	return e.checkSubjects()
 }
 
-// orderCommands returns the indexes of commands in PostgreSQL's order: drops, changes of type, new columns, and the rest.
+// The passes of ALTER TABLE, in PostgreSQL's order.
+const (
+	dropPass = iota
+	typePass
+	columnPass
+	notNullPass
+	indexPass
+	defaultPass
+	constraintPass
+	lastPass
+)
+
+// orderCommands returns the indexes of commands in the order of their passes.
 func (e *execution) orderCommands(commands []*pg_query.Node) []int {
-	var drops, typeChanges, newColumns, rest []int
+	var passes [lastPass + 1][]int
 	for i, node := range commands {
-		switch command := node.GetAlterTableCmd(); {
-		case e.ctx.IsBeforeVersion3:
-			rest = append(rest, i)
-		case isDropCommand(node), command.Subtype == pg_query.AlterTableType_AT_ColumnDefault && command.Def == nil:
-			drops = append(drops, i)
-		case command.Subtype == pg_query.AlterTableType_AT_AlterColumnType:
-			typeChanges = append(typeChanges, i)
-		case command.Subtype == pg_query.AlterTableType_AT_AddColumn:
-			newColumns = append(newColumns, i)
-		default:
-			rest = append(rest, i)
+		pass := selectPass(node)
+		if e.ctx.IsBeforeVersion3 || e.ctx.IsBeforeVersion4 && pass > columnPass {
+			pass = lastPass
 		}
+		passes[pass] = append(passes[pass], i)
 	}
-	return slices.Concat(drops, typeChanges, newColumns, rest)
+	return slices.Concat(passes[:]...)
+}
+
+func selectPass(node *pg_query.Node) int {
+	command := node.GetAlterTableCmd()
+	if isDropCommand(node) || command.Subtype == pg_query.AlterTableType_AT_ColumnDefault && command.Def == nil {
+		return dropPass
+	}
+	switch command.Subtype {
+	case pg_query.AlterTableType_AT_AlterColumnType:
+		return typePass
+	case pg_query.AlterTableType_AT_AddColumn:
+		return columnPass
+	case pg_query.AlterTableType_AT_SetNotNull:
+		return notNullPass
+	case pg_query.AlterTableType_AT_ColumnDefault, pg_query.AlterTableType_AT_AddIdentity:
+		return defaultPass
+	case pg_query.AlterTableType_AT_AddConstraint:
+		if len(command.Def.GetConstraint().Keys) > 0 {
+			return indexPass
+		}
+		return constraintPass
+	}
+	return lastPass
 }
 
 func isStringLiteral(token parser.Token) bool {

@@ -74,6 +74,9 @@ func (b *tableBuilder) appendColumn(definition *pg_query.ColumnDef, ifNotExists 
 	if err := b.addQueuedConstraints(); err != nil {
 		return err
 	}
+	for _, sequence := range b.sequences {
+		b.declaredSequences = append(b.declaredSequences, sequence.ID)
+	}
 	if isNull && t.CopiedFrom == 0 {
 		// NULL satisfies every foreign key. An index still needs its entries.
 		for i := range t.ForeignKeys[keyCount:] {
@@ -231,7 +234,7 @@ func (b *tableBuilder) dropNotNull(command columnCommand) error {
 // widenType changes the type of a column to one that has all its values, in the same encoding.
 func (b *tableBuilder) widenType(command columnCommand) error {
 	definition, from := command.Def.GetColumnDef(), command.column.Type
-	to, err := value.LookupTypeName(definition.TypeName)
+	to, err := b.resolveType(definition.TypeName)
 	if err != nil {
 		return err
 	}

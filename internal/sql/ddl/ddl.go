@@ -12,9 +12,12 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // Request is one DDL statement.
@@ -41,6 +44,8 @@ type execution struct {
 	result Result
 	// redeclaresSubject means that the statement is a declaration, which may take personal columns from a subject.
 	redeclaresSubject bool
+	// declaredSequences lists the sequences of the identity columns that ADD COLUMN has declared in the statement.
+	declaredSequences []txn.RelationID
 }
 
 // Execute runs a statement on ctx.Store. ctx.Home is the region that a table without a home column
@@ -217,4 +222,8 @@ func (e *execution) resolveTable(relation *pg_query.RangeVar) (*catalog.Table, e
 		return nil, newDatabaseNameError()
 	}
 	return e.Catalog.ResolveTable(relation.Schemaname, relation.Relname)
+}
+
+func (e *execution) resolveType(name *pg_query.TypeName) (value.Type, error) {
+	return pgcatalog.ResolveType(e.Catalog, name, !e.ctx.IsBeforeVersion4)
 }

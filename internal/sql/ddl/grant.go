@@ -146,7 +146,7 @@ func (e *execution) findRoutine(object *pg_query.ObjectWithArgs) (*catalog.Routi
 	}
 	types := make([]value.Type, len(object.Objargs))
 	for i, argument := range object.Objargs {
-		if types[i], err = lookupRoutineType(argument.GetTypeName()); err != nil {
+		if types[i], err = e.lookupRoutineType(argument.GetTypeName()); err != nil {
 			return nil, "", err
 		}
 	}

@@ -26,7 +26,7 @@ type queuedSequence struct {
 func (b *tableBuilder) applyColumnType(column *catalog.Column, typeName *pg_query.TypeName) (err error) {
 	kind, isSerial := serialKinds[strings.Join(getStrings(typeName.Names), ".")]
 	if !isSerial || len(typeName.ArrayBounds) > 0 {
-		column.Type, err = value.LookupTypeName(typeName)
+		column.Type, err = b.resolveType(typeName)
 		return err
 	}
 	column.Type = value.NewType(kind)
@@ -46,6 +46,9 @@ func (b *tableBuilder) queueSequence(column *catalog.Column, options []*pg_query
 		return b.Catalog.HasRelation(t.Schema, name) || slices.ContainsFunc(b.sequences, func(other queuedSequence) bool { return other.Name == name })
 	}
 	sequence := &catalog.Sequence{Schema: t.Schema, Name: chooseName(t.Name, []string{column.Name}, "seq", isUsed), Kind: column.Type.Kind, OwnerField: column.Field}
+	if err := b.checkIdentityOptions(options); err != nil {
+		return err
+	}
 	for _, option := range options {
 		if names := getStrings(option.GetDefElem().GetArg().GetList().GetItems()); option.GetDefElem().Defname == "sequence_name" {
 			if sequence.Name = names[len(names)-1]; isUsed(sequence.Name) {
@@ -129,11 +132,20 @@ func (b *tableBuilder) setIdentity(command columnCommand) error {
 			command.column.Identity = catalog.Identity(option.GetDefElem().Arg.GetInteger().GetIval())
 		}
 	}
-	earlierColumns := b.ctx.Catalog.FindTable(b.table.Schema, b.table.Name).Columns
-	if !b.ctx.IsBeforeVersion3 && !slices.ContainsFunc(earlierColumns, func(column catalog.Column) bool { return column.Field == command.column.Field }) {
-		return nil // PostgreSQL ignores the options, since the column owns its sequence only after the statement that adds it
+	if b.ignoresIdentityOptions(command.column, sequence) {
+		return nil
 	}
 	return b.putSequence(new(*sequence), options)
+}
+
+// ignoresIdentityOptions is true after ADD COLUMN ... AS IDENTITY in the same statement. So is PostgreSQL's behavior, in which such a column
+// owns its sequence only after the statement. Program version 3 also ignored them for a new column's ADD GENERATED.
+func (b *tableBuilder) ignoresIdentityOptions(column *catalog.Column, sequence *catalog.Sequence) bool {
+	if !b.ctx.IsBeforeVersion4 {
+		return slices.Contains(b.declaredSequences, sequence.ID)
+	}
+	earlierColumns := b.ctx.Catalog.FindTable(b.table.Schema, b.table.Name).Columns
+	return !b.ctx.IsBeforeVersion3 && !slices.ContainsFunc(earlierColumns, func(earlier catalog.Column) bool { return earlier.Field == column.Field })
 }
 
 func (b *tableBuilder) dropIdentity(command columnCommand) error {

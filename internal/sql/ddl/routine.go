@@ -50,7 +50,7 @@ func (e *execution) createRoutine(statement *pg_query.CreateFunctionStmt) error 
 		return err
 	}
 	for _, parameter := range statement.Parameters {
-		if err := addParameter(routine, parameter.GetFunctionParameter()); err != nil {
+		if err := e.addParameter(routine, parameter.GetFunctionParameter()); err != nil {
 			return err
 		}
 	}
@@ -134,15 +134,15 @@ func applyRoutineOptions(routine *catalog.Routine, options []*pg_query.Node) err
 }
 
 // lookupRoutineType returns a parameter or result type, from which PostgreSQL discards the modifier.
-func lookupRoutineType(typeName *pg_query.TypeName) (value.Type, error) {
-	result, err := value.LookupTypeName(typeName)
+func (e *execution) lookupRoutineType(typeName *pg_query.TypeName) (value.Type, error) {
+	result, err := e.resolveType(typeName)
 	result.Modifier = 0
 	return result, err
 }
 
-func addParameter(routine *catalog.Routine, definition *pg_query.FunctionParameter) error {
+func (e *execution) addParameter(routine *catalog.Routine, definition *pg_query.FunctionParameter) error {
 	mode, isSupported := parameterModes[definition.Mode]
-	parameterType, err := lookupRoutineType(definition.ArgType)
+	parameterType, err := e.lookupRoutineType(definition.ArgType)
 	if err != nil {
 		return err
 	}
@@ -185,7 +185,7 @@ func (e *execution) setReturnType(routine *catalog.Routine, typeName *pg_query.T
 		}
 		return nil
 	}
-	declared, err := lookupRoutineType(typeName)
+	declared, err := e.lookupRoutineType(typeName)
 	if err != nil {
 		if schema, name, _ := splitName(typeName.Names); e.Catalog.FindTable(schema, name) != nil {
 			return sqlerr.NewUnsupported("a table's row type as a result type").WithHint("Use RETURNS TABLE.")

@@ -28,6 +28,9 @@ func (e *execution) createSequence(statement *pg_query.CreateSeqStmt) error {
 		return e.reportDuplicate(statement.Sequence.Relname, statement.IfNotExists)
 	}
 	sequence := &catalog.Sequence{Schema: schema, Name: statement.Sequence.Relname, Kind: value.Int8}
+	if err := e.checkStandaloneOptions(sequence, statement.Options); err != nil {
+		return err
+	}
 	return e.putSequence(sequence, statement.Options)
 }
 
@@ -35,6 +38,9 @@ func (e *execution) alterSequence(statement *pg_query.AlterSeqStmt) error {
 	sequence, err := e.Catalog.ResolveSequence(statement.Sequence.Schemaname, statement.Sequence.Relname)
 	if err != nil {
 		return e.reportMissing(statement.MissingOk, sqlerr.Convert(err))
+	}
+	if err := e.checkStandaloneOptions(sequence, statement.Options); err != nil {
+		return err
 	}
 	return e.putSequence(new(*sequence), statement.Options)
 }
@@ -62,6 +68,11 @@ func (e *execution) putSequence(s *catalog.Sequence, nodes []*pg_query.Node) err
 			*target = initial
 		}
 	}
+	if cacheSize := int64(1); !e.ctx.IsBeforeVersion4 {
+		if apply("cache", &cacheSize, 1); cacheSize < 1 && err == nil {
+			err = sqlerr.New(sqlerr.InvalidParameterValue, "CACHE (%d) must be greater than zero", cacheSize)
+		}
+	}
 	apply("increment", &s.Increment, 1)
 	low, high, start := int64(1), maxSequenceValues[s.Kind], &s.Min
 	if s.Increment < 0 {
@@ -71,7 +82,8 @@ func (e *execution) putSequence(s *catalog.Sequence, nodes []*pg_query.Node) err
 	apply("maxvalue", &s.Max, high)
 	apply("start", &s.Start, *start)
 	apply("restart", &s.First, s.Start)
-	if _, restarts := options["restart"]; restarts || isNew {
+	if _, restarts := options["restart"]; restarts || isNew || e.ctx.Catalog.FindSequence(s.Schema, s.Name) == nil && !e.ctx.IsBeforeVersion4 {
+		// A sequence that the statement has created has drawn no value.
 		e.restartSequence(s, s.First)
 	} else if s.Increment != previous.Increment {
 		err = cmp.Or(err, error(sqlerr.NewUnsupported("changing the increment of a sequence without RESTART")))

@@ -52,13 +52,17 @@ type lifter struct {
 	// signs maps the constant of each -constant::type to the location of that minus sign.
 	signs map[*pg_query.A_Const]int32
 	// unnamedTarget is the last result column without an alias, if it is an operator. That decides its name.
-	unnamedTarget *pg_query.A_Expr
+	unnamedTarget  *pg_query.A_Expr
+	hasCycleClause bool
 }
 
 // liftLiterals sets the Text, ParameterCount and Literals of statement.
 func liftLiterals(statement *Statement, text string, tokens []Token) error {
 	l := lifter{syntactic: map[*pg_query.A_Const]bool{}, parents: map[int32]int32{}, signs: map[*pg_query.A_Const]int32{}}
 	Walk(statement.Node, l.visitMessage)
+	if l.hasCycleClause {
+		return sqlerr.NewUnsupported("CYCLE") // its grammar admits no parameter
+	}
 	if l.parameterCount > MaxParameterCount {
 		return sqlerr.New(sqlerr.UndefinedParameter, "parameter numbers must be from 1 to %d", MaxParameterCount)
 	}
@@ -172,6 +176,8 @@ func (l *lifter) visitMessage(message proto.Message) bool {
 	switch node := message.(type) {
 	case *pg_query.TypeName:
 		return false
+	case *pg_query.CTECycleClause:
+		l.hasCycleClause = true
 	case *pg_query.ParamRef:
 		if l.parameterCount = max(l.parameterCount, int(node.Number)); node.Number < 1 {
 			l.parameterCount = math.MaxInt

@@ -10,6 +10,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -199,7 +200,7 @@ func (b *compiler) bindBooleanTest(node *pg_query.BooleanTest) *expr {
 
 // bindCast keeps a personal operand personal, whatever the target type.
 func (b *compiler) bindCast(cast *pg_query.TypeCast) *expr {
-	target := abortOnError(value.LookupTypeName(cast.TypeName))
+	target := abortOnError(pgcatalog.ResolveType(b.scope.Catalog, cast.TypeName, b.refusesMissingBuiltins()))
 	var operand *expr
 	if array := cast.Arg.GetAArrayExpr(); array != nil {
 		operand = b.bindArray(array, target)
@@ -208,6 +209,10 @@ func (b *compiler) bindCast(cast *pg_query.TypeCast) *expr {
 	}
 	if operand = b.coerce(operand, target, builtin.Explicit); target.IsPersonal {
 		return b.conceal(operand)
+	}
+	if operand.op == opParameter {
+		operand = new(*operand)
+		operand.hasCast = true
 	}
 	return operand
 }

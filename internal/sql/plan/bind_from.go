@@ -161,6 +161,7 @@ func (b *compiler) resolveTable(name *pg_query.RangeVar) *catalog.Table {
 	if pgcatalog.FindRelation(name.Schemaname, name.Relname, b.scope.ProgramVersion) != nil {
 		abort(sqlerr.InsufficientPrivilege, `permission denied: "%s" is a system catalog`, name.Relname)
 	}
+	b.refuseMissingRelation(name)
 	definition := abortOnError(b.scope.Catalog.ResolveTable(name.Schemaname, name.Relname))
 	b.addDependency(definition)
 	return definition
@@ -249,7 +250,7 @@ func (b *compiler) bindJoin(node *pg_query.JoinExpr, lateral nameList) (*fromIte
 		abortUnsupported("an alias of USING")
 	}
 	left, leftNames := b.bindFromItem(node.Larg, lateral)
-	right, rightNames := b.bindFromItem(node.Rarg, mergeNames(lateral, leftNames))
+	right, rightNames := b.bindFromItem(node.Rarg, b.extendLateralNames(lateral, leftNames))
 	item, names := &fromItem{left: left, right: right}, mergeNames(leftNames, rightNames)
 	checkJoinedCount(item)
 	switch node.Jointype {

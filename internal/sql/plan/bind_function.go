@@ -148,6 +148,9 @@ func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 	if b.scope.ResolveRoutine == nil && b.scope.Catalog.FindRoutine(call.schema, call.name) != nil {
 		abortUnsupported("calling the routine %s in %s", call.name, b.names.level.clause)
 	}
+	if isBuiltinSchema(call.schema) && builtin.IsSupportFunction(call.name) && b.refusesMissingBuiltins() {
+		abortUnsupported("function %s", call.name)
+	}
 	abortUndefinedFunction(call.schema, call.name, call.args)
 	return nil, nil
 }

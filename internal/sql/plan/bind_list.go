@@ -104,10 +104,10 @@ func (b *compiler) compareWithElements(name string, isAny bool, args []*expr, co
 	if common.Kind.IsInteger() && isExactAsNumeric(name, args[0]) {
 		b.widenToNumeric(args[1:])
 	}
-	args[0] = b.coerce(args[0], comparison.Parameters[0], builtin.Implicit)
+	args[0] = b.coerce(b.widenComparedDate(args[0], comparison.Parameters[0], comparison), comparison.Parameters[0], builtin.Implicit)
 	for i, element := range args[1:] {
 		if args[i+1] = b.coerce(element, common, builtin.Implicit); comparison.Parameters[1] != common {
-			args[i+1] = b.coerce(args[i+1], comparison.Parameters[1], builtin.Implicit)
+			args[i+1] = b.coerce(b.widenComparedDate(args[i+1], comparison.Parameters[1], comparison), comparison.Parameters[1], builtin.Implicit)
 		}
 	}
 	compare := getBinary(comparison)

@@ -88,7 +88,19 @@ func (b *compiler) resolveOperator(name string, left, right *expr) (*builtin.Fun
 		abortUnsupported("the operator %s %s %s", args[0].typ.Kind, name, args[1].typ.Kind)
 	}
 	function := abortOnError(builtin.ResolveOperator(name, args[0].typ.GetBase(), args[1].typ.GetBase()))
+	for i, arg := range args {
+		args[i] = b.widenComparedDate(arg, function.Parameters[i], function)
+	}
 	return function, b.coerceArguments(args, function.Parameters)
+}
+
+// widenComparedDate converts e to target if function compares it, a date, with a timestamp. The conversion never fails.
+func (b *compiler) widenComparedDate(e *expr, target value.Type, function *builtin.Function) *expr {
+	conversion := builtin.ResolveComparisonCast(e.typ.Kind, target.Kind)
+	if conversion == nil || function.Result.Kind != value.Bool || b.scope.IsBeforeVersion4 {
+		return e
+	}
+	return b.newCall("comparison"+castName, conversion, e)
 }
 
 // refreshParameter gives a client's parameter that is used twice the type that its first use inferred.
@@ -202,6 +214,9 @@ func (b *compiler) bindNullIf(node *pg_query.A_Expr) *expr {
 	if kind := tested.typ.Kind; (kind == value.Date || kind == value.Timestamp) && !b.scope.IsBeforeVersion3 {
 		// PostgreSQL compares these with later types directly, so the result keeps the type of tested.
 		widening, args[0] = abortOnError(builtin.ResolveCast(tested.typ.GetBase(), args[0].typ.GetBase(), builtin.Implicit)), tested
+		if conversion := builtin.ResolveComparisonCast(kind, equality.Parameters[0].Kind); conversion != nil && !b.scope.IsBeforeVersion4 {
+			widening.Convert = conversion.Unary
+		}
 	}
 	isEqual, typ := getBinary(equality), args[0].typ.GetBase()
 	if typ.Kind == tested.typ.Kind {

@@ -53,6 +53,10 @@ type compiler struct {
 	names                *namespace
 	// hasCollateClause is false while all expressions have the default collation.
 	hasCollateClause bool
+	// systemRelations lists the relations of package pgcatalog bound so far.
+	systemRelations []*pg_query.RangeVar
+	// aliasLiterals lists the conversions of literals and parameters to regclass and the like.
+	aliasLiterals []*expr
 	// uses lists the columns that the queries being bound have read.
 	uses []*column
 

@@ -71,6 +71,8 @@ type expr struct {
 	argumentTypes []value.Type
 	// fieldNames is parallel to the args of a row constructor, if its fields have names.
 	fieldNames []string
+	// hasCast marks a parameter that is the operand of a cast, as in 'name'::text.
+	hasCast bool
 	// collation is that of a COLLATE clause on the node, or on an operand that was folded into it.
 	collation collation
 	// drawNumber identifies a shared draw among the draws of its statement. It is 0 for any other node.

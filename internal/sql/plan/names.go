@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,8 @@ import (
 )
 
 const anonymousColumn = "?column?"
+
+const ambiguousAlias sqlerr.Code = "42P09"
 
 // namedExpr is a column as SQL text refers to it, or an element of a target list.
 type namedExpr struct {
@@ -127,7 +130,20 @@ func mergeNames(left, right nameList) nameList {
 			abort(sqlerr.DuplicateAlias, `table name "%s" specified more than once`, entry.name)
 		}
 	}
+	return concatenateNames(left, right)
+}
+
+func concatenateNames(left, right nameList) nameList {
 	return nameList{slices.Concat(left.entries, right.entries), slices.Concat(left.columns, right.columns)}
+}
+
+// extendLateralNames returns the names that the right side of a join may refer to. They may conflict, since an alias of
+// the join hides those of left. Only a reference to such a name is an error.
+func (b *compiler) extendLateralNames(lateral, left nameList) nameList {
+	if b.scope.IsBeforeVersion4 {
+		return mergeNames(lateral, left)
+	}
+	return concatenateNames(lateral, left)
 }
 
 // findNamed returns the column name of columns, or nil.
@@ -148,10 +164,18 @@ func findNamed(columns []namedExpr, name string) *expr {
 // findEntry returns the relation that qualifier, [name] or [schema, name], refers to, or nil.
 func (b *compiler) findEntry(qualifier []string) *rangeEntry {
 	for names := b.names; names != nil && len(qualifier) <= 2; names = names.parent {
+		var found *rangeEntry
 		for i, entry := range names.entries {
-			if entry.name == qualifier[len(qualifier)-1] && (len(qualifier) == 1 || entry.schema == qualifier[0]) {
-				return &names.entries[i]
+			if entry.name != qualifier[len(qualifier)-1] || len(qualifier) > 1 && entry.schema != qualifier[0] {
+				continue
 			}
+			if found != nil && !b.scope.IsBeforeVersion4 {
+				abort(ambiguousAlias, `table reference "%s" is ambiguous`, entry.name)
+			}
+			found = cmp.Or(found, &names.entries[i])
+		}
+		if found != nil {
+			return found
 		}
 	}
 	return nil
@@ -214,6 +238,7 @@ func (b *compiler) bindColumnReference(node *pg_query.Node) *expr {
 		return b.newWholeRow(entry)
 	}
 	b.refuseSystemColumn(path[len(path)-1])
+	b.refuseMissingColumn(path[len(path)-1])
 	if len(path) == 1 {
 		abort(sqlerr.UndefinedColumn, `column "%s" does not exist`, path[0])
 	}

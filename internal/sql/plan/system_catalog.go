@@ -1,9 +1,13 @@
 package plan
 
 import (
+	"slices"
+
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -23,7 +27,7 @@ func (b *compiler) findSystemRelation(name *pg_query.RangeVar) *fromItem {
 		columns[i] = Column{definition.Name, definition.Type}
 	}
 	r := b.newRelation(name.Relname, columns)
-	r.schema = system.Schema
+	r.schema, b.systemRelations = system.Schema, append(b.systemRelations, name)
 	return &fromItem{relation: r, build: func() *operator {
 		base, ordinals := r.base, r.listUsedOrdinals()
 		return newOperator("Catalog Scan on "+name.Relname, func(c *eval.Context, next consumer) error {
@@ -82,5 +86,57 @@ func (b *compiler) coerceToOIDAlias(e *expr, target value.Type, context builtin.
 		return pgcatalog.ConvertToAlias(c, target.Kind, arguments[0])
 	}
 	name := target.Kind.GetName()
-	return b.newCatalogCall(name, []*expr{b.coerce(e, source, builtin.Explicit)}, &Routine{Parameters: []Column{{name, source}}, Result: target, Call: convert})
+	call := b.newCatalogCall(name, []*expr{b.coerce(e, source, builtin.Explicit)}, &Routine{Parameters: []Column{{name, source}}, Result: target, Call: convert})
+	if b.isUntypedInput(e) && b.names.level.clause != defaultClause && !b.scope.IsBeforeVersion4 {
+		b.aliasLiterals = append(b.aliasLiterals, call)
+	}
+	return call
+}
+
+// isUntypedInput reports whether e is a string literal, or a parameter whose type the client has not declared.
+func (b *compiler) isUntypedInput(e *expr) bool {
+	return e.op == opConstant && e.typ.Kind == value.Unknown ||
+		e.op == opParameter && !e.hasCast && e.slot < len(b.scope.DeclaredParameters) && b.scope.DeclaredParameters[e.slot].Kind == value.Unknown
+}
+
+// prependAliasChecks makes p fail for a literal such as 'missing'::regclass even if no row reaches it, as in PostgreSQL.
+func (b *compiler) prependAliasChecks(p *Plan) {
+	if len(b.aliasLiterals) == 0 {
+		return
+	}
+	conversions, execute := b.generateAll(b.aliasLiterals), p.execute
+	p.execute = func(c *eval.Context, emit Emit) (int64, error) {
+		if err := evaluateAll(c, conversions, make([]value.Value, len(conversions))); err != nil {
+			return 0, err
+		}
+		return execute(c, emit)
+	}
+}
+
+// refusesMissingBuiltins reports whether a name that only PostgreSQL defines is 0A000. In a stored routine it stays undefined,
+// which fails only the statement that has it.
+func (b *compiler) refusesMissingBuiltins() bool {
+	return !b.scope.IsBeforeVersion4 && !b.scope.IsStored
+}
+
+// refuseMissingRelation fails with 0A000 if name is not a table, and PostgreSQL could read it.
+func (b *compiler) refuseMissingRelation(name *pg_query.RangeVar) {
+	switch c := b.scope.Catalog; {
+	case !b.refusesMissingBuiltins() || c.FindTable(name.Schemaname, name.Relname) != nil:
+	case c.FindSequence(name.Schemaname, name.Relname) != nil:
+		abortWith(sqlerr.NewUnsupported(`using the sequence "%s" as a table`, name.Relname).WithDetail("Each region has its own counter."))
+	case pgcatalog.IsPostgresRelation(name.Schemaname, name.Relname):
+		abortUnsupported(`the system relation "%s"`, name.Relname)
+	}
+}
+
+// refuseMissingColumn fails with 0A000 if a system relation of the statement has the column name only in PostgreSQL.
+func (b *compiler) refuseMissingColumn(name string) {
+	for _, system := range b.systemRelations {
+		columns := pgcatalog.FindRelation(system.Schemaname, system.Relname, b.scope.ProgramVersion).Columns
+		if b.refusesMissingBuiltins() && pgcatalog.IsPostgresColumn(system.Schemaname, system.Relname, name) &&
+			!slices.ContainsFunc(columns, func(present catalog.Column) bool { return present.Name == name }) {
+			abortUnsupported("the column %s.%s", system.Relname, name)
+		}
+	}
 }

@@ -56,10 +56,19 @@ func parseVector(t Type, text string) (Value, error) {
 
 var arrayBoundsPattern = regexp.MustCompile(`^\[(?:([-+]?[0-9]{1,10}):)?([-+]?[0-9]{1,10})\]\s*=\s*`)
 
+var multipleBoundsPattern = regexp.MustCompile(`^(\s*\[[-+0-9:]+\]){2,}\s*=\s*\{\s*\{`)
+
+func newMalformedArrayError(text string) error {
+	return sqlerr.New(sqlerr.InvalidTextRepresentation, `malformed array literal: "%s"`, text)
+}
+
 // parseArray ignores the modifier of t.
 func parseArray(t Type, text string, zone *time.Location, parseElement scalarParser) (Value, error) {
 	malformed := func() (Value, error) {
-		return Null, sqlerr.New(sqlerr.InvalidTextRepresentation, `malformed array literal: "%s"`, text)
+		if multipleBoundsPattern.MatchString(text) {
+			return Null, NewDimensionError()
+		}
+		return Null, newMalformedArrayError(text)
 	}
 	rest, lowerBound, declaredLength := trimSpace(text), 1, -1
 	if bounds := arrayBoundsPattern.FindStringSubmatch(rest); bounds != nil {

@@ -39,7 +39,30 @@ func ParseColumnText(t Type, text string, zone *time.Location) (Value, error) {
 
 // ParseVersion1Text is ParseText for the replay of a program of version 1.
 func ParseVersion1Text(t Type, text string, zone *time.Location) (Value, error) {
-	return parseText(t, text, zone, parseUnmodified)
+	return parseEarlierText(t, text, zone, parseUnmodified)
+}
+
+// ParseVersion3Text is ParseText for the replay of a program of version 2 or 3.
+func ParseVersion3Text(t Type, text string, zone *time.Location) (Value, error) {
+	return parseEarlierText(t, text, zone, parseScalar)
+}
+
+var leastQuantityPattern = regexp.MustCompile(`-\s*0*9223372036854775808`)
+
+// parseEarlierText is parseText with the errors that version 4 has corrected.
+func parseEarlierText(t Type, text string, zone *time.Location, parse scalarParser) (Value, error) {
+	if t.Kind > Array && multipleBoundsPattern.MatchString(text) {
+		return Null, newMalformedArrayError(text)
+	}
+	return parseText(t, text, zone, func(t Type, text string, zone *time.Location) (Value, error) {
+		if t.Kind == Interval && leastQuantityPattern.MatchString(text) {
+			// That quantity overflowed wherever the next lower one does.
+			if _, err := parse(t, leastQuantityPattern.ReplaceAllString(text, "-9223372036854775809"), zone); sqlerr.HasCode(err, sqlerr.IntervalFieldOverflow) {
+				return Null, sqlerr.New(sqlerr.IntervalFieldOverflow, `interval field value out of range: "%s"`, text)
+			}
+		}
+		return parse(t, text, zone)
+	})
 }
 
 // scalarParser converts text to a type that is not an array. It ignores the modifier of t, except for an interval's fields.

@@ -33,6 +33,7 @@ var suites = map[string]func(*comparison){
 	"rewrites":       compareRewrites,
 	"migrations":     compareMigrations,
 	"schema changes": compareSchemaChanges,
+	"validation":     newScriptSuite("validation.sql"),
 	"unicode":        newScriptSuite("unicode.sql"),
 }
 

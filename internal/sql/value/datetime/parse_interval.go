@@ -159,9 +159,13 @@ func (b *intervalBuilder) parseDesignators(s scanner) bool {
 // consumeQuantity consumes a signed decimal number. Both results have its sign.
 func (b *intervalBuilder) consumeQuantity(s *scanner) (whole int64, fraction float64) {
 	sign := s.consumeSign()
-	whole, err := strconv.ParseInt("0"+s.consumeRun(digitSet), 10, 64)
+	digits := "0" + s.consumeRun(digitSet)
+	if sign < 0 {
+		digits = "-" + digits
+	}
+	whole, err := strconv.ParseInt(digits, 10, 64)
 	b.isOverflow = b.isOverflow || err != nil
-	return sign * whole, float64(sign) * s.consumeFraction()
+	return whole, float64(sign) * s.consumeFraction()
 }
 
 // markUnits returns false if the input has set one of units before.

@@ -58,3 +58,14 @@ func RefuseAbbreviation(name string) error {
 	}
 	return nil
 }
+
+// daylightZonePattern matches a POSIX time zone with daylight saving time, such as EST5EDT,M3.2.0,M11.1.0.
+var daylightZonePattern = regexp.MustCompile(`^([a-zA-Z]*|<[^>]*>)[-+]?\d+(:\d+){0,2}([a-zA-Z]+|<[^>]*>)([-+]?\d+(:\d+){0,2})?((,(J?\d+|M\d+\.\d\.\d)(/[-+]?[\d:]+)?){2})?$`)
+
+// RefuseDaylightZone is RefuseAbbreviation for a POSIX time zone.
+func RefuseDaylightZone(name string) error {
+	if len(name) <= maxInputLength && daylightZonePattern.MatchString(name) {
+		return sqlerr.NewUnsupported(`the POSIX time zone "%s", which has daylight saving time,`, name).WithHint("Use an IANA name, such as America/New_York.")
+	}
+	return nil
+}
