@@ -97,7 +97,8 @@ func (g *Group) tickElectionTimer(now txn.Time) error {
 	}
 	g.repeatVoteRequests(now)
 	switch {
-	case timer.silence >= timer.timeout:
+	// Campaign reads all committed, unapplied entries at once. After a restart those are the whole retained log.
+	case timer.silence >= timer.timeout && g.log.appliedIndex >= g.log.state.commit:
 		g.resetElectionTimer()
 		if timer.isEager && g.tryPassSuccession(now) {
 			timer.isEager = false
