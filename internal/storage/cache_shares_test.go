@@ -1,7 +1,7 @@
 package storage
 
 import (
-	"strings"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,7 +14,9 @@ func TestRangeCacheShrinksWhenRowsFarExceedTheCaches(t *testing.T) {
 	store := openTestStore(t, vfs.NewMem())
 	cacheBytes := store.cacheShares.blockCache.MaxSize()
 	require.Equal(t, cacheBytes/2, store.cacheShares.rangeCacheBytes)
-	large := Version{Row: row.Row{}.AppendString(strings.Repeat("x", int(maxSizeRatio*cacheBytes)))}
+	incompressible := make([]byte, maxSizeRatio*cacheBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible)
+	large := Version{Row: row.Row{}.AppendString(string(incompressible))}
 	require.NoError(t, store.WriteCheckpoint(Checkpoint{Rows: []KeyVersion{{listTestKeys()[0], large}}}))
 	require.Equal(t, cacheBytes/smallShareDivisor, store.cacheShares.rangeCacheBytes)
 }

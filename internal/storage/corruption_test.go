@@ -38,7 +38,8 @@ func TestCorruptionFoundByACompactionFailsTheNextCheckpoint(t *testing.T) {
 		return checkpoint
 	}
 	fs := vfs.NewMem()
-	store := openReplaceable(t, fs)
+	store, err := OpenReplaceable(Options{FS: fs, Directory: testDirectory, DisableCompression: true})
+	require.NoError(t, err)
 	require.NoError(t, store.WriteCheckpoint(buildCheckpoint(1)))
 	require.NoError(t, store.Close())
 	corruptFiles(t, fs, RowsDirectory, ".sst", 64<<10)

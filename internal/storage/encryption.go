@@ -52,16 +52,15 @@ func (s *ReplaceableStore) AcceptValueLoss() error {
 	if s.hasAcceptedValueLoss.Store(true); !s.IsCorrupt() {
 		return nil
 	}
-	options := s.options
-	options.OmitsPersonal = true
-	store, err := Open(options)
+	options := lsm.Options{FS: s.options.FS, Directory: s.getPath(RowsDirectory), DisableCompression: s.options.DisableCompression, Logger: s.options.Logger}
+	rows, checkpointNumber, err := openRows(options, s.getPath(personalDirectory))
 	if err != nil {
 		return s.classifyError(err)
 	}
 	var batch lsm.Batch
 	batch.SetRecord(allValuesRecord, nil)
-	err = personal.AbandonValues(options.FS, s.getPath(personalDirectory), store.rows, store.checkpointNumber, &batch)
-	if err = errors.Join(err, store.Close()); err != nil {
+	err = personal.AbandonValues(options.FS, s.getPath(personalDirectory), rows, checkpointNumber, &batch)
+	if err = errors.Join(err, rows.Close()); err != nil {
 		return s.classifyError(err)
 	}
 	return s.Reopen()

@@ -97,39 +97,25 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("storage: %w", err)
 	}
 	s := &Store{personal: new(personal.Store), cacheShares: cacheShares{blockCache: blockCache, releaseReservation: func() {}}}
-	var err error
-	s.rows, err = lsm.Open(lsm.Options{
-		FS: fs, Directory: fs.PathJoin(options.Directory, RowsDirectory), BlockCache: blockCache,
+	rowsOptions := lsm.Options{
+		FS: fs, Directory: fs.PathJoin(options.Directory, RowsDirectory), BlockCache: blockCache, IsReadOnly: options.OmitsPersonal,
 		DisableCompression: options.DisableCompression, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-	}, rowsFormatVersion)
-	if err != nil {
+	}
+	var err error
+	if s.rows, s.checkpointNumber, err = openRows(rowsOptions, personalPath); err != nil {
 		return nil, fmt.Errorf("storage: %w", err)
 	}
 	s.cachedRows = rangecache.New(s.rows, 0)
 	s.balanceCaches()
 	allValues, err := s.rows.GetRecord(allValuesRecord)
 	s.hasAllValues = allValues != nil
-	if err = errors.Join(err, s.loadCheckpointNumber()); err == nil && !options.OmitsPersonal {
+	if err == nil && !options.OmitsPersonal {
 		s.personal, err = personal.OpenStore(fs, personalPath, options.Cipher, s.rows, s.checkpointNumber)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("storage: recover %s: %w", options.Directory, errors.Join(err, s.rows.Close()))
 	}
 	return s, nil
-}
-
-func (s *Store) loadCheckpointNumber() error {
-	encodedNumber, err := s.rows.GetRecord(numberRecord)
-	if err != nil {
-		return err
-	}
-	if encodedNumber != nil {
-		reader := codec.NewReader(encodedNumber)
-		if s.checkpointNumber = reader.GetFixed64(); reader.Finish() != nil {
-			return fmt.Errorf("record %q: %w", numberRecord, reader.Err())
-		}
-	}
-	return nil
 }
 
 // Get implements Reader. A deleted row gives the zero Version, without the deletion's position.

@@ -76,6 +76,7 @@ func SortKeys(count int, getKey func(index int) []byte) []int {
 
 // Commit applies batch atomically and durably. After an error it may or may not have been applied. It fails
 // once any read or compaction has found corruption, so that the caller replaces the store, or a compaction has got EIO.
+// It blocks while compactions are far behind.
 func (s *Store) Commit(batch *Batch) error {
 	if err := s.beginOperation(); err != nil {
 		return err
@@ -103,6 +104,7 @@ func (s *Store) Commit(batch *Batch) error {
 		return nil
 	}
 	return s.logger.runUnlessFailed(func() error {
+		s.waitForCompactions()
 		defer s.cursors.invalidate()
 		return s.database.Ingest(context.Background(), paths)
 	})
@@ -111,11 +113,15 @@ func (s *Store) Commit(batch *Batch) error {
 // writeTable sorts writes into a synced table file.
 func (s *Store) writeTable(path string, batch *Batch, writes []write) error {
 	slices.SortFunc(writes, batch.compareKeys)
+	level, err := s.predictLevel(batch.getKey(writes[0]), batch.getKey(writes[len(writes)-1]))
+	if err != nil {
+		return err
+	}
 	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.database.TableFormat()))
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(level, s.database.TableFormat()))
 	for index, w := range writes {
 		switch {
 		case index > 0 && batch.compareKeys(writes[index-1], w) == 0:
@@ -130,4 +136,15 @@ func (s *Store) writeTable(path string, batch *Batch, writes []write) error {
 		}
 	}
 	return errors.Join(err, writer.Close())
+}
+
+// predictLevel returns the level whose compression suits a table from firstKey through lastKey. Pebble ingests a table that
+// overlaps no entry into the last level, where no compaction may ever rewrite it.
+func (s *Store) predictLevel(firstKey, lastKey []byte) (int, error) {
+	level := len(s.options.Levels) - 1
+	err := s.Scan(firstKey, append(slices.Clip(lastKey), 0), false, func(_, _ []byte) (bool, error) {
+		level = 0
+		return false, nil
+	})
+	return level, err
 }

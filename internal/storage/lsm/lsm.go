@@ -9,9 +9,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,9 +32,13 @@ var ErrClosed = errors.New("store is closed")
 // ErrFormatVersion is returned by Open for a store that a later release has written.
 var ErrFormatVersion = errors.New("unsupported format version")
 
-const formatRecord = "format"
+const (
+	formatRecord = "format"
+	// maxOpenTableCount is a sixteenth of LimitNOFILE in the systemd unit, because a process may run several virtual nodes.
+	maxOpenTableCount = 8192
+)
 
-// Options holds the parameters of a Store. All fields are required.
+// Options holds the parameters of a Store. FS, Directory and Logger are required.
 type Options struct {
 	FS        vfs.FS
 	Directory string
@@ -38,6 +46,8 @@ type Options struct {
 	DisableCompression bool
 	BlockCache         *pebble.Cache
 	Logger             *slog.Logger
+	// IsReadOnly makes Open change no file but the lock, and fail if there is no store.
+	IsReadOnly bool
 }
 
 // Store is goroutine-safe, except that only one Commit may run at a time.
@@ -56,6 +66,9 @@ type Store struct {
 
 // Open opens or creates a store. formatVersion numbers the caller's encoding of keys and values. Open refuses a store of a
 // later version, and marks one of an earlier version with formatVersion, so the caller must still read the earlier encodings.
+//
+// Unless IsReadOnly is set, Pebble deletes the tables that its manifest does not list, although it takes a missing manifest for an
+// empty one, and a damaged record for the end. A caller that cannot lose the contents must first check them with IsReadOnly.
 func Open(options Options, formatVersion int) (*Store, error) {
 	s := &Store{logger: newPebbleLogger(options.Logger), stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
 	s.options = newPebbleOptions(options, s.logger)
@@ -67,7 +80,10 @@ func Open(options Options, formatVersion int) (*Store, error) {
 		close(s.logger.released)
 		return nil, fmt.Errorf("open %s: %w", options.Directory, err)
 	}
-	if err = s.resetStagingDirectory(); err == nil {
+	if !options.IsReadOnly {
+		err = s.resetStagingDirectory()
+	}
+	if err == nil {
 		err = s.upgradeFormatVersion(formatVersion)
 	}
 	if err != nil {
@@ -76,17 +92,32 @@ func Open(options Options, formatVersion int) (*Store, error) {
 	return s, nil
 }
 
+// CountTables returns the number of tables in options.Directory, whether or not a manifest lists them.
+func CountTables(options Options) (int, error) {
+	names, err := options.FS.List(options.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	return len(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })), err
+}
+
 func newPebbleOptions(options Options, logger *pebbleLogger) *pebble.Options {
 	result := &pebble.Options{
 		FS: markerOrderingFS{options.FS}, Cache: options.BlockCache, Logger: logger,
-		DisableWAL:         true,
+		ReadOnly:   options.IsReadOnly,
+		DisableWAL: true,
+		// Without columnar blocks the tables have format v4 all the same: their footers have no checksum, and MinLZ is unavailable.
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		MemTableSize:       256 << 10,
 		// Each batch spans the key space, so an L0 compaction rewrites all of the base level. This
 		// threshold starts one after 6 to 10 batches. All nodes get their batches at the same rate, so with
 		// one threshold they would compact together.
 		L0CompactionThreshold: 2 * (6 + rand.IntN(5)),
+		// Ingestions ignore this threshold: see waitForCompactions.
 		L0StopWritesThreshold: 1000,
+		// Pebble exceeds the lower bound only while compactions are behind.
+		CompactionConcurrencyRange: func() (lower, upper int) { return 1, max(2, runtime.GOMAXPROCS(0)/4) },
+		MaxOpenFiles:               maxOpenTableCount,
 		// Pebble's default handler of DataCorruption ends the process.
 		EventListener: &pebble.EventListener{DataCorruption: logger.recordCorruption, BackgroundError: logger.recordError},
 	}
@@ -102,7 +133,7 @@ func newPebbleOptions(options Options, logger *pebbleLogger) *pebble.Options {
 		compression = pebble.DBCompressionNone
 	}
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
-	// A batch is read the most and soon compacted, so compressing it is not worth the time.
+	// A batch that overlaps stored entries is read the most and soon compacted, so compressing it is not worth the time.
 	result.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	result.EnsureDefaults()
 	return result
@@ -128,6 +159,9 @@ func (s *Store) upgradeFormatVersion(formatVersion int) error {
 	}
 	if actual == nil && s.database.Metrics().Total().TablesCount > 0 {
 		return fmt.Errorf("the store has data but no format version, expected %q", expected)
+	}
+	if s.options.ReadOnly {
+		return nil
 	}
 	var batch Batch
 	batch.SetRecord(formatRecord, []byte(expected))

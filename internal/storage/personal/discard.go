@@ -3,7 +3,6 @@ package personal
 import (
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"slices"
 	"strings"
@@ -13,9 +12,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/storage/lsm"
 )
-
-// discardedCheckpointNumber is in the stamp after DiscardFiles.
-const discardedCheckpointNumber = math.MaxInt64
 
 // ErrDiscarded is the result of OpenStore after DiscardFiles.
 var ErrDiscarded = errors.New("the personal values were deleted, because their key had been destroyed")
@@ -32,8 +28,9 @@ func DiscardFiles(fs vfs.FS, directory string) (err error) {
 	defer func() { err = errors.Join(err, s.Close()) }()
 	// Without a stamp, OpenStore refuses every checkpoint already.
 	if slices.Contains(names, stampFileName) {
-		if _, err = s.readStamp(); err == nil {
-			err = s.writeStamp(discardedCheckpointNumber)
+		stamp, err := s.readStamp()
+		if err == nil {
+			err = s.writeStamp(getFinishedNumber(stamp) | discardedFlag)
 		}
 		if err != nil {
 			return fmt.Errorf("write %s: %w", stampFileName, err)

@@ -1,12 +1,9 @@
 package personal
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -108,48 +105,6 @@ func OpenStore(fs vfs.FS, directory string, cipher *filecipher.Cipher, rows *lsm
 	}
 	s.measureFiles()
 	return s, nil
-}
-
-// readStamp opens or creates s.stamp. A new one reads as zeros.
-func (s *Store) readStamp() (stamp [stampBytes]byte, err error) {
-	if err := s.fs.MkdirAll(s.directory, 0o700); err != nil {
-		return stamp, err
-	}
-	if s.stamp, err = s.fs.OpenReadWrite(s.fs.PathJoin(s.directory, stampFileName), vfs.WriteCategoryUnspecified); err != nil {
-		return stamp, err
-	}
-	if _, err := s.stamp.ReadAt(stamp[:], 0); err != nil && !errors.Is(err, io.EOF) {
-		return stamp, err
-	}
-	return stamp, nil
-}
-
-// openStamp fails unless the files belong with checkpointNumber. Recovery would otherwise zero live values.
-func (s *Store) openStamp(checkpointNumber uint64) error {
-	stamp, err := s.readStamp()
-	if err != nil {
-		return err
-	}
-	versionCopy, version, finished := binary.BigEndian.Uint32(stamp[:]), binary.BigEndian.Uint32(stamp[4:]), binary.BigEndian.Uint64(stamp[8:])
-	// Another release writes one small number, once or twice. Anything else is damage.
-	if (versionCopy == version || versionCopy == 0) && version > storeFormatVersion && version <= math.MaxUint8 {
-		return fmt.Errorf("%w: format version is \"%d\", expected \"%d\"", lsm.ErrFormatVersion, version, storeFormatVersion)
-	}
-	if finished == discardedCheckpointNumber {
-		return ErrDiscarded
-	}
-	if finished != checkpointNumber && (finished+1 != checkpointNumber || version == 0) {
-		return fmt.Errorf("personal store is at checkpoint %d, but the rows are at checkpoint %d", finished, checkpointNumber)
-	}
-	return errors.Join(s.writeStamp(checkpointNumber), filesync.SyncDirectory(s.fs, s.fs.PathDir(s.directory)))
-}
-
-func (s *Store) writeStamp(checkpointNumber uint64) error {
-	stamp := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, storeFormatVersion<<32|storeFormatVersion), checkpointNumber)
-	if _, err := s.stamp.WriteAt(stamp, 0); err != nil {
-		return err
-	}
-	return s.stamp.SyncData()
 }
 
 func (s *Store) getFilePath(f *slotFile) string {
