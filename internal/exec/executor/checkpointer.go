@@ -113,6 +113,8 @@ func (c *checkpointer) writeCheckpointIfDue() error {
 	if checkpoint == nil {
 		return nil
 	}
+	r.meters.checkpointer.StartTurn()
+	defer r.meters.checkpointer.EndTurn()
 	c.dueAt = computeDueTime(r.executor.config.Self, time.Now(), c.interval)
 	built, err := checkpoint.Build()
 	if err == nil {

@@ -27,12 +27,17 @@ func (r *Runner) startHomeWorkers(ctx context.Context, group *errgroup.Group) {
 		})
 	}
 	r.Update(func(x *Executor, _ txn.Time) {
-		x.SetDriver(shard.Driver{StartHome: func(home txn.Home) { signalWakeup(wakeups[home]) }, LoadRows: r.fetches.load})
+		x.SetDriver(shard.Driver{StartHome: func(home txn.Home) {
+			r.meters.homes[home].NoteQueued()
+			signalWakeup(wakeups[home])
+		}, LoadRows: r.fetches.load})
 	})
 }
 
 // runHome takes the turns of home until it has no more work.
 func (r *Runner) runHome(ctx context.Context, home txn.Home) {
+	r.meters.homes[home].StartTurn()
+	defer r.meters.homes[home].EndTurn()
 	shards := r.published.Load().shards
 	for hasWork := true; hasWork && ctx.Err() == nil; {
 		turn := shards.RunHome(home)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/storage/snapshot"
@@ -45,6 +46,8 @@ type Runner struct {
 	inbox         chan message.Message
 	snapshotInbox chan message.Message
 	gatewayQueues
+	topology        *placement.Topology
+	meters          stageMeters
 	checkpointCount atomic.Uint64
 	snapshotCount   atomic.Uint64
 	maxRoundTrip    atomic.Int64
@@ -57,7 +60,7 @@ type Runner struct {
 // NewRunner returns a Runner of executor.
 func NewRunner(executor *Executor) *Runner {
 	return &Runner{
-		executor: executor, Handle: executor.NewHandle(ReadClock), send: executor.config.Send, logger: executor.config.Logger,
+		executor: executor, Handle: executor.NewHandle(ReadClock), send: executor.config.Send, logger: executor.config.Logger, topology: executor.config.Topology,
 		fetches: newFetchPool(), gatewayQueues: newGatewayQueues(), finishedJobs: make(chan *shard.Job), runWakeup: make(chan struct{}, 1),
 		inbox: make(chan message.Message, inboxCapacity), snapshotInbox: make(chan message.Message, snapshotInboxCapacity),
 	}
@@ -72,6 +75,8 @@ func (r *Runner) Deliver(m message.Message) {
 	inbox := r.inbox
 	if m.Kind.IsForSnapshotTransfer() || m.Kind == message.SliceBatches && r.IsRebuilding() {
 		inbox = r.snapshotInbox
+	} else {
+		r.meters.consumer.NoteQueued()
 	}
 	select {
 	case inbox <- m:
@@ -150,6 +155,8 @@ func (r *Runner) processMessages(ctx context.Context) error {
 
 // runTurn handles one event and the waiting messages, executes what they make possible, and starts the resulting work.
 func (r *Runner) runTurn(ctx context.Context, handleEvent func(x *Executor, now txn.Time)) {
+	r.meters.consumer.StartTurn()
+	defer r.meters.consumer.EndTurn()
 	r.Update(func(x *Executor, now txn.Time) {
 		handleEvent(x, now)
 		for count := min(len(r.inbox), maxStepCount); count > 0 && r.failure == nil; count-- {

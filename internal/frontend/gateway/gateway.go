@@ -14,6 +14,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/prefetch"
+	"github.com/domicile-db/domicile/internal/base/stagetime"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -90,6 +91,7 @@ type Gateway struct {
 	Reservations      reservation.Table
 	CommitCounts      CommitCounts
 	verifiesWriteSets bool
+	waits             [len(waitStageNames)]stagetime.Waits
 	// unusedReservations holds the reservations of idempotency keys that their sessions could not remove.
 	unusedReservations chan *unusedReservation
 	// confirmedErasures is keyed by the home and the position for which confirmErasures has succeeded.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/stagetime"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -29,8 +30,12 @@ func (m *mailbox[T]) initialize(s *session) {
 
 // receive waits for the callback, which comes within a second unless the node stops.
 func (m *mailbox[T]) receive(s *session) (result T, err error) {
+	stage := stageRowRead
+	if any(m) == any(&s.readIndexes) {
+		stage = stageReadIndex
+	}
 	for !m.isFull() {
-		if !s.park() {
+		if !s.park(stage) {
 			return result, newShutdownError()
 		}
 	}
@@ -43,7 +48,7 @@ func (m *mailbox[T]) isFull() bool { return m.hasResult.Load() }
 
 // park waits for the next wake, or returns false if the node has stopped. The protocol layer then cancels every
 // session, which wakes a parked task.
-func (s *session) park() bool {
+func (s *session) park(stage waitStage) bool {
 	if s.task == nil {
 		select {
 		case <-s.wakeup:
@@ -55,7 +60,9 @@ func (s *session) park() bool {
 	if s.gateway.hasStopped() {
 		return false
 	}
+	parkedAt := stagetime.ReadClock()
 	s.task.Park()
+	s.gateway.waits[stage].RecordSince(parkedAt)
 	return true
 }
 
@@ -93,7 +100,7 @@ func (s *session) awaitOutcome(homes txn.HomeSet, footprint *txn.Footprint) bool
 		if !isCanceled && s.isCanceled.Load() {
 			isCanceled, isExtensible, deadline = true, false, s.gateway.Now().Add(cancelGrace)
 		}
-		if !s.parkUntil(deadline) {
+		if !s.parkInStage(stageCommit+waitStage(s.gateway.getPath(homes)), deadline) {
 			if !isExtensible || s.gateway.hasStopped() || s.gateway.isOutcomeHidden(homes, footprint, inDoubtTimeout) {
 				return false
 			}
@@ -103,10 +110,13 @@ func (s *session) awaitOutcome(homes txn.HomeSet, footprint *txn.Footprint) bool
 	return true
 }
 
-// parkUntil is park, but also returns false once deadline has passed, unless that is zero.
-func (s *session) parkUntil(deadline time.Time) bool {
+// parkUntil is parkInStage for a wait for another transaction.
+func (s *session) parkUntil(deadline time.Time) bool { return s.parkInStage(stageContention, deadline) }
+
+// parkInStage is park, but also returns false once deadline has passed, unless that is zero.
+func (s *session) parkInStage(stage waitStage, deadline time.Time) bool {
 	if deadline.IsZero() {
-		return s.park()
+		return s.park(stage)
 	}
 	remaining := deadline.Sub(s.gateway.Now())
 	if remaining <= 0 {
@@ -118,7 +128,7 @@ func (s *session) parkUntil(deadline time.Time) bool {
 		s.timer.Reset(remaining)
 	}
 	defer s.timer.Stop()
-	return s.park()
+	return s.park(stage)
 }
 
 // sleep waits for duration, or until the call in progress is canceled or times out. It fails only if the node has stopped.
@@ -128,7 +138,7 @@ func (s *session) sleep(duration time.Duration) error {
 		end = s.deadline
 	}
 	for isWaiting := true; isWaiting && !s.isCanceled.Load(); {
-		isWaiting = s.parkUntil(end)
+		isWaiting = s.parkInStage(stageBackoff, end)
 	}
 	if s.gateway.hasStopped() {
 		return newShutdownError()

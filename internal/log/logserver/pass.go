@@ -59,7 +59,9 @@ func (r *Runner) tryRunPass() bool {
 		return false
 	}
 	r.hasEvents.Store(false)
+	r.passMeter.StartTurn()
 	r.processEvents()
+	r.passMeter.EndTurn()
 	r.mayStartPass.Store(true)
 	r.flush()
 	return true

@@ -13,6 +13,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/stagetime"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/raftlog"
 )
@@ -45,6 +46,8 @@ type Runner struct {
 	// timerDeadline is the txn.Time for which timer is set, or 0. slowAt is that of the last sign of slow passes.
 	timerDeadline, slowAt atomic.Int64
 	timer                 clock.Timer
+
+	passMeter, writeMeter stagetime.Meter
 
 	inboxMutex   sync.Mutex
 	inbox        []message.Message
@@ -111,6 +114,7 @@ func (r *Runner) Queue(m message.Message) (needsPass bool) {
 	if m.Kind == message.Submit {
 		limit /= 2
 	}
+	r.passMeter.NoteQueued()
 	r.inboxMutex.Lock()
 	if r.inboxBytes < limit {
 		r.inbox = append(r.inbox, m)
@@ -128,6 +132,11 @@ func (r *Runner) GetDroppedCount() uint64 {
 	r.inboxMutex.Lock()
 	defer r.inboxMutex.Unlock()
 	return r.droppedCount
+}
+
+// ListStages returns the totals of the passes and of the write jobs. It never waits for either.
+func (r *Runner) ListStages() []stagetime.Reading {
+	return []stagetime.Reading{r.passMeter.GetReading("log_pass", ""), r.writeMeter.GetReading("log_write", "")}
 }
 
 // GetStatus returns the server's status. Config.Send and Config.GetEraLead must not call it.
@@ -150,7 +159,10 @@ func (r *Runner) Run(ctx context.Context) error {
 	group.Go(func() error {
 		defer close(removals)
 		for job := range r.jobs {
-			if err := writeJob(job); err != nil {
+			r.writeMeter.StartTurn()
+			err := writeJob(job)
+			r.writeMeter.EndTurn()
+			if err != nil {
 				return fmt.Errorf("write the log: %w", err)
 			}
 			r.finishedJobs <- job

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/domicile-db/domicile/internal/base/prefetch"
+	"github.com/domicile-db/domicile/internal/base/stagetime"
 )
 
 const (
@@ -21,6 +22,8 @@ const (
 
 // Poller watches sockets on one goroutine. Its methods are goroutine-safe.
 type Poller struct {
+	// Meter measures that goroutine.
+	Meter  stagetime.Meter
 	config Config
 	// Go's poller watches immediateSet, through file. That set holds the sockets whose input is not
 	// delayed, timer, and delayedSet, which is enabled only while timer is stopped.
@@ -119,6 +122,8 @@ func (p *Poller) run() {
 
 // handleEvents reports whether immediateSet may have more events.
 func (p *Poller) handleEvents() bool {
+	p.Meter.StartTurn()
+	defer p.Meter.EndTurn()
 	events := takeEvents(p.immediateSet, p.immediateEvents[:])
 	for i, event := range events {
 		switch int(event.Fd) {

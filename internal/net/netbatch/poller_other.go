@@ -2,10 +2,14 @@
 
 package netbatch
 
-import "net"
+import (
+	"net"
+
+	"github.com/domicile-db/domicile/internal/base/stagetime"
+)
 
 // Poller does nothing on this system.
-type Poller struct{}
+type Poller struct{ Meter stagetime.Meter }
 
 // NewPoller returns a Poller.
 func NewPoller(Config) (*Poller, error) { return &Poller{}, nil }

@@ -9,6 +9,7 @@ import (
 	"net"
 
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/stagetime"
 	"github.com/domicile-db/domicile/internal/net/netbatch"
 )
 
@@ -39,7 +40,8 @@ func (t *Transport) receiveMessages(connection net.Conn, preamble Preamble) erro
 		}
 	}
 	source.replaceInbound(connection)
-	deliveries := &deliveryReader{input: input, transport: t}
+	deliveries := &deliveryReader{input: input, transport: t, meter: &source.receiveMeter}
+	defer source.receiveMeter.EndTurn()
 	defer deliveries.finishDeliveries()
 	reader := bufio.NewReaderSize(deliveries, readBufferSize)
 	for {
@@ -67,11 +69,14 @@ func (t *Transport) receiveMessages(connection net.Conn, preamble Preamble) erro
 type deliveryReader struct {
 	input        io.Reader
 	transport    *Transport
+	meter        *stagetime.Meter
 	hasDelivered bool
 }
 
 func (r *deliveryReader) Read(buffer []byte) (int, error) {
 	r.finishDeliveries()
+	r.meter.EndTurn()
+	defer r.meter.StartTurn()
 	return r.input.Read(buffer)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/stagetime"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/netbatch"
 )
@@ -38,7 +39,8 @@ type peer struct {
 	isWideArea bool
 	wakeup     chan struct{} // signalled when the writer goroutine has work
 	// outbound is nil while the writer goroutine has no connection.
-	outbound atomic.Pointer[outboundConnection]
+	outbound                atomic.Pointer[outboundConnection]
+	sendMeter, receiveMeter stagetime.Meter
 
 	mutex       sync.Mutex
 	queue       []message.Message
@@ -211,7 +213,9 @@ func (c *outboundConnection) writeQueue() error {
 
 // writeAndRecycle closes the socket after a failure, so that nothing follows an incomplete frame.
 func (c *outboundConnection) writeAndRecycle(batch []message.Message) error {
+	c.peer.sendMeter.StartTurn()
 	err := c.writeBatch(batch)
+	c.peer.sendMeter.EndTurn()
 	if err != nil {
 		c.peer.transport.droppedMessages.Add(uint64(len(batch)))
 		c.closeSocket()

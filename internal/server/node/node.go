@@ -179,6 +179,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	sqlServer.CheckReady, sqlServer.AdoptSocket = n.gateway.CheckCaughtUp, poller.Adopt
 	n.sqlServer = sqlServer
 	n.registerStatusMetrics(metrics.registry)
+	metrics.registry.MustRegister(stageCollector{n, poller})
 	httpServer := n.host.newHTTPServer(n.newHTTPHandler(metrics))
 	checkpointInterval := time.Duration(cmp.Or(n.cluster.CheckpointIntervalMS, defaultCheckpointIntervalMS)) * time.Millisecond
 	checkpointInterval = min(checkpointInterval, n.getPurgeDeadline().GetMaxCheckpointInterval())

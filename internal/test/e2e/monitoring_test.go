@@ -61,6 +61,12 @@ func TestMonitoring(t *testing.T) {
 	require.Contains(t, metrics, `domicile_errors_total{class="write",sqlstate="23505"} 1`+"\n")
 	require.Regexp(t, `domicile_request_duration_seconds_count{class="write"} [3-9]`, metrics)
 	require.Contains(t, metrics, "\ndomicile_connections 1\n")
+	for _, stage := range []string{"client_poller", "log_pass", "log_write", "log_consumer", "peer_send", "peer_receive"} {
+		require.Regexp(t, `domicile_stage_busy_seconds_total{.*stage="`+stage+`".*} [0.]*[1-9]`, metrics)
+	}
+	for _, stage := range []string{"read_index", "local_commit", "cross_border_commit", "global_commit"} {
+		require.Regexp(t, `domicile_request_wait_seconds_sum{stage="`+stage+`".*} [0.]*[1-9]`, metrics)
+	}
 	manual := readText(t, "../../../docs/monitoring.md")
 	for _, match := range regexp.MustCompile(`# TYPE (domicile_\w+)`).FindAllStringSubmatch(metrics, -1) {
 		require.True(t, strings.Contains(manual, "`"+match[1]+"`"), "docs/monitoring.md does not list %s", match[1])

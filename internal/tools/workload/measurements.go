@@ -75,6 +75,10 @@ type Measurements struct {
 	// AttemptCounts counts the records that the gateways submitted, by outcome. StaleAttemptShare is the fraction with a stale footprint.
 	AttemptCounts     map[string]int64 `json:"attempts_by_outcome"`
 	StaleAttemptShare *float64         `json:"stale_attempt_share"`
+	// Stages has the busiest instance of each serial stage. Bottleneck is empty if no server exports its stages.
+	Stages       []StageUsage  `json:"stages"`
+	RequestWaits []RequestWait `json:"request_waits"`
+	Bottleneck   string        `json:"bottleneck"`
 	// FailedResourceSamples is above 0 if the resource figures are incomplete.
 	FailedResourceSamples int `json:"failed_resource_samples"`
 }
@@ -114,6 +118,9 @@ type NodeUsage struct {
 	PeakMemoryBytes int64   `json:"peak_memory_bytes"`
 	DiskBytes       int64   `json:"disk_bytes"`
 	CheckpointCount int64   `json:"checkpoints"`
+	// WaitingCores is the mean number of threads that were runnable without a core. ProcessorCount is GOMAXPROCS.
+	WaitingCores   float64 `json:"waiting_cores"`
+	ProcessorCount float64 `json:"processors"`
 }
 
 const corporateClassName = "corporate_local"

@@ -238,7 +238,9 @@ func (u *resourceUsage) fillMeasurements(m *Measurements, transactionCount float
 		usage := u.Servers[name]
 		m.Nodes = append(m.Nodes, NodeUsage{Name: name, Cores: usage.Metrics.sumIncreases(cpuMetric) / m.DurationSeconds,
 			PeakMemoryBytes: int64(usage.PeakMemoryBytes), DiskBytes: int64(usage.Metrics.sumLastValues("domicile_disk_bytes")),
-			CheckpointCount: int64(usage.Metrics.sumIncreases("domicile_checkpoints_total"))})
+			CheckpointCount: int64(usage.Metrics.sumIncreases("domicile_checkpoints_total")),
+			WaitingCores:    usage.Metrics.sumIncreases("domicile_cpu_wait_seconds_total") / m.DurationSeconds,
+			ProcessorCount:  usage.Metrics.sumLastValues("go_sched_gomaxprocs_threads")})
 	}
 	cpuSeconds, hasCPU := u.sumIncreases(cpuMetric)
 	if hasCPU && transactionCount > 0 {
@@ -266,4 +268,5 @@ func (u *resourceUsage) fillMeasurements(m *Measurements, transactionCount float
 	}
 	m.ForeignLag = u.summarizeLag()
 	m.FailedResourceSamples = u.FailedSampleCount
+	u.fillBottleneck(m)
 }

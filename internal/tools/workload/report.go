@@ -21,6 +21,7 @@ func (r Report) WriteText(w io.Writer) {
 		r.writeThroughput(w)
 		r.writeLatencies(w)
 		r.writeResources(w)
+		r.writeBottleneck(w)
 	}
 	if r.Verification != nil {
 		r.writeInvariants(w)
