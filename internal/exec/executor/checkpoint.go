@@ -119,6 +119,19 @@ func (x *Executor) FinishCheckpoint(c *Checkpoint) {
 
 func (x *Executor) restore() error {
 	r := codec.NewReader(x.config.State)
+	if err := x.restoreProgress(&r); err != nil {
+		return err
+	}
+	if err := x.shards.Restore(&r, x.config.PersonalState); errors.Is(err, storage.ErrCorrupt) {
+		return x.RequireSnapshot(err)
+	} else if err != nil {
+		return err
+	}
+	return r.Finish()
+}
+
+// restoreProgress consumes the part of the state that precedes that of the shards.
+func (x *Executor) restoreProgress(r *codec.Reader) error {
 	version := r.GetByte()
 	if version < 1 || version > stateVersion {
 		return fmt.Errorf("checkpoint has format version %d, and this release reads versions 1 to %d", version, stateVersion)
@@ -127,18 +140,13 @@ func (x *Executor) restore() error {
 		return fmt.Errorf("the data was written for %s, but the configuration gives %s", stored, configured)
 	}
 	for _, f := range x.followers.all {
-		f.sequence, f.seal, f.leader = r.GetUint(), txn.DecodeSeal(&r), txn.NodeID(r.GetUint())
+		f.sequence, f.seal, f.leader = r.GetUint(), txn.DecodeSeal(r), txn.NodeID(r.GetUint())
 	}
 	x.checkpoints.durable = x.listSequences()
-	x.backlog.transfers.Restore(&r, version)
-	x.restoreOutcomes(&r)
-	x.history = globallog.DecodeHistory(&r)
-	if err := x.shards.Restore(&r, x.config.PersonalState); errors.Is(err, storage.ErrCorrupt) {
-		return x.RequireSnapshot(err)
-	} else if err != nil {
-		return err
-	}
-	return r.Finish()
+	x.backlog.transfers.Restore(r, version)
+	x.restoreOutcomes(r)
+	x.history = globallog.DecodeHistory(r)
+	return nil
 }
 
 // reportProgress tells every log replica in the region what the durable checkpoint covers.

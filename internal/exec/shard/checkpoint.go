@@ -241,6 +241,7 @@ func (e *Engine) FinishCheckpoint(snapshot *Snapshot) {
 }
 
 // Restore consumes what Snapshot.Encode appended. e is new, and its Storage holds that checkpoint.
+// DecodeStoredState reads the same format.
 func (e *Engine) Restore(r *codec.Reader, personalState []byte) error {
 	private := codec.NewReader(personalState)
 	e.evidence.Restore(r)
@@ -308,9 +309,8 @@ func (e *Engine) restoreVersions(r, private *codec.Reader) {
 	rows.listKey(key)
 	rows.noteWriteTime(newest.GetPosition().Time)
 	for range r.GetCount() {
-		rows.openChain(key, hash, newest).insert(pendingVersion{position: txn.DecodePosition(r), deltas: codec.GetList(r, func(r *codec.Reader) row.Delta {
-			return row.Delta{Field: int(r.GetUint()), Amount: r.GetInt()}
-		})})
+		add := decodeStoredAdd(r)
+		rows.openChain(key, hash, newest).insert(pendingVersion{position: add.Position, deltas: add.Deltas})
 	}
 }
 
