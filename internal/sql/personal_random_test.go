@@ -104,3 +104,20 @@ func TestErrorDetailCountsAsAReadOfARandomColumn(t *testing.T) {
 		assert.Contains(t, d.executeScript("UPDATE riders SET code = code || describe_failure() WHERE id = 0"), test.expected, test)
 	}
 }
+
+func TestErrorMessageQuotesNoRandomDefault(t *testing.T) {
+	const redacted = `22P02 error in the random default of column "v"`
+	for column, expected := range map[string]string{
+		"v int DEFAULT gen_random_uuid()::text::int":                redacted,
+		"v bigint DEFAULT 1 + gen_random_uuid()::text::int":         redacted,
+		"v text DEFAULT gen_random_uuid()::text CHECK (v::int > 0)": "ERROR 42501",
+	} {
+		d := newTokenDatabase(t)
+		d.mustExecute(`CREATE TABLE samples (id int PRIMARY KEY, ` + column + `);
+			CREATE FUNCTION get_message() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+			INSERT INTO samples (id) VALUES (1); EXCEPTION WHEN others THEN RETURN SQLSTATE || ' ' || SQLERRM; END $$`)
+		assert.Contains(t, d.executeScript("UPDATE riders SET code = get_message() WHERE id = 0; SELECT get_message()"), expected, column)
+		replayed := d.replayConverted(d.gateway.version3, func(program []byte) []byte { return append([]byte{3}, program[1:]...) }, "SELECT get_message()")
+		assert.Contains(t, replayed, "22P02 invalid input syntax", column)
+	}
+}

@@ -7,3 +7,10 @@
 - **Tried and failed** (`7cc2d93`): With 16 bits, about 150,000 numbers of 10 digits share a name. But the keys 0 to 999 then have only 990 names, so unrelated locks block each other.
 - **Test:** `TestAcquisitionLogsNoPlainKey`.
 - **Cost:** None.
+
+## Why no fix is possible
+
+A lock excludes the holders of the same key in every region. So a client abroad can test a guess with `pg_try_advisory_lock` while the lock is held, whatever the logs contain.
+A keyed hash does not help with the logs either: every gateway must compute the name of any key, so every region has the secret, or can ask whoever has it. Locks that
+stay in one region would hide the key, but two regions could then hold one lock, which migration tools rely on never happening. And the database cannot know
+that a number is personal before any statement has used it so. The row stays listed, as a limit that applications must know.

@@ -76,6 +76,9 @@ func (b *compiler) bindDefault(definition *catalog.Table, ordinal int) *expr {
 	// A routine in the default may store its draw elsewhere too.
 	if isRandomColumn(&target) && !bound.contains(func(e *expr) bool { return e.op == opRoutine }) {
 		b.summary.DrawsOutsideDefault = drawsOutsideDefault
+		if bound.isVolatile && !b.scope.IsBeforeVersion4 {
+			bound.randomDefaultColumn = target.Name
+		}
 	}
 	return bound
 }

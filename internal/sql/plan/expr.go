@@ -77,6 +77,8 @@ type expr struct {
 	collation collation
 	// drawNumber identifies a shared draw among the draws of its statement. It is 0 for any other node.
 	drawNumber int
+	// randomDefaultColumn names the column, if the node is the whole of its random default.
+	randomDefaultColumn string
 
 	// size is the number of nodes in the tree, with a shared node counted for each use.
 	size int

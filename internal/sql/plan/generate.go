@@ -11,7 +11,7 @@ import (
 // generate returns the closure that evaluates e.
 func (b *compiler) generate(e *expr) eval.Expr {
 	if e.generated == nil {
-		e.generated = b.addCharges(e, b.generateNode(e))
+		e.generated = b.addCharges(e, redactDefaultErrors(e.randomDefaultColumn, b.generateNode(e)))
 	}
 	return e.generated
 }

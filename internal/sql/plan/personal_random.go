@@ -36,6 +36,20 @@ func isRandomColumn(column *catalog.Column) bool {
 	return !column.Type.IsPersonal && strings.Contains(strings.ToLower(column.Default), "random")
 }
 
+// redactDefaultErrors keeps the draw of a default out of its errors, which a handler could return. It does nothing without columnName.
+func redactDefaultErrors(columnName string, evaluate eval.Expr) eval.Expr {
+	if columnName == "" {
+		return evaluate
+	}
+	return func(c *eval.Context) (value.Value, error) {
+		result, err := evaluate(c)
+		if failure := eval.FindRecoverableError(err); failure != nil {
+			err = sqlerr.New(failure.Code, `error in the random default of column "%s"`, columnName)
+		}
+		return result, err
+	}
+}
+
 // recordNamedUse is recordUse for e, the expression of a column that the statement names.
 func (b *compiler) recordNamedUse(e *expr) *expr {
 	for read := range e.iterateColumns() {
