@@ -15,4 +15,9 @@ The first version also replayed nothing until then. A node that restarts without
 
 **Cost.** One round trip at each start. A node catches up only once each partition of its region's log has had a leader.
 
-**Expected failure.** `digestcheck.TestKnownIssueF168`. No known input makes real processes diverge.
+**Second fix.** Without a majority, a region now refuses the differing homes other than its own. The result of each round travels in the next round's requests, so it needs no new message.
+The refusal is not permanent: of three regions one may only lag, and the correct region must serve again once that one agrees with it. Checkpoints store it, because a region that restarts
+alone cannot compare. `TestTwoDivergedRegionsStopServingEachOthersHomes` rewrites a row in the checkpoints of one region, with valid checksums.
+
+**What no fix can remove.** Two copies cannot vote, so the home's own region may be the wrong one. And a comparison before each answer would put a wide-area round trip into every read, so
+about 10 s pass before the refusal.

@@ -4,6 +4,7 @@
 // One node of each zone asks all nodes for their sums below a recent limit. A region has a sum if two of its
 // zones agree on it. A region whose sum differs from that of a majority of the regions stops,
 // unless a log has forked: its mirror then has acknowledged commits that the majority has lost.
+// If no majority decides a difference, each region stops serving the differing homes other than its own.
 package digestcheck
 
 import (
@@ -45,16 +46,22 @@ type Checker struct {
 	// runsRounds is set on one node of each zone.
 	runsRounds bool
 	round      round
+	verdict    verdict
 	startedAt  txn.Time
 	nextLimits []txn.Seal
 	// differingHomes have had different sums in two regions. In outvotedHomes this region has had the minority's.
 	differingHomes, outvotedHomes txn.HomeSet
 	// announcedHomes become outvotedHomes one round later, so that the node sends its notices before it stops.
 	announcedHomes txn.HomeSet
+	// disputedHomes differ between regions, and no majority of the regions has had this region's sum since.
+	disputedHomes txn.HomeSet
 	// hasForkedMirror is set once a node of the region has led a forked mirror. It stays set, because a new leader learns that late.
 	hasForkedMirror bool
 	forkAnnouncedAt txn.Time
 }
+
+// verdict is the result of a round for the region of the node that ran it. The next round's requests carry it to that region's nodes.
+type verdict struct{ disputed, confirmed txn.HomeSet }
 
 // New returns a Checker that has compared nothing.
 func New(config Config) *Checker {
@@ -64,6 +71,12 @@ func New(config Config) *Checker {
 
 // GetDifferingHomes returns the homes in which this node has found two regions to differ.
 func (c *Checker) GetDifferingHomes() txn.HomeSet { return c.differingHomes }
+
+// GetRefusedHomes returns the homes that this region must not serve, because its copy may be the wrong one.
+func (c *Checker) GetRefusedHomes() txn.HomeSet { return c.disputedHomes.Without(c.region) }
+
+// AddRefusedHomes restores a checkpointed result of GetRefusedHomes.
+func (c *Checker) AddRefusedHomes(homes txn.HomeSet) { c.disputedHomes |= homes }
 
 // Tick finishes and starts rounds. After an error the node must stop.
 func (c *Checker) Tick(now txn.Time) error {
@@ -94,6 +107,8 @@ func (c *Checker) startRound(now txn.Time) {
 		return
 	}
 	var w codec.Writer
+	w.PutUint(uint64(c.verdict.disputed))
+	w.PutUint(uint64(c.verdict.confirmed))
 	codec.PutList(&w, c.round.limits, txn.Seal.Encode)
 	for index := range c.config.Topology.GetNodeCount() {
 		c.config.Send(message.Message{To: txn.NodeID(index + 1), Kind: message.DigestRequest, Public: w})
@@ -103,6 +118,7 @@ func (c *Checker) startRound(now txn.Time) {
 func (c *Checker) finishRound() {
 	topology := c.config.Topology
 	c.outvotedHomes |= c.announcedHomes
+	var disputed, confirmed txn.HomeSet
 	for index, limit := range c.round.limits {
 		home, sums := GetDigestHome(topology, index), c.round.listRegionSums(topology, index)
 		if hasDifference(sums) && !c.differingHomes.Contains(home) {
@@ -113,7 +129,13 @@ func (c *Checker) finishRound() {
 		if hasDifference([]optionalSum{sums[c.region], findMajority(sums)}) {
 			c.announcedHomes = c.announcedHomes.With(home)
 		}
+		if own := sums[c.region]; own.isKnown && own == findMajority(sums) {
+			confirmed = confirmed.With(home)
+		} else if own.isKnown && hasDifference(sums) {
+			disputed = disputed.With(home)
+		}
 	}
+	c.verdict = verdict{disputed: disputed, confirmed: confirmed}
 	if c.announcedHomes != 0 && !c.hasForkedMirror {
 		c.announceDivergence(c.announcedHomes)
 	}
@@ -152,15 +174,19 @@ func (c *Checker) Step(m message.Message) error {
 }
 
 func (c *Checker) answerRequest(request message.Message, r *codec.Reader) error {
+	previous := verdict{disputed: txn.HomeSet(r.GetUint()), confirmed: txn.HomeSet(r.GetUint())}
+	w := codec.Writer(slices.Clone(r.GetRemaining()))
 	limits, digests := codec.GetList(r, txn.DecodeSeal), c.config.CollectDigests()
 	if r.Finish() != nil || len(limits) != len(digests) {
 		return codec.ErrCorrupt
+	}
+	if c.config.Topology.GetLocation(request.From).Region == c.region {
+		c.disputedHomes = c.disputedHomes&^previous.confirmed | previous.disputed
 	}
 	sums := make([]optionalSum, len(limits))
 	for home, limit := range limits {
 		sums[home].value, sums[home].isKnown = digests[home].SumBelow(limit)
 	}
-	w := codec.Writer(slices.Clone(request.Public))
 	codec.PutList(&w, sums, optionalSum.encode)
 	c.config.Send(message.Message{To: request.From, Kind: message.DigestReply, Public: w})
 	return nil

@@ -17,7 +17,7 @@ import (
 
 const (
 	// stateVersion is the format version of Checkpoint.State and Checkpoint.PersonalState.
-	stateVersion = 3
+	stateVersion = 4
 	// progressInterval is the time between reports of the durable checkpoint to the logs.
 	progressInterval = time.Second
 	// earlyCheckpointRowCount is the number of changed rows that starts a checkpoint ahead of time.
@@ -85,6 +85,7 @@ func (x *Executor) TakeCheckpoint() *Checkpoint {
 		c.header.PutUint(uint64(f.leader))
 	}
 	x.backlog.transfers.Encode(&c.header)
+	c.header.PutUint(uint64(x.digests.GetRefusedHomes()))
 	c.joinedRound = x.backlog.transfers.GetJoinedRound()
 	return c
 }
@@ -144,6 +145,9 @@ func (x *Executor) restoreProgress(r *codec.Reader) error {
 	}
 	x.checkpoints.durable = x.listSequences()
 	x.backlog.transfers.Restore(r, version)
+	if version >= 4 {
+		x.digests.AddRefusedHomes(txn.HomeSet(r.GetUint()))
+	}
 	x.restoreOutcomes(r)
 	x.history = globallog.DecodeHistory(r)
 	return nil

@@ -58,6 +58,9 @@ func (h *Handle) GetAdmittedHomes() txn.HomeSet {
 	return h.published.Load().getAdmittedHomes(h.readClock())
 }
 
+// GetRefusedHomes is digestcheck.Checker.GetRefusedHomes as of the last tick.
+func (h *Handle) GetRefusedHomes() txn.HomeSet { return h.published.Load().refusedHomes }
+
 // GetViewMembers returns the regions in the newest view.
 func (h *Handle) GetViewMembers() txn.HomeSet {
 	return h.published.Load().history.GetViews().GetNewest().Members

@@ -16,11 +16,12 @@ type logStatus struct {
 	homes  []homeStatus
 	global streamStatus
 	// shards is replaced when the node loads a snapshot. Only its goroutine-safe methods may be called.
-	shards     *shard.Engine
-	tickedAt   txn.Time
-	isCaughtUp bool
-	isReady    bool
-	quarantine *ZoneQuarantine
+	shards       *shard.Engine
+	tickedAt     txn.Time
+	isCaughtUp   bool
+	isReady      bool
+	quarantine   *ZoneQuarantine
+	refusedHomes txn.HomeSet
 	// postponed is lateEraState.postponed.
 	postponed []txn.Seal
 }
@@ -35,7 +36,7 @@ func (x *Executor) publishStatus() {
 	status := &logStatus{
 		history: x.publishedHistory, homes: make([]homeStatus, x.config.Topology.GetHomes().Count()), postponed: x.followers.lateEra.postponed,
 		global: x.followers.find(txn.GlobalStream).streamStatus, shards: x.shards, tickedAt: x.followers.tickedAt, isCaughtUp: x.IsCaughtUp(),
-		isReady: x.IsReady(), quarantine: x.GetQuarantine(),
+		isReady: x.IsReady(), quarantine: x.GetQuarantine(), refusedHomes: x.digests.GetRefusedHomes(),
 	}
 	streams := make([]streamStatus, 0, len(x.followers.all))
 	for home := range status.homes {

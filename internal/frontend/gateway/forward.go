@@ -42,7 +42,7 @@ func (g *Gateway) NewForwardingServer(send message.Sender, schedule func(job fun
 // statement on one partition of another node, and that node has served it.
 func (s *session) forwardReads(era *eraState, p *snapshot, calls []Call) (results []*sql.Result, newest txn.Position, err error) {
 	src := source{session: s, era: era, snapshot: p}
-	if len(calls) != 1 || !src.IsPrefetching() {
+	if len(calls) != 1 || !src.IsPrefetching() || s.gateway.Executor.GetRefusedHomes() != 0 {
 		return nil, newest, errNotForwarded
 	}
 	g, call, prepared := s.gateway, &calls[0], p.plans[0]

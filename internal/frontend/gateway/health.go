@@ -69,6 +69,15 @@ func (g *Gateway) checkView(homes txn.HomeSet) error {
 	return nil
 }
 
+// checkNotDiverged returns 55R01 if this region's copy of one of homes may be wrong.
+func (g *Gateway) checkNotDiverged(homes txn.HomeSet) error {
+	for home := range (homes & g.Executor.GetRefusedHomes()).All() {
+		return sqlerr.New(sqlerr.HomeUnavailable, "the rows of home %q differ between the regions", g.Topology.GetHomeName(home)).
+			WithHint("Only the home's own region serves them. Keep the data directories, and restore a backup.")
+	}
+	return nil
+}
+
 // awaitAdmission returns once a cross-border record may name all of homes. It waits only for the era
 // of a view that is already installed.
 func (s *session) awaitAdmission(homes txn.HomeSet) error {
@@ -136,6 +145,9 @@ func (g *Gateway) checkReachable(home txn.Home) error {
 // sequenced is what makes 55R01 clean.
 func (s *session) awaitHomes(homes txn.HomeSet) error {
 	g := s.gateway
+	if err := g.checkNotDiverged(homes); err != nil {
+		return err
+	}
 	if homes != txn.NewHomeSet(g.region) {
 		s.releaseSlot()
 	}

@@ -54,6 +54,9 @@ type source struct {
 // newRequest returns the request for span, once the snapshot is valid for its home.
 func (src *source) newRequest(span txn.Span, flags kv.Flags) (shard.ReadRequest, error) {
 	request := shard.ReadRequest{Span: span, Mode: shard.ReadGuessing, IsReverse: flags&kv.Reverse != 0, Limit: firstPageRowCount}
+	if err := src.session.gateway.checkNotDiverged(txn.NewHomeSet(span.Start.GetHome())); err != nil {
+		return request, err
+	}
 	isOwnHome := span.Start.GetHome() == src.session.gateway.region
 	request.WithPersonal = isOwnHome && (flags&kv.WithPersonal != 0 || src.recordOrigins)
 	if src.snapshot == nil {
@@ -88,6 +91,9 @@ func (src *source) newRequest(span txn.Span, flags kv.Flags) (shard.ReadRequest,
 }
 
 func (src *source) examineGlobal(key txn.Key) error {
+	if err := src.session.gateway.checkNotDiverged(txn.NewHomeSet(txn.Global)); err != nil {
+		return err
+	}
 	if src.snapshot != nil {
 		if err := src.coverHome(txn.Global); err != nil {
 			return err

@@ -41,7 +41,6 @@ var testCases = []testCase{
 	{"F228", sortByRepeatedNextval, nil, deterministic, `^2 rows with two different values`},
 	{"F040", truncateBeforeFill, nil, deterministic, `^55000`},
 	{"F371", recreateRoleOfSession, nil, deterministic, `^the session acts as the new role$`},
-	newPackageCase("F168"),
 
 	// Residency and erasure.
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},
@@ -55,7 +54,6 @@ var testCases = []testCase{
 	{"F209", takeOverWithoutRestoredBackup, oneRegion, deterministic, `^the successor serves an erased value$`},
 	{"F365", takeOverAfterDeferredDerivation, oneRegion, deterministic, `^the successor serves a value derived from an erased one$`},
 	{"F055", eraseAfterLateLinkAndMove, oneRegion, deterministic, `^an erased value remains in the backup$`},
-	{"F359", storeRandomDefaultFromErrorMessage, nil, deterministic, `^a shared random value became personal$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
 	{"F060", lookUpErasedValueInOldSnapshot, nil, race, `^40001`},
