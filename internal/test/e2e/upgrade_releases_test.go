@@ -62,4 +62,29 @@ var releases = map[string]release{
 		),
 		queries: []string{`SELECT * FROM articles ORDER BY id`, `SELECT proacl FROM pg_proc WHERE proname = 'add_answer'`},
 	},
+	"74db538": {
+		archive: "testdata/74db538.tar.xz", ranks: "1|1|1;2|2|2", updatedRanks: "3;4", restoreOutput: "restored",
+		setup: []string{
+			`CREATE TABLE cards (home region, id bigint, token personal.text, PRIMARY KEY (home, id));
+			CREATE TABLE items (id int PRIMARY KEY);
+			CREATE TABLE samples (id int PRIMARY KEY, v int DEFAULT gen_random_uuid()::text::int);
+			CREATE FUNCTION get_message() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+				INSERT INTO samples (id) VALUES (1); EXCEPTION WHEN others THEN RETURN SQLERRM; END $$`,
+			`INSERT INTO cards VALUES ('eu', 11, 'canary-first-token'), ('eu', 12, 'canary-erased-token')`,
+		},
+		logTail: append(forceReplay(
+			`INSERT INTO answers VALUES ('upper', upper('émile')), ('ilike', ('JOÃO' ILIKE 'joão')::text), ('class', regexp_replace('é-a', '\w', 'x', 'g'))`,
+			`INSERT INTO answers VALUES ('message', get_message())`,
+			`UPDATE people SET phone = 'canary-new-phone' WHERE home = 'eu' AND id = 2`,
+			`SELECT setval('tickets_id_seq', 500); INSERT INTO tickets (note) VALUES ('second')`,
+			`SELECT pg_advisory_lock(7)`,
+			`DELETE FROM cards WHERE home = 'eu' AND id = 11`,
+			`INSERT INTO cards VALUES ('eu', 11, 'canary-second-token'), ('eu', 13, 'canary-third-token')`,
+		),
+			`CALL domicile.erase('cards', 'eu', 12)`,
+			`ALTER TABLE items ADD n int NOT NULL, ALTER n ADD GENERATED ALWAYS AS IDENTITY, ALTER n SET INCREMENT BY 5`,
+			`INSERT INTO items (id) VALUES (1), (2)`,
+		),
+		queries: []string{`SELECT * FROM items ORDER BY id`, `SELECT increment_by FROM pg_sequences WHERE sequencename = 'items_n_seq'`},
+	},
 }

@@ -209,7 +209,7 @@ func (r release) checkDataDirectories(t *testing.T) {
 	})
 	// The row of the archive's erasure expires. It is less than an hour older than stateFile.
 	if time.Since(stateFile.ModTime()) < sql.PurgedErasureRetention-time.Hour {
-		eu.requireRows("2", `SELECT count(purged_at) FROM domicile.erasures`)
+		eu.requireRows("2", `SELECT count(purged_at) FROM domicile.erasures WHERE subject_id IN ('1', '3')`)
 	}
 	eu.requireRows("0", `SELECT count(*) FROM domicile.erasures WHERE purged_at IS NULL`)
 	require.Empty(t, scanForCanaries(t, cluster.GetDirectory(), "canary-1", "canary-phone-1", "canary-note"))
