@@ -102,7 +102,9 @@ func (s *StoredState) FindRetainedInputs(finished *StoredRecord, isOwned func(tx
 			inputs.Keys[i] = workspace.KeyInput{Row: r.GetBytes(), High: r.GetBytes()}
 		}
 	}
-	inputs.SpanRows = codec.GetList(&r, func(r *codec.Reader) workspace.Write { return workspace.Write{Key: txn.DecodeKey(r), Row: r.GetBytes()} })
+	inputs.SpanRows = codec.GetList(&r, func(r *codec.Reader) workspace.Write {
+		return workspace.Write{Key: txn.DecodeKey(r), Row: r.GetBytes()}
+	})
 	if r.Finish() != nil {
 		return nil
 	}

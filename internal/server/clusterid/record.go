@@ -105,3 +105,12 @@ func saveRecord(directory string, r storedRecord) error {
 	}
 	return err
 }
+
+// ReadIdentity returns what dataDirectory stores, and changes no file. id is "" if that has none, or none that it shares with a peer.
+func ReadIdentity(dataDirectory string) (id string, _ membership.Generations, _ error) {
+	stored, err := loadRecord(dataDirectory, func() ([]uint64, error) { return nil, nil })
+	if err != nil || stored.IsProvisional {
+		return "", nil, err
+	}
+	return stored.ID.String(), stored.Current, nil
+}

@@ -1,6 +1,10 @@
 package catalog
 
-import "github.com/domicile-db/domicile/internal/sql/value"
+import (
+	"strings"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
 
 // ParameterMode is the direction of a routine's parameter.
 type ParameterMode uint8
@@ -55,6 +59,15 @@ type Routine struct {
 	Source string
 	// Grants is nil until a GRANT or REVOKE changes it. Read it with GetGrants.
 	Grants Grants `json:",omitzero"`
+}
+
+// FormatReplacement returns Source as a CREATE OR REPLACE statement.
+func (r *Routine) FormatReplacement() string {
+	_, rest, _ := strings.Cut(r.Source, " ")
+	if !strings.HasPrefix(strings.ToUpper(rest), "OR REPLACE ") {
+		rest = "OR REPLACE " + rest
+	}
+	return "CREATE " + rest
 }
 
 // ListInputs returns the IN and INOUT parameters.

@@ -156,13 +156,7 @@ func (r *routine) formatResult() any {
 
 // formatDefinition returns the statement that created r, in a form that replaces it. Unlike
 // formatParameters it keeps personal types, so that running it changes nothing.
-func (r *routine) formatDefinition() string {
-	_, rest, _ := strings.Cut(r.Source, " ")
-	if !strings.HasPrefix(strings.ToUpper(rest), "OR REPLACE ") {
-		rest = "OR REPLACE " + rest
-	}
-	return "CREATE " + rest + "\n"
-}
+func (r *routine) formatDefinition() string { return r.FormatReplacement() + "\n" }
 
 // formatSignature returns the text format of a regprocedure.
 func (r *routine) formatSignature() string {

@@ -54,11 +54,10 @@ func SetFilesAside(fs vfs.FS, directory string) (err error) {
 	if err != nil {
 		return err
 	}
-	maxGeneration := max(2*uint64(binary.BigEndian.Uint32(stamp[stampBytes-4:])), minGenerationBound)
 	names, err := fs.List(directory)
 	for _, name := range names {
 		if isSlotFile(name) {
-			newName := fmt.Sprintf(salvageFileFormat, maxGeneration, rand.Text(), encryptionInfixPattern.FindString(name))
+			newName := fmt.Sprintf(salvageFileFormat, computeGenerationBound(stamp), rand.Text(), encryptionInfixPattern.FindString(name))
 			err = errors.Join(err, fs.Rename(fs.PathJoin(directory, name), fs.PathJoin(directory, newName)))
 		}
 	}
@@ -66,6 +65,10 @@ func SetFilesAside(fs vfs.FS, directory string) (err error) {
 		return err
 	}
 	return s.writeStamp(0)
+}
+
+func computeGenerationBound(stamp [stampBytes]byte) uint64 {
+	return max(2*uint64(binary.BigEndian.Uint32(stamp[stampBytes-4:])), minGenerationBound)
 }
 
 // Salvage finds values in the files of SetFilesAside. It needs one goroutine.
@@ -77,6 +80,8 @@ type Salvage struct {
 	index      *lsm.Store
 	entryCount uint64
 	lastSlot   salvagedSlot
+	// stamp bounds the generations of the files that are not set aside.
+	stamp [stampBytes]byte
 }
 
 type salvageFile struct {
@@ -94,6 +99,24 @@ type slotExtent struct{ fileIndex, offset, length uint64 }
 func OpenSalvage(options lsm.Options, cipher *filecipher.Cipher) (*Salvage, error) {
 	s := &Salvage{fs: options.FS, directory: options.Directory}
 	options.Directory = s.getPath(salvageIndexName)
+	return s.indexFiles(options, cipher, func(name string) bool { return strings.HasSuffix(name, salvageFileSuffix) })
+}
+
+// OpenSurvivingValues is OpenSalvage for all value files in directory, which it does not change. The index is in options.Directory.
+// It skips the files that need another key than cipher, which may be nil.
+func OpenSurvivingValues(directory string, options lsm.Options, cipher *filecipher.Cipher) (*Salvage, error) {
+	s := &Salvage{fs: options.FS, directory: directory}
+	if file, err := s.fs.Open(s.getPath(stampFileName)); err == nil {
+		_, _ = file.ReadAt(s.stamp[:], 0) // a damaged stamp gives minGenerationBound
+		_ = file.Close()
+	}
+	return s.indexFiles(options, cipher, func(name string) bool {
+		encryption, isEncrypted := ParseEncryption(name)
+		return isValueFile(name) && (!isEncrypted || filecipher.CheckKey(cipher, name, encryption.KeyID) == nil)
+	})
+}
+
+func (s *Salvage) indexFiles(options lsm.Options, cipher *filecipher.Cipher, isSelected func(name string) bool) (*Salvage, error) {
 	names, err := s.fs.List(s.directory)
 	if err = errors.Join(err, s.fs.RemoveAll(options.Directory)); err != nil {
 		return nil, err
@@ -102,7 +125,7 @@ func OpenSalvage(options lsm.Options, cipher *filecipher.Cipher) (*Salvage, erro
 		return nil, err
 	}
 	for _, name := range names {
-		if !strings.HasSuffix(name, salvageFileSuffix) {
+		if !isSelected(name) {
 			continue
 		}
 		if err := s.addFile(name, cipher); err != nil {
@@ -126,7 +149,9 @@ func (s *Salvage) addFile(name string, cipher *filecipher.Cipher) (err error) {
 	if isEncrypted {
 		f.cipher = cipher
 	}
-	if _, err = fmt.Sscanf(name, "%d-", &f.maxGeneration); err != nil {
+	if isSlotFile(name) {
+		f.maxGeneration = computeGenerationBound(s.stamp)
+	} else if _, err = fmt.Sscanf(name, "%d-", &f.maxGeneration); err != nil {
 		return err
 	}
 	if f.handle, err = s.fs.Open(s.getPath(name)); err != nil {
@@ -232,11 +257,11 @@ func (f *salvageFile) isEntryOf(key, encoded []byte) bool {
 	return uint64(^state) <= f.maxGeneration
 }
 
-// FindValue returns the value of reference, which the row at key holds, or nil. It needs an entry that is valid for key, a valid
-// state, or two entries that agree, since any number of rows may share a reference. isUnverified is set if it has found only other entries.
-func (s *Salvage) FindValue(key txn.Key, reference txn.Reference) (found []byte, isUnverified bool, _ error) {
+// FindValue returns the value of reference, which the row at key holds, or nil. It needs an entry that its cipher authenticates or that is
+// valid for key, a valid state, or two entries that agree. If it has found only other entries, unverified is the value in one of them:
+// that entry is damaged, or is of a row from which the reference has been copied or moved.
+func (s *Salvage) FindValue(key txn.Key, reference txn.Reference) (found, unverified []byte, _ error) {
 	prefix := txn.Key(newIndexPrefix(reference))
-	var unverified []byte
 	err := s.index.Scan(prefix, prefix.GetPrefixEnd(), false, func(_, encodedExtent []byte) (bool, error) {
 		r := codec.NewReader(encodedExtent)
 		slot, err := s.readSlot(slotExtent{fileIndex: r.GetUint(), offset: r.GetUint(), length: r.GetUint()})
@@ -244,13 +269,16 @@ func (s *Salvage) FindValue(key txn.Key, reference txn.Reference) (found []byte,
 			return false, err
 		}
 		value, _ := slot.values.Find(reference)
-		if !IsLost(value) && (slot.isState || bytes.Equal(value, unverified) || s.files[slot.extent.fileIndex].isEntryOf(key, slot.encoded)) {
-			found = value
+		switch f := &s.files[slot.extent.fileIndex]; {
+		case IsLost(value):
+		case f.cipher != nil || slot.isState || bytes.Equal(value, unverified) || f.isEntryOf(key, slot.encoded):
+			found, unverified = value, nil
+		default:
+			unverified = value
 		}
-		unverified, isUnverified = value, isUnverified || !IsLost(value)
 		return found == nil, nil
 	})
-	return found, isUnverified && found == nil, err
+	return found, unverified, err
 }
 
 // salvagedSlot is the decoded slot at extent.

@@ -63,11 +63,11 @@ func replaceLostValues(stored *storage.KeyVersion, findValue func(txn.Key, txn.R
 }
 
 func (s *salvageState) findOldValue(key txn.Key, reference txn.Reference) ([]byte, error) {
-	value, isUnverified, err := s.FindValue(key, reference)
+	value, unverified, err := s.FindValue(key, reference)
 	if value == nil {
 		s.lostCount++
 	}
-	if isUnverified {
+	if unverified != nil {
 		s.unverified[reference] = append(s.unverified[reference], slices.Clone(key))
 	}
 	return value, err

@@ -1,0 +1,141 @@
+package salvage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/principal"
+)
+
+// exporter writes the result of a replay.
+type exporter struct {
+	*replayer
+	global  *globallog.Snapshot
+	catalog *catalog.Catalog
+	rowList *outputFile
+	columns map[*catalog.Column]*columnSummary
+}
+
+// columnSummary describes the exported values of a column, in all homes.
+type columnSummary struct {
+	hasNull, hasInteger bool
+	minimum, maximum    int64
+}
+
+func (r *replayer) writeExport(ctx context.Context) (err error) {
+	e := &exporter{replayer: r, global: r.eras[r.newestStart.Era], columns: map[*catalog.Column]*columnSummary{}}
+	if e.catalog, err = catalog.Load(workspace.NewBuffer(e.global)); err != nil {
+		return err
+	}
+	if stage := e.catalog.Stage; stage != nil {
+		r.report.addProblem("A schema change was in progress. The schema is that from before it, but the rows may have the writes of its transaction.")
+		e.catalog = stage.Base
+	}
+	e.rowList = r.createFile(rowListFileName)
+	e.rowList.writeTexts("home", "table", "key", "column", "problem")
+	for home := range r.topology.GetHomes().All() {
+		r.describeHome(home)
+	}
+	r.report.homes = append(r.report.homes, fmt.Sprintf("global\t%s\t%v", formatTime(r.newestStart.Time), r.newestStart.GetLastPosition()))
+	for home := range r.topology.GetHomes().With(txn.Global).All() {
+		if err == nil {
+			err = e.writeHome(ctx, home)
+		}
+	}
+	if err = errors.Join(err, e.rowList.closeFile()); err != nil {
+		return err
+	}
+	postData, err := e.formatPostData()
+	return errors.Join(err, r.writeFile(schemaFileName, e.formatSchema()), r.writeFile(postDataFileName, postData), e.writeRecordList(), e.writeDeferredCalls())
+}
+
+// scanRows is sourceSet.scanMerged for any home.
+func (e *exporter) scanRows(span txn.Span, visit func(mergedRow) error) error {
+	if span.Start.GetHome() != txn.Global {
+		return e.sources.scanMerged(span, visit)
+	}
+	return e.global.Scan(span, 0, func(key txn.Key, stored row.Row) (bool, error) {
+		err := visit(mergedRow{key: key, row: stored})
+		return err == nil, err
+	})
+}
+
+func (e *exporter) writeHome(ctx context.Context, home txn.Home) error {
+	script := "\\set ON_ERROR_STOP on\n\\encoding UTF8\n"
+	for _, t := range e.listTablesParentsFirst() {
+		if t.Kind == catalog.HomedByColumn && home == txn.Global || t.Kind != catalog.HomedByColumn && home != t.Home {
+			continue
+		}
+		commands, err := e.writeTable(ctx, home, t)
+		if err != nil {
+			return fmt.Errorf("export table %s of home %s: %w", formatTableName(t), e.topology.GetHomeName(home), err)
+		}
+		script += commands
+	}
+	return e.writeFile(filepath.Join(e.topology.GetHomeName(home), loadFileName), script)
+}
+
+// listTablesParentsFirst orders the tables so that each follows the parents of its subject links.
+func (e *exporter) listTablesParentsFirst() (ordered []*catalog.Table) {
+	isVisited := map[txn.RelationID]bool{}
+	var visitTable func(*catalog.Table)
+	visitTable = func(t *catalog.Table) {
+		if !isVisited[t.ID] {
+			isVisited[t.ID] = true
+			for _, key := range listSubjectLinks(t) {
+				visitTable(e.catalog.GetTable(key.Parent))
+			}
+			ordered = append(ordered, t)
+		}
+	}
+	for _, t := range e.catalog.ListTables() {
+		visitTable(t)
+	}
+	return ordered
+}
+
+// listSubjectLinks returns the foreign keys that must exist before the rows, because CREATE TABLE needs them to accept personal columns.
+func listSubjectLinks(t *catalog.Table) []catalog.ForeignKey {
+	return slices.DeleteFunc(slices.Clone(t.ForeignKeys), func(key catalog.ForeignKey) bool { return !key.IsSubjectLink || key.Parent == t.ID })
+}
+
+func (e *exporter) writeRecordList() error {
+	file := e.createFile(recordListFileName)
+	file.writeTexts("time", "id", "homes", "outcome")
+	slices.SortFunc(e.report.records, slices.Compare)
+	for _, fields := range e.report.records {
+		file.writeTexts(fields...)
+	}
+	if count := len(e.report.records); count > 0 {
+		e.report.addProblem("%s lists %d logged transactions that are not wholly applied, or whose outcome no file proves.", recordListFileName, count)
+	}
+	return file.closeFile()
+}
+
+func (e *exporter) writeDeferredCalls() (err error) {
+	file, callCount := e.createFile(deferredCallsFileName), 0
+	file.writeTexts("home", "role", "time_zone", "call")
+	for home := range e.topology.GetHomes().All() {
+		for awaited := range e.topology.GetHomes().With(txn.Global).All() {
+			err = errors.Join(err, e.scanRows(sql.NewCallQueueSpan(home, awaited), func(queued mergedRow) error {
+				call := sql.DecodeDeferredCall(queued.row)
+				file.writeTexts(e.topology.GetHomeName(home), principal.Decode(call.Role).GetCurrentUser(), call.TimeZone, call.FormatInvocation())
+				callCount++
+				return nil
+			}))
+		}
+	}
+	if callCount > 0 {
+		e.report.addProblem("%s lists %d deferred calls that have not run. The load does not repeat them.", deferredCallsFileName, callCount)
+	}
+	return errors.Join(err, file.closeFile())
+}

@@ -1,0 +1,269 @@
+package salvage
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+)
+
+// script is input for psql.
+type script struct{ strings.Builder }
+
+func (s *script) addStatement(format string, arguments ...any) {
+	fmt.Fprintf(s, format+";\n", arguments...)
+}
+
+// addInTimeZone adds a statement whose literals are in timeZone, which is "" for UTC.
+func (s *script) addInTimeZone(timeZone, format string, arguments ...any) {
+	if timeZone != "" {
+		s.addStatement("SET TIME ZONE %s", parser.QuoteString(timeZone))
+		defer s.addStatement("SET TIME ZONE 'UTC'")
+	}
+	s.addStatement(format, arguments...)
+}
+
+const sessionSettings = "\\encoding UTF8\nSET TIME ZONE 'UTC';\nSET statement_timeout = 0;\n"
+
+var quoteIdentifier = builtin.QuoteIdentifier
+
+func formatQualifiedName(schema, name string) string { return schema + "." + quoteIdentifier(name) }
+
+func formatTableName(t *catalog.Table) string { return formatQualifiedName(t.Schema, t.Name) }
+
+func formatColumnList(t *catalog.Table, ordinals []int) string {
+	names := t.GetColumnNames(ordinals)
+	for i, name := range names {
+		names[i] = quoteIdentifier(name)
+	}
+	return "(" + strings.Join(names, ", ") + ")"
+}
+
+// formatSchema returns the statements that must precede the rows.
+func (e *exporter) formatSchema() string {
+	var s script
+	s.WriteString("\\set ON_ERROR_STOP on\n" + sessionSettings)
+	identitySequences := map[*catalog.Sequence]bool{}
+	for _, t := range e.catalog.ListTables() {
+		for ordinal := range t.Columns {
+			if t.Columns[ordinal].Identity != "" {
+				identitySequences[e.catalog.FindOwnedSequence(t, ordinal)] = true
+			}
+		}
+	}
+	for _, sequence := range e.catalog.ListSequences() {
+		if !identitySequences[sequence] {
+			s.addStatement("CREATE SEQUENCE %s AS %v %s", formatQualifiedName(sequence.Schema, sequence.Name), sequence.Kind, formatSequenceOptions(sequence))
+		}
+	}
+	gatewayRegion := e.region
+	for _, t := range e.listTablesParentsFirst() {
+		if t.Kind == catalog.HomedInRegion && t.Home != gatewayRegion {
+			gatewayRegion = t.Home
+			variable := strings.ReplaceAll(e.topology.GetHomeName(t.Home), "-", "_") + "_url"
+			fmt.Fprintf(&s, "\\connect :%s\n%s", variable, sessionSettings)
+			e.report.addProblem("Run %s with -v %s=URL, a gateway of that region, which gives its home to the tables without a home column.", schemaFileName, variable)
+		}
+		e.addTable(&s, t)
+	}
+	return s.String()
+}
+
+func (e *exporter) addTable(s *script, t *catalog.Table) {
+	var elements []string
+	for ordinal := range t.GetVisibleColumns() {
+		elements = append(elements, e.formatColumn(t, ordinal))
+	}
+	if t.HasPrimaryKey() {
+		elements = append(elements, fmt.Sprintf("CONSTRAINT %s PRIMARY KEY %s", quoteIdentifier(t.PrimaryKeyName), formatColumnList(t, t.PrimaryKey)))
+	}
+	for _, key := range listSubjectLinks(t) {
+		elements = append(elements, e.formatForeignKey(t, key))
+	}
+	s.addStatement("CREATE TABLE %s (\n    %s\n)", formatTableName(t), strings.Join(elements, ",\n    "))
+	for _, index := range t.Indexes {
+		if e.isSubjectLinkTarget(t, index) {
+			addIndex(s, t, index)
+		}
+	}
+}
+
+func (e *exporter) formatColumn(t *catalog.Table, ordinal int) string {
+	column := &t.Columns[ordinal]
+	text := quoteIdentifier(column.Name) + " " + column.Type.String()
+	if column.Identity != "" {
+		sequence, kinds := e.catalog.FindOwnedSequence(t, ordinal), map[catalog.Identity]string{catalog.IdentityAlways: "ALWAYS", catalog.IdentityByDefault: "BY DEFAULT"}
+		return fmt.Sprintf("%s GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)", text, kinds[column.Identity], quoteIdentifier(sequence.Name), formatSequenceOptions(sequence))
+	}
+	if column.IsNotNull && !column.Type.IsPersonal {
+		text += " NOT NULL"
+	}
+	return text
+}
+
+func (e *exporter) formatForeignKey(t *catalog.Table, key catalog.ForeignKey) string {
+	parent := e.catalog.GetTable(key.Parent)
+	text := fmt.Sprintf("CONSTRAINT %s FOREIGN KEY %s REFERENCES %s %s", quoteIdentifier(key.Name), formatColumnList(t, key.Columns), formatTableName(parent), formatColumnList(parent, key.ParentColumns))
+	if key.IsUpdateRestricted {
+		text += " ON UPDATE RESTRICT"
+	}
+	return text + map[catalog.DeleteAction]string{catalog.Restrict: " ON DELETE RESTRICT", catalog.Cascade: " ON DELETE CASCADE"}[key.OnDelete]
+}
+
+func (e *exporter) isSubjectLinkTarget(t *catalog.Table, index *catalog.Index) bool {
+	return slices.ContainsFunc(e.catalog.ListChildren(t.ID), func(child *catalog.Table) bool {
+		return slices.ContainsFunc(listSubjectLinks(child), func(key catalog.ForeignKey) bool { return key.ParentIndex == index.ID })
+	})
+}
+
+func addIndex(s *script, t *catalog.Table, index *catalog.Index) {
+	name, columns := quoteIdentifier(index.Name), formatColumnList(t, index.Columns)
+	switch {
+	case index.IsConstraint:
+		s.addStatement("ALTER TABLE %s ADD CONSTRAINT %s UNIQUE %s", formatTableName(t), name, columns)
+	case index.IsUnique:
+		s.addStatement("CREATE UNIQUE INDEX %s ON %s %s", name, formatTableName(t), columns)
+	default:
+		s.addStatement("CREATE INDEX %s ON %s %s", name, formatTableName(t), columns)
+	}
+}
+
+// formatPostData returns the statements that follow the rows. Rows from different positions may violate a constraint, so
+// each one is added before it is validated, and no error stops the script.
+func (e *exporter) formatPostData() (_ string, err error) {
+	var s, validations script
+	s.WriteString("\\set ON_ERROR_STOP off\n" + sessionSettings)
+	addConstraint := func(t *catalog.Table, name, definition, timeZone string, validity catalog.Validity) {
+		if s.addInTimeZone(timeZone, "ALTER TABLE %s ADD %s NOT VALID", formatTableName(t), definition); !validity.IsNotValid {
+			validations.addStatement("ALTER TABLE %s VALIDATE CONSTRAINT %s", formatTableName(t), quoteIdentifier(name))
+		}
+	}
+	for _, sequence := range e.catalog.ListSequences() {
+		err = errors.Join(err, e.addSequenceValue(&s, sequence))
+	}
+	for _, t := range e.catalog.ListTables() {
+		for ordinal := range t.GetVisibleColumns() {
+			e.addColumnOptions(&s, t, ordinal)
+		}
+		for _, index := range t.Indexes {
+			if !e.isSubjectLinkTarget(t, index) {
+				addIndex(&s, t, index)
+			}
+		}
+		for _, check := range t.Checks {
+			addConstraint(t, check.Name, fmt.Sprintf("CONSTRAINT %s CHECK (%s)", quoteIdentifier(check.Name), check.Expression), check.TimeZone, check.Validity)
+		}
+	}
+	// The other keys of a table are ambiguous until its data subject is declared.
+	for _, isOwnerLink := range []bool{true, false} {
+		for _, t := range e.catalog.ListTables() {
+			for _, key := range t.ForeignKeys {
+				if key.IsOwnerLink == isOwnerLink && (!key.IsSubjectLink || key.Parent == t.ID) {
+					addConstraint(t, key.Name, e.formatForeignKey(t, key), "", key.Validity)
+				}
+			}
+		}
+	}
+	e.addRoutines(&s)
+	e.addPrivileges(&s)
+	return s.String() + validations.String(), err
+}
+
+func (e *exporter) addColumnOptions(s *script, t *catalog.Table, ordinal int) {
+	column, tableName := &t.Columns[ordinal], formatTableName(t)
+	name := quoteIdentifier(column.Name)
+	if column.Identity != "" {
+		return
+	}
+	if column.Default != "" {
+		s.addInTimeZone(column.DefaultTimeZone, "ALTER TABLE %s ALTER COLUMN %s SET DEFAULT %s", tableName, name, column.Default)
+	}
+	if sequence := e.catalog.FindOwnedSequence(t, ordinal); sequence != nil {
+		s.addStatement("ALTER SEQUENCE %s OWNED BY %s.%s", formatQualifiedName(sequence.Schema, sequence.Name), tableName, name)
+	}
+	switch {
+	case !column.IsNotNull || !column.Type.IsPersonal:
+	case e.getSummary(column).hasNull:
+		e.report.addProblem("Column %s of %s loses NOT NULL, because it has erased or missing values.", name, tableName)
+	default:
+		s.addStatement("ALTER TABLE %s ALTER COLUMN %s SET NOT NULL", tableName, name)
+	}
+}
+
+// addRoutines first creates each routine with an empty body, so that the bodies compile in any order.
+func (e *exporter) addRoutines(s *script) {
+	for _, r := range e.catalog.ListRoutines() {
+		var parameters, tableColumns []string
+		for _, p := range r.Parameters {
+			text := p.Type.String()
+			if p.Name != "" {
+				text = quoteIdentifier(p.Name) + " " + text
+			}
+			if p.Mode == catalog.TableColumn {
+				tableColumns = append(tableColumns, text)
+			} else {
+				parameters = append(parameters, [...]string{catalog.In: "", catalog.Out: "OUT ", catalog.InOut: "INOUT "}[p.Mode]+text)
+			}
+		}
+		keyword, result := "FUNCTION", " RETURNS "+r.ReturnType.String()
+		switch {
+		case r.IsProcedure:
+			keyword, result = "PROCEDURE", ""
+		case tableColumns != nil:
+			result = " RETURNS TABLE (" + strings.Join(tableColumns, ", ") + ")"
+		case r.ReturnsSet:
+			result = " RETURNS SETOF " + r.ReturnType.String()
+		}
+		s.addStatement("CREATE %s %s(%s)%s LANGUAGE plpgsql AS 'BEGIN END'", keyword, formatQualifiedName(r.Schema, r.Name), strings.Join(parameters, ", "), result)
+	}
+	for _, r := range e.catalog.ListRoutines() {
+		s.addStatement("%s", r.FormatReplacement())
+	}
+}
+
+var privilegeKeywords = map[catalog.Privileges]string{
+	catalog.Select: "SELECT", catalog.Insert: "INSERT", catalog.Update: "UPDATE", catalog.Delete: "DELETE", catalog.Execute: "EXECUTE",
+}
+
+func (e *exporter) addPrivileges(s *script) {
+	negations := map[bool]string{false: "NO"}
+	for _, role := range e.catalog.ListRoles() {
+		if !role.IsPredefined() {
+			s.addStatement("CREATE ROLE %s %sSUPERUSER %sLOGIN %sINHERIT", quoteIdentifier(role.Name), negations[role.IsSuperuser], negations[role.CanLogin], negations[!role.IgnoresMemberships])
+		}
+		if role.Verifier != "" && !role.IsPredefined() {
+			s.addStatement("ALTER ROLE %s PASSWORD %s", quoteIdentifier(role.Name), parser.QuoteString(role.Verifier))
+		}
+	}
+	for _, role := range e.catalog.ListRoles() {
+		for _, group := range role.MemberOf {
+			s.addStatement("GRANT %s TO %s", quoteIdentifier(group), quoteIdentifier(role.Name))
+		}
+	}
+	for _, t := range e.catalog.ListTables() {
+		addGrants(s, "TABLE "+formatTableName(t), t.Grants)
+	}
+	for _, r := range e.catalog.ListRoutines() {
+		if object := "ROUTINE " + formatQualifiedName(r.Schema, r.Name); r.Grants != nil {
+			s.addStatement("REVOKE ALL ON %s FROM PUBLIC", object)
+			addGrants(s, object, r.Grants)
+		}
+	}
+}
+
+func addGrants(s *script, object string, grants catalog.Grants) {
+	for _, grantee := range slices.Sorted(maps.Keys(grants)) {
+		var keywords []string
+		for _, privilege := range slices.Sorted(maps.Keys(privilegeKeywords)) {
+			if grants[grantee]&privilege != 0 {
+				keywords = append(keywords, privilegeKeywords[privilege])
+			}
+		}
+		s.addStatement("GRANT %s ON %s TO %s", strings.Join(keywords, ", "), object, quoteIdentifier(grantee))
+	}
+}
