@@ -54,10 +54,13 @@ type file struct {
 	encoding encoding.Encoding
 	// isTranscoded is set unless the file is UTF-8.
 	isTranscoded bool
+	hasCREnding  bool
 	delimiter    rune
 	// columns has a column for each field, and then the home column if Options.Home supplies it.
 	columns    []column
 	fieldCount int
+	// paddingCount is the number of blank fields that trailing delimiters add to every row.
+	paddingCount int
 	// chunkLineCount and homes, those of all rows, are set by validate.
 	chunkLineCount int
 	homes          map[string]bool
@@ -73,7 +76,7 @@ func openFile(input io.ReaderAt, options *Options, t *target) (f *file, err erro
 		}
 	}
 	f.isTranscoded = f.hasPrefix("\xff\xfe") || f.hasPrefix("\xfe\xff") || f.encoding != encoding.Nop && !f.hasPrefix("\ufeff")
-	if options.Columns == nil {
+	if f.hasCREnding = hasCREnding(f.openText()); options.Columns == nil {
 		err = f.readHeader()
 	} else if f.columns, err = t.resolveColumns(options.Columns); err != nil {
 		err = fmt.Errorf("--columns: %w", err)
@@ -82,6 +85,7 @@ func openFile(input io.ReaderAt, options *Options, t *target) (f *file, err erro
 		return nil, err
 	}
 	f.fieldCount = len(f.columns)
+	f.measurePadding()
 	homeIndex := slices.IndexFunc(t.columns, func(c column) bool { return c.isHome })
 	switch needsHome := homeIndex >= 0 && !slices.Contains(f.columns, t.columns[homeIndex]); {
 	case needsHome && options.Home == "":
@@ -100,9 +104,35 @@ func (f *file) hasPrefix(prefix string) bool {
 	return string(start) == prefix
 }
 
-func (f *file) openRecords(delimiter rune) *recordReader {
+func (f *file) openText() io.Reader {
 	decoded := transform.NewReader(io.NewSectionReader(f.input, 0, math.MaxInt64), unicode.BOMOverride(f.encoding.NewDecoder()))
-	return newRecordReader(decoded, delimiter, f.options.NullText, f.isTranscoded)
+	if f.hasCREnding {
+		return &lineFeedReader{input: decoded}
+	}
+	return decoded
+}
+
+func (f *file) openRecords(delimiter rune) *recordReader {
+	return newRecordReader(f.openText(), delimiter, f.options.NullText, f.isTranscoded)
+}
+
+// openRows returns the records after the header.
+func (f *file) openRows() (records *recordReader, err error) {
+	if records = f.openRecords(f.delimiter); f.options.Columns == nil {
+		_, err = records.readNonBlankRecord()
+	}
+	return records, err
+}
+
+// measurePadding replaces the header's paddingCount with one on which the first two rows agree. In one row alone,
+// an unquoted delimiter before an empty last field would look the same. readChunks reports any error.
+func (f *file) measurePadding() {
+	records, _ := f.openRows()
+	first, _ := records.readNonBlankRecord()
+	second, _ := records.readNonBlankRecord()
+	if count := len(first.fields) - f.fieldCount; len(second.fields) == len(first.fields) && count >= 0 && count <= first.blankSuffixLength {
+		f.paddingCount = count
+	}
 }
 
 func listTexts(r record) (texts []string) {
@@ -120,12 +150,12 @@ func (f *file) readHeader() (failure error) {
 	}
 	maxFieldCount := -1
 	for _, delimiter := range delimiters {
-		header, err := f.openRecords(delimiter).readRecord()
+		header, err := f.openRecords(delimiter).readNonBlankRecord()
 		if errors.Is(err, io.EOF) {
 			return errors.New("line 1: the file is empty; expected a header that names columns")
 		} else if err == nil {
-			if f.columns, err = f.target.resolveColumns(listTexts(header)); err == nil {
-				f.delimiter = delimiter
+			if f.columns, err = f.target.resolveColumns(listTexts(header)[:len(header.fields)-header.blankSuffixLength]); err == nil {
+				f.delimiter, f.paddingCount = delimiter, header.blankSuffixLength
 				return nil
 			}
 			err = fmt.Errorf("line %d: %w; the first line must be a header, unless --columns is given", header.line, err)
@@ -160,7 +190,11 @@ func (f *file) validate(ctx context.Context) (summaries map[int]chunkSummary, er
 
 // readChunks calls visit for each chunk, in order. No chunk holds a row that fails checkRecord.
 func (f *file) readChunks(visit func(*chunk) error) error {
-	records, pending, sharedData := f.openRecords(f.delimiter), newChunk(), []byte(nil)
+	records, err := f.openRows()
+	if err != nil {
+		return err
+	}
+	pending, sharedData := newChunk(), []byte(nil)
 	finishChunk := func() error {
 		if len(pending.lines) == 0 {
 			return nil
@@ -176,13 +210,15 @@ func (f *file) readChunks(visit func(*chunk) error) error {
 			return finishChunk()
 		case err != nil:
 			return err
-		case isFirst && f.options.Columns == nil:
-			continue
 		case isFirst && slices.EqualFunc(listTexts(r), f.options.Columns, strings.EqualFold):
 			return fmt.Errorf("line %d is a header, but --columns is for a file without one", r.line)
 		}
+		isBlank := r.isBlank() && f.fieldCount > 1
 		home, err := f.checkRecord(&r)
-		if err != nil {
+		// A blank row that the table accepts is data: COPY writes a row of NULLs so.
+		if isBlank && (err != nil || slices.ContainsFunc(f.columns[:f.fieldCount], func(c column) bool { return c.isHome })) {
+			continue
+		} else if err != nil {
 			return fmt.Errorf("line %d: %w", r.line, err)
 		}
 		if len(pending.lines) > 0 && pending.lines[0]/f.chunkLineCount != r.line/f.chunkLineCount {
@@ -221,8 +257,11 @@ func appendCopyField(buffer []byte, f field) []byte {
 
 // checkRecord validates r, adds Options.Home to it, and returns its home.
 func (f *file) checkRecord(r *record) (home string, err error) {
-	if len(r.fields) != f.fieldCount {
-		return "", fmt.Errorf("found %d fields, expected %d separated by %q", len(r.fields), f.fieldCount, f.delimiter)
+	if len(r.fields) != f.fieldCount+f.paddingCount {
+		return "", fmt.Errorf("found %d fields, expected %d separated by %q", len(r.fields), f.fieldCount+f.paddingCount, f.delimiter)
+	}
+	if r.fields = r.fields[:f.fieldCount]; r.blankSuffixLength < f.paddingCount {
+		return "", fmt.Errorf("a value follows field %d, which is the last column", f.fieldCount)
 	}
 	if r.followsEmptyLine && f.fieldCount == 1 && f.options.NullText == "" {
 		return "", errors.New("an empty line precedes it, which in a file of one column may mean NULL; remove it, or mark NULL with --null")

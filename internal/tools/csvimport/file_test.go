@@ -39,6 +39,7 @@ func TestVariantsGiveTheSameRows(t *testing.T) {
 		return encoded
 	}
 	_, rows, _ := strings.Cut(cleanFile, "\n")
+	paddedRows := strings.NewReplacer("31\n", "31,\n", ",\n", ",,\n").Replace(rows)
 	for name, variant := range map[string]struct {
 		content string
 		options Options
@@ -48,6 +49,12 @@ func TestVariantsGiveTheSameRows(t *testing.T) {
 		"UTF-16LE":         {content: encodeUTF16(unicode.LittleEndian)},
 		"UTF-16BE":         {content: encodeUTF16(unicode.BigEndian)},
 		"CRLF":             {content: strings.ReplaceAll(cleanFile, "\n", "\r\n")},
+		"CR":               {content: strings.ReplaceAll(cleanFile, "\n", "\r")},
+		"blank rows":       {content: " \n,,,\n" + strings.ReplaceAll(cleanFile, "\nus", "\n,,,\n \t\n ,,,\nus") + ",\n"},
+		"header spaces":    {content: " home, id ,name,\tborn\n" + rows},
+		"trailing commas":  {content: "home,id,name,born,\n" + paddedRows},
+		"padded rows":      {content: "home,id,name,born\n" + paddedRows},
+		"padded header":    {content: "home,id,name,born,\n" + rows},
 		"semicolons":       {content: strings.ReplaceAll(cleanFile, ",", ";")},
 		"tabs":             {content: strings.ReplaceAll(cleanFile, ",", "\t")},
 		"no final newline": {content: strings.TrimSuffix(cleanFile, "\n")},
@@ -61,6 +68,12 @@ func TestVariantsGiveTheSameRows(t *testing.T) {
 		require.NoError(t, err, name)
 		require.Equal(t, "eu\t1\tZoë \"Z\"\\nsecond\\\\line\t1990-01-31\neu\t2\t\t\\N\nus\t3\t\\N\t\\N\n", string(chunks[0].copyData), name)
 	}
+}
+
+func TestBlankRowThatTheTableAcceptsIsKept(t *testing.T) {
+	chunks, err := listChunks("name,born\n,\n", Options{Home: "eu"})
+	require.NoError(t, err)
+	require.Equal(t, "\\N\t\\N\teu\n", string(chunks[0].copyData))
 }
 
 func TestCarriageReturnInQuotesIsKeptIfLinesEndWithLF(t *testing.T) {
@@ -122,17 +135,18 @@ func TestErrorsNameTheLineAndNoValue(t *testing.T) {
 		"":                                     "line 1: the file is empty",
 		"eu,1,canary,\n":                       "line 1: field 1 names no column",
 		"home;id;canary\n":                     "line 1: field 3 names no column",
-		"home, id\n":                           "line 1: field 2 has surrounding spaces",
 		"home,id,id\n":                         `line 1: field 3 repeats column "id"`,
 		"id,name\n1,canary\n":                  `the file has no column "home"`,
-		"home,id\reu,canary\r":                 "line 1: field 2 has an unquoted carriage return",
+		"home,id\neu,canary\reu,2\n":           "line 2: field 2 has an unquoted carriage return",
+		"home,id,born,name\neu,4,,canary,\n":   "line 2: found 5 fields, expected 4",
+		"home,id,name,\neu,4,canary, Jr\n":     "line 2: a value follows field 3",
 		cleanFile + "eu,4,canary, Jr,\n":       "line 6: found 5 fields, expected 4",
 		cleanFile + "eu,4,\"canary\neu,5,x,\n": `line 6: extraneous or missing " in quoted-field`,
 		cleanFile + "eu,4,5\" canary,\n":       `line 6: bare " in non-quoted-field`,
 		cleanFile + "eu,4,canary\xeb,\n":       "line 6: field 3 is not UTF-8",
 		cleanFile + "eu,canary,4,\n":           `line 6: column "id" has an invalid value for type bigint`,
 		cleanFile + "eu,4,canary,01/02/2003\n": `line 6: column "born" needs a date that starts with its year`,
-		cleanFile + ",,,\n":                    `line 6: column "home" must not be NULL`,
+		cleanFile + ",4,,\n":                   `line 6: column "home" must not be NULL`,
 		cleanFile + "us,4,canary,\n":           `line 6: column "name" is personal`,
 		cleanFile + "canary,4,\"\",\n":         `line 6: column "name" is personal`,
 		cleanFile + "eu,4,\"" + strings.Repeat("canary\n", maxRecordBytes/6): "line 6: the row exceeds 32 MiB",

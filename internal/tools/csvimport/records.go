@@ -26,7 +26,11 @@ type record struct {
 	fields []field
 	// followsEmptyLine means that an empty line was skipped before the record.
 	followsEmptyLine bool
+	// blankSuffixLength counts the last fields that are unquoted and hold at most white space.
+	blankSuffixLength int
 }
+
+func (r *record) isBlank() bool { return r.blankSuffixLength == len(r.fields) }
 
 // recordReader parses RFC 4180. It retains each record's source, because encoding/csv reports neither
 // which fields were quoted nor the carriage returns inside them. Its errors never quote the input.
@@ -83,13 +87,16 @@ func (r *recordReader) readRecord() (record, error) {
 	for index, text := range texts {
 		line, column := r.parser.FieldPos(index)
 		isQuoted := bytes.HasPrefix(lines[line-firstLine][column-1:], []byte(`"`))
+		if result.blankSuffixLength++; isQuoted || strings.TrimSpace(text) != "" {
+			result.blankSuffixLength = 0
+		}
 		switch {
 		case !utf8.ValidString(text) || strings.Contains(text, "\x00"):
 			return record{}, fmt.Errorf("line %d: field %d is not UTF-8 text; name the file's encoding with --encoding", line, index+1)
 		case r.isTranscoded && strings.ContainsRune(text, utf8.RuneError):
 			return record{}, fmt.Errorf("line %d: field %d has bytes that are not valid in the file's encoding, or U+FFFD; check --encoding, or convert the file to UTF-8", line, index+1)
 		case !isQuoted && strings.Contains(text, "\r"):
-			return record{}, fmt.Errorf("line %d: field %d has an unquoted carriage return; lines must end with LF or CRLF", line, index+1)
+			return record{}, fmt.Errorf("line %d: field %d has an unquoted carriage return; quote the field, or end all lines alike", line, index+1)
 		case !isQuoted && text == r.nullText:
 			result.fields[index].isNull = true
 		case isQuoted && !r.hasCRLFEnding:
@@ -99,6 +106,15 @@ func (r *recordReader) readRecord() (record, error) {
 		}
 	}
 	return result, nil
+}
+
+// readNonBlankRecord is readRecord without the rows that hold only white space and delimiters.
+func (r *recordReader) readNonBlankRecord() (record, error) {
+	for {
+		if next, err := r.readRecord(); err != nil || !next.isBlank() {
+			return next, err
+		}
+	}
 }
 
 // restoreCarriageReturns undoes encoding/csv's conversion of CRLF to LF in text, which starts on lines[0].

@@ -75,8 +75,8 @@ func (t *target) resolveColumns(names []string) ([]column, error) {
 		if index < 0 {
 			index = slices.IndexFunc(t.columns, func(c column) bool { return strings.EqualFold(c.name, name) })
 		}
-		if index < 0 && name != strings.TrimSpace(name) {
-			return nil, fmt.Errorf("field %d has surrounding spaces, which in CSV are part of a field", position+1)
+		if index < 0 {
+			index = slices.IndexFunc(t.columns, func(c column) bool { return strings.EqualFold(c.name, strings.TrimSpace(name)) })
 		}
 		if index < 0 {
 			return nil, fmt.Errorf("field %d names no column of %s (%s)", position+1, t.name, formatColumnList(t.columns))
