@@ -97,22 +97,22 @@ func (b *compiler) newListComparison(name string, isAny bool, args []*expr) *exp
 // compareWithElements compares args[0] with the rest, which it converts to common.
 func (b *compiler) compareWithElements(name string, isAny bool, args []*expr, common value.Type) *expr {
 	common.Modifier = 0
-	comparison := abortOnError(builtin.ResolveOperator(name, args[0].typ.GetBase(), common))
+	comparison := b.applyCollation(abortOnError(builtin.ResolveOperator(name, args[0].typ.GetBase(), common)), args...)
 	if comparison.Result.Kind != value.Bool {
 		abort(sqlerr.WrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")
 	}
 	if common.Kind.IsInteger() && isExactAsNumeric(name, args[0]) {
 		b.widenToNumeric(args[1:])
 	}
-	args[0] = b.coerce(args[0], comparison.Parameters[0], builtin.Implicit)
+	args[0] = b.coerce(b.widenComparedDate(args[0], comparison.Parameters[0], comparison), comparison.Parameters[0], builtin.Implicit)
 	for i, element := range args[1:] {
 		if args[i+1] = b.coerce(element, common, builtin.Implicit); comparison.Parameters[1] != common {
-			args[i+1] = b.coerce(args[i+1], comparison.Parameters[1], builtin.Implicit)
+			args[i+1] = b.coerce(b.widenComparedDate(args[i+1], comparison.Parameters[1], comparison), comparison.Parameters[1], builtin.Implicit)
 		}
 	}
 	compare := getBinary(comparison)
 	compareAll := func(env *builtin.Environment, arguments []value.Value) (value.Value, error) {
 		return compareQuantified(env, compare, isAny, arguments[0], len(arguments)-1, func(index int) value.Value { return arguments[index+1] })
 	}
-	return b.newCall(name+formatQuantifier(isAny), &builtin.Function{Result: boolType, Volatility: comparison.Volatility, Variadic: compareAll}, args...)
+	return b.newCall(name+formatQuantifier(isAny), &builtin.Function{Result: boolType, Volatility: comparison.Volatility, HasCollationC: comparison.HasCollationC, Variadic: compareAll}, args...)
 }
