@@ -23,7 +23,7 @@ type Erasure struct {
 func (e Erasure) encode(w *codec.Writer) {
 	w.PutString(e.ID)
 	e.Stamp.encode(w)
-	e.Request.Encode(w)
+	e.Encode(w)
 	codec.PutList(w, e.Selected, holder.Target.Encode)
 	codec.PutList(w, e.Spared, holder.Target.Encode)
 	codec.PutList(w, e.Undecided, func(c Candidate, w *codec.Writer) {
@@ -174,33 +174,55 @@ func (r *Repository) IsAnswerUnmatched(e Erasure) bool {
 	})
 }
 
+// recordCall is the arguments of a running RecordErasures.
+type recordCall struct {
+	cluster Cluster
+	commits []Commit
+}
+
+// decideCommits returns the erasures of the commits that neither the ledger nor isAdded has, and adds them to isAdded. It sets
+// the element of outcomes of each commit that must wait. An error concerns only the commits that the result lacks.
+func (d *decider) decideCommits(commits []Commit, isAdded map[string]bool, outcomes []Outcome) (erasures []Erasure, failure error) {
+	for i, commit := range commits {
+		outcomes[i] = Outcome{}
+		if _, isRecorded := d.erasureIndexes[commit.ID]; isRecorded || isAdded[commit.ID] {
+			continue
+		} else if outcomes[i].AwaitedBackup = d.findAwaitedBackup(commit); outcomes[i].AwaitedBackup != "" {
+			continue
+		}
+		stamp := Stamp{d.epoch, commit.Position}
+		if index, exists := d.erasureIndexes[commit.EarlierID]; exists {
+			stamp = d.erasures[index].Stamp
+		}
+		erasure, err := d.decideErasure(commit.Request, stamp, commit.IsFromDrill)
+		if failure = cmp.Or(failure, err); err == nil {
+			erasure.ID, isAdded[commit.ID] = commit.ID, true
+			erasures = append(erasures, erasure)
+		}
+	}
+	return erasures, failure
+}
+
 // RecordErasures appends those of commits that the ledger lacks. It returns the outcome of each, also with an error, which
-// may concern only some.
+// may concern only some. Concurrent calls share a batch, and so its syncs.
 func (r *Repository) RecordErasures(cluster Cluster, commits []Commit) ([]Outcome, error) {
+	call := &recordCall{cluster, slices.Clone(commits)}
+	r.recordCalls.Store(call, nil)
+	defer r.recordCalls.Delete(call)
 	outcomes := make([]Outcome, len(commits))
 	var shardErr error
 	err := r.appendAsOwner(func(s *state) (*batch, error) {
-		d, isAdded := r.newDecider(s, cluster), map[string]bool{}
 		var erasures []Erasure
-		for i, commit := range commits {
-			outcomes[i] = Outcome{}
-			if _, isRecorded := s.erasureIndexes[commit.ID]; isRecorded || isAdded[commit.ID] {
-				continue
-			} else if outcomes[i].AwaitedBackup = d.findAwaitedBackup(commit); outcomes[i].AwaitedBackup != "" {
-				continue
-			}
-			stamp := Stamp{s.epoch, commit.Position}
-			if index, exists := s.erasureIndexes[commit.EarlierID]; exists {
-				stamp = s.erasures[index].Stamp
-			}
-			erasure, err := d.decideErasure(commit.Request, stamp, commit.IsFromDrill)
-			if shardErr = cmp.Or(shardErr, err); err == nil {
-				erasure.ID, isAdded[commit.ID] = commit.ID, true
-				erasures = append(erasures, erasure)
-			}
-		}
+		isAdded := map[string]bool{}
+		erasures, shardErr = r.newDecider(s, cluster).decideCommits(commits, isAdded, outcomes)
 		if erasures == nil {
 			return nil, nil
+		}
+		for key := range r.recordCalls.Range {
+			// The other call meets the same error.
+			other := key.(*recordCall)
+			decided, _ := r.newDecider(s, other.cluster).decideCommits(other.commits, isAdded, make([]Outcome, len(other.commits)))
+			erasures = append(erasures, decided...)
 		}
 		return &batch{erasures: erasures}, nil
 	})

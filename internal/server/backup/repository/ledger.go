@@ -78,8 +78,8 @@ func (r *Repository) refreshLocked() error {
 			return err
 		}
 	}
-	var listedNumber uint64
 	if r.state.lastNumber == 0 {
+		var listedNumber uint64
 		elements, err := r.copies.listObjects(ledgerDirectory)
 		if err != nil {
 			return err
@@ -171,6 +171,7 @@ func (r *Repository) replicateLedgerLocked() error {
 	if r.replicatedNumber == r.state.lastNumber {
 		return nil
 	}
+	isFirstPass := r.replicatedNumber == 0
 	for number := r.replicatedNumber + 1; number <= r.state.lastNumber; number++ {
 		payload, err := r.copies.readObject(formatBatchName(number))
 		if err == nil {
@@ -182,6 +183,12 @@ func (r *Repository) replicateLedgerLocked() error {
 	}
 	// Another writer may have linked a batch without having synced it.
 	err := errors.Join(r.copies[0].Delete(ledgerDirectory, nil), r.copies[1].Delete(ledgerDirectory, nil))
+	if isFirstPass && err == nil {
+		err = r.copies.deleteObjects(ledgerDirectory, func(element string) bool {
+			number, isTemporary := parseBatchName(element)
+			return isTemporary && number <= r.state.lastNumber
+		})
+	}
 	if err == nil {
 		r.replicatedNumber = r.state.lastNumber
 	}

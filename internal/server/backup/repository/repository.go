@@ -68,6 +68,8 @@ type Repository struct {
 	state       *state
 	// replicatedNumber covers the batches that both copies are known to have. ledgerMutex guards it.
 	replicatedNumber uint64
+	// recordCalls has a *recordCall as a key for each running RecordErasures.
+	recordCalls sync.Map
 
 	purgeMutex sync.Mutex
 	purged     purgeProgress

@@ -1,0 +1,89 @@
+package repository
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+func TestConcurrentErasuresShareABatch(t *testing.T) {
+	const erasureCount = 20
+	var r *Repository
+	awaitCalls := sync.OnceFunc(func() {
+		assert.Eventually(t, func() bool {
+			callCount := 0
+			for range r.recordCalls.Range {
+				callCount++
+			}
+			return callCount == erasureCount
+		}, time.Minute, time.Millisecond)
+	})
+	r = newFaultFixture(t).startProcess("owner", func(string) error {
+		awaitCalls()
+		return nil
+	})
+	var group errgroup.Group
+	for key := range int64(erasureCount) {
+		group.Go(func() error { return eraseTarget(r, newTarget(key, 0), 20) })
+	}
+	require.NoError(t, group.Wait())
+	require.Len(t, r.state.erasures, erasureCount)
+	require.Equal(t, r.state.erasures[0].Number, r.GetLastNumber())
+}
+
+func TestTakeOverFencesTheFormerOwnerAndAbandonsItsBackup(t *testing.T) {
+	f := newFaultFixture(t)
+	former, successor := f.startProcess("owner", nil), f.startProcess("successor", nil)
+	running, err := startBackup(former, "second", 20)
+	require.NoError(t, err)
+	require.NoError(t, former.RegisterTargets(running, []holder.Target{addedTarget, keptTarget}))
+	require.NoError(t, former.MarkRegistered("second"))
+	addedSecret := requireKey(t, former, "second", addedTarget).Secret
+
+	require.ErrorIs(t, successor.Claim(), ErrNotOwner)
+	require.NoError(t, successor.TakeOver())
+	for _, err := range []error{former.CompleteBackup("second"), former.DeleteBackup("first"), eraseTarget(former, keptTarget, 30), former.Purge(wholeStore)} {
+		require.ErrorIs(t, err, ErrNotOwner)
+	}
+	require.ErrorContains(t, successor.CreateBackup("third", "third"), "take-over of this cluster is not complete")
+	require.NoError(t, successor.CompleteTakeOver())
+	require.NoError(t, successor.Purge(wholeStore))
+	require.False(t, f.containsSecret(addedSecret))
+	require.True(t, f.containsSecret(f.keptSecret))
+
+	require.NoError(t, successor.DeleteBackup("first"))
+	require.NoError(t, successor.Purge(wholeStore))
+	require.False(t, f.containsSecret(f.keptSecret))
+}
+
+func TestTentativeErasureEndsOnlyWithItsOutcome(t *testing.T) {
+	f := newFaultFixture(t)
+	r := f.startProcess("owner", nil)
+	recordAttempt := func(serial uint64, number int, requests ...holder.Request) {
+		require.NoError(t, r.RecordAttempt(singleTableCluster{}, Attempt{txn.ID{Serial: serial}, number, 50}, requests))
+	}
+	countTentative := func() int { return len(r.ListTentativeErasures(r.FindBackup("first"))) }
+	request := newCommit(erasedTarget, 0).Request
+	recordAttempt(1, 2)
+	recordAttempt(1, 1, request)
+	require.Zero(t, countTentative(), "a delayed attempt follows its cancellation")
+	recordAttempt(2, 1, request)
+	require.NoError(t, r.SettleAttempts(49))
+	require.Equal(t, 1, countTentative())
+	require.NoError(t, r.SettleAttempts(50))
+	require.Zero(t, countTentative())
+
+	recordAttempt(3, 1, request)
+	require.NoError(t, r.RaiseEpoch(60, 60))
+	require.NoError(t, r.SettleAttempts(70))
+	require.Equal(t, 1, countTentative(), "the recovery may have lost its commit")
+	require.NoError(t, r.Purge(wholeStore))
+	require.Equal(t, Key{Target: erasedTarget, Secret: f.erasedSecret}, requireKey(t, r, "first", erasedTarget))
+}
