@@ -42,7 +42,7 @@ func TestTakeOverNeedsNeitherTheRestoredBackupNorAnyOther(t *testing.T) {
 	c.waitForErasure(1, "t|")
 	c.waitForErasure(2, "f|take-over")
 	c.runCommand("backup", "--name", "tuesday")
-	c.eraseHolder(2, "former")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 2, 'former')")
 	waitUntil(t, "the erasures are purged", func() bool {
 		return c.writer.query("SELECT count(*) FROM domicile.erasures WHERE purged_at IS NULL") == "0"
 	})

@@ -64,16 +64,19 @@ const (
 
 func TestRandomHistoriesFindPlantedDefects(t *testing.T) {
 	const maxHistoryCount = 5000
-	for _, planted := range []defect{
-		keyIsIdentity, erasesAllHolders, erasesOnlyLastHolder, singleSubjectSecret, drillWritesLedger, noRepetition, repetitionAsksNothing, takeOverSelectsHolder,
-		incompleteQuestion, noRelatedTables, noRegistrationWait, noRecordBeforeBackup, noPurge, unconditionalSweep, noEpochAfterRecovery, noTentativeEntry, tentativeEntryDestroys,
+	// Each search starts at the seed that has last found its defect, to save time.
+	for planted, startSeed := range map[defect]uint64{
+		keyIsIdentity: 0, erasesAllHolders: 13, erasesOnlyLastHolder: 13, singleSubjectSecret: 4, drillWritesLedger: 1, noRepetition: 0,
+		repetitionAsksNothing: 0, takeOverSelectsHolder: 850, incompleteQuestion: 1314, noRelatedTables: 43, noRegistrationWait: 776,
+		noRecordBeforeBackup: 167, noPurge: 0, unconditionalSweep: 309, noEpochAfterRecovery: 20, noTentativeEntry: 38, tentativeEntryDestroys: 9,
 	} {
 		t.Run(string(planted), func(t *testing.T) {
 			t.Parallel()
-			seed := uint64(0)
+			seed := startSeed
 			for ; runHistory(seed, planted, map[string]int{}) == ""; seed++ {
-				require.Less(t, seed, uint64(maxHistoryCount))
+				require.Less(t, seed, startSeed+maxHistoryCount)
 			}
+			require.Empty(t, runHistory(seed, "", map[string]int{}), "the history fails without the defect too")
 			t.Log("found with seed", seed)
 		})
 	}
@@ -280,7 +283,7 @@ func (m *model) isErasedBy(value storedValue, e requiredErasure) bool {
 func (m *model) checkSuccessor(c *modelCluster) {
 	for _, value := range c.listValues() {
 		for _, e := range m.requiredErasures {
-			if !slices.Contains(e.ownerIDs, c.id) && m.isErasedBy(value, e) {
+			if !slices.Contains(e.ownerIDs, c.id) && m.isErasedBy(value, requiredErasure{e.modelErasure, append(slices.Clip(e.ownerIDs), c.id)}) {
 				panic(violation(fmt.Sprintf("leak: the successor has the value of time %d, which was erased at %d", value.writtenAt, e.Position.Time)))
 			}
 		}
