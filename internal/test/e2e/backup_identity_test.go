@@ -190,6 +190,6 @@ func TestErasureReachesExactlyItsSubjectInABackup(t *testing.T) {
 	c = startBackupCluster(t, settings)
 	c.runCommand("restore", "nightly")
 	for i, testCase := range backupIdentityCases {
-		assert.Equal(t, cmp.Or(testCase.expected, "NULL;b"), c.writer.query(fmt.Sprintf("SELECT name FROM c%d_%s ORDER BY id", i, testCase.table)), testCase.name)
+		assert.Equal(t, cmp.Or(testCase.expected, "NULL;b"), c.writer.query(expandScript(i, "SELECT name FROM $"+testCase.table+" ORDER BY id")), testCase.name)
 	}
 }
