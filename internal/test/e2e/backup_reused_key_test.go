@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
 func TestErasureOfAReusedKeyNamesItsHolder(t *testing.T) {
@@ -123,4 +125,55 @@ func TestKeyThatRecoverHasLostIsReused(t *testing.T) {
 	c.writer = connect(t, c.Cluster, "eu-a")
 	c.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 4, 'other')")
 	c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', 4)")
+}
+
+// The directory is absent, so the sequence cannot skip the keys of the backup whose registration recover has lost.
+func TestKeyThatASequenceDrawsAgainAfterRecoverHasANewHolder(t *testing.T) {
+	t.Parallel()
+	c, _ := startBackupClusterWithPeople(t)
+	connect(t, c.Cluster, "eu-c").query("CREATE TABLE guests (id bigserial PRIMARY KEY, name personal.text)")
+	waitForCheckpoints(t, c.Cluster, 2)
+	applyFault(t, c.Kill, "eu-c")
+	insertGuest := func(name string) (id string) {
+		waitUntil(t, "a guest is inserted", func() bool {
+			id, _ = c.writer.tryQuery("INSERT INTO guests (name) VALUES ('" + name + "') RETURNING id")
+			return id != ""
+		})
+		return id
+	}
+	id := insertGuest("canary-guest")
+	c.runCommand("backup", "--name", "nightly")
+	applyFault(t, c.Wipe, "eu-a")
+	applyFault(t, c.Wipe, "eu-b")
+	require.NoError(t, os.Rename(c.getBackupPath("eu"), c.getBackupPath("unmounted")))
+	applyFault(t, c.Start, "eu")
+	recoverOnceReady(t, c.Cluster, "eu-c-1")
+	c.writer = connect(t, c.Cluster, "eu-c")
+	insertGuest("other")
+	// A failed attempt may have consumed that value.
+	c.writer.query("INSERT INTO guests VALUES (" + id + ", 'other') ON CONFLICT DO NOTHING")
+
+	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu")))
+	waitUntil(t, "the erasure asks for its holder", func() bool {
+		_, err := c.writer.tryQuery("CALL domicile.erase('guests', 'eu', " + id + ")")
+		require.Error(t, err)
+		return getCode(err) == "55000"
+	})
+	c.erase(1)
+	c.waitForErasure(1, "t|")
+	c.requireBackupsPurged("canary-1-")
+	c.requireBackedUp("nightly", "canary-guest")
+}
+
+func TestSweepKeepsTheHolderOfAKeyThatABackupHas(t *testing.T) {
+	t.Parallel()
+	c := startBackupCluster(t, devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir(), IdempotencyKeyLifetimeS: 2})
+	c.purgeCluster = createPurgeSchema(t, c.Cluster)
+	c.insertPerson(1)
+	c.runCommand("backup", "--name", "nightly")
+	c.reuseKeys("bob", 1, 2)
+	c.writer.query("DELETE FROM people WHERE home = 'eu' AND id > 0")
+	// The sweep that deletes the holder of key 2 has also found that of key 1.
+	waitUntil(t, "a holder row is swept", func() bool { return sumMetric(t, c.Cluster, "domicile_expired_rows_total") > 0 })
+	c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', 1)")
 }
