@@ -89,7 +89,7 @@ func (k Kind) IsForLogServer() bool { return k < SliceBatches && !k.IsForClock()
 
 // IsForSnapshotTransfer reports whether k, a kind of the executor, is for its snapshot.Endpoint.
 func (k Kind) IsForSnapshotTransfer() bool {
-	return k >= SnapshotRequest && k <= SnapshotRefusal || k == ValueRepairRequest || k == ValueRepairReply
+	return k >= SnapshotRequest && k <= SnapshotRefusal || k == ValueRepairRequest || k == ValueRepairReply || k == ValueConfirmationRequest || k == ValueConfirmationReply
 }
 
 // IsForReadClient reports whether the read client handles k. The executor handles the other kinds.

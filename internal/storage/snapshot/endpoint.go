@@ -136,7 +136,11 @@ func (e *Endpoint) dispatchMessage(now txn.Time, role Role, m message.Message) (
 		e.serveRepairRequest(role, m)
 	case m.Kind == message.ValueRepairReply && role == Source:
 		return false, e.receiveBackfillReply(now, m)
+	case m.Kind == message.ValueConfirmationRequest:
+		return false, e.serveConfirmationRequest(m)
 	case role != Receiver:
+	case m.Kind == message.ValueConfirmationReply:
+		return e.receiveConfirmationReply(now, m)
 	case m.Kind == message.ValueRepairReply:
 		return e.receiveRepairReply(now, m)
 	case e.incoming != nil && m.From == e.incoming.source:

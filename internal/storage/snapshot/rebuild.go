@@ -57,6 +57,9 @@ func IsRebuildPeer(topology *placement.Topology, self, node txn.NodeID) bool {
 func (e *Endpoint) StartRebuild(rebuild Rebuild) {
 	e.rebuild = cmp.Or(e.rebuild, &rebuildState{})
 	e.rebuild.Rebuild, e.incoming, e.repair = rebuild, nil, nil
+	if e.salvage != nil {
+		e.salvage.confirmation = nil
+	}
 }
 
 // IsRebuildSource reports whether a node of another region has recently asked for a chunk.

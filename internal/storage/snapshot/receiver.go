@@ -37,6 +37,8 @@ type incomingTransfer struct {
 
 func (e *Endpoint) tickIncoming(now txn.Time) {
 	switch t := e.incoming; {
+	case e.isConfirming():
+		e.tickConfirmation(now)
 	case e.repair != nil:
 		e.tickRepair(now)
 	case t != nil && !now.HasElapsed(t.requestedAt, requestInterval):

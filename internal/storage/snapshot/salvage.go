@@ -22,6 +22,8 @@ type salvageState struct {
 	// unverified holds the keys of the rows whose values are in the old files only under other keys.
 	unverified map[txn.Reference][]txn.Key
 	lostCount  int
+	// confirmation is set while the replicas are asked about unverified.
+	confirmation *valueConfirmation
 }
 
 // Close releases the files of an unfinished transfer.
@@ -95,21 +97,30 @@ func (e *Endpoint) completeCopies() error {
 	if len(s.unverified) == 0 {
 		return nil
 	}
-	values, keys := map[txn.Reference][]byte{}, []string(nil)
+	values := map[txn.Reference][]byte{}
 	err := store.Scan(e.getHomeSpan(), false, true, func(holder storage.KeyVersion) bool {
 		for reference, value := range holder.Personal.All() {
-			if copies := s.unverified[reference]; copies != nil && !personal.IsLost(value) {
-				for _, key := range copies {
-					keys = append(keys, string(key))
-				}
-				values[reference], s.lostCount = slices.Clone(value), s.lostCount-len(copies)
-				delete(s.unverified, reference)
+			if s.unverified[reference] != nil && !personal.IsLost(value) {
+				values[reference] = slices.Clone(value)
 			}
 		}
-		return len(s.unverified) > 0
+		return len(values) < len(s.unverified)
 	})
 	if err != nil {
 		return err
+	}
+	return e.storeFoundValues(values)
+}
+
+// storeFoundValues writes values to the rows that salvageState.unverified has for them.
+func (e *Endpoint) storeFoundValues(values map[txn.Reference][]byte) (err error) {
+	s, store := e.salvage, e.config.Store
+	var keys []string
+	for reference := range values {
+		for _, key := range s.unverified[reference] {
+			keys, s.lostCount = append(keys, string(key)), s.lostCount-1
+		}
+		delete(s.unverified, reference)
 	}
 	slices.Sort(keys)
 	checkpoint := storage.Checkpoint{State: []byte(storage.IncompleteState)}
@@ -134,17 +145,29 @@ func (e *Endpoint) completeCopies() error {
 // finishSalvage stores the state of a transfer whose rows are durable.
 func (e *Endpoint) finishSalvage(now txn.Time, t *incomingTransfer) (isInstalled bool, err error) {
 	e.incoming = nil
-	checkpoint, salvage, description := storage.Checkpoint{State: t.state, PersonalState: t.personalState}, e.salvage, "installed a snapshot"
 	if r := e.rebuild; r != nil {
-		if checkpoint, err = r.convertCheckpoint(t.state); err != nil {
+		converted, err := r.convertCheckpoint(t.state)
+		if err != nil {
 			e.config.Logger.Warn("cannot rebuild from this checkpoint, and waits for a later one", "source", r.Source, "reason", err)
 			r.rejectedAt = now
 			return false, nil
 		}
-		description = "rebuilt the checkpoint from another region"
+		t.state, t.personalState = converted.State, converted.PersonalState
 	}
 	if err := e.completeCopies(); err != nil {
 		return false, err
+	}
+	if len(e.salvage.unverified) > 0 {
+		e.startConfirmation(now, t)
+		return false, nil
+	}
+	return e.installSalvagedCheckpoint(t)
+}
+
+func (e *Endpoint) installSalvagedCheckpoint(t *incomingTransfer) (isInstalled bool, _ error) {
+	checkpoint, salvage, description := storage.Checkpoint{State: t.state, PersonalState: t.personalState}, e.salvage, "installed a snapshot"
+	if e.rebuild != nil {
+		description = "rebuilt the checkpoint from another region"
 	}
 	e.salvage = nil
 	if err := salvage.RemoveFiles(); err != nil {
