@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -70,6 +69,7 @@ func newBenchCommand() *cobra.Command {
 			return bench.runPhases(command.Context(), command.OutOrStdout())
 		},
 	}
+	command.AddCommand(newZoneBenchCommand(), newLogBenchCommand(), newStageNodeCommand())
 	flags := command.Flags()
 	bench.bindScenarioFlags(flags)
 	flags.StringVar(&bench.directory, "dir", "", "directory of a cluster that domicile dev up started")
@@ -166,13 +166,7 @@ func (b *benchFlags) runPhases(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	// The measurements of a finished run are printed even if the verify phase could not complete.
-	if b.printsJSON {
-		encoder := json.NewEncoder(output)
-		encoder.SetIndent("", "  ")
-		err = errors.Join(err, encoder.Encode(report))
-	} else {
-		report.WriteText(output)
-	}
+	err = errors.Join(err, writeReport(output, report, b.printsJSON))
 	if report.Verification != nil && !report.InvariantsHold {
 		return fmt.Errorf("violated invariants: %s", strings.Join(report.ListViolated(), ", "))
 	}

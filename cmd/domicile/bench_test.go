@@ -47,6 +47,8 @@ func TestBenchRejectsBadFlags(t *testing.T) {
 		"--phases report":                                           "needs the history",
 		"--total-rate 1 --gateway eu=unused --region us":            `region "us" is not one of eu`,
 		"--rate 1 --gateway eu=unused --region eu --driver-count 2": "need the start time",
+		"zone --rate 0":                                             "rate 0 must be between",
+		"log --nodes-per-zone 2":                                    "leave no gateway",
 		"--rate 1 --workload tpcd":                                  `workload "tpcd"`,
 		"--rate 1 --workload tpcc --zipf 1":                         "takes no Zipf exponent",
 		"--rate 1 --workload tpcc --riders 5":                       "--riders does not apply",

@@ -22,7 +22,7 @@ var importableGroups = map[string][]string{
 	"exec":     {"log", "storage"},
 	"frontend": {"exec", "sql", "net"},
 	"server":   {"frontend", "exec", "sql", "log", "storage", "net"},
-	"tools":    {"server", "sql", "log", "storage", "net"},
+	"tools":    {"server", "exec", "sql", "log", "storage", "net"},
 	"test":     {"tools", "server", "frontend", "exec", "sql", "log", "storage", "net"},
 }
 

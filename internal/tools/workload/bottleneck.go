@@ -14,8 +14,9 @@ import (
 const (
 	// saturatedUtilization is the utilization of a serial stage, or of a node's processors, from which queues grow quickly.
 	saturatedUtilization = 0.8
-	// A node lacks CPU if its threads wait for a core for starvedWaitRatio of their CPU time, and at least minStarvedCores do so on average.
-	starvedWaitRatio, minStarvedCores = 0.5, 0.25
+	// A node lacks CPU if its threads wait for a core as long as they run, and at least minStarvedCores do so on average.
+	// Bursts alone make them wait half as long on a machine that is mostly idle.
+	minStarvedCores = 0.25
 	// minNotableStolenCores is the stolen CPU of one machine from which the verdict mentions it.
 	minNotableStolenCores = 0.5
 )
@@ -51,18 +52,19 @@ func SelectBusiestStages(stages []StageUsage) (busiest []StageUsage) {
 	return busiest
 }
 
-// FindSaturatedResource describes the CPU or the stage that limits nodes, or returns "". busiest is from SelectBusiestStages. The
+// FindSaturatedResource describes the CPU and the stages that limit nodes, or returns "". busiest is from SelectBusiestStages. The
 // CPU comes first, because a stage that waits for a core also counts as busy.
 func FindSaturatedResource(nodes []NodeUsage, busiest []StageUsage) string {
+	var saturated []string
 	for _, node := range slices.SortedStableFunc(slices.Values(nodes), func(a, b NodeUsage) int { return cmp.Compare(b.WaitingCores, a.WaitingCores) }) {
 		switch {
-		case node.WaitingCores >= max(minStarvedCores, starvedWaitRatio*node.Cores):
-			return fmt.Sprintf("the CPU of the machine of %s, which used %.1f cores and waited for %.1f more", node.Name, node.Cores, node.WaitingCores)
+		case saturated != nil:
+		case node.WaitingCores >= max(minStarvedCores, node.Cores):
+			saturated = []string{fmt.Sprintf("the CPU of the machine of %s, which used %.1f cores and waited for %.1f more", node.Name, node.Cores, node.WaitingCores)}
 		case node.ProcessorCount > 0 && node.Cores >= saturatedUtilization*node.ProcessorCount:
-			return fmt.Sprintf("the CPU of %s, which used %.1f of its %g cores", node.Name, node.Cores, node.ProcessorCount)
+			saturated = []string{fmt.Sprintf("the CPU of %s, which used %.1f of its %g cores", node.Name, node.Cores, node.ProcessorCount)}
 		}
 	}
-	var saturated []string
 	for _, stage := range busiest {
 		if stage.Utilization >= saturatedUtilization {
 			saturated = append(saturated, fmt.Sprintf("%s on %s, %.0f%% busy", stage.formatName(), stage.Node, 100*stage.Utilization))

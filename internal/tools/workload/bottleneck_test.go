@@ -9,10 +9,10 @@ import (
 
 func TestReportNamesTheBottleneck(t *testing.T) {
 	for expected, load := range map[string]struct{ engineBusySeconds, cpuSeconds, cpuWaitSeconds float64 }{
-		"home_engine eu on node-b, 90% busy":                                             {9, 20, 1},
-		"the CPU of node-b, which used 3.5 of its 4 cores":                               {9, 35, 1},
-		"the CPU of the machine of node-b, which used 2.0 cores and waited for 1.5 more": {9, 20, 15},
-		"nothing is saturated, and within a region requests wait longest in row_read":    {5, 20, 1},
+		"home_engine eu on node-b, 90% busy":                                                   {9, 20, 1},
+		"the CPU of node-b, which used 3.5 of its 4 cores; home_engine eu on node-b, 90% busy": {9, 35, 1},
+		"the CPU of the machine of node-b, which used 2.0 cores and waited for 2.5 more":       {5, 20, 25},
+		"nothing is saturated, and within a region requests wait longest in row_read":          {5, 20, 15},
 	} {
 		usage := newResourceUsage()
 		for name, scale := range map[string]float64{"node-a": 0.1, "node-b": 1} {

@@ -95,17 +95,21 @@ func createSchema(ctx context.Context, s *session, riderCount int64) error {
 	if err := executeSchemaScripts(ctx, s, RidesSQL, loadTableSQL); err != nil {
 		return err
 	}
-	var fareRules, loads [][]any
-	for i, product := range products {
-		fareRules = append(fareRules, []any{product, int64(250 + 50*i), int64(100 + 20*i)})
-	}
+	var loads [][]any
 	for i := range s.target.DriverCount {
 		loads = append(loads, []any{int64(i), s.target.joinRegionNames(), riderCount, false})
 	}
-	if err := insertRows(ctx, s, "global.fare_rules", fareRules); err != nil {
+	if err := insertRows(ctx, s, "global.fare_rules", listFareRules()); err != nil {
 		return err
 	}
 	return insertRows(ctx, s, "global.workload_loads", loads)
+}
+
+func listFareRules() (rows [][]any) {
+	for i, product := range products {
+		rows = append(rows, []any{product, int64(250 + 50*i), int64(100 + 20*i)})
+	}
+	return rows
 }
 
 // insertRows inserts rows in one transaction. The division of the dataset into transactions is deterministic,
@@ -114,6 +118,15 @@ func insertRows(ctx context.Context, s *session, table string, rows [][]any) err
 	if len(rows) == 0 {
 		return nil
 	}
+	sql, arguments := formatInsert(table, rows)
+	_, err := s.query(ctx, sql, arguments...)
+	if hasCode(err, sqlerr.UniqueViolation) {
+		return nil
+	}
+	return err
+}
+
+func formatInsert(table string, rows [][]any) (string, []any) {
 	sql := []byte("INSERT INTO " + table + " VALUES ")
 	arguments := make([]any, 0, len(rows)*len(rows[0]))
 	for _, row := range rows {
@@ -124,11 +137,7 @@ func insertRows(ctx context.Context, s *session, table string, rows [][]any) err
 		}
 		sql = append(sql[:len(sql)-1], "),"...)
 	}
-	_, err := s.query(ctx, strings.TrimSuffix(string(sql), ","), arguments...)
-	if hasCode(err, sqlerr.UniqueViolation) {
-		return nil
-	}
-	return err
+	return strings.TrimSuffix(string(sql), ","), arguments
 }
 
 func loadHomes(ctx context.Context, target *Target, data dataset, token string) error {
@@ -138,16 +147,20 @@ func loadHomes(ctx context.Context, target *Target, data dataset, token string) 
 	for round := range roundCount {
 		group, groupContext := errgroup.WithContext(ctx)
 		for _, home := range data {
-			loader := &homeLoader{homeDataset: home, riderInserts: make(chan struct{}, max(totalRiderInsertCount/target.DriverCount, minRiderInsertCount))}
+			riderInserts := make(chan struct{}, max(totalRiderInsertCount/target.DriverCount, minRiderInsertCount))
 			var tasks []sessionTask
 			if round == 0 {
 				// Every driver inserts these, because waitForReplay needs the cities.
-				tasks = append(tasks, loader.insertSharedRows)
+				tasks = append(tasks, func(ctx context.Context, s *session) error {
+					return runInsertions(ctx, s, riderInserts, home.listSharedInsertions())
+				})
 			}
-			blockCount := (home.riderCount + ridersPerBlock - 1) / ridersPerBlock
+			blockCount := home.countBlocks()
 			for block := blockCount * round / roundCount; block < blockCount*(round+1)/roundCount; block++ {
 				if int(block)%target.DriverCount == target.DriverIndex {
-					tasks = append(tasks, func(ctx context.Context, s *session) error { return loader.insertBlock(ctx, s, block) })
+					tasks = append(tasks, func(ctx context.Context, s *session) error {
+						return runInsertions(ctx, s, riderInserts, home.listBlockInsertions(block, loadedTripsPerRider))
+					})
 				}
 			}
 			group.Go(func() error { return runTasks(groupContext, target, home.index, loadSessionsPerRegion, token, tasks) })
@@ -168,76 +181,78 @@ func loadHomes(ctx context.Context, target *Target, data dataset, token string) 
 	return s.executeScript(ctx, "ANALYZE")
 }
 
-// homeLoader inserts the rows of one home.
-type homeLoader struct {
-	homeDataset
-	// riderInserts is a semaphore.
-	riderInserts chan struct{}
+// insertion is the rows of one transaction of the load.
+type insertion struct {
+	table string
+	rows  [][]any
 }
 
-func (l *homeLoader) insertSharedRows(ctx context.Context, s *session) error {
-	var cities, ledgers [][]any
-	for id := int64(1); id <= cityCount; id++ {
-		cities = append(cities, []any{l.name, id, int64(100)})
-		ledgers = append(ledgers, []any{l.name, id, l.countLoadedTrips(id), int64(0)})
-	}
-	if err := insertRows(ctx, s, "cities", cities); err != nil {
-		return err
-	}
-	if err := insertRows(ctx, s, "city_ledgers", ledgers); err != nil {
-		return err
-	}
-	return l.insertAccounts(ctx, s, l.riderCount+1, l.countAccounts())
-}
+const riderColumns = "riders (home, id, name, phone, card_token, account_id)"
 
-func (l *homeLoader) insertAccounts(ctx context.Context, s *session, firstID, lastID int64) error {
-	var accounts [][]any
-	for id := firstID; id <= lastID; id++ {
-		accounts = append(accounts, []any{l.name, id, l.getLoadedBalance(id)})
-	}
-	return insertRows(ctx, s, "accounts", accounts)
-}
-
-func (l *homeLoader) insertBlock(ctx context.Context, s *session, block int64) error {
-	firstID, lastID := block*ridersPerBlock+1, min((block+1)*ridersPerBlock, l.riderCount)
-	canaries := canarySource(rand.Uint64())
-	requestedAt := time.Now().Add(-24 * time.Hour)
-	var riders, drivers, trips [][]any
-	for id := firstID; id <= lastID; id++ {
-		riders = append(riders, []any{l.name, id, canaries.generateText(l.name), canaries.generateText(l.name),
-			canaries.generateText(l.name), l.getPayingAccount(id)})
-		if id%ridersPerDriver == 0 {
-			driverID := id / ridersPerDriver
-			cityID := int64(cityDistribution.selectIndex(l.hashAttribute(driverID, attributeCity)) + 1)
-			drivers = append(drivers, []any{l.name, driverID, canaries.generateText(l.name), canaries.generateCoordinate(),
-				canaries.generateCoordinate(), cityID, (driverID-1)%l.countCells() + 1, true, int64(0)})
+// runInsertions holds the semaphore riderInserts for each insertion of riders.
+func runInsertions(ctx context.Context, s *session, riderInserts chan struct{}, insertions []insertion) error {
+	for _, next := range insertions {
+		if next.table == riderColumns {
+			riderInserts <- struct{}{}
 		}
-		for i := range loadedTripsPerRider {
-			tripID := getLoadedTripID(id, i)
-			trips = append(trips, []any{l.name, id, tripID, l.name, tripID%l.countDrivers() + 1, getLoadedTripCity(id),
-				tripCompleted.String(), int64(loadedFareCents), requestedAt.Add(time.Duration(i) * time.Hour),
-				canaries.generateCoordinate(), canaries.generateCoordinate(), canaries.generateText(l.name)})
+		err := insertRows(ctx, s, next.table, next.rows)
+		if next.table == riderColumns {
+			<-riderInserts
 		}
-	}
-
-	if err := l.insertAccounts(ctx, s, firstID, lastID); err != nil {
-		return err
-	}
-	if err := insertRows(ctx, s, "drivers", drivers); err != nil {
-		return err
-	}
-	for rows := range slices.Chunk(riders, ridersPerInsert) {
-		l.riderInserts <- struct{}{}
-		err := insertRows(ctx, s, "riders (home, id, name, phone, card_token, account_id)", rows)
-		<-l.riderInserts
 		if err != nil {
 			return err
 		}
 	}
-	for rows := range slices.Chunk(trips, rowsPerInsert) {
-		if err := insertRows(ctx, s, "trips", rows); err != nil {
-			return err
+	return nil
+}
+
+func (h homeDataset) countBlocks() int64 { return (h.riderCount + ridersPerBlock - 1) / ridersPerBlock }
+
+func (h homeDataset) listSharedInsertions() []insertion {
+	var cities, ledgers [][]any
+	for id := int64(1); id <= cityCount; id++ {
+		cities = append(cities, []any{h.name, id, int64(100)})
+		ledgers = append(ledgers, []any{h.name, id, h.countLoadedTrips(id), int64(0)})
+	}
+	return []insertion{{"cities", cities}, {"city_ledgers", ledgers}, h.buildAccountInsertion(h.riderCount+1, h.countAccounts())}
+}
+
+func (h homeDataset) buildAccountInsertion(firstID, lastID int64) insertion {
+	var accounts [][]any
+	for id := firstID; id <= lastID; id++ {
+		accounts = append(accounts, []any{h.name, id, h.getLoadedBalance(id)})
+	}
+	return insertion{"accounts", accounts}
+}
+
+func (h homeDataset) listBlockInsertions(block int64, tripsPerRider int) []insertion {
+	firstID, lastID := block*ridersPerBlock+1, min((block+1)*ridersPerBlock, h.riderCount)
+	canaries := canarySource(rand.Uint64())
+	requestedAt := time.Now().Add(-24 * time.Hour)
+	var riders, drivers, trips [][]any
+	for id := firstID; id <= lastID; id++ {
+		riders = append(riders, []any{h.name, id, canaries.generateText(h.name), canaries.generateText(h.name),
+			canaries.generateText(h.name), h.getPayingAccount(id)})
+		if id%ridersPerDriver == 0 {
+			driverID := id / ridersPerDriver
+			cityID := int64(cityDistribution.selectIndex(h.hashAttribute(driverID, attributeCity)) + 1)
+			drivers = append(drivers, []any{h.name, driverID, canaries.generateText(h.name), canaries.generateCoordinate(),
+				canaries.generateCoordinate(), cityID, (driverID-1)%h.countCells() + 1, true, int64(0)})
+		}
+		for i := range tripsPerRider {
+			tripID := getLoadedTripID(id, i)
+			trips = append(trips, []any{h.name, id, tripID, h.name, tripID%h.countDrivers() + 1, getLoadedTripCity(id),
+				tripCompleted.String(), int64(loadedFareCents), requestedAt.Add(time.Duration(i) * time.Hour),
+				canaries.generateCoordinate(), canaries.generateCoordinate(), canaries.generateText(h.name)})
 		}
 	}
-	return nil
+
+	insertions := []insertion{h.buildAccountInsertion(firstID, lastID), {"drivers", drivers}}
+	for rows := range slices.Chunk(riders, ridersPerInsert) {
+		insertions = append(insertions, insertion{riderColumns, rows})
+	}
+	for rows := range slices.Chunk(trips, rowsPerInsert) {
+		insertions = append(insertions, insertion{"trips", rows})
+	}
+	return insertions
 }

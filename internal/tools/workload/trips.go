@@ -96,7 +96,7 @@ func (g *generator) getRequestedTripBound(home homeDataset, riderID int64) int64
 // generateTripStep gives the three routines a slot in turn. Always advancing the oldest trip would give the same
 // shares, but in waves of one routine at a time.
 func (g *generator) generateTripStep() *operation {
-	now := time.Now()
+	now := g.readClock()
 	g.trips.slot = g.trips.slot%tripCompleted + 1
 	trip := g.trips.popReady(g.trips.slot, now)
 	if trip == nil {
@@ -208,7 +208,7 @@ func (g *generator) finishTripStep(trip *activeTrip, outcome status, reply resul
 	if isOver || trip.nextState > tripCompleted {
 		g.releaseParticipants(trip)
 	} else {
-		trip.readyAt = time.Now().Add(tripStepInterval)
+		trip.readyAt = g.readClock().Add(tripStepInterval)
 		g.trips.ready[trip.nextState] = append(g.trips.ready[trip.nextState], trip)
 	}
 	return didWork

@@ -24,6 +24,8 @@ type generator struct {
 	canaries           canarySource
 	// clock is a logical clock that orders the sending and the acknowledgement of writes.
 	clock int64
+	// readClock times the steps of trips.
+	readClock func() time.Time
 	// estimatedChanges, by account, only steers transfers to accounts with funds.
 	estimatedChanges map[entityKey]int64
 	// drivenHomes are those whose riders this driver has.
@@ -42,6 +44,7 @@ func newGenerator(target *Target, data dataset, history *History, options RunOpt
 	g := &generator{
 		selector:            newSelector(target, data, options.Seed, 0),
 		history:             history,
+		readClock:           time.Now,
 		mix:                 newDistribution(mixShares),
 		crossBorderFraction: options.CrossBorderPercent / 100,
 		hotProfileFraction:  min(maxHotProfileFraction, hotProfileRate/(options.Rate*mixShares[writeProfile])),

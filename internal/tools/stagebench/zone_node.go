@@ -1,0 +1,123 @@
+package stagebench
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/server/node"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+type zoneNodeStatus struct {
+	shard.Statistics
+	IsCaughtUp bool
+	// Now is the node's clock. Frontiers and Rows are indexed by region.
+	Now             txn.Time
+	Frontiers       []txn.Time
+	CheckpointCount uint64
+	// Rows describes the storage after a last checkpoint. Only nodeSettings.IsFinished sets it.
+	Rows []rowSummary
+}
+
+// zoneNode is an executor with its storage. It stands in for the region's other two zones where the executor needs them.
+type zoneNode struct {
+	*nodeProcess
+	feed     *zoneFeed
+	store    *storage.ReplaceableStore
+	reads    *readclient.Client
+	executor *executor.Runner
+}
+
+func startZoneNode(ctx context.Context, p *nodeProcess) (_ statusFiller, err error) {
+	n := &zoneNode{nodeProcess: p}
+	if err := p.createTransport(n.deliver, nil); err != nil {
+		return nil, err
+	}
+	if n.feed, err = openZoneFeed(p); err != nil {
+		return nil, err
+	}
+	n.reads = readclient.New(p.Self, p.topology, n.send, newRandom())
+	config := executor.Config{Self: p.Self, Topology: p.topology, Send: n.send, Random: newRandom(), Logger: p.logger, Reads: n.reads,
+		FindOldestSnapshot: func() txn.Time { return 0 }}
+	options := storage.Options{Directory: p.DataDirectory, Logger: p.logger}
+	node.ConfigureExecutor(p.MemoryBytes, &config, &options)
+	if n.store, err = storage.OpenReplaceable(options); err != nil {
+		return nil, err
+	}
+	config.Storage = n.store
+	x, err := executor.New(executor.ReadClock(), config)
+	if err != nil {
+		return nil, err
+	}
+	n.executor = executor.NewRunner(x)
+	p.startGoroutine(func() error { return n.executor.Run(ctx, node.DefaultCheckpointInterval, n.store) })
+	p.startGoroutine(func() error { return n.feed.run(ctx, n.reads) })
+	return n.fillStatus, nil
+}
+
+func (n *zoneNode) send(m message.Message) {
+	switch {
+	case m.Kind == message.Subscribe:
+		n.transport.Send(n.feed.redirectRequest(m))
+	case m.Kind == message.ReadIndexRequest:
+		n.feed.queueRequest(m)
+	case n.Addresses[m.To-1] != "" && !m.Kind.IsForLogServer():
+		n.transport.Send(m)
+	}
+}
+
+func (n *zoneNode) deliver(m message.Message) {
+	switch m.Kind {
+	case message.Subscribe:
+		n.feed.queueRequest(m)
+	case message.SliceBatches:
+		n.executor.Deliver(n.feed.redirectResponse(m))
+	case message.CheckpointNotice:
+		// The outbox keeps inputs until the writer's replicas have checkpointed too.
+		for _, m.From = range append(n.topology.ListBucketReplicas(m.From), m.From) {
+			n.executor.Deliver(m)
+		}
+	default:
+		n.executor.Deliver(m)
+	}
+}
+
+func (n *zoneNode) fillStatus(settings nodeSettings, status *nodeStatus) (err error) {
+	if settings.IsFinished {
+		status.Zone.Rows, err = n.summarizeStorage()
+	}
+	zone := &status.Zone
+	zone.Now, zone.IsCaughtUp, zone.CheckpointCount = clock.ReadProcessClock(), n.executor.IsCaughtUp(), n.executor.GetCheckpointCount()
+	status.Stages = append(append(status.Stages, n.executor.ListStages()...), n.feed.meter.GetReading("slicing", ""))
+	// The frontiers come first, so that the pending transactions include all below them.
+	for home := range n.topology.GetRegions().All() {
+		zone.Frontiers = append(zone.Frontiers, n.executor.GetFrontier(home).Time)
+	}
+	n.executor.View(func(x *executor.Executor) { zone.Statistics = x.GetStatistics() })
+	return err
+}
+
+func (n *zoneNode) summarizeStorage() (summaries []rowSummary, err error) {
+	// The first checkpoint may have started before the last write.
+	for target := n.executor.GetCheckpointCount() + 2; n.executor.GetCheckpointCount() < target; time.Sleep(pollInterval) {
+		n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.RequestCheckpoint() })
+	}
+	summaries = make([]rowSummary, len(regionNames))
+	for home := range n.topology.GetRegions().All() {
+		span := txn.Span{Start: txn.NewKey(home, 0), End: txn.NewKey(home, math.MaxUint32)}
+		if err := n.store.Scan(span, false, false, func(stored storage.KeyVersion) bool {
+			summaries[home].addRow(stored.Key, stored.Row)
+			return true
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return summaries, nil
+}
