@@ -30,7 +30,15 @@ A deletion and an insertion in one transaction keep the holder, and a deletion w
 | Without holder rows | 60, 61, 62 µs | 1,571 bytes | 106 |
 | With holder rows | 104, 119, 125 µs | 3,271 bytes | 306 |
 
-Its rows have no personal value, so the ratio is the worst case. Storage and checkpoints were not measured.
+Through `psql`, on three nodes of one region, with 100,000 subjects of one personal column and no index. The builds ran alternately:
+
+| Build | Sorted `COPY` | Deleting them one by one, with a backup |
+|---|---|---|
+| `74db538` | 1.44, 1.11, 1.03 s | 2.65, 2.52, 2.08 s |
+| With holder rows | 2.90, 2.32, 2.42 s | 0.70, 0.86, 0.92 s |
+
+The `COPY` has twice the keys, and they alternate between two relations, so the gateway also loses its fast path for sorted keys. A table with an index never had that path.
+Wider tables, storage and checkpoints were not measured.
 
 ## What version 3 could do, and this cannot
 
