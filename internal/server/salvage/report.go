@@ -109,6 +109,6 @@ func (r *report) format() string {
 	for _, problem := range r.problems {
 		fmt.Fprintln(&text, problem)
 	}
-	fmt.Fprintln(&text, "The export has no commit after the end of its home. After the load, repeat the erasures that were acknowledged since the earliest time above.")
+	fmt.Fprintln(&text, "The export lacks the commits after the end of their home. After the load, repeat the erasures that were acknowledged since the earliest time above.")
 	return text.String()
 }

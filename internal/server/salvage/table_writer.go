@@ -21,6 +21,8 @@ import (
 // The COPY of a file is one transaction, so a file ends at either of these.
 const maxFileRowCount, maxFileBytes = 50_000, 4 << 20
 
+const updatesSuffix = ".personal.sql"
+
 // The problems in rowListFileName.
 const (
 	problemOutdated       = "the row may have been changed or deleted"
@@ -35,8 +37,12 @@ type tableWriter struct {
 	*exporter
 	table                                     *table.Table
 	homeName                                  string
-	rows, importedRows, orphans               fileSeries
+	rows, sharedRows, importedRows, orphans   fileSeries
 	outdatedCount, missingCount, foreignCount int
+	buffered                                  []bufferedRow
+	bufferedBytes                             int
+	// updates sets the personal values of sharedRows. It is nil until there is one.
+	updates *outputFile
 }
 
 // writeTable returns the commands of psql that load the files.
@@ -47,6 +53,7 @@ func (e *exporter) writeTable(ctx context.Context, home txn.Home, t *catalog.Tab
 		w.rows.header = append(w.rows.header, column.Name)
 	}
 	w.orphans = fileSeries{job: e.job, prefix: w.rows.prefix + ".orphans", header: w.rows.header}
+	w.sharedRows = fileSeries{job: e.job, prefix: w.rows.prefix + ".shared", header: w.rows.header}
 	w.importedRows = fileSeries{job: e.job, prefix: w.rows.prefix + ".import", header: w.rows.header}
 	span, parents := txn.NewPrefixSpan(txn.NewKey(home, t.ID)), e.newParentChecker(t)
 	err := e.scanRows(span, func(found mergedRow) error {
@@ -57,15 +64,23 @@ func (e *exporter) writeTable(ctx context.Context, home txn.Home, t *catalog.Tab
 		}
 		return w.writeRow(found, values, hasParents)
 	})
+	err = errors.Join(err, w.flushRows())
 	w.describeTable(span)
-	for _, path := range w.rows.paths {
+	for _, path := range slices.Concat(w.rows.paths, w.sharedRows.paths) {
 		commands += fmt.Sprintf("\\copy %s FROM '%s' (FORMAT csv, HEADER)\n", formatTableName(t), path)
+	}
+	if w.rows.header == nil {
+		// COPY needs a column.
+		commands = strings.Repeat("INSERT INTO "+formatTableName(t)+" DEFAULT VALUES;\n", w.rows.rowCount)
+	}
+	if w.updates != nil {
+		commands, err = commands+fmt.Sprintf("\\i '%s'\n", w.rows.prefix+updatesSuffix), errors.Join(err, w.updates.closeFile())
 	}
 	for _, path := range w.importedRows.paths {
 		commands += fmt.Sprintf("\\warn 'Load %s with domicile import.'\n", path)
 		e.report.addProblem("psql cannot read %s, so %s omits it. Load it with 'domicile import'.", path, loadFileName)
 	}
-	return commands, errors.Join(err, w.rows.closeFile(), w.importedRows.closeFile(), w.orphans.closeFile())
+	return commands, errors.Join(err, w.sharedRows.closeFile(), w.importedRows.closeFile(), w.orphans.closeFile())
 }
 
 func (w *tableWriter) describeTable(span txn.Span) {
@@ -81,21 +96,17 @@ func (w *tableWriter) describeTable(span txn.Span) {
 	if w.foreignCount > 0 {
 		states = append(states, "personal values are only in region "+w.homeName)
 	}
-	if rowCount := w.rows.rowCount + w.importedRows.rowCount; rowCount > 0 || states != nil {
+	if rowCount := w.rows.rowCount + w.sharedRows.rowCount + w.importedRows.rowCount; rowCount > 0 || states != nil {
 		w.report.tables = append(w.report.tables, fmt.Sprintf("%s\t%s\t%d\t%d\t%d\t%d\t%s", w.homeName, formatTableName(w.table.Definition),
 			rowCount, w.outdatedCount, w.orphans.rowCount, w.missingCount+w.foreignCount, cmp.Or(strings.Join(states, "; "), "complete")))
 	}
 }
 
 func (w *tableWriter) writeRow(found mergedRow, values []value.Value, hasParents bool) (err error) {
-	columns, files := w.table.Definition.GetVisibleColumns(), &w.rows
+	columns := w.table.Definition.GetVisibleColumns()
 	if found.doubt != noDoubt {
 		w.outdatedCount++
 		w.listRow(values, "", problemOutdated)
-	}
-	if !hasParents {
-		files = &w.orphans
-		w.listRow(values, "", problemOrphan)
 	}
 	fields := make([]*string, len(columns))
 	for i := range columns {
@@ -104,15 +115,20 @@ func (w *tableWriter) writeRow(found mergedRow, values []value.Value, hasParents
 			if v, err = w.resolveValue(found, values, i); err != nil {
 				return err
 			}
+			values[i] = v
 		}
 		if w.summarizeValue(&columns[i], v); !v.IsNull() {
 			fields[i] = new(v.FormatText(time.UTC))
 		}
 	}
-	if hasParents && !w.isReadableByPsql(fields) {
-		files = &w.importedRows
+	switch {
+	case !hasParents:
+		w.listRow(values, "", problemOrphan)
+		return w.orphans.writeRecord(fields)
+	case !w.isReadableByPsql(fields):
+		return w.importedRows.writeRecord(fields)
 	}
-	return files.writeRecord(fields)
+	return w.bufferRow(bufferedRow{values, fields})
 }
 
 // isReadableByPsql is false if the \copy would not fit on a line, or if psql would take a line within a field for the end of the data.
@@ -186,14 +202,18 @@ type fileSeries struct {
 	rowCount, fileRowCount, fileBytes int
 }
 
-func (f *fileSeries) writeRecord(fields []*string) error {
+// appendRecord is writeRecord, except that it ends no file.
+func (f *fileSeries) appendRecord(fields []*string) {
 	if f.current == nil {
 		f.paths = append(f.paths, fmt.Sprintf("%s.%d.csv", f.prefix, len(f.paths)+1))
 		f.current, f.fileRowCount, f.fileBytes = f.job.createFile(f.paths[len(f.paths)-1]), 0, 0
 		f.current.writeTexts(f.header...)
 	}
 	f.rowCount, f.fileRowCount, f.fileBytes = f.rowCount+1, f.fileRowCount+1, f.fileBytes+f.current.writeRecord(fields)
-	if f.fileRowCount < maxFileRowCount && f.fileBytes < maxFileBytes {
+}
+
+func (f *fileSeries) writeRecord(fields []*string) error {
+	if f.appendRecord(fields); f.fileRowCount < maxFileRowCount && f.fileBytes < maxFileBytes {
 		return nil
 	}
 	return f.closeFile()

@@ -133,6 +133,10 @@ var salvageSchema = []string{
 	GRANT SELECT, UPDATE ON riders TO support; GRANT SELECT ON global.rates TO PUBLIC; REVOKE EXECUTE ON FUNCTION list_ids FROM PUBLIC; GRANT EXECUTE ON FUNCTION split TO alice`,
 	`INSERT INTO riders (home, name, phone, born, profile) VALUES ` + formatNumberedList(`('eu', 'canary-eu-%[1]d', 'phone-eu-%[1]d', '1990-02-03', '{"a": [1, "b"]}')`, 40),
 	`INSERT INTO riders (home, id, name) VALUES ('eu', 50, 'canary-erased')`,
+	`CREATE TABLE logins (id int PRIMARY KEY, email personal.text, alias text); CREATE TABLE units ()`,
+	`INSERT INTO units DEFAULT VALUES`,
+	`INSERT INTO logins VALUES (1, 'ada@example.com'), (2, E'bo''b\n@example.com'), (3, 'eve@example.com')`,
+	`UPDATE logins SET alias = 'ada@example.com' WHERE id < 3`,
 	`INSERT INTO trips SELECT 'eu', n, 1, 0.1::float8 FROM generate_series(1, 9) n; INSERT INTO cards VALUES ('eu', 1, 50, 2, 'canary-erased'), ('eu', 2, 2, 3, '\x00ff')`,
 	`INSERT INTO "Odd 'name'/x" ("select", amount, tags, ratio, code, duration) VALUES ('', 1.5, '{"a,b",NULL}', 0.1, 'a', '1 mon -2 s'),
 		(NULL, NULL, NULL, 'NaN', NULL, NULL), (E'"é",\r\n\\N', 0, '{}', '-Infinity', '', '0'), (E'a\n\\.\nb', NULL, NULL, NULL, NULL, NULL)`,
@@ -156,6 +160,7 @@ var salvageLogTail = []string{
 var salvageQueries = []string{
 	`SELECT * FROM riders WHERE home = '%[1]s'`, `SELECT * FROM trips WHERE home = '%[1]s'`, `SELECT * FROM cards WHERE home IN ('%[1]s', 'world')`,
 	`SELECT *, '%s' FROM "Odd 'name'/x"`, `SELECT *, '%s' FROM events ORDER BY at`, `SELECT *, '%s' FROM global.rates`, `SELECT id, '%s' FROM notes`,
+	`SELECT *, '%[1]s' FROM logins WHERE '%[1]s' = 'eu'`, `SELECT count(*), '%s' FROM units`,
 	`SELECT is_even(6), is_odd(6), split(7), (SELECT count(*) FROM list_ids(5)), '%s'`,
 	`SELECT table_name, column_name, data_type, column_default, is_identity, is_nullable = 'NO' AND column_name <> 'name', '%s' FROM information_schema.columns
 		WHERE table_schema IN ('public', 'global') ORDER BY table_name, ordinal_position`,
