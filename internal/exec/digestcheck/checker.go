@@ -2,8 +2,7 @@
 // any zone's nodes add up to the same sums, whatever the number of those nodes.
 //
 // One node of each zone asks all nodes for their sums below a recent limit. A region has a sum if two of its
-// zones agree on it. A region whose sum differs from that of a majority of the regions stops,
-// unless a log has forked: its mirror then has acknowledged commits that the majority has lost.
+// zones agree on it. A region whose sum differs from that of a majority of the regions stops.
 // If no majority decides a difference, each region stops serving the differing homes other than its own.
 package digestcheck
 
@@ -35,8 +34,6 @@ type Config struct {
 	CollectDigests func() []shard.Digest
 	Send           message.Sender
 	Logger         *slog.Logger
-	// LeadsForkedMirror reports whether this node leads a mirror that refuses the batches of its log. Nil means false.
-	LeadsForkedMirror func() bool
 }
 
 // Checker is one node's part of the comparison. It is a state machine.
@@ -55,9 +52,6 @@ type Checker struct {
 	announcedHomes txn.HomeSet
 	// disputedHomes differ between regions, and no majority of the regions has had this region's sum since.
 	disputedHomes txn.HomeSet
-	// hasForkedMirror is set once a node of the region has led a forked mirror. It stays set, because a new leader learns that late.
-	hasForkedMirror bool
-	forkAnnouncedAt txn.Time
 }
 
 // verdict is the result of a round for the region of the node that ran it. The next round's requests carry it to that region's nodes.
@@ -80,15 +74,11 @@ func (c *Checker) AddRefusedHomes(homes txn.HomeSet) { c.disputedHomes |= homes 
 
 // Tick finishes and starts rounds. After an error the node must stop.
 func (c *Checker) Tick(now txn.Time) error {
-	if c.config.LeadsForkedMirror != nil && c.config.LeadsForkedMirror() && now.HasElapsed(c.forkAnnouncedAt, roundInterval/2) {
-		c.hasForkedMirror, c.forkAnnouncedAt = true, now
-		c.announceDivergence(0)
-	}
 	if c.runsRounds && now.HasElapsed(c.startedAt, roundInterval) {
 		c.finishRound()
 		c.startRound(now)
 	}
-	if c.outvotedHomes == 0 || c.hasForkedMirror {
+	if c.outvotedHomes == 0 {
 		return nil
 	}
 	var names []string
@@ -136,12 +126,12 @@ func (c *Checker) finishRound() {
 		}
 	}
 	c.verdict = verdict{disputed: disputed, confirmed: confirmed}
-	if c.announcedHomes != 0 && !c.hasForkedMirror {
+	if c.announcedHomes != 0 {
 		c.announceDivergence(c.announcedHomes)
 	}
 }
 
-// announceDivergence stops the other nodes of the region. Without homes, it tells them of a forked mirror instead.
+// announceDivergence stops the other nodes of the region.
 func (c *Checker) announceDivergence(homes txn.HomeSet) {
 	var w codec.Writer
 	w.PutUint(uint64(homes))
@@ -166,7 +156,6 @@ func (c *Checker) Step(m message.Message) error {
 	default:
 		homes := txn.HomeSet(r.GetUint())
 		if r.Finish() == nil && c.config.Topology.GetLocation(m.From).Region == c.region {
-			c.hasForkedMirror = c.hasForkedMirror || homes == 0
 			c.outvotedHomes |= homes & c.config.Topology.GetHomes().With(txn.Global)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 // runRounds runs a cluster with two nodes in each zone, and so six in each region. It returns the nodes that
 // stop, and the number that report a difference.
-func runRounds(t *testing.T, regionCount int, wrongNodes, laggingNodes []txn.NodeID, forkedLeader txn.NodeID) (stopped []txn.NodeID, reporterCount int) {
+func runRounds(t *testing.T, regionCount int, wrongNodes, laggingNodes []txn.NodeID) (stopped []txn.NodeID, reporterCount int) {
 	topology := placement.NewUniformTopology([]string{"eu", "us", "br"}[:regionCount], 1, 2)
 	checkers := map[txn.NodeID]*Checker{}
 	for index := range topology.GetNodeCount() {
@@ -32,7 +32,6 @@ func runRounds(t *testing.T, regionCount int, wrongNodes, laggingNodes []txn.Nod
 		}
 		checkers[node] = New(Config{
 			Self: node, Topology: topology, Logger: slog.New(slog.DiscardHandler), CollectDigests: func() []shard.Digest { return digests },
-			LeadsForkedMirror: func() bool { return node == forkedLeader },
 			Send: func(m message.Message) {
 				m.From = node
 				require.NoError(t, checkers[m.To].Step(m))
@@ -58,19 +57,16 @@ func TestOnlyARegionThatDiffersFromTheMajorityStops(t *testing.T) {
 	for name, test := range map[string]struct {
 		regionCount, expectedReporterCount        int
 		wrongNodes, laggingNodes, expectedStopped []txn.NodeID
-		forkedLeader                              txn.NodeID
 	}{
 		"equal regions":         {regionCount: 3},
 		"a lagging region":      {regionCount: 3, laggingNodes: []txn.NodeID{2, 4, 6}},
 		"one wrong zone":        {regionCount: 3, wrongNodes: []txn.NodeID{1}},
 		"one wrong region":      {regionCount: 3, wrongNodes: []txn.NodeID{1, 3, 5}, expectedStopped: []txn.NodeID{1, 2, 3, 4, 5, 6}, expectedReporterCount: 6},
-		"own forked mirror":     {regionCount: 3, wrongNodes: []txn.NodeID{1, 3, 5}, forkedLeader: 2, expectedReporterCount: 9},
-		"foreign forked mirror": {regionCount: 3, wrongNodes: []txn.NodeID{1, 3, 5}, forkedLeader: 7, expectedStopped: []txn.NodeID{1, 2, 3, 4, 5, 6}, expectedReporterCount: 6},
 		"two regions":           {regionCount: 2, wrongNodes: []txn.NodeID{1, 3, 5}, expectedReporterCount: 6},
 		"no third region's sum": {regionCount: 3, wrongNodes: []txn.NodeID{1, 3, 5}, laggingNodes: []txn.NodeID{14, 16, 18}, expectedReporterCount: 6},
 	} {
 		t.Run(name, func(t *testing.T) {
-			stopped, reporterCount := runRounds(t, test.regionCount, test.wrongNodes, test.laggingNodes, test.forkedLeader)
+			stopped, reporterCount := runRounds(t, test.regionCount, test.wrongNodes, test.laggingNodes)
 			require.ElementsMatch(t, test.expectedStopped, stopped)
 			require.Equal(t, test.expectedReporterCount, reporterCount)
 		})

@@ -47,8 +47,6 @@ type Config struct {
 	FindOldestSnapshot func() txn.Time
 	// IsClockUsable is clock.Clock.IsUsable, or nil if the clock is trusted.
 	IsClockUsable func() bool
-	// LeadsForkedMirror is digestcheck.Config.LeadsForkedMirror.
-	LeadsForkedMirror func() bool
 	// Reads supplies the read indexes that show when the node has caught up.
 	Reads *readclient.Client
 	// ListDroppedRelations returns the tables and indexes that global has dropped. It may be nil.
@@ -140,7 +138,6 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	x.status = statusExchange{nodeContext: &x.nodeContext, peers: map[txn.NodeID]*peerStatus{}}
 	x.digests = digestcheck.New(digestcheck.Config{
 		Self: config.Self, Topology: config.Topology, CollectDigests: x.collectComparedDigests, Send: config.Send, Logger: config.Logger,
-		LeadsForkedMirror: config.LeadsForkedMirror,
 	})
 	x.checkpoints.durable, x.dropped.known = x.listSequences(), map[homedRelation]bool{}
 	x.initializeBacklog()

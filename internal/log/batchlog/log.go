@@ -60,6 +60,8 @@ type Log struct {
 	inFlightCount  int
 	// appendedFreeze is the freeze at the end of a leader's log, committed or not.
 	requestedFreeze, appendedFreeze txn.ViewNumber
+	// promisedEndTime is the highest applied MirrorPromise.EndTime.
+	promisedEndTime txn.Time
 
 	// tail is the last committed batch.
 	tail Tail
@@ -258,7 +260,8 @@ func (l *Log) PurgePersonal(sequence uint64, sealTime txn.Time) {
 // A replica that still lacks them gets a snapshot instead, so no subscriber may need them any more.
 func (l *Log) Truncate(sequence uint64, sealTime txn.Time) error {
 	count := l.excludeTrailingExcerpt(l.countEntries(sequence, sealTime))
-	if count == 0 {
+	// A snapshot has no promisedEndTime, so its entry stays while it matters.
+	if count == 0 || l.IsBehindPromise() {
 		return nil
 	}
 	last := l.positions[count-1]

@@ -1,6 +1,7 @@
 package batchlog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -9,45 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/log/feed"
 )
 
-// maxBatchIDCount exceeds the entries that a leader leaves uncommitted, which are the only ones that a later leader can
-// have replaced.
-const maxBatchIDCount = 128
-
-// BatchID identifies a batch, and through the hash chain all before it.
-type BatchID struct {
-	Sequence uint64 `json:"sequence"`
-	Hash     uint64 `json:"hash"`
-	// entryIndex is 0 for an applied batch.
-	entryIndex uint64
-}
-
-// ListLastBatches identifies the last batch of each of the newest entries in the local log, committed or not, in log order.
-// It goes back at most to the last applied batch, which in an empty log has Sequence 0.
-func (l *Log) ListLastBatches() ([]BatchID, error) {
-	var ids []BatchID
-	status := l.group.GetStatus()
-	for index := status.LastIndex; len(ids) < maxBatchIDCount; index-- {
-		if index <= status.AppliedIndex {
-			ids = append(ids, BatchID{Sequence: l.tail.Sequence, Hash: l.tail.Hash})
-			break
-		}
-		entry, err := l.group.ReadEntry(index)
-		if err != nil {
-			return nil, err
-		}
-		var last Tail
-		if err := visitBatches(entry, func(batch *txn.Batch, encoded []byte) { last = NewTail(batch, encoded) }); err != nil {
-			return nil, err
-		}
-		if last.Sequence != 0 {
-			ids = append(ids, BatchID{Sequence: last.Sequence, Hash: last.Hash, entryIndex: index})
-		}
-	}
-	slices.Reverse(ids)
-	return ids, nil
-}
-
-// Repair returns committed batches to a replica of a home's log after every replica that had them is lost.
+// Repair returns committed batches to a replica of a sequencer's log after every replica that had them is lost.
 type Repair struct {
 	log *Log
 	// lastBatches has consecutive sequences. It is valid while the replica has term and lastIndex.
@@ -73,14 +36,17 @@ func (r *Repair) IsObsolete() bool {
 	return status.Leader != 0 || status.Term != r.term || status.LastIndex != r.lastIndex
 }
 
-// AddBatches takes the next batches of a mirror. It appends those that the log lacks, in place of any that a later
-// leader had replaced. It returns ErrFork, and changes nothing, if they do not continue the log.
-func (r *Repair) AddBatches(deliveries []feed.Delivery) error {
+// AddBatches takes the public sections of the next batches of a mirror or a spool. It appends those that the log lacks, in
+// place of any that a later leader had replaced. It returns ErrFork, and changes nothing, if they do not continue the log.
+func (r *Repair) AddBatches(batches [][]byte) error {
 	ids, firstIndex := slices.Clone(r.lastBatches), r.lastIndex+1
 	var publicSections, personalSections [][]byte
-	for i := range deliveries {
-		batch, encoded := &deliveries[i].Batch, deliveries[i].Encoded
-		offset, hash := batch.Sequence-ids[0].Sequence, NewTail(batch, encoded).Hash
+	for _, encoded := range batches {
+		batch, err := txn.DecodeBatch(encoded)
+		if err != nil {
+			return err
+		}
+		offset, hash := batch.Sequence-ids[0].Sequence, NewTail(&batch, encoded).Hash
 		if offset == 0 || offset > uint64(len(ids)) || ids[offset-1].Hash != batch.PreviousHash {
 			return fmt.Errorf("the log lacks the batch before mirrored batch %d: %w", batch.Sequence, ErrFork)
 		}
@@ -116,45 +82,30 @@ func (r *Repair) AddBatches(deliveries []feed.Delivery) error {
 // maxPaddedBatchCount bounds one call of Pad.
 const maxPaddedBatchCount = 1 << 14
 
-// FindPaddableTail returns the last batch of the local log, and false if an uncommitted batch has a record. An
-// executor that has taken no record may have had another batch in its place.
-func (l *Log) FindPaddableTail() (last Tail, canPad bool, _ error) {
-	last, canPad = l.tail, true
-	status := l.group.GetStatus()
-	for index := status.AppliedIndex + 1; index <= status.LastIndex && canPad; index++ {
-		entry, err := l.group.ReadEntry(index)
-		if err == nil {
-			err = visitBatches(entry, func(batch *txn.Batch, encoded []byte) {
-				last, canPad = NewTail(batch, encoded), canPad && len(batch.Entries) == 0
-			})
-		}
-		if err != nil {
-			return Tail{}, false, err
-		}
-	}
-	return last, canPad, nil
-}
-
-// Pad appends empty batches with seals above minSeal, in place of lost ones. The caller repeats it until the log has
-// lastSequence. It has the preconditions of StartRepair.
-func (l *Log) Pad(lastSequence uint64, minSeal txn.Seal) error {
-	tail, canPad, err := l.FindPaddableTail()
-	if err != nil || !canPad {
-		return err
-	}
-	var deliveries []feed.Delivery
-	for tail.Sequence < lastSequence && len(deliveries) < maxPaddedBatchCount {
-		batch := tail.Batch
-		batch.Sequence, batch.PreviousHash, batch.StartsTerm = tail.Sequence+1, tail.Hash, false
-		batch.Seal = txn.Seal{Era: max(tail.Seal.Era, minSeal.Era), Time: max(tail.Seal.Time, minSeal.Time) + 1}
-		encoded := feed.EncodeBatch(&batch, nil).Public
-		deliveries, tail = append(deliveries, feed.Delivery{Batch: batch, Encoded: encoded}), NewTail(&batch, encoded)
-	}
+// Pad appends empty batches with seals above minSeal, in place of lost ones. Each opens an era if isGlobal is set. The
+// caller repeats it until the log has lastSequence. It has the preconditions of StartRepair.
+func (l *Log) Pad(lastSequence uint64, minSeal txn.Seal, isGlobal bool) error {
 	repair, err := l.StartRepair(false)
 	if err != nil || repair.IsObsolete() {
 		return err
 	}
-	return repair.AddBatches(deliveries)
+	tail := l.tail
+	entry, err := l.findBatchEntry(l.group.GetStatus().AppliedIndex+1, repair.lastIndex)
+	if err := cmp.Or(err, visitBatches(entry, func(batch *txn.Batch, encoded []byte) { tail = NewTail(batch, encoded) })); err != nil {
+		return err
+	}
+	var batches [][]byte
+	for tail.Sequence < lastSequence && len(batches) < maxPaddedBatchCount {
+		batch := tail.Batch
+		batch.Sequence, batch.PreviousHash, batch.StartsTerm = tail.Sequence+1, tail.Hash, false
+		batch.Seal = txn.Seal{Era: max(tail.Seal.Era, minSeal.Era), Time: max(tail.Seal.Time, minSeal.Time) + 1}
+		if isGlobal {
+			batch.Seal.Era = tail.Seal.Era + 1
+		}
+		encoded := feed.EncodeBatch(&batch, nil).Public
+		batches, tail = append(batches, encoded), NewTail(&batch, encoded)
+	}
+	return repair.AddBatches(batches)
 }
 
 // IsBacklogged is raftlog.Group.IsBacklogged.

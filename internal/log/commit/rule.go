@@ -98,19 +98,8 @@ func (e *Evidence) IsCertified(home txn.Home, header *txn.Header) bool {
 	if view == nil {
 		return false
 	}
-	witnesses := view.witnesses
-	if f := view.findFence(home); f != nil {
-		if f.getLimit().Covers(header.Position) {
-			return true
-		}
-		// The fence closes without the report of a region that was readmitted after it opened.
-		witnesses = f.witnesses
-	}
-	isProof := func(c txn.Certificate) bool {
-		return witnesses.Contains(c.Witness) && c.FrozenBelow <= view.Number && c.Seal.Covers(header.Position)
-	}
 	for i := range e.partitions[home] {
-		if !slices.ContainsFunc(e.partitions[home][i].certificates, isProof) {
+		if !view.isCertified(home, header, e.partitions[home][i].certificates) {
 			return false
 		}
 	}

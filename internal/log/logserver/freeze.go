@@ -48,7 +48,8 @@ func (s *Server) handleFreeze(m message.Message) error {
 		return err
 	}
 	r.log.Freeze(view)
-	if tail := r.log.GetTail(); tail.FrozenBelow >= view && r.log.GetGroupStatus().Leader == s.config.Self {
+	// A report below a lost certificate would let the fence abort a committed record.
+	if tail := r.log.GetTail(); tail.FrozenBelow >= view && !r.log.IsBehindPromise() && r.log.GetGroupStatus().Leader == s.config.Self {
 		s.config.Send(NewFreezeReply(m.From, stream, tail.BuildCertificate(s.region)))
 	}
 	return nil

@@ -49,10 +49,10 @@ func TestGivenUpReplicaRefusesASnapshot(t *testing.T) {
 			c.crashNode(givenUp)
 			survivor.isCutOff = false
 			c.advance(2 * time.Second)
-			require.NoError(t, survivor.server.StartRepair(txn.Stream{}, mirror.id, c.getReplicaStatus(mirror.id, txn.Stream{}).FirstSequence))
+			require.NoError(t, c.startRepair(survivor, mirror))
 			c.advance(time.Second)
 			for _, node := range c.nodes[1:3] {
-				(&Runner{server: node.server}).AcceptLoss([]txn.NodeID{givenUp.id}, true)
+				node.server.AcceptLoss([]txn.NodeID{givenUp.id}, true)
 			}
 			c.advance(20 * time.Second)
 			if isRestarted {
@@ -118,10 +118,10 @@ func TestGivenUpReplicaRefusesASnapshotThatLacksItsLastBatch(t *testing.T) {
 	c.advance(time.Second)
 	survivor.isCutOff = false
 	c.advance(2 * time.Second)
-	require.NoError(t, survivor.server.StartRepair(txn.Stream{}, mirror.id, c.getReplicaStatus(mirror.id, txn.Stream{}).FirstSequence))
+	require.NoError(t, c.startRepair(survivor, mirror))
 	c.advance(time.Second)
 	for _, node := range []*testNode{wiped, survivor} {
-		(&Runner{server: node.server}).AcceptLoss([]txn.NodeID{givenUp.id}, true)
+		node.server.AcceptLoss([]txn.NodeID{givenUp.id}, true)
 	}
 	c.advance(20 * time.Second)
 

@@ -55,6 +55,10 @@ func (s *Server) dispatchMessage(now txn.Time, m message.Message) error {
 		return s.handleSubscribe(now, m)
 	case message.MirrorBatches:
 		return s.handleMirrorBatches(now, m)
+	case message.RepairRequest:
+		return s.handleRepairRequest(m)
+	case message.RepairReply:
+		return s.handleRepairReply(m)
 	case message.ReplicaHeartbeat:
 		return s.handleReplicaHeartbeat(now, m)
 	case message.SpoolRequest:
@@ -124,10 +128,6 @@ func (s *Server) handleSubscribe(now txn.Time, m message.Message) error {
 	if err != nil {
 		return err
 	}
-	if p := s.findSpool(request.Stream); p != nil && !request.IsSliced {
-		p.publisher.Receive(now, request)
-		return nil
-	}
 	r := s.findReplica(newGroupID(request.Stream, s.config.Topology.IsCrossRegion(request.Stream.Home) && !request.IsSliced))
 	if r == nil {
 		return fmt.Errorf("node %d does not store stream %v", s.config.Self, request.Stream)
@@ -143,9 +143,6 @@ func (s *Server) handleMirrorBatches(now txn.Time, m message.Message) error {
 	}
 	if p := s.findSpool(stream); p != nil {
 		return p.receiveBatches(now, m, cmp.Or(s.config.Retention.MaxBytes, defaultRetentionBytes))
-	}
-	if r := s.findReplica(newGroupID(stream, s.config.Topology.IsCrossRegion(stream.Home))); r != nil && r.repair != nil && r.repair.source == m.From {
-		return r.receiveRepairBatches(now, m)
 	}
 	r, err := s.findMirror(stream)
 	if err != nil {

@@ -2,6 +2,7 @@ package logserver
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -33,7 +34,7 @@ func TestRepairCompletesTheLogOfAZoneThatWasCutOff(t *testing.T) {
 			mirrored := c.getReplicaStatus(mirror.id, txn.Stream{})
 			require.Less(t, c.getReplicaStatus(survivor.id, txn.Stream{}).LastSequence, mirrored.LastSequence)
 
-			require.NoError(t, survivor.server.StartRepair(txn.Stream{}, mirror.id, mirrored.FirstSequence))
+			require.NoError(t, c.startRepair(survivor, mirror))
 			c.advance(3 * time.Second)
 			c.crashNode(survivor)
 			c.advance(2 * time.Second)
@@ -72,7 +73,7 @@ func TestPaddingTakesALogBeyondItsExecutors(t *testing.T) {
 	log, err := c.nodes[2].server.findSequencer(txn.Stream{})
 	require.NoError(t, err)
 	paddedSequence, minSeal := log.log.GetTail().Sequence+5000, txn.Seal{Time: c.now}
-	require.NoError(t, log.log.Pad(paddedSequence, minSeal))
+	require.NoError(t, log.log.Pad(paddedSequence, minSeal, false))
 	c.acceptLoss(c.nodes[:3])
 	c.requireCaughtUp()
 	padded, err := txn.DecodeBatch(c.history.batches[txn.Stream{}][paddedSequence-1])
@@ -87,4 +88,10 @@ func (c *testCluster) acceptLoss(nodes []*testNode) {
 			r.log.AcceptLoss(nil)
 		}
 	}
+}
+
+// startRepair extends the first log on survivor with all batches of its mirror on source.
+func (c *testCluster) startRepair(survivor, source *testNode) error {
+	firstSequence := c.getReplicaStatus(source.id, txn.Stream{}).FirstSequence
+	return survivor.server.StartRepair(txn.Stream{}, RepairSource{Node: source.id, Kind: MirrorCopy, FirstSequence: firstSequence, LastSequence: math.MaxUint64})
 }

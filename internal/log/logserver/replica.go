@@ -175,7 +175,6 @@ func (r *replica) tick(now txn.Time, shouldTruncate bool) error {
 	if err := r.log.Tick(now); err != nil {
 		return err
 	}
-	r.tickRepair(now)
 	if err := r.publisher.Tick(now); err != nil || !shouldTruncate {
 		return err
 	}

@@ -134,11 +134,13 @@ func (s *Server) Tick(now txn.Time) error {
 		if err := r.tick(now, shouldTruncate); err != nil {
 			return fmt.Errorf("log of stream %v: %w", r.stream, err)
 		}
+		s.tickRepair(now, r)
 		if shouldTruncate && r.holdsPersonal(s.region) {
 			r.purgePersonalSections(now, s.config.Retention.MaxPersonalAge)
 		}
 	}
-	return s.tickSpools(now)
+	s.tickSpools(now)
+	return nil
 }
 
 // GetNextDeadline returns the time at which Tick next has work. It may be in the past.
@@ -148,7 +150,7 @@ func (s *Server) GetNextDeadline() txn.Time {
 		deadline = min(deadline, r.log.GetNextDeadline(), r.publisher.GetNextDeadline())
 	}
 	for _, p := range s.spools {
-		if deadline = min(deadline, p.publisher.GetNextDeadline()); p.subscriber != nil {
+		if p.subscriber != nil {
 			deadline = min(deadline, p.subscriber.GetNextDeadline())
 		}
 	}
@@ -177,6 +179,8 @@ type ReplicaStatus struct {
 	FirstSequence, LastSequence uint64
 	// Seal is the seal of batch LastSequence.
 	Seal txn.Seal
+	// AppendedSeal is batchlog.Log.GetHighestAppendedSeal.
+	AppendedSeal txn.Seal
 	// GapDuration is batchlog.Log.MeasureGap.
 	GapDuration time.Duration
 	// AwaitedPeers is raftlog.Group.ListAwaitedPeers.
@@ -224,7 +228,7 @@ func (s *Server) GetStatus() Status {
 		source := r.log.GetSourceState()
 		status.Replicas = append(status.Replicas, ReplicaStatus{
 			GroupStatus: r.log.GetGroupStatus(), Stream: r.stream, IsMirror: r.mirror != nil, IsCrossRegion: r.isCrossRegion,
-			IsForked: r.mirror != nil && r.mirror.IsForked(), AwaitedPeers: r.log.ListAwaitedPeers(),
+			IsForked: r.mirror != nil && r.mirror.IsForked(), AwaitedPeers: r.log.ListAwaitedPeers(), AppendedSeal: r.log.GetHighestAppendedSeal(),
 			FirstSequence: source.FirstSequence, LastSequence: source.LastSequence, Seal: r.log.GetTail().Seal, GapDuration: r.log.MeasureGap(),
 		})
 	}

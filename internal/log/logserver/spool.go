@@ -10,7 +10,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/log/batchlog"
 	"github.com/domicile-db/domicile/internal/log/feed"
 	"github.com/domicile-db/domicile/internal/log/raftlog"
 )
@@ -30,9 +29,8 @@ const (
 type spool struct {
 	stream txn.Stream
 	// replica is the sequencer of stream in this zone.
-	replica   txn.NodeID
-	file      spoolFile
-	publisher *feed.Publisher
+	replica txn.NodeID
+	file    spoolFile
 	// subscriber is set while the replica is silent or an executor bypasses it, unless isStopped is.
 	subscriber *feed.Subscriber
 	isStopped  bool
@@ -62,7 +60,7 @@ func (s *Server) openSpools(now txn.Time) error {
 			}
 			path := config.FS.PathJoin(config.Directory, raftlog.PublicDirectory, fmt.Sprintf("%d-%d.spool", stream.Home, stream.Partition))
 			p := &spool{stream: stream, replica: replica, file: spoolFile{fs: config.FS, path: path}, heardAt: now}
-			p.publisher, s.spools = feed.NewPublisher(config.Topology, stream, &p.file, config.Send), append(s.spools, p)
+			s.spools = append(s.spools, p)
 			if err := p.file.loadBatches(); err != nil {
 				return fmt.Errorf("read %s: %w", path, err)
 			}
@@ -150,7 +148,7 @@ func (s *Server) startSpool(p *spool, firstSource txn.NodeID) {
 	})
 }
 
-func (s *Server) tickSpools(now txn.Time) error {
+func (s *Server) tickSpools(now txn.Time) {
 	s.sendReplicaHeartbeats(now)
 	for _, p := range s.spools {
 		if now.HasElapsed(p.heardAt, spoolDelay) {
@@ -159,11 +157,7 @@ func (s *Server) tickSpools(now txn.Time) error {
 		if p.subscriber != nil {
 			p.subscriber.Tick(now)
 		}
-		if err := p.publisher.Tick(now); err != nil {
-			return fmt.Errorf("read %s: %w", p.file.path, err)
-		}
 	}
-	return nil
 }
 
 // receiveBatches stops the spool until the next heartbeat if it fails, or has reached a bound.
@@ -179,19 +173,4 @@ func (p *spool) receiveBatches(now txn.Time, m message.Message, maxBytes uint64)
 		p.subscriber, p.isStopped = nil, true
 	}
 	return err
-}
-
-// ListSpools describes the spools that hold batches.
-func (r *Runner) ListSpools() (extents []ReplicaExtent) {
-	r.serverMutex.Lock()
-	defer r.serverMutex.Unlock()
-	for _, p := range r.server.spools {
-		if tail := &p.file.tail; tail.Sequence > 0 {
-			extents = append(extents, ReplicaExtent{
-				ReplicaStatus: ReplicaStatus{Stream: p.stream, FirstSequence: p.file.GetSourceState().FirstSequence, LastSequence: tail.Sequence},
-				AppendedSeal:  tail.Seal, LastBatches: []batchlog.BatchID{{Sequence: tail.Sequence, Hash: tail.Hash}},
-			})
-		}
-	}
-	return extents
 }

@@ -36,7 +36,7 @@ const (
 
 const (
 	fileMagic        = "DMCLOG"
-	formatVersion    = 3
+	formatVersion    = 4
 	minFormatVersion = 2
 	fileHeaderBytes  = 8
 	// A frame header is the payload's length, the payload's checksum and the header's checksum.

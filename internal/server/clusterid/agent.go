@@ -265,6 +265,8 @@ func (a *Agent) updateSurvey(change func(*survey)) (err error) {
 func (a *Agent) AdoptSoleID() error {
 	return a.updateSurvey(func(s *survey) {
 		if groups := s.groupUnrelatedPeers(); s.own.IsProvisional && len(groups) == 1 {
+			// A disk with an ID counts as abandoned by the generations that it lacks.
+			s.mergeAnsweredGenerations(groups[0].record.ID)
 			s.own = groups[0].record
 		}
 	})

@@ -16,16 +16,17 @@ import (
 
 	"github.com/domicile-db/domicile/internal/net/security"
 	"github.com/domicile-db/domicile/internal/server/config"
+	"github.com/domicile-db/domicile/internal/server/recovery"
 )
 
 const (
-	maxResponseBytes   = 512 << 20 // A FootprintPage holds at least one whole record.
+	maxResponseBytes   = 512 << 20 // A recovery.Report lists every pending cross-border record.
 	statusTimeout      = 2 * exchangeTimeout
 	clientPollInterval = 250 * time.Millisecond
 )
 
 // errRefused marks a Change that no repetition will make valid.
-var errRefused = errors.New("the change was refused")
+var errRefused = recovery.ErrRefused
 
 // Client changes a cluster through the HTTP ports in its cluster file.
 type Client struct {

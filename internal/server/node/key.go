@@ -160,14 +160,13 @@ func (n *node) FindBarrier() txn.Seal {
 	case <-time.After(barrierTimeout):
 		return txn.Seal{}
 	}
-	extents, err := n.logs.ListExtents()
-	if index == nil || err != nil {
+	if index == nil {
 		return txn.Seal{}
 	}
 	barrier := index[home]
-	for i := range extents {
-		if extents[i].Stream.Home == home {
-			barrier = txn.MaxSeal(barrier, extents[i].AppendedSeal)
+	for _, replica := range n.logs.GetStatus().Replicas {
+		if replica.Stream.Home == home {
+			barrier = txn.MaxSeal(barrier, replica.AppendedSeal)
 		}
 	}
 	return barrier

@@ -99,8 +99,6 @@ type node struct {
 
 	sqlServer  *pgwire.Server
 	isDraining atomic.Bool
-	// leadsForkedMirror is updated by pollForkedMirrors.
-	leadsForkedMirror atomic.Bool
 }
 
 // run returns when the virtual node fails, or when ctx has ended and it has drained.
@@ -206,7 +204,6 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	group.Go(func() error { return n.scrubCopiesInDoubt(ctx) })
 	group.Go(func() error { return n.scanValuesOnRequest(ctx) })
 	group.Go(func() error { return n.logRejoinWaits(ctx) })
-	group.Go(func() error { return n.pollForkedMirrors(ctx) })
 	if n.isPrimary {
 		httpListener := n.secureServers(sqlServer, httpServer, httpListener, metrics)
 		group.Go(func() error { return n.tickClock(ctx) })
@@ -310,8 +307,8 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	engine := sql.NewEngine(n.topology.GetRegionNames())
 	n.reads = readclient.New(n.self, n.topology, n.router.Send, newRandom())
 	x, err := executor.New(executor.ReadClock(), executor.Config{
-		IsClockUsable: n.clock.Load().IsUsable, LeadsForkedMirror: n.leadsForkedMirror.Load,
-		Self: n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
+		IsClockUsable: n.clock.Load().IsUsable,
+		Self:          n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
 		Evaluate: newSQLEvaluator(engine), EstimateStepCount: sql.EstimateStepCount, Send: n.router.Send, Random: newRandom(), Logger: n.logger,
 		FindOldestSnapshot: func() txn.Time { return n.gateway.FindOldestSnapshot() }, Reads: n.reads,
 		ListDroppedRelations: newDroppedRelationLister(engine), CacheBytes: int(n.memory.getShare(rowCachePercent)), ReportWrites: n.newWriteReportSender(),

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/log/raftlog"
 	"github.com/domicile-db/domicile/internal/server/membership"
+	"github.com/domicile-db/domicile/internal/server/recovery"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
@@ -90,38 +90,12 @@ func wipeOtherZones(t *testing.T, cluster *devtest.Cluster) {
 }
 
 // The zone is further behind than the mirrors' retention, so no rebuild from region us is possible.
-func TestForkFromAZoneWithDiscardedFilesKeepsItsSharedData(t *testing.T) {
+func TestRecoverRefusesALastZonePastTheRetention(t *testing.T) {
 	t.Parallel()
 	cluster := startWithDiscardedZone(t, time.Second)
 	waitUntilMirrorsTruncate(t, cluster)
 	wipeOtherZones(t, cluster)
-	waitUntil(t, "recover offers the rows of eu-c", func() bool {
-		output, _ := runOperatorCommand(t, cluster, "recover", "eu")
-		return strings.Count(output, "Its rows continue without their personal values") == 2 && !strings.Contains(output, "not answer")
-	})
-	output, err := runOperatorCommand(t, cluster, "recover", "eu", "--accept-data-loss", "--accept-fork")
-	require.NoError(t, err, output)
-	requireSharedData := func(name string) client {
-		eu := connect(t, cluster, name)
-		eu.requireRows("6", "SELECT sum(balance) FROM riders WHERE home = 'eu'")
-		eu.requireCode("XX001", "SELECT name FROM riders WHERE home = 'eu' AND id = 1")
-		eu.requireCode("XX001", "SELECT name FROM riders WHERE home = 'eu' AND id = 3")
-		return eu
-	}
-	waitUntilRegionHealthy := func() {
-		for _, node := range cluster.ReadManifest().Nodes {
-			if node.Region == "eu" {
-				waitUntilHealthy(t, node)
-			}
-		}
-	}
-	waitUntilRegionHealthy()
-	requireSharedData("eu-a-1").query("UPDATE riders SET name = 'Bea' WHERE home = 'eu' AND id = 2")
-	waitForCheckpoints(t, cluster, 2)
-	applyFault(t, cluster.Kill, "eu")
-	applyFault(t, cluster.Start, "eu")
-	waitUntilRegionHealthy()
-	requireSharedData("eu-c-1").requireRows("Bea", "SELECT name FROM riders WHERE home = 'eu' AND id = 2")
+	requireRefusal(t, cluster, "eu", "Region us has batches of partition 0 of eu that do not continue the copy on eu-c-1")
 }
 
 // waitUntilMirrorsTruncate returns once region us has dropped the batches of eu that it has now.
@@ -137,10 +111,10 @@ func waitUntilMirrorsTruncate(t *testing.T, cluster *devtest.Cluster) {
 			require.NoError(t, err)
 			response, err := http.DefaultClient.Do(request)
 			require.NoError(t, err)
-			var report membership.RecoveryReport
+			var report recovery.Report
 			require.NoError(t, errors.Join(json.NewDecoder(response.Body).Decode(&report), response.Body.Close()))
 			for _, mirror := range report.Replicas {
-				if key := [2]int{int(mirror.VirtualNode), mirror.Partition}; mirror.Home == "eu" {
+				if key := [2]int{int(mirror.VirtualNode), int(mirror.Stream.Partition)}; mirror.Home == "eu" {
 					committedSequences[key] = cmp.Or(committedSequences[key], mirror.CommittedSequence)
 					isTruncated = isTruncated && mirror.FirstSequence > committedSequences[key]
 				}

@@ -84,3 +84,32 @@ func TestRecoverContinuesFromKeylessZonesInAllRegions(t *testing.T) {
 		})
 	}
 }
+
+// The lost zones had the only checkpoints with the batches that the log of world has dropped.
+func TestRecoverRefusesKeylessZonesPastTheRetention(t *testing.T) {
+	t.Parallel()
+	c := startKeyCluster(t, devcluster.Settings{LogRetention: 2 * time.Second, CheckpointInterval: time.Second})
+	c.writer.query("INSERT INTO people VALUES ('eu', 1, 'Ada', NULL, 10)")
+	connect(t, c.Cluster, "us-a").query("INSERT INTO people VALUES ('us', 2, 'Bo', NULL, 20)")
+	waitForCheckpoints(t, c.Cluster, 2)
+	keyIDs := []filecipher.KeyID{c.readKeyID("eu-c"), c.readKeyID("us-c")}
+	for _, region := range []string{"eu", "us"} {
+		// A destruction needs all holders, so zone c must stay connected to the other region.
+		require.NoError(t, c.Cut(t.Context(), region+"-c", region+"-a"))
+		require.NoError(t, c.Cut(t.Context(), region+"-c", region+"-b"))
+	}
+	waitUntil(t, "both keys are destroyed", func() bool { return len(c.listKeyHolders(keyIDs[0]))+len(c.listKeyHolders(keyIDs[1])) == 0 })
+	// The log keeps its last 10 s, and a truncation is durable from the next segment on, which starts within 10 s.
+	time.Sleep(25 * time.Second)
+	applyFaultToAll(t, c.Kill, "eu", "us")
+	require.NoError(t, c.Heal(t.Context()))
+	startWithOnlyZoneCIntact(t, c.Cluster)
+	for _, zone := range []string{"eu-c", "us-c"} {
+		waitUntilReasonIsGiven(t, c.GetNode(zone), "has destroyed it")
+	}
+	// This run only gives the cluster ID to the empty disks.
+	output, err := runOperatorCommand(t, c.Cluster, "recover", "eu,us", "--accept-data-loss")
+	require.Error(t, err, output)
+	requireRefusal(t, c.Cluster, "eu,us", "Region eu lacks batches of partition 0 of world that the log has dropped")
+	require.NotContains(t, readText(t, c.GetNode("eu-c").LogFile), "has accepted the loss")
+}

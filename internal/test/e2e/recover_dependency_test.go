@@ -11,76 +11,187 @@ import (
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
-// loseTransferBeforeUpdate returns a cluster whose log of eu ends before a transfer to account 1 of us, and whose log of us
-// ends after an update of account updatedID. No node has a checkpoint with the transfer.
-func loseTransferBeforeUpdate(t *testing.T, updatedID string) *devtest.Cluster {
+const (
+	transferPriceToUS = `UPDATE accounts SET balance = balance + (SELECT amount FROM global.prices WHERE id = 1) * CASE WHEN home = 'us' THEN 1 ELSE -1 END
+		WHERE home IN ('eu', 'us') AND id = 1`
+	updateCreditedRow = "UPDATE accounts SET note = note || '.' WHERE home = 'us' AND id = 1"
+	copyCreditedRow   = "UPDATE accounts SET balance = (SELECT balance FROM accounts WHERE home = 'us' AND id = 1) WHERE home = 'us' AND id = 2"
+	selectBalances    = "SELECT string_agg(balance::text, ',' ORDER BY home, id) FROM accounts"
+)
+
+// startTransferCluster returns a cluster with the rows of transferPriceToUS, in which stoppedNodes are down, and a client of us-a-1. No node takes
+// a checkpoint. The first node of each zone has the region's own log, and the second has its mirrors and the cross-region logs.
+func startTransferCluster(t *testing.T, regions []string, stoppedNodes ...string) (*devtest.Cluster, client) {
 	t.Helper()
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
-		Regions: []string{"eu", "us"}, NodesPerZone: 2, CheckpointInterval: 10 * time.Minute, PurgeDeadline: 24 * time.Hour,
+		Regions: regions, NodesPerZone: 2, CheckpointInterval: 10 * time.Minute, PurgeDeadline: 24 * time.Hour,
 	}})
 	eu := connect(t, cluster, "eu-a")
+	eu.query("CREATE TABLE global.prices (id int PRIMARY KEY, amount int)")
+	eu.query("INSERT INTO global.prices VALUES (1, 10)")
 	eu.query("CREATE TABLE accounts (home region, id int, balance int, note text, PRIMARY KEY (home, id))")
 	eu.query("INSERT INTO accounts VALUES ('eu', 1, 100), ('us', 1, 100), ('us', 2, 0)")
 	connect(t, cluster, "eu-c").query("UPDATE accounts SET note = 'eu-c'")
 	connect(t, cluster, "us-c").query("UPDATE accounts SET note = 'us-c'")
-	applyFault(t, cluster.Kill, "eu-c")
-	applyFault(t, cluster.Kill, "us-c-2") // It has its zone's mirror of eu.
 	// Every later commit of us needs us-c-1.
-	applyFault(t, cluster.Kill, "us-b-1")
+	applyFaultToAll(t, cluster.Kill, append(stoppedNodes, "us-b-1")...)
 	us := connect(t, cluster, "us-a-1")
 	time.Sleep(3 * time.Second)
-	us.query("UPDATE accounts SET balance = balance + CASE WHEN home = 'us' THEN 50 ELSE -50 END WHERE home IN ('eu', 'us') AND id = 1")
-	updateAsWriteSet(t, cluster, us, updatedID)
-	applyFault(t, cluster.Kill, "us")
-	applyFault(t, cluster.Kill, "eu")
-	restartWithWipedZones(t, cluster)
-	return cluster
+	return cluster, us
 }
 
-// updateAsWriteSet updates account updatedID through us, a client of us-a-1, until the log holds such an update as a write set.
-func updateAsWriteSet(t *testing.T, cluster *devtest.Cluster, us client, updatedID string) {
+func applyFaultToAll(t *testing.T, fault func(string) ([]string, error), selectors ...string) {
+	t.Helper()
+	for _, selector := range selectors {
+		applyFault(t, fault, selector)
+	}
+}
+
+// runAsWriteSet repeats update through us, a client of us-a-1, until the log holds it as a write set.
+func runAsWriteSet(t *testing.T, cluster *devtest.Cluster, us client, update string) {
 	t.Helper()
 	countWriteSets := func() float64 { return readMetric(t, cluster.GetNode("us-a-1"), "domicile_resolved_commits_total") }
 	initialCount := countWriteSets()
 	waitUntil(t, "the update is logged as a write set", func() bool {
-		us.query("UPDATE accounts SET note = note || '.' WHERE home = 'us' AND id = " + updatedID)
+		us.query(update)
 		return countWriteSets() > initialCount
 	})
 }
 
-// restartWithWipedZones wipes the stopped zones a and b of eu and us, starts both regions, and waits until recover has a plan.
-func restartWithWipedZones(t *testing.T, cluster *devtest.Cluster) {
+// requireRefusal requires that recover changes nothing for regions, whatever its flags, and prints expectedObstacle.
+func requireRefusal(t *testing.T, cluster *devtest.Cluster, regions, expectedObstacle string) {
 	t.Helper()
-	for _, zone := range []string{"eu-a", "eu-b", "us-a", "us-b"} {
-		applyFault(t, cluster.Wipe, zone)
-	}
-	applyFault(t, cluster.Start, "eu")
-	applyFault(t, cluster.Start, "us")
-	waitUntil(t, "recover has a plan for all nodes", func() bool {
-		output, _ := runOperatorCommand(t, cluster, "recover", "eu,us")
-		return strings.Contains(output, "partition 0 of eu") && strings.Contains(output, "partition 0 of us") &&
-			strings.Contains(output, "pass --accept-data-loss") && !strings.Contains(output, "not answer")
+	waitUntil(t, "recover says "+expectedObstacle, func() bool {
+		output, err := runOperatorCommand(t, cluster, "recover", regions, "--accept-data-loss", "--accept-fork")
+		require.Error(t, err, output)
+		require.Contains(t, output, "nothing was changed")
+		return strings.Contains(output, expectedObstacle)
 	})
 }
 
-func TestRecoverNeedsAcceptForkToKeepHalfOfALostTransfer(t *testing.T) {
-	t.Parallel()
-	cluster := loseTransferBeforeUpdate(t, "1")
+// recoverListedTransfer requires that recover lists a transfer between eu and us, and resumes only with --accept-fork.
+func recoverListedTransfer(t *testing.T, cluster *devtest.Cluster, expectedBalances string) {
+	t.Helper()
 	output, err := runOperatorCommand(t, cluster, "recover", "eu,us", "--accept-data-loss")
 	require.Error(t, err, output)
-	require.Contains(t, output, "partition 0 of us has a later commit to rows that depend on it")
-	require.Contains(t, output, "pass --accept-fork")
+	require.Regexp(t, `[0-9a-f]{20} in eu, us at .* UTC: commits in us may keep its earlier result`, output)
+	require.Contains(t, output, "nothing was changed: restore a backup into a new cluster, or pass --accept-fork")
 	output, err = runOperatorCommand(t, cluster, "recover", "eu,us", "--accept-data-loss", "--accept-fork")
 	require.NoError(t, err, output)
+	for _, zone := range []string{"eu-a", "us-a", "us-c"} {
+		connect(t, cluster, zone).requireRows(expectedBalances, selectBalances)
+	}
 }
 
-func TestRecoverAbortsALostTransferWithoutDependentCommits(t *testing.T) {
+// restartWithWipedZones restarts eu and us with empty zones a and b, and waits until recover has a plan.
+func restartWithWipedZones(t *testing.T, cluster *devtest.Cluster) {
+	t.Helper()
+	applyFaultToAll(t, cluster.Kill, "us", "eu")
+	startWithOnlyZoneCIntact(t, cluster)
+	waitForPlanWithAllNodes(t, cluster, "eu,us")
+}
+
+func waitForPlanWithAllNodes(t *testing.T, cluster *devtest.Cluster, regions string) {
+	t.Helper()
+	waitUntil(t, "recover has a plan for all nodes", func() bool {
+		output, _ := runOperatorCommand(t, cluster, "recover", regions)
+		return strings.Contains(output, "pass --accept-data-loss") && !strings.Contains(output, "not answer")
+	})
+}
+
+func TestRecoverListsALostTransferThatACommitHasUsed(t *testing.T) {
 	t.Parallel()
-	cluster := loseTransferBeforeUpdate(t, "2")
+	for name, test := range map[string]struct{ update, expectedBalances string }{
+		"written row": {updateCreditedRow, "100,110,0"},
+		"read row":    {copyCreditedRow, "100,100,110"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, us := startTransferCluster(t, []string{"eu", "us"}, "eu-c", "us-c-2")
+			us.query(transferPriceToUS)
+			runAsWriteSet(t, cluster, us, test.update)
+			restartWithWipedZones(t, cluster)
+			recoverListedTransfer(t, cluster, test.expectedBalances)
+		})
+	}
+}
+
+func TestRecoverAbortsALostTransferWithoutLaterCommits(t *testing.T) {
+	t.Parallel()
+	cluster, us := startTransferCluster(t, []string{"eu", "us"}, "eu-c", "us-c-2")
+	us.query(transferPriceToUS)
+	restartWithWipedZones(t, cluster)
 	output, err := runOperatorCommand(t, cluster, "recover", "eu,us", "--accept-data-loss")
 	require.NoError(t, err, output)
-	require.NoError(t, cluster.Up(newProgressContext(t)))
-	connect(t, cluster, "us-c").requireRows("2", "SELECT count(*) FROM accounts WHERE balance = 100")
+	require.Regexp(t, `These transactions are in doubt.*\n  [0-9a-f]{20} in eu, us at `, output)
+	connect(t, cluster, "us-c").requireRows("100,100,0", selectBalances)
+}
+
+func TestRecoverListsATransferThatReadALostGlobalWrite(t *testing.T) {
+	t.Parallel()
+	cluster, us := startTransferCluster(t, []string{"eu", "us"}, "eu-c-2", "us-c-2")
+	// The new leader of the global log opens only one era by itself.
+	for _, amount := range []string{"30", "40", "50"} {
+		us.query("UPDATE global.prices SET amount = " + amount)
+	}
+	us.query(transferPriceToUS)
+	runAsWriteSet(t, cluster, us, updateCreditedRow)
+	restartWithWipedZones(t, cluster)
+	recoverListedTransfer(t, cluster, "90,150,0")
+}
+
+func TestRecoverRefusesToResumeOneOfTwoDamagedRegions(t *testing.T) {
+	t.Parallel()
+	cluster, us := startTransferCluster(t, []string{"eu", "us"}, "eu-c-1", "us-c-2")
+	us.query(transferPriceToUS)
+	runAsWriteSet(t, cluster, us, updateCreditedRow)
+	applyFaultToAll(t, cluster.Kill, "us", "eu")
+	applyFaultToAll(t, cluster.Wipe, "eu-a-1", "eu-b-1", "us-a-2", "us-b-2")
+	applyFaultToAll(t, cluster.Start, "eu", "us")
+	waitForPlanWithAllNodes(t, cluster, "eu,us")
+	requireRefusal(t, cluster, "us", "name eu in the command too")
+	requireRefusal(t, cluster, "eu", "name us in the command too")
+	recoverListedTransfer(t, cluster, "100,110,0")
+}
+
+// Only us has certified the transfer. Its short mirror would let the fence of eu abort it.
+func TestRecoverResumesNoMirrorOfASilentLog(t *testing.T) {
+	t.Parallel()
+	cluster, us := startTransferCluster(t, []string{"eu", "us", "br"}, "us-c-2", "br")
+	us.query(transferPriceToUS)
+	runAsWriteSet(t, cluster, us, updateCreditedRow)
+	applyFaultToAll(t, cluster.Kill, "us", "eu")
+	applyFaultToAll(t, cluster.Wipe, "us-a", "us-b")
+	applyFaultToAll(t, cluster.Start, "eu-a-2", "eu-b-2", "eu-c-2", "us", "br")
+	waitUntil(t, "only the log of eu is silent", func() bool {
+		output, _ := runOperatorCommand(t, cluster, "recover", "us")
+		return strings.Contains(output, "partition 0 of us") && !strings.Contains(output, "These nodes do not answer") && !strings.Contains(output, "egion br")
+	})
+	requireRefusal(t, cluster, "us", "Region eu does not answer with two intact zones")
+	applyFault(t, cluster.Start, "eu")
+	waitForPlanWithAllNodes(t, cluster, "us")
+	output, err := runOperatorCommand(t, cluster, "recover", "us", "--accept-data-loss")
+	require.NoError(t, err, output)
+	for _, zone := range []string{"eu-a", "us-c", "br-a"} {
+		connect(t, cluster, zone).requireRows("90,110,0", selectBalances)
+	}
+}
+
+func TestRecoverWaitsForASilentRegionDespiteAcceptFork(t *testing.T) {
+	t.Parallel()
+	cluster, us := startTransferCluster(t, []string{"eu", "us"}, "eu-c")
+	us.query(transferPriceToUS)
+	applyFaultToAll(t, cluster.Kill, "us", "eu")
+	applyFaultToAll(t, cluster.Wipe, "eu-a", "eu-b")
+	applyFault(t, cluster.Start, "eu")
+	waitUntil(t, "all nodes of eu answer", func() bool {
+		output, _ := runOperatorCommand(t, cluster, "recover", "eu")
+		return strings.Contains(output, "partition 0 of eu") && !strings.Contains(output, "These nodes do not answer")
+	})
+	requireRefusal(t, cluster, "eu", "No node of region us answers")
+	applyFault(t, cluster.Start, "us")
+	recoverOnceReady(t, cluster, "Region us returns the commits")
+	connect(t, cluster, "eu-c").requireRows("90,110,0", selectBalances)
 }
 
 func TestRecoverIgnoresATransferThatAFenceAborted(t *testing.T) {
@@ -100,11 +211,12 @@ func TestRecoverIgnoresATransferThatAFenceAborted(t *testing.T) {
 		_, err := us.tryQuery("UPDATE accounts SET note = 'fenced' WHERE home = 'us' AND id = 1")
 		return err == nil
 	})
-	updateAsWriteSet(t, cluster, us, "1")
+	runAsWriteSet(t, cluster, us, updateCreditedRow)
 	connect(t, cluster, "us-c").query("INSERT INTO accounts VALUES ('us', 2, 0)")
 	applyFault(t, cluster.Kill, "us-b")
 	applyFault(t, cluster.Kill, "us-a")
-	restartWithWipedZones(t, cluster)
+	startWithOnlyZoneCIntact(t, cluster)
+	waitForPlanWithAllNodes(t, cluster, "eu,us")
 	output, err := runOperatorCommand(t, cluster, "recover", "eu,us", "--accept-data-loss")
 	require.NoError(t, err, output)
 }

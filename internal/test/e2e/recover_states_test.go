@@ -26,7 +26,7 @@ func recoverOnceReady(t *testing.T, cluster *devtest.Cluster, expectedPlan strin
 	waitUntil(t, "recover says "+expectedPlan, func() bool {
 		output, _ := runOperatorCommand(t, cluster, "recover", "eu")
 		return strings.Contains(output, expectedPlan) && strings.Contains(output, "pass --accept-data-loss") &&
-			!strings.Contains(output, "not answer") && !strings.Contains(output, "may fork")
+			!strings.Contains(output, "not answer") && !strings.Contains(output, "--accept-fork")
 	})
 	output, err := runOperatorCommand(t, cluster, "recover", "eu", "--accept-data-loss")
 	require.NoError(t, err, output)

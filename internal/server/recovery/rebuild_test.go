@@ -1,6 +1,7 @@
-package membership
+package recovery
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,19 +10,18 @@ import (
 )
 
 // listReportsWithLostCheckpoints returns six nodes whose logs work, and of which those of eu need a snapshot.
-func listReportsWithLostCheckpoints() (reports []RecoveryReport) {
-	names := []string{"eu-a", "eu-b", "eu-c", "us-a", "us-b", "us-c"}
-	for i, name := range names {
-		report, id := newRecoveryReport(name, 100), txn.NodeID(i+1)
+func listReportsWithLostCheckpoints() (reports []Report) {
+	for i, name := range nodeNames {
+		report, id := newReport(name, 100), txn.NodeID(i+1)
 		log := &report.Replicas[0]
 		log.VirtualNode, log.IsRejoining, log.HasLeader, log.FirstSequence, log.FirstPersonalSequence = id, false, true, 1, uint64(9-i)
 		executor := ExecutorReport{
 			Node: name, Region: report.Region, VirtualNode: id, ZoneNodes: []txn.NodeID{id}, Replicas: map[txn.NodeID]string{},
-			NeedsSnapshot: i < 3, IsReady: i >= 3, HasValues: true, Streams: []StreamReport{{Home: "eu", Sequence: 100, Seal: log.End}},
+			NeedsSnapshot: i < 3, IsReady: i >= 3, HasValues: true, Streams: []StreamReport{{Home: "eu", Sequence: 100, Seal: log.getLastBatch().Seal}},
 		}
 		for _, offset := range []int{1, 2} {
 			other := i/3*3 + (i+offset)%3
-			executor.Replicas[txn.NodeID(other+1)] = names[other]
+			executor.Replicas[txn.NodeID(other+1)] = nodeNames[other]
 		}
 		report.Executors = []ExecutorReport{executor}
 		reports = append(reports, report)
@@ -33,18 +33,18 @@ func TestRebuildLeavesANodeWithoutValuesToTakeASnapshot(t *testing.T) {
 	reports := listReportsWithLostCheckpoints()
 	reports[0].Executors[0].HasValues, reports[3].Executors[0].IsReady = false, false
 	plan, logs := buildPlanForEU(reports...), []LogSuffix{{Replica: 3, FirstSequence: 7}}
-	require.True(t, plan.IsNeeded)
+	require.True(t, plan.isNeeded())
 	require.Empty(t, plan.Obstacles)
 	require.Equal(t, []Rebuild{{VirtualNode: 2, Source: 5, Logs: logs, node: "eu-b"}, {VirtualNode: 3, Source: 5, Logs: logs, node: "eu-c"}}, plan.rebuilds)
 }
 
 func TestRebuildNeedsAllReplicasAndACurrentSourceOfEqualSize(t *testing.T) {
-	lagging, larger := listReportsWithLostCheckpoints()[:4], listReportsWithLostCheckpoints()
-	lagging[3].Executors[0].Streams[0].Seal.Time = 0
+	lagging, larger := listReportsWithLostCheckpoints()[:5], listReportsWithLostCheckpoints()
+	lagging[3].Executors[0].Streams[0].Seal.Time, lagging[4].Executors[0].Streams[0].Seal.Time = 0, 0
 	for _, report := range larger[3:] {
 		report.Executors[0].ZoneNodes = []txn.NodeID{4, 5}
 	}
-	for _, reports := range [][]RecoveryReport{lagging, larger, listReportsWithLostCheckpoints()[1:]} {
+	for _, reports := range [][]Report{lagging, larger, listReportsWithLostCheckpoints()[1:]} {
 		plan := buildPlanForEU(reports...)
 		require.Empty(t, plan.rebuilds)
 		require.Contains(t, plan.Obstacles[0], "No running node has a usable checkpoint")
@@ -52,19 +52,19 @@ func TestRebuildNeedsAllReplicasAndACurrentSourceOfEqualSize(t *testing.T) {
 }
 
 // Such a node reports that it needs a snapshot only once the log has a leader.
-func TestRecoveryPlanFindsTheCheckpointsThatALogHasTruncated(t *testing.T) {
+func TestPlanFindsTheCheckpointsThatALogHasTruncated(t *testing.T) {
 	for sequence, isLost := range map[uint64]bool{48: true, 49: false} {
-		reports := listReportsWithLostCheckpoints()[:3]
+		reports := listReportsWithLostCheckpoints()
 		for _, report := range reports {
 			report.Replicas[0].FirstSequence = 50
 		}
 		reports[0].Replicas[0].FirstSequence, reports[0].Replicas[0].CommittedSequence = 1, 0
 		reports[2].Executors[0].NeedsSnapshot, reports[2].Executors[0].Streams[0].Sequence = false, sequence
-		require.Equal(t, isLost, len(buildPlanForEU(reports...).Obstacles) > 0)
+		require.Equal(t, isLost, len(buildPlanForEU(reports...).rebuilds) > 0)
 	}
 }
 
-func TestRecoveryPlanFindsTheCheckpointsThatNeedAPurgedSection(t *testing.T) {
+func TestPlanFindsTheCheckpointsThatNeedAPurgedSection(t *testing.T) {
 	for name, test := range map[string]struct {
 		sequence                              uint64
 		isReady, hasAcceptedValueLoss, isLost bool
@@ -74,17 +74,17 @@ func TestRecoveryPlanFindsTheCheckpointsThatNeedAPurgedSection(t *testing.T) {
 		"outdated report":    {sequence: 49, isReady: true},
 		"accepted loss":      {sequence: 49, hasAcceptedValueLoss: true},
 	} {
-		reports := listReportsWithLostCheckpoints()[:3]
+		reports := listReportsWithLostCheckpoints()
 		for _, report := range reports {
 			report.Replicas[0].LastPurgedSequence = 50
 		}
 		e := &reports[2].Executors[0]
 		e.NeedsSnapshot, e.Streams[0].Sequence, e.IsReady, e.HasAcceptedValueLoss = false, test.sequence, test.isReady, test.hasAcceptedValueLoss
-		require.Equal(t, test.isLost, len(buildPlanForEU(reports...).Obstacles) > 0, name)
+		require.Equal(t, test.isLost, len(buildPlanForEU(reports...).rebuilds) > 0, name)
 	}
 }
 
-func TestRecoveryPlanDefersARebuildUntilItsSourceCanCatchUp(t *testing.T) {
+func TestPlanDefersARebuildUntilItsSourceCanCatchUp(t *testing.T) {
 	for name, test := range map[string]struct {
 		editSource func(*ExecutorReport)
 		isDeferred bool
@@ -102,7 +102,7 @@ func TestRecoveryPlanDefersARebuildUntilItsSourceCanCatchUp(t *testing.T) {
 		}
 		plan := buildPlanForEU(reports...)
 		require.Empty(t, plan.rebuilds, name)
-		require.Equal(t, test.isDeferred, plan.hasDeferredRebuild, name)
+		require.Equal(t, test.isDeferred, strings.Contains(strings.Join(plan.Losses, " "), "Once the logs have resumed"), name)
 		require.Equal(t, test.isDeferred, len(plan.Obstacles) == 0, name)
 	}
 }

@@ -1,4 +1,4 @@
-package membership
+package recovery
 
 import (
 	"testing"
@@ -9,7 +9,7 @@ import (
 )
 
 // listKeylessReports returns six nodes that need a snapshot, of which those of zone c have rows without a key.
-func listKeylessReports() []RecoveryReport {
+func listKeylessReports() []Report {
 	reports := listReportsWithLostCheckpoints()
 	for i, report := range reports {
 		e := &report.Executors[0]
@@ -18,9 +18,9 @@ func listKeylessReports() []RecoveryReport {
 	return reports
 }
 
-func buildPlanForBothRegions(reports []RecoveryReport) *RecoveryPlan {
-	cluster := buildPlanForEU().cluster
-	return buildRecoveryPlan(cluster, cluster.Regions, reports)
+func buildPlanForBothRegions(reports []Report) *Plan {
+	cluster := newClusterConfig()
+	return buildPlan(cluster, cluster.Regions, reports)
 }
 
 func TestValueLossNeedsProofThatNoRegionCanBecomeASource(t *testing.T) {
@@ -54,24 +54,23 @@ func TestValueLossNeedsProofThatNoRegionCanBecomeASource(t *testing.T) {
 	plan := buildPlanForEU(listKeylessReports()...)
 	require.Empty(t, plan.valueLosses, "region us is not recovered")
 	plan.cluster.Regions = []string{"eu", "us", "br"}
-	require.Empty(t, buildRecoveryPlan(plan.cluster, []string{"eu", "us"}, listKeylessReports()).valueLosses, "region br is silent")
+	require.Empty(t, buildPlan(plan.cluster, []string{"eu", "us"}, listKeylessReports()).valueLosses, "region br is silent")
 }
 
 func TestValueLossMustBeInTheAcceptedPlan(t *testing.T) {
 	plan := buildPlanForBothRegions(listKeylessReports())
-	require.NoError(t, plan.checkValueLossesStated(plan))
-	require.ErrorContains(t, plan.checkValueLossesStated(buildPlanForEU(listReportsWithLostCheckpoints()...)), "eu-c can continue only without")
+	require.False(t, plan.losesMoreThan(plan))
+	require.True(t, plan.losesMoreThan(buildPlanForEU(listReportsWithLostCheckpoints()...)))
 }
 
-func TestValueLossWithAMirrorPastTheRetentionIsAFork(t *testing.T) {
-	for lastSequence, expectedForkCount := range map[uint64]int{48: 1, 49: 0, 100: 0} {
+func TestValueLossWithAMirrorPastTheRetentionIsRefused(t *testing.T) {
+	for lastSequence, expectedObstacleCount := range map[uint64]int{48: 1, 49: 0, 100: 0} {
 		reports := listKeylessReports()
 		for i := range 3 {
-			reports[i].Replicas[0].FirstSequence, reports[3+i].Replicas[0].LastBatches[0].Sequence = 50, 0
+			reports[i].Replicas[0].FirstContiguousSequence = 50
+			reports[3+i].Replicas = newReport(nodeNames[3+i], uint64(i/2)*lastSequence).Replicas
+			reports[3+i].Replicas[0].IsRejoining = i < 2
 		}
-		reports[5].Replicas[0].LastBatches[0].Sequence = lastSequence
-		plan := buildPlanForBothRegions(reports)
-		require.Len(t, plan.Forks, expectedForkCount)
-		require.Len(t, plan.nodesWithMirrorGap, expectedForkCount)
+		require.Len(t, buildPlanForBothRegions(reports).Obstacles, expectedObstacleCount)
 	}
 }

@@ -1,0 +1,54 @@
+package recovery
+
+import "slices"
+
+// A node whose key was destroyed still has its shared rows. A recovery continues from them only if no rebuild is possible.
+
+const valueLossFormat = "The key of %s was destroyed while it was absent. Its rows continue without their personal values."
+
+// tryAddValueLoss reports whether lost or a replica can continue from rows whose key was destroyed. That is for a cluster
+// in which no region can become a source.
+func (p *Plan) tryAddValueLoss(lost ExecutorReport) bool {
+	if p.hasPossibleSource(lost) || p.hasSalvageableValues(lost) {
+		return false
+	}
+	if !lost.CanAcceptValueLoss {
+		return slices.ContainsFunc(p.executors, func(other ExecutorReport) bool {
+			return other.CanAcceptValueLoss && lost.Replicas[other.VirtualNode] != ""
+		})
+	}
+	p.valueLosses = append(p.valueLosses, lost)
+	appendOnce(&p.Losses, valueLossFormat, lost.Node)
+	return true
+}
+
+// hasSalvageableValues reports whether lost or a replica has personal values, and would have its checkpoint replaced by keyless rows.
+func (p *Plan) hasSalvageableValues(lost ExecutorReport) bool {
+	return slices.ContainsFunc(p.executors, func(e ExecutorReport) bool {
+		return e.HasValues && !e.CanAcceptValueLoss && (e.VirtualNode == lost.VirtualNode || lost.Replicas[e.VirtualNode] != "")
+	})
+}
+
+// hasPossibleSource is false only if the reports of every other region show that it cannot become the source of a rebuild of
+// lost: it has another number of virtual nodes, or is recovered too and has lost a checkpoint. Silence shows neither.
+func (p *Plan) hasPossibleSource(lost ExecutorReport) bool {
+	return slices.ContainsFunc(p.cluster.Regions, func(region string) bool {
+		return region != lost.Region && !slices.ContainsFunc(p.executors, func(e ExecutorReport) bool {
+			return e.Region == region && (len(e.ZoneNodes) != len(lost.ZoneNodes) || slices.Contains(p.namedRegions, region) && p.isLostInAllZones(e))
+		})
+	})
+}
+
+// isLostInAllZones reports whether all replicas of e answer, and neither they nor e have a complete checkpoint.
+func (p *Plan) isLostInAllZones(e ExecutorReport) bool {
+	// Nodes accept a value loss at different times. The first must not revoke the plan for the others.
+	isLost := func(e *ExecutorReport) bool {
+		return e == nil || e.NeedsSnapshot || e.HasAcceptedValueLoss && !e.IsReady
+	}
+	for id, name := range e.Replicas {
+		if !slices.Contains(p.participants, name) || !isLost(p.findExecutor(id)) {
+			return false
+		}
+	}
+	return isLost(&e)
+}
