@@ -11,3 +11,5 @@
   The command still exited 0. It now waits a minute for `/readyz` of those nodes, and then exits 1 with the reason (`TestRecoveryWithAMirrorGapSucceedsOnlyOnceTheNodeIsReady`).
 - **Open:** No disk has the dropped batches or a checkpoint after them, so no copy of the home has a source. Skipping them would apply later write sets to older rows. `recoverKeylessZonesPastRetention` is the expected failure.
 - **Not examined:** Such a gap after the logs have already resumed or an interrupted command has accepted the value loss, and more than two regions.
+
+**Outcome.** The [new plan](../recovery-plan.md) refuses such a gap before any log resumes, and names `domicile salvage`. No repair is possible, since no disk has the dropped batches or their result. The test is `TestRecoverRefusesKeylessZonesPastTheRetention`.

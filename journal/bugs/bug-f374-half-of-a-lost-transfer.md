@@ -13,3 +13,5 @@
   Counting every later write set instead would demand the flag in lossless recoveries under load.
 - **Test:** `TestRecoverNeedsAcceptForkToKeepHalfOfALostTransfer`, its control `TestRecoverAbortsALostTransferWithoutDependentCommits`, and `TestFindDependentHomes`.
 - **Cost:** The HTTP path `/recovery/footprints`. Each plan that continues a log reads those suffixes, and the command holds their footprints in memory. No stored format changes.
+
+**Outcome.** The [new plan](../recovery-plan.md) compares no keys. It lists the transfer, and needs `--accept-fork`, if any write set follows it in a damaged region. The test is `TestRecoverListsALostTransferThatACommitHasUsed`.

@@ -8,3 +8,5 @@
 - **Partial fix:** The leader of a forked mirror tells its region, with a divergence notice without homes, which earlier releases ignore. Those nodes then never stop for a majority (`TestOnlyARegionThatDiffersFromTheMajorityStops`).
   A comparison that ends before the mirror meets the fork still stops them.
 - **Test:** the expected failure `acceptForkWhileOtherRegionsAreDown`.
+
+**Outcome.** In the [new plan](../recovery-plan.md) no flag overrides a silent region, and the exemption in the comparison of digests is deleted. The test is `TestRecoverWaitsForASilentRegionDespiteAcceptFork`.

@@ -5,3 +5,5 @@
 - **Cause:** From reading the code: `membership/recovery_plan.go` treats a mirror's loss as harmless. This mirror alone had certified the lost batches, and reports its shorter seal to the fence of eu. `recovery_dependencies.go` assumes that no write set has read a transaction that a fence aborted.
 - **Fix:** no fix was attempted.
 - **Test:** `fenceTransferAfterMirrorRecovery` is the expected failure.
+
+**Outcome.** The [new plan](../recovery-plan.md) refuses while the log is silent (`TestRecoverResumesNoMirrorOfASilentLog`). A resumed mirror reports to no fence until it has reached the end of its log, which the simulated disaster `LostCertificate` checks.

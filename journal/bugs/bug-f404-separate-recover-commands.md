@@ -5,3 +5,5 @@
 - **Cause:** `membership/recovery_dependencies.go` compares only the logs of the named regions and of `world`. It assumes that any other region has mirrored all that its write sets depend on, which is false once an earlier `recover` has resumed that mirror from a short copy.
 - **Fix:** no fix was attempted.
 - **Test:** `recoverRegionsInSeparateCommands` is the expected failure.
+
+**Outcome.** The [new plan](../recovery-plan.md) refuses unless one command names every damaged region. The test is `TestRecoverRefusesToResumeOneOfTwoDamagedRegions`.

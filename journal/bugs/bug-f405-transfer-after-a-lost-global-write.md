@@ -5,3 +5,5 @@
 - **Cause:** `membership/recovery_dependencies.go` omits the global log, so neither the start of the comparison nor `mayChangeResult` considers its end. It is [F396](bug-f396-transfer-after-a-lost-write.md) with the input in a global table.
 - **Fix:** no fix was attempted.
 - **Test:** `recoverTransferThatReadLostGlobalWrite` is the expected failure.
+
+**Outcome.** The [new plan](../recovery-plan.md) counts each record of a lost era as in doubt, lists it, and needs `--accept-fork`. The test is `TestRecoverListsATransferThatReadALostGlobalWrite`.

@@ -30,6 +30,10 @@ func (s *simulation) checkHistory() error {
 	if err := s.checkTickets(serial); err != nil {
 		return err
 	}
+	return cmp.Or(s.checkAllZones(serial), s.checkSQLTransactions(serial))
+}
+
+func (s *simulation) checkAllZones(serial *serialState) error {
 	for _, n := range s.nodes {
 		if s.topology.GetLocation(n.id).Index == 0 {
 			if err := s.checkZone(serial, n); err != nil {
@@ -37,7 +41,7 @@ func (s *simulation) checkHistory() error {
 			}
 		}
 	}
-	return cmp.Or(s.checkDigests(), s.checkSQLTransactions(serial))
+	return s.checkDigests()
 }
 
 func checkAttempt(serial *serialState, a attempt) error {

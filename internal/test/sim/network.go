@@ -22,6 +22,8 @@ type network struct {
 	isolated map[txn.NodeID]bool
 	// isBlocked, unless nil, selects further messages to drop.
 	isBlocked func(message.Message) bool
+	// blocksLoopback applies isBlocked to the messages from a node to itself too.
+	blocksLoopback bool
 	// Each message between slowNode, unless that is 0, and another node takes slowNodeDelay longer.
 	slowNode      txn.NodeID
 	slowNodeDelay time.Duration
@@ -73,6 +75,8 @@ func (w *network) send(m message.Message, receive func(message.Message)) {
 			w.deliverAfter(delay+s.drawDuration(30*time.Millisecond), m, receive)
 			return
 		}
+	} else if w.blocksLoopback && w.isBlocked != nil && w.isBlocked(m) {
+		return
 	}
 	link := [2]txn.NodeID{m.From, m.To}
 	w.arrivals[link] = max(w.arrivals[link], s.now.Add(delay))

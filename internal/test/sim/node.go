@@ -48,6 +48,7 @@ type node struct {
 	stalledWrites []func(now txn.Time)
 	// hasLostCheckpoint is set from the loss until the node has caught up and checkpointed.
 	hasLostCheckpoint bool
+	skipsCheckpoints  bool
 	transfers         transferState
 	// predecessor is the incarnation that this one has replaced, or nil.
 	predecessor *node
@@ -285,7 +286,7 @@ func (n *node) tickRouter(now txn.Time) {
 
 func (n *node) startCheckpoint(txn.Time) {
 	s := n.simulation
-	if n.executor.GetSnapshotRole() == snapshot.Receiver {
+	if n.executor.GetSnapshotRole() == snapshot.Receiver || n.skipsCheckpoints {
 		n.schedule(s.drawDuration(time.Second), n.startCheckpoint)
 		return
 	}

@@ -40,6 +40,10 @@ type logObserver struct {
 	fences fenceOracle
 	// send carries the subscribers' requests. It discards them unless followHomeLogs replaces it.
 	send message.Sender
+	// ignoresMessages is set if the logs may lose batches, so that only their final state counts.
+	ignoresMessages bool
+	// allowsStaleWriteSets makes serial execution install a write set that differs from its replay.
+	allowsStaleWriteSets bool
 }
 
 func newLogObserver(topology *placement.Topology) *logObserver {
@@ -63,46 +67,53 @@ func (o *logObserver) addSubmission(request *executor.Submission) {
 func (o *logObserver) observe(now txn.Time, m message.Message) error {
 	stream, err := feed.PeekStream(m)
 	// A relay only repeats what a sequencer has sent.
-	if err != nil || !slices.Contains(o.fences.topology.ListSequencers(stream), m.From) {
+	if err != nil || o.ignoresMessages || !slices.Contains(o.fences.topology.ListSequencers(stream), m.From) {
 		return err
 	}
 	deliveries, err := o.subscribers[stream].Receive(now, m)
 	for _, delivery := range deliveries {
-		for _, entry := range delivery.Batch.Entries {
-			if hometransfer.IsCommand(entry.Record) {
-				continue
-			}
-			record, err := txn.DecodeRecord(entry.Record)
-			if err != nil {
-				return err
-			}
-			if commit.IsProposal(&record.Header) {
-				err = o.fences.observe(&record)
-			} else if record.IsCrossBorder() {
-				err = o.fences.checkTag(&record.Header)
-			}
-			if err != nil {
-				return err
-			} else if commit.IsProposal(&record.Header) {
-				continue
-			}
-			logged := o.records[record.ID]
-			if logged == nil {
-				logged = &loggedRecord{record: record, position: record.Position}
-				o.records[record.ID] = logged
-			}
-			if logged.homes.Contains(stream.Home) {
-				return fmt.Errorf("record %v appears twice in the log of home %d", record.ID, stream.Home)
-			}
-			logged.homes = logged.homes.With(stream.Home)
-			if stream.Home == txn.Global {
-				logged.position = txn.Position{Era: delivery.Batch.Seal.Era, TieBreak: uint64(entry.Index) + 1}
-			} else if !record.IsCrossBorder() {
-				logged.position = txn.NewLocalPosition(delivery.Batch.Seal, stream, entry.Index)
-			}
+		if err := o.observeBatch(stream, &delivery.Batch); err != nil {
+			return err
 		}
 	}
 	return err
+}
+
+func (o *logObserver) observeBatch(stream txn.Stream, batch *txn.Batch) error {
+	for _, entry := range batch.Entries {
+		if hometransfer.IsCommand(entry.Record) {
+			continue
+		}
+		record, err := txn.DecodeRecord(entry.Record)
+		if err != nil {
+			return err
+		}
+		if commit.IsProposal(&record.Header) {
+			err = o.fences.observe(&record)
+		} else if record.IsCrossBorder() {
+			err = o.fences.checkTag(&record.Header)
+		}
+		if err != nil {
+			return err
+		} else if commit.IsProposal(&record.Header) {
+			continue
+		}
+		logged := o.records[record.ID]
+		if logged == nil {
+			logged = &loggedRecord{record: record, position: record.Position}
+			o.records[record.ID] = logged
+		}
+		if logged.homes.Contains(stream.Home) {
+			return fmt.Errorf("record %v appears twice in the log of home %d", record.ID, stream.Home)
+		}
+		logged.homes = logged.homes.With(stream.Home)
+		if stream.Home == txn.Global {
+			logged.position = txn.Position{Era: batch.Seal.Era, TieBreak: uint64(entry.Index) + 1}
+		} else if !record.IsCrossBorder() {
+			logged.position = txn.NewLocalPosition(batch.Seal, stream, entry.Index)
+		}
+	}
+	return nil
 }
 
 // listRecords returns the records in position order.
@@ -125,6 +136,8 @@ type serialState struct {
 	values      map[txn.Reference][]byte
 	outcomes    map[txn.ID]shard.Outcome
 	erasedSpans map[txn.ID][]txn.Span
+	// staleWriteSets has the records that logObserver.allowsStaleWriteSets has let pass. They have no outcome.
+	staleWriteSets []*loggedRecord
 	// schemaPosition is that of the first DDL.
 	schemaPosition txn.Position
 	position       txn.Position
@@ -150,7 +163,11 @@ func (s *simulation) executeSerially() (*serialState, error) {
 			record = observer.submitted[record.ID]
 			_, err := workspace.VerifyWriteSet(record, state.loadInputs(record), state, state.bindProgram(record.Program), &writes)
 			err = errors.Join(err, state.checkUndoPositions(&writes))
-			if err != nil {
+			if err != nil && observer.allowsStaleWriteSets {
+				state.installWriteSet(&writes)
+				state.staleWriteSets = append(state.staleWriteSets, logged)
+				continue
+			} else if err != nil {
 				return nil, fmt.Errorf("serial execution of %q at %v: %w", record.Program, logged.position, err)
 			}
 		} else {

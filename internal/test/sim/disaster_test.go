@@ -1,0 +1,58 @@
+package sim_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/test/sim"
+)
+
+// Twelve consecutive seeds cover every cluster shape with one partition.
+var disasterSeedCount = flag.Uint64("disaster-seeds", 12, "the number of seeds that TestRecoveryKeepsItsPromises runs")
+
+func TestRecoveryKeepsItsPromises(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*disasterSeedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			options := sim.Options{Seed: seed, RegionCount: []int{1, 2, 2, 3, 3, 3}[seed%6], NodesPerZone: 1 + int(seed/6%2), PartitionCount: 1 + int(seed%13/12)}
+			summary, err := sim.RunRecovery(options, sim.RandomLoss)
+			t.Logf("%+v", summary)
+			require.NoError(t, err)
+		})
+	}
+}
+
+// Each disaster must pass without its defect in every seed that is tried, and fail with it in one.
+func TestPlantedDefectsOfARecoveryAreCaught(t *testing.T) {
+	for name, test := range map[string]struct {
+		defect      sim.Defect
+		disaster    sim.Disaster
+		regionCount int
+		expected    string
+	}{
+		"mirror's end":    {sim.OmitMirrorEnd, sim.LostCertificate, 3, "serial execution|did not state|diverged|different writes"},
+		"mirror's freeze": {sim.OmitMirrorFreeze, sim.LostFreeze, 3, "did not state|diverged|different writes"},
+		"era check":       {sim.OmitEraCheck, sim.LostGlobalWrite, 2, "serial execution"},
+		"intact logs":     {sim.OmitIntactLogs, sim.LostFragment, 3, "serial execution"},
+		"generation":      {sim.OmitGenerationCheck, sim.LostGlobalWrite, 2, "forked"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var err error
+			for seed := *firstSeed; seed < *firstSeed+12 && err == nil; seed++ {
+				options := sim.Options{Seed: seed, RegionCount: test.regionCount, NodesPerZone: 1, PartitionCount: 1}
+				summary, correctErr := sim.RunRecovery(options, test.disaster)
+				t.Logf("%+v", summary)
+				require.NoError(t, correctErr)
+				options.Defect = test.defect
+				_, err = sim.RunRecovery(options, test.disaster)
+			}
+			t.Log(err)
+			require.Error(t, err)
+			require.Regexp(t, test.expected, err.Error())
+		})
+	}
+}

@@ -1,0 +1,82 @@
+# One recovery plan for all logs
+
+## The problem
+
+`domicile recover` decided for each Raft group, and only in the named regions. The state depends on all logs together, so each fix
+covered one scenario and the next tester found another: F374, then F396 and F397 in its fix, then F403, F404 and F405. All six exited 0, most with half
+of a transfer. F375 and F343 ended in a cluster that was split or never ready. No simulation had ever called `AcceptLoss`.
+
+Two assumptions were wrong. A mirror is not a cache: it also records what its region has read, certified and frozen. And no comparison of keys
+is complete, because a write set omits what it read.
+
+## The rule
+
+Decide once, for all groups, before any resumes. Extend logs, and never truncate one or roll back a checkpoint. Never resume while a node
+that is kept may hold a lost batch. [Recovery](../docs/recovery.md#recovering-a-region) has the steps.
+
+- An end is *proven* if no mirror of the log can have lost a batch. With one damaged region among several, every end is: a cross-border commit needs a foreign
+  mirror's certificate, and executors read only committed mirror entries.
+- A record is *in doubt* if it is cross-border and above an unproven end of one of its homes, or if the global log lacks its era.
+- Only a write set in a region with a damaged mirror can keep the earlier result of such a record. The check needs positions and homes, but no keys.
+
+## Rejected options
+
+These were rejected on paper, and none was built.
+
+| Option | Reason |
+|---|---|
+| Roll back to one cut | It loses intact regions' acknowledged commits. Each node has only its newest checkpoint, and replaced personal values are zeroed |
+| Copy rows from another region | `hometransfer` copies neither the region's own home nor global rows |
+| Digests as the proof | Every region installs the same half transfer |
+| One write-ahead log as a cut | Groups replicate independently, and executors fail over between zones, so one disk is not causally closed |
+| Dependency frontiers in batches | They identify a consistent cut, but cannot restore it. They need vector clocks on reads and submissions |
+| Commit from one fragment | The fragment precedes the write set in the same log, but its inputs or its abort may be lost |
+| Resolve only once three zones hold the inputs | It prevents the anomaly, but disables write sets whenever a zone is down |
+| Drop `--accept-fork` | The operator would have to restore a backup, which loses every region's commits since then |
+
+## The simulation
+
+`sim.RunRecovery` runs the whole production command, not only the planner, because the order of the steps is half of the design. It stalls single groups in the zones that will
+survive, takes two zones from random regions, and then interrupts commands, cuts regions and restarts nodes and abandoned disks. It rebuilds the final logs from their hash chains, and asserts:
+
+1. Without `--accept-fork`, serial execution passes, including `VerifyWriteSet`. With it, each stale write set follows a listed transaction of its home, and each
+   acknowledged cross-border transaction that changed below such a write set is listed.
+2. An acknowledged result changes only above a printed end or a record in doubt, and never one that an intact region acknowledged.
+3. Every zone equals serial execution, whatever the flags.
+4. A refused plan sends no change, and the plan lists each abandoned node.
+5. One damaged region among several is never refused, and never needs `--accept-fork`.
+
+It catches five planted defects: no end in a mirror's promise, no freeze in it, no era check, no scan of intact logs, and no generation check.
+
+It does not cover rebuilds, value losses, cluster IDs, retention or SQL programs. It models generations as a permanent cut, so "abandoned disks keep their files" is tested only in package `clusterid`.
+
+## Corrections to the first design
+
+The design came from reading the code. "Simulation" marks what a run showed, and "review" what came from reasoning while writing it.
+
+| First design | Now | Source |
+|---|---|---|
+| A log's end is its longest copy | Doubt and the printed time start at the last batch that is *known to have committed*. The last zone may have led, and then ends with batches that a lost leader replaced. They are kept, but prove nothing, not even an abort | Simulation: a record acknowledged in era 10 survived in era 7 |
+| List the records in doubt | Also list each later cross-border record that shares a home with them and precedes a write set. It can be half applied although it lies below all its ends | Review. The disaster `LostFragment` produces it |
+| Any write set above the lowest record in doubt needs the flag | Only one in a home that such a record reaches | Review |
+| A mirror's promise has the newest `Views.GetFreeze` | The plan computes the views itself, from the newest executor's and the later proposals in the global log. If all regions are damaged, no executor need have reached them | Review |
+| The global log cannot be padded | It is padded through the highest era that a home has entered. Its new leader opens only one era, so after two lost global writes the homes would wait for a further one | Review |
+| A lost fence was not considered | If the global log's end is unproven, a record that no surviving certificate covers is in doubt. A surviving record or freeze of a lost view is refused | Review |
+| Scan the logs | Also take the executors' pending records, and assume a write set in what a log has truncated | Review |
+| An unreadable log needs `--accept-fork` | It is an error. The command could not list the transactions | Review |
+| An intact group needs no more than its active replicas | The plan also waits for its leader. Otherwise a silent replica could still commit entries that no report shows | Review |
+| A repeated command finds nothing to do | It still verifies, since the first may have been interrupted just before that step | Review |
+| Delete `isGivenUp` and its term bits | They stay. They are the only guard against the disks that an earlier release abandoned | Review |
+
+## Wrong guesses
+
+- The defect "no freeze" passed 12 seeds three times. The stalled mirror of the global log still fetched from the voter on its own node, because the simulated network never dropped a node's messages to itself.
+  Two earlier explanations, a detour and a replayed freeze request, did not make it fail.
+- The first `LostFragment` stalled the third region's mirror by dropping its Raft messages. Its leader kept the fetched batches and returned them, so nothing was lost.
+
+## Costs
+
+- The check is conservative. A write set to an unrelated row now needs `--accept-fork`, as it is indistinguishable from F374's.
+- A silent region blocks every recovery, and a last zone past the retention is refused. Both ended in a split cluster before.
+- A dry run takes 1.5 s, because the plan waits for the quorums to be stable. The command returns only when every node has caught up.
+- Log format 4, for the end time in a freeze entry. A repair has two message kinds of its own, because a subscription serves only committed batches.
