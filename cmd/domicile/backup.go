@@ -141,12 +141,12 @@ func newRestoreCommand() *cobra.Command {
 	var options coordinator.RestoreOptions
 	command := flags.newSubcommand("restore NAME", "Load a backup into a new, running cluster with the same regions", 1, 1,
 		func(command *cobra.Command, cluster *coordinator.Cluster, name string) error {
+			options.ReportTentativeErasure = func(description string) { reportTentativeErasure(command.ErrOrStderr(), description, options) }
 			restored, err := cluster.Restore(command.Context(), name, options)
 			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "restored backup %s: %d rows\n", restored.Name, restored.RowCount)
-			reportTentativeErasures(command.ErrOrStderr(), restored, options)
 			if !options.TakesOver {
 				fmt.Fprintln(command.ErrOrStderr(), "This cluster takes no backups, and its erasures do not reach the existing ones. If it replaces their cluster, run 'domicile backup take-over'.")
 			}
@@ -160,14 +160,12 @@ func newRestoreCommand() *cobra.Command {
 	return command
 }
 
-func reportTentativeErasures(output io.Writer, restored coordinator.Backup, options coordinator.RestoreOptions) {
+func reportTentativeErasure(output io.Writer, description string, options coordinator.RestoreOptions) {
 	effect := "its values are omitted; if it failed, restore again with --ignore-tentative-erasures"
 	if options.IgnoresTentativeErasures {
 		effect = "its values are restored; if it committed, erase them again"
 	}
-	for _, description := range restored.TentativeErasures {
-		fmt.Fprintf(output, "warning: the outcome of a deferred erasure is unknown (%s): %s\n", description, effect)
-	}
+	fmt.Fprintf(output, "warning: the outcome of a deferred erasure is unknown (%s): %s\n", description, effect)
 }
 
 // reportMissingValues fails if a NOT NULL column lacks a value that was certainly not erased.

@@ -16,6 +16,7 @@ func (a *Agent) verifyBackup(ctx context.Context, j *job, b *archive.Backup) err
 	if err != nil {
 		return err
 	}
+	j.tentativeErasures = source.tentativeErasures
 	return visitSegments(ctx, b, source.segments, func(txn.Home) bool { return true }, func(found *archive.Row) error {
 		j.rowCount.Add(1)
 		isErased, err := source.loadValues(found)

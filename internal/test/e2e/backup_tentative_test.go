@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -11,7 +12,9 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/server/backup/coordinator"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
 // openRepository returns the repository of home eu as the writer of the backup name sees it, and that backup.
@@ -64,6 +67,14 @@ func TestRestoreOmitsAndListsTheTentativeErasuresThatThePurgeHasNotSettled(t *te
 		t.Run(flag, func(t *testing.T) {
 			t.Parallel()
 			drill := startBackupCluster(t, settings)
+			// A restore that is interrupted at its report has changed nothing, so the next one is accepted.
+			manifest, err := devcluster.ReadManifest(drill.GetDirectory())
+			require.NoError(t, err)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			_, err = (&coordinator.Cluster{Nodes: manifest.ListBackupNodes()}).Restore(ctx, "nightly", coordinator.RestoreOptions{ReportTentativeErasure: func(string) { cancel() }})
+			require.Error(t, err)
+			require.Error(t, ctx.Err())
 			output := drill.runCommand("restore", "nightly", flag)
 			require.Contains(t, output, `unknown (table "people", home "eu", key 2)`)
 			require.NotContains(t, output, "key 1")

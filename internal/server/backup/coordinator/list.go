@@ -17,8 +17,6 @@ type Backup struct {
 	IsRegistered bool
 	// MissingValues is set by Restore, and is by region.
 	MissingValues map[string][]backup.MissingValues
-	// TentativeErasures is set by Restore.
-	TentativeErasures []string
 }
 
 // listing is the response of each region to backup.List.

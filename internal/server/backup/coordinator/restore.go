@@ -18,6 +18,21 @@ type RestoreOptions struct {
 	TakesOver bool
 	// IgnoresTentativeErasures is backup.Request.IgnoresTentativeErasures.
 	IgnoresTentativeErasures bool
+	// ReportTentativeErasure may be nil. It gets each deferred erasure whose outcome is unknown, before the restore changes
+	// anything, unless the earlier cluster starts it later.
+	ReportTentativeErasure func(description string)
+}
+
+// reportTentativeErasures reports those of responses that isReported lacks, and adds them to it.
+func (o RestoreOptions) reportTentativeErasures(responses []backup.Response, isReported map[string]bool) {
+	for _, response := range responses {
+		for _, description := range response.TentativeErasures {
+			if !isReported[description] && o.ReportTentativeErasure != nil {
+				isReported[description] = true
+				o.ReportTentativeErasure(description)
+			}
+		}
+	}
 }
 
 // Restore loads the backup name into the cluster, which must be new. It changes nothing until every file has
@@ -38,6 +53,8 @@ func (c *Cluster) Restore(ctx context.Context, name string, options RestoreOptio
 		if err != nil {
 			return fmt.Errorf("backup %q cannot be restored: %w", name, err)
 		}
+		isReported := map[string]bool{}
+		options.reportTentativeErasures(verified, isReported)
 		restored.MissingValues = map[string][]backup.MissingValues{}
 		for i, response := range verified {
 			restored.MissingValues[regions[i].Region] = response.MissingValues
@@ -54,9 +71,7 @@ func (c *Cluster) Restore(ctx context.Context, name string, options RestoreOptio
 		}
 		request.Token, request.Seal = begun.Token, begun.Token.GetSeal()
 		imported, err := c.runJobs(ctx, regions, backup.Import, &request, "restoring")
-		for _, response := range imported {
-			restored.TentativeErasures = append(restored.TentativeErasures, response.TentativeErasures...)
-		}
+		options.reportTentativeErasures(imported, isReported)
 		if err == nil {
 			_, err = c.runJobs(ctx, regions[:1], backup.EndRestore, &request, "restoring global tables")
 		}
