@@ -50,3 +50,30 @@ for each 40,000 replies a second. This is an extrapolation: no run at such a rat
 
 By the same profile, the mutex of the transaction model allows about rate 55,000, and one region's reads 200,000 a second. The pools
 already grew with the rate. The report now has the wait for a connection, and says when the generator was a limit.
+
+## Event loops
+
+At 400,000 transactions a second, each µs for an operation costs 3.4 cores, and the target was 20 µs. Event loops replaced the goroutine of each connection and the pollers.
+These are alternating 6 s runs at rate 8,000 against three nodes of `74db538`, all on 12 cores of a busy VM, which they nearly saturate.
+
+| Generator | µs for an operation | Completed a second | Connections |
+|---|---|---|---|
+| Goroutines, fixed pools | 38.3, 40.7, 36.3, 40.4, 37.8, 34.9, 37.9, 40.7 | 7,888 to 8,058 | 2,515 |
+| Event loops, growing pools | 26.0, 23.8, 27.1 | 7,959, 8,004, 7,855 | 3,276 to 4,784 |
+| The same, with spare connections used last and prefetching, on a busier VM | 29.4, 25.4, 30.5 | 7,481, 7,977, 6,869 | 4,302 to 4,726 |
+| The same, with `--max-connections 2530` | 21.8 | 8,018 | 2,517 |
+
+So the target is missed. System calls are 62% of the profile. Nine drivers of 2,800 operations a second each, with TLS, took 73 µs, probably because a pass then has about one operation.
+
+Wrong guess: that growing pools cost nothing. When the machine's CPU is the limit, new sessions add work, and the servers' CPU for a transaction was 7 to 21% higher than in the
+neighboring run with fixed pools. Comparisons of servers need the same generator.
+
+Taking the last used connection first, as `pgxpool` does, should make sockets cheaper. It would also lower the server's figure, so it was not tried.
+
+## Drivers of one region
+
+Two steps of a cross-border trip run at the other region's gateway. Handing the trip to that region's driver would need a channel between drivers. Instead the rider's driver
+sends them, and subtracts the kernel's lowest round trip of that connection. That has run only on loopback.
+
+The loaded state is a function of the IDs, so such drivers scan nothing, and the check starts from that function or from one separate scan. Other runs find unfinished trips through
+`riders.active_trip`, which cut a start on 100,000 riders from 0.82 and 0.74 s to 0.33 and 0.28 s.

@@ -40,8 +40,9 @@ type LogReport struct {
 	// The latencies run from the time at which a record was due until its gateway has the committed batch.
 	CommitP50MS float64 `json:"commit_p50_ms"`
 	CommitP99MS float64 `json:"commit_p99_ms"`
-	// LeaderCPUMicrosecondsPerRecord is that of the leader's whole process.
+	// LeaderCPUMicrosecondsPerRecord is that of the whole process of the log's busiest replica. It is too low after a change of leader.
 	LeaderCPUMicrosecondsPerRecord float64 `json:"leader_cpu_us_per_record"`
+	LeaderChangeCount              int     `json:"leader_changes"`
 	Usage
 
 	// The other fields cover the whole run. Each mirror replica has exactly the RecordCount committed records.
@@ -177,7 +178,10 @@ func (c *cluster) measureLog(ctx context.Context, roundTrip time.Duration) (*Log
 	}
 	const minHeldFraction = 0.99
 	report.MirrorLagMS, report.IsRateHeld = convertToMilliseconds(mirrorLag), mirrorLag <= maxHeldLag && report.CommittedRate >= minHeldFraction*report.OfferedRate
-	report.LeaderCPUMicrosecondsPerRecord = 1e6 * report.Nodes[leader-1].Cores / max(1, report.CommittedRate)
+	report.LeaderChangeCount = w.last[leader-1].Log.TermCount - w.first[leader-1].Log.TermCount
+	for _, replica := range c.topology.ListSequencers(measuredStream) {
+		report.LeaderCPUMicrosecondsPerRecord = max(report.LeaderCPUMicrosecondsPerRecord, 1e6*report.Nodes[replica-1].Cores/max(1, report.CommittedRate))
+	}
 	return report, nil
 }
 
@@ -236,8 +240,8 @@ func (c *cluster) summarizeLog(statuses []nodeStatus, report *LogReport) error {
 // WriteText writes r as tables.
 func (r *LogReport) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "Records a second: %.0f offered, %.0f committed, %.0f at the slowest mirror\n", r.OfferedRate, r.CommittedRate, r.MirroredRate)
-	fmt.Fprintf(w, "%s. Commit latency: p50 %.1f ms, p99 %.1f ms. Mirror lag at the end, beyond the link's delay: %.0f ms\n",
-		formatVerdict(r.IsRateHeld), r.CommitP50MS, r.CommitP99MS, r.MirrorLagMS)
+	fmt.Fprintf(w, "%s. Commit latency: p50 %.1f ms, p99 %.1f ms. Mirror lag at the end, beyond the link's delay: %.0f ms. Changes of leader: %d\n",
+		formatVerdict(r.IsRateHeld), r.CommitP50MS, r.CommitP99MS, r.MirrorLagMS, r.LeaderChangeCount)
 	fmt.Fprintf(w, "A record: %.1f us of the leader's CPU, %.0f public bytes, %.0f wide-area bytes; %.1f%% are write sets\n",
 		r.LeaderCPUMicrosecondsPerRecord, r.BytesPerRecord, r.WideAreaBytesPerRecord, 100*r.ResolvedShare)
 	r.writeText(w)

@@ -32,6 +32,8 @@ type logNodeStatus struct {
 	// Seal and Leader are those of the last batch that the node has received.
 	Seal   txn.Seal
 	Leader txn.NodeID
+	// TermCount counts the leaderships in all its batches.
+	TermCount int
 	// Records describes the committed records that the node has submitted, or in another region all of them.
 	Records                                    rowSummary
 	SubmittedCount, ResolvedCount, RecordBytes int64
@@ -161,6 +163,9 @@ func (c *logClient) receiveSlices(now txn.Time, m message.Message) error {
 	for i := range deliveries {
 		batch := &deliveries[i].Batch
 		c.status.Seal, c.status.Leader = batch.Seal, batch.Leader
+		if batch.StartsTerm {
+			c.status.TermCount++
+		}
 		var position codec.Writer
 		for _, entry := range batch.Entries {
 			r := codec.NewReader(entry.Record)
