@@ -136,6 +136,10 @@ func (p *purger) runPass(ctx context.Context) bool {
 		p.update(func() { p.laggingBackups = names })
 	}
 	result, err := p.visitRepository(ctx, view, frontier)
+	if errors.Is(err, errVolumeStalled) {
+		// The registry has changed, so the next pass visits other backups.
+		return true
+	}
 	p.update(func() {
 		if p.awaitedNames, p.laggingBackups = result.awaitedNames, names; err == nil {
 			p.point = point.Intersect(purge.NewPoint(point.Through, slices.Concat(result.awaited, result.skipped)))

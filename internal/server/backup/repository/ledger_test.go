@@ -1,6 +1,9 @@
 package repository
 
 import (
+	"cmp"
+	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -86,4 +89,33 @@ func TestTentativeErasureEndsOnlyWithItsOutcome(t *testing.T) {
 	require.Equal(t, 1, countTentative(), "the recovery may have lost its commit")
 	require.NoError(t, r.Purge(wholeStore))
 	require.Equal(t, Key{Target: erasedTarget, Secret: f.erasedSecret}, requireKey(t, r, "first", erasedTarget))
+}
+
+func TestErasureDoesNotWaitForTheScrubAfterADeletion(t *testing.T) {
+	var volumes volumePair
+	var targets []holder.Target
+	for key := range int64(3 * maxScrubCount) {
+		targets = append(targets, newTarget(key, 0))
+	}
+	r := volumes.startProcess("owner", nil)
+	require.NoError(t, takeBackup(r, "first", 10, targets...))
+	var secrets []Secret
+	for _, target := range targets {
+		secrets = append(secrets, requireKey(t, r, "first", target).Secret)
+	}
+	countSecrets := func() int {
+		return len(slices.DeleteFunc(slices.Clone(secrets), func(secret Secret) bool { return !volumes.containsSecret(secret) }))
+	}
+	last := slices.MaxFunc(targets, func(a, b holder.Target) int {
+		return cmp.Compare(GetShardNumber(a.Holder.Key), GetShardNumber(b.Holder.Key))
+	})
+	require.NoError(t, takeBackup(r, "second", 20, last))
+	require.NoError(t, r.DeleteBackup("first"))
+	require.NoError(t, eraseTarget(r, last, 30))
+
+	require.NoError(t, r.Purge(wholeStore))
+	require.False(t, volumes.containsSecret(secrets[slices.Index(targets, last)]))
+	require.Greater(t, countSecrets(), maxScrubCount)
+	require.NoError(t, errors.Join(r.Purge(wholeStore), r.Purge(wholeStore)))
+	require.Zero(t, countSecrets())
 }

@@ -19,20 +19,29 @@ type purgeProgress struct {
 	state                      *state
 	share                      Share
 	erasureCount, removedCount int
+	// scrubbedCount is the number of leading shards that have been read since removedCount last changed.
+	scrubbedCount ShardNumber
 }
 
-// Purge destroys, in both copies of share, the secrets of every erasure that the ledger has at the call, and the secrets that
-// no backup needs. It also deletes what interrupted writers have left, and replaces a shard that one copy lacks.
+// maxScrubCount bounds the shards that one Purge reads without an erasure, so that the next erasures need not wait for the
+// whole key store. It is exceeded by less than one directory.
+const maxScrubCount = 256
+
+// Purge destroys, in both copies of share, the secrets of every erasure that the ledger has at the call. It also deletes what
+// interrupted writers have left, and replaces a shard that one copy lacks.
 //
-// The first call, and the first after the removal of a backup, reads every shard of share and repairs a corrupt copy.
+// The first calls, and those after the removal of a backup, also scrub a part of share each: they destroy the secrets that no
+// backup needs, and repair a corrupt copy.
 func (r *Repository) Purge(share Share) error {
 	r.purgeMutex.Lock()
 	defer r.purgeMutex.Unlock()
 	var next purgeProgress
 	var targets []holder.Target
 	if err := r.appendAsOwner(func(s *state) (*batch, error) {
-		if next = (purgeProgress{s, share, len(s.erasures), s.removedCount}); r.purged.state != s || r.purged.share != share {
-			r.purged = purgeProgress{removedCount: -1}
+		if next = (purgeProgress{s, share, len(s.erasures), s.removedCount, 0}); r.purged.state != s || r.purged.share != share {
+			r.purged = purgeProgress{}
+		} else if r.purged.removedCount == s.removedCount {
+			next.scrubbedCount = r.purged.scrubbedCount
 		}
 		for _, e := range s.erasures[r.purged.erasureCount:] {
 			targets = append(targets, e.Selected...)
@@ -42,6 +51,7 @@ func (r *Repository) Purge(share Share) error {
 		return err
 	}
 	groups := groupByShard(slices.DeleteFunc(targets, func(target holder.Target) bool { return !share.contains(GetShardNumber(target.Holder.Key)) }))
+	var scrubCount int
 	for first := ShardNumber(0); first < txn.BucketCount; first += shardsPerDirectory {
 		if !share.contains(first) {
 			continue
@@ -50,11 +60,18 @@ func (r *Repository) Purge(share Share) error {
 		if err != nil {
 			return err
 		}
+		isScrubbed := first >= next.scrubbedCount && scrubCount < maxScrubCount
+		if isScrubbed {
+			next.scrubbedCount, scrubCount = first+shardsPerDirectory, scrubCount+len(isConsistent)
+		}
 		for number := range isConsistent {
-			if _, exists := groups[number]; !exists && (!isConsistent[number] || next.removedCount != r.purged.removedCount) {
+			if _, exists := groups[number]; !exists && (!isConsistent[number] || isScrubbed) {
 				groups[number] = nil
 			}
 		}
+	}
+	if scrubCount < maxScrubCount {
+		next.scrubbedCount = txn.BucketCount
 	}
 	err := updateShards(r.copies, groups, func(s *shard, targets []holder.Target) bool {
 		for _, target := range targets {
