@@ -18,9 +18,8 @@ import (
 //	in a region, counterRelation   a list of regionCounter, the newest first
 //	in Global, counterRelation     a Reservation whose Index is 0
 
-// MaxRetainedCounterCount bounds the counters in a region's row. The older ones serve the retries of transactions that
-// have called setval.
-const MaxRetainedCounterCount = 16
+// maxRetainedCounterCount bounds the counters in a region's row. Only logged programs of version 3 use the older ones.
+const maxRetainedCounterCount = 16
 
 // Reservation is consecutive values of one region's share of a sequence.
 type Reservation struct {
@@ -44,6 +43,10 @@ type regionCounter struct{ generation, reservedCount int64 }
 
 var sequenceRoutines = []plpgsql.SystemRoutine{
 	defineInternalRoutine("reserve_values", value.Bytea, homedEffects, reserveValues, "counter_id", "count"),
+	defineInternalRoutine("allocate_values", value.Bytea, homedEffects, allocateValues, "mode", "counter_id", "count", "generation", "min_index"),
+	defineInternalRoutine("enqueue_resets", value.Void, homedEffects, enqueueResets, "call_count", "data"),
+	defineInternalRoutine("publish_resets", value.Void, globalEffects, publishResets, "call_count", "data"),
+	// The remaining routines occur only in logged programs before version 4.
 	defineInternalRoutine("set_counter", value.Void, globalEffects, setCounter, "counter_id", "base", "skipped_count"),
 	defineInternalRoutine("reserve_values_from", value.Bytea, homedEffects, reserveValues, "counter_id", "count", "generation", "min_index"),
 	defineInternalRoutine("advance_counter", value.Void, globalEffects, advanceCounter,
@@ -89,7 +92,7 @@ func decodeCounters(stored row.Row, generation int64) (counters []regionCounter,
 }
 
 func encodeCounters(counters []regionCounter) (stored row.Row) {
-	for _, counter := range counters[:min(len(counters), MaxRetainedCounterCount)] {
+	for _, counter := range counters[:min(len(counters), maxRetainedCounterCount)] {
 		stored = stored.AppendInt(counter.generation).AppendInt(counter.reservedCount)
 	}
 	return stored
@@ -152,11 +155,6 @@ func NewReservation(counterID, count int64) InternalCall {
 	return newIntegerCall("SELECT domicile.reserve_values($1, $2)", counterID, count)
 }
 
-// NewReservationFrom is NewReservation, and skips the indexes below minIndex if the current counter has generation.
-func NewReservationFrom(counterID, count, generation, minIndex int64) InternalCall {
-	return newIntegerCall("SELECT domicile.reserve_values_from($1, $2, $3, $4)", counterID, count, generation, minIndex)
-}
-
 func reserveValues(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	global, err := c.Store.Get(BuildCounterKey(txn.Global, arguments[0].GetInt()), 0)
 	if err != nil {
@@ -182,12 +180,6 @@ func reserveValues(c *eval.Context, arguments []value.Value) (value.Value, error
 		stored = reservation.EncodeCounter(c.Home, current.reservedCount)
 	}
 	return value.NewBytea(reservation.encode(c.IsBeforeVersion3)), putSystemRow(c, key, stored)
-}
-
-// NewRetainedReservation is NewReservationFrom for the counter with generation, which need not be current. The query returns
-// Reservation.Index, or NULL if that counter is no longer retained.
-func NewRetainedReservation(counterID, count, generation, minIndex int64) InternalCall {
-	return newIntegerCall("SELECT domicile.reserve_retained_values($1, $2, $3, $4)", counterID, count, generation, minIndex)
 }
 
 func reserveRetainedValues(c *eval.Context, arguments []value.Value) (value.Value, error) {

@@ -9,13 +9,13 @@ import (
 )
 
 // updateGlobalCounter replaces the row in home Global of the sequence with counterID by the result of update.
-func updateGlobalCounter(c *eval.Context, counterID value.Value, update func(Reservation) Reservation) (value.Value, error) {
-	key := BuildCounterKey(txn.Global, counterID.GetInt())
+func updateGlobalCounter(c *eval.Context, counterID int64, update func(Reservation) Reservation) error {
+	key := BuildCounterKey(txn.Global, counterID)
 	stored, err := c.Store.Get(key, kv.ForWrite)
 	if err != nil {
-		return value.Null, err
+		return err
 	}
-	return value.Null, putSystemRow(c, key, update(DecodeReservation(stored)).encode(c.IsBeforeVersion3))
+	return putSystemRow(c, key, update(DecodeReservation(stored)).encode(c.IsBeforeVersion3))
 }
 
 func (r Reservation) listRegionResets(regionCount int64) []regionReset {
@@ -42,15 +42,16 @@ func NewCounterReset(counterID, base int64, isDrawn bool) InternalCall {
 }
 
 func setCounter(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	return updateGlobalCounter(c, arguments[0], func(current Reservation) Reservation { return current.restartAllRegions(arguments) })
+	return value.Null, updateGlobalCounter(c, arguments[0].GetInt(), func(current Reservation) Reservation {
+		return current.restartAllRegions(arguments[1].GetInt(), arguments[2].GetInt())
+	})
 }
 
-// restartAllRegions takes the arguments of NewCounterReset.
-func (r Reservation) restartAllRegions(arguments []value.Value) Reservation {
-	return Reservation{Generation: r.Generation + 1, Base: arguments[1].GetInt(), SkippedCount: arguments[2].GetInt()}
+func (r Reservation) restartAllRegions(base, skippedCount int64) Reservation {
+	return Reservation{Generation: r.Generation + 1, Base: base, SkippedCount: skippedCount}
 }
 
-// CounterAdvance is a setval that keeps the counters of all regions, other than perhaps the gateway's.
+// CounterAdvance is a setval that keeps the counters of all regions, other than perhaps the gateway's. It is stored in JSON.
 type CounterAdvance struct {
 	// Base and Floor are as in Reservation.
 	Base, Floor int64
@@ -65,44 +66,36 @@ type CounterAdvance struct {
 	MaxReplacedFloor int64
 }
 
-// NewCall returns the call that performs a. It is NewCounterReset if the sequence no longer counts from a.Base, in any phase.
-func (a CounterAdvance) NewCall(counterID, base int64, isDrawn bool) InternalCall {
-	return newIntegerCall("CALL domicile.advance_counter($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11)",
-		counterID, base, value.NewBool(isDrawn).GetInt(), a.Base, a.Floor, int64(a.RegionCount), int64(a.Region), a.Phase, a.Increment,
-		a.MaxReplacedFloor, value.NewBool(a.RestartsRegion).GetInt())
+// applyTo returns the global row of the sequence after a, or restarted if current no longer counts from a.Base, in any phase.
+func (a CounterAdvance) applyTo(current, restarted Reservation) Reservation {
+	phase := current.Base - a.Base + a.Phase
+	if isPhase := phase == 0 || min(a.Increment, 0) < phase && phase < max(a.Increment, 0); current.Generation > 0 && !isPhase {
+		return restarted
+	}
+	currentFloor := current.GetFloor(a.Region)
+	lowersFloor := a.Floor < currentFloor || a.Floor == currentFloor && a.Base != current.Base && (a.Base < current.Base) == (a.Increment > 0)
+	resets := current.listRegionResets(int64(a.RegionCount))
+	own := &resets[a.Region]
+	if lowersFloor && currentFloor > a.MaxReplacedFloor {
+		own.floor = max(own.floor, a.Floor)
+	} else if current.Base, current.Floor, own.floor = a.Base, a.Floor, a.Floor; a.RestartsRegion {
+		own.generation = current.Generation + 1
+	}
+	return current.startGeneration(current.Generation+1, resets)
 }
 
 func advanceCounter(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	return updateGlobalCounter(c, arguments[0], func(current Reservation) Reservation {
-		phase, increment := current.Base-arguments[3].GetInt()+arguments[7].GetInt(), arguments[8].GetInt()
-		if isPhase := phase == 0 || min(increment, 0) < phase && phase < max(increment, 0); current.Generation > 0 && !isPhase {
-			return current.restartAllRegions(arguments)
-		}
-		base, floor := arguments[3].GetInt(), arguments[4].GetInt()
-		currentFloor := current.GetFloor(txn.Home(arguments[6].GetInt()))
-		lowersFloor := floor < currentFloor || floor == currentFloor && base != current.Base && (base < current.Base) == (increment > 0)
-		resets := current.listRegionResets(arguments[5].GetInt())
-		own := &resets[arguments[6].GetInt()]
-		if lowersFloor && currentFloor > arguments[9].GetInt() {
-			own.floor = max(own.floor, floor)
-		} else if current.Base, current.Floor, own.floor = base, floor, floor; arguments[10].GetInt() != 0 {
-			own.generation = current.Generation + 1
-		}
-		return current.startGeneration(current.Generation+1, resets)
+	advance := CounterAdvance{
+		Base: arguments[3].GetInt(), Floor: arguments[4].GetInt(), RegionCount: int(arguments[5].GetInt()), Region: txn.Home(arguments[6].GetInt()),
+		Phase: arguments[7].GetInt(), Increment: arguments[8].GetInt(), MaxReplacedFloor: arguments[9].GetInt(), RestartsRegion: arguments[10].GetInt() != 0,
+	}
+	return value.Null, updateGlobalCounter(c, arguments[0].GetInt(), func(current Reservation) Reservation {
+		return advance.applyTo(current, current.restartAllRegions(arguments[1].GetInt(), arguments[2].GetInt()))
 	})
 }
 
-// NewCounterRestoration returns the call after which every region continues where it was in earlier, whose Base must be set.
-// It does nothing unless the sequence has generation.
-func NewCounterRestoration(counterID, generation int64, regionCount int, earlier Reservation) InternalCall {
-	call := newIntegerCall("CALL domicile.restore_counter($1, $2, $3, $4)", counterID, generation, int64(regionCount))
-	earlier.Index = 0
-	call.Arguments = append(call.Arguments, value.NewBytea(earlier.encode(false)))
-	return call
-}
-
 func restoreCounter(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	return updateGlobalCounter(c, arguments[0], func(current Reservation) Reservation {
+	return value.Null, updateGlobalCounter(c, arguments[0].GetInt(), func(current Reservation) Reservation {
 		if current.Generation != arguments[1].GetInt() {
 			return current
 		}

@@ -49,8 +49,8 @@ type Session interface {
 	GetPendingWrites() *PendingWrites
 	// IsAttemptCertain reports whether the calls of the current attempt so far depend on no guessed row.
 	IsAttemptCertain() bool
-	// PublishResets makes the calls of setval of the current attempt take effect, and raises the token above them.
-	PublishResets() error
+	// HasBufferedResets reports whether the current attempt has called setval.
+	HasBufferedResets() bool
 }
 
 // Locks is the advisory locks of one session. A call within an attempt, which may be discarded, acquires a hold at
@@ -135,9 +135,7 @@ func (l *Locks) RunFunction(name string, arguments []value.Value) (result value.
 // acquireLock reports whether it has added a hold.
 func (l *Locks) acquireLock(id lockID, waits bool) (bool, error) {
 	if len(l.holds) >= maxLockCount {
-		if err := l.ReleaseBeforeWait(); err != nil {
-			return false, err
-		} else if len(l.holds) >= maxLockCount {
+		if l.ReleaseBeforeWait(); len(l.holds) >= maxLockCount {
 			return false, sqlerr.New(sqlerr.ProgramLimitExceeded, "a session can hold at most %d advisory locks", maxLockCount)
 		}
 	}
@@ -147,9 +145,7 @@ func (l *Locks) acquireLock(id lockID, waits bool) (bool, error) {
 		}
 		// A discarded attempt may have taken its locks in another order.
 		l.releaseHolds(func(id lockID) bool { _, isUsed := l.counts[id]; return !isUsed })
-		if err := l.ReleaseBeforeWait(); err != nil {
-			return false, err
-		}
+		l.ReleaseBeforeWait()
 		if err := l.awaitLockRelease(id, start); err != nil {
 			return false, err
 		}
@@ -157,20 +153,15 @@ func (l *Locks) acquireLock(id lockID, waits bool) (bool, error) {
 }
 
 // ReleaseBeforeWait releases the locks that the current attempt has unlocked, so that a wait causes no deadlock. It keeps
-// one of an earlier statement unless the unlock is certain. The next holder sees the attempt's calls of setval.
-func (l *Locks) ReleaseBeforeWait() error {
+// one of an earlier statement unless the unlock is certain. It keeps all after a setval, which their next holder must see.
+func (l *Locks) ReleaseBeforeWait() {
 	isUnlocked := func(id lockID) bool {
 		counts, isUsed := l.counts[id]
 		return isUsed && counts == lockCounts{} && (l.settledCounts[id] == lockCounts{} || l.session.IsAttemptCertain())
 	}
-	if !slices.ContainsFunc(l.listHolds(), func(h *hold) bool { return isUnlocked(h.id) }) {
-		return nil
+	if !l.session.HasBufferedResets() && slices.ContainsFunc(l.listHolds(), func(h *hold) bool { return isUnlocked(h.id) }) {
+		l.releaseHolds(isUnlocked)
 	}
-	if err := l.session.PublishResets(); err != nil {
-		return err
-	}
-	l.releaseHolds(isUnlocked)
-	return nil
 }
 
 // RewindCounts undoes the calls of the current attempt.

@@ -29,6 +29,7 @@ func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 	workers.Go(func() { g.schemaChanges.SettleAbandonedStages(ctx) })
 	workers.Go(func() { g.runDeferredCalls(ctx) })
 	workers.Go(func() { g.removeUnusedReservations(ctx) })
+	workers.Go(func() { g.sweepQueuedResets(ctx) })
 	workers.Wait()
 }
 

@@ -31,8 +31,8 @@ func (c clientSession) Describe(statement *Statement) error {
 
 // Execute implements Session.
 func (c clientSession) Execute(calls []Call) ([]*sql.Result, error) {
-	if c.functions != nil {
-		if err := c.functions.locks.CheckLease(); err != nil {
+	if c.effects != nil {
+		if err := c.effects.locks.CheckLease(); err != nil {
 			return nil, err
 		}
 	}
@@ -44,7 +44,7 @@ func (c clientSession) Execute(calls []Call) ([]*sql.Result, error) {
 		c.finishCopy(err)
 	}
 	c.mayReclassify = c.mayReclassify || sql.IsDuplicateTransaction(err) && hasDefinition(calls)
-	failure := c.settleFunctions(c.confirmReclassification(err))
+	failure := c.finalizeEffects(c.confirmReclassification(err))
 	if err == nil && failure != nil {
 		results = nil
 	}
@@ -63,7 +63,7 @@ func (c clientSession) Commit() error {
 		c.session.Rollback()
 	}
 	c.finishCopy(err)
-	return c.settleFunctions(c.confirmReclassification(err))
+	return c.finalizeEffects(c.confirmReclassification(err))
 }
 
 // Rollback implements Session.
@@ -76,10 +76,10 @@ func (c clientSession) Rollback() {
 
 // Discard implements Session.
 func (c clientSession) Discard() {
-	if c.functions != nil {
+	if c.effects != nil {
 		c.startCall()
-		c.functions.locks.ReleaseAllLocks()
-		c.functions = nil
+		c.effects.locks.ReleaseAllLocks()
+		c.effects = nil
 	}
 }
 
@@ -89,7 +89,7 @@ func (c clientSession) DiscardSequences() {
 	if t := c.interactive; t != nil && t.sql.GetCatalog() != nil {
 		pendingTables = t.sql.GetCatalog().ListPendingTables()
 	}
-	c.getFunctionState().sequences.DiscardValues(pendingTables)
+	c.getEffects().sequences.DiscardValues(pendingTables)
 }
 
 // Close implements Session.
@@ -100,9 +100,9 @@ func (c clientSession) Close() {
 
 // releaseLocks releases the advisory locks that have ended with the call or with its transaction.
 func (c clientSession) releaseLocks() {
-	if c.functions != nil && c.interactive != nil {
-		c.functions.locks.ReleaseUnusedLocks()
-	} else if c.functions != nil {
-		c.functions.locks.ReleaseTransactionLocks()
+	if c.effects != nil && c.interactive != nil {
+		c.effects.locks.ReleaseUnusedLocks()
+	} else if c.effects != nil {
+		c.effects.locks.ReleaseTransactionLocks()
 	}
 }

@@ -122,8 +122,8 @@ func (s *deferredSession) CommitTransaction() error {
 }
 
 func (s *deferredSession) ReleaseLocks() {
-	if s.functions != nil {
-		s.functions.locks.ReleaseAllLocks()
+	if s.effects != nil {
+		s.effects.locks.ReleaseAllLocks()
 	}
 }
 

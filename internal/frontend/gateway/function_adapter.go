@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -56,16 +57,23 @@ func (s functionSession) QueryInternal(token txn.Position, timeout time.Duration
 func (s functionSession) GuessRow(key txn.Key) (row.Row, error) { return s.gateway.guessRow(key) }
 
 func (s functionSession) PauseLockWait(duration time.Duration, start time.Time) error {
-	s.releaseResetRows() // the holder of the lock may be waiting for them
 	return cmp.Or(s.pause(duration), s.checkLockTimeout(start))
 }
 
 func (s functionSession) AwaitDetached(work func()) { s.awaitDetached(work) }
 
 func (s functionSession) GetPendingWrites() *advisorylock.PendingWrites {
-	return s.functions.pendingWrites
+	return s.effects.pendingWrites
 }
 
 func (s functionSession) IsAttemptCertain() bool {
 	return !s.source.hasReadRows || s.interactive != nil && s.interactive.isInteractive && s.interactive.source == s.source
+}
+
+// MayCallSetval also holds for a statement that compiles only after the DDL of an earlier one.
+func (s functionSession) MayCallSetval() bool {
+	return s.source != nil && slices.ContainsFunc(s.source.running.calls, func(call Call) bool {
+		prepared, err := s.compile(s.source.running.catalog, call.Statement)
+		return err != nil || prepared.CallsSetval
+	})
 }

@@ -29,7 +29,7 @@ func hasEffect(call functionCall) bool { return call.kind == effectFunction }
 // startVerification begins a dry run of t, which has settled calls.
 func (s *session) startVerification(t *transaction) {
 	s.verification = callVerification{isActive: true}
-	if f := s.functions; f != nil && t.restoreSequences != nil {
+	if f := s.effects; f != nil && t.restoreSequences != nil {
 		f.restoreSequences = t.restoreSequences
 		f.restoreSequences()
 	}
@@ -38,7 +38,7 @@ func (s *session) startVerification(t *transaction) {
 // startRepetition prepares a run of t, which has settled calls, on a new snapshot. finish undoes the function calls of that run.
 func (s *session) startRepetition(t *transaction) (finish func()) {
 	t.sql.RestartOnSnapshot()
-	restoreSequences := s.getFunctionState().sequences.SaveValues()
+	restoreSequences := s.getEffects().sequences.SaveValues()
 	s.startVerification(t)
 	return func() {
 		s.verification = callVerification{}
@@ -72,7 +72,7 @@ func (v *callVerification) finishStatement() error {
 
 // verifyFunction is dispatchFunction while s.verification is active.
 func (s *session) verifyFunction(call *eval.GatewayCall, logged *functionCall) (value.Value, error) {
-	v, sequences, definition := &s.verification, s.functions.sequences, call.Sequence
+	v, sequences, definition := &s.verification, s.effects.sequences, call.Sequence
 	if original := v.takeExpected(logged); original != nil {
 		if call.Function == "setval" && original.failure == nil && countsAsDrawn(call) {
 			logged.apply = func() { sequences.SetCurrentValue(definition, original.result.GetInt()) }

@@ -45,21 +45,10 @@ func (g *guessedRows) mayHaveCaused(failure error) bool {
 }
 
 // runConfirmedDryRun is dryRun. An error that it returns is never sequenced, so one that may be due to wrong guesses must
-// recur on a snapshot. Otherwise it returns errRestart. A run with a setval to publish is replaced by one on a snapshot.
+// recur on a snapshot. Otherwise it returns errRestart.
 func (s *session) runConfirmedDryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (guess, error) {
 	result, err := s.dryRun(t, mode, &source{guesses: rows})
-	if err == nil && s.functions != nil && s.ownsFunctionLog(t) && s.functions.sequences.HasUnpublishedResets() {
-		err = functionSession{s}.CheckCallsReached()
-	}
-	if errors.Is(err, errGuessedReset) {
-		if err := s.reserveResetRows(t, &result); err != nil {
-			return result, err
-		}
-		// An untaken branch would wait for the homes that it reads.
-		result, err = s.dryRunOnSnapshot(t, sql.Reconnaissance, rows)
-		rows.stopObserving()
-		result.rows = rows
-	} else if err != nil && !t.isGlobal && rows.mayHaveCaused(err) {
+	if err != nil && !t.isGlobal && rows.mayHaveCaused(err) {
 		if _, err = s.dryRunOnSnapshot(t, mode, rows); err == nil {
 			t.readsInsertedKeys, err = true, errRestart
 		}

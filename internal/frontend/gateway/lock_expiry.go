@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
@@ -67,29 +66,8 @@ func (g *Gateway) fenceHolds(tickets []int64) (txn.Position, error) {
 
 // listLockTickets returns the tickets of the holds under which the session writes.
 func (s *session) listLockTickets() []int64 {
-	if s.functions == nil {
+	if s.effects == nil {
 		return s.inheritedLockTickets
 	}
-	return s.functions.locks.ListTickets()
-}
-
-// listRecordCalls returns the calls of t's record. A global one ends with a check of the session's holds.
-func (s *session) listRecordCalls(t *transaction, era *eraState) ([]*sql.Call, error) {
-	if !t.isGlobal {
-		return t.bound, nil
-	}
-	tickets := s.listLockTickets()
-	if len(tickets) == 0 {
-		return t.bound, nil
-	}
-	check, err := parseInternalCall(sql.NewLockFenceCheck(tickets))
-	if err != nil {
-		return nil, err
-	}
-	prepared, err := s.prepareInTransaction(t, era, check.Statement)
-	if err != nil {
-		return nil, err
-	}
-	bound, err := t.sql.Bind(prepared, check.Arguments)
-	return append(slices.Clip(t.bound), bound), err
+	return s.effects.locks.ListTickets()
 }

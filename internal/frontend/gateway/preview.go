@@ -103,7 +103,7 @@ func (p *preview) addCost(cost int) error {
 
 // predictFunction stands in for session.runFunction. It assumes that no other session draws from a sequence.
 func (p *preview) predictFunction(call *eval.GatewayCall) (value.Value, error) {
-	functions := p.source.session.functions
+	functions := p.source.session.effects
 	if call.Function != "nextval" || functions == nil {
 		p.maxCost = 0
 		return value.Null, errPreviewEnded

@@ -75,7 +75,7 @@ func (s *session) reconnoiter(t *transaction, isRetry bool) (guess, error) {
 // dryRun runs t on src, which has only its guesses or its snapshot set. It returns errRestart if it should be repeated.
 func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (_ guess, runError error) {
 	g, rows := s.gateway, src.guesses
-	if s.ownsFunctionLog(t) {
+	if s.ownsEffects(t) {
 		s.rewindFunctions(0)
 	}
 	if t.hasSettledCalls {
@@ -148,13 +148,15 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (_ guess
 		if t.isGlobal && (result.recorder.GetAccesses().CollectHomes() != 0 || t.leavesPendingWork(i, failure)) {
 			return guess{}, t.refuseGlobalRecord()
 		}
-		if errors.Is(failure, errGuessedReset) {
-			return result, failure // for reserveResetRows
-		}
 		if err := s.classifyFailure(t, failure); err != nil {
 			if s.observe(era.getCatalogPosition()); t.isGlobal {
 				s.observe(src.newest)
 			}
+			return guess{}, err
+		}
+	}
+	if !t.isGlobal && s.commitsResets(t) {
+		if err := s.declareResetRows(&result); err != nil {
 			return guess{}, err
 		}
 	}
@@ -177,7 +179,7 @@ func (s *session) classifyFailure(t *transaction, failure error) error {
 	}
 	sqlError, isSQLError := errors.AsType[*sqlerr.Error](failure)
 	// A replay cannot meet the failure of a gateway function, unless the memo holds it.
-	if !isSQLError || s.functions != nil && s.functions.hasFailed && eval.FindRecoverableError(failure) == nil {
+	if !isSQLError || s.effects != nil && s.effects.hasFailed && eval.FindRecoverableError(failure) == nil {
 		return failure
 	}
 	if sql.IsCatalogConflict(failure) {

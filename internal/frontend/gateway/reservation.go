@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -81,34 +80,4 @@ func (s *session) awaitReservations(priority reservation.Priority, footprint *tx
 		err = errRestart
 	}
 	return err
-}
-
-// reserveResetRows follows a dry run that has reached a setval. That is published before t commits, so a write of the rows in
-// guess during that time could leave a call in force that t does not reach. It returns errRestart if it has waited.
-func (s *session) reserveResetRows(t *transaction, guess *guess) error {
-	g, accesses := s.gateway, guess.recorder.GetAccesses()
-	if t.priority.StartedAt == 0 || t.isGlobal || !s.ownsFunctionLog(t) || !g.isGlobalLogReachable() {
-		return nil // in a cut, local writes must not wait for a publication that cannot succeed
-	}
-	footprint := g.buildFootprint(*accesses, accesses.CollectTakenHomes())
-	reserved := footprint
-	// A reservation of scanned ranges would serialize all transactions that insert into a table and then read its maximum.
-	reserved.Spans = slices.DeleteFunc(slices.Clone(footprint.Spans), func(span txn.SpanAccess) bool { return span.Mode == txn.Read })
-	if s.resetHolder == nil {
-		// The priority differs from that of retryState.holder, and is younger, so that t does not wait for itself.
-		s.resetHolder = &reservation.Holder{Table: &g.Reservations, Priority: reservation.Priority{StartedAt: t.priority.StartedAt + 1, ID: t.priority.ID}}
-		// Retries do not extend it. Otherwise the waits of a queue of such transactions would add up to their timeouts.
-		s.resetEndsAt = g.Now().Add(maxSideEffectDuration + minReservationDuration)
-	}
-	if remaining := s.resetEndsAt.Sub(g.Now()); remaining > 0 {
-		s.resetHolder.Reserve(reservation.BuildSpans(&reserved, reservation.ScopeKeys), remaining)
-	}
-	return s.awaitReservations(t.priority, &footprint)
-}
-
-func (s *session) releaseResetRows() {
-	if s.resetHolder != nil {
-		s.resetHolder.Release()
-		s.resetHolder = nil
-	}
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/frontend/schemachange"
-	"github.com/domicile-db/domicile/internal/frontend/sequence"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
@@ -165,24 +163,22 @@ func (t schemaTransaction) RunInternalCall(internal sql.InternalCall) error {
 func (t schemaTransaction) ReuseDraws(callIndex int) {
 	if calls := slices.Clone(t.open.calls[callIndex].functionCalls); len(calls) > 0 {
 		for i := range calls {
-			calls[i].resetID = sequence.ResetID{} // it belongs to an earlier request
+			// Unlike a new attempt, ROLLBACK TO does not rewind the draws after a setval.
+			calls[i].isReusable = calls[i].isReusable || calls[i].kind == drawFunction && calls[i].failure == nil
 		}
-		t.functions.addSpareResults(calls)
+		t.effects.addSpareResults(calls)
 	}
 }
 
 func (t schemaTransaction) NoteDraw(definition *catalog.Sequence, drawn int64, order catalog.StatementOrder) {
-	if sequences := t.getFunctionState().sequences; !sequences.IsFillDiscarded(order) {
+	if sequences := t.getEffects().sequences; !sequences.IsFillDiscarded(order) {
 		sequences.NoteDraw(definition, drawn, order)
 	}
 }
 
-func (t schemaTransaction) EnforceResets() error {
-	err := t.enforceResets()
-	if errors.Is(err, errRestart) {
-		return catalog.NewLockedError("a sequence") // retryForSchemaChange repeats the transaction
-	}
-	return err
+// HasBufferedReset is false in an interactive transaction, which publishes its calls before the commit.
+func (t schemaTransaction) HasBufferedReset(definition catalog.Sequence) bool {
+	return !t.open.isInteractive && t.effects != nil && t.effects.sequences.HasReset(&definition)
 }
 
 func (t schemaTransaction) WriteGlobalRecord() ([]*sql.Result, error) {

@@ -77,13 +77,6 @@ func (s *session) executeStaged(calls []Call) ([]*sql.Result, error) {
 	} else if err != nil {
 		return results, err
 	}
-	if t.sql.GetCatalog().HasPendingDraws() {
-		// The values for a new column follow the transaction's calls of setval.
-		t.hasSettledCalls = true
-		if err := s.settleFunctions(functionSession{s}.PublishResets()); err != nil {
-			return nil, err
-		}
-	}
 	bound := slices.Clone(t.bound)
 	s.deadline = time.Time{}
 	sequenced, err := s.commitSchemaChange(t)

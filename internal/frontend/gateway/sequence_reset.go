@@ -2,103 +2,133 @@ package gateway
 
 import (
 	"cmp"
-	"errors"
-	"slices"
+	"context"
+	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/frontend/advisorylock"
-	"github.com/domicile-db/domicile/internal/frontend/sequence"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/exec/txnstatus"
 	"github.com/domicile-db/domicile/internal/sql"
-	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
-// Other sessions see a setval before its transaction commits, so it is published as late as possible, and only by an execution on a snapshot. That is
-// before the first of: a draw from its sequence, the release of a lock, the commit, and the end of the request.
+// The record of a transaction ends with its buffered calls of setval, so they commit with it. A global record publishes them. A
+// homed one queues them, and the gateway publishes the queue before it answers. A request that commits no record publishes
+// the calls of its final execution when it ends.
 
-// errGuessedReset ends a dry run that would publish a setval that it has reached on guessed rows.
-var errGuessedReset = errors.New("a call of setval depends on guessed rows")
+const resetSweepInterval = time.Second
 
-func (s functionSession) CheckCallsReached() error {
-	if src := s.source; src != nil && src.guesses != nil && src.hasReadRows {
-		return errGuessedReset
+// resetLocation says where the calls of setval of a request are.
+type resetLocation uint8
+
+const (
+	resetsInBuffer resetLocation = iota
+	// resetsInHomedRecord and resetsInGlobalRecord mean that a record with the calls has committed, or still may.
+	resetsInHomedRecord
+	resetsInGlobalRecord
+)
+
+// HasBufferedResets reports whether the current attempt has called setval.
+func (s *session) HasBufferedResets() bool {
+	return s.effects != nil && s.effects.sequences.ListResetCounterIDs() != nil
+}
+
+func (s *session) commitsResets(t *transaction) bool {
+	return s.HasBufferedResets() && s.ownsEffects(t)
+}
+
+// declareResetRows adds the rows that the result of newResetCall writes to dryRun, which is of a homed transaction.
+func (s *session) declareResetRows(dryRun *guess) error {
+	if dryRun.rows != nil {
+		dryRun.rows.stopObserving() // the write set of the dry run lacks those rows
+	}
+	for _, counterID := range s.effects.sequences.ListResetCounterIDs() {
+		for _, key := range []txn.Key{sql.BuildCounterKey(s.gateway.region, counterID), sql.BuildCounterBacklogKey(s.gateway.region, counterID)} {
+			if _, err := dryRun.recorder.Get(key, kv.ForWrite); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
-// MayCallSetval also holds for a statement that compiles only after the DDL of an earlier one.
-func (s functionSession) MayCallSetval() bool {
-	return s.source != nil && slices.ContainsFunc(s.source.running.calls, func(call Call) bool {
-		prepared, err := s.compile(s.source.running.catalog, call.Statement)
-		return err != nil || prepared.CallsSetval
-	})
-}
-
-func (s functionSession) WriteResets(counterIDs []int64, calls []sql.InternalCall) error {
-	_, err := s.writeSideEffects(txn.Global, calls...)
-	if f, ticket := s.functions, findTicket(err); ticket != nil {
-		f.resetTicket = ticket
-		if s.trackPendingWrite(ticket); f.pendingResets == nil {
-			f.pendingResets = map[int64]*advisorylock.PendingWrites{}
-		}
-		for _, counterID := range counterIDs {
-			f.pendingResets[counterID] = f.pendingWrites
-		}
+// newResetCall returns the call that commits the buffered calls of setval. callCount is as in sql.NewResetPublication.
+func (e *effectBuffer) newResetCall(isGlobal bool, callCount int) sql.InternalCall {
+	queued, own := e.sequences.ListResets()
+	if isGlobal {
+		return sql.NewResetPublication(callCount, append(queued, own...))
 	}
-	return err
+	return sql.NewResetEnqueue(callCount, own)
 }
 
-func (s functionSession) PublishResets() error {
-	if s.functions == nil {
-		return nil
+// noteRecordedResets follows the submission of a record of t that has committed, or still may.
+func (s *session) noteRecordedResets(t *transaction) {
+	if !s.commitsResets(t) {
+		return
 	}
-	return s.convertResetError(s.functions.sequences.PublishResets())
-}
-
-// enforceResets precedes each write that may commit the transaction of the logged function calls. Its
-// execution has ended.
-func (s *session) enforceResets() error {
-	if s.source = nil; s.functions == nil {
-		return nil
+	if s.effects.resetLocation = resetsInHomedRecord; t.isGlobal {
+		s.effects.resetLocation = resetsInGlobalRecord
 	}
-	return s.convertResetError(s.functions.sequences.EnforceResets())
 }
 
-// convertResetError returns the error, which may be errRestart, of an attempt whose setval has failed with err.
-func (s *session) convertResetError(err error) error {
+// finalizeResets publishes the calls of setval of a request whose error is failure, and returns the error for the client. That
+// is 40003 if they may take effect later.
+func (s *session) finalizeResets(failure error) error {
+	e := s.effects
 	switch {
-	case !errors.Is(err, sequence.ErrSupersededReset):
-		return s.hideUnknownOutcome(txn.Global, err)
-	case s.interactive != nil:
-		return newConflictError()
-	}
-	return errRestart
-}
-
-// settleResets ends the calls of setval of a request whose error is failure, and returns the error for the client. That is
-// 40003 if one of them may still take effect.
-func (s *session) settleResets(failure error) error {
-	f := s.functions
-	defer f.sequences.ClearResets()
-	err := f.sequences.PublishResets()
-	switch ticket := f.resetTicket; {
-	case failure == nil && err != nil && s.interactive == nil:
-		return err // the calls are the transaction's only write
-	case ticket != nil && findTicket(failure) == nil:
-		sideEffect := *ticket
-		sideEffect.IsSideEffect = true
-		return sideEffect.NewError("the statement has failed, but its setval may still take effect")
-	case err == nil && (failure == nil || eval.FindRecoverableError(failure) != nil):
-		// Any other error does not tell how far the transaction would have run.
-		if err := f.sequences.UndoUnreachedResets(); err != nil {
-			s.gateway.Logger.Warn("cannot undo the setval of a discarded attempt", "error", err)
+	case e.resetLocation == resetsInBuffer:
+		_, err := s.writeSideEffects(txn.Global, e.newResetCall(true, sql.AnyCallCount))
+		if ticket := findTicket(err); ticket != nil && (failure != nil || s.interactive != nil) {
+			ticket.IsSideEffect = true
+			return ticket.NewError("the statement has failed, but its setval may still take effect")
+		}
+		return cmp.Or(failure, err)
+	case e.resetLocation == resetsInHomedRecord && failure == nil:
+		ticket := txnstatus.Ticket{Header: txn.Header{ID: txn.ID{Origin: s.gateway.Self}, Position: s.token}, IsCommitted: true}
+		if e.sequences.PublishQueuedResets(e.sequences.ListResetCounterIDs()) != nil {
+			return ticket.NewError("the transaction committed, but its setval is not published yet")
 		}
 	}
-	return cmp.Or(failure, err)
+	return failure
+}
+
+// publishQueuedResets publishes the resets that the region has queued by token for the sequences with counterIDs, and returns a
+// position after that.
+func (g *Gateway) publishQueuedResets(token txn.Position, counterIDs []int64) (txn.Position, error) {
+	s := newSession(g, &Settings{StatementTimeout: internalTimeout})
+	s.token = token
+	s.startCall()
+	err := s.getEffects().sequences.PublishQueuedResets(counterIDs)
+	return s.token, err
+}
+
+// sweepQueuedResets publishes the queues in this node's buckets until ctx ends, since their gateway may have failed after the
+// commit. Every zone does so, and a second publication changes nothing.
+func (g *Gateway) sweepQueuedResets(ctx context.Context) {
+	for clock.SleepUnlessDone(ctx, resetSweepInterval) {
+		// After an error the next sweep tries again.
+		_ = g.scanOwnBuckets(ctx, sql.NewCounterBacklogSpan(g.region), func(rows []shard.KeyVersion) error {
+			var counterIDs []int64
+			for _, found := range rows {
+				if queue, err := sql.DecodeQueuedResets(found.Row); err != nil {
+					return err
+				} else if len(queue) > 0 {
+					counterIDs = append(counterIDs, queue[0].CounterID)
+				}
+			}
+			if counterIDs == nil || g.isRestoring() {
+				return nil
+			}
+			_, err := g.publishQueuedResets(txn.Position{}, counterIDs)
+			return err
+		})
+	}
 }
 
 // awaitPendingResets returns once no earlier setval of the session can still change the sequence with counterID.
 func (s *session) awaitPendingResets(counterID int64) error {
-	for pending := s.functions.pendingResets; pending[counterID] != nil; {
+	for pending := s.effects.pendingResets; pending[counterID] != nil; {
 		select {
 		case <-pending[counterID].Done:
 			s.observe(pending[counterID].Position)

@@ -11,7 +11,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
-	"github.com/domicile-db/domicile/internal/frontend/reservation"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -35,15 +34,12 @@ type session struct {
 	// copyFloor is set from beginCopy until finishCopy.
 	copyFloor             atomic.Pointer[txn.Seal]
 	hasUsedIdempotencyKey bool
-	// functions is nil until the first call of onFunctionCall, which is runFunction, bound once.
-	functions      *functionState
+	// effects is nil until the first call of onFunctionCall, which is runFunction, bound once.
+	effects        *effectBuffer
 	onFunctionCall func(*eval.GatewayCall) (value.Value, error)
 	// source is that of the running execution, for its functions.
 	source       *source
 	verification callVerification
-	// resetHolder is set from reserveResetRows until releaseResetRows. It reserves nothing after resetEndsAt.
-	resetHolder *reservation.Holder
-	resetEndsAt time.Time
 	// sideEffectSession is set during runSideEffect.
 	sideEffectSession atomic.Pointer[session]
 	// isClient is false in the gateway's own sessions. hasSlot is set while the limiter counts the call.
@@ -145,8 +141,8 @@ func (s *session) checkDeadline() error {
 	if !s.deadline.IsZero() && s.getRemainingTime() <= 0 {
 		return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to statement timeout")
 	}
-	if s.functions != nil {
-		return s.functions.locks.CheckLease()
+	if s.effects != nil {
+		return s.effects.locks.CheckLease()
 	}
 	return nil
 }
@@ -340,8 +336,6 @@ type transaction struct {
 	reachedCallCount int
 	// restoreSequences returns currval to the start of an interactive transaction. It is nil until its first function call.
 	restoreSequences func()
-	// priority is zero until runAttempts has started.
-	priority reservation.Priority
 	// tentativeErasures is what the backups have last received for a deferred call.
 	tentativeErasures *TentativeErasures
 	// isCommitRecorded is set once an attempt has committed and the backups have its erasures.

@@ -26,17 +26,6 @@ const maxOtherCallCount = 1 << 17
 // maxSideEffectDuration exceeds the latency of a write to any healthy log.
 const maxSideEffectDuration = 2 * time.Second
 
-// functionState is what a session keeps for the functions of eval.GatewayCall. Most sessions have none.
-type functionState struct {
-	functionLog
-	sequences *sequence.State
-	locks     *advisorylock.Locks
-	// pendingWrites is nil until a call ends before its writes. pendingResets has by CounterID its last value that
-	// includes a setval of that sequence.
-	pendingWrites *advisorylock.PendingWrites
-	pendingResets map[int64]*advisorylock.PendingWrites
-}
-
 // newFunctionCall returns the log entry of call, without its result.
 func newFunctionCall(call *eval.GatewayCall) functionCall {
 	key := codec.Writer(call.Function)
@@ -57,20 +46,21 @@ func newFunctionCall(call *eval.GatewayCall) functionCall {
 	return logged
 }
 
-// getFunctionState returns s.functions, which it creates on first use.
-func (s *session) getFunctionState() *functionState {
-	if s.functions == nil {
-		s.functions = &functionState{
-			sequences: sequence.NewState(s.gateway.sequences, functionSession{s}),
-			locks:     advisorylock.New(functionSession{s}, s.gateway.Topology.GetWorld()),
+// getEffects returns s.effects, which it creates on first use.
+func (s *session) getEffects() *effectBuffer {
+	if s.effects == nil {
+		s.effects = &effectBuffer{
+			sequences:     sequence.NewState(s.gateway.sequences, functionSession{s}),
+			pendingResets: map[int64]*advisorylock.PendingWrites{},
+			locks:         advisorylock.New(functionSession{s}, s.gateway.Topology.GetWorld()),
 		}
 	}
-	return s.functions
+	return s.effects
 }
 
 // runFunction implements sql.Environment.RunAtGateway.
 func (s *session) runFunction(call *eval.GatewayCall) (value.Value, error) {
-	f, logged := s.getFunctionState(), newFunctionCall(call)
+	f, logged := s.getEffects(), newFunctionCall(call)
 	if f.restoreSequences == nil {
 		f.restoreSequences = f.sequences.SaveValues()
 	}
@@ -97,14 +87,20 @@ func (s *session) runFunction(call *eval.GatewayCall) (value.Value, error) {
 	if logged.failure != nil {
 		f.hasFailed, logged.isReusable, logged.apply = true, false, nil
 	} else if logged.kind == drawFunction && (!call.IsFill || !f.sequences.IsFillDiscarded(call.Order)) {
-		definition, drawn, order := call.Sequence, logged.result.GetInt(), call.Order
-		logged.apply = func() { f.sequences.NoteDraw(definition, drawn, order) }
+		definition, drawn, order, countDraw := call.Sequence, logged.result.GetInt(), call.Order, logged.apply
+		logged.apply = func() {
+			if f.sequences.NoteDraw(definition, drawn, order); countDraw != nil {
+				countDraw()
+			}
+		}
 	}
 	if logged.apply != nil {
 		logged.apply()
 	}
 	if !isOnSequence || call.MayBeReplayed || len(f.calls) < maxLoggedDrawCount {
 		f.calls = append(f.calls, logged)
+	} else if logged.kind == drawFunction {
+		f.sequences.KeepDraws(call.Sequence)
 	}
 	return logged.result, logged.failure
 }
@@ -127,22 +123,21 @@ func countsAsDrawn(call *eval.GatewayCall) bool {
 
 // dispatchFunction returns the result of call, and sets logged.isReusable and logged.apply.
 func (s *session) dispatchFunction(call *eval.GatewayCall, logged *functionCall) (result value.Value, err error) {
-	f := s.functions
+	f := s.effects
 	if call.Function == "nextval" || call.Function == "setval" {
 		if err := s.awaitPendingResets(call.Sequence.CounterID); err != nil {
 			return value.Null, err
 		}
-		logged.resetID = f.sequences.GetResetID(call.Sequence)
 	}
-	if logged.isReusable = logged.kind == unrepeatedFunction || logged.kind == drawFunction; logged.isReusable {
-		if result, exists := f.takeSpareResult(logged.getSpareKey()); exists {
+	if logged.isReusable = logged.kind == unrepeatedFunction || logged.kind == drawFunction && !f.sequences.HasReset(call.Sequence); logged.isReusable {
+		if result, exists := f.takeSpareResult(logged.key); exists {
 			return result, nil
 		}
 	}
 	switch call.Function {
 	case "nextval":
-		result, err = f.sequences.DrawValue(call.Sequence)
-		return result, s.convertResetError(err)
+		result, logged.apply, err = f.sequences.DrawValue(call.Sequence)
+		return result, err
 	case "setval":
 		base, drawKey := call.Arguments[0].GetInt(), newFunctionCall(&eval.GatewayCall{Function: "nextval", Sequence: call.Sequence}).key
 		logged.apply, err = f.sequences.PrepareReset(call.Sequence, base, countsAsDrawn(call), len(f.calls) > 0 && f.calls[len(f.calls)-1].key == drawKey)
@@ -162,9 +157,7 @@ func (s *session) dispatchFunction(call *eval.GatewayCall, logged *functionCall)
 	if call.Function == "pg_sleep" {
 		const maxSeconds = 1e9
 		if seconds := call.Arguments[0].GetFloat(); seconds > 0 {
-			if err := f.locks.ReleaseBeforeWait(); err != nil {
-				return value.Null, err
-			}
+			f.locks.ReleaseBeforeWait()
 			err = s.pause(time.Duration(min(seconds, maxSeconds) * float64(time.Second)))
 		}
 		return value.NewVoid(), err
@@ -191,7 +184,7 @@ func (s *session) pause(duration time.Duration) error {
 // checkLockTimeout returns 55P03 if a wait for a lock that began at start has exceeded lock_timeout.
 func (s *session) checkLockTimeout(start time.Time) error {
 	timeout := s.settings.LockTimeout
-	if s.runsDeferredCall && s.functions != nil && s.functions.locks.HasHolds() {
+	if s.runsDeferredCall && s.effects != nil && s.effects.locks.HasHolds() {
 		timeout = deferredHolderTimeout
 	}
 	if timeout > 0 && s.gateway.measureSince(start) >= timeout {

@@ -21,7 +21,7 @@ func (s *session) runSettingFunction(call *eval.GatewayCall, logged *functionCal
 		return value.Null, sqlerr.NewUnsupported("%s of %q outside a client's session", call.Function, name)
 	}
 	if call.Function == "set_config" {
-		if f := s.functions; f.restoreSettings == nil {
+		if f := s.effects; f.restoreSettings == nil {
 			f.restoreSettings = access.SaveSettings()
 		}
 		if err := access.ChangeSetting(name, call.Arguments[1].GetText(), call.Arguments[2].GetBool()); err != nil {

@@ -19,7 +19,7 @@ func (s *session) advanceSnapshot(position txn.Position, isRequired bool) error 
 	p := src.snapshot
 	switch {
 	case src.isDryRun:
-		// The replay follows the token. Only an error of compilation, or a setval on a snapshot, would be final.
+		// The replay follows the token. Only an error of compilation, or one on a snapshot, would be final.
 		if position.Era > src.era.number || p != nil && p.position.Less(position) {
 			return errRestart
 		}

@@ -22,9 +22,6 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 	var footprint footprintState
 	lateCount, retries := 0, retryState{priority: reservation.Priority{StartedAt: s.gateway.ReadClock(), ID: t.referenceOwner}}
 	defer s.finishRetries(&retries)
-	if t.priority = retries.priority; s.ownsFunctionLog(t) {
-		defer s.releaseResetRows()
-	}
 	defer func() { s.staleGuessHomes = 0 }()
 	for {
 		guess, err := s.reconnoiterUntilConsistent(t, footprint.staleCount > 0)
@@ -103,13 +100,10 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 		if err := s.awaitHomes(homes); err != nil {
 			return nil, err
 		}
-		if s.ownsFunctionLog(t) {
-			if err := s.enforceResets(); errors.Is(err, errRestart) {
-				continue
-			} else if err != nil {
+		if s.commitsResets(t) {
+			if err := s.awaitHomes(txn.NewHomeSet(txn.Global)); err != nil {
 				return nil, err
 			}
-			request.Token = txn.MaxPosition(request.Token, s.token)
 		}
 		if err := s.checkClassification(t, guess.era); errors.Is(err, errRestart) {
 			continue
@@ -120,6 +114,9 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 			return nil, err
 		}
 		outcome, err := s.submit(request, homes)
+		if err != nil || outcome.Status == shard.StatusCommitted {
+			s.noteRecordedResets(t)
+		}
 		if err != nil {
 			t.reachedCallCount = allFunctionCalls
 			return nil, err

@@ -30,8 +30,10 @@ type Transaction interface {
 	ReuseDraws(callIndex int)
 	// NoteDraw tells currval and lastval that the statement at order has drawn a value of sequence.
 	NoteDraw(sequence *catalog.Sequence, drawn int64, order catalog.StatementOrder)
-	// EnforceResets makes the calls of setval take effect. WriteGlobalRecord and WriteHomedRecord include it.
-	EnforceResets() error
+	// HasBufferedResets reports whether the record of the transaction must commit calls of setval.
+	HasBufferedResets() bool
+	// HasBufferedReset reports whether one of those is on sequence.
+	HasBufferedReset(sequence catalog.Sequence) bool
 	// WriteGlobalRecord sequences the calls in the global log.
 	WriteGlobalRecord() ([]*sql.Result, error)
 	// WriteHomedRecord sequences the calls in their homes, between leading and trailing. Its results are never
@@ -200,7 +202,9 @@ func (c *Change) completeUsedTables() error {
 		pending := c.transaction.GetCatalog().ListPendingTables()
 		index := slices.IndexFunc(pending, func(table *catalog.Table) bool {
 			return slices.ContainsFunc(listInvolved(table), func(id txn.RelationID) bool { return used[id] }) ||
-				slices.ContainsFunc(table.ListPendingEnvironments(), func(e *catalog.PendingEnvironment) bool { return e.NeedsSession })
+				slices.ContainsFunc(table.ListPendingEnvironments(), func(e *catalog.PendingEnvironment) bool {
+					return e.NeedsSession || slices.ContainsFunc(e.Sequences, c.transaction.HasBufferedReset)
+				})
 		})
 		if index < 0 {
 			return nil

@@ -44,7 +44,8 @@ func (c *Change) Commit() ([]*sql.Result, error) {
 	usesGlobalRows := c.addChangedGlobalTables()
 	stage := &catalog.Stage{
 		ID: rand.Int64() | 1, StartedAt: t.GetStartTime(), Home: c.coordinator.Region, BaseVersion: base.Version, Next: next,
-		HasHomedRecord: homes != 0 || usesGlobalRows || t.HasIdempotencyKey(), LockedTables: slices.Sorted(maps.Keys(c.usedTables)),
+		HasHomedRecord: homes != 0 || usesGlobalRows || t.HasIdempotencyKey() || t.HasBufferedResets(),
+		LockedTables:   slices.Sorted(maps.Keys(c.usedTables)),
 	}
 	if err := collectCatalogWrites(t, stage); err != nil {
 		return nil, err
@@ -69,9 +70,6 @@ func (c *Coordinator) finishStage(t Transaction, stage *catalog.Stage) ([]*sql.R
 	switch {
 	case err != nil:
 	case !stage.HasHomedRecord:
-		if err = t.EnforceResets(); err != nil {
-			break
-		}
 		if err = t.WriteInternal(sql.NewStageFinish(stage.ID, sql.StageDone)); err == nil || sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) {
 			return nil, err
 		}

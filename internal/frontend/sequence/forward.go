@@ -54,15 +54,9 @@ func (s *State) discardOvertakenValues(r *reservedValues, sequence *catalog.Sequ
 	return nil
 }
 
-// readCounter returns the state of sequence in the gateway's region.
-func (s *State) readCounter(sequence *catalog.Sequence) (sql.Reservation, error) {
-	values, err := s.session.RunSideEffect(s.allocator.region, sql.NewReservation(sequence.CounterID, 0))
-	if err != nil {
-		return sql.Reservation{}, err
-	}
-	current := sql.DecodeReservation(values[0].GetBytes())
-	current.Base = current.GetBase(sequence)
-	return current, nil
+// readCounter returns the state of sequence in the gateway's region, after the calls of setval that have committed there.
+func (s *State) readCounter(sequence *catalog.Sequence) (sql.Allocation, error) {
+	return s.allocateAfterQueue(sql.AllocateNothing, sql.AllocateNothing, sequence, 0, sql.CounterSkip{})
 }
 
 // measurePhase returns the distance, which has the sign of the increment, from the last value that sequence would have drawn
@@ -88,25 +82,14 @@ func computeFloor(sequence *catalog.Sequence, start *sql.Reservation, base int64
 	return aligned.Int64(), count.Int64()
 }
 
-// resetPlan says how a setval changes its sequence.
-type resetPlan struct {
-	// start is the state of the sequence before the call.
-	start sql.Reservation
-	// advance is nil if the call restarts all regions.
-	advance *sql.CounterAdvance
-}
-
-// planReset returns the plan of a setval to base. followsDraw means that the previous call has drawn the result of currval.
+// planAdvance returns how a setval to base changes sequence from the state start, or nil if it restarts all regions.
+// followsDraw means that the previous call has drawn the result of currval.
 // The two then count as one step, since discardOvertakenValues has made any higher draw concurrent with the request.
-func (s *State) planReset(sequence *catalog.Sequence, base int64, isDrawn, followsDraw bool) (resetPlan, error) {
+func (s *State) planAdvance(sequence *catalog.Sequence, start sql.Reservation, base int64, isDrawn, followsDraw bool) *sql.CounterAdvance {
 	a, regionCount := s.allocator, s.allocator.topology.GetRegions().Count()
-	start, err := s.readCounter(sequence)
-	if err != nil {
-		return resetPlan{}, err
-	}
 	alignedBase, floor := computeFloor(sequence, &start, base, isDrawn)
 	if floor < max(start.SkippedCount, 1) {
-		return resetPlan{start: start}, nil
+		return nil
 	}
 	skipsValue := func(drawn int64) bool {
 		return base == drawn && isDrawn || base != drawn && (base > drawn) == (sequence.Increment > 0)
@@ -119,26 +102,10 @@ func (s *State) planReset(sequence *catalog.Sequence, base int64, isDrawn, follo
 	}
 	skipsCurrentValue := skipsValue(s.currentValues[sequence.CounterID] + alignedBase - start.Base)
 	if s.drawnCounters[sequence.CounterID] && skipsCurrentValue {
-		// The draw was past the floor of its time, so a higher floor is the request's own or concurrent with it.
-		advance.MaxReplacedFloor = s.getPublishedFloor(sequence.CounterID)
+		// The draw was past the floor of its time, so a higher floor is concurrent with the request.
+		advance.MaxReplacedFloor = 0
 	}
 	isForward := followsDraw && skipsCurrentValue || skipsReservedValues
 	advance.RestartsRegion = !isForward
-	return resetPlan{start, advance}, nil
-}
-
-// getPublishedFloor returns the floor of the request's last published setval on the sequence with counterID, or 0.
-func (s *State) getPublishedFloor(counterID int64) int64 {
-	publications := s.history.publications[counterID]
-	if len(publications) == 0 || publications[len(publications)-1].advance == nil {
-		return 0
-	}
-	return publications[len(publications)-1].advance.Floor
-}
-
-func (r resetCall) newCall() sql.InternalCall {
-	if r.advance == nil {
-		return sql.NewCounterReset(r.counterID, r.base, r.isDrawn)
-	}
-	return r.advance.NewCall(r.counterID, r.base, r.isDrawn)
+	return advance
 }

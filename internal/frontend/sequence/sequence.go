@@ -36,8 +36,13 @@ type reservedValues struct {
 	semaphore chan struct{}
 	sql.Reservation
 	remainingCount int64
-	reservedAt     time.Time
-	rapidCount     int
+	reservationSizer
+}
+
+// reservationSizer chooses the sizes of consecutive reservations.
+type reservationSizer struct {
+	reservedAt time.Time
+	rapidCount int
 }
 
 // Allocator holds the values that one gateway has reserved. All its sessions share it.
@@ -63,12 +68,8 @@ type Session interface {
 	ReadGlobalRow(key txn.Key) (row.Row, error)
 	// RunSideEffect sequences call outside the session's transaction, and returns its values.
 	RunSideEffect(home txn.Home, call sql.InternalCall) ([]value.Value, error)
-	// CheckCallsReached fails if the function calls of the current attempt so far depend on guessed rows.
-	CheckCallsReached() error
 	// MayCallSetval reports whether the running statement, or a later one of its request, may call setval.
 	MayCallSetval() bool
-	// WriteResets sequences calls, which change the sequences with counterIDs, in home Global.
-	WriteResets(counterIDs []int64, calls []sql.InternalCall) error
 }
 
 // State is what one session has drawn. Only that session uses it.
@@ -82,16 +83,20 @@ type State struct {
 	lastOrder catalog.StatementOrder
 	// discardedFills has the statements whose fills were pending at DiscardValues.
 	discardedFills []catalog.StatementOrder
-	// resets holds by CounterID the calls of setval in the current attempt.
-	resets  map[int64][]resetCall
-	history resetHistory
+	// resets holds by CounterID the last setval of the current attempt. resetCalls holds the calls of all attempts of the
+	// request, so a call that first moved forward does not rewind the draws of a concurrent transaction in a retry.
+	resets     map[int64]bufferedReset
+	resetCalls map[resetKey]*resetCall
 	// drawnCounters holds the CounterID of each sequence from which the request has drawn.
 	drawnCounters map[int64]bool
 }
 
 // NewState returns the State of a session that has drawn no value.
 func NewState(allocator *Allocator, session Session) *State {
-	return &State{allocator: allocator, session: session, currentValues: map[int64]int64{}, resets: map[int64][]resetCall{}, drawnCounters: map[int64]bool{}}
+	return &State{
+		allocator: allocator, session: session, currentValues: map[int64]int64{},
+		resets: map[int64]bufferedReset{}, resetCalls: map[resetKey]*resetCall{}, drawnCounters: map[int64]bool{},
+	}
 }
 
 // SaveValues returns a function that undoes the later changes of currval, of lastval and of the attempt's calls of setval.
@@ -104,39 +109,32 @@ func (s *State) SaveValues() (restore func()) {
 	}
 }
 
-// DrawValue returns the result of nextval, which NoteDraw must then get. It first publishes a setval that it follows.
-func (s *State) DrawValue(sequence *catalog.Sequence) (value.Value, error) {
-	a := s.allocator
+// DrawValue returns the result of nextval, which NoteDraw must then get. apply is nil unless HasReset. The caller must then call
+// it to count the draw in the current attempt, and a later attempt gets the same values from DrawValue.
+func (s *State) DrawValue(sequence *catalog.Sequence) (drawn value.Value, apply func(), err error) {
 	if err := s.session.CheckWritable(); err != nil {
-		return value.Null, err
+		return value.Null, nil, err
 	}
-	unreached := s.listUnreachedPublications(sequence.CounterID)
-	if len(unreached) == 0 {
-		if err := s.enforceReset(sequence.CounterID); err != nil {
-			return value.Null, err
-		}
+	if reset, exists := s.resets[sequence.CounterID]; exists {
+		return s.drawAfterReset(sequence, reset)
 	}
-	key := sql.BuildCounterKey(txn.Global, sequence.CounterID)
-	reset, err := s.session.ReadGlobalRow(key)
+	drawn, err = s.drawSharedValue(sequence)
+	return drawn, nil, err
+}
+
+func (s *State) drawSharedValue(sequence *catalog.Sequence) (value.Value, error) {
+	a := s.allocator
+	reset, err := s.session.ReadGlobalRow(sql.BuildCounterKey(txn.Global, sequence.CounterID))
 	if err != nil {
 		return value.Null, err
 	}
-	r, isCached := a.reservations.GetBytes(key)
-	if !isCached {
-		r = &reservedValues{semaphore: make(chan struct{}, 1)}
-		a.reservations.Put(string(key), r, 1)
-	}
-	if err := s.lockReservedValues(r); err != nil {
+	r, err := s.lockReservedValues(sequence.CounterID)
+	if err != nil {
 		return value.Null, err
 	}
-	defer func(semaphore chan struct{}) { <-semaphore }(r.semaphore)
-	if len(unreached) == 0 {
-		a.applyReset(r, sequence, sql.DecodeReservation(reset))
-		err = s.discardOvertakenValues(r, sequence)
-	} else {
-		r, err = s.reserveEarlierValues(r, sequence, sql.DecodeReservation(reset), unreached)
-	}
-	if err != nil {
+	defer func() { <-r.semaphore }()
+	a.applyReset(r, sequence, sql.DecodeReservation(reset))
+	if err := s.discardOvertakenValues(r, sequence); err != nil {
 		return value.Null, err
 	}
 	for r.remainingCount == 0 {
@@ -166,21 +164,30 @@ func (s *State) NoteDraw(sequence *catalog.Sequence, drawn int64, order catalog.
 	}
 }
 
-func (s *State) lockReservedValues(r *reservedValues) error {
+// lockReservedValues returns the gateway's values of the sequence with counterID. The caller must release their semaphore.
+func (s *State) lockReservedValues(counterID int64) (*reservedValues, error) {
+	key := sql.BuildCounterKey(txn.Global, counterID)
+	r, isCached := s.allocator.reservations.GetBytes(key)
+	if !isCached {
+		r = &reservedValues{semaphore: make(chan struct{}, 1)}
+		s.allocator.reservations.Put(string(key), r, 1)
+	}
 	for {
 		select {
 		case r.semaphore <- struct{}{}:
-			return nil
+			return r, nil
 		case <-time.After(rapidDrawInterval):
 			if err := s.session.CheckDeadline(); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
 }
 
+func (r *reservationSizer) noteReservation() { r.reservedAt = time.Now() }
+
 // chooseCount returns the size of the next reservation.
-func (r *reservedValues) chooseCount(sequence *catalog.Sequence) int64 {
+func (r *reservationSizer) chooseCount(sequence *catalog.Sequence) int64 {
 	if time.Since(r.reservedAt) < rapidDrawInterval {
 		r.rapidCount = min(r.rapidCount+1, rapidDrawCount+bits.Len(maxReservedCount))
 	} else {
@@ -191,15 +198,14 @@ func (r *reservedValues) chooseCount(sequence *catalog.Sequence) int64 {
 }
 
 func (s *State) reserveValues(r *reservedValues, sequence *catalog.Sequence) error {
-	a, count := s.allocator, r.chooseCount(sequence)
-	values, err := s.session.RunSideEffect(a.region, sql.NewReservationFrom(sequence.CounterID, count, r.GetCounterGeneration(a.region), a.findFloorIndex(sequence, r.Reservation)))
+	a := s.allocator
+	skip := sql.CounterSkip{Generation: r.GetCounterGeneration(a.region), Index: a.findFloorIndex(sequence, r.Reservation)}
+	reserved, err := s.allocateAfterQueue(sql.AllocateNextUnlessQueued, sql.AllocateNext, sequence, r.chooseCount(sequence), skip)
 	if err != nil {
 		return err
 	}
-	if r.Reservation = sql.DecodeReservation(values[0].GetBytes()); r.Generation == 0 {
-		r.Base = sequence.First
-	}
-	r.remainingCount, r.reservedAt = count, time.Now()
+	r.Reservation, r.remainingCount = reserved.Reservation, reserved.Count
+	r.noteReservation()
 	a.skipToFloor(r, sequence)
 	return nil
 }

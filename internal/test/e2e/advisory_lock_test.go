@@ -111,7 +111,7 @@ func TestLocksAndStatusAfterAnUnknownOutcome(t *testing.T) {
 	t.Run("a write that times out never commits without its setval", func(t *testing.T) {
 		writer, observer := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-a")
 		id, timeoutMilliseconds := 0, 100
-		// The timeout must end after the setval and before the outcome, so each attempt adjusts it.
+		// The timeout must end after the submission and before the outcome, so each attempt adjusts it.
 		waitUntil(t, "a write commits after its 40003", func() bool {
 			id++
 			base := id * 1000000
@@ -130,8 +130,8 @@ func TestLocksAndStatusAfterAnUnknownOutcome(t *testing.T) {
 				timeoutMilliseconds += 150
 				return false
 			}
-			observer.requireRows("t", fmt.Sprint("SELECT nextval('tickets') > ", base))
 			status := observer.awaitFinalStatus(ticket)
+			observer.requireRows(countCommits(status), fmt.Sprintf("SELECT (nextval('tickets') > %d)::int", base))
 			observer.requireRows(countCommits(status), rowQuery)
 			return status == "committed"
 		})

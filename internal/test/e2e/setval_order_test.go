@@ -1,11 +1,8 @@
 package e2e
 
 import (
-	"fmt"
-	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,13 +24,21 @@ func TestSetvalPrecedesDrawsUnlocksAndCommit(t *testing.T) {
 		_, err := session.queryAcrossWrite(cluster, "SELECT FROM stock; SELECT setval('draws_id_seq', 3); INSERT INTO draws DEFAULT VALUES;"+barrierStatement,
 			"INSERT INTO draws SELECT nextval('draws_id_seq') FROM generate_series(1, 5)")
 		require.NoError(t, err)
-		session.requireRows("6|4|t", "SELECT count(DISTINCT id), min(id), max(id) < nextval('draws_id_seq') FROM draws")
+		session.requireRows("6|6|t", "SELECT count(DISTINCT id), max(id), max(id) < nextval('draws_id_seq') FROM draws")
 	})
 
 	t.Run("the next holder of a lock sees the setval", func(t *testing.T) {
 		session := connect(t, cluster, "eu-a")
-		_, err := session.queryAcrossWrite(cluster, "SELECT pg_advisory_lock(5), setval('ranges', nextval('ranges') + 99), pg_advisory_unlock(5);"+barrierStatement,
-			"SELECT pg_advisory_xact_lock(5); INSERT INTO stock VALUES (2, nextval('ranges'))")
+		successor := connect(t, cluster, "eu-a")
+		var group sync.WaitGroup
+		var err error
+		group.Go(func() {
+			_, err = session.queryAvailable(`SELECT pg_advisory_lock(5), pg_advisory_lock(6), setval('ranges', nextval('ranges') + 99),
+				pg_advisory_unlock(5), pg_sleep(2)`)
+		})
+		waitUntil(t, "the session has taken its locks", func() bool { return successor.query("SELECT pg_try_advisory_xact_lock(6)") == "f" })
+		successor.query("SELECT pg_advisory_xact_lock(5); INSERT INTO stock VALUES (2, nextval('ranges'))")
+		group.Wait()
 		require.NoError(t, err)
 		session.requireRows("101", "SELECT amount FROM stock WHERE id = 2")
 	})
@@ -61,74 +66,6 @@ func TestSetvalPrecedesDrawsUnlocksAndCommit(t *testing.T) {
 		session.requireRows("1", "SELECT nextval('unreached')")
 	})
 
-	t.Run("a conflicting write waits for the transaction of a published setval", func(t *testing.T) {
-		session, competitor := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-a")
-		var codes []string
-		// A reservation expires if its node stalls, so one round must hold.
-		for len(codes) < 5 && !slices.Contains(codes, "23505") {
-			session.query("DROP TABLE IF EXISTS seeds; CREATE TABLE seeds (id serial PRIMARY KEY)")
-			finished := make(chan struct{})
-			go func() {
-				defer close(finished)
-				_, _ = session.queryAvailable("INSERT INTO seeds VALUES (1); SELECT setval('seeds_id_seq', 100000), nextval('seeds_id_seq'), pg_sleep(0.5)")
-			}()
-			waitUntil(t, "the setval is published", func() bool { return competitor.query("SELECT nextval('seeds_id_seq') > 100000") == "t" })
-			_, err := competitor.queryAvailable("INSERT INTO seeds VALUES (1)")
-			codes = append(codes, getCode(err))
-			<-finished
-		}
-		require.Contains(t, codes, "23505")
-	})
-
-	t.Run("an insert does not wait for a setval that has only scanned its table", func(t *testing.T) {
-		session, competitor := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-a")
-		var maxIDs []string
-		// The competitor may be late, so one round must hold.
-		for len(maxIDs) < 5 && !slices.Contains(maxIDs, "101") {
-			session.query("DROP TABLE IF EXISTS scanned; CREATE TABLE scanned (id serial PRIMARY KEY)")
-			var group sync.WaitGroup
-			group.Go(func() {
-				_, _ = session.queryAvailable("INSERT INTO scanned SELECT 100 + count(*) FROM scanned; SELECT setval('scanned_id_seq', 100000), nextval('scanned_id_seq'), pg_sleep(1.5)")
-			})
-			waitUntil(t, "the setval is published", func() bool { return competitor.query("SELECT nextval('scanned_id_seq') > 100000") == "t" })
-			competitor.query("INSERT INTO scanned VALUES (1)")
-			group.Wait()
-			maxIDs = append(maxIDs, session.query("SELECT max(id) FROM scanned"))
-		}
-		require.Contains(t, maxIDs, "101")
-	})
-
-	t.Run("the waits for the reservations of several transactions do not add up", func(t *testing.T) {
-		const sessionCount, sleepDuration = 10, 2 * time.Second
-		connect(t, cluster, "eu-a").query("CREATE TABLE imports (id int PRIMARY KEY, importer int); INSERT INTO imports VALUES (1, 0)")
-		var sessions [sessionCount]client
-		for i := range sessions {
-			sessions[i] = connect(t, cluster, "eu-a")
-			sessions[i].query(fmt.Sprintf("SET statement_timeout = 0; CREATE SEQUENCE import_%d", i))
-		}
-		var (
-			group       sync.WaitGroup
-			failures    [sessionCount]error
-			commitTimes [sessionCount]time.Time
-		)
-		for i, session := range sessions {
-			group.Go(func() {
-				_, failures[i] = session.queryAvailable(fmt.Sprintf(`UPDATE imports SET importer = %d WHERE id = 1;
-					SELECT setval('import_%[1]d', 5), nextval('import_%[1]d'), pg_sleep(%g)`, i, sleepDuration.Seconds()))
-				commitTimes[i] = time.Now()
-			})
-		}
-		group.Wait()
-		require.Zero(t, failures)
-		slices.SortFunc(commitTimes[:], time.Time.Compare)
-		var intervals []time.Duration
-		for i := 1; i < sessionCount; i++ {
-			intervals = append(intervals, commitTimes[i].Sub(commitTimes[i-1]))
-		}
-		slices.Sort(intervals)
-		require.Less(t, intervals[len(intervals)/2], sleepDuration, "most transactions have run one at a time")
-	})
-
 	t.Run("a setval in a staged schema change", func(t *testing.T) {
 		session := connect(t, cluster, "eu-a")
 		session.query("ALTER TABLE stock ADD CHECK (id > 0); SELECT setval('migrated', 10)")
@@ -153,10 +90,12 @@ func TestSetvalPrecedesDrawsUnlocksAndCommit(t *testing.T) {
 		})
 		t.Run("commits no deferred call without its setval", func(t *testing.T) {
 			reader := connect(t, cluster, "eu-a")
-			reader.requireRows("", "SELECT id FROM orders WHERE home = 'eu' AND id = -1")
+			const draw = "SELECT nextval('seeded') FROM orders WHERE home = 'eu' AND id = -1"
+			// The call commits in the cut only if its gateway has not detected that.
+			drawnInCut := reader.query(draw)
 			require.NoError(t, cluster.Heal(t.Context()))
 			reader.awaitEmptyQueues()
-			reader.requireRows("5001", "SELECT nextval('seeded') FROM orders WHERE home = 'eu' AND id = -1")
+			require.Contains(t, []string{"|5001", "5001|5002"}, drawnInCut+"|"+reader.query(draw))
 		})
 	})
 }

@@ -17,14 +17,13 @@ func TestRetryDrawsNoValueThatItsOwnSetvalRewound(t *testing.T) {
 	for _, test := range []struct{ name, prefix, base, write, expectedRows string }{
 		{"more draws before a rewind", "", "1", "INSERT INTO pending VALUES (4)", "4|4|4|3"},
 		{"the same draws before a rewind", "", "1", "UPDATE pending SET id = id + 10", "3|3|3|3"},
-		{"more draws before a forward setval", "", "900000", "INSERT INTO pending VALUES (4)", "4|4|900002|900003"},
+		{"more draws before a forward setval", "", "900000", "INSERT INTO pending VALUES (4)", "4|4|4|900002"},
 		{"more draws between two rewinds", "SELECT setval('numbers', 1, false);", "1", "INSERT INTO pending VALUES (4)", "4|4|4|3"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			session := connect(t, cluster, "eu-a")
 			session.query("DROP TABLE IF EXISTS pending, invoices; DROP SEQUENCE IF EXISTS numbers")
 			session.query("CREATE SEQUENCE numbers; CREATE TABLE pending (id int); CREATE TABLE invoices (number int); INSERT INTO pending VALUES (1), (2), (3)")
-			// The draw after setval publishes it before the barrier.
 			_, err := session.queryAcrossWrite(cluster, test.prefix+"INSERT INTO invoices SELECT nextval('numbers') FROM pending;"+
 				"SELECT setval('numbers', "+test.base+"), nextval('numbers');"+barrierStatement, test.write)
 			require.NoError(t, err)
@@ -194,9 +193,15 @@ func TestSetvalRepeatsNoValueByItself(t *testing.T) {
 				ticket = getTicket(err)
 				return ticket != ""
 			})
-			require.Equal(t, "aborted", observer.awaitFinalStatus(ticket))
+			// The block never commits. The other transaction commits together with its setval, or neither does.
+			status := observer.awaitFinalStatus(ticket)
+			commitCount := map[string]string{"committed": "1", "aborted": "0"}[status]
+			if observer.requireRows(commitCount, "SELECT count(*) FROM seeds"); index == 0 {
+				require.Equal(t, "aborted", status)
+			} else {
+				observer.requireRows(commitCount, "SELECT ("+isAppliedQuery+")::int")
+			}
 			eu.requireRows(observer.query(isAppliedQuery), isAppliedQuery)
 		}
-		observer.requireRows("0", "SELECT count(*) FROM seeds")
 	})
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,12 +22,12 @@ const (
 
 // write sequences t, and leaves the session with the function calls of the execution that counts.
 func (s *session) write(t *transaction) ([]*sql.Result, error) {
-	if !s.ownsFunctionLog(t) {
+	if !s.ownsEffects(t) {
 		return s.runTrackedAttempts(t)
 	}
 	var restoreSequences func()
-	if t.restoreSequences != nil && s.functions != nil {
-		restoreSequences = s.functions.sequences.SaveValues()
+	if t.restoreSequences != nil && s.effects != nil {
+		restoreSequences = s.effects.sequences.SaveValues()
 	}
 	t.reachedCallCount = 0
 	results, err := s.runTrackedAttempts(t)
@@ -39,41 +40,86 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		}
 	}
 	if s.rewindFunctions(t.reachedCallCount); !s.isClient {
-		err = s.settleFunctions(err)
+		err = s.finalizeEffects(err)
 	}
 	return results, err
 }
 
-// ownsFunctionLog is false for a step that the gateway adds to a client's transaction.
-func (s *session) ownsFunctionLog(t *transaction) bool { return !s.isClient || !t.isInternal }
+// ownsEffects is false for a step that the gateway adds to a client's transaction.
+func (s *session) ownsEffects(t *transaction) bool { return !s.isClient || !t.isInternal }
 
-// settleFunctions ends a call whose error is failure, and returns the error for the client. It makes the logged locks and
-// unlocks final, and publishes the remaining calls of setval. A transaction that may have committed has none.
-func (s *session) settleFunctions(failure error) error {
-	f := s.functions
-	if s.source = nil; f == nil {
+// finalizeEffects ends a call whose error is failure, and returns the error for the client. It makes the logged locks and
+// unlocks final, and publishes the calls of setval.
+func (s *session) finalizeEffects(failure error) error {
+	e := s.effects
+	if s.source = nil; e == nil {
 		return failure
 	}
-	err := s.settleResets(failure)
-	f.functionLog = functionLog{}
-	f.locks.SettleCounts()
-	if ticket := findTicket(failure); ticket != nil && f.locks.HasHolds() {
-		s.trackPendingWrite(ticket)
+	counterIDs := e.sequences.ListResetCounterIDs()
+	if counterIDs != nil {
+		failure = s.finalizeResets(failure)
 	}
-	return err
+	e.sequences.FinishRequest(failure == nil)
+	e.functionLog = functionLog{}
+	e.locks.SettleCounts()
+	if ticket := findTicket(failure); ticket != nil && (e.locks.HasHolds() || counterIDs != nil) {
+		s.trackPendingWrite(ticket, counterIDs)
+	}
+	return failure
 }
 
-// trackPendingWrite adds the write of ticket to the session's pendingWrites.
-func (s *session) trackPendingWrite(ticket *txnstatus.Ticket) {
-	g, previous, token := s.gateway, s.functions.pendingWrites, s.token
+// trackPendingWrite adds the write of ticket, and the publication of its setval of the sequences with counterIDs, to the
+// session's pendingWrites.
+func (s *session) trackPendingWrite(ticket *txnstatus.Ticket, counterIDs []int64) {
+	g, previous, token := s.gateway, s.effects.pendingWrites, s.token
 	pending := &advisorylock.PendingWrites{Done: make(chan struct{})}
-	s.functions.pendingWrites = pending
+	s.effects.pendingWrites = pending
+	for _, counterID := range counterIDs {
+		s.effects.pendingResets[counterID] = pending
+	}
 	go func() {
 		if answer := g.awaitFinalAnswer(ticket); answer.State == txnstatus.Committed {
 			token = txn.MaxPosition(token, g.awaitEffectivePosition(ticket, answer.Position))
+			for waiter := newSession(g, &Settings{}); ; {
+				var err error
+				if token, err = g.publishQueuedResets(token, counterIDs); err == nil || waiter.sleep(outcomePollInterval) != nil {
+					break
+				}
+			}
 		}
 		pending.Finish(token, previous)
 	}()
+}
+
+// listRecordCalls returns the calls of t's record. Those of t precede its buffered calls of setval and, in a global record, a
+// check of the session's holds.
+func (s *session) listRecordCalls(t *transaction, era *eraState) ([]*sql.Call, error) {
+	var trailing []sql.InternalCall
+	if s.commitsResets(t) {
+		trailing = append(trailing, s.effects.newResetCall(t.isGlobal, len(s.effects.calls)))
+	}
+	if t.isGlobal {
+		if tickets := s.listLockTickets(); len(tickets) > 0 {
+			trailing = append(trailing, sql.NewLockFenceCheck(tickets))
+		}
+	}
+	calls := slices.Clip(t.bound)
+	for _, internal := range trailing {
+		call, err := parseInternalCall(internal)
+		if err != nil {
+			return nil, err
+		}
+		prepared, err := s.prepareInTransaction(t, era, call.Statement)
+		if err != nil {
+			return nil, err
+		}
+		bound, err := t.sql.Bind(prepared, call.Arguments)
+		if err != nil {
+			return nil, err
+		}
+		calls = append(calls, bound)
+	}
+	return calls, nil
 }
 
 // findTicket returns the ticket in err, or nil if err is not a 40003 of this gateway.

@@ -3,7 +3,7 @@ package gateway
 import (
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/exec/txnstatus"
+	"github.com/domicile-db/domicile/internal/frontend/advisorylock"
 	"github.com/domicile-db/domicile/internal/frontend/sequence"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -33,51 +33,50 @@ type functionCall struct {
 	failure error
 	// otherCallCount counts the calls up to this one that are subject to maxOtherCallCount.
 	otherCallCount int32
-	// resetID is the last setval of the attempt before a draw from the same sequence.
-	resetID sequence.ResetID
 	// isReusable means that an equal call of a later attempt should return result.
 	isReusable bool
 	// apply makes the call's change to the session's memory. It is nil if there is none.
 	apply func()
 }
 
-// spareKey identifies the calls that may take each other's results.
-type spareKey struct {
-	callKey string
-	resetID sequence.ResetID
+// effectBuffer holds the side effects of the functions of eval.GatewayCall for one session. Attempts start again for many
+// reasons, and a replay may make only the first calls of its dry run. So a call changes only this buffer, which can be rewound,
+// and session.finalizeEffects publishes the changes of the calls that count. Only the reservation of sequence values and the
+// acquisition of a lock precede that, since they must exclude other sessions.
+type effectBuffer struct {
+	functionLog
+	sequences *sequence.State
+	locks     *advisorylock.Locks
+	// pendingWrites is nil until a call ends before its writes. pendingResets has by CounterID its last value that
+	// includes a setval of that sequence.
+	pendingWrites *advisorylock.PendingWrites
+	pendingResets map[int64]*advisorylock.PendingWrites
 }
 
-func (c *functionCall) getSpareKey() spareKey { return spareKey{c.key, c.resetID} }
-
-// functionLog holds the calls of the current attempt within one call of a client. Attempts start again for many
-// reasons, and a replay may make only the first calls of its dry run. So a call changes only the session's memory, which
-// can be rewound, and session.settleFunctions publishes the changes of the calls that count. For setval, see
-// sequence_reset.go.
+// functionLog holds the calls of the current attempt within one call of a client.
 type functionLog struct {
 	calls []functionCall
 	// spareResults holds by key the results of discarded reusable calls, the earliest last.
-	spareResults map[spareKey][]value.Value
+	spareResults map[string][]value.Value
 	// restoreSequences and restoreSettings return to the state before calls. Each is nil until it is needed.
 	restoreSequences, restoreSettings func()
 	// hasFailed means that a function has failed since the last rewind.
-	hasFailed bool
-	// resetTicket, unless it is nil, names a write of setval whose outcome is unknown.
-	resetTicket *txnstatus.Ticket
+	hasFailed     bool
+	resetLocation resetLocation
 }
 
 func (l *functionLog) addSpareResults(calls []functionCall) {
 	if l.spareResults == nil {
-		l.spareResults = map[spareKey][]value.Value{}
+		l.spareResults = map[string][]value.Value{}
 	}
 	for _, call := range slices.Backward(calls) {
 		if call.isReusable {
-			key := call.getSpareKey()
-			l.spareResults[key] = append(l.spareResults[key], call.result)
+			l.spareResults[call.key] = append(l.spareResults[call.key], call.result)
 		}
 	}
 }
 
-func (l *functionLog) takeSpareResult(key spareKey) (result value.Value, exists bool) {
+func (l *functionLog) takeSpareResult(key string) (result value.Value, exists bool) {
 	results := l.spareResults[key]
 	if len(results) == 0 {
 		return value.Null, false
@@ -87,26 +86,28 @@ func (l *functionLog) takeSpareResult(key spareKey) (result value.Value, exists 
 }
 
 func (s *session) listFunctionCalls() []functionCall {
-	if s.functions == nil {
+	if s.effects == nil {
 		return nil
 	}
-	return s.functions.calls
+	return s.effects.calls
 }
 
 // rewindFunctions undoes all but the first keptCount calls of the current attempt.
 func (s *session) rewindFunctions(keptCount int) {
-	f := s.functions
-	if keptCount >= len(s.listFunctionCalls()) {
-		return
+	if keptCount < len(s.listFunctionCalls()) {
+		s.effects.rewindCalls(keptCount)
 	}
-	f.addSpareResults(f.calls[keptCount:])
-	f.calls, f.hasFailed = f.calls[:keptCount], false
-	f.restoreSequences()
-	f.locks.RewindCounts()
-	if f.restoreSettings != nil {
-		f.restoreSettings()
+}
+
+func (e *effectBuffer) rewindCalls(keptCount int) {
+	e.addSpareResults(e.calls[keptCount:])
+	e.calls, e.hasFailed = e.calls[:keptCount], false
+	e.restoreSequences()
+	e.locks.RewindCounts()
+	if e.restoreSettings != nil {
+		e.restoreSettings()
 	}
-	for _, call := range f.calls {
+	for _, call := range e.calls {
 		if call.apply != nil {
 			call.apply()
 		}
