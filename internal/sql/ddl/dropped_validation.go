@@ -50,11 +50,11 @@ func (e *execution) runDrop(drop func() error) error {
 	return e.saveChange()
 }
 
-// dropsPendingDraws reports whether t has lost a column that had yet to draw from a sequence which remains.
+// dropsPendingDraws reports whether t has lost a column, or its rows, that had yet to draw from a sequence which remains.
 func (e *execution) dropsPendingDraws(t *catalog.Table) bool {
 	remaining := e.Catalog.GetTable(t.ID)
-	return remaining != nil && slices.ContainsFunc(t.Columns, func(column catalog.Column) bool {
-		return column.FillEnvironment != nil && remaining.FindColumn(column.Name) < 0 &&
+	return (remaining != nil || !e.ctx.IsBeforeVersion4) && slices.ContainsFunc(t.Columns, func(column catalog.Column) bool {
+		return column.FillEnvironment != nil && (remaining == nil || remaining.FindColumn(column.Name) < 0) &&
 			slices.ContainsFunc(column.FillEnvironment.Sequences, func(drawn catalog.Sequence) bool { return e.Catalog.FindSequence(drawn.Schema, drawn.Name) != nil })
 	})
 }

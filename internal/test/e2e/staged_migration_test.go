@@ -24,7 +24,7 @@ func TestStagedMigrationIsOneTransaction(t *testing.T) {
 		{"deferred calls follow the DDL", testDeferredCallsOfAMigration},
 		{"existing rows are evaluated in the statement's session", testSessionOfExistingRows},
 		{"existing rows draw before later statements", testOrderOfDraws},
-		{"a later statement discards the pending draws", testDiscardedDraws},
+		{"a later statement discards the drawn values", testDiscardedDraws},
 		{"a resend is acknowledged after the publication", testResendOfAMigration},
 		{"the status is committed after the publication", testStatusOfAMigration},
 		{"the majority settles the migration of a cut-off region", testCutOffMigration},
@@ -114,7 +114,7 @@ func testDiscardedDraws(t *testing.T, cluster *devtest.Cluster) {
 	c.query("BEGIN; ALTER TABLE drafts ADD COLUMN number serial; ALTER TABLE drafts DROP COLUMN number")
 	c.query("COMMIT")
 	c.query("ALTER TABLE drafts ADD COLUMN number serial; TRUNCATE drafts")
-	c.requireRows("2|1", "INSERT INTO drafts VALUES (2); SELECT * FROM drafts")
+	c.requireRows("2|2", "INSERT INTO drafts VALUES (2); SELECT * FROM drafts")
 }
 
 func testResendOfAMigration(t *testing.T, cluster *devtest.Cluster) {

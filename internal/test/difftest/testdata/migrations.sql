@@ -283,3 +283,12 @@ SELECT lastval(), nextval('m_stub_ids')
 BEGIN; ALTER TABLE m_stubs ADD n int DEFAULT nextval('m_stub_ids')
 ALTER TABLE m_stubs DROP n; SELECT nextval('m_stub_ids')
 COMMIT; SELECT nextval('m_stub_ids')
+
+-- So has a column whose rows its own transaction drops.
+CREATE TABLE m_drafts (id int PRIMARY KEY); CREATE SEQUENCE m_draft_ids; INSERT INTO m_drafts VALUES (1), (2), (3)
+ALTER TABLE m_drafts ADD a int DEFAULT nextval('m_draft_ids'); TRUNCATE m_drafts
+SELECT currval('m_draft_ids')
+INSERT INTO m_drafts VALUES (1), (2)
+ALTER TABLE m_drafts ADD b serial; TRUNCATE m_drafts; INSERT INTO m_drafts VALUES (1) RETURNING *
+ALTER TABLE m_drafts ADD c int DEFAULT nextval('m_draft_ids'); DROP TABLE m_drafts
+SELECT currval('m_draft_ids')
