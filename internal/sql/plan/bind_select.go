@@ -97,6 +97,7 @@ func (b *compiler) bindQuery(statement *pg_query.SelectStmt) *query {
 		q.commonTables = b.bindWith(statement.WithClause)
 		b.bindQueryClauses(q, statement)
 	})
+	b.interleaveLockingQuery(q)
 	q.isVolatile, q.hasSideEffects = b.volatileCount > volatileCount, b.sideEffectCount > sideEffectCount
 	q.mustEvaluate = q.isVolatile || b.declaredVolatileCount > declaredVolatileCount
 	columns := make([]Column, len(q.targets))

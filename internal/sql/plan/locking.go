@@ -5,9 +5,11 @@ import (
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // bindLockingClauses checks FOR UPDATE and the similar clauses of statement, which is bound as q. They take no
@@ -69,6 +71,15 @@ func (b *compiler) lockItems(items []*fromItem, name string) (keys []*relation) 
 	return keys
 }
 
+// interleaveLockingQuery makes a write alternate with q if that runs for each of its rows and locks rows of the same table.
+func (b *compiler) interleaveLockingQuery(q *query) {
+	isTarget := func(r *relation) bool { return r.definition != nil && r.definition == b.writes.target }
+	if len(q.lockedKeys) > 0 && !b.scope.IsBeforeVersion4 && slices.ContainsFunc(listRelations(q.from...), isTarget) &&
+		slices.ContainsFunc(q.outer, func(outer *column) bool { return isTarget(outer.relation) }) {
+		b.needsSnapshot = true
+	}
+}
+
 // isMergeable reports whether PostgreSQL merges q, a subquery in FROM, into the query around it.
 func (q *query) isMergeable() bool {
 	return !q.isGrouped && !q.hasRowWindow() && len(q.order)+len(q.distinctTargets)+len(q.windows)+len(q.targetSets)+len(q.commonTables)+len(q.lockedKeys) == 0 &&
@@ -84,6 +95,10 @@ func (b *compiler) markLockingQueries(q *query) {
 			q.checksLockedRows = true
 			b.lockingQueryCount++
 		}
+	}
+	if b.locksRows && !b.scope.IsBeforeVersion4 {
+		// The body of a loop must alternate with buildLockingRefusal too.
+		b.lockingQueryCount = max(b.lockingQueryCount, 1)
 	}
 }
 
@@ -118,7 +133,9 @@ func (b *compiler) isChunkedQuery(q *query) bool {
 func (b *compiler) buildLocking(q *query, input *operator, window *rowWindow) *operator {
 	registers, maySkip := listUsedRegisters(q.lockedKeys...), b.maySkipLockedRows(q)
 	isClientQuery := b.scope.ResolveVariable == nil
-	if !q.checksLockedRows || !maySkip && !isClientQuery {
+	if !q.checksLockedRows {
+		return b.buildLockingRefusal(q, input)
+	} else if !maySkip && !isClientQuery {
 		return input
 	}
 	if maySkip && !b.needsSnapshot {
@@ -143,6 +160,52 @@ func (b *compiler) buildLocking(q *query, input *operator, window *rowWindow) *o
 			}
 		}
 		c.LockedRows = lockedRows
+		return true, nil
+	})
+}
+
+// buildLockingRefusal is buildLocking for a query that cannot omit rows. It fails with 0A000 at a modified row instead, unless an
+// earlier run of q with the same outer values has returned that row. The runs then count as one.
+func (b *compiler) buildLockingRefusal(q *query, input *operator) *operator {
+	mayBeModified, isClientQuery := b.needsSnapshot, b.scope.ResolveVariable == nil && b.writes.target == nil
+	if len(q.lockedKeys) == 0 || b.scope.IsBeforeVersion4 || !mayBeModified && !isClientQuery {
+		return input
+	}
+	b.skipsModifiedRows = b.skipsModifiedRows || mayBeModified
+	registers, cacheIndex := listUsedRegisters(q.lockedKeys...), b.newCacheIndex()
+	identityRegisters := slices.Clone(registers)
+	for _, outer := range q.outer {
+		identityRegisters = append(identityRegisters, outer.register)
+	}
+	var identity []eval.Expr
+	for _, register := range identityRegisters {
+		identity = append(identity, func(c *eval.Context) (value.Value, error) {
+			var encoded codec.Writer // unlike a comparison, this needs no personal value
+			c.Row[register].Encode(&encoded)
+			return value.NewBytea(encoded), nil
+		})
+	}
+	return buildRowStep("", input, func(c *eval.Context) (bool, error) {
+		isCursor := isClientQuery && c.Portal.IsPartial()
+		if !mayBeModified && !isCursor {
+			return true, nil
+		}
+		if _, isNew, err := getCache(c, cacheIndex).keys.addValues(c, identity); !isNew || err != nil {
+			return err == nil, err
+		}
+		for _, register := range registers {
+			if c.Row[register].IsNull() {
+				continue
+			}
+			key := c.Row[register].GetBytes()
+			if mayBeModified && c.Modifications.IsModifiedSince(key, getState(c).modificationCount) {
+				return false, sqlerr.NewUnsupported("locking a row that the statement has already modified, in a write, a join or an expression,").
+					WithHint("Select the rows in an earlier statement, or omit FOR UPDATE: no row is ever locked.")
+			}
+			if isCursor {
+				c.LockedRows = append(c.LockedRows, eval.LockedRow{Key: slices.Clone(key), AffectsOtherRows: true})
+			}
+		}
 		return true, nil
 	})
 }

@@ -259,8 +259,16 @@ SELECT a.id FROM p_autopay a LEFT JOIN (SELECT o.*, log_call(id) AS c FROM p_ord
 SELECT a.id FROM p_autopay a LEFT JOIN (SELECT o.*, log_call(id) AS c FROM p_orders o) q ON q.id = a.id WHERE q.state IN ('due', 'late') AND q.code::int > 1
 SELECT a.id FROM p_autopay a LEFT JOIN (SELECT o.*, log_call(id) AS c FROM p_orders o) q ON q.id = a.id WHERE q.parts IS DISTINCT FROM 0 AND q.total / q.parts > 1
 SELECT a.id FROM p_autopay a LEFT JOIN (p_orders o LEFT JOIN (SELECT id, log_call(id) AS c FROM p_orders) q ON q.id = o.id CROSS JOIN LATERAL (SELECT charge_order(q.id)) z) ON o.id = a.id WHERE q.id = 1; SELECT count(*) FROM p_calls WHERE id IS NULL
--- The number of calls above differs (F228), and DO has no row count.
+-- The number of calls above is undefined, and DO has no row count.
 DO 'BEGIN DELETE FROM p_calls; END'
 
 -- A subquery guards the later operands of a negated OR.
 SELECT id FROM p_orders WHERE NOT (parts = (SELECT 0) OR total / parts < 1 OR log_call(id) = 0)
+
+-- The evaluation rules that PostgreSQL's manual defines: CASE, WITH, and outputs after ORDER BY and LIMIT.
+DO 'BEGIN DELETE FROM p_calls; END'
+SELECT id FROM p_orders WHERE CASE WHEN id = 1 THEN log_call(id) > 0 ELSE false END; SELECT count(*) FROM p_calls
+WITH q AS (SELECT id, log_call(id) AS c FROM p_orders) SELECT count(*) FROM q a, q b WHERE a.id = 1; SELECT count(*) FROM p_calls
+SELECT log_call(id) FROM p_orders ORDER BY -id LIMIT 1; SELECT count(*) FROM p_calls
+SELECT log_call(id) FROM p_orders ORDER BY 1 LIMIT 1; SELECT count(*) FROM p_calls
+DO 'BEGIN DELETE FROM p_calls; END'

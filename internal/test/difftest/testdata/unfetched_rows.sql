@@ -93,3 +93,10 @@ CALL reset_payouts(); DELETE FROM payees WHERE id = (SELECT id FROM payees ORDER
 CALL reset_payouts()
 BEGIN; DECLARE due CURSOR FOR WITH d AS (SELECT id FROM payouts ORDER BY id LIMIT 3 FOR UPDATE) SELECT id FROM payouts p WHERE id <= (SELECT max(id) FROM d WHERE d.id >= p.id) ORDER BY id; FETCH due
 UPDATE payouts SET v = 1 WHERE id = 1; FETCH ALL due; COMMIT
+
+-- A cursor returns no modified row of a joined locking subquery.
+CREATE TABLE joined_jobs (id int PRIMARY KEY); INSERT INTO joined_jobs VALUES (1), (2)
+BEGIN; DECLARE joined CURSOR FOR SELECT d.id FROM (VALUES (1), (2)) v (id), LATERAL (SELECT id FROM joined_jobs WHERE id = v.id FOR UPDATE) d
+DELETE FROM joined_jobs WHERE id = 1
+? FETCH joined
+ROLLBACK
