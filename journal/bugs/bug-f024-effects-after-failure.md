@@ -38,3 +38,7 @@
 - **Tried** in commit 891dca9a: renew the reservation while the transaction waits for an advisory lock.
 - **Result:** In the case of the expected failure, the lock's holder then waits for the row, and the transaction for the lock. The 23505 is gone, but both hung until the transaction's `statement_timeout` of 12 s, against 1.7 s before. PostgreSQL reports 40P01 there.
 - **Why it is not kept:** Deadlock detection sees only advisory locks, and not the gateways' reservations. Writes in flight and scanned ranges would remain too.
+
+## Outcome
+
+Fixed by [committing `setval` with its transaction](../transactional-setval.md). The publication before the commit, its undoing and the reservation of rows are deleted.

@@ -20,3 +20,8 @@
 - **Tried** in commit e2126dbd: fill the table first, as before `DROP COLUMN`. `currval` and the later keys then match PostgreSQL in `difftest`.
 - **Why it failed:** With rows of 200 bytes, `ADD COLUMN number serial; TRUNCATE` took 5.3 s instead of 0.08 s on 100,000 rows. On 400,000 it got 54000 instead of committing in 0.4 s. That is worse than a sequence with fewer gaps.
 - **Considered, not built:** Drawing in steps at `COMMIT`, as part of a `DroppedValidation`. A later `INSERT` or `setval` of the transaction must follow those draws, so a truncation with a reload would still have the limits of one transaction.
+
+## Outcome
+
+Fixed as in e2126dbd, for program version 4: the table is filled before `TRUNCATE` or `DROP TABLE` if the sequence remains. The earlier judgment is reversed, because 54000
+changes nothing and the client can truncate first, whereas different keys are a wrong answer. The costs above still apply. The suite `migrations` in `difftest` has the cases.

@@ -15,3 +15,16 @@
 - **Tried and failed:** Sorting all conditions by their estimates (branch `attempt-f185`). It matched PostgreSQL after a guard of `COST 1000`, two routines or `EXISTS`. But `(SELECT t.id = 1) AND charge(id)` and `id > ALL (VALUES ...) AND charge(id)`
   then charged every row, which PostgreSQL does not: a subquery's cost needs its statistics. The previous manual also says that `COST` changes nothing, so a stored guard with a high one would stop guarding.
 - **Still different:** Operators count nothing, since an estimate that differs from PostgreSQL's by one cast would reorder two routines that it leaves in written order. An `AND` inside `NOT` or `OR`, or with personal values, random draws, intermediate registers or over 1,024 terms, is not divided, and an earlier routine or subquery never moves behind the call. The manual states this rule.
+
+## Outcome
+
+Not a bug. Section 4.2.14 of PostgreSQL 15's manual, "Expression Evaluation Rules", leaves the order of subexpressions undefined. It warns against side effects in `WHERE` and `HAVING`, and allows any Boolean reorganization there.
+
+| Clause of the issue | Decision |
+|---|---|
+| The call follows a costlier routine | Undefined: both are operands of an `AND` in `WHERE`, and `COST` is an estimate for the planner |
+| It follows a correlated subquery | Undefined, for the same reason |
+| An `AND` in `NOT` or `OR` is not divided | Undefined: the section permits that reorganization, and does not require it |
+| An `AND` in an SQL function is not divided | Undefined: without inlining it is an ordinary expression, whose operands have no order |
+
+The section defines that `CASE` forces the order. The suite `rewrites` in `difftest` checks that.

@@ -17,3 +17,17 @@
   A personal output repeats the call of a sort key. The `rewrites` tester also found that `SELECT nextval('s'), nextval('s') FROM t ORDER BY 1` draws twice for a row, where PostgreSQL returns one value in both columns. No fix was attempted for that.
 - **Tests:** The suite `rewrites` in `difftest`, and `TestVersion2KeepsItsPlans`.
 - **Cost:** A personal condition that moves no longer waits for the shared conditions that stay outside, so a row of another home that only those reject gives 42501.
+
+## Outcome
+
+Not a bug, by PostgreSQL 15's manual.
+
+| Clause of the issue | Decision |
+|---|---|
+| The outer condition reads no column of the subquery | Undefined. The page on `SELECT` computes `FROM` before `WHERE`, which gives Domicile's count, and says that outer conditions might be used to optimize a subquery |
+| It hides an `AND` in `NOT`, `OR` or an SQL function | Undefined, by the same page and by section 4.2.14 |
+| It stays outside an outer join, a `UNION` or a grouping | Undefined: moving it is that optional optimization |
+| A personal output contains a call from `ORDER BY` | Undefined. The call is written twice. The page on `SELECT` says when outputs are evaluated, and not that equal calls share a value |
+| Two outputs are the same `nextval` that `ORDER BY` names | Undefined. "Function Volatility Categories" has a volatile function evaluated wherever its value is needed, and allows merging calls only for a stable one |
+
+The page on `SELECT` defines that a `WITH` query with side effects runs once, and that outputs which are not keys run after the sort and `LIMIT`. The suite `rewrites` in `difftest` checks both.

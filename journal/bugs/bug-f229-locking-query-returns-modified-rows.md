@@ -24,3 +24,14 @@ Three designs were considered, and none was built:
 - Computing the rows beyond `LIMIT` at `DECLARE` holds the table in memory, as in F271.
 - Running the query again at the fetch needs the transaction's state as of `DECLARE`, and a program that tells replay how many rows to verify.
 - Omitting the row only if the result is shorter than its `LIMIT` is exact, but the program would then fail only once its queue is long.
+
+## Outcome
+
+No locking query returns a row that was modified before it reached that row. One that cannot omit it gets 0A000, at run time, so the usual queue statements still work.
+
+- The planner may run a subquery again, and the rows that the statement has just processed must not fail that run (F311). So the query remembers the rows that it has returned, with its outer values.
+- A write alternates with a locking subquery that is correlated with its target and reads the same table, as in PostgreSQL. It read all rows first, so no check could see the conflict.
+- A cursor reports the rows of such subqueries too, and their fetch gets the existing 0A000.
+- **Cost:** `(SELECT ... LIMIT 2 FOR UPDATE) d JOIN jobs j` now gets 0A000 if processing the first row of `d` modifies the second. PostgreSQL's default plan reads `d` first. Buffering `d` would keep that statement, but would return modified rows where PostgreSQL streams `d`.
+- **Not defined:** If Domicile reads a subquery first and a PostgreSQL plan streams it, the two lock at different times and can differ. The manual's page on `SELECT` says only that the rows which a subquery returns are locked, and leaves the order of a join to the planner.
+- **Tests:** `TestLockingSubqueryRefusesARowThatItsStatementHasModified`, and the suite `unfetched rows` in `difftest`.

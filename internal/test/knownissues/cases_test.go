@@ -31,15 +31,6 @@ var testCases = []testCase{
 	{"F404", recoverRegionsInSeparateCommands, newRareCheckpointSettings(), race, `^the sum of the balances is`},
 	{"F405", recoverTransferThatReadLostGlobalWrite, newRareCheckpointSettings(), race, `^the sum of the balances is`},
 	{"F375", acceptForkWhileOtherRegionsAreDown, newForkSettings(), race, `^eu-c has exited`},
-	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
-	{"F229", insertFromLockingQuery, nil, deterministic, `^2 receipts`},
-	{"F229", selectFromJoinedLockingQuery, nil, deterministic, `^2 refunds`},
-	{"F229", fetchModifiedRowUnderLimit, nil, deterministic, `^0A000.*since modified`},
-	{"F185", filterByUndividedConjunction, nil, deterministic, `^2 charges`},
-	{"F185", filterAfterCostlierRoutine, nil, deterministic, `^1 charge `},
-	{"F228", filterWritingSubqueryByNegation, nil, deterministic, `^2 charges`},
-	{"F228", sortByRepeatedNextval, nil, deterministic, `^2 rows with two different values`},
-	{"F040", truncateBeforeFill, nil, deterministic, `^55000`},
 	{"F371", recreateRoleOfSession, nil, deterministic, `^the session acts as the new role$`},
 
 	// Residency and erasure.

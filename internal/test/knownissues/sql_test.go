@@ -37,24 +37,6 @@ func repeatInBackground(operation func()) (stop func()) {
 	}
 }
 
-func setSequenceBeforeConflict(c *cluster) string {
-	const query = "SELECT nextval('seed_ids') > 100000"
-	s, other := c.openSession("eu"), c.openSession("eu")
-	s.runSQL("CREATE TABLE seeds (id int PRIMARY KEY); CREATE SEQUENCE seed_ids")
-	other.runSQL("SELECT pg_advisory_lock(24)")
-	result := make(chan string, 1)
-	go func() {
-		result <- s.probeSQL("INSERT INTO seeds VALUES (1); SELECT setval('seed_ids', 100000), nextval('seed_ids'); SELECT pg_advisory_xact_lock(24)")
-	}()
-	pollCondition(probeTimeout, func() bool { return other.runSQL(query) == "t" })
-	other.runSQL("INSERT INTO seeds VALUES (1) ON CONFLICT DO NOTHING")
-	other.runSQL("SELECT pg_advisory_unlock_all()")
-	if violation := <-result; violation != "" && other.runSQL(query) == "t" {
-		return "setval took effect after " + violation
-	}
-	return ""
-}
-
 func sendWholeTransactionWithSavepoint(c *cluster) (violation string) {
 	const update = "UPDATE counters SET n = n + 1 RETURNING n"
 	s, other := c.openSession("eu"), c.openSession("eu")
