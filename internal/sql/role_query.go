@@ -27,7 +27,7 @@ func canSetRole(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	for _, role := range c.Catalog.ListRoles() {
 		if bytes.Equal(hashRoleName(role.Name), arguments[0].GetBytes()) {
 			requested := principal.Decode(c.Role)
-			requested.Role = role.Name
+			requested.Role, requested.RoleID = role.Name, role.ID
 			_, err := c.Catalog.ResolvePrincipal(requested.Encode())
 			return value.NewBool(err == nil), nil
 		}

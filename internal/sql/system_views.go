@@ -37,7 +37,7 @@ func scanDeferredCalls(c *eval.Context, emit func(...value.Value) error) error {
 			call := DecodeDeferredCall(stored)
 			caller := principal.Decode(call.Role)
 			isOtherLogin := !c.IsBeforeVersion3 && caller.Role == "" && caller.UserID != "" && caller.UserID != role.ID
-			if !role.IsSuperuser && (caller.GetCurrentUser() != role.Name || isOtherLogin) {
+			if !role.IsSuperuser && (caller.GetCurrentUser() != role.Name || isOtherLogin || caller.HasRoleID && caller.RoleID != role.ID) {
 				return true, nil
 			}
 			state, failedAt, code, message := "pending", value.Null, value.Null, value.Null

@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -52,6 +53,10 @@ func (s *settingStore) loadDefaults(login principal.Principal, isSuperuser bool)
 func (s *settingStore) getValue(index int) string {
 	if index == readOnlyIndex && s.current[index] == "" {
 		return s.onRollback[defaultReadOnlyIndex]
+	}
+	if index == roleIndex {
+		name, _, _ := strings.Cut(s.current[index], roleIDSeparator)
+		return name
 	}
 	return s.current[index]
 }

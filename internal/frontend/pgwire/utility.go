@@ -191,7 +191,7 @@ func (c *connection) assignSetting(a assignment, isLocal bool) error {
 	case err != nil:
 		return err
 	case index == roleIndex:
-		if err := c.checkRoleChange(normalized); err != nil {
+		if normalized, err = c.resolveRoleChange(normalized); err != nil {
 			return err
 		}
 	case index == sessionTokenIndex:

@@ -122,7 +122,7 @@ func (c *Catalog) ResolvePrincipal(encoded string) (*Role, error) {
 		user = c.roles[AdminRole]
 	}
 	switch role := c.roles[p.Role]; {
-	case user == nil || p.UserID != "" && p.UserID != user.ID || role == nil && p.Role != "":
+	case user == nil || p.UserID != "" && p.UserID != user.ID || p.Role != "" && (role == nil || p.HasRoleID && p.RoleID != role.ID):
 		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied: role "%s" or its user was dropped`, p.GetCurrentUser())
 	case role == nil:
 		return user, nil

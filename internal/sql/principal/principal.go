@@ -22,6 +22,9 @@ type Principal struct {
 	UserID string
 	// Role is the argument of SET ROLE, or "".
 	Role string
+	// RoleID is the ID of Role at SET ROLE, if HasRoleID is set. A principal of a program before version 4 has none.
+	RoleID    string
+	HasRoleID bool
 	// IsUnregistered means that a node without authentication admitted User although no role had that
 	// name. Such a user is a superuser until one has.
 	IsUnregistered bool
@@ -31,25 +34,28 @@ type Principal struct {
 
 // Encode returns the input of Decode.
 func (p Principal) Encode() string {
-	switch {
-	case p.IsDefiner:
-		return p.User + separator + p.Role + separator + definerMarker
-	case p.IsUnregistered:
-		return p.User + separator + p.Role + separator + unregisteredMarker
-	case p.UserID != "":
-		return p.User + separator + p.Role + separator + separator + p.UserID
-	case p.Role != "":
-		return p.User + separator + p.Role
+	fields := []string{p.User, p.Role, "", p.UserID}
+	if p.IsDefiner {
+		fields[2] = definerMarker
+	} else if p.IsUnregistered {
+		fields[2] = unregisteredMarker
 	}
-	return p.User
+	if p.HasRoleID {
+		return strings.Join(append(fields, p.RoleID), separator)
+	}
+	return strings.TrimRight(strings.Join(fields, separator), separator)
 }
 
 // Decode is the inverse of Encode.
 func Decode(encoded string) Principal {
 	user, rest, _ := strings.Cut(encoded, separator)
 	role, rest, _ := strings.Cut(rest, separator)
-	marker, userID, _ := strings.Cut(rest, separator)
-	return Principal{User: user, UserID: userID, Role: role, IsUnregistered: marker == unregisteredMarker, IsDefiner: marker == definerMarker}
+	marker, rest, _ := strings.Cut(rest, separator)
+	userID, roleID, hasRoleID := strings.Cut(rest, separator)
+	return Principal{
+		User: user, UserID: userID, Role: role, RoleID: roleID, HasRoleID: hasRoleID,
+		IsUnregistered: marker == unregisteredMarker, IsDefiner: marker == definerMarker,
+	}
 }
 
 // GetCurrentUser returns the role whose privileges apply.

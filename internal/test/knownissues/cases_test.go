@@ -31,7 +31,6 @@ var testCases = []testCase{
 	{"F404", recoverRegionsInSeparateCommands, newRareCheckpointSettings(), race, `^the sum of the balances is`},
 	{"F405", recoverTransferThatReadLostGlobalWrite, newRareCheckpointSettings(), race, `^the sum of the balances is`},
 	{"F375", acceptForkWhileOtherRegionsAreDown, newForkSettings(), race, `^eu-c has exited`},
-	{"F371", recreateRoleOfSession, nil, deterministic, `^the session acts as the new role$`},
 
 	// Residency and erasure.
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},
