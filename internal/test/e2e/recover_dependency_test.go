@@ -179,16 +179,17 @@ func TestRecoverResumesNoMirrorOfASilentLog(t *testing.T) {
 
 func TestRecoverWaitsForASilentRegionDespiteAcceptFork(t *testing.T) {
 	t.Parallel()
-	cluster, us := startTransferCluster(t, []string{"eu", "us"}, "eu-c")
+	cluster, us := startTransferCluster(t, []string{"eu", "us"}, "eu-c", "us-c-2")
 	us.query(transferPriceToUS)
-	applyFaultToAll(t, cluster.Kill, "us", "eu")
+	// us-c lacks the transfer. It runs only because eu-c needs a holder of its key.
+	applyFaultToAll(t, cluster.Kill, "us-a", "us-b", "eu")
 	applyFaultToAll(t, cluster.Wipe, "eu-a", "eu-b")
-	applyFault(t, cluster.Start, "eu")
+	applyFaultToAll(t, cluster.Start, "eu", "us-c")
 	waitUntil(t, "all nodes of eu answer", func() bool {
 		output, _ := runOperatorCommand(t, cluster, "recover", "eu")
 		return strings.Contains(output, "partition 0 of eu") && !strings.Contains(output, "These nodes do not answer")
 	})
-	requireRefusal(t, cluster, "eu", "No node of region us answers")
+	requireRefusal(t, cluster, "eu", "Region us does not answer with two intact zones")
 	applyFault(t, cluster.Start, "us")
 	recoverOnceReady(t, cluster, "Region us returns the commits")
 	connect(t, cluster, "eu-c").requireRows("90,110,0", selectBalances)
