@@ -21,3 +21,7 @@ reached would then block those rows.
 
 **Failed attempt (`dc43f5f`):** a restore ignored tentative entries, and relied on the entry that follows the commit. The existing test passed. A new one unmounted the backup after the tentative
 entry, waited until a read returned NULL, and lost the region. The restore returned the erased name, so the attempt trades the loss for a leak.
+
+## Outcome with format 4
+
+No restore can know the outcome, because a log and the ledger cannot commit together, and the log is lost. A tentative erasure now destroys no secret. A restore omits its values and lists it, and `--ignore-tentative-erasures` returns them. Test: `TestRestoreOmitsAndListsTheTentativeErasuresThatThePurgeHasNotSettled`.

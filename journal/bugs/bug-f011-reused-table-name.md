@@ -20,3 +20,7 @@ A swap by renames and an unrelated table under the old name consist of the same 
 remove the key from the old table's backups, and after the second it must not. So no acknowledgement is right for both. The original script uses a key that both tables have, so a finer test of keys would not admit it either.
 
 **Expected failure.** `F011` erases a key that only the new table has. Two more show the refusals that the `successors` tester found, which `bd2cc5f` lacks. One follows a copy, drop and rename. The other follows the `TRUNCATE` of a child table whose backup has an ownerless row, even for a key that no backup has, because a truncation records no keys.
+
+## Outcome with format 4
+
+Narrowed by [holders](../holder-rows.md) to the keys that a backup has under another holder. Of the three expected failures, the copy and swap remains. The others are cases of `TestErasureReachesExactlyItsHolderAcrossATakeOver`.

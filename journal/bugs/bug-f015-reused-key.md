@@ -64,3 +64,7 @@ The `corrections` tester found that `'both'` linked the partition columns of a d
 - **Still open:** a backup has both tables. F053's script has exactly those statements, means one subject, and requires a plain erasure to succeed. The expected failure differs from it only in a personal value, so no rule satisfies both.
 
 [F244](bug-f244-reused-key-of-ownerless-row.md) has the cases of ownerless rows.
+
+## Outcome with format 4
+
+Fixed by [holders](../holder-rows.md): each insertion has an ID, and the key store lists them without reading rows. Test: `TestErasureReachesExactlyItsHolderAcrossATakeOver`. `TestErasuresDuringATakeOverSpareTheOtherHolders` has the race.

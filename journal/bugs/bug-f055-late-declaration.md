@@ -27,3 +27,7 @@
 - **Fixed:** after a child table was replaced and got its key, `TRUNCATE` discarded the only record of the backed-up rows' owners. It now gets 55000. Test: `TestReplacedChildKeepsTheOwnersOfItsBackup`.
 - **Fixed:** a key in `CREATE TABLE` recorded no former owners, so an erasure missed the backed-up row of the replaced table after a `DELETE`. Test: `TestReplacedChildRecordsTheOwnersOfItsDeletedRows`.
 - **Fixed:** `'both'` reached a renamed child table in the backups, but not in the cluster. Test: `TestErasureOfBothReachesARenamedChildInTheCluster`. In both places it reaches only the keys that the successor has had.
+
+## Outcome with format 4
+
+Still open, and wider. The records of former owners are gone: a re-encryption binds a backed-up row to the owner in its column, and to that of a live row with the same value. So an owner that a value had only in between is now missed without any withdrawal. Matching the live row by its key alone, as before, destroyed other subjects' values (F284, F285).

@@ -27,3 +27,7 @@
 - **Not checked:** the purge reads the era of its frontier, which may briefly precede the home era.
 
 **Expected failure.** `F147` draws a key while the directory of the only backup is absent.
+
+## Outcome with format 4
+
+The sequence can still draw that key, but its row is a new [holder](../holder-rows.md), so an erasure asks and the backup loses nothing. Test: `TestKeyThatASequenceDrawsAgainAfterRecoverHasANewHolder`.

@@ -12,3 +12,7 @@
 ## A retry lost the report
 
 The `reruns` tester found that a take-over unregistered the deleted restored backup before it refused because of an absent one. Its retry exited 0. It now checks all names first, and each later error names the deleted backup. Test: `TestRetriedTakeOverReportsThatTheRestoredBackupIsDeleted`. A command that is killed after it has unregistered the backup still loses the report, and only the nodes' logs warn in its retry.
+
+## Outcome with format 4
+
+Fixed: the ledger outlives backups, and a take-over repeats whole erasures. Test: `TestErasureReachesExactlyItsHolderAcrossATakeOver`.

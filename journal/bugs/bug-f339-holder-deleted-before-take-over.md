@@ -1,4 +1,4 @@
-# F339: a take-over counts a deleted subject's backup as another holder's (open)
+# F339: a take-over counts a deleted subject's backup as another holder's
 
 - **Found by** a review of [F337](bug-f337-holder-of-adopted-backup.md)'s fix. `85433039` has it too, so it is no regression of that fix.
 - **Symptom:** the earlier cluster takes `tuesday`, reuses a key and takes `friday`. The successor deletes the restored holder and takes over. `'current'` then leaves its values in `tuesday`, and `'former'` destroys them. So it is after a `TRUNCATE` or drop.
@@ -22,3 +22,7 @@
 - **Cause:** a `TRUNCATE` or drop does not record its keys, so the take-over finds no holder in the successor and does not mark the lost key as reused.
 - **Fix:** none was attempted, for lack of time.
 - **Test:** the expected failure `eraseReusedKeyTruncatedBeforeTakeOver`.
+
+## Outcome with format 4
+
+Fixed by [holders](../holder-rows.md): each insertion has an ID, and the key store lists them without reading rows. Test: `TestErasureReachesExactlyItsHolderAcrossATakeOver`.

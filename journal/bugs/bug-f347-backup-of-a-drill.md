@@ -1,4 +1,4 @@
-# A backup that a drill took keeps the values that production erased later (open)
+# A backup that a drill took keeps the values that production erased later
 
 - **Found by** the `drills` tester, with no fault. `bd2cc5f` has it too.
 - **Symptom:** production takes `first`. A drill restores it and takes `second` in the same directories. Production erases a subject, and gets `purged_at`. A restore of `second`
@@ -13,3 +13,7 @@
 - **Not tried:** copying the entries to the ledger of `second`. They name keys, and a drill draws the same keys as production for other subjects. A fix needs entries that name
   references, and a record of which clusters have written to each ledger. Both change the backup format.
 - **Test:** `restoreBackupOfDrill` and `adoptBackupOfDrill` in `internal/test/knownissues`.
+
+## Outcome with format 4
+
+Removed: its trigger needs the backup of a cluster that has not taken over, which is now refused. Test: `TestErasureReachesExactlyItsHolderAcrossATakeOver`.

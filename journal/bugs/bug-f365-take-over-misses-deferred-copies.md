@@ -13,3 +13,7 @@ A computed value such as `upper(name)`, or a copy across a subject key, has a ne
 by key would destroy the values that the successor's clients have written. A table that the backup lacks is not scanned, but only a client can create one.
 
 **Failed attempt (`5497572c`):** no deferred call ran before the take-over. A drill never takes over, so its calls never ran, and `TestSlowBackupIsConsistentAndCoversErasures` failed.
+
+## Outcome with format 4
+
+Fixed: the ledger outlives backups, and a take-over repeats whole erasures. Test: `TestErasureReachesExactlyItsHolderAcrossATakeOver`.

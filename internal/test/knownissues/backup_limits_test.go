@@ -10,32 +10,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/clock"
 )
 
-func eraseInTableWithRenamedTablesName(c *cluster) string {
-	s := c.openSession("eu")
-	insertRiders(s)
-	c.createBackup()
-	s.runSQL("ALTER TABLE riders RENAME TO staff; ALTER TABLE staff RENAME CONSTRAINT riders_pkey TO staff_pkey; " + createRiders)
-	s.runSQL("INSERT INTO riders VALUES ('eu', 100, 'another person')")
-	return s.probeSQL("CALL domicile.erase('riders', 'eu', 100)")
-}
-
-// statement_timeout is 1.5 times the time that the same loop took without a backup, so that the case needs fewer subjects.
-func deleteSubjectsInLoopWithBackup(c *cluster) string {
-	const subjectCount = 100000
-	s := c.openSession("eu")
-	insertRiders(s)
-	insertion := fmt.Sprintf("INSERT INTO riders SELECT 'eu', 100 + g FROM generate_series(1, %d) g", subjectCount)
-	deletion := fmt.Sprintf("DO $$ BEGIN FOR i IN 1..%d LOOP DELETE FROM riders WHERE home = 'eu' AND id = 100 + i; END LOOP; END $$", subjectCount)
-	s.runSQL(insertion)
-	startedAt := time.Now()
-	s.runSQL(deletion)
-	timeout := time.Since(startedAt) * 3 / 2
-	s.runSQL(insertion)
-	c.createBackup()
-	s.runSQL(fmt.Sprintf("SET statement_timeout = %d", timeout.Milliseconds()))
-	return s.probeSQL(deletion, "57014")
-}
-
 // The sweep replaces 240 MB of rows, which exceeds the 128 MiB for the versions of open snapshots.
 func backUpDuringLargeErasure(c *cluster) string {
 	const rowCount, batchSize = 24000, 500
@@ -62,4 +36,14 @@ func backUpDuringLargeErasure(c *cluster) string {
 		return "the backup failed without a fault"
 	}
 	return ""
+}
+
+func eraseAfterCopyAndSwap(c *cluster) string {
+	s := c.openSession("eu")
+	insertRiders(s)
+	c.createBackup()
+	s.runSQL("CREATE TABLE users (home region, id bigint, name personal.text, PRIMARY KEY (home, id))")
+	s.runSQL("INSERT INTO users VALUES ('eu', 1, '" + canary + "-01')")
+	s.runSQL("DROP TABLE riders; ALTER TABLE users RENAME TO riders")
+	return s.probeSQL("CALL domicile.erase('riders', 'eu', 1)")
 }
