@@ -35,4 +35,12 @@ its transfer keeps its old checkpoint, whose count of copies between regions can
 
 **Cost.** Each checkpoint compares the references of its rows with their values. The first start after an upgrade or a rebuild reads all rows of the home, at 10 MiB/s. A receiver whose source may lack a value keeps its old personal files until the end of the transfer. During a rebuild, `personal/` takes twice its space, and a source's outbox up to 256 MiB.
 
-**Expected failure.** `F098` changes a key within its partition, once the log has purged the value. A move to another partition logs the value again, and so keeps it.
+**Outcome.**
+
+| Case | Result |
+|---|---|
+| A value that moved to another key | Fixed. An encrypted entry is authenticated without its key, and a plain one is accepted once a second zone has the same value (`TestRebuildKeepsTheValuesOfRowsThatMovedAfterTheCheckpoint`) |
+| The same, in the plain files of only one zone | The plan states that loss. The checksum needs the former key, and the log has no keys for a write to a whole range. Trying the log's other keys was rejected: each passes 1 in 4,000 damaged entries, which would turn a loss into a wrong value |
+| A value in the log of only one zone | Fixed. A rebuild reads all replicas (`TestRebuildReadsTheSectionThatOnlyOneReplicaHolds`) |
+| No other region has as many virtual nodes | `recover` refuses. [`domicile salvage`](../salvage.md) joins the rows of any other region with the region's personal files |
+| There is no other region | `recover` refuses. `salvage` combines the readable blocks of the three zones (`TestSalvageCombinesCheckpointsThatAreAllDamaged`). A version whose block is damaged in all three has no copy left, and the report names its table |

@@ -28,3 +28,10 @@ That is the expected failure `F143` in `knownissues`. No fix fits a bounded disk
 The plan now compares each checkpoint with the logs' first batches (`TestRecoveryPlanFindsTheCheckpointsThatALogHasTruncated`), and with their purged personal sections ([F301](bug-f301-recover-ignores-purged-sections.md)).
 
 **Cost.** In a cluster of one region with several nodes in a zone: a heartbeat for each log replica every 200 ms, and while one is down, a second copy of its stream on the network and on disk. The zone's mirrors then grow up to `log_retention_mib`.
+
+**Outcome.**
+
+| Case | Result |
+|---|---|
+| The log has purged personal values that the node missed | Fixed. `recover` states that loss, and the node replays those batches without them (`TestRecoverReplaysTheBatchesOfASingleRegionWithoutTheirPurgedSections`). The values' other copies were in the lost zones |
+| The log has dropped batches that the node missed, or the spool never got them | No file has those writes to the node's buckets, and none has the other buckets from before them. So no consistent state exists, and `recover` refuses. [`domicile salvage`](../salvage.md) exports every row, and lists those that may be outdated (`TestSalvageStatesWhatAnOutdatedCheckpointLacks`) |

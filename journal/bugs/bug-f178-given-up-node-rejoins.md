@@ -24,4 +24,12 @@ The tests are `TestGivenUpReplicaKeepsTheEntriesThatMayHaveCommitted` and `TestG
 did not know to be committed, in a cross-region log or after a second recovery. A log keeps 256 outages, and evicts short old ones.
 A node without a log replica that kept running, and returns within the retention, is stopped only by its digests, as diverged.
 
-**Expected failure.** `raftlog.TestKnownIssueF178` uses five voters, whose recovery puts no epoch into the term, like that of an earlier release.
+**Outcome.** [Region generations](../region-generations.md) stop an abandoned node before it exchanges any message, whichever log has the commit. The tests are
+`TestRecoverExcludesTheDiskOfASilentNode`, `TestNodeOnAnAbandonedDiskExits` and those in `clusterid/generation_test.go`.
+
+A recovery that an earlier release ran has no generation. The checks above stay for it, with the term bits of `74db538`. They miss only the entries that the node
+did not know to be committed, in a cross-region log or after a recovery by `bd2cc5f`. Such a recovery only added 2 to the term, as two elections do. So every file and message
+equals that of a replica whose last entries never committed, which Raft must discard, and no rule can separate the two.
+
+Two rules that stop too many nodes were rejected. Stopping at any replaced entry would stop deposed leaders after every upgrade that follows a kill, possibly in two zones. Deriving a generation from the term bits
+would stop the nodes whose own groups were not recovered. The earlier command stated the time after which commits are lost, and that the node must start on an empty disk, before it changed anything. `domicile salvage` reads such a disk.

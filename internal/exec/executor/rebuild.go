@@ -27,12 +27,13 @@ var errRebuildRequested = errors.New("an operator has requested a rebuild from a
 // RebuildRequest holds the parameters of Runner.StartRebuild.
 type RebuildRequest struct {
 	Source txn.NodeID
-	// Logs is indexed by the partitions of the region's home.
+	// Logs has at least one replica of each partition of the region's home.
 	Logs []LogSuffix
 }
 
 // LogSuffix is the batches whose personal sections a replica holds.
 type LogSuffix struct {
+	Partition     uint8
 	Replica       txn.NodeID
 	FirstSequence uint64
 }
@@ -41,10 +42,12 @@ type LogSuffix struct {
 func (r *Runner) StartRebuild(request RebuildRequest) (err error) {
 	r.Update(func(x *Executor, _ txn.Time) {
 		topology := x.config.Topology
-		hasLogs := slices.EqualFunc(request.Logs, x.followers.byHome[x.location.Region], func(log LogSuffix, f *follower) bool {
-			return slices.Contains(topology.ListSequencers(f.stream), log.Replica)
-		})
-		if !hasLogs || !snapshot.IsRebuildPeer(topology, x.config.Self, request.Source) {
+		hasLogs, partitions := true, map[uint8]bool{}
+		for _, log := range request.Logs {
+			f := x.followers.find(txn.Stream{Home: x.location.Region, Partition: log.Partition})
+			hasLogs, partitions[log.Partition] = hasLogs && f != nil && slices.Contains(topology.ListSequencers(f.stream), log.Replica), true
+		}
+		if !hasLogs || len(partitions) < topology.GetPartitionCount(x.location.Region) || !snapshot.IsRebuildPeer(topology, x.config.Self, request.Source) {
 			err = fmt.Errorf("node %d cannot be rebuilt from node %d and the logs %v", x.config.Self, request.Source, request.Logs)
 			return
 		}
@@ -58,7 +61,8 @@ func (r *Runner) IsRebuilding() bool { return r.rebuildRequest.Load() != nil }
 
 // rebuildProgress belongs to the checkpointer.
 type rebuildProgress struct {
-	// subscribers is parallel to RebuildRequest.Logs. An element is nil once it has reached endTime.
+	logs []LogSuffix
+	// subscribers is parallel to logs. An element is nil once it has reached endTime.
 	subscribers []*feed.Subscriber
 	endTime     txn.Time
 	values      personal.Index
@@ -75,13 +79,13 @@ func (c *checkpointer) tickRebuild(now txn.Time) (err error) {
 		return nil
 	}
 	if p.subscribers == nil {
-		p.endTime = now.Add(txn.MaxRecordLifetime)
+		p.logs, p.endTime = request.Logs, now.Add(txn.MaxRecordLifetime)
 		c.runner.Update(func(x *Executor, _ txn.Time) {
 			err = x.RequireSnapshot(errRebuildRequested)
-			for partition, f := range x.followers.byHome[x.location.Region] {
-				log := request.Logs[partition]
+			for _, log := range p.logs {
 				p.subscribers = append(p.subscribers, feed.NewSubscriber(feed.SubscriberConfig{
-					Self: x.config.Self, Stream: f.stream, IsSliced: true, Sources: []txn.NodeID{log.Replica}, NextSequence: log.FirstSequence, Send: x.config.Send,
+					Self: x.config.Self, Stream: txn.Stream{Home: x.location.Region, Partition: log.Partition}, IsSliced: true,
+					Sources: []txn.NodeID{log.Replica}, NextSequence: log.FirstSequence, Send: x.config.Send,
 					// A replica that has caught up holds, after FirstSequence, the batches that its leader had already purged.
 					AllowsPurgedBatches: true,
 				}))
@@ -109,21 +113,22 @@ func (c *checkpointer) tickRebuild(now txn.Time) (err error) {
 func (c *checkpointer) receiveLoggedValues(now txn.Time, m message.Message) {
 	p := &c.rebuild
 	stream, err := feed.PeekStream(m)
-	if err != nil || int(stream.Partition) >= len(p.subscribers) || p.subscribers[stream.Partition] == nil {
+	index := slices.IndexFunc(p.logs, func(log LogSuffix) bool { return log.Partition == stream.Partition && log.Replica == m.From })
+	if err != nil || index < 0 || p.subscribers[index] == nil {
 		return
 	}
 	// The subscriber refuses the other streams, whose earlier subscriptions have yet to expire.
-	deliveries, err := p.subscribers[stream.Partition].Receive(now, m)
+	deliveries, err := p.subscribers[index].Receive(now, m)
 	if errors.Is(err, feed.ErrTruncated) {
 		c.runner.logger.Error("the rebuild has failed, and has changed no file", "error", err)
 		c.endRebuild()
 	}
 	for _, delivery := range deliveries {
 		for _, section := range delivery.Personal {
-			p.values.Add(slices.Clone(section))
+			p.values.Add(slices.Clone(personal.Values(section).RemoveLost()))
 		}
 		if delivery.Batch.Seal.Time > p.endTime {
-			p.subscribers[stream.Partition] = nil
+			p.subscribers[index] = nil
 		}
 	}
 }

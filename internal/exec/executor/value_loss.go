@@ -7,8 +7,8 @@ import (
 	"github.com/domicile-db/domicile/internal/storage/snapshot"
 )
 
-// AcceptValueLoss makes a node whose personal files were discarded continue from its own rows and log, without their
-// values. It is for an operator's recovery in which neither a snapshot nor a rebuild is possible.
+// AcceptValueLoss makes a node continue from its own rows and log, without the personal values that it has discarded
+// or that the log has purged. It is for an operator's recovery in which neither a snapshot nor a rebuild is possible.
 func (r *Runner) AcceptValueLoss() { r.isValueLossRequested.Store(true) }
 
 // IsAcceptingValueLoss reports whether a call of AcceptValueLoss has yet to take effect.
@@ -23,7 +23,7 @@ func (c *checkpointer) tickValueLoss() error {
 		return nil
 	}
 	defer c.runner.isValueLossRequested.Store(false)
-	if role != snapshot.Receiver || c.runner.IsRebuilding() {
+	if role == snapshot.Source || c.runner.IsRebuilding() {
 		return nil
 	}
 	if isAccepted, err := c.endpoint.TryAcceptValueLoss(); !isAccepted || err != nil {

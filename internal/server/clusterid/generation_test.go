@@ -57,12 +57,15 @@ func startTestProcesses(t *testing.T) ([]*testProcess, *membership.Client) {
 			}
 			return p.agent.Load().MergeGenerations(state)
 		})
-		go acceptor.Run(t.Context())
+		dataDirectory := t.TempDir()
+		var accepting sync.WaitGroup
+		accepting.Go(func() { acceptor.Run(t.Context()) })
+		t.Cleanup(accepting.Wait)
 		go func() { _ = http.Serve(httpListener, mux) }()
 		t.Cleanup(func() { _ = httpListener.Close() })
 		p.config = Config{
 			Self:   membership.Member{ID: txn.NodeID(i + 1), Name: fmt.Sprint(region, "-", i), Region: region, Zone: fmt.Sprint(i), PeerAddress: peerListener.Addr().String()},
-			Logger: logger, DataDirectory: t.TempDir(), ReadFingerprints: func() ([]uint64, error) { return nil, nil }, HasData: func() bool { return true },
+			Logger: logger, DataDirectory: dataDirectory, ReadFingerprints: func() ([]uint64, error) { return nil, nil }, HasData: func() bool { return true },
 			SetIDs: func(_, id transport.ClusterID) { p.connectionID.Store(id) },
 		}
 		require.NoError(t, filesync.WriteChecksummedFile(filepath.Join(p.config.DataDirectory, fileNames[0]), []byte(`{"format":1,"id":"0102030405060708090a0b0c0d0e0f10"}`)))

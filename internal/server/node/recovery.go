@@ -49,7 +49,7 @@ func (n *node) buildExecutorReport() (report recovery.ExecutorReport) {
 	n.executor.Update(func(x *executor.Executor, _ txn.Time) { report = n.getRecoveryNode().BuildExecutorReport(x) })
 	hasValues, err := n.store.HasValueFiles()
 	report.Directory, report.HasValues, report.HasAcceptedValueLoss = n.directory, hasValues || err != nil, n.store.HasAcceptedValueLoss()
-	report.IsRebuilding, report.CanAcceptValueLoss = isRebuilding, canAcceptValueLoss
+	report.IsRebuilding, report.CanAcceptValueLoss, report.HasIntactCheckpoint = isRebuilding, canAcceptValueLoss, !n.store.IsCorrupt()
 	if n.cipher != nil {
 		report.KeyID = n.cipher.GetKeyID()
 	}
@@ -106,7 +106,7 @@ func (h *host) ApplyRecoveryAction(action recovery.Action) error {
 }
 
 func (n *node) acceptValueLoss() error {
-	if n.store.CanAcceptValueLoss() {
+	if !n.store.HasAcceptedValueLoss() {
 		n.executor.AcceptValueLoss()
 	}
 	return nil

@@ -138,7 +138,7 @@ func (p *Plan) losesMoreThan(stated *Plan) bool {
 	return slices.ContainsFunc(p.ListPartialTransactions(), func(t Transaction) bool { return !statedIDs[t.ID] }) ||
 		slices.ContainsFunc(p.resumedRegions, func(region string) bool { return !slices.Contains(stated.resumedRegions, region) }) ||
 		slices.ContainsFunc(p.valueLosses, func(e ExecutorReport) bool {
-			return !slices.Contains(stated.Losses, fmt.Sprintf(valueLossFormat, e.Node))
+			return !slices.ContainsFunc(stated.valueLosses, func(other ExecutorReport) bool { return other.VirtualNode == e.VirtualNode })
 		})
 }
 

@@ -16,20 +16,24 @@ import (
 // personal section. The executor reports that only once a leader has verified its checkpoint.
 func (p *Plan) markTruncatedExecutors() {
 	for i := range p.executors {
-		e := &p.executors[i]
+		e, isTruncated, isPurged := &p.executors[i], false, false
 		for _, progress := range e.Streams {
 			g := p.findGroup(groupID{stream: progress.Stream, region: e.Region})
 			if g == nil {
 				continue
 			}
 			longerCopies := filterSlice(g.members, func(r ReplicaReport) bool { return r.CommittedSequence > progress.Sequence })
-			isHeld := slices.ContainsFunc(longerCopies, func(r ReplicaReport) bool {
+			continuingCopies := filterSlice(longerCopies, func(r ReplicaReport) bool { return r.FirstSequence <= progress.Sequence+1 })
+			hasSections := func(r ReplicaReport) bool {
 				// The report of an executor that follows a working log may be older than its last checkpoint.
-				isPurged := r.LastPurgedSequence > progress.Sequence && (!e.IsReady || !r.HasLeader) && !e.CanAcceptValueLoss && !e.HasAcceptedValueLoss
-				return r.FirstSequence <= progress.Sequence+1 && !isPurged
-			})
-			e.NeedsSnapshot = e.NeedsSnapshot || len(longerCopies) > 0 && !isHeld
+				return r.LastPurgedSequence <= progress.Sequence || e.IsReady && r.HasLeader
+			}
+			isTruncated = isTruncated || len(longerCopies) > 0 && len(continuingCopies) == 0
+			isPurged = isPurged || len(continuingCopies) > 0 && !slices.ContainsFunc(continuingCopies, hasSections)
 		}
+		isPurged = isPurged && !e.CanAcceptValueLoss && !e.HasAcceptedValueLoss
+		e.NeedsSnapshot = e.NeedsSnapshot || isTruncated || isPurged
+		e.lacksOnlySections = isPurged && !isTruncated && e.HasIntactCheckpoint && e.findHomeSeal() != txn.Seal{}
 	}
 }
 

@@ -1,10 +1,10 @@
 package recovery
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -27,6 +27,7 @@ type Rebuild struct {
 
 // LogSuffix is an executor.LogSuffix.
 type LogSuffix struct {
+	Partition     uint8      `json:"partition"`
 	Replica       txn.NodeID `json:"replica"`
 	FirstSequence uint64     `json:"first_sequence"`
 }
@@ -49,6 +50,7 @@ func (p *Plan) tryAddRebuilds(lost ExecutorReport) bool {
 		}
 	}
 	appendOnce(&p.Losses, "Region %s has no usable checkpoint of some rows, and takes all rows from region %s. %s", lost.Region, p.findExecutor(sources[0]).Region, rebuildLoss)
+	p.addPlainFileLoss(lost)
 	return true
 }
 
@@ -63,7 +65,15 @@ func (p *Plan) tryDeferRebuild(lost ExecutorReport) bool {
 	}
 	appendOnce(&p.Losses, "Region %s has no usable checkpoint of some rows. Once the logs have resumed, it takes all rows from another region that has "+
 		"as many virtual nodes, or else needs a backup. %s", lost.Region, rebuildLoss)
+	p.addPlainFileLoss(lost)
 	return true
+}
+
+func (p *Plan) addPlainFileLoss(lost ExecutorReport) {
+	if lost.KeyID == (filecipher.KeyID{}) {
+		appendOnce(&p.Losses, "The files of %s are not encrypted, so it also loses each value that only one zone has, if the key of its row has changed since "+
+			"that zone's last checkpoint.", lost.Region)
+	}
 }
 
 // hasReplicaWithValues reports whether a snapshot from a rebuilt replica would give e personal values.
@@ -92,16 +102,10 @@ func (p *Plan) findSourceZone(lost ExecutorReport, logs []ReplicaReport) []txn.N
 	return nil
 }
 
-// listLogSuffixes returns, for each partition of home, the running replica that has the most personal sections.
+// listLogSuffixes returns the running replicas of the log of home. Each may have personal sections that the others have purged or lost.
 func listLogSuffixes(home string, logs []ReplicaReport) (suffixes []LogSuffix) {
-	for {
-		replicas := filterSlice(logs, func(r ReplicaReport) bool {
-			return r.Home == home && int(r.Stream.Partition) == len(suffixes) && r.HasLeader && !r.IsRejoining
-		})
-		if len(replicas) == 0 {
-			return suffixes
-		}
-		longest := slices.MinFunc(replicas, func(a, b ReplicaReport) int { return cmp.Compare(a.FirstPersonalSequence, b.FirstPersonalSequence) })
-		suffixes = append(suffixes, LogSuffix{Replica: longest.VirtualNode, FirstSequence: longest.FirstPersonalSequence})
+	for _, r := range filterSlice(logs, func(r ReplicaReport) bool { return r.Home == home && r.HasLeader && !r.IsRejoining }) {
+		suffixes = append(suffixes, LogSuffix{Partition: r.Stream.Partition, Replica: r.VirtualNode, FirstSequence: r.FirstPersonalSequence})
 	}
+	return suffixes
 }

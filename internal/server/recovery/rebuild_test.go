@@ -32,7 +32,7 @@ func listReportsWithLostCheckpoints() (reports []Report) {
 func TestRebuildLeavesANodeWithoutValuesToTakeASnapshot(t *testing.T) {
 	reports := listReportsWithLostCheckpoints()
 	reports[0].Executors[0].HasValues, reports[3].Executors[0].IsReady = false, false
-	plan, logs := buildPlanForEU(reports...), []LogSuffix{{Replica: 3, FirstSequence: 7}}
+	plan, logs := buildPlanForEU(reports...), []LogSuffix{{Replica: 1, FirstSequence: 9}, {Replica: 2, FirstSequence: 8}, {Replica: 3, FirstSequence: 7}}
 	require.True(t, plan.isNeeded())
 	require.Empty(t, plan.Obstacles)
 	require.Equal(t, []Rebuild{{VirtualNode: 2, Source: 5, Logs: logs, node: "eu-b"}, {VirtualNode: 3, Source: 5, Logs: logs, node: "eu-c"}}, plan.rebuilds)

@@ -94,8 +94,12 @@ type ExecutorReport struct {
 	HasValues bool `json:"has_values"`
 	// CanAcceptValueLoss is set if it has rows whose personal values it deleted after the destruction of their key.
 	CanAcceptValueLoss bool `json:"can_accept_value_loss"`
-	// HasAcceptedValueLoss is set once it continues from those rows. It then replays batches whose personal sections are purged.
+	// HasAcceptedValueLoss is set once it continues from its own rows despite lost values. It then replays batches whose personal sections are purged.
 	HasAcceptedValueLoss bool `json:"has_accepted_value_loss"`
+	// HasIntactCheckpoint is set if it has met no corruption.
+	HasIntactCheckpoint bool `json:"has_intact_checkpoint"`
+	// lacksOnlySections is set by the plan if the logs have all its later batches, but have purged personal sections of them.
+	lacksOnlySections bool
 	// Views is its encoded commit.Views.
 	Views []byte `json:"views"`
 	// PendingHeaders has its unfinished cross-border records, which the logs may have truncated.

@@ -1,31 +1,65 @@
 package recovery
 
-import "slices"
+import (
+	"cmp"
+	"slices"
 
-// A node whose key was destroyed still has its shared rows. A recovery continues from them only if no rebuild is possible.
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
 
-const valueLossFormat = "The key of %s was destroyed while it was absent. Its rows continue without their personal values."
+// A node whose key was destroyed still has its shared rows, and one whose log has purged personal sections can replay the rest.
+// A recovery continues from them only if no rebuild is possible.
 
-// tryAddValueLoss reports whether lost or a replica can continue from rows whose key was destroyed. That is for a cluster
+const (
+	valueLossFormat   = "The key of %s was destroyed while it was absent. Its rows continue without their personal values."
+	sectionLossFormat = "%s has been absent since %s. It replays the later commits, but loses the personal values that they wrote to its rows and that the log has purged."
+)
+
+func (e ExecutorReport) canContinueWithoutValues() bool {
+	return e.CanAcceptValueLoss || e.lacksOnlySections
+}
+
+// findHomeSeal returns the lowest seal that e has reached in the log of its region.
+func (e ExecutorReport) findHomeSeal() (lowest txn.Seal) {
+	for i, s := range filterSlice(e.Streams, func(s StreamReport) bool { return s.Home == e.Region }) {
+		if i == 0 || s.Seal.Less(lowest) {
+			lowest = s.Seal
+		}
+	}
+	return lowest
+}
+
+// tryAddValueLoss reports whether lost or a replica can continue from its own rows. That is for a cluster
 // in which no region can become a source.
 func (p *Plan) tryAddValueLoss(lost ExecutorReport) bool {
 	if p.hasPossibleSource(lost) || p.hasSalvageableValues(lost) {
 		return false
 	}
-	if !lost.CanAcceptValueLoss {
+	if !lost.canContinueWithoutValues() {
 		return slices.ContainsFunc(p.executors, func(other ExecutorReport) bool {
-			return other.CanAcceptValueLoss && lost.Replicas[other.VirtualNode] != ""
+			return other.canContinueWithoutValues() && lost.Replicas[other.VirtualNode] != ""
 		})
 	}
+	// The other replicas take a snapshot from the one that has missed the fewest values.
+	if lost.lacksOnlySections && slices.ContainsFunc(p.executors, func(other ExecutorReport) bool {
+		return lost.Replicas[other.VirtualNode] != "" && other.canContinueWithoutValues() &&
+			cmp.Or(other.findHomeSeal().Compare(lost.findHomeSeal()), cmp.Compare(other.VirtualNode, lost.VirtualNode)) > 0
+	}) {
+		return true
+	}
 	p.valueLosses = append(p.valueLosses, lost)
-	appendOnce(&p.Losses, valueLossFormat, lost.Node)
+	if lost.lacksOnlySections {
+		appendOnce(&p.Losses, sectionLossFormat, lost.Node, formatTime(lost.findHomeSeal().Time))
+	} else {
+		appendOnce(&p.Losses, valueLossFormat, lost.Node)
+	}
 	return true
 }
 
 // hasSalvageableValues reports whether lost or a replica has personal values, and would have its checkpoint replaced by keyless rows.
 func (p *Plan) hasSalvageableValues(lost ExecutorReport) bool {
 	return slices.ContainsFunc(p.executors, func(e ExecutorReport) bool {
-		return e.HasValues && !e.CanAcceptValueLoss && (e.VirtualNode == lost.VirtualNode || lost.Replicas[e.VirtualNode] != "")
+		return e.HasValues && !e.canContinueWithoutValues() && (e.VirtualNode == lost.VirtualNode || lost.Replicas[e.VirtualNode] != "")
 	})
 }
 

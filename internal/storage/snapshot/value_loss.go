@@ -6,7 +6,7 @@ import "github.com/domicile-db/domicile/internal/storage"
 // The executor must then be reloaded.
 func (e *Endpoint) TryAcceptValueLoss() (isAccepted bool, _ error) {
 	store, isReplaceable := e.config.Store.(*storage.ReplaceableStore)
-	if !isReplaceable || !store.CanAcceptValueLoss() {
+	if !isReplaceable || store.IsCorrupt() && !store.CanAcceptValueLoss() {
 		return false, nil
 	}
 	e.config.Logger.Warn("an operator has accepted the loss of this node's personal values")

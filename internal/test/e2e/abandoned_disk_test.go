@@ -40,3 +40,18 @@ func TestNodeOnAnAbandonedDiskExits(t *testing.T) {
 		connect(t, cluster, zone).requireRows("2", "SELECT count(*) FROM counters")
 	}
 }
+
+// eu-c has every entry of eu-a, so no log can tell that eu-a was abandoned.
+func TestRecoverExcludesTheDiskOfASilentNode(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}}})
+	applyFault(t, cluster.Kill, "eu-a")
+	connect(t, cluster, "eu-c").query("CREATE TABLE counters (id bigint PRIMARY KEY)")
+	connect(t, cluster, "eu-c").query("INSERT INTO counters VALUES (1)")
+	applyFault(t, cluster.Wipe, "eu-b")
+	applyFault(t, cluster.Start, "eu-b")
+	waitUntilReasonIsGiven(t, cluster.GetNode("eu-b"), "have lost data and wait for eu-a-1")
+	output, err := runOperatorCommand(t, cluster, "recover", "eu", "--accept-data-loss")
+	require.NoError(t, err, output)
+	require.ErrorContains(t, cluster.Up(newProgressContext(t)), "a recovery has abandoned this data directory")
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func TestRebuildKeepsTheValuesOfRowsThatMovedAfterTheCheckpoint(t *testing.T) {
 			session.query("UPDATE trips SET id = id + 1000 WHERE home = 'eu' AND rider_id = 1")
 			const query = "SELECT id, address FROM trips WHERE home = 'eu'"
 			expected := session.query(query)
-			applyFault(t, cluster.Kill, "eu")
+			killAllNodes(t, cluster)
 			for _, directory := range directories {
 				require.NoError(t, os.RemoveAll(filepath.Join(directory, "personal")))
 				require.NoError(t, os.Rename(directory+".personal", filepath.Join(directory, "personal")))
@@ -49,6 +50,11 @@ func TestRebuildKeepsTheValuesOfRowsThatMovedAfterTheCheckpoint(t *testing.T) {
 			if isPlain {
 				damageBlocks(t, directories[0], "personal/*.values", "street-7.")
 			}
+			// This is what remains if the other region has another number of virtual nodes.
+			export := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu", "us-a"))
+			require.Equal(t, expected, strings.ReplaceAll(export.readRows("eu", "trips"), "eu|1|", ""))
+
+			applyFault(t, cluster.Start, "us")
 			applyFault(t, cluster.Start, "eu")
 			recoverOnceReady(t, cluster, "takes all rows from region us")
 			for _, zone := range []string{"eu-a", "eu-b", "eu-c"} {

@@ -1,7 +1,11 @@
 package e2e
 
 import (
+	"cmp"
+	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -52,13 +56,17 @@ func TestRecoverRebuildsANodeThatNeedsAPurgedSection(t *testing.T) {
 	connect(t, cluster, "eu-b-1").requireRows("20", "SELECT count(*) FROM riders WHERE home = 'eu' AND state = 'updated'")
 }
 
-func TestRecoverRefusesASingleRegionThatNeedsAPurgedSection(t *testing.T) {
+func TestRecoverReplaysTheBatchesOfASingleRegionWithoutTheirPurgedSections(t *testing.T) {
 	t.Parallel()
 	cluster := loseTwoZonesAfterAPurge(t, []string{"eu"}, updateRiderNames)
-	waitUntil(t, "recover refuses", func() bool {
-		output, err := runOperatorCommand(t, cluster, "recover", "eu")
-		return err != nil && strings.Contains(output, "No running node has a usable checkpoint of the rows of")
-	})
+	recoverOnceReady(t, cluster, "It replays the later commits, but loses the personal values")
+	session, outcomes := connect(t, cluster, "eu-b-1"), map[string]int{}
+	session.requireRows("20", "SELECT count(*) FROM riders WHERE home = 'eu' AND state = 'updated'")
+	for id := 1; id <= 20; id++ {
+		name, err := session.queryAvailable(fmt.Sprint("SELECT name FROM riders WHERE home = 'eu' AND id = ", id))
+		outcomes[cmp.Or(name, getCode(err))]++
+	}
+	require.ElementsMatch(t, []string{"new", "XX001"}, slices.Collect(maps.Keys(outcomes)), "eu-c-1 has its values, and eu-c-2 must not return its old ones")
 }
 
 func TestRecoverReplaysPurgedBatchesThatHadNoPersonalSection(t *testing.T) {

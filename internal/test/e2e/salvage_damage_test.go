@@ -125,6 +125,8 @@ func TestSalvageStatesWhatAnOutdatedCheckpointLacks(t *testing.T) {
 		current = runStatement(fmt.Sprintf("UPDATE riders SET state = 'retained' WHERE home = 'eu' AND id = %d; INSERT INTO trips VALUES ('eu', -%d, 1)", 30+id, id))
 	}
 	killAllNodes(t, cluster)
+	applyFault(t, cluster.Wipe, "eu-a")
+	applyFault(t, cluster.Wipe, "eu-b")
 
 	requireStatedRows := func(export salvageExport) (names []string) {
 		problems := export.readFiles("rows.csv")
@@ -161,6 +163,13 @@ func TestSalvageStatesWhatAnOutdatedCheckpointLacks(t *testing.T) {
 	require.NotEmpty(t, export.readRows("eu", "trips.orphans"))
 	connect(t, target, "eu").requireRows(export.readRows("eu", "riders"), "SELECT * FROM riders")
 	connect(t, target, "eu").requireRows(export.readRows("eu", "trips"), "SELECT * FROM trips")
+
+	applyFault(t, cluster.Start, "eu")
+	waitUntil(t, "recover refuses", func() bool {
+		output, err := runOperatorCommand(t, cluster, "recover", "eu", "--accept-data-loss", "--accept-fork")
+		require.Error(t, err, output)
+		return strings.Contains(output, "No running node has a usable checkpoint") && strings.Contains(output, "domicile salvage") && strings.Contains(output, "nothing was changed")
+	})
 }
 
 // damageBlocks flips a byte at each occurrence of text in the files of directory that match pattern.
