@@ -70,11 +70,11 @@ func TestTwoDivergedRegionsStopServingEachOthersHomes(t *testing.T) {
 		for _, node := range listNodes(region) {
 			c := connect(t, cluster, node.Name)
 			c.requireRows("1", `UPDATE notes SET body = body WHERE home = '`+region+`' AND id = 1 RETURNING id`)
-			c.requireDivergenceError(`INSERT INTO notes VALUES ('`+foreignHome+`', 2, 'new')`)
+			c.requireDivergenceError(`INSERT INTO notes VALUES ('` + foreignHome + `', 2, 'new')`)
 			for _, mode := range []string{"fresh", "session", "stale"} {
 				c.query(`SET domicile.read_mode = '` + mode + `'`)
-				c.requireDivergenceError(`SELECT body FROM notes WHERE home = '`+foreignHome+`' AND id = 1`)
-				c.requireDivergenceError(`SELECT body FROM notes WHERE home = '`+foreignHome+`'`)
+				c.requireDivergenceError(`SELECT body FROM notes WHERE home = '` + foreignHome + `' AND id = 1`)
+				c.requireDivergenceError(`SELECT body FROM notes WHERE home = '` + foreignHome + `'`)
 			}
 		}
 	}
