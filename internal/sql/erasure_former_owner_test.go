@@ -10,7 +10,6 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/sql/erasure/legacy"
-	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
 func TestSubjectKeyOfVersion2RecordsFormerOwners(t *testing.T) {
@@ -19,10 +18,10 @@ func TestSubjectKeyOfVersion2RecordsFormerOwners(t *testing.T) {
 		d.replayAsVersion2("CREATE TABLE riders (id int PRIMARY KEY)")
 		d.replayAsVersion2("CREATE TABLE cards (id int PRIMARY KEY, token personal.text, rider_id int CONSTRAINT c_data_subject REFERENCES riders)")
 		tables := d.loadCatalog().ListBackupTables()
-		var expected, owned []table.Partition
+		var expected, owned []legacy.Partition
 		if lacksColumn {
 			tables[1].FieldCount = 2
-			expected = []table.Partition{{Table: tables[1].TableIdentity, Value: string(txn.Key{}.AppendInt(7))}}
+			expected = []legacy.Partition{{Table: tables[1].TableIdentity, Value: string(txn.Key{}.AppendInt(7))}}
 		}
 		registration := row.Row{}.AppendString("first").AppendString("id").AppendInt(0).AppendInt(0).AppendInt(0)
 		require.NoError(t, d.store.Put(txn.NewKey(txn.Global, catalog.BackupRelation).AppendString("first"), catalog.AppendBackupSummary(registration, 5, tables)))

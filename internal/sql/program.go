@@ -12,6 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure/legacy"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -168,7 +169,7 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 	case builtin.ProgramVersion2:
 		e = e.version2
 	case builtin.ProgramVersion3:
-		e = e.version3
+		e, x.NewRowObserver = e.version3, legacy.NewRowObserver
 	}
 	for range r.GetCount() {
 		header := r.GetUint()

@@ -76,7 +76,7 @@ func (h *version3History) replayStatements(script string, arguments ...value.Val
 		h.store = store
 	}
 	for key, stored := range h.store.All() {
-		if txn.Key(key).GetRelation() != catalog.BackupRelation {
+		if key.GetRelation() != catalog.BackupRelation {
 			h.digest.Write(append([]byte(key), stored...))
 		}
 	}

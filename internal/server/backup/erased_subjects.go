@@ -11,7 +11,6 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure/legacy"
-	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
 // erasedSubjects decides which rows of a backup before format version 4 its own ledger has erased.
@@ -130,7 +129,7 @@ func listLegacyErasuresAfter(b *archive.Backup, startedAt txn.Time) (erasures []
 		}
 		decoded := legacy.DecodeErasure(entries[i].Row)
 		reach := decoded.DecodeReach()
-		var roots []table.Partition
+		var roots []legacy.Partition
 		if roots, _, err = reach.SelectHolderRoots(b.ID, c, manifest.Seal.Time, reach.ListRoots(c), s.hasRow); len(roots) == 0 {
 			continue
 		}

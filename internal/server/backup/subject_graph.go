@@ -8,7 +8,6 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure/legacy"
-	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
 // subjectGraph says whom the rows of a backup before format version 4 belong to. Its addedLinks are those of erasures.
@@ -24,7 +23,7 @@ func markOwnerless(prefix txn.Key) txn.Key { return slices.Clip(prefix).AppendNu
 // translateErasure returns the subject keys that entry, an erasure of home, erases, and the links that g lacks for it.
 // hasRow searches the backup, and is the only source of errors.
 func (g *subjectGraph) translateErasure(entry archive.Erasure, home txn.Home, hasRow func(txn.Key) (bool, error)) (keys []txn.Key, links []catalog.Link, err error) {
-	buildKey := func(p table.Partition) txn.Key { return append(txn.NewKey(home, g.getRelation(p.Table)), p.Value...) }
+	buildKey := func(p legacy.Partition) txn.Key { return append(txn.NewKey(home, g.getRelation(p.Table)), p.Value...) }
 	reach := legacy.DecodeErasure(entry.Row).DecodeReach()
 	if entry.IsFromSuccessor && entry.WriterRestoredAt == g.seal.Time {
 		// The writer had lost the backup's registration, and may have assigned fields before it recorded that divergence.
@@ -42,7 +41,7 @@ func (g *subjectGraph) translateErasure(entry archive.Erasure, home txn.Home, ha
 	for _, root := range allRoots {
 		roots = append(roots, g.getRelation(root.Table))
 	}
-	addOwnedRow := func(owned table.Partition, trusted []catalog.Link) {
+	addOwnedRow := func(owned legacy.Partition, trusted []catalog.Link) {
 		key := buildKey(owned)
 		if hasOwnerPath(trusted, key.GetRelation(), roots, false) {
 			// The row may have had another owner, whose values it then holds.

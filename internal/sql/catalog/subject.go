@@ -150,14 +150,14 @@ func (link Link) findParentKey(t *Table, prefix txn.Key, getRow func(txn.Key) (r
 		return nil, nil
 	}
 	stored, err := getRow(prefix)
-	if ownerID := t.Columns[ordinal].decodeValue(stored); !ownerID.IsNull() {
+	if ownerID := t.Columns[ordinal].DecodeValue(stored); !ownerID.IsNull() {
 		return ownerID.AppendKey(parentKey), err
 	}
 	return nil, err
 }
 
-// decodeValue returns the value of a shared column in stored, or NULL if stored is nil.
-func (column *Column) decodeValue(stored row.Row) value.Value {
+// DecodeValue returns the value of a shared column in stored, or NULL if stored is nil.
+func (column *Column) DecodeValue(stored row.Row) value.Value {
 	if stored == nil {
 		return value.Null
 	}

@@ -165,8 +165,7 @@ func eraseLiveRows(c *eval.Context, home txn.Home, identity holder.Table, reques
 		return nil
 	}
 	key, _ := ConvertKey(decodeKey(request), t.GetSummary())
-	_, err := table.Erase(c, c.Catalog, t, value.NewText(c.GetHomeName(home)), key)
-	return err
+	return table.Erase(c, c.Catalog, t, value.NewText(c.GetHomeName(home)), key, nil)
 }
 
 // findLastHolder returns the zero Target if the cluster knows no holder of subject.

@@ -94,6 +94,8 @@ type Context struct {
 	ListPendingNodes func(startedAt txn.Time) []string
 	// FindUnrecordedErasures returns the keys of the pending erasures that a backup may lack. It is set with ListPendingNodes.
 	FindUnrecordedErasures func() (map[string]bool, error)
+	// NewRowObserver is nil unless the program has version 3.
+	NewRowObserver func(*Context) RowObserver
 	// IsDeferredCall means that the transaction has taken a deferred call from its queue.
 	IsDeferredCall bool
 	// IsStaged means that the DDL of the transaction takes effect through a staged change.

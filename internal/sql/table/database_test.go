@@ -220,8 +220,7 @@ func deleteRows(name string, key ...any) func(*transaction) error { return chang
 
 func eraseSubject(name, home string, id any) func(*transaction) error {
 	return func(x *transaction) error {
-		_, err := table.Erase(x.ctx, x.catalog, x.catalog.FindTable("", name), value.NewText(home), x.convertValues(id)[0])
-		return err
+		return table.Erase(x.ctx, x.catalog, x.catalog.FindTable("", name), value.NewText(home), x.convertValues(id)[0], nil)
 	}
 }
 

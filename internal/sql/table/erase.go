@@ -1,7 +1,6 @@
 package table
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -18,38 +17,26 @@ import (
 // reaches it through subject links and owner links. It needs no personal value.
 //
 // home is a region name, and id a plain value for ConvertSubjectID. Its dependencies are all covered by subject.Version.
-// It returns the rows that belong to the subject through owner links, for the backups that lack those links.
-func Erase(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, id value.Value) ([]Partition, error) {
+// visitPartition is that of VisitOwnedSpans.
+func Erase(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, id value.Value, visitPartition PartitionVisitor) error {
 	owner, id, err := ResolveSubject(ctx, subject.GetSummary(), home, id)
 	if err == nil && !ctx.IsBeforeVersion3 {
 		err = c.CheckDeclarationsApplied(subject)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if undeclared := c.ListUndeclaredKeys(subject); len(undeclared) > 0 && !ctx.IsVersion1 {
-		return nil, undeclared[0].NewError(sqlerr.ObjectNotInPrerequisiteState)
+		return undeclared[0].NewError(sqlerr.ObjectNotInPrerequisiteState)
 	}
 	ctx.ErasureCount++
-	collector := &ownedRowCollector{ctx: ctx, catalog: c, subject: subject, home: owner, declarationTimes: map[txn.RelationID]txn.Time{}}
-	err = visitOwnedSpans(ctx, c, subject, owner, id, collector, func(definition *catalog.Table, span txn.Span) error {
+	return VisitOwnedSpans(ctx, c, subject, owner, id, visitPartition, func(definition *catalog.Table, span txn.Span) error {
 		t := newTable(definition)
 		if eraser, isEraser := ctx.Store.(kv.BlindEraser); isEraser && t.isErasureRowLocal() && eraser.TryEraseBlindly(span) {
 			return nil
 		}
 		return t.eraseSpan(ctx, span)
 	})
-	return collector.rows, err
-}
-
-// ErasePartition is Erase for the rows of subject whose partition value is the key element partitionValue.
-func ErasePartition(ctx *eval.Context, subject *catalog.Table, home txn.Home, partitionValue string) ([]Partition, error) {
-	rows, err := collectRows(ctx, txn.NewPrefixSpan(append(txn.NewKey(home, subject.ID), partitionValue...)), 0, 1)
-	if rows == nil || err != nil {
-		return nil, cmp.Or(err, subject.CheckUnlocked())
-	}
-	t := newTable(subject)
-	return Erase(ctx, ctx.Catalog, subject, value.NewText(ctx.GetHomeName(home)), t.decodeAll(ctx, rows[0])[t.keyColumns[0]])
 }
 
 // ResolveSubject validates the arguments of an erasure in subject, and returns the home and the partition value.

@@ -165,7 +165,10 @@ func (w *Writer) Finish() error {
 			return ConvertStagedError(w.ctx, check.key.child.Definition, check.key.IsValidating, err)
 		}
 	}
-	return w.flushKeyReleases()
+	if w.observer != nil {
+		return w.observer.FinishStatement()
+	}
+	return nil
 }
 
 // requireParentOrPostpone is requireParent, except that a later row of a COPY may still be the parent.

@@ -7,21 +7,25 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// visitOwnedSpans calls visit with each span that may hold personal values of the rows of root in home
-// whose partition value is id. visit may write. collector, if not nil, receives every partition on the way.
-func visitOwnedSpans(ctx *eval.Context, c *catalog.Catalog, root *catalog.Table, home txn.Home, id value.Value, collector *ownedRowCollector, visit func(*catalog.Table, txn.Span) error) error {
+// PartitionVisitor receives the rows of t in home with the partition value id. t is root, or reaches it through subject links.
+type PartitionVisitor func(t, root *catalog.Table, home txn.Home, id value.Value) error
+
+// VisitOwnedSpans calls visit with each span that may hold personal values of the rows of root in home
+// whose partition value is id. visit may write. visitPartition, if not nil, receives every partition on the way.
+func VisitOwnedSpans(ctx *eval.Context, c *catalog.Catalog, root *catalog.Table, home txn.Home, id value.Value, visitPartition PartitionVisitor, visit func(*catalog.Table, txn.Span) error) error {
 	owned := c.ListOwnedTables(root)
 	if err := readCopyTargets(ctx, c, owned, home, id); err != nil {
 		return err
 	}
 	for _, definition := range owned {
-		if collector != nil {
-			if err := collector.addPartition(definition, id, definition == root && root != collector.subject); err != nil {
+		if visitPartition != nil {
+			if err := visitPartition(definition, root, home, id); err != nil {
 				return err
 			}
 		}
@@ -40,7 +44,7 @@ func visitOwnedSpans(ctx *eval.Context, c *catalog.Catalog, root *catalog.Table,
 			}
 			childIDs, err := listOwnedRowIDs(ctx, child, ownerColumn, home, id)
 			for i := 0; i < len(childIDs) && err == nil; i++ {
-				err = visitOwnedSpans(ctx, c, child, home, childIDs[i], collector, visit)
+				err = VisitOwnedSpans(ctx, c, child, home, childIDs[i], visitPartition, visit)
 			}
 			if err != nil {
 				return err
@@ -107,12 +111,15 @@ func (t *Table) isDetachedByChange(ctx *eval.Context, old, next Stored, changed 
 // or owner. An erasure of the owner will not find the row afterwards, so the values in its earlier versions,
 // which a snapshot could still read, are dropped now. If the row remains, the rows that belong to it must
 // hold no value, since they would take it to another subject.
-func (t *Table) detachFromOwner(ctx *eval.Context, old image, isDeleted bool) error {
-	if err := t.recordFormerOwner(ctx, old); err != nil {
-		return err
+func (w *Writer) detachFromOwner(t *Table, old image, isDeleted bool) error {
+	ctx := w.ctx
+	if w.observer != nil {
+		if err := w.observer.ObserveDetachment(t.Definition, workspace.Write(old.Stored)); err != nil {
+			return err
+		}
 	}
 	id := old.values[t.keyColumns[0]]
-	return visitOwnedSpans(ctx, ctx.Catalog, t.Definition, old.Key.GetHome(), id, nil, func(definition *catalog.Table, span txn.Span) error {
+	return VisitOwnedSpans(ctx, ctx.Catalog, t.Definition, old.Key.GetHome(), id, nil, func(definition *catalog.Table, span txn.Span) error {
 		ctx.MarkDetached(span.Start)
 		err := ctx.Store.Erase(span)
 		if err != nil || isDeleted || definition.ID == t.Definition.ID {

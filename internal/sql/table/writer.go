@@ -7,6 +7,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -24,15 +25,17 @@ type Writer struct {
 	check Check
 	// pending holds the foreign key work that waits for the end of the statement.
 	pending []pendingCheck
-	// releases is nil until the statement adds to a batch of KeyReleaseRelation.
-	releases *releaseBatches
-	// hasNoBackups means that recordKeyRelease has found catalog.BackupRelation empty.
-	hasNoBackups bool
+	// observer may be nil.
+	observer eval.RowObserver
 }
 
 // NewWriter starts a statement. check may be nil if the table has no CHECK or the statement only deletes.
 func (t *Table) NewWriter(ctx *eval.Context, check Check) Writer {
-	return Writer{table: t, ctx: ctx, check: check}
+	w := Writer{table: t, ctx: ctx, check: check}
+	if ctx.NewRowObserver != nil {
+		w.observer = ctx.NewRowObserver(ctx)
+	}
+	return w
 }
 
 // image is one side of a row change. The zero image is no row.
@@ -205,13 +208,10 @@ func (w *Writer) claimKey(key txn.Key, values []value.Value) error {
 		return err
 	} else if existing != nil {
 		return t.newUniqueViolation(ctx, t.Definition.PrimaryKeyName, t.Definition.PrimaryKey, values)
-	} else if !ctx.IsBeforeVersion4 {
-		return nil
+	} else if w.observer != nil {
+		return w.observer.ObserveInsertion(t.Definition, key)
 	}
-	if err := w.cancelKeyRelease(key); err != nil {
-		return err
-	}
-	return t.markKeyReused(ctx, key)
+	return nil
 }
 
 // applyChange writes a validated change to a row of t, with its index entries, and queues its foreign
@@ -227,7 +227,7 @@ func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stor
 			t.constrainedColumns.decode(w.ctx, old.Key, old.Row, old.values)
 		}
 		if t.isDetachedByChange(w.ctx, old.Stored, next.Stored, changed) {
-			if err := t.detachFromOwner(w.ctx, old, !next.Exists()); err != nil {
+			if err := w.detachFromOwner(t, old, !next.Exists()); err != nil {
 				return Stored{}, err
 			}
 		}
@@ -237,9 +237,9 @@ func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stor
 		w.queueChecks(t, old, next)
 	}
 	var err error
-	if w.ctx.IsBeforeVersion4 {
-		err = t.recordMovedValues(w.ctx, old.Stored, next.Stored)
-	} else if t.recordsHolders {
+	if w.observer != nil {
+		err = w.observer.ObserveChange(t.Definition, workspace.Write(old.Stored), workspace.Write(next.Stored))
+	} else if t.recordsHolders && !w.ctx.IsBeforeVersion4 {
 		err = t.recordHolder(w.ctx, old.Stored, next.Stored)
 	}
 	if err != nil {
@@ -251,11 +251,10 @@ func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stor
 		}
 	}
 	if old.Exists() && !bytes.Equal(old.Key, next.Key) {
-		if err := w.recordKeyRelease(t, old.Stored); err != nil {
-			return Stored{}, err
-		}
-		if err := w.recordOwnerlessDeletion(t, old.Stored); err != nil {
-			return Stored{}, err
+		if w.observer != nil {
+			if err := w.observer.ObserveRemoval(t.Definition, workspace.Write(old.Stored)); err != nil {
+				return Stored{}, err
+			}
 		}
 		return next.Stored, putRow(w.ctx, old.Key, nil)
 	}

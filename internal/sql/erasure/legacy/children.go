@@ -6,16 +6,15 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
 // classifyChildren adds the tables that the descendants of the listed ones may have replaced. It omits those that have
 // or had a link of their own.
 func (tables *erasedTables) classifyChildren(c *catalog.Catalog, backups []catalog.BackupSummary) {
 	roots := slices.Concat(tables.certain, tables.ambiguous)
-	var partitions []table.Partition
+	var partitions []Partition
 	for _, t := range roots {
-		partitions = append(partitions, table.Partition{Table: t.TableIdentity})
+		partitions = append(partitions, Partition{Table: t.TableIdentity})
 	}
 	links := listLinksTo(c, partitions)
 	for _, backup := range backups {
@@ -78,7 +77,7 @@ func (e *ErasureReach) eraseRenamedChildren(c *eval.Context, links []catalog.Dro
 			if t := c.Catalog.FindTableByIdentity(p.Table); t == nil || !catalog.ContainsTable(c.Catalog.ListOwnedTables(t), successor.ID) {
 				continue
 			}
-			rows, err := table.ErasePartition(c, renamed, home, p.Value)
+			rows, err := erasePartition(c, renamed, home, p.Value)
 			if err != nil {
 				return err
 			}

@@ -6,7 +6,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
-	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
 // ScanFunc visits the live rows of span.
@@ -18,9 +17,9 @@ func FindUncertainKeys(live *catalog.Catalog, scan ScanFunc, home txn.Home, b ca
 	if !live.IsDescendantOf(backedUp, backupTime) {
 		return func(txn.Key) bool { return true }, nil
 	}
-	deletedKeys, isEmptied, isLost := map[catalog.TableIdentity]table.DeletedKeySet{}, map[catalog.TableIdentity]bool{}, map[string]bool{}
+	deletedKeys, isEmptied, isLost := map[catalog.TableIdentity]DeletedKeySet{}, map[catalog.TableIdentity]bool{}, map[string]bool{}
 	for _, t := range backedUp.ListTables() {
-		deletedKeys[t.GetIdentity()] = table.DeletedKeySet{}
+		deletedKeys[t.GetIdentity()] = DeletedKeySet{}
 	}
 	for _, event := range live.GetHistory()[min(len(backedUp.GetHistory()), len(live.GetHistory())):] {
 		if event.Kind == catalog.TableTruncated {
@@ -30,19 +29,19 @@ func FindUncertainKeys(live *catalog.Catalog, scan ScanFunc, home txn.Home, b ca
 			isEmptied[event.Link.Child] = true
 		}
 	}
-	err := scan(txn.NewPrefixSpan(txn.NewKey(home, table.KeyReleaseRelation)), func(key txn.Key, stored row.Row) {
-		if table.IsKeyDeletion(key, stored) && table.MayFollowBackup(live, stored, b) {
+	err := scan(txn.NewPrefixSpan(txn.NewKey(home, KeyReleaseRelation)), func(key txn.Key, stored row.Row) {
+		if IsKeyDeletion(key, stored) && MayFollowBackup(live, stored, b) {
 			for identity, keys := range deletedKeys {
 				keys.AddRow(identity, key, stored)
 			}
 		}
 	})
 	if err == nil {
-		err = scan(txn.NewPrefixSpan(txn.NewKey(home, table.LostKeyRelation)), func(key txn.Key, _ row.Row) { isLost[string(key)] = true })
+		err = scan(txn.NewPrefixSpan(txn.NewKey(home, LostKeyRelation)), func(key txn.Key, _ row.Row) { isLost[string(key)] = true })
 	}
 	return func(subjectKey txn.Key) bool {
 		identity := backedUp.GetTable(subjectKey.GetRelation()).GetIdentity()
-		return isEmptied[identity] || deletedKeys[identity].ContainsKey(subjectKey) || isLost[string(table.BuildLostKey(identity, subjectKey))]
+		return isEmptied[identity] || deletedKeys[identity].ContainsKey(subjectKey) || isLost[string(BuildLostKey(identity, subjectKey))]
 	}, err
 }
 

@@ -7,14 +7,13 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // disputedRows holds the owned rows of a subject whose keys may name another subject's values in backups.
 type disputedRows struct {
 	// rewritten holds the rows that a write has replaced while their owner link was not declared.
-	rewritten []table.MovedRow
+	rewritten []MovedRow
 	// reused holds the rows with a lost or deleted key, in the backups whose owners an erasure would override.
 	reused  []reusedRow
 	backups []catalog.BackupSummary
@@ -22,13 +21,13 @@ type disputedRows struct {
 
 // reusedRow is a row whose key the backup with backupID has given to a row that was deleted, or lost in a restore.
 type reusedRow struct {
-	table.Partition
+	Partition
 	backupID string
 }
 
 // resolveDisputedRows completes e by the rows of home whose owners differ from those in backups. holder is the caller's answer.
-// retentions is a result of table.ListRetainedRows.
-func (e *ErasureReach) resolveDisputedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, holder keyHolder, retentions map[table.Partition]table.Retention) error {
+// retentions is a result of ListRetainedRows.
+func (e *ErasureReach) resolveDisputedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, holder keyHolder, retentions map[Partition]Retention) error {
 	disputed, err := findDisputedRows(c, backups, home, e.OwnedRows)
 	if err == nil && holder != bothHolders {
 		err = disputed.addDeletedRows(c, backups, home, e.OwnedRows, retentions)
@@ -45,20 +44,20 @@ func (e *ErasureReach) resolveDisputedRows(c *eval.Context, backups []catalog.Ba
 		e.addUndecidedBackups(disputed.backups)
 	}
 	e.reusedRows = disputed.reused
-	if e.MovedRows, err = table.SelectMovedRows(c, home, e.OwnedRows); holder == bothHolders {
+	if e.MovedRows, err = SelectMovedRows(c, home, e.OwnedRows); holder == bothHolders {
 		e.MovedRows = append(e.MovedRows, disputed.rewritten...)
 	}
 	return err
 }
 
 // findDisputedRows searches owned, the rows of home that belong to a subject through owner links.
-func findDisputedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, owned []table.Partition) (disputed disputedRows, err error) {
-	if disputed.rewritten, err = table.SelectRewrittenRows(c, home, owned); err != nil {
+func findDisputedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, owned []Partition) (disputed disputedRows, err error) {
+	if disputed.rewritten, err = SelectRewrittenRows(c, home, owned); err != nil {
 		return disputed, err
 	}
 	for _, backup := range backups {
 		if disputed.rewritten != nil && slices.ContainsFunc(c.Catalog.ListCachedTables(backup), func(t catalog.BackupTable) bool {
-			return t.OwnerColumn != "" && slices.ContainsFunc(disputed.rewritten, func(r table.MovedRow) bool { return r.Table == t.TableIdentity && t.DeclaredAt <= r.DeclaredAt })
+			return t.OwnerColumn != "" && slices.ContainsFunc(disputed.rewritten, func(r MovedRow) bool { return r.Table == t.TableIdentity && t.DeclaredAt <= r.DeclaredAt })
 		}) {
 			disputed.backups = append(disputed.backups, backup)
 		}
@@ -69,7 +68,7 @@ func findDisputedRows(c *eval.Context, backups []catalog.BackupSummary, home txn
 	return disputed, err
 }
 
-func (d *disputedRows) addReusedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, owned []table.Partition) error {
+func (d *disputedRows) addReusedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, owned []Partition) error {
 	overridden := map[*catalog.Table][]catalog.BackupSummary{nil: nil}
 	for _, p := range owned {
 		t := c.Catalog.FindTableByIdentity(p.Table)
@@ -79,7 +78,7 @@ func (d *disputedRows) addReusedRows(c *eval.Context, backups []catalog.BackupSu
 		if len(overridden[t]) == 0 {
 			continue
 		}
-		keys, err := table.FindLostKeys(c, t.GetSummary(), append(txn.NewKey(home, t.ID), p.Value...))
+		keys, err := FindLostKeys(c, t.GetSummary(), append(txn.NewKey(home, t.ID), p.Value...))
 		if err != nil {
 			return err
 		}
@@ -94,7 +93,7 @@ func (d *disputedRows) addReusedRows(c *eval.Context, backups []catalog.BackupSu
 
 // addDeletedRows adds those of owned whose key a backup may have for a deleted or truncated row whose owner it does not name.
 // It also adds, without a question, the backups that follow the last state in which a row was the subject's.
-func (d *disputedRows) addDeletedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, owned []table.Partition, retentions map[table.Partition]table.Retention) error {
+func (d *disputedRows) addDeletedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, owned []Partition, retentions map[Partition]Retention) error {
 	ownerless := map[catalog.TableIdentity][]catalog.BackupSummary{}
 	for _, p := range owned {
 		if _, isCached := ownerless[p.Table]; !isCached {
@@ -103,14 +102,14 @@ func (d *disputedRows) addDeletedRows(c *eval.Context, backups []catalog.BackupS
 		if len(ownerless[p.Table]) == 0 {
 			continue
 		}
-		releases, err := table.ListReleasesBeforeOwner(c, home, p, retentions[p].First)
+		releases, err := ListReleasesBeforeOwner(c, home, p, retentions[p].First)
 		if err != nil {
 			return err
 		}
 		for _, backup := range selectEarlierBackups(c.Catalog, ownerless[p.Table], releases...) {
 			d.reused, d.backups = append(d.reused, reusedRow{p, backup.ID}), append(d.backups, backup)
 		}
-		laterBackups, err := table.SelectBackupsAfterOwner(c, ownerless[p.Table], home, p, retentions[p])
+		laterBackups, err := SelectBackupsAfterOwner(c, ownerless[p.Table], home, p, retentions[p])
 		if err != nil {
 			return err
 		}
@@ -140,8 +139,8 @@ func selectOwnerlessBackups(c *catalog.Catalog, backups []catalog.BackupSummary,
 }
 
 // ListOwnedRows returns those of OwnedRows that count in the backup with backupID and the catalog c.
-func (e ErasureReach) ListOwnedRows(backupID string, c *catalog.Catalog) []table.Partition {
-	isSpared := map[table.Partition]bool{}
+func (e ErasureReach) ListOwnedRows(backupID string, c *catalog.Catalog) []Partition {
+	isSpared := map[Partition]bool{}
 	for _, reused := range e.reusedRows {
 		if reused.backupID == backupID && e.holder != bothHolders {
 			isSpared[reused.Partition] = true
@@ -154,7 +153,7 @@ func (e ErasureReach) ListOwnedRows(backupID string, c *catalog.Catalog) []table
 			return event.Time == link.removedAt && c.FindTableByIdentity(link.Child) != nil
 		})
 	}
-	return slices.DeleteFunc(slices.Clone(e.OwnedRows), func(p table.Partition) bool {
+	return slices.DeleteFunc(slices.Clone(e.OwnedRows), func(p Partition) bool {
 		hasLink, isKnown := isLinked[p.Table]
 		return isSpared[p] || isKnown && !hasLink
 	})

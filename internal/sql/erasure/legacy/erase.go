@@ -9,7 +9,6 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -122,7 +121,7 @@ func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, hom
 		}
 		reach.OwnedRows = append(reach.OwnedRows, rows...)
 	}
-	retainedRows, retentions, err := table.ListRetainedRows(c, home, slices.Concat(reach.roots, reach.OwnedRows), 0)
+	retainedRows, retentions, err := ListRetainedRows(c, home, slices.Concat(reach.roots, reach.OwnedRows), 0)
 	if reach.OwnedRows = append(reach.OwnedRows, retainedRows...); err != nil {
 		return reach, err
 	}
@@ -141,14 +140,14 @@ func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, hom
 }
 
 // eraseTable is table.Erase if the cluster has t. Otherwise it returns the rows that had left the subject in t.
-func eraseTable(c *eval.Context, t catalog.TableSummary, home txn.Home, id value.Value) ([]table.Partition, error) {
+func eraseTable(c *eval.Context, t catalog.TableSummary, home txn.Home, id value.Value) ([]Partition, error) {
 	key, isKey := erasure.ConvertKey(id, t)
 	if live := c.Catalog.FindTableByIdentity(t.TableIdentity); live != nil {
-		return table.Erase(c, c.Catalog, live, value.NewText(c.GetHomeName(home)), key)
+		return eraseAndListOwnedRows(c, live, value.NewText(c.GetHomeName(home)), key)
 	} else if _, isDropped := c.Catalog.FindDroppedTable(t.TableIdentity); !isDropped || !isKey {
 		return nil, nil
 	}
-	return table.ListFormerRows(c, home, table.Partition{Table: t.TableIdentity, Value: string(key.AppendKey(nil))}, 0)
+	return ListFormerRows(c, home, Partition{Table: t.TableIdentity, Value: string(key.AppendKey(nil))}, 0)
 }
 
 // putPendingRow lists an erasure that has succeeded. Home world holds no personal value and has no gateway.

@@ -8,19 +8,18 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// A key that is inserted again after a table.KeyRelease has a former holder in the backups that precede that release. A backup
+// A key that is inserted again after a KeyRelease has a former holder in the backups that precede that release. A backup
 // precedes it exactly if it lacks the release's row or event, so no clock decides whose values an erasure removes.
 
 // keyReuse describes the former holders of an erasure's key that are not erased yet.
 type keyReuse struct {
-	releases []table.KeyRelease
+	releases []KeyRelease
 	// backups may have those holders.
 	backups []catalog.BackupSummary
-	// erasedThrough is the greatest table.KeyHistory.ErasedThrough.
+	// erasedThrough is the greatest KeyHistory.ErasedThrough.
 	erasedThrough txn.Time
 	// keys holds the key in each table that was searched.
 	keys []searchedKey
@@ -33,7 +32,7 @@ type searchedKey struct {
 	table  catalog.TableIdentity
 	rowKey txn.Key
 	// drops is nil if the table is live, or a copy has replaced it.
-	drops []table.KeyRelease
+	drops []KeyRelease
 }
 
 // findKeyReuse searches tables, which are erasedTables.certain, and the table of the first one's data subjects.
@@ -61,11 +60,11 @@ func findKeyReuse(c *eval.Context, backups []catalog.BackupSummary, tables []cat
 	}
 	for _, t := range c.Catalog.ListDroppedTables(tables[0].Name) {
 		// A table that no backup has may have had the last holder.
-		if !isCopy && selectEarlierBackups(c.Catalog, backups, table.ListTableReleases(c.Catalog, catalog.TableDropped, t.TableIdentity)...) == nil {
+		if !isCopy && selectEarlierBackups(c.Catalog, backups, ListTableReleases(c.Catalog, catalog.TableDropped, t.TableIdentity)...) == nil {
 			searched = catalog.AppendNewSummary(searched, t)
 		}
 	}
-	var histories []table.KeyHistory
+	var histories []KeyHistory
 	// heldUntil is when the last known holder was deleted.
 	var heldUntil txn.Time
 	for index, t := range searched {
@@ -75,9 +74,9 @@ func findKeyReuse(c *eval.Context, backups []catalog.BackupSummary, tables []cat
 		}
 		key := searchedKey{table: t.TableIdentity, rowKey: converted.AppendKey(txn.NewKey(home, t.OriginalID))}
 		if index == 0 || index >= len(linked) && !isCopy {
-			key.drops = table.ListTableReleases(c.Catalog, catalog.TableDropped, key.table)
+			key.drops = ListTableReleases(c.Catalog, catalog.TableDropped, key.table)
 		}
-		history, err := table.ReadKeyHistory(c, key.table, key.rowKey)
+		history, err := ReadKeyHistory(c, key.table, key.rowKey)
 		if err != nil {
 			return reuse, err
 		}
@@ -88,7 +87,7 @@ func findKeyReuse(c *eval.Context, backups []catalog.BackupSummary, tables []cat
 			heldUntil = max(heldUntil, history.LaterReleases[0].Time)
 		}
 	}
-	var releases, laterReleases []table.KeyRelease
+	var releases, laterReleases []KeyRelease
 	for index, key := range reuse.keys {
 		if release := histories[index].Release; release.Time != 0 {
 			releases = append(releases, release)
@@ -120,27 +119,27 @@ func findKeyReuse(c *eval.Context, backups []catalog.BackupSummary, tables []cat
 }
 
 // mayStartBefore reports whether b may precede one of releases by its StartedAt, and not only by catalog.Catalog.FindHistoryTime.
-func mayStartBefore(b catalog.BackupSummary, releases ...table.KeyRelease) bool {
-	return slices.ContainsFunc(releases, func(release table.KeyRelease) bool {
+func mayStartBefore(b catalog.BackupSummary, releases ...KeyRelease) bool {
+	return slices.ContainsFunc(releases, func(release KeyRelease) bool {
 		return release.Kind != "" || b.StartedAt <= release.MaxBackupStart
 	})
 }
 
 // selectUncertainReleases returns those of releases that a truncation or drop among them has followed.
-func selectUncertainReleases(releases []table.KeyRelease) []table.KeyRelease {
+func selectUncertainReleases(releases []KeyRelease) []KeyRelease {
 	var emptiedAt txn.Time
 	for _, release := range releases {
 		if release.Kind != "" {
 			emptiedAt = max(emptiedAt, release.Time)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(releases), func(release table.KeyRelease) bool { return release.Time >= emptiedAt })
+	return slices.DeleteFunc(slices.Clone(releases), func(release KeyRelease) bool { return release.Time >= emptiedAt })
 }
 
 // selectEarlierBackups returns those of backups that may have the holder before one of releases.
-func selectEarlierBackups(c *catalog.Catalog, backups []catalog.BackupSummary, releases ...table.KeyRelease) (earlier []catalog.BackupSummary) {
+func selectEarlierBackups(c *catalog.Catalog, backups []catalog.BackupSummary, releases ...KeyRelease) (earlier []catalog.BackupSummary) {
 	for _, b := range backups {
-		if slices.ContainsFunc(releases, func(release table.KeyRelease) bool { return mayHaveFormerHolder(c, b, release) }) {
+		if slices.ContainsFunc(releases, func(release KeyRelease) bool { return mayHaveFormerHolder(c, b, release) }) {
 			earlier = append(earlier, b)
 		}
 	}
@@ -162,11 +161,11 @@ func (r keyReuse) hasSeveralFormerHolders(c *eval.Context, lostBackups []catalog
 	}
 	for i := 0; i < len(r.keys) && len(r.backups) > 1; i++ {
 		key := r.keys[i]
-		deletions, err := table.ListKeyDeletions(c, key.table, key.rowKey, maxComparedDeletionCount)
+		deletions, err := ListKeyDeletions(c, key.table, key.rowKey, maxComparedDeletionCount)
 		if len(deletions) == maxComparedDeletionCount || err != nil {
 			return true, err
 		}
-		for _, release := range slices.Concat(deletions, table.ListTableReleases(c.Catalog, catalog.TableTruncated, key.table), key.drops) {
+		for _, release := range slices.Concat(deletions, ListTableReleases(c.Catalog, catalog.TableTruncated, key.table), key.drops) {
 			if earlier := selectEarlierBackups(c.Catalog, r.backups, release); earlier != nil && len(earlier) < len(r.backups) {
 				return true, nil
 			}
@@ -180,7 +179,7 @@ func (r keyReuse) hasSeveralFormerHolders(c *eval.Context, lostBackups []catalog
 }
 
 // mayHaveFormerHolder reports whether b may precede release, and have values that belong to the rows of its table.
-func mayHaveFormerHolder(c *catalog.Catalog, b catalog.BackupSummary, release table.KeyRelease) bool {
+func mayHaveFormerHolder(c *catalog.Catalog, b catalog.BackupSummary, release KeyRelease) bool {
 	if release.Kind == "" && c.FindHistoryTime(b) > release.MaxBackupStart {
 		return false
 	}
@@ -205,7 +204,7 @@ func (r keyReuse) markErased(c *eval.Context, backups []catalog.BackupSummary, n
 			erasedThrough = max(erasedThrough, r.findErasedTime(c.Catalog, backups, b))
 		}
 	}
-	return table.MarkKeyErased(c, named.TableIdentity, id.AppendKey(txn.NewKey(home, named.OriginalID)), erasedThrough)
+	return MarkKeyErased(c, named.TableIdentity, id.AppendKey(txn.NewKey(home, named.OriginalID)), erasedThrough)
 }
 
 // findErasedTime returns the StartedAt of erased, one of r.backups. It returns its history time instead if another of backups,
@@ -221,14 +220,14 @@ func (r keyReuse) findErasedTime(c *catalog.Catalog, backups []catalog.BackupSum
 }
 
 // listFormerHolderRows returns the rows that have left the key's former holders while a backup lacked their link.
-func (r keyReuse) listFormerHolderRows(c *eval.Context, home txn.Home, roots []table.Partition) (rows []table.Partition, err error) {
+func (r keyReuse) listFormerHolderRows(c *eval.Context, home txn.Home, roots []Partition) (rows []Partition, err error) {
 	for _, release := range r.releases {
-		if index := slices.IndexFunc(roots, func(root table.Partition) bool { return root.Table == release.Table }); index >= 0 {
-			found, err := table.ListFormerRows(c, home, roots[index], release.Time)
+		if index := slices.IndexFunc(roots, func(root Partition) bool { return root.Table == release.Table }); index >= 0 {
+			found, err := ListFormerRows(c, home, roots[index], release.Time)
 			if err != nil {
 				return nil, err
 			}
-			retained, _, err := table.ListRetainedRows(c, home, append(found, roots[index]), release.Time)
+			retained, _, err := ListRetainedRows(c, home, append(found, roots[index]), release.Time)
 			if err != nil {
 				return nil, err
 			}
@@ -240,7 +239,7 @@ func (r keyReuse) listFormerHolderRows(c *eval.Context, home txn.Home, roots []t
 
 // SelectHolderRoots returns those of roots, a result of ListRoots, that name the erased holder of the key in the backup with backupID,
 // the catalog c and a position at backupTime. isApplied is false if the erasure removes nothing there. hasRow searches that backup.
-func (e ErasureReach) SelectHolderRoots(backupID string, c *catalog.Catalog, backupTime txn.Time, roots []table.Partition, hasRow func(txn.Key) (bool, error)) (_ []table.Partition, isApplied bool, err error) {
+func (e ErasureReach) SelectHolderRoots(backupID string, c *catalog.Catalog, backupTime txn.Time, roots []Partition, hasRow func(txn.Key) (bool, error)) (_ []Partition, isApplied bool, err error) {
 	if isListed := slices.Contains(e.listedBackupIDs, backupID); isListed {
 		return roots, true, nil
 	} else if e.holder == listedHolder || slices.Contains(e.sparedBackupIDs, backupID) {
@@ -272,6 +271,6 @@ const maxSweptReleaseCount = 1000
 
 // SweepKeyReleases implements domicile.sweep_key_releases.
 func SweepKeyReleases(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	next, err := table.DeleteObsoleteKeyReleases(c, txn.Key(arguments[0].GetText()), maxSweptReleaseCount)
+	next, err := DeleteObsoleteKeyReleases(c, txn.Key(arguments[0].GetText()), maxSweptReleaseCount)
 	return value.NewBytea(next), err
 }

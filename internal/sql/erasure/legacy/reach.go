@@ -9,7 +9,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
-	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -17,9 +16,9 @@ import (
 // given by their identities. A name selects a table of a backup only if the cluster no longer has that table.
 type ErasureReach struct {
 	// OwnedRows holds the rows that belong to the subject through owner links. They count where a backup names no owner.
-	OwnedRows []table.Partition
+	OwnedRows []Partition
 	// MovedRows holds those of OwnedRows that took values to another owner while their link was not declared.
-	MovedRows []table.MovedRow
+	MovedRows []MovedRow
 
 	// reusedRows holds the exceptions to OwnedRows, unless holder is bothHolders.
 	reusedRows []reusedRow
@@ -28,7 +27,7 @@ type ErasureReach struct {
 	name string
 	id   value.Value
 	// roots holds the subject in the named table, and then in the other tables that have the same subjects.
-	roots []table.Partition
+	roots []Partition
 	// sparedTables holds the tables that may have name in a backup, and are not the subject's.
 	sparedTables []catalog.TableIdentity
 	// links holds the links that lead to roots.
@@ -41,7 +40,7 @@ type ErasureReach struct {
 	// comparedTimes holds the backups that keyLosses does not apply to, because a later restore has listed their holders.
 	comparedTimes []txn.Time
 	// releases adds the backups that precede one of them.
-	releases []table.KeyRelease
+	releases []KeyRelease
 	// restoredTimes is the result of catalog.Catalog.ListRestoredTimes.
 	restoredTimes []txn.Time
 	// undecidedBackupIDs holds the backups that may have the subject in a table that the erasure does not reach.
@@ -115,7 +114,7 @@ func (e *ErasureReach) addLinks(links []catalog.DroppedLink) {
 }
 
 // listLinksTo returns the present and the removed links that lead to the tables of roots.
-func listLinksTo(c *catalog.Catalog, roots []table.Partition) (links []reachedLink) {
+func listLinksTo(c *catalog.Catalog, roots []Partition) (links []reachedLink) {
 	var parents []catalog.TableIdentity
 	for _, root := range roots {
 		parents = append(parents, root.Table)
@@ -142,9 +141,9 @@ func listLinksTo(c *catalog.Catalog, roots []table.Partition) (links []reachedLi
 }
 
 // findSubject returns false if no key of t equals the erased ID.
-func (e ErasureReach) findSubject(t catalog.TableSummary) (table.Partition, bool) {
+func (e ErasureReach) findSubject(t catalog.TableSummary) (Partition, bool) {
 	key, exists := erasure.ConvertKey(e.id, t)
-	return table.Partition{Table: t.TableIdentity, Value: string(key.AppendKey(nil))}, exists
+	return Partition{Table: t.TableIdentity, Value: string(key.AppendKey(nil))}, exists
 }
 
 // hasLostHolder reports whether the erasure's key names a subject that a restore has lost, in a backup with the catalog c and a position at backupTime.
@@ -154,7 +153,7 @@ func (e ErasureReach) hasLostHolder(c *catalog.Catalog, backupTime txn.Time) boo
 }
 
 // ListRoots returns the subject's own rows in a backup with the catalog c. c may lack their tables.
-func (e ErasureReach) ListRoots(c *catalog.Catalog) []table.Partition {
+func (e ErasureReach) ListRoots(c *catalog.Catalog) []Partition {
 	roots, named := slices.Clone(e.roots), c.FindTable("", e.name)
 	if e.isBeforeVersion3 && roots != nil {
 		roots, named = nil, cmp.Or(c.FindTableByIdentity(roots[0].Table), named)
@@ -214,7 +213,7 @@ func (e ErasureReach) encode() string {
 	})
 	encodePartitions(e.roots, &w)
 	encodePartitions(e.OwnedRows, &w)
-	codec.PutList(&w, e.MovedRows, func(moved table.MovedRow, w *codec.Writer) {
+	codec.PutList(&w, e.MovedRows, func(moved MovedRow, w *codec.Writer) {
 		encodeIdentity(moved.Table, w)
 		w.PutString(moved.Value)
 		w.PutInt(int64(moved.DeclaredAt))
@@ -224,7 +223,7 @@ func (e ErasureReach) encode() string {
 	codec.PutList(&w, e.restoredTimes, encodeBackupTime)
 	codec.PutList(&w, e.keyLosses, encodeRestorePoint)
 	codec.PutList(&w, e.undecidedBackupIDs, func(id string, w *codec.Writer) { w.PutString(id) })
-	codec.PutList(&w, e.releases, func(release table.KeyRelease, w *codec.Writer) {
+	codec.PutList(&w, e.releases, func(release KeyRelease, w *codec.Writer) {
 		encodeIdentity(release.Table, w)
 		w.PutInt(int64(release.Time))
 		w.PutString(string(release.Kind))
@@ -257,18 +256,18 @@ func (e Erasure) DecodeReach() (reach ErasureReach) {
 		return reachedLink{link, txn.Time(r.GetInt()), txn.Time(r.GetInt()), r.GetBool(), r.GetString(), codec.GetList(r, decodeRestorePoint), r.GetBool()}
 	})
 	reach.roots, reach.OwnedRows = decodePartitions(&r), decodePartitions(&r)
-	reach.MovedRows = codec.GetList(&r, func(r *codec.Reader) table.MovedRow {
-		return table.MovedRow{Partition: table.Partition{Table: decodeIdentity(r), Value: r.GetString()}, DeclaredAt: txn.Time(r.GetInt())}
+	reach.MovedRows = codec.GetList(&r, func(r *codec.Reader) MovedRow {
+		return MovedRow{Partition: Partition{Table: decodeIdentity(r), Value: r.GetString()}, DeclaredAt: txn.Time(r.GetInt())}
 	})
 	reach.holder, reach.formerBackupTimes = keyHolder(r.GetString()), codec.GetList(&r, decodeBackupTime)
 	reach.restoredTimes = codec.GetList(&r, decodeBackupTime)
 	reach.keyLosses = codec.GetList(&r, decodeRestorePoint)
 	reach.undecidedBackupIDs = codec.GetList(&r, (*codec.Reader).GetString)
-	reach.releases = codec.GetList(&r, func(r *codec.Reader) table.KeyRelease {
-		return table.KeyRelease{Table: decodeIdentity(r), Time: txn.Time(r.GetInt()), Kind: catalog.EventKind(r.GetString()), RowKey: r.GetBytes()}
+	reach.releases = codec.GetList(&r, func(r *codec.Reader) KeyRelease {
+		return KeyRelease{Table: decodeIdentity(r), Time: txn.Time(r.GetInt()), Kind: catalog.EventKind(r.GetString()), RowKey: r.GetBytes()}
 	})
 	reach.reusedRows = codec.GetList(&r, func(r *codec.Reader) reusedRow {
-		return reusedRow{table.Partition{Table: decodeIdentity(r), Value: r.GetString()}, r.GetString()}
+		return reusedRow{Partition{Table: decodeIdentity(r), Value: r.GetString()}, r.GetString()}
 	})
 	reach.listedBackupIDs, reach.isLastHolderUnknown = codec.GetList(&r, (*codec.Reader).GetString), r.GetBool()
 	reach.sparedBackupIDs = codec.GetList(&r, (*codec.Reader).GetString)
@@ -315,9 +314,9 @@ func decodeIdentity(r *codec.Reader) catalog.TableIdentity {
 }
 
 // encodePartitions writes the table of a partition only if it differs from the previous one.
-func encodePartitions(partitions []table.Partition, w *codec.Writer) {
+func encodePartitions(partitions []Partition, w *codec.Writer) {
 	var previous catalog.TableIdentity
-	codec.PutList(w, partitions, func(p table.Partition, w *codec.Writer) {
+	codec.PutList(w, partitions, func(p Partition, w *codec.Writer) {
 		if w.PutBool(p.Table != previous); p.Table != previous {
 			encodeIdentity(p.Table, w)
 		}
@@ -326,12 +325,12 @@ func encodePartitions(partitions []table.Partition, w *codec.Writer) {
 	})
 }
 
-func decodePartitions(r *codec.Reader) []table.Partition {
+func decodePartitions(r *codec.Reader) []Partition {
 	var identity catalog.TableIdentity
-	return codec.GetList(r, func(r *codec.Reader) table.Partition {
+	return codec.GetList(r, func(r *codec.Reader) Partition {
 		if r.GetBool() {
 			identity = decodeIdentity(r)
 		}
-		return table.Partition{Table: identity, Value: r.GetString()}
+		return Partition{Table: identity, Value: r.GetString()}
 	})
 }

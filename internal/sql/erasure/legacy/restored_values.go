@@ -57,7 +57,7 @@ func EraseRestoredValues(c *eval.Context, arguments []value.Value) (value.Value,
 			continue
 		}
 		if reach.id, err = table.EraseReferences(c, t, key, references); err == nil && !reach.id.IsNull() {
-			reach.roots = []table.Partition{{Table: t.GetIdentity(), Value: string(key.PartitionValue())}}
+			reach.roots = []Partition{{Table: t.GetIdentity(), Value: string(key.PartitionValue())}}
 			err = newErasure(t.GetSummary().Name, reach.encode()).putPendingRow(c, value.NewText(c.GetHomeName(key.GetHome())), reach.id)
 		}
 		if err != nil {

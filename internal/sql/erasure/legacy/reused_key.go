@@ -11,7 +11,6 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -78,7 +77,7 @@ func mergeLists[T comparable](list, added []T) []T {
 
 // resolveLostKeys adds to e the backups that have a lost subject with its ID in one of tables, and reports whether the
 // cluster may have reused that key. A key ceases to be lost once its former holder is erased. lostKeys has the state before that.
-func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, home txn.Home) (lostKeys []table.LostKey, isReused bool, err error) {
+func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, home txn.Home) (lostKeys []LostKey, isReused bool, err error) {
 	if !c.Catalog.HasKeyLosses() {
 		return nil, false, nil
 	}
@@ -90,9 +89,9 @@ func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, hom
 	if t := c.Catalog.FindTableByIdentity(searched[0].TableIdentity); t != nil && t.Subject != t.ID {
 		searched = append(searched, c.Catalog.GetTable(t.Subject).GetSummary())
 	}
-	var erasedKeys []table.LostKey
+	var erasedKeys []LostKey
 	for index, t := range searched {
-		keys, err := table.FindLostKeys(c, t, e.id.AppendKey(txn.NewKey(home, t.OriginalID)))
+		keys, err := FindLostKeys(c, t, e.id.AppendKey(txn.NewKey(home, t.OriginalID)))
 		if err != nil {
 			return nil, false, err
 		}

@@ -6,7 +6,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
-	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -108,7 +107,7 @@ func listReplaceableTables(c *catalog.Catalog, backup catalog.BackupSummary, nam
 		return slices.ContainsFunc(backedUp, func(t catalog.BackupTable) bool { return t.TableIdentity == identity })
 	}
 	for _, t := range c.ListDroppedTablesIn(predecessors) {
-		if !isBackedUp(t.TableIdentity) && slices.ContainsFunc(listLinksTo(c, []table.Partition{{Table: t.TableIdentity}}), func(link reachedLink) bool {
+		if !isBackedUp(t.TableIdentity) && slices.ContainsFunc(listLinksTo(c, []Partition{{Table: t.TableIdentity}}), func(link reachedLink) bool {
 			return link.removedAt >= backup.StartedAt && isBackedUp(link.Child)
 		}) {
 			tables = append(tables, t)

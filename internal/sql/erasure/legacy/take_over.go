@@ -10,11 +10,10 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// A take-over lists the lost keys of the backups that followed the restore with these calls. See table.LostKey.
+// A take-over lists the lost keys of the backups that followed the restore with these calls. See LostKey.
 
 // AdoptedTable is a table of an adopted backup, with catalog.HistoryEvent.IsDescendant.
 type AdoptedTable struct {
@@ -37,7 +36,7 @@ func MarkLostKeys(c *eval.Context, arguments []value.Value) (value.Value, error)
 	r := codec.NewReader(arguments[2].GetBytes())
 	rowKeys, err := codec.GetList(&r, txn.DecodeKey), json.Unmarshal(arguments[0].GetBytes(), &t)
 	for i := 0; i < len(rowKeys) && err == nil; i++ {
-		err = table.MarkKeyLost(c, t, txn.Time(arguments[1].GetInt()), table.KeyOrigin(arguments[3].GetInt()), rowKeys[i])
+		err = MarkKeyLost(c, t, txn.Time(arguments[1].GetInt()), KeyOrigin(arguments[3].GetInt()), rowKeys[i])
 	}
 	return value.Null, err
 }
@@ -69,7 +68,7 @@ func MarkUndecidedErasures(c *eval.Context, arguments []value.Value) (value.Valu
 		}
 		isReused := false
 		for i := 0; i < len(reach.roots) && !isReused && err == nil; i++ {
-			isReused, err = table.IsKeyReusedInBackup(c, key.GetHome(), reach.roots[i], backupTime)
+			isReused, err = IsKeyReusedInBackup(c, key.GetHome(), reach.roots[i], backupTime)
 		}
 		if isReused {
 			reach.sparedBackupIDs, reach.undecidedBackupIDs = mergeLists(reach.sparedBackupIDs, slices.Clone(sparedIDs)), append(reach.undecidedBackupIDs, backupID)

@@ -11,7 +11,6 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -39,7 +38,7 @@ func eraseBeforeVersion3(c *eval.Context, schema, name string, home, id value.Va
 	collector := &erasedKeyCollector{Store: c.Store}
 	c.Store = collector
 	defer func() { c.Store = collector.Store }()
-	if _, err := table.Erase(c, c.Catalog, subject, home, id); err != nil {
+	if _, err := eraseAndListOwnedRows(c, subject, home, id); err != nil {
 		return err
 	}
 	reached := slices.DeleteFunc(collector.keys, func(key txn.Key) bool { return c.Catalog.GetTable(key.GetRelation()) == nil })
@@ -107,14 +106,14 @@ func decodeVersion2Reach(r *codec.Reader) (reach ErasureReach) {
 	for number := range r.GetCount() {
 		id := r.GetUint()
 		if identities[id] = decodeIdentity(r); number == 0 {
-			reach.roots = []table.Partition{{Table: identities[id]}}
+			reach.roots = []Partition{{Table: identities[id]}}
 		}
 	}
 	reach.links = codec.GetList(r, func(r *codec.Reader) reachedLink {
 		return reachedLink{DroppedLink: catalog.DroppedLink{Child: identities[r.GetUint()], Parent: identities[r.GetUint()], OwnerField: int(r.GetInt())}}
 	})
 	for _, key := range codec.GetList(r, txn.DecodeKey) {
-		reach.OwnedRows = append(reach.OwnedRows, table.Partition{Table: identities[uint64(key.GetRelation())], Value: string(key.PartitionValue())})
+		reach.OwnedRows = append(reach.OwnedRows, Partition{Table: identities[uint64(key.GetRelation())], Value: string(key.PartitionValue())})
 	}
 	return reach
 }

@@ -1,12 +1,14 @@
-package table
+package legacy
 
 import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
 // An erasure matches an owned row with the backed-up row of its key, if the backup names no owner of that. They may be different
@@ -14,19 +16,19 @@ import (
 
 // recordOwnerlessDeletion follows recordKeyRelease. It marks the key of old if that has no owner, and no row with that key has left
 // one. So the mark precedes the key's detachment in commit order, which the start times of their transactions do not show.
-func (w *Writer) recordOwnerlessDeletion(t *Table, old Stored) error {
+func (w *statementObserver) recordOwnerlessDeletion(t *catalog.Table, old workspace.Write) error {
 	ctx := w.ctx
-	if t.ownerSet == 0 || ctx.ReleasedKeyBytes == 0 || !t.hasReusableKeys(ctx) {
+	if ctx.ReleasedKeyBytes == 0 || !hasReusableKeys(ctx, t) {
 		return nil
 	}
-	if _, ownerColumn := ctx.Catalog.FindOwner(t.Definition); !t.decodeAll(ctx, old)[ownerColumn].IsNull() {
+	if owner, ownerColumn := ctx.Catalog.FindOwner(t); owner == nil || !t.Columns[ownerColumn].DecodeValue(old.Row).IsNull() {
 		return nil
 	}
-	if declaredAt, err := findLateDeclaration(ctx, ctx.Catalog, t.Definition); declaredAt == 0 || err != nil {
+	if declaredAt, err := findLateDeclaration(ctx, ctx.Catalog, t); declaredAt == 0 || err != nil {
 		return err
 	}
-	p, home := Partition{t.Definition.GetIdentity(), string(old.Key.PartitionValue())}, old.Key.GetHome()
-	if detachment, err := getRow(ctx, p.buildKey(home, detachedRowElement), kv.ForWrite); detachment != nil || err != nil {
+	p, home := Partition{t.GetIdentity(), string(old.Key.PartitionValue())}, old.Key.GetHome()
+	if detachment, err := table.GetRow(ctx, p.buildKey(home, detachedRowElement), kv.ForWrite); detachment != nil || err != nil {
 		return err
 	}
 	var retainedAt txn.Time
@@ -39,7 +41,7 @@ func (w *Writer) recordOwnerlessDeletion(t *Table, old Stored) error {
 // ListReleasesBeforeOwner returns the releases that precede the insertion of p, an owned row of home. If rows with its key have left
 // an owner, p is the first of those. retainedAt is the time of the first retained index that lists p, or 0.
 func ListReleasesBeforeOwner(ctx *eval.Context, home txn.Home, p Partition, retainedAt txn.Time) ([]KeyRelease, error) {
-	detachment, err := getRow(ctx, p.buildKey(home, detachedRowElement), 0)
+	detachment, err := table.GetRow(ctx, p.buildKey(home, detachedRowElement), 0)
 	if err != nil {
 		return nil, err
 	}
@@ -60,13 +62,13 @@ func ListReleasesBeforeOwner(ctx *eval.Context, home txn.Home, p Partition, reta
 		case detachment == nil:
 			return false
 		case release.Kind == catalog.TableTruncated:
-			return release.Time > txn.Time(getField(detachment, 2).Int)
+			return release.Time > txn.Time(table.GetField(detachment, 2).Int)
 		}
-		return release.Time >= txn.Time(getField(detachment, 1).Int)
+		return release.Time >= txn.Time(table.GetField(detachment, 1).Int)
 	})
 	markKey := p.buildKey(home, ownerlessDeletionElement)
-	mark, err := getRow(ctx, markKey, 0)
-	if mark != nil && (retainedAt == 0 || txn.Time(getField(mark, 3).Int) < retainedAt) {
+	mark, err := table.GetRow(ctx, markKey, 0)
+	if mark != nil && (retainedAt == 0 || txn.Time(table.GetField(mark, 3).Int) < retainedAt) {
 		releases = append(releases, decodeKeyDeletion(p.Table, markKey, mark))
 	}
 	return releases, err
@@ -93,8 +95,8 @@ func SelectBackupsAfterOwner(ctx *eval.Context, backups []catalog.BackupSummary,
 			return nil, err
 		}
 	}
-	detachment, err := getRow(ctx, p.buildKey(home, detachedRowElement), 0)
-	lastWrite := KeyRelease{MaxBackupStart: txn.Time(getField(detachment, 3).Int), lastBackupHash: getField(detachment, 5).Int}
+	detachment, err := table.GetRow(ctx, p.buildKey(home, detachedRowElement), 0)
+	lastWrite := KeyRelease{MaxBackupStart: txn.Time(table.GetField(detachment, 3).Int), lastBackupHash: table.GetField(detachment, 5).Int}
 	maxBackupStart := lastWrite.findMaxBackupStart(backups)
 	return slices.DeleteFunc(backups, func(b catalog.BackupSummary) bool { return maxBackupStart == 0 || b.StartedAt <= maxBackupStart }), err
 }

@@ -1,4 +1,4 @@
-package table
+package legacy
 
 import (
 	"cmp"
@@ -9,9 +9,10 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -66,17 +67,16 @@ func BuildReleasePrefix(identity catalog.TableIdentity, rowKey txn.Key) txn.Key 
 }
 
 // hasReusableKeys reports whether the rows of t may be data subjects whose keys are not UUIDs.
-func (t *Table) hasReusableKeys(ctx *eval.Context) bool {
-	definition := t.Definition
-	return ctx.ProgramVersion == builtin.ProgramVersion3 && definition.Subject == definition.ID && definition.Kind != catalog.Global && definition.PrimaryKeyName != "" &&
-		len(t.keyColumns) == 1 && definition.Columns[t.keyColumns[0]].Type.Kind != value.UUID &&
-		(definition.MayHoldValues() || len(ctx.Catalog.ListChildren(definition.ID)) > 0 && slices.ContainsFunc(ctx.Catalog.ListErasedTables(definition), (*catalog.Table).MayHoldValues))
+func hasReusableKeys(ctx *eval.Context, t *catalog.Table) bool {
+	return t.Subject == t.ID && t.Kind != catalog.Global && t.PrimaryKeyName != "" &&
+		len(t.GetKeyColumns()) == 1 && t.Columns[t.GetKeyColumns()[0]].Type.Kind != value.UUID &&
+		(t.MayHoldValues() || len(ctx.Catalog.ListChildren(t.ID)) > 0 && slices.ContainsFunc(ctx.Catalog.ListErasedTables(t), (*catalog.Table).MayHoldValues))
 }
 
 // recordKeyRelease precedes the removal of old from its key. It does not count toward eval.MaxWrittenBytes.
-func (w *Writer) recordKeyRelease(t *Table, old Stored) error {
+func (w *statementObserver) recordKeyRelease(t *catalog.Table, old workspace.Write) error {
 	ctx := w.ctx
-	if w.hasNoBackups || !t.hasReusableKeys(ctx) || old.Key.GetHome() == ctx.GetWorld() {
+	if w.hasNoBackups || !hasReusableKeys(ctx, t) || old.Key.GetHome() == ctx.GetWorld() {
 		return nil
 	}
 	if ctx.ReleasedKeyBytes == 0 {
@@ -87,7 +87,7 @@ func (w *Writer) recordKeyRelease(t *Table, old Stored) error {
 		}
 		setLastBackup(ctx, backups)
 	}
-	if err := t.preserveKeyReuse(ctx, old.Key); err != nil {
+	if err := preserveKeyReuse(ctx, t, old.Key); err != nil {
 		return err
 	}
 	return w.writeKeyRelease(t, old.Key, false)
@@ -100,18 +100,18 @@ func setLastBackup(ctx *eval.Context, backups []catalog.BackupSummary) {
 }
 
 // cancelKeyRelease precedes the insertion of a row at key. A transaction that deletes and inserts a key has updated its subject.
-func (w *Writer) cancelKeyRelease(key txn.Key) error {
-	if w.ctx.ReleasedKeyBytes == 0 || !w.table.hasReusableKeys(w.ctx) {
+func (w *statementObserver) cancelKeyRelease(t *catalog.Table, key txn.Key) error {
+	if w.ctx.ReleasedKeyBytes == 0 || !hasReusableKeys(w.ctx, t) {
 		return nil
 	}
-	return w.writeKeyRelease(w.table, key, true)
+	return w.writeKeyRelease(t, key, true)
 }
 
 // ReadKeyHistory returns the history of the partition value of rowKey in the table with identity, which may be dropped.
 func ReadKeyHistory(ctx *eval.Context, identity catalog.TableIdentity, rowKey txn.Key) (KeyHistory, error) {
 	history, prefix := KeyHistory{ErasedThrough: -1}, BuildReleasePrefix(identity, rowKey)
 	if t := ctx.Catalog.FindTableByIdentity(identity); t != nil {
-		live, err := getRow(ctx, append(txn.NewKey(rowKey.GetHome(), t.ID), rowKey.PartitionValue()...), 0)
+		live, err := table.GetRow(ctx, append(txn.NewKey(rowKey.GetHome(), t.ID), rowKey.PartitionValue()...), 0)
 		if history.HasHolder = live != nil; err != nil {
 			return history, err
 		}
@@ -134,9 +134,9 @@ func ReadKeyHistory(ctx *eval.Context, identity catalog.TableIdentity, rowKey tx
 			history.Release = truncation
 		}
 	}
-	erasure, err := getRow(ctx, prefix.AppendInt(erasureElement), 0)
+	erasure, err := table.GetRow(ctx, prefix.AppendInt(erasureElement), 0)
 	if erasure != nil {
-		history.ErasedThrough = txn.Time(getField(erasure, 0).Int)
+		history.ErasedThrough = txn.Time(table.GetField(erasure, 0).Int)
 	}
 	return history, err
 }
@@ -179,7 +179,7 @@ func ListKeyDeletions(ctx *eval.Context, identity catalog.TableIdentity, rowKey 
 
 func decodeKeyDeletion(identity catalog.TableIdentity, key txn.Key, stored row.Row) KeyRelease {
 	return KeyRelease{
-		Table: identity, Time: txn.Time(getField(stored, 1).Int), RowKey: key, MaxBackupStart: txn.Time(getField(stored, 0).Int), lastBackupHash: getField(stored, 2).Int,
+		Table: identity, Time: txn.Time(table.GetField(stored, 1).Int), RowKey: key, MaxBackupStart: txn.Time(table.GetField(stored, 0).Int), lastBackupHash: table.GetField(stored, 2).Int,
 	}
 }
 
@@ -193,7 +193,7 @@ func ListTableReleases(c *catalog.Catalog, kind catalog.EventKind, identity cata
 
 // IsKeyDeletion reports whether stored, the row at key, records the deletion of a subject, or is a batch.
 func IsKeyDeletion(key txn.Key, stored row.Row) bool {
-	return key.GetRelation() == KeyReleaseRelation && getField(stored, 1).Tag != row.TagNull
+	return key.GetRelation() == KeyReleaseRelation && table.GetField(stored, 1).Tag != row.TagNull
 }
 
 // MarkKeyErased records that no backup with a StartedAt up to erasedThrough has values of the partition value of rowKey.
@@ -208,11 +208,11 @@ func DeleteObsoleteKeyReleases(ctx *eval.Context, start txn.Key, maxRowCount int
 	if err != nil {
 		return nil, err
 	}
-	rows, err := collectRows(ctx, txn.Span{Start: start, End: txn.NewPrefixSpan(txn.NewKey(start.GetHome(), KeyReleaseRelation)).End}, 0, maxRowCount)
+	rows, err := table.CollectRows(ctx, txn.Span{Start: start, End: txn.NewPrefixSpan(txn.NewKey(start.GetHome(), KeyReleaseRelation)).End}, 0, maxRowCount)
 	for i := 0; i < len(rows) && err == nil; i++ {
 		maxBackupStart := decodeKeyDeletion(catalog.TableIdentity{}, rows[i].Key, rows[i].Row).findMaxBackupStart(backups)
 		if !slices.ContainsFunc(backups, func(b catalog.BackupSummary) bool { return ctx.Catalog.FindHistoryTime(b) <= maxBackupStart }) {
-			err = putRow(ctx, rows[i].Key, nil)
+			err = ctx.PutSystemRow(rows[i].Key, nil)
 		}
 	}
 	if len(rows) < maxRowCount || err != nil {

@@ -1,4 +1,4 @@
-package table
+package legacy
 
 import (
 	"bytes"
@@ -6,8 +6,10 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
 // A value never changes its owner while an owner link exists, so a backup that has the link names the right one. Between the
@@ -23,17 +25,17 @@ type MovedRow struct {
 }
 
 // recordMovedValues precedes the replacement of old by next, or its deletion.
-func (t *Table) recordMovedValues(ctx *eval.Context, old, next Stored) error {
-	if ctx.IsBeforeVersion3 || !old.Exists() {
+func recordMovedValues(ctx *eval.Context, t *catalog.Table, old, next workspace.Write) error {
+	if old.Key == nil {
 		return nil
 	}
 	var endedAt txn.Time
 	var changedLinks []catalog.DroppedLink
 	isWithdrawn := false
-	for _, event := range ctx.Catalog.ListEndedOwnerLinks(t.Definition.GetIdentity()) {
-		if field := event.Link.OwnerField; !bytes.Equal(old.Key, next.Key) || !bytes.Equal(getEncodedField(t.padRow(old.Row), field), getEncodedField(next.Row, field)) {
-			owner, ownerColumn := ctx.Catalog.FindOwner(t.Definition)
-			isDeclared := owner != nil && t.Definition.Columns[ownerColumn].Field == field
+	for _, event := range ctx.Catalog.ListEndedOwnerLinks(t.GetIdentity()) {
+		if field := event.Link.OwnerField; !bytes.Equal(old.Key, next.Key) || !table.HasSameField(t, old.Row, next.Row, field) {
+			owner, ownerColumn := ctx.Catalog.FindOwner(t)
+			isDeclared := owner != nil && t.Columns[ownerColumn].Field == field
 			if !isDeclared {
 				endedAt, isWithdrawn, changedLinks = event.Time, owner == nil, append(changedLinks, event.Link)
 			}
@@ -47,17 +49,17 @@ func (t *Table) recordMovedValues(ctx *eval.Context, old, next Stored) error {
 	}
 	element := int64(rewrittenRowElement)
 	if bytes.Equal(old.Key, next.Key) {
-		if isMoved, err := t.keepsValues(ctx, old, next); err != nil {
+		if isMoved, err := keepsValues(ctx, t, old, next); err != nil {
 			return err
 		} else if isMoved {
 			element = movedRowElement
 		}
 	}
 	for _, event := range ctx.Catalog.ListRetainedIndexes() {
-		ownerColumn := slices.IndexFunc(t.Definition.Columns, func(column catalog.Column) bool { return column.Field == event.Link.OwnerField })
+		ownerColumn := slices.IndexFunc(t.Columns, func(column catalog.Column) bool { return column.Field == event.Link.OwnerField })
 		// The index is about to lose the owner of the row's earlier values.
-		if element == rewrittenRowElement && ownerColumn >= 0 && slices.Contains(changedLinks, event.Link) && t.hasIndex(event.Index.ID) {
-			if err := t.recordOwnerColumn(ctx, old, event.Link.Parent, ownerColumn); err != nil {
+		if element == rewrittenRowElement && ownerColumn >= 0 && slices.Contains(changedLinks, event.Link) && t.FindIndex(event.Index.ID) != nil {
+			if err := recordOwnerColumn(ctx, t, old, event.Link.Parent, ownerColumn); err != nil {
 				return err
 			}
 		}
@@ -66,25 +68,21 @@ func (t *Table) recordMovedValues(ctx *eval.Context, old, next Stored) error {
 		// After a link on another field, erasures distrust all owners in the earlier backups.
 		return nil
 	}
-	moved := Partition{t.Definition.GetIdentity(), string(old.Key.PartitionValue())}
+	moved := Partition{t.GetIdentity(), string(old.Key.PartitionValue())}
 	return ctx.Store.Put(moved.buildKey(old.Key.GetHome(), element), row.Row{}.AppendInt(int64(ctx.Catalog.FindDeclarationTime(moved.Table))))
 }
 
-func (t *Table) hasIndex(id txn.RelationID) bool {
-	return slices.ContainsFunc(t.Definition.Indexes, func(index *catalog.Index) bool { return index.ID == id })
-}
-
 // keepsValues reports whether next has a personal value of old, or a row that belongs to old has any.
-func (t *Table) keepsValues(ctx *eval.Context, old, next Stored) (isKept bool, err error) {
+func keepsValues(ctx *eval.Context, t *catalog.Table, old, next workspace.Write) (isKept bool, err error) {
 	oldReferences := slices.Collect(old.Row.IterateReferences())
 	for reference := range next.Row.IterateReferences() {
 		if slices.Contains(oldReferences, reference) {
 			return true, nil
 		}
 	}
-	id := t.decodeAll(ctx, old)[t.keyColumns[0]]
-	err = visitOwnedSpans(ctx, ctx.Catalog, t.Definition, old.Key.GetHome(), id, nil, func(definition *catalog.Table, span txn.Span) error {
-		if isKept || definition.ID == t.Definition.ID {
+	id := decodePartitionValue(t, old.Row)
+	err = table.VisitOwnedSpans(ctx, ctx.Catalog, t, old.Key.GetHome(), id, nil, func(definition *catalog.Table, span txn.Span) error {
+		if isKept || definition.ID == t.ID {
 			return nil
 		}
 		return ctx.Store.Scan(span, 0, func(_ txn.Key, stored row.Row) (bool, error) {
@@ -110,10 +108,10 @@ func selectMarkedRows(ctx *eval.Context, home txn.Home, rows []Partition, elemen
 		if ctx.Catalog.ListEndedOwnerLinks(p.Table) == nil {
 			continue
 		}
-		if stored, err := getRow(ctx, p.buildKey(home, element), 0); err != nil {
+		if stored, err := table.GetRow(ctx, p.buildKey(home, element), 0); err != nil {
 			return nil, err
 		} else if stored != nil {
-			moved = append(moved, MovedRow{p, txn.Time(getField(stored, 0).Int)})
+			moved = append(moved, MovedRow{p, txn.Time(table.GetField(stored, 0).Int)})
 		}
 	}
 	return moved, nil

@@ -1,4 +1,4 @@
-package table
+package legacy
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -69,13 +70,13 @@ func sharesPartitions(c *catalog.Catalog, root, descendant catalog.TableIdentity
 // scanRetainedIndex omits the rows that had an earlier owner since the declaration of their link.
 func scanRetainedIndex(ctx *eval.Context, home txn.Home, event catalog.HistoryEvent, ownerValue string) (rows []Partition, err error) {
 	err = ctx.Store.Scan(txn.NewPrefixSpan(append(txn.NewKey(home, event.Index.ID), ownerValue...)), 0, func(_ txn.Key, stored row.Row) (bool, error) {
-		field := getField(stored, event.Index.KeyField)
+		field := table.GetField(stored, event.Index.KeyField)
 		p := Partition{event.Link.Child, string(value.ConvertField(event.Index.KeyType, &field).AppendKey(nil))}
 		detachedAt, err := findDetachment(ctx, ctx.Catalog, home, p, 0)
 		if detachedAt != 0 && err == nil {
 			var detachment row.Row
 			// The row that has left its owner was inserted after the truncation of this index.
-			if detachment, err = getRow(ctx, p.buildKey(home, detachedRowElement), 0); txn.Time(getField(detachment, 2).Int) >= event.Time {
+			if detachment, err = table.GetRow(ctx, p.buildKey(home, detachedRowElement), 0); txn.Time(table.GetField(detachment, 2).Int) >= event.Time {
 				detachedAt = 0
 			}
 		}

@@ -1,4 +1,4 @@
-package table
+package legacy
 
 import (
 	"slices"
@@ -7,6 +7,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
 // The backups of one LostKey may have different holders. A backup that has a record of an earlier holder gets a further row
@@ -17,20 +18,6 @@ import (
 // lostHolderHeaderFieldCount is the number of fields of such a row before the times.
 const lostHolderHeaderFieldCount = 4
 
-// EncodeLostHolder returns that row for the subject of rowKey, in the table with identity of the backup at backupTime. deleted and
-// reuse are that backup's records of the key. exists is false if they show no earlier holder.
-func EncodeLostHolder(identity catalog.TableIdentity, rowKey txn.Key, backupTime txn.Time, deleted DeletedKeySet, reuse LostKey) (_ Stored, exists bool) {
-	last := deleted.findLastDeletion(rowKey)
-	if last.Time == 0 && !reuse.IsReused {
-		return Stored{}, false
-	}
-	stored := row.Row{}.AppendNull().AppendInt(int64(last.MaxBackupStart)).AppendInt(int64(last.Time)).AppendInt(last.lastBackupHash)
-	for _, time := range reuse.BackupTimes {
-		stored = stored.AppendInt(int64(time))
-	}
-	return Stored{Key: BuildLostKey(identity, rowKey).AppendInt(int64(backupTime)), Row: stored}, true
-}
-
 // HasSeveralHolders reports whether a truncation, a deletion or a restore may separate two of k's backups. backups lists all of the cluster's.
 func (k LostKey) HasSeveralHolders(ctx *eval.Context, backups []catalog.BackupSummary) (bool, error) {
 	selected, truncationTimes := catalog.SelectBackups(backups, k.BackupTimes), map[txn.Time]bool{}
@@ -40,7 +27,7 @@ func (k LostKey) HasSeveralHolders(ctx *eval.Context, backups []catalog.BackupSu
 				truncationTimes[t.TruncatedAt] = true
 			}
 		}
-		stored, err := getRow(ctx, slices.Clip(k.Key).AppendInt(int64(b.StartedAt)), 0)
+		stored, err := table.GetRow(ctx, slices.Clip(k.Key).AppendInt(int64(b.StartedAt)), 0)
 		if err != nil {
 			return false, err
 		} else if stored == nil {
@@ -48,8 +35,8 @@ func (k LostKey) HasSeveralHolders(ctx *eval.Context, backups []catalog.BackupSu
 		}
 		maxBackupStart := decodeKeyDeletion(k.Table, nil, stored.DecodeNext(&row.Field{})).findMaxBackupStart(backups)
 		var lostTimes []txn.Time
-		for number := lostHolderHeaderFieldCount; getField(stored, number).Tag != row.TagNull; number++ {
-			lostTimes = append(lostTimes, txn.Time(getField(stored, number).Int))
+		for number := lostHolderHeaderFieldCount; table.GetField(stored, number).Tag != row.TagNull; number++ {
+			lostTimes = append(lostTimes, txn.Time(table.GetField(stored, number).Int))
 		}
 		if slices.ContainsFunc(selected, func(other catalog.BackupSummary) bool {
 			return other.ID != b.ID && (other.StartedAt <= maxBackupStart || slices.Contains(lostTimes, other.StartedAt))

@@ -1,4 +1,4 @@
-package table
+package legacy
 
 import (
 	"bytes"
@@ -14,6 +14,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
 // A row for each deleted subject would double the footprint of a large transaction. So after maxUnbatchedReleaseBytes, each statement
@@ -72,8 +73,8 @@ func encodeKeyDeletion(ctx *eval.Context) row.Row {
 }
 
 // writeKeyRelease records the deletion of the subject at rowKey, or cancels it if isInserted is set.
-func (w *Writer) writeKeyRelease(t *Table, rowKey txn.Key, isInserted bool) error {
-	ctx, identity := w.ctx, t.Definition.GetIdentity()
+func (w *statementObserver) writeKeyRelease(t *catalog.Table, rowKey txn.Key, isInserted bool) error {
+	ctx, identity := w.ctx, t.GetIdentity()
 	if ctx.ReleasedKeyBytes < 2*maxUnbatchedReleaseBytes {
 		key := BuildReleasePrefix(identity, rowKey).AppendInt(int64(ctx.Now))
 		if ctx.ReleasedKeyBytes += len(key); ctx.ReleasedKeyBytes <= maxUnbatchedReleaseBytes {
@@ -97,7 +98,7 @@ func (w *Writer) writeKeyRelease(t *Table, rowKey txn.Key, isInserted bool) erro
 		ctx.ReleaseBatchCount++
 		w.releases = &releaseBatches{ctx.ReleaseBatchCount, map[batchID]*releaseBatch{}}
 	}
-	id := batchID{t.Definition.ID, rowKey.GetHome(), rowKey.GetBucket()}
+	id := batchID{t.ID, rowKey.GetHome(), rowKey.GetBucket()}
 	batch, entry := w.releases.batches[id], HashReleasedKey(rowKey)
 	if batch == nil {
 		batch = &releaseBatch{key: buildBatchPrefix(identity, rowKey).AppendInt(int64(ctx.Now)).AppendInt(int64(w.releases.number))}
@@ -110,7 +111,7 @@ func (w *Writer) writeKeyRelease(t *Table, rowKey txn.Key, isInserted bool) erro
 	return nil
 }
 
-func (w *Writer) flushKeyReleases() (err error) {
+func (w *statementObserver) flushKeyReleases() (err error) {
 	if w.releases == nil {
 		return nil
 	}
@@ -124,7 +125,7 @@ func (w *Writer) flushKeyReleases() (err error) {
 
 // findLastEntry searches stored, a batch, for the result of HashReleasedKey.
 func findLastEntry(stored row.Row, hash uint64) (isDeleted, exists bool) {
-	for encoded := range slices.Chunk(getField(stored, 3).Bytes, batchEntryBytes) {
+	for encoded := range slices.Chunk(table.GetField(stored, 3).Bytes, batchEntryBytes) {
 		if entry := binary.BigEndian.Uint64(encoded); entry&^insertionFlag == hash {
 			isDeleted, exists = entry == hash, true
 		}
@@ -174,20 +175,10 @@ func (s DeletedKeySet) AddRow(identity catalog.TableIdentity, key txn.Key, store
 		addEntry(HashReleasedKey(key), nil)
 	} else if bytes.HasPrefix(key, buildBatchPrefix(identity, key)) {
 		key = slices.Clone(key)
-		for encoded := range slices.Chunk(getField(stored, 3).Bytes, batchEntryBytes) {
+		for encoded := range slices.Chunk(table.GetField(stored, 3).Bytes, batchEntryBytes) {
 			addEntry(binary.BigEndian.Uint64(encoded), key)
 		}
 	}
-}
-
-// findLastDeletion returns the deletion of the subject of rowKey that follows the most backups, without its RowKey, or zero.
-func (s DeletedKeySet) findLastDeletion(rowKey txn.Key) (deletion KeyRelease) {
-	for _, last := range s[HashReleasedKey(rowKey)] {
-		if last.isDeleted && last.release.MaxBackupStart > deletion.MaxBackupStart {
-			deletion = *last.release
-		}
-	}
-	return deletion
 }
 
 // ContainsKey reports whether a transaction has deleted the subject of rowKey, and has not inserted it again.

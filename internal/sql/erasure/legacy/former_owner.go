@@ -1,15 +1,17 @@
-package table
+package legacy
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -57,7 +59,7 @@ func newPartition(t *catalog.Table, id value.Value) Partition {
 
 // findLateDeclaration returns when t, or a table that belongs to it, last got a link. It returns 0 if no backup is older.
 func findLateDeclaration(ctx *eval.Context, c *catalog.Catalog, t *catalog.Table) (txn.Time, error) {
-	if ctx.ProgramVersion != builtin.ProgramVersion3 {
+	if ctx.IsBeforeVersion3 {
 		return 0, nil
 	}
 	erased := c.ListErasedTables(t)
@@ -102,37 +104,37 @@ func findUnrecordedDeclaration(ctx *eval.Context, c *catalog.Catalog, tables []*
 // findDetachment returns the result of findLateDeclaration when the row of p last left an owner. It returns 0 if the row
 // has left none since its own link was declared.
 func findDetachment(ctx *eval.Context, c *catalog.Catalog, home txn.Home, p Partition, flags kv.Flags) (txn.Time, error) {
-	stored, err := getRow(ctx, p.buildKey(home, detachedRowElement), flags)
-	if stored == nil || txn.Time(getField(stored, 0).Int) < c.FindDeclarationTime(p.Table) {
+	stored, err := table.GetRow(ctx, p.buildKey(home, detachedRowElement), flags)
+	if stored == nil || txn.Time(table.GetField(stored, 0).Int) < c.FindDeclarationTime(p.Table) {
 		return 0, err
 	}
-	return txn.Time(getField(stored, 0).Int), err
+	return txn.Time(table.GetField(stored, 0).Int), err
 }
 
 // recordFormerOwner precedes the deletion of old, or a change of its key or owner.
-func (t *Table) recordFormerOwner(ctx *eval.Context, old image) error {
-	owner, ownerColumn := ctx.Catalog.FindOwner(t.Definition)
-	return t.recordOwnerColumn(ctx, old.Stored, owner.GetIdentity(), ownerColumn)
+func recordFormerOwner(ctx *eval.Context, t *catalog.Table, old workspace.Write) error {
+	owner, ownerColumn := ctx.Catalog.FindOwner(t)
+	return recordOwnerColumn(ctx, t, old, owner.GetIdentity(), ownerColumn)
 }
 
 // recordOwnerColumn is recordFormerOwner for the link from ownerColumn to owner, which may have ended.
-func (t *Table) recordOwnerColumn(ctx *eval.Context, old Stored, owner catalog.TableIdentity, ownerColumn int) error {
-	declaredAt, err := findLateDeclaration(ctx, ctx.Catalog, t.Definition)
+func recordOwnerColumn(ctx *eval.Context, t *catalog.Table, old workspace.Write, owner catalog.TableIdentity, ownerColumn int) error {
+	declaredAt, err := findLateDeclaration(ctx, ctx.Catalog, t)
 	if declaredAt == 0 || err != nil {
 		return err
 	}
-	values, home := t.decodeAll(ctx, old), old.Key.GetHome()
-	child := newPartition(t.Definition, values[t.keyColumns[0]])
+	ownerID, home := t.Columns[ownerColumn].DecodeValue(old.Row), old.Key.GetHome()
+	child := newPartition(t, decodePartitionValue(t, old.Row))
 	detachedAt, err := findDetachment(ctx, ctx.Catalog, home, child, kv.ForWrite)
-	if detachedAt == declaredAt || err != nil || values[ownerColumn].IsNull() {
+	if detachedAt == declaredAt || err != nil || ownerID.IsNull() {
 		return err
 	}
 	detachmentKey, firstWriteTime := child.buildKey(home, detachedRowElement), int64(ctx.Now)
 	truncatedAt := int64(slices.Max(append(ctx.Catalog.ListEventTimes(catalog.TableTruncated, child.Table), 0)))
-	if previous, err := getRow(ctx, detachmentKey, kv.ForWrite); err != nil {
+	if previous, err := table.GetRow(ctx, detachmentKey, kv.ForWrite); err != nil {
 		return err
 	} else if previous != nil {
-		firstWriteTime, truncatedAt = getField(previous, 1).Int, getField(previous, 2).Int
+		firstWriteTime, truncatedAt = table.GetField(previous, 1).Int, table.GetField(previous, 2).Int
 	}
 	backups, err := catalog.ListBackups(ctx.Store)
 	if err != nil {
@@ -143,7 +145,7 @@ func (t *Table) recordOwnerColumn(ctx *eval.Context, old Stored, owner catalog.T
 	if err := ctx.Store.Put(detachmentKey, append(detachment, encodeKeyDeletion(ctx)...)); err != nil {
 		return err
 	}
-	key := append(Partition{owner, string(values[ownerColumn].AppendKey(nil))}.buildKey(home, ownedRowElement).AppendInt(int64(child.Table.OriginalID)), child.Value...)
+	key := append(Partition{owner, string(ownerID.AppendKey(nil))}.buildKey(home, ownedRowElement).AppendInt(int64(child.Table.OriginalID)), child.Value...)
 	stored := row.Row{}.AppendInt(int64(child.Table.OriginalID)).AppendInt(int64(child.Table.CreatedAt)).AppendString(child.Value)
 	return ctx.Store.Put(key.AppendInt(int64(detachedAt)), stored.AppendInt(int64(detachedAt)).AppendInt(int64(ctx.Now)))
 }
@@ -152,7 +154,6 @@ func (t *Table) recordOwnerColumn(ctx *eval.Context, old Stored, owner catalog.T
 type ownedRowCollector struct {
 	ctx     *eval.Context
 	catalog *catalog.Catalog
-	subject *catalog.Table
 	home    txn.Home
 	// declarationTimes caches findLateDeclaration.
 	declarationTimes map[txn.RelationID]txn.Time
@@ -225,18 +226,18 @@ func (o *ownedRowCollector) addFormerRows(owners []Partition) (err error) {
 	isListed := map[Partition]bool{}
 	for i := 0; i < len(owners) && err == nil; i++ {
 		err = o.ctx.Store.Scan(txn.NewPrefixSpan(owners[i].buildKey(o.home, ownedRowElement)), 0, func(_ txn.Key, stored row.Row) (bool, error) {
-			if o.maxWriteTime != 0 && txn.Time(getField(stored, 4).Int) > o.maxWriteTime {
+			if o.maxWriteTime != 0 && txn.Time(table.GetField(stored, 4).Int) > o.maxWriteTime {
 				return true, o.ctx.ChargeRow()
 			}
-			identity := catalog.TableIdentity{OriginalID: txn.RelationID(getField(stored, 0).Int), CreatedAt: txn.Time(getField(stored, 1).Int)}
-			former := Partition{identity, string(getField(stored, 2).Bytes)}
+			identity := catalog.TableIdentity{OriginalID: txn.RelationID(table.GetField(stored, 0).Int), CreatedAt: txn.Time(table.GetField(stored, 1).Int)}
+			former := Partition{identity, string(table.GetField(stored, 2).Bytes)}
 			if t := o.catalog.FindTableByIdentity(identity); t != nil && !isListed[former] {
 				for _, owned := range o.catalog.ListOwnedTables(t) {
 					owners = append(owners, o.listOwnerPartitions(owned, former.Value)...)
 				}
 			}
 			isListed[former] = true
-			o.addOwnedRow(former, txn.Time(getField(stored, 3).Int))
+			o.addOwnedRow(former, txn.Time(table.GetField(stored, 3).Int))
 			return true, o.ctx.ChargeRow()
 		})
 	}
@@ -248,4 +249,27 @@ func ListFormerRows(ctx *eval.Context, home txn.Home, owner Partition, maxWriteT
 	collector := &ownedRowCollector{ctx: ctx, catalog: ctx.Catalog, home: home, maxWriteTime: maxWriteTime}
 	err := collector.addFormerRows([]Partition{owner})
 	return collector.rows, err
+}
+
+// eraseAndListOwnedRows is table.Erase. It returns the rows that belong to the subject through owner links, for the backups that lack those links.
+func eraseAndListOwnedRows(ctx *eval.Context, subject *catalog.Table, home, id value.Value) ([]Partition, error) {
+	collector := &ownedRowCollector{ctx: ctx, catalog: ctx.Catalog, declarationTimes: map[txn.RelationID]txn.Time{}}
+	err := table.Erase(ctx, ctx.Catalog, subject, home, id, func(t, root *catalog.Table, home txn.Home, id value.Value) error {
+		collector.home = home
+		return collector.addPartition(t, id, t == root && root != subject)
+	})
+	return collector.rows, err
+}
+
+// erasePartition is eraseAndListOwnedRows for the rows of subject whose partition value is the key element partitionValue.
+func erasePartition(ctx *eval.Context, subject *catalog.Table, home txn.Home, partitionValue string) ([]Partition, error) {
+	rows, err := table.CollectRows(ctx, txn.NewPrefixSpan(append(txn.NewKey(home, subject.ID), partitionValue...)), 0, 1)
+	if rows == nil || err != nil {
+		return nil, cmp.Or(err, subject.CheckUnlocked())
+	}
+	return eraseAndListOwnedRows(ctx, subject, value.NewText(ctx.GetHomeName(home)), decodePartitionValue(subject, rows[0].Row))
+}
+
+func decodePartitionValue(t *catalog.Table, stored row.Row) value.Value {
+	return t.Columns[t.GetKeyColumns()[0]].DecodeValue(stored)
 }

@@ -1,4 +1,4 @@
-package table
+package legacy
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
 // LostKeyRelation is for the restore of an older backup. The newer ones may hold subjects that the cluster lacks. A new row with the key of
@@ -16,7 +17,7 @@ import (
 //
 //	(subject's ID, original ID of its table)   (1 if a row has reused the key, time of each backup that has it)
 //
-// An erasure of the former holder negates the times, which then select no backup. A later restore reads them with ListsBackup.
+// An erasure of the former holder negates the times, which then select no backup.
 const LostKeyRelation txn.RelationID = 37
 
 // LostKey is a row of LostKeyRelation.
@@ -56,18 +57,10 @@ func (k *LostKey) decodeRow(stored row.Row) {
 
 // IsKeyReusedInBackup reports whether subject, of home, has a lost key that is marked as reused in the backup at backupTime.
 func IsKeyReusedInBackup(ctx *eval.Context, home txn.Home, subject Partition, backupTime txn.Time) (bool, error) {
-	stored, err := getRow(ctx, BuildLostKey(subject.Table, append(txn.NewKey(home, subject.Table.OriginalID), subject.Value...)), 0)
+	stored, err := table.GetRow(ctx, BuildLostKey(subject.Table, append(txn.NewKey(home, subject.Table.OriginalID), subject.Value...)), 0)
 	var lost LostKey
 	lost.decodeRow(stored)
 	return lost.IsReused && slices.Contains(lost.BackupTimes, backupTime), err
-}
-
-// DecodeLostKey returns false unless stored, the row at key, is a LostKey.
-func DecodeLostKey(key txn.Key, stored row.Row) (lost LostKey, isLostKey bool) {
-	if isLostKey = key.GetRelation() == LostKeyRelation && getField(stored, 0).Tag != row.TagNull; isLostKey {
-		lost.decodeRow(stored)
-	}
-	return lost, isLostKey
 }
 
 // MarkErased returns k after the erasure of its former holder.
@@ -77,11 +70,6 @@ func (k LostKey) MarkErased() LostKey {
 		k.BackupTimes[i] = min(time, -time)
 	}
 	return k
-}
-
-// ListsBackup reports whether the backup at backupTime has a former holder of k, erased or not.
-func (k LostKey) ListsBackup(backupTime txn.Time) bool {
-	return slices.Contains(k.BackupTimes, backupTime) || slices.Contains(k.BackupTimes, -backupTime)
 }
 
 // FindLostKeys returns the lost keys that the subject of rowKey, a key of t, equals. It omits those that no backup has any more.
@@ -97,11 +85,11 @@ func FindLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key) ([]
 }
 
 // preserveKeyReuse precedes the removal of the row at key, which may be the only evidence that a lost key is reused.
-func (t *Table) preserveKeyReuse(ctx *eval.Context, key txn.Key) error {
+func preserveKeyReuse(ctx *eval.Context, t *catalog.Table, key txn.Key) error {
 	if !ctx.Catalog.HasKeyLosses() {
 		return nil
 	}
-	keys, err := FindLostKeys(ctx, t.Definition.GetSummary(), key)
+	keys, err := FindLostKeys(ctx, t.GetSummary(), key)
 	for i := 0; i < len(keys) && err == nil; i++ {
 		err = ctx.Store.Put(keys[i].Key, keys[i].Encode())
 	}
@@ -151,16 +139,16 @@ func findLastListedBackup(events []catalog.HistoryEvent, event catalog.HistoryEv
 }
 
 // markKeyReused precedes the insertion of a row at key.
-func (t *Table) markKeyReused(ctx *eval.Context, key txn.Key) error {
+func markKeyReused(ctx *eval.Context, t *catalog.Table, key txn.Key) error {
 	if !ctx.Catalog.HasKeyLosses() {
 		return nil
 	}
 	// An erasure in t also reaches its predecessors.
-	for _, reached := range ctx.Catalog.AppendPredecessors([]catalog.TableSummary{t.Definition.GetSummary()}) {
+	for _, reached := range ctx.Catalog.AppendPredecessors([]catalog.TableSummary{t.GetSummary()}) {
 		keys, err := findLostKeys(ctx, reached, key, true)
 		for i := 0; i < len(keys) && err == nil; i++ {
 			keys[i].IsReused = true
-			err = putRow(ctx, keys[i].Key, keys[i].Encode())
+			err = ctx.PutSystemRow(keys[i].Key, keys[i].Encode())
 		}
 		if err != nil {
 			return err
@@ -229,6 +217,6 @@ func hasKeyHolder(ctx *eval.Context, t catalog.TableSummary, origin KeyOrigin, r
 		history, err := ReadKeyHistory(ctx, live.GetIdentity(), rowKey)
 		return history.HasHolder, err
 	}
-	stored, err := getRow(ctx, append(txn.NewKey(rowKey.GetHome(), live.ID), rowKey.PartitionValue()...), 0)
+	stored, err := table.GetRow(ctx, append(txn.NewKey(rowKey.GetHome(), live.ID), rowKey.PartitionValue()...), 0)
 	return stored != nil, err
 }
