@@ -32,6 +32,7 @@ These were rejected on paper, and none was built.
 | Dependency frontiers in batches | They identify a consistent cut, but cannot restore it. They need vector clocks on reads and submissions |
 | Commit from one fragment | The fragment precedes the write set in the same log, but its inputs or its abort may be lost |
 | Resolve only once three zones hold the inputs | It prevents the anomaly, but disables write sets whenever a zone is down |
+| Void every record of a lost era | It needs no refusal, but the homes resume in that era, so the shards would need a time bound on their hot path |
 | Drop `--accept-fork` | The operator would have to restore a backup, which loses every region's commits since then |
 
 ## The simulation
@@ -46,7 +47,7 @@ survive, takes two zones from random regions, and then interrupts commands, cuts
 4. A refused plan sends no change, and the plan lists each abandoned node.
 5. One damaged region among several is never refused, and never needs `--accept-fork`.
 
-It catches five planted defects: no end in a mirror's promise, no freeze in it, no era check, no scan of intact logs, and no generation check.
+It catches six planted defects: no end in a mirror's promise, no freeze in it, no era check, no scan of intact logs, no generation check, and executors that keep what lost nodes sent.
 
 It does not cover rebuilds, value losses, cluster IDs, retention or SQL programs. It models generations as a permanent cut, so "abandoned disks keep their files" is tested only in package `clusterid`.
 
@@ -57,6 +58,10 @@ The design came from reading the code. "Simulation" marks what a run showed, and
 | First design | Now | Source |
 |---|---|---|
 | A log's end is its longest copy | Doubt and the printed time start at the last batch that is *known to have committed*. The last zone may have led, and then ends with batches that a lost leader replaced. They are kept, but prove nothing, not even an abort | Simulation: a record acknowledged in era 10 survived in era 7 |
+| Only logs and checkpoints hold lost state | A running executor also holds the lost replicas' digests, and inputs that they sent. It now drops both before the logs resume (F426) | Simulation: in 3 of 150 seeds the only surviving node exited as diverged |
+| Only write sets keep an earlier result | So does a transaction that ran on inputs from a lost zone. Each checkpoint has the position of the last one, and the plan treats that like a write set | Review, after the previous row |
+| A write set of a lost era needs `--accept-fork` | It is refused (F425). The lost transaction may be DDL, and nothing can tell | Real processes: a new table showed a row of the lost one, and a new column the value of the lost column |
+| A mirror promises the end of its log | For a damaged log it promises the first batch of the next leader, since a checkpoint may hold a certificate for lost batches | Review |
 | List the records in doubt | Also list each later cross-border record that shares a home with them and precedes a write set. It can be half applied although it lies below all its ends | Review. The disaster `LostFragment` produces it |
 | Any write set above the lowest record in doubt needs the flag | Only one in a home that such a record reaches | Review |
 | A mirror's promise has the newest `Views.GetFreeze` | The plan computes the views itself, from the newest executor's and the later proposals in the global log. If all regions are damaged, no executor need have reached them | Review |
@@ -79,4 +84,5 @@ The design came from reading the code. "Simulation" marks what a run showed, and
 - The check is conservative. A write set to an unrelated row now needs `--accept-fork`, as it is indistinguishable from F374's.
 - A silent region blocks every recovery, and a last zone past the retention is refused. Both ended in a split cluster before.
 - A dry run takes 1.5 s, because the plan waits for the quorums to be stable. The command returns only when every node has caught up.
+- A checkpoint has one more seal.
 - Log format 4, for the end time in a freeze entry. A repair has two message kinds of its own, because a subscription serves only committed batches.

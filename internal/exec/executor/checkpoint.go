@@ -86,6 +86,7 @@ func (x *Executor) TakeCheckpoint() *Checkpoint {
 	}
 	x.backlog.transfers.Encode(&c.header)
 	c.header.PutUint(uint64(x.digests.GetRefusedHomes()))
+	x.shards.LastFailover.Encode(&c.header)
 	c.joinedRound = x.backlog.transfers.GetJoinedRound()
 	return c
 }
@@ -147,6 +148,7 @@ func (x *Executor) restoreProgress(r *codec.Reader) error {
 	x.backlog.transfers.Restore(r, version)
 	if version >= 4 {
 		x.digests.AddRefusedHomes(txn.HomeSet(r.GetUint()))
+		x.shards.LastFailover = txn.DecodeSeal(r)
 	}
 	x.restoreOutcomes(r)
 	x.history = globallog.DecodeHistory(r)

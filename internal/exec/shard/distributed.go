@@ -92,6 +92,7 @@ func (e *Engine) gatherAndExecute(t *transaction) error {
 			e.startDownloads(t)
 			return nil
 		}
+		e.markInputsUsed(t)
 	}
 	return e.execute(t)
 }

@@ -88,7 +88,7 @@ func (e *exchanger) receiveOffer(reader txn.NodeID, m message.Message) error {
 		return err
 	}
 	next := download{
-		inputs: sharedInputs{from: reader, position: t.position, homes: t.record.Homes, checksum: offer.checksum, values: m.Personal},
+		inputs: sharedInputs{from: reader, isFromReplica: m.From != reader, position: t.position, homes: t.record.Homes, checksum: offer.checksum, values: m.Personal},
 		length: offer.offset, source: m.From,
 	}
 	if previous := t.exchange.findDownload(reader); previous != nil {

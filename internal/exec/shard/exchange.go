@@ -38,6 +38,8 @@ type exchange struct {
 	received []sharedInputs
 	// downloads holds the large inputs that other readers have offered, until they are in received.
 	downloads []download
+	// hasUsedInputs is set once an execution has started on received.
+	hasUsedInputs bool
 	// wasWaiting is set by one request round and acted on by the next.
 	wasWaiting bool
 	// discardedBy is a reader that reported that it no longer has its inputs, or 0. discardedRoundCount
@@ -48,10 +50,11 @@ type exchange struct {
 
 // sharedInputs is one node's part of a transaction's inputs.
 type sharedInputs struct {
-	// from is the reader in this zone, even if one of its replicas sent the inputs.
-	from     txn.NodeID
-	position txn.Position
-	homes    txn.HomeSet
+	// from is the reader in this zone, even if one of its replicas sent the inputs, in which case isFromReplica is set.
+	from          txn.NodeID
+	isFromReplica bool
+	position      txn.Position
+	homes         txn.HomeSet
 	// payload is empty if these inputs alone exceed the limits of the record.
 	payload []byte
 	// checksum is not 0 if payload is large, and is then offered instead of sent.
@@ -109,6 +112,8 @@ type exchanger struct {
 	requestedAt txn.Time
 	// hasLostInputs is set once a transaction needs inputs that no reachable replica has.
 	hasLostInputs bool
+	// LastFailover covers every transaction that has executed on inputs from another zone. The owner stores it in checkpoints.
+	LastFailover txn.Seal
 	outboxState
 }
 
@@ -371,7 +376,7 @@ func (e *exchanger) Step(m message.Message) error {
 	case message.Inputs:
 		return decodeItems(m, func(public *codec.Reader, values personal.Values) {
 			inputs := decodeSharedInputs(public, reader)
-			if inputs.values = values; public.Err() == nil && e.receiveInputs(inputs) {
+			if inputs.values, inputs.isFromReplica = values, m.From != reader; public.Err() == nil && e.receiveInputs(inputs) {
 				e.getPeer(reader).isBypassed = m.From != reader
 			}
 		})

@@ -124,6 +124,7 @@ func (n *node) prepareForLoss(notice *recovery.LossNotice) error {
 		n.keys.RetainKeys(retention)
 	}
 	if slices.Contains(notice.Regions, n.own.Region) {
+		n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.DiscardPeerState() })
 		n.backups.NoteRecovery()
 	}
 	return nil

@@ -3,6 +3,7 @@ package recovery
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/batchlog"
 	"github.com/domicile-db/domicile/internal/log/logserver"
 )
@@ -38,7 +39,12 @@ func (p *Plan) listExtensions(decided *Plan) (extensions []LogExtension) {
 // buildPromise bounds what the lost replicas of mirror have certified and frozen. No executor repeats a freeze once its fence has closed.
 func (p *Plan) buildPromise(mirror *group) (promise batchlog.MirrorPromise) {
 	end, _ := p.findEnd(p.findSequencerGroup(mirror.stream))
-	if promise.EndTime = end.Seal.Time; slices.Contains(p.cluster.Regions, mirror.longest.Home) {
+	promise.EndTime = end.Seal.Time
+	if log := p.findDamagedLog(mirror.stream); log != nil {
+		// An executor may hold a certificate for lost batches. Only the first batch of the next leader is above those.
+		promise.EndTime = max(end.Seal.Time, log.padding.MinSeal.Time) + txn.Time(max(log.padding.LastSequence, end.Sequence)-end.Sequence) + 1
+	}
+	if slices.Contains(p.cluster.Regions, mirror.longest.Home) {
 		promise.FrozenBelow = p.finalViews.GetFreeze(mirror.stream.Home)
 	}
 	return promise

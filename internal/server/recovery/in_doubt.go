@@ -63,6 +63,7 @@ func (p *Plan) addScans(scans map[txn.Stream]*logScan) {
 		return
 	}
 	records := a.listRecords()
+	a.addWriteSetsOfLostEras()
 	a.addLostEras(records)
 	records = slices.DeleteFunc(records, a.isAborted)
 	a.addLostViews(records)
@@ -112,6 +113,23 @@ func (a analysis) isAborted(r survivingRecord) bool {
 		}
 	}
 	return a.views.IsFencedOff(&r.Header)
+}
+
+// addWriteSetsOfLostEras adds an obstacle for each log with a write set that may follow a lost schema change. Its rows would not fit the
+// catalog, and would appear in whichever table or column next got the same ID. It must precede addLostEras.
+func (a analysis) addWriteSetsOfLostEras() {
+	log := a.findDamagedLog(txn.GlobalStream)
+	if log == nil {
+		return
+	}
+	// The executors have seen that the padded eras were empty.
+	lastKnownEra, lastWriteSets := max(a.getLastEra(), txn.Era(log.padding.LastSequence)), a.findLastWriteSets()
+	for _, home := range slices.Sorted(maps.Keys(lastWriteSets)) {
+		if lastWriteSets[home].Era > lastKnownEra {
+			appendOnce(&a.Obstacles, "The log of %s has rows that were written after a lost global transaction, which may have changed the schema. "+
+				"Start a node that has a longer copy of the global log, %s", a.homeNames[home], lastResortAdvice)
+		}
+	}
 }
 
 // addLostEras pads the global log through the eras that the homes have entered. They would otherwise wait for as many global writes,
@@ -169,16 +187,17 @@ func (a analysis) isCertified(r survivingRecord) bool {
 	return true
 }
 
+func (p *Plan) hasLostMirroredBatches(region string) bool {
+	return slices.ContainsFunc(p.groups, func(g *group) bool { return g.region == region && g.isMirror() && g.mayHaveLostBatches() })
+}
+
 // findLastWriteSets returns an upper bound for each region that may have executed lost batches of a mirror. Any other region
 // has only read what survives.
 func (a analysis) findLastWriteSets() map[txn.Home]txn.Position {
 	positions := map[txn.Home]txn.Position{}
 	for stream, scan := range a.scans {
 		// A cluster with several partitions for each home logs no write sets.
-		if a.partitionCounts[stream.Home] == 1 &&
-			slices.ContainsFunc(a.groups, func(g *group) bool {
-				return g.region == a.homeNames[stream.Home] && g.isMirror() && g.mayHaveLostBatches()
-			}) {
+		if a.partitionCounts[stream.Home] == 1 && a.hasLostMirroredBatches(a.homeNames[stream.Home]) {
 			positions[stream.Home] = txn.MaxPosition(scan.LastWriteSet, scan.getUnreadLimit().GetLastPosition())
 		}
 	}
@@ -188,6 +207,12 @@ func (a analysis) findLastWriteSets() map[txn.Home]txn.Position {
 // addInDoubt lists the records in doubt. It also lists each later one that may have read their results and may remain partly applied.
 func (a analysis) addInDoubt(records []survivingRecord) {
 	lastWriteSets := a.findLastWriteSets()
+	// A node that took inputs from a lost zone has installed their result as it would a write set, in any home.
+	for _, e := range filterSlice(a.executors, func(e ExecutorReport) bool { return a.hasLostMirroredBatches(e.Region) }) {
+		for home := range a.homeNames {
+			lastWriteSets[home] = txn.MaxPosition(lastWriteSets[home], e.LastFailover.GetLastPosition())
+		}
+	}
 	var changedHomes txn.HomeSet
 	for _, r := range records {
 		isInDoubt := a.isInDoubt(r)

@@ -58,7 +58,7 @@ func (v VirtualNode) BuildExecutorReport(x *executor.Executor) ExecutorReport {
 		})
 	}
 	if !report.NeedsSnapshot {
-		report.PendingHeaders, report.Digests = x.ListPendingHeaders(), x.CollectDigestsWithGlobal()
+		report.PendingHeaders, report.LastFailover, report.Digests = x.ListPendingHeaders(), x.GetLastFailover(), x.CollectDigestsWithGlobal()
 	}
 	return report
 }

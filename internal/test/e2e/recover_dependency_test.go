@@ -17,6 +17,8 @@ const (
 	updateCreditedRow = "UPDATE accounts SET note = note || '.' WHERE home = 'us' AND id = 1"
 	copyCreditedRow   = "UPDATE accounts SET balance = (SELECT balance FROM accounts WHERE home = 'us' AND id = 1) WHERE home = 'us' AND id = 2"
 	selectBalances    = "SELECT string_agg(balance::text, ',' ORDER BY home, id) FROM accounts"
+
+	transferInDoubtPattern = `These transactions are in doubt.*\n  [0-9a-f]{20} in eu, us at `
 )
 
 // startTransferCluster returns a cluster with the rows of transferPriceToUS, in which stoppedNodes are down, and a client of us-a-1. No node takes
@@ -123,21 +125,39 @@ func TestRecoverAbortsALostTransferWithoutLaterCommits(t *testing.T) {
 	restartWithWipedZones(t, cluster)
 	output, err := runOperatorCommand(t, cluster, "recover", "eu,us", "--accept-data-loss")
 	require.NoError(t, err, output)
-	require.Regexp(t, `These transactions are in doubt.*\n  [0-9a-f]{20} in eu, us at `, output)
+	require.Regexp(t, transferInDoubtPattern, output)
 	connect(t, cluster, "us-c").requireRows("100,100,0", selectBalances)
 }
 
-func TestRecoverListsATransferThatReadALostGlobalWrite(t *testing.T) {
-	t.Parallel()
+// transferAfterLostPrices transfers a price that neither last zone has.
+func transferAfterLostPrices(t *testing.T) (*devtest.Cluster, client) {
+	t.Helper()
 	cluster, us := startTransferCluster(t, []string{"eu", "us"}, "eu-c-2", "us-c-2")
 	// The new leader of the global log opens only one era by itself.
 	for _, amount := range []string{"30", "40", "50"} {
 		us.query("UPDATE global.prices SET amount = " + amount)
 	}
 	us.query(transferPriceToUS)
-	runAsWriteSet(t, cluster, us, updateCreditedRow)
+	return cluster, us
+}
+
+func TestRecoverReplaysATransferThatReadALostGlobalWrite(t *testing.T) {
+	t.Parallel()
+	cluster, _ := transferAfterLostPrices(t)
 	restartWithWipedZones(t, cluster)
-	recoverListedTransfer(t, cluster, "90,150,0")
+	output, err := runOperatorCommand(t, cluster, "recover", "eu,us", "--accept-data-loss")
+	require.NoError(t, err, output)
+	require.Regexp(t, transferInDoubtPattern, output)
+	connect(t, cluster, "eu-a").requireRows("90,110,0", selectBalances)
+}
+
+func TestRecoverRefusesAWriteSetAfterALostGlobalWrite(t *testing.T) {
+	t.Parallel()
+	cluster, us := transferAfterLostPrices(t)
+	runAsWriteSet(t, cluster, us, updateCreditedRow)
+	applyFaultToAll(t, cluster.Kill, "us", "eu")
+	startWithOnlyZoneCIntact(t, cluster)
+	requireRefusal(t, cluster, "eu,us", "The log of us has rows that were written after a lost global transaction")
 }
 
 func TestRecoverRefusesToResumeOneOfTwoDamagedRegions(t *testing.T) {

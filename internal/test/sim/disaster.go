@@ -15,7 +15,7 @@ import (
 // Disaster selects what the last zones lack when the others lose their disks.
 type Disaster uint8
 
-// The disasters. All but RandomLoss and LostGlobalWrite need three regions.
+// The disasters. LostCertificate, LostFreeze and LostFragment need three regions.
 const (
 	// RandomLoss delays random groups in the last zones of random regions, and may cut off a region first.
 	RandomLoss Disaster = iota
@@ -27,6 +27,8 @@ const (
 	LostGlobalWrite
 	// LostFragment loses the end of one home's log and of its mirror in a second region. The third has not mirrored that end.
 	LostFragment
+	// LostPeers loses the end of the log of world. The last zones keep running, with the digests and inputs of the zones that executed it.
+	LostPeers
 )
 
 const (
@@ -37,7 +39,7 @@ const (
 
 // groupStall drops the Raft messages of node's replica of a group from startAt until endAt.
 type groupStall struct {
-	// dropsBatches makes it drop the batches that node fetches for a mirror instead.
+	// dropsBatches makes it drop the batches that node fetches from a replica instead.
 	dropsBatches   bool
 	node           txn.NodeID
 	group          raftlog.GroupID
@@ -82,7 +84,7 @@ func (d *disasterRun) isBlocked(m message.Message) bool {
 	if m.Kind == message.Detour {
 		return isStalled(getRegionalGroupID(txn.GlobalStream), true)
 	}
-	if m.Kind == message.MirrorBatches {
+	if m.Kind == message.MirrorBatches || m.Kind == message.SliceBatches && d.disaster == LostPeers {
 		stream, err := feed.PeekStream(m)
 		return err == nil && isStalled(getRegionalGroupID(stream), true)
 	}
@@ -136,6 +138,14 @@ func (d *disasterRun) prepareDisaster() {
 		d.damagedRegions = d.topology.GetRegions()
 		for _, region := range regions {
 			d.stallLastZone(region, txn.GlobalStream, lagDuration)
+		}
+	case LostPeers:
+		d.damagedRegions, d.keepsExecutors, stream.Home = d.topology.GetRegions(), true, d.topology.GetWorld()
+		for _, region := range regions {
+			d.stallLastZone(region, stream, lagDuration)
+			for _, node := range d.topology.ListZoneNodes(region, d.lastZones[region]) {
+				d.stalls = append(d.stalls, groupStall{dropsBatches: true, node: node, group: getRegionalGroupID(stream), startAt: d.now, endAt: d.lostAt})
+			}
 		}
 	case LostFragment:
 		d.damagedRegions = txn.NewHomeSet(regions[0], regions[1])
@@ -201,6 +211,10 @@ func (d *disasterRun) loseZones() {
 		d.nodes[id-1].crash()
 	}
 	d.runFor(time.Second)
+	for _, n := range d.nodes {
+		// These clients bypass the gateway, which would wait for the era of a lost token.
+		n.token = txn.Position{}
+	}
 	for _, n := range d.listPresentNodes() {
 		n.start()
 	}

@@ -24,6 +24,8 @@ const (
 	OmitIntactLogs
 	// OmitGenerationCheck lets abandoned nodes rejoin.
 	OmitGenerationCheck
+	// KeepPeerState leaves the running executors the digests and inputs of the lost nodes.
+	KeepPeerState
 )
 
 var errInterrupted = errors.New("the command was interrupted")
@@ -104,6 +106,9 @@ func (o *operator) ReadHeaders(_ context.Context, _ string, request recovery.Hea
 	page.Headers = slices.DeleteFunc(page.Headers, func(header txn.Header) bool {
 		return o.options.Defect == OmitEraCheck && header.Position.Era > request.LastEra || o.options.Defect == OmitIntactLogs && !o.damagedRegions.Contains(request.Stream.Home)
 	})
+	if o.options.Defect == OmitEraCheck && page.LastWriteSet.Era > request.LastEra {
+		page.LastWriteSet = txn.Position{}
+	}
 	return page, err
 }
 
@@ -127,7 +132,11 @@ func (o *operator) ApplyAction(_ context.Context, names []string, action recover
 	}
 	for _, n := range o.listPresentNodes() {
 		switch {
-		case !slices.Contains(names, o.getNodeName(n.id)) || o.isInterrupted && o.random.IntN(2) == 0 || action.LossNotice != nil:
+		case !slices.Contains(names, o.getNodeName(n.id)) || o.isInterrupted && o.random.IntN(2) == 0:
+		case action.LossNotice != nil:
+			if o.options.Defect != KeepPeerState {
+				n.executor.DiscardPeerState()
+			}
 		case action.Extension != nil:
 			err = o.plantPromiseDefect(*action.Extension).ApplyTo(n.logs)
 		case action.Resumption != nil:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/recovery"
+	"github.com/domicile-db/domicile/internal/storage/storagetest"
 )
 
 // maxCommandCount bounds the commands of one recovery.
@@ -109,6 +110,7 @@ func (d *disasterRun) runCommands() (acceptedPlans []*recovery.Plan) {
 			}
 		case d.cutEndsAt > startedAt:
 			d.runFor(max(d.cutEndsAt.Sub(d.now), 0))
+		case errors.Is(err, recovery.ErrObstacles) && d.tryRemoveCheckpoints(o.plans[len(o.plans)-1].Obstacles):
 		case errors.Is(err, recovery.ErrObstacles):
 			d.result.Obstacles = o.plans[len(o.plans)-1].Obstacles
 			d.checkRefusal()
@@ -119,6 +121,18 @@ func (d *disasterRun) runCommands() (acceptedPlans []*recovery.Plan) {
 	}
 	d.check(fmt.Errorf("%d commands have not completed the recovery", maxCommandCount))
 	return nil
+}
+
+// tryRemoveCheckpoints follows the advice of the obstacles that name a checkpoint, and reports whether there is one.
+func (d *disasterRun) tryRemoveCheckpoints(obstacles []string) (isRemoved bool) {
+	for _, n := range d.listPresentNodes() {
+		if strings.Contains(strings.Join(obstacles, "\n"), "The checkpoint of "+d.getNodeName(n.id)) {
+			n.crash()
+			n.storage, isRemoved = storagetest.Memory{}, true
+			n.start()
+		}
+	}
+	return isRemoved
 }
 
 func (d *disasterRun) restartRandomNode() {
@@ -144,7 +158,8 @@ func (d *disasterRun) checkAcceptedPlan(plan *recovery.Plan) {
 // checkRefusal allows only the obstacles that the disaster can cause, and only before any change.
 func (d *disasterRun) checkRefusal() {
 	for _, obstacle := range d.result.Obstacles {
-		isExpected := d.keepsExecutors && strings.Contains(obstacle, "has executed batches") || strings.Contains(obstacle, "a change of the view")
+		isExpected := d.keepsExecutors && strings.Contains(obstacle, "has executed batches") || strings.Contains(obstacle, "a change of the view") ||
+			strings.Contains(obstacle, "after a lost global transaction")
 		if !isExpected || d.result.ChangingCommandCount > 0 || d.damagedRegions.Count() == 1 && d.options.RegionCount > 1 {
 			d.check(fmt.Errorf("after %d commands with changes, the command refuses: %s", d.result.ChangingCommandCount, obstacle))
 		}

@@ -28,22 +28,23 @@ func TestRecoveryKeepsItsPromises(t *testing.T) {
 // Each disaster must pass without its defect in every seed that is tried, and fail with it in one.
 func TestPlantedDefectsOfARecoveryAreCaught(t *testing.T) {
 	for name, test := range map[string]struct {
-		defect      sim.Defect
-		disaster    sim.Disaster
-		regionCount int
-		expected    string
+		defect                    sim.Defect
+		disaster                  sim.Disaster
+		regionCount, nodesPerZone int
+		expected                  string
 	}{
-		"mirror's end":    {sim.OmitMirrorEnd, sim.LostCertificate, 3, "serial execution|did not state|diverged|different writes"},
-		"mirror's freeze": {sim.OmitMirrorFreeze, sim.LostFreeze, 3, "did not state|diverged|different writes"},
-		"era check":       {sim.OmitEraCheck, sim.LostGlobalWrite, 2, "serial execution"},
-		"intact logs":     {sim.OmitIntactLogs, sim.LostFragment, 3, "serial execution"},
-		"generation":      {sim.OmitGenerationCheck, sim.LostGlobalWrite, 2, "forked"},
+		"mirror's end":    {sim.OmitMirrorEnd, sim.LostCertificate, 3, 1, "serial execution|did not state|diverged|different writes"},
+		"mirror's freeze": {sim.OmitMirrorFreeze, sim.LostFreeze, 3, 1, "did not state|diverged|different writes"},
+		"era check":       {sim.OmitEraCheck, sim.LostGlobalWrite, 2, 1, "serial execution"},
+		"intact logs":     {sim.OmitIntactLogs, sim.LostFragment, 3, 1, "serial execution"},
+		"generation":      {sim.OmitGenerationCheck, sim.LostFragment, 3, 1, "forked"},
+		"peer state":      {sim.KeepPeerState, sim.LostPeers, 1, 2, "diverged|different writes|serial execution"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var err error
 			for seed := *firstSeed; seed < *firstSeed+12 && err == nil; seed++ {
-				options := sim.Options{Seed: seed, RegionCount: test.regionCount, NodesPerZone: 1, PartitionCount: 1}
+				options := sim.Options{Seed: seed, RegionCount: test.regionCount, NodesPerZone: test.nodesPerZone, PartitionCount: 1}
 				summary, correctErr := sim.RunRecovery(options, test.disaster)
 				t.Logf("%+v", summary)
 				require.NoError(t, correctErr)

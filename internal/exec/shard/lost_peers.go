@@ -1,0 +1,36 @@
+package shard
+
+import "github.com/domicile-db/domicile/internal/base/txn"
+
+// ListPendingHeaders returns the headers of the unfinished cross-border records, without their Buckets.
+func (e *Engine) ListPendingHeaders() (headers []txn.Header) {
+	for t := range e.iteratePending {
+		if header := t.record.Header; header.IsCrossBorder() {
+			header.Buckets = nil
+			headers = append(headers, header)
+		}
+	}
+	return headers
+}
+
+// DiscardReceivedInputs drops the inputs that no transaction has used yet. A request round gets them again. Their
+// senders may have executed batches that a recovery is about to give up.
+func (e *exchanger) DiscardReceivedInputs() {
+	clear(e.earlyInputs)
+	e.earlyBytes = 0
+	for t := range e.iteratePending {
+		if x := t.exchange; x != nil && !x.hasUsedInputs {
+			x.received, x.downloads = nil, nil
+		}
+	}
+}
+
+// markInputsUsed precedes each execution of t.
+func (e *exchanger) markInputsUsed(t *transaction) {
+	t.exchange.hasUsedInputs = true
+	for i := range t.exchange.received {
+		if t.exchange.received[i].isFromReplica {
+			e.LastFailover = txn.MaxSeal(e.LastFailover, t.position.GetSeal())
+		}
+	}
+}
