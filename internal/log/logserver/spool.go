@@ -11,7 +11,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/feed"
-	"github.com/domicile-db/domicile/internal/log/raftlog"
 )
 
 // While a log replica is down, the other nodes of its zone execute batches that the zone does not store. If the other zones then lose
@@ -58,7 +57,7 @@ func (s *Server) openSpools(now txn.Time) error {
 			if findSpoolNode(config.Topology, replica) != config.Self {
 				continue
 			}
-			path := config.FS.PathJoin(config.Directory, raftlog.PublicDirectory, fmt.Sprintf("%d-%d.spool", stream.Home, stream.Partition))
+			path := getSpoolPath(config, stream)
 			p := &spool{stream: stream, replica: replica, file: spoolFile{fs: config.FS, path: path}, heardAt: now}
 			s.spools = append(s.spools, p)
 			if err := p.file.loadBatches(); err != nil {

@@ -4,10 +4,7 @@ package knownissues
 var testCases = []testCase{
 	// Lost data.
 	{"F403", fenceTransferAfterMirrorRecovery, newFencedRecoverySettings(), race, `^the sum of the balances is`},
-	{"F143", recoverFromZoneWithNodeDown, newShortRetentionSettings(), race, lastCheckpointPattern},
-	{"F098", rebuildRegionAfterKeyChange, twoRegions, race, `^XX001.*was lost`},
 	{"F343", recoverKeylessZonesPastRetention, newKeylessSettings(), race, `^eu-c-1 is not ready`},
-	newPackageCase("F178"),
 
 	// Wrong answers.
 	{"F374", recoverCommitThatReadLostTransfer, newRareCheckpointSettings(), race, `^a copy of the lost credit remains$`},

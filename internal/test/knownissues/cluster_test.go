@@ -156,19 +156,6 @@ func (c *cluster) containsText(root, text string) (isFound bool) {
 	return isFound
 }
 
-// findLogNode returns the node of a two-node zone that has the replica of the region's log, and the other node.
-func (c *cluster) findLogNode(zone string) (logNode, otherNode string) {
-	c.t.Helper()
-	logNode, otherNode = zone+"-1", zone+"-2"
-	c.waitUntil("a node of "+zone+" has logged a personal value", func() bool {
-		logNode, otherNode = otherNode, logNode
-		paths, err := filepath.Glob(filepath.Join(c.GetNode(logNode).DataDirectory, "personal-log", "*.log"))
-		require.NoError(c.t, err)
-		return len(paths) > 0
-	})
-	return logNode, otherNode
-}
-
 // newCommand returns a domicile command that is killed when ctx or the test process ends.
 func (c *cluster) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, c.GetOptions().Executable, arguments...)
@@ -184,11 +171,3 @@ func (c *cluster) tryCommand(arguments ...string) (string, error) {
 	return string(output), err
 }
 
-// runCommand repeats a domicile command until it succeeds.
-func (c *cluster) runCommand(arguments ...string) {
-	c.t.Helper()
-	c.waitUntil("domicile "+arguments[0]+" succeeds", func() bool {
-		_, err := c.tryCommand(arguments...)
-		return err == nil
-	})
-}
