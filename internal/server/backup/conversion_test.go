@@ -5,6 +5,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -211,5 +212,25 @@ func TestConcurrentConversionsCommitOnce(t *testing.T) {
 	nodes.Wait()
 	require.False(t, b.IsLegacy())
 	require.Len(t, b.listPaths("test/manifest.*"), 1)
+	b.requireRestored(listValues("1", "2", "3")...)
+}
+
+type fullStore struct{ repository.Store }
+
+func (s fullStore) Create(name string, data []byte) error {
+	if strings.HasPrefix(name, "keys") {
+		return syscall.ENOSPC
+	}
+	return s.Store.Create(name, data)
+}
+
+func TestConversionOnAFullVolumeDeletesTheFilesOfInterruptedOnes(t *testing.T) {
+	t.Parallel()
+	b := newTestDatabase(t, peopleSchema, peopleRows).writePlaintextBackup()
+	require.NoError(t, os.WriteFile(b.getPath("test", "rewrite-1-KILLED-000001"), nil, 0o600))
+	v := b.newConversion(legacyHistory{})
+	v.repository = repository.New(fullStore{repository.Directory(b.getPath("_repository-lineage"))}, repository.Directory(b.getPath("_mirror-lineage")), "cluster")
+	require.ErrorIs(t, v.run(t.Context()), syscall.ENOSPC)
+	require.Empty(t, b.listPaths("test/rewrite-*"))
 	b.requireRestored(listValues("1", "2", "3")...)
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -30,6 +31,13 @@ type rewriter struct {
 
 // replaceSegments commits the manifest that has new segments for replaced, in addition to w.Segments.
 func (w *rewriter) replaceSegments(ctx context.Context, replaced []archive.Segment) (err error) {
+	defer func() {
+		// The files of interrupted rewrites may be what fills the volume.
+		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			err = errors.Join(err, w.backup.CancelRewrites(w.Generation))
+		}
+	}()
+	err = w.Start()
 	targets := newTargetBatch(w.backup.ID, func(targets []holder.Target) error { return w.repository.RegisterTargets(w.ledgerEntry, targets) })
 	plans := make([]archive.Segment, len(replaced))
 	for i := 0; i < len(replaced) && err == nil; i++ {

@@ -92,6 +92,7 @@ func TestOnlyOneRewriteOfAGenerationCommits(t *testing.T) {
 		current, err := s.ReadManifest()
 		require.NoError(t, err)
 		r := s.NewRewrite(current)
+		require.NoError(t, r.Start())
 		builder := r.NewSegment()
 		builder.Add(s.rows[0])
 		segment, err := builder.Write(1)
@@ -99,16 +100,23 @@ func TestOnlyOneRewriteOfAGenerationCommits(t *testing.T) {
 		r.Segments = []Segment{segment}
 		return r
 	}
+	canceled := startRewrite()
+	require.NoError(t, s.CancelRewrites(1))
+	require.Error(t, canceled.Commit())
+	require.NoFileExists(t, filepath.Join(filepath.Dir(s.path), canceled.Segments[0].Name))
 	winner, loser := startRewrite(), startRewrite()
 	require.NoError(t, winner.Commit())
+	require.ErrorIs(t, loser.Commit(), os.ErrExist)
+	require.NoError(t, s.CancelRewrites(1))
 	successor := startRewrite()
 	require.NoError(t, s.DeleteReplacedSegments(winner.Manifest))
 	names, err := s.listFileNames(isSegmentFile)
 	require.NoError(t, err)
-	require.Equal(t, []string{winner.Segments[0].Name, successor.Segments[0].Name}, names)
+	require.Equal(t, []string{winner.Segments[0].Name, successor.Segments[0].Name, successor.namePrefix + manifestFileName}, names)
 
 	require.NoError(t, successor.Commit())
 	require.NoError(t, s.DeleteReplacedSegments(successor.Manifest))
+	require.NoError(t, loser.Start())
 	require.ErrorIs(t, loser.Commit(), os.ErrExist)
 	current, err := s.ReadManifest()
 	require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -20,7 +21,7 @@ import (
 const leaseFileName = "rewrite-lease"
 
 var (
-	temporaryPattern = regexp.MustCompile(`^(\.writing-.+|rewrite-\d+-\w+-new)$`)
+	temporaryPattern = regexp.MustCompile(`^(\.writing-.+|rewrite-\d+-\w+-(new|manifest))$`)
 	manifestPattern  = regexp.MustCompile(`^manifest\.(\d+)$`)
 	rewritePattern   = regexp.MustCompile(`^rewrite-(\d+)-\w+-\w+$`)
 )
@@ -44,6 +45,11 @@ func (b *Backup) NewRewrite(current Manifest) *Rewrite {
 	return &Rewrite{Manifest: next, backup: b, namePrefix: fmt.Sprintf("rewrite-%d-%s-", next.Generation, rand.Text())}
 }
 
+// Start must precede the first segment of r. It creates the file that Commit links, and without which Commit fails.
+func (r *Rewrite) Start() error {
+	return r.backup.root.WriteFile(r.namePrefix+manifestFileName, nil, 0o600)
+}
+
 // NewSegment starts a further segment. The caller adds it to r.Segments once it is written.
 func (r *Rewrite) NewSegment() *SegmentBuilder {
 	r.segmentCount++
@@ -52,10 +58,13 @@ func (r *Rewrite) NewSegment() *SegmentBuilder {
 	return builder
 }
 
-// Commit publishes r.Manifest. It returns fs.ErrExist if another Rewrite of the generation has committed.
+// Commit publishes r.Manifest. It fails if another Rewrite of the generation has committed.
 func (r *Rewrite) Commit() error {
 	root, name := r.backup.root, r.namePrefix+manifestFileName
-	if err := filesync.ReplaceFileInRoot(root, r.namePrefix+"new", name, newFileBuilder(r.Manifest).data, 0o600); err != nil {
+	if err := r.backup.useFile(name, os.O_WRONLY, func(file *os.File, _ *fileReader) error {
+		_, err := file.Write(newFileBuilder(r.Manifest).data)
+		return errors.Join(err, file.Sync())
+	}); err != nil {
 		return err
 	}
 	// No manifest is deleted before its backup, so a delayed Commit cannot take the name of an earlier generation.
@@ -65,6 +74,20 @@ func (r *Rewrite) Commit() error {
 // Discard deletes the files of r, which must not have called Commit.
 func (r *Rewrite) Discard() error {
 	return r.backup.deleteMatchingFiles(func(name string) bool { return strings.HasPrefix(name, r.namePrefix) })
+}
+
+// CancelRewrites deletes the files of every Rewrite of generation, unless one has committed. A running one then cannot commit.
+func (b *Backup) CancelRewrites(generation int) error {
+	names, err := b.listFileNames(func(name string) bool { return parseGeneration(rewritePattern, name) == generation })
+	isCanceled := map[string]bool{}
+	for _, name := range names {
+		isCanceled[name], err = true, errors.Join(err, b.root.RemoveAll(name[:strings.LastIndex(name, "-")+1]+manifestFileName))
+	}
+	current, manifestErr := b.ReadManifest()
+	if err = errors.Join(err, manifestErr); err != nil || current.Generation >= generation {
+		return err
+	}
+	return b.deleteMatchingFiles(func(name string) bool { return isCanceled[name] })
 }
 
 // parseGeneration returns 0 unless name matches pattern.
@@ -103,6 +126,10 @@ func (b *Backup) findManifestName() (string, error) {
 
 // DeleteReplacedSegments deletes the segments that current, a committed manifest, does not list, apart from those of later generations.
 func (b *Backup) DeleteReplacedSegments(current Manifest) error {
+	// The node that committed current may have stopped before its sync.
+	if err := filesync.SyncRoot(b.root); err != nil {
+		return err
+	}
 	isListed := map[string]bool{}
 	for _, segment := range current.Segments {
 		isListed[segment.Name] = true
