@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/holder"
@@ -45,6 +46,7 @@ func (x *exportEncrypter) encryptRows(rows []archive.Row) error {
 		return x.subjectFinder.FindRow(key)
 	}
 	return x.job.callExportVolume(func() error {
+		x.cipher.PrefetchSecrets(rows)
 		bindings, err := x.bindRows(rows, getRow)
 		for i := 0; i < len(rows) && err == nil; i++ {
 			if x.graph.hasPersonalValues(x.region, &rows[i]) {
@@ -80,6 +82,10 @@ func (x *exportEncrypter) bindRows(rows []archive.Row, getRow func(txn.Key) (row
 	var unregistered []holder.Target
 	for i := range rows {
 		if !x.graph.hasPersonalValues(x.region, &rows[i]) {
+			continue
+		}
+		if i > 0 && bindings[i-1].Targets != nil && bytes.Equal(rows[i].Key.PartitionPrefix(), rows[i-1].Key.PartitionPrefix()) {
+			bindings[i] = bindings[i-1]
 			continue
 		}
 		subjectKeys, err := x.graph.followLinks(rows[i].Key, getRow)

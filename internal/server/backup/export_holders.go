@@ -12,6 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/server/backup/rowcipher"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/storage"
 )
 
 // The owner of a row may be on any node. So each node first registers the holders of its own buckets, and the others then
@@ -27,6 +28,9 @@ type holderRegistration struct {
 	isOwner, isNestedOwner map[txn.RelationID]bool
 	// lastPrefix is the partition prefix of the last registered row.
 	lastPrefix txn.Key
+	// holderPage is all rows of the snapshot in holderSpan.
+	holderPage []storage.KeyVersion
+	holderSpan txn.Span
 	// builder is nil unless it has rows.
 	builder         *archive.SegmentBuilder
 	subjectSegments []archive.Segment
@@ -118,11 +122,33 @@ func (r *holderRegistration) registerRow(found archive.Row) error {
 		return nil
 	}
 	r.lastPrefix = prefix
-	targets, err := readTargets(r.catalog, r.graph.followSubjectLinks(found.Key), r.readRowAtSeal)
+	targets, err := readTargets(r.catalog, r.graph.followSubjectLinks(found.Key), r.readHolderRow)
 	if err != nil {
 		return err
 	}
 	return r.targets.addBinding(rowcipher.Binding{Targets: targets})
+}
+
+// holderPageBytes is the size of holderRegistration.holderPage.
+const holderPageBytes = 2 << 10
+
+// readHolderRow is readRowAtSeal for catalog.HolderRelation. It reads ahead, because a table has its keys in the order of that relation.
+func (r *holderRegistration) readHolderRow(key txn.Key) (_ row.Row, err error) {
+	if stored, isChanged := r.changedRows[string(key)]; isChanged {
+		return stored, nil
+	}
+	if bytes.Compare(key, r.holderSpan.Start) < 0 || bytes.Compare(key, r.holderSpan.End) >= 0 {
+		r.holderSpan = txn.Span{Start: key, End: txn.NewKey(r.region, catalog.HolderRelation+1)}
+		if r.holderPage, err = r.watcher.ScanSnapshot(r.holderSpan, holderPageBytes); err != nil {
+			return nil, err
+		} else if len(r.holderPage) > 0 {
+			r.holderSpan.End = r.holderPage[len(r.holderPage)-1].Key.GetSuccessor()
+		}
+	}
+	if index, exists := slices.BinarySearchFunc(r.holderPage, key, func(stored storage.KeyVersion, key txn.Key) int { return bytes.Compare(stored.Key, key) }); exists {
+		return r.holderPage[index].Row, nil
+	}
+	return nil, nil
 }
 
 // newZeroTarget returns the target of subject, a key of a table of source, if that has no holder row.

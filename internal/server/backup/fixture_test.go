@@ -151,12 +151,11 @@ func (b testBackup) tryRestore() (values []string, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	err = visitSegments(b.t.Context(), b.Backup, source.segments, func(txn.Home) bool { return true }, func(found *archive.Row) error {
-		_, err := source.loadValues(found)
+	err = source.visitRows(b.t.Context(), func(txn.Home) bool { return true }, func(found *archive.Row, _ bool) error {
 		for _, data := range found.Values.All() {
 			values = append(values, string(data))
 		}
-		return err
+		return nil
 	})
 	slices.Sort(values)
 	return values, err

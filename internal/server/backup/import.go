@@ -43,11 +43,7 @@ func visitRows(ctx context.Context, b *archive.Backup, isSelected func(txn.Home)
 	if err != nil {
 		return err
 	}
-	return visitSegments(ctx, b, manifest.Segments, isSelected, visit)
-}
-
-func visitSegments(ctx context.Context, b *archive.Backup, segments []archive.Segment, isSelected func(txn.Home) bool, visit func(*archive.Row) error) error {
-	for _, segment := range segments {
+	for _, segment := range manifest.Segments {
 		if !isSelected(segment.Home) {
 			continue
 		}
@@ -180,15 +176,12 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 	j.tentativeErasures = source.tentativeErasures
 	m, ctx := a.newImporter(ctx, j)
 	restorer, counters := table.NewRestorer(source.catalog), map[string]row.Row{}
-	err = visitSegments(ctx, b, source.segments, func(home txn.Home) bool { return !isGlobal(home) }, func(found *archive.Row) error {
+	err = source.visitRows(ctx, func(home txn.Home) bool { return !isGlobal(home) }, func(found *archive.Row, _ bool) error {
 		if sql.IsCounterRow(found.Key) {
 			counters[string(found.Key)] = slices.Clone(found.Row)
 			return nil
 		}
 		if err := m.prepareBatch(ctx, found.Key.GetHome()); err != nil {
-			return err
-		}
-		if _, err := source.loadValues(found); err != nil {
 			return err
 		}
 		if err := restorer.RestoreRow(found.Key, found.Row, found.Values.Find, m); err != nil {

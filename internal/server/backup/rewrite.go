@@ -89,6 +89,7 @@ func (w *rewriter) rewriteSegment(source, plan archive.Segment, keyring *reposit
 		return err
 	}
 	decrypter, encrypter := rowcipher.New(keyring, w.backup.ID), rowcipher.New(keyring, w.backup.ID)
+	encrypter.PrefetchSecrets(rows)
 	plaintexts := map[int][]byte{}
 	for i := range rows {
 		if len(planned[i].Row) == 0 {

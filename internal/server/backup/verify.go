@@ -17,13 +17,12 @@ func (a *Agent) verifyBackup(ctx context.Context, j *job, b *archive.Backup) err
 		return err
 	}
 	j.tentativeErasures = source.tentativeErasures
-	return visitSegments(ctx, b, source.segments, func(txn.Home) bool { return true }, func(found *archive.Row) error {
+	return source.visitRows(ctx, func(txn.Home) bool { return true }, func(found *archive.Row, isErased bool) error {
 		j.rowCount.Add(1)
-		isErased, err := source.loadValues(found)
 		if t := source.catalog.GetTable(found.Key.GetRelation()); t != nil && !isErased && found.Row.HasReference() {
 			j.countMissingValues(t, found)
 		}
-		return err
+		return nil
 	})
 }
 

@@ -4,10 +4,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // ErrSecretMissing means that the key store has lost a secret that no erasure has destroyed.
@@ -113,6 +117,27 @@ func (k *Keyring) loadShard(number ShardNumber) (*shard, error) {
 		}))
 	}
 	return load.(func() (*shard, error))()
+}
+
+// PrefetchShards reads the shards of subjectKeys concurrently. The lookups of those keys return any error.
+func (k *Keyring) PrefetchShards(subjectKeys iter.Seq[string]) {
+	var isStarted [txn.BucketCount]bool
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentShardCount)
+	for key := range subjectKeys {
+		number := GetShardNumber(key)
+		if isStarted[number] {
+			continue
+		}
+		isStarted[number] = true
+		if _, exists := k.shards.Load(number); !exists {
+			group.Go(func() error {
+				_, err := k.loadShard(number)
+				return err
+			})
+		}
+	}
+	_ = group.Wait() // loadShard keeps each error
 }
 
 // Key is the state of a target in one backup.

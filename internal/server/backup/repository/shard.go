@@ -24,7 +24,7 @@ import (
 const (
 	shardsPerDirectory = 64
 	// maxConcurrentShardCount is the number of shards that one call changes at once, to overlap their syncs.
-	maxConcurrentShardCount = 16
+	maxConcurrentShardCount = 64
 )
 
 // ShardNumber is the bucket that a key has in home 0.

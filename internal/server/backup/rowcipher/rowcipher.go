@@ -81,6 +81,17 @@ func New(keyring *repository.Keyring, backupID string) *Cipher {
 	return &Cipher{keyring: keyring, backupID: backupID}
 }
 
+// PrefetchSecrets reads the secrets that rows need for their own partition values concurrently.
+func (c *Cipher) PrefetchSecrets(rows []archive.Row) {
+	c.keyring.PrefetchShards(func(yield func(string) bool) {
+		for i := range rows {
+			if (len(rows[i].Values) > 0 || len(rows[i].Encrypted.Ciphertext) > 0) && !yield(string(rows[i].Key.PartitionValue())) {
+				return
+			}
+		}
+	})
+}
+
 func (c *Cipher) resolveBinding(encoded []byte) (rowKey, error) {
 	if len(encoded) > 0 && bytes.Equal(encoded, c.last.encodedBinding) {
 		return c.last, nil
