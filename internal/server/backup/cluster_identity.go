@@ -14,7 +14,7 @@ import (
 var (
 	// lineageKey has archive.Header.Lineage, which the cluster's first backup creates and a restore copies.
 	lineageKey = txn.NewKey(txn.Global, erasure.LineageRelation).AppendInt(0)
-	// restoreKey has the era and the time of a seal that covers the restore of the cluster, and the time at which that began.
+	// restoreKey has the era and the time of a seal that covers the restore of the cluster.
 	restoreKey = txn.NewKey(txn.Global, erasure.LineageRelation).AppendInt(1)
 	// drillRow is the row at erasure.DrillKey.
 	drillRow = row.Row{}.AppendInt(1)
@@ -67,14 +67,6 @@ func findRestoredTime(global *globallog.Snapshot, c *catalog.Catalog) txn.Time {
 		}
 	}
 	return 0
-}
-
-// readRestoreStart returns the time at which the cluster's restore began. Before protocol version 4, a restore recorded only its end.
-func readRestoreStart(global *globallog.Snapshot) txn.Time {
-	stored, _ := global.Get(restoreKey, 0) // a snapshot is in memory
-	var skipped, startedAt row.Field
-	stored.DecodeNext(&skipped).DecodeNext(&skipped).DecodeNext(&startedAt)
-	return cmp.Or(txn.Time(startedAt.Int), readRestoreSeal(global).Time)
 }
 
 // readID returns the first field of the row at key, or "".

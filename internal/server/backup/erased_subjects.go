@@ -2,13 +2,10 @@ package backup
 
 import (
 	"slices"
-	"time"
 
-	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
-	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure/legacy"
 )
@@ -102,44 +99,4 @@ func (s *erasedSubjects) dropErasedValues(found *archive.Row) (bool, error) {
 		found.Values = nil
 	}
 	return isErased, err
-}
-
-// legacyLedgerDelay exceeds the time from the commit of an erasure to its acknowledgement by a release before format version 4.
-const legacyLedgerDelay = time.Minute
-
-// listLegacyErasuresAfter returns the erasures that a release before format version 4 may have recorded in b since its restore
-// began at startedAt. One that precedes startedAt selects no holder, because the restore may have applied it.
-func listLegacyErasuresAfter(b *archive.Backup, startedAt txn.Time) (erasures []repository.Erasure, _ error) {
-	if b.IsEncrypted {
-		return nil, nil
-	}
-	manifest, err := b.ReadManifest()
-	if err != nil {
-		return nil, err
-	}
-	c, _, err := loadCatalog(b)
-	if err != nil {
-		return nil, err
-	}
-	s := newErasedSubjects(b, c, manifest)
-	entries, err := s.readLedger()
-	for i := 0; i < len(entries) && err == nil; i++ {
-		if entries[i].Position.Time.Add(legacyLedgerDelay) < startedAt {
-			continue
-		}
-		decoded := legacy.DecodeErasure(entries[i].Row)
-		reach := decoded.DecodeReach()
-		var roots []legacy.Partition
-		if roots, _, err = reach.SelectHolderRoots(b.ID, c, manifest.Seal.Time, reach.ListRoots(c), s.hasRow); len(roots) == 0 {
-			continue
-		}
-		next := repository.Erasure{Request: decoded.BuildOpenRequest()}
-		for _, root := range roots {
-			if t := c.FindTableByIdentity(root.Table); t != nil && entries[i].Kind == archive.Committed && entries[i].Position.Time > startedAt {
-				next.Selected = append(next.Selected, newZeroTarget(c.GetHolderSource(t), holder.Subject{Table: holder.Table(root.Table), Key: root.Value}))
-			}
-		}
-		erasures = append(erasures, next)
-	}
-	return erasures, err
 }

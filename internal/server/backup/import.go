@@ -169,6 +169,11 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 	if regions := a.Topology.GetRegionNames(); !slices.Equal(b.Regions, regions) {
 		return fmt.Errorf("the backup has the regions %v, and the cluster %v", b.Regions, regions)
 	}
+	if j.legacyOffsets = (archive.LedgerOffsets{}); !b.IsEncrypted {
+		if _, err := b.ReadLedger(j.legacyOffsets); err != nil {
+			return err
+		}
+	}
 	source, err := a.openRestoreSource(ctx, b, j.request.IgnoresTentativeErasures)
 	if err != nil {
 		return err

@@ -37,6 +37,7 @@ type job struct {
 	token                                txn.Position
 	segments                             []archive.Segment
 	missingValues                        []MissingValues
+	legacyOffsets                        archive.LedgerOffsets
 	sequenceBounds                       []SequenceBound
 	tentativeErasures, undecidedErasures []string
 }
@@ -124,7 +125,7 @@ func (r *jobRunner) controlJob(request *Request) (Response, error) {
 		return Response{}, j.err
 	}
 	return Response{
-		IsDone: true, RowCount: j.rowCount.Load(), Token: j.token, Segments: j.segments,
+		IsDone: true, RowCount: j.rowCount.Load(), Token: j.token, Segments: j.segments, LegacyOffsets: j.legacyOffsets,
 		MissingValues: j.missingValues, SequenceBounds: j.sequenceBounds, TentativeErasures: j.tentativeErasures, UndecidedErasures: j.undecidedErasures,
 	}, nil
 }

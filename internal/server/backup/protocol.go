@@ -93,6 +93,8 @@ type Request struct {
 	TakesOver bool
 	// LedgerNumbers holds, by region, a Summary.LedgerNumber from before Import.
 	LedgerNumbers map[string]uint64
+	// LegacyOffsets holds Response.LegacyOffsets by region.
+	LegacyOffsets map[string]archive.LedgerOffsets
 	// IgnoresTentativeErasures makes a restore return the values of deferred erasures whose outcome is unknown.
 	IgnoresTentativeErasures bool
 	// Newer is the part of Inherited that may hold subjects which the cluster lacks.
@@ -112,6 +114,8 @@ type Response struct {
 	IsRegistered bool
 	// Segments holds the subject segments of an Export with IsRegistered, and its other segments once it is done.
 	Segments []archive.Segment
+	// LegacyOffsets says how much of its own ledger an Import of a backup from before format version 4 has applied.
+	LegacyOffsets archive.LedgerOffsets
 	// TentativeErasures describes the deferred erasures whose outcome a restore does not know.
 	TentativeErasures []string
 	// UndecidedErasures describes the erasures that stay pending after a CompleteTakeOver.

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,8 +9,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
-	"github.com/domicile-db/domicile/internal/exec/globallog"
-	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -26,7 +23,7 @@ import (
 func (a *Agent) buildRestoreRows(request *Request, c *catalog.Catalog, seal txn.Seal) []workspace.Write {
 	restoredAt := request.Token.GetSeal()
 	writes := []workspace.Write{
-		{Key: restoreKey, Row: row.Row{}.AppendInt(int64(restoredAt.Era)).AppendInt(int64(restoredAt.Time)).AppendInt(int64(request.Seal.Time))},
+		{Key: restoreKey, Row: row.Row{}.AppendInt(int64(restoredAt.Era)).AppendInt(int64(restoredAt.Time))},
 		{Key: erasure.DrillKey, Row: drillRow},
 	}
 	if len(c.ListTables()) > 0 {
@@ -34,7 +31,7 @@ func (a *Agent) buildRestoreRows(request *Request, c *catalog.Catalog, seal txn.
 		writes = append(writes, workspace.Write{Key: key, Row: stored})
 	}
 	for _, region := range a.Topology.GetRegionNames() {
-		writes = append(writes, workspace.Write{Key: buildCursorKey(region), Row: encodeCursor(request.LedgerNumbers[region])})
+		writes = append(writes, workspace.Write{Key: buildCursorKey(region), Row: encodeCursor(request.LedgerNumbers[region])}, buildLegacyOffsetsRow(request, region))
 	}
 	for _, name := range slices.Sorted(maps.Keys(request.Inherited)) {
 		inherited := registration{name: name, id: request.Inherited[name], restoredAt: restoredAt, isReadOnly: true}
@@ -68,7 +65,7 @@ func (a *Agent) repeatErasures(ctx context.Context, j *job) error {
 		return err
 	}
 	erasures, cursor := view.ListErasuresToRepeat(readCursor(global, a.directory.Region))
-	legacy, err := a.listLateLegacyErasures(global, c)
+	legacy, err := a.followLegacyBackup(ctx, j, global, c)
 	if erasures = append(erasures, legacy...); err != nil {
 		return err
 	}
@@ -84,26 +81,6 @@ func (a *Agent) repeatErasures(ctx context.Context, j *job) error {
 	}
 	_, err = a.updateGlobalRow(buildCursorKey(a.directory.Region), func(row.Row) row.Row { return encodeCursor(cursor) })
 	return err
-}
-
-// listLateLegacyErasures returns the erasures that a release before format 4 may have added to the restored backup since
-// its restore.
-func (a *Agent) listLateLegacyErasures(global *globallog.Snapshot, c *catalog.Catalog) (erasures []repository.Erasure, err error) {
-	backups, err := catalog.ListBackups(workspace.NewBuffer(global))
-	if err != nil {
-		return nil, err
-	}
-	for _, restored := range catalog.SelectBackups(backups, []txn.Time{findRestoredTime(global, c)}) {
-		err := a.useBackup(&Request{Name: restored.Name, ID: restored.ID}, func(b *archive.Backup) error {
-			listed, err := listLegacyErasuresAfter(b, readRestoreStart(global))
-			erasures = append(erasures, listed...)
-			return err
-		})
-		if err != nil && !errors.Is(err, archive.ErrNoBackup) {
-			return nil, err
-		}
-	}
-	return erasures, nil
 }
 
 // completeTakeOver records and purges the erasures that the cluster has made as a drill, and lists the undecided ones.

@@ -69,8 +69,11 @@ func (c *Cluster) Restore(ctx context.Context, name string, options RestoreOptio
 		if err != nil {
 			return err
 		}
-		request.Token, request.Seal = begun.Token, begun.Token.GetSeal()
+		request.Token, request.LegacyOffsets = begun.Token, map[string]archive.LedgerOffsets{}
 		imported, err := c.runJobs(ctx, regions, backup.Import, &request, "restoring")
+		for i, response := range imported {
+			request.LegacyOffsets[regions[i].Region] = response.LegacyOffsets
+		}
 		options.reportTentativeErasures(imported, isReported)
 		if err == nil {
 			_, err = c.runJobs(ctx, regions[:1], backup.EndRestore, &request, "restoring global tables")
