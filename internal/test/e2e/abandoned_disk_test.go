@@ -54,4 +54,9 @@ func TestRecoverExcludesTheDiskOfASilentNode(t *testing.T) {
 	output, err := runOperatorCommand(t, cluster, "recover", "eu", "--accept-data-loss")
 	require.NoError(t, err, output)
 	require.ErrorContains(t, cluster.Up(newProgressContext(t)), "a recovery has abandoned this data directory")
+
+	killAllNodes(t, cluster)
+	output, err = runOperatorCommand(t, cluster, append([]string{"salvage", "--region", "eu", "--output", t.TempDir()}, listDataDirectories(cluster, "eu")...)...)
+	require.Error(t, err)
+	require.Contains(t, output, "are from before and after a recovery")
 }

@@ -216,3 +216,31 @@ func TestSalvageCombinesCheckpointsThatAreAllDamaged(t *testing.T) {
 	require.Equal(t, salvageRiderCount-1, strings.Count(export.readFiles("rows.csv"), "the row may have been changed or deleted"))
 	require.Equal(t, expected, export.readRows("eu", "riders"))
 }
+
+// The checkpoint has the transfer as pending, and a bounded add above it.
+func TestSalvageAbortsATransferInDoubtAndKeepsTheAddsAboveIt(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, CheckpointInterval: time.Second}})
+	session := connect(t, cluster, "eu")
+	session.query("CREATE TABLE accounts (home region, id int, balance bigint, PRIMARY KEY (home, id))")
+	session.query("INSERT INTO accounts VALUES ('eu', 1, 100), ('us', 1, 100)")
+	const addition = "UPDATE accounts SET balance = balance + %d WHERE home = '%s' AND id = 1;"
+	session.query("SET statement_timeout = 2000")
+	// A gateway that has already noticed the cut refuses the transfer, and changes nothing.
+	waitUntil(t, "a transfer is in doubt", func() bool {
+		require.NoError(t, cluster.Heal(t.Context()))
+		connect(t, cluster, "eu").query("UPDATE accounts SET balance = 100")
+		require.NoError(t, cluster.Cut(t.Context(), "eu", "us"))
+		_, err := session.tryQuery(fmt.Sprintf(addition+addition, -10, "eu", 10, "us"))
+		return getCode(err) == "40003"
+	})
+	connect(t, cluster, "eu").query(fmt.Sprintf(addition, 1, "eu"))
+	waitForCheckpoints(t, cluster, 2)
+	connect(t, cluster, "eu").query(fmt.Sprintf(addition, 2, "eu"))
+	killAllNodes(t, cluster)
+
+	export := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu"))
+	require.Equal(t, "eu|1|103", export.readRows("eu", "accounts"))
+	require.Equal(t, "us|1|100", export.readRows("us", "accounts"))
+	require.Contains(t, export.readFiles("transactions.csv"), `"eu us","treated as aborted`)
+}
