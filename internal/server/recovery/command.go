@@ -138,7 +138,7 @@ func (p *Plan) losesMoreThan(stated *Plan) bool {
 	return slices.ContainsFunc(p.ListPartialTransactions(), func(t Transaction) bool { return !statedIDs[t.ID] }) ||
 		slices.ContainsFunc(p.resumedRegions, func(region string) bool { return !slices.Contains(stated.resumedRegions, region) }) ||
 		slices.ContainsFunc(p.valueLosses, func(e ExecutorReport) bool {
-			return !slices.ContainsFunc(stated.valueLosses, func(other ExecutorReport) bool { return other.VirtualNode == e.VirtualNode })
+			return !stated.hasValueLoss(e)
 		})
 }
 
@@ -205,12 +205,18 @@ func (c *Command) resumeLogs(ctx context.Context, accepted *Plan) error {
 			return suggestRepetition(err)
 		}
 	}
+	if err := c.acceptValueLosses(ctx, accepted); err != nil {
+		return err
+	}
 	decided, err := c.computePlan(ctx)
 	if err != nil {
 		return err
 	}
 	if err := c.checkUnchanged(decided, accepted); err != nil {
 		return err
+	}
+	if len(decided.valueLosses) > 0 {
+		return suggestRepetition(fmt.Errorf("%s has not opened its rows", decided.valueLosses[0].Node))
 	}
 	if err := c.extendLogs(ctx, decided); err != nil || !decided.needsResumption() {
 		return err
@@ -236,21 +242,43 @@ func suggestRepetition(err error) error {
 	return fmt.Errorf("%w; repeat the command to continue", err)
 }
 
-// extendLogs returns once the extensions and the value losses of decided are durable.
+// acceptValueLosses precedes the deciding plan, which must see the checkpoints from which those nodes continue.
+func (c *Command) acceptValueLosses(ctx context.Context, accepted *Plan) error {
+	remaining, deadline := accepted.valueLosses, c.Cluster.ReadClock().Add(stepTimeout)
+	for len(remaining) > 0 && c.Cluster.ReadClock().Before(deadline) {
+		for _, e := range remaining {
+			if err := c.Cluster.ApplyAction(ctx, []string{e.Node}, Action{ValueLossNode: e.VirtualNode}); errors.Is(err, ErrRefused) {
+				return suggestRepetition(err)
+			}
+		}
+		if err := c.waitForNextPoll(ctx, "waiting for the nodes to open their rows without the personal values"); err != nil {
+			return err
+		}
+		plan, err := c.takeInventory(ctx)
+		if err != nil {
+			return err
+		}
+		remaining = filterSlice(plan.valueLosses, accepted.hasValueLoss)
+	}
+	return nil
+}
+
+func (p *Plan) hasValueLoss(e ExecutorReport) bool {
+	return slices.ContainsFunc(p.valueLosses, func(other ExecutorReport) bool { return other.VirtualNode == e.VirtualNode })
+}
+
+// extendLogs returns once the extensions of decided are durable.
 func (c *Command) extendLogs(ctx context.Context, decided *Plan) error {
 	var deadline time.Time
 	var previousEntryCount uint64
 	for plan := decided; ; {
 		extensions := plan.listExtensions(decided)
-		if len(extensions) == 0 && len(plan.valueLosses) == 0 && !plan.hasUnsyncedCopy() {
+		if len(extensions) == 0 && !plan.hasUnsyncedCopy() {
 			return nil
 		}
 		var err error
 		for _, extension := range extensions {
 			err = errors.Join(err, c.Cluster.ApplyAction(ctx, []string{extension.node}, Action{Extension: &extension}))
-		}
-		for _, e := range plan.valueLosses {
-			err = errors.Join(err, c.Cluster.ApplyAction(ctx, []string{e.Node}, Action{ValueLossNode: e.VirtualNode}))
 		}
 		if entryCount := plan.countDamagedGroupEntries(); plan == decided || entryCount != previousEntryCount {
 			deadline, previousEntryCount = c.Cluster.ReadClock().Add(stepTimeout), entryCount

@@ -76,7 +76,7 @@ func (p *Plan) addConflicts(isConflict func(*damagedLog, StreamReport) bool) {
 			return !slices.Contains(log.forkedRegions, e.Region) && isConflict(log, e.getProgress(log.stream))
 		})
 	}
-	usableExecutors := filterSlice(p.executors, func(e ExecutorReport) bool { return !e.NeedsSnapshot })
+	usableExecutors := append(filterSlice(p.executors, func(e ExecutorReport) bool { return !e.NeedsSnapshot }), p.valueLosses...)
 	for _, e := range usableExecutors {
 		canReplace := func(other ExecutorReport) bool {
 			return e.Replicas[other.VirtualNode] != "" && findConflict(other) < 0 && !slices.ContainsFunc(other.Streams, func(s StreamReport) bool { return s.Sequence == 0 })

@@ -59,7 +59,11 @@ func (p *Plan) addScans(scans map[txn.Stream]*logScan) {
 		a.homeNames[s.Stream.Home] = s.Home
 		a.partitionCounts[s.Stream.Home]++
 	}
-	if a.addViews(); len(p.Obstacles) > 0 {
+	if !a.tryAddViews() {
+		// A keyless node reports its checkpoint only after its value loss, and another plan follows that.
+		if len(p.valueLosses) == 0 {
+			appendOnce(&p.Obstacles, "The global log continues no checkpoint. Start a node that has a later one, %s", lastResortAdvice)
+		}
 		return
 	}
 	records := a.listRecords()
@@ -71,13 +75,12 @@ func (p *Plan) addScans(scans map[txn.Stream]*logScan) {
 	a.addExecutorsBeyondRecords(records)
 }
 
-// addViews continues the newest executor's views, since no executor need have reached the end of the global log.
-func (a analysis) addViews() {
+// tryAddViews continues the newest executor's views, since no executor need have reached the end of the global log.
+func (a analysis) tryAddViews() bool {
 	holder, scan := a.findNewestViewsHolder(), a.scans[txn.GlobalStream]
 	reader := codec.NewReader(holder.Views)
 	if a.views = commit.DecodeViews(&reader); reader.Finish() != nil || scan.FirstSequence != holder.getProgress(txn.GlobalStream).Sequence+1 {
-		appendOnce(&a.Obstacles, "The global log continues no checkpoint. Start a node that has a later one, %s", lastResortAdvice)
-		return
+		return false
 	}
 	a.finalViews = a.views
 	for _, logged := range scan.Proposals {
@@ -85,6 +88,7 @@ func (a analysis) addViews() {
 			a.views = a.finalViews
 		}
 	}
+	return true
 }
 
 // listRecords returns the records in position order.

@@ -41,7 +41,7 @@ func newPosition(seconds uint64) txn.Position {
 
 // newCrossBorderHeader returns a record whose serial is its time in seconds.
 func newCrossBorderHeader(seconds uint64, homes ...txn.Home) txn.Header {
-	return txn.Header{ID: txn.ID{Serial: seconds}, Homes: txn.NewHomeSet(homes...), View: txn.InitialView, Position: newPosition(seconds)}
+	return txn.Header{ID: txn.ID{Origin: 1, Serial: seconds}, Homes: txn.NewHomeSet(homes...), View: txn.InitialView, Position: newPosition(seconds)}
 }
 
 // Before each edit, the log of us has a transfer from eu at 25 s and a write set at 30 s.
@@ -86,5 +86,20 @@ func TestPlanListsEachTransactionThatAWriteSetMayHaveUsed(t *testing.T) {
 			listed = append(listed, fmt.Sprint(transaction.ID.Serial, transaction.PartialHomes))
 		}
 		require.Equal(t, test.expected, listed, name)
+	}
+}
+
+// A keyless node reports its progress only once it has opened its rows, and the command then plans again.
+func TestKeylessZonesNeedNoViewsBeforeTheirValueLoss(t *testing.T) {
+	for _, isKeyless := range []bool{true, false} {
+		reports := listDamagedReports()
+		for i, keyless := range listKeylessReports() {
+			if e := &reports[i].Executors[0]; isKeyless {
+				e.NeedsSnapshot, e.CanAcceptValueLoss, e.Replicas = true, keyless.Executors[0].CanAcceptValueLoss, keyless.Executors[0].Replicas
+			}
+		}
+		plan := buildPlanForBothRegions(reports)
+		plan.addScans(map[txn.Stream]*logScan{txn.GlobalStream: {HeaderPage: HeaderPage{FirstSequence: 30, NextSequence: 41}}})
+		require.Equal(t, isKeyless, len(plan.Obstacles) == 0, plan.Obstacles)
 	}
 }
