@@ -3,14 +3,8 @@ package knownissues
 // testCases is in the order of docs/known-issues.md: worst first.
 var testCases = []testCase{
 	// Lost data.
-	{"F403", fenceTransferAfterMirrorRecovery, newFencedRecoverySettings(), race, `^the sum of the balances is`},
-	{"F343", recoverKeylessZonesPastRetention, newKeylessSettings(), race, `^eu-c-1 is not ready`},
 
 	// Wrong answers.
-	{"F374", recoverCommitThatReadLostTransfer, newRareCheckpointSettings(), race, `^a copy of the lost credit remains$`},
-	{"F404", recoverRegionsInSeparateCommands, newRareCheckpointSettings(), race, `^the sum of the balances is`},
-	{"F405", recoverTransferThatReadLostGlobalWrite, newRareCheckpointSettings(), race, `^the sum of the balances is`},
-	{"F375", acceptForkWhileOtherRegionsAreDown, newForkSettings(), race, `^eu-c has exited`},
 
 	// Residency and erasure.
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -127,11 +126,6 @@ func (c *cluster) waitForCheckpoints(selectors ...string) {
 	}
 }
 
-func (c *cluster) isNodeReady(name string) bool {
-	status, err := c.GetStatus(c.t.Context())
-	return err == nil && slices.ContainsFunc(status.Nodes, func(node devcluster.NodeStatus) bool { return node.Name == name && node.IsReady })
-}
-
 func (c *cluster) hasLogged(selector, text string) bool {
 	c.t.Helper()
 	return c.containsText(c.GetNode(selector).LogFile, text)
@@ -170,4 +164,3 @@ func (c *cluster) tryCommand(arguments ...string) (string, error) {
 	c.t.Logf("domicile %s: error %v, output %s", strings.Join(arguments, " "), err, output)
 	return string(output), err
 }
-
