@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"hash/crc32"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/holder"
@@ -165,7 +164,7 @@ func (p *plaintextBinder) buildTarget(subjectKey txn.Key) holder.Target {
 	source := c.GetHolderSource(t)
 	target := newZeroTarget(source, holder.Subject{Table: holder.Table(t.GetIdentity()), Key: string(subjectKey.PartitionValue())})
 	if id := c.FindTableByIdentity(source.Table).ID; p.graph.recordsHolders[id] && p.isUncertain(append(txn.NewKey(p.region, id), target.Holder.Key...)) {
-		target.Holder.Insertion = holder.Insertion{Time: p.writer.Seal.Time, Nonce: crc32.ChecksumIEEE([]byte(p.writer.BackupID))}
+		target.Holder.Insertion = p.writer.getOwnInsertion()
 	}
 	return target
 }

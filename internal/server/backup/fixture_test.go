@@ -29,10 +29,11 @@ var testRegions = []string{"eu"}
 
 // testDatabase runs SQL on an in-memory store.
 type testDatabase struct {
-	t      *testing.T
-	engine *sql.Engine
-	store  *kvtest.Store
-	serial uint64
+	t        *testing.T
+	engine   *sql.Engine
+	store    *kvtest.Store
+	serial   uint64
+	captures []*declarationCapture
 }
 
 func newTestDatabase(t *testing.T, scripts ...string) *testDatabase {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/holder"
-	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -22,6 +21,8 @@ import (
 type lateLinkCache struct {
 	mutex   sync.Mutex
 	backups map[string]lateLinks
+	// capturer belongs to runRewrites.
+	capturer *declarationCapturer
 }
 
 // lateLinks compares the links of one backup with those of the cluster. Its slices and maps are never modified.
@@ -130,8 +131,8 @@ func (a *Agent) listBackupsLackingLinks(view repositoryView, request holder.Requ
 // lateLinkTimeout bounds awaitLateLinks. It is below the time for which a gateway waits for PrepareErasures.
 const lateLinkTimeout = 2 * time.Second
 
-// awaitLateLinks delays the commit of requests until the backups have their links. That commit clears the live values by which
-// a re-encryption can find the owners of backed-up rows.
+// awaitLateLinks delays the commit of requests until the backups have their links. Only then can a question about
+// their owners be asked before the commit, which also clears the live values that a re-encryption without a capture needs.
 func (a *Agent) awaitLateLinks(view repositoryView, requests []holder.Request) {
 	isLacking := func(request holder.Request) bool { return a.listBackupsLackingLinks(view, request) != nil }
 	for startedAt := time.Now(); view.recordsErasures() && slices.ContainsFunc(requests, isLacking) && time.Since(startedAt) < lateLinkTimeout; {
@@ -145,17 +146,10 @@ func (a *Agent) addLateLinks(view repositoryView, b *archive.Backup, runRewrite 
 	if err != nil {
 		return err
 	}
-	manifest, err := reencryptBackup(b, view.Repository, a.region, links, a.useLiveRows, runRewrite)
+	manifest, err := reencryptBackup(b, view.Repository, a.region, links, a.lateLinks.capturer, runRewrite)
 	if err != nil {
 		return err
 	}
 	a.lateLinks.updateLinks(b.ID, view.catalog, func(links *lateLinks) { links.added, links.isAwaited = manifest.AddedLinks, nil })
 	return nil
-}
-
-// useLiveRows implements liveRowSource.
-func (a *Agent) useLiveRows(ctx context.Context, use func(*catalog.Catalog, func(txn.Key) (row.Row, error)) error) error {
-	return a.useLiveSnapshot(func(live liveSnapshot) error {
-		return use(live.catalog, func(key txn.Key) (row.Row, error) { return live.readRow(ctx, key) })
-	})
 }

@@ -48,8 +48,12 @@ func (s liveSnapshot) scanSpan(ctx context.Context, span txn.Span, visit func(tx
 	})
 }
 
-// readRow returns the row at key, or nil.
-func (s liveSnapshot) readRow(ctx context.Context, key txn.Key) (found row.Row, err error) {
-	err = s.scanSpan(ctx, txn.NewPrefixSpan(key), func(_ txn.Key, stored row.Row) { found = stored })
-	return found, err
+// readRow returns the row at key and the time of its last write, or nil.
+func (s liveSnapshot) readRow(ctx context.Context, key txn.Key) (found row.Row, writtenAt txn.Time, err error) {
+	err = s.gateway.ScanSpans(ctx, []txn.Span{txn.NewPrefixSpan(key)}, s.seal, func(page []shard.KeyVersion) {
+		if len(page) > 0 && len(page[0].Row) > 0 {
+			found, writtenAt = bytes.Clone(page[0].Row), page[0].Position.Time
+		}
+	})
+	return found, writtenAt, err
 }

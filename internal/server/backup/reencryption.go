@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -24,17 +23,34 @@ const (
 	maxLiveSnapshotCount = 8
 )
 
-// liveRowSource calls use with the catalog and the shared rows of a new snapshot of the cluster.
-type liveRowSource func(ctx context.Context, use func(c *catalog.Catalog, getRow func(txn.Key) (row.Row, error)) error) error
+// ownerSource gives a re-encryption the cluster's rows.
+type ownerSource interface {
+	// awaitCaptures returns the rows as of each declaration that this node has captured.
+	awaitCaptures(ctx context.Context) []*declarationCapture
+	// useLiveRows calls use with a new snapshot.
+	useLiveRows(ctx context.Context, use func(liveRows) error) error
+}
+
+// liveRows is a snapshot of the cluster.
+type liveRows struct {
+	catalog *catalog.Catalog
+	readRow func(txn.Key) (_ row.Row, writtenAt txn.Time, _ error)
+}
+
+func (l liveRows) getRow(key txn.Key) (row.Row, error) {
+	stored, _, err := l.readRow(key)
+	return stored, err
+}
 
 // reencryption binds the rows of a backup to the owners that late links give them. Two sources name such an owner: the link's
-// column in the backup, and a live row that still has a value of the backed-up one. A row gets the owners of both.
+// column in the backup, and the row that had a value of the backed-up one at the declaration. A row gets the owners of both.
 type reencryption struct {
-	writer      *rewriter
-	region      txn.Home
-	current     archive.Manifest
-	missing     []catalog.MissingLink
-	useLiveRows liveRowSource
+	writer   *rewriter
+	region   txn.Home
+	current  archive.Manifest
+	missing  []catalog.MissingLink
+	source   ownerSource
+	captures []*declarationCapture
 	// keyring serves the rows of current.
 	keyring *repository.Keyring
 	// graph has those of missing whose column the backup has.
@@ -49,14 +65,14 @@ type reencryption struct {
 }
 
 // reencryptBackup returns a manifest of b that has all of links, and whose predecessors are destroyed. It passes any rewrite to runRewrite.
-func reencryptBackup(b *archive.Backup, repo *repository.Repository, region txn.Home, links lateLinks, useLiveRows liveRowSource,
+func reencryptBackup(b *archive.Backup, repo *repository.Repository, region txn.Home, links lateLinks, source ownerSource,
 	runRewrite func(func(context.Context) error) error,
 ) (archive.Manifest, error) {
 	manifest, err := b.ReadManifest()
 	if err != nil {
 		return manifest, err
 	}
-	if r := newReencryption(b, repo, region, links, manifest, useLiveRows); r != nil {
+	if r := newReencryption(b, repo, region, links, manifest, source); r != nil {
 		if err := runRewrite(r.run); err != nil {
 			return manifest, err
 		}
@@ -66,10 +82,10 @@ func reencryptBackup(b *archive.Backup, repo *repository.Repository, region txn.
 }
 
 // newReencryption returns nil if current, the manifest of b, has all of links.
-func newReencryption(b *archive.Backup, repo *repository.Repository, region txn.Home, links lateLinks, current archive.Manifest, useLiveRows liveRowSource) *reencryption {
+func newReencryption(b *archive.Backup, repo *repository.Repository, region txn.Home, links lateLinks, current archive.Manifest, source ownerSource) *reencryption {
 	c := links.backupCatalog
 	r := &reencryption{
-		region: region, current: current, missing: links.missing, useLiveRows: useLiveRows, graph: newLinkGraph(c),
+		region: region, current: current, missing: links.missing, source: source, graph: newLinkGraph(c),
 		identities: map[txn.RelationID]catalog.TableIdentity{}, isRewritten: map[txn.RelationID]bool{}, finder: b.NewRowFinder(current.Segments),
 	}
 	r.writer = &rewriter{b.NewRewrite(current), b, repo, repo.FindBackup(b.ID), r.bindRows}
@@ -114,6 +130,7 @@ func (r *reencryption) markDescendants(identity catalog.TableIdentity, isVisited
 }
 
 func (r *reencryption) run(ctx context.Context) error {
+	r.captures = r.source.awaitCaptures(ctx)
 	var replaced []archive.Segment
 	for _, segment := range r.current.Segments {
 		isReplaced := false
@@ -143,11 +160,11 @@ func (r *reencryption) bindRows(ctx context.Context, rows []archive.Row) ([]*row
 	for chunk := range slices.Chunk(indexes, rowsPerLiveSnapshot) {
 		group.Go(func() error {
 			cipher := rowcipher.New(r.keyring, r.writer.backup.ID)
-			return r.useLiveRows(ctx, func(live *catalog.Catalog, getLiveRow func(txn.Key) (row.Row, error)) error {
+			return r.source.useLiveRows(ctx, func(live liveRows) error {
 				for _, i := range chunk {
 					binding, isReadable, err := cipher.DecryptRow(&rows[i])
 					if isReadable {
-						binding.Targets, err = r.addOwners(&rows[i], binding.Targets, live, getLiveRow)
+						binding.Targets, err = r.addOwners(&rows[i], binding.Targets, live)
 					}
 					if err != nil {
 						return err
@@ -159,94 +176,6 @@ func (r *reencryption) bindRows(ctx context.Context, rows []archive.Row) ([]*row
 		})
 	}
 	return bindings, group.Wait()
-}
-
-// addOwners returns previous, the targets of found, and those to which the late links lead from there.
-func (r *reencryption) addOwners(found *archive.Row, previous []holder.Target, live *catalog.Catalog, getLiveRow func(txn.Key) (row.Row, error)) ([]holder.Target, error) {
-	liveTargets, err := r.readLiveTargets(found, live, getLiveRow)
-	if err != nil {
-		return nil, err
-	}
-	subjectKeys, err := r.graph.followLinks(found.Key, prependRow(found, r.findRow))
-	targets := slices.Clone(previous)
-	for i := 0; i < len(subjectKeys) && err == nil; i++ {
-		subject := holder.Subject{Table: holder.Table(r.identities[subjectKeys[i].GetRelation()]), Key: string(subjectKeys[i].PartitionValue())}
-		isSubject := func(target holder.Target) bool { return target.GetSubject() == subject }
-		if slices.ContainsFunc(previous, isSubject) {
-			continue
-		}
-		var target holder.Target
-		var isRecorded bool
-		if target, isRecorded, err = r.readBackupTarget(subjectKeys[i], subject, live); isRecorded || !slices.ContainsFunc(liveTargets, isSubject) {
-			targets = append(targets, target)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	for _, target := range liveTargets {
-		if !slices.Contains(targets, target) {
-			targets = append(targets, target)
-		}
-	}
-	for _, link := range r.missing {
-		wasAdded := slices.ContainsFunc(r.current.AddedLinks, func(added catalog.Declaration) bool {
-			return added.Child == link.Child && added.OwnerField == link.OwnerField
-		})
-		wasDecided := link.IsResumed || wasAdded && containsTable(previous, link.Child)
-		if !containsTable(targets, link.Child) || containsTable(targets, link.Parent) || wasDecided {
-			continue
-		}
-		// A live row whose link leads nowhere shows that the values have no owner.
-		if parent := live.FindTableByIdentity(link.Parent); parent == nil || !containsTable(liveTargets, link.Child) || !slices.Contains(live.ListChildLinks(parent), link.DroppedLink) {
-			return nil, fmt.Errorf("neither the backup nor a live row names the owner of a row of table %q, which got a subject key later: delete the backup",
-				r.graph.catalog.GetTable(found.Key.GetRelation()).Name)
-		}
-	}
-	return targets, nil
-}
-
-func containsTable(targets []holder.Target, identity catalog.TableIdentity) bool {
-	return slices.ContainsFunc(targets, func(target holder.Target) bool { return target.Table == holder.Table(identity) })
-}
-
-func (r *reencryption) findRow(key txn.Key) (row.Row, error) {
-	r.finderMutex.Lock()
-	defer r.finderMutex.Unlock()
-	return r.finder.FindRow(key)
-}
-
-// readBackupTarget returns the holder of subject, which has subjectKey, in the backup. If that did not record the holders of
-// its table, it returns the one that the key had when the cluster started to.
-func (r *reencryption) readBackupTarget(subjectKey txn.Key, subject holder.Subject, live *catalog.Catalog) (_ holder.Target, isRecorded bool, _ error) {
-	c, identity := r.graph.catalog, catalog.TableIdentity(subject.Table)
-	if t := c.FindTableByIdentity(identity); t != nil && r.graph.recordsHolders[c.FindTableByIdentity(c.GetHolderSource(t).Table).ID] {
-		target, err := c.ReadTarget(subjectKey, r.findRow)
-		return target, true, err
-	}
-	source, exists := live.FindHolderSource(identity)
-	if !exists {
-		source = catalog.HolderSource{Table: identity}
-	}
-	return newZeroTarget(source, subject), false, nil
-}
-
-// readLiveTargets returns the targets of the live row with the key of found, or nil unless that has a reference of found.
-func (r *reencryption) readLiveTargets(found *archive.Row, live *catalog.Catalog, getLiveRow func(txn.Key) (row.Row, error)) ([]holder.Target, error) {
-	t := live.FindTableByIdentity(r.identities[found.Key.GetRelation()])
-	if t == nil {
-		return nil, nil
-	}
-	key := append(txn.NewKey(r.region, t.ID), found.Key[txn.KeyPrefixLength:]...)
-	stored, err := getLiveRow(key)
-	if err != nil || !slices.ContainsFunc(slices.Collect(found.Row.IterateReferences()), stored.RefersTo) {
-		return nil, err
-	}
-	subjectKeys, err := live.ListSubjectKeys(key, prependRow(&archive.Row{Key: key, Row: stored}, getLiveRow))
-	if err != nil {
-		return nil, err
-	}
-	return readTargets(live, subjectKeys, getLiveRow)
 }
 
 // destroyReplacedSegments destroys the secrets and the files of the generations before manifest. c is the catalog of b.

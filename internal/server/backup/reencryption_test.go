@@ -11,12 +11,38 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
-	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
 const declareCardOwner = "ALTER TABLE cards RENAME CONSTRAINT cards_not_data_subject TO cards_data_subject"
 
 var schemaWithoutCardOwner = strings.Replace(peopleSchema, "cards_data_subject", "cards_not_data_subject", 1)
+
+func (d *testDatabase) awaitCaptures(context.Context) []*declarationCapture { return d.captures }
+
+// useLiveRows implements ownerSource. Every row counts as written by the last transaction.
+func (d *testDatabase) useLiveRows(_ context.Context, use func(liveRows) error) error {
+	return use(liveRows{d.loadCatalog(), func(key txn.Key) (row.Row, txn.Time, error) {
+		stored, err := d.store.Get(key, 0)
+		return stored, d.getTime(), err
+	}})
+}
+
+// captureDeclaration runs script, which declares a subject key, and captures it in maxBytes.
+func (d *testDatabase) captureDeclaration(script string, maxBytes int) error {
+	previous := d.loadCatalog()
+	d.executeScripts(script)
+	capture := newDeclarationCapture(previous, d.loadCatalog())
+	err := capture.copyRows(d.t.Context(), 0, maxBytes, func(_ context.Context, span txn.Span, visit func(txn.Key, row.Row)) error {
+		return d.store.Scan(span, 0, func(key txn.Key, stored row.Row) (bool, error) {
+			visit(key, stored)
+			return true, nil
+		})
+	})
+	if err == nil {
+		d.captures = append(d.captures, capture)
+	}
+	return err
+}
 
 // addLateLinks is Agent.addLateLinks for the cluster d.
 func (b testBackup) addLateLinks(ctx context.Context, d *testDatabase, r *repository.Repository) error {
@@ -25,10 +51,7 @@ func (b testBackup) addLateLinks(ctx context.Context, d *testDatabase, r *reposi
 	require.NoError(b.t, err)
 	links := lateLinks{backupCatalog: c, backupTime: seal.Time}
 	links.compareCatalogs(d.loadCatalog())
-	useLiveRows := func(_ context.Context, use func(*catalog.Catalog, func(txn.Key) (row.Row, error)) error) error {
-		return use(d.loadCatalog(), func(key txn.Key) (row.Row, error) { return d.store.Get(key, 0) })
-	}
-	_, err = reencryptBackup(b.Backup, r, 0, links, useLiveRows, func(rewrite func(context.Context) error) error { return rewrite(ctx) })
+	_, err = reencryptBackup(b.Backup, r, 0, links, d, func(rewrite func(context.Context) error) error { return rewrite(ctx) })
 	return err
 }
 
@@ -38,7 +61,9 @@ func TestReencryptionBindsTheOwnersOfBothSources(t *testing.T) {
 	original := d.writeBackup()
 	// Card 11 takes its values to person 2, and card 13 takes only that of its charge.
 	d.executeScripts("UPDATE cards SET person_id = 2 WHERE id IN (11, 14)", "UPDATE cards SET person_id = 2, token = 'b' WHERE id = 13",
-		"DELETE FROM charges WHERE card_id = 12; DELETE FROM cards WHERE id = 12", declareCardOwner)
+		"DELETE FROM charges WHERE card_id = 12; DELETE FROM cards WHERE id = 12")
+	require.NoError(t, d.captureDeclaration(declareCardOwner, maxCapturedBytes))
+	d.executeScripts("DELETE FROM charges; DELETE FROM cards")
 	require.NoError(t, original.addLateLinks(t.Context(), d, original.openRepository()))
 	original.requireRestored(append(listValues("1", "2", "3"), "cards-14", "cards-15")...)
 	for id, expected := range map[int64][]string{
@@ -56,7 +81,8 @@ func TestReencryptionRefusesARowThatNeitherSourceDecides(t *testing.T) {
 	d := newTestDatabase(t, schemaWithoutCardOwner, peopleRows, "INSERT INTO cards VALUES ('eu', 14, NULL, 'a')")
 	b := d.writeBackup()
 	paths := b.listPaths("test/*")
-	d.executeScripts("UPDATE cards SET person_id = 2, token = 'b' WHERE id = 14", declareCardOwner)
+	d.executeScripts("UPDATE cards SET person_id = 2, token = 'b' WHERE id = 14")
+	require.NoError(t, d.captureDeclaration(declareCardOwner, maxCapturedBytes))
 	require.ErrorContains(t, b.addLateLinks(t.Context(), d, b.openRepository()), `table "cards"`)
 	require.Equal(t, paths, b.listPaths("test/*"))
 
@@ -98,4 +124,30 @@ func TestReencryptionSurvivesAKillAtEachStepAndDestroysCopiesOfTheOldSegments(t 
 		require.Equal(t, listValues("2", "3"), b.scanCanaries(listValues("1", "2", "3")...))
 		require.Len(t, b.listPaths("test/rewrite-*"), 3)
 	}
+}
+
+func TestReencryptionWithoutACaptureDistrustsTheColumnOfARowThatChangedAfterTheDeclaration(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{"UPDATE cards SET token = 'b' WHERE id = 11", "DELETE FROM charges WHERE card_id = 11", "DROP TABLE charges, cards"} {
+		d := newTestDatabase(t, schemaWithoutCardOwner, peopleRows)
+		b := d.writeBackup()
+		d.executeScripts("UPDATE cards SET person_id = 2 WHERE id = 11")
+		require.ErrorIs(t, d.captureDeclaration(declareCardOwner, capturedRowOverhead), errCaptureTooLarge)
+		d.executeScripts(change)
+		require.ErrorContains(t, b.addLateLinks(t.Context(), d, b.openRepository()), "delete the backup", change)
+	}
+}
+
+func TestErasureAsksAboutAnOwnerWhoseHolderTheBackupDidNotRecord(t *testing.T) {
+	t.Parallel()
+	d := newTestDatabase(t, "CREATE TABLE riders (home region, id bigint, PRIMARY KEY (home, id))",
+		"CREATE TABLE cards (home region, id bigint, rider_id bigint, token personal.text, PRIMARY KEY (home, id))",
+		"INSERT INTO riders VALUES ('eu', 1), ('eu', 2); INSERT INTO cards VALUES ('eu', 11, 1, 'a'), ('eu', 12, 2, 'a')")
+	b := d.writeBackup()
+	d.executeScripts("DELETE FROM cards WHERE id = 11; DELETE FROM riders WHERE id = 1", "INSERT INTO riders VALUES ('eu', 1)")
+	require.NoError(t, d.captureDeclaration("ALTER TABLE cards ADD CONSTRAINT cards_data_subject FOREIGN KEY (home, rider_id) REFERENCES riders", maxCapturedBytes))
+	require.NoError(t, b.addLateLinks(t.Context(), d, b.openRepository()))
+	require.Len(t, b.recordErasure(d, "riders", 1).Undecided, 1)
+	b.eraseSubject(d, "riders", 2)
+	b.requireRestored("cards-11")
 }

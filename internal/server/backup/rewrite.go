@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"syscall"
 
 	"github.com/domicile-db/domicile/internal/base/holder"
@@ -27,6 +28,11 @@ type rewriter struct {
 	// bindRows returns the new binding of each of rows, which are those of one segment. A row without one keeps its ciphertext,
 	// and loses its plaintext.
 	bindRows func(ctx context.Context, rows []archive.Row) ([]*rowcipher.Binding, error)
+}
+
+// getOwnInsertion returns the insertion of a holder that only this backup has.
+func (w *rewriter) getOwnInsertion() holder.Insertion {
+	return holder.Insertion{Time: w.Seal.Time, Nonce: crc32.ChecksumIEEE([]byte(w.BackupID))}
 }
 
 // replaceSegments commits the manifest that has new segments for replaced, in addition to w.Segments.

@@ -25,7 +25,7 @@ const (
 	rewritePollInterval = 200 * time.Millisecond
 	// rewriteLease is how long a node's rewrite keeps the others from starting. It renews the lease three times as often.
 	rewriteLease = 3 * time.Second
-	// rewriteStagger separates the times at which the nodes of a region start a rewrite that none runs.
+	// rewriteStagger separates the times at which the zones of a region start a rewrite that none runs.
 	rewriteStagger = time.Second
 	// A failed rewrite is repeated after rewriteBackoffFactor times its duration, and at least after rewriteLease.
 	rewriteBackoffFactor = 10
@@ -44,13 +44,22 @@ type rewriteState struct {
 }
 
 // runRewrites converts the cluster's own backups to the current format, and gives them later subject keys, until ctx ends.
+// The first node of each zone takes part.
 func (a *Agent) runRewrites(ctx context.Context) {
-	states := map[registration]*rewriteState{}
-	for a.Path != "" && clock.WaitForTick(ctx, rewritePollInterval) {
+	if a.Path == "" || a.Topology.GetLocation(a.Self).Index > 0 {
+		return
+	}
+	states, capturer := map[registration]*rewriteState{}, &declarationCapturer{Agent: a}
+	a.lateLinks.capturer = capturer
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { capturer.run(ctx) })
+	for clock.WaitForTick(ctx, rewritePollInterval) {
 		if !a.Runner.IsCaughtUp() || a.recovery.isRepositoryUnchecked.Load() {
 			continue
 		}
-		view, err := a.loadRepositoryView(0)
+		era, isCurrent := a.Runner.GetHomeEra(), true
+		view, err := a.loadRepositoryView(era)
 		if err != nil || !view.recordsErasures() {
 			continue
 		}
@@ -64,6 +73,10 @@ func (a *Agent) runRewrites(ctx context.Context) {
 			if states[entry] = state; !entry.isDeleted && !state.isCurrent && time.Now().After(state.retryAt) {
 				a.attemptRewrite(ctx, view, entry, state)
 			}
+			isCurrent = isCurrent && (entry.isDeleted || state.isCurrent)
+		}
+		if isCurrent {
+			capturer.dropCaptures(era)
 		}
 	}
 }
@@ -125,7 +138,7 @@ func (a *Agent) runWithRewriteLease(ctx context.Context, b *archive.Backup, need
 	if err != nil {
 		return err
 	}
-	delay := rewriteStagger * time.Duration(slices.Index(a.Topology.ListRegionNodes(a.region), a.Self))
+	delay := rewriteStagger * time.Duration(a.Topology.GetLocation(a.Self).Zone)
 	if time.Since(neededSince) < delay || time.Since(renewedAt).Abs() < rewriteLease+delay {
 		return errRewritePostponed
 	}

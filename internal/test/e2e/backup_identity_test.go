@@ -36,9 +36,7 @@ const (
 	eraseUserInBoth    = "CALL domicile.erase('$users', 'eu', 1) -- 55000; CALL domicile.erase_reused_key('$users', 'eu', 1, 'both')"
 	eraseRiderInBoth   = "CALL domicile.erase('$riders', 'eu', '1') -- 55000; CALL domicile.erase_reused_key('$riders', 'eu', '1', 'both')"
 	eraseCurrentRider  = "CALL domicile.erase('$riders', 'eu', 1) -- 55000; CALL domicile.erase_reused_key('$riders', 'eu', 1, 'current')"
-	// An erasure returns once the backup has the subject keys that it follows.
-	awaitSubjectKeys = "CALL domicile.erase('$riders', 'eu', 99);"
-	eraseRider       = "CALL domicile.erase('$riders', 'eu', 1);"
+	eraseRider         = "CALL domicile.erase('$riders', 'eu', 1);"
 )
 
 // Unless expected is set, the restored table must lack the value of its first row and have that of its second.
@@ -76,11 +74,11 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 	},
 	{
 		"column filled after the backup", loadRiders + loadCards + "ALTER TABLE $cards ADD rider_id bigint",
-		"UPDATE $cards SET rider_id = id - 6 WHERE home = 'eu';" + declareOwner + awaitSubjectKeys + "TRUNCATE $cards; DROP TABLE $cards;" + eraseRider, "cards", "",
+		"UPDATE $cards SET rider_id = id - 6 WHERE home = 'eu';" + declareOwner + "TRUNCATE $cards; DROP TABLE $cards;" + eraseRider, "cards", "",
 	},
 	{
 		"column changed after the backup, dropped table", loadRiders + loadCards + "ALTER TABLE $cards ADD rider_id bigint; UPDATE $cards SET rider_id = 0 WHERE home = 'eu'",
-		"UPDATE $cards SET rider_id = id - 6 WHERE home = 'eu';" + declareOwner + awaitSubjectKeys + "DROP TABLE $cards;" + eraseRider, "cards", "",
+		"UPDATE $cards SET rider_id = id - 6 WHERE home = 'eu';" + declareOwner + "DROP TABLE $cards;" + eraseRider, "cards", "",
 	},
 	{"reassigned row, declared again", loadRiders + loadCards + addOwnerColumn + declareOwner, reassignCard + withdrawOwner + redeclareOwner + eraseRider, "cards", ""},
 	{
@@ -102,11 +100,11 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 		"key prefix dropped before its parent", loadRiders + "CREATE TABLE $drivers (home region, id bigint, PRIMARY KEY (home, id));" + linkDrivers,
 		"ALTER TABLE $drivers DROP CONSTRAINT rider_key; DROP TABLE $riders; CALL domicile.erase('$drivers', 'eu', 1)", "riders", "a;b",
 	},
-	{"late parent, deleted rows", loadCards + addOwnerColumn, loadRiders + declareOwner + awaitSubjectKeys + deleteRiders + eraseRider, "cards", ""},
-	{"late column, deleted rows", loadRiders + loadCards, addOwnerColumn + declareOwner + awaitSubjectKeys + reassignCard + deleteRiders + eraseRider, "cards", ""},
+	{"late parent, deleted rows", loadCards + addOwnerColumn, loadRiders + declareOwner + deleteRiders + eraseRider, "cards", ""},
+	{"late column, deleted rows", loadRiders + loadCards, addOwnerColumn + declareOwner + reassignCard + deleteRiders + eraseRider, "cards", ""},
 	{
 		"late column, discarded rows", loadRiders + loadCards,
-		addOwnerColumn + declareOwner + awaitSubjectKeys + "TRUNCATE $cards; DROP TABLE $cards;" + eraseRider, "cards", "",
+		addOwnerColumn + declareOwner + "TRUNCATE $cards; DROP TABLE $cards;" + eraseRider, "cards", "",
 	},
 	{
 		"emptied table, same subjects", loadRiders,
@@ -145,15 +143,15 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 		"cards", "NULL;NULL",
 	},
 	{
-		"late column, deleted rows, swapped owner", loadRiders + loadCards, addOwnerColumn + declareOwner + awaitSubjectKeys + deleteCards + copyRiders + withdrawOwner +
+		"late column, deleted rows, swapped owner", loadRiders + loadCards, addOwnerColumn + declareOwner + deleteCards + copyRiders + withdrawOwner +
 			strings.ReplaceAll(declareOwner, "$riders", "$new") + "DROP TABLE $riders CASCADE; ALTER TABLE $new RENAME TO $riders;" + eraseRiderInBoth, "cards", "",
 	},
-	{"second link", loadRiders + loadCards + loadNotes, addOwnerColumn + declareOwner + awaitSubjectKeys + reassignCard + linkNotes + eraseRider, "cards", ""},
-	{"second link, deleted rows", loadRiders + loadCards + loadNotes, addOwnerColumn + declareOwner + awaitSubjectKeys + reassignCard + linkNotes + awaitSubjectKeys + deleteCards + eraseRider, "cards", ""},
-	{"second link's table", loadRiders + loadCards + loadNotes, addOwnerColumn + declareOwner + awaitSubjectKeys + reassignCard + linkNotes + eraseRider, "notes", "NULL"},
+	{"second link", loadRiders + loadCards + loadNotes, addOwnerColumn + declareOwner + reassignCard + linkNotes + eraseRider, "cards", ""},
+	{"second link, deleted rows", loadRiders + loadCards + loadNotes, addOwnerColumn + declareOwner + reassignCard + linkNotes + deleteCards + eraseRider, "cards", ""},
+	{"second link's table", loadRiders + loadCards + loadNotes, addOwnerColumn + declareOwner + reassignCard + linkNotes + eraseRider, "notes", "NULL"},
 	{
 		"second link's table, deleted rows", loadRiders + loadCards + loadNotes,
-		addOwnerColumn + declareOwner + awaitSubjectKeys + reassignCard + linkNotes + awaitSubjectKeys + deleteCards + eraseRider, "notes", "NULL",
+		addOwnerColumn + declareOwner + reassignCard + linkNotes + deleteCards + eraseRider, "notes", "NULL",
 	},
 }
 

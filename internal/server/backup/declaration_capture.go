@@ -1,0 +1,194 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+// A re-encryption needs the owners that the backed-up values had when their subject key was declared, and any later write may
+// remove that evidence. So a node copies those shared rows to memory, while their versions can still be read.
+
+const (
+	// maxCapturedBytes bounds all captures of a node, counting capturedRowOverhead for each row.
+	maxCapturedBytes    = 256 << 20
+	capturedRowOverhead = 80
+)
+
+var errCaptureTooLarge = errors.New("the rows exceed the memory for them")
+
+// declarationCapture holds the rows that name the subjects of the linked tables, as of the start of the first era with declarations.
+type declarationCapture struct {
+	era          txn.Era
+	catalog      *catalog.Catalog
+	declarations []catalog.Declaration
+	rows         map[string]row.Row
+	byteCount    int
+}
+
+func (c *declarationCapture) getRow(key txn.Key) (row.Row, error) { return c.rows[string(key)], nil }
+
+// newDeclarationCapture returns a capture without rows, of the declarations that c has and previous lacks. It returns nil if there is none.
+func newDeclarationCapture(previous, c *catalog.Catalog) *declarationCapture {
+	capture := &declarationCapture{catalog: c, rows: map[string]row.Row{}}
+	for _, event := range c.GetHistory()[min(len(previous.GetHistory()), len(c.GetHistory())):] {
+		if event.Kind == catalog.LinkAdded && c.FindTableByIdentity(event.Link.Child) != nil {
+			capture.declarations = append(capture.declarations, catalog.Declaration{DroppedLink: event.Link, DeclaredAt: event.Time})
+		}
+	}
+	if capture.declarations == nil {
+		return nil
+	}
+	return capture
+}
+
+// listTables returns the tables whose values an erasure reaches through the declared links, and all their ancestors.
+func (c *declarationCapture) listTables() (valueTables, ancestors []*catalog.Table) {
+	for _, declared := range c.declarations {
+		for _, t := range c.catalog.ListErasedTables(c.catalog.FindTableByIdentity(declared.Child)) {
+			if t.MayHoldValues() && !catalog.ContainsTable(valueTables, t.ID) {
+				valueTables = append(valueTables, t)
+			}
+		}
+	}
+	tables, links := slices.Clone(valueTables), c.catalog.ListLinks(c.catalog.ListTables())
+	for i := 0; i < len(tables); i++ {
+		for _, link := range links {
+			if link.Child == tables[i].ID && !catalog.ContainsTable(tables, link.Parent) {
+				tables = append(tables, c.catalog.GetTable(link.Parent))
+			}
+		}
+	}
+	return valueTables, tables[len(valueTables):]
+}
+
+// copyRows adds the rows that reencryption.readLiveTargets may need.
+func (c *declarationCapture) copyRows(ctx context.Context, region txn.Home, maxBytes int, scan func(context.Context, txn.Span, func(txn.Key, row.Row)) error) (err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	copyRelation := func(relation txn.RelationID, isNeeded func(txn.Key) bool) {
+		err = cmp.Or(err, scan(ctx, txn.NewPrefixSpan(txn.NewKey(region, relation)), func(key txn.Key, stored row.Row) {
+			if isNeeded(key) {
+				c.rows[string(key)], c.byteCount = stored, c.byteCount+len(key)+len(stored)+capturedRowOverhead
+			}
+			if c.byteCount > maxBytes {
+				cancel(errCaptureTooLarge)
+			}
+		}))
+	}
+	valueTables, ancestors := c.listTables()
+	var sources []catalog.HolderSource
+	for i, t := range slices.Concat(valueTables, ancestors) {
+		if owner, _ := c.catalog.FindOwner(t); i < len(valueTables) || owner != nil {
+			copyRelation(t.ID, func(txn.Key) bool { return true })
+		}
+		sources = append(sources, c.catalog.GetHolderSource(t))
+	}
+	if sources != nil {
+		copyRelation(catalog.HolderRelation, func(key txn.Key) bool {
+			return slices.ContainsFunc(sources, func(source catalog.HolderSource) bool {
+				return bytes.Equal(source.BuildKey(region, key.PartitionValue()), key)
+			})
+		})
+	}
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// declarationCapturer keeps the captures of one node until its backups have their links.
+type declarationCapturer struct {
+	*Agent
+	// checkedEra is a txn.Era whose declarations are captured, or never will be.
+	checkedEra atomic.Uint64
+	mutex      sync.Mutex
+	captures   []*declarationCapture
+}
+
+func (d *declarationCapturer) run(ctx context.Context) {
+	// checked is the catalog of checkedEra, or nil.
+	var checked *catalog.Catalog
+	for clock.WaitForTick(ctx, rewritePollInterval) {
+		era := d.Runner.GetHomeEra()
+		if !d.Runner.IsCaughtUp() || checked != nil && uint64(era) == d.checkedEra.Load() {
+			continue
+		}
+		_, newest, err := d.Gateway.LoadEra(era)
+		if err == nil && checked != nil && len(newest.GetHistory()) > len(checked.GetHistory()) {
+			if err := d.captureEras(ctx, checked, era); err != nil && ctx.Err() == nil {
+				d.Logger.Warn("cannot read the owners of rows as of the declaration of their subject key, so earlier backups may have to be deleted", "error", err)
+			}
+		}
+		checked = newest
+		d.checkedEra.Store(uint64(era))
+	}
+}
+
+// captureEras captures the declarations of the eras after checkedEra, whose catalog is checked, through last.
+func (d *declarationCapturer) captureEras(ctx context.Context, checked *catalog.Catalog, last txn.Era) error {
+	defer d.Gateway.HoldSnapshot(executor.ReadClock().Add(-shard.MaxSnapshotAge))()
+	for era := txn.Era(d.checkedEra.Load()) + 1; era <= last; era++ {
+		global, c, err := d.Gateway.LoadEra(era)
+		if err != nil {
+			return err
+		}
+		if capture := newDeclarationCapture(checked, c); capture != nil && len(listRegistrations(global)) > 0 && checked.RestoreID == "" {
+			capture.era = era
+			if err := d.addCapture(ctx, capture); err != nil {
+				return err
+			}
+		}
+		checked = c
+	}
+	return nil
+}
+
+func (d *declarationCapturer) addCapture(ctx context.Context, capture *declarationCapture) error {
+	maxBytes := maxCapturedBytes
+	for _, other := range d.listCaptures() {
+		maxBytes -= other.byteCount
+	}
+	if err := capture.copyRows(ctx, d.region, maxBytes, liveSnapshot{gateway: d.Gateway, seal: txn.Seal{Era: capture.era}}.scanSpan); err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.captures = append(d.captures, capture)
+	return nil
+}
+
+func (d *declarationCapturer) listCaptures() []*declarationCapture {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Clone(d.captures)
+}
+
+// awaitCaptures is listCaptures once every declaration that this node knows is checked.
+func (d *declarationCapturer) awaitCaptures(ctx context.Context) []*declarationCapture {
+	for era := d.Runner.GetHomeEra(); d.checkedEra.Load() < uint64(era) && ctx.Err() == nil; {
+		clock.SleepUnlessDone(ctx, pollInterval)
+	}
+	return d.listCaptures()
+}
+
+func (d *declarationCapturer) dropCaptures(through txn.Era) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.captures = slices.DeleteFunc(d.captures, func(capture *declarationCapture) bool { return capture.era <= through })
+}
+
+// useLiveRows implements ownerSource.
+func (d *declarationCapturer) useLiveRows(ctx context.Context, use func(liveRows) error) error {
+	return d.useLiveSnapshot(func(live liveSnapshot) error {
+		return use(liveRows{live.catalog, func(key txn.Key) (row.Row, txn.Time, error) { return live.readRow(ctx, key) }})
+	})
+}

@@ -1,0 +1,183 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+// addOwners returns previous, the targets of found, and those to which the late links lead from there.
+func (r *reencryption) addOwners(found *archive.Row, previous []holder.Target, live liveRows) ([]holder.Target, error) {
+	var evidence ownerEvidence
+	for _, capture := range r.captures {
+		if err := r.addEvidence(&evidence, found, capture.catalog, capture.getRow); err != nil {
+			return nil, err
+		}
+	}
+	targets, err := r.joinTargets(found, previous, evidence.targets, live.catalog)
+	if declaredAt := r.findUncapturedDeclaration(targets); err == nil && (declaredAt != 0 || !r.isDecided(previous, targets, evidence)) {
+		var liveEvidence ownerEvidence
+		if err := r.addEvidence(&liveEvidence, found, live.catalog, live.getRow); err != nil {
+			return nil, err
+		}
+		if declaredAt != 0 && liveEvidence.targets == nil {
+			if err := r.checkReplacedBefore(found, declaredAt, live); err != nil {
+				return nil, err
+			}
+		}
+		evidence = ownerEvidence{append(evidence.targets, liveEvidence.targets...), append(evidence.links, liveEvidence.links...)}
+		targets, err = r.joinTargets(found, previous, evidence.targets, live.catalog)
+	}
+	if err == nil && !r.isDecided(previous, targets, evidence) {
+		err = r.newUnknownOwnerError(found)
+	}
+	return targets, err
+}
+
+// ownerEvidence is what the cluster's rows that have had a value of a backed-up row say about its owners.
+type ownerEvidence struct {
+	targets []holder.Target
+	// links holds the late links that applied to those rows, whether or not they named an owner.
+	links []catalog.DroppedLink
+}
+
+func (r *reencryption) addEvidence(evidence *ownerEvidence, found *archive.Row, c *catalog.Catalog, getRow func(txn.Key) (row.Row, error)) error {
+	targets, err := r.readLiveTargets(found, c, getRow)
+	evidence.targets = append(evidence.targets, targets...)
+	for _, link := range r.missing {
+		if parent := c.FindTableByIdentity(link.Parent); parent != nil && containsTable(targets, link.Child) && slices.Contains(c.ListChildLinks(parent), link.DroppedLink) {
+			evidence.links = append(evidence.links, link.DroppedLink)
+		}
+	}
+	return err
+}
+
+// findUncapturedDeclaration returns the earliest time at which an owner link from one of targets was declared without a capture, or 0.
+func (r *reencryption) findUncapturedDeclaration(targets []holder.Target) (earliest txn.Time) {
+	for _, link := range r.missing {
+		declared := link.GetDeclaration()
+		isCaptured := slices.ContainsFunc(r.captures, func(capture *declarationCapture) bool { return slices.Contains(capture.declarations, declared) })
+		if isCaptured || link.OwnerField < 0 || declared.DeclaredAt == 0 || slices.Contains(r.current.AddedLinks, declared) {
+			continue
+		}
+		if containsTable(targets, link.Child) && (earliest == 0 || declared.DeclaredAt < earliest) {
+			earliest = declared.DeclaredAt
+		}
+	}
+	return earliest
+}
+
+// checkReplacedBefore fails unless the live row of found, which has none of its values, was last written before declaredAt.
+// Otherwise those values may have had another owner at that time than the backup's column names.
+func (r *reencryption) checkReplacedBefore(found *archive.Row, declaredAt txn.Time, live liveRows) error {
+	if key := r.buildLiveKey(found, live.catalog); key != nil {
+		if stored, writtenAt, err := live.readRow(key); err != nil || stored != nil && writtenAt < declaredAt {
+			return err
+		}
+	}
+	return r.newUnknownOwnerError(found)
+}
+
+func (r *reencryption) newUnknownOwnerError(found *archive.Row) error {
+	return fmt.Errorf("the owner of a row of table %q, which got a subject key later, is unknown: delete the backup", r.graph.catalog.GetTable(found.Key.GetRelation()).Name)
+}
+
+// buildLiveKey returns the key of found in c, or nil if that lacks its table.
+func (r *reencryption) buildLiveKey(found *archive.Row, c *catalog.Catalog) txn.Key {
+	if t := c.FindTableByIdentity(r.identities[found.Key.GetRelation()]); t != nil {
+		return append(txn.NewKey(r.region, t.ID), found.Key[txn.KeyPrefixLength:]...)
+	}
+	return nil
+}
+
+// joinTargets returns previous, the further targets that the backup's columns give found, and liveTargets.
+func (r *reencryption) joinTargets(found *archive.Row, previous, liveTargets []holder.Target, live *catalog.Catalog) ([]holder.Target, error) {
+	subjectKeys, err := r.graph.followLinks(found.Key, prependRow(found, r.findRow))
+	targets := slices.Clone(previous)
+	for i := 0; i < len(subjectKeys) && err == nil; i++ {
+		subject := holder.Subject{Table: holder.Table(r.identities[subjectKeys[i].GetRelation()]), Key: string(subjectKeys[i].PartitionValue())}
+		isSubject := func(target holder.Target) bool { return target.GetSubject() == subject }
+		if slices.ContainsFunc(previous, isSubject) {
+			continue
+		}
+		var target holder.Target
+		var isRecorded bool
+		if target, isRecorded, err = r.readBackupTarget(subjectKeys[i], subject, live); isRecorded || !slices.ContainsFunc(liveTargets, isSubject) {
+			targets = append(targets, target)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, target := range liveTargets {
+		if !slices.Contains(targets, target) {
+			targets = append(targets, target)
+		}
+	}
+	return targets, nil
+}
+
+// isDecided reports whether each late link from targets, which extend previous, leads to an owner or is known to name none.
+func (r *reencryption) isDecided(previous, targets []holder.Target, evidence ownerEvidence) bool {
+	for _, link := range r.missing {
+		wasAdded := slices.ContainsFunc(r.current.AddedLinks, func(added catalog.Declaration) bool {
+			return added.Child == link.Child && added.OwnerField == link.OwnerField
+		})
+		wasDecided := link.IsResumed || wasAdded && containsTable(previous, link.Child)
+		if containsTable(targets, link.Child) && !containsTable(targets, link.Parent) && !wasDecided && !slices.Contains(evidence.links, link.DroppedLink) {
+			return false
+		}
+	}
+	return true
+}
+
+func containsTable(targets []holder.Target, identity catalog.TableIdentity) bool {
+	return slices.ContainsFunc(targets, func(target holder.Target) bool { return target.Table == holder.Table(identity) })
+}
+
+func (r *reencryption) findRow(key txn.Key) (row.Row, error) {
+	r.finderMutex.Lock()
+	defer r.finderMutex.Unlock()
+	return r.finder.FindRow(key)
+}
+
+// readBackupTarget returns the holder of subject, which has subjectKey, in the backup. If that did not record the holders of
+// its table, the key may have been reused since, so it returns a holder that only this backup has.
+func (r *reencryption) readBackupTarget(subjectKey txn.Key, subject holder.Subject, live *catalog.Catalog) (_ holder.Target, isRecorded bool, _ error) {
+	c, identity := r.graph.catalog, catalog.TableIdentity(subject.Table)
+	if t := c.FindTableByIdentity(identity); t != nil && r.graph.recordsHolders[c.FindTableByIdentity(c.GetHolderSource(t).Table).ID] {
+		target, err := c.ReadTarget(subjectKey, r.findRow)
+		return target, true, err
+	}
+	source, exists := live.FindHolderSource(identity)
+	if !exists {
+		source = catalog.HolderSource{Table: identity}
+	}
+	target := newZeroTarget(source, subject)
+	if t := live.FindTableByIdentity(source.Table); t != nil && live.RecordsHolders(t) {
+		target.Holder.Insertion = r.writer.getOwnInsertion()
+	}
+	return target, false, nil
+}
+
+// readLiveTargets returns the targets of the live row with the key of found, or nil unless that has a reference of found.
+func (r *reencryption) readLiveTargets(found *archive.Row, live *catalog.Catalog, getLiveRow func(txn.Key) (row.Row, error)) ([]holder.Target, error) {
+	key := r.buildLiveKey(found, live)
+	if key == nil {
+		return nil, nil
+	}
+	stored, err := getLiveRow(key)
+	if err != nil || !slices.ContainsFunc(slices.Collect(found.Row.IterateReferences()), stored.RefersTo) {
+		return nil, err
+	}
+	subjectKeys, err := live.ListSubjectKeys(key, prependRow(&archive.Row{Key: key, Row: stored}, getLiveRow))
+	if err != nil {
+		return nil, err
+	}
+	return readTargets(live, subjectKeys, getLiveRow)
+}
