@@ -159,3 +159,14 @@ func TestErasureOfADrillExpiresOnlyAfterTheTakeOver(t *testing.T) {
 	purgeAndExpire()
 	require.Empty(t, append(d.listKeys(erasure.NewPendingSpan(0)), d.listKeys(erasure.NewPurgedSpan(0))...))
 }
+
+func TestPurgeReportOfADrillDoesNotMoveAReopenedErasure(t *testing.T) {
+	d := newHolderDatabase(t)
+	require.NoError(t, d.store.Put(erasure.DrillKey, row.Row{}.AppendInt(1)))
+	d.mustExecute("CALL domicile.erase('riders', 'eu', 1)")
+	keys := d.listKeys(erasure.NewPendingSpan(0))
+	require.Equal(t, "CALL", d.executeInternal(NewErasureReopening(keys)))
+	require.Equal(t, "CALL", d.executeInternal(NewPurgeReport(keys)))
+	require.Len(t, d.listKeys(erasure.NewPendingSpan(0)), 1)
+	require.Empty(t, d.listKeys(erasure.NewPurgedSpan(0)))
+}

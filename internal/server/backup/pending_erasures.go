@@ -41,13 +41,14 @@ func (e *pendingErasure) isAcknowledgeable() bool {
 func decodePendingErasures(rows []storage.KeyVersion) []pendingErasure {
 	erasures := make([]pendingErasure, len(rows))
 	for i, stored := range rows {
-		requests := erasure.DecodeRow(stored.Row).Requests
+		decoded := erasure.DecodeRow(stored.Row)
+		requests := decoded.Requests
 		if erasures[i].KeyVersion, erasures[i].isLegacy = stored, requests == nil; requests == nil && legacy.DecodeErasure(stored.Row).IsUndecided() {
 			requests = append(requests, legacy.DecodeErasure(stored.Row).BuildOpenRequest())
 		}
 		for index, request := range requests {
-			// A restore gives a row another position, and its purge another relation.
-			id := string(stored.Key[txn.KeyPrefixLength:]) + strconv.Itoa(index)
+			// A restore gives a row another position, and its purge or reopening another key.
+			id := string(decoded.BuildKey(0, erasure.PurgedRelation)[txn.KeyPrefixLength:]) + strconv.Itoa(index)
 			erasures[i].commits = append(erasures[i].commits, repository.Commit{ID: id, Position: stored.Position, Request: request, InsertedBy: stored.Position})
 		}
 	}

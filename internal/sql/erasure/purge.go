@@ -15,7 +15,7 @@ func MarkPurged(c *eval.Context, keys []txn.Key) error {
 	})
 }
 
-// ReopenRows makes the purged rows at keys pending again. A take-over calls it for those that await it.
+// ReopenRows makes the rows at keys, in either relation, pending at a new position. A take-over calls it for those that await it.
 func ReopenRows(c *eval.Context, keys []txn.Key) error {
 	return moveRows(c, keys, PendingRelation, func(e *Row) { e.PurgedAt, e.isReopened = 0, true })
 }

@@ -105,9 +105,14 @@ func (e Row) AwaitsTakeOver() bool {
 	return !e.isReopened && slices.ContainsFunc(e.Requests, func(request holder.Request) bool { return request.IsFromDrill })
 }
 
-// BuildKey returns the key of e in relation.
+// BuildKey returns the key of e in relation. A reopened row has another pending key than before, so that a report of its
+// purge in the drill cannot move it.
 func (e Row) BuildKey(home txn.Home, relation txn.RelationID) txn.Key {
-	return txn.NewKey(home, relation).AppendInt(int64(e.AcknowledgedAt)).AppendString(e.SubjectTable).AppendString(e.SubjectID)
+	key := txn.NewKey(home, relation).AppendInt(int64(e.AcknowledgedAt)).AppendString(e.SubjectTable).AppendString(e.SubjectID)
+	if e.isReopened && relation == PendingRelation {
+		return key.AppendNull()
+	}
+	return key
 }
 
 // LineageRelation is in home Global. It holds the ID that a cluster shares with those that are restored from its backups, and
