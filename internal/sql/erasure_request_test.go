@@ -170,3 +170,28 @@ func TestPurgeReportOfADrillDoesNotMoveAReopenedErasure(t *testing.T) {
 	require.Len(t, d.listKeys(erasure.NewPendingSpan(0)), 1)
 	require.Empty(t, d.listKeys(erasure.NewPurgedSpan(0)))
 }
+
+func TestErasureOfACardReachesItsEarlierKeys(t *testing.T) {
+	d := newHolderDatabase(t)
+	d.mustExecute("INSERT INTO cards VALUES (1, 1, 'other')")
+	d.registerBackup("first", "id")
+	backedUp, other := d.readTarget("cards", 7), d.readTarget("cards", 1)
+	d.mustExecute("UPDATE cards SET id = 8 WHERE id = 7")
+	d.mustExecute("UPDATE cards SET id = 2 WHERE id = 1; UPDATE cards SET id = 1 WHERE id = 8")
+	d.mustExecute("DELETE FROM cards WHERE id = 1")
+	require.Equal(t, "CALL", d.executeInternal(NewHolderSweep(d.listHolderRows())))
+	erased := d.requestErasure("cards", "").Erased
+	require.Contains(t, erased, backedUp)
+	require.NotContains(t, erased, other)
+}
+
+func TestRepetitionAsksIfTheClusterLacksASubjectKeyOfTheErasure(t *testing.T) {
+	d := newHolderDatabase(t)
+	restored := d.store.Clone()
+	request := d.requestErasure("riders", "")
+	d.store = restored
+	d.mustExecute("ALTER TABLE cards RENAME CONSTRAINT c_data_subject TO c_not_data_subject")
+	require.Equal(t, "CALL", d.executeInternal(NewErasureRepetition(0, []erasure.Repetition{{Request: request, Selected: request.Erased}})))
+	require.Equal(t, holder.Unconfirmed, d.takeRequests()[0].Answer)
+	require.False(t, d.hasName("riders"))
+}

@@ -42,6 +42,8 @@ type Request struct {
 	Answer    Answer
 	BackupIDs []string
 	Holders   []ID
+	// ReachedTables holds the other tables whose rows may belong to Subject in the cluster.
+	ReachedTables []Table
 	// IsFromDrill means that the cluster was restored and had not taken over.
 	IsFromDrill bool
 }
@@ -58,6 +60,7 @@ func (q Request) Encode(w *codec.Writer) {
 	w.PutString(string(q.Answer))
 	codec.PutList(w, q.BackupIDs, func(id string, w *codec.Writer) { w.PutString(id) })
 	codec.PutList(w, q.Holders, ID.Encode)
+	codec.PutList(w, q.ReachedTables, Table.Encode)
 	w.PutBool(q.IsFromDrill)
 }
 
@@ -66,6 +69,7 @@ func DecodeRequest(r *codec.Reader) Request {
 	return Request{
 		TableName: r.GetString(), KeyText: r.GetString(), Subject: DecodeSubject(r), KeyValue: r.GetString(), Related: codec.GetList(r, DecodeSubject),
 		Last: DecodeTarget(r), Erased: codec.GetList(r, DecodeTarget), Answer: Answer(r.GetString()),
-		BackupIDs: codec.GetList(r, (*codec.Reader).GetString), Holders: codec.GetList(r, DecodeID), IsFromDrill: r.GetBool(),
+		BackupIDs: codec.GetList(r, (*codec.Reader).GetString), Holders: codec.GetList(r, DecodeID),
+		ReachedTables: codec.GetList(r, DecodeTable), IsFromDrill: r.GetBool(),
 	}
 }

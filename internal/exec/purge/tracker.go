@@ -77,9 +77,6 @@ type NodeStatus struct {
 
 // Tracker follows the purge on every node of a region. Its methods are safe for concurrent use.
 type Tracker struct {
-	// AwaitsBackup, if set before the first use, reports whether a backup, and no node, keeps an erasure in Point.Pending.
-	AwaitsBackup func(txn.Position) bool
-
 	config Config
 	nodes  []txn.NodeID
 	gate   gate
@@ -223,7 +220,7 @@ func (t *Tracker) ListPendingNodes(now, startedAt txn.Time) []string {
 	names := t.config.ListRetiredHosts()
 	for _, status := range t.ListNodeStatuses() {
 		mayBePending := slices.ContainsFunc(status.Point.Pending, func(position txn.Position) bool {
-			return startedAt <= position.Time && position.Time.Sub(startedAt) < maxSequencingDelay && (t.AwaitsBackup == nil || !t.AwaitsBackup(position))
+			return startedAt <= position.Time && position.Time.Sub(startedAt) < maxSequencingDelay
 		}) || slices.ContainsFunc(status.Point.Copies, func(c Copy) bool {
 			return startedAt <= c.To.Time && c.From.Time.Sub(startedAt) < maxSequencingDelay
 		})

@@ -53,6 +53,9 @@ type Config struct {
 	RunBackupCommand func(request string) (string, error)
 	// IsAdvancingSequences, if not nil, reports whether the region's counters may be below the values in a backup.
 	IsAdvancingSequences func() bool
+	// IsPurgedFromBackups, if not nil, reports whether the pending erasure at key has left the backups, given that the points of
+	// all nodes have reached confirmedThrough.
+	IsPurgedFromBackups func(key txn.Key, confirmedThrough txn.Seal) bool
 	// PrepareErasures stores erasures in the backups of their home. It must be set before the Gateway is used.
 	PrepareErasures func(ctx context.Context, erasures TentativeErasures) error
 	// RecordErasures stores the pending erasures in span that have position in the backups of their home. It must

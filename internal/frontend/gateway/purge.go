@@ -60,7 +60,7 @@ func (g *Gateway) passOverErasures(ctx context.Context) time.Duration {
 	err := g.scanOwnBuckets(ctx, erasure.NewPendingSpan(g.region), func(rows []shard.KeyVersion) error {
 		var keys []txn.Key
 		for _, found := range rows {
-			if confirmed.Covers(found.Position) {
+			if confirmed.Covers(found.Position) && (g.IsPurgedFromBackups == nil || g.IsPurgedFromBackups(found.Key, confirmed.Through)) {
 				keys = append(keys, found.Key)
 			} else {
 				backlog.Count, backlog.OldestAt = backlog.Count+1, cmp.Or(backlog.OldestAt, found.Position.Time)

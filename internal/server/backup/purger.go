@@ -33,14 +33,15 @@ type purger struct {
 	agent *Agent
 
 	mutex sync.Mutex
-	// point covers the erasures whose values no backup can return, as far as this node's share decides that.
+	// point is below the start of the last complete pass, which has purged this node's share of all that the ledger then had.
 	point purge.Point
 	// laggingBackups names the backups that point may wait for.
 	laggingBackups []string
 	// awaitedNames holds pending_nodes of the erasures that are not acknowledgeable, by their start times.
 	awaitedNames map[txn.Time][]string
-	// awaitedPositions holds the positions of the same erasures.
-	awaitedPositions []txn.Position
+	// confirmedBy holds, by the key of its row, a seal by which each acknowledgeable erasure was complete in the ledger. It is
+	// nil while no erasure needs the ledger.
+	confirmedBy map[string]txn.Seal
 	// marks is keyed by backup ID.
 	marks map[string]observedMark
 
@@ -58,14 +59,16 @@ type observedMark struct {
 
 // passResult is what one pass has found.
 type passResult struct {
-	// awaited holds the positions of the erasures that are not acknowledgeable, and skipped of those that have not executed.
-	awaited, skipped []txn.Position
-	awaitedNames     map[txn.Time][]string
+	// skipped holds the positions of the erasures that have not executed.
+	skipped []txn.Position
+	// confirmedKeys holds the keys of the acknowledgeable erasures, or is nil if none needs the ledger.
+	confirmedKeys map[string]bool
+	awaitedNames  map[txn.Time][]string
 	// failedBackups names the backups that have caused the pass's error, unless the repository has.
 	failedBackups []string
 }
 
-// GetPurgePoint returns the erasures whose values this node has removed from every backup.
+// GetPurgePoint returns the erasures that this node has purged, if they also satisfy IsPurgedFromBackups.
 func (a *Agent) GetPurgePoint() purge.Point {
 	a.purger.mutex.Lock()
 	defer a.purger.mutex.Unlock()
@@ -85,11 +88,40 @@ func (a *Agent) ListPendingBackups(startedAt txn.Time) []string {
 	return slices.Compact(names)
 }
 
-// AwaitsBackup implements purge.Tracker.AwaitsBackup.
-func (a *Agent) AwaitsBackup(position txn.Position) bool {
+// IsPurgedFromBackups implements gateway.Config.IsPurgedFromBackups. A node whose point is above confirmedBy has started a
+// pass after the ledger had the whole erasure.
+func (a *Agent) IsPurgedFromBackups(key txn.Key, confirmedThrough txn.Seal) bool {
 	a.purger.mutex.Lock()
 	defer a.purger.mutex.Unlock()
-	return slices.Contains(a.purger.awaitedPositions, position)
+	seal, isConfirmed := a.purger.confirmedBy[string(key)]
+	return a.purger.confirmedBy == nil || isConfirmed && seal.Less(confirmedThrough)
+}
+
+// buildConfirmedSeals returns the next value of confirmedBy.
+func (p *purger) buildConfirmedSeals(keys map[string]bool) (map[string]txn.Seal, error) {
+	if keys == nil {
+		return nil, nil
+	}
+	fetchSeal := sync.OnceValues(func() (txn.Seal, error) {
+		index, err := p.agent.Gateway.FetchReadIndex(txn.NewHomeSet(p.agent.region))
+		if err != nil {
+			return txn.Seal{}, err
+		}
+		return index[p.agent.region], nil
+	})
+	seals := make(map[string]txn.Seal, len(keys))
+	for key := range keys {
+		// Only this goroutine replaces confirmedBy.
+		seal, exists := p.confirmedBy[key]
+		if !exists {
+			var err error
+			if seal, err = fetchSeal(); err != nil {
+				return nil, err
+			}
+		}
+		seals[key] = seal
+	}
+	return seals, nil
 }
 
 func appendBackupNames(names, backups []string) []string {
@@ -140,10 +172,13 @@ func (p *purger) runPass(ctx context.Context) bool {
 		// The registry has changed, so the next pass visits other backups.
 		return true
 	}
+	var confirmedBy map[string]txn.Seal
+	if err == nil {
+		confirmedBy, err = p.buildConfirmedSeals(result.confirmedKeys)
+	}
 	p.update(func() {
 		if p.awaitedNames, p.laggingBackups = result.awaitedNames, names; err == nil {
-			p.point = point.Intersect(purge.NewPoint(point.Through, slices.Concat(result.awaited, result.skipped)))
-			p.awaitedPositions = result.awaited
+			p.point, p.confirmedBy = point.Intersect(purge.NewPoint(point.Through, result.skipped)), confirmedBy
 		} else if result.failedBackups != nil {
 			p.laggingBackups = result.failedBackups
 		}
@@ -212,13 +247,14 @@ func (p *purger) purgeRepository(view repositoryView, erasures []pendingErasure,
 		recordErr = view.SettleAttempts(settledThrough)
 	}
 	result, backupErr := visitBackups(view.own, func(entry registration) error { return p.visitOwnBackup(view, entry) })
-	result.awaitedNames = map[txn.Time][]string{}
+	result.awaitedNames, result.confirmedKeys = map[txn.Time][]string{}, map[string]bool{}
 	for _, e := range erasures {
 		if a.noteProgress(view, e) {
+			result.confirmedKeys[string(e.Key)] = true
 			continue
 		}
 		startedAt := erasure.DecodeRow(e.Row).AcknowledgedAt
-		result.awaited, result.awaitedNames[startedAt] = append(result.awaited, e.Position), appendBackupNames(result.awaitedNames[startedAt], e.awaitedBackups)
+		result.awaitedNames[startedAt] = appendBackupNames(result.awaitedNames[startedAt], e.awaitedBackups)
 		if e.question != nil && len(e.awaitedBackups) == 0 {
 			result.awaitedNames[startedAt] = append(result.awaitedNames[startedAt], takeOverName)
 		}

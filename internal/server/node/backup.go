@@ -17,7 +17,7 @@ func (n *node) newBackupAgent() *backup.Agent {
 	n.gateway.RunBackupCommand, n.gateway.PrepareErasures, n.gateway.RecordErasures = agent.RunCommand, agent.PrepareErasures, agent.RecordErasures
 	n.gateway.IsAdvancingSequences = agent.IsAdvancingSequences
 	n.purge.AddHolder(agent.GetPurgePoint)
-	n.purge.AwaitsBackup = agent.AwaitsBackup
+	n.gateway.IsPurgedFromBackups = agent.IsPurgedFromBackups
 	return agent
 }
 

@@ -100,6 +100,7 @@ func runRequest(c *eval.Context, arguments []value.Value, request holder.Request
 	if request.Last, err = findLastHolder(c, home, request.Subject); err != nil {
 		return err
 	}
+	request.ReachedTables = listReachedTables(c.Catalog, named.TableIdentity)
 	isUndecided := children.unmatched != nil && (request.Answer == holder.NoAnswer || request.Answer == holder.Both)
 	if isUndecided && !c.IsDeferredCall {
 		return children.newUnmatchedError(c.Catalog, request.TableName)
@@ -113,6 +114,16 @@ func runRequest(c *eval.Context, arguments []value.Value, request holder.Request
 	// A deferred call has no caller to ask.
 	request.Answer, request.Erased = holder.Unconfirmed, nil
 	return addRequest(c, home, request)
+}
+
+// listReachedTables returns holder.Request.ReachedTables for an erasure in the table with identity.
+func listReachedTables(c *catalog.Catalog, identity catalog.TableIdentity) (tables []holder.Table) {
+	if root := c.FindTableByIdentity(identity); root != nil {
+		for _, t := range c.ListErasedTables(root)[1:] {
+			tables = append(tables, holder.Table(t.GetIdentity()))
+		}
+	}
+	return tables
 }
 
 // SplitTableName parses the argument subject_table.
@@ -152,10 +163,23 @@ func eraseSelectedHolders(c *eval.Context, home txn.Home, request holder.Request
 			return nil, err
 		}
 		if last != (holder.Target{}) {
-			erased = append(erased, last)
+			if erased, err = appendWithEarlierIDs(c, home, erased, last); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return erased, nil
+}
+
+// appendWithEarlierIDs appends last, and the targets that its rows had before their key was changed.
+func appendWithEarlierIDs(c *eval.Context, home txn.Home, targets []holder.Target, last holder.Target) ([]holder.Target, error) {
+	source, _ := c.Catalog.FindHolderSource(catalog.TableIdentity(last.Table))
+	stored, err := c.Store.Get(source.BuildKey(home, []byte(last.Holder.Key)), 0)
+	targets = append(targets, last)
+	for _, id := range catalog.DecodeEarlierIDs(stored) {
+		targets = append(targets, holder.Target{Holder: id, Table: last.Table})
+	}
+	return targets, err
 }
 
 // eraseLiveRows erases the key of request in the table with identity, unless that is dropped.

@@ -31,7 +31,7 @@ func DecodeRepetition(r *codec.Reader) Repetition {
 }
 
 // Apply erases the live holders of home that p has selected, with their newer values. Each other live holder of the key that p has not
-// spared gets a pending row with the answer holder.Unconfirmed.
+// spared gets a pending row with the answer holder.Unconfirmed. So does an erased one whose rows this cluster cannot all find.
 func (p Repetition) Apply(c *eval.Context, home txn.Home) error {
 	backups, err := catalog.ListBackups(c.Store)
 	if err != nil {
@@ -88,6 +88,18 @@ func (p Repetition) applyToSubject(c *eval.Context, home txn.Home, t *catalog.Ta
 		if err := eraseLiveRows(c, home, subject.Table, request); err != nil {
 			return err
 		}
+		if p.reachesOtherTables(c.Catalog, t) {
+			request.Answer = holder.Unconfirmed
+		}
 	}
 	return addRequest(c, home, request)
+}
+
+// reachesOtherTables reports whether p has followed a subject key that c lacks, so that an erasure in t may leave its values.
+func (p Repetition) reachesOtherTables(c *catalog.Catalog, t *catalog.Table) bool {
+	reached := listReachedTables(c, t.GetIdentity())
+	return slices.ContainsFunc(p.Request.ReachedTables, func(identity holder.Table) bool {
+		other := c.FindTableByIdentity(catalog.TableIdentity(identity))
+		return other != nil && other != t && other.MayHoldValues() && !slices.Contains(reached, identity)
+	})
 }

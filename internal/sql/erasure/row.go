@@ -19,9 +19,10 @@ import (
 )
 
 const (
-	// PendingRelation and PurgedRelation have the key (AcknowledgedAt, SubjectTable, SubjectID).
+	// PendingRelation has the key (AcknowledgedAt, SubjectTable, SubjectID).
 	PendingRelation txn.RelationID = 32
-	PurgedRelation  txn.RelationID = 33
+	// PurgedRelation has the same key.
+	PurgedRelation txn.RelationID = 33
 	// PurgedRetention is how long domicile.erasures lists an erasure after its purge.
 	PurgedRetention = 48 * time.Hour
 )

@@ -68,3 +68,22 @@ func TestRestoreWithoutASecretIsRefusedAndTheOwnerStartsAnew(t *testing.T) {
 	drill.runCommand("restore", "second")
 	drill.writer.requireRows("NULL;canary-2-name", "SELECT name FROM people WHERE id > 0 ORDER BY id")
 }
+
+func TestThousandsOfQuestionsDelayNoOtherErasure(t *testing.T) {
+	t.Parallel()
+	const insertGuests = "INSERT INTO guests SELECT i, 'name' FROM generate_series(1, 1100) i"
+	earlier, settings := startBackupClusterWithPeople(t)
+	earlier.writer.query("CREATE TABLE guests (id int PRIMARY KEY, name personal.text)")
+	earlier.runCommand("backup", "--name", "nightly")
+	c := startBackupCluster(t, settings)
+	c.runCommand("restore", "nightly")
+	c.writer.query(insertGuests)
+	earlier.writer.query(insertGuests)
+	earlier.writer.query("DO $$ BEGIN FOR i IN 1..1100 LOOP CALL domicile.erase('guests', 'eu', i); END LOOP; END $$")
+	earlier.destroy()
+
+	c.runCommand("backup", "take-over")
+	c.erase(1)
+	c.waitForErasure(1, "t|")
+	c.writer.requireRows("1100", "SELECT count(*) FROM domicile.erasures WHERE pending_nodes = 'take-over'")
+}
