@@ -48,6 +48,9 @@ type Request struct {
 	IsFromDrill bool
 }
 
+// IsRepetition reports whether q has no caller, and so selects no holder in the repository.
+func (q Request) IsRepetition() bool { return q.Answer == Repeated || q.Answer == Unconfirmed }
+
 // Encode appends q to w.
 func (q Request) Encode(w *codec.Writer) {
 	w.PutString(q.TableName)

@@ -34,7 +34,9 @@ func (a *Agent) recordOwnErasures(span txn.Span, position txn.Position) error {
 	if err != nil {
 		return err
 	}
-	return a.confirmErasures(view, decodePendingErasures(slices.DeleteFunc(rows, func(stored storage.KeyVersion) bool { return stored.Position != position })))
+	erasures := decodePendingErasures(slices.DeleteFunc(rows, func(stored storage.KeyVersion) bool { return stored.Position != position }))
+	// The ledger has the erasure that a repetition applies. A node would resend a repetition whose question gave 40003.
+	return a.confirmErasures(view, slices.DeleteFunc(erasures, func(e pendingErasure) bool { return !e.isLegacy && e.commits[0].IsRepetition() }))
 }
 
 // confirmErasures records erasures, and fails unless all may then be acknowledged.

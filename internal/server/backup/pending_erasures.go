@@ -38,6 +38,12 @@ func (e *pendingErasure) isAcknowledgeable() bool {
 	return e.isRecorded && len(e.awaitedBackups) == 0 && e.question == nil
 }
 
+// buildErasureIDPrefix returns what precedes the index of a request of e in its repository.Commit.ID, and ends with no digit. A
+// restore gives a row another position, and its purge or reopening another key.
+func buildErasureIDPrefix(e erasure.Row) string {
+	return string(e.BuildKey(0, erasure.PurgedRelation)[txn.KeyPrefixLength:])
+}
+
 func decodePendingErasures(rows []storage.KeyVersion) []pendingErasure {
 	erasures := make([]pendingErasure, len(rows))
 	for i, stored := range rows {
@@ -47,8 +53,7 @@ func decodePendingErasures(rows []storage.KeyVersion) []pendingErasure {
 			requests = append(requests, legacy.DecodeErasure(stored.Row).BuildOpenRequest())
 		}
 		for index, request := range requests {
-			// A restore gives a row another position, and its purge or reopening another key.
-			id := string(decoded.BuildKey(0, erasure.PurgedRelation)[txn.KeyPrefixLength:]) + strconv.Itoa(index)
+			id := buildErasureIDPrefix(decoded) + strconv.Itoa(index)
 			erasures[i].commits = append(erasures[i].commits, repository.Commit{ID: id, Position: stored.Position, Request: request, InsertedBy: stored.Position})
 		}
 	}

@@ -36,7 +36,7 @@ type recoveryChecks struct {
 	// recoveredAt is the txn.Time of the last NoteRecovery.
 	recoveredAt atomic.Int64
 
-	isAdvancingSequences, isRepositoryUnchecked atomic.Bool
+	isAdvancingSequences, isRepositoryUnchecked, mayLackErasures atomic.Bool
 
 	// hasWarned belongs to runRecoveryChecks.
 	hasWarned bool
@@ -61,6 +61,7 @@ func (a *Agent) NoteRecovery() {
 	defer r.mutex.Unlock()
 	r.isAdvancingSequences.Store(true)
 	r.isRepositoryUnchecked.Store(true)
+	r.mayLackErasures.Store(true)
 	r.recoveredAt.Store(int64(executor.ReadClock()))
 	r.generation.Add(1)
 	if err := filesync.ReplaceFile(a.getRecoveryPath(), nil, 0o600); err != nil {
@@ -84,8 +85,9 @@ func (a *Agent) markDirectory(ctx context.Context) {
 	}
 }
 
-func (a *Agent) awaitRecoveryChecks() error {
-	for startedAt := time.Now(); a.recovery.isRepositoryUnchecked.Load(); time.Sleep(pollInterval) {
+// awaitRecoveryStep waits until isPending, a field of recoveryChecks, is false.
+func awaitRecoveryStep(isPending *atomic.Bool) error {
+	for startedAt := time.Now(); isPending.Load(); time.Sleep(pollInterval) {
 		if time.Since(startedAt) > recoveryCheckTimeout {
 			return errors.New("this node has not reached the backup directory since the recovery")
 		}
@@ -98,7 +100,10 @@ func (a *Agent) runRecoveryChecks(ctx context.Context) {
 	r := &a.recovery
 	for hadRegistration := false; clock.WaitForTick(ctx, recoveryCheckInterval); {
 		generation := r.generation.Load()
-		if !r.isRepositoryUnchecked.Load() || !a.Runner.IsCaughtUp() {
+		if !r.mayLackErasures.Load() || !a.Runner.IsCaughtUp() {
+			continue
+		} else if !r.isRepositoryUnchecked.Load() {
+			a.completeRecovery(ctx, generation)
 			continue
 		}
 		listing, err := callUnlessObsolete(ctx, nil, a.listBackups)
@@ -116,12 +121,22 @@ func (a *Agent) runRecoveryChecks(ctx context.Context) {
 			r.updateIfCurrent(generation, func() {
 				r.isRepositoryUnchecked.Store(false)
 				hadRegistration, r.hasWarned = false, false
-				_ = os.Remove(a.getRecoveryPath()) // otherwise a restart repeats the checks
 			})
+			a.completeRecovery(ctx, generation)
 		} else if !r.hasWarned {
 			r.hasWarned = true
 			a.Logger.Warn("erasures wait for the backup directory after a recovery; mount it, or take a backup if it is lost", "error", err)
 		}
+	}
+}
+
+func (a *Agent) completeRecovery(ctx context.Context, generation int64) {
+	// After an error, the next tick repeats the call.
+	if a.repeatLostErasures(ctx) == nil {
+		a.recovery.updateIfCurrent(generation, func() {
+			a.recovery.mayLackErasures.Store(false)
+			_ = os.Remove(a.getRecoveryPath()) // otherwise a restart repeats the checks
+		})
 	}
 }
 

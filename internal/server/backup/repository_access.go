@@ -67,7 +67,7 @@ func (v repositoryView) recordsErasures() bool {
 // loadRepositoryView returns a view with every backup that may hold values which an erasure in era removes. A backup that
 // is registered in a later era has a position above the erasure.
 func (a *Agent) loadRepositoryView(era txn.Era) (repositoryView, error) {
-	if err := a.awaitRecoveryChecks(); err != nil {
+	if err := awaitRecoveryStep(&a.recovery.isRepositoryUnchecked); err != nil {
 		return repositoryView{}, err
 	}
 	// The newest era omits the backups that have been deleted since.
@@ -124,7 +124,7 @@ func (a *Agent) createBackup(request *Request) error {
 	if err := r.Claim(); err != nil {
 		return err
 	}
-	if err := a.awaitRecoveryChecks(); err != nil {
+	if err := awaitRecoveryStep(&a.recovery.mayLackErasures); err != nil {
 		return err
 	}
 	return r.CreateBackup(request.Name, request.ID)

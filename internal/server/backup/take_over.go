@@ -69,6 +69,11 @@ func (a *Agent) repeatErasures(ctx context.Context, j *job) error {
 	if erasures = append(erasures, legacy...); err != nil {
 		return err
 	}
+	return a.applyRepetitions(ctx, j, erasures, cursor)
+}
+
+// applyRepetitions applies erasures to the cluster, and then stores cursor unless there is none.
+func (a *Agent) applyRepetitions(ctx context.Context, j *job, erasures []repository.Erasure, cursor uint64) (err error) {
 	m, batchCtx := a.newImporter(ctx, j)
 	for i := 0; i < len(erasures) && batchCtx.Err() == nil; i++ {
 		j.rowCount.Add(1)
@@ -99,12 +104,15 @@ func (a *Agent) completeTakeOver(ctx context.Context, j *job) error {
 	}
 	m, _ := a.newImporter(ctx, j)
 	for _, e := range erasures {
-		if !e.isAcknowledgeable() && !erasure.NewPendingSpan(a.region).Contains(e.Key) {
-			if err := m.write(ctx, sql.NewErasureReopening([]txn.Key{e.Key}), nil); err != nil {
+		decoded := erasure.DecodeRow(e.Row)
+		if !e.isAcknowledgeable() && decoded.AwaitsTakeOver() {
+			// The drill's purge may cover a row that is still pending, and may move it at any time.
+			keys := []txn.Key{decoded.BuildKey(a.region, erasure.PendingRelation), decoded.BuildKey(a.region, erasure.PurgedRelation)}
+			if err := m.write(ctx, sql.NewErasureReopening(keys), nil); err != nil {
 				return err
 			}
 		}
-		if decoded := erasure.DecodeRow(e.Row); e.question != nil {
+		if e.question != nil {
 			j.undecidedErasures = append(j.undecidedErasures, fmt.Sprintf("table %q, home %q, key %s", decoded.SubjectTable, a.directory.Region, decoded.SubjectID))
 		}
 	}
@@ -117,8 +125,8 @@ func (a *Agent) completeTakeOver(ctx context.Context, j *job) error {
 	return view.CompleteTakeOver()
 }
 
-// recordDrillErasures reads the pending rows before the purged ones, so that it misses none that moves meanwhile.
-func (a *Agent) recordDrillErasures(view repositoryView) ([]pendingErasure, error) {
+// readAllErasures reads the pending rows before the purged ones, so that it misses none that moves meanwhile.
+func (a *Agent) readAllErasures() ([]storage.KeyVersion, error) {
 	var rows []storage.KeyVersion
 	for _, span := range []txn.Span{erasure.NewPendingSpan(a.region), erasure.NewPurgedSpan(a.region)} {
 		index, err := a.Gateway.FetchReadIndex(txn.NewHomeSet(a.region))
@@ -129,6 +137,14 @@ func (a *Agent) recordDrillErasures(view repositoryView) ([]pendingErasure, erro
 		if rows = append(rows, found...); err != nil {
 			return nil, err
 		}
+	}
+	return rows, nil
+}
+
+func (a *Agent) recordDrillErasures(view repositoryView) ([]pendingErasure, error) {
+	rows, err := a.readAllErasures()
+	if err != nil {
+		return nil, err
 	}
 	erasures := slices.DeleteFunc(decodePendingErasures(rows), func(e pendingErasure) bool { return len(e.commits) == 0 })
 	if err := a.recordPendingErasures(view, erasures); err != nil {

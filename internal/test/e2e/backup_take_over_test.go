@@ -74,6 +74,9 @@ func TestTakeOverFencesTheEarlierClusterUntilThatTakesOverAgain(t *testing.T) {
 	c := startBackupCluster(t, settings)
 	c.runCommand("restore", "monday", "--take-over")
 	c.erase(1)
+	c.insertPerson(3)
+	c.erase(3)
+	earlier.insertPerson(3)
 
 	earlier.requireRefusal("does not own the backup repository", "backup", "--name", "tuesday")
 	earlier.requireRefusal("has taken over", "backup", "delete", "monday")
@@ -83,8 +86,8 @@ func TestTakeOverFencesTheEarlierClusterUntilThatTakesOverAgain(t *testing.T) {
 	c.requireBackedUp("monday", "canary-2-name")
 	c.destroy()
 
-	earlier.runCommand("backup", "take-over")
-	earlier.writer.requireRows("0", "SELECT id FROM people WHERE name IS NOT NULL")
+	require.Contains(t, earlier.runCommand("backup", "take-over"), "key 3")
+	earlier.writer.requireRows("0;3", "SELECT id FROM people WHERE name IS NOT NULL ORDER BY id")
 	earlier.waitForErasure(2, "t|")
 	earlier.requireBackupsPurged("canary-1-", "canary-2-")
 	earlier.runCommand("backup", "--name", "tuesday")

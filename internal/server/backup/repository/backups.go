@@ -72,6 +72,9 @@ func (s *state) listBackups() []Backup {
 
 // CreateBackup must precede the choice of the backup's position. Like the other steps, it may be repeated.
 func (r *Repository) CreateBackup(name, id string) error {
+	if err := r.verifyLedger(); err != nil {
+		return err
+	}
 	return r.appendAsOwner(func(s *state) (*batch, error) {
 		if s.isTakingOver {
 			return nil, errors.New("the take-over of this cluster is not complete; run 'domicile backup take-over'")

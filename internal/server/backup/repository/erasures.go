@@ -117,7 +117,7 @@ func (s *state) selectUnerasedBackups(target holder.Target, numbers []uint64, st
 
 // findAwaitedBackup returns the name of a backup that may yet register another holder of the key of commit, or "".
 func (d *decider) findAwaitedBackup(commit Commit) string {
-	if commit.Answer == holder.Repeated || commit.Answer == holder.Unconfirmed {
+	if commit.IsRepetition() {
 		return ""
 	}
 	for _, b := range d.retained {
@@ -253,7 +253,7 @@ func (s *state) listUndecided(index int) (undecided []Candidate) {
 	for _, c := range e.Undecided {
 		isAnswered := slices.ContainsFunc(s.indexesByKey[c.Holder.Key], func(otherIndex int) bool {
 			other := &s.erasures[otherIndex]
-			if other.Stamp.Less(e.Stamp) || other.Answer == holder.Repeated || other.Answer == holder.Unconfirmed {
+			if other.Stamp.Less(e.Stamp) || other.IsRepetition() {
 				return false
 			} else if e.Answer == holder.Unconfirmed && other.Subject == e.Subject {
 				// The live holder in question may have been deleted, so that no later erasure can name it.
@@ -299,7 +299,7 @@ func (r *Repository) ListErasuresToRepeat(cursor uint64) (erasures []Erasure, ne
 		return nil, cursor
 	}
 	for index, e := range s.erasures {
-		if e.Number > nextCursor || e.Answer == holder.Repeated || e.Answer == holder.Unconfirmed {
+		if e.Number > nextCursor || e.IsRepetition() {
 			continue
 		} else if e.Number > cursor {
 			erasures = append(erasures, e)
@@ -314,6 +314,21 @@ func (r *Repository) ListErasuresToRepeat(cursor uint64) (erasures []Erasure, ne
 		}
 	}
 	return erasures, nextCursor
+}
+
+// ListOwnErasures returns the erasures that the owner has recorded after the batch at cursor, and its next cursor.
+func (r *Repository) ListOwnErasures(cursor uint64) (erasures []Erasure, nextCursor uint64) {
+	r.stateMutex.RLock()
+	defer r.stateMutex.RUnlock()
+	if r.state.isTakingOver {
+		return nil, cursor
+	}
+	for _, e := range r.state.erasures {
+		if e.Number > max(cursor, r.state.takeOverNumber) && !e.IsRepetition() {
+			erasures = append(erasures, e)
+		}
+	}
+	return erasures, r.state.lastNumber
 }
 
 // Attempt identifies one attempt of a deferred call. No client awaits its acknowledgement, so its erasures enter the

@@ -283,3 +283,15 @@ func TestDirectoryFollowsNoLinkOutOfIt(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, entries)
 }
+
+func TestRunningProcessTakesNoBackupWithoutABatchOfTheLedger(t *testing.T) {
+	for kind, damage := range damages {
+		f := newFaultFixture(t)
+		r := f.startProcess("owner", nil)
+		require.NoError(t, r.Purge(wholeStore))
+		for i := range f.volumePair {
+			damage(f.volumePair[i].directories[ledgerDirectory], path.Base(formatBatchName(3)))
+		}
+		require.Error(t, takeSecondBackup(r), kind)
+	}
+}

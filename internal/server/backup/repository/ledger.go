@@ -173,11 +173,7 @@ func (r *Repository) replicateLedgerLocked() error {
 	}
 	isFirstPass := r.replicatedNumber == 0
 	for number := r.replicatedNumber + 1; number <= r.state.lastNumber; number++ {
-		payload, err := r.copies.readObject(formatBatchName(number))
-		if err == nil {
-			err = r.copies.replicateObject(formatBatchName(number), payload)
-		}
-		if err != nil {
+		if err := r.copies.replicateBatch(number); err != nil {
 			return err
 		}
 	}
@@ -191,6 +187,27 @@ func (r *Repository) replicateLedgerLocked() error {
 	}
 	if err == nil {
 		r.replicatedNumber = r.state.lastNumber
+	}
+	return err
+}
+
+func (c copies) replicateBatch(number uint64) error {
+	payload, err := c.readObject(formatBatchName(number))
+	if err != nil {
+		return err
+	}
+	return c.replicateObject(formatBatchName(number), payload)
+}
+
+// maxVerifiedBatchCount bounds the duration of verifyLedger. The next call continues where it has stopped.
+const maxVerifiedBatchCount = 4096
+
+// verifyLedger reads the batches again, and repairs a damaged copy. A restore needs them all, although this process does not.
+func (r *Repository) verifyLedger() error {
+	err := r.appendAsOwner(func(*state) (*batch, error) { return nil, nil })
+	lastNumber := r.GetLastNumber()
+	for i := uint64(0); i < min(lastNumber, maxVerifiedBatchCount) && err == nil; i++ {
+		err = r.copies.replicateBatch(r.verifiedCount.Add(1)%lastNumber + 1)
 	}
 	return err
 }

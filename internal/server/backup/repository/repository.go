@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -68,6 +69,8 @@ type Repository struct {
 	state       *state
 	// replicatedNumber covers the batches that both copies are known to have. ledgerMutex guards it.
 	replicatedNumber uint64
+	// verifiedCount counts the batches that verifyLedger has read.
+	verifiedCount atomic.Uint64
 	// recordCalls has a *recordCall as a key for each running RecordErasures.
 	recordCalls sync.Map
 
