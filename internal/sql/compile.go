@@ -112,7 +112,7 @@ func (e *Engine) compileStatement(c *catalog.Catalog, source descriptor) (s *com
 	}
 	s.internalCallError, s.requirements = linker.InternalCallError, linker.ListRequirements()
 	s.dependencies.tables, s.dependencies.routines = linker.Tables, linker.Routines
-	s.dependencies.missingRoutines = linker.MissingRoutines
+	s.dependencies.missingRoutines, s.dependencies.objects = linker.MissingRoutines, linker.Objects
 	s.dependencies.isWholeCatalog, s.dependencies.compiledVersion = linker.HasDeferredError, c.Version
 	s.dependencies.verifiedVersion.Store(uint64(c.Version))
 	s.descriptor = source.withFingerprint(s.dependencies.computeFingerprint())
@@ -138,6 +138,8 @@ func compileNode(l *plpgsql.Linker, scope *plan.Scope, node *pg_query.Node, text
 			return code{}, err
 		}
 		return compileDefinition(text), nil
+	case node.GetConstraintsSetStmt() != nil:
+		return compileSetConstraints(node.GetConstraintsSetStmt()), nil
 	case node.GetExplainStmt() != nil:
 		return compileExplain(l, scope, node.GetExplainStmt())
 	case node.GetCallStmt() != nil:

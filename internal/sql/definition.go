@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"cmp"
+
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/ddl"
 	"github.com/domicile-db/domicile/internal/sql/plan"
@@ -16,7 +18,7 @@ type definitionResult struct {
 func compileDefinition(text string) code {
 	return code{effects: plan.Effects{WritesGlobal: true}, run: func(x *execution) (int64, error) {
 		result, err := ddl.Execute(&x.Context, ddl.Request{
-			Text: text, Catalog: x.Catalog, Committed: x.committedCatalog, ValidateRoutine: x.validateRoutine,
+			Text: text, Catalog: x.Catalog, Committed: x.committedCatalog, ValidateRoutine: x.validateRoutine, DescribeView: x.describeView,
 		})
 		if err != nil {
 			return 0, err
@@ -30,4 +32,12 @@ func (c *code) isDefinition() bool { return c.command == "" }
 
 func (x *execution) validateRoutine(c *catalog.Catalog, definition *catalog.Routine) error {
 	return plpgsql.Validate(c, systemRoutines, definition, x.ProgramVersion)
+}
+
+func (x *execution) describeView(c *catalog.Catalog, view *catalog.View) (described *catalog.View, err error) {
+	_, err = plpgsql.Link(c, systemRoutines, func(l *plpgsql.Linker) (err error) {
+		described, err = plan.DescribeView(l.NewScope(), view)
+		return cmp.Or(err, l.InternalCallError, l.UncheckedInputError)
+	})
+	return described, err
 }

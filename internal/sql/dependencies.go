@@ -15,6 +15,7 @@ import (
 type dependencies struct {
 	tables   []*catalog.Table
 	routines []*catalog.Routine
+	objects  []*catalog.Object
 	// missingRoutines must stay undefined. They are not in the fingerprint, because a compilation
 	// that finds one of them has it in routines.
 	missingRoutines []plpgsql.RoutineName
@@ -42,6 +43,11 @@ func (d *dependencies) areCurrent(c *catalog.Catalog) bool {
 			return false
 		}
 	}
+	for _, object := range d.objects {
+		if current := c.FindObject(object.Kind, object.Schema, object.Name); current == nil || current.Version != object.Version {
+			return false
+		}
+	}
 	for _, missing := range d.missingRoutines {
 		if c.FindRoutine(missing.Schema, missing.Name) != nil {
 			return false
@@ -66,6 +72,9 @@ func (d *dependencies) computeFingerprint() uint64 {
 	}
 	for _, routine := range d.routines {
 		addObject(routine.Schema, routine.Name, routine.Version)
+	}
+	for _, object := range d.objects {
+		addObject(object.Schema, object.Name, object.Version)
 	}
 	if d.isWholeCatalog {
 		addObject("", "", d.compiledVersion)

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/ddl"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/plpgsql"
@@ -73,7 +74,7 @@ func (e *Engine) acquireExecution(c *catalog.Catalog, store kv.Store, mode eval.
 	x := e.executions.Get().(*execution)
 	x.Store, x.Mode, x.RegionNames, x.Host, x.Catalog = store, mode, e.regionNames, &x.interpreter, c
 	x.ListPendingNodes, x.FindUnrecordedErasures = e.ListPendingNodes, e.FindUnrecordedErasures
-	x.committedCatalog = c
+	x.committedCatalog, x.CompileRowExpression = c, ddl.CompileRowExpression
 	return x
 }
 

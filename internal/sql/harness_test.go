@@ -77,6 +77,11 @@ func (d *testDatabase) startTransaction(script string, mode RunMode, arguments .
 	if mode != ReadOnly {
 		d.finishDryRun(run, mode)
 	}
+	if last := len(run.calls) - 1; run.err == nil && last >= 0 {
+		if run.err = run.CheckDeferredKeys(run.store, run.calls[last]); run.err != nil {
+			run.results = run.results[:last]
+		}
+	}
 	return run
 }
 

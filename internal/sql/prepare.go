@@ -65,7 +65,7 @@ func (e *Engine) Prepare(c *catalog.Catalog, s *parser.Statement, parameterOIDs 
 	declaredTypes := make([]value.Type, max(s.ParameterCount, len(parameterOIDs)))
 	for i, oid := range parameterOIDs {
 		var isKnown bool
-		if declaredTypes[i], isKnown = value.LookupOID(oid); !isKnown {
+		if declaredTypes[i], isKnown = value.LookupOID(oid); !isKnown && c.FindEnum(value.Type{Kind: value.Enum, Modifier: int32(oid)}) == nil { // its context gives a label its type
 			return nil, sqlerr.NewUnsupported("the type with OID %d of parameter $%d", oid, i+1)
 		}
 	}
@@ -139,5 +139,8 @@ func (p *Prepared) IsCurrent(c *catalog.Catalog) bool { return p.compiled.depend
 // not, IsCurrent holds for every catalog.
 func (p *Prepared) HasDependencies() bool {
 	d := &p.compiled.dependencies
-	return len(d.tables) > 0 || len(d.routines) > 0 || len(d.missingRoutines) > 0 || d.isWholeCatalog
+	return len(d.tables) > 0 || len(d.routines) > 0 || len(d.objects) > 0 || len(d.missingRoutines) > 0 || d.isWholeCatalog
 }
+
+// ReadsStatementTime reports whether p may call statement_timestamp.
+func (p *Prepared) ReadsStatementTime() bool { return p.compiled.effects.ReadsStatementTime }

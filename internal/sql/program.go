@@ -28,6 +28,7 @@ import (
 //	    the digest, if it has one (see partialDigestMarker and modificationMarker)
 //	    the principal of this and later calls, if it has one
 //	    the time zone of this and later calls, if it has one
+//	    its statement_timestamp(), if it may read that
 //	    one value for each parameter
 //
 // The version also selects the evaluator: see builtin.ProgramVersion.
@@ -95,6 +96,9 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 		if call.zone != zone {
 			zone = call.zone
 			encodeTimeZone(&w, zone)
+		}
+		if call.Prepared.ReadsStatementTime() {
+			w.PutInt(int64(call.StatementTime))
 		}
 		encodeRow(&w, call.arguments)
 	}
@@ -171,7 +175,7 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 	case builtin.ProgramVersion3:
 		e, x.NewRowObserver = e.version3, legacy.NewRowObserver
 	}
-	for range r.GetCount() {
+	for remainingCount := r.GetCount(); remainingCount > 0; remainingCount-- {
 		header := r.GetUint()
 		s, err := e.decodeStatement(x, &r, header>>callFlagCount)
 		if err != nil {
@@ -188,6 +192,9 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 			if x.TimeZone, err = decodeTimeZone(&r); err != nil {
 				return err
 			}
+		}
+		if x.StatementTime = 0; s.effects.ReadsStatementTime {
+			x.StatementTime = txn.Time(r.GetInt())
 		}
 		arguments := x.PushValues(len(s.parameterTypes))
 		for i := range arguments {
@@ -207,6 +214,9 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 		tagCount, err := x.runStatement(s, sink)
 		if hasDigest {
 			err = x.verifyDigest(digest, tagCount, err)
+		}
+		if err == nil && remainingCount == 1 && x.HasDeferredChecks() {
+			err = x.checkDeferredKeys()
 		}
 		if err != nil {
 			return err

@@ -132,7 +132,7 @@ func encodeResultHeader(w *codec.Writer, tagCount int64, notices []*sqlerr.Error
 // EncodeResults takes the results of the reconnaissance of calls since Restart, and returns what Replay would return on the same
 // rows. It returns nil unless all calls have succeeded and a replay has nothing to check beyond the reads with kv.DeclareOnly.
 func (t *Transaction) EncodeResults(calls []*Call, results []*Result) []byte {
-	if len(results) != len(calls) || t.attempt.budget.HasSkippedError {
+	if len(results) != len(calls) || t.attempt.budget.HasSkippedError || t.attempt.budget.HasDeferredChecks() {
 		return nil
 	}
 	w := append(make(codec.Writer, 0, 32), resultsVersion)

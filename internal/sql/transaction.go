@@ -88,6 +88,8 @@ type attempt struct {
 type Call struct {
 	Prepared *Prepared
 	Portal   eval.Portal
+	// StatementTime is the gateway's clock when it bound the call, if Prepared.ReadsStatementTime.
+	StatementTime txn.Time
 
 	transaction *Transaction
 	arguments   []value.Value
@@ -184,6 +186,9 @@ func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call 
 	}
 	x.Random, x.Budget, x.resultBytes, x.hasWrites = t.attempt.random, t.attempt.budget, t.attempt.resultBytes, t.attempt.hasWrites
 	x.DetachedPartitions, x.Copy, x.Portal = t.attempt.detachedPartitions, t.attempt.copy, call.Portal
+	if x.StatementTime = 0; call.Prepared.ReadsStatementTime() {
+		x.StatementTime = call.StatementTime
+	}
 	x.IsDeferredCall, x.Modifications = t.attempt.isDeferredCall, t.modifications
 	if t.attempt.catalog == nil {
 		x.SetSeed(environment.Seed)

@@ -29,7 +29,9 @@ func (s *session) bindArguments(t *sql.Transaction, c *catalog.Catalog, prepared
 	}
 	bound, err := t.Bind(prepared, call.getArguments())
 	if err == nil {
-		bound.Portal = call.Portal
+		if bound.Portal = call.Portal; prepared.ReadsStatementTime() && call.Portal.IsInBlock {
+			bound.StatementTime = s.gateway.ReadClock()
+		}
 	}
 	return bound, err
 }

@@ -132,6 +132,9 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (_ guess
 		var guessedResult *sql.Result
 		restoreSettings := s.applyCallSettings(&t.calls[i])
 		guessedResult, failure = t.sql.Run(t.getCatalog(era), store, t.bound[i], mode)
+		if failure == nil && i == len(t.calls)-1 {
+			failure = t.sql.CheckDeferredKeys(store, t.bound[i])
+		}
 		restoreSettings()
 		t.calls[i].hasTimedOut = failure != nil && t.calls[i].Settings != nil && isTimeoutError(failure)
 		if failure == nil && !t.isInteractive {

@@ -189,8 +189,8 @@ func (s *session) finishWrite(t *transaction, recordCalls []*sql.Call, outcome s
 	if err != nil && outcome.Status == shard.StatusCommitted {
 		return nil, newLostResultsError(outcome, "the transaction committed, but its results cannot be decoded")
 	}
-	if err != nil && t.isInteractive && !sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded) && !sql.IsClaimError(err) {
-		// The client saw the statement succeed.
+	if err != nil && t.isInteractive && !sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded) && !sql.IsClaimError(err) && !sqlerr.HasCode(err, sqlerr.ForeignKeyViolation) {
+		// The client saw the statement succeed. Only a deferred foreign key can still fail.
 		return nil, newConflictError()
 	}
 	var values shard.PersonalIndex

@@ -3,6 +3,7 @@ package pgwire
 import (
 	"maps"
 	"strconv"
+	"time"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
@@ -36,8 +37,8 @@ func (c *connection) prepareCursorStatement(s *statement) error {
 	if err := c.checkNotFailed(s); err != nil {
 		return err
 	}
-	if declaration.Options&(cursorOptionBinary|cursorOptionScroll|cursorOptionHold) != 0 {
-		return sqlerr.NewUnsupported("a cursor with BINARY, SCROLL or WITH HOLD")
+	if declaration.Options&(cursorOptionBinary|cursorOptionScroll) != 0 {
+		return sqlerr.NewUnsupported("a cursor with BINARY or SCROLL")
 	}
 	text, err := s.Parsed.ExtractQuery()
 	if err == nil {
@@ -56,7 +57,11 @@ func (c *connection) startCursor(cursor *portal) error {
 
 func (c *connection) declareCursor(p *portal) (*sql.Result, error) {
 	name, query := p.statement.Parsed.Node.GetDeclareCursorStmt().Portalname, p.statement.cursorQuery
-	if !c.transaction.isBlock() {
+	isHoldable := p.statement.Parsed.Node.GetDeclareCursorStmt().Options&cursorOptionHold != 0
+	if isHoldable && (query.Prepared.UsesPersonal || query.Prepared.LocksRows) {
+		return nil, newHoldError()
+	}
+	if !c.transaction.isBlock() && !isHoldable {
 		return nil, sqlerr.New(sqlerr.NoActiveSQLTransaction, "DECLARE CURSOR can only be used in transaction blocks")
 	}
 	if query.Prepared.WritesHomed || query.Prepared.WritesGlobal {
@@ -67,9 +72,16 @@ func (c *connection) declareCursor(p *portal) (*sql.Result, error) {
 		return nil, err
 	}
 	query.AllowsNewColumns = true // the client learns them from the open cursor
-	cursor := &portal{statement: query, arguments: p.arguments, savepointSerial: c.transaction.savepointSerial}
+	cursor := &portal{statement: query, arguments: p.arguments, savepointSerial: c.transaction.savepointSerial, isHoldable: isHoldable}
 	if err := c.startCursor(cursor); err != nil {
 		return nil, err
+	}
+	if isHoldable {
+		if len(cursor.result.PersonalOrigins) > 0 { // DDL has changed the query
+			return nil, newHoldError()
+		}
+		// As in PostgreSQL, all rows count as read. They no longer depend on the transaction.
+		cursor.result, cursor.suspensionTime = &sql.Result{Columns: cursor.result.Columns, Rows: cursor.result.Rows, Tag: cursor.result.Tag}, time.Time{}
 	}
 	cursor.result.MarkFetched(0, true)
 	c.portals[name] = cursor
@@ -128,4 +140,18 @@ func (c *connection) closeCursor(name string) (string, error) {
 // closePortalsSince closes the portals that were created after s.
 func (c *connection) closePortalsSince(s savepoint) {
 	maps.DeleteFunc(c.portals, func(_ string, p *portal) bool { return p.savepointSerial >= s.serial })
+}
+
+// newHoldError refuses a cursor whose rows an erasure or a write could change after its transaction.
+func newHoldError() error {
+	return sqlerr.NewUnsupported("a cursor WITH HOLD that reads personal values or locks rows")
+}
+
+// holdCursors makes the cursors WITH HOLD outlive the transaction, which has committed.
+func (c *connection) holdCursors() {
+	for _, p := range c.portals {
+		if p.isHoldable {
+			p.isHeld, p.savepointSerial, p.arguments = true, 0, nil
+		}
+	}
 }

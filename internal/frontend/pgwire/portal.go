@@ -31,6 +31,8 @@ type portal struct {
 	copyFormat *copyFormat
 	// isCursor is set if DECLARE created the portal, whose result then awaits FETCH.
 	isCursor bool
+	// isHoldable is set by WITH HOLD, and isHeld once the transaction of such a cursor has committed.
+	isHoldable, isHeld bool
 	// savepointSerial is transaction.savepointSerial at the portal's creation.
 	savepointSerial int
 
@@ -43,7 +45,7 @@ type portal struct {
 	suspensionTime time.Time
 }
 
-// portalSlot is memory for one portal inside a connection. It is cleared between transactions, when no portal exists.
+// portalSlot is memory for one portal inside a connection. It is cleared between transactions, when only cursors exist.
 type portalSlot struct {
 	isUsed    bool
 	portal    portal

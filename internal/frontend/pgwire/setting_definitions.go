@@ -58,7 +58,7 @@ var settingDefinitions = append([]settingDefinition{
 	{name: "in_hot_standby", defaultValue: "off", isReported: true},
 	{name: "integer_datetimes", defaultValue: "on", isReported: true},
 	{name: "IntervalStyle", defaultValue: "postgres", isReported: true, normalize: restrictValues(
-		normalizeKeyword("postgres", "postgres_verbose", "sql_standard", "iso_8601"), "postgres")},
+		normalizeKeyword("postgres", "postgres_verbose", "sql_standard", "iso_8601"), "postgres", "iso_8601")},
 	{name: "is_superuser", defaultValue: "on", isReported: true},
 	{name: "jit", defaultValue: "off", normalize: restrictValues(normalizeBool, "off")},
 	{name: "lc_collate", defaultValue: "C"},
@@ -88,6 +88,7 @@ var (
 	clientMinMessagesIndex    = getSettingIndex("client_min_messages")
 	defaultReadOnlyIndex      = getSettingIndex("default_transaction_read_only")
 	idempotencyKeyIndex       = getSettingIndex("domicile.idempotency_key")
+	intervalStyleIndex        = getSettingIndex("IntervalStyle")
 	isSuperuserIndex          = getSettingIndex("is_superuser")
 	roleIndex                 = getSettingIndex("role")
 	lockTimeoutIndex          = getSettingIndex("lock_timeout")

@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/sql/principal"
 	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sql/value/datetime"
 )
 
 // settingValues holds a normalized value for each of settingDefinitions. It is immutable, so that a
@@ -132,7 +133,11 @@ func (s *settingStore) replaceAllValues(values settingValues) {
 func (s *settingStore) deriveEffectiveSettings() {
 	// Normalized values always parse.
 	s.statementTimeout, _ = parseDuration(s.current[statementTimeoutIndex])
-	zone, _ := value.LoadTimeZone(s.current[timeZoneIndex])
+	zoneName := s.current[timeZoneIndex]
+	if s.current[intervalStyleIndex] == "iso_8601" {
+		zoneName = datetime.AddISOIntervals(zoneName)
+	}
+	zone, _ := value.LoadTimeZone(zoneName)
 	lockTimeout, _ := parseDuration(s.current[lockTimeoutIndex])
 	s.effective = gateway.Settings{
 		Access:           s.effective.Access,

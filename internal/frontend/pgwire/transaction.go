@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"maps"
 	"time"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -96,6 +97,7 @@ func (c *connection) commitTransaction(isImplicit bool) error {
 	}
 	if err == nil {
 		c.settings.commitChanges()
+		c.holdCursors()
 	} else {
 		c.settings.discardChanges()
 	}
@@ -117,7 +119,7 @@ func (c *connection) resetTransaction() {
 	}
 	c.output.updateTokens(c.session.GetToken())
 	c.transaction, c.output.tokenOffsets, c.output.hasSentToken = transaction{}, nil, false
-	clear(c.portals)
+	maps.DeleteFunc(c.portals, func(_ string, p *portal) bool { return !p.isHeld })
 	c.consumeArrivalMark()
 }
 

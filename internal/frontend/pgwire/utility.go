@@ -13,6 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sql/value/datetime"
 )
 
 // runUtility runs a statement that is not for the gateway. Without an error, the result is nil only
@@ -147,6 +148,9 @@ func formatSetArguments(node *pg_query.VariableSetStmt) (string, error) {
 	} else if len(node.Args) > 1 && !settingDefinitions[index].isList {
 		return "", sqlerr.New(sqlerr.InvalidParameterValue, "SET %s takes only one argument", node.Name)
 	}
+	if cast := node.Args[0].GetTypeCast(); cast != nil {
+		return formatZoneInterval(cast)
+	}
 	texts := make([]string, len(node.Args))
 	for index, argument := range node.Args {
 		var err error
@@ -155,6 +159,19 @@ func formatSetArguments(node *pg_query.VariableSetStmt) (string, error) {
 		}
 	}
 	return strings.Join(texts, ", "), nil
+}
+
+// formatZoneInterval returns the argument of SET TIME ZONE INTERVAL as a number of hours.
+func formatZoneInterval(cast *pg_query.TypeCast) (string, error) {
+	typ, err := value.LookupTypeName(cast.TypeName)
+	if err != nil {
+		return "", err
+	}
+	offset, err := value.ParseText(typ, cast.Arg.GetAConst().GetSval().GetSval(), nil)
+	if interval := offset.GetInterval(); interval.Months != 0 || interval.Days != 0 {
+		err = sqlerr.New(sqlerr.InvalidParameterValue, "a time zone interval cannot have months or days")
+	}
+	return strconv.FormatFloat(float64(offset.GetInterval().Microseconds)/datetime.Hour, 'f', -1, 64), err
 }
 
 // formatConstant returns the text of an argument of SET or of an option of BEGIN or COPY.

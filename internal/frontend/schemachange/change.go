@@ -70,7 +70,7 @@ func (c *Coordinator) BeginChange(t Transaction) *Change {
 func (c *Change) RunDefinition(statement *parser.Statement, run func() (*sql.Result, error)) (*sql.Result, error) {
 	c.examined = nil
 	mayNeedFill := (*catalog.Catalog).HasPendingDraws
-	if ddl.MayDropConstraint(statement.Node) {
+	if ddl.MayNeedCurrentRows(statement.Node) {
 		mayNeedFill = (*catalog.Catalog).HasPendingRewrite
 	}
 	result, err := c.runAfterNeededFills(mayNeedFill, func() (*sql.Result, error) {

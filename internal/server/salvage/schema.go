@@ -32,7 +32,9 @@ const sessionSettings = "\\encoding UTF8\nSET TIME ZONE 'UTC';\nSET statement_ti
 
 var quoteIdentifier = builtin.QuoteIdentifier
 
-func formatQualifiedName(schema, name string) string { return schema + "." + quoteIdentifier(name) }
+func formatQualifiedName(schema, name string) string {
+	return quoteIdentifier(schema) + "." + quoteIdentifier(name)
+}
 
 func formatTableName(t *catalog.Table) string { return formatQualifiedName(t.Schema, t.Name) }
 
@@ -48,6 +50,7 @@ func formatColumnList(t *catalog.Table, ordinals []int) string {
 func (e *exporter) formatSchema() string {
 	var s script
 	s.WriteString("\\set ON_ERROR_STOP on\n" + sessionSettings)
+	e.addSchemasAndTypes(&s)
 	identitySequences := map[*catalog.Sequence]bool{}
 	for _, t := range e.catalog.ListTables() {
 		for ordinal := range t.Columns {
@@ -95,7 +98,7 @@ func (e *exporter) addTable(s *script, t *catalog.Table) {
 
 func (e *exporter) formatColumn(t *catalog.Table, ordinal int) string {
 	column := &t.Columns[ordinal]
-	text := quoteIdentifier(column.Name) + " " + column.Type.String()
+	text := quoteIdentifier(column.Name) + " " + e.formatType(column.Type)
 	if column.Identity != "" {
 		sequence, kinds := e.catalog.FindOwnedSequence(t, ordinal), map[catalog.Identity]string{catalog.IdentityAlways: "ALWAYS", catalog.IdentityByDefault: "BY DEFAULT"}
 		return fmt.Sprintf("%s GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)", text, kinds[column.Identity], quoteIdentifier(sequence.Name), formatSequenceOptions(sequence))
@@ -112,7 +115,27 @@ func (e *exporter) formatForeignKey(t *catalog.Table, key catalog.ForeignKey) st
 	if key.IsUpdateRestricted {
 		text += " ON UPDATE RESTRICT"
 	}
-	return text + map[catalog.DeleteAction]string{catalog.Restrict: " ON DELETE RESTRICT", catalog.Cascade: " ON DELETE CASCADE"}[key.OnDelete]
+	keywords := map[catalog.DeleteAction]string{catalog.Restrict: "RESTRICT", catalog.Cascade: "CASCADE", catalog.SetNull: "SET NULL"}
+	if key.OnUpdate != catalog.NoAction {
+		text += " ON UPDATE " + keywords[key.OnUpdate]
+	}
+	if key.OnDelete != catalog.NoAction {
+		text += " ON DELETE " + keywords[key.OnDelete]
+	}
+	var nulledOrdinals []int
+	for _, position := range key.NulledPositions {
+		nulledOrdinals = append(nulledOrdinals, key.Columns[position])
+	}
+	if nulledOrdinals != nil {
+		text += " " + formatColumnList(t, nulledOrdinals)
+	}
+	if key.IsDeferrable {
+		text += " DEFERRABLE"
+	}
+	if key.IsInitiallyDeferred {
+		text += " INITIALLY DEFERRED"
+	}
+	return text
 }
 
 func (e *exporter) isSubjectLinkTarget(t *catalog.Table, index *catalog.Index) bool {
@@ -122,15 +145,43 @@ func (e *exporter) isSubjectLinkTarget(t *catalog.Table, index *catalog.Index) b
 }
 
 func addIndex(s *script, t *catalog.Table, index *catalog.Index) {
-	name, columns := quoteIdentifier(index.Name), formatColumnList(t, index.Columns)
+	name, definition := quoteIdentifier(index.Name), formatIndexKeys(t, index)
+	if index.Predicate != "" {
+		definition += " WHERE " + index.Predicate
+	}
 	switch {
 	case index.IsConstraint:
-		s.addStatement("ALTER TABLE %s ADD CONSTRAINT %s UNIQUE %s", formatTableName(t), name, columns)
+		s.addStatement("ALTER TABLE %s ADD CONSTRAINT %s UNIQUE %s", formatTableName(t), name, definition)
 	case index.IsUnique:
-		s.addStatement("CREATE UNIQUE INDEX %s ON %s %s", name, formatTableName(t), columns)
+		s.addInTimeZone(index.TimeZone, "CREATE UNIQUE INDEX %s ON %s %s", name, formatTableName(t), definition)
 	default:
-		s.addStatement("CREATE INDEX %s ON %s %s", name, formatTableName(t), columns)
+		s.addInTimeZone(index.TimeZone, "CREATE INDEX %s ON %s %s", name, formatTableName(t), definition)
 	}
+}
+
+func formatIndexKeys(t *catalog.Table, index *catalog.Index) string {
+	if index.Keys == nil {
+		return formatColumnList(t, index.Columns)
+	}
+	var elements []string
+	for position, ordinal := range index.ListKeyOrdinals(t) {
+		key := index.Keys[position]
+		text := "(" + key.Expression + ")"
+		if key.Expression == "" {
+			text = quoteIdentifier(t.Columns[ordinal].Name)
+		}
+		if key.OperatorClass != "" {
+			text += " " + key.OperatorClass
+		}
+		if key.IsDescending {
+			text += " DESC"
+		}
+		if key.IsNullsFirst != key.IsDescending {
+			text += map[bool]string{false: " NULLS LAST", true: " NULLS FIRST"}[key.IsNullsFirst]
+		}
+		elements = append(elements, text)
+	}
+	return "(" + strings.Join(elements, ", ") + ")"
 }
 
 // formatPostData returns the statements that follow the rows. Rows from different positions may violate a constraint, so
@@ -169,8 +220,14 @@ func (e *exporter) formatPostData() (_ string, err error) {
 			}
 		}
 	}
-	e.addRoutines(&s)
+	e.addRoutinesAndViews(&s)
 	e.addPrivileges(&s)
+	e.addComments(&s)
+	for _, t := range e.catalog.ListTables() {
+		if t.SkipsForeignKeys {
+			validations.addStatement("ALTER TABLE %s DISABLE TRIGGER ALL", formatTableName(t))
+		}
+	}
 	return s.String() + validations.String(), err
 }
 
@@ -195,12 +252,12 @@ func (e *exporter) addColumnOptions(s *script, t *catalog.Table, ordinal int) {
 	}
 }
 
-// addRoutines first creates each routine with an empty body, so that the bodies compile in any order.
-func (e *exporter) addRoutines(s *script) {
+// addRoutinesAndViews first creates each routine with an empty body, so that the bodies compile in any order.
+func (e *exporter) addRoutinesAndViews(s *script) {
 	for _, r := range e.catalog.ListRoutines() {
 		var parameters, tableColumns []string
 		for _, p := range r.Parameters {
-			text := p.Type.String()
+			text := e.formatType(p.Type)
 			if p.Name != "" {
 				text = quoteIdentifier(p.Name) + " " + text
 			}
@@ -210,16 +267,20 @@ func (e *exporter) addRoutines(s *script) {
 				parameters = append(parameters, [...]string{catalog.In: "", catalog.Out: "OUT ", catalog.InOut: "INOUT "}[p.Mode]+text)
 			}
 		}
-		keyword, result := "FUNCTION", " RETURNS "+r.ReturnType.String()
+		keyword, result := "FUNCTION", " RETURNS "+e.formatType(r.ReturnType)
 		switch {
 		case r.IsProcedure:
 			keyword, result = "PROCEDURE", ""
 		case tableColumns != nil:
 			result = " RETURNS TABLE (" + strings.Join(tableColumns, ", ") + ")"
 		case r.ReturnsSet:
-			result = " RETURNS SETOF " + r.ReturnType.String()
+			result = " RETURNS SETOF " + e.formatType(r.ReturnType)
 		}
 		s.addStatement("CREATE %s %s(%s)%s LANGUAGE plpgsql AS 'BEGIN END'", keyword, formatQualifiedName(r.Schema, r.Name), strings.Join(parameters, ", "), result)
+	}
+	isAdded := map[*catalog.Object]bool{}
+	for _, view := range e.catalog.ListObjects(catalog.ViewObject) {
+		e.addView(s, view, isAdded)
 	}
 	for _, r := range e.catalog.ListRoutines() {
 		s.addStatement("%s", r.FormatReplacement())

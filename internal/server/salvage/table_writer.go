@@ -48,7 +48,7 @@ type tableWriter struct {
 // writeTable returns the commands of psql that load the files.
 func (e *exporter) writeTable(ctx context.Context, home txn.Home, t *catalog.Table) (commands string, _ error) {
 	w := &tableWriter{exporter: e, table: table.Open(e.catalog, t), homeName: e.topology.GetHomeName(home)}
-	w.rows = fileSeries{job: e.job, prefix: filepath.Join(w.homeName, t.Schema+"."+strings.ReplaceAll(url.QueryEscape(t.Name), ".", "%2E"))}
+	w.rows = fileSeries{job: e.job, prefix: filepath.Join(w.homeName, escapeFileName(t.Schema)+"."+escapeFileName(t.Name))}
 	for _, column := range t.GetVisibleColumns() {
 		w.rows.header = append(w.rows.header, column.Name)
 	}
@@ -226,3 +226,5 @@ func (f *fileSeries) closeFile() error {
 	}
 	return file.closeFile()
 }
+
+func escapeFileName(name string) string { return strings.ReplaceAll(url.QueryEscape(name), ".", "%2E") }

@@ -29,6 +29,26 @@ type Accumulator interface {
 
 var aggregatesByName = indexAggregates()
 
+// version4Aggregates is like version4Functions.
+var version4Aggregates = addVarianceAggregates(indexJSONAggregates())
+
+// IsVersion4Aggregate is IsAggregate for those that program version 4 has added.
+func IsVersion4Aggregate(name string) bool { return version4Aggregates[name] != nil }
+
+// StartGroup returns the empty state of one group in env.
+func (a *Aggregate) StartGroup(env *Environment) Accumulator {
+	accumulator := a.NewAccumulator()
+	if collector, isJSON := accumulator.(*jsonAccumulator); isJSON {
+		collector.env = env
+	}
+	return accumulator
+}
+
+// CollectsInputs reports whether the state of a grows with its inputs, whose order its result shows.
+func (a *Aggregate) CollectsInputs() bool {
+	return a.Name == "string_agg" || a.Name == "array_agg" || isJSONKind(a.Result.Kind)
+}
+
 // IsAggregate reports whether name, without a schema, is an aggregate function.
 func IsAggregate(name string) bool { return aggregatesByName[name] != nil || name == "array_agg" }
 
@@ -37,15 +57,19 @@ func ResolveAggregate(name string, arguments []value.Type) (*Aggregate, error) {
 	if name == "array_agg" && len(arguments) == 1 {
 		return resolveArrayAggregate(arguments[0])
 	}
+	if (name == "min" || name == "max") && len(arguments) == 1 && arguments[0].Kind.IsSinceVersion4() && !arguments[0].Kind.IsArray() {
+		return resolveVersion4Extreme(name, arguments[0].RemoveModifier()), nil
+	}
+	overloads := slices.Concat(aggregatesByName[name], version4Aggregates[name])
 	var candidates [][]value.Type
-	for _, aggregate := range aggregatesByName[name] {
+	for _, aggregate := range overloads {
 		candidates = append(candidates, aggregate.Parameters)
 	}
 	index, err := SelectOverload(name, arguments, candidates)
 	if err != nil {
 		return nil, err
 	}
-	aggregate := aggregatesByName[name][index]
+	aggregate := overloads[index]
 	aggregate.Parameters = bindParameters(aggregate.Parameters, arguments)
 	return &aggregate, nil
 }

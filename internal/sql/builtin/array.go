@@ -158,9 +158,9 @@ func inferElement(parameters, arguments []value.Type) (value.Type, bool) {
 		switch parameter := parameters[position].Kind; {
 		case argument.Kind == value.Unknown:
 		case parameter == anyArrayKind && argument.Kind.IsArray():
-			elements = append(elements, value.NewType(argument.Kind.GetElement()))
+			elements = append(elements, argument.GetElement().RemoveModifier())
 		case parameter == anyElementKind && !argument.Kind.IsArray():
-			elements = append(elements, value.NewType(argument.Kind))
+			elements = append(elements, argument.RemoveModifier())
 		case parameter == anyArrayKind || parameter == anyElementKind || !isImplicit(argument.Kind, parameter):
 			return value.Type{}, false
 		}
@@ -199,7 +199,7 @@ func resolveArrayAggregate(element value.Type) (*Aggregate, error) {
 	if element.Kind == value.Unknown {
 		return nil, sqlerr.New(sqlerr.AmbiguousFunction, "function array_agg(unknown) is not unique").WithHint(castHint)
 	}
-	element = value.NewType(element.Kind)
+	element = element.RemoveModifier()
 	array, err := value.NewArrayType(element)
 	return &Aggregate{"array_agg", []value.Type{element}, array, func() Accumulator { return new(arrayAccumulator) }}, err
 }

@@ -31,8 +31,8 @@ func TestLimitsAndUnsupportedFeatures(t *testing.T) {
 		"'January 8, 1999'::date":                              sqlerr.FeatureNotSupported,
 		"to_char(1, '9')":                                      sqlerr.FeatureNotSupported,
 		"substring('a', 'a', 'a')":                             sqlerr.FeatureNotSupported,
-		"'{}'::jsonb #- '{a}'":                                 sqlerr.FeatureNotSupported,
-		"'10:00'::time":                                        sqlerr.FeatureNotSupported,
+		"'{}'::jsonb @@ '$.a > 1'":                             sqlerr.FeatureNotSupported,
+		"'10:00'::timetz":                                      sqlerr.FeatureNotSupported,
 		"'{{1}}'::int[]":                                       sqlerr.FeatureNotSupported,
 		"jsonb_build_array((repeat('[', 1001) || repeat(']', 1001))::jsonb)": sqlerr.ProgramLimitExceeded,
 	} {

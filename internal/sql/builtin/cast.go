@@ -43,7 +43,7 @@ func (c Cast) Apply(env *Environment, v value.Value) (value.Value, error) {
 
 // CanCast reports whether ResolveCast succeeds.
 func CanCast(from, to value.Type, context CastContext) bool {
-	return context == Procedural || getLeastContext(from.Kind, to.Kind) <= context
+	return context == Procedural || getLeastContext(from.Kind, to.Kind) <= context && (!from.Kind.HasEnum() || from.Kind != to.Kind || from.Modifier == to.Modifier)
 }
 
 // ResolveCast returns the conversion between two types. A value of kind Unknown is parsed as text.
@@ -82,6 +82,9 @@ func ResolveCast(from, to value.Type, context CastContext) (Cast, error) {
 // getLeastContext mirrors pg_cast and PostgreSQL's automatic casts to and from text. Among numbers and
 // among dates and timestamps, the implicit direction is that of ascending kinds.
 func getLeastContext(from, to value.Kind) CastContext {
+	if cast, isListed := version4Casts[[2]value.Kind{from, to}]; isListed {
+		return cast.context
+	}
 	isFamily := from.IsNumber() && to.IsNumber() || isDatetime(from) && isDatetime(to)
 	switch {
 	case from == to || from == value.Unknown || from.IsText() && to.IsText() || isFamily && from < to:
@@ -102,6 +105,9 @@ func isDatetime(kind value.Kind) bool { return kind >= value.Date && kind <= val
 // selectConversion returns a strict conversion that ignores to.Modifier, or nil if none is needed.
 func selectConversion(fromType, toType value.Type) UnaryFunc {
 	from, to := fromType.Kind, toType.Kind
+	if cast, isListed := version4Casts[[2]value.Kind{from, to}]; isListed {
+		return cast.convert
+	}
 	isPlainText := func(kind value.Kind) bool { return kind == value.Unknown || kind.IsText() && kind != value.Char }
 	switch {
 	case from != to && (to == value.Name || to == value.InternalChar):
@@ -160,11 +166,13 @@ func newJSONBConversion(to value.Kind) UnaryFunc {
 	}
 }
 
-// castToText differs from the text format for booleans and padded characters.
+// castToText differs from the text format for booleans, padded characters and host addresses.
 func castToText(env *Environment, v value.Value) string {
 	switch v.GetKind() {
 	case value.Bool:
 		return strconv.FormatBool(v.GetBool())
+	case value.Inet:
+		return value.FormatAddress(v.GetNetwork().Addr()) + "/" + strconv.Itoa(v.GetNetwork().Bits())
 	case value.Char:
 		return strings.TrimRight(v.GetText(), " ")
 	}

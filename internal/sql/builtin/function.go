@@ -20,6 +20,8 @@ import (
 type Environment struct {
 	// Now is the transaction's start time.
 	Now txn.Time
+	// StatementTime is statement_timestamp(), or 0 if that is Now.
+	StatementTime txn.Time
 	// TimeZone is the session's time zone; nil is UTC.
 	TimeZone *time.Location
 	// Role is the result of current_user.

@@ -148,6 +148,8 @@ func convertToNode(env *Environment, v value.Value) jsonb.Node {
 		return jsonb.Node{Kind: jsonb.String, Text: string(v.GetTimestamp().AppendText(nil, datetime.StyleJSON, nil, false))}
 	case kind == value.Timestamptz:
 		return jsonb.Node{Kind: jsonb.String, Text: string(v.GetTimestamp().AppendText(nil, datetime.StyleJSON, env.TimeZone, true))}
+	case kind == value.Interval:
+		return jsonb.Node{Kind: jsonb.String, Text: v.FormatText(env.getTimeZone())}
 	case kind.IsNumber():
 		if number, err := decimal.Parse(v.FormatText(nil)); err == nil && number.GetForm() == decimal.Finite {
 			return jsonb.Node{Kind: jsonb.Number, Text: number.String()}

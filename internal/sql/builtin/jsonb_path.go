@@ -63,18 +63,9 @@ func setJSONBPath(_ *Environment, arguments []value.Value) (value.Value, error) 
 // replaceNode sets the descendant of node at path. If createsMissing is set, only the last step may be missing.
 func replaceNode(node *jsonb.Node, path []value.Value, replacement jsonb.Node, createsMissing bool) error {
 	for position, step := range path {
-		if step.IsNull() {
-			return sqlerr.New(sqlerr.NullValueNotAllowed, "path element at position %d is null", position+1)
-		}
-		index := slices.IndexFunc(node.Children, func(member jsonb.Node) bool { return member.Key == step.GetText() })
-		if node.Kind == jsonb.Array {
-			number, err := strconv.ParseInt(step.GetText(), 10, 32)
-			if err != nil {
-				return sqlerr.New(sqlerr.InvalidTextRepresentation, "path element at position %d is not an integer", position+1)
-			}
-			if index = int(number); index < 0 {
-				index += len(node.Children)
-			}
+		index, err := findChildIndex(node, step, position)
+		if err != nil {
+			return err
 		}
 		exists, isLast := index >= 0 && index < len(node.Children), position == len(path)-1
 		switch {
@@ -93,4 +84,22 @@ func replaceNode(node *jsonb.Node, path []value.Value, replacement jsonb.Node, c
 		}
 	}
 	return nil
+}
+
+// findChildIndex returns the index in node.Children that step, the element of a path at position, selects. It may be out of range.
+func findChildIndex(node *jsonb.Node, step value.Value, position int) (int, error) {
+	if step.IsNull() {
+		return 0, sqlerr.New(sqlerr.NullValueNotAllowed, "path element at position %d is null", position+1)
+	}
+	if node.Kind != jsonb.Array {
+		return slices.IndexFunc(node.Children, func(member jsonb.Node) bool { return member.Key == step.GetText() }), nil
+	}
+	number, err := strconv.ParseInt(step.GetText(), 10, 32)
+	if err != nil {
+		return 0, sqlerr.New(sqlerr.InvalidTextRepresentation, "path element at position %d is not an integer", position+1)
+	}
+	if number < 0 {
+		return int(number) + len(node.Children), nil
+	}
+	return int(number), nil
 }

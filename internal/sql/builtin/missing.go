@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // missingFunctionNames lists the other functions of PostgreSQL 15 that users may call, and that are not
@@ -33,14 +31,13 @@ var supportFunctionNames string
 
 var sortedSupportFunctions = slices.Sorted(strings.FieldsSeq(supportFunctionNames))
 
-// IsSupportFunction reports whether name is in supportFunctionNames.
+// IsSupportFunction reports whether name is in supportFunctionNames or in missingExtensionFunctions.
 func IsSupportFunction(name string) bool {
 	_, isListed := slices.BinarySearch(sortedSupportFunctions, name)
-	return isListed
+	return isListed || slices.Contains(missingExtensionFunctions, name)
 }
 
 // IsMissingOperator is IsMissingFunction for a binary operator.
-func IsMissingOperator(name string, left, right value.Kind) bool {
-	return slices.Contains([]string{"~<~", "~<=~", "~>=~", "~>~"}, name) || left == value.JSON && (name == "#>" || name == "#>>") ||
-		left == value.JSONB && name == "-" && right == value.Array+value.Text
+func IsMissingOperator(name string) bool {
+	return slices.Contains([]string{"~<~", "~<=~", "~>=~", "~>~"}, name)
 }

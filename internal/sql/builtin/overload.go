@@ -25,6 +25,10 @@ func getCategory(kind value.Kind) value.Kind {
 		return value.Timestamptz
 	case kind == value.UUID || kind == value.JSONB || kind == value.JSON:
 		return value.Bytea
+	case kind == value.CIDR:
+		return value.Inet
+	case kind == value.Time:
+		return value.Timestamptz
 	case kind.IsArray():
 		return anyArrayKind
 	}
@@ -54,6 +58,9 @@ func SelectCommonType(construct string, types []value.Type) (value.Type, error) 
 	common := value.Unknown
 	isUniform := true
 	for _, t := range types {
+		if t.Kind.HasEnum() {
+			return selectCommonEnum(construct, t.GetBase(), types)
+		}
 		isUniform = isUniform && t.GetBase() == types[0].GetBase()
 		switch kind := getBaseKind(t); {
 		case kind == value.Unknown || kind == common:

@@ -50,6 +50,12 @@ func ResolveOperator(name string, left, right value.Type) (*Function, error) {
 			return nil, newUndefinedOperatorError(left.Kind.String() + " || " + right.Kind.String())
 		}
 	}
+	if f := resolveEnumComparison(name, left, right); f != nil {
+		return f, nil
+	}
+	if f, err := resolveVersion4(name, []value.Type{left, right}); f != nil || err != nil {
+		return f, err
+	}
 	// An Unknown operand first takes the type of the other one.
 	for _, operands := range [...][2]value.Type{{left, right}, {right, left}} {
 		if operands[0].Kind != value.Unknown {
@@ -103,6 +109,12 @@ func IsUnsupported(name string) bool { return slices.Contains(unsupportedNames, 
 // current_role, session_user, user, current_catalog, current_schema. A type name with one argument is
 // a cast. Errors are 42883, 42725 and 0A000.
 func ResolveFunction(name string, arguments []value.Type) (*Function, error) {
+	if (name == "to_jsonb" || name == "to_json") && len(arguments) == 1 && arguments[0].Kind == value.Unknown {
+		return nil, sqlerr.New(sqlerr.DatatypeMismatch, "could not determine polymorphic type because input has type unknown")
+	}
+	if f, err := resolveVersion4(name, arguments); f != nil || err != nil {
+		return f, err
+	}
 	if IsUnsupported(name) {
 		return nil, sqlerr.NewUnsupported("function %s", name)
 	}
@@ -110,9 +122,6 @@ func ResolveFunction(name string, arguments []value.Type) (*Function, error) {
 		if cast, err := ResolveCast(arguments[0], target, Explicit); err == nil {
 			return defineUnary(name, arguments[0].Kind, target.Kind, cast.Apply).withVolatility(cast.Volatility), nil
 		}
-	}
-	if name == "to_jsonb" && len(arguments) == 1 && arguments[0].Kind == value.Unknown {
-		return nil, sqlerr.New(sqlerr.DatatypeMismatch, "could not determine polymorphic type because input has type unknown")
 	}
 	if f := resolvePolymorphic(name, arguments); f != nil {
 		return f, nil
@@ -161,7 +170,7 @@ func bindParameters(parameters, arguments []value.Type) []value.Type {
 		if bound[position].Kind != anyKind {
 			continue
 		}
-		if bound[position].Kind = argument.Kind; argument.Kind == value.Unknown {
+		if bound[position] = argument.RemoveModifier(); argument.Kind == value.Unknown {
 			bound[position].Kind = value.Text
 		}
 	}

@@ -23,12 +23,19 @@ func IsSetFunction(name string) bool {
 
 // ResolveSetFunction resolves a set-returning function other than generate_series.
 func ResolveSetFunction(name string, arguments []value.Type) (*SetFunction, error) {
+	if f := jsonSetFunctions[name]; f != nil {
+		if name == "jsonb_path_query" && len(arguments) > len(f.Parameters) {
+			return nil, sqlerr.NewUnsupported("%s with variables", name)
+		}
+		_, err := SelectOverload(name, arguments, [][]value.Type{f.Parameters})
+		return f, err
+	}
 	integer := value.NewType(value.Int4)
 	f := &SetFunction{ColumnNames: []string{name}}
 	var elements []value.Type
 	for _, argument := range arguments {
 		if argument.Kind.IsArray() {
-			f.Parameters, elements = append(f.Parameters, value.NewType(argument.Kind)), append(elements, value.NewType(argument.Kind.GetElement()))
+			f.Parameters, elements = append(f.Parameters, argument.RemoveModifier()), append(elements, argument.GetElement().RemoveModifier())
 		}
 	}
 	switch name {

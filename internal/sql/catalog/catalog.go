@@ -51,7 +51,9 @@ type Catalog struct {
 	routines  map[qualifiedName]*Routine
 	sequences map[qualifiedName]*Sequence
 	roles     map[string]*Role
-	history   []HistoryEvent
+	// objects is keyed by the key of an object's row.
+	objects map[string]*Object
+	history []HistoryEvent
 	// validations is empty in a committed catalog.
 	validations []*DroppedValidation
 
@@ -74,7 +76,7 @@ type Catalog struct {
 
 // NewEmpty returns the catalog of a new database.
 func NewEmpty() *Catalog {
-	return &Catalog{nextID: FirstRelationID, roles: newPredefinedRoles(), sequences: map[qualifiedName]*Sequence{}, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}
+	return &Catalog{nextID: FirstRelationID, roles: newPredefinedRoles(), objects: map[string]*Object{}, sequences: map[qualifiedName]*Sequence{}, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}
 }
 
 // buildLookupMaps derives the members of c from those of base, whose tables it has with the same names and keys. changed

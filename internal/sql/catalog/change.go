@@ -22,6 +22,7 @@ type Change struct {
 	routines  map[qualifiedName]*Routine
 	sequences map[qualifiedName]*Sequence
 	roles     map[string]*Role
+	objects   map[string]*Object
 	// events extends the history.
 	events []HistoryEvent
 	// validations extends those of base.
@@ -31,12 +32,12 @@ type Change struct {
 // EstimatePassCost returns the work of copying or checking all of c, in tables. Each other object takes a fraction of that.
 func (c *Catalog) EstimatePassCost() int {
 	const objectsPerTable = 8
-	return len(c.tables) + (len(c.indexOwners)+len(c.sequences)+len(c.routines)+len(c.roles))/objectsPerTable
+	return len(c.tables) + (len(c.indexOwners)+len(c.sequences)+len(c.routines)+len(c.roles)+len(c.objects))/objectsPerTable
 }
 
 // NewChange starts a change to c. It never modifies c.
 func (c *Catalog) NewChange() *Change {
-	return &Change{base: c, nextID: c.nextID, roles: map[string]*Role{}, sequences: map[qualifiedName]*Sequence{}, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}
+	return &Change{base: c, nextID: c.nextID, roles: map[string]*Role{}, objects: map[string]*Object{}, sequences: map[qualifiedName]*Sequence{}, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}
 }
 
 // AllocateID returns an unused relation ID.
@@ -61,7 +62,7 @@ func (ch *Change) DropRoutine(schema, name string) { ch.routines[qualifyName(sch
 
 // Save writes the change to store, which holds the base catalog, and returns the new catalog.
 func (ch *Change) Save(store kv.Store) (*Catalog, error) {
-	if len(ch.roles)+len(ch.tables)+len(ch.sequences)+len(ch.routines)+len(ch.events)+len(ch.validations) == 0 {
+	if len(ch.roles)+len(ch.objects)+len(ch.tables)+len(ch.sequences)+len(ch.routines)+len(ch.events)+len(ch.validations) == 0 {
 		return ch.base, nil
 	}
 	if err := ch.base.CheckUnstaged(); err != nil {
@@ -113,6 +114,9 @@ func (ch *Change) build() (*Catalog, []definitionWrite) {
 	for _, name := range slices.Sorted(maps.Keys(ch.roles)) {
 		writes = append(writes, newWrite(newRoleKey(name), ch.roles[name]))
 	}
+	for _, key := range slices.Sorted(maps.Keys(ch.objects)) {
+		writes = append(writes, newWrite(txn.Key(key), ch.objects[key]))
+	}
 	for i, event := range ch.events {
 		writes = append(writes, newWrite(newHistoryKey(len(ch.base.history)+i), &event))
 	}
@@ -126,6 +130,7 @@ func (ch *Change) build() (*Catalog, []definitionWrite) {
 		history:   append(slices.Clip(ch.base.history), ch.events...),
 		roles:     applyRoleEdits(ch.base.roles, ch.roles),
 		tables:    applyEdits(ch.base.tables, ch.tables, func(table *Table) { table.Version = version }),
+		objects:   applyEdits(ch.base.objects, ch.objects, func(o *Object) { o.Version = version }),
 		sequences: applyEdits(ch.base.sequences, ch.sequences, func(*Sequence) {}),
 		routines:  applyEdits(ch.base.routines, ch.routines, func(routine *Routine) { routine.Version = version }),
 	}

@@ -27,7 +27,7 @@ func (c *Catalog) ListDroppedValidations() []*DroppedValidation { return c.valid
 
 // BuildValidationCatalog returns c with only the tables of validation.
 func (c *Catalog) BuildValidationCatalog(validation *DroppedValidation) *Catalog {
-	result := &Catalog{Version: c.Version, nextID: c.nextID, roles: c.roles, tables: map[txn.RelationID]*Table{validation.Table.ID: validation.Table}}
+	result := &Catalog{Version: c.Version, nextID: c.nextID, roles: c.roles, objects: c.objects, tables: map[txn.RelationID]*Table{validation.Table.ID: validation.Table}}
 	for _, parent := range validation.Parents {
 		result.tables[parent.ID] = parent
 	}
@@ -47,7 +47,10 @@ func (c *Catalog) ListPendingWork() []*Table {
 
 // HasPendingRewrite reports whether the existing rows of any table have yet to be filled or copied.
 func (c *Catalog) HasPendingRewrite() bool {
-	return slices.ContainsFunc(c.sortedTables, func(t *Table) bool {
-		return t.CopiedFrom != 0 || slices.ContainsFunc(t.Columns, func(column Column) bool { return column.FillExpression != "" })
-	})
+	return slices.ContainsFunc(c.sortedTables, (*Table).HasPendingRewrite)
+}
+
+// HasPendingRewrite reports whether the existing rows of t have yet to be filled or copied.
+func (t *Table) HasPendingRewrite() bool {
+	return t.CopiedFrom != 0 || slices.ContainsFunc(t.Columns, func(column Column) bool { return column.FillExpression != "" })
 }

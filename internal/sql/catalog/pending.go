@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -24,7 +25,7 @@ func (t *Table) Publish() *Table {
 	for i := range t.Columns {
 		column := &t.Columns[i]
 		column.IsNotNull, column.IsValidatingNotNull, column.FillExpression = column.IsNotNull || column.IsValidatingNotNull, false, ""
-		column.FillEnvironment = nil
+		column.FillEnvironment, column.ConvertedFrom = nil, nil
 	}
 	for i, index := range t.Indexes {
 		published := *index
@@ -37,6 +38,18 @@ func (t *Table) Publish() *Table {
 		t.ForeignKeys[i].IsValidating = false
 	}
 	return t
+}
+
+// FindConversionSource returns t with the columns that its existing rows have before their pending changes of type, or nil
+// if there is none.
+func (t *Table) FindConversionSource() (source *Table) {
+	for ordinal, column := range t.Columns {
+		if column.ConvertedFrom != nil {
+			source = cmp.Or(source, t.Clone())
+			source.Columns[ordinal] = *column.ConvertedFrom
+		}
+	}
+	return source
 }
 
 // ResolveColumn is FindColumn, with PostgreSQL's 42703 for a missing column.

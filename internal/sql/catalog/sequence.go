@@ -67,9 +67,9 @@ func (c *Catalog) ListSequences() []*Sequence {
 	return slices.SortedFunc(maps.Values(c.sequences), func(a, b *Sequence) int { return cmp.Compare(a.ID, b.ID) })
 }
 
-// HasRelation reports whether a table, an index or a sequence has the given name.
+// HasRelation reports whether a table, an index, a sequence or a view has the given name.
 func (c *Catalog) HasRelation(schema, name string) bool {
-	return c.FindRelationOwner(schema, name) != nil || c.FindSequence(schema, name) != nil
+	return c.FindRelationOwner(schema, name) != nil || c.FindSequence(schema, name) != nil || c.FindObject(ViewObject, schema, name) != nil
 }
 
 // PutSequence adds or replaces a sequence.

@@ -20,6 +20,7 @@ import (
 //	(roleElement, name)            a Role
 //	(historyElement, index)        a HistoryEvent
 //	(validationElement, index)     a DroppedValidation
+//	(objectElement, kind, schema, name) an Object
 const RelationID txn.RelationID = 1
 
 const formatVersion = 1
@@ -32,6 +33,7 @@ const (
 	roleElement
 	historyElement
 	validationElement
+	objectElement
 )
 
 type header struct {
@@ -110,6 +112,9 @@ func Load(store kv.Store) (*Catalog, error) {
 		return nil, err
 	}
 	if err := loadDefinitions(store, roleElement, func(role *Role, _ Version) { c.roles[role.Name] = role }); err != nil {
+		return nil, err
+	}
+	if err := loadDefinitions(store, objectElement, func(o *Object, version Version) { o.Version, c.objects[o.getKey()] = version, o }); err != nil {
 		return nil, err
 	}
 	if err := loadDefinitions(store, historyElement, func(event *HistoryEvent, _ Version) { c.history = append(c.history, *event) }); err != nil {

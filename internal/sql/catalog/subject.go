@@ -36,7 +36,7 @@ func (c *Catalog) FindOwner(t *Table) (owner *Table, ownerColumn int) {
 func (t *Table) FindIndexByLeadingColumn(ordinal int) *Index {
 	for _, index := range t.Indexes {
 		position := slices.Index(index.Columns, ordinal)
-		if !index.IsPersonal && (position == 0 || position == 1 && index.Columns[0] == t.GetHomeColumn()) {
+		if !index.IsPersonal && !index.IsComputed() && (position == 0 || position == 1 && index.Columns[0] == t.GetHomeColumn()) {
 			return index
 		}
 	}

@@ -47,6 +47,9 @@ type Table struct {
 	// of this table's rows, unless it has an owner link.
 	Subject txn.RelationID
 	Grants  Grants `json:",omitempty"`
+	Comment string `json:",omitempty"`
+	// SkipsForeignKeys is set by DISABLE TRIGGER ALL. Writes to the table then neither check nor cascade.
+	SkipsForeignKeys bool `json:",omitempty"`
 	// DroppedPersonalCount counts the personal columns that have been dropped. Each home deletes their values.
 	DroppedPersonalCount int `json:",omitempty"`
 	// DroppedAttributeNumbers is sorted. It lacks the columns that program versions 1 and 2 dropped, which renumbered the others.
@@ -83,7 +86,7 @@ type Column struct {
 	Default string
 	// DefaultTimeZone is the time zone of the literals in Default, or "" for UTC.
 	DefaultTimeZone string `json:",omitempty"`
-	// Field is the column's index in a stored row. It increases with the ordinal, except for a row ID.
+	// Field is the column's index in a stored row. It increases with the ordinal, except for a row ID and after a change of type.
 	Field int
 	// Identity is set for an identity column, whose Default draws from the sequence that it owns.
 	Identity Identity `json:",omitempty"`
@@ -92,6 +95,9 @@ type Column struct {
 	// FillExpression is the volatile default that existing rows have yet to receive, or "".
 	FillExpression  string              `json:",omitempty"`
 	FillEnvironment *PendingEnvironment `json:",omitempty"`
+	// ConvertedFrom is the column before a change of type, until its values are converted. FillExpression reads that one.
+	ConvertedFrom *Column `json:",omitempty"`
+	Comment       string  `json:",omitempty"`
 	// IsValidatingNotNull means that writers enforce NOT NULL, but that older rows may violate it.
 	IsValidatingNotNull bool `json:",omitempty"`
 }
@@ -120,6 +126,7 @@ type Check struct {
 	TimeZone string `json:",omitempty"`
 	Validity
 	ValidationEnvironment *PendingEnvironment `json:",omitempty"`
+	Comment               string              `json:",omitempty"`
 }
 
 // Index defines a secondary index.
@@ -138,9 +145,17 @@ type Index struct {
 	IsPersonal bool
 	// BucketField is the hidden row field that holds the hash bucket of a personal index's entry.
 	BucketField int
+	// Keys is nil if the key is Columns without any option. Otherwise its elements without an Expression are parallel to Columns.
+	Keys []IndexKey `json:",omitempty"`
+	// Predicate is the WHERE clause, or "". A row that fails it still has an entry, which need not be unique and has NULL for each expression.
+	Predicate string `json:",omitempty"`
+	// TimeZone is that of the literals in Keys and Predicate, or "" for UTC. ReadColumns lists the ordinals that they read.
+	TimeZone    string `json:",omitempty"`
+	ReadColumns []int  `json:",omitempty"`
+	Comment     string `json:",omitempty"`
 }
 
-// DeleteAction says what the deletion of a referenced row does.
+// DeleteAction says what the deletion or the update of a referenced row does.
 type DeleteAction uint8
 
 const (
@@ -148,8 +163,10 @@ const (
 	NoAction DeleteAction = iota
 	// Restrict is NoAction, except that another row cannot take over the referenced key.
 	Restrict
-	// Cascade deletes the referencing rows.
+	// Cascade deletes the referencing rows, or gives them the updated key.
 	Cascade
+	// SetNull sets the referencing columns to NULL.
+	SetNull
 )
 
 // ForeignKey is a FOREIGN KEY constraint of the referencing table.
@@ -163,6 +180,12 @@ type ForeignKey struct {
 	ParentIndex        txn.RelationID
 	OnDelete           DeleteAction
 	IsUpdateRestricted bool
+	// OnUpdate is NoAction if IsUpdateRestricted.
+	OnUpdate DeleteAction `json:",omitempty"`
+	// NulledPositions lists the indexes into Columns that ON DELETE SET NULL names, or is nil for all.
+	NulledPositions                   []int  `json:",omitempty"`
+	IsDeferrable, IsInitiallyDeferred bool   `json:",omitempty"`
+	Comment                           string `json:",omitempty"`
 	// IsSubjectLink means that the key maps this table's home and partition column to the parent's,
 	// so that a row belongs to its parent's data subject.
 	IsSubjectLink bool

@@ -30,6 +30,9 @@ func (e *execution) alterTable(statement *pg_query.AlterTableStmt) error {
 			}
 			return e.reportMissing(statement.MissingOk, sqlerr.Convert(err))
 		}
+		if earlier := e.ctx.Catalog.GetTable(t.ID); earlier != nil && earlier.FindConversionSource() != nil && changesColumnList(statement.Cmds[i]) {
+			return t.NewUnfilledError("dropping a column or changing its type")
+		}
 		b := &tableBuilder{execution: e, table: t.Clone(), tokens: tokens, constraints: map[pg_query.ConstrType][]constraint{}}
 		apply := func() error {
 			if err := b.applyCommand(statement.Cmds[i].GetAlterTableCmd(), starts[i]); err != nil {
@@ -98,6 +101,11 @@ func selectPass(node *pg_query.Node) int {
 	return lastPass
 }
 
+func changesColumnList(node *pg_query.Node) bool {
+	subtype := node.GetAlterTableCmd().Subtype
+	return subtype == pg_query.AlterTableType_AT_DropColumn || subtype == pg_query.AlterTableType_AT_AlterColumnType
+}
+
 func isStringLiteral(token parser.Token) bool {
 	return token.Kind == pg_query.Token_SCONST || token.Kind == pg_query.Token_USCONST
 }
@@ -138,6 +146,11 @@ func (b *tableBuilder) applyCommand(command *pg_query.AlterTableCmd, start int32
 		return b.dropConstraint(command.Name, command.MissingOk, cascades)
 	case pg_query.AlterTableType_AT_ValidateConstraint:
 		return b.validateConstraint(command.Name)
+	case pg_query.AlterTableType_AT_DisableTrigAll, pg_query.AlterTableType_AT_EnableTrigAll:
+		b.table.SkipsForeignKeys = command.Subtype == pg_query.AlterTableType_AT_DisableTrigAll
+		return nil
+	case pg_query.AlterTableType_AT_AlterConstraint:
+		return b.alterForeignKey(command.Def.GetConstraint())
 	case pg_query.AlterTableType_AT_SetRelOptions, pg_query.AlterTableType_AT_ResetRelOptions:
 		return checkStorageParameters(command.Def.GetList().GetItems())
 	}
@@ -175,6 +188,9 @@ func (b *tableBuilder) replaceRowID() error {
 	}
 	if t.HasPrimaryKey() {
 		return newMultipleKeysError(t)
+	}
+	if t.FindConversionSource() != nil {
+		return t.NewUnfilledError("adding a primary key")
 	}
 	if !b.isEmpty(t) {
 		t.CopiedFrom = t.ID

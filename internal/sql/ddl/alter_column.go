@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -29,7 +28,7 @@ var columnCommands = map[pg_query.AlterTableType]func(*tableBuilder, columnComma
 	pg_query.AlterTableType_AT_ColumnDefault:   (*tableBuilder).replaceDefault,
 	pg_query.AlterTableType_AT_SetNotNull:      (*tableBuilder).setNotNull,
 	pg_query.AlterTableType_AT_DropNotNull:     (*tableBuilder).dropNotNull,
-	pg_query.AlterTableType_AT_AlterColumnType: (*tableBuilder).widenType,
+	pg_query.AlterTableType_AT_AlterColumnType: (*tableBuilder).changeType,
 	pg_query.AlterTableType_AT_AddIdentity:     (*tableBuilder).addIdentity,
 	pg_query.AlterTableType_AT_SetIdentity:     (*tableBuilder).setIdentity,
 	pg_query.AlterTableType_AT_DropIdentity:    (*tableBuilder).dropIdentity,
@@ -111,7 +110,7 @@ func (b *tableBuilder) setDefaultOfExistingRows(column *catalog.Column) error {
 	}
 	// The default is volatile if it draws a random number, or fails for the lack of a gateway.
 	trial := &eval.Context{Environment: b.ctx.Environment, Store: b.ctx.Store, Catalog: b.Catalog, Mode: eval.Replay}
-	evaluate, err := compileRowExpression(trial, b.table, column.Default, column.DefaultTimeZone, column.Type)
+	evaluate, err := CompileRowExpression(trial, b.table, column.Default, column.DefaultTimeZone, column.Type)
 	if err != nil {
 		return err
 	}
@@ -136,7 +135,7 @@ func (b *tableBuilder) dropColumn(command columnCommand) error {
 	object, cascades := "column "+column.Name+" of table "+b.table.Name, command.Behavior == pg_query.DropBehavior_DROP_CASCADE
 	b.table.ForeignKeys = slices.DeleteFunc(b.table.ForeignKeys, func(key catalog.ForeignKey) bool { return slices.Contains(key.Columns, ordinal) })
 	for _, index := range slices.Clone(b.table.Indexes) {
-		if slices.Contains(index.Columns, ordinal) {
+		if slices.Contains(index.ListUsedColumns(), ordinal) {
 			if err := b.dropOwnIndex(index, object, cascades); err != nil {
 				return err
 			}
@@ -176,7 +175,7 @@ func (b *tableBuilder) shiftOrdinals(deleted int) {
 	t.PrimaryKey = shift(t.PrimaryKey)
 	for i, index := range t.Indexes {
 		shifted := *index
-		shifted.Columns, t.Indexes[i] = shift(index.Columns), &shifted
+		shifted.Columns, shifted.ReadColumns, t.Indexes[i] = shift(index.Columns), shift(index.ReadColumns), &shifted
 	}
 	for i := range t.ForeignKeys {
 		t.ForeignKeys[i].Columns = shift(t.ForeignKeys[i].Columns)
@@ -229,43 +228,4 @@ func (b *tableBuilder) dropNotNull(command columnCommand) error {
 		return sqlerr.New(sqlerr.InvalidTableDefinition, `column "%s" is in a primary key`, command.column.Name)
 	}
 	return b.refuseIdentity(command.column)
-}
-
-// widenType changes the type of a column to one that has all its values, in the same encoding.
-func (b *tableBuilder) widenType(command columnCommand) error {
-	definition, from := command.Def.GetColumnDef(), command.column.Type
-	to, err := b.resolveType(definition.TypeName)
-	if err != nil {
-		return err
-	}
-	isString := func(kind value.Kind) bool { return kind == value.Text || kind == value.Varchar }
-	isWider := from == to || from.Kind == value.Int2 && to.Kind.IsInteger() || from.Kind == value.Int4 && to.Kind == value.Int8 ||
-		isString(from.Kind) && isString(to.Kind) && (to.Modifier == 0 || from.Modifier != 0 && to.Modifier >= from.Modifier) ||
-		from.Kind == value.Numeric && to.Kind == value.Numeric && to.Modifier == 0
-	err = refuseClauses(
-		clause{from.IsPersonal != to.IsPersonal, "changing whether a column is personal"},
-		clause{definition.CollClause != nil, "COLLATE in a column definition"},
-		clause{!isOwnValue(definition.RawDefault, command.Name, to), "ALTER COLUMN TYPE with a USING expression"},
-		clause{!isWider, fmt.Sprintf("changing the type of a column from %s to %s", from, to)},
-	)
-	if err != nil {
-		return err
-	}
-	command.column.Type = to
-	if sequence := b.Catalog.FindOwnedSequence(b.table, command.ordinal); sequence != nil && command.column.Identity != "" {
-		widened := *sequence
-		setSequenceKind(&widened, to.Kind)
-		b.change.PutSequence(&widened)
-	}
-	return b.addChecks()
-}
-
-// isOwnValue reports whether the expression of USING is absent, or is the column with at most a cast to target.
-func isOwnValue(node *pg_query.Node, column string, target value.Type) bool {
-	if cast := node.GetTypeCast(); cast != nil {
-		if castType, err := value.LookupTypeName(cast.TypeName); err == nil && castType == target {
-			node = cast.Arg
-		}
-	}
-	return node == nil || slices.Equal(getStrings(node.GetColumnRef().GetFields()), []string{column})
 }

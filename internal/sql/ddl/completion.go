@@ -19,8 +19,8 @@ import (
 // that of table.Completion.RunStep.
 func CompleteStep(ctx *eval.Context, t *catalog.Table, home txn.Home, after []byte) ([]byte, error) {
 	conditions, fills := make([]eval.Expr, len(t.Checks)), make([]eval.Expr, len(t.Columns))
-	compile := func(text, timeZone string, result value.Type, environment *catalog.PendingEnvironment) (eval.Expr, error) {
-		expression, err := compileRowExpression(ctx, t, text, timeZone, result)
+	compile := func(t *catalog.Table, text, timeZone string, result value.Type, environment *catalog.PendingEnvironment) (eval.Expr, error) {
+		expression, err := CompileRowExpression(ctx, t, text, timeZone, result)
 		if err != nil {
 			return nil, err
 		}
@@ -29,20 +29,21 @@ func CompleteStep(ctx *eval.Context, t *catalog.Table, home txn.Home, after []by
 	var err error
 	for i, check := range t.Checks {
 		if check.IsValidating && err == nil {
-			conditions[i], err = compile(check.Expression, check.TimeZone, value.NewType(value.Bool), check.ValidationEnvironment)
+			conditions[i], err = compile(t, check.Expression, check.TimeZone, value.NewType(value.Bool), check.ValidationEnvironment)
 		}
 	}
 	completion := table.Completion{Table: table.Open(ctx.Catalog, t), Check: func(index int, values []value.Value) (bool, error) {
 		if conditions[index] == nil {
 			return true, nil
 		}
-		result, err := evaluateOnRow(ctx, conditions[index], values)
+		result, err := ctx.EvaluateOnRow(conditions[index], values)
 		return result.IsNull() || result.GetBool(), err
 	}}
-	fill := func(values []value.Value) (err error) {
+	source := t.FindConversionSource()
+	fill := func(previous, values []value.Value) (err error) {
 		for ordinal, expression := range fills {
 			if expression != nil && err == nil {
-				values[ordinal], err = evaluateOnRow(ctx, expression, nil)
+				values[ordinal], err = ctx.EvaluateOnRow(expression, previous)
 			}
 		}
 		return err
@@ -54,7 +55,7 @@ func CompleteStep(ctx *eval.Context, t *catalog.Table, home txn.Home, after []by
 				// ALTER COLUMN may have replaced both.
 				column.DefaultTimeZone, column.Type = column.FillEnvironment.TimeZone, column.FillEnvironment.Type
 			}
-			fills[ordinal], err = compile(column.FillExpression, column.DefaultTimeZone, column.Type, column.FillEnvironment)
+			fills[ordinal], err = compile(cmp.Or(source, t), column.FillExpression, column.DefaultTimeZone, column.Type, column.FillEnvironment)
 		}
 	}
 	if err != nil {
@@ -65,8 +66,8 @@ func CompleteStep(ctx *eval.Context, t *catalog.Table, home txn.Home, after []by
 	return completion.RunStep(ctx, home, after)
 }
 
-// compileRowExpression compiles a stored expression of t, which reads a row's columns from the slots.
-func compileRowExpression(ctx *eval.Context, t *catalog.Table, text, timeZone string, result value.Type) (eval.Expr, error) {
+// CompileRowExpression compiles a stored expression of t, which reads a row's columns from the slots.
+func CompileRowExpression(ctx *eval.Context, t *catalog.Table, text, timeZone string, result value.Type) (eval.Expr, error) {
 	node, err := parseExpression(text)
 	if err != nil {
 		return nil, err
@@ -94,13 +95,6 @@ func parseExpression(text string) (*pg_query.Node, error) {
 		return nil, err
 	}
 	return node.GetSelectStmt().TargetList[0].GetResTarget().Val, nil
-}
-
-func evaluateOnRow(ctx *eval.Context, expression eval.Expr, values []value.Value) (value.Value, error) {
-	frame := ctx.Frame
-	defer func() { ctx.Frame = frame }()
-	ctx.Slots = values
-	return expression(ctx)
 }
 
 // CompleteTable does all pending work of t, a table of ctx.Catalog, in the running transaction, and

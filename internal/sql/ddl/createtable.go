@@ -54,13 +54,16 @@ func (e *execution) createTable(statement *pg_query.CreateStmt) error {
 	if err = cmp.Or(err, checkStorageParameters(statement.Options)); err != nil {
 		return err
 	}
-	schema, err := resolveSchema(relation.Schemaname)
+	schema, err := e.resolveSchema(relation.Schemaname)
 	if err != nil {
 		return err
 	}
 	isDuplicate := e.Catalog.HasRelation(schema, relation.Relname)
 	if isDuplicate && !statement.IfNotExists {
 		return e.reportDuplicate(relation.Relname, false)
+	}
+	if e.Catalog.FindObject(catalog.EnumObject, schema, relation.Relname) != nil {
+		return e.checkNewName(catalog.EnumObject, schema, relation.Relname)
 	}
 	b := &tableBuilder{
 		execution:   e,
@@ -135,13 +138,11 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) error {
 	if err := b.applyColumnType(&column, definition.TypeName); err != nil {
 		return err
 	}
-	switch kind := column.Type.Kind; {
+	switch err := checkColumnKind(column.Name, column.Type); {
 	case definition.TypeName.Setof:
 		return sqlerr.New(sqlerr.InvalidTableDefinition, `column "%s" cannot be declared SETOF`, column.Name)
-	case kind == value.Unknown || kind == value.Void || kind == value.Record || kind == value.Array+value.Record:
-		return sqlerr.New(sqlerr.InvalidTableDefinition, `column "%s" has pseudo-type %s`, column.Name, column.Type)
-	case kind.IsOIDAlias() || kind.IsArray() && kind.GetElement().IsOIDAlias():
-		return sqlerr.NewUnsupported("a column of type %s", kind)
+	case err != nil:
+		return err
 	case column.Type.IsPersonal && t.Schema == catalog.GlobalSchema:
 		return sqlerr.New(sqlerr.InsufficientPrivilege, `global table "%s" cannot have the personal column "%s"`, t.Name, column.Name).
 			WithDetail("Every region stores a global table.")
@@ -151,6 +152,16 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) error {
 	}
 	t.Columns = append(t.Columns, column)
 	t.FieldCount++
+	return nil
+}
+
+func checkColumnKind(name string, typ value.Type) error {
+	switch kind := typ.Kind; {
+	case kind == value.Unknown || kind == value.Void || kind == value.Record || kind == value.Array+value.Record:
+		return sqlerr.New(sqlerr.InvalidTableDefinition, `column "%s" has pseudo-type %s`, name, typ)
+	case kind.IsOIDAlias() || kind.IsArray() && kind.GetElement().IsOIDAlias():
+		return sqlerr.NewUnsupported("a column of type %s", kind)
+	}
 	return nil
 }
 
@@ -171,6 +182,10 @@ func (b *tableBuilder) applyColumnConstraints(column *catalog.Column, nodes []*p
 				end = nodes[i+1].GetConstraint().Location
 			}
 			column.Default, column.DefaultTimeZone = b.extractExpression(definition.Location, end, pg_query.Token_DEFAULT), b.getTimeZoneName()
+		case pg_query.ConstrType_CONSTR_ATTR_DEFERRABLE, pg_query.ConstrType_CONSTR_ATTR_DEFERRED:
+			if err := applyDeferral(nodes[:i+1]); err != nil {
+				return err
+			}
 		case pg_query.ConstrType_CONSTR_IDENTITY:
 			if err := b.queueSequence(column, definition.Options); err != nil {
 				return err
@@ -198,8 +213,7 @@ func (b *tableBuilder) queueConstraint(definition *pg_query.Constraint, columns 
 	return refuseClauses(
 		clause{kind == pg_query.ConstrType_CONSTR_GENERATED, "a generated column"},
 		clause{kind == pg_query.ConstrType_CONSTR_EXCLUSION, "an exclusion constraint"},
-		clause{kind == pg_query.ConstrType_CONSTR_ATTR_DEFERRABLE || kind == pg_query.ConstrType_CONSTR_ATTR_DEFERRED ||
-			definition.Deferrable || definition.Initdeferred, "a deferrable constraint"},
+		clause{kind != pg_query.ConstrType_CONSTR_FOREIGN && (definition.Deferrable || definition.Initdeferred), deferrableConstraintFeature},
 		clause{definition.NullsNotDistinct, "NULLS NOT DISTINCT"},
 		clause{len(definition.Including) > 0, "INCLUDE"},
 		clause{definition.Indexname != "" || definition.Indexspace != "", "USING INDEX"},

@@ -28,6 +28,8 @@ type Request struct {
 	Catalog, Committed *catalog.Catalog
 	// ValidateRoutine compiles a new routine against a catalog that holds it, and may refuse it.
 	ValidateRoutine func(*catalog.Catalog, *catalog.Routine) error
+	// DescribeView is plan.DescribeView in a catalog.
+	DescribeView func(*catalog.Catalog, *catalog.View) (*catalog.View, error)
 }
 
 // Result is the outcome of a statement. Its notices are in the Context.
@@ -62,6 +64,20 @@ func Execute(ctx *eval.Context, request Request) (*Result, error) {
 	switch statement := node.Node.(type) {
 	case *pg_query.Node_CreateRoleStmt, *pg_query.Node_AlterRoleStmt, *pg_query.Node_DropRoleStmt, *pg_query.Node_GrantRoleStmt, *pg_query.Node_GrantStmt:
 		e.result.Tag, err = e.executeAccessControl(node)
+	case *pg_query.Node_DoStmt:
+		return executeGuarded(ctx, request, statement.DoStmt)
+	case *pg_query.Node_CommentStmt:
+		e.result.Tag, err = "COMMENT", e.setComment(statement.CommentStmt)
+	case *pg_query.Node_CreateSchemaStmt:
+		e.result.Tag, err = "CREATE SCHEMA", e.createSchema(statement.CreateSchemaStmt)
+	case *pg_query.Node_CreateExtensionStmt:
+		e.result.Tag, err = "CREATE EXTENSION", e.createExtension(statement.CreateExtensionStmt)
+	case *pg_query.Node_CreateEnumStmt:
+		e.result.Tag, err = "CREATE TYPE", e.createEnum(statement.CreateEnumStmt)
+	case *pg_query.Node_AlterEnumStmt:
+		e.result.Tag, err = "ALTER TYPE", e.addEnumLabel(statement.AlterEnumStmt)
+	case *pg_query.Node_ViewStmt:
+		e.result.Tag, err = "CREATE VIEW", e.createView(statement.ViewStmt)
 	case *pg_query.Node_CreateStmt:
 		e.result.Tag, err = "CREATE TABLE", e.createTable(statement.CreateStmt)
 	case *pg_query.Node_IndexStmt:
@@ -88,7 +104,10 @@ func Execute(ctx *eval.Context, request Request) (*Result, error) {
 		err = e.saveChange()
 	}
 	if err == nil {
-		err = e.checkErasability(request.Catalog)
+		err = e.checkViews(node)
+	}
+	if err == nil {
+		err = cmp.Or(e.checkErasability(request.Catalog), e.checkPersonalTables(), ctx.CheckDeferredCatalog(e.Catalog))
 	}
 	if err == nil {
 		err = e.recordHistory(request.Catalog)
@@ -185,17 +204,6 @@ func refuseClauses(clauses ...clause) error {
 	return nil
 }
 
-// resolveSchema returns the schema in which an object is created.
-func resolveSchema(name string) (string, error) {
-	switch name {
-	case "", catalog.PublicSchema, catalog.GlobalSchema:
-		return cmp.Or(name, catalog.PublicSchema), nil
-	case "domicile", "personal", "pg_catalog", "information_schema":
-		return "", sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for schema %s", name)
-	}
-	return "", sqlerr.New(sqlerr.InvalidSchemaName, `schema "%s" does not exist`, name)
-}
-
 func getStrings(nodes []*pg_query.Node) []string {
 	texts := make([]string, len(nodes))
 	for i, node := range nodes {
@@ -220,6 +228,9 @@ func newDatabaseNameError() error { return sqlerr.NewUnsupported("a name qualifi
 func (e *execution) resolveTable(relation *pg_query.RangeVar) (*catalog.Table, error) {
 	if relation.Catalogname != "" {
 		return nil, newDatabaseNameError()
+	}
+	if e.Catalog.FindObject(catalog.ViewObject, relation.Schemaname, relation.Relname) != nil {
+		return nil, sqlerr.NewUnsupported(`this statement on the view "%s"`, relation.Relname)
 	}
 	return e.Catalog.ResolveTable(relation.Schemaname, relation.Relname)
 }

@@ -167,9 +167,9 @@ func TestRefusals(t *testing.T) {
 		{keyed + "FOREIGN KEY (id) REFERENCES riders (code))", "42830", "no unique constraint"},
 		{keyed + "FOREIGN KEY (id) REFERENCES riders)", "42830", "disagree"},
 		{keyed + "FOREIGN KEY (id, home) REFERENCES riders)", "42804", "cannot be implemented"},
-		{keyed + "FOREIGN KEY (home, id) REFERENCES riders ON DELETE SET NULL)", "0A000", "SET NULL"},
-		{keyed + "FOREIGN KEY (home, id) REFERENCES riders ON UPDATE CASCADE)", "0A000", "ON UPDATE"},
-		{keyed + "FOREIGN KEY (home, id) REFERENCES riders DEFERRABLE)", "0A000", "deferrable"},
+		{keyed + "FOREIGN KEY (home, id) REFERENCES riders ON DELETE SET DEFAULT)", "0A000", "SET DEFAULT"},
+		{keyed + "FOREIGN KEY (home, id) REFERENCES riders ON UPDATE SET DEFAULT)", "0A000", "SET DEFAULT"},
+		{keyed + "UNIQUE (id) DEFERRABLE)", "0A000", "deferrable"},
 		{keyed + "a bigint REFERENCES missing)", "42P01", "missing"},
 		{keyed + "a serial DEFAULT 1)", "42601", "multiple default"},
 		{keyed + "a text GENERATED ALWAYS AS IDENTITY)", "22023", "identity"},
@@ -178,8 +178,7 @@ func TestRefusals(t *testing.T) {
 		{"CREATE TEMP TABLE t (id bigint PRIMARY KEY)", "0A000", "temporary"},
 		{"CREATE TABLE other.t (id bigint PRIMARY KEY)", "3F000", "other"},
 		{"CREATE TABLE riders_pkey (id bigint PRIMARY KEY)", "42P07", "already exists"},
-		{"CREATE INDEX ON riders ((code + 1))", "0A000", "expression"},
-		{"CREATE INDEX ON riders (code) WHERE code > 0", "0A000", "partial"},
+
 		{"CREATE INDEX ON riders USING hash (code)", "0A000", "hash"},
 		{"DROP TABLE riders", "2BP01", "other objects depend"},
 		{"DROP TABLE missing", "42P01", "does not exist"},
@@ -201,8 +200,8 @@ func TestRefusals(t *testing.T) {
 		{"DROP FUNCTION f(text)", "42883", "f(text)"},
 		{"DROP PROCEDURE f", "42809", "not a procedure"},
 		{"ALTER TABLE riders SET UNLOGGED", "0A000", "ALTER TABLE action"},
-		{"create or replace view v as select 1", "0A000", "CREATE OR REPLACE VIEW is"},
-		{"DROP VIEW v", "0A000", "DROP VIEW is"},
+		{"create or replace rule r as on delete to riders do nothing", "0A000", "CREATE OR REPLACE RULE is"},
+		{"DROP DOMAIN d", "0A000", "DROP DOMAIN is"},
 	} {
 		t.Run(test[0], func(t *testing.T) {
 			err := d.executeScript(test[0])

@@ -12,6 +12,9 @@ import (
 )
 
 func (e *execution) dropObjects(statement *pg_query.DropStmt) error {
+	if objectKinds[statement.RemoveType] != "" {
+		return e.dropCatalogObjects(statement)
+	}
 	switch statement.RemoveType {
 	case pg_query.ObjectType_OBJECT_TABLE:
 		return e.dropTables(statement)
@@ -43,6 +46,8 @@ func (e *execution) forEachRelation(statement *pg_query.DropStmt, noun string, m
 		}
 		if owner := e.Catalog.FindRelationOwner(schema, name); owner != nil {
 			err = drop(name, owner)
+		} else if e.Catalog.FindObject(catalog.ViewObject, schema, name) != nil {
+			err = sqlerr.New(sqlerr.WrongObjectType, `"%s" is a view`, name).WithHint("Use DROP VIEW to remove a view.")
 		} else {
 			err = e.reportMissing(statement.MissingOk, sqlerr.New(missingCode, `%s "%s" does not exist`, noun, name))
 		}

@@ -108,7 +108,7 @@ func usesUnfilledColumn(dropped, t *catalog.Table) bool {
 	}
 	for _, index := range dropped.Indexes {
 		if index.IsBuilding {
-			names = append(names, t.GetColumnNames(index.Columns)...)
+			names = append(names, t.GetColumnNames(index.ListUsedColumns())...)
 		}
 	}
 	for ordinal, column := range t.Columns {

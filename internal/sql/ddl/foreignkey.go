@@ -17,10 +17,11 @@ const (
 	noActionCode  = "a"
 	restrictCode  = "r"
 	cascadeCode   = "c"
+	setNullCode   = "n"
 	matchFullCode = "f"
 )
 
-var deleteActions = map[string]catalog.DeleteAction{noActionCode: catalog.NoAction, restrictCode: catalog.Restrict, cascadeCode: catalog.Cascade}
+var deleteActions = map[string]catalog.DeleteAction{noActionCode: catalog.NoAction, restrictCode: catalog.Restrict, cascadeCode: catalog.Cascade, setNullCode: catalog.SetNull}
 
 func (b *tableBuilder) addForeignKeys() error {
 	for _, definition := range b.constraints[pg_query.ConstrType_CONSTR_FOREIGN] {
@@ -37,12 +38,12 @@ func (b *tableBuilder) addForeignKey(definition constraint) error {
 	if err != nil {
 		return err
 	}
-	onDelete, isSupported := deleteActions[definition.FkDelAction]
+	onDelete, supportsDelete := deleteActions[definition.FkDelAction]
+	onUpdate, supportsUpdate := deleteActions[definition.FkUpdAction]
 	err = refuseClauses(
 		clause{parent.Kind == catalog.Global, "a foreign key to a global table"},
 		clause{t.Kind == catalog.Global, "a foreign key from a global table"},
-		clause{!isSupported, "ON DELETE SET NULL or SET DEFAULT"},
-		clause{definition.FkUpdAction != noActionCode && definition.FkUpdAction != restrictCode, "ON UPDATE CASCADE, SET NULL or SET DEFAULT"},
+		clause{!supportsDelete || !supportsUpdate, "the referential action SET DEFAULT"},
 		clause{definition.FkMatchtype == matchFullCode, "MATCH FULL"},
 	)
 	if err != nil {
@@ -50,7 +51,16 @@ func (b *tableBuilder) addForeignKey(definition constraint) error {
 	}
 	key := catalog.ForeignKey{
 		Parent: parent.ID, ParentColumns: parent.PrimaryKey,
-		Validity: definition.getValidity(), OnDelete: onDelete, IsUpdateRestricted: definition.FkUpdAction == restrictCode,
+		Validity: definition.getValidity(), OnDelete: onDelete, IsUpdateRestricted: onUpdate == catalog.Restrict,
+		IsDeferrable: definition.Deferrable, IsInitiallyDeferred: definition.Initdeferred,
+	}
+	if !key.IsUpdateRestricted {
+		key.OnUpdate = onUpdate
+	}
+	for _, name := range getStrings(definition.FkDelSetCols) {
+		if key.NulledPositions = append(key.NulledPositions, slices.Index(definition.columns, name)); !slices.Contains(definition.columns, name) {
+			return sqlerr.New(sqlerr.InvalidColumnReference, `column "%s" referenced in ON DELETE SET action must be part of foreign key`, name)
+		}
 	}
 	if key.Name, err = b.chooseConstraintName(definition.Conname, definition.columns, "fkey"); err != nil {
 		return err
@@ -81,7 +91,7 @@ func (b *tableBuilder) addForeignKey(definition constraint) error {
 
 // resolveParent returns the referenced table, which may be the new table itself.
 func (b *tableBuilder) resolveParent(relation *pg_query.RangeVar) (*catalog.Table, error) {
-	if schema, _ := resolveSchema(relation.Schemaname); schema == b.table.Schema && relation.Relname == b.table.Name {
+	if schema, _ := b.resolveSchema(relation.Schemaname); schema == b.table.Schema && relation.Relname == b.table.Name {
 		return b.table, nil
 	}
 	return b.resolveTable(relation)
@@ -112,7 +122,7 @@ func findParentIndex(parent *catalog.Table, ordinals []int) (txn.RelationID, err
 		return 0, nil
 	}
 	for _, index := range parent.Indexes {
-		if index.IsUnique && matches(index.Columns) {
+		if index.IsUnique && !index.IsComputed() && matches(index.Columns) {
 			return index.ID, nil
 		}
 	}

@@ -85,13 +85,13 @@ func parsePrivileges(statement *pg_query.GrantStmt, valid map[string]catalog.Pri
 }
 
 // listGrantedSchemas returns the schemas of ALL ... IN SCHEMA, or nil if statement names its objects.
-func listGrantedSchemas(statement *pg_query.GrantStmt) ([]string, error) {
+func (e *execution) listGrantedSchemas(statement *pg_query.GrantStmt) ([]string, error) {
 	if statement.Targtype != pg_query.GrantTargetType_ACL_TARGET_ALL_IN_SCHEMA {
 		return nil, nil
 	}
 	schemas := getStrings(statement.Objects)
 	for _, schema := range schemas {
-		if _, err := resolveSchema(schema); err != nil {
+		if _, err := e.resolveSchema(schema); err != nil {
 			return nil, err
 		}
 	}
@@ -99,7 +99,7 @@ func listGrantedSchemas(statement *pg_query.GrantStmt) ([]string, error) {
 }
 
 func (e *execution) listGrantedTables(statement *pg_query.GrantStmt) ([]*catalog.Table, error) {
-	if schemas, err := listGrantedSchemas(statement); schemas != nil || err != nil {
+	if schemas, err := e.listGrantedSchemas(statement); schemas != nil || err != nil {
 		return slices.DeleteFunc(slices.Clone(e.Catalog.ListTables()), func(table *catalog.Table) bool { return !slices.Contains(schemas, table.Schema) }), err
 	}
 	tables := make([]*catalog.Table, len(statement.Objects))
@@ -117,7 +117,7 @@ func (e *execution) listGrantedRoutines(statement *pg_query.GrantStmt) ([]*catal
 	hasKind := func(routine *catalog.Routine) bool {
 		return noun == "routine" || noun == getRoutineNoun(routine.IsProcedure)
 	}
-	if schemas, err := listGrantedSchemas(statement); schemas != nil || err != nil {
+	if schemas, err := e.listGrantedSchemas(statement); schemas != nil || err != nil {
 		return slices.DeleteFunc(e.Catalog.ListRoutines(), func(routine *catalog.Routine) bool {
 			return !slices.Contains(schemas, routine.Schema) || !hasKind(routine)
 		}), err

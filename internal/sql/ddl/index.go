@@ -17,7 +17,7 @@ const maxIndexColumnCount = 32
 func (e *execution) createIndex(statement *pg_query.IndexStmt) error {
 	err := refuseClauses(
 		clause{statement.AccessMethod != "btree", "index access method " + statement.AccessMethod},
-		clause{statement.WhereClause != nil, "a partial index"},
+
 		clause{len(statement.IndexIncludingParams) > 0, "INCLUDE"},
 		clause{statement.NullsNotDistinct, "NULLS NOT DISTINCT"},
 		clause{statement.TableSpace != "", "TABLESPACE"},
@@ -30,12 +30,12 @@ func (e *execution) createIndex(statement *pg_query.IndexStmt) error {
 		return err
 	}
 	index := &catalog.Index{Name: statement.Idxname, IsUnique: statement.Unique, IsBuilding: true}
-	if index.Columns, err = resolveIndexColumns(t, statement.IndexParams); err != nil {
+	if err := e.resolveIndexKeys(t, index, statement); err != nil {
 		return err
 	}
 	isUsed := func(name string) bool { return e.Catalog.HasRelation(t.Schema, name) }
 	if index.Name == "" {
-		index.Name = chooseName(t.Name, t.GetColumnNames(index.Columns), "idx", isUsed)
+		index.Name = chooseName(t.Name, listKeyNames(statement.IndexParams), "idx", isUsed)
 	} else if isUsed(index.Name) {
 		return e.reportDuplicate(index.Name, statement.IfNotExists)
 	}
@@ -47,36 +47,15 @@ func (e *execution) createIndex(statement *pg_query.IndexStmt) error {
 	return nil
 }
 
-// resolveIndexColumns ignores ASC, DESC and NULLS FIRST, which affect no result: every index is
-// ascending and can be scanned in both directions.
-func resolveIndexColumns(t *catalog.Table, elements []*pg_query.Node) ([]int, error) {
-	var ordinals []int
-	for _, node := range elements {
-		element := node.GetIndexElem()
-		ordinal := t.FindColumn(element.Name)
-		err := refuseClauses(
-			clause{element.Expr != nil, "an index on an expression"},
-			clause{len(element.Collation) > 0, "COLLATE in an index"},
-			clause{len(element.Opclass) > 0, "an operator class"},
-			clause{slices.Contains(ordinals, ordinal), "a repeated index column"},
-		)
-		if err != nil {
-			return nil, err
-		}
-		if ordinal < 0 {
-			return nil, sqlerr.New(sqlerr.UndefinedColumn, `column "%s" does not exist`, element.Name)
-		}
-		ordinals = append(ordinals, ordinal)
-	}
-	return ordinals, nil
-}
-
 // addIndex validates index, completes it and adds it to t, which the change owns.
 func (e *execution) addIndex(t *catalog.Table, index *catalog.Index) error {
 	for _, ordinal := range index.Columns {
 		if column := t.Columns[ordinal]; column.Type.IsPersonal {
 			if !index.IsUnique {
 				return newPersonalKeyError(column.Name, "a non-unique index")
+			}
+			if index.IsComputed() {
+				return sqlerr.NewUnsupported(`the personal column "%s" in a partial or expression index`, column.Name)
 			}
 			index.IsPersonal = true
 		}
@@ -123,7 +102,7 @@ func findIndexByName(t *catalog.Table, name string) *catalog.Index {
 }
 
 func checkHomePrefix(t *catalog.Table, index *catalog.Index) error {
-	if home := t.GetHomeColumn(); index.IsUnique && home >= 0 && index.Columns[0] != home {
+	if home := t.GetHomeColumn(); index.IsUnique && home >= 0 && index.ListKeyOrdinals(t)[0] != home {
 		return sqlerr.New(sqlerr.FeatureNotSupported, `unique index "%s" must start with the home column "%s"`, index.Name, t.Columns[home].Name).
 			WithDetail("Each home enforces uniqueness among its own rows.")
 	}

@@ -14,7 +14,14 @@ import (
 )
 
 func (e *execution) renameObject(statement *pg_query.RenameStmt) error {
+	if view := e.Catalog.FindObject(catalog.ViewObject, statement.Relation.GetSchemaname(), statement.Relation.GetRelname()); view != nil && statement.Subname == "" {
+		e.result.Tag = "ALTER " + formatObjectType(statement.RenameType)
+		return e.renameCatalogObject(view, statement.Newname)
+	}
 	switch statement.RenameType {
+	case pg_query.ObjectType_OBJECT_TYPE:
+		e.result.Tag = "ALTER TYPE"
+		return e.renameEnum(statement)
 	case pg_query.ObjectType_OBJECT_TABLE, pg_query.ObjectType_OBJECT_INDEX, pg_query.ObjectType_OBJECT_SEQUENCE:
 		e.result.Tag = "ALTER " + formatObjectType(statement.RenameType)
 		return e.renameRelation(statement)
@@ -95,11 +102,20 @@ func (b *tableBuilder) renameColumn(name, newName string) error {
 	return b.rewriteChecks(name, newName)
 }
 
-// rewriteChecks replaces the references to the column name, and removes the table's name from all.
+// rewriteChecks replaces the references of checks and indexes to the column name, and removes the table's name from all.
 func (b *tableBuilder) rewriteChecks(name, newName string) error {
+	if b.table.FindConversionSource() != nil {
+		return b.Catalog.GetTable(b.table.ID).NewUnfilledError("renaming")
+	}
+	texts := listIndexExpressions(b.table)
 	for i := range b.table.Checks {
-		check := &b.table.Checks[i]
-		node, err := parseExpression(check.Expression)
+		texts = append(texts, &b.table.Checks[i].Expression)
+	}
+	for _, text := range texts {
+		if *text == "" {
+			continue
+		}
+		node, err := parseExpression(*text)
 		if err != nil {
 			return err
 		}
@@ -110,7 +126,7 @@ func (b *tableBuilder) rewriteChecks(name, newName string) error {
 			}
 			return true
 		})
-		tokens, err := parser.ScanTokens(check.Expression)
+		tokens, err := parser.ScanTokens(*text)
 		if err != nil {
 			return err
 		}
@@ -120,7 +136,7 @@ func (b *tableBuilder) rewriteChecks(name, newName string) error {
 				if column == name {
 					column = newName
 				}
-				check.Expression = check.Expression[:token.Start] + parser.FormatName(column) + check.Expression[end:]
+				*text = (*text)[:token.Start] + parser.FormatName(column) + (*text)[end:]
 			}
 		}
 	}

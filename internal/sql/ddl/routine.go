@@ -43,7 +43,7 @@ func (e *execution) createRoutine(statement *pg_query.CreateFunctionStmt) error 
 	if routine.Schema, routine.Name, err = splitName(statement.Funcname); err != nil {
 		return err
 	}
-	if routine.Schema, err = resolveSchema(routine.Schema); err != nil {
+	if routine.Schema, err = e.resolveSchema(routine.Schema); err != nil {
 		return err
 	}
 	if err := applyRoutineOptions(routine, statement.Options); err != nil {
@@ -136,7 +136,7 @@ func applyRoutineOptions(routine *catalog.Routine, options []*pg_query.Node) err
 // lookupRoutineType returns a parameter or result type, from which PostgreSQL discards the modifier.
 func (e *execution) lookupRoutineType(typeName *pg_query.TypeName) (value.Type, error) {
 	result, err := e.resolveType(typeName)
-	result.Modifier = 0
+	result.Modifier = result.RemoveModifier().Modifier
 	return result, err
 }
 

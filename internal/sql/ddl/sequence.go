@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -20,7 +21,7 @@ import (
 var maxSequenceValues = map[value.Kind]int64{value.Int2: math.MaxInt16, value.Int4: math.MaxInt32, value.Int8: math.MaxInt64}
 
 func (e *execution) createSequence(statement *pg_query.CreateSeqStmt) error {
-	schema, err := resolveSchema(statement.Sequence.Schemaname)
+	schema, err := e.resolveSchema(statement.Sequence.Schemaname)
 	if err = cmp.Or(err, refuseClauses(clause{statement.Sequence.Relpersistence == "t", "a temporary sequence"})); err != nil {
 		return err
 	}
@@ -263,7 +264,7 @@ func (e *execution) renameSequence(sequence *catalog.Sequence, newName string) e
 func formatDraw(sequence *catalog.Sequence) string {
 	name := parser.FormatName(sequence.Name)
 	if sequence.Schema != catalog.PublicSchema {
-		name = sequence.Schema + "." + name
+		name = builtin.QuoteIdentifier(sequence.Schema) + "." + name
 	}
 	return "nextval(" + parser.QuoteString(name) + "::regclass)"
 }

@@ -41,6 +41,7 @@ type Budget struct {
 	DefinitionCount int
 	// These are not limits, but like the counts they carry over from each statement to the next.
 	RowIDCount, GatewayCallCount, PersonalDrawCount int
+	Deferral
 	// ErasureCount counts the calls of domicile.erase.
 	ErasureCount int
 	// MayHaveHomedWrites tells DDL that a table of this transaction may have rows.

@@ -108,6 +108,8 @@ type Context struct {
 	PendingEnvironment *catalog.PendingEnvironment
 	// FillDraws holds the last draws of such expressions.
 	FillDraws FillDraws
+	// CompileRowExpression compiles a stored expression of t to the type result, for EvaluateOnRow. timeZone is that of its literals.
+	CompileRowExpression func(c *Context, t *catalog.Table, text, timeZone string, result value.Type) (Expr, error)
 	// Host is state of the caller that its own Exprs need, such as the depth of routine calls.
 	Host any
 	// Arena holds the keys and references that the execution builds.
@@ -217,4 +219,12 @@ func (c *Context) ListHomesByName() []txn.Home {
 	}
 	slices.SortFunc(homes, func(a, b txn.Home) int { return strings.Compare(c.GetHomeName(a), c.GetHomeName(b)) })
 	return homes
+}
+
+// EvaluateOnRow evaluates a result of CompileRowExpression on the columns of a row.
+func (c *Context) EvaluateOnRow(expression Expr, values []value.Value) (value.Value, error) {
+	frame := c.Frame
+	defer func() { c.Frame = frame }()
+	c.Slots = values
+	return expression(c)
 }

@@ -32,6 +32,7 @@ type undoMark struct {
 	entryCount, erasureCount, detachedCount, modificationCount int
 	catalog                                                    *catalog.Catalog
 	deletedSubjects                                            KeySet
+	deferral                                                   Deferral
 }
 
 // GetDepth returns the number of marks. A nil UndoLog has none.
@@ -44,7 +45,7 @@ func (u *UndoLog) GetDepth() int {
 
 // PushMark marks the current rows and the catalog of c.
 func (u *UndoLog) PushMark(c *Context) {
-	u.marks = append(u.marks, undoMark{len(u.entries), c.ErasureCount, len(c.DetachedPartitions), c.Modifications.CountEntries(), c.Catalog, c.DeletedSubjects})
+	u.marks = append(u.marks, undoMark{len(u.entries), c.ErasureCount, len(c.DetachedPartitions), c.Modifications.CountEntries(), c.Catalog, c.DeletedSubjects, c.Deferral})
 }
 
 // ReleaseMarks keeps only the first depth marks.
@@ -78,7 +79,7 @@ func (u *UndoLog) RollBack(c *Context, index int) error {
 		maps.DeleteFunc(c.DetachedPartitions, func(_ string, index int) bool { return index >= mark.detachedCount })
 	}
 	c.Modifications.truncateEntries(mark.modificationCount)
-	c.DeletedSubjects = mark.deletedSubjects
+	c.DeletedSubjects, c.Deferral = mark.deletedSubjects, mark.deferral
 	u.entries, u.marks, c.Catalog = u.entries[:mark.entryCount], u.marks[:index+1], mark.catalog
 	return nil
 }

@@ -35,9 +35,8 @@ var unreadFields = map[string]string{
 		NamedArgExpr.Argnumber NullTest.Argisrow RenameStmt.Behavior RowExpr.Colnames RowExpr.RowTypeid SQLValueFunction.Type
 		SubLink.SubLinkId TypeName.TypeOid TypeName.Typemod VacuumRelation.Oid`,
 	"set only with another field that is refused": `
-		AlterTableCmd.Newowner AlterTableCmd.Num Constraint.AccessMethod Constraint.Exclusions Constraint.FkDelSetCols
-		Constraint.WhereClause CopyStmt.IsProgram DefElem.Defaction GroupingSet.Content IndexElem.Opclassopts RenameStmt.Object
-		TransactionStmt.Gid`,
+		AlterTableCmd.Newowner AlterTableCmd.Num Constraint.AccessMethod Constraint.Exclusions
+		Constraint.WhereClause CopyStmt.IsProgram DefElem.Defaction GroupingSet.Content TransactionStmt.Gid`,
 	"redundant, or not part of the statement": `
 		Constraint.InitiallyValid DeallocateStmt.Isall DefElem.ArgLocation ObjectWithArgs.Objfuncargs ParseResult.Version
 		RangeFunction.IsRowsfrom RangeFunction.Lateral ScanResult.Version`,
@@ -46,7 +45,7 @@ var unreadFields = map[string]string{
 	"selects only among PostgreSQL's locks": `
 		DropStmt.Concurrent IndexStmt.Concurrent LockingClause.Strength`,
 	"read from the statement's tokens": `
-		DeclareCursorStmt.Query`,
+		AlterEnumStmt.OldVal DeclareCursorStmt.Query IndexStmt.WhereClause ViewStmt.Query`,
 	"tunes only PostgreSQL's storage": `
 		DefElem.Defnamespace VacuumStmt.Options`,
 }

@@ -33,12 +33,18 @@ const (
 func ClassifyNode(node *pg_query.Node) Kind {
 	switch node.Node.(type) {
 	case *pg_query.Node_SelectStmt, *pg_query.Node_InsertStmt, *pg_query.Node_UpdateStmt, *pg_query.Node_DeleteStmt,
-		*pg_query.Node_MergeStmt, *pg_query.Node_CallStmt, *pg_query.Node_DoStmt:
+		*pg_query.Node_MergeStmt, *pg_query.Node_CallStmt, *pg_query.Node_ConstraintsSetStmt:
+		return Query
+	case *pg_query.Node_DoStmt:
+		if text, _ := SplitGuardedDefinition(node.GetDoStmt()); text != "" {
+			return DDL
+		}
 		return Query
 	case *pg_query.Node_CreateStmt, *pg_query.Node_AlterTableStmt, *pg_query.Node_IndexStmt, *pg_query.Node_DropStmt,
 		*pg_query.Node_TruncateStmt, *pg_query.Node_CreateSeqStmt, *pg_query.Node_AlterSeqStmt,
 		*pg_query.Node_RenameStmt, *pg_query.Node_CreateFunctionStmt, *pg_query.Node_AlterFunctionStmt,
 		*pg_query.Node_CreateSchemaStmt, *pg_query.Node_CommentStmt, *pg_query.Node_CreateRoleStmt,
+		*pg_query.Node_CreateExtensionStmt, *pg_query.Node_CreateEnumStmt, *pg_query.Node_AlterEnumStmt, *pg_query.Node_ViewStmt,
 		*pg_query.Node_AlterRoleStmt, *pg_query.Node_DropRoleStmt, *pg_query.Node_GrantStmt, *pg_query.Node_GrantRoleStmt:
 		return DDL
 	case *pg_query.Node_TransactionStmt:

@@ -33,18 +33,18 @@ func ConvertToAlias(c *eval.Context, kind value.Kind, v value.Value) (value.Valu
 }
 
 // DescribeType returns typ as a regtype.
-func DescribeType(typ value.Type) value.Value {
-	return value.NewOIDAlias(typ.OID(), formatType(value.NewType(typ.Kind)))
+func DescribeType(c *catalog.Catalog, typ value.Type) value.Value {
+	return value.NewOIDAlias(typ.OID(), formatType(c, typ.RemoveModifier()))
 }
 
 // formatAlias returns "" if no object of that kind has oid.
 func (s *snapshot) formatAlias(kind value.Kind, oid uint32) string {
 	c, r, role := getObject[class](s, oid), getObject[routine](s, oid), getObject[catalog.Role](s, oid)
-	switch typ, isType := value.LookupOID(oid); {
+	switch typ, isType := s.lookupOID(oid); {
 	case kind == value.RegClass && c != nil:
 		return formatName(c.schema, c.name)
 	case kind == value.RegType && isType:
-		return formatType(typ)
+		return formatType(s.catalog, typ)
 	case kind == value.RegProc && oid == arrayInputOID:
 		return arrayInputName
 	case kind == value.RegProc && r != nil:
@@ -54,8 +54,8 @@ func (s *snapshot) formatAlias(kind value.Kind, oid uint32) string {
 	case kind == value.RegRole && role != nil:
 		return builtin.QuoteIdentifier(role.Name)
 	}
-	for _, name := range listSchemas() {
-		if kind == value.RegNamespace && schemaOIDs[name] == oid {
+	for _, name := range s.listSchemas() {
+		if kind == value.RegNamespace && s.schemaOIDs[name] == oid {
 			return name
 		}
 	}
@@ -65,6 +65,8 @@ func (s *snapshot) formatAlias(kind value.Kind, oid uint32) string {
 const identifierSyntax = `\s*("(?:[^"]|"")+"|[^\s".]+)\s*`
 
 var qualifiedNamePattern = regexp.MustCompile(`^(?:` + identifierSyntax + `\.)?` + identifierSyntax + `$`)
+
+var databasePrefixPattern = regexp.MustCompile(`^("?` + databaseName + `"?\.)` + identifierSyntax + `\.`)
 
 // normalizeIdentifier removes the quotes of an identifier, or else folds its ASCII letters.
 func normalizeIdentifier(text string) string {
@@ -81,7 +83,10 @@ func normalizeIdentifier(text string) string {
 
 func (s *snapshot) findOID(kind value.Kind, text string) (uint32, error) {
 	if kind == value.RegType {
-		return findTypeOID(text)
+		return s.findTypeOID(text)
+	}
+	if prefix := databasePrefixPattern.FindStringSubmatch(text); prefix != nil && !s.version.IsBeforeVersion4 {
+		text = text[len(prefix[1]):]
 	}
 	if kind == value.RegProcedure {
 		text, _, _ = strings.Cut(text, "(") // a name has one signature
@@ -97,7 +102,7 @@ func (s *snapshot) findOID(kind value.Kind, text string) (uint32, error) {
 	case value.RegClass:
 		oid, code, noun = cmp.Or(s.findClass(schema, name), &class{}).oid, sqlerr.UndefinedTable, "relation"
 	case value.RegNamespace:
-		oid, code, noun = schemaOIDs[fullName], sqlerr.InvalidSchemaName, "schema"
+		oid, code, noun = s.schemaOIDs[fullName], sqlerr.InvalidSchemaName, "schema"
 	case value.RegRole:
 		oid, code, noun = s.roleOIDs[fullName], sqlerr.UndefinedObject, "role"
 	default:
@@ -123,7 +128,7 @@ func (s *snapshot) findRoutineOID(schema, name string) uint32 {
 	return 0
 }
 
-func findTypeOID(text string) (uint32, error) {
+func (s *snapshot) findTypeOID(text string) (uint32, error) {
 	const maxTypeNameLength = 1024
 	invalid := sqlerr.New(sqlerr.SyntaxError, "invalid type name")
 	if len(text) > maxTypeNameLength {
@@ -134,8 +139,8 @@ func findTypeOID(text string) (uint32, error) {
 	if err != nil || len(node.GetSelectStmt().GetTargetList()) != 2 {
 		return 0, invalid
 	}
-	typ, err := value.LookupTypeName(node.GetSelectStmt().TargetList[0].GetResTarget().Val.GetTypeCast().GetTypeName())
-	if sqlerr.HasCode(err, sqlerr.FeatureNotSupported) {
+	typ, err := ResolveType(s.catalog, node.GetSelectStmt().TargetList[0].GetResTarget().Val.GetTypeCast().GetTypeName(), false)
+	if sqlerr.HasCode(err, sqlerr.FeatureNotSupported) || typ.Kind.IsSinceVersion4() && s.version.IsBeforeVersion4 {
 		err = sqlerr.New(sqlerr.UndefinedObject, `type "%s" does not exist`, text)
 	}
 	return typ.OID(), err

@@ -1,8 +1,11 @@
 package pgcatalog
 
 import (
+	"slices"
 	"strconv"
 	"strings"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -14,7 +17,7 @@ var (
 	constraintKeywords    = map[string]string{primaryKeyKind: "PRIMARY KEY", uniqueKind: "UNIQUE", checkKind: "CHECK", foreignKeyKind: "FOREIGN KEY"}
 	parameterModeKeywords = map[catalog.ParameterMode]string{catalog.In: "IN", catalog.Out: "OUT", catalog.InOut: "INOUT"}
 	referentialActions    = map[catalog.DeleteAction]struct{ code, keyword string }{
-		catalog.NoAction: {"a", "NO ACTION"}, catalog.Restrict: {"r", "RESTRICT"}, catalog.Cascade: {"c", "CASCADE"},
+		catalog.NoAction: {"a", "NO ACTION"}, catalog.Restrict: {"r", "RESTRICT"}, catalog.Cascade: {"c", "CASCADE"}, catalog.SetNull: {"n", "SET NULL"},
 	}
 )
 
@@ -22,7 +25,7 @@ func getUpdateAction(key *catalog.ForeignKey) catalog.DeleteAction {
 	if key.IsUpdateRestricted {
 		return catalog.Restrict
 	}
-	return catalog.NoAction
+	return key.OnUpdate
 }
 
 func formatQualifiedName(schema, name string) string {
@@ -53,7 +56,53 @@ func (c *class) formatIndex(isPretty bool) string {
 	if isPretty {
 		table = formatName(c.schema, c.owner.name)
 	}
-	return command + builtin.QuoteIdentifier(c.name) + " ON " + table + " USING btree " + c.owner.formatColumnList(c.keyNumbers)
+	elements := make([]string, len(c.keys))
+	for position, key := range c.keys {
+		element := c.formatIndexKey(position)
+		if element[0] == '(' {
+			element = "(" + element + ")"
+		}
+		elements[position] = strings.TrimSuffix(element+" "+key.OperatorClass, " ") + sortOptionKeywords[encodeSortOptions(key)]
+	}
+	text := command + builtin.QuoteIdentifier(c.name) + " ON " + table + " USING btree (" + strings.Join(elements, ", ") + ")"
+	if c.predicate != "" {
+		text += " WHERE " + parenthesize(c.predicate)
+	}
+	return text
+}
+
+// sortOptionKeywords is indexed by the result of encodeSortOptions.
+var sortOptionKeywords = [...]string{"", " DESC NULLS LAST", " NULLS FIRST", " DESC"}
+
+// encodeSortOptions returns the element of pg_index.indoption.
+func encodeSortOptions(key catalog.IndexKey) (options int) {
+	if key.IsDescending {
+		options |= 1
+	}
+	if key.IsNullsFirst {
+		options |= 2
+	}
+	return options
+}
+
+func (c *class) formatIndexKey(position int) string {
+	if expression := c.keys[position].Expression; expression != "" {
+		return parenthesize(expression)
+	}
+	return builtin.QuoteIdentifier(c.columns[position].Name)
+}
+
+// parenthesize returns a stored expression in one pair of parentheses, unless it is a column or a call.
+func parenthesize(text string) string {
+	depth, tokens := 0, getResult(parser.ScanTokens(text))
+	firstEnd := slices.IndexFunc(tokens, func(token parser.Token) bool {
+		depth += map[pg_query.Token]int{'(': 1, ')': -1}[token.Kind]
+		return depth == 0
+	})
+	if firstEnd == len(tokens)-1 || getResult(parser.ParseTree("SELECT " + text)).GetSelectStmt().TargetList[0].GetResTarget().Val.GetFuncCall() != nil {
+		return text
+	}
+	return "(" + text + ")"
 }
 
 func (k *constraint) formatDefinition(isPretty bool) string {
@@ -69,11 +118,20 @@ func (k *constraint) formatDefinition(isPretty bool) string {
 	if key := k.foreignKey; key != nil {
 		parent := k.index.owner
 		text += " REFERENCES " + formatName(parent.schema, parent.name) + parent.formatColumnList(listAttributeNumbers(parent.table, key.ParentColumns))
-		if key.IsUpdateRestricted {
-			text += " ON UPDATE RESTRICT"
+		if action := getUpdateAction(key); action != catalog.NoAction {
+			text += " ON UPDATE " + referentialActions[action].keyword
 		}
 		if key.OnDelete != catalog.NoAction {
 			text += " ON DELETE " + referentialActions[key.OnDelete].keyword
+		}
+		if key.NulledPositions != nil {
+			text += " " + k.owner.formatColumnList(k.listNulledNumbers())
+		}
+		if key.IsDeferrable {
+			text += " DEFERRABLE"
+		}
+		if key.IsInitiallyDeferred {
+			text += " INITIALLY DEFERRED"
 		}
 	}
 	if k.isNotValid {
@@ -82,13 +140,23 @@ func (k *constraint) formatDefinition(isPretty bool) string {
 	return text
 }
 
+// listNulledNumbers returns the attribute numbers that ON DELETE SET NULL of k, a foreign key, names.
+func (k *constraint) listNulledNumbers() (numbers []int) {
+	for _, position := range k.foreignKey.NulledPositions {
+		numbers = append(numbers, k.keyNumbers[position])
+	}
+	return numbers
+}
+
 func hasDefault(column catalog.Column) bool { return column.Default != "" && column.Identity == "" }
 
 // formatDefault returns the default of column. As in PostgreSQL, a string literal is shown with its type.
 func (s *snapshot) formatDefault(column catalog.Column) string {
 	expression := getResult(parser.ParseTree("SELECT " + column.Default)).GetSelectStmt().TargetList[0].GetResTarget().Val
-	literal, typ := expression.GetAConst().GetSval(), getVisibleType(value.NewType(column.Type.Kind))
+	literal, typ := expression.GetAConst().GetSval(), getVisibleType(column.Type.RemoveModifier())
 	switch {
+	case expression.GetAConst().GetBoolval() != nil && !s.version.IsBeforeVersion4:
+		return strconv.FormatBool(expression.GetAConst().GetBoolval().Boolval)
 	case literal == nil:
 		return column.Default
 	case typ.Kind.IsNumber() || typ.Kind == value.Bool:
@@ -100,7 +168,7 @@ func (s *snapshot) formatDefault(column catalog.Column) string {
 	case typ.Kind == value.Char:
 		return column.Default + "::bpchar"
 	}
-	return column.Default + "::" + typ.String()
+	return column.Default + "::" + formatType(s.catalog, typ)
 }
 
 // formatConstant returns v, a number or a boolean, as a literal of typ. It is quoted if it would otherwise have another type.
@@ -129,7 +197,7 @@ func (r *routine) formatParameters(selectsTableColumns bool) string {
 		if (parameter.Mode == catalog.TableColumn) != selectsTableColumns {
 			continue
 		}
-		part := formatType(parameter.Type)
+		part := formatType(r.snapshot.catalog, parameter.Type)
 		if parameter.Name != "" {
 			part = builtin.QuoteIdentifier(parameter.Name) + " " + part
 		}
@@ -149,9 +217,9 @@ func (r *routine) formatResult() any {
 	case columns != "":
 		return "TABLE(" + columns + ")"
 	case r.ReturnsSet:
-		return "SETOF " + formatType(r.ReturnType)
+		return "SETOF " + formatType(r.snapshot.catalog, r.ReturnType)
 	}
-	return formatType(r.ReturnType)
+	return formatType(r.snapshot.catalog, r.ReturnType)
 }
 
 // formatDefinition returns the statement that created r, in a form that replaces it. Unlike
@@ -162,7 +230,7 @@ func (r *routine) formatDefinition() string { return r.FormatReplacement() + "\n
 func (r *routine) formatSignature() string {
 	var types []string
 	for _, parameter := range r.ListInputs() {
-		types = append(types, formatType(parameter.Type))
+		types = append(types, formatType(r.snapshot.catalog, parameter.Type))
 	}
 	return formatName(r.Schema, r.Name) + "(" + strings.Join(types, ",") + ")"
 }

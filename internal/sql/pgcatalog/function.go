@@ -113,7 +113,12 @@ func indexFunctions() map[string][]*Function {
 		return isVisible(relation.schema) && (relation.schema == CatalogSchema || FindRelation("", relation.name, c.version) == nil)
 	}), "oid")
 	define("pg_function_is_visible", value.Bool, describeObject(func(_ *call, r *routine) any { return isVisible(r.Schema) }), "oid")
-	define("pg_type_is_visible pg_collation_is_visible pg_statistics_obj_is_visible", value.Bool, returnField(true), "oid")
+	define("pg_type_is_visible", value.Bool, func(c *call) (any, error) {
+		typ, _ := c.lookupOID(uint32(c.arguments[0].GetInt()))
+		schema, _ := c.getTypeName(typ)
+		return isVisible(schema), nil
+	}, "oid")
+	define("pg_collation_is_visible pg_statistics_obj_is_visible", value.Bool, returnField(true), "oid")
 	define("pg_relation_is_publishable", value.Bool, returnField(false), "regclass")
 	define("pg_is_in_recovery", value.Bool, returnField(false), "")
 	define("pg_encoding_to_char", value.Name, func(c *call) (any, error) { return map[int64]string{6: "UTF8"}[c.arguments[0].GetInt()], nil }, "int4")
@@ -127,10 +132,12 @@ func indexFunctions() map[string][]*Function {
 			return selectIf(err == nil, value.NewOIDAlias(oid, c.formatAlias(kind, oid))), nil
 		}, "text")
 	}
-	// Domicile has no comments, triggers, rules, views or extended statistics, and keeps no sizes.
-	define("obj_description shobj_description", text, returnField(nil), "oid", "oid name")
-	define("col_description", text, returnField(nil), "oid int4")
-	define("pg_get_triggerdef pg_get_ruledef pg_get_viewdef", text, returnField(nil), "oid", "oid bool")
+	define("obj_description", text, findDescription, "oid", "oid name")
+	define("col_description", text, findDescription, "oid int4")
+	define("pg_get_viewdef", text, describeObject(func(_ *call, relation *class) any { return formatView(relation.view) }), "oid", "oid bool")
+	// Domicile has no comments on shared objects, triggers, rules or extended statistics, and keeps no sizes.
+	define("shobj_description", text, returnField(nil), "oid", "oid name")
+	define("pg_get_triggerdef pg_get_ruledef", text, returnField(nil), "oid", "oid bool")
 	define("pg_get_function_sqlbody pg_get_statisticsobjdef_columns pg_get_partkeydef pg_tablespace_location", text, returnField(nil), "oid")
 	define("pg_table_size pg_relation_size pg_indexes_size pg_total_relation_size", value.Int8, returnField(nil), "regclass")
 	define("pg_database_size", value.Int8, returnField(nil), "name", "oid")
@@ -139,18 +146,19 @@ func indexFunctions() map[string][]*Function {
 }
 
 func formatTypeOID(c *call) (any, error) {
-	typ, isKnown := value.LookupOID(uint32(c.arguments[0].GetInt()))
+	typ, isKnown := c.lookupOID(uint32(c.arguments[0].GetInt()))
 	switch modifier := c.arguments[1]; {
 	case c.arguments[0].GetInt() == 0:
 		return "-", nil
 	case !isKnown:
 		return "???", nil
+	case typ.Kind.HasEnum():
 	case !modifier.IsNull() && modifier.GetInt() >= 0:
 		typ.Modifier = int32(modifier.GetInt()) + 1
 	case !modifier.IsNull() && typ.Kind == value.Char:
 		return "bpchar", nil // character would mean character(1)
 	}
-	return formatType(typ), nil
+	return formatType(c.catalog, typ), nil
 }
 
 func describeIndex(c *call, index *class) any {
@@ -162,7 +170,7 @@ func describeIndex(c *call, index *class) any {
 	case number < 0 || number > int64(len(index.columns)):
 		return ""
 	default:
-		return builtin.QuoteIdentifier(index.columns[number-1].Name)
+		return index.formatIndexKey(int(number - 1))
 	}
 }
 

@@ -22,11 +22,12 @@ func defineInformationSchema() []*Relation {
 	return []*Relation{
 		define("schemata", listSchemataRows, "catalog_name"+database+"schema_name:name schema_owner:name="+catalog.AdminRole),
 		define("tables", listStandardTableRows, tableColumns+"table_type,is_insertable_into:varchar is_typed:varchar=NO"),
-		define("views", nil, tableColumns+"view_definition,check_option,is_updatable,is_insertable_into:varchar"),
+		define("views", listStandardViewRows, tableColumns+"view_definition,check_option,is_updatable,is_insertable_into:varchar"),
 		define("columns", listStandardColumnRows, tableColumns+`column_name:name ordinal_position:int4 column_default,is_nullable,data_type:varchar
 			character_maximum_length,numeric_precision,numeric_precision_radix,numeric_scale,datetime_precision:int4=null
 			character_set_name,collation_name,domain_schema,domain_name:name udt_catalog`+database+`udt_schema:name=pg_catalog udt_name:name
-			is_identity,identity_generation:varchar is_generated:varchar=NEVER generation_expression,is_updatable:varchar`),
+			is_identity,identity_generation:varchar +identity_start,identity_increment,identity_maximum,identity_minimum:varchar
+			+identity_cycle:varchar=NO is_generated:varchar=NEVER generation_expression,is_updatable:varchar`),
 		define("table_constraints", listStandardConstraintRows,
 			constraintColumns+tableColumns+"constraint_type:varchar is_deferrable,initially_deferred:varchar=NO enforced:varchar=YES"),
 		define("key_column_usage", listKeyColumnRows,
@@ -53,12 +54,14 @@ func formatYesOrNo(condition bool) string {
 func formatDataType(typ value.Type) string {
 	if typ.Kind.IsArray() {
 		return "ARRAY"
+	} else if typ.Kind == value.Enum {
+		return "USER-DEFINED"
 	}
 	return getVisibleType(typ).Kind.String()
 }
 
-func listSchemataRows(*snapshot) (rows []fields) {
-	for _, name := range listSchemas() {
+func listSchemataRows(s *snapshot) (rows []fields) {
+	for _, name := range s.listSchemas() {
 		rows = append(rows, fields{"schema_name": name})
 	}
 	return rows
@@ -80,12 +83,18 @@ func listStandardColumnRows(s *snapshot) (rows []fields) {
 		for i, column := range c.columns {
 			row := fields{
 				"table_schema": c.schema, "table_name": c.name, "column_name": column.Name, "ordinal_position": c.getAttributeNumber(i),
-				"is_nullable": formatYesOrNo(!column.IsNotNull), "data_type": formatDataType(column.Type), "udt_name": getVisibleType(column.Type).Kind.GetName(),
+				"is_nullable": formatYesOrNo(!column.IsNotNull), "data_type": formatDataType(column.Type),
 				"is_identity": formatYesOrNo(column.Identity != ""), "identity_generation": generations[column.Identity], "is_updatable": formatYesOrNo(c.table != nil),
 			}
 			if hasDefault(column) {
 				row["column_default"] = s.formatDefault(column)
 			}
+			if column.Identity != "" {
+				if sequence := s.catalog.FindOwnedSequence(c.table, i); sequence != nil {
+					row["identity_start"], row["identity_increment"], row["identity_maximum"], row["identity_minimum"] = sequence.Start, sequence.Increment, sequence.Max, sequence.Min
+				}
+			}
+			row["udt_schema"], row["udt_name"] = s.getTypeName(column.Type)
 			addPrecision(row, column.Type)
 			rows = append(rows, row)
 		}
@@ -108,7 +117,7 @@ func addPrecision(row fields, typ value.Type) {
 		row["numeric_precision"], row["numeric_precision_radix"], row["numeric_scale"] = selectIf(hasModifier, precision), 10, selectIf(hasModifier, scale)
 	case kind == value.Date:
 		row["datetime_precision"] = 0
-	case kind == value.Timestamp || kind == value.Timestamptz || kind == value.Interval:
+	case kind == value.Timestamp || kind == value.Timestamptz || kind == value.Interval || kind == value.Time:
 		// The low 16 bits are the precision, and are all set if none is declared.
 		row["datetime_precision"] = min(uint16(typ.GetTypmod()), 6)
 	}
@@ -123,6 +132,9 @@ func listStandardConstraintRows(s *snapshot) (rows []fields) {
 	for _, k := range s.constraints {
 		row := describeConstraint(k, k.owner)
 		row["constraint_type"], rows = constraintKeywords[k.kind], append(rows, row)
+		if key := k.foreignKey; key != nil {
+			row["is_deferrable"], row["initially_deferred"] = formatYesOrNo(key.IsDeferrable), formatYesOrNo(key.IsInitiallyDeferred)
+		}
 	}
 	return rows
 }
@@ -212,10 +224,11 @@ func listStandardRoutineRows(s *snapshot) (rows []fields) {
 func listParameterRows(s *snapshot) (rows []fields) {
 	for _, r := range s.routines {
 		for i, parameter := range r.Parameters {
+			_, typeName := s.getTypeName(parameter.Type)
 			rows = append(rows, fields{
 				"specific_schema": r.Schema, "specific_name": r.getSpecificName(), "ordinal_position": i + 1,
 				"parameter_mode": cmp.Or(parameterModeKeywords[parameter.Mode], "OUT"), "parameter_name": selectIf(parameter.Name != "", parameter.Name),
-				"data_type": formatDataType(parameter.Type), "udt_name": getVisibleType(parameter.Type).Kind.GetName(),
+				"data_type": formatDataType(parameter.Type), "udt_name": typeName,
 			})
 		}
 	}

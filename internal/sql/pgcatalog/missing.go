@@ -50,7 +50,7 @@ func IsPostgresColumn(schema, relation, column string) bool {
 // type of a table, is 0A000.
 func ResolveType(c *catalog.Catalog, typeName *pg_query.TypeName, refusesMissing bool) (value.Type, error) {
 	typ, err := value.LookupTypeName(typeName)
-	if !sqlerr.HasCode(err, sqlerr.UndefinedObject) || !refusesMissing || len(typeName.Names) > 2 {
+	if !sqlerr.HasCode(err, sqlerr.UndefinedObject) || len(typeName.Names) > 2 {
 		return typ, err
 	}
 	schema, name := "", typeName.Names[len(typeName.Names)-1].GetString_().GetSval()
@@ -58,9 +58,17 @@ func ResolveType(c *catalog.Catalog, typeName *pg_query.TypeName, refusesMissing
 		schema = typeName.Names[0].GetString_().GetSval()
 	}
 	element := strings.TrimPrefix(name, "_")
+	if enum := c.FindObject(catalog.EnumObject, schema, name); enum != nil && len(typeName.Typmods) > 0 {
+		return typ, sqlerr.New(sqlerr.SyntaxError, `type modifier is not allowed for type "%s"`, name)
+	} else if enum != nil && len(typeName.ArrayBounds) == 0 {
+		return enum.GetType(), nil
+	} else if enum = cmp.Or(enum, c.FindObject(catalog.EnumObject, schema, element)); enum != nil {
+		return value.NewArrayType(enum.GetType())
+	}
 	_, elementErr := value.LookupType([]string{element}, nil)
 	switch {
-	case c.FindTable(schema, name) != nil || IsPostgresRelation(schema, element):
+	case !refusesMissing:
+	case c.FindTable(schema, name) != nil || c.FindObject(catalog.ViewObject, schema, name) != nil || IsPostgresRelation(schema, element):
 		err = sqlerr.NewUnsupported(`the row type of table "%s"`, name)
 	case cmp.Or(schema, CatalogSchema) == CatalogSchema && (slices.Contains(missingTypeNames, element) || element != name && !sqlerr.HasCode(elementErr, sqlerr.UndefinedObject)):
 		err = sqlerr.NewUnsupported("type %s", name)

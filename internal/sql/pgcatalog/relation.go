@@ -57,6 +57,7 @@ func init() {
 		}
 		version3Relations = append(version3Relations, &earlier)
 	}
+	relations = append(relations, defineVersion4Relations()...)
 }
 
 func listRelations(version builtin.ProgramVersion) []*Relation {

@@ -3,6 +3,8 @@ package pgcatalog
 import (
 	"slices"
 	"strings"
+
+	"github.com/domicile-db/domicile/internal/sql/value/datetime"
 )
 
 // fixedSettings holds the name and value of the settings that are the same in every session. The
@@ -24,7 +26,9 @@ func (s *snapshot) listFixedSettings() [][2]string {
 
 func listSettingRows(s *snapshot) (rows []fields) {
 	for _, setting := range s.listFixedSettings() {
-		rows = append(rows, fields{"name": setting[0], "setting": setting[1]})
+		if setting[0] != "IntervalStyle" || s.version.IsBeforeVersion4 { // sessions can now change it
+			rows = append(rows, fields{"name": setting[0], "setting": setting[1]})
+		}
 	}
 	return rows
 }
@@ -41,7 +45,10 @@ func (s *snapshot) findFixedSetting(name string) string {
 func getSetting(c *call) (any, error) {
 	name := c.arguments[0].GetText()
 	if strings.EqualFold(name, "TimeZone") {
-		return c.context.TimeZone.String(), nil
+		return datetime.GetZoneName(c.context.TimeZone), nil
+	}
+	if strings.EqualFold(name, "IntervalStyle") && datetime.HasISOIntervals(c.context.TimeZone) {
+		return "iso_8601", nil
 	}
 	if setting := c.findFixedSetting(name); setting != "" {
 		return setting, nil

@@ -31,8 +31,7 @@ const (
 	plpgsqlLanguageOID  = 13000
 	firstSystemViewOID  = 12000
 	databaseOID         = 16383
-	// firstRelationOID plus a relation ID is the OID of an index, a sequence, or a table without a catalog.Table.OID.
-	firstRelationOID = 16384
+
 	// Objects without a relation ID get an OID from firstHashedOID up to twice that, which fits an integer.
 	firstHashedOID = 1 << 30
 )
@@ -52,10 +51,14 @@ type class struct {
 	oid                uint32
 	schema, name, kind string
 	columns            []catalog.Column
-	// table is set for a user's table, and sequence for a sequence.
+	// table is set for a user's table, view for a user's view, and sequence for a sequence.
+	view     *catalog.View
 	table    *catalog.Table
 	sequence *catalog.Sequence
-	// The remaining fields describe an index. keyNumbers holds attribute numbers of owner.
+	// The remaining fields describe an index. keyNumbers holds attribute numbers of owner, or 0 for an expression.
+	// keys is parallel to it.
+	keys                []catalog.IndexKey
+	predicate           string
 	owner               *class
 	keyNumbers          []int
 	isUnique, isPrimary bool
@@ -71,22 +74,26 @@ type constraint struct {
 	foreignKey *catalog.ForeignKey
 	expression string
 	isNotValid bool
+	comment    string
 }
 
 type routine struct {
 	oid uint32
 	*catalog.Routine
+	snapshot *snapshot
 }
 
 // snapshot is one catalog with OIDs. It is immutable and goroutine-safe.
 type snapshot struct {
 	catalog *catalog.Catalog
 	// version selects the rows that a program of that version sees.
-	version     builtin.ProgramVersion
-	classes     []*class
-	constraints []*constraint
-	routines    []*routine
-	roleOIDs    map[string]uint32
+	version      builtin.ProgramVersion
+	classes      []*class
+	constraints  []*constraint
+	routines     []*routine
+	roleOIDs     map[string]uint32
+	schemaOIDs   map[string]uint32
+	descriptions []description
 	// objects maps an OID to a *class, a *constraint, a *routine or a *catalog.Role.
 	objects map[uint32]any
 	rows    map[*Relation]func() [][]value.Value
@@ -118,6 +125,7 @@ func newSnapshot(c *catalog.Catalog, version builtin.ProgramVersion) *snapshot {
 			system.kind = viewKind
 		}
 	}
+	s.addObjects()
 	var tables []*catalog.Table
 	for _, table := range c.ListTables() {
 		if c.Stage == nil && table.HasPendingWork() && !version.IsBeforeVersion3 {
@@ -133,7 +141,7 @@ func newSnapshot(c *catalog.Catalog, version builtin.ProgramVersion) *snapshot {
 		s.addClass(&class{oid: GetRelationOID(sequence.ID), schema: sequence.Schema, name: sequence.Name, kind: sequenceKind, sequence: sequence})
 	}
 	for _, definition := range c.ListRoutines() {
-		r := &routine{s.allocateOID("routine", definition.Schema, definition.Name), definition}
+		r := &routine{s.allocateOID("routine", definition.Schema, definition.Name), definition, s}
 		s.routines, s.objects[r.oid] = append(s.routines, r), r
 	}
 	for _, role := range c.ListRoles() {
@@ -152,7 +160,7 @@ func GetTableOID(table *catalog.Table) uint32 {
 }
 
 // GetRelationOID returns the OID of an index or a sequence.
-func GetRelationOID(id txn.RelationID) uint32 { return firstRelationOID + uint32(id) }
+func GetRelationOID(id txn.RelationID) uint32 { return catalog.FirstRelationOID + uint32(id) }
 
 // allocateOID returns an unused OID that depends only on identity, unless two hashes collide.
 func (s *snapshot) allocateOID(identity ...any) uint32 {
@@ -171,6 +179,7 @@ func (s *snapshot) addClass(added *class) *class {
 func (s *snapshot) addConstraint(k *constraint) {
 	k.oid = s.allocateOID("constraint", k.owner.oid, k.name)
 	s.constraints, s.objects[k.oid] = append(s.constraints, k), k
+	s.addDescription(description{constraintCatalogOID, k.oid, 0, k.comment})
 }
 
 // getObject returns the object with that OID, or nil if there is none of type T.
@@ -199,20 +208,24 @@ func (s *snapshot) addTable(table *catalog.Table) {
 	owner := s.addClass(&class{
 		oid: GetTableOID(table), schema: table.Schema, name: table.Name, kind: tableKind, columns: table.GetVisibleColumns(), table: table,
 	})
-	addIndex := func(oid uint32, name string, ordinals []int, isUnique bool, constraintKind string) {
+	s.addDescription(description{classCatalogOID, owner.oid, 0, table.Comment})
+	for ordinal, column := range owner.columns {
+		s.addDescription(description{classCatalogOID, owner.oid, table.GetAttributeNumber(ordinal), column.Comment})
+	}
+	addIndex := func(oid uint32, definition *catalog.Index, constraintKind string) {
+		name := definition.Name
 		index := s.addClass(&class{
 			oid: oid, schema: table.Schema, name: name, kind: indexKind,
-			owner: owner, keyNumbers: listAttributeNumbers(table, ordinals), isUnique: isUnique, isPrimary: constraintKind == primaryKeyKind,
+			owner: owner, predicate: definition.Predicate, isUnique: definition.IsUnique, isPrimary: constraintKind == primaryKeyKind,
 		})
-		for _, ordinal := range ordinals {
-			index.columns = append(index.columns, catalog.Column{Name: table.Columns[ordinal].Name, Type: table.Columns[ordinal].Type})
-		}
+		index.setKeys(definition)
+		s.addDescription(description{classCatalogOID, oid, 0, definition.Comment})
 		if constraintKind != "" {
 			s.addConstraint(&constraint{name: name, kind: constraintKind, owner: owner, keyNumbers: index.keyNumbers, index: index})
 		}
 	}
 	if table.HasPrimaryKey() {
-		addIndex(s.allocateOID("primary key", table.ID), table.PrimaryKeyName, table.PrimaryKey, true, primaryKeyKind)
+		addIndex(s.allocateOID("primary key", table.ID), &catalog.Index{Name: table.PrimaryKeyName, Columns: table.PrimaryKey, IsUnique: true}, primaryKeyKind)
 	}
 	for _, index := range table.Indexes {
 		constraintKind := ""
@@ -220,16 +233,31 @@ func (s *snapshot) addTable(table *catalog.Table) {
 			constraintKind = uniqueKind
 		}
 		if !index.IsBuilding {
-			addIndex(GetRelationOID(index.ID), index.Name, index.Columns, index.IsUnique, constraintKind)
+			addIndex(GetRelationOID(index.ID), index, constraintKind)
 		}
 	}
 	for _, check := range table.Checks {
 		if !check.IsValidating {
 			s.addConstraint(&constraint{
-				name: check.Name, kind: checkKind, owner: owner, expression: check.Expression, isNotValid: check.IsNotValid,
+				name: check.Name, kind: checkKind, owner: owner, expression: check.Expression, isNotValid: check.IsNotValid, comment: check.Comment,
 				keyNumbers: listAttributeNumbers(table, listReadOrdinals(table, check.Expression)),
 			})
 		}
+	}
+}
+
+// setKeys sets the columns, keys and keyNumbers of c, an index.
+func (c *class) setKeys(definition *catalog.Index) {
+	table := c.owner.table
+	ordinals := definition.ListKeyOrdinals(table)
+	c.keys = make([]catalog.IndexKey, len(ordinals))
+	copy(c.keys, definition.Keys)
+	for position, ordinal := range ordinals {
+		column, number := catalog.Column{Name: "expr", Type: c.keys[position].Type}, 0
+		if ordinal < len(table.Columns) {
+			column.Name, column.Type, number = table.Columns[ordinal].Name, table.Columns[ordinal].Type, table.GetAttributeNumber(ordinal)
+		}
+		c.columns, c.keyNumbers = append(c.columns, column), append(c.keyNumbers, number)
 	}
 }
 
@@ -245,7 +273,7 @@ func (s *snapshot) addForeignKeys(table *catalog.Table) {
 		}
 		s.addConstraint(&constraint{
 			name: key.Name, kind: foreignKeyKind, owner: getObject[class](s, GetTableOID(table)), keyNumbers: listAttributeNumbers(table, key.Columns),
-			index: index, foreignKey: &table.ForeignKeys[i], isNotValid: key.IsNotValid,
+			index: index, foreignKey: &table.ForeignKeys[i], isNotValid: key.IsNotValid, comment: key.Comment,
 		})
 	}
 }

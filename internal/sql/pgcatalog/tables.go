@@ -3,6 +3,7 @@ package pgcatalog
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -12,7 +13,7 @@ import (
 
 // defineTables returns the tables of pg_catalog. Text stands in for the types aclitem and pg_node_tree.
 func defineTables() []*Relation {
-	return append(defineEmptyTables(),
+	return append(defineFeatureTables(),
 		defineRelation("pg_namespace", 2615, listNamespaceRows, `oid:oid nspname:name nspowner:oid=10 nspacl:_text`),
 		defineRelation("pg_class", 1259, listClassRows, `oid:oid relname:name relnamespace,reltype,reloftype:oid relowner:oid=10
 			relam,relfilenode,reltablespace:oid relpages:int4 reltuples:float4=-1 relallvisible:int4 reltoastrelid:oid relhasindex,relisshared:bool
@@ -61,12 +62,12 @@ func defineTables() []*Relation {
 	)
 }
 
-// defineEmptyTables returns the tables of features that Domicile lacks, which clients join all the same.
-func defineEmptyTables() []*Relation {
+// defineFeatureTables returns the tables of further features. Clients also join those that Domicile lacks, which are empty.
+func defineFeatureTables() []*Relation {
 	return []*Relation{
-		defineRelation("pg_description", 2609, nil, `objoid,classoid:oid objsubid:int4 description:text`),
+		defineRelation("pg_description", 2609, listDescriptionRows, `objoid,classoid:oid objsubid:int4 description:text`),
 		defineRelation("pg_shdescription", 2396, nil, `objoid,classoid:oid description:text`),
-		defineRelation("pg_enum", 3501, nil, `oid,enumtypid:oid enumsortorder:float4 enumlabel:name`),
+		defineRelation("pg_enum", 3501, listEnumRows, `oid,enumtypid:oid enumsortorder:float4 enumlabel:name`),
 		defineRelation("pg_range", 3541, nil, `rngtypid,rngsubtype,rngmultitypid,rngcollation,rngsubopc:oid rngcanonical,rngsubdiff:regproc`),
 		defineRelation("pg_inherits", 2611, nil, `inhrelid,inhparent:oid inhseqno:int4 inhdetachpending:bool`),
 		defineRelation("pg_partitioned_table", 3350, nil, `partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector
@@ -81,7 +82,7 @@ func defineEmptyTables() []*Relation {
 		defineRelation("pg_publication", 6104, nil, `oid:oid pubname:name pubowner:oid puballtables,pubinsert,pubupdate,pubdelete,pubtruncate,pubviaroot:bool`),
 		defineRelation("pg_publication_namespace", 6237, nil, `oid,pnpubid,pnnspid:oid`),
 		defineRelation("pg_publication_rel", 6106, nil, `oid,prpubid,prrelid:oid prqual:text prattrs:int2vector`),
-		defineRelation("pg_extension", 3079, nil, `oid:oid extname:name extowner,extnamespace:oid extrelocatable:bool extversion:text extconfig:_oid
+		defineRelation("pg_extension", 3079, listExtensionRows, `oid:oid extname:name extowner,extnamespace:oid extrelocatable:bool extversion:text extconfig:_oid
 			extcondition:_text`),
 		defineRelation("pg_foreign_table", 3118, nil, `ftrelid,ftserver:oid ftoptions:_text`),
 		defineRelation("pg_db_role_setting", 2964, nil, `setdatabase,setrole:oid setconfig:_text`),
@@ -97,11 +98,11 @@ func listDatabaseRows(s *snapshot) []fields {
 	return []fields{{"oid": databaseOID, "datname": databaseName, "datctype": s.findFixedSetting("lc_ctype")}}
 }
 
-func listSchemas() []string { return slices.Sorted(maps.Keys(schemaOIDs)) }
+func (s *snapshot) listSchemas() []string { return slices.Sorted(maps.Keys(s.schemaOIDs)) }
 
-func listNamespaceRows(*snapshot) (rows []fields) {
-	for _, name := range listSchemas() {
-		rows = append(rows, fields{"oid": schemaOIDs[name], "nspname": name})
+func listNamespaceRows(s *snapshot) (rows []fields) {
+	for _, name := range s.listSchemas() {
+		rows = append(rows, fields{"oid": s.schemaOIDs[name], "nspname": name})
 	}
 	return rows
 }
@@ -115,7 +116,7 @@ func listClassRows(s *snapshot) (rows []fields) {
 	}
 	for _, c := range s.classes {
 		row := fields{
-			"oid": c.oid, "relname": c.name, "relnamespace": schemaOIDs[c.schema], "relkind": c.kind, "relnatts": len(c.columns),
+			"oid": c.oid, "relname": c.name, "relnamespace": s.schemaOIDs[c.schema], "relkind": c.kind, "relnatts": len(c.columns),
 			"relam": map[string]int{tableKind: heapOID, indexKind: btreeOID}[c.kind], "relchecks": checkCounts[c],
 		}
 		if t := c.table; t != nil {
@@ -183,14 +184,24 @@ func listDefaultRows(s *snapshot) (rows []fields) {
 func listIndexRows(s *snapshot) (rows []fields) {
 	for _, index := range s.listClasses(indexKind) {
 		var collations, operatorClasses []uint32
-		for _, column := range index.columns {
-			collations, operatorClasses = append(collations, getCollation(column.Type)), append(operatorClasses, getOperatorClassOID(column.Type))
+		var options []int
+		var expressions []string
+		for position, key := range index.keys {
+			typ := index.columns[position].Type
+			collations, operatorClasses = append(collations, getCollation(typ)), append(operatorClasses, getOperatorClassOID(key.OperatorClass, typ))
+			if options = append(options, encodeSortOptions(key)); key.Expression != "" {
+				expressions = append(expressions, index.formatIndexKey(position))
+			}
+		}
+		var predicate any
+		if index.predicate != "" {
+			predicate = parenthesize(index.predicate)
 		}
 		keyCount := len(index.keyNumbers)
 		rows = append(rows, fields{
 			"indexrelid": index.oid, "indrelid": index.owner.oid, "indnatts": keyCount, "indnkeyatts": keyCount, "indisunique": index.isUnique,
 			"indisprimary": index.isPrimary, "indkey": index.keyNumbers, "indcollation": collations, "indclass": operatorClasses,
-			"indoption": make([]int, keyCount),
+			"indoption": options, "indexprs": selectIf(expressions != nil, strings.Join(expressions, ", ")), "indpred": predicate,
 		})
 	}
 	return rows
@@ -199,7 +210,7 @@ func listIndexRows(s *snapshot) (rows []fields) {
 func listConstraintRows(s *snapshot) (rows []fields) {
 	for _, k := range s.constraints {
 		row := fields{
-			"oid": k.oid, "conname": k.name, "connamespace": schemaOIDs[k.owner.schema], "contype": k.kind, "convalidated": !k.isNotValid,
+			"oid": k.oid, "conname": k.name, "connamespace": s.schemaOIDs[k.owner.schema], "contype": k.kind, "convalidated": !k.isNotValid,
 			"conrelid": k.owner.oid, "connoinherit": k.kind != checkKind, "conkey": k.keyNumbers, "conbin": selectIf(k.kind == checkKind, "("+k.expression+")"),
 			"confupdtype": " ", "confdeltype": " ", "confmatchtype": " ",
 		}
@@ -208,6 +219,7 @@ func listConstraintRows(s *snapshot) (rows []fields) {
 		}
 		if key := k.foreignKey; key != nil {
 			row["confrelid"], row["confkey"], row["confmatchtype"] = k.index.owner.oid, listAttributeNumbers(k.index.owner.table, key.ParentColumns), "s"
+			row["condeferrable"], row["condeferred"], row["confdelsetcols"] = key.IsDeferrable, key.IsInitiallyDeferred, k.listNulledNumbers()
 			row["confupdtype"], row["confdeltype"] = referentialActions[getUpdateAction(key)].code, referentialActions[key.OnDelete].code
 		}
 		rows = append(rows, row)
@@ -249,6 +261,9 @@ func listDependencyRows(s *snapshot) (rows []fields) {
 var parameterModeCodes = [...]string{catalog.In: "i", catalog.Out: "o", catalog.InOut: "b", catalog.TableColumn: "t"}
 
 func listRoutineRows(s *snapshot) (rows []fields) {
+	if !s.version.IsBeforeVersion4 {
+		rows = listBuiltinRoutineRows()
+	}
 	for _, r := range s.routines {
 		var inputTypes, allTypes []uint32
 		var modes, names []string
@@ -260,7 +275,7 @@ func listRoutineRows(s *snapshot) (rows []fields) {
 		}
 		hasOutputs := len(r.ListOutputs()) > 0
 		row := fields{
-			"oid": r.oid, "proname": r.Name, "pronamespace": schemaOIDs[r.Schema], "prolang": sqlLanguageOID, "prokind": "f", "proisstrict": r.IsStrict,
+			"oid": r.oid, "proname": r.Name, "pronamespace": s.schemaOIDs[r.Schema], "prolang": sqlLanguageOID, "prokind": "f", "proisstrict": r.IsStrict,
 			"proretset": r.ReturnsSet, "pronargs": len(inputTypes), "prorettype": r.ReturnType.OID(), "proargtypes": inputTypes, "prosrc": r.Body,
 			"proallargtypes": selectIf(hasOutputs, allTypes), "proargmodes": selectIf(hasOutputs, modes), "proacl": formatGrants(r.Grants),
 			"proargnames": selectIf(slices.ContainsFunc(names, func(name string) bool { return name != "" }), names),

@@ -24,7 +24,7 @@ func defineViews() []*Relation {
 		defineView(CatalogSchema, "pg_sequences", listSequenceViewRows, `schemaname,sequencename:name sequenceowner:name=`+catalog.AdminRole+`
 			data_type:regtype start_value,min_value,max_value,increment_by:int8 cycle:bool cache_size:int8=1`),
 		defineView(CatalogSchema, "pg_settings", listSettingRows, `name,setting,unit:text`),
-		defineView(CatalogSchema, "pg_views", nil, `schemaname,viewname,viewowner:name definition:text`),
+		defineView(CatalogSchema, "pg_views", listViewRows, `schemaname,viewname,viewowner:name definition:text`),
 		defineView(CatalogSchema, "pg_matviews", nil, `schemaname,matviewname,matviewowner,tablespace:name hasindexes,ispopulated:bool definition:text`),
 	}
 }
@@ -65,7 +65,7 @@ func listIndexViewRows(s *snapshot) (rows []fields) {
 func listSequenceViewRows(s *snapshot) (rows []fields) {
 	for _, c := range s.listClasses(sequenceKind) {
 		rows = append(rows, fields{
-			"schemaname": c.schema, "sequencename": c.name, "data_type": DescribeType(value.NewType(c.sequence.Kind)), "start_value": c.sequence.Start,
+			"schemaname": c.schema, "sequencename": c.name, "data_type": DescribeType(s.catalog, value.NewType(c.sequence.Kind)), "start_value": c.sequence.Start,
 			"min_value": c.sequence.Min, "max_value": c.sequence.Max, "increment_by": c.sequence.Increment,
 		})
 	}

@@ -122,10 +122,15 @@ func (p *joinPlanner) chooseAccessPath(item *fromItem, conjuncts []*expr) *acces
 	}
 	best := newAccessPath(item, nil, constraints, p.order)
 	for _, index := range item.table.Definition.Indexes {
-		if index.IsBuilding {
+		applicable, isUsable := constraints, !index.IsBuilding
+		if isUsable && index.HasExpressions() {
+			applicable, isUsable = p.listExpressionConstraints(item, index, conjuncts)
+			applicable = append(applicable, constraints...)
+		}
+		if !isUsable {
 			continue
 		}
-		if path := newAccessPath(item, index, constraints, p.order); path.score > best.score && (path.isUnique || !index.IsPersonal) {
+		if path := newAccessPath(item, index, applicable, p.order); path.score > best.score && (path.isUnique || !index.IsPersonal) {
 			best = path
 		}
 	}
@@ -166,7 +171,7 @@ func newAccessPath(item *fromItem, index *catalog.Index, constraints []*constrai
 			path.score += rangeScore
 		}
 	}
-	if path.isUnique = len(path.prefix) == len(keyColumns) && (index == nil || index.IsUnique); path.isUnique {
+	if path.isUnique = len(path.prefix) == len(keyColumns) && (index == nil || index.IsUnique && index.Predicate == ""); path.isUnique {
 		// A longer unique key is no better than a shorter one.
 		path.score += uniqueScore - equalityScore*len(keyColumns)
 	}
@@ -208,6 +213,9 @@ func (path *accessPath) matchOrder(order *ordering) {
 	isFixed := func(ordinal int) bool {
 		return slices.ContainsFunc(path.listEqualities(), func(k *constraint) bool { return k.ordinal == ordinal && k.isSingleValue() })
 	}
+	if path.index != nil && path.index.IsUnique && path.index.Predicate != "" {
+		return // the entry of a row that satisfies the predicate is not ordered by its primary key
+	}
 	var remaining []int
 	for _, ordinal := range slices.Concat([]int{definition.GetHomeColumn()}, path.item.table.GetKeyColumns(path.index), definition.GetKeyColumns()) {
 		if ordinal >= 0 && !isFixed(ordinal) && !slices.Contains(remaining, ordinal) {
@@ -242,4 +250,13 @@ func (path *accessPath) listResidualConjuncts() []*expr {
 		return slices.ContainsFunc(used, func(k *constraint) bool { return k != nil && k.conjunct == conjunct && !k.isRounded })
 	})
 	return residual
+}
+
+// getKeyName returns the name of the column, or the text of the index expression, that k constrains.
+func (path *accessPath) getKeyName(k *constraint) string {
+	columns := path.item.table.Definition.Columns
+	if k.ordinal >= len(columns) {
+		return path.index.Keys[k.ordinal-len(columns)].Expression
+	}
+	return columns[k.ordinal].Name
 }

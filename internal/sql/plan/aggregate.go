@@ -53,7 +53,7 @@ func (b *compiler) bindAggregate(name string, node *pg_query.FuncCall) *expr {
 		key.target = len(a.inputs)
 		a.inputs, a.order = append(a.inputs, input), append(a.order, key)
 	}
-	if a.isDistinct && (name == "array_agg" || name == "string_agg") && !b.scope.IsBeforeVersion3 {
+	if a.isDistinct && a.function.CollectsInputs() && !b.scope.IsBeforeVersion3 {
 		// PostgreSQL finds duplicates by sorting, and these results show the order.
 		for i := range arguments {
 			a.order = append(a.order, sortKey{target: i})
@@ -90,7 +90,12 @@ func (b *compiler) resolveAggregate(name string, args []*expr) *builtin.Aggregat
 	if (name == "min" || name == "max") && len(args) == 1 && args[0].typ.Kind.IsArray() && !b.scope.IsVersion1 {
 		abortUnsupported("%s of an array", name)
 	}
-	return abortOnError(builtin.ResolveAggregate(name, listTypes(args)))
+	function := abortOnError(builtin.ResolveAggregate(name, listTypes(args)))
+	if shapes := b.listRecordShapes(name, args); shapes != nil {
+		function = function.WithRecordShapes(shapes)
+		function.Name = formatShapedName(name, shapes)
+	}
+	return function
 }
 
 func abortMissingStar() {
@@ -287,7 +292,7 @@ func (t *groupTable) release(c *eval.Context) {
 
 func (t *groupTable) addGroup(c *eval.Context) error {
 	for i := range t.aggregators {
-		t.states = append(t.states, aggregateState{accumulator: t.aggregators[i].function.NewAccumulator()})
+		t.states = append(t.states, aggregateState{accumulator: t.aggregators[i].function.StartGroup(&c.Environment)})
 	}
 	if err := t.groups.reserve(c, len(t.aggregators)*2*entryOverheadBytes); err != nil {
 		return err
@@ -345,8 +350,7 @@ func (t *groupTable) accumulate(c *eval.Context, a *aggregator, stateIndex int, 
 		state.unsorted = append(state.unsorted, slices.Clone(inputs))
 		return t.groups.reserve(c, MeasureRow(inputs))
 	}
-	if a.function.Name == "string_agg" || a.function.Name == "array_agg" {
-		// These are the only aggregates whose state grows with their input.
+	if a.function.CollectsInputs() {
 		if err := t.groups.reserve(c, MeasureRow(inputs)); err != nil {
 			return err
 		}

@@ -139,6 +139,8 @@ func (b *compiler) bindIndirection(node *pg_query.A_Indirection) *expr {
 			e = b.selectField(e, step.GetString_().Sval)
 		case step.GetAIndices() == nil:
 			abortUnsupported("(expression).*")
+		case e.typ.Kind == value.JSONB:
+			e = b.bindJSONBSubscript(e, step.GetAIndices())
 		case i > 0 && node.Indirection[i-1].GetAIndices() != nil:
 			abortWith(value.NewDimensionError())
 		default:
@@ -149,9 +151,7 @@ func (b *compiler) bindIndirection(node *pg_query.A_Indirection) *expr {
 }
 
 func (b *compiler) bindSubscript(array *expr, indices *pg_query.A_Indices) *expr {
-	if array.typ.Kind == value.JSONB {
-		abortUnsupported("a subscript of jsonb")
-	} else if !array.typ.Kind.IsArray() {
+	if !array.typ.Kind.IsArray() {
 		abort(sqlerr.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", array.typ.Kind)
 	}
 	bindIndex := func(node *pg_query.Node, missing int64) *expr {

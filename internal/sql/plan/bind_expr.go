@@ -10,7 +10,6 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
-	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -200,7 +199,7 @@ func (b *compiler) bindBooleanTest(node *pg_query.BooleanTest) *expr {
 
 // bindCast keeps a personal operand personal, whatever the target type.
 func (b *compiler) bindCast(cast *pg_query.TypeCast) *expr {
-	target := abortOnError(pgcatalog.ResolveType(b.scope.Catalog, cast.TypeName, b.refusesMissingBuiltins()))
+	target := abortOnError(b.scope.ResolveType(cast.TypeName, b.refusesMissingBuiltins()))
 	var operand *expr
 	if array := cast.Arg.GetAArrayExpr(); array != nil {
 		operand = b.bindArray(array, target)
@@ -316,6 +315,8 @@ var valueFunctionNames = map[pg_query.SQLValueFunctionOp]string{
 	pg_query.SQLValueFunctionOp_SVFOP_CURRENT_TIMESTAMP_N: "current_timestamp",
 	pg_query.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP:      "localtimestamp",
 	pg_query.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N:    "localtimestamp",
+	pg_query.SQLValueFunctionOp_SVFOP_LOCALTIME:           "localtime",
+	pg_query.SQLValueFunctionOp_SVFOP_LOCALTIME_N:         "localtime",
 	pg_query.SQLValueFunctionOp_SVFOP_CURRENT_ROLE:        "current_role",
 	pg_query.SQLValueFunctionOp_SVFOP_CURRENT_USER:        "current_user",
 	pg_query.SQLValueFunctionOp_SVFOP_USER:                "user",
@@ -327,7 +328,7 @@ var valueFunctionNames = map[pg_query.SQLValueFunctionOp]string{
 func (b *compiler) bindValueFunction(node *pg_query.SQLValueFunction) *expr {
 	name, isSupported := valueFunctionNames[node.Op]
 	if !isSupported {
-		abortUnsupported("type time")
+		abortUnsupported("type timetz")
 	}
 	call := b.newCall(name, abortOnError(builtin.ResolveFunction(name, nil)))
 	if node.Typmod < 0 {

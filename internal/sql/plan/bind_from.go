@@ -146,6 +146,9 @@ func (b *compiler) bindRelationName(name *pg_query.RangeVar) *fromItem {
 		b.locality.isUnknown = true
 		return item
 	}
+	if item := b.findViewItem(name); item != nil {
+		return item
+	}
 	if b.scope.ResolveView != nil && b.scope.Catalog.FindTable(name.Schemaname, name.Relname) == nil {
 		if view := abortOnError(b.scope.ResolveView(name.Schemaname, name.Relname)); view != nil {
 			return b.newRoutineItem(name.Relname, view, nil, nil)
@@ -161,6 +164,9 @@ func (b *compiler) resolveTable(name *pg_query.RangeVar) *catalog.Table {
 	if pgcatalog.FindRelation(name.Schemaname, name.Relname, b.scope.ProgramVersion) != nil {
 		abort(sqlerr.InsufficientPrivilege, `permission denied: "%s" is a system catalog`, name.Relname)
 	}
+	if b.scope.Catalog.FindObject(catalog.ViewObject, name.Schemaname, name.Relname) != nil {
+		abortUnsupported(`writing to the view "%s"`, name.Relname)
+	}
 	b.refuseMissingRelation(name)
 	definition := abortOnError(b.scope.Catalog.ResolveTable(name.Schemaname, name.Relname))
 	b.addDependency(definition)
@@ -171,6 +177,7 @@ func (b *compiler) newTableItem(definition *catalog.Table) *fromItem {
 	b.scanned = append(b.scanned, definition)
 	row := b.newTableRelation(definition.Name, definition)
 	b.recordTableUse(row, catalog.Select)
+	b.addViewTable(row)
 	return &fromItem{relation: row, table: table.Open(b.scope.Catalog, definition)}
 }
 

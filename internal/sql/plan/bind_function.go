@@ -8,6 +8,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -33,7 +34,7 @@ func (b *compiler) bindFunctionCall(node *pg_query.FuncCall) *expr {
 		abortUnsupported("WITHIN GROUP")
 	case node.Over != nil:
 		return b.bindWindowCall(node)
-	case isBuiltinSchema(schema) && builtin.IsAggregate(name):
+	case b.isAggregate(schema, name):
 		return b.bindAggregate(name, node)
 	case isBuiltinSchema(schema) && isWindowFunction(name) && b.scope.Catalog.FindRoutine(schema, name) == nil:
 		abort(sqlerr.WrongObjectType, "window function %s requires an OVER clause", name)
@@ -115,7 +116,7 @@ func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 		if e := b.bindDomicileFunction(call.name, call.args); e != nil {
 			return e, nil
 		}
-	case !isBuiltinSchema(call.schema) || !builtin.IsFunction(call.name) && !builtin.IsUnsupported(call.name):
+	case !b.isScalarBuiltin(call.schema, call.name):
 	case call.hasNamedArgument():
 		builtinError = sqlerr.NewUnsupported("named notation for the built-in function %s", call.name)
 	default:
@@ -124,7 +125,7 @@ func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 			if function.Volatility == builtin.Volatile && !b.scope.IsBeforeVersion3 {
 				return b.bindDraw(call.name, function), nil
 			}
-			return b.newCall(call.name, function, b.coerceArguments(call.args, function.Parameters)...), nil
+			return b.newBuiltinCall(call.name, function, call.args), nil
 		}
 	}
 	if b.scope.ResolveRoutine != nil {
@@ -141,7 +142,8 @@ func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 	}
 	if isBuiltinSchema(call.schema) && len(call.args) == 1 {
 		// PostgreSQL accepts a type's name as a function that casts to it.
-		if target, err := value.LookupType([]string{call.name}, nil); err == nil && builtin.CanCast(call.args[0].typ.GetBase(), target, builtin.Explicit) {
+		if target, err := value.LookupType([]string{call.name}, nil); err == nil && builtin.CanCast(call.args[0].typ.GetBase(), target, builtin.Explicit) &&
+			(!target.Kind.IsSinceVersion4() || !b.scope.IsBeforeVersion4) {
 			return b.coerce(call.args[0], target, builtin.Explicit), nil
 		}
 	}
@@ -155,9 +157,33 @@ func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 	return nil, nil
 }
 
+// isVersion4Builtin reports whether a call is of a function that program version 4 has added, and not of a routine with its name.
+func (b *compiler) isVersion4Builtin(schema, name string) bool {
+	if !isBuiltinSchema(schema) && schema != catalog.PublicSchema || !builtin.IsVersion4Function(name) || b.scope.IsBeforeVersion4 ||
+		b.scope.Catalog.FindRoutine(schema, name) != nil && b.scope.ResolveRoutine != nil {
+		return false
+	}
+	if b.scope.ResolveRoutine != nil {
+		abortOnError(b.scope.ResolveRoutine(RoutineCall{Schema: schema, Name: name})) // the plan depends on the routine's absence
+	}
+	return true
+}
+
+func (b *compiler) isScalarBuiltin(schema, name string) bool {
+	if builtin.IsVersion4Function(name) {
+		return b.isVersion4Builtin(schema, name)
+	}
+	return isBuiltinSchema(schema) && (builtin.IsFunction(name) || builtin.IsUnsupported(name))
+}
+
+func (b *compiler) isAggregate(schema, name string) bool {
+	return isBuiltinSchema(schema) && builtin.IsAggregate(name) || builtin.IsVersion4Aggregate(name) && b.isVersion4Builtin(schema, name)
+}
+
 // refuseUnsupportedFunction fails with 0A000 if call can only be of a function of PostgreSQL that is not implemented.
 func (b *compiler) refuseUnsupportedFunction(schema, name string, call *pg_query.FuncCall) {
-	if !b.scope.IsVersion1 && isBuiltinSchema(schema) && builtin.IsMissingFunction(name, len(call.Args)) && b.scope.Catalog.FindRoutine(schema, name) == nil {
+	if !b.scope.IsVersion1 && isBuiltinSchema(schema) && builtin.IsMissingFunction(name, len(call.Args)) && b.scope.Catalog.FindRoutine(schema, name) == nil &&
+		!b.isVersion4Builtin(schema, name) {
 		abortUnsupported("function %s", name)
 	}
 }

@@ -96,7 +96,7 @@ func (b *compiler) newListComparison(name string, isAny bool, args []*expr) *exp
 
 // compareWithElements compares args[0] with the rest, which it converts to common.
 func (b *compiler) compareWithElements(name string, isAny bool, args []*expr, common value.Type) *expr {
-	common.Modifier = 0
+	common = common.RemoveModifier()
 	comparison := b.applyCollation(abortOnError(builtin.ResolveOperator(name, args[0].typ.GetBase(), common)), args...)
 	if comparison.Result.Kind != value.Bool {
 		abort(sqlerr.WrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")

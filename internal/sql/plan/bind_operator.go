@@ -84,7 +84,7 @@ func (b *compiler) compareOperands(name string, left, right operand) *expr {
 // resolveOperator returns a binary operator, and its operands converted to its parameter types.
 func (b *compiler) resolveOperator(name string, left, right *expr) (*builtin.Function, []*expr) {
 	args := []*expr{b.refreshParameter(left), b.refreshParameter(right)}
-	if builtin.IsMissingOperator(name, args[0].typ.Kind, args[1].typ.Kind) && !b.scope.IsVersion1 {
+	if builtin.IsMissingOperator(name) && !b.scope.IsVersion1 {
 		abortUnsupported("the operator %s %s %s", args[0].typ.Kind, name, args[1].typ.Kind)
 	}
 	function := abortOnError(builtin.ResolveOperator(name, args[0].typ.GetBase(), args[1].typ.GetBase()))

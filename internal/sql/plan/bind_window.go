@@ -63,7 +63,7 @@ func (b *compiler) bindWindowCall(node *pg_query.FuncCall) *expr {
 	switch {
 	case name == "count" && len(node.Args) == 0 && !node.AggStar && !b.scope.IsVersion1:
 		abortMissingStar()
-	case !isBuiltinSchema(schema) || !isWindowFunction(name) && !builtin.IsAggregate(name):
+	case !isBuiltinSchema(schema) || !isWindowFunction(name) && !b.isAggregate(schema, name):
 		abort(sqlerr.WrongObjectType, "OVER specified, but %s is not a window function nor an aggregate function", name)
 	case level.clause != "":
 		abort(windowingError, "window functions are not allowed in %s", level.clause)

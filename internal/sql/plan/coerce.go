@@ -16,8 +16,12 @@ func (b *compiler) coerce(e *expr, target value.Type, context builtin.CastContex
 	if target.Kind == value.Unknown {
 		return e
 	}
-	if target.Kind.IsOIDAlias() && e.typ.Kind != target.Kind {
+	isAliasArray := target.Kind.IsArray() && target.Kind.GetElement().IsOIDAlias() && !b.scope.IsBeforeVersion4
+	if (target.Kind.IsOIDAlias() || isAliasArray) && e.typ.Kind != target.Kind {
 		return b.coerceToOIDAlias(e, target.GetBase(), context)
+	}
+	if target.Kind.HasEnum() && e.typ.GetBase() != target.GetBase() {
+		return b.coerceToEnum(e, target.GetBase(), context)
 	}
 	if e.op == opParameter && e.typ.Kind == value.Unknown && !b.recordLiteralUse(e.slot, target.Kind) {
 		if target.Kind == value.Interval && e.slot >= len(b.scope.Parameters)-b.scope.LiteralCount {

@@ -55,8 +55,8 @@ type compiler struct {
 	hasCollateClause bool
 	// systemRelations lists the relations of package pgcatalog bound so far.
 	systemRelations []*pg_query.RangeVar
-	// aliasLiterals lists the conversions of literals and parameters to regclass and the like.
-	aliasLiterals []*expr
+	// catalogLiterals lists the conversions of literals and parameters to enum types, regclass and the like.
+	catalogLiterals []*expr
 	// uses lists the columns that the queries being bound have read.
 	uses []*column
 
@@ -74,6 +74,10 @@ type compiler struct {
 	// declaredVolatileCount counts the calls of routines with IsDeclaredVolatile bound so far.
 	declaredVolatileCount int
 	commonTableCount      int
+	// viewCount counts the views expanded so far. viewTables has the tables that the query of each names itself.
+	viewCount  int
+	viewTables map[*catalog.View][]*relation
+	viewInputs []viewInput
 	// commonTableUseCount counts the references to common tables bound so far.
 	commonTableUseCount int
 	// scanned lists the tables in FROM clauses and the targets of UPDATE and DELETE.

@@ -185,7 +185,7 @@ func (b *compiler) explainInsert(n *insertion) {
 
 // isInOtherKey reports whether one of ordinals is in a secondary index or a foreign key.
 func isInOtherKey(definition *catalog.Table, ordinals []int) bool {
-	return slices.ContainsFunc(definition.Indexes, func(index *catalog.Index) bool { return hasCommonOrdinal(index.Columns, ordinals) }) ||
+	return slices.ContainsFunc(definition.Indexes, func(index *catalog.Index) bool { return hasCommonOrdinal(index.ListUsedColumns(), ordinals) }) ||
 		slices.ContainsFunc(definition.ForeignKeys, func(key catalog.ForeignKey) bool { return hasCommonOrdinal(key.Columns, ordinals) })
 }
 

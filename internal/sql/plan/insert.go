@@ -34,6 +34,7 @@ type insertion struct {
 type conflictClause struct {
 	checksPrimaryKey bool
 	indexes          []*catalog.Index
+	computed         []computedArbiter
 	// update is nil for DO NOTHING.
 	update *rowUpdate
 	where  []*expr
@@ -123,9 +124,9 @@ func (b *compiler) completeRows(n *insertion, ordinals []int, override pg_query.
 }
 
 func (b *compiler) bindConflict(n *insertion, clause *pg_query.OnConflictClause) *conflictClause {
-	conflict := chooseArbiters(n.target.table.Definition, clause.Infer)
+	conflict := chooseArbiters(n.target.table.Definition, clause.Infer, b.chooseComputedArbiters(n.target, clause.Infer))
 	if !b.scope.IsVersion1 {
-		// Every predicate selects the same indexes, since none is partial.
+		// Every predicate selects the same indexes among those that are not partial.
 		b.withNames(n.target.names, func() { b.bindCondition("WHERE", clause.Infer.GetWhereClause()) })
 	}
 	b.summary.Merge(Effects{TestsPersonal: slices.ContainsFunc(conflict.indexes, func(index *catalog.Index) bool { return index.IsPersonal })})
@@ -146,7 +147,7 @@ func (b *compiler) bindConflict(n *insertion, clause *pg_query.OnConflictClause)
 }
 
 // chooseArbiters returns the unique keys that inference selects, or all if it is nil.
-func chooseArbiters(definition *catalog.Table, inference *pg_query.InferClause) *conflictClause {
+func chooseArbiters(definition *catalog.Table, inference *pg_query.InferClause, computed []computedArbiter) *conflictClause {
 	var ordinals []int
 	for _, node := range inference.GetIndexElems() {
 		element := node.GetIndexElem()
@@ -163,17 +164,17 @@ func chooseArbiters(definition *catalog.Table, inference *pg_query.InferClause) 
 	}
 	conflict := &conflictClause{checksPrimaryKey: (inference == nil || definition.HasPrimaryKey()) && isSelected(definition.PrimaryKeyName, true, definition.PrimaryKey)}
 	for _, index := range definition.Indexes {
-		if index.IsUnique && !index.IsBuilding && isSelected(index.Name, index.IsConstraint, index.Columns) {
+		if index.IsUnique && !index.IsBuilding && !index.IsComputed() && isSelected(index.Name, index.IsConstraint, index.Columns) {
 			conflict.indexes = append(conflict.indexes, index)
 		}
 	}
-	if conflict.checksPrimaryKey || len(conflict.indexes) > 0 {
+	if conflict.computed = computed; conflict.checksPrimaryKey || len(conflict.indexes)+len(computed) > 0 {
 		return conflict
 	}
 	if inference.Conname != "" {
 		abort(sqlerr.UndefinedObject, `constraint "%s" for table "%s" does not exist`, inference.Conname, definition.Name)
 	}
-	abort(sqlerr.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
+	abortWith(newMissingArbiterError())
 	return nil
 }
 
@@ -233,6 +234,8 @@ type upsert struct {
 	flags            kv.Flags
 	proposed         *relation
 	xmaxRegister     int
+	// listComputedIndexes may be nil.
+	listComputedIndexes func(*eval.Context) ([]*catalog.Index, error)
 
 	// The rest is set for DO UPDATE. reader decodes the conflicting row into existing.
 	reader            *table.Reader
@@ -244,6 +247,7 @@ type upsert struct {
 
 func (b *compiler) generateUpsert(n *insertion) *upsert {
 	u := &upsert{checksPrimaryKey: n.conflict.checksPrimaryKey, indexes: n.conflict.indexes, proposed: n.proposed, xmaxRegister: n.xmax.register}
+	u.listComputedIndexes = b.generateComputedArbiters(n.conflict)
 	if update := n.conflict.update; update != nil {
 		u.reader, u.flags = n.target.table.NewReader(nil, n.target.table.ListAllColumns()), b.getReadFlags(n.target.row)
 		u.existing, u.updated, u.assignment = n.target.row, update.row, n.target.table.NewRowAssignment(update.ordinals)
@@ -255,6 +259,12 @@ func (b *compiler) generateUpsert(n *insertion) *upsert {
 // upsertRow writes the proposed row. written holds the keys that DO UPDATE must not change again.
 func (u *upsert) upsertRow(c *eval.Context, w *rowWriter, written *keyTable) error {
 	stored, err := w.FindConflict(u.proposed.getValues(c), u.checksPrimaryKey, u.indexes, u.flags)
+	if u.listComputedIndexes != nil && err == nil && !stored.Exists() {
+		var indexes []*catalog.Index
+		if indexes, err = u.listComputedIndexes(c); err == nil {
+			stored, err = w.FindComputedConflict(u.proposed.getValues(c), indexes, u.flags)
+		}
+	}
 	c.Row[u.xmaxRegister] = value.NewInt(value.NewBool(stored.Exists()).GetInt())
 	switch {
 	case err != nil:

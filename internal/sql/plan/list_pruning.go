@@ -30,7 +30,7 @@ type listPruner struct {
 
 // newListPruner returns nil if the lists of path are never pruned.
 func (b *compiler) newListPruner(path *accessPath) *listPruner {
-	if b.scope.IsBeforeVersion3 || len(path.prefix) < 2 || !path.hasList() || path.index != nil && path.index.IsPersonal {
+	if b.scope.IsBeforeVersion3 || len(path.prefix) < 2 || !path.hasList() || path.index != nil && (path.index.IsPersonal || path.index.HasExpressions()) {
 		return nil
 	}
 	scanned := path.item.table

@@ -68,7 +68,7 @@ func (l *localityBuilder) addScan(path *accessPath, scan *tableScan) {
 		l.ReadsGlobal = true
 		return
 	}
-	if len(path.prefix) == 0 || !scan.reader.StaysInPartition() {
+	if len(path.prefix) == 0 || path.index != nil && path.index.HasExpressions() || !scan.reader.StaysInPartition() {
 		l.isUnknown = true
 		return
 	}

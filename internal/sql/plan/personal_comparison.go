@@ -8,7 +8,10 @@ import (
 )
 
 // partialFunctions return NULL for some arguments that are not NULL. Nullness is public, so each is a condition.
-var partialFunctions = []string{"NULLIF", "->", "->>", "#>", "#>>", "[]", "array_position", "array_length", "array_lower", "array_upper", "regexp_match"}
+var partialFunctions = []string{
+	"jsonb_path_query_first", "json_extract_path", "json_extract_path_text", "jsonb_extract_path", "jsonb_extract_path_text",
+	"NULLIF", "->", "->>", "#>", "#>>", "[]", "array_position", "array_length", "array_lower", "array_upper", "regexp_match",
+}
 
 func isPartialCall(e *expr) bool {
 	return e.op == opFunction && (slices.Contains(partialFunctions, e.name) || e.name == "substring" && e.args[1].typ.Kind.IsText())

@@ -134,7 +134,7 @@ func compilePlan(scope *Scope, bind func(*compiler) func() *Plan) (*Plan, error)
 		build := bind(b)
 		return func() *Plan {
 			p := build()
-			b.prependAliasChecks(p)
+			b.prependLiteralChecks(p)
 			p.conversions, p.Sources = b.generateConversions(), b.sources
 			b.summary.UsesPersonal = b.summary.UsesPersonal || p.ReturnsPersonal
 			p.Summary, p.layout, p.subplans, p.IsInterleaved = b.summary, b.getLayout(), b.subplans, b.isInterleaved

@@ -138,9 +138,9 @@ func (path *accessPath) describe() string {
 		switch {
 		case k == nil:
 		case k.isSingleValue():
-			conditions = append(conditions, definition.Columns[k.ordinal].Name+" "+k.comparison+" ?")
+			conditions = append(conditions, path.getKeyName(k)+" "+k.comparison+" ?")
 		default:
-			conditions = append(conditions, definition.Columns[k.ordinal].Name+" IN (...)")
+			conditions = append(conditions, path.getKeyName(k)+" IN (...)")
 		}
 	}
 	label, indexName := "Index Scan", definition.PrimaryKeyName

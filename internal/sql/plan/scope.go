@@ -72,6 +72,10 @@ type Scope struct {
 	explanation *Explanation
 	// Require receives each privilege that the statement needs, apart from those of its routines.
 	Require func(catalog.Requirement)
+	// UseObject receives each view and enum type that the compiled code depends on.
+	UseObject func(*catalog.Object)
+	// view is set while the query of a view is being bound.
+	view *catalog.View
 }
 
 // Variable is a PL/pgSQL variable or record field, in an element of eval.Frame.Slots.
@@ -153,6 +157,8 @@ type Effects struct {
 	// ChangesSettings means a call of set_config.
 	ChangesSettings bool
 	CallsSetval     bool
+	// ReadsStatementTime means a call of statement_timestamp.
+	ReadsStatementTime bool
 	// MixesShared means a personal computation with a shared input. TestsPersonal means a public outcome,
 	// other than a branch or a disclosure, that depends on a personal value, as the nullness of NULLIF does.
 	MixesShared, TestsPersonal bool
@@ -174,6 +180,7 @@ func (e *Effects) Merge(other Effects) {
 	e.TakesAdvisoryLock = e.TakesAdvisoryLock || other.TakesAdvisoryLock
 	e.ChangesSettings = e.ChangesSettings || other.ChangesSettings
 	e.CallsSetval = e.CallsSetval || other.CallsSetval
+	e.ReadsStatementTime = e.ReadsStatementTime || other.ReadsStatementTime
 	e.MixesShared = e.MixesShared || other.MixesShared
 	e.TestsPersonal = e.TestsPersonal || other.TestsPersonal
 	e.Erases = e.Erases || other.Erases

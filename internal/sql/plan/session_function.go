@@ -142,7 +142,7 @@ func findSerialSequence(c *eval.Context, _ string, arguments []value.Value) (val
 		return value.Null, err
 	}
 	if sequence := c.Catalog.FindOwnedSequence(definition, ordinal); sequence != nil {
-		return value.NewText(sequence.Schema + "." + parser.FormatName(sequence.Name)), nil
+		return value.NewText(builtin.QuoteIdentifier(sequence.Schema) + "." + parser.FormatName(sequence.Name)), nil
 	}
 	return value.Null, nil
 }

@@ -16,6 +16,7 @@ func (b *compiler) bindSetFunction(call *functionCall, outer []*column) *fromIte
 	switch {
 	case call.isSeries():
 		return b.newSeriesItem(call, outer)
+	case builtin.IsJSONSetFunction(call.name) && b.isVersion4Builtin(call.schema, call.name) && !call.hasNamedArgument():
 	case !isBuiltinSchema(call.schema) && call.schema != "information_schema" || !builtin.IsSetFunction(call.name) || call.hasNamedArgument():
 		return nil
 	}

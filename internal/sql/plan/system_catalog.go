@@ -50,7 +50,8 @@ func (b *compiler) resolveCatalogCall(call *functionCall) (*expr, *Routine) {
 	case !isBuiltinSchema(call.schema) || call.hasNamedArgument():
 		return nil, nil
 	case call.name == "pg_typeof" && len(call.args) == 1:
-		return newConstant(pgcatalog.DescribeType(call.args[0].typ), value.NewType(value.RegType)), nil
+		b.scope.useObject(b.scope.Catalog.FindEnum(call.args[0].typ))
+		return newConstant(pgcatalog.DescribeType(b.scope.Catalog, call.args[0].typ), value.NewType(value.RegType)), nil
 	case call.name == "pg_partition_ancestors" && len(call.args) == 1:
 		// No table is a partition.
 		relation := []Column{{"relid", value.NewType(value.RegClass)}}
@@ -75,20 +76,31 @@ func (b *compiler) newCatalogCall(name string, args []*expr, routine *Routine) *
 	return b.newRoutineCall(name, args, routine)
 }
 
-// coerceToOIDAlias is coerce for a target such as regclass, whose names are in the catalog.
+// coerceToOIDAlias is coerce for a target such as regclass or regclass[], whose names are in the catalog.
 func (b *compiler) coerceToOIDAlias(e *expr, target value.Type, context builtin.CastContext) *expr {
-	abortOnError(builtin.ResolveCast(e.typ.GetBase(), target, context))
-	source := textType
-	if kind := e.typ.Kind; kind.IsInteger() || kind == value.OID || kind.IsOIDAlias() {
+	source, from, to := textType, e.typ.Kind, target.Kind
+	if from.IsArray() && to.IsArray() {
+		from = from.GetElement()
+		abortOnError(builtin.ResolveCast(e.typ.GetElement(), target.GetElement(), context))
+	} else {
+		abortOnError(builtin.ResolveCast(e.typ.GetBase(), target, context))
+	}
+	if from.IsInteger() || from == value.OID || from.IsOIDAlias() {
 		source = value.NewType(value.OID)
 	}
-	convert := func(c *eval.Context, arguments []value.Value) (value.Value, error) {
-		return pgcatalog.ConvertToAlias(c, target.Kind, arguments[0])
+	if to.IsArray() {
+		source, to = abortOnError(value.NewArrayType(source)), to.GetElement()
 	}
-	name := target.Kind.GetName()
+	convert := func(c *eval.Context, arguments []value.Value) (value.Value, error) {
+		if !target.Kind.IsArray() || arguments[0].IsNull() {
+			return pgcatalog.ConvertToAlias(c, to, arguments[0])
+		}
+		return arguments[0].MapElements(func(element value.Value) (value.Value, error) { return pgcatalog.ConvertToAlias(c, to, element) })
+	}
+	name := to.GetName()
 	call := b.newCatalogCall(name, []*expr{b.coerce(e, source, builtin.Explicit)}, &Routine{Parameters: []Column{{name, source}}, Result: target, Call: convert})
 	if b.isUntypedInput(e) && b.names.level.clause != defaultClause && !b.scope.IsBeforeVersion4 {
-		b.aliasLiterals = append(b.aliasLiterals, call)
+		b.catalogLiterals = append(b.catalogLiterals, call)
 	}
 	return call
 }
@@ -99,12 +111,12 @@ func (b *compiler) isUntypedInput(e *expr) bool {
 		e.op == opParameter && !e.hasCast && e.slot < len(b.scope.DeclaredParameters) && b.scope.DeclaredParameters[e.slot].Kind == value.Unknown
 }
 
-// prependAliasChecks makes p fail for a literal such as 'missing'::regclass even if no row reaches it, as in PostgreSQL.
-func (b *compiler) prependAliasChecks(p *Plan) {
-	if len(b.aliasLiterals) == 0 {
+// prependLiteralChecks makes p fail for a literal such as 'missing'::regclass even if no row reaches it, as in PostgreSQL.
+func (b *compiler) prependLiteralChecks(p *Plan) {
+	if len(b.catalogLiterals) == 0 {
 		return
 	}
-	conversions, execute := b.generateAll(b.aliasLiterals), p.execute
+	conversions, execute := b.generateAll(b.catalogLiterals), p.execute
 	p.execute = func(c *eval.Context, emit Emit) (int64, error) {
 		if err := evaluateAll(c, conversions, make([]value.Value, len(conversions))); err != nil {
 			return 0, err

@@ -253,7 +253,7 @@ func (p *windowPartition) findFrame(c *eval.Context, f *windowFunction) (start, 
 
 func (p *windowPartition) aggregateFrame(c *eval.Context, f *windowFunction, state *frameAggregate, start, end int) (result value.Value, err error) {
 	if state.accumulator == nil || state.start != start || state.end > end {
-		*state = frameAggregate{aggregateState: aggregateState{accumulator: f.aggregator.function.NewAccumulator()}, start: start, end: start}
+		*state = frameAggregate{aggregateState: aggregateState{accumulator: f.aggregator.function.StartGroup(&c.Environment)}, start: start, end: start}
 	} else if state.end == end {
 		return state.result, nil
 	}

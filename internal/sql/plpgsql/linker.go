@@ -43,9 +43,10 @@ type RoutineName struct{ Schema, Name string }
 type Linker struct {
 	// ProgramVersion is that of each plan.Scope. It may be set only before the first compilation.
 	builtin.ProgramVersion
-	// Tables and Routines list the definitions that the compiled code depends on.
+	// Tables, Routines and Objects list the definitions that the compiled code depends on.
 	Tables   []*catalog.Table
 	Routines []*catalog.Routine
+	Objects  []*catalog.Object
 	// MissingRoutines lists the calls that named no routine. A call such as date(x) is then a cast,
 	// until a routine of that name is created.
 	MissingRoutines []RoutineName
@@ -101,7 +102,13 @@ func Validate(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Ro
 
 // NewScope returns a scope whose function calls l resolves.
 func (l *Linker) NewScope() *plan.Scope {
-	return &plan.Scope{Catalog: l.catalog, ProgramVersion: l.ProgramVersion, ResolveRoutine: l.resolveFunction, ResolveView: l.resolveView, Require: l.addRequirement}
+	return &plan.Scope{Catalog: l.catalog, ProgramVersion: l.ProgramVersion, ResolveRoutine: l.resolveFunction, ResolveView: l.resolveView, Require: l.addRequirement, UseObject: l.addObject}
+}
+
+func (l *Linker) addObject(object *catalog.Object) {
+	if !slices.Contains(l.Objects, object) {
+		l.Objects = append(l.Objects, object)
+	}
 }
 
 // AddTables records tables as dependencies.

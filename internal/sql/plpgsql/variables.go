@@ -210,7 +210,7 @@ func (b *bodyCompiler) buildVariable(syntax declarationSyntax) (*variable, error
 		t, err = b.resolveTypeOf(syntax.typeOf)
 	case syntax.typeName != nil:
 		// The name of a table is also the name of its row type.
-		if t, err = value.LookupTypeName(syntax.typeName); sqlerr.HasCode(err, sqlerr.UndefinedObject) {
+		if t, err = b.linker.NewScope().ResolveType(syntax.typeName, false); sqlerr.HasCode(err, sqlerr.UndefinedObject) {
 			if _, tableErr := b.resolveTable(convertName(syntax.typeName.Names)); tableErr == nil {
 				rowTypeOf = convertName(syntax.typeName.Names)
 			}

@@ -26,8 +26,10 @@ type Completion struct {
 	Table *Table
 	// Check must accept every row for a constraint that is not validating.
 	Check Check
-	// Fill sets the columns that have a FillExpression. It is nil if there are none.
-	Fill func(values []value.Value) error
+	// Fill sets the columns of values that have a FillExpression, which reads previous. It is nil if there are none.
+	Fill func(previous, values []value.Value) error
+	// conversionSource decodes previous. It is nil without a change of type.
+	conversionSource *Table
 }
 
 // RunStep completes some rows of home. after is nil at first, and then the previous result; a nil
@@ -41,6 +43,9 @@ func (c *Completion) RunStep(ctx *eval.Context, home txn.Home, after []byte) ([]
 		previous := t.Definition.Clone()
 		previous.ID, previous.Kind = previous.CopiedFrom, catalog.HomedInRegion
 		source = newTable(previous)
+	}
+	if previous := t.Definition.FindConversionSource(); previous != nil {
+		c.conversionSource = newTable(previous)
 	}
 	var flags kv.Flags
 	rowCount := stepRowCount
@@ -119,7 +124,13 @@ func chooseLastKey(ctx *eval.Context, span txn.Span, rowCount int) (txn.Key, err
 func (c *Completion) completeRow(ctx *eval.Context, current image) (err error) {
 	t := c.Table
 	if c.Fill != nil {
-		if err := c.Fill(current.values); err != nil {
+		var previous []value.Value
+		if c.conversionSource != nil {
+			// The default of the old field must be stored too, since the row no longer ends before that field.
+			current.Row = t.padRow(c.conversionSource.padRow(current.Row))
+			previous = c.conversionSource.decodeAll(ctx, current.Stored)
+		}
+		if err := c.Fill(previous, current.values); err != nil {
 			return err
 		}
 	}
@@ -148,7 +159,8 @@ func (c *Completion) completeRow(ctx *eval.Context, current image) (err error) {
 			continue
 		}
 		if err := x.backfillRow(ctx, &current); sqlerr.HasCode(err, sqlerr.UniqueViolation) {
-			return x.newDuplicateError(ctx, current.values)
+			values, _, _ := x.extendRow(ctx, current.values) // backfillRow has evaluated the same
+			return x.newDuplicateError(ctx, values)
 		} else if err != nil {
 			return err
 		}
@@ -191,14 +203,17 @@ func (c *Completion) validateRow(ctx *eval.Context, values []value.Value) error 
 // backfillRow is idempotent. It sets the hidden field of current.Row.
 func (x *index) backfillRow(ctx *eval.Context, current *image) error {
 	if !x.IsPersonal {
-		e := x.buildEntry(ctx, current.Key.GetHome(), current.values)
+		e, err := x.buildEntry(ctx, current.Key.GetHome(), current.values)
+		if err != nil {
+			return err
+		}
 		if !ctx.IsVersion1 {
 			// An entry that a writer has added is only read, so the step's writes do not follow the writers'.
 			if existing, err := ctx.Store.Get(e.key, kv.ExpectAbsent); err != nil || bytes.Equal(existing, e.row) {
 				return err
 			}
 		}
-		return x.addEntry(ctx, e, current.values)
+		return x.addEntry(ctx, e)
 	}
 	previous := current.Row
 	if _, hasEntry := x.getBucket(previous); hasEntry {

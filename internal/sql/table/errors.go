@@ -84,7 +84,7 @@ func (t *Table) newUniqueViolation(ctx *eval.Context, name string, ordinals []in
 func (x *index) newDuplicateError(ctx *eval.Context, values []value.Value) error {
 	err := sqlerr.New(sqlerr.UniqueViolation, `could not create unique index "%s"`, x.Name)
 	err.Table, err.Constraint = x.table.Definition.Name, x.Name
-	return err.WithDetail("%s is duplicated.", x.table.formatKey(ctx, x.Columns, selectColumns(values, x.Columns)))
+	return err.WithDetail("%s is duplicated.", x.extendTable().formatKey(ctx, x.keyOrdinals, selectColumns(values, x.keyOrdinals)))
 }
 
 func (f *foreignKey) newMissingParentError(ctx *eval.Context, keyValues []value.Value) error {

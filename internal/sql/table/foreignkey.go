@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -18,6 +19,8 @@ type foreignKey struct {
 	*catalog.ForeignKey
 	child, parent             *Table
 	childSearch, parentSearch keySearch
+	// childChecks is parallel to the Checks of child, if an action updates its rows.
+	childChecks []rowExpression
 }
 
 // keySearch finds the rows of one table that have given key values.
@@ -33,11 +36,16 @@ func newForeignKey(definition *catalog.ForeignKey, child, parent *Table) *foreig
 	f.parentSearch = newKeySearch(parent.NewReader(parent.Definition.FindIndex(f.ParentIndex), nil), f.ParentColumns)
 	f.childSearch = newKeySearch(child.NewReader(nil, f.Columns), f.Columns)
 	for _, candidate := range child.Definition.Indexes {
-		if candidate.IsBuilding || candidate.IsPersonal {
+		if candidate.IsBuilding || candidate.IsPersonal || candidate.HasExpressions() {
 			continue
 		}
 		if search := newKeySearch(child.NewReader(candidate, f.Columns), f.Columns); len(search.prefixPositions) > len(f.childSearch.prefixPositions) {
 			f.childSearch = search
+		}
+	}
+	if f.OnDelete == catalog.SetNull || f.OnUpdate != catalog.NoAction {
+		for _, check := range child.Definition.Checks {
+			f.childChecks = append(f.childChecks, rowExpression{text: check.Expression, timeZone: check.TimeZone, result: value.NewType(value.Bool)})
 		}
 	}
 	return f
@@ -110,12 +118,17 @@ type pendingCheck struct {
 	// action then says what to do.
 	childKey txn.Key
 	action   catalog.DeleteAction
+	// nextKeyValues is the new key of an updated parent row, if action writes.
+	nextKeyValues []value.Value
 }
 
 // queueChecks queues the foreign key work for a change to a row of t.
 func (w *Writer) queueChecks(t *Table, old, next image) {
+	if t.Definition.SkipsForeignKeys {
+		return
+	}
 	for _, f := range t.childKeys {
-		if !hasDistinctKey(old, next, f.ParentColumns) && (!f.IsUpdateRestricted || w.ctx.IsBeforeVersion3 || !changesRepresentation(old, next, f.ParentColumns)) {
+		if !hasDistinctKey(old, next, f.ParentColumns) && (!f.IsUpdateRestricted && f.OnUpdate == catalog.NoAction || w.ctx.IsBeforeVersion3 || !changesRepresentation(old, next, f.ParentColumns)) {
 			continue
 		}
 		check := pendingCheck{key: f, keyValues: selectColumns(old.values, f.ParentColumns)}
@@ -123,12 +136,14 @@ func (w *Writer) queueChecks(t *Table, old, next image) {
 			check.action = f.OnDelete
 		} else if f.IsUpdateRestricted {
 			check.action = catalog.Restrict
+		} else if check.action = f.OnUpdate; check.action != catalog.NoAction {
+			check.nextKeyValues = selectColumns(next.values, f.ParentColumns)
 		}
 		w.pending = append(w.pending, check)
 	}
 	for _, f := range t.parentKeys {
-		// A row whose primary key changes may move behind the cursor of the validation.
-		if hasDistinctKey(next, old, f.Columns) || f.IsValidating && !bytes.Equal(old.Key, next.Key) && hasDistinctKey(next, image{}, f.Columns) {
+		// A row whose primary key changes may move behind the cursor of the validation, and a deferred check no longer finds it.
+		if hasDistinctKey(next, old, f.Columns) || (f.IsValidating || f.IsDeferrable) && !bytes.Equal(old.Key, next.Key) && hasDistinctKey(next, image{}, f.Columns) {
 			w.pending = append(w.pending, pendingCheck{key: f, keyValues: selectColumns(next.values, f.Columns), childKey: next.Key})
 		}
 	}
@@ -146,7 +161,7 @@ func changesRepresentation(old, next image, ordinals []int) bool {
 	})
 }
 
-// Finish ends the statement: it checks foreign keys and performs cascading deletes.
+// Finish ends the statement: it checks foreign keys and performs their actions.
 func (w *Writer) Finish() error {
 	// A cascade appends to pending.
 	for len(w.pending) > 0 {
@@ -154,10 +169,13 @@ func (w *Writer) Finish() error {
 		w.pending = w.pending[1:]
 		var err error
 		switch {
+		case check.action == catalog.NoAction && check.IsDeferred(w.ctx):
+			check.childKey = bytes.Clone(check.childKey)
+			w.ctx.AddDeferredCheck(check)
 		case check.childKey != nil:
 			err = check.requireParentOrPostpone(w.ctx)
-		case check.action == catalog.Cascade && !isStaged(w.ctx, check.key.IsValidating):
-			err = w.deleteChildren(check)
+		case (check.action == catalog.Cascade || check.action == catalog.SetNull) && !isStaged(w.ctx, check.key.IsValidating):
+			err = w.applyAction(check)
 		default:
 			err = check.requireNoChildren(w.ctx)
 		}
@@ -210,7 +228,8 @@ func (c pendingCheck) requireNoChildren(ctx *eval.Context) error {
 	})
 }
 
-func (w *Writer) deleteChildren(check pendingCheck) error {
+// applyAction deletes or updates the rows that reference check.keyValues.
+func (w *Writer) applyAction(check pendingCheck) error {
 	var children []Stored
 	err := check.key.scanChildren(w.ctx, check.keyValues, kv.ForWrite, func(child Stored) (bool, error) {
 		children = append(children, child)
@@ -219,10 +238,76 @@ func (w *Writer) deleteChildren(check pendingCheck) error {
 	if err != nil {
 		return err
 	}
+	if check.action == catalog.SetNull || check.nextKeyValues != nil {
+		return w.updateChildren(check, children)
+	}
 	for _, child := range children {
 		if _, err := w.applyChange(check.key.child, image{Stored: child}, image{}, allColumnsSet); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// updateChildren writes with w itself, so that the checks of the updated rows follow the pending ones.
+func (w *Writer) updateChildren(check pendingCheck, children []Stored) error {
+	f, target, targetCheck := check.key, w.table, w.check
+	defer func() { w.table, w.check = target, targetCheck }()
+	w.table, w.check = f.child, f.newChildCheck(w.ctx)
+	for _, child := range children {
+		values := f.child.decodeAll(w.ctx, child)
+		for position, ordinal := range f.Columns {
+			if check.action == catalog.Cascade {
+				cast, err := builtin.ResolveCast(f.parent.Definition.Columns[f.ParentColumns[position]].Type, f.child.Definition.Columns[ordinal].Type, builtin.Assignment)
+				if err == nil {
+					values[ordinal], err = cast.Apply(&w.ctx.Environment, check.nextKeyValues[position])
+				}
+				if err != nil {
+					return err
+				}
+			} else if f.NulledPositions == nil || check.nextKeyValues != nil || slices.Contains(f.NulledPositions, position) {
+				values[ordinal] = value.Null
+			}
+		}
+		if _, err := w.UpdateColumns(child, values, f.child.NewRowAssignment(f.Columns)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *foreignKey) newChildCheck(ctx *eval.Context) Check {
+	return func(index int, values []value.Value) (bool, error) {
+		result, err := f.childChecks[index].evaluate(ctx, f.child, values)
+		return result.IsNull() || result.GetBool(), ConvertStagedError(ctx, f.child.Definition, f.child.Definition.Checks[index].IsValidating, err)
+	}
+}
+
+// IsDeferred implements eval.DeferredCheck.
+func (c pendingCheck) IsDeferred(ctx *eval.Context) bool {
+	return ctx.IsDeferredKey(c.key.child.Definition, c.key.ForeignKey)
+}
+
+// Run implements eval.DeferredCheck.
+func (c pendingCheck) Run(ctx *eval.Context) error {
+	require := c.requireNoChildren
+	if c.childKey != nil {
+		require = c.requireParent
+	}
+	return ConvertStagedError(ctx, c.key.child.Definition, c.key.IsValidating, require(ctx))
+}
+
+const objectInUse sqlerr.Code = "55006"
+
+// CheckCatalog implements eval.DeferredCheck. Run needs the constraint, and the relations that it searches.
+func (c pendingCheck) CheckCatalog(next *catalog.Catalog) error {
+	f := c.key
+	child := next.GetTable(f.child.Definition.ID)
+	if child == nil || next.IsDropped(f.childSearch.reader.getRelation()) ||
+		!slices.ContainsFunc(child.ForeignKeys, func(key catalog.ForeignKey) bool {
+			return key.Name == f.Name && key.Parent == f.Parent && key.ParentIndex == f.ParentIndex
+		}) {
+		return sqlerr.New(objectInUse, `cannot run this statement while foreign key "%s" has pending checks`, f.Name).WithHint("Run SET CONSTRAINTS ALL IMMEDIATE first.")
 	}
 	return nil
 }

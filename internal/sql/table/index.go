@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -16,8 +17,10 @@ import (
 type index struct {
 	*catalog.Index
 	table *Table
-	// keyColumns is Columns without the home column.
-	keyColumns []int
+	// keyOrdinals is the result of ListKeyOrdinals, and keyColumns is that without the home column.
+	keyOrdinals, keyColumns []int
+	// expressions is parallel to Keys, and ends with Predicate. It is nil unless the index IsComputed.
+	expressions []rowExpression
 	// entryColumns is keyColumns and then the rest of the table's key columns.
 	entryColumns []int
 	entrySet     columnSet
@@ -26,8 +29,8 @@ type index struct {
 }
 
 func newIndex(t *Table, definition *catalog.Index) *index {
-	x := &index{Index: definition, table: t}
-	for _, ordinal := range definition.Columns {
+	x := &index{Index: definition, table: t, keyOrdinals: definition.ListKeyOrdinals(t.Definition)}
+	for _, ordinal := range x.keyOrdinals {
 		if ordinal != t.homeColumn {
 			x.keyColumns = append(x.keyColumns, ordinal)
 		}
@@ -39,6 +42,9 @@ func newIndex(t *Table, definition *catalog.Index) *index {
 		}
 	}
 	x.entrySet = newColumnSet(x.entryColumns...)
+	if definition.IsComputed() {
+		x.addExpressions()
+	}
 	return x
 }
 
@@ -48,28 +54,38 @@ type entry struct {
 	row row.Row
 	// isExclusive means that key lacks the primary key, so that another row may have the same one.
 	isExclusive bool
+	// values is the result of extendRow.
+	values []value.Value
 }
 
 // buildEntry returns the entry of a shared index for values, which is nil for no row.
-func (x *index) buildEntry(ctx *eval.Context, home txn.Home, values []value.Value) entry {
+func (x *index) buildEntry(ctx *eval.Context, home txn.Home, values []value.Value) (entry, error) {
 	if values == nil {
-		return entry{}
+		return entry{}, nil
 	}
-	e := entry{row: encodeColumns(values, x.entryColumns), isExclusive: x.IsUnique && !hasNull(values, x.keyColumns)}
+	values, isSelected, err := x.extendRow(ctx, values)
+	if err != nil {
+		return entry{}, err
+	}
+	e := entry{row: encodeColumns(values, x.entryColumns), isExclusive: x.IsUnique && isSelected && !hasNull(values, x.keyColumns), values: values}
 	columns := x.entryColumns
 	if e.isExclusive {
 		columns = x.keyColumns
 	}
 	e.key = buildColumnsKey(ctx, home, x.ID, values, columns)
-	return e
+	return e, nil
 }
 
 // replaceEntry updates a shared index for a row that changes from oldValues to newValues. Either is
 // nil for no row.
 func (x *index) replaceEntry(ctx *eval.Context, home txn.Home, oldValues, newValues []value.Value) error {
-	oldEntry, newEntry := x.buildEntry(ctx, home, oldValues), x.buildEntry(ctx, home, newValues)
+	oldEntry, oldErr := x.buildEntry(ctx, home, oldValues)
+	newEntry, newErr := x.buildEntry(ctx, home, newValues)
+	if oldErr != nil || newErr != nil {
+		return ConvertStagedError(ctx, x.table.Definition, x.IsBuilding, cmp.Or(oldErr, newErr))
+	}
 	if oldValues != nil {
-		if bytes.Equal(oldEntry.row, newEntry.row) {
+		if bytes.Equal(oldEntry.row, newEntry.row) && oldEntry.isExclusive == newEntry.isExclusive {
 			return nil
 		}
 		if err := x.removeEntry(ctx, oldEntry); err != nil {
@@ -79,11 +95,11 @@ func (x *index) replaceEntry(ctx *eval.Context, home txn.Home, oldValues, newVal
 	if newValues == nil {
 		return nil
 	}
-	return ConvertStagedError(ctx, x.table.Definition, x.IsBuilding, x.addEntry(ctx, newEntry, newValues))
+	return ConvertStagedError(ctx, x.table.Definition, x.IsBuilding, x.addEntry(ctx, newEntry))
 }
 
 // addEntry writes e unless it is already present.
-func (x *index) addEntry(ctx *eval.Context, e entry, values []value.Value) error {
+func (x *index) addEntry(ctx *eval.Context, e entry) error {
 	if err := checkKeyLength(e.key, x.Name); err != nil {
 		return err
 	}
@@ -93,7 +109,7 @@ func (x *index) addEntry(ctx *eval.Context, e entry, values []value.Value) error
 			return err
 		}
 		if existing != nil {
-			return x.table.newUniqueViolation(ctx, x.Name, x.Columns, values)
+			return x.extendTable().newUniqueViolation(ctx, x.Name, x.keyOrdinals, e.values)
 		}
 	}
 	return putRow(ctx, e.key, e.row)

@@ -40,7 +40,7 @@ func (t *Table) NewReader(index *catalog.Index, columns []int) *Reader {
 		return r
 	}
 	r.index = t.findIndex(index.ID)
-	r.keyColumns, r.isUnique = r.index.keyColumns, index.IsUnique
+	r.keyColumns, r.isUnique = r.index.keyColumns, index.IsUnique && index.Predicate == ""
 	r.isCovering = !slices.ContainsFunc(columns, func(ordinal int) bool {
 		return ordinal != t.homeColumn && !slices.Contains(r.index.entryColumns, ordinal)
 	})

@@ -22,7 +22,9 @@ func (v Value) AppendBinary(buffer []byte, t Type) []byte {
 		return binary.BigEndian.AppendUint16(buffer, uint16(v.number))
 	case Int4, Date, OID, RegClass, RegType, RegProc, RegProcedure, RegNamespace, RegRole:
 		return binary.BigEndian.AppendUint32(buffer, uint32(v.number))
-	case Int8, Float8, Timestamp, Timestamptz:
+	case Inet, CIDR:
+		return v.appendBinaryNetwork(buffer)
+	case Int8, Float8, Timestamp, Timestamptz, Time:
 		return binary.BigEndian.AppendUint64(buffer, uint64(v.number))
 	case Float4:
 		return binary.BigEndian.AppendUint32(buffer, math.Float32bits(float32(v.GetFloat())))
@@ -108,6 +110,13 @@ func parseUnmodifiedBinary(t Type, data []byte) (Value, error) {
 			return Null, newBinaryFormatError(t)
 		}
 		return NewNumeric(number), nil
+	case Time:
+		if timeOfDay := getInt64(); timeOfDay >= 0 && timeOfDay <= datetime.Day {
+			return NewTime(datetime.Time(timeOfDay)), nil
+		}
+		return Null, sqlerr.New(sqlerr.DatetimeFieldOverflow, "time out of range")
+	case Inet, CIDR:
+		return parseBinaryNetwork(t, data)
 	case Bytea:
 		return NewBytea(data), nil
 	case UUID:

@@ -52,6 +52,17 @@ func NewTimestamptzFromTime(t txn.Time) Value {
 // GetTimestamp returns a timestamp or timestamptz value.
 func (v Value) GetTimestamp() datetime.Timestamp { return datetime.Timestamp(v.number) }
 
+// NewTime returns a time value.
+func NewTime(t datetime.Time) Value { return Value{kind: Time, number: int64(t)} }
+
+// GetTime returns a time value.
+func (v Value) GetTime() datetime.Time { return datetime.Time(v.number) }
+
+// NewEnum returns a value of an enum type. sortKey alone orders and identifies it.
+func NewEnum(label string, sortKey int64) Value {
+	return Value{kind: Enum, data: label, number: sortKey}
+}
+
 // NewInterval returns an interval value. It allocates only if the interval has months.
 func NewInterval(i datetime.Interval) Value {
 	v := Value{kind: Interval, number: i.Microseconds, extra: i.Days}

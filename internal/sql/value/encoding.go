@@ -2,6 +2,7 @@ package value
 
 import (
 	"encoding/binary"
+	"net"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -24,11 +25,11 @@ func getLayout(kind Kind) layout {
 	switch kind {
 	case Unknown, Void:
 		return layoutEmpty
-	case Bool, Int8, Float4, Float8, Date, Timestamp, Timestamptz:
+	case Bool, Int8, Float4, Float8, Date, Timestamp, Timestamptz, Time:
 		return layoutNumber
-	case Text, Char, Bytea, UUID, JSONB, JSON:
+	case Text, Char, Bytea, UUID, JSONB, JSON, Inet, CIDR:
 		return layoutData
-	case Numeric, Interval, Record, Array, Int2Vector, RegClass, kindReference:
+	case Numeric, Interval, Record, Array, Int2Vector, RegClass, Enum, kindReference:
 		return layoutAll
 	}
 	return layoutInvalid
@@ -134,6 +135,8 @@ func (v Value) isWellFormed() bool {
 		return v.number == 0 || v.number == 1
 	case UUID:
 		return len(v.data) == int(kindTable[UUID].size)
+	case Inet, CIDR:
+		return len(v.data) == 2*net.IPv4len+2 || len(v.data) == 2*net.IPv6len+2
 	case Numeric:
 		return v.extra <= decimal.MaxScale
 	case Array, Int2Vector:

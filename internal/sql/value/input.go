@@ -86,7 +86,7 @@ func parseScalar(t Type, text string, zone *time.Location) (Value, error) {
 		return parseInternalChar(text)
 	}
 	v, err := parseUnmodified(t, text, zone)
-	if err != nil && sqlerr.HasCode(err, sqlerr.InvalidDatetimeFormat) && datetime.IsUnsupportedFormat(text, t.Kind == Interval) {
+	if err != nil && sqlerr.HasCode(err, sqlerr.InvalidDatetimeFormat) && t.Kind != Time && datetime.IsUnsupportedFormat(text, t.Kind == Interval) {
 		return Null, sqlerr.NewUnsupported(`the format of the %s "%s"`, t.Kind, text).WithHint("Use the format in which such values are displayed.")
 	}
 	return v, err
@@ -156,6 +156,13 @@ func parseUnmodified(t Type, text string, zone *time.Location) (Value, error) {
 			return Null, err
 		}
 		return NewJSONB(node)
+	case Time:
+		timeOfDay, err := datetime.ParseTime(text)
+		return NewTime(timeOfDay), err
+	case Inet, CIDR:
+		return parseNetwork(t.Kind, text)
+	case Enum:
+		return Null, sqlerr.NewUnsupported("this conversion to an enum type")
 	case Record:
 		return Null, sqlerr.NewUnsupported("input of anonymous composite types")
 	case OID:

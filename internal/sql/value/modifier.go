@@ -34,7 +34,7 @@ func encodeModifier(kind Kind, arguments []int32) (int32, error) {
 		}
 		typmod = (first<<16 | last&0x7FF) + typmodHeader
 		isValid = len(arguments) <= 2 && first >= 1 && max(first, last, -last) <= maxNumericPrecision
-	case Timestamp, Timestamptz:
+	case Timestamp, Timestamptz, Time:
 		typmod, isValid = min(first, maxTimePrecision), len(arguments) == 1 && first >= 0
 	case Interval:
 		typmod, isValid = first<<16|anyTimePrecision, len(arguments) <= 2 && first > 0 && first <= int32(datetime.AllFields) && last >= 0
@@ -70,7 +70,7 @@ func (t Type) getIntervalFields() datetime.Fields {
 // ApplyModifier coerces v, a plain value of t's kind or NULL, to the length, scale or precision of
 // t. An explicit cast truncates text where an assignment returns 22001.
 func ApplyModifier(v Value, t Type, isExplicit bool) (Value, error) {
-	if t.Modifier == 0 || v.IsNull() {
+	if t.Modifier == 0 || v.IsNull() || t.Kind.HasEnum() {
 		return v, nil
 	}
 	if t.Kind.IsArray() {
@@ -80,7 +80,7 @@ func ApplyModifier(v Value, t Type, isExplicit bool) (Value, error) {
 	case Numeric:
 		fitted, err := v.GetNumeric().Fit(t.GetPrecisionAndScale())
 		return NewNumeric(fitted), err
-	case Timestamp, Timestamptz:
+	case Timestamp, Timestamptz, Time:
 		v.number = int64(v.GetTimestamp().Round(int(t.GetTypmod())))
 		return v, nil
 	case Interval:

@@ -24,7 +24,7 @@ func Compare(a, b Value) int {
 		}
 	}
 	switch a.kind {
-	case Text, Char, Bytea, UUID, JSON, kindReference:
+	case Text, Char, Bytea, UUID, JSON, Inet, CIDR, kindReference:
 		return strings.Compare(a.getSignificantText(), b.getSignificantText())
 	case Float4, Float8:
 		return cmp.Compare(a.getFloatRank(), b.getFloatRank())
@@ -49,7 +49,7 @@ func (v Value) AppendKey(key txn.Key) txn.Key {
 	switch v.kind {
 	case Unknown:
 		return key.AppendNull()
-	case Text, Char, Bytea, UUID, JSON, kindReference:
+	case Text, Char, Bytea, UUID, JSON, Inet, CIDR, kindReference:
 		return key.AppendString(v.getSignificantText())
 	case Float4, Float8:
 		return key.AppendInt(v.getFloatRank())

@@ -12,7 +12,7 @@ import (
 // AppendText appends the text format of v, which is neither NULL nor a reference. A nil zone is UTC.
 func (v Value) AppendText(buffer []byte, zone *time.Location) []byte {
 	switch v.kind {
-	case Text, Char, JSONB, JSON, Void, RegClass:
+	case Text, Char, JSONB, JSON, Void, RegClass, Enum:
 		return append(buffer, v.data...)
 	case Bool:
 		return append(buffer, "ft"[v.number])
@@ -34,7 +34,14 @@ func (v Value) AppendText(buffer []byte, zone *time.Location) []byte {
 		return v.GetTimestamp().AppendText(buffer, datetime.StyleISO, nil, false)
 	case Timestamptz:
 		return v.GetTimestamp().AppendText(buffer, datetime.StyleISO, zone, true)
+	case Time:
+		return v.GetTime().AppendText(buffer)
+	case Inet, CIDR:
+		return v.appendNetwork(buffer)
 	case Interval:
+		if datetime.HasISOIntervals(zone) {
+			return v.GetInterval().AppendISOText(buffer)
+		}
 		return v.GetInterval().AppendText(buffer)
 	case Record:
 		return appendRecord(buffer, v.GetFields(), zone)

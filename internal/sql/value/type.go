@@ -50,6 +50,11 @@ const (
 	RegNamespace
 	RegRole
 	JSON
+	Time
+	Inet
+	CIDR
+	// Enum is the kind of all enum types, whose Modifier is their OID.
+	Enum
 
 	// Array plus a kind is the kind of its arrays. Array itself is the representation of all of them.
 	Array Kind = 0x40
@@ -99,6 +104,10 @@ var kindTable = addArrayKinds([KindCount]kindDescription{
 	RegNamespace: {"regnamespace", "regnamespace", 4089, 4090, 4, false},
 	RegRole:      {"regrole", "regrole", 4096, 4097, 4, false},
 	JSON:         {"json", "json", 114, 199, -1, false},
+	Time:         {"time", "time without time zone", 1083, 1183, 8, false},
+	Inet:         {"inet", "inet", 869, 1041, -1, false},
+	CIDR:         {"cidr", "cidr", 650, 651, -1, false},
+	Enum:         {"anyenum", "enum", 3500, 2277, 4, false},
 })
 
 func addArrayKinds(table [KindCount]kindDescription) *[KindCount]kindDescription {
@@ -114,7 +123,7 @@ func addArrayKinds(table [KindCount]kindDescription) *[KindCount]kindDescription
 func (k Kind) IsValid() bool { return k < KindCount && kindTable[k].oid != 0 }
 
 // unsupportedTypeNames are PostgreSQL types that get 0A000 instead of 42704.
-var unsupportedTypeNames = strings.Fields(`time timetz jsonpath xml money bit varbit inet cidr macaddr
+var unsupportedTypeNames = strings.Fields(`anyenum timetz jsonpath xml money bit varbit macaddr
 	macaddr8 point line lseg box path polygon circle tsvector tsquery
 	int4range int8range numrange tsrange tstzrange daterange refcursor trigger anyelement anyarray
 	serial serial2 serial4 serial8 smallserial bigserial`)
@@ -138,7 +147,13 @@ func (k Kind) IsNumber() bool { return k >= Int2 && k <= Float8 }
 func (k Kind) IsText() bool { return k >= Text && k <= Region || k == Name || k == InternalChar }
 
 // IsIndexable reports whether a column of kind k may be in a primary key or an index.
-func (k Kind) IsIndexable() bool { return k >= Bool && k <= Interval }
+func (k Kind) IsIndexable() bool { return k >= Bool && k <= Interval || k >= Time && k <= Enum }
+
+// IsSinceVersion4 reports whether k, or its element, is unknown to programs before version 4.
+func (k Kind) IsSinceVersion4() bool { return k&^Array >= Time }
+
+// HasEnum reports whether k is Enum or its array.
+func (k Kind) HasEnum() bool { return k&^Array == Enum }
 
 // Type is the static type of a column or an expression. Types are comparable.
 type Type struct {
@@ -154,14 +169,32 @@ func NewType(kind Kind) Type { return Type{Kind: kind} }
 // GetBase returns t without IsPersonal.
 func (t Type) GetBase() Type { return Type{Kind: t.Kind, Modifier: t.Modifier} }
 
-// OID returns the type OID that clients see.
-func (t Type) OID() uint32 { return kindTable[t.Kind].oid }
+// RemoveModifier returns the base of t without a length or a precision. It keeps the identity of an enum.
+func (t Type) RemoveModifier() Type {
+	if t.Kind.HasEnum() {
+		return t.GetBase()
+	}
+	return NewType(t.Kind)
+}
+
+// OID returns the type OID that clients see. That of an enum's array follows the enum's.
+func (t Type) OID() uint32 {
+	if t.Kind.HasEnum() && t.Modifier != 0 {
+		return uint32(t.Modifier) + uint32(t.Kind/Array)
+	}
+	return kindTable[t.Kind].oid
+}
 
 // GetSize returns the type size for RowDescription; it is negative for a variable-length type.
 func (t Type) GetSize() int16 { return kindTable[t.Kind].size }
 
 // GetTypmod returns the type modifier for RowDescription, or -1.
-func (t Type) GetTypmod() int32 { return t.Modifier - 1 }
+func (t Type) GetTypmod() int32 {
+	if t.Kind.HasEnum() {
+		return -1
+	}
+	return t.Modifier - 1
+}
 
 // String returns t as SQL, with its modifier: "character varying(10)", "personal.text".
 func (t Type) String() string {
@@ -180,7 +213,7 @@ func (t Type) String() string {
 	case Numeric:
 		precision, scale := t.GetPrecisionAndScale()
 		return fmt.Sprintf("numeric(%d,%d)", precision, scale)
-	case Timestamp, Timestamptz:
+	case Timestamp, Timestamptz, Time:
 		return strings.Replace(t.Kind.String(), " ", "("+strconv.Itoa(int(t.GetTypmod()))+") ", 1)
 	}
 	return t.Kind.String()
@@ -206,7 +239,7 @@ func DecodeType(r *codec.Reader) Type {
 // LookupOID returns the type that a client names by oid. OID 0 is Unknown.
 func LookupOID(oid uint32) (Type, bool) {
 	for kind := range kindTable {
-		if kindTable[kind].oid == oid || oid == 0 {
+		if kindTable[kind].oid == oid && !Kind(kind).HasEnum() || oid == 0 {
 			return NewType(Kind(kind)), true
 		}
 	}
@@ -221,7 +254,7 @@ func LookupType(names []string, modifiers []int32) (Type, error) {
 		schema, name = names[0], names[1]
 	}
 	for index, entry := range kindTable {
-		if entry.name != name || entry.oid == 0 {
+		if entry.name != name || entry.oid == 0 || Kind(index).HasEnum() {
 			continue
 		}
 		kind := Kind(index)

@@ -33,6 +33,9 @@ var suites = map[string]func(*comparison){
 	"rewrites":       compareRewrites,
 	"migrations":     compareMigrations,
 	"schema changes": compareSchemaChanges,
+	"types":          newScriptSuite("types.sql"),
+	"json":           newScriptSuite("json.sql"),
+	"objects":        newScriptSuite("objects.sql"),
 	"validation":     newScriptSuite("validation.sql"),
 	"unicode":        newScriptSuite("unicode.sql"),
 }
@@ -46,7 +49,7 @@ func TestDomicileMatchesPostgres(t *testing.T) {
 		referenceURL := postgres.CreateDatabase()
 		t.Run(name, func(t *testing.T) {
 			// A block with both DDL and rows conflicts with all other DDL, so those suites run alone.
-			if name != "migrations" && name != "schema changes" {
+			if name != "migrations" && name != "schema changes" && name != "objects" {
 				t.Parallel()
 			}
 			runSuite(newComparison(t, referenceURL, func(region string) string { return cluster.GetNode(region).SQLURL }, true))

@@ -158,7 +158,8 @@ func (c *client) readResults(ctx context.Context, r request, result *outcome) er
 func (o *outcome) addResult(reader *pgconn.ResultReader, isOrdered bool) error {
 	var columns, rows []string
 	for _, field := range reader.FieldDescriptions() {
-		columns = append(columns, fmt.Sprintf("%s:%d", field.Name, field.DataTypeOID))
+		const firstUserOID = 16384 // each server numbers its enum types in its own way
+		columns = append(columns, fmt.Sprintf("%s:%d", field.Name, min(field.DataTypeOID, firstUserOID)))
 	}
 	for reader.NextRow() {
 		row := "row"

@@ -38,13 +38,15 @@ var getZoneLoaders = sync.OnceValue(func() map[string]func() (*time.Location, er
 	}
 	loaders := map[string]func() (*time.Location, error){}
 	for _, file := range archive.File {
-		loaders[strings.ToLower(file.Name)] = sync.OnceValues(func() (*time.Location, error) {
-			data, err := fs.ReadFile(archive, file.Name)
-			if err != nil {
-				return nil, err
-			}
-			return time.LoadLocationFromTZData(file.Name, data)
-		})
+		for _, name := range [...]string{file.Name, AddISOIntervals(file.Name)} {
+			loaders[strings.ToLower(name)] = sync.OnceValues(func() (*time.Location, error) {
+				data, err := fs.ReadFile(archive, file.Name)
+				if err != nil {
+					return nil, err
+				}
+				return time.LoadLocationFromTZData(name, data)
+			})
+		}
 	}
 	return loaders
 })
@@ -55,6 +57,9 @@ var getZoneLoaders = sync.OnceValue(func() map[string]func() (*time.Location, er
 func LoadZone(name string) (*time.Location, error) {
 	if name == "UTC" {
 		return time.UTC, nil
+	}
+	if plainName, hasSuffix := strings.CutSuffix(name, isoIntervalSuffix); hasSuffix {
+		return loadISOIntervalZone(plainName)
 	}
 	if hours, err := strconv.ParseFloat(name, 64); err == nil && hours >= -maxZoneHours && hours <= maxZoneHours {
 		offset := int64(hours * 3600)

@@ -58,7 +58,11 @@ func (d Decimal) Sqrt() (Decimal, error) {
 		return d, err
 	}
 	weight, _ := d.getLeadingGroup()
-	scale := selectScale((weight+1)*groupDigits/2-1, d.scale)
+	return d.SqrtToScale(selectScale((weight+1)*groupDigits/2-1, d.scale))
+}
+
+// SqrtToScale returns the square root of d, which is finite and not negative, rounded to scale.
+func (d Decimal) SqrtToScale(scale int32) (Decimal, error) {
 	// A truncated root with one more digit rounds as the exact root does.
 	square := d.Truncate(2 * (scale + 1))
 	var root apd.BigInt

@@ -1,6 +1,7 @@
 package jsonb
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 	"unicode/utf16"
@@ -192,4 +193,31 @@ func (p *parser) consumeCodeUnit(prefix string) rune {
 	}
 	p.position += digitCount
 	return rune(codeUnit)
+}
+
+// SplitText returns the top level of text, which is valid JSON. Each of its Children has only its Key, and its source as Text.
+// They keep their order and their duplicate keys, as type json does.
+func SplitText(text string) (Node, error) {
+	p := parser{text: text}
+	container, closingBracket := Node{Kind: Array}, "]"
+	if p.consumeToken("{") {
+		container.Kind, closingBracket = Object, "}"
+	} else if !p.consumeToken("[") {
+		return Parse(text)
+	}
+	for !p.consumeToken(closingBracket) {
+		var child Node
+		var keyErr error
+		if p.consumePrefix(","); container.Kind == Object {
+			child.Key, keyErr = p.parseKey()
+		}
+		p.skipSpace()
+		start := p.position
+		if _, err := p.parseNode(1); keyErr != nil || err != nil {
+			return Node{}, cmp.Or(keyErr, err)
+		}
+		child.Text = text[start:p.position]
+		container.Children = append(container.Children, child)
+	}
+	return container, nil
 }

@@ -160,13 +160,13 @@ WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT v + 1 FROM (SELECT n FROM r) s LE
 ? SELECT '{2024.127}'::text::date[]
 ? SELECT timestamp '12:00 2024-05-06'
 ? SELECT interval 'P0001-02-03'
-? SELECT '{}'::jsonb - ARRAY['a']
+SELECT '{}'::jsonb - ARRAY['a']
 ? SELECT 'a' ~<~ 'b'
 ? SELECT max(ARRAY[v]) FROM cells
-? SELECT var_pop(1) OVER ()
+SELECT var_pop(1) OVER ()
 ? SELECT corr(v, id) FILTER (WHERE true) FROM cells
 ? SELECT rank(1) WITHIN GROUP (ORDER BY v) FROM cells
-? SELECT * FROM jsonb_each('{}')
+SELECT * FROM jsonb_each('{}')
 ? SELECT 1 OPERATOR(public.+) 1
 ? SELECT 'a' COLLATE public."C"
 ? SELECT * FROM other.pg_catalog.pg_class

@@ -1,0 +1,104 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+)
+
+// maxViewCount bounds the views that one statement expands, each of which can use the previous one twice.
+const maxViewCount = 1000
+
+// viewInput says that the query of reader names the view with oid.
+type viewInput struct {
+	reader *catalog.View
+	oid    uint32
+}
+
+// bindViewQuery binds the query of view, which sees nothing of the statement.
+func (b *compiler) bindViewQuery(view *catalog.View) *query {
+	if b.viewCount++; b.viewCount > maxViewCount {
+		abort(sqlerr.ProgramLimitExceeded, "statement expands more than %d views, or a view refers to itself", maxViewCount)
+	}
+	node := abortOnError(parser.ParseTree(view.Query))
+	b.refuseIgnoredSyntax(node)
+	outer, outerNames := b.scope, b.names
+	defer func() { b.scope, b.names = outer, outerNames }()
+	b.scope = &Scope{
+		Catalog: outer.Catalog, ProgramVersion: outer.ProgramVersion, IsDefinition: true, LiteralTimeZone: cmp.Or(view.TimeZone, "UTC"), view: view,
+		ResolveRoutine: outer.ResolveRoutine, ResolveView: outer.ResolveView, Require: outer.Require, UseObject: outer.UseObject,
+	}
+	b.names = &namespace{level: &queryLevel{clause: "a view"}}
+	return b.bindQuery(node.GetSelectStmt())
+}
+
+// findViewItem returns the rows of the view that name refers to, or nil.
+func (b *compiler) findViewItem(name *pg_query.RangeVar) *fromItem {
+	object := b.scope.Catalog.FindObject(catalog.ViewObject, name.Schemaname, name.Relname)
+	if object == nil {
+		return nil
+	}
+	b.scope.useObject(object)
+	if b.scope.view != nil {
+		b.viewInputs = append(b.viewInputs, viewInput{b.scope.view, object.OID})
+	}
+	item := b.newQueryItem(b.bindViewQuery(object.View))
+	item.relation.schema, item.relation.name = object.Schema, object.Name
+	if len(item.relation.columns) != len(object.View.Columns) {
+		abort(sqlerr.InvalidTableDefinition, `the columns of view "%s" have changed`, object.Name) // ddl refuses the statement that did so
+	}
+	for i, output := range item.relation.columns {
+		output.Name = object.View.Columns[i].Name
+	}
+	return item
+}
+
+// addViewTable records row if it is a table in the query of a view, and hides the columns that were added after the view.
+func (b *compiler) addViewTable(row *relation) {
+	if b.scope.view == nil {
+		return
+	}
+	if b.viewTables == nil {
+		b.viewTables = map[*catalog.View][]*relation{}
+	}
+	b.viewTables[b.scope.view] = append(b.viewTables[b.scope.view], row)
+	fieldCount := b.scope.view.CountVisibleFields(row.definition)
+	for ordinal, stored := range row.definition.Columns {
+		if stored.Field >= fieldCount {
+			row.columns[ordinal].Name = catalog.RowIDColumn // no name refers to it
+		}
+	}
+}
+
+// DescribeView returns view with the Columns, FieldCounts and Inputs that its query has in scope.
+func DescribeView(scope *Scope, view *catalog.View) (*catalog.View, error) {
+	return compile(scope, func(b *compiler) func() *catalog.View {
+		described := &catalog.View{Query: view.Query, TimeZone: view.TimeZone, FieldCounts: map[string]int{}}
+		item := b.newQueryItem(b.bindViewQuery(view))
+		for _, output := range item.relation.columns {
+			described.Columns = append(described.Columns, catalog.Column{Name: output.Name, Type: output.Type})
+		}
+		for _, input := range b.viewInputs {
+			if input.reader == view {
+				described.InputViewOIDs = append(described.InputViewOIDs, input.oid)
+			}
+		}
+		for _, row := range b.viewTables[view] {
+			key := row.definition.FormatViewKey()
+			described.FieldCounts[key] = row.definition.FieldCount
+			for _, ordinal := range row.listUsedOrdinals() {
+				used := row.definition.Columns[ordinal]
+				described.Inputs = append(described.Inputs, fmt.Sprintf("%s %d %s", key, used.Field, used.Type))
+			}
+		}
+		return func() *catalog.View {
+			item.build()
+			return described
+		}
+	})
+}
