@@ -1,0 +1,2 @@
+// Package frameworks tests small applications on stock frameworks, against both PostgreSQL and Domicile.
+package frameworks

@@ -1,0 +1,33 @@
+# Frameworks
+
+Each project in `internal/test/frameworks` runs on PostgreSQL too, which shows that its assertions are right.
+To find a failure that a tool hides, log the driver's errors, or run the project on PostgreSQL with `log_statement = all`.
+
+| Framework | Project | Next failure, or what is untested |
+|---|---|---|
+| Django 6.0 | Passes | `contrib.postgres` (GIN, ranges, search); `manage.py test` needs `CREATE DATABASE`; `select_for_update(skip_locked=True)` |
+| Drizzle 0.45 | Passes | GIN indexes, generated columns, policies |
+| GORM 1.31 | Passes | None known |
+| Knex 3.3 | Passes | Materialized views |
+| Rails 6.1 | Passes | `db:create`; `structure.sql` needs `pg_dump`. Rails 7 and 8 are untested, since Debian has 6.1 |
+| Sequelize 6.37 | Passes with `findCreateFind` | `findOrCreate` creates, calls and drops a `pg_temp` function whose body holds the row's values. That text would reach every region, so it has to run as a statement with parameters |
+| SQLAlchemy 2.1, Alembic 1.18 | Passes | Ranges, `timetz` |
+| TypeORM 1.1 | Passes | None known |
+| Prisma, Hibernate, Flyway, Liquibase, Entity Framework | None | Untested |
+
+Except for `findOrCreate`, the next failures are inferred from the list of refused features. No project has a `region` or a personal
+column yet; `internal/sql/testdata/personal_objects.txt` has the canaries of the features.
+
+## Decisions
+
+- **A partial index has an entry for every row.** Only its uniqueness follows the predicate. The planner then needs no proof
+  that a query implies the predicate. The cost is space.
+- **No personal column in an index expression or predicate.** Every region maintains the entries, and only the home has the values.
+- **A view is compiled as a subquery, with the reader's privileges.** The rules for personal values then need no case for views.
+  Its text is stored, so renaming what it uses is refused.
+- **A type change writes a new field** and leaves the old one, so a staged change can be discarded.
+- **Deferred foreign keys are checked with the transaction's last call,** inside the logged program, so every replica agrees.
+- **Erasure follows foreign keys,** so a key that names a data subject is never deferred, disabled or rewritten by an action.
+- **A cursor `WITH HOLD` cannot read personal values.** After its transaction nothing would check its rows against erasures.
+- **`IntervalStyle` is a suffix of the time zone's name,** which a program already logs for its casts to text.
+- **A stored routine takes precedence over a built-in function of a later program version,** so an upgrade changes no call.
