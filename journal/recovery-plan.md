@@ -62,6 +62,7 @@ The design came from reading the code. "Simulation" marks what a run showed, and
 | Only write sets keep an earlier result | So does a transaction that ran on inputs from a lost zone. Each checkpoint has the position of the last one, and the plan treats that like a write set | Review, after the previous row |
 | A write set of a lost era needs `--accept-fork` | It is refused (F425). The lost transaction may be DDL, and nothing can tell | Real processes: a new table showed a row of the lost one, and a new column the value of the lost column |
 | A mirror promises the end of its log | For a damaged log it promises the first batch of the next leader, since a checkpoint may hold a certificate for lost batches | Review |
+| The homes depend on the global log | The reverse holds too: a published schema change depends on its work in the homes (F472). So one damaged region can need `--accept-fork` | A tester, on real processes |
 | List the records in doubt | Also list each later cross-border record that shares a home with them and precedes a write set. It can be half applied although it lies below all its ends | Review. The disaster `LostFragment` produces it |
 | Any write set above the lowest record in doubt needs the flag | Only one in a home that such a record reaches | Review |
 | A mirror's promise has the newest `Views.GetFreeze` | The plan computes the views itself, from the newest executor's and the later proposals in the global log. If all regions are damaged, no executor need have reached them | Review |

@@ -32,7 +32,12 @@ func (h *host) BuildRecoveryReport() (recovery.Report, error) {
 		if err := n.logs.Update(func(logs *logserver.Server) error { return n.getRecoveryNode().AddReplicaReports(&report, logs) }); err != nil {
 			return report, err
 		}
-		report.Executors = append(report.Executors, n.buildExecutorReport())
+		executorReport := n.buildExecutorReport()
+		var err error
+		if executorReport.SchemaChanges, err = n.getRecoveryNode().ListSchemaChanges(n.executor.Handle); err != nil {
+			return report, err
+		}
+		report.Executors = append(report.Executors, executorReport)
 	}
 	for _, a := range current.Assignments {
 		report.Hosts = append(report.Hosts, current.FindMember(a.Host).Name)

@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/hometransfer"
 	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/log/logserver"
+	"github.com/domicile-db/domicile/internal/sql"
 )
 
 // HeaderRequest asks for one page of the batches from FirstSequence through LastSequence in a copy of Stream on VirtualNode.
@@ -35,6 +36,8 @@ type HeaderPage struct {
 	LastLocalRecord txn.Position     `json:"last_local_record"`
 	LastWriteSet    txn.Position     `json:"last_write_set"`
 	Proposals       []LoggedProposal `json:"proposals"`
+	// StageFinishes has the seal of each global batch for which sql.MayFinishStage holds.
+	StageFinishes []txn.Seal `json:"stage_finishes"`
 	// Certificates has the highest one for each witness and freeze.
 	Certificates []txn.Certificate `json:"certificates"`
 }
@@ -80,6 +83,8 @@ func (page *HeaderPage) addBatch(request *HeaderRequest, encoded []byte) error {
 			// A malformed proposal is void.
 			if proposal, err := commit.DecodeProposal(&record); err == nil && commit.IsProposal(&record.Header) {
 				page.Proposals = append(page.Proposals, LoggedProposal{Era: batch.Seal.Era, Proposal: proposal})
+			} else if sql.MayFinishStage(record.Program) {
+				page.StageFinishes = slices.Compact(append(page.StageFinishes, batch.Seal))
 			}
 			continue
 		}

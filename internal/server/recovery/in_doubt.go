@@ -23,9 +23,16 @@ type Transaction struct {
 	Position txn.Position
 	// PartialHomes are those of Homes with a write set that may keep a part of the earlier result.
 	PartialHomes []string
+	// IsSchemaChange is set for a SchemaChange on Tables, which follows all records in Plan.InDoubt. PartialHomes may have lost its work.
+	IsSchemaChange bool
+	Tables         []string
 }
 
 func (t Transaction) String() string {
+	if t.IsSchemaChange {
+		return fmt.Sprintf("The schema change of %s at %s: %s may have lost its index entries, new values or validation. Undo the change, and run it again",
+			cmp.Or(strings.Join(t.Tables, ", "), "unknown tables"), formatTime(t.Position.Time), strings.Join(t.PartialHomes, ", "))
+	}
 	text := fmt.Sprintf("%v in %s at %s", t.ID, strings.Join(t.Homes, ", "), formatTime(t.Position.Time))
 	if len(t.PartialHomes) > 0 {
 		text += ": commits in " + strings.Join(t.PartialHomes, ", ") + " may keep its earlier result"
@@ -72,6 +79,7 @@ func (p *Plan) addScans(scans map[txn.Stream]*logScan) {
 	records = slices.DeleteFunc(records, a.isAborted)
 	a.addLostViews(records)
 	a.addInDoubt(records)
+	a.addSchemaChanges()
 	a.addExecutorsBeyondRecords(records)
 }
 

@@ -103,3 +103,30 @@ func TestKeylessZonesNeedNoViewsBeforeTheirValueLoss(t *testing.T) {
 		require.Equal(t, isKeyless, len(plan.Obstacles) == 0, plan.Obstacles)
 	}
 }
+
+// Every log of listDamagedReports ends in era 0.
+func TestPlanListsEachSchemaChangeThatMayLackItsWork(t *testing.T) {
+	eu := txn.NewHomeSet(euStream.Home)
+	for name, test := range map[string]struct {
+		change                SchemaChange
+		finishes              []txn.Seal
+		isEndProven, isListed bool
+	}{
+		"own work":                   {change: SchemaChange{WorkingHomes: eu, PublishedEra: 1}, isEndProven: true, isListed: true},
+		"work seen in intact mirror": {change: SchemaChange{WorkingHomes: eu, PublishedEra: 1, Home: usStream.Home}, isEndProven: true},
+		"work seen in lost mirror":   {change: SchemaChange{WorkingHomes: eu, PublishedEra: 1, Home: usStream.Home}, isListed: true},
+		"staged":                     {change: SchemaChange{WorkingHomes: eu}},
+		"staged with a homed record": {change: SchemaChange{WorkingHomes: eu, HasHomedRecord: true}, isListed: true},
+		"publication not executed":   {finishes: []txn.Seal{{Era: 1}}, isListed: true},
+	} {
+		reports, scans := listDamagedReports(), map[txn.Stream]*logScan{}
+		for _, r := range reports[0].Replicas {
+			scans[r.Stream] = &logScan{HeaderPage: HeaderPage{FirstSequence: 1, StageFinishes: test.finishes}}
+		}
+		reports[0].Executors[0].SchemaChanges = []SchemaChange{test.change}
+		reports[3].Replicas[0].IsRejoining, reports[4].Replicas[0].IsRejoining = !test.isEndProven, !test.isEndProven
+		plan := buildPlanForBothRegions(reports)
+		plan.addScans(scans)
+		require.Equal(t, test.isListed, len(plan.ListPartialTransactions()) == 1, name)
+	}
+}

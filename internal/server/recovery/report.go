@@ -105,7 +105,8 @@ type ExecutorReport struct {
 	// PendingHeaders has its unfinished cross-border records, which the logs may have truncated.
 	PendingHeaders []txn.Header `json:"pending_headers"`
 	// LastFailover is shard.Engine.LastFailover.
-	LastFailover txn.Seal `json:"last_failover"`
+	LastFailover  txn.Seal       `json:"last_failover"`
+	SchemaChanges []SchemaChange `json:"schema_changes"`
 	// Digests is indexed by home, and ends with that of txn.Global.
 	Digests []shard.Digest `json:"digests"`
 }

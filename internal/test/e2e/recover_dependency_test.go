@@ -241,3 +241,30 @@ func TestRecoverIgnoresATransferThatAFenceAborted(t *testing.T) {
 	output, err := runOperatorCommand(t, cluster, "recover", "eu,us", "--accept-data-loss")
 	require.NoError(t, err, output)
 }
+
+func TestRecoverListsASchemaChangeWhoseWorkIsLost(t *testing.T) {
+	t.Parallel()
+	const createIndex = "CREATE UNIQUE INDEX by_balance ON accounts (home, balance)"
+	cluster, _ := startTransferCluster(t, []string{"eu", "us"}, "eu-c-1", "us-c-2")
+	eu := connect(t, cluster, "eu-a-1")
+	eu.requireCode("23505", "CREATE UNIQUE INDEX by_note ON accounts (home, note)")
+	eu.requireCode("23502", "ALTER TABLE accounts ADD COLUMN required int NOT NULL")
+	eu.query(createIndex)
+	eu.query("ALTER TABLE accounts ADD COLUMN token uuid NOT NULL DEFAULT gen_random_uuid()")
+	// The mirror on eu-c-2 stores that the publications have committed only with a later entry.
+	for range 2 {
+		connect(t, cluster, "eu-c-2").query("UPDATE global.prices SET amount = amount + 1")
+	}
+	restartWithWipedZones(t, cluster)
+	output, err := runOperatorCommand(t, cluster, "recover", "eu,us", "--accept-data-loss")
+	require.Error(t, err, output)
+	require.Contains(t, output, "nothing was changed: restore a backup into a new cluster, or pass --accept-fork")
+	require.Equal(t, 2, strings.Count(output, "The schema change of accounts at "), "the two discarded changes do not count: %s", output)
+	output, err = runOperatorCommand(t, cluster, "recover", "eu,us", "--accept-data-loss", "--accept-fork")
+	require.NoError(t, err, output)
+	eu = connect(t, cluster, "eu-a-1")
+	eu.query("ALTER TABLE accounts DROP COLUMN token")
+	eu.query("DROP INDEX by_balance")
+	eu.query(createIndex)
+	eu.requireCode("23505", "INSERT INTO accounts VALUES ('eu', 9, 100)")
+}
