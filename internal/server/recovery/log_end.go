@@ -95,6 +95,9 @@ func (p *Plan) addDamagedLog(g *group) {
 	log.confirmBatches(copies, p.executors)
 	p.damagedLogs, p.Ends[g.stream] = append(p.damagedLogs, log), log.confirmed.Seal
 	p.Losses = append(p.Losses, log.describeLoss())
+	if !g.longest.IsCrossRegion {
+		appendOnce(&p.Losses, "In %s, nextval repeats the values that it drew after that time, which rows of other homes may have. Skip them with setval.", g.region)
+	}
 }
 
 // confirmBatches sets l.confirmed. Mirrors, spools and executors receive only committed batches.

@@ -268,3 +268,20 @@ func TestRecoverListsASchemaChangeWhoseWorkIsLost(t *testing.T) {
 	eu.query(createIndex)
 	eu.requireCode("23505", "INSERT INTO accounts VALUES ('eu', 9, 100)")
 }
+
+func TestRecoverStatesThatSequencesRepeatTheirLostDraws(t *testing.T) {
+	t.Parallel()
+	const insertOrder = "INSERT INTO orders (home) VALUES ('us')"
+	cluster, _ := startTransferCluster(t, []string{"eu", "us"}, "eu-c-1", "us-c-2")
+	eu := connect(t, cluster, "eu-c-2")
+	eu.query("CREATE TABLE orders (home region, id bigserial, PRIMARY KEY (home, id))")
+	eu.query(insertOrder)
+	restartWithWipedZones(t, cluster)
+	output, err := runOperatorCommand(t, cluster, "recover", "eu,us", "--accept-data-loss")
+	require.NoError(t, err, output)
+	require.Contains(t, output, "In eu, nextval repeats the values")
+	eu = connect(t, cluster, "eu-a-1")
+	eu.requireCode("23505", insertOrder)
+	eu.query("SELECT setval('orders_id_seq', nextval('orders_id_seq') + 1000000)")
+	eu.query(insertOrder)
+}
