@@ -55,7 +55,7 @@ func (segmentAccess) ChangeSetting(name, _ string, _ bool) error {
 func (segmentAccess) SaveSettings() (restore func()) { return func() {} }
 
 // mayChangeSettings is for calls that cannot be compiled yet. It is false only if set_config occurs neither in their
-// texts nor in a routine or a column default.
+// texts nor in a routine, a view or a column default.
 func (c *connection) mayChangeSettings(calls []gateway.Call) bool {
 	hasCall := func(text string) bool { return strings.Contains(strings.ToLower(text), "set_config") }
 	definitions, err := c.server.LoadCatalog()
@@ -64,6 +64,7 @@ func (c *connection) mayChangeSettings(calls []gateway.Call) bool {
 			return !call.Statement.Parsed.IsCopyRow && hasCall(call.Statement.Parsed.Text)
 		}) ||
 		slices.ContainsFunc(definitions.ListRoutines(), func(routine *catalog.Routine) bool { return hasCall(routine.Body) }) ||
+		slices.ContainsFunc(definitions.ListObjects(catalog.ViewObject), func(object *catalog.Object) bool { return hasCall(object.View.Query) }) ||
 		slices.ContainsFunc(definitions.ListTables(), func(table *catalog.Table) bool {
 			return slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return hasCall(column.Default) })
 		})

@@ -29,6 +29,13 @@ func (c *Catalog) ListInputs(isPersonal bool) InputSet {
 			}
 		}
 	}
+	for _, object := range c.ListObjects(ViewObject) {
+		for index, column := range object.View.Columns {
+			if column.Type.IsPersonal == isPersonal {
+				add(false, object.Schema, object.Name, column.Name, index)
+			}
+		}
+	}
 	for _, r := range c.ListRoutines() {
 		for index, parameter := range r.ListInputs() {
 			if parameter.Type.IsPersonal == isPersonal {

@@ -166,11 +166,16 @@ func (e *execution) restartSequence(s *catalog.Sequence, first int64) {
 }
 
 // listDefaultSequences returns the constant names of the sequences that a default draws from.
-func listDefaultSequences(column *catalog.Column) (names []string) {
+func listDefaultSequences(column *catalog.Column) []string {
 	if !strings.Contains(strings.ToLower(column.Default), "val") {
 		return nil
 	}
 	node, _ := parseExpression(column.Default) // it has been compiled before
+	return listSequenceNames(node)
+}
+
+// listSequenceNames returns the constant names that node passes to nextval and the like.
+func listSequenceNames(node *pg_query.Node) (names []string) {
 	parser.Walk(node, func(message proto.Message) bool {
 		if call, isCall := message.(*pg_query.FuncCall); isCall {
 			if name := parser.FindSequenceArgument(call).GetAConst().GetSval(); name != nil {

@@ -26,7 +26,7 @@ func (e *execution) createView(statement *pg_query.ViewStmt) error {
 	if err != nil {
 		return err
 	}
-	view, err := e.DescribeView(e.Catalog, &catalog.View{Query: e.Text[tokens[start+1].Start:], TimeZone: e.getTimeZoneName()})
+	view, err := e.describeView(&catalog.View{Query: e.Text[tokens[start+1].Start:], TimeZone: e.getTimeZoneName()})
 	if err == nil {
 		err = nameViewColumns(view, getStrings(statement.Aliases))
 	}
@@ -41,6 +41,21 @@ func (e *execution) createView(statement *pg_query.ViewStmt) error {
 	}
 	e.change.PutObject(object)
 	return err
+}
+
+// describeView is DescribeView, and also requires the sequences of view, which a plan looks up only when it runs.
+func (e *execution) describeView(view *catalog.View) (*catalog.View, error) {
+	described, err := e.DescribeView(e.Catalog, view)
+	if err != nil {
+		return nil, err
+	}
+	node, _ := parser.ParseTree(view.Query) // it has been compiled
+	for _, name := range listSequenceNames(node) {
+		if _, err := e.Catalog.ResolveSequence(parser.SplitQualifiedName(name)); err != nil {
+			return nil, err
+		}
+	}
+	return described, nil
 }
 
 func nameViewColumns(view *catalog.View, names []string) error {
@@ -78,7 +93,7 @@ func (e *execution) checkViews(node *pg_query.Node) error {
 	for _, object := range e.Catalog.ListObjects(catalog.ViewObject) {
 		const viewCost = 64 // in visits of a table
 		e.ctx.DefinitionCount += viewCost
-		current, err := e.DescribeView(e.Catalog, object.View)
+		current, err := e.describeView(object.View)
 		switch {
 		case err == nil && slices.Equal(current.Inputs, object.View.Inputs) &&
 			slices.EqualFunc(current.Columns, object.View.Columns, func(a, b catalog.Column) bool { return a.Type == b.Type }):

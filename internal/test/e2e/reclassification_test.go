@@ -16,7 +16,7 @@ func TestReclassificationNeedsEveryRegion(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us", "br"}}})
 	eu, br := connect(t, cluster, "eu-a"), connect(t, cluster, "br-a")
 	br.query(`CREATE TABLE members (home region, id int, name text, PRIMARY KEY (home, id)); CREATE TABLE versions (home region, id int, PRIMARY KEY (home, id));
-		CREATE PROCEDURE greet_member(name text) LANGUAGE sql AS 'SELECT 1'`)
+		CREATE PROCEDURE greet_member(name text) LANGUAGE sql AS 'SELECT 1'; CREATE VIEW names AS SELECT NULL::text AS name`)
 	eu.continueSession(br)
 	const recreate = "DROP TABLE members; CREATE TABLE members (home region, id int, name personal.text, PRIMARY KEY (home, id))"
 
@@ -34,6 +34,9 @@ func TestReclassificationNeedsEveryRegion(t *testing.T) {
 		"ALTER TABLE members RENAME TO former; ALTER TABLE guests RENAME TO members",
 		"ALTER TABLE members DROP name", // phone takes its index
 		"CREATE PROCEDURE greet_member(name personal.text) LANGUAGE sql AS 'SELECT 1'",
+		"DROP VIEW names; CREATE VIEW names AS SELECT name FROM guests",
+		"DROP VIEW names; ALTER TABLE guests RENAME TO names",
+		"DROP TABLE members; CREATE VIEW members AS TABLE guests",
 	} {
 		_, err := eu.tryQuery(text)
 		require.Equal(t, "55R01", getCode(err), text)

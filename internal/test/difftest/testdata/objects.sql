@@ -122,3 +122,43 @@ CREATE SCHEMA o_tools; CREATE SCHEMA IF NOT EXISTS public; CREATE TABLE o_tools.
 ! DROP SCHEMA o_tools
 DROP TABLE o_tools.o_books; DROP SCHEMA o_tools
 ! CREATE TABLE o_tools.o_books (id int)
+
+
+-- Views with effects, and in routines
+CREATE SEQUENCE o_draws; CREATE TABLE o_marks (id int PRIMARY KEY, due timestamptz, label text); CREATE VIEW o_mark_count AS SELECT count(*) FROM o_marks
+CREATE FUNCTION o_count_stable() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE o_mark_count); END'
+CREATE FUNCTION o_count_volatile() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE o_mark_count); END'
+INSERT INTO o_marks SELECT i, NULL, concat(o_count_stable(), o_count_volatile(), (TABLE o_mark_count)) FROM generate_series(1, 3) i RETURNING *
+CREATE VIEW o_next AS SELECT id, nextval('o_draws') FROM o_marks; CREATE VIEW o_ids AS SELECT id FROM o_marks
+SELECT id FROM o_next WHERE id > 1; SELECT currval('o_draws')
+INSERT INTO o_marks SELECT id + 3 FROM o_ids RETURNING id; DELETE FROM o_marks USING o_ids WHERE o_marks.id = o_ids.id + 4 RETURNING o_ids.id
+CREATE FUNCTION o_add_mark() RETURNS int LANGUAGE sql AS 'INSERT INTO o_marks SELECT max(id) + 1 FROM o_marks RETURNING id'; CREATE VIEW o_added AS SELECT o_add_mark()
+TABLE o_added; TABLE o_mark_count
+CREATE VIEW o_renamed AS SELECT set_config('application_name', 'view', false)
+CREATE TABLE o_new (); SELECT * FROM o_renamed LEFT JOIN o_new ON true; SHOW application_name; RESET application_name
+WITH o_marks AS (SELECT 0 AS id), o_next AS (SELECT 9) SELECT min(id), (TABLE o_next), (SELECT to_jsonb(c) FROM o_mark_count c) FROM o_ids
+CREATE OR REPLACE VIEW o_mark_count AS SELECT -count(*) AS count FROM o_marks; SELECT o_count_stable()
+TRUNCATE o_marks; TABLE o_mark_count
+! DROP FUNCTION o_add_mark
+! DROP SEQUENCE o_draws
+
+-- Combinations
+CREATE TYPE o_level AS ENUM ('low', 'high'); CREATE TABLE o_nodes (id int PRIMARY KEY, level o_level DEFAULT 'low', parent int REFERENCES o_nodes ON UPDATE CASCADE ON DELETE SET NULL, twin int REFERENCES o_nodes DEFERRABLE INITIALLY DEFERRED)
+CREATE UNIQUE INDEX ON o_nodes (level, coalesce(parent, 0)) WHERE level > 'low'; CREATE INDEX ON o_nodes (level)
+ALTER TYPE o_level ADD VALUE 'medium' BEFORE 'high'
+INSERT INTO o_nodes VALUES (1, 'high', NULL), (2, 'high', 1), (3, 'medium', 3), (4, 'high', 3), (5, 'low', 1), (6, 'low', 1)
+! INSERT INTO o_nodes VALUES (7, 'medium', 3)
+! DELETE FROM o_nodes WHERE id = 3
+UPDATE o_nodes SET id = id + 10; SELECT array_agg(concat(id, level, parent) ORDER BY level, id) FROM o_nodes WHERE level >= 'medium'
+CREATE PROCEDURE o_link() LANGUAGE plpgsql AS 'BEGIN UPDATE o_nodes SET twin = 98 WHERE id = 11; BEGIN UPDATE o_nodes SET twin = NULL; RAISE division_by_zero; EXCEPTION WHEN OTHERS THEN NULL; END; END'
+! CALL o_link()
+BEGIN; UPDATE o_nodes SET twin = 99 WHERE id = 15; SAVEPOINT s; INSERT INTO o_nodes VALUES (99); SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s; UPDATE o_nodes SET id = 25 WHERE id = 15
+! COMMIT
+BEGIN; UPDATE o_nodes SET twin = 99 WHERE id = 15; CREATE TABLE o_unused ()
+! COMMIT
+ALTER TYPE o_level RENAME TO o_rank; INSERT INTO o_nodes VALUES (30); TABLE o_nodes
+CREATE TABLE o_keyless (id int, code text); CREATE UNIQUE INDEX ON o_keyless (lower(code)); CREATE VIEW o_codes AS TABLE o_keyless; INSERT INTO o_keyless VALUES (1, 'a')
+ALTER TABLE o_keyless ADD PRIMARY KEY (id); TABLE o_codes
+! INSERT INTO o_keyless VALUES (2, 'A')
+
+? ALTER SEQUENCE o_draws RENAME TO o_other_draws
