@@ -21,3 +21,10 @@ for every value would hide it, so any erasure would abort every open transaction
 **Tried and failed** (`3d09da5`). An erasure wrote its time to a row of the index, and every lookup compared that row at its snapshot and at the erasure barrier. The insert
 of an unrelated address then got 40001, which is promised only if a returned result would differ. Repeating the transaction on a newer snapshot would spare that one, but still
 fail a read-only transaction whose rows any other write has changed.
+
+## Why it stays listed
+
+Take a read-only block that has read a row, which another session then changes, so that its snapshot cannot move. Its lookup of the erased value must fail: the row would
+disclose the value, and an empty result is that of no position. To hide that failure, the lookup of every other value must fail too. The reference workload erases
+three riders a second, so every such block that looks up a phone number would fail once it is a third of a second old. The release lets those blocks finish, and their
+applications need no retry. So the only fix breaks working programs, to hide a fact that the same block could have read before the erasure. Moving the snapshot was not built.
