@@ -54,6 +54,20 @@ They are planted in the steps around the real code, not in its source.
 
 The same package kills a writer at each of its steps, stalls one at each step while others overtake it, fills each volume at each write, and damages each file in four ways in one copy and in both.
 
+## Found after the merge
+
+An independent test on real processes found five of these. The model found none: it never changes a key or a link, and it stands in for the nodes.
+
+| ID | Cause | Fix |
+|---|---|---|
+| F450 | A card's key may change, and backups had it under the old one. A shift of keys in one transaction even kept the other card's holder | The new key gets a new holder, whose row lists its earlier IDs. Refusing the change was simpler, but the manual allows it. A take-over does not follow those IDs yet (F415) |
+| F452 | A take-over repeated an erasure along the successor's subject keys only | The erasure lists the tables that it reached, and the take-over asks if it cannot reach one. Listing the rows instead would erase one that the successor has given to another owner |
+| F454 | A former owner that took over again resent each repetition whose question gave 40003 | A repetition is acknowledged despite its question |
+| F455 | A running node never read the ledger again, and so completed backups that no new process could restore | Each backup reads it again |
+| F471 | A recovery lost acknowledged erasures that the ledger had, and later backups held their values | The nodes repeat those whose rows are absent |
+| F416 | A drill's purge covered an erasure that the take-over then found undecided, and gave it `purged_at` | Reopening gives the row another key |
+| F417 | Undecided erasures were exceptions in the purge point, which holds 1,024 | Each node tracks them by key. That delays `purged_at` by up to one more pass |
+
 ## What no design can fix
 
 - **F010.** A deferred erasure must be in the ledger before it commits, because nobody waits for its acknowledgement. The log and the ledger cannot commit together, so if the region's disks are lost in between,

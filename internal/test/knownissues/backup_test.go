@@ -53,3 +53,20 @@ func eraseOwnerBetweenBackupAndDeclaration(c *cluster) string {
 	}
 	return ""
 }
+
+func takeOverAfterErasureOfChangedKey(c *cluster) string {
+	s := c.openSession("eu")
+	s.runSQL(createRiders + ";" + createCards + ";" + declareCardOwner)
+	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'Ada'); INSERT INTO cards VALUES ('eu', 7, 1, '" + canary + "')")
+	name, settings := c.createBackup(), *oneRegion
+	settings.BackupDirectory = c.getBackupPath()
+	successor := startCluster(c.t, &settings)
+	successor.runCommand("restore", name, "--dir", successor.GetDirectory())
+	s.runSQL("UPDATE cards SET id = 8 WHERE home = 'eu'")
+	s.runSQL("CALL domicile.erase('cards', 'eu', 8)")
+	successor.runCommand("backup", "take-over", "--dir", successor.GetDirectory())
+	if successor.openSession("eu").runSQL("SELECT count(holder) FROM cards WHERE home = 'eu'") != "0" {
+		return "the successor serves an erased value"
+	}
+	return ""
+}
