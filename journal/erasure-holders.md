@@ -56,7 +56,7 @@ The same package kills a writer at each of its steps, stalls one at each step wh
 
 ## Found after the merge
 
-An independent test on real processes found five of these. The model found none: it never changes a key or a link, and it stands in for the nodes.
+An independent test on real processes found all but the last two of these. The model found none: it never changes a key or a link, and it stands in for the nodes.
 
 | ID | Cause | Fix |
 |---|---|---|
@@ -64,6 +64,8 @@ An independent test on real processes found five of these. The model found none:
 | F452 | A take-over repeated an erasure along the successor's subject keys only | The erasure lists the tables that it reached, and the take-over asks if it cannot reach one. Listing the rows instead would erase one that the successor has given to another owner |
 | F454 | A former owner that took over again resent each repetition whose question gave 40003 | A repetition is acknowledged despite its question |
 | F455 | A running node never read the ledger again, and so completed backups that no new process could restore | Each backup reads it again |
+| F457 | After `backup_mirror_dirs` was set, the former second copy kept its secrets | Writes are refused until it has moved |
+| F459 | An interrupted backup blocked the next one for a minute | The next one abandons it |
 | F471 | A recovery lost acknowledged erasures that the ledger had, and later backups held their values | The nodes repeat those whose rows are absent |
 | F416 | A drill's purge covered an erasure that the take-over then found undecided, and gave it `purged_at` | Reopening gives the row another key |
 | F417 | Undecided erasures were exceptions in the purge point, which holds 1,024 | Each node tracks them by key. That delays `purged_at` by up to one more pass |

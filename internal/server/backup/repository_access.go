@@ -161,6 +161,10 @@ func (a *Agent) sendHeartbeats(j *job) {
 func (a *Agent) beginBackup(ctx context.Context, b *archive.Backup, seal txn.Seal, c *catalog.Catalog) (*repository.Repository, repository.Backup, error) {
 	r := a.openRepository(b.Lineage)
 	started, err := callUnlessObsolete(ctx, nil, func() (repository.Backup, error) {
+		// A node runs one export at a time, so an earlier backup was interrupted. Erasures would wait for it until jobLease ends.
+		if err := r.AbandonPredecessors(b.ID); err != nil {
+			return repository.Backup{}, err
+		}
 		if err := retryUntilTimeout(ctx, eraTimeout, func() error { return a.recordErasuresThrough(seal, b.ID) }); err != nil {
 			return repository.Backup{}, fmt.Errorf("cannot record the erasures that precede the backup: %w", err)
 		}

@@ -61,10 +61,12 @@ func takeOverAfterErasureOfChangedKey(c *cluster) string {
 	name, settings := c.createBackup(), *oneRegion
 	settings.BackupDirectory = c.getBackupPath()
 	successor := startCluster(c.t, &settings)
-	successor.runCommand("restore", name, "--dir", successor.GetDirectory())
+	_, err := successor.tryCommand("restore", name, "--dir", successor.GetDirectory())
+	require.NoError(c.t, err)
 	s.runSQL("UPDATE cards SET id = 8 WHERE home = 'eu'")
 	s.runSQL("CALL domicile.erase('cards', 'eu', 8)")
-	successor.runCommand("backup", "take-over", "--dir", successor.GetDirectory())
+	_, err = successor.tryCommand("backup", "take-over", "--dir", successor.GetDirectory())
+	require.NoError(c.t, err)
 	if successor.openSession("eu").runSQL("SELECT count(holder) FROM cards WHERE home = 'eu'") != "0" {
 		return "the successor serves an erased value"
 	}

@@ -127,6 +127,17 @@ func (r *Repository) advanceBackup(id string, phase Phase, update func(*Backup))
 // AbandonBackup has no effect on a complete backup.
 func (r *Repository) AbandonBackup(id string) error { return r.removeBackup(id, Registered, Abandoned) }
 
+// AbandonPredecessors abandons the backups that were created before the backup id and have not registered their holders.
+func (r *Repository) AbandonPredecessors(id string) error {
+	err := r.Refresh()
+	for _, b := range r.ListBackups() {
+		if err == nil && b.Phase < Registered && !b.IsConverted() && b.Number < r.FindBackup(id).Number {
+			err = r.removeBackup(b.ID, Started, Abandoned)
+		}
+	}
+	return err
+}
+
 // DeleteBackup lets the purge destroy the secrets that only this backup needs.
 func (r *Repository) DeleteBackup(id string) error { return r.removeBackup(id, Abandoned, Deleted) }
 

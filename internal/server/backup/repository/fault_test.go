@@ -295,3 +295,16 @@ func TestRunningProcessTakesNoBackupWithoutABatchOfTheLedger(t *testing.T) {
 		require.Error(t, takeSecondBackup(r), kind)
 	}
 }
+
+func TestMirrorIsNotUsedWhileItsFormerDirectoryRemains(t *testing.T) {
+	directory, mirrorDirectory := t.TempDir(), t.TempDir()
+	require.NoError(t, takeBackup(Open(directory, directory, "lineage", "owner"), "first", 10, erasedTarget))
+	formerPath, currentPath := filepath.Join(directory, "_mirror-lineage"), filepath.Join(mirrorDirectory, "_mirror-lineage")
+	require.NoError(t, os.Mkdir(currentPath, 0o700))
+	r := Open(directory, mirrorDirectory, "lineage", "owner")
+	require.NotZero(t, requireKey(t, r, "first", erasedTarget).Secret)
+	require.ErrorContains(t, eraseAndPurge(r), "move "+formerPath)
+	require.ErrorContains(t, r.Purge(wholeStore), "move "+formerPath)
+	require.NoError(t, errors.Join(os.Remove(currentPath), os.Rename(formerPath, currentPath)))
+	require.NoError(t, eraseAndPurge(r))
+}

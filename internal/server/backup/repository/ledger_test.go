@@ -119,3 +119,19 @@ func TestErasureDoesNotWaitForTheScrubAfterADeletion(t *testing.T) {
 	require.NoError(t, errors.Join(r.Purge(wholeStore), r.Purge(wholeStore)))
 	require.Zero(t, countSecrets())
 }
+
+func TestNewBackupEndsTheWaitForAnInterruptedOne(t *testing.T) {
+	r := newFaultFixture(t).startProcess("owner", nil)
+	_, err := startBackup(r, "interrupted", 20)
+	require.NoError(t, err)
+	require.NoError(t, r.CreateBackup("next", "next"))
+	commit := newCommit(erasedTarget, 30)
+	commit.LaterBackupID = "next"
+	for _, expected := range []Outcome{{AwaitedBackup: "interrupted"}, {IsRecorded: true}} {
+		outcomes, err := r.RecordErasures(singleTableCluster{}, []Commit{commit})
+		require.NoError(t, err)
+		require.Equal(t, expected, outcomes[0])
+		require.NoError(t, r.AbandonPredecessors("next"))
+	}
+	require.Equal(t, Complete, r.FindBackup("first").Phase)
+}

@@ -87,7 +87,27 @@ func New(first, second Store, clusterID string) *Repository {
 // if that is "". Open touches no file. A reader may pass "" as clusterID.
 func Open(path, mirrorPath, lineage, clusterID string) *Repository {
 	lineage = filepath.Base(lineage)
-	return New(Directory(filepath.Join(path, firstCopyPrefix+lineage)), Directory(filepath.Join(cmp.Or(mirrorPath, path), secondCopyPrefix+lineage)), clusterID)
+	var second Store = Directory(filepath.Join(path, secondCopyPrefix+lineage))
+	if mirrorPath != "" {
+		second = movedDirectory{Directory(filepath.Join(mirrorPath, secondCopyPrefix+lineage)), filepath.Join(path, secondCopyPrefix+lineage)}
+	}
+	return New(Directory(filepath.Join(path, firstCopyPrefix+lineage)), second, clusterID)
+}
+
+// movedDirectory is a copy that may once have been at defaultPath.
+type movedDirectory struct {
+	Directory
+	defaultPath string
+}
+
+// Get treats the copy as absent while another remains at defaultPath, whose secrets no purge would reach. Every write reads both copies.
+func (d movedDirectory) Get(name string) ([]byte, error) {
+	if former, err := os.Stat(d.defaultPath); err == nil {
+		if current, err := os.Stat(string(d.Directory)); err != nil || !os.SameFile(former, current) {
+			return nil, fmt.Errorf("%w: move %s to %s, where backup_mirror_dirs expects it", ErrAbsent, d.defaultPath, d.Directory)
+		}
+	}
+	return d.Directory.Get(name)
 }
 
 // ListLineages returns the lineages that have a repository in the backup directory at path.
