@@ -66,6 +66,7 @@ An independent test on real processes found all but the last two of these. The m
 | F455 | A running node never read the ledger again, and so completed backups that no new process could restore | Each backup reads it again |
 | F457 | After `backup_mirror_dirs` was set, the former second copy kept its secrets | Writes are refused until it has moved |
 | F459 | An interrupted backup blocked the next one for a minute | The next one abandons it |
+| F460 | A superseded cluster erased a key that it had never had, and took over again. The erasure then selected the other cluster's only holder. I had seen this and judged it minor; the model lets only drills take over | Every erasure that is recorded during a take-over selects only the holders that it names |
 | F471 | A recovery lost acknowledged erasures that the ledger had, and later backups held their values | The nodes repeat those whose rows are absent |
 | F416 | A drill's purge covered an erasure that the take-over then found undecided, and gave it `purged_at` | Reopening gives the row another key |
 | F417 | Undecided erasures were exceptions in the purge point, which holds 1,024 | Each node tracks them by key. That delays `purged_at` by up to one more pass |

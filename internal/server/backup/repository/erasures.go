@@ -190,11 +190,12 @@ func (d *decider) decideCommits(commits []Commit, isAdded map[string]bool, outco
 		} else if outcomes[i].AwaitedBackup = d.findAwaitedBackup(commit); outcomes[i].AwaitedBackup != "" {
 			continue
 		}
-		stamp := Stamp{d.epoch, commit.Position}
+		// During a take-over, the erasure may be from the time when another cluster was the owner.
+		stamp, isSuperseded := Stamp{d.epoch, commit.Position}, commit.IsFromDrill || d.isTakingOver
 		if index, exists := d.erasureIndexes[commit.EarlierID]; exists {
-			stamp = d.erasures[index].Stamp
+			stamp, isSuperseded = d.erasures[index].Stamp, isSuperseded || len(d.erasures[index].Undecided) > 0
 		}
-		erasure, err := d.decideErasure(commit.Request, stamp, commit.IsFromDrill)
+		erasure, err := d.decideErasure(commit.Request, stamp, isSuperseded)
 		if failure = cmp.Or(failure, err); err == nil {
 			erasure.ID, isAdded[commit.ID] = commit.ID, true
 			erasures = append(erasures, erasure)

@@ -135,3 +135,13 @@ func TestNewBackupEndsTheWaitForAnInterruptedOne(t *testing.T) {
 	}
 	require.Equal(t, Complete, r.FindBackup("first").Phase)
 }
+
+func TestErasureOfASupersededClusterSelectsNoHolderOfTheOther(t *testing.T) {
+	f, added := newFaultFixture(t), newTarget(2, 1)
+	former, successor := f.startProcess("owner", nil), f.startProcess("successor", nil)
+	require.NoError(t, errors.Join(successor.TakeOver(), successor.CompleteTakeOver(), takeBackup(successor, "second", 40, added), former.TakeOver()))
+	outcomes, err := former.RecordErasures(singleTableCluster{}, []Commit{{ID: "id", Position: txn.Position{Time: 30}, Request: holder.Request{Subject: added.GetSubject()}}})
+	require.NoError(t, err)
+	require.Len(t, outcomes[0].Undecided, 1)
+	require.False(t, requireKey(t, former, "second", added).IsErased)
+}

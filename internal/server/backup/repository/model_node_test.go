@@ -278,7 +278,9 @@ func (m *model) takeOverRepository(c *modelCluster) {
 		c.pending = slices.DeleteFunc(c.pending, func(e modelErasure) bool { return e.Answer == holder.Unconfirmed })
 	}
 	c.putRows(map[string]row.Row{string(erasure.DrillKey): nil})
-	c.registerBackups(m.backups)
+	if c.registerBackups(m.backups); m.defect == takeOverSelectsHolder {
+		mustSucceed(0, c.repository.CompleteTakeOver())
+	}
 	m.recordErasures(c)
 	mustSucceed(0, c.useRepository((*Repository).CompleteTakeOver))
 	m.checkSuccessor(c)
