@@ -278,11 +278,12 @@ func (m *model) takeOverRepository(c *modelCluster) {
 		c.pending = slices.DeleteFunc(c.pending, func(e modelErasure) bool { return e.Answer == holder.Unconfirmed })
 	}
 	c.putRows(map[string]row.Row{string(erasure.DrillKey): nil})
-	if c.registerBackups(m.backups); m.defect == takeOverSelectsHolder {
-		mustSucceed(0, c.repository.CompleteTakeOver())
+	c.registerBackups(m.backups)
+	for i := 0; i < len(c.pending) && m.defect != takeOverSelectsHolder; i++ {
+		mustSucceed(c.repository.RecordErasures(c, []Commit{c.pending[i].Commit}))
 	}
-	m.recordErasures(c)
 	mustSucceed(0, c.useRepository((*Repository).CompleteTakeOver))
+	m.recordErasures(c)
 	m.checkSuccessor(c)
 	c.durableState = c.clone()
 	m.counts["take-overs"]++
