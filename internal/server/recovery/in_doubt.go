@@ -31,7 +31,7 @@ type Transaction struct {
 func (t Transaction) String() string {
 	if t.IsSchemaChange {
 		return fmt.Sprintf("The schema change of %s at %s: %s may have lost its index entries, new values or validation. Undo the change, and run it again",
-			cmp.Or(strings.Join(t.Tables, ", "), "unknown tables"), formatTime(t.Position.Time), strings.Join(t.PartialHomes, ", "))
+			strings.Join(t.Tables, ", "), formatTime(t.Position.Time), strings.Join(t.PartialHomes, ", "))
 	}
 	text := fmt.Sprintf("%v in %s at %s", t.ID, strings.Join(t.Homes, ", "), formatTime(t.Position.Time))
 	if len(t.PartialHomes) > 0 {

@@ -108,16 +108,17 @@ func TestKeylessZonesNeedNoViewsBeforeTheirValueLoss(t *testing.T) {
 func TestPlanListsEachSchemaChangeThatMayLackItsWork(t *testing.T) {
 	eu := txn.NewHomeSet(euStream.Home)
 	for name, test := range map[string]struct {
-		change                SchemaChange
-		finishes              []txn.Seal
-		isEndProven, isListed bool
+		change                           SchemaChange
+		finishes                         []txn.Seal
+		isEndProven, isListed, isRefused bool
 	}{
 		"own work":                   {change: SchemaChange{WorkingHomes: eu, PublishedEra: 1}, isEndProven: true, isListed: true},
 		"work seen in intact mirror": {change: SchemaChange{WorkingHomes: eu, PublishedEra: 1, Home: usStream.Home}, isEndProven: true},
 		"work seen in lost mirror":   {change: SchemaChange{WorkingHomes: eu, PublishedEra: 1, Home: usStream.Home}, isListed: true},
 		"staged":                     {change: SchemaChange{WorkingHomes: eu}},
 		"staged with a homed record": {change: SchemaChange{WorkingHomes: eu, HasHomedRecord: true}, isListed: true},
-		"publication not executed":   {finishes: []txn.Seal{{Era: 1}}, isListed: true},
+		"publication not executed":   {change: SchemaChange{WorkingHomes: eu}, finishes: []txn.Seal{{Era: 1}}, isListed: true},
+		"staging not executed":       {finishes: []txn.Seal{{Era: 1}, {Era: 3}}, isRefused: true},
 	} {
 		reports, scans := listDamagedReports(), map[txn.Stream]*logScan{}
 		for _, r := range reports[0].Replicas {
@@ -128,5 +129,6 @@ func TestPlanListsEachSchemaChangeThatMayLackItsWork(t *testing.T) {
 		plan := buildPlanForBothRegions(reports)
 		plan.addScans(scans)
 		require.Equal(t, test.isListed, len(plan.ListPartialTransactions()) == 1, name)
+		require.Equal(t, test.isRefused, len(plan.Obstacles) == 1, name)
 	}
 }

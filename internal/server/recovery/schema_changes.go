@@ -6,6 +6,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -26,6 +27,8 @@ type SchemaChange struct {
 	HasHomedRecord bool     `json:"has_homed_record"`
 	// WorkingHomes pass over their rows before the publication.
 	WorkingHomes txn.HomeSet `json:"working_homes"`
+	// MayMoveValues is set if the change drops a table or a column whose values it may have copied.
+	MayMoveValues bool `json:"may_move_values"`
 	// Tables names the tables whose rows the change uses.
 	Tables []string `json:"tables"`
 	// PublishedEra is 0 while the change is staged.
@@ -86,7 +89,15 @@ func isPublished(stage *catalog.Stage, stagedRows, laterRows *globallog.Snapshot
 
 func (v VirtualNode) describeStage(stage *catalog.Stage, publishedEra txn.Era) SchemaChange {
 	change := SchemaChange{ID: stage.ID, StartedAt: stage.StartedAt, Home: stage.Home, HasHomedRecord: stage.HasHomedRecord, PublishedEra: publishedEra}
+	losesValues := func(before *catalog.Table) bool {
+		after := stage.Next.GetTable(before.ID)
+		return after == nil || slices.ContainsFunc(before.Columns, func(column catalog.Column) bool {
+			return !slices.ContainsFunc(after.Columns, func(kept catalog.Column) bool { return kept.Field == column.Field })
+		})
+	}
+	change.MayMoveValues = slices.ContainsFunc(stage.Base.ListTables(), losesValues)
 	for _, table := range stage.Next.ListPendingWork() {
+		change.MayMoveValues = change.MayMoveValues || table.CopiedFrom != 0
 		appendOnce(&change.Tables, "%s", table.Name)
 		for home := range v.Topology.GetHomes().All() {
 			if table.MayHaveRowsIn(home) {
@@ -113,21 +124,36 @@ func (l *damagedLog) mayHaveLostWork(change SchemaChange) bool {
 	return change.WorkingHomes.Contains(home) || change.HasHomedRecord
 }
 
-// addSchemaChanges lists the schema changes that may take effect without their work in some home.
-func (a analysis) addSchemaChanges() {
-	// A surviving decision of the homed record publishes a change after the recovery.
-	changes := filterSlice(a.findNewestViewsHolder().SchemaChanges, func(c SchemaChange) bool { return c.PublishedEra != 0 || c.HasHomedRecord })
-	// No executor has reached these calls, so each may publish any change.
+// listSchemaChanges returns the changes that the surviving logs publish, or may publish after the recovery.
+func (a analysis) listSchemaChanges() []SchemaChange {
+	changes := slices.Clone(a.findNewestViewsHolder().SchemaChanges)
+	// No executor has reached these calls. The first finishes the staged change, if there is one, and any other may publish anything.
 	for _, finish := range a.scans[txn.GlobalStream].StageFinishes {
-		changes = append(changes, SchemaChange{ID: int64(finish.Era), StartedAt: finish.Time, Home: txn.Global, WorkingHomes: ^txn.HomeSet(0), PublishedEra: finish.Era})
+		if index := slices.IndexFunc(changes, func(c SchemaChange) bool { return c.PublishedEra == 0 }); index >= 0 {
+			changes[index].PublishedEra = finish.Era
+		} else {
+			changes = append(changes, SchemaChange{
+				StartedAt: finish.Time, Home: txn.Global, WorkingHomes: ^txn.HomeSet(0), MayMoveValues: true, Tables: []string{"unknown tables"}, PublishedEra: finish.Era,
+			})
+		}
 	}
 	slices.SortStableFunc(changes, func(a, b SchemaChange) int { return cmp.Compare(a.StartedAt, b.StartedAt) })
-	for _, change := range changes {
+	// A surviving decision of its homed record publishes a staged change.
+	return filterSlice(changes, func(c SchemaChange) bool { return c.PublishedEra != 0 || c.HasHomedRecord })
+}
+
+// addSchemaChanges lists the schema changes that may take effect without their work in some home. One that may then
+// delete values from before the end of that home's log is an obstacle.
+func (a analysis) addSchemaChanges() {
+	for _, change := range a.listSchemaChanges() {
 		t := Transaction{ID: txn.ID{Serial: uint64(change.ID)}, Position: txn.Position{Time: change.StartedAt}, IsSchemaChange: true, Tables: change.Tables}
 		for _, log := range filterSlice(a.damagedLogs, func(l *damagedLog) bool { return l.mayHaveLostWork(change) }) {
 			appendOnce(&t.PartialHomes, "%s", log.longest.Home)
 		}
-		if len(t.PartialHomes) > 0 {
+		if len(t.PartialHomes) > 0 && change.MayMoveValues {
+			appendOnce(&a.Obstacles, "The schema change of %s at %s may drop rows or columns whose copies %s may have lost. Start a node that has a longer copy of those logs, %s",
+				strings.Join(t.Tables, ", "), formatTime(change.StartedAt), strings.Join(t.PartialHomes, ", "), lastResortAdvice)
+		} else if len(t.PartialHomes) > 0 {
 			a.InDoubt = append(a.InDoubt, t)
 		}
 	}

@@ -242,6 +242,35 @@ func TestRecoverIgnoresATransferThatAFenceAborted(t *testing.T) {
 	require.NoError(t, err, output)
 }
 
+// confirmGlobalCommits appends to the global log, because the mirror on eu-c-2 stores that an entry has committed only with a later one.
+func confirmGlobalCommits(t *testing.T, cluster *devtest.Cluster) {
+	t.Helper()
+	for range 2 {
+		connect(t, cluster, "eu-c-2").query("UPDATE global.prices SET amount = amount + 1")
+	}
+}
+
+func TestRecoverRefusesASchemaChangeWhoseCopiedRowsAreLost(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startTransferCluster(t, []string{"eu", "us"}, "eu-c-1", "us-c-2")
+	eu := connect(t, cluster, "eu-a-1")
+	for _, statement := range []string{
+		"CREATE TABLE events (id int)", "INSERT INTO events VALUES (1)", "ALTER TABLE events ADD PRIMARY KEY (id)",
+		"CREATE TABLE copies (id int); INSERT INTO copies SELECT id FROM events; DROP TABLE events",
+		"ALTER TABLE accounts ADD COLUMN cents bigint; UPDATE accounts SET cents = 100 * balance; ALTER TABLE accounts DROP COLUMN balance",
+	} {
+		eu.query(statement)
+	}
+	confirmGlobalCommits(t, cluster)
+	applyFaultToAll(t, cluster.Kill, "us", "eu")
+	startWithOnlyZoneCIntact(t, cluster)
+	for _, table := range []string{"events", "copies", "accounts"} {
+		requireRefusal(t, cluster, "eu,us", "The schema change of "+table)
+	}
+	output, _ := runOperatorCommand(t, cluster, "recover", "eu,us")
+	require.Equal(t, 3, strings.Count(output, "may drop rows or columns whose copies eu may have lost"), output)
+}
+
 func TestRecoverListsASchemaChangeWhoseWorkIsLost(t *testing.T) {
 	t.Parallel()
 	const createIndex = "CREATE UNIQUE INDEX by_balance ON accounts (home, balance)"
@@ -251,10 +280,7 @@ func TestRecoverListsASchemaChangeWhoseWorkIsLost(t *testing.T) {
 	eu.requireCode("23502", "ALTER TABLE accounts ADD COLUMN required int NOT NULL")
 	eu.query(createIndex)
 	eu.query("ALTER TABLE accounts ADD COLUMN token uuid NOT NULL DEFAULT gen_random_uuid()")
-	// The mirror on eu-c-2 stores that the publications have committed only with a later entry.
-	for range 2 {
-		connect(t, cluster, "eu-c-2").query("UPDATE global.prices SET amount = amount + 1")
-	}
+	confirmGlobalCommits(t, cluster)
 	restartWithWipedZones(t, cluster)
 	output, err := runOperatorCommand(t, cluster, "recover", "eu,us", "--accept-data-loss")
 	require.Error(t, err, output)
