@@ -140,3 +140,33 @@ func listLateLegacyErasures(b *archive.Backup, manifest archive.Manifest, global
 	}
 	return erasures, err
 }
+
+// reopenLegacyErasures turns the pending erasures that the drill has made before its upgrade into questions. They name no holder,
+// so only this cluster's own conversion could apply them, and another cluster has written or converted a backup.
+func (a *Agent) reopenLegacyErasures(ctx context.Context, j *job, restoredAt txn.Time) error {
+	var writes []workspace.Write
+	err := a.useLiveSnapshot(func(live liveSnapshot) error {
+		return live.scanSpan(ctx, erasure.NewPendingSpan(a.region), func(key txn.Key, stored row.Row) {
+			if question := buildLegacyQuestion(stored, restoredAt); question != nil {
+				writes = append(writes, workspace.Write{Key: key, Row: question})
+			}
+		})
+	})
+	m, _ := a.newImporter(ctx, j)
+	// The purge tracks erasures by position, so each gets its own transaction.
+	for i := 0; i < len(writes) && err == nil; i++ {
+		err = m.write(ctx, sql.NewRowRestore("", writes[i:i+1]), nil)
+	}
+	return err
+}
+
+// buildLegacyQuestion returns nil unless stored is the pending row of an erasure before program version 4 and after restoredAt.
+func buildLegacyQuestion(stored row.Row, restoredAt txn.Time) row.Row {
+	decoded := erasure.DecodeRow(stored)
+	if decoded.Requests != nil || decoded.AcknowledgedAt <= restoredAt {
+		return nil
+	}
+	decoded.Requests = []holder.Request{legacy.DecodeErasure(stored).BuildOpenRequest()}
+	decoded.Requests[0].IsFromDrill = true
+	return decoded.Encode()
+}

@@ -64,6 +64,11 @@ func (a *Agent) repeatErasures(ctx context.Context, j *job) error {
 	if err != nil || ownership.IsOwner && !ownership.IsTakingOver {
 		return err
 	}
+	if j.request.TakesOver && view.isDrill && len(view.ListBackups()) > 0 {
+		if err := a.reopenLegacyErasures(ctx, j, readRestoreSeal(global).Time); err != nil {
+			return err
+		}
+	}
 	erasures, cursor := view.ListErasuresToRepeat(readCursor(global, a.directory.Region))
 	legacy, err := a.followLegacyBackup(ctx, j, global, c)
 	if erasures = append(erasures, legacy...); err != nil {
