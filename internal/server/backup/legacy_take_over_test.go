@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
 )
 
@@ -18,4 +20,18 @@ func TestOnlyAnErasureOfTheDrillBeforeItsUpgradeBecomesAQuestion(t *testing.T) {
 	require.Equal(t, holder.Unconfirmed, decoded.Requests[0].Answer)
 	require.Equal(t, "7", decoded.Requests[0].KeyText)
 	require.Nil(t, buildLegacyQuestion(question, restoredAt))
+}
+
+func TestLaterErasureAnswersAQuestionWithoutAHolder(t *testing.T) {
+	t.Parallel()
+	d := newTestDatabase(t, peopleSchema, peopleRows)
+	b := d.writeBackup()
+	subject := holder.Subject{Table: holder.Table(d.loadCatalog().FindTable("", "people").GetIdentity()), Key: string(txn.Key{}.AppendInt(1))}
+	question := repository.Commit{ID: "question", Position: txn.Position{Era: 1}, Request: holder.Request{Subject: subject, Answer: holder.Unconfirmed}}
+	for _, undecidedCount := range []int{1, 0} {
+		outcomes, err := b.openRepository().RecordErasures(sameTable{}, []repository.Commit{question})
+		require.NoError(t, err)
+		require.Len(t, outcomes[0].Undecided, undecidedCount)
+		b.eraseSubject(d, "people", 1)
+	}
 }

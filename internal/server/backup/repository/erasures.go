@@ -252,7 +252,7 @@ func (r *Repository) HasErasure(id string) bool {
 func (s *state) listUndecided(index int) (undecided []Candidate) {
 	e := &s.erasures[index]
 	for _, c := range e.Undecided {
-		isAnswered := slices.ContainsFunc(s.indexesByKey[c.Holder.Key], func(otherIndex int) bool {
+		isAnswered := slices.ContainsFunc(s.indexesByKey[cmp.Or(c.Holder.Key, e.Subject.Key)], func(otherIndex int) bool {
 			other := &s.erasures[otherIndex]
 			if other.Stamp.Less(e.Stamp) || other.IsRepetition() {
 				return false
