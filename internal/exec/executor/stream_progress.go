@@ -10,12 +10,16 @@ type StreamProgress struct {
 	Seal     txn.Seal
 	// No batch after LastRecordSequence has had a record for this node.
 	LastRecordSequence uint64
+	// CheckpointedSequence is the last batch in the durable checkpoint.
+	CheckpointedSequence uint64
 }
 
 // ListStreamProgress includes the batches that no checkpoint has yet.
 func (x *Executor) ListStreamProgress() (progress []StreamProgress) {
-	for _, f := range x.followers.all {
-		progress = append(progress, StreamProgress{Stream: f.stream, Sequence: f.sequence, Seal: f.seal, LastRecordSequence: f.sequence - f.emptyBatchCount})
+	for i, f := range x.followers.all {
+		progress = append(progress, StreamProgress{
+			Stream: f.stream, Sequence: f.sequence, Seal: f.seal, LastRecordSequence: f.sequence - f.emptyBatchCount, CheckpointedSequence: x.checkpoints.durable[i].Sequence,
+		})
 	}
 	return progress
 }

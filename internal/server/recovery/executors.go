@@ -81,8 +81,14 @@ func (p *Plan) addConflicts(isConflict func(*damagedLog, StreamReport) bool) {
 		canReplace := func(other ExecutorReport) bool {
 			return e.Replicas[other.VirtualNode] != "" && findConflict(other) < 0 && !slices.ContainsFunc(other.Streams, func(s StreamReport) bool { return s.Sequence == 0 })
 		}
+		isBehindCheckpoint := func(log *damagedLog) bool {
+			return log.confirmed.Sequence < e.getProgress(log.stream).CheckpointedSequence
+		}
 		if index := findConflict(e); index >= 0 && slices.ContainsFunc(usableExecutors, canReplace) {
 			appendOnce(&p.Obstacles, "The checkpoint of %s has commits that no log has. Stop it, move rows/ and personal/ out of %s, and start it.", e.Node, e.Directory)
+		} else if index >= 0 && !slices.ContainsFunc(p.damagedLogs, isBehindCheckpoint) {
+			appendOnce(&p.Obstacles, "%s has executed batches of %s that no log has, but has not checkpointed them yet. Kill it with SIGKILL at once, and start it.",
+				e.Node, p.damagedLogs[index].longest.formatLogName())
 		} else if index >= 0 {
 			appendOnce(&p.Obstacles, "%s has executed batches of %s that no log has, and no other zone has its rows without them. Keep its files. "+
 				"Start a node that has those batches, %s", e.Node, p.damagedLogs[index].longest.formatLogName(), lastResortAdvice)

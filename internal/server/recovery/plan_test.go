@@ -136,7 +136,9 @@ func TestPlanLeavesNoExecutorBeyondALog(t *testing.T) {
 	require.Empty(t, plan.Obstacles)
 	require.Equal(t, []LogExtension{{VirtualNode: 3, Padding: &Padding{LastSequence: 5, MinSeal: txn.Seal{Time: 9}}, node: "eu-c"}}, plan.listExtensions(plan))
 
-	withCommits := StreamReport{Sequence: 5, LastRecordSequence: 3}
+	withCommits := StreamReport{Sequence: 5, LastRecordSequence: 3, CheckpointedSequence: 2}
+	require.Contains(t, buildWithProgress(withCommits, StreamReport{}).Obstacles[0], "Kill it with SIGKILL")
+	withCommits.CheckpointedSequence = 3
 	require.Contains(t, buildWithProgress(withCommits, StreamReport{Sequence: 2}).Obstacles[0], "The checkpoint of eu-b")
 	for _, other := range []StreamReport{{}, withCommits} {
 		require.Contains(t, buildWithProgress(withCommits, other).Obstacles[0], "no other zone has its rows without them. Keep its files")

@@ -113,11 +113,12 @@ type ExecutorReport struct {
 
 // StreamReport is an executor.StreamProgress with the name of its home.
 type StreamReport struct {
-	Home               string     `json:"home"`
-	Stream             txn.Stream `json:"stream"`
-	Sequence           uint64     `json:"sequence"`
-	Seal               txn.Seal   `json:"seal"`
-	LastRecordSequence uint64     `json:"last_record_sequence"`
+	Home                 string     `json:"home"`
+	Stream               txn.Stream `json:"stream"`
+	Sequence             uint64     `json:"sequence"`
+	Seal                 txn.Seal   `json:"seal"`
+	LastRecordSequence   uint64     `json:"last_record_sequence"`
+	CheckpointedSequence uint64     `json:"checkpointed_sequence"`
 }
 
 func (r ReplicaReport) getLastBatch() batchlog.BatchID { return r.LastBatches[len(r.LastBatches)-1] }

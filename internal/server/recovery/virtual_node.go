@@ -54,7 +54,7 @@ func (v VirtualNode) BuildExecutorReport(x *executor.Executor) ExecutorReport {
 	for _, progress := range x.ListStreamProgress() {
 		report.Streams = append(report.Streams, StreamReport{
 			Home: v.Topology.GetHomeName(progress.Stream.Home), Stream: progress.Stream,
-			Sequence: progress.Sequence, Seal: progress.Seal, LastRecordSequence: progress.LastRecordSequence,
+			Sequence: progress.Sequence, Seal: progress.Seal, LastRecordSequence: progress.LastRecordSequence, CheckpointedSequence: progress.CheckpointedSequence,
 		})
 	}
 	if !report.NeedsSnapshot {

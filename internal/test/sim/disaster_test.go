@@ -3,6 +3,7 @@ package sim_test
 import (
 	"flag"
 	"fmt"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,7 +26,8 @@ func TestRecoveryKeepsItsPromises(t *testing.T) {
 	}
 }
 
-// Each disaster must pass without its defect in every seed that is tried, and fail with it in one.
+// Each disaster must pass without its defect in every seed that is tried, and fail with it in one. In some
+// schedules another check notices the defect first.
 func TestPlantedDefectsOfARecoveryAreCaught(t *testing.T) {
 	for name, test := range map[string]struct {
 		defect                    sim.Defect
@@ -43,7 +45,7 @@ func TestPlantedDefectsOfARecoveryAreCaught(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var err error
-			for seed := *firstSeed; seed < *firstSeed+12 && err == nil; seed++ {
+			for seed := *firstSeed; seed < *firstSeed+12 && !regexp.MustCompile(test.expected).MatchString(fmt.Sprint(err)); seed++ {
 				options := sim.Options{Seed: seed, RegionCount: test.regionCount, NodesPerZone: test.nodesPerZone, PartitionCount: 1}
 				summary, correctErr := sim.RunRecovery(options, test.disaster)
 				t.Logf("%+v", summary)
