@@ -13,3 +13,4 @@
 - **Not examined:** Such a gap after the logs have already resumed or an interrupted command has accepted the value loss, and more than two regions.
 
 **Outcome.** The [new plan](../recovery-plan.md) refuses such a gap before any log resumes, and names `domicile salvage`. No repair is possible, since no disk has the dropped batches or their result. The test is `TestRecoverRefusesKeylessZonesPastTheRetention`.
+Its first version missed the gap once in that test, presumably because a lagging replica of `world` still continued the mirrors. Only the longest replica counts now (`TestShortReplicaOfALogClosesNoMirrorGap`).

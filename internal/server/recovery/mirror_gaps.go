@@ -6,21 +6,18 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// hasGap reports whether every copy of the stream that is longer than g has dropped the next batch of g.
+// hasGap reports whether the log of g has dropped a batch that g lacks, and that no other mirror relays. A
+// shorter replica of the log does not count, because a snapshot is about to replace it.
 func (p *Plan) hasGap(g *group) bool {
-	lastSequence, hasLongerCopy := g.longest.getLastBatch().Sequence, false
-	for _, other := range p.groups {
+	lastSequence := g.longest.getLastBatch().Sequence
+	for _, relay := range p.listMirrors(g.stream) {
 		// The mirrors of a cross-region log do not relay it.
-		if other.stream != g.stream || other.isMirror() && !slices.Contains(p.cluster.Regions, g.longest.Home) {
-			continue
-		}
-		for _, r := range filterSlice(other.members, func(r ReplicaReport) bool { return r.getLastBatch().Sequence > lastSequence }) {
-			if hasLongerCopy = true; r.FirstContiguousSequence <= lastSequence+1 {
-				return false
-			}
+		if slices.Contains(p.cluster.Regions, g.longest.Home) && relay.longest.FirstContiguousSequence <= lastSequence+1 {
+			lastSequence = max(lastSequence, relay.longest.getLastBatch().Sequence)
 		}
 	}
-	return hasLongerCopy
+	log := p.findSequencerGroup(g.stream)
+	return log != nil && log.longest.FirstContiguousSequence > lastSequence+1
 }
 
 // addMirrorGaps adds an obstacle for each damaged mirror that can neither continue nor copy the rows of its home. The lost zones

@@ -74,3 +74,13 @@ func TestValueLossWithAMirrorPastTheRetentionIsRefused(t *testing.T) {
 		require.Len(t, buildPlanForBothRegions(reports).Obstacles, expectedObstacleCount)
 	}
 }
+
+// That replica takes a snapshot from the longest one, and never had the batches between them.
+func TestShortReplicaOfALogClosesNoMirrorGap(t *testing.T) {
+	reports := listKeylessReports()
+	for i, lastSequence := range []uint64{0, 12, 100, 0, 0, 11} {
+		reports[i].Replicas = newReport(nodeNames[i], lastSequence).Replicas
+		reports[i].Replicas[0].IsRejoining = true
+	}
+	require.Len(t, buildPlanForBothRegions(reports).Obstacles, 1)
+}
