@@ -192,6 +192,8 @@ func TestRepetitionAsksIfTheClusterLacksASubjectKeyOfTheErasure(t *testing.T) {
 	d.store = restored
 	d.mustExecute("ALTER TABLE cards RENAME CONSTRAINT c_data_subject TO c_not_data_subject")
 	require.Equal(t, "CALL", d.executeInternal(NewErasureRepetition(0, []erasure.Repetition{{Request: request, Selected: request.Erased}})))
-	require.Equal(t, holder.Unconfirmed, d.takeRequests()[0].Answer)
+	repeated := d.takeRequests()[0]
+	require.Equal(t, holder.Unconfirmed, repeated.Answer)
+	require.Equal(t, []holder.Table{d.readTarget("cards", 7).Table}, repeated.ReachedTables)
 	require.False(t, d.hasName("riders"))
 }

@@ -88,18 +88,18 @@ func (p Repetition) applyToSubject(c *eval.Context, home txn.Home, t *catalog.Ta
 		if err := eraseLiveRows(c, home, subject.Table, request); err != nil {
 			return err
 		}
-		if p.reachesOtherTables(c.Catalog, t) {
+		if request.ReachedTables = p.listUnreachedTables(c.Catalog, t); len(request.ReachedTables) > 0 {
 			request.Answer = holder.Unconfirmed
 		}
 	}
 	return addRequest(c, home, request)
 }
 
-// reachesOtherTables reports whether p has followed a subject key that c lacks, so that an erasure in t may leave its values.
-func (p Repetition) reachesOtherTables(c *catalog.Catalog, t *catalog.Table) bool {
+// listUnreachedTables returns the tables in which an erasure in t may leave values of p, because c lacks a subject key that p has followed.
+func (p Repetition) listUnreachedTables(c *catalog.Catalog, t *catalog.Table) []holder.Table {
 	reached := listReachedTables(c, t.GetIdentity())
-	return slices.ContainsFunc(p.Request.ReachedTables, func(identity holder.Table) bool {
+	return slices.DeleteFunc(slices.Clone(p.Request.ReachedTables), func(identity holder.Table) bool {
 		other := c.FindTableByIdentity(catalog.TableIdentity(identity))
-		return other != nil && other != t && other.MayHoldValues() && !slices.Contains(reached, identity)
+		return other == nil || other == t || !other.MayHoldValues() || slices.Contains(reached, identity)
 	})
 }
