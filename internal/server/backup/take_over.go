@@ -118,7 +118,7 @@ func (a *Agent) completeTakeOver(ctx context.Context, j *job) error {
 			}
 		}
 		if e.question != nil {
-			j.undecidedErasures = append(j.undecidedErasures, fmt.Sprintf("table %q, home %q, key %s", decoded.SubjectTable, a.directory.Region, decoded.SubjectID))
+			j.undecidedErasures = append(j.undecidedErasures, a.describeUndecidedErasure(view.catalog, decoded))
 		}
 	}
 	// The drill's erasures have their purged_at already.
@@ -128,6 +128,18 @@ func (a *Agent) completeTakeOver(ctx context.Context, j *job) error {
 		}
 	}
 	return view.CompleteTakeOver()
+}
+
+func (a *Agent) describeUndecidedErasure(c *catalog.Catalog, e erasure.Row) string {
+	description := fmt.Sprintf("table %q, home %q, key %s", e.SubjectTable, a.directory.Region, e.SubjectID)
+	for _, request := range e.Requests {
+		for _, identity := range request.ReachedTables {
+			if t := c.FindTableByIdentity(catalog.TableIdentity(identity)); t != nil && e.Requests[0].IsRepetition() {
+				description += fmt.Sprintf("; first declare the subject key of table %q, which otherwise keeps the erased values", t.GetSummary().Name)
+			}
+		}
+	}
+	return description
 }
 
 // readAllErasures reads the pending rows before the purged ones, so that it misses none that moves meanwhile.
