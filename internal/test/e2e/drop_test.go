@@ -71,7 +71,8 @@ func TestDroppedRowsAreDeletedOnceNoSnapshotCanReadThem(t *testing.T) {
 		applyFault(t, cluster.Kill, node.Name)
 		rowCount, valueCount := countStoredEntries(t, node, "one", "two")
 		require.NoError(t, cluster.Up(t.Context()))
-		return rowCount == 2 && valueCount == 2
+		// Each of the four insertions has left a holder row.
+		return rowCount == 2+4 && valueCount == 2
 	})
 	connect(t, cluster, node.Name).requireRows("one;two", "SELECT name FROM kept WHERE home = 'eu' ORDER BY id")
 	requireEqualDigests(t, cluster)
