@@ -15,8 +15,11 @@ To find a failure that a tool hides, log the driver's errors, or run the project
 | TypeORM 1.1 | Passes | None known |
 | Prisma, Hibernate, Flyway, Liquibase, Entity Framework | None | Untested |
 
-Except for `findOrCreate`, the next failures are inferred from the list of refused features. No project has a `region` or a personal
-column yet; `internal/sql/testdata/personal_objects.txt` has the canaries of the features.
+Except for `findOrCreate`, the next failures are inferred from the list of refused features. Only `django_residency` has a `region` and personal
+columns. Its `bulk_create` needs `get_placeholder`, since a cast to `personal.text[]` is refused. `internal/sql/testdata/personal_objects.txt`
+has the canaries of the features.
+
+A new kind of definition must also be added to `server/salvage/schema.go` and, if it has columns, to `Catalog.ListInputs`.
 
 ## Decisions
 
@@ -31,3 +34,5 @@ column yet; `internal/sql/testdata/personal_objects.txt` has the canaries of the
 - **A cursor `WITH HOLD` cannot read personal values.** After its transaction nothing would check its rows against erasures.
 - **`IntervalStyle` is a suffix of the time zone's name,** which a program already logs for its casts to text.
 - **A stored routine takes precedence over a built-in function of a later program version,** so an upgrade changes no call.
+- **New syntax is not refused in programs before version 4.** No release logs DDL that fails, or a statement that does not compile
+  (`classifyFailure` in the gateway). Only what such a program could reach keeps its old result: names in stored routines, errors at run time, and the catalogs.

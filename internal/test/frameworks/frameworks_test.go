@@ -6,12 +6,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/test/pgtest"
+	"github.com/domicile-db/domicile/internal/tools/audit"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
@@ -32,7 +34,7 @@ var projects = map[string]func(t *testing.T, databaseURL string){
 }
 
 // newScriptProject runs script in a copy of the directory name of testdata, since frameworks write files.
-func newScriptProject(name, interpreter, script string) func(*testing.T, string) {
+func newScriptProject(name, interpreter, script string, environment ...string) func(*testing.T, string) {
 	return func(t *testing.T, databaseURL string) {
 		root := t.TempDir()
 		require.NoError(t, os.CopyFS(filepath.Join(root, name), os.DirFS(filepath.Join("testdata", name))))
@@ -47,7 +49,7 @@ func newScriptProject(name, interpreter, script string) func(*testing.T, string)
 		defer cancel()
 		command := exec.CommandContext(ctx, interpreter, script)
 		command.Dir = filepath.Join(root, name)
-		command.Env = append(command.Environ(), "DATABASE_URL="+databaseURL,
+		command.Env = append(slices.Concat(command.Environ(), environment), "DATABASE_URL="+databaseURL,
 			"PGHOST="+location.Hostname(), "PGPORT="+location.Port(), "PGUSER="+location.User.Username(), "PGDATABASE="+location.Path[1:])
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s\n.ci/install-packages installs the frameworks", output)
@@ -66,5 +68,19 @@ func TestFrameworks(t *testing.T) {
 				runProject(t, cluster.GetNode("eu").SQLURL)
 			})
 		})
+	}
+}
+
+func TestDjangoKeepsPersonalValuesInTheirHome(t *testing.T) {
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, Capture: true}})
+	foreign, err := url.Parse(cluster.GetNode("us").SQLURL)
+	require.NoError(t, err)
+	newScriptProject("django_residency", python, "main.py", "US_HOST="+foreign.Hostname(), "US_PORT="+foreign.Port())(t, cluster.GetNode("eu").SQLURL)
+
+	require.NoError(t, cluster.Down())
+	for directory, isHome := range map[string]bool{cluster.GetNode("eu").DataDirectory: true, cluster.GetNode("us").DataDirectory: false, cluster.CaptureDirectory(): false} {
+		paths, err := audit.ListFilesWith(directory, "canary")
+		require.NoError(t, err)
+		require.Equal(t, isHome, len(paths) > 0, "%s: %v", directory, paths)
 	}
 }
