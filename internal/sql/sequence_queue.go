@@ -38,6 +38,8 @@ type CounterReset struct {
 	Skip *CounterSkip
 	// Serial orders the queued resets of Region, from 1. It is 0 in a reset that was not queued.
 	Serial int64
+	// StartedAt is now() of the transaction that queued the reset.
+	StartedAt txn.Time
 }
 
 // CounterSkip makes the region's counter with Generation continue at or after Index.
@@ -85,6 +87,29 @@ func decodeCounterBacklog(stored row.Row) (backlog counterBacklog, err error) {
 func DecodeQueuedResets(stored row.Row) ([]CounterReset, error) {
 	backlog, err := decodeCounterBacklog(stored)
 	return backlog.Queue, err
+}
+
+// ListUnpublishedResets returns those of queued that the rows of home Global, which readGlobalRow returns, do not include.
+func ListUnpublishedResets(queued []CounterReset, readGlobalRow func(txn.Key) (row.Row, error)) (unpublished []CounterReset, err error) {
+	for _, reset := range queued {
+		stored, err := readGlobalRow(buildPublishedSerialKey(reset.Region, reset.CounterID))
+		if err != nil {
+			return nil, err
+		}
+		var publishedSerial int64
+		if decodeIntegers(stored, &publishedSerial); reset.Serial > publishedSerial {
+			unpublished = append(unpublished, reset)
+		}
+	}
+	return unpublished, nil
+}
+
+// ApplyResets returns r, the global row of a sequence, after the publication of resets.
+func (r Reservation) ApplyResets(resets []CounterReset) Reservation {
+	for _, reset := range resets {
+		r = reset.applyTo(r)
+	}
+	return r
 }
 
 // updateRegionCounter calls update with the global row of a sequence, and with its current counter and backlog in c.Home,
@@ -163,7 +188,7 @@ func enqueueResets(c *eval.Context, arguments []value.Value) (value.Value, error
 			} else {
 				reset.Skip = nil
 			}
-			reset.Serial = lastSerial + 1
+			reset.Serial, reset.StartedAt = lastSerial+1, c.Now
 			backlog.Queue = append(backlog.Queue, reset)
 		})
 	})

@@ -36,6 +36,8 @@ type Ticket struct {
 	IsStaged bool
 	// MayReclassify means that a commit may be reported only once every region knows which inputs are personal.
 	MayReclassify bool
+	// QueuesResets means that a commit may be reported only once the calls of setval that the origin's region has queued are published.
+	QueuesResets bool
 }
 
 const (
@@ -46,6 +48,7 @@ const (
 	sideEffectFlag
 	stagedFlag
 	mayReclassifyFlag
+	queuesResetsFlag
 )
 
 // Encode appends t.
@@ -79,6 +82,9 @@ func (t *Ticket) Encode(w *codec.Writer) {
 	if t.MayReclassify {
 		flags |= mayReclassifyFlag
 	}
+	if t.QueuesResets {
+		flags |= queuesResetsFlag
+	}
 	w.PutByte(flags)
 }
 
@@ -93,7 +99,7 @@ func decodeTicket(r *codec.Reader) Ticket {
 	flags := r.GetByte()
 	ticket.IsCommitted, ticket.MayErase = flags&committedFlag != 0, flags&mayEraseFlag != 0
 	ticket.IsKeptAtHomes, ticket.IsKeptEverywhere = flags&keptAtHomesFlag != 0, flags&keptEverywhereFlag != 0
-	ticket.IsSideEffect = flags&sideEffectFlag != 0
+	ticket.IsSideEffect, ticket.QueuesResets = flags&sideEffectFlag != 0, flags&queuesResetsFlag != 0
 	ticket.IsStaged, ticket.MayReclassify = flags&stagedFlag != 0, flags&mayReclassifyFlag != 0
 	return ticket
 }

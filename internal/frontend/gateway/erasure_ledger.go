@@ -99,7 +99,7 @@ func (s *session) confirmErasures(ticket *txnstatus.Ticket, position txn.Positio
 }
 
 // confirmDuplicate returns failure, the result of a use of claim. 23505 acknowledges the transaction that holds
-// the claim, so it becomes 40003 until its DDL is published and the backups have its erasures.
+// the claim, so it becomes 40003 until its DDL and its calls of setval are published and the backups have its erasures.
 func (s *session) confirmDuplicate(claim sql.IdempotencyClaim, failure error) error {
 	if !sql.IsDuplicateTransaction(failure) {
 		return failure
@@ -110,6 +110,9 @@ func (s *session) confirmDuplicate(claim sql.IdempotencyClaim, failure error) er
 		return cmp.Or(err, failure)
 	}
 	if err := s.awaitClaimPublication(claims[0]); err != nil {
+		return err
+	}
+	if err := s.confirmClaimResets(claims[0]); err != nil {
 		return err
 	}
 	span := sql.NewClaimedErasureSpan(g.region, claims[0].Row)

@@ -31,8 +31,10 @@ func (s functionSession) ReadGlobalRow(key txn.Key) (row.Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	return era.global.Get(key, 0)
+	return era.readGlobalRow(key)
 }
+
+func (era *eraState) readGlobalRow(key txn.Key) (row.Row, error) { return era.global.Get(key, 0) }
 
 const sequenceAdvancePollInterval = 50 * time.Millisecond
 

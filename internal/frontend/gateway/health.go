@@ -200,7 +200,7 @@ func (s *session) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error
 		s.arrivalMark = 0
 		index, err := s.readIndexes.receive(s)
 		if index != nil && homes.Contains(g.region) {
-			s.minimumEra, s.isEraConfirmed = max(s.minimumEra, index[g.region].Era), true
+			s.minimumEra, s.isEraConfirmed, s.confirmedSeal = max(s.minimumEra, index[g.region].Era), true, index[g.region]
 		}
 		if index != nil || err != nil {
 			return index, err

@@ -85,12 +85,21 @@ func (s *session) finalizeResets(failure error) error {
 		}
 		return cmp.Or(failure, err)
 	case e.resetLocation == resetsInHomedRecord && failure == nil:
-		ticket := txnstatus.Ticket{Header: txn.Header{ID: txn.ID{Origin: s.gateway.Self}, Position: s.token}, IsCommitted: true}
-		if e.sequences.PublishQueuedResets(e.sequences.ListResetCounterIDs()) != nil {
-			return ticket.NewError("the transaction committed, but its setval is not published yet")
+		if committedAt := s.token; e.sequences.PublishQueuedResets(e.sequences.ListResetCounterIDs()) != nil {
+			return s.gateway.newUnpublishedResetError(committedAt)
+		}
+	case e.resetLocation == resetsInHomedRecord:
+		if ticket := findTicket(failure); ticket != nil {
+			ticket.QueuesResets = true
+			return sqlerr.Convert(ticket.NewError(sqlerr.Convert(failure).Message)).WithHint("%s", sqlerr.Convert(failure).Hint)
 		}
 	}
 	return failure
+}
+
+func (g *Gateway) newUnpublishedResetError(committedAt txn.Position) error {
+	ticket := txnstatus.Ticket{Header: txn.Header{ID: txn.ID{Origin: g.Self}, Position: committedAt}, IsCommitted: true, QueuesResets: true}
+	return ticket.NewError("the transaction committed, but its setval is not published yet")
 }
 
 // publishQueuedResets publishes the resets that the region has queued by token for the sequences with counterIDs, and returns a

@@ -63,6 +63,8 @@ type session struct {
 	// covers all that the region had acknowledged when the call began.
 	minimumEra     txn.Era
 	isEraConfirmed bool
+	// confirmedSeal is the last read index of the region's own home.
+	confirmedSeal txn.Seal
 	// failureRetryCount counts the calls of takeFailureRetry during the call in progress.
 	failureRetryCount int
 	// staleGuessPosition and staleGuessHomes are those of the last stale attempt in runAttempts. The retry's reads of those

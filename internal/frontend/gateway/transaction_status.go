@@ -70,6 +70,12 @@ func (s *session) acknowledgeCommit(ticket *txnstatus.Ticket, position txn.Posit
 	if isConfirmed, err := s.confirmErasures(ticket, position); !isConfirmed {
 		return "pending", err
 	}
+	if ticket.QueuesResets {
+		region := s.gateway.Topology.GetLocation(ticket.ID.Origin).Region
+		if position, isEffective = s.confirmResets(region, position, func(sql.CounterReset) bool { return true }); !isEffective {
+			return "pending", nil
+		}
+	}
 	if s.observe(position); ticket.IsSideEffect {
 		return "aborted", nil
 	}

@@ -31,7 +31,11 @@ func (a *Allocator) applyReset(r *reservedValues, sequence *catalog.Sequence, re
 }
 
 func (a *Allocator) skipToFloor(r *reservedValues, sequence *catalog.Sequence) {
-	skippedCount := min(max(a.findFloorIndex(sequence, r.Reservation)-r.Index, 0), r.remainingCount)
+	r.skipToIndex(a.findFloorIndex(sequence, r.Reservation))
+}
+
+func (r *reservedValues) skipToIndex(index int64) {
+	skippedCount := min(max(index-r.Index, 0), r.remainingCount)
 	r.Index, r.remainingCount = r.Index+skippedCount, r.remainingCount-skippedCount
 }
 

@@ -27,6 +27,34 @@ func (s *State) allocateAfterQueue(mode, retryMode sql.AllocationMode, sequence 
 	return result, err
 }
 
+// followResets discards the values of r that precede the published calls of setval on sequence, or those of queued. It publishes
+// the latter unless they only skip values of this region, up to minIndex.
+func (s *State) followResets(r *reservedValues, sequence *catalog.Sequence, queued []sql.CounterReset) (minIndex int64, err error) {
+	a := s.allocator
+	if queued, err = sql.ListUnpublishedResets(queued, s.session.ReadGlobalRow); err != nil {
+		return 0, err
+	}
+	stored, err := s.session.ReadGlobalRow(sql.BuildCounterKey(txn.Global, sequence.CounterID))
+	if err != nil {
+		return 0, err
+	}
+	published := sql.DecodeReservation(stored)
+	if a.applyReset(r, sequence, published); len(queued) == 0 {
+		return 0, nil
+	}
+	committed, generation := published.ApplyResets(queued), published.GetCounterGeneration(a.region)
+	if committed.GetCounterGeneration(a.region) != generation || r.GetCounterGeneration(a.region) != generation ||
+		committed.GetBase(sequence) != published.GetBase(sequence) {
+		if err := s.publishResets(queued); err != nil {
+			return 0, err
+		}
+		return s.followResets(r, sequence, nil)
+	}
+	minIndex = a.findFloorIndex(sequence, committed)
+	r.skipToIndex(minIndex)
+	return minIndex, nil
+}
+
 // PublishQueuedResets publishes the calls of setval that have committed in the gateway's region for the sequences with counterIDs.
 func (s *State) PublishQueuedResets(counterIDs []int64) error {
 	var queued []sql.CounterReset

@@ -66,6 +66,8 @@ type Session interface {
 	CheckDeadline() error
 	// ReadGlobalRow reads a row of home Global in the current era.
 	ReadGlobalRow(key txn.Key) (row.Row, error)
+	// ReadQueuedResets returns the calls of setval on a sequence that any region has queued. Some may be published.
+	ReadQueuedResets(counterID int64) ([]sql.CounterReset, error)
 	// RunSideEffect sequences call outside the session's transaction, and returns its values.
 	RunSideEffect(home txn.Home, call sql.InternalCall) ([]value.Value, error)
 	// MayCallSetval reports whether the running statement, or a later one of its request, may call setval.
@@ -122,25 +124,31 @@ func (s *State) DrawValue(sequence *catalog.Sequence) (drawn value.Value, apply 
 	return drawn, nil, err
 }
 
-func (s *State) drawSharedValue(sequence *catalog.Sequence) (value.Value, error) {
+func (s *State) drawSharedValue(sequence *catalog.Sequence) (_ value.Value, err error) {
 	a := s.allocator
-	reset, err := s.session.ReadGlobalRow(sql.BuildCounterKey(txn.Global, sequence.CounterID))
-	if err != nil {
-		return value.Null, err
+	var queued []sql.CounterReset
+	if !s.drawnCounters[sequence.CounterID] { // a reset that is queued later is concurrent with the request
+		if queued, err = s.session.ReadQueuedResets(sequence.CounterID); err != nil {
+			return value.Null, err
+		}
 	}
 	r, err := s.lockReservedValues(sequence.CounterID)
 	if err != nil {
 		return value.Null, err
 	}
 	defer func() { <-r.semaphore }()
-	a.applyReset(r, sequence, sql.DecodeReservation(reset))
+	minIndex, err := s.followResets(r, sequence, queued)
+	if err != nil {
+		return value.Null, err
+	}
 	if err := s.discardOvertakenValues(r, sequence); err != nil {
 		return value.Null, err
 	}
 	for r.remainingCount == 0 {
-		if err := s.reserveValues(r, sequence); err != nil {
+		if err := s.reserveValues(r, sequence, minIndex); err != nil {
 			return value.Null, err
 		}
+		minIndex = 0 // r may now have another counter
 	}
 	drawn, err := a.findValue(sequence, r.Reservation)
 	if err == nil {
@@ -197,9 +205,9 @@ func (r *reservationSizer) chooseCount(sequence *catalog.Sequence) int64 {
 	return max(min(int64(1)<<max(r.rapidCount-rapidDrawCount, 0), maxReservedCount, sequence.RangeLength/reservationsPerRange), 1)
 }
 
-func (s *State) reserveValues(r *reservedValues, sequence *catalog.Sequence) error {
+func (s *State) reserveValues(r *reservedValues, sequence *catalog.Sequence, minIndex int64) error {
 	a := s.allocator
-	skip := sql.CounterSkip{Generation: r.GetCounterGeneration(a.region), Index: a.findFloorIndex(sequence, r.Reservation)}
+	skip := sql.CounterSkip{Generation: r.GetCounterGeneration(a.region), Index: max(minIndex, a.findFloorIndex(sequence, r.Reservation))}
 	reserved, err := s.allocateAfterQueue(sql.AllocateNextUnlessQueued, sql.AllocateNext, sequence, r.chooseCount(sequence), skip)
 	if err != nil {
 		return err

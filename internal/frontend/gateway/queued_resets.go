@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/sql"
+)
+
+// A homed record commits its calls of setval before they are published. In between, nothing acknowledges its transaction, and
+// draws read the queues, since a client may have read the transaction's rows.
+
+// ReadQueuedResets reads this zone's replicas, so it waits for the log of no other region.
+func (s functionSession) ReadQueuedResets(counterID int64) (queued []sql.CounterReset, err error) {
+	g := s.gateway
+	if _, err := s.loadWriteEra(false); err != nil { // it sets confirmedSeal
+		return nil, err
+	}
+	var localReads, remoteReads []speculativeRead
+	for region := range g.Topology.GetRegions().All() {
+		key, position := sql.BuildCounterBacklogKey(region, counterID), txn.MaxPosition(s.token, s.confirmedSeal.GetLastPosition())
+		if region != g.region {
+			if position = g.getFrontier(region).GetLastPosition(); g.checkNotDiverged(txn.NewHomeSet(region)) != nil {
+				continue
+			}
+		}
+		read := speculativeRead{owner: g.getOwner(key), request: shard.ReadRequest{Span: txn.Span{Start: key}, Position: position, Mode: shard.ReadGuessing}}
+		if read.owner == g.Self {
+			localReads = append(localReads, read)
+		} else {
+			remoteReads = append(remoteReads, read)
+		}
+	}
+	if err := s.sendSpeculativeReads(remoteReads); err != nil {
+		return nil, err
+	}
+	for _, read := range append(localReads, remoteReads...) {
+		page, err := s.completeQueueRead(&read)
+		if sqlerr.HasCode(err, sqlerr.HomeUnavailable) && read.request.Span.Start.GetHome() != g.region {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		// The row lacks the resets that were published by its era.
+		s.minimumEra = max(s.minimumEra, page.Position.Era)
+		if queued, err = appendQueuedResets(queued, page.Rows); err != nil {
+			return nil, err
+		}
+	}
+	return queued, nil
+}
+
+// completeQueueRead returns the page of read after its pending writers. It ignores one in doubt, whose rows no client can read.
+func (s *session) completeQueueRead(read *speculativeRead) (page shard.ReadResult, err error) {
+	src := &source{session: s}
+	if page = read.page; read.owner == s.gateway.Self || page.Status != shard.ReadServed {
+		page, err = src.awaitPage(read.owner, &read.request)
+	}
+	if err != nil || !page.Provenance.HasPendingWrite {
+		return page, err
+	}
+	read.request.Mode = shard.ReadWaiting
+	if settled, err := src.awaitPage(read.owner, &read.request); !sqlerr.HasCode(err, sqlerr.LockNotAvailable) {
+		return settled, err
+	}
+	return page, nil
+}
+
+func appendQueuedResets(queued []sql.CounterReset, rows []shard.KeyVersion) ([]sql.CounterReset, error) {
+	for _, found := range rows {
+		queue, err := sql.DecodeQueuedResets(found.Row)
+		if err != nil {
+			return nil, err
+		}
+		queued = append(queued, queue...)
+	}
+	return queued, nil
+}
+
+// confirmResets publishes the resets that region has queued by position, if an unpublished one satisfies isRequired. It returns
+// a position after the publication of those, or false.
+func (s *session) confirmResets(region txn.Home, position txn.Position, isRequired func(sql.CounterReset) bool) (txn.Position, bool) {
+	publisher := s.newNestedSession(internalTimeout)
+	publisher.startCall()
+	rows, _, err := publisher.readExecutedRows(sql.NewCounterBacklogSpan(region), position)
+	if err != nil {
+		return position, false
+	}
+	// rows lacks the resets that were published by this era.
+	era, err := publisher.loadEra(max(position.Era, s.gateway.Executor.GetHomeEra(), s.gateway.getFrontier(region).Era))
+	if err != nil {
+		return position, false
+	}
+	queued, err := appendQueuedResets(nil, rows)
+	if err == nil {
+		queued, err = sql.ListUnpublishedResets(queued, era.readGlobalRow)
+	}
+	if err == nil && slices.ContainsFunc(queued, isRequired) {
+		_, err = s.writeSideEffects(txn.Global, sql.NewResetPublication(sql.AnyCallCount, queued))
+	}
+	return txn.MaxPosition(position, txn.Position{Era: max(era.number, s.token.Era)}), err == nil
+}
+
+// confirmClaimResets returns once the calls of setval of the transaction that wrote claim are published, or returns 40003.
+func (s *session) confirmClaimResets(claim shard.KeyVersion) error {
+	isOfClaim := func(reset sql.CounterReset) bool { return reset.StartedAt == sql.DecodeClaimStartTime(claim.Row) }
+	position, isPublished := s.confirmResets(s.gateway.region, claim.Position, isOfClaim)
+	if !isPublished {
+		return s.gateway.newUnpublishedResetError(claim.Position)
+	}
+	s.observe(position)
+	return nil
+}

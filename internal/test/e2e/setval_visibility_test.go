@@ -1,0 +1,98 @@
+package e2e
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+func TestDrawsFollowASetvalThatIsKnownToHaveCommitted(t *testing.T) {
+	t.Parallel()
+	const (
+		draw        = "SELECT nextval('numbers')"
+		transaction = "INSERT INTO seeds VALUES ('eu', 1); SELECT setval('numbers', "
+	)
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, NodesPerZone: 2}})
+	// openSessions leaves reserved values at the gateways of eu and us, and delays the publication of the writer's setval.
+	openSessions := func(t *testing.T) (writer, eu, us client) {
+		writer, eu, us = connect(t, cluster, "eu-a"), connect(t, cluster, "eu-b"), connect(t, cluster, "us-a")
+		require.NoError(t, cluster.Heal(t.Context()))
+		writer.query("DROP TABLE IF EXISTS seeds; DROP SEQUENCE IF EXISTS numbers")
+		writer.query("CREATE SEQUENCE numbers; CREATE TABLE seeds (home region, id int, PRIMARY KEY (home, id))")
+		for _, session := range []client{eu, us} {
+			session.continueSession(writer)
+			session.query(draw + " FROM generate_series(1, 100)")
+		}
+		require.NoError(t, cluster.Delay(t.Context(), "us", 300*time.Millisecond))
+		return writer, eu, us
+	}
+
+	for _, test := range []struct{ arguments, expectedInEU, expectedInUS string }{
+		{"1000500000", "2000000001", "1000500001"}, {"1, false", "1", "1000000001"},
+	} {
+		t.Run("by its rows, with the arguments "+test.arguments, func(t *testing.T) {
+			writer, eu, us := openSessions(t)
+			var group sync.WaitGroup
+			defer group.Wait()
+			for session, expected := range map[client]string{eu: test.expectedInEU, us: test.expectedInUS} {
+				group.Go(func() {
+					var drawn string
+					var err error
+					for deadline := time.Now().Add(progressTimeout); drawn == "" && err == nil && time.Now().Before(deadline); {
+						drawn, err = session.queryAvailable(draw + " FROM seeds WHERE home = 'eu'")
+					}
+					assert.Equal(t, expected, drawn, "error: %v", err)
+				})
+			}
+			writer.query(transaction + test.arguments + ")")
+		})
+	}
+
+	const setKey = "SET domicile.idempotency_key = 'load'"
+	// commitWithUnknownOutcome returns the ID of a transaction that has committed, and whose publication has timed out.
+	commitWithUnknownOutcome := func(writer client, setting string) (ticket string) {
+		waitUntil(writer.t, "the transaction has committed", func() bool {
+			writer.query("SET statement_timeout = 500;" + setting)
+			_, err := writer.tryQuery(transaction + "1000500000)")
+			require.Error(writer.t, err)
+			writer.query("RESET statement_timeout")
+			ticket = getTicket(err)
+			return ticket != "" && (writer.query("SELECT id FROM seeds WHERE home = 'eu'") == "1" || writer.awaitFinalStatus(ticket) == "committed")
+		})
+		return ticket
+	}
+	// A region that lacks the log of eu follows the call only if the token has the era of the publication.
+	getTokenEra := func(session client) string { return session.query("SHOW domicile.session_token")[:8] }
+
+	t.Run("by its status", func(t *testing.T) {
+		writer, eu, us := openSessions(t)
+		earlierEra := getTokenEra(eu)
+		require.Equal(t, "committed", eu.awaitFinalStatus(commitWithUnknownOutcome(writer, "")))
+		assert.Greater(t, getTokenEra(eu), earlierEra)
+		us.continueSession(eu)
+		us.requireRows("1000500001", draw)
+		eu.requireRows("2000000001", draw)
+	})
+
+	t.Run("by a resend", func(t *testing.T) {
+		writer, eu, us := openSessions(t)
+		earlierEra := getTokenEra(eu)
+		commitWithUnknownOutcome(writer, setKey)
+		waitUntil(t, "the resend is acknowledged", func() bool {
+			eu.query(setKey)
+			_, err := eu.tryQuery(transaction + "1000500000)")
+			require.Error(t, err)
+			return getCode(err) == "23505"
+		})
+		assert.Greater(t, getTokenEra(eu), earlierEra)
+		us.continueSession(eu)
+		us.requireRows("1000500001", draw)
+		eu.requireRows("2000000001", draw)
+	})
+}
