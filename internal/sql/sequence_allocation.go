@@ -20,7 +20,7 @@ type IndexInterval struct{ Start, End int64 }
 type AllocationMode int64
 
 const (
-	// AllocateNothing returns the empty interval after all reserved indexes.
+	// AllocateNothing returns the empty interval at the region's counter.
 	AllocateNothing AllocationMode = iota
 	// AllocateNext advances the region's counter.
 	AllocateNext
@@ -37,6 +37,8 @@ type Allocation struct {
 	Count int64
 	// Queue holds the region's committed resets that are not published.
 	Queue []CounterReset
+	// Intervals holds the indexes that AllocateAhead has reserved past the counter, in ascending order.
+	Intervals []IndexInterval
 }
 
 // NeedsPublication reports whether the region's counter is outdated until a.Queue is published.
@@ -51,9 +53,9 @@ func NewAllocation(mode AllocationMode, counterID, count int64, skip CounterSkip
 
 // DecodeAllocation decodes the result of NewAllocation.
 func DecodeAllocation(result value.Value) (a Allocation, err error) {
-	var queue row.Field
-	a.Reservation = DecodeReservation(decodeIntegers(result.GetBytes(), &a.Count).DecodeNext(&queue))
-	err = json.Unmarshal(queue.Bytes, &a.Queue)
+	rest := decodeIntegers(result.GetBytes(), &a.Count)
+	backlog, err := decodeCounterBacklog(rest)
+	a.Reservation, a.Queue, a.Intervals = DecodeReservation(rest.DecodeNext(&row.Field{})), backlog.Queue, backlog.Intervals
 	return a, err
 }
 
@@ -67,9 +69,6 @@ func allocateValues(c *eval.Context, arguments []value.Value) (result value.Valu
 		}
 		switch {
 		case mode == AllocateNothing || mode == AllocateNextUnlessQueued && Allocation{Queue: backlog.Queue}.NeedsPublication():
-			for _, interval := range backlog.Intervals {
-				minIndex = max(minIndex, interval.End)
-			}
 			reserved = IndexInterval{minIndex, minIndex}
 		case mode != AllocateAhead:
 			reserved = backlog.findFreeInterval(minIndex, count)
@@ -82,8 +81,8 @@ func allocateValues(c *eval.Context, arguments []value.Value) (result value.Valu
 			reserved = IndexInterval{skip.Index, skip.Index + count}
 		}
 		global.Index = reserved.Start
-		queue, _ := json.Marshal(backlog.Queue) // it holds only integers and booleans
-		result = value.NewBytea(append(row.Row{}.AppendInt(reserved.End-reserved.Start).AppendString(string(queue)), global.encode(false)...))
+		encoded, _ := json.Marshal(backlog) // it holds only integers and booleans
+		result = value.NewBytea(append(row.Row{}.AppendInt(reserved.End-reserved.Start).AppendString(string(encoded)), global.encode(false)...))
 	})
 	return result, err
 }

@@ -98,7 +98,13 @@ func (s *State) newResetCall(sequence *catalog.Sequence, key resetKey, followsDr
 	} else if c.start, err = s.readCounter(sequence); err != nil {
 		return nil, err
 	} else {
-		c.reset.Advance = s.planAdvance(sequence, c.start.Reservation, key.base, key.isDrawn, followsDraw)
+		if previous.resetCall != nil {
+			c.start.Index = max(c.start.Index, previous.start.Index)
+		}
+		if previous.resetCall != nil && previous.countDraws() > 0 {
+			c.start.Index = max(c.start.Index, previous.findLastDraw().Index+1)
+		}
+		c.reset.Advance = s.planAdvance(sequence, c.start, key.base, key.isDrawn, followsDraw)
 	}
 	c.origin = sql.Reservation{Generation: c.start.Generation + 1, Base: key.base, SkippedCount: c.reset.SkippedCount}
 	if advance := c.reset.Advance; advance != nil {
@@ -189,15 +195,13 @@ func (s *State) FinishRequest(isPublished bool) {
 	for _, counterID := range s.ListResetCounterIDs() {
 		b := s.resets[counterID]
 		index, isReserved := b.findIndex(b.countDraws())
-		if !isPublished || !isReserved || !b.keepsCounter() {
+		if !isPublished || !isReserved || !b.keepsCounter() || index <= b.intervals[len(b.intervals)-1].Start {
 			continue
 		}
 		if r, err := s.lockReservedValues(counterID); err == nil {
 			// applyReset adds the published call, or discards the values if the counter has restarted since b.start.
-			last := b.intervals[len(b.intervals)-1]
 			r.Reservation = b.start.Reservation
-			r.Base, r.Index = b.origin.Base, max(index, last.Start)
-			r.remainingCount = last.End - r.Index
+			r.Base, r.Index, r.remainingCount = b.origin.Base, index, b.intervals[len(b.intervals)-1].End-index
 			<-r.semaphore
 		}
 	}

@@ -3,6 +3,7 @@ package sequence
 import (
 	"math"
 	"math/big"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -58,9 +59,17 @@ func (s *State) discardOvertakenValues(r *reservedValues, sequence *catalog.Sequ
 	return nil
 }
 
-// readCounter returns the state of sequence in the gateway's region, after the calls of setval that have committed there.
+// readCounter returns the state of sequence in the gateway's region, after the calls of setval that have committed there. Its
+// Index covers the draws after those. An interval past the floor belongs to a call that may never commit.
 func (s *State) readCounter(sequence *catalog.Sequence) (sql.Allocation, error) {
-	return s.allocateAfterQueue(sql.AllocateNothing, sql.AllocateNothing, sequence, 0, sql.CounterSkip{})
+	current, err := s.allocateAfterQueue(sql.AllocateNothing, sql.AllocateNothing, sequence, 0, sql.CounterSkip{})
+	floorIndex := s.allocator.findFloorIndex(sequence, current.ApplyResets(current.Queue))
+	for _, interval := range current.Intervals {
+		if interval.Start < floorIndex {
+			current.Index = max(current.Index, interval.End)
+		}
+	}
+	return current, err
 }
 
 // measurePhase returns the distance, which has the sign of the increment, from the last value that sequence would have drawn
@@ -89,9 +98,9 @@ func computeFloor(sequence *catalog.Sequence, start *sql.Reservation, base int64
 // planAdvance returns how a setval to base changes sequence from the state start, or nil if it restarts all regions.
 // followsDraw means that the previous call has drawn the result of currval.
 // The two then count as one step, since discardOvertakenValues has made any higher draw concurrent with the request.
-func (s *State) planAdvance(sequence *catalog.Sequence, start sql.Reservation, base int64, isDrawn, followsDraw bool) *sql.CounterAdvance {
+func (s *State) planAdvance(sequence *catalog.Sequence, start sql.Allocation, base int64, isDrawn, followsDraw bool) *sql.CounterAdvance {
 	a, regionCount := s.allocator, s.allocator.topology.GetRegions().Count()
-	alignedBase, floor := computeFloor(sequence, &start, base, isDrawn)
+	alignedBase, floor := computeFloor(sequence, &start.Reservation, base, isDrawn)
 	if floor < max(start.SkippedCount, 1) {
 		return nil
 	}
@@ -109,7 +118,10 @@ func (s *State) planAdvance(sequence *catalog.Sequence, start sql.Reservation, b
 		// The draw was past the floor of its time, so a higher floor is concurrent with the request.
 		advance.MaxReplacedFloor = 0
 	}
-	isForward := followsDraw && skipsCurrentValue || skipsReservedValues
+	// Another attempt of the same call may have reserved the next value, which only a restart can return again.
+	nextIndex := a.findFloorIndex(sequence, sql.Reservation{Generation: 1, Base: alignedBase, SkippedCount: start.SkippedCount, Floor: floor})
+	isNextReserved := slices.ContainsFunc(start.Intervals, func(reserved sql.IndexInterval) bool { return reserved.Start <= nextIndex && nextIndex < reserved.End })
+	isForward := followsDraw && skipsCurrentValue || skipsReservedValues && !isNextReserved
 	advance.RestartsRegion = !isForward
 	return advance
 }

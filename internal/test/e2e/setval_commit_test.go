@@ -35,6 +35,17 @@ func TestSetvalCommitsWithItsTransaction(t *testing.T) {
 		}
 	}
 
+	t.Run("the draws of a discarded attempt do not make a forward call rewind", func(t *testing.T) {
+		session, insert := openSession(t), "INSERT INTO seeds VALUES (-1)"
+		_, err := session.queryAcrossWrite(cluster, insert+"; SELECT setval('numbers', 100000), nextval('numbers');"+barrierStatement, insert)
+		require.Equal(t, "23505", getCode(err))
+		_, err = session.queryAcrossWrite(cluster, "SELECT setval('numbers', 10); INSERT INTO seeds VALUES (nextval('numbers'));"+barrierStatement,
+			"INSERT INTO seeds SELECT nextval('numbers') FROM generate_series(1, 20)")
+		require.NoError(t, err)
+		session.requireRows("21|t", "SELECT count(*), max(id) < nextval('numbers') FROM seeds WHERE id > 0")
+		session.requireRows("100000|100001", "SELECT setval('numbers', 100000), nextval('numbers')")
+	})
+
 	t.Run("values stay consecutive after a load", func(t *testing.T) {
 		session := openSession(t)
 		for _, base := range []int{5000, 2000} {
