@@ -2,6 +2,7 @@
 package advisorylock
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -49,8 +50,11 @@ type Session interface {
 	GetPendingWrites() *PendingWrites
 	// IsAttemptCertain reports whether the calls of the current attempt so far depend on no guessed row.
 	IsAttemptCertain() bool
-	// HasBufferedResets reports whether the current attempt has called setval.
-	HasBufferedResets() bool
+	// TryPublishResets publishes the buffered calls of setval of the current attempt. It returns false if a retry may not repeat them.
+	TryPublishResets() (bool, error)
+	// DiscardAttempt returns the error that starts the request again, without the draws and the buffered calls of setval of the
+	// current attempt. It returns nil and does nothing if that is not possible.
+	DiscardAttempt() error
 }
 
 // Locks is the advisory locks of one session. A call within an attempt, which may be discarded, acquires a hold at
@@ -70,13 +74,15 @@ type Locks struct {
 	validUntil atomic.Pointer[time.Time]
 	// hasAcquired is set by each hold that a function adds.
 	hasAcquired bool
+	// failedWaits holds the errors of the waits that followed DiscardAttempt. A later attempt gets them instead of waiting.
+	failedWaits map[lockID]error
 }
 
 // New returns the Locks of a session that holds none.
 func New(session Session, world txn.Home) *Locks {
 	return &Locks{
 		session: session, world: world, id: rand.Int64(),
-		counts: map[lockID]lockCounts{}, settledCounts: map[lockID]lockCounts{}, holds: map[lockID]*hold{},
+		counts: map[lockID]lockCounts{}, settledCounts: map[lockID]lockCounts{}, holds: map[lockID]*hold{}, failedWaits: map[lockID]error{},
 	}
 }
 
@@ -122,7 +128,7 @@ func (l *Locks) RunFunction(name string, arguments []value.Value) (result value.
 		change = lockCounts{transactionCount: 1}
 	}
 	if l.holds[id] == nil {
-		if l.hasAcquired, err = l.acquireLock(id, waits); !l.hasAcquired {
+		if l.hasAcquired, err = l.acquireLock(id, waits); !l.hasAcquired || err != nil {
 			return value.NewBool(false), nil, err
 		}
 	}
@@ -135,7 +141,9 @@ func (l *Locks) RunFunction(name string, arguments []value.Value) (result value.
 // acquireLock reports whether it has added a hold.
 func (l *Locks) acquireLock(id lockID, waits bool) (bool, error) {
 	if len(l.holds) >= maxLockCount {
-		if l.ReleaseBeforeWait(); len(l.holds) >= maxLockCount {
+		if err := l.ReleaseBeforeWait(); err != nil {
+			return false, err
+		} else if len(l.holds) >= maxLockCount {
 			return false, sqlerr.New(sqlerr.ProgramLimitExceeded, "a session can hold at most %d advisory locks", maxLockCount)
 		}
 	}
@@ -145,7 +153,18 @@ func (l *Locks) acquireLock(id lockID, waits bool) (bool, error) {
 		}
 		// A discarded attempt may have taken its locks in another order.
 		l.releaseHolds(func(id lockID) bool { _, isUsed := l.counts[id]; return !isUsed })
-		l.ReleaseBeforeWait()
+		if err := cmp.Or(l.ReleaseBeforeWait(), l.failedWaits[id]); err != nil {
+			return false, err
+		}
+		if l.hasUnlockedHold() {
+			// The next holder cannot see the attempt's setval, so the request is ordered after that holder.
+			if restart := l.session.DiscardAttempt(); restart != nil {
+				l.releaseHolds(l.isUnlocked)
+				isAcquired, err := l.acquireLock(id, true)
+				l.failedWaits[id] = err
+				return isAcquired, restart
+			}
+		}
 		if err := l.awaitLockRelease(id, start); err != nil {
 			return false, err
 		}
@@ -153,15 +172,26 @@ func (l *Locks) acquireLock(id lockID, waits bool) (bool, error) {
 }
 
 // ReleaseBeforeWait releases the locks that the current attempt has unlocked, so that a wait causes no deadlock. It keeps
-// one of an earlier statement unless the unlock is certain. It keeps all after a setval, which their next holder must see.
-func (l *Locks) ReleaseBeforeWait() {
-	isUnlocked := func(id lockID) bool {
-		counts, isUsed := l.counts[id]
-		return isUsed && counts == lockCounts{} && (l.settledCounts[id] == lockCounts{} || l.session.IsAttemptCertain())
+// one of an earlier statement unless the unlock is certain. It keeps all after a setval that cannot be published yet, since their
+// next holder must see that.
+func (l *Locks) ReleaseBeforeWait() error {
+	if !l.hasUnlockedHold() {
+		return nil
 	}
-	if !l.session.HasBufferedResets() && slices.ContainsFunc(l.listHolds(), func(h *hold) bool { return isUnlocked(h.id) }) {
-		l.releaseHolds(isUnlocked)
+	isPublished, err := l.session.TryPublishResets()
+	if isPublished {
+		l.releaseHolds(l.isUnlocked)
 	}
+	return err
+}
+
+func (l *Locks) isUnlocked(id lockID) bool {
+	counts, isUsed := l.counts[id]
+	return isUsed && counts == lockCounts{} && (l.settledCounts[id] == lockCounts{} || l.session.IsAttemptCertain())
+}
+
+func (l *Locks) hasUnlockedHold() bool {
+	return slices.ContainsFunc(l.listHolds(), func(h *hold) bool { return l.isUnlocked(h.id) })
 }
 
 // RewindCounts undoes the calls of the current attempt.
@@ -181,6 +211,7 @@ func (l *Locks) SettleCounts() {
 			l.addHold(&hold{id: id, ticket: rand.Int64()}) // CheckLease reports it as lost
 		}
 	}
+	clear(l.failedWaits)
 	clear(l.settledCounts)
 	maps.Copy(l.settledCounts, l.counts)
 }

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/domicile-db/domicile/internal/frontend/advisorylock"
 	"github.com/domicile-db/domicile/internal/frontend/sequence"
@@ -58,11 +60,38 @@ type functionLog struct {
 	calls []functionCall
 	// spareResults holds by key the results of discarded reusable calls, the earliest last.
 	spareResults map[string][]value.Value
+	// publishedCalls is calls as of the last TryPublishResets. Every later attempt starts with those.
+	publishedCalls []functionCall
 	// restoreSequences and restoreSettings return to the state before calls. Each is nil until it is needed.
 	restoreSequences, restoreSettings func()
 	// hasFailed means that a function has failed since the last rewind.
 	hasFailed     bool
 	resetLocation resetLocation
+}
+
+// changesSequence reports whether key, a functionCall.key, is of nextval or setval.
+func changesSequence(key string) bool {
+	return strings.HasPrefix(key, "nextval") || strings.HasPrefix(key, "setval")
+}
+
+// findPublishedCall returns the original of the attempt's next call, which has key, if that has already changed a sequence.
+func (l *functionLog) findPublishedCall(key string) *functionCall {
+	if index := len(l.calls); index < len(l.publishedCalls) && changesSequence(key) {
+		if call := &l.publishedCalls[index]; call.key == key && call.failure == nil {
+			return call
+		}
+	}
+	return nil
+}
+
+// discardDraws keeps later attempts from taking the values that have been drawn so far, except through findPublishedCall.
+func (l *functionLog) discardDraws() {
+	maps.DeleteFunc(l.spareResults, func(key string, _ []value.Value) bool { return changesSequence(key) })
+	for index := range l.calls {
+		if call := &l.calls[index]; call.kind == drawFunction {
+			call.isReusable = false
+		}
+	}
 }
 
 func (l *functionLog) addSpareResults(calls []functionCall) {

@@ -3,10 +3,12 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/exec/txnstatus"
@@ -80,8 +82,7 @@ func (s *session) finalizeResets(failure error) error {
 	case e.resetLocation == resetsInBuffer:
 		_, err := s.writeSideEffects(txn.Global, e.newResetCall(true, sql.AnyCallCount))
 		if ticket := findTicket(err); ticket != nil && (failure != nil || s.interactive != nil) {
-			ticket.IsSideEffect = true
-			return ticket.NewError("the statement has failed, but its setval may still take effect")
+			return newPendingResetError(ticket)
 		}
 		return cmp.Or(failure, err)
 	case e.resetLocation == resetsInHomedRecord && failure == nil:
@@ -100,6 +101,42 @@ func (s *session) finalizeResets(failure error) error {
 func (g *Gateway) newUnpublishedResetError(committedAt txn.Position) error {
 	ticket := txnstatus.Ticket{Header: txn.Header{ID: txn.ID{Origin: g.Self}, Position: committedAt}, IsCommitted: true, QueuesResets: true}
 	return ticket.NewError("the transaction committed, but its setval is not published yet")
+}
+
+// TryPublishResets publishes only what every attempt would repeat. A transaction with DDL may still fail at an earlier statement.
+func (s functionSession) TryPublishResets() (bool, error) {
+	if !s.HasBufferedResets() {
+		return true, nil
+	} else if !s.IsAttemptCertain() || s.interactive != nil && !s.interactive.isInteractive {
+		return false, nil
+	}
+	e := s.effects
+	_, err := s.writeSideEffects(txn.Global, e.newResetCall(true, sql.AnyCallCount))
+	if ticket := findTicket(err); ticket != nil {
+		err = newPendingResetError(ticket)
+		s.trackPendingWrite(ticket, e.sequences.ListResetCounterIDs())
+	} else if err != nil {
+		return false, err
+	}
+	e.sequences.EmptyBuffer(err == nil)
+	e.discardDraws()
+	e.publishedCalls = slices.Clone(e.calls)
+	return err == nil, err
+}
+
+func (s functionSession) DiscardAttempt() error {
+	if s.interactive != nil {
+		return nil
+	}
+	s.effects.sequences.EmptyBuffer(false)
+	s.effects.discardDraws()
+	return errRestart
+}
+
+// newPendingResetError returns the 40003 of a failed statement. ticket is that of the publication of its calls of setval.
+func newPendingResetError(ticket *txnstatus.Ticket) error {
+	ticket.IsSideEffect = true
+	return ticket.NewError("the statement has failed, but its setval may still take effect")
 }
 
 // publishQueuedResets publishes the resets that the region has queued by token for the sequences with counterIDs, and returns a

@@ -129,6 +129,10 @@ func (s *session) dispatchFunction(call *eval.GatewayCall, logged *functionCall)
 			return value.Null, err
 		}
 	}
+	if published := f.findPublishedCall(logged.key); published != nil {
+		logged.apply = published.apply
+		return published.result, nil
+	}
 	if logged.isReusable = logged.kind == unrepeatedFunction || logged.kind == drawFunction && !f.sequences.HasReset(call.Sequence); logged.isReusable {
 		if result, exists := f.takeSpareResult(logged.key); exists {
 			return result, nil
@@ -157,8 +161,9 @@ func (s *session) dispatchFunction(call *eval.GatewayCall, logged *functionCall)
 	if call.Function == "pg_sleep" {
 		const maxSeconds = 1e9
 		if seconds := call.Arguments[0].GetFloat(); seconds > 0 {
-			f.locks.ReleaseBeforeWait()
-			err = s.pause(time.Duration(min(seconds, maxSeconds) * float64(time.Second)))
+			if err = f.locks.ReleaseBeforeWait(); err == nil {
+				err = s.pause(time.Duration(min(seconds, maxSeconds) * float64(time.Second)))
+			}
 		}
 		return value.NewVoid(), err
 	}
@@ -167,7 +172,7 @@ func (s *session) dispatchFunction(call *eval.GatewayCall, logged *functionCall)
 	}
 	if result, logged.apply, err = f.locks.RunFunction(call.Function, call.Arguments); f.locks.TakeAcquiredFlag() {
 		// The session reads what the previous holder wrote.
-		err = s.advanceSnapshot(s.token, false)
+		err = cmp.Or(err, s.advanceSnapshot(s.token, false))
 	}
 	return result, err
 }

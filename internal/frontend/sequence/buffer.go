@@ -36,6 +36,8 @@ type resetCall struct {
 	sizer     reservationSizer
 	// keptDrawCount is the number of draws that no attempt repeats.
 	keptDrawCount int64
+	// isRemoved is set by EmptyBuffer.
+	isRemoved bool
 }
 
 // bufferedReset is an attempt's last setval on one sequence, and the number of its draws since.
@@ -81,10 +83,16 @@ func (s *State) PrepareReset(sequence *catalog.Sequence, base int64, isDrawn, fo
 		s.resetCalls[key] = call
 	}
 	return func() {
-		if s.resets[sequence.CounterID] = (bufferedReset{resetCall: call}); isDrawn {
+		if s.setReset(bufferedReset{resetCall: call}); isDrawn {
 			s.SetCurrentValue(sequence, base)
 		}
 	}, nil
+}
+
+func (s *State) setReset(b bufferedReset) {
+	if !b.isRemoved {
+		s.resets[b.reset.CounterID] = b
+	}
 }
 
 func (s *State) newResetCall(sequence *catalog.Sequence, key resetKey, followsDraw bool) (_ *resetCall, err error) {
@@ -138,7 +146,7 @@ func (s *State) drawAfterReset(sequence *catalog.Sequence, b bufferedReset) (dra
 	}
 	drawn, err = s.allocator.findValue(b.sequence, position)
 	b.drawCount = b.countDraws() + 1
-	return drawn, func() { s.resets[b.sequence.CounterID] = b }, err
+	return drawn, func() { s.setReset(b) }, err
 }
 
 // HasReset reports whether the attempt has called setval on sequence.
@@ -189,9 +197,9 @@ func (b bufferedReset) findLastDraw() sql.Reservation {
 	return last
 }
 
-// FinishRequest empties the buffer. If isPublished is set, the gateway's next draws use the values that the draws after a
+// EmptyBuffer removes the calls of setval of all attempts. If isPublished is set, the gateway's next draws use the values that the draws after a
 // setval have reserved and not used.
-func (s *State) FinishRequest(isPublished bool) {
+func (s *State) EmptyBuffer(isPublished bool) {
 	for _, counterID := range s.ListResetCounterIDs() {
 		b := s.resets[counterID]
 		index, isReserved := b.findIndex(b.countDraws())
@@ -204,6 +212,9 @@ func (s *State) FinishRequest(isPublished bool) {
 			r.Base, r.Index, r.remainingCount = b.origin.Base, index, b.intervals[len(b.intervals)-1].End-index
 			<-r.semaphore
 		}
+	}
+	for _, call := range s.resetCalls {
+		call.isRemoved = true
 	}
 	clear(s.resets)
 	clear(s.resetCalls)
