@@ -137,16 +137,34 @@ func (s *State) drawAfterReset(sequence *catalog.Sequence, b bufferedReset) (dra
 	position, isReserved := b.origin, false
 	if position.Index, isReserved = b.findIndex(b.countDraws()); !isReserved {
 		skip := sql.CounterSkip{Generation: b.start.GetCounterGeneration(s.allocator.region), Index: position.Index}
-		reserved, err := s.allocateValues(sql.AllocateAhead, b.sequence.CounterID, b.sizer.chooseCount(b.sequence), skip)
+		reserved, err := s.reserveAhead(b.resetCall, skip)
 		if err != nil {
 			return value.Null, nil, err
 		}
-		b.sizer.noteReservation()
-		position.Index, b.intervals = reserved.Index, append(b.intervals, sql.IndexInterval{Start: reserved.Index, End: reserved.Index + reserved.Count})
+		position.Index, b.intervals = reserved.Start, append(b.intervals, reserved)
 	}
 	drawn, err = s.allocator.findValue(b.sequence, position)
 	b.drawCount = b.countDraws() + 1
 	return drawn, func() { s.setReset(b) }, err
+}
+
+// reserveAhead reserves the lowest free indexes from skip on for c. It takes them from the gateway's values if those have any.
+func (s *State) reserveAhead(c *resetCall, skip sql.CounterSkip) (sql.IndexInterval, error) {
+	r, err := s.lockReservedValues(c.sequence.CounterID)
+	if err != nil {
+		return sql.IndexInterval{}, err
+	}
+	tail := sql.IndexInterval{Start: max(r.Index, skip.Index), End: r.Index + r.remainingCount}
+	hasTail := tail.Start < tail.End && r.GetCounterGeneration(s.allocator.region) == skip.Generation
+	if hasTail {
+		r.remainingCount = tail.Start - r.Index
+	}
+	if <-r.semaphore; hasTail {
+		return tail, nil
+	}
+	defer c.sizer.noteReservation()
+	reserved, err := s.allocateValues(sql.AllocateAhead, c.sequence.CounterID, c.sizer.chooseCount(c.sequence), skip)
+	return sql.IndexInterval{Start: reserved.Index, End: reserved.Index + reserved.Count}, err
 }
 
 // HasReset reports whether the attempt has called setval on sequence.

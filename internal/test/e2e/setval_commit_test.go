@@ -46,6 +46,15 @@ func TestSetvalCommitsWithItsTransaction(t *testing.T) {
 		session.requireRows("100000|100001", "SELECT setval('numbers', 100000), nextval('numbers')")
 	})
 
+	t.Run("a skip within the gateway's reservation leaves no further gap", func(t *testing.T) {
+		session := openSession(t)
+		for range 2 {
+			session.requireRows("-1", `SELECT nextval('numbers') FROM generate_series(1, 100);
+				SELECT setval('numbers', nextval('numbers') + 1) - nextval('numbers')`)
+			session.requireRows("-1", "SELECT currval('numbers') - nextval('numbers')")
+		}
+	})
+
 	t.Run("values stay consecutive after a load", func(t *testing.T) {
 		session := openSession(t)
 		for _, base := range []int{5000, 2000} {
