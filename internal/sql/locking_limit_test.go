@@ -35,9 +35,10 @@ func assertClaimedCount(t *testing.T, statement, expected string) {
 
 func TestWriteKeepsTheLimitOfItsLockingSubquery(t *testing.T) {
 	for statement, expected := range map[string]string{
-		"DELETE FROM jobs j USING " + tenantJobs + " WHERE d.id = j.id RETURNING audit_job(j.id)":                                           "6",
-		"WITH d AS MATERIALIZED " + firstJobs + " DELETE FROM jobs j WHERE " + isDueJob + " RETURNING audit_job(j.id)":                      "3",
-		"WITH d AS " + firstJobs + " INSERT INTO jobs SELECT * FROM jobs j WHERE " + isDueJob + " ON CONFLICT (id) DO UPDATE SET state = 1": "3",
+		"DELETE FROM jobs j USING " + tenantJobs + " WHERE d.id = j.id RETURNING audit_job(j.id)":                                                                 "6",
+		"WITH d AS MATERIALIZED " + firstJobs + " DELETE FROM jobs j WHERE " + isDueJob + " RETURNING audit_job(j.id)":                                            "3",
+		"UPDATE jobs j SET state = 1 FROM (SELECT tenant FROM jobs ORDER BY tenant, id LIMIT 2 FOR UPDATE) d WHERE d.tenant = j.tenant RETURNING audit_job(j.id)": "20",
+		"WITH d AS " + firstJobs + " INSERT INTO jobs SELECT * FROM jobs j WHERE " + isDueJob + " ON CONFLICT (id) DO UPDATE SET state = 1":                       "3",
 	} {
 		assertClaimedCount(t, statement, expected)
 	}
@@ -68,6 +69,8 @@ func TestRepeatedLockingSubqueryKeepsItsLimit(t *testing.T) {
 		{"WITH d AS " + firstJobs, "jobs j WHERE " + isDueJob, "3"},
 		{"", "jobs j WHERE EXISTS (SELECT 1 FROM " + firstJobs + " d WHERE d.id = j.id)", "3"},
 		{"", "jobs j, " + tenantJobs + " WHERE d.id = j.id", "6"},
+		{"", "(SELECT tenant FROM jobs ORDER BY tenant, id LIMIT 2 FOR UPDATE) d JOIN jobs j USING (tenant)", "20"},
+		{"WITH d AS (SELECT tenant FROM jobs ORDER BY tenant, id LIMIT 2 FOR UPDATE)", "d JOIN jobs j USING (tenant)", "20"},
 	} {
 		assertClaimedCount(t, c.with+" SELECT claim_job(j.id) FROM "+c.from, c.expected)
 		assertClaimedCount(t, "DO $$ DECLARE n int; BEGIN FOR n IN "+c.with+" SELECT j.id FROM "+c.from+" LOOP PERFORM claim_job(n); END LOOP; END $$", c.expected)
@@ -82,8 +85,6 @@ func TestLockingSubqueryRefusesARowThatItsStatementHasModified(t *testing.T) {
 		"DO $$ DECLARE n int; BEGIN FOR n IN SELECT d.id FROM generate_series(1, 60) v (id), LATERAL (SELECT id FROM jobs WHERE id = v.id FOR UPDATE) d" +
 			" LOOP PERFORM claim_job(n + 1); END LOOP; END $$",
 		"SELECT claim_job(d.id) FROM tenants x, LATERAL (SELECT id FROM jobs WHERE id > -x.tenant ORDER BY id LIMIT 1 FOR UPDATE) d",
-		"SELECT claim_job(j.id) FROM (SELECT tenant FROM jobs ORDER BY tenant, id LIMIT 2 FOR UPDATE) d JOIN jobs j USING (tenant)",
-		"UPDATE jobs j SET state = 1 FROM (SELECT tenant FROM jobs ORDER BY tenant, id LIMIT 2 FOR UPDATE) d WHERE d.tenant = j.tenant RETURNING audit_job(j.id)",
 		"UPDATE jobs j SET state = (SELECT k.id FROM jobs k WHERE k.id = j.id - 1 FOR UPDATE)",
 	} {
 		assert.Contains(t, newJobQueue(t).sequenceScript(statement), "0A000", statement)

@@ -52,6 +52,8 @@ type query struct {
 	lockedKeys []*relation
 	// checksLockedRows means that the query omits modified rows, or reports its lockedKeys to a cursor. See markLockingQueries.
 	checksLockedRows bool
+	// isJoined marks a subquery or a common table that is an input of a join.
+	isJoined bool
 	// isStatement marks the outermost query of a SELECT.
 	isStatement bool
 }

@@ -29,6 +29,9 @@ func (b *compiler) buildFrom(items []*fromItem, conjuncts []*expr, order *orderi
 		return b.buildFilter(singleRow, conjuncts), false
 	}
 	p := &joinPlanner{compiler: b, pending: listRelations(items...), order: order}
+	if len(p.pending) > 1 {
+		markJoinedQueries(items...)
+	}
 	if order != nil {
 		order.isOnlyTable = len(items) == 1 && items[0].relation != nil
 	}

@@ -164,10 +164,27 @@ func (b *compiler) buildLocking(q *query, input *operator, window *rowWindow) *o
 	})
 }
 
+// markJoinedQueries sets isJoined in the queries among items, the inputs of a join.
+func markJoinedQueries(items ...*fromItem) {
+	for _, item := range items {
+		switch {
+		case item.relation == nil:
+			markJoinedQueries(item.left, item.right)
+		case item.commonTable != nil:
+			item.commonTable.query.isJoined = true
+		case item.query != nil:
+			item.query.isJoined = true
+		}
+	}
+}
+
+// mayBeLockedFirst reports whether q selects a batch of rows that a plan of PostgreSQL locks before the join has a result.
+func (q *query) mayBeLockedFirst() bool { return q.isJoined && q.limit != nil && len(q.outer) == 0 }
+
 // buildLockingRefusal is buildLocking for a query that cannot omit rows. It fails with 0A000 at a modified row instead, unless an
 // earlier run of q with the same outer values has returned that row. The runs then count as one.
 func (b *compiler) buildLockingRefusal(q *query, input *operator) *operator {
-	mayBeModified, isClientQuery := b.needsSnapshot, b.scope.ResolveVariable == nil && b.writes.target == nil
+	mayBeModified, isClientQuery := b.needsSnapshot && !q.mayBeLockedFirst(), b.scope.ResolveVariable == nil && b.writes.target == nil
 	if len(q.lockedKeys) == 0 || b.scope.IsBeforeVersion4 || !mayBeModified && !isClientQuery {
 		return input
 	}
