@@ -59,7 +59,7 @@ func (s *session) finalizeEffects(failure error) error {
 	if counterIDs != nil {
 		failure = s.finalizeResets(failure)
 	}
-	e.sequences.EmptyBuffer(failure == nil)
+	e.sequences.EmptyBuffer(failure == nil || e.resetLocation == resetsPublished)
 	e.functionLog = functionLog{}
 	e.locks.SettleCounts()
 	if ticket := findTicket(failure); ticket != nil && (e.locks.HasHolds() || counterIDs != nil) {

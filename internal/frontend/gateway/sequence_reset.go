@@ -29,6 +29,8 @@ const (
 	// resetsInHomedRecord and resetsInGlobalRecord mean that a record with the calls has committed, or still may.
 	resetsInHomedRecord
 	resetsInGlobalRecord
+	// resetsPublished means that the calls have been published apart from the transaction, which may have failed.
+	resetsPublished
 )
 
 // HasBufferedResets reports whether the current attempt has called setval.
@@ -83,6 +85,8 @@ func (s *session) finalizeResets(failure error) error {
 		_, err := s.writeSideEffects(txn.Global, e.newResetCall(true, sql.AnyCallCount))
 		if ticket := findTicket(err); ticket != nil && (failure != nil || s.interactive != nil) {
 			return newPendingResetError(ticket)
+		} else if err == nil {
+			e.resetLocation = resetsPublished
 		}
 		return cmp.Or(failure, err)
 	case e.resetLocation == resetsInHomedRecord && failure == nil:

@@ -127,6 +127,13 @@ func (s *State) newResetCall(sequence *catalog.Sequence, key resetKey, followsDr
 	if !c.keepsCounter() {
 		// No other session can draw from the new counter yet.
 		c.intervals = []sql.IndexInterval{{Start: c.origin.Index, End: math.MaxInt64}}
+	} else if previous.resetCall != nil {
+		// The counter skips the previous call's intervals, so c takes what remains of them.
+		for _, interval := range previous.intervals {
+			if interval.Start = max(interval.Start, c.origin.Index, previous.findLastDraw().Index+1); interval.Start < interval.End {
+				c.intervals = append(c.intervals, interval)
+			}
+		}
 	}
 	return c, nil
 }
@@ -221,13 +228,17 @@ func (s *State) EmptyBuffer(isPublished bool) {
 	for _, counterID := range s.ListResetCounterIDs() {
 		b := s.resets[counterID]
 		index, isReserved := b.findIndex(b.countDraws())
-		if !isPublished || !isReserved || !b.keepsCounter() || index <= b.intervals[len(b.intervals)-1].Start {
+		if !isPublished || !isReserved || !b.keepsCounter() {
 			continue
+		}
+		last := b.intervals[len(b.intervals)-1]
+		if last.Start > b.findLastDraw().Index+1 {
+			continue // readCounter would not count draws from it
 		}
 		if r, err := s.lockReservedValues(counterID); err == nil {
 			// applyReset adds the published call, or discards the values if the counter has restarted since b.start.
 			r.Reservation = b.start.Reservation
-			r.Base, r.Index, r.remainingCount = b.origin.Base, index, b.intervals[len(b.intervals)-1].End-index
+			r.Base, r.Index, r.remainingCount = b.origin.Base, index, last.End-index
 			<-r.semaphore
 		}
 	}

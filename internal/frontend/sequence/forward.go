@@ -65,7 +65,7 @@ func (s *State) readCounter(sequence *catalog.Sequence) (sql.Allocation, error) 
 	current, err := s.allocateAfterQueue(sql.AllocateNothing, sql.AllocateNothing, sequence, 0, sql.CounterSkip{})
 	floorIndex := s.allocator.findFloorIndex(sequence, current.ApplyResets(current.Queue))
 	for _, interval := range current.Intervals {
-		if interval.Start < floorIndex {
+		if interval.Start <= floorIndex {
 			current.Index = max(current.Index, interval.End)
 		}
 	}

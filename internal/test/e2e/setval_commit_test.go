@@ -55,6 +55,14 @@ func TestSetvalCommitsWithItsTransaction(t *testing.T) {
 		}
 	})
 
+	t.Run("neither a second call nor an error leaves a gap", func(t *testing.T) {
+		const draws = "SELECT nextval('numbers') FROM generate_series(1, 100);"
+		session := openSession(t)
+		session.requireRows("1102|1103", "SELECT setval('numbers', 1000);"+draws+"SELECT setval('numbers', nextval('numbers') + 1), nextval('numbers')")
+		session.requireCode("23505", "SELECT setval('numbers', 9000);"+draws+"INSERT INTO seeds VALUES (1), (1)")
+		session.requireRows("9101", "SELECT nextval('numbers')")
+	})
+
 	t.Run("values stay consecutive after a load", func(t *testing.T) {
 		session := openSession(t)
 		for _, base := range []int{5000, 2000} {

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,21 +23,13 @@ func TestSetvalPrecedesDrawsUnlocksAndCommit(t *testing.T) {
 		_, err := session.queryAcrossWrite(cluster, "SELECT FROM stock; SELECT setval('draws_id_seq', 3); INSERT INTO draws DEFAULT VALUES;"+barrierStatement,
 			"INSERT INTO draws SELECT nextval('draws_id_seq') FROM generate_series(1, 5)")
 		require.NoError(t, err)
-		session.requireRows("6|6|t", "SELECT count(DISTINCT id), max(id), max(id) < nextval('draws_id_seq') FROM draws")
+		session.requireRows("6|1|6|t", "SELECT count(DISTINCT id), min(id), max(id), max(id) < nextval('draws_id_seq') FROM draws")
 	})
 
 	t.Run("the next holder of a lock sees the setval", func(t *testing.T) {
 		session := connect(t, cluster, "eu-a")
-		successor := connect(t, cluster, "eu-a")
-		var group sync.WaitGroup
-		var err error
-		group.Go(func() {
-			_, err = session.queryAvailable(`SELECT pg_advisory_lock(5), pg_advisory_lock(6), setval('ranges', nextval('ranges') + 99),
-				pg_advisory_unlock(5), pg_sleep(2)`)
-		})
-		waitUntil(t, "the session has taken its locks", func() bool { return successor.query("SELECT pg_try_advisory_xact_lock(6)") == "f" })
-		successor.query("SELECT pg_advisory_xact_lock(5); INSERT INTO stock VALUES (2, nextval('ranges'))")
-		group.Wait()
+		_, err := session.queryAcrossWrite(cluster, "SELECT pg_advisory_lock(5), setval('ranges', nextval('ranges') + 99), pg_advisory_unlock(5);"+barrierStatement,
+			"SELECT pg_advisory_xact_lock(5); INSERT INTO stock VALUES (2, nextval('ranges'))")
 		require.NoError(t, err)
 		session.requireRows("101", "SELECT amount FROM stock WHERE id = 2")
 	})

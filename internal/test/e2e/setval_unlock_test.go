@@ -14,6 +14,7 @@ func TestUnlockAfterSetvalPrecedesAWait(t *testing.T) {
 	const (
 		reserveRange = "SELECT pg_advisory_lock(5); SELECT setval('ranges', nextval('ranges') + 99); SELECT pg_advisory_unlock(5);"
 		recordRange  = "INSERT INTO range_ends VALUES (currval('ranges'));"
+		sleep        = "SELECT pg_sleep(0.01);"
 		readRows     = "SELECT count(*) FROM range_ends;"
 	)
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
@@ -25,10 +26,10 @@ func TestUnlockAfterSetvalPrecedesAWait(t *testing.T) {
 	}
 
 	for _, test := range []struct{ name, text, expectedEnds, expectedDraw string }{
-		{"a retry does not repeat the published call", reserveRange + readRows + recordRange, "100;200", "201"},
+		{"a retry does not repeat the published call", reserveRange + sleep + readRows + recordRange, "100;200", "201"},
 		// The discarded attempt has drawn one value.
 		{"an attempt that has read rows starts again", readRows + reserveRange + recordRange, "101;201", "202"},
-		{"that attempt keeps its published call", reserveRange + "SELECT pg_sleep(0.01);" + recordRange + reserveRange + recordRange, "100;201;301", "302"},
+		{"that attempt keeps its published call", reserveRange + sleep + recordRange + reserveRange + recordRange, "100;201;301", "302"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			session := openSession(t)

@@ -68,7 +68,7 @@ func TestDrawsFollowASetvalThatIsKnownToHaveCommitted(t *testing.T) {
 		return ticket
 	}
 	// A region that lacks the log of eu follows the call only if the token has the era of the publication.
-	getTokenEra := func(session client) string { return session.query("SHOW domicile.session_token")[:8] }
+	getTokenEra := func(session client) string { return session.query("SHOW domicile.session_token")[:10] }
 
 	t.Run("by its status", func(t *testing.T) {
 		writer, eu, us := openSessions(t)
