@@ -45,6 +45,7 @@ var sequenceRoutines = []plpgsql.SystemRoutine{
 	defineInternalRoutine("reserve_values", value.Bytea, homedEffects, reserveValues, "counter_id", "count"),
 	defineInternalRoutine("allocate_values", value.Bytea, homedEffects, allocateValues, "mode", "counter_id", "count", "generation", "min_index"),
 	defineInternalRoutine("enqueue_resets", value.Void, homedEffects, enqueueResets, "call_count", "data"),
+	defineInternalRoutine("dequeue_resets", value.Void, homedEffects, dequeueResets, "counter_id"),
 	defineInternalRoutine("publish_resets", value.Void, globalEffects, publishResets, "call_count", "data"),
 	// The remaining routines occur only in logged programs before version 4.
 	defineInternalRoutine("set_counter", value.Void, globalEffects, setCounter, "counter_id", "base", "skipped_count"),
@@ -60,8 +61,10 @@ func BuildCounterKey(home txn.Home, counterID int64) txn.Key {
 	return txn.NewKey(home, counterRelation).AppendInt(counterID)
 }
 
-// IsCounterRow reports whether key is a result of BuildCounterKey.
-func IsCounterRow(key txn.Key) bool { return key.GetRelation() == counterRelation }
+// IsCounterRow reports whether key is one of the rows of a sequence.
+func IsCounterRow(key txn.Key) bool {
+	return key.GetRelation() == counterRelation || key.GetRelation() == counterBacklogRelation
+}
 
 // GetCounterGeneration returns the Generation in which the current counter of region started.
 func (r Reservation) GetCounterGeneration(region txn.Home) int64 {

@@ -2,10 +2,11 @@ package sql
 
 import (
 	"cmp"
-	"encoding/json"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -24,8 +25,6 @@ const (
 	AllocateNothing AllocationMode = iota
 	// AllocateNext advances the region's counter.
 	AllocateNext
-	// AllocateNextUnlessQueued is AllocateNothing if Allocation.NeedsPublication, and otherwise AllocateNext.
-	AllocateNextUnlessQueued
 	// AllocateAhead leaves the counter, which will skip the indexes. It serves the draws after an uncommitted forward setval.
 	AllocateAhead
 )
@@ -35,15 +34,17 @@ type Allocation struct {
 	// Reservation is the global row of the sequence. Its Index is the first of Count reserved ones.
 	Reservation
 	Count int64
-	// Queue holds the region's committed resets that are not published.
-	Queue []CounterReset
 	// Intervals holds the indexes that AllocateAhead has reserved past the counter, in ascending order.
 	Intervals []IndexInterval
 }
 
-// NeedsPublication reports whether the region's counter is outdated until a.Queue is published.
-func (a Allocation) NeedsPublication() bool {
-	return slices.ContainsFunc(a.Queue, func(reset CounterReset) bool { return reset.Skip == nil })
+// CounterSkip makes the region's counter with Generation continue at or after Index.
+type CounterSkip struct{ Generation, Index int64 }
+
+// counterBacklog is the disjoint, ascending indexes that are reserved ahead of the region's counter with Generation.
+type counterBacklog struct {
+	Intervals  []IndexInterval
+	Generation int64
 }
 
 // NewAllocation returns the query that reserves between 1 and count consecutive indexes in the gateway's region, subject to skip.
@@ -53,9 +54,8 @@ func NewAllocation(mode AllocationMode, counterID, count int64, skip CounterSkip
 
 // DecodeAllocation decodes the result of NewAllocation.
 func DecodeAllocation(result value.Value) (a Allocation, err error) {
-	rest := decodeIntegers(result.GetBytes(), &a.Count)
-	backlog, err := decodeCounterBacklog(rest)
-	a.Reservation, a.Queue, a.Intervals = DecodeReservation(rest.DecodeNext(&row.Field{})), backlog.Queue, backlog.Intervals
+	rest, err := decodeJSONRow(decodeIntegers(result.GetBytes(), &a.Count), &a.Intervals)
+	a.Reservation = DecodeReservation(rest)
 	return a, err
 }
 
@@ -68,7 +68,7 @@ func allocateValues(c *eval.Context, arguments []value.Value) (result value.Valu
 			minIndex = max(minIndex, skip.Index)
 		}
 		switch {
-		case mode == AllocateNothing || mode == AllocateNextUnlessQueued && Allocation{Queue: backlog.Queue}.NeedsPublication():
+		case mode == AllocateNothing:
 			reserved = IndexInterval{minIndex, minIndex}
 		case mode != AllocateAhead:
 			reserved = backlog.findFreeInterval(minIndex, count)
@@ -81,10 +81,38 @@ func allocateValues(c *eval.Context, arguments []value.Value) (result value.Valu
 			reserved = IndexInterval{skip.Index, skip.Index + count}
 		}
 		global.Index = reserved.Start
-		encoded, _ := json.Marshal(backlog) // it holds only integers and booleans
-		result = value.NewBytea(append(row.Row{}.AppendInt(reserved.End-reserved.Start).AppendString(string(encoded)), global.encode(false)...))
+		result = value.NewBytea(slices.Concat(row.Row{}.AppendInt(reserved.End-reserved.Start), encodeJSONRow(backlog.Intervals), global.encode(false)))
 	})
 	return result, err
+}
+
+// updateRegionCounter calls update with the global row of a sequence, and with its current counter and backlog in c.Home,
+// which it then stores.
+func updateRegionCounter(c *eval.Context, counterID int64, update func(Reservation, *regionCounter, *counterBacklog)) error {
+	counterKey, backlogKey := BuildCounterKey(c.Home, counterID), BuildCounterBacklogKey(c.Home, counterID).AppendInt(0)
+	storedGlobal, globalErr := c.Store.Get(BuildCounterKey(txn.Global, counterID), 0)
+	storedCounter, counterErr := c.Store.Get(counterKey, kv.ForWrite)
+	storedBacklog, backlogErr := c.Store.Get(backlogKey, kv.ForWrite)
+	var backlog counterBacklog
+	_, err := decodeJSONRow(storedBacklog, &backlog)
+	if err = cmp.Or(globalErr, counterErr, backlogErr, err); err != nil {
+		return err
+	}
+	global := DecodeReservation(storedGlobal)
+	counter := regionCounter{global.GetCounterGeneration(c.Home), global.CountReservedValues(c.Home, storedCounter)}
+	if backlog.Generation != counter.generation {
+		backlog = counterBacklog{Generation: counter.generation}
+	}
+
+	update(global, &counter, &backlog)
+
+	backlog.Intervals = slices.DeleteFunc(backlog.Intervals, func(interval IndexInterval) bool { return interval.End <= counter.reservedCount })
+	if len(backlog.Intervals) > 0 {
+		err = putSystemRow(c, backlogKey, encodeJSONRow(backlog))
+	} else if storedBacklog != nil {
+		err = putSystemRow(c, backlogKey, nil)
+	}
+	return cmp.Or(err, putSystemRow(c, counterKey, global.EncodeCounter(c.Home, counter.reservedCount)))
 }
 
 // findFreeInterval returns the first consecutive indexes from minIndex on that are in none of b.Intervals, at most count.

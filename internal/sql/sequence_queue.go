@@ -14,8 +14,10 @@ import (
 
 // A setval changes a row of home Global, which a homed record cannot write. So that record appends the call to a queue in
 // the gateway's region, atomically with its other writes, and any gateway of the region then publishes the queue.
+// No reservation uses the queue's row, so a transaction in doubt blocks no draw.
 //
-//	in a region, by CounterID       a counterBacklog in JSON, or no row if that is empty
+//	in a region, by CounterID       in JSON, the resets that may be unpublished, by ascending Serial
+//	in a region, by CounterID, 0    a counterBacklog in JSON
 //	in Global, by CounterID, region the CounterReset.Serial that was published last
 const counterBacklogRelation txn.RelationID = 24
 
@@ -34,24 +36,10 @@ type CounterReset struct {
 	Advance *CounterAdvance
 	// LastDraw, unless it is nil, is the value after which Region continues.
 	LastDraw *int64
-	// Skip is set if Region only skips values, which it can do before the publication.
-	Skip *CounterSkip
 	// Serial orders the queued resets of Region, from 1. It is 0 in a reset that was not queued.
 	Serial int64
 	// StartedAt is now() of the transaction that queued the reset.
 	StartedAt txn.Time
-}
-
-// CounterSkip makes the region's counter with Generation continue at or after Index.
-type CounterSkip struct{ Generation, Index int64 }
-
-// counterBacklog is what a region's counter does not reflect yet.
-type counterBacklog struct {
-	// Queue holds the committed resets that may be unpublished, by ascending Serial.
-	Queue []CounterReset
-	// Intervals holds the disjoint, ascending indexes that are reserved ahead of the counter with Generation.
-	Intervals  []IndexInterval
-	Generation int64
 }
 
 // BuildCounterBacklogKey returns the key of the row in which region queues the resets of a sequence.
@@ -74,19 +62,30 @@ func readPublishedSerial(c *eval.Context, region txn.Home, counterID int64) (ser
 	return serial, err
 }
 
-func decodeCounterBacklog(stored row.Row) (backlog counterBacklog, err error) {
-	if stored != nil {
-		var field row.Field
-		stored.DecodeNext(&field)
-		err = json.Unmarshal(field.Bytes, &backlog)
-	}
-	return backlog, err
+// encodeJSONRow takes a value that holds only integers and booleans.
+func encodeJSONRow(source any) row.Row {
+	encoded, _ := json.Marshal(source)
+	return row.Row{}.AppendString(string(encoded))
 }
 
-// DecodeQueuedResets returns the queue in a row of NewCounterBacklogSpan. It may include published resets.
+// decodeJSONRow leaves target unchanged if stored is nil.
+func decodeJSONRow(stored row.Row, target any) (rest row.Row, err error) {
+	if stored == nil {
+		return nil, nil
+	}
+	var field row.Field
+	rest = stored.DecodeNext(&field)
+	return rest, json.Unmarshal(field.Bytes, target)
+}
+
+// resetQueue is a region's row of BuildCounterBacklogKey.
+type resetQueue struct{ Resets []CounterReset }
+
+// DecodeQueuedResets returns the queue, if any, in a row of NewCounterBacklogSpan. It may include published resets.
 func DecodeQueuedResets(stored row.Row) ([]CounterReset, error) {
-	backlog, err := decodeCounterBacklog(stored)
-	return backlog.Queue, err
+	var queue resetQueue
+	_, err := decodeJSONRow(stored, &queue)
+	return queue.Resets, err
 }
 
 // ListUnpublishedResets returns those of queued that the rows of home Global, which readGlobalRow returns, do not include.
@@ -112,35 +111,50 @@ func (r Reservation) ApplyResets(resets []CounterReset) Reservation {
 	return r
 }
 
-// updateRegionCounter calls update with the global row of a sequence, and with its current counter and backlog in c.Home,
-// which it then stores. The backlog has no published reset.
-func updateRegionCounter(c *eval.Context, counterID int64, update func(Reservation, *regionCounter, *counterBacklog)) error {
-	counterKey, backlogKey := BuildCounterKey(c.Home, counterID), BuildCounterBacklogKey(c.Home, counterID)
-	storedGlobal, globalErr := c.Store.Get(BuildCounterKey(txn.Global, counterID), 0)
-	storedCounter, counterErr := c.Store.Get(counterKey, kv.ForWrite)
-	storedBacklog, backlogErr := c.Store.Get(backlogKey, kv.ForWrite)
+// ReadCommittedReservation returns the global row of a sequence after the resets that regions have queued. readRow reads any home.
+func ReadCommittedReservation(counterID int64, regions txn.HomeSet, readRow func(txn.Key) (row.Row, error)) (Reservation, error) {
+	stored, err := readRow(BuildCounterKey(txn.Global, counterID))
+	committed := DecodeReservation(stored)
+	for region := range regions.All() {
+		storedQueue, readErr := readRow(BuildCounterBacklogKey(region, counterID))
+		queued, decodeErr := DecodeQueuedResets(storedQueue)
+		queued, serialErr := ListUnpublishedResets(queued, readRow)
+		committed, err = committed.ApplyResets(queued), cmp.Or(err, readErr, decodeErr, serialErr)
+	}
+	return committed, err
+}
+
+// updateResetQueue removes the published resets from the queue of a sequence in c.Home, and appends added.
+func updateResetQueue(c *eval.Context, counterID int64, added ...CounterReset) error {
+	key := BuildCounterBacklogKey(c.Home, counterID)
+	stored, readErr := c.Store.Get(key, kv.ForWrite)
 	publishedSerial, serialErr := readPublishedSerial(c, c.Home, counterID)
-	backlog, err := decodeCounterBacklog(storedBacklog)
-	if err = cmp.Or(globalErr, counterErr, backlogErr, serialErr, err); err != nil {
+	queued, err := DecodeQueuedResets(stored)
+	if err = cmp.Or(readErr, serialErr, err); err != nil {
 		return err
 	}
-	global := DecodeReservation(storedGlobal)
-	counter := regionCounter{global.GetCounterGeneration(c.Home), global.CountReservedValues(c.Home, storedCounter)}
-	if backlog.Generation != counter.generation {
-		backlog.Generation, backlog.Intervals = counter.generation, nil
+	queued = slices.DeleteFunc(queued, func(reset CounterReset) bool { return reset.Serial <= publishedSerial })
+	for _, reset := range added {
+		if reset.Serial, reset.StartedAt = publishedSerial+1, c.Now; len(queued) > 0 {
+			reset.Serial = queued[len(queued)-1].Serial + 1
+		}
+		queued = append(queued, reset)
 	}
-	backlog.Queue = slices.DeleteFunc(backlog.Queue, func(reset CounterReset) bool { return reset.Serial <= publishedSerial })
-
-	update(global, &counter, &backlog)
-
-	backlog.Intervals = slices.DeleteFunc(backlog.Intervals, func(interval IndexInterval) bool { return interval.End <= counter.reservedCount })
-	if len(backlog.Queue)+len(backlog.Intervals) > 0 {
-		encoded, _ := json.Marshal(backlog) // it holds only integers and booleans
-		err = putSystemRow(c, backlogKey, row.Row{}.AppendString(string(encoded)))
-	} else if storedBacklog != nil {
-		err = putSystemRow(c, backlogKey, nil)
+	if len(queued) > 0 {
+		return putSystemRow(c, key, encodeJSONRow(resetQueue{queued}))
+	} else if stored != nil {
+		return putSystemRow(c, key, nil)
 	}
-	return cmp.Or(err, putSystemRow(c, counterKey, global.EncodeCounter(c.Home, counter.reservedCount)))
+	return nil
+}
+
+// NewResetDequeue returns the homed call that removes the published resets from the queue of a sequence.
+func NewResetDequeue(counterID int64) InternalCall {
+	return newIntegerCall("CALL domicile.dequeue_resets($1)", counterID)
+}
+
+func dequeueResets(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	return value.Null, updateResetQueue(c, arguments[0].GetInt())
 }
 
 // NewResetPublication returns the global call that performs resets, except the queued ones that were published before. The
@@ -174,24 +188,7 @@ func visitResets(c *eval.Context, arguments []value.Value, visit func(CounterRes
 }
 
 func enqueueResets(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	return visitResets(c, arguments, func(reset CounterReset) error {
-		lastSerial, err := readPublishedSerial(c, c.Home, reset.CounterID)
-		if err != nil {
-			return err
-		}
-		return updateRegionCounter(c, reset.CounterID, func(_ Reservation, counter *regionCounter, backlog *counterBacklog) {
-			if len(backlog.Queue) > 0 {
-				lastSerial = backlog.Queue[len(backlog.Queue)-1].Serial
-			}
-			if reset.Skip != nil && reset.Skip.Generation == counter.generation {
-				counter.reserveValues(0, reset.Skip.Index)
-			} else {
-				reset.Skip = nil
-			}
-			reset.Serial, reset.StartedAt = lastSerial+1, c.Now
-			backlog.Queue = append(backlog.Queue, reset)
-		})
-	})
+	return visitResets(c, arguments, func(reset CounterReset) error { return updateResetQueue(c, reset.CounterID, reset) })
 }
 
 func publishResets(c *eval.Context, arguments []value.Value) (value.Value, error) {

@@ -6,15 +6,17 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/sql"
 )
 
 // An erasure that was sequenced behind a transaction in doubt cannot run until the heal. It has no acknowledgement, so
 // scans of the pending erasures pass over it. Otherwise it would block the purge of all others.
 
 // skipQuarantinedErasure adds the transaction that has blocked page to request.SkippedPositions, if it is such an erasure.
+// A scan of the queued calls of setval passes over its quarantined writers too.
 func (src *source) skipQuarantinedErasure(request *shard.ReadRequest, page *shard.ReadResult) (isSkipped bool) {
 	if page.Status != shard.ReadBlocked || src.snapshot == nil || request.Mode != shard.ReadWaiting || request.Span.End == nil ||
-		!isPendingErasure(request.Span.Start) || !src.session.gateway.isBlockedByCut(page.Position) {
+		!isPendingErasure(request.Span.Start) && !sql.IsCounterRow(request.Span.Start) || !src.session.gateway.isBlockedByCut(page.Position) {
 		return false
 	}
 	request.SkippedPositions = append(slices.Clip(request.SkippedPositions), page.Position)

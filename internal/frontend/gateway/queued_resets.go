@@ -20,11 +20,11 @@ func (s functionSession) ReadQueuedResets(counterID int64) (queued []sql.Counter
 	}
 	var localReads, remoteReads []speculativeRead
 	for region := range g.Topology.GetRegions().All() {
-		key, position := sql.BuildCounterBacklogKey(region, counterID), txn.MaxPosition(s.token, s.confirmedSeal.GetLastPosition())
-		if region != g.region {
-			if position = g.getFrontier(region).GetLastPosition(); g.checkNotDiverged(txn.NewHomeSet(region)) != nil {
-				continue
-			}
+		key, position := sql.BuildCounterBacklogKey(region, counterID), g.getFrontier(region).GetLastPosition()
+		if region == g.region {
+			position = txn.MaxPosition(position, txn.MaxPosition(s.token, s.confirmedSeal.GetLastPosition()))
+		} else if g.checkNotDiverged(txn.NewHomeSet(region)) != nil {
+			continue
 		}
 		read := speculativeRead{owner: g.getOwner(key), request: shard.ReadRequest{Span: txn.Span{Start: key}, Position: position, Mode: shard.ReadGuessing}}
 		if read.owner == g.Self {

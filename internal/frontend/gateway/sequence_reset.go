@@ -48,10 +48,8 @@ func (s *session) declareResetRows(dryRun *guess) error {
 		dryRun.rows.stopObserving() // the write set of the dry run lacks those rows
 	}
 	for _, counterID := range s.effects.sequences.ListResetCounterIDs() {
-		for _, key := range []txn.Key{sql.BuildCounterKey(s.gateway.region, counterID), sql.BuildCounterBacklogKey(s.gateway.region, counterID)} {
-			if _, err := dryRun.recorder.Get(key, kv.ForWrite); err != nil {
-				return err
-			}
+		if _, err := dryRun.recorder.Get(sql.BuildCounterBacklogKey(s.gateway.region, counterID), kv.ForWrite); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -59,11 +57,10 @@ func (s *session) declareResetRows(dryRun *guess) error {
 
 // newResetCall returns the call that commits the buffered calls of setval. callCount is as in sql.NewResetPublication.
 func (e *effectBuffer) newResetCall(isGlobal bool, callCount int) sql.InternalCall {
-	queued, own := e.sequences.ListResets()
 	if isGlobal {
-		return sql.NewResetPublication(callCount, append(queued, own...))
+		return sql.NewResetPublication(callCount, e.sequences.ListResets())
 	}
-	return sql.NewResetEnqueue(callCount, own)
+	return sql.NewResetEnqueue(callCount, e.sequences.ListResets())
 }
 
 // noteRecordedResets follows the submission of a record of t that has committed, or still may.

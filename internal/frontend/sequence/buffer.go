@@ -170,7 +170,7 @@ func (s *State) reserveAhead(c *resetCall, skip sql.CounterSkip) (sql.IndexInter
 		return tail, nil
 	}
 	defer c.sizer.noteReservation()
-	reserved, err := s.allocateValues(sql.AllocateAhead, c.sequence.CounterID, c.sizer.chooseCount(c.sequence), skip)
+	reserved, err := s.allocateValues(sql.AllocateAhead, c.sequence, c.sizer.chooseCount(c.sequence), skip)
 	return sql.IndexInterval{Start: reserved.Index, End: reserved.Index + reserved.Count}, err
 }
 
@@ -194,9 +194,8 @@ func (s *State) ListResetCounterIDs() []int64 {
 	return slices.Sorted(maps.Keys(s.resets))
 }
 
-// ListResets returns the attempt's calls of setval, and the queued ones of other transactions that must be published first.
-func (s *State) ListResets() (queued, own []sql.CounterReset) {
-	region := s.allocator.region
+// ListResets returns the attempt's calls of setval.
+func (s *State) ListResets() (resets []sql.CounterReset) {
 	for _, counterID := range s.ListResetCounterIDs() {
 		b := s.resets[counterID]
 		reset, last := b.reset, b.findLastDraw()
@@ -205,12 +204,9 @@ func (s *State) ListResets() (queued, own []sql.CounterReset) {
 			lastDraw := drawn.GetInt()
 			reset.LastDraw = &lastDraw
 		}
-		if b.keepsCounter() && b.origin.Base == b.start.Base && b.origin.Floor >= b.start.GetFloor(region) {
-			reset.Skip = &sql.CounterSkip{Generation: b.start.GetCounterGeneration(region), Index: last.Index + 1}
-		}
-		queued, own = append(queued, b.start.Queue...), append(own, reset)
+		resets = append(resets, reset)
 	}
-	return queued, own
+	return resets
 }
 
 // findLastDraw returns b.origin with the Index of the last draw, or with that before the first if there is none.

@@ -59,11 +59,14 @@ func (s *State) discardOvertakenValues(r *reservedValues, sequence *catalog.Sequ
 	return nil
 }
 
-// readCounter returns the state of sequence in the gateway's region, after the calls of setval that have committed there. Its
+// readCounter returns the state of sequence in the gateway's region, after the calls of setval that have committed. Its
 // Index covers the draws after those. An interval past the floor belongs to a call that may never commit.
 func (s *State) readCounter(sequence *catalog.Sequence) (sql.Allocation, error) {
-	current, err := s.allocateAfterQueue(sql.AllocateNothing, sql.AllocateNothing, sequence, 0, sql.CounterSkip{})
-	floorIndex := s.allocator.findFloorIndex(sequence, current.ApplyResets(current.Queue))
+	if err := s.publishQueues(sequence.CounterID); err != nil {
+		return sql.Allocation{}, err
+	}
+	current, err := s.allocateValues(sql.AllocateNothing, sequence, 0, sql.CounterSkip{})
+	floorIndex := s.allocator.findFloorIndex(sequence, current.Reservation)
 	for _, interval := range current.Intervals {
 		if interval.Start <= floorIndex {
 			current.Index = max(current.Index, interval.End)

@@ -6,23 +6,12 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
-func (s *State) allocateValues(mode sql.AllocationMode, counterID, count int64, skip sql.CounterSkip) (sql.Allocation, error) {
-	values, err := s.session.RunSideEffect(s.allocator.region, sql.NewAllocation(mode, counterID, count, skip))
+func (s *State) allocateValues(mode sql.AllocationMode, sequence *catalog.Sequence, count int64, skip sql.CounterSkip) (sql.Allocation, error) {
+	values, err := s.session.RunSideEffect(s.allocator.region, sql.NewAllocation(mode, sequence.CounterID, count, skip))
 	if err != nil {
 		return sql.Allocation{}, err
 	}
-	return sql.DecodeAllocation(values[0])
-}
-
-// allocateAfterQueue allocates in mode. If that finds the counter outdated, it publishes the region's queue and allocates in
-// retryMode. A reset that is queued meanwhile is concurrent with the caller, and is ordered after it.
-func (s *State) allocateAfterQueue(mode, retryMode sql.AllocationMode, sequence *catalog.Sequence, count int64, skip sql.CounterSkip) (sql.Allocation, error) {
-	result, err := s.allocateValues(mode, sequence.CounterID, count, skip)
-	if err == nil && result.NeedsPublication() {
-		if err = s.publishResets(result.Queue); err == nil {
-			result, err = s.allocateValues(retryMode, sequence.CounterID, count, sql.CounterSkip{}) // the queue may have lowered the floor
-		}
-	}
+	result, err := sql.DecodeAllocation(values[0])
 	result.Base = result.GetBase(sequence)
 	return result, err
 }
@@ -44,7 +33,7 @@ func (s *State) followResets(r *reservedValues, sequence *catalog.Sequence, queu
 	}
 	committed, generation := published.ApplyResets(queued), published.GetCounterGeneration(a.region)
 	if committed.GetCounterGeneration(a.region) != generation || r.GetCounterGeneration(a.region) != generation ||
-		committed.GetBase(sequence) != published.GetBase(sequence) {
+		committed.GetBase(sequence) != published.GetBase(sequence) || committed.GetFloor(a.region) < published.GetFloor(a.region) {
 		if err := s.publishResets(queued); err != nil {
 			return 0, err
 		}
@@ -55,18 +44,29 @@ func (s *State) followResets(r *reservedValues, sequence *catalog.Sequence, queu
 	return minIndex, nil
 }
 
-// PublishQueuedResets publishes the calls of setval that have committed in the gateway's region for the sequences with counterIDs.
+// PublishQueuedResets publishes the committed calls of setval on the sequences with counterIDs, and removes them from the queues of
+// the gateway's region.
 func (s *State) PublishQueuedResets(counterIDs []int64) error {
+	err := s.publishQueues(counterIDs...)
+	for index := 0; index < len(counterIDs) && err == nil; index++ {
+		// This also raises the session's token above a publication by another gateway.
+		_, err = s.session.RunSideEffect(s.allocator.region, sql.NewResetDequeue(counterIDs[index]))
+	}
+	return err
+}
+
+func (s *State) publishQueues(counterIDs ...int64) error {
 	var queued []sql.CounterReset
 	for _, counterID := range counterIDs {
-		current, err := s.allocateValues(sql.AllocateNothing, counterID, 0, sql.CounterSkip{})
+		resets, err := s.session.ReadQueuedResets(counterID)
 		if err != nil {
 			return err
 		}
-		queued = append(queued, current.Queue...)
+		queued = append(queued, resets...)
 	}
-	if queued == nil {
-		return nil
+	queued, err := sql.ListUnpublishedResets(queued, s.session.ReadGlobalRow)
+	if len(queued) == 0 {
+		return err
 	}
 	return s.publishResets(queued)
 }

@@ -208,7 +208,7 @@ func (r *reservationSizer) chooseCount(sequence *catalog.Sequence) int64 {
 func (s *State) reserveValues(r *reservedValues, sequence *catalog.Sequence, minIndex int64) error {
 	a := s.allocator
 	skip := sql.CounterSkip{Generation: r.GetCounterGeneration(a.region), Index: max(minIndex, a.findFloorIndex(sequence, r.Reservation))}
-	reserved, err := s.allocateAfterQueue(sql.AllocateNextUnlessQueued, sql.AllocateNext, sequence, r.chooseCount(sequence), skip)
+	reserved, err := s.allocateValues(sql.AllocateNext, sequence, r.chooseCount(sequence), skip)
 	if err != nil {
 		return err
 	}

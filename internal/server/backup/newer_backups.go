@@ -67,7 +67,8 @@ func (s *sequenceState) getCounter(home txn.Home, sequence *catalog.Sequence) ro
 
 // getReset returns the last setval of sequence, or else its start.
 func (s *sequenceState) getReset(sequence *catalog.Sequence) sql.Reservation {
-	reset := sql.DecodeReservation(s.getCounter(txn.Global, sequence))
+	// A queue that cannot be decoded counts as empty, like a backup that cannot be read.
+	reset, _ := sql.ReadCommittedReservation(sequence.CounterID, txn.NewHomeSet(s.region), func(key txn.Key) (row.Row, error) { return s.counters[string(key)], nil })
 	if reset.Generation == 0 {
 		reset.Base = sequence.First
 	}

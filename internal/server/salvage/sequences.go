@@ -20,28 +20,32 @@ func formatSequenceOptions(s *catalog.Sequence) string {
 // addSequenceValue continues sequence past every value that a region has reserved, or that its column holds.
 func (e *exporter) addSequenceValue(s *script, sequence *catalog.Sequence) (err error) {
 	name := formatQualifiedName(sequence.Schema, sequence.Name)
-	readCounter := func(home txn.Home) (stored row.Row) {
-		span := newKeySpan(sql.BuildCounterKey(home, sequence.CounterID))
-		if home != txn.Global && e.sources.isUncertain(span) {
-			e.report.addProblem("The counter of sequence %s may be outdated, so it may repeat values that its own column does not hold.", name)
-		}
-		err = errors.Join(err, e.scanRows(span, func(found mergedRow) error {
+	isUncertain := false
+	readRow := func(key txn.Key) (stored row.Row, err error) {
+		isUncertain = isUncertain || key.GetHome() != txn.Global && e.sources.isUncertain(newKeySpan(key))
+		err = e.scanRows(newKeySpan(key), func(found mergedRow) error {
 			stored = found.row
 			return nil
-		}))
-		return stored
+		})
+		return stored, err
 	}
-	reservation, regions := sql.DecodeReservation(readCounter(txn.Global)), e.topology.GetRegions()
+	regions := e.topology.GetRegions()
+	reservation, err := sql.ReadCommittedReservation(sequence.CounterID, regions, readRow)
 	base, limit := reservation.GetBase(sequence), map[bool]int64{true: sequence.Max, false: sequence.Min}[sequence.Increment > 0]
 	var used []int64
 	for region := range regions.All() {
 		if count := max(reservation.SkippedCount, reservation.GetFloor(region)); count > 0 {
 			used = append(used, base+(count-1)*sequence.Increment)
 		}
-		if count := reservation.CountReservedValues(region, readCounter(region)); count > 0 {
+		counter, readErr := readRow(sql.BuildCounterKey(region, sequence.CounterID))
+		err = errors.Join(err, readErr)
+		if count := reservation.CountReservedValues(region, counter); count > 0 {
 			last, isInRange := sequence.FindValue(region, regions.Count(), base, reservation.SkippedCount, count-1)
 			used = append(used, map[bool]int64{true: last, false: limit}[isInRange])
 		}
+	}
+	if isUncertain {
+		e.report.addProblem("The counter of sequence %s may be outdated, so it may repeat values that its own column does not hold.", name)
 	}
 	if t := e.catalog.GetTable(sequence.OwnerTable); t != nil {
 		for i := range t.Columns {

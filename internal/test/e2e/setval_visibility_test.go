@@ -95,4 +95,32 @@ func TestDrawsFollowASetvalThatIsKnownToHaveCommitted(t *testing.T) {
 		us.requireRows("1000500001", draw)
 		eu.requireRows("2000000001", draw)
 	})
+
+	t.Run("one in doubt blocks neither a draw nor another resend", func(t *testing.T) {
+		var writer, eu client
+		waitUntil(t, "a transaction is in doubt", func() bool {
+			writer, eu, _ = openSessions(t)
+			writer.query("SET statement_timeout = 150")
+			_, err := writer.tryQuery("INSERT INTO seeds VALUES ('us', 1);" + transaction + "500000)")
+			if getTicket(err) == "" {
+				return false
+			}
+			require.NoError(t, cluster.Cut(t.Context(), "eu", ""))
+			_, err = eu.tryQuery("SELECT FROM seeds WHERE home = 'eu' AND id = 1")
+			return getCode(err) == "55P03"
+		})
+		connect(t, cluster, "eu-c").requireRows("t", draw+" < 500000")
+		const insert = "SET domicile.idempotency_key = 'other'; INSERT INTO seeds VALUES ('eu', 2)"
+		eu.query(insert)
+		eu.requireCode("23505", insert)
+	})
+
+	t.Run("by a salvage", func(t *testing.T) {
+		writer, _, _ := openSessions(t)
+		commitWithUnknownOutcome(writer, "")
+		_, err := cluster.Kill("eu")
+		require.NoError(t, err)
+		export := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu"))
+		require.Contains(t, export.readFiles("*.sql"), ", 1000500000)")
+	})
 }
