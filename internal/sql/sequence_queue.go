@@ -88,6 +88,18 @@ func DecodeQueuedResets(stored row.Row) ([]CounterReset, error) {
 	return queue.Resets, err
 }
 
+// RemoveQueuedRewinds returns stored, a row of BuildCounterBacklogKey, with resets that can only skip values. It is nil if none remains.
+func RemoveQueuedRewinds(stored row.Row) (row.Row, error) {
+	queued, err := DecodeQueuedResets(stored)
+	if queued = slices.DeleteFunc(queued, func(reset CounterReset) bool { return reset.Advance == nil }); len(queued) == 0 {
+		return nil, err
+	}
+	for _, reset := range queued {
+		reset.Advance.RestartsRegion, reset.Advance.MaxReplacedFloor = false, 0
+	}
+	return encodeJSONRow(resetQueue{queued}), err
+}
+
 // ListUnpublishedResets returns those of queued that the rows of home Global, which readGlobalRow returns, do not include.
 func ListUnpublishedResets(queued []CounterReset, readGlobalRow func(txn.Key) (row.Row, error)) (unpublished []CounterReset, err error) {
 	for _, reset := range queued {

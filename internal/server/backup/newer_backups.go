@@ -186,6 +186,15 @@ func (m *importer) importCounters(ctx context.Context, b *archive.Backup, counte
 		if count := s.countSkippedValues(sequence, m.job.request.SequenceBounds); count > reset.CountReservedValues(m.region, counters[key]) {
 			counters[key] = reset.EncodeCounter(m.region, count)
 		}
+		if slices.ContainsFunc(m.job.request.SequenceBounds, func(bound SequenceBound) bool { return bound.CounterID == sequence.CounterID }) {
+			// A setval that b has queued is published after the restore, and must not rewind past the bounds.
+			queueKey := string(sql.BuildCounterBacklogKey(m.region, sequence.CounterID))
+			if counters[queueKey], err = sql.RemoveQueuedRewinds(counters[queueKey]); err != nil {
+				return err
+			} else if counters[queueKey] == nil {
+				delete(counters, queueKey)
+			}
+		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(counters)) {
 		if err := m.prepareBatch(ctx, txn.Key(key).GetHome()); err != nil {
