@@ -15,15 +15,15 @@ The alternatives were rejected on paper, not measured.
 | Never retry past a published call, and return 40001 | A transaction that is sent whole must not get 40001 |
 | Stage the transaction like a schema change | It locks its tables for two global writes, and only one stage runs at a time |
 | A global intent before the commit, and a decision row in the home | Each attempt needs a global write, and abandoned intents need collecting |
-| Every draw reads a row of pending calls | It adds a read to each insert with a `serial` key |
-| **The homed record queues the call, and the region publishes the queue** | Chosen. Reservations already write the region's counter, so they can check the queue in the same transaction |
+| Only reservations check the queue | Built first, since it adds no read to a draw. See F490 and F494 below |
+| **The homed record queues the call, and the region publishes the queue** | Chosen. A request reads the queues before its first draw |
 
 ## Design
 
 - The call stays in the session's `effectBuffer`. The record ends with an internal call that publishes it (global) or queues it (homed). A replay that has
   made fewer function calls than its dry run is a stale guess there.
-- Each queued call has a serial number, so any number of gateways may publish it: its own before it answers, one whose reservation finds it, or the sweep each second.
-- A forward call also advances the region's counter at the commit, so inserts do not wait for its publication.
+- Each queued call has a serial number, so any number of gateways may publish it: its own before it answers, one whose draw needs it, or the sweep each second.
+- A draw skips past a queued forward call by itself, so inserts do not wait for its publication.
 - Draws after a buffered forward call must not collide with those of other sessions, and must not move the counter. They reserve an interval ahead of it, which the counter later
   skips. A discarded attempt thus leaves only a gap, like any draw. Draws after a backward call need no reservation, since no other session has the new counter yet.
 - A request that commits no record publishes the calls of its final execution, so an error or `ROLLBACK` undoes nothing, as in PostgreSQL.
@@ -32,10 +32,26 @@ The alternatives were rejected on paper, not measured.
 
 A reservation that had published the queue was repeated with the floor from before it, and drew 501 after `setval(7)`. The test that kills the gateway found that.
 
+An independent test then compared the design with PostgreSQL 15 and with 74db538 on real processes, and found six regressions:
+
+| ID | Symptom | Cause | Fix |
+|---|---|---|---|
+| F490 | A client read the rows of a load, its status or a resend's 23505, and drew 101 after `setval(1000500000)`. No fault was needed | Reserved values and other regions ignored the queue | Draws read the zone's replicas of all queues. A status query and a resend publish first |
+| F491 | `setval(10)` at a counter of 0 made concurrent draws of 11 to 20 repeat | The interval of a discarded `setval(100000)` counted as drawn, so the call looked backward | Only intervals up to the committed floor count |
+| F492 | 40P01, also for a session that called no `setval` | A lock was kept past its unlock | A call that depends on no row is published before the wait. Any other attempt releases the lock, waits and starts again with new draws |
+| F493 | In one session, `nextval` after `setval(n)` was not `n + 1` | Intervals skipped the gateway's own reserved values, and a second call or an error abandoned them | They take those values and pass on their remainder |
+| F494 | A cut-off region got 55P03 for each draw | A cross-border transaction in doubt had written the counter's row | The queue has its own row, which no reservation uses. `salvage` applies it too |
+| F495 | A restored cluster drew 99,402 although a newer backup held 108,301 | The restored queue restarted the counter that the restore had advanced | With a newer backup, restored calls only skip values |
+
+F490's first fix gave 40003 to every resend in a region with a `setval` in doubt. The scan now passes over such a writer, whose rows no client can have read.
+
 ## Costs
 
-- Between the commit and the publication, other regions and values that a gateway has already reserved do not follow the call. Normally the client has no answer yet. After a fault, `transaction_status`
-  or a resend can report the commit first.
-- A request that has called `setval` releases no lock before a wait, so it can get 40P01 where PostgreSQL does not.
+- The first draw of a request from a sequence reads one row for each region, in parallel and within the zone. Its time was not measured.
+- A resend that gets 23505 scans the region's queues.
+- A client can read the rows in one region, and then draw in another whose replica lacks the transaction. That draw does not follow the call, even with the reader's token.
+  Neither the token nor that region's logs hold the call, so the draw would have to wait for every other region's log, and would fail in a cut. Only the rejected
+  global intent avoids both, at a second global write for each attempt. The manual has never promised this order.
+- `pg_sleep` after a read, and a wait in a transaction with DDL, still keep a lock that was unlocked after a `setval`. So does the count of 1,024 locks.
 - A new column that draws from a sequence after a `setval` in the same query string is filled inside the transaction, within its limits.
 - The old routines stay, since logged programs of version 3 call them.

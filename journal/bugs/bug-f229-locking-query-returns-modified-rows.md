@@ -32,6 +32,6 @@ No locking query returns a row that was modified before it reached that row. One
 - The planner may run a subquery again, and the rows that the statement has just processed must not fail that run (F311). So the query remembers the rows that it has returned, with its outer values.
 - A write alternates with a locking subquery that is correlated with its target and reads the same table, as in PostgreSQL. It read all rows first, so no check could see the conflict.
 - A cursor reports the rows of such subqueries too, and their fetch gets the existing 0A000.
-- **Cost:** `(SELECT ... LIMIT 2 FOR UPDATE) d JOIN jobs j` now gets 0A000 if processing the first row of `d` modifies the second. PostgreSQL's default plan reads `d` first. Buffering `d` would keep that statement, but would return modified rows where PostgreSQL streams `d`.
+- **Exception:** `(SELECT ... LIMIT 2 FOR UPDATE) d JOIN jobs j` first got 0A000 if processing the first row of `d` modified the second, although 74db538 ran it. PostgreSQL's default plans disagree: it processed 20 jobs of a small table, and 40 of a large one with an index. So the answer is undefined, and a joined, uncorrelated subquery with `LIMIT` counts as locked first.
 - **Not defined:** If Domicile reads a subquery first and a PostgreSQL plan streams it, the two lock at different times and can differ. The manual's page on `SELECT` says only that the rows which a subquery returns are locked, and leaves the order of a join to the planner.
 - **Tests:** `TestLockingSubqueryRefusesARowThatItsStatementHasModified`, and the suite `unfetched rows` in `difftest`.
