@@ -116,8 +116,15 @@ func TestDrawsFollowASetvalThatIsKnownToHaveCommitted(t *testing.T) {
 	})
 
 	t.Run("by a salvage", func(t *testing.T) {
-		writer, _, _ := openSessions(t)
-		commitWithUnknownOutcome(writer, "")
+		writer, eu, _ := openSessions(t)
+		writer.query("CREATE SEQUENCE marker")
+		var group sync.WaitGroup
+		defer group.Wait()
+		// The gateway submits the publication only after that of the schema change, which leaves time to kill it.
+		group.Go(func() {
+			_, _ = writer.queryAvailable("CREATE TABLE migrated (id int);" + transaction + "1000500000), setval('marker', 1000000)")
+		})
+		waitUntil(t, "the homed record has committed", func() bool { return eu.query("SELECT nextval('marker') > 1000000") == "t" })
 		_, err := cluster.Kill("eu")
 		require.NoError(t, err)
 		export := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu"))
