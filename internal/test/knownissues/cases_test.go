@@ -33,6 +33,7 @@ var testCases = []testCase{
 	// False errors and misleading reports.
 	{"F108", sendWholeTransactionWithSavepoint, nil, race, `^40001`},
 	{"F137", readResultBeforeSync, nil, deterministic, `^40001`},
+	{"F496", waitAfterSetvalInMigration, nil, deterministic, `^40P01`},
 	{"F317", resendBlockThatReadsDroppedColumn, nil, deterministic, `^42703`},
 	{"F358", callRoutineInFailedReadWithClaimedKey, nil, deterministic, `^23505`},
 	{"F383", pollErasureAfterBackupIsUnmounted, oneRegion, deterministic, `^the status changed from committed to pending$`},
