@@ -162,3 +162,18 @@ ALTER TABLE o_keyless ADD PRIMARY KEY (id); TABLE o_codes
 ! INSERT INTO o_keyless VALUES (2, 'A')
 
 ? ALTER SEQUENCE o_draws RENAME TO o_other_draws
+
+
+-- Bounded adds, and keys between homes
+CREATE TABLE o_wallets (home region, id int, balance int, bonus int, PRIMARY KEY (home, id)); CREATE UNIQUE INDEX ON o_wallets (home) WHERE balance > 5; CREATE INDEX ON o_wallets ((bonus * 2))
+INSERT INTO o_wallets VALUES ('eu', 1, 9, 1), ('eu', 2, 5, 2), ('world', 3, 9, 3)
+! UPDATE o_wallets SET balance = balance + 1 WHERE home = 'eu' AND id = 2
+UPDATE o_wallets SET bonus = bonus + 5 WHERE home = 'eu' AND id = 2
+SELECT id FROM o_wallets WHERE bonus * 2 = 14
+CREATE TABLE o_cards (home region, id int, wallet_home region, wallet int, spare int, PRIMARY KEY (home, id), FOREIGN KEY (wallet_home, wallet) REFERENCES o_wallets INITIALLY DEFERRED, FOREIGN KEY (wallet_home, spare) REFERENCES o_wallets ON UPDATE CASCADE ON DELETE SET NULL (spare))
+INSERT INTO o_cards VALUES ('eu', 1, 'world', 4, 3); INSERT INTO o_wallets VALUES ('world', 4)
+! UPDATE o_cards SET wallet = wallet + 1 WHERE home = 'eu' AND id = 1
+! DELETE FROM o_wallets WHERE home = 'world' AND id = 4
+UPDATE o_wallets SET id = 5 WHERE home = 'world' AND id = 3; TABLE o_cards
+DELETE FROM o_wallets WHERE home = 'world' AND id = 5
+TABLE o_cards
