@@ -60,14 +60,14 @@ An independent test on real processes found all but the last two of these. The m
 
 | ID | Cause | Fix |
 |---|---|---|
-| F450 | A card's key may change, and backups had it under the old one. A shift of keys in one transaction even kept the other card's holder | The new key gets a new holder, whose row lists its earlier IDs. Refusing the change was simpler, but the manual allows it. A take-over does not follow those IDs yet (F415) |
+| F450 | A card's key may change, and backups had it under the old one. A shift of keys in one transaction even kept the other card's holder | I first listed the earlier IDs in the new key's holder row, since the manual allowed the change. Five more paths then missed them (F415, F461). The change now gets 0A000 once the cluster has had a backup |
 | F452 | A take-over repeated an erasure along the successor's subject keys only | The erasure lists the tables that it reached, and the take-over asks if it cannot reach one. Listing the rows instead would erase one that the successor has given to another owner |
 | F454 | A former owner that took over again resent each repetition whose question gave 40003 | A repetition is acknowledged despite its question |
 | F455 | A running node never read the ledger again, and so completed backups that no new process could restore | Each backup reads it again |
 | F457 | After `backup_mirror_dirs` was set, the former second copy kept its secrets | Writes are refused until it has moved |
 | F459 | An interrupted backup blocked the next one for a minute | The next one abandons it |
 | F460 | A superseded cluster erased a key that it had never had, and took over again. The erasure then selected the other cluster's only holder. I had seen this and judged it minor; the model lets only drills take over | Every erasure that is recorded during a take-over selects only the holders that it names |
-| F471 | A recovery lost acknowledged erasures that the ledger had, and later backups held their values | The nodes repeat those whose rows are absent |
+| F471 | A recovery lost acknowledged erasures that the ledger had, and later backups held their values | The nodes list those whose rows are absent as pending. My first fix erased them, and so lost values that clients wrote right after the recovery (F474) |
 | F416 | A drill's purge covered an erasure that the take-over then found undecided, and gave it `purged_at` | Reopening gives the row another key |
 | F417 | Undecided erasures were exceptions in the purge point, which holds 1,024 | Each node tracks them by key. That delays `purged_at` by up to one more pass |
 

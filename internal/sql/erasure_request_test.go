@@ -171,18 +171,12 @@ func TestPurgeReportOfADrillDoesNotMoveAReopenedErasure(t *testing.T) {
 	require.Empty(t, d.listKeys(erasure.NewPurgedSpan(0)))
 }
 
-func TestErasureOfACardReachesItsEarlierKeys(t *testing.T) {
+func TestCardKeepsItsKeyOnceTheClusterHasHadABackup(t *testing.T) {
 	d := newHolderDatabase(t)
-	d.mustExecute("INSERT INTO cards VALUES (1, 1, 'other')")
-	d.registerBackup("first", "id")
-	backedUp, other := d.readTarget("cards", 7), d.readTarget("cards", 1)
 	d.mustExecute("UPDATE cards SET id = 8 WHERE id = 7")
-	d.mustExecute("UPDATE cards SET id = 2 WHERE id = 1; UPDATE cards SET id = 1 WHERE id = 8")
-	d.mustExecute("DELETE FROM cards WHERE id = 1")
-	require.Equal(t, "CALL", d.executeInternal(NewHolderSweep(d.listHolderRows())))
-	erased := d.requestErasure("cards", "").Erased
-	require.Contains(t, erased, backedUp)
-	require.NotContains(t, erased, other)
+	require.NoError(t, d.store.Put(catalog.LineageKey, row.Row{}.AppendString("lineage")))
+	require.Contains(t, d.executeScript("UPDATE cards SET id = 9 WHERE id = 8"), "0A000")
+	d.mustExecute("INSERT INTO cards SELECT 9, rider_id, token FROM cards WHERE id = 8; DELETE FROM cards WHERE id = 8")
 }
 
 func TestRepetitionAsksIfTheClusterLacksASubjectKeyOfTheErasure(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 
 var (
 	// lineageKey has archive.Header.Lineage, which the cluster's first backup creates and a restore copies.
-	lineageKey = txn.NewKey(txn.Global, erasure.LineageRelation).AppendInt(0)
+	lineageKey = catalog.LineageKey
 	// restoreKey has the era and the time of a seal that covers the restore of the cluster.
-	restoreKey = txn.NewKey(txn.Global, erasure.LineageRelation).AppendInt(1)
+	restoreKey = txn.NewKey(txn.Global, catalog.LineageRelation).AppendInt(1)
 	// drillRow is the row at erasure.DrillKey.
 	drillRow = row.Row{}.AppendInt(1)
 )
@@ -27,7 +27,7 @@ func hasDrillRow(global *globallog.Snapshot) bool {
 
 // buildCursorKey returns the key of the ledger number through which a restored cluster has applied the erasures of region.
 func buildCursorKey(region string) txn.Key {
-	return txn.NewKey(txn.Global, erasure.LineageRelation).AppendInt(4).AppendString(region)
+	return txn.NewKey(txn.Global, catalog.LineageRelation).AppendInt(4).AppendString(region)
 }
 
 func encodeCursor(number uint64) row.Row { return row.Row{}.AppendInt(int64(number)) }
@@ -41,7 +41,7 @@ func readCursor(global *globallog.Snapshot, region string) uint64 {
 
 // buildForgottenKey returns the key that has the owner's cluster ID once that has unregistered the backup id despite its files.
 func buildForgottenKey(id string) txn.Key {
-	return txn.NewKey(txn.Global, erasure.LineageRelation).AppendInt(2).AppendString(id)
+	return txn.NewKey(txn.Global, catalog.LineageRelation).AppendInt(2).AppendString(id)
 }
 
 // readRestoreSeal returns the zero seal unless the cluster is known to be restored.

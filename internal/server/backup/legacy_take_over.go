@@ -24,7 +24,7 @@ import (
 // may be upgraded and convert it.
 
 func buildLegacyOffsetsKey(region string) txn.Key {
-	return txn.NewKey(txn.Global, erasure.LineageRelation).AppendInt(8).AppendString(region)
+	return txn.NewKey(txn.Global, catalog.LineageRelation).AppendInt(8).AppendString(region)
 }
 
 func buildLegacyOffsetsRow(request *Request, region string) workspace.Write {

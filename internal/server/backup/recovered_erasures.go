@@ -14,7 +14,8 @@ import (
 // maxLostErasureAge is below the age at which the row of an erasure can expire, and so seem to be lost.
 const maxLostErasureAge = erasure.PurgedRetention - time.Hour
 
-// repeatLostErasures applies again the cluster's own erasures that the ledger has, and whose commits a recovery has lost.
+// repeatLostErasures leaves a pending question for each of the cluster's own erasures that the ledger has, and whose commit a
+// recovery has lost. It erases nothing, because clients may have written new values since the recovery.
 func (a *Agent) repeatLostErasures(ctx context.Context) error {
 	global, c, err := a.loadFreshEra()
 	if err != nil {
@@ -37,8 +38,11 @@ func (a *Agent) repeatLostErasures(ctx context.Context) error {
 	lost := slices.DeleteFunc(recorded, func(e repository.Erasure) bool {
 		return hasRow[strings.TrimRight(strings.TrimSuffix(e.ID, provisionalSuffix), "0123456789")] || now.HasElapsed(e.Stamp.Position.Time, maxLostErasureAge)
 	})
+	for i := range lost {
+		lost[i].Selected = nil
+	}
 	if len(lost) > 0 {
-		a.Logger.Warn("repeating the erasures that the recovery has lost", "count", len(lost))
+		a.Logger.Warn("the recovery has lost erasures; repeat those that domicile.erasures lists as pending", "count", len(lost))
 	}
 	return a.applyRepetitions(ctx, &job{request: &Request{}}, lost, cursor)
 }

@@ -3,7 +3,6 @@ package catalog
 import (
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -13,10 +12,15 @@ import (
 // HolderRelation has the last holder of each key of the tables for which RecordsHolders is true. Each row is in the bucket of its
 // subject, and outlives that subject's row and table. A key without a row has the zero holder.Insertion.
 //
-//	(partition value, original ID of the table, generation)   (time, nonce, earlier IDs...)
-//
-// The earlier IDs are those that the subject had before its key was changed.
+//	(partition value, original ID of the table, generation)   (time, nonce)
 const HolderRelation txn.RelationID = 39
+
+// LineageRelation is in home Global. It holds the ID that a cluster shares with those that are restored from its backups, and
+// its own. Package backup defines its rows.
+const LineageRelation txn.RelationID = 35
+
+// LineageKey has that shared ID, which the cluster's first backup creates and a restore copies.
+var LineageKey = txn.NewKey(txn.Global, LineageRelation).AppendInt(0)
 
 // HolderSource is the table whose insertions create the holders of a table's keys: the end of its subject links.
 type HolderSource struct {
@@ -82,27 +86,6 @@ func (s HolderSource) DecodeHolder(partitionValue []byte, stored row.Row) holder
 func EncodeHolderRow(insertion holder.Insertion) row.Row {
 	const maxRowLength = 20
 	return make(row.Row, 0, maxRowLength).AppendInt(int64(insertion.Time)).AppendInt(int64(insertion.Nonce))
-}
-
-// AppendEarlierIDs adds ids to stored, a result of EncodeHolderRow.
-func AppendEarlierIDs(stored row.Row, ids []holder.ID) row.Row {
-	for _, id := range ids {
-		var w codec.Writer
-		id.Encode(&w)
-		stored = stored.AppendString(string(w))
-	}
-	return stored
-}
-
-// DecodeEarlierIDs returns what AppendEarlierIDs has added to stored, which may be nil.
-func DecodeEarlierIDs(stored row.Row) (ids []holder.ID) {
-	var field row.Field
-	for rest := stored.DecodeNext(&field).DecodeNext(&field); len(rest) > 0; {
-		rest = rest.DecodeNext(&field)
-		r := codec.NewReader(field.Bytes)
-		ids = append(ids, holder.DecodeID(&r))
-	}
-	return ids
 }
 
 // ReadTarget returns the target of subjectKey, an element of ListSubjectKeys. getRow returns a row of HolderRelation, or nil.

@@ -163,23 +163,10 @@ func eraseSelectedHolders(c *eval.Context, home txn.Home, request holder.Request
 			return nil, err
 		}
 		if last != (holder.Target{}) {
-			if erased, err = appendWithEarlierIDs(c, home, erased, last); err != nil {
-				return nil, err
-			}
+			erased = append(erased, last)
 		}
 	}
 	return erased, nil
-}
-
-// appendWithEarlierIDs appends last, and the targets that its rows had before their key was changed.
-func appendWithEarlierIDs(c *eval.Context, home txn.Home, targets []holder.Target, last holder.Target) ([]holder.Target, error) {
-	source, _ := c.Catalog.FindHolderSource(catalog.TableIdentity(last.Table))
-	stored, err := c.Store.Get(source.BuildKey(home, []byte(last.Holder.Key)), 0)
-	targets = append(targets, last)
-	for _, id := range catalog.DecodeEarlierIDs(stored) {
-		targets = append(targets, holder.Target{Holder: id, Table: last.Table})
-	}
-	return targets, err
 }
 
 // eraseLiveRows erases the key of request in the table with identity, unless that is dropped.

@@ -15,6 +15,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
@@ -116,12 +117,8 @@ func (e Row) BuildKey(home txn.Home, relation txn.RelationID) txn.Key {
 	return key
 }
 
-// LineageRelation is in home Global. It holds the ID that a cluster shares with those that are restored from its backups, and
-// its own. Package backup defines its rows.
-const LineageRelation txn.RelationID = 35
-
 // DrillKey has a row from the restore of a cluster until its take-over.
-var DrillKey = txn.NewKey(txn.Global, LineageRelation).AppendInt(3)
+var DrillKey = txn.NewKey(txn.Global, catalog.LineageRelation).AppendInt(3)
 
 // addRequest adds request to the transaction's pending row of its arguments. Home world holds no personal value and has no gateway.
 func addRequest(c *eval.Context, home txn.Home, request holder.Request) error {

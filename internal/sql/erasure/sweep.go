@@ -6,7 +6,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
@@ -19,12 +18,6 @@ func SweepHolderRow(c *eval.Context, key txn.Key, expected row.Row) error {
 	}
 	if heldKey := c.Catalog.FindHeldKey(key); heldKey != nil {
 		if subject, err := c.Store.Get(heldKey, 0); subject != nil || err != nil {
-			return err
-		}
-	}
-	if catalog.DecodeEarlierIDs(stored) != nil {
-		// A backup may have the subject under an earlier key.
-		if backups, err := catalog.ListBackups(c.Store); len(backups) > 0 || err != nil {
 			return err
 		}
 	}

@@ -161,7 +161,13 @@ func (t *Table) checkSubjectKey(ctx *eval.Context, old Stored, key txn.Key) erro
 		return nil
 	}
 	if owner, ownerColumn := ctx.Catalog.FindOwner(definition); owner != nil && !t.decodeAll(ctx, old)[ownerColumn].IsNull() {
-		return nil
+		if ctx.IsBeforeVersion4 {
+			return nil
+		}
+		// The change drops the row's older versions, so only backups and restored clusters can have the old key.
+		if lineage, err := ctx.Store.Get(catalog.LineageKey, 0); lineage == nil || err != nil {
+			return err
+		}
 	}
 	return sqlerr.NewUnsupported(`changing the key of a data subject of table "%s"`, definition.Name).
 		WithHint("Insert a row with the new key, delete the old row, and call domicile.erase for the old key.")

@@ -239,8 +239,6 @@ func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stor
 	var err error
 	if w.observer != nil {
 		err = w.observer.ObserveChange(t.Definition, workspace.Write(old.Stored), workspace.Write(next.Stored))
-	} else if t.changesSubjectKey(old.Stored, next.Stored) && !w.ctx.IsBeforeVersion4 {
-		err = t.moveHolder(w.ctx, old.Key, next.Key)
 	} else if t.recordsHolders && !w.ctx.IsBeforeVersion4 {
 		err = t.recordHolder(w.ctx, old.Stored, next.Stored)
 	}

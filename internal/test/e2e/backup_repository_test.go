@@ -88,7 +88,7 @@ func TestThousandsOfQuestionsDelayNoOtherErasure(t *testing.T) {
 	c.writer.requireRows("1100", "SELECT count(*) FROM domicile.erasures WHERE pending_nodes = 'take-over'")
 }
 
-func TestRecoveredClusterRepeatsTheErasuresThatItHasLost(t *testing.T) {
+func TestRecoveredClusterListsTheErasuresThatItHasLost(t *testing.T) {
 	t.Parallel()
 	c, _ := startBackupClusterWithPeople(t)
 	c.runCommand("backup", "--name", "first")
@@ -109,7 +109,14 @@ func TestRecoveredClusterRepeatsTheErasuresThatItHasLost(t *testing.T) {
 		_, err := c.tryCommand("backup", "--name", "second")
 		return err == nil
 	})
-	connect(t, c.Cluster, "eu-c").requireRows("NULL;newer", "SELECT name FROM people WHERE id > 0 ORDER BY id")
+	c.writer = connect(t, c.Cluster, "eu-c")
+	c.writer.requireRows("1", "SELECT DISTINCT subject_id FROM domicile.erasures WHERE acknowledged_at IS NULL")
+	c.writer.requireRows("canary-1-name", "SELECT name FROM people WHERE id = 1")
+	c.erase(1)
+	waitUntil(t, "the erasures are purged", func() bool {
+		return c.writer.query("SELECT count(*) FROM domicile.erasures WHERE purged_at IS NULL AND acknowledged_at IS NOT NULL") == "0"
+	})
+	c.writer.requireRows("NULL;newer", "SELECT name FROM people WHERE id > 0 ORDER BY id")
 	require.Empty(t, scanForCanaries(t, c.getBackupPath("eu", "second"), "canary-1-"))
 	c.requireBackedUp("second", "newer")
 }

@@ -53,22 +53,3 @@ func eraseOwnerBetweenBackupAndDeclaration(c *cluster) string {
 	}
 	return ""
 }
-
-func takeOverAfterErasureOfChangedKey(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL(createRiders + ";" + createCards + ";" + declareCardOwner)
-	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'Ada'); INSERT INTO cards VALUES ('eu', 7, 1, '" + canary + "')")
-	name, settings := c.createBackup(), *oneRegion
-	settings.BackupDirectory = c.getBackupPath()
-	successor := startCluster(c.t, &settings)
-	_, err := successor.tryCommand("restore", name, "--dir", successor.GetDirectory())
-	require.NoError(c.t, err)
-	s.runSQL("UPDATE cards SET id = 8 WHERE home = 'eu'")
-	s.runSQL("CALL domicile.erase('cards', 'eu', 8)")
-	_, err = successor.tryCommand("backup", "take-over", "--dir", successor.GetDirectory())
-	require.NoError(c.t, err)
-	if successor.openSession("eu").runSQL("SELECT count(holder) FROM cards WHERE home = 'eu'") != "0" {
-		return "the successor serves an erased value"
-	}
-	return ""
-}

@@ -10,7 +10,6 @@ var testCases = []testCase{
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},
 	{"F100", restartIsolatedNodeAfterErasure, twoNodesPerZone, race, `^an erased value remains on eu-a`},
 	{"F058", eraseSourceOfCopyBehindAnother, twoRegions, race, `^an erased value remains on eu-a`},
-	{"F415", takeOverAfterErasureOfChangedKey, oneRegion, deterministic, `^the successor serves an erased value$`},
 	{"F055", eraseOwnerBetweenBackupAndDeclaration, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},

@@ -258,7 +258,9 @@ func (s *state) listUndecided(index int) (undecided []Candidate) {
 				return false
 			} else if e.Answer == holder.Unconfirmed && other.Subject == e.Subject {
 				// The live holder in question may have been deleted, so that no later erasure can name it.
-				return e.Stamp.Less(other.Stamp)
+				// One that the repetition has erased awaits an erasure that reaches its other tables, or an explicit list.
+				lacksTable := len(e.Erased) > 0 && slices.ContainsFunc(e.ReachedTables, func(t holder.Table) bool { return !slices.Contains(other.ReachedTables, t) })
+				return e.Stamp.Less(other.Stamp) && (!lacksTable || other.Answer == holder.ListedHolders)
 			}
 			return slices.Contains(other.Selected, c.Target) || slices.Contains(other.Spared, c.Target)
 		})

@@ -145,3 +145,14 @@ func TestErasureOfASupersededClusterSelectsNoHolderOfTheOther(t *testing.T) {
 	require.Len(t, outcomes[0].Undecided, 1)
 	require.False(t, requireKey(t, former, "second", added).IsErased)
 }
+
+func TestRepetitionStaysUndecidedUntilAnErasureReachesItsTables(t *testing.T) {
+	r := newFaultFixture(t).startProcess("owner", nil)
+	repetition, answer := newCommit(erasedTarget, 20), newCommit(erasedTarget, 40)
+	repetition.Answer, repetition.ReachedTables, answer.ReachedTables = holder.Unconfirmed, []holder.Table{keptTarget.Table}, []holder.Table{keptTarget.Table}
+	for undecidedCount, commit := range slices.Backward([]Commit{answer, newCommit(erasedTarget, 30)}) {
+		outcomes, err := r.RecordErasures(singleTableCluster{}, []Commit{repetition, commit})
+		require.NoError(t, err)
+		require.Len(t, outcomes[0].Undecided, undecidedCount)
+	}
+}
