@@ -31,6 +31,8 @@ that it has finished and another has not. `TestSalvageReplaysTheLogsFromCheckpoi
 - One damaged block of a small level-0 table makes a scan fail for the whole table. Point reads get past it through the Bloom filter, and the single table files supply the keys.
 - The first version used the single table files only if the log had no first batch. The global log pins segment 1, which has such batches, so the export was empty.
 - The gateway refuses a `COPY` in which a shared value repeats a personal one, which would have failed a whole file. Such rows are now loaded in two steps.
+- Exporting under the newest schema alone silently omitted the rows that a schema change had copied in lost batches (F475), and `NOT NULL` stopped the load after a lost backfill (F476).
+  The earlier schema alone would omit the tables created since, so both are written.
 
 ## Cost
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -19,10 +18,13 @@ import (
 // exporter writes the result of a replay.
 type exporter struct {
 	*replayer
-	global  *globallog.Snapshot
-	catalog *catalog.Catalog
-	rowList *outputFile
-	columns map[*catalog.Column]*columnSummary
+	// era is that of global and catalog.
+	era           txn.Era
+	newestCatalog *catalog.Catalog
+	global        *globallog.Snapshot
+	catalog       *catalog.Catalog
+	rowList       *outputFile
+	columns       map[*catalog.Column]*columnSummary
 }
 
 // columnSummary describes the exported values of a column, in all homes.
@@ -31,14 +33,17 @@ type columnSummary struct {
 	minimum, maximum    int64
 }
 
-func (r *replayer) writeExport(ctx context.Context) (err error) {
-	e := &exporter{replayer: r, global: r.eras[r.newestStart.Era], columns: map[*catalog.Column]*columnSummary{}}
-	if e.catalog, err = catalog.Load(workspace.NewBuffer(e.global)); err != nil {
+func (r *replayer) writeExport(ctx context.Context, era txn.Era) (err error) {
+	e := &exporter{replayer: r, era: era, global: r.eras[era], columns: map[*catalog.Column]*columnSummary{}}
+	var stage *catalog.Stage
+	if e.catalog, stage, err = r.loadSchema(era); err != nil {
 		return err
 	}
-	if stage := e.catalog.Stage; stage != nil {
+	if e.newestCatalog, _, err = r.loadSchema(r.newestStart.Era); err != nil {
+		return err
+	}
+	if stage != nil {
 		r.report.addProblem("A schema change was in progress. The schema is that from before it, but the rows may have the writes of its transaction.")
-		e.catalog = stage.Base
 	}
 	e.rowList = r.createFile(rowListFileName)
 	e.rowList.writeTexts("home", "table", "key", "column", "problem")

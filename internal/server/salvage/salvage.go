@@ -91,5 +91,5 @@ func (j *job) exportNodes(ctx context.Context, nodes []storedNode) error {
 	if err := r.replayHomes(ctx); err != nil {
 		return err
 	}
-	return r.writeExport(ctx)
+	return r.writeExports(ctx)
 }

@@ -54,7 +54,7 @@ func (e *exporter) formatSchema() string {
 	identitySequences := map[*catalog.Sequence]bool{}
 	for _, t := range e.catalog.ListTables() {
 		for ordinal := range t.Columns {
-			if t.Columns[ordinal].Identity != "" {
+			if e.isIdentity(&t.Columns[ordinal]) {
 				identitySequences[e.catalog.FindOwnedSequence(t, ordinal)] = true
 			}
 		}
@@ -96,15 +96,17 @@ func (e *exporter) addTable(s *script, t *catalog.Table) {
 	}
 }
 
+// isIdentity is false for an identity column whose lost backfill has left NULL in some rows.
+func (e *exporter) isIdentity(column *catalog.Column) bool {
+	return column.Identity != "" && !e.getSummary(column).hasNull
+}
+
 func (e *exporter) formatColumn(t *catalog.Table, ordinal int) string {
 	column := &t.Columns[ordinal]
 	text := quoteIdentifier(column.Name) + " " + e.formatType(column.Type)
-	if column.Identity != "" {
+	if e.isIdentity(column) {
 		sequence, kinds := e.catalog.FindOwnedSequence(t, ordinal), map[catalog.Identity]string{catalog.IdentityAlways: "ALWAYS", catalog.IdentityByDefault: "BY DEFAULT"}
 		return fmt.Sprintf("%s GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)", text, kinds[column.Identity], quoteIdentifier(sequence.Name), formatSequenceOptions(sequence))
-	}
-	if column.IsNotNull && !column.Type.IsPersonal {
-		text += " NOT NULL"
 	}
 	return text
 }
@@ -234,7 +236,7 @@ func (e *exporter) formatPostData() (_ string, err error) {
 func (e *exporter) addColumnOptions(s *script, t *catalog.Table, ordinal int) {
 	column, tableName := &t.Columns[ordinal], formatTableName(t)
 	name := quoteIdentifier(column.Name)
-	if column.Identity != "" {
+	if e.isIdentity(column) {
 		return
 	}
 	if column.Default != "" {
@@ -244,7 +246,7 @@ func (e *exporter) addColumnOptions(s *script, t *catalog.Table, ordinal int) {
 		s.addStatement("ALTER SEQUENCE %s OWNED BY %s.%s", formatQualifiedName(sequence.Schema, sequence.Name), tableName, name)
 	}
 	switch {
-	case !column.IsNotNull || !column.Type.IsPersonal:
+	case !column.IsNotNull || slices.Contains(t.PrimaryKey, ordinal):
 	case e.getSummary(column).hasNull:
 		e.report.addProblem("Column %s of %s loses NOT NULL, because it has erased or missing values.", name, tableName)
 	default:

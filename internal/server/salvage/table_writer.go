@@ -29,6 +29,7 @@ const (
 	problemOrphan         = "its data subject is not in the export"
 	problemLostValue      = "no readable file has the value"
 	problemPossiblyErased = "a lost batch may have erased the value"
+	problemDropped        = "its table or column was dropped, so later erasures have missed the value"
 	problemErased         = "an erasure that was not applied covers the value"
 )
 
@@ -93,6 +94,9 @@ func (w *tableWriter) describeTable(span txn.Span) {
 	if w.outdatedCount+w.orphans.rowCount+w.missingCount > 0 {
 		states = append(states, "see "+rowListFileName)
 	}
+	if w.isBehindHome(span.Start.GetHome()) && !hasAllColumns(w.newestCatalog, w.table.Definition) {
+		states = append(states, "rows or columns have been dropped since")
+	}
 	if w.foreignCount > 0 {
 		states = append(states, "personal values are only in region "+w.homeName)
 	}
@@ -145,6 +149,8 @@ func (w *tableWriter) resolveValue(found mergedRow, values []value.Value, ordina
 	case found.key.GetHome() != w.region:
 		w.foreignCount++
 		return value.Null, nil
+	case w.era != w.newestStart.Era && w.isBehindHome(w.region) && !hasField(w.newestCatalog, w.table.Definition, w.table.Definition.Columns[ordinal].Field):
+		problem = problemDropped
 	case found.doubt == missedErasure:
 		problem = problemErased
 	case found.doubt == missedBatches && !w.IncludesPossiblyErased:

@@ -244,3 +244,30 @@ func TestSalvageAbortsATransferInDoubtAndKeepsTheAddsAboveIt(t *testing.T) {
 	require.Equal(t, "us|1|100", export.readRows("us", "accounts"))
 	require.Contains(t, export.readFiles("transactions.csv"), `"eu us","treated as aborted`)
 }
+
+// eu-c-1 has the log of eu from before the migration, and eu-c-2 has the global log with it.
+func TestSalvageKeepsTheRowsWhoseCopiesByASchemaChangeAreLost(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, NodesPerZone: 2, CheckpointInterval: 10 * time.Hour, PurgeDeadline: 24 * time.Hour}})
+	session := connect(t, cluster, "eu-a")
+	session.query("CREATE TABLE keyless (id int); CREATE TABLE filled (id int PRIMARY KEY)")
+	session.query("INSERT INTO keyless VALUES (7); INSERT INTO filled VALUES (8)")
+	connect(t, cluster, "eu-c-1").requireRows("7", "SELECT id FROM keyless")
+	applyFault(t, cluster.Stop, "eu-c-1")
+	session.query("ALTER TABLE filled ADD COLUMN token uuid NOT NULL DEFAULT gen_random_uuid(), ADD COLUMN number int GENERATED ALWAYS AS IDENTITY")
+	session.query("ALTER TABLE keyless ADD PRIMARY KEY (id)")
+	session.query("CREATE TABLE global.later (id int PRIMARY KEY); INSERT INTO global.later VALUES (9)")
+	connect(t, cluster, "eu-c-2").requireRows("9", "SELECT id FROM global.later")
+	killAllNodes(t, cluster)
+	removeCheckpoint(t, cluster.GetNode("eu-c-2"))
+
+	export := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-c"))
+	require.Contains(t, export.report, "later-schema/ is a second one")
+	require.Contains(t, export.report, "Column token of public.filled loses NOT NULL")
+	require.Contains(t, export.readFiles("later-schema/global/*.csv"), `"9"`)
+	target := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
+	for _, path := range []string{"schema.sql", "eu/load.sql", "post-data.sql"} {
+		require.NotContains(t, export.runScript(target, "eu", path), "ERROR")
+	}
+	connect(t, target, "eu").requireRows("7|8", "SELECT keyless.id, filled.id FROM keyless, filled")
+}
