@@ -45,7 +45,7 @@ survive, takes two zones from random regions, and then interrupts commands, cuts
 2. An acknowledged result changes only above a printed end or a record in doubt, and never one that an intact region acknowledged.
 3. Every zone equals serial execution, whatever the flags.
 4. A refused plan sends no change, and the plan lists each abandoned node.
-5. One damaged region among several is never refused, and never needs `--accept-fork`.
+5. One damaged region among several never needs `--accept-fork`, and is refused only for an executor that has lost batches. At first this allowed no refusal, which seed 345 showed to be wrong.
 
 It catches six planted defects: no end in a mirror's promise, no freeze in it, no era check, no scan of intact logs, no generation check, and executors that keep what lost nodes sent.
 

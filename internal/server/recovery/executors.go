@@ -81,6 +81,9 @@ func (p *Plan) addConflicts(isConflict func(*damagedLog, StreamReport) bool) {
 		canReplace := func(other ExecutorReport) bool {
 			return e.Replicas[other.VirtualNode] != "" && findConflict(other) < 0 && !slices.ContainsFunc(other.Streams, func(s StreamReport) bool { return s.Sequence == 0 })
 		}
+		canRebuild := func(other ExecutorReport) bool {
+			return other.IsReady && len(other.ZoneNodes) == len(e.ZoneNodes) && other.Region != e.Region && !slices.Contains(p.resumedRegions, other.Region)
+		}
 		isBehindCheckpoint := func(log *damagedLog) bool {
 			return log.confirmed.Sequence < e.getProgress(log.stream).CheckpointedSequence
 		}
@@ -89,6 +92,9 @@ func (p *Plan) addConflicts(isConflict func(*damagedLog, StreamReport) bool) {
 		} else if index >= 0 && !slices.ContainsFunc(p.damagedLogs, isBehindCheckpoint) {
 			appendOnce(&p.Obstacles, "%s has executed batches of %s that no log has, but has not checkpointed them yet. Kill it with SIGKILL at once, and start it.",
 				e.Node, p.damagedLogs[index].longest.formatLogName())
+		} else if index >= 0 && slices.ContainsFunc(usableExecutors, canRebuild) {
+			appendOnce(&p.Obstacles, "%s has executed batches of %s that no log has. To take its rows from another region without those commits, "+
+				"stop it, move only rows/ out of %s, and start it.", e.Node, p.damagedLogs[index].longest.formatLogName(), e.Directory)
 		} else if index >= 0 {
 			appendOnce(&p.Obstacles, "%s has executed batches of %s that no log has, and no other zone has its rows without them. Keep its files. "+
 				"Start a node that has those batches, %s", e.Node, p.damagedLogs[index].longest.formatLogName(), lastResortAdvice)

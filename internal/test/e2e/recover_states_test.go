@@ -129,3 +129,33 @@ func TestRecoverLeavesNoNodeBeyondTheLogOfWorld(t *testing.T) {
 	require.Error(t, err, output)
 	require.Contains(t, output, "nothing was changed")
 }
+
+// During the cut no mirror fetches the update that eu-c-2 executes from the other zones.
+func TestRecoverReplacesRowsWithLostCommitsFromAnotherRegion(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, NodesPerZone: 2, CheckpointInterval: time.Second}})
+	session := connect(t, cluster, "eu-a-1")
+	session.query("CREATE TABLE riders (home region, id int, name personal.text, balance int, PRIMARY KEY (home, id))")
+	session.query("INSERT INTO riders SELECT 'eu', id, 'Ada', 1 FROM generate_series(1, 20) id")
+	// The logs then have durably truncated their first batches.
+	waitForCheckpoints(t, cluster, 25)
+	applyFault(t, cluster.Kill, "eu-c-1")
+	require.NoError(t, cluster.Cut(t.Context(), "eu", "us"))
+	session.query("UPDATE riders SET balance = 2 WHERE home = 'eu'")
+	survivor := cluster.GetNode("eu-c-2")
+	checkpointCount := readMetric(t, survivor, "domicile_checkpoints_total")
+	waitUntil(t, "eu-c-2 has checkpointed the update", func() bool { return readMetric(t, survivor, "domicile_checkpoints_total") >= checkpointCount+4 })
+	applyFault(t, cluster.Kill, "eu")
+	require.NoError(t, cluster.Heal(t.Context()))
+	applyFaultToAll(t, cluster.Wipe, "eu-a", "eu-b")
+	applyFault(t, cluster.Start, "eu")
+	waitUntil(t, "recover names the rows of eu-c-2", func() bool {
+		output, _ := runOperatorCommand(t, cluster, "recover", "eu")
+		return strings.Contains(output, "move only rows/ out of "+survivor.DataDirectory)
+	})
+	applyFault(t, cluster.Kill, "eu-c-2")
+	require.NoError(t, os.RemoveAll(filepath.Join(survivor.DataDirectory, "rows")))
+	applyFault(t, cluster.Start, "eu-c-2")
+	recoverOnceReady(t, cluster, "takes all rows from")
+	connect(t, cluster, "eu-b-1").requireRows("20", "SELECT sum(balance) FROM riders WHERE home = 'eu' AND name = 'Ada'")
+}
