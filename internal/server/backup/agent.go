@@ -244,6 +244,7 @@ func (a *Agent) listBackups() (Response, error) {
 		}
 	}
 	response.Lineage, response.WriterID, response.RestoredTime = readID(global, lineageKey), a.GetClusterID(), findRestoredTime(global, c)
+	response.IsRestored = readRestoreSeal(global) != txn.Seal{}
 	if response.Backups, err = callWithTimeout(listTimeout, a.readSummaries); err != nil {
 		response.DirectoryError = err.Error()
 		return response, nil
@@ -282,7 +283,7 @@ func (s *Summary) load(b *archive.Backup, r *repository.Repository) error {
 		ledgerErr = nil
 	}
 	phase := r.FindBackup(b.ID).Phase
-	s.LedgerNumber, s.IsDeleted = r.GetLastNumber(), phase == repository.Deleted
+	s.LedgerNumber, s.IsDeleted, s.IsUnconverted = r.GetLastNumber(), phase == repository.Deleted, !b.IsEncrypted && phase == repository.Unknown
 	switch {
 	case err != nil || ledgerErr != nil:
 		return cmp.Or(err, ledgerErr)

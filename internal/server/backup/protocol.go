@@ -141,6 +141,8 @@ type Response struct {
 	IsSuperseded bool
 	// RestoredTime is the time of the position of the backup from which the cluster was restored, or 0.
 	RestoredTime txn.Time
+	// IsRestored means that the cluster is known to be restored, even if RestoredTime is unknown.
+	IsRestored bool
 	// CatalogError says why the cluster cannot take a restore, or is "".
 	CatalogError string
 	// Region and Regions are the node's and the cluster's.
@@ -167,6 +169,8 @@ type Summary struct {
 	Error string
 	// LedgerNumber is that of the last batch in the ledger of its repository.
 	LedgerNumber uint64
+	// IsUnconverted means that it precedes format version 4, and that no cluster has started its conversion.
+	IsUnconverted bool `json:",omitempty"`
 	// IsDeleted means that the ledger has its deletion.
 	IsDeleted bool `json:",omitempty"`
 	// ForeignFile is a file in its directory that no backup has, or is "".

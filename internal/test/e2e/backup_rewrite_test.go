@@ -96,3 +96,19 @@ func TestBackupBindsEachRowToItsOwnersOnOtherNodes(t *testing.T) {
 	c.runCommand("restore", "nightly")
 	c.writer.requireRows(fmt.Sprintf("0|%d|%[1]d;1|%[1]d|0", personCount/2+1), "SELECT id % 2, count(*), count(token) FROM cards WHERE home = 'eu' GROUP BY 1 ORDER BY 1")
 }
+
+func TestOriginalClusterDoesNotTakeOverTheBackupOfAnEarlierDrill(t *testing.T) {
+	t.Parallel()
+	c, settings := startBackupClusterWithPeople(t)
+	c.runCommand("backup", "--name", "nightly")
+	directory := archive.Directory{Path: c.getBackupPath("eu"), Region: "eu"}
+	b, err := directory.Open("nightly", "")
+	require.NoError(t, err)
+	b.Close()
+	rows := []archive.Row{{Key: txn.NewKey(0, 1024).AppendInt(1)}}
+	archivetest.WriteBackup(t, directory, archive.Header{Name: "drill", ID: "id", Lineage: b.Lineage, WriterID: "drill", Regions: settings.Regions}, txn.Seal{Era: 1}, rows, rows)
+	c.requireRefusal("no record of a restore", "backup", "take-over")
+	c.requireRefusal("does not belong", "backup", "delete", "drill")
+	c.erase(1)
+	require.FileExists(t, c.getBackupPath("eu", "drill", "rows-0000-000000"))
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/server/backup"
@@ -17,6 +18,14 @@ func (c *Cluster) TakeOver(ctx context.Context) error {
 			if region.DirectoryError != "" && region.Lineage != "" {
 				return fmt.Errorf("region %s cannot list the backups: %s", region.Region, region.DirectoryError)
 			}
+		}
+		// Before format version 4, a drill could take backups, which only that drill purges.
+		registry := existing.getRegistry()
+		foreign := existing.selectBackups(func(other Backup) bool {
+			return other.IsUnconverted && other.Lineage == registry.Lineage && other.ID != registry.Registered[other.Name] && other.WriterID != registry.WriterID
+		})
+		if len(foreign) > 0 && !registry.IsRestored {
+			return fmt.Errorf("cannot take over the backups %q: this cluster has no record of a restore", slices.Sorted(maps.Keys(foreign)))
 		}
 		return c.takeOverBackups(ctx, regions)
 	})
