@@ -34,3 +34,16 @@ These runs replaced the following ones, which were from a more heavily shared ho
 | 8,000 | `662e76d` | 1,704; 1,764; 1,695 | 25; 33; 21 | 14.9; 21.3; 9.9 | 352; 359; 348 |
 | 5,000 | `662e76d` | 2,170; 2,521; 2,161 | 19; 20; 18 | 7.4; 8.6; 6.5 | 340; 343; 340 |
 | | [`e1ec82b`](../journal/baseline.md) | 3,418; 3,674; 3,790 | 54; 83; 125 | 27; 135; 548 | 363; 434; 549 |
+
+## The fixes since `74db538`
+
+Holder rows, the transactional `setval`, stage metrics and the frameworks' SQL all touch the main job. These are three alternating runs on an otherwise idle 32-core VM: six regions, 18 nodes,
+`domicile bench --rate 10000 --riders 100000 --warmup 4s --duration 15s --max-connections 6000`, with the generator of `6667736` for both.
+
+| Build | Server µs for one, with its reads | Local p50, ms | Local p99, ms | Local read p99, ms | Stolen cores |
+|---|---|---|---|---|---|
+| `74db538` | 1,838; 1,529; 1,541 | 80; 23; 20 | 311; 44; 38 | 2,957; 28; 23 | 1.9; 1.3; 0.3 |
+| `6667736` | 1,449; 1,583; 1,579 | 18; 25; 21 | 35; 53; 39 | 21; 38; 22 | 0.3; 1.5; 1.3 |
+
+The invariants held in all six. No difference exceeds the noise, and both builds miss the latency limits at this rate. Backups and `COPY` did get slower: see
+[format 4](backup-format-4.md) and [holder rows](holder-rows.md).

@@ -37,3 +37,8 @@ One million rows of four columns, one of them personal (28 MB), validation inclu
 at a load average of 60 to 120 on 32 cores, three alternating runs each:
 `--jobs 1` took 23.8 to 27.0 s, 4 took 14.1 to 19.5 s, and 8 took 11.3 to 13.9 s. So overlapping commits gain about
 1.7 times. The default is 4, because each chunk occupies every zone's executor, which also serves the application.
+
+## Blank rows, trailing delimiters and CR endings
+
+Dropping any empty last field would misread `4,Smith, Jr,` as a row of three values. So the header, or the first two rows together, set the number of padding fields, and every row must have it.
+A blank row that the table accepts stays a row, because `COPY` writes a row of NULLs so, and `74db538` imported it. Of 74 variants of one sample file, none was misread.

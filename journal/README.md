@@ -1,0 +1,121 @@
+# Journal
+
+Each file records one design decision: the problem, the options that were tried, and what failed. [bugs/](bugs) has the history of single bugs.
+The entries describe their own time. The [manual](../README.md#documentation) describes the product as it is.
+
+## Ordering and logs
+
+- [Ordering: one log for each home, replayed everywhere](ordering-design.md)
+- [Views, freezes and fences](views-and-fences.md)
+- [A readmitted region as a witness](readmitted-witness.md)
+- [The home `world`](world-home.md)
+- [The voters of the global log and of home `world`](cross-region-voters.md)
+- [Driving etcd Raft deterministically](raft-driver.md)
+- [One write-ahead log for all Raft groups of a node](write-ahead-log.md)
+- [When logs append](log-cadence.md)
+- [Wake-ups in the logs and peer links](log-wakeups.md)
+- [Rejoining a log with an empty or old disk](log-rejoin.md)
+- [Bounding the logs while a node is down](log-retention.md)
+- [Running on the median of the zones' clocks](median-clock.md)
+- [Logging write sets when nothing conflicts](resolver.md)
+- [Replacing a slow leader](slow-leader.md)
+- [Work between other regions while the global leader's region is slow](slow-region.md)
+- [Region phases and the append interval under load](region-phases.md)
+- [Peer transport](peer-transport.md)
+
+## Execution and contention
+
+- [Footprints from a dry run](reconnaissance.md)
+- [Keys that concurrent transactions move](moving-keys.md)
+- [Hot rows](hot-rows.md)
+- [Reservations for starving transactions](reservations.md)
+- [The tails of two new applications](application-tails.md)
+- [Deciding a bounded add from two rows](bounded-add-decision.md)
+- [Quarantine](quarantine.md)
+- [An engine for each home](home-engines.md)
+- [Keeping one home's heavy transaction from stalling the others](home-isolation.md)
+- [Inputs and outcomes from another zone](input-failover.md)
+- [The version log](version-log.md)
+- [The cost of installing and checkpointing](installation-cost.md)
+- [The cost of replaying a program](replay-cost.md)
+- [The work budget](work-budget.md)
+- [Large inputs and memory bounds](memory-bounds.md)
+- [Scans over deleted keys](queue-deletions.md)
+- [Admission control](admission-control.md)
+- [The pace of catching up](catch-up-pace.md)
+
+## Reads and sessions
+
+- [Sessions on an event loop](event-loop.md)
+- [Reads: batched sockets and read index rounds](batched-sockets.md)
+- [Reading the rows of other nodes](remote-reads.md)
+- [Forwarding statements to their owner](statement-forwarding.md)
+- [Fresh reads of other homes](fresh-foreign-reads.md)
+- [Closed-loop index scans](closed-loop-scans.md)
+- [Deferring statements in the protocol layer](pipelined-transactions.md)
+- [Sequences, advisory locks and savepoints](session-functions.md)
+- [Committing setval with its transaction](transactional-setval.md)
+- [Idempotency keys and deferred calls as system rows](deferred-calls.md)
+- [Evidence for `domicile.transaction_status`](transaction-status.md)
+
+## SQL
+
+- [Canonical text: copy tokens, do not deparse](canonical-text.md)
+- [The query executor: closures over registers, planned by rules](query-executor.md)
+- [PL/pgSQL: own statement parser, whole-body compilation, linear probing](plpgsql-compiler.md)
+- [Built-in functions that give the same bits on every replica](deterministic-builtins.md)
+- [Matching PostgreSQL's order of evaluation](evaluation-order.md)
+- [Changing the evaluator](evaluator-versions.md)
+- [Case rules and character classes](unicode-case.md)
+- [Staged schema changes](staged-schema-changes.md)
+- [System catalogs, arrays and windows](system-catalogs.md)
+- [Frameworks](frameworks.md)
+- [Bulk loading](bulk-loading.md)
+- [Resuming a CSV import exactly](csv-import.md)
+- [Access control and TLS](access-control.md)
+
+## Personal data and backups
+
+- [Personal computations and the personal type check](personal-computations.md)
+- [Unique indexes on personal columns](personal-unique-index.md)
+- [Declared data subjects, and references written as values](data-subjects.md)
+- [Purging personal values by a deadline](purge.md)
+- [Destroying the key of an absent node](key-custody.md)
+- [Backups](backup.md)
+- [The identity of tables across backups](erasure-identity.md)
+- [Holders and one key store](erasure-holders.md)
+- [Holder rows](holder-rows.md)
+- [Backup format 4: encrypted rows, conversion and late subject keys](backup-format-4.md)
+
+## Storage, recovery and membership
+
+- [Row and catalog storage](row-and-catalog-storage.md)
+- [Checkpoint storage](checkpoint-storage.md)
+- [The range cache](range-cache.md)
+- [Five wrong assumptions about Raft and Pebble](library-assumptions.md)
+- [A restart after a failed fsync](failed-fsync.md)
+- [Snapshot transfer](snapshot-transfer.md)
+- [The path past log retention](home-transfer.md)
+- [Digests between regions](region-digests.md)
+- [One recovery plan for all logs](recovery-plan.md)
+- [Region generations](region-generations.md)
+- [Exporting the rows of stopped nodes](salvage.md)
+- [Cluster ID](cluster-id.md)
+- [Changing the nodes online](membership.md)
+- [Draining a node without failing a transaction](graceful-drain.md)
+
+## Measurement and testing
+
+- [The baseline](baseline.md)
+- [What the fixes since `bd2cc5f` cost](cost-of-fixes.md)
+- [Acceptance runs on separate machines](acceptance.md)
+- [Scaling out](scale-out.md)
+- [Many nodes on one machine](one-machine-cpu.md)
+- [Side by side with PostgreSQL](postgres-comparison.md)
+- [The load generator and its model](benchmark-generator.md)
+- [The ledger workloads, and their baseline](ledger-workload.md)
+- [The stage benchmarks](stage-benchmarks.md)
+- [The link proxy's timing and CPU cost](link-proxy.md)
+- [Request metrics and the cluster's status](operator-visibility.md)
+- [The fault test's checker](fault-checker.md)
+- [The gateway in the simulation](gateway-simulation.md)
