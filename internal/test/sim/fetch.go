@@ -8,7 +8,12 @@ import (
 )
 
 // getCacheBytes gives most nodes a cache so small that they evict and move versions all the time.
-func (n *node) getCacheBytes() int { return [...]int{1 << 10, 16 << 10, 1 << 20}[n.id%3] }
+func (n *node) getCacheBytes() int {
+	if n.simulation.options.HasDefaultLimits {
+		return shard.DefaultCacheBytes
+	}
+	return [...]int{1 << 10, 16 << 10, 1 << 20}[n.id%3]
+}
 
 // fetchRows is shard.Driver.LoadRows. On every other node it takes time, during which the executor continues.
 func (n *node) fetchRows(fetch *shard.Fetch) (isLoaded bool) {

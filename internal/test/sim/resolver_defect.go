@@ -123,6 +123,9 @@ func (n *node) newResolver(tail, highestFragment txn.Seal) sequencer.Resolver {
 		highestFragment = txn.Seal{}
 	}
 	historyBytes := [...]int{128, 512, 64 << 10}[n.id%3]
+	if n.simulation.options.HasDefaultLimits {
+		historyBytes = resolver.DefaultHistoryBytes
+	}
 	return &defectiveResolver{
 		Resolver: resolver.New(tail, highestFragment, historyBytes), defect: defect, historyBytes: historyBytes,
 		floor: txn.MaxSeal(tail, highestFragment), seal: tail, highestFragment: highestFragment, restarts: n.simulation.options.RestartsResolvers,

@@ -113,6 +113,9 @@ type Options struct {
 	RegionClockError time.Duration
 	// SlowsAllRegions instead slows every wide-area link until the end of the load, and restarts the cross-region logs' leaders.
 	SlowsAllRegions bool
+	// HasDefaultLimits omits the small limits, small caches and delays of the executors and resolvers. With those, a
+	// transaction can hold its rows for several milliseconds, which bounds the throughput of a hot row.
+	HasDefaultLimits bool
 	// These are the fields of shard.Limits.
 	UnsavedBytes, LargeInputBytes, PendingBytes int
 	// InputLimit is that of every record.

@@ -13,9 +13,14 @@ import (
 const maxWorkDelay = 2 * time.Millisecond
 
 // hasLongSteps selects the nodes on which ordinary transactions need jobs and slices. They must agree with the others.
-func (n *node) hasLongSteps() bool { return (uint64(n.id)+n.simulation.options.Seed)%5 < 3 }
+func (n *node) hasLongSteps() bool {
+	return !n.simulation.options.HasDefaultLimits && (uint64(n.id)+n.simulation.options.Seed)%5 < 3
+}
 
 func (n *node) getWorkLimits() shard.WorkLimits {
+	if n.simulation.options.HasDefaultLimits {
+		return shard.WorkLimits{}
+	}
 	if !n.hasLongSteps() {
 		return shard.WorkLimits{InlineTurnKeyCount: 1 + int(n.id)%2}
 	}
@@ -33,6 +38,9 @@ func (n *node) estimateStepCount(program []byte) int {
 
 // buildDriver lets two in three nodes run their homes as events of their own. Every fourth node fetches no rows ahead.
 func (n *node) buildDriver() (driver shard.Driver) {
+	if n.simulation.options.HasDefaultLimits {
+		return driver
+	}
 	if (uint64(n.id)+n.simulation.options.Seed)%3 != 0 {
 		driver.StartHome = n.scheduleHomeTurn
 	}

@@ -13,6 +13,11 @@ import (
 var ledgerTemplateSQL string
 
 const (
+	ledgerPayTemplateSQL           = "SELECT {{.Prefix}}_pay($1, $2, $3, $4, $5, $6{{if .HasFee}}, $7, $8{{end}})"
+	ledgerBalanceChangeTemplateSQL = "SELECT id, balance - {{.OpeningCents}} FROM {{.Prefix}}_accounts WHERE home = $1"
+)
+
+const (
 	ledgerAccountsPerUnit = 100
 	defaultLedgerSize     = 1000
 	defaultLedgerSkew     = 1.1
@@ -66,21 +71,21 @@ func newLedgerScenario(v ledgerVariant) *scenario {
 	// The numbers are distinct, so they are 1 to n if there are n of them, the lowest is 1 and the highest is n.
 	equalities := []equality{
 		{"gapless_numbers", aggregateEntries("CASE WHEN min(number) = 1 THEN max(number) ELSE 0 END"), aggregateEntries("count(*)")},
-		{"entry_sums", v.expandTemplate("SELECT id, balance - {{.OpeningCents}} FROM {{.Prefix}}_accounts WHERE home = $1"), aggregateEntries("sum(cents)")},
+		{"entry_sums", v.expandTemplate(ledgerBalanceChangeTemplateSQL), aggregateEntries("sum(cents)")},
 	}
 	if v.Numbering != "max" {
 		equalities = append(equalities, equality{"entry_counters", aggregateEntries("count(*)"), v.expandTemplate(
 			`SELECT {{if eq .Numbering "account"}}id, entry_count FROM {{.Prefix}}_accounts{{else}}account_id, entry_count FROM {{.Prefix}}_counters{{end}} WHERE home = $1`)})
 	}
 	balances := &trackedCounter{name: "balance", sql: v.expandTemplate("SELECT id, balance FROM {{.Prefix}}_accounts WHERE home = $1"), isConserved: true}
-	return &scenario{schema: v.expandTemplate(ledgerTemplateSQL), unitName: "accounts", defaultSize: defaultLedgerSize, unitSize: ledgerAccountsPerUnit,
+	return &scenario{ledger: &v, schema: v.expandTemplate(ledgerTemplateSQL), unitName: "accounts", defaultSize: defaultLedgerSize, unitSize: ledgerAccountsPerUnit,
 		defaultZipfExponent: new(defaultLedgerSkew), loadUnit: v.loadAccounts, counters: []*trackedCounter{balances}, equalities: equalities,
 		checksumQueries: []string{aggregateEntries("sum(request_id % 1000003 * number % 1000003)")},
 		fillTraffic: func(r *scenarioRun) {
 			l := &ledgerRun{scenarioRun: r, variant: v, balances: balances, accounts: newZipfDistribution(int(r.Size), r.ZipfExponent),
 				// A run makes fewer than one request a microsecond, so its IDs stay below those of every later run.
 				firstRequestID: time.Now().UnixMicro(),
-				payStatement:   &statement{"pay", v.expandTemplate("SELECT {{.Prefix}}_pay($1, $2, $3, $4, $5, $6{{if .HasFee}}, $7, $8{{end}})")}}
+				payStatement:   &statement{"pay", v.expandTemplate(ledgerPayTemplateSQL)}}
 			r.fillMixedTraffic(0, l.generatePayment, []*statement{l.payStatement})
 			r.paymentCounts, r.checkRows = map[string]int64{}, l.checkEntries
 		}}
@@ -146,20 +151,28 @@ func (l *ledgerRun) createRequest() *ledgerRequest {
 	return request
 }
 
-func (l *ledgerRun) generatePayment() *operation {
+// selectRequest returns a new or resent request, and the arguments of payStatement.
+func (l *ledgerRun) selectRequest() (request *ledgerRequest, requestID int64, arguments []any) {
 	index := len(l.requests)
 	if l.variant.HasResends && index > 0 && l.Float64() < resendFraction {
 		index -= 1 + l.IntN(min(index, resendWindow))
 	} else {
 		l.requests = append(l.requests, l.createRequest())
 	}
-	request, requestID := l.requests[index], l.firstRequestID+int64(index)
-	arguments := []any{requestID, request.cents}
+	request, requestID = l.requests[index], l.firstRequestID+int64(index)
+	arguments = []any{requestID, request.cents}
+	for _, change := range request.changes {
+		arguments = append(arguments, l.data[change.key.home].name, change.key.id)
+	}
+	return request, requestID, arguments
+}
+
+func (l *ledgerRun) generatePayment() *operation {
+	request, requestID, arguments := l.selectRequest()
 	payerHome := l.data[request.changes[0].key.home]
 	farthestHome := payerHome
 	for _, change := range request.changes {
 		home := l.data[change.key.home]
-		arguments = append(arguments, home.name, change.key.id)
 		if farthestHome == payerHome || l.getRoundTrip(payerHome, home) > l.getRoundTrip(payerHome, farthestHome) {
 			farthestHome = home
 		}

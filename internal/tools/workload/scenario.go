@@ -37,6 +37,8 @@ type scenario struct {
 	equalities  []equality
 	// checksumQueries have the form of trackedCounter.sql, and are only compared between the regions.
 	checksumQueries []string
+	// ledger is nil unless the scenario is a ledger workload.
+	ledger *ledgerVariant
 }
 
 var scenarios = map[string]*scenario{
