@@ -80,6 +80,14 @@ The design came from reading the code. "Simulation" marks what a run showed, and
   Two earlier explanations, a detour and a replayed freeze request, did not make it fail.
 - The first `LostFragment` stalled the third region's mirror by dropping its Raft messages. Its leader kept the fetched batches and returned them, so nothing was lost.
 
+- Seed 259 diverged after `--accept-fork`. Empty nodes had replayed with inputs from a survivor that had lost batches, and the plan then advised replacing that survivor's rows by theirs. The first fix refused every
+  node with inputs from another zone above a record in doubt. Seed 79 refuted it: clean inputs after an interrupted command then blocked the next one for good. Such a node now counts only while its region has an executor with lost batches.
+
+## Open
+
+A node that took inputs from a lost zone, and is beyond no end, can still differ from the other regions after `--accept-fork`. The plan lists the transactions, and the verification fails.
+No seed has shown it. An exact check needs each sender's progress in its inputs.
+
 ## Costs
 
 - The check is conservative. A write set to an unrelated row now needs `--accept-fork`, as it is indistinguishable from F374's.

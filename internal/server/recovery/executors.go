@@ -65,15 +65,21 @@ func (p *Plan) addExecutorObstacles() {
 			p.addLostCheckpoint(e)
 		}
 	}
-	p.addConflicts((*damagedLog).lacksExecutedBatches)
+	p.addConflicts(func(log *damagedLog, e ExecutorReport) bool {
+		// An empty node that has replayed the logs since the loss may have taken its inputs from such an executor.
+		hasLostBatches := func(other ExecutorReport) bool {
+			return other.Region == e.Region && !other.NeedsSnapshot && log.lacksExecutedBatches(other.getProgress(log.stream))
+		}
+		return log.lacksExecutedBatches(e.getProgress(log.stream)) || log.confirmed.Seal.Less(e.LastFailover) && slices.ContainsFunc(p.executors, hasLostBatches)
+	})
 }
 
 // addConflicts adds an obstacle for each executor whose rows, according to isConflict, do not fit a damaged log.
-func (p *Plan) addConflicts(isConflict func(*damagedLog, StreamReport) bool) {
+func (p *Plan) addConflicts(isConflict func(*damagedLog, ExecutorReport) bool) {
 	findConflict := func(e ExecutorReport) int {
 		// The executors of a mirror that is ahead of a log add nothing to that mirror's obstacle.
 		return slices.IndexFunc(p.damagedLogs, func(log *damagedLog) bool {
-			return !slices.Contains(log.forkedRegions, e.Region) && isConflict(log, e.getProgress(log.stream))
+			return !slices.Contains(log.forkedRegions, e.Region) && isConflict(log, e)
 		})
 	}
 	usableExecutors := append(filterSlice(p.executors, func(e ExecutorReport) bool { return !e.NeedsSnapshot }), p.valueLosses...)
@@ -85,7 +91,7 @@ func (p *Plan) addConflicts(isConflict func(*damagedLog, StreamReport) bool) {
 			return other.IsReady && len(other.ZoneNodes) == len(e.ZoneNodes) && other.Region != e.Region && !slices.Contains(p.resumedRegions, other.Region)
 		}
 		isBehindCheckpoint := func(log *damagedLog) bool {
-			return log.confirmed.Sequence < e.getProgress(log.stream).CheckpointedSequence
+			return log.confirmed.Sequence < e.getProgress(log.stream).CheckpointedSequence || log.confirmed.Seal.Less(e.LastFailover) && e.getProgress(log.stream).Sequence <= log.confirmed.Sequence
 		}
 		if index := findConflict(e); index >= 0 && slices.ContainsFunc(usableExecutors, canReplace) {
 			appendOnce(&p.Obstacles, "The checkpoint of %s has commits that no log has. Stop it, move rows/ and personal/ out of %s, and start it.", e.Node, e.Directory)

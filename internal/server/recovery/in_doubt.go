@@ -247,8 +247,8 @@ func (a analysis) addInDoubt(records []survivingRecord) {
 // addExecutorsBeyondRecords adds an obstacle for each executor whose empty slices beyond an end have let it execute a surviving
 // record. The inputs from other nodes may have had the lost writes.
 func (a analysis) addExecutorsBeyondRecords(records []survivingRecord) {
-	a.addConflicts(func(log *damagedLog, progress StreamReport) bool {
-		end := log.confirmed
+	a.addConflicts(func(log *damagedLog, e ExecutorReport) bool {
+		end, progress := log.confirmed, e.getProgress(log.stream)
 		if progress.Sequence <= end.Sequence {
 			return false
 		}

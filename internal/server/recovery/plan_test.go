@@ -159,3 +159,10 @@ func TestSilentVoterOfADamagedCrossRegionLogIsAbandonedOrRefused(t *testing.T) {
 	reports[1].Replicas[1].IsRejoining = false
 	require.Empty(t, buildPlanForEU(reports...).Obstacles, "three of six voters are in every quorum")
 }
+
+func TestReplicaWithInputsBeyondTheEndReplacesNoCheckpoint(t *testing.T) {
+	ahead, replica := newReport("eu-b", 1), newReport("eu-c", 2)
+	ahead.Executors[0].Replicas, ahead.Executors[0].Streams[0] = map[txn.NodeID]string{3: "eu-c"}, StreamReport{Sequence: 5, LastRecordSequence: 3, CheckpointedSequence: 5}
+	replica.Executors[0].Streams[0].Sequence, replica.Executors[0].LastFailover = 2, newBatchID(3).Seal
+	require.Contains(t, buildPlanForEU(ahead, replica, newReport("us-a", 2), newReport("us-b", 2)).Obstacles[0], "no other zone has its rows without them")
+}

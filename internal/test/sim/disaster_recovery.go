@@ -123,8 +123,11 @@ func (d *disasterRun) runCommands() (acceptedPlans []*recovery.Plan) {
 	return nil
 }
 
-// tryRemoveCheckpoints follows the advice of the obstacles that name a checkpoint, and reports whether there is one.
+// tryRemoveCheckpoints follows the advice of obstacles if each of them names a checkpoint to remove, and reports whether it has.
 func (d *disasterRun) tryRemoveCheckpoints(obstacles []string) (isRemoved bool) {
+	if slices.ContainsFunc(obstacles, func(obstacle string) bool { return !strings.HasPrefix(obstacle, "The checkpoint of ") }) {
+		return false
+	}
 	for _, n := range d.listPresentNodes() {
 		if strings.Contains(strings.Join(obstacles, "\n"), "The checkpoint of "+d.getNodeName(n.id)) {
 			n.crash()
@@ -159,7 +162,7 @@ func (d *disasterRun) checkAcceptedPlan(plan *recovery.Plan) {
 func (d *disasterRun) checkRefusal() {
 	for _, obstacle := range d.result.Obstacles {
 		// Even one damaged region can have executed batches that no mirror had fetched.
-		isExpected := d.keepsExecutors && strings.Contains(obstacle, "has executed batches")
+		isExpected := d.keepsExecutors && strings.Contains(obstacle, "that no log has")
 		if d.damagedRegions.Count() > 1 || d.options.RegionCount == 1 {
 			isExpected = isExpected || strings.Contains(obstacle, "a change of the view") || strings.Contains(obstacle, "after a lost global transaction")
 		}
