@@ -168,6 +168,7 @@ func listMoves(earlier, latest *Accesses) (moves []move) {
 		if len(others) != len(keys) {
 			others, keys = slices.DeleteFunc(others, latest.hasKey), slices.DeleteFunc(keys, earlier.hasKey)
 		}
+		others, keys = alignPartitions(others, keys, func(key txn.Key) txn.Key { return key })
 		for i := range min(len(others), len(keys)) {
 			moves = appendMove(moves, group.role, others[i], keys[i], group.role == roleInsert)
 		}
@@ -176,6 +177,7 @@ func listMoves(earlier, latest *Accesses) (moves []move) {
 	if len(earlierSpans) != len(latestSpans) {
 		earlierSpans, latestSpans = earlier.listSpansMissingFrom(latest), latest.listSpansMissingFrom(earlier)
 	}
+	earlierSpans, latestSpans = alignPartitions(earlierSpans, latestSpans, func(access txn.SpanAccess) txn.Key { return access.Start })
 	for i := range min(len(earlierSpans), len(latestSpans)) {
 		if origin, destination := earlierSpans[i], latestSpans[i]; origin.Start.GetRelation() == destination.Start.GetRelation() {
 			moves = appendMove(moves, roleScanStart, origin.Start, destination.Start, bytes.Equal(origin.End, destination.End))
@@ -183,6 +185,26 @@ func listMoves(earlier, latest *Accesses) (moves []move) {
 		}
 	}
 	return moves
+}
+
+// alignPartitions returns the accesses to pair. If one guess touches all partitions of the other and more, it has
+// taken a longer branch, and the further partitions are no evidence of a move.
+func alignPartitions[Access any](earlier, latest []Access, getKey func(Access) txn.Key) (_, _ []Access) {
+	if len(earlier) == len(latest) {
+		return earlier, latest
+	}
+	keepShared := func(accesses, others []Access) []Access {
+		isTouched := make(map[string]bool, len(others))
+		for _, access := range others {
+			isTouched[string(getKey(access).PartitionPrefix())] = true
+		}
+		return slices.DeleteFunc(slices.Clone(accesses), func(access Access) bool { return !isTouched[string(getKey(access).PartitionPrefix())] })
+	}
+	sharedEarlier, sharedLatest := keepShared(earlier, latest), keepShared(latest, earlier)
+	if len(sharedEarlier) < len(earlier) && len(sharedLatest) < len(latest) {
+		return earlier, latest
+	}
+	return sharedEarlier, sharedLatest
 }
 
 func (a *Accesses) listSpansMissingFrom(other *Accesses) []txn.SpanAccess {

@@ -140,3 +140,25 @@ func TestLearnScansTheRelationsInKeyOrder(t *testing.T) {
 	})
 	require.Equal(t, expected, scanned)
 }
+
+// recordEntries inserts the entries with the given account and number, each after a scan for the previous number.
+func recordEntries(t *testing.T, entries ...[2]int64) *workspace.Accesses {
+	source := mapSource{}
+	recorder := workspace.NewRecorder(source, 0, txn.ID{})
+	for _, entry := range entries {
+		account := txn.NewKey(0, 1).AppendInt(entry[0])
+		source[string(slices.Clip(account).AppendInt(entry[1]-1))] = row.Row{0}
+		require.NoError(t, recorder.Scan(txn.NewPrefixSpan(account), kv.Reverse, func(txn.Key, row.Row) (bool, error) { return false, nil }))
+		require.NoError(t, recorder.Put(slices.Clip(account).AppendInt(entry[1]), row.Row{0}))
+	}
+	return recorder.GetAccesses()
+}
+
+// A declined payment guesses only the entry of account 9. Its retry also has that of account 3.
+func TestAdditionalAccountOfARetryIsNoMoveOfThePartition(t *testing.T) {
+	movement, _ := workspace.Movement{}.Learn(recordEntries(t, [2]int64{9, 20}), recordEntries(t, [2]int64{3, 5}, [2]int64{9, 22}), mapSource{}.Scan)
+	require.False(t, movement.IsScattered)
+	declared := recordEntries(t, [2]int64{4, 70})
+	declared.Cover(recordEntries(t, [2]int64{4, 70}), movement)
+	require.True(t, isCovered(declared, txn.NewKey(0, 1).AppendInt(4).AppendInt(75)))
+}
