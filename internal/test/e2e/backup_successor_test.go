@@ -7,8 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Card 5 has a new value before the take-over, so neither the backups nor the cluster name the owner of its backed-up one.
-func TestErasureAwaitsTheDeletionOfBackupsThatLackTheOwnerOfARow(t *testing.T) {
+func TestErasureReachesAReassignedRowInABackupOfAnotherHistory(t *testing.T) {
 	t.Parallel()
 	original, settings := startBackupClusterWithPeople(t)
 	original.writer.query("CREATE TABLE cards (home region, id bigint, holder_id bigint, token personal.text, PRIMARY KEY (home, id))")
@@ -24,16 +23,10 @@ func TestErasureAwaitsTheDeletionOfBackupsThatLackTheOwnerOfARow(t *testing.T) {
 	original.destroy()
 
 	c.runCommand("backup", "take-over")
-	c.writer.query("SET statement_timeout = '5s'")
-	c.writer.requireCode("40003", "CALL domicile.erase('people', 'eu', 1)")
-	c.waitForErasure(1, "f|backup:final,backup:first")
-	c.writer.requireRows("0", "SELECT count(acknowledged_at) FROM domicile.erasures")
-	require.Len(t, scanForCanaries(t, c.getBackupPath(), "canary-2-token"), 2)
-	c.runCommand("backup", "--name", "own")
-	c.runCommand("backup", "delete", "first")
-	c.runCommand("backup", "delete", "final")
+	c.erase(1)
 	c.waitForErasure(1, "t|")
 	c.requireBackupsPurged("canary-1-")
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-2-token"))
 }
 
 func TestErasuresReachAnAdoptedBackupWithoutTheRestoredOne(t *testing.T) {
