@@ -2,7 +2,7 @@
 
 - **Symptom:** The [ledger workloads](../ledger-workload.md) have over 2% stale attempts and reach reservations. On real processes, clients then time out.
 - **Cause:** A guess that declines declares only its guard. Its retry can also make the gateway discard the statement's window.
-- **Why it is open:** Only the measurement was built.
+- **Why it is open:** Only the second cause is [fixed](#keeping-the-window).
 - **Test:** `TestKnownIssueF500` in `internal/test/sim` is the expected failure. `TestLedgerMeetsTargets` asserts the targets at rates that meet them.
 
 ## Counts
@@ -62,3 +62,26 @@ The experiment ran on no other workload, and queues may need such pairs.
 - Execution takes no simulated time. So the cost of scanning declared ranges does not appear, and neither do the timeouts of real processes.
 - The first runs did have timeouts, but from the simulation's own limits: most nodes split a scan of a few keys into jobs, each of which takes up to 4 ms. All 42 timeouts of one run were on such nodes.
   `Options.HasDefaultLimits` removes those limits and delays.
+
+## Keeping the window
+
+`alignPartitions` now leaves out the partitions that only the longer of two guesses touches. My first version kept only the shared partitions in every case, and `TestAddedScanIsNoMove`
+showed that a partition which disappears is a real move.
+
+These are three alternating runs on an idle 32-core VM, of `f53ec6a` with and without that change alone. The cluster had regions eu, us and br with one node a zone, and the generator 1,204 connections.
+The ledgers ran for 7 s at 2,400 a second, with Zipf(1.1) and 20% cross-border, and the others for 3 s. All invariants held.
+
+| Workload | Figure | Before | After |
+|---|---|---|---|
+| `ledger` | Goodput, % | 99; 90; 73 | 100; 100; 100 |
+| | Local p99, ms | 798; 5,095; 9,396 | 297; 291; 302 |
+| | Stale attempts, % | 3.8; 10.3; 15.8 | 1.9; 1.9; 2.1 |
+| `ledger-declines` | Goodput, % | 78; 86; 77 | 100; 100; 100 |
+| | Local p99, ms | 9,708; 6,087; 7,950 | 327; 324; 323 |
+| | Stale attempts, % | 21.2; 20.6; 23.2 | 7.9; 7.5; 7.6 |
+| `auction` at 2,000 a second | Server µs | 2,536; 2,549; 2,345 | 2,209; 2,266; 2,371 |
+| `fulfillment` at 2,000 | Server µs | 2,767; 2,812; 2,677 | 2,634; 2,508; 2,641 |
+| `tpcc --size 1` at 800, all local | Server µs | 4,166; 4,397; 4,293 | 4,230; 4,014; 4,211 |
+
+Footprints still come from learned hints, and a declared range is still an input. For the first cause, running all branches is not enough, because the payer's number is NULL in a decline.
+An untried alternative is to answer a dry run that writes nothing as a read on a fresh snapshot, which cannot be stale.

@@ -17,7 +17,7 @@ func TestKnownIssueF500(t *testing.T) {
 	} {
 		t.Run(options.String(), func(t *testing.T) {
 			t.Parallel()
-			knownissues.RequireViolation(t, "F500", runLedger(t, options).formatViolation(), `^[\d.]+% stale attempts`)
+			knownissues.RequireViolation(t, "F500", runLedger(t, options).formatViolation(), `^[\d.]+% stale attempts, 0 timeouts, 0 reservations$`)
 		})
 	}
 }
