@@ -86,7 +86,7 @@ The design came from reading the code. "Simulation" marks what a run showed, and
 ## Open
 
 A node that took inputs from a lost zone, and is beyond no end, can still differ from the other regions after `--accept-fork`. The plan lists the transactions, and the verification fails.
-No seed has shown it. An exact check needs each sender's progress in its inputs.
+Seed 259 [shows it](bugs/bug-f501-inputs-from-lost-batches.md). An exact check needs each sender's progress in its inputs.
 
 ## Costs
 

@@ -85,3 +85,15 @@ The ledgers ran for 7 s at 2,400 a second, with Zipf(1.1) and 20% cross-border, 
 
 Footprints still come from learned hints, and a declared range is still an input. For the first cause, running all branches is not enough, because the payer's number is NULL in a decline.
 An untried alternative is to answer a dry run that writes nothing as a read on a fresh snapshot, which cannot be stale.
+
+## At 10,000 a second
+
+`ledger` still collapses on six regions with one node a zone, Zipf(1.1), 20% cross-border and 6,000 connections. These are three alternating runs of 8 s on the same kind of VM.
+
+| Build | Completed a second | Unknown outcomes | Stale attempts, % | Server µs | Local p99, s |
+|---|---|---|---|---|---|
+| `74db538` | 2,533; 2,811; 2,736 | 2,986; 5,918; 3,250 | 9.9; 17.7; 11.5 | 9,883; 8,008; 8,468 | 17; 15; 19 |
+| `1b3a5ae` | 3,904; 3,861; 3,902 | 3,050; 2,754; 4,385 | 3.8; 4.1; 4.2 | 5,526; 5,870; 5,804 | 15; 18; 7 |
+
+My time limit ended the first run of `1b3a5ae` before it had verified its invariants. They held in the other five. Few attempts are stale, yet each costs over three times as much as at 2,400 a second
+on half the nodes. That points to the scans of declared ranges, but I took no profile. On two regions at 15,000 a second, `hot-account` cost 208 to 228 µs against 211 to 235, and `transfers --zipf 1.1` 297 to 343 against 312 to 342.
