@@ -29,14 +29,17 @@ const (
 
 type checkpointState struct {
 	// durable is the batches that the durable checkpoint covers.
-	durable       []logserver.StreamSequence
-	progressTimer periodicTimer
+	durable []logserver.StreamSequence
+	// durableDependencies is those that it has inherited.
+	durableDependencies []shard.Dependency
+	progressTimer       periodicTimer
 }
 
 // Checkpoint is the state of an Executor on its way to storage.
 type Checkpoint struct {
 	header         codec.Writer
 	sequences      []logserver.StreamSequence
+	dependencies   []shard.Dependency
 	encodeHistory  func(*codec.Writer)
 	encodeOutcomes func(*codec.Writer)
 	snapshot       *shard.Snapshot
@@ -86,7 +89,10 @@ func (x *Executor) TakeCheckpoint() *Checkpoint {
 	}
 	x.backlog.transfers.Encode(&c.header)
 	c.header.PutUint(uint64(x.digests.GetRefusedHomes()))
-	x.shards.LastFailover.Encode(&c.header)
+	c.dependencies = x.shards.Dependencies.ListInherited()
+	for _, dependency := range c.dependencies {
+		dependency.Encode(&c.header)
+	}
 	c.joinedRound = x.backlog.transfers.GetJoinedRound()
 	return c
 }
@@ -115,7 +121,7 @@ func (x *Executor) FinishCheckpoint(c *Checkpoint) {
 	if !x.isAwaitingSnapshot() {
 		x.shards.FinishCheckpoint(c.snapshot)
 		x.backlog.transfers.FinishCheckpoint(c.joinedRound)
-		x.checkpoints.durable, x.dropped.spans = c.sequences, c.droppedSpans
+		x.checkpoints.durable, x.checkpoints.durableDependencies, x.dropped.spans = c.sequences, c.dependencies, c.droppedSpans
 	}
 }
 
@@ -143,12 +149,14 @@ func (x *Executor) restoreProgress(r *codec.Reader) error {
 	}
 	for _, f := range x.followers.all {
 		f.sequence, f.seal, f.leader = r.GetUint(), txn.DecodeSeal(r), txn.NodeID(r.GetUint())
+		x.shards.Dependencies.ObserveBatch(f.stream, f.seal, true)
 	}
 	x.checkpoints.durable = x.listSequences()
 	x.backlog.transfers.Restore(r, version)
 	if version >= 4 {
 		x.digests.AddRefusedHomes(txn.HomeSet(r.GetUint()))
-		x.shards.LastFailover = txn.DecodeSeal(r)
+		x.shards.Dependencies.Restore(r)
+		x.checkpoints.durableDependencies = x.shards.Dependencies.ListInherited()
 	}
 	x.restoreOutcomes(r)
 	x.history = globallog.DecodeHistory(r)

@@ -165,6 +165,7 @@ func (x *Executor) appendDelivery(now txn.Time, f *follower, delivery *feed.Deli
 	if f.emptyBatchCount++; len(batch.Entries) > 0 {
 		f.emptyBatchCount = 0
 	}
+	x.shards.Dependencies.ObserveBatch(stream, batch.Seal, len(batch.Entries) > 0)
 	// A submission goes to the newest leader, and needs a position above the seal. The rest can wait for a tick.
 	affectsSubmissions := batch.Leader != f.leader || batch.Seal.Time > now
 	f.sequence, f.seal, f.leader, f.heardAt, f.isHeard = batch.Sequence, batch.Seal, batch.Leader, now, true

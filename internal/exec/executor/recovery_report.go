@@ -11,9 +11,6 @@ func (x *Executor) ListPendingHeaders() []txn.Header { return x.shards.ListPendi
 // CollectDigestsWithGlobal returns the result of digestcheck.AppendGlobalDigest.
 func (x *Executor) CollectDigestsWithGlobal() []shard.Digest { return x.collectComparedDigests() }
 
-// GetLastFailover returns shard.Engine.LastFailover.
-func (x *Executor) GetLastFailover() txn.Seal { return x.shards.LastFailover }
-
 // DiscardPeerState drops the inputs and digests that other nodes have sent. It must precede the resumption of a
 // log that has lost batches, because those nodes may have executed them.
 func (x *Executor) DiscardPeerState() {

@@ -77,18 +77,22 @@ func (x *exchange) removeDownload(reader txn.NodeID) {
 
 func (e *exchanger) offerInputs(to txn.NodeID, inputs *sharedInputs) {
 	offer := chunkAddress{position: inputs.position, checksum: inputs.checksum, offset: len(inputs.payload)}
-	e.Send(message.Message{To: to, Kind: message.InputsOffer, Public: offer.encode(), Personal: inputs.values})
+	e.Send(message.Message{To: to, Kind: message.InputsOffer, Public: e.Dependencies.appendTrailer(offer.encode()), Personal: inputs.values})
 }
 
 // receiveOffer ignores an offer for a record that has not arrived. A request round gets another.
 func (e *exchanger) receiveOffer(reader txn.NodeID, m message.Message) error {
+	dependencies, err := e.Dependencies.removeTrailer(&m)
+	if err != nil {
+		return err
+	}
 	offer, _, err := decodeChunkAddress(m)
 	t := e.transactions[offer.position]
 	if err != nil || t == nil || t.exchange == nil || findInputs(t.exchange.received, reader) >= 0 {
 		return err
 	}
 	next := download{
-		inputs: sharedInputs{from: reader, isFromReplica: m.From != reader, position: t.position, homes: t.record.Homes, checksum: offer.checksum, values: m.Personal},
+		inputs: sharedInputs{from: reader, dependencies: dependencies, position: t.position, homes: t.record.Homes, checksum: offer.checksum, values: m.Personal},
 		length: offer.offset, source: m.From,
 	}
 	if previous := t.exchange.findDownload(reader); previous != nil {

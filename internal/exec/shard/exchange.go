@@ -50,11 +50,12 @@ type exchange struct {
 
 // sharedInputs is one node's part of a transaction's inputs.
 type sharedInputs struct {
-	// from is the reader in this zone, even if one of its replicas sent the inputs, in which case isFromReplica is set.
-	from          txn.NodeID
-	isFromReplica bool
-	position      txn.Position
-	homes         txn.HomeSet
+	// from is the reader in this zone, even if one of its replicas sent the inputs.
+	from txn.NodeID
+	// dependencies is those of the node that sent the inputs. It is nil in a node's own.
+	dependencies []Dependency
+	position     txn.Position
+	homes        txn.HomeSet
 	// payload is empty if these inputs alone exceed the limits of the record.
 	payload []byte
 	// checksum is not 0 if payload is large, and is then offered instead of sent.
@@ -112,15 +113,15 @@ type exchanger struct {
 	requestedAt txn.Time
 	// hasLostInputs is set once a transaction needs inputs that no reachable replica has.
 	hasLostInputs bool
-	// LastFailover covers every transaction that has executed on inputs from another zone. The owner stores it in checkpoints.
-	LastFailover txn.Seal
+	// The owner passes each batch to Dependencies, and stores the inherited ones in checkpoints.
+	Dependencies DependencyTracker
 	outboxState
 }
 
 func newExchanger(distributed *scheduler, isPassed func(txn.HomeSet, txn.Position) bool) exchanger {
 	topology, self := distributed.Topology, distributed.Self
 	x := exchanger{
-		scheduler: distributed, transactions: map[txn.Position]*transaction{}, isPassed: isPassed,
+		scheduler: distributed, transactions: map[txn.Position]*transaction{}, isPassed: isPassed, Dependencies: newDependencyTracker(topology.ListStreams()),
 		earlyInputs: map[txn.Position][]sharedInputs{}, outboxState: outboxState{outboxValues: map[txn.Position]personal.Values{}},
 	}
 	for _, replica := range append(topology.ListBucketReplicas(self), self) {
@@ -374,9 +375,13 @@ func (e *exchanger) Step(m message.Message) error {
 	}
 	switch m.Kind {
 	case message.Inputs:
+		dependencies, err := e.Dependencies.removeTrailer(&m)
+		if err != nil {
+			return err
+		}
 		return decodeItems(m, func(public *codec.Reader, values personal.Values) {
 			inputs := decodeSharedInputs(public, reader)
-			if inputs.values, inputs.isFromReplica = values, m.From != reader; public.Err() == nil && e.receiveInputs(inputs) {
+			if inputs.values, inputs.dependencies = values, dependencies; public.Err() == nil && e.receiveInputs(inputs) {
 				e.getPeer(reader).isBypassed = m.From != reader
 			}
 		})
@@ -467,6 +472,9 @@ func (e *exchanger) flushMessages() {
 
 func (e *exchanger) flushBatch(to txn.NodeID, kind message.Kind, batch *itemBatch) {
 	if len(batch.public) > 0 {
+		if kind == message.Inputs {
+			batch.public = e.Dependencies.appendTrailer(batch.public)
+		}
 		e.Send(message.Message{To: to, Kind: kind, Public: batch.public, Personal: batch.personal})
 		*batch = itemBatch{previousLength: min(len(batch.public), maxBufferBytes)}
 	}

@@ -29,8 +29,6 @@ func (e *exchanger) DiscardReceivedInputs() {
 func (e *exchanger) markInputsUsed(t *transaction) {
 	t.exchange.hasUsedInputs = true
 	for i := range t.exchange.received {
-		if t.exchange.received[i].isFromReplica {
-			e.LastFailover = txn.MaxSeal(e.LastFailover, t.position.GetSeal())
-		}
+		e.Dependencies.inheritDependencies(t.exchange.received[i].dependencies, t.position)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/log/batchlog"
 )
 
@@ -43,7 +44,24 @@ func (l *damagedLog) lacksExecutedBatches(progress StreamReport) bool {
 		// It would otherwise have confirmed its last batch.
 		return progress.Sequence > l.confirmed.Sequence
 	}
-	return progress.LastRecordSequence > l.confirmed.Sequence || slices.ContainsFunc(l.tentativeBatches, func(b batchlog.BatchID) bool { return b.HasRecords })
+	return progress.LastRecordSequence > l.confirmed.Sequence || l.hasTentativeRecords()
+}
+
+// lacksDependency is lacksExecutedBatches for the batches from which other nodes computed an executor's inputs.
+func (l *damagedLog) lacksDependency(inherited shard.Dependency) bool {
+	return l.confirmed.Seal.Less(inherited.RecordSeal) || l.confirmed.Seal.Less(inherited.Seal) && l.hasTentativeRecords()
+}
+
+func (l *damagedLog) hasTentativeRecords() bool {
+	return slices.ContainsFunc(l.tentativeBatches, func(b batchlog.BatchID) bool { return b.HasRecords })
+}
+
+// extendPadding makes empty batches stand in for the lost ones on which an executor with progress depends.
+func (l *damagedLog) extendPadding(progress StreamReport) {
+	l.padding = Padding{LastSequence: max(l.padding.LastSequence, progress.Sequence), MinSeal: txn.MaxSeal(l.padding.MinSeal, progress.Seal)}
+	if end := l.getEnd(); end.Seal.Less(progress.Inherited.Seal) {
+		l.padding = Padding{LastSequence: max(l.padding.LastSequence, end.Sequence+1), MinSeal: txn.MaxSeal(l.padding.MinSeal, progress.Inherited.Seal)}
+	}
 }
 
 func (p *Plan) findExecutor(virtualNode txn.NodeID) *ExecutorReport {
@@ -58,19 +76,15 @@ func (p *Plan) addExecutorObstacles() {
 	for _, e := range p.executors {
 		if !e.NeedsSnapshot {
 			for _, log := range p.damagedLogs {
-				progress := e.getProgress(log.stream)
-				log.padding = Padding{LastSequence: max(log.padding.LastSequence, progress.Sequence), MinSeal: txn.MaxSeal(log.padding.MinSeal, progress.Seal)}
+				log.extendPadding(e.getProgress(log.stream))
 			}
 		} else if slices.Contains(p.namedRegions, e.Region) {
 			p.addLostCheckpoint(e)
 		}
 	}
 	p.addConflicts(func(log *damagedLog, e ExecutorReport) bool {
-		// An empty node that has replayed the logs since the loss may have taken its inputs from such an executor.
-		hasLostBatches := func(other ExecutorReport) bool {
-			return other.Region == e.Region && !other.NeedsSnapshot && log.lacksExecutedBatches(other.getProgress(log.stream))
-		}
-		return log.lacksExecutedBatches(e.getProgress(log.stream)) || log.confirmed.Seal.Less(e.LastFailover) && slices.ContainsFunc(p.executors, hasLostBatches)
+		progress := e.getProgress(log.stream)
+		return log.lacksExecutedBatches(progress) || log.lacksDependency(progress.Inherited)
 	})
 }
 
@@ -83,7 +97,12 @@ func (p *Plan) addConflicts(isConflict func(*damagedLog, ExecutorReport) bool) {
 		})
 	}
 	usableExecutors := append(filterSlice(p.executors, func(e ExecutorReport) bool { return !e.NeedsSnapshot }), p.valueLosses...)
+	var conflicts []executorConflict
 	for _, e := range usableExecutors {
+		index := findConflict(e)
+		if index < 0 {
+			continue
+		}
 		canReplace := func(other ExecutorReport) bool {
 			return e.Replicas[other.VirtualNode] != "" && findConflict(other) < 0 && !slices.ContainsFunc(other.Streams, func(s StreamReport) bool { return s.Sequence == 0 })
 		}
@@ -91,19 +110,44 @@ func (p *Plan) addConflicts(isConflict func(*damagedLog, ExecutorReport) bool) {
 			return other.IsReady && len(other.ZoneNodes) == len(e.ZoneNodes) && other.Region != e.Region && !slices.Contains(p.resumedRegions, other.Region)
 		}
 		isBehindCheckpoint := func(log *damagedLog) bool {
-			return log.confirmed.Sequence < e.getProgress(log.stream).CheckpointedSequence || log.confirmed.Seal.Less(e.LastFailover) && e.getProgress(log.stream).Sequence <= log.confirmed.Sequence
+			progress := e.getProgress(log.stream)
+			return log.confirmed.Sequence < progress.CheckpointedSequence || log.lacksDependency(progress.CheckpointedInherited)
 		}
-		if index := findConflict(e); index >= 0 && slices.ContainsFunc(usableExecutors, canReplace) {
-			appendOnce(&p.Obstacles, "The checkpoint of %s has commits that no log has. Stop it, move rows/ and personal/ out of %s, and start it.", e.Node, e.Directory)
-		} else if index >= 0 && !slices.ContainsFunc(p.damagedLogs, isBehindCheckpoint) {
-			appendOnce(&p.Obstacles, "%s has executed batches of %s that no log has, but has not checkpointed them yet. Kill it with SIGKILL at once, and start it.",
-				e.Node, p.damagedLogs[index].longest.formatLogName())
-		} else if index >= 0 && slices.ContainsFunc(usableExecutors, canRebuild) {
-			appendOnce(&p.Obstacles, "%s has executed batches of %s that no log has. To take its rows from another region without those commits, "+
-				"stop it, move only rows/ out of %s, and start it.", e.Node, p.damagedLogs[index].longest.formatLogName(), e.Directory)
-		} else if index >= 0 {
-			appendOnce(&p.Obstacles, "%s has executed batches of %s that no log has, and no other zone has its rows without them. Keep its files. "+
-				"Start a node that has those batches, %s", e.Node, p.damagedLogs[index].longest.formatLogName(), lastResortAdvice)
+		conflict, logName := executorConflict{region: e.Region, hasRemedy: true}, p.damagedLogs[index].longest.formatLogName()
+		switch {
+		case slices.ContainsFunc(usableExecutors, canReplace):
+			conflict.obstacle = fmt.Sprintf("The checkpoint of %s has commits that no log has. Stop it, move rows/ and personal/ out of %s, and start it.", e.Node, e.Directory)
+		case !slices.ContainsFunc(p.damagedLogs, isBehindCheckpoint):
+			conflict.obstacle = fmt.Sprintf("%s has executed batches of %s that no log has, but has not checkpointed them yet. Kill it with SIGKILL at once, and start it.",
+				e.Node, logName)
+		case slices.ContainsFunc(usableExecutors, canRebuild):
+			conflict.obstacle = fmt.Sprintf("%s has executed batches of %s that no log has. To take its rows from another region without those commits, "+
+				"stop it, move only rows/ out of %s, and start it.", e.Node, logName, e.Directory)
+		default:
+			conflict.hasRemedy = false
+			conflict.obstacle = fmt.Sprintf("%s has executed batches of %s that no log has, and no other zone has its rows without them. Keep its files. "+
+				"Start a node that has those batches, %s", e.Node, logName, lastResortAdvice)
+		}
+		conflicts = append(conflicts, conflict)
+	}
+	p.addConflictObstacles(conflicts)
+}
+
+// executorConflict is an executor whose rows do not fit a damaged log.
+type executorConflict struct {
+	region, obstacle string
+	hasRemedy        bool
+}
+
+// addConflictObstacles advises no restart that would be futile. A restarted executor takes inputs from the others of its region, and inherits their conflicts.
+func (p *Plan) addConflictObstacles(conflicts []executorConflict) {
+	for _, conflict := range conflicts {
+		regionConflicts := filterSlice(conflicts, func(other executorConflict) bool { return other.region == conflict.region })
+		switch {
+		case !conflict.hasRemedy || len(regionConflicts) == 1:
+			appendOnce(&p.Obstacles, "%s", conflict.obstacle)
+		case !slices.ContainsFunc(regionConflicts, func(other executorConflict) bool { return !other.hasRemedy }):
+			appendOnce(&p.Obstacles, "%s Stop all listed nodes of %s before you start one.", conflict.obstacle, conflict.region)
 		}
 	}
 }

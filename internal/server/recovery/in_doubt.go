@@ -219,12 +219,6 @@ func (a analysis) findLastWriteSets() map[txn.Home]txn.Position {
 // addInDoubt lists the records in doubt. It also lists each later one that may have read their results and may remain partly applied.
 func (a analysis) addInDoubt(records []survivingRecord) {
 	lastWriteSets := a.findLastWriteSets()
-	// A node that took inputs from a lost zone has installed their result as it would a write set, in any home.
-	for _, e := range filterSlice(a.executors, func(e ExecutorReport) bool { return a.hasLostMirroredBatches(e.Region) }) {
-		for home := range a.homeNames {
-			lastWriteSets[home] = txn.MaxPosition(lastWriteSets[home], e.LastFailover.GetLastPosition())
-		}
-	}
 	var changedHomes txn.HomeSet
 	for _, r := range records {
 		isInDoubt := a.isInDoubt(r)

@@ -68,9 +68,6 @@ func TestPlanListsEachTransactionThatAWriteSetMayHaveUsed(t *testing.T) {
 			r[5].Executors[0].PendingHeaders = s[usStream].Headers
 			s[usStream].HeaderPage = HeaderPage{FirstSequence: 35, FirstSeal: newBatchID(35).Seal, NextSequence: 41}
 		}, []string{"25 [us]"}},
-		"inputs from a lost zone": {func(r []Report, s scanMap) {
-			s[usStream].LastWriteSet, r[5].Executors[0].LastFailover = txn.Position{}, newBatchID(26).Seal
-		}, []string{"25 [eu us]"}},
 	} {
 		reports, scans := listDamagedReports(), scanMap{}
 		for _, r := range reports[0].Replicas {

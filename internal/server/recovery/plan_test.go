@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/log/batchlog"
 	"github.com/domicile-db/domicile/internal/log/logserver"
 	"github.com/domicile-db/domicile/internal/server/config"
@@ -163,6 +164,21 @@ func TestSilentVoterOfADamagedCrossRegionLogIsAbandonedOrRefused(t *testing.T) {
 func TestReplicaWithInputsBeyondTheEndReplacesNoCheckpoint(t *testing.T) {
 	ahead, replica := newReport("eu-b", 1), newReport("eu-c", 2)
 	ahead.Executors[0].Replicas, ahead.Executors[0].Streams[0] = map[txn.NodeID]string{3: "eu-c"}, StreamReport{Sequence: 5, LastRecordSequence: 3, CheckpointedSequence: 5}
-	replica.Executors[0].Streams[0].Sequence, replica.Executors[0].LastFailover = 2, newBatchID(3).Seal
+	replica.Executors[0].Streams[0].Sequence, replica.Executors[0].Streams[0].Inherited = 2, shard.Dependency{Seal: newBatchID(3).Seal, RecordSeal: newBatchID(3).Seal}
 	require.Contains(t, buildPlanForEU(ahead, replica, newReport("us-a", 2), newReport("us-b", 2)).Obstacles[0], "no other zone has its rows without them")
+}
+
+func TestInheritedDependencyCountsWithoutItsSender(t *testing.T) {
+	buildPlanWith := func(progress StreamReport) *Plan {
+		receiver := newReport("eu-c", 2)
+		receiver.Executors[0].Streams[0] = progress
+		return buildPlanForEU(newReport("eu-b", 1), receiver, newReport("us-a", 2), newReport("us-b", 2))
+	}
+	lostRecord := shard.Dependency{Seal: newBatchID(4).Seal, RecordSeal: newBatchID(3).Seal}
+	require.Contains(t, buildPlanWith(StreamReport{Sequence: 2, Inherited: lostRecord}).Obstacles[0], "Kill it with SIGKILL")
+	require.Contains(t, buildPlanWith(StreamReport{Sequence: 2, Inherited: lostRecord, CheckpointedInherited: lostRecord}).Obstacles[0], "Keep its files")
+
+	plan := buildPlanWith(StreamReport{Sequence: 2, Inherited: shard.Dependency{Seal: newBatchID(4).Seal, RecordSeal: newBatchID(2).Seal}})
+	require.Empty(t, plan.Obstacles)
+	require.Equal(t, []LogExtension{{VirtualNode: 3, Padding: &Padding{LastSequence: 3, MinSeal: newBatchID(4).Seal}, node: "eu-c"}}, plan.listExtensions(plan))
 }

@@ -103,22 +103,22 @@ type ExecutorReport struct {
 	// Views is its encoded commit.Views.
 	Views []byte `json:"views"`
 	// PendingHeaders has its unfinished cross-border records, which the logs may have truncated.
-	PendingHeaders []txn.Header `json:"pending_headers"`
-	// LastFailover is shard.Engine.LastFailover.
-	LastFailover  txn.Seal       `json:"last_failover"`
-	SchemaChanges []SchemaChange `json:"schema_changes"`
+	PendingHeaders []txn.Header   `json:"pending_headers"`
+	SchemaChanges  []SchemaChange `json:"schema_changes"`
 	// Digests is indexed by home, and ends with that of txn.Global.
 	Digests []shard.Digest `json:"digests"`
 }
 
 // StreamReport is an executor.StreamProgress with the name of its home.
 type StreamReport struct {
-	Home                 string     `json:"home"`
-	Stream               txn.Stream `json:"stream"`
-	Sequence             uint64     `json:"sequence"`
-	Seal                 txn.Seal   `json:"seal"`
-	LastRecordSequence   uint64     `json:"last_record_sequence"`
-	CheckpointedSequence uint64     `json:"checkpointed_sequence"`
+	Home                  string           `json:"home"`
+	Stream                txn.Stream       `json:"stream"`
+	Sequence              uint64           `json:"sequence"`
+	Seal                  txn.Seal         `json:"seal"`
+	LastRecordSequence    uint64           `json:"last_record_sequence"`
+	CheckpointedSequence  uint64           `json:"checkpointed_sequence"`
+	Inherited             shard.Dependency `json:"inherited"`
+	CheckpointedInherited shard.Dependency `json:"checkpointed_inherited"`
 }
 
 func (r ReplicaReport) getLastBatch() batchlog.BatchID { return r.LastBatches[len(r.LastBatches)-1] }

@@ -55,10 +55,11 @@ func (v VirtualNode) BuildExecutorReport(x *executor.Executor) ExecutorReport {
 		report.Streams = append(report.Streams, StreamReport{
 			Home: v.Topology.GetHomeName(progress.Stream.Home), Stream: progress.Stream,
 			Sequence: progress.Sequence, Seal: progress.Seal, LastRecordSequence: progress.LastRecordSequence, CheckpointedSequence: progress.CheckpointedSequence,
+			Inherited: progress.Inherited, CheckpointedInherited: progress.CheckpointedInherited,
 		})
 	}
 	if !report.NeedsSnapshot {
-		report.PendingHeaders, report.LastFailover, report.Digests = x.ListPendingHeaders(), x.GetLastFailover(), x.CollectDigestsWithGlobal()
+		report.PendingHeaders, report.Digests = x.ListPendingHeaders(), x.CollectDigestsWithGlobal()
 	}
 	return report
 }
