@@ -91,6 +91,7 @@ func newBenchCommand() *cobra.Command {
 	bench.options.ErasureRate = flags.Float64("erasure-rate", workload.ReferenceErasureRate, "erasures a second, over all drivers")
 	flags.StringVar(&bench.canariesPath, "erased-canaries", "", "file that the run phase writes the erased values to, for domicile audit scan --canary-file")
 	flags.StringVar(&bench.options.TimelinePath, "timeline", "", "file that the run phase writes counts, errors and latencies to, by second and pair of regions")
+	flags.BoolVar(&bench.options.IsTimelineByGateway, "timeline-by-gateway", false, "separate the rows of --timeline by gateway too")
 	flags.Uint64Var(&bench.options.Seed, "seed", 1, "seed of the operations and their keys")
 	flags.IntVar(&bench.options.MaxConnections, "max-connections", 0, "limit of all connection pools together (default: the limit of open files)")
 	flags.StringSliceVar(&bench.phases, "phases", nil, "any of load,open,run,report,verify (default: load,run,verify; load,run with several drivers; run with --region)")
@@ -139,6 +140,8 @@ func (b *benchFlags) resolvePhases(historyPaths []string) error {
 		return errors.New("the open phase writes one --history file, and excludes the run phase")
 	case b.target.DriverRegion != "" && !slices.Equal(b.phases, []string{phaseRun}):
 		return errors.New("--region applies only to --phases run")
+	case b.options.IsTimelineByGateway && b.options.TimelinePath == "":
+		return errors.New("--timeline-by-gateway needs --timeline")
 	case b.target.DriverRegion == "" && len(b.nodeNames) > 0:
 		return errors.New("--node needs --region")
 	case b.options.Rate == 0 && (b.hasPhase(phaseRun) || b.hasPhase(phaseLoad) && b.riderCount == 0):

@@ -55,6 +55,8 @@ const (
 	StalledDisks
 	// CutUnderGlobalWrites cuts off one region for half a minute, and opens eras continually while the regions copy rows.
 	CutUnderGlobalWrites
+	// SlowMachines gives one node at a time a throttled process, a slow disk or lossy links.
+	SlowMachines
 )
 
 const (
@@ -126,6 +128,8 @@ func (s *simulation) injectCut() {
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectPartialCut)
 	case s.options.Scenario == StalledDisks:
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectStalledDisk)
+	case s.options.Scenario == SlowMachines:
+		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectSlowMachine)
 	case s.options.Scenario == QuorumLosses:
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectQuorumLoss)
 	case s.options.Scenario == ZoneLosses:

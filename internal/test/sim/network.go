@@ -55,6 +55,9 @@ func (w *network) send(m message.Message, receive func(message.Message)) {
 	if (m.From == w.slowNode) != (m.To == w.slowNode) {
 		delay += w.slowNodeDelay
 	}
+	if (s.nodes[m.From-1].machineFault == lossyLinks) != (s.nodes[m.To-1].machineFault == lossyLinks) && s.random.Float64() < lossRate {
+		delay += retransmissionTimeout
+	}
 	if m.Kind == message.MirrorBatches {
 		if s.check(s.observer.observe(s.now, m)); s.isForObserver(m) {
 			return

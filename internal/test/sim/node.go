@@ -46,6 +46,7 @@ type node struct {
 	// stalledWrites holds the log and checkpoint writes that wait while isDiskStalled is set.
 	isDiskStalled bool
 	stalledWrites []func(now txn.Time)
+	machineFault  machineFault
 	// hasLostCheckpoint is set from the loss until the node has caught up and checkpointed.
 	hasLostCheckpoint bool
 	skipsCheckpoints  bool

@@ -63,6 +63,9 @@ func (s *simulation) drawCheckpointDelay(limit time.Duration) time.Duration {
 
 // scheduleDiskWrite is schedule for an event that a stalled disk delays. Delayed events keep their order.
 func (n *node) scheduleDiskWrite(delay time.Duration, run func(now txn.Time)) {
+	if n.machineFault == slowDisk {
+		delay += slowSyncDelay
+	}
 	n.schedule(delay, func(now txn.Time) {
 		if n.isDiskStalled {
 			n.stalledWrites = append(n.stalledWrites, run)

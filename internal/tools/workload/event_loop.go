@@ -188,7 +188,7 @@ func (l *eventLoop) startOperations(ctx context.Context, now time.Time, isDraini
 			c, op := p.takeClient(), popFirst(&p.queue)
 			p.busyCount++
 			c.operation, c.sentAt, c.retryCount = op, time.Now(), 0
-			op.sendDelay, op.networkDelay = c.sentAt.Sub(op.due), c.networkDelay
+			op.sendDelay, op.networkDelay, op.gatewayNumber = c.sentAt.Sub(op.due), c.networkDelay, int32(c.gatewayIndex+1)
 			l.startAttempt(ctx, c)
 		}
 		p.grow(ctx)

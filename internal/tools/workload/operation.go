@@ -19,7 +19,9 @@ type operation struct {
 	// roundTrip is the round-trip time from the gateway's region to the farthest home of the operation.
 	roundTrip   time.Duration
 	isCorporate bool
-	due         time.Time
+	// gatewayNumber is 1 plus the index of the gateway, once a connection has taken the operation.
+	gatewayNumber int32
+	due           time.Time
 	// sendDelay is the time from due until a connection took the operation.
 	sendDelay time.Duration
 	// networkDelay is that connection's. A client in the gateway's region would not have it, so the latency excludes it.

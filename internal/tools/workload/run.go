@@ -47,6 +47,8 @@ type RunOptions struct {
 	StartAt time.Time
 	// TimelinePath, if set, is the file that receives a TimelineRow for each second, class and pair of regions.
 	TimelinePath string
+	// IsTimelineByGateway also separates those rows by gateway.
+	IsTimelineByGateway bool
 	// OnStart, if set, is called once the connections are open. The first operation follows at once, or at StartAt.
 	OnStart func()
 	// ListServers, if set, returns the server processes to monitor. It is called for each sample.
@@ -129,6 +131,7 @@ func driveTraffic(ctx context.Context, target *Target, options RunOptions, offer
 		for i := range r.timelines {
 			for c := range classCount {
 				r.timelines[i][c] = newTimeline(target)
+				r.timelines[i][c].isByGateway = options.IsTimelineByGateway
 			}
 			timelines = slices.Concat(timelines, r.timelines[i][:])
 		}

@@ -23,6 +23,8 @@ type TimelineRow struct {
 	// Region is the gateway's. OtherRegion is the second home of the operations, or Region if they have none.
 	Region      string `json:"region"`
 	OtherRegion string `json:"other_region"`
+	// Gateway numbers the gateways of Region from 1. It is 0 without RunOptions.IsTimelineByGateway, and for operations that got no connection.
+	Gateway int `json:"gateway,omitempty"`
 	Counts
 	// Errors counts the operations by the SQLSTATE with which they ended.
 	Errors map[string]int64 `json:"errors,omitempty"`
@@ -35,13 +37,15 @@ type TimelineRow struct {
 type timelineKey struct {
 	unixTime    int64
 	otherRegion int
+	gateway     int
 }
 
 // timeline records the operations of one pool, the warmup included. A nil timeline records nothing.
 type timeline struct {
-	target *Target
-	mutex  sync.Mutex
-	rows   map[timelineKey]*TimelineRow
+	target      *Target
+	isByGateway bool
+	mutex       sync.Mutex
+	rows        map[timelineKey]*TimelineRow
 }
 
 func newTimeline(target *Target) *timeline {
@@ -50,15 +54,18 @@ func newTimeline(target *Target) *timeline {
 
 // getRow requires t.mutex.
 func (t *timeline) getRow(op *operation) *TimelineRow {
-	key := timelineKey{op.due.Unix(), op.region}
+	key := timelineKey{unixTime: op.due.Unix(), otherRegion: op.region}
+	if t.isByGateway {
+		key.gateway = int(op.gatewayNumber)
+	}
 	if op.class == classCrossBorder || op.class == classForeignRead {
 		key.otherRegion = op.otherRegion
 	}
 	row := t.rows[key]
 	if row == nil {
 		row = &TimelineRow{UnixTime: key.unixTime, Class: classNames[op.class], Region: t.target.Regions[op.region].Name,
-			OtherRegion: t.target.Regions[key.otherRegion].Name,
-			Errors:      map[string]int64{}, MaxErrorLatencyUS: map[string]int64{}, LatencyCounts: map[int64]int64{}}
+			OtherRegion: t.target.Regions[key.otherRegion].Name, Gateway: key.gateway,
+			Errors: map[string]int64{}, MaxErrorLatencyUS: map[string]int64{}, LatencyCounts: map[int64]int64{}}
 		t.rows[key] = row
 	}
 	return row
@@ -98,7 +105,7 @@ func writeTimelines(path string, timelines []*timeline) error {
 	}
 	slices.SortFunc(rows, func(a, b *TimelineRow) int {
 		return cmp.Or(cmp.Compare(a.UnixTime, b.UnixTime), cmp.Compare(a.Class, b.Class),
-			cmp.Compare(a.Region, b.Region), cmp.Compare(a.OtherRegion, b.OtherRegion))
+			cmp.Compare(a.Region, b.Region), cmp.Compare(a.OtherRegion, b.OtherRegion), cmp.Compare(a.Gateway, b.Gateway))
 	})
 	file, err := os.Create(path)
 	if err != nil {

@@ -41,3 +41,18 @@ func TestTimelineSeparatesSecondsAndPairsOfRegions(t *testing.T) {
 	require.Equal(t, TimelineRow{UnixTime: 1001, Class: "cross_border", Region: "us", OtherRegion: "br", Counts: Counts{Refused: 1},
 		Errors: map[string]int64{"55R01": 1}, MaxErrorLatencyUS: map[string]int64{"55R01": 1000}, LatencyCounts: map[int64]int64{}}, rows[2])
 }
+
+func TestTimelineSeparatesGatewaysOnRequest(t *testing.T) {
+	for isByGateway, expected := range map[bool]map[int]int64{false: {0: 3}, true: {1: 1, 2: 2}} {
+		recorded := newTimeline(&Target{Regions: []Region{{Name: "eu"}}})
+		recorded.isByGateway = isByGateway
+		for _, gatewayNumber := range []int32{2, 1, 2} {
+			recorded.recordOperation(&operation{gatewayNumber: gatewayNumber}, Counts{Refused: 1}, time.Time{})
+		}
+		refusalCounts := map[int]int64{}
+		for _, row := range recorded.rows {
+			refusalCounts[row.Gateway] = row.Refused
+		}
+		require.Equal(t, expected, refusalCounts)
+	}
+}

@@ -38,6 +38,9 @@ var kinds = []kind{
 		return combineFaults(t, newRegionCut(cutRegion), newKill(t.chooseScope()))
 	}},
 	{name: "delay", build: buildDelay},
+	{name: "slow-node", build: buildSlowNode},
+	{name: "slow-disk", build: buildSlowDisk},
+	{name: "lossy-link", build: buildLossyLink},
 	{name: "clock-skew", build: buildClockSkew},
 	{name: "wipe", build: buildWipe},
 	{name: "restore-disk", build: buildDiskRestore},
@@ -80,7 +83,7 @@ func newSleep(duration time.Duration) Action {
 	}
 }
 
-func healLinks(ctx context.Context, cluster *devcluster.Cluster) error { return cluster.Heal(ctx) }
+func healCluster(ctx context.Context, cluster *devcluster.Cluster) error { return cluster.Heal(ctx) }
 
 func newKill(selectors ...string) Fault {
 	return Fault{
@@ -106,7 +109,7 @@ func newPause(selector string) Fault {
 // newCut cuts a from b, or from everything else if b is empty.
 func newCut(a, b string, impaired ...string) Fault {
 	return Fault{
-		Description: strings.TrimSuffix("cut "+a+" from "+b, " from "), Impaired: impaired, Repair: healLinks,
+		Description: strings.TrimSuffix("cut "+a+" from "+b, " from "), Impaired: impaired, Repair: healCluster,
 		Inject: func(ctx context.Context, cluster *devcluster.Cluster) error { return cluster.Cut(ctx, a, b) },
 	}
 }
@@ -150,7 +153,7 @@ func (f *Fault) impairLinks(t targets, selector string) {
 
 func buildOneWayCut(t targets) Fault {
 	from, to := t.chooseScope(), ""
-	f := Fault{Description: "drop what " + from + " sends", Repair: healLinks}
+	f := Fault{Description: "drop what " + from + " sends", Repair: healCluster}
 	f.impairLinks(t, from)
 	if t.random.IntN(2) == 0 {
 		f.Description, from, to = "drop what "+from+" receives", "", from
@@ -162,7 +165,7 @@ func buildOneWayCut(t targets) Fault {
 func buildDelay(t targets) Fault {
 	selector, delay := t.chooseScope(), drawDuration(t.random, 20*time.Millisecond, 900*time.Millisecond)
 	f := Fault{
-		Description: fmt.Sprintf("delay %s by %v", selector, delay), Repair: healLinks,
+		Description: fmt.Sprintf("delay %s by %v", selector, delay), Repair: healCluster,
 		Inject: func(ctx context.Context, cluster *devcluster.Cluster) error {
 			return cluster.Delay(ctx, selector, delay)
 		},
