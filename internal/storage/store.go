@@ -96,6 +96,11 @@ func Open(options Options) (*Store, error) {
 	if err := personal.CheckKey(fs, personalPath, options.Cipher); err != nil && !options.OmitsPersonal {
 		return nil, fmt.Errorf("storage: %w", err)
 	}
+	if !options.OmitsPersonal {
+		if err := personal.SaveSeeds(fs, personalPath, options.Cipher, iterateReadableRows(fs, fs.PathJoin(options.Directory, RowsDirectory))); err != nil {
+			return nil, fmt.Errorf("storage: %w", err)
+		}
+	}
 	s := &Store{personal: new(personal.Store), cacheShares: cacheShares{blockCache: blockCache, releaseReservation: func() {}}}
 	rowsOptions := lsm.Options{
 		FS: fs, Directory: fs.PathJoin(options.Directory, RowsDirectory), BlockCache: blockCache, IsReadOnly: options.OmitsPersonal,

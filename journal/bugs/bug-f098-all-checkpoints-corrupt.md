@@ -40,7 +40,30 @@ its transfer keeps its old checkpoint, whose count of copies between regions can
 | Case | Result |
 |---|---|
 | A value that moved to another key | Fixed. An encrypted entry is authenticated without its key, and a plain one is accepted once a second zone has the same value (`TestRebuildKeepsTheValuesOfRowsThatMovedAfterTheCheckpoint`) |
-| The same, in the plain files of only one zone | The plan states that loss. The checksum needs the former key, and the log has no keys for a write to a whole range. Trying the log's other keys was rejected: each passes 1 in 4,000 damaged entries, which would turn a loss into a wrong value |
+| The same, in the plain files of only one zone | Fixed by [seeds](#seeds), unless an earlier release wrote the entry and its row was unreadable by the upgrade. The plan states that loss |
 | A value in the log of only one zone | Fixed. A rebuild reads all replicas (`TestRebuildReadsTheSectionThatOnlyOneReplicaHolds`) |
 | No other region has as many virtual nodes | `recover` refuses. [`domicile salvage`](../salvage.md) joins the rows of any other region with the region's personal files |
 | There is no other region | `recover` refuses. `salvage` combines the readable blocks of the three zones (`TestSalvageCombinesCheckpointsThatAreAllDamaged`). A version whose block is damaged in all three has no copy left, and the report names its table |
+
+## Seeds
+
+An entry's checksum is `CRC(seed, contents)`, where the seed is `CRC(generation, key)`. So verification needs only those 4 bytes, not the key, and they derive from shared data.
+
+| Entry | Source of its seed | Test |
+|---|---|---|
+| Written by version 3 of the personal store | It follows the contents in the slot | `TestSalvageVerifiesAPlainEntryWithoutItsKey`, and `street-290.` in the end-to-end test |
+| Written earlier | The first start writes `personal/upgrade.seeds` from every readable block of `rows/`, even if the store no longer opens | `TestSalvageVerifiesTheEntriesOfAnEarlierVersionWithoutTheirKeys`, on files of 74db538 |
+
+A seed passes 1 in 2^32 damaged entries, where a key with a guessed generation passes 1 in 4,000. A damaged seed falls back on the key and on a second zone,
+which still assumes that two disks do not have the same damage in one value.
+An entry grows by 4 bytes. The seed file takes 12 bytes for each value until the next snapshot, and one pass over the tables at that start.
+
+**A wrong value, found on the way.** Turning encryption on encrypts a damaged plain slot as it is, and a rebuild trusted every entry that its cipher authenticated. So the damaged value was served.
+That start now writes `encryption.seeds`, and an entry that has a saved seed is not trusted for its cipher. Files that 74db538 converted have no such record. The scan after an upgrade reads all of their entries with their keys.
+
+**Rejected.** Trying the keys in the log: it has none for a write to a whole range, and each passes 1 in 4,000 damaged entries, which would turn a loss into a wrong value.
+Rewriting the old entries: that changes every row, and needs a store that still opens. A hash of the value in a file of its own: it is personal data, which an erasure would have to find.
+
+**Why the remainder cannot be recovered.** It is an entry of an earlier release whose row was in no readable block when this release first saw the disk, which has since moved, and which no other file has.
+The checksum is a bijection of the seed: for any contents, damaged or not, exactly one seed gives the stored checksum. So without the seed or the former key, the 32 bits say nothing about the contents.
+The key was in the destroyed block, and the other regions' checkpoints have replaced it. Where one of them has not yet, `domicile salvage` replays the move and so finds the key. Otherwise accepting the entry would be a guess, and the plan states the loss beforehand.

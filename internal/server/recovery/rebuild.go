@@ -71,8 +71,8 @@ func (p *Plan) tryDeferRebuild(lost ExecutorReport) bool {
 
 func (p *Plan) addPlainFileLoss(lost ExecutorReport) {
 	if lost.KeyID == (filecipher.KeyID{}) {
-		appendOnce(&p.Losses, "The files of %s are not encrypted, so it also loses each value that only one zone has, if the key of its row has changed since "+
-			"that zone's last checkpoint.", lost.Region)
+		appendOnce(&p.Losses, "The files of %s are not encrypted, so it also loses each value that only one zone has, if its row has changed its key since "+
+			"that zone's last checkpoint, and was already unreadable there at the upgrade to format 4.", lost.Region)
 	}
 }
 

@@ -26,7 +26,7 @@ import (
 type valueFinder struct {
 	home   txn.Home
 	logged map[txn.Reference][]byte
-	// holders has the keys under which replayed programs have read a reference. A plain file verifies a value only under its key.
+	// holders has the keys under which replayed programs have read a reference. A plain entry without a seed is valid only under its key.
 	holders map[txn.Reference][]txn.Key
 	// stores index the personal files of a node at their first call.
 	stores []func() (*personal.Salvage, error)

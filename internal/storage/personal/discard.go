@@ -37,7 +37,7 @@ func DiscardFiles(fs vfs.FS, directory string) (err error) {
 		}
 	}
 	for _, name := range names {
-		if isValueFile(name) || strings.HasSuffix(name, conversionSuffix) || name == salvageIndexName {
+		if isValueFile(name) || strings.HasSuffix(name, conversionSuffix) || strings.HasSuffix(name, seedFileSuffix) || name == salvageIndexName {
 			err = errors.Join(err, fs.RemoveAll(fs.PathJoin(directory, name)))
 		}
 	}

@@ -21,7 +21,7 @@ import (
 // An encrypted file has the same slots as a plain one, so no Locator depends on the cipher. Each used slot is one ciphertext, which
 // includes its checksum and padding. The file's name has the key's ID and the slot size, so no damage makes it look plain.
 
-// conversionSuffix follows the name of the encrypted copy of a plain file, until that is durable.
+// conversionSuffix follows the name of the encrypted copy of a plain file, or of a seed file, until that is durable.
 const conversionSuffix = ".encrypting"
 
 var encryptionInfixPattern = regexp.MustCompile(`\.key-([0-9a-f]{32})-([1-9][0-9]{1,11})`)

@@ -19,8 +19,9 @@ import (
 	"github.com/domicile-db/domicile/internal/storage/lsm"
 )
 
-// Without the rows, nothing says which slots are used, or by which key and generation. But an entry names its references,
-// so a new copy of the rows supplies the key. The checksum then gives the generation, which must be one that the store has had.
+// Without the rows, nothing says which slots are used, or by which key and generation. But an entry names its references, and its
+// seed verifies it. Without a seed, a new copy of the rows supplies the key. The checksum then gives the generation, which must be one
+// that the store has had.
 
 const (
 	// salvageFileFormat takes a bound on the file's generations, a random text, and the part of its name that ParseEncryption reads.
@@ -73,10 +74,11 @@ func computeGenerationBound(stamp [stampBytes]byte) uint64 {
 
 // Salvage finds values in the files of SetFilesAside. It needs one goroutine.
 type Salvage struct {
-	fs        vfs.FS
-	directory string
-	files     []salvageFile
-	// index maps a reference and a serial number to a slotExtent. It holds no value.
+	fs            vfs.FS
+	directory     string
+	files         []salvageFile
+	seedFileNames []string
+	// index maps a reference and a serial number to a slotExtent, or to a saved seed. It holds no value.
 	index      *lsm.Store
 	entryCount uint64
 	lastSlot   salvagedSlot
@@ -92,7 +94,7 @@ type salvageFile struct {
 	cipher *filecipher.Cipher
 }
 
-// slotExtent locates the header and the contents of an entry, or its whole slot if that is encrypted.
+// slotExtent locates the header, the contents and the seed of an entry, or its whole slot if that is encrypted.
 type slotExtent struct{ fileIndex, offset, length uint64 }
 
 // OpenSalvage reads the files that are set aside in options.Directory, and indexes them in a subdirectory. cipher must pass CheckKey.
@@ -105,11 +107,7 @@ func OpenSalvage(options lsm.Options, cipher *filecipher.Cipher) (*Salvage, erro
 // OpenSurvivingValues is OpenSalvage for all value files in directory, which it does not change. The index is in options.Directory.
 // It skips the files that need another key than cipher, which may be nil.
 func OpenSurvivingValues(directory string, options lsm.Options, cipher *filecipher.Cipher) (*Salvage, error) {
-	s := &Salvage{fs: options.FS, directory: directory}
-	if file, err := s.fs.Open(s.getPath(stampFileName)); err == nil {
-		_, _ = file.ReadAt(s.stamp[:], 0) // a damaged stamp gives minGenerationBound
-		_ = file.Close()
-	}
+	s := &Salvage{fs: options.FS, directory: directory, stamp: peekStamp(options.FS, directory)}
 	return s.indexFiles(options, cipher, func(name string) bool {
 		encryption, isEncrypted := ParseEncryption(name)
 		return isValueFile(name) && (!isEncrypted || filecipher.CheckKey(cipher, name, encryption.KeyID) == nil)
@@ -125,10 +123,12 @@ func (s *Salvage) indexFiles(options lsm.Options, cipher *filecipher.Cipher, isS
 		return nil, err
 	}
 	for _, name := range names {
-		if !isSelected(name) {
-			continue
+		if isSelected(name) {
+			err = s.addFile(name, cipher)
+		} else if strings.HasSuffix(name, seedFileSuffix) {
+			err = s.addSeedFile(name)
 		}
-		if err := s.addFile(name, cipher); err != nil {
+		if err != nil {
 			return nil, fmt.Errorf("index %s: %w", name, errors.Join(err, s.Close()))
 		}
 	}
@@ -164,7 +164,7 @@ func (s *Salvage) addFile(name string, cipher *filecipher.Cipher) (err error) {
 	}
 	var batch lsm.Batch
 	tryAddEntry := func(offset int, stored []byte) bool {
-		encoded := f.decryptEntry(stored)
+		encoded, _ := f.decryptEntry(stored)
 		if encoded == nil {
 			return false
 		}
@@ -195,22 +195,27 @@ func visitPlainEntries(data []byte, tryAddEntry func(offset int, encoded []byte)
 	for offset := 0; offset+slotHeaderBytes < len(data); offset += slotAlignment {
 		contentBytes := int(binary.BigEndian.Uint32(data[offset+4:]))
 		length := slotHeaderBytes + contentBytes
-		if contentBytes > 0 && offset+length <= len(data) && offset%computeSlotBytes(contentBytes) == 0 && tryAddEntry(offset, data[offset:][:length]) {
+		if contentBytes == 0 || offset+length > len(data) {
+			continue
+		}
+		isAligned := offset%computeSlotBytes(contentBytes+seedBytes) == 0 || offset%computeSlotBytes(contentBytes) == 0
+		if isAligned && tryAddEntry(offset, data[offset:min(offset+length+seedBytes, len(data))]) {
 			offset += computeSlotBytes(contentBytes) - slotAlignment
 		}
 	}
 }
 
 // decryptEntry returns the header and the contents of the entry in stored, the bytes of a slotExtent, or nil if it is damaged.
-func (f *salvageFile) decryptEntry(stored []byte) []byte {
+// padding holds the bytes that follow.
+func (f *salvageFile) decryptEntry(stored []byte) (encoded, padding []byte) {
 	slot := decryptSlot(f.cipher, stored)
 	if len(slot) < slotHeaderBytes {
-		return nil
+		return nil, nil
 	}
 	if length := slotHeaderBytes + int(binary.BigEndian.Uint32(slot[4:])); length <= len(slot) {
-		return slot[:length]
+		return slot[:length], slot[length:]
 	}
-	return nil
+	return nil, nil
 }
 
 // isWellFormed reports whether All reads the whole of v.
@@ -245,7 +250,7 @@ var checksumTableIndexes = func() (indexes [256]byte) {
 	return indexes
 }()
 
-// isEntryOf inverts computeChecksum.
+// isEntryOf computes the generation from the checksum of encoded and from key.
 func (f *salvageFile) isEntryOf(key, encoded []byte) bool {
 	state := ^binary.BigEndian.Uint32(encoded)
 	for _, data := range [...][]byte{encoded[4:], key} {
@@ -257,21 +262,26 @@ func (f *salvageFile) isEntryOf(key, encoded []byte) bool {
 	return uint64(^state) <= f.maxGeneration
 }
 
-// FindValue returns the value of reference, which the row at key holds, or nil. It needs an entry that its cipher authenticates or that is
-// valid for key, a valid state, or two entries that agree. If it has found only other entries, unverified is the value in one of them:
-// that entry is damaged, or is of a row from which the reference has been copied or moved.
+// FindValue returns the value of reference, which the row at key holds, or nil. It needs an entry that is valid for a seed or for key,
+// one that was encrypted when it was written, a valid state, or two entries that agree. If it has found only other entries, unverified is the
+// value in one of them: that entry is damaged, or has no seed and is of a row from which the reference has been copied or moved.
 func (s *Salvage) FindValue(key txn.Key, reference txn.Reference) (found, unverified []byte, _ error) {
+	savedSeeds, err := s.listSavedSeeds(reference)
+	if err != nil {
+		return nil, nil, err
+	}
 	prefix := txn.Key(newIndexPrefix(reference))
-	err := s.index.Scan(prefix, prefix.GetPrefixEnd(), false, func(_, encodedExtent []byte) (bool, error) {
+	err = s.index.Scan(prefix, prefix.GetPrefixEnd(), false, func(_, encodedExtent []byte) (bool, error) {
 		r := codec.NewReader(encodedExtent)
 		slot, err := s.readSlot(slotExtent{fileIndex: r.GetUint(), offset: r.GetUint(), length: r.GetUint()})
 		if err != nil {
 			return false, err
 		}
 		value, _ := slot.values.Find(reference)
+		isVerified := slot.isVerified || slices.ContainsFunc(savedSeeds, func(seed uint32) bool { return hasValidChecksum(slot.encoded, seed) })
 		switch f := &s.files[slot.extent.fileIndex]; {
 		case IsLost(value):
-		case f.cipher != nil || slot.isState || bytes.Equal(value, unverified) || f.isEntryOf(key, slot.encoded):
+		case isVerified || f.cipher != nil && savedSeeds == nil || bytes.Equal(value, unverified) || f.isEntryOf(key, slot.encoded):
 			found, unverified = value, nil
 		default:
 			unverified = value
@@ -286,7 +296,8 @@ type salvagedSlot struct {
 	extent  slotExtent
 	encoded []byte
 	values  Index
-	isState bool
+	// isVerified is set for a valid state, and for an entry that is valid for the seed in its slot.
+	isVerified bool
 }
 
 // readSlot caches its last result, because the state may hold the values of many rows.
@@ -296,11 +307,13 @@ func (s *Salvage) readSlot(extent slotExtent) (*salvagedSlot, error) {
 		if _, err := f.handle.ReadAt(encoded, int64(extent.offset)); err != nil {
 			return nil, err
 		}
-		if encoded = f.decryptEntry(encoded); encoded == nil {
+		encoded, padding := f.decryptEntry(encoded)
+		if encoded == nil {
 			return nil, fmt.Errorf("offset %d of %s: %w", extent.offset, f.name, ErrInvalidSlot)
 		}
 		values, isState := f.listValues(encoded)
-		s.lastSlot = salvagedSlot{extent: extent, encoded: encoded, values: NewIndex([]Values{values}), isState: isState}
+		isVerified := isState || len(padding) >= seedBytes && hasValidChecksum(encoded, binary.BigEndian.Uint32(padding))
+		s.lastSlot = salvagedSlot{extent: extent, encoded: encoded, values: NewIndex([]Values{values}), isVerified: isVerified}
 	}
 	return &s.lastSlot, nil
 }
@@ -319,6 +332,9 @@ func (s *Salvage) RemoveFiles() error {
 	err := errors.Join(s.Close(), s.fs.RemoveAll(s.getPath(salvageIndexName)))
 	for _, f := range s.files {
 		err = errors.Join(err, s.fs.Remove(s.getPath(f.name)))
+	}
+	for _, name := range s.seedFileNames {
+		err = errors.Join(err, s.fs.Remove(s.getPath(name)))
 	}
 	return errors.Join(err, filesync.SyncDirectory(s.fs, s.directory))
 }

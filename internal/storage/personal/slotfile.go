@@ -21,6 +21,8 @@ const (
 	minSlotBytes = 32
 	// slotHeaderBytes holds the checksum and the length of the contents.
 	slotHeaderBytes = 8
+	// seedBytes follow the contents, unless the slot precedes firstSeededVersion. Only a Salvage reads them.
+	seedBytes = 4
 	// clearChunkBytes is the unit in which ranges are zeroed.
 	clearChunkBytes = 256 << 10
 )
@@ -48,10 +50,15 @@ func computeSlotBytes(contentBytes int) int {
 	return (size + step - 1) / step * step
 }
 
-// computeChecksum covers the key and the generation, so a slot that has been reused, even for the same
-// row, is invalid for a reader of the earlier entry.
-func computeChecksum(generation uint32, key, lengthAndContents []byte) uint32 {
-	return crc32.Update(crc32.Update(generation, checksumTable, key), checksumTable, lengthAndContents)
+// computeSeed returns the initial value of an entry's checksum. It covers the key and the generation, so a slot that has been
+// reused, even for the same row, is invalid for a reader of the earlier entry.
+func computeSeed(generation uint32, key []byte) uint32 {
+	return crc32.Update(generation, checksumTable, key)
+}
+
+// hasValidChecksum takes the header and the contents of an entry.
+func hasValidChecksum(encoded []byte, seed uint32) bool {
+	return binary.BigEndian.Uint32(encoded) == crc32.Update(seed, checksumTable, encoded[4:])
 }
 
 // slotFile is an array of equal slots. Between checkpoints, every byte outside its used slots is zero.
@@ -135,7 +142,11 @@ func encodeSlot(slot, key, contents []byte, generation uint32) {
 	encoded := slot[:slotHeaderBytes+len(contents)]
 	binary.BigEndian.PutUint32(encoded[4:], uint32(len(contents)))
 	copy(encoded[slotHeaderBytes:], contents)
-	binary.BigEndian.PutUint32(encoded, computeChecksum(generation, key, encoded[4:]))
+	seed := computeSeed(generation, key)
+	binary.BigEndian.PutUint32(encoded, crc32.Update(seed, checksumTable, encoded[4:]))
+	if padding := slot[len(encoded):]; len(padding) >= seedBytes { // a repair may rewrite a slot that precedes firstSeededVersion
+		binary.BigEndian.PutUint32(padding, seed)
+	}
 }
 
 // readEntry returns the contents that were stored for key in slot, or ErrInvalidSlot.
@@ -156,7 +167,7 @@ func decodeSlot(encoded, key []byte, generation uint32) []byte {
 		return nil
 	}
 	end := slotHeaderBytes + int(binary.BigEndian.Uint32(encoded[4:]))
-	if end == slotHeaderBytes || end > len(encoded) || binary.BigEndian.Uint32(encoded) != computeChecksum(generation, key, encoded[4:end]) {
+	if end == slotHeaderBytes || end > len(encoded) || !hasValidChecksum(encoded[:end], computeSeed(generation, key)) {
 		return nil
 	}
 	return encoded[slotHeaderBytes:end:end]

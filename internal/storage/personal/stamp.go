@@ -34,6 +34,15 @@ func (s *Store) readStamp() (stamp [stampBytes]byte, err error) {
 	return stamp, nil
 }
 
+// peekStamp returns the bytes of the stamp in directory that are readable, and zeros for the others.
+func peekStamp(fs vfs.FS, directory string) (stamp [stampBytes]byte) {
+	if file, err := fs.Open(fs.PathJoin(directory, stampFileName)); err == nil {
+		_, _ = file.ReadAt(stamp[:], 0)
+		_ = file.Close()
+	}
+	return stamp
+}
+
 // openStamp fails unless the files belong with checkpointNumber. Recovery would otherwise zero live values.
 func (s *Store) openStamp(checkpointNumber uint64) error {
 	stamp, err := s.readStamp()

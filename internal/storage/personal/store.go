@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	storeFormatVersion = 2
+	storeFormatVersion = 3
 	// stampFileName holds the format version twice, in 4 bytes each, and in 8 the newest checkpoint that reached Finish.
 	stampFileName = "CHECKPOINT"
 	stampBytes    = 16

@@ -91,7 +91,7 @@ func (u *Update) replaceEntry(key, contents []byte, previous Locator) (Locator, 
 	if len(contents) == 0 {
 		return Locator{}, nil
 	}
-	target := pool{slotBytes: computeSlotBytes(len(contents)), isVolatile: previous != (Locator{})}
+	target := pool{slotBytes: computeSlotBytes(len(contents) + seedBytes), isVolatile: previous != (Locator{})}
 	files := u.available[target]
 	if len(files) == 0 {
 		u.store.lastFileNumber++

@@ -11,7 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// The checksum of a plain entry covers its key. So if a row has moved since the old checkpoint, the receiver cannot tell its
+// Without its seed, a plain entry is verified by its key. So if its row has moved since the old checkpoint, the receiver cannot tell its
 // value from a damaged one. Before it deletes the old files, it asks its replicas, and keeps each such value that one of them has too.
 
 // maxConfirmationCount bounds the references of one request.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,6 +14,22 @@ import (
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
+
+// removeSeed gives the plain entry that ends with value the form of an earlier release, which only a second zone can confirm.
+func removeSeed(t *testing.T, directory, value string) {
+	paths, err := filepath.Glob(filepath.Join(directory, "personal", "*.values"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if _, padding, isFound := bytes.Cut(content, []byte(value)); isFound {
+			clear(padding[:4])
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+			return
+		}
+	}
+	t.Fatalf("no file of %s has %q", directory, value)
+}
 
 // The personal files have the values under the old keys, and the log no longer has them.
 func TestRebuildKeepsTheValuesOfRowsThatMovedAfterTheCheckpoint(t *testing.T) {
@@ -48,7 +65,13 @@ func TestRebuildKeepsTheValuesOfRowsThatMovedAfterTheCheckpoint(t *testing.T) {
 				}
 			}
 			if isPlain {
+				// The first value is intact in two zones, and the second in only one.
 				damageBlocks(t, directories[0], "personal/*.values", "street-7.")
+				damageBlocks(t, directories[1], "personal/*.values", "street-290.")
+				damageBlocks(t, directories[2], "personal/*.values", "eet-290.")
+				for _, directory := range directories {
+					removeSeed(t, directory, "street-100.")
+				}
 			}
 			// This is what remains if the other region has another number of virtual nodes.
 			export := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu", "us-a"))
