@@ -164,3 +164,11 @@ func (c *cluster) tryCommand(arguments ...string) (string, error) {
 	c.t.Logf("domicile %s: error %v, output %s", strings.Join(arguments, " "), err, output)
 	return string(output), err
 }
+
+// runCommand runs a domicile command on the cluster's directory, and returns its output.
+func (c *cluster) runCommand(arguments ...string) string {
+	c.t.Helper()
+	output, err := c.tryCommand(append(arguments, "--dir", c.GetDirectory())...)
+	require.NoError(c.t, err)
+	return output
+}
