@@ -73,7 +73,7 @@ func measureApplyRate(b *testing.B, rate int, isPaced bool) {
 		}
 		runner.Update(func(x *Executor, now txn.Time) {
 			for home := range batches {
-				require.NoError(b, x.appendDelivery(now, x.followers.byHome[home][0], &feed.Delivery{Batch: batches[home]}))
+				require.NoError(b, x.logs.appendDelivery(now, x.followers.byHome[home][0], &feed.Delivery{Batch: batches[home]}))
 			}
 		})
 		signalWakeup(runner.runWakeup)

@@ -45,8 +45,8 @@ func (n *startingNode) appendTransaction() {
 func (n *startingNode) advance(duration time.Duration) {
 	for end := n.now.Add(duration); n.now < end; {
 		n.appendBatch()
-		require.NoError(n.t, n.tickRecovery(n.now))
-		storeReadIndex(n.recovery.reply, n.now)
+		require.NoError(n.t, n.recovery.tickRecovery(n.now))
+		storeReadIndex(n.recovery.progress.reply, n.now)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/digestcheck"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/log/logserver"
@@ -27,7 +28,16 @@ const (
 	maxDirtyRowCount = 4 * earlyCheckpointRowCount
 )
 
-type checkpointState struct {
+// checkpointer captures and restores the state of an Executor, and tracks what the durable checkpoint covers.
+type checkpointer struct {
+	*nodeContext
+	backlog  *backlogMonitor
+	outcomes *outcomeTracker
+	digests  *digestcheck.Checker
+
+	dropped droppedRelations
+	// isRequested is set from RequestCheckpoint until the next checkpoint starts.
+	isRequested bool
 	// durable is the batches that the durable checkpoint covers.
 	durable []logserver.StreamSequence
 	// durableDependencies is those that it has inherited.
@@ -52,16 +62,20 @@ type Checkpoint struct {
 // IsCheckpointUrgent reports whether so many rows have changed, or await deletion, that a checkpoint
 // should start now.
 func (x *Executor) IsCheckpointUrgent() bool {
-	return x.shards.GetStatistics().DirtyCount >= earlyCheckpointRowCount || x.shards.IsCheckpointUrgent() || len(x.dropped.spans) > 0 || x.backlog.transfers.IsCheckpointAwaited()
+	return x.checkpoints.isCheckpointUrgent()
 }
 
-func (x *Executor) isCheckpointOverdue() bool {
-	return x.shards.CountUnslicedChanges() >= maxDirtyRowCount || x.shards.IsCheckpointOverdue()
+func (cp *checkpointer) isCheckpointUrgent() bool {
+	return cp.shards.GetStatistics().DirtyCount >= earlyCheckpointRowCount || cp.shards.IsCheckpointUrgent() || len(cp.dropped.spans) > 0 || cp.backlog.transfers.IsCheckpointAwaited()
+}
+
+func (cp *checkpointer) isCheckpointOverdue() bool {
+	return cp.shards.CountUnslicedChanges() >= maxDirtyRowCount || cp.shards.IsCheckpointOverdue()
 }
 
 // describeLayout returns the facts of the topology that this node's stored data depends on. They are
 // the same on every replica of its buckets, so a checkpoint can be copied between them.
-func (x *Executor) describeLayout() string {
+func (x *nodeContext) describeLayout() string {
 	topology := x.config.Topology
 	return fmt.Sprintf("regions %s, %d partitions a home, node %d of %d in a zone of region %d",
 		strings.Join(topology.GetRegionNames(), ","), topology.GetPartitionCount(0), x.location.Index+1,
@@ -71,33 +85,37 @@ func (x *Executor) describeLayout() string {
 // TakeCheckpoint captures the state. The caller stores the result of
 // Build and then calls FinishCheckpoint, before it takes another. If the result is nil, the caller must try again soon.
 func (x *Executor) TakeCheckpoint() *Checkpoint {
-	x.queueDroppedRelations()
-	snapshot := x.shards.TakeSnapshot()
+	return x.checkpoints.takeCheckpoint()
+}
+
+func (cp *checkpointer) takeCheckpoint() *Checkpoint {
+	cp.queueDroppedRelations()
+	snapshot := cp.shards.TakeSnapshot()
 	if snapshot == nil {
 		return nil
 	}
 	c := &Checkpoint{
-		sequences: x.listSequences(), encodeHistory: x.history.Capture(), snapshot: snapshot,
-		encodeOutcomes: x.captureOutcomes(), droppedSpans: x.dropped.spans, stored: x.config.Storage,
+		sequences: cp.listSequences(), encodeHistory: cp.history.Capture(), snapshot: snapshot,
+		encodeOutcomes: cp.outcomes.captureOutcomes(), droppedSpans: cp.dropped.spans, stored: cp.config.Storage,
 	}
 	c.header.PutByte(stateVersion)
-	c.header.PutString(x.describeLayout())
-	for _, f := range x.followers.all {
+	c.header.PutString(cp.describeLayout())
+	for _, f := range cp.followers.all {
 		c.header.PutUint(f.sequence)
 		f.seal.Encode(&c.header)
 		c.header.PutUint(uint64(f.leader))
 	}
-	x.backlog.transfers.Encode(&c.header)
-	c.header.PutUint(uint64(x.digests.GetRefusedHomes()))
-	c.dependencies = x.shards.Dependencies.ListInherited()
+	cp.backlog.transfers.Encode(&c.header)
+	c.header.PutUint(uint64(cp.digests.GetRefusedHomes()))
+	c.dependencies = cp.shards.Dependencies.ListInherited()
 	for _, dependency := range c.dependencies {
 		dependency.Encode(&c.header)
 	}
-	c.joinedRound = x.backlog.transfers.GetJoinedRound()
+	c.joinedRound = cp.backlog.transfers.GetJoinedRound()
 	return c
 }
 
-func (x *Executor) listSequences() []logserver.StreamSequence {
+func (x *nodeContext) listSequences() []logserver.StreamSequence {
 	var sequences []logserver.StreamSequence
 	for _, f := range x.followers.all {
 		sequences = append(sequences, logserver.StreamSequence{Stream: f.stream, Sequence: f.sequence})
@@ -118,16 +136,28 @@ func (c *Checkpoint) Build() (built storage.Checkpoint, err error) {
 
 // FinishCheckpoint records that c is durable, which lets logs and versions before it be dropped.
 func (x *Executor) FinishCheckpoint(c *Checkpoint) {
-	if !x.isAwaitingSnapshot() {
-		x.shards.FinishCheckpoint(c.snapshot)
-		x.backlog.transfers.FinishCheckpoint(c.joinedRound)
-		x.checkpoints.durable, x.checkpoints.durableDependencies, x.dropped.spans = c.sequences, c.dependencies, c.droppedSpans
+	x.checkpoints.finishCheckpoint(c)
+}
+
+func (cp *checkpointer) finishCheckpoint(c *Checkpoint) {
+	if !cp.isAwaitingSnapshot() {
+		cp.shards.FinishCheckpoint(c.snapshot)
+		cp.backlog.transfers.FinishCheckpoint(c.joinedRound)
+		cp.durable, cp.durableDependencies, cp.dropped.spans = c.sequences, c.dependencies, c.droppedSpans
+	}
+}
+
+// retractProgress makes the logs retain all that their limits allow, which covers a snapshot.
+func (cp *checkpointer) retractProgress() {
+	cp.durable = cp.listSequences()
+	for i := range cp.durable {
+		cp.durable[i].Sequence = 0
 	}
 }
 
 func (x *Executor) restore() error {
 	r := codec.NewReader(x.config.State)
-	if err := x.restoreProgress(&r); err != nil {
+	if err := x.checkpoints.restoreProgress(&r); err != nil {
 		return err
 	}
 	if err := x.shards.Restore(&r, x.config.PersonalState); errors.Is(err, storage.ErrCorrupt) {
@@ -139,41 +169,41 @@ func (x *Executor) restore() error {
 }
 
 // restoreProgress consumes the part of the state that precedes that of the shards.
-func (x *Executor) restoreProgress(r *codec.Reader) error {
+func (cp *checkpointer) restoreProgress(r *codec.Reader) error {
 	version := r.GetByte()
 	if version < 1 || version > stateVersion {
 		return fmt.Errorf("checkpoint has format version %d, and this release reads versions 1 to %d", version, stateVersion)
 	}
-	if stored, configured := r.GetString(), x.describeLayout(); stored != configured {
+	if stored, configured := r.GetString(), cp.describeLayout(); stored != configured {
 		return fmt.Errorf("the data was written for %s, but the configuration gives %s", stored, configured)
 	}
-	for _, f := range x.followers.all {
+	for _, f := range cp.followers.all {
 		f.sequence, f.seal, f.leader = r.GetUint(), txn.DecodeSeal(r), txn.NodeID(r.GetUint())
-		x.shards.Dependencies.ObserveBatch(f.stream, f.seal, true)
+		cp.shards.Dependencies.ObserveBatch(f.stream, f.seal, true)
 	}
-	x.checkpoints.durable = x.listSequences()
-	x.backlog.transfers.Restore(r, version)
+	cp.durable = cp.listSequences()
+	cp.backlog.transfers.Restore(r, version)
 	if version >= 4 {
-		x.digests.AddRefusedHomes(txn.HomeSet(r.GetUint()))
-		x.shards.Dependencies.Restore(r)
-		x.checkpoints.durableDependencies = x.shards.Dependencies.ListInherited()
+		cp.digests.AddRefusedHomes(txn.HomeSet(r.GetUint()))
+		cp.shards.Dependencies.Restore(r)
+		cp.durableDependencies = cp.shards.Dependencies.ListInherited()
 	}
-	x.restoreOutcomes(r)
-	x.history = globallog.DecodeHistory(r)
+	cp.outcomes.restoreOutcomes(r)
+	cp.history = globallog.DecodeHistory(r)
 	return nil
 }
 
 // reportProgress tells every log replica in the region what the durable checkpoint covers.
-func (x *Executor) reportProgress(now txn.Time) {
-	if !x.checkpoints.progressTimer.fire(now, progressInterval) {
+func (cp *checkpointer) reportProgress(now txn.Time) {
+	if !cp.progressTimer.fire(now, progressInterval) {
 		return
 	}
 	var replicas []txn.NodeID
-	for _, f := range x.followers.all {
-		replicas = append(replicas, x.config.Topology.ListReplicas(x.location.Region, f.stream)...)
+	for _, f := range cp.followers.all {
+		replicas = append(replicas, cp.config.Topology.ListReplicas(cp.location.Region, f.stream)...)
 	}
 	slices.Sort(replicas)
 	for _, replica := range slices.Compact(replicas) {
-		x.config.Send(logserver.NewProgress(replica, x.checkpoints.durable))
+		cp.config.Send(logserver.NewProgress(replica, cp.durable))
 	}
 }

@@ -29,56 +29,56 @@ type checkpointVerification struct {
 	snapshotCause error
 }
 
-func (x *Executor) isCheckpointVerified() bool { return len(x.verification.unverified) == 0 }
+func (rr *replicaRecovery) isCheckpointVerified() bool { return len(rr.verification.unverified) == 0 }
 
-func (x *Executor) mayFollowLogs() bool {
-	return x.isCheckpointVerified() || x.verification.hasProvisionalResult && !x.verification.hasFinalResult
+func (rr *replicaRecovery) mayFollowLogs() bool {
+	return rr.isCheckpointVerified() || rr.verification.hasProvisionalResult && !rr.verification.hasFinalResult
 }
 
 // requireVerification adds the last batch of each partition of the region's log to the unverified ones.
-func (x *Executor) requireVerification() {
-	for _, f := range x.followers.byHome[x.location.Region] {
+func (rr *replicaRecovery) requireVerification() {
+	for _, f := range rr.followers.byHome[rr.location.Region] {
 		batch := logserver.SealedBatch{StreamSequence: logserver.StreamSequence{Stream: f.stream, Sequence: f.sequence}, SealTime: f.seal.Time}
-		if f.sequence > 0 && !x.isAwaitingSnapshot() && !slices.Contains(x.verification.unverified, batch) {
-			x.verification.unverified = append(x.verification.unverified, batch)
+		if f.sequence > 0 && !rr.isAwaitingSnapshot() && !slices.Contains(rr.verification.unverified, batch) {
+			rr.verification.unverified = append(rr.verification.unverified, batch)
 		}
 	}
 }
 
 // requireSnapshotAfterVerification also covers a node that was running, and unreachable, when a recovery gave it up.
-func (x *Executor) requireSnapshotAfterVerification(cause error) {
-	if x.verification.snapshotCause == nil {
-		x.verification.snapshotCause = cause
-		x.requireVerification()
+func (rr *replicaRecovery) requireSnapshotAfterVerification(cause error) {
+	if rr.verification.snapshotCause == nil {
+		rr.verification.snapshotCause = cause
+		rr.requireVerification()
 	}
 }
 
-func (x *Executor) requestVerification(now txn.Time) {
-	if x.isCheckpointVerified() || !x.verification.timer.fire(now, verificationInterval) {
+func (rr *replicaRecovery) requestVerification(now txn.Time) {
+	if rr.isCheckpointVerified() || !rr.verification.timer.fire(now, verificationInterval) {
 		return
 	}
-	for _, batch := range x.verification.unverified {
-		for _, replica := range x.config.Topology.ListSequencers(batch.Stream) {
-			x.config.Send(logserver.NewBatchVerificationRequest(replica, batch))
+	for _, batch := range rr.verification.unverified {
+		for _, replica := range rr.config.Topology.ListSequencers(batch.Stream) {
+			rr.config.Send(logserver.NewBatchVerificationRequest(replica, batch))
 		}
 	}
 }
 
-func (x *Executor) receiveVerification(m message.Message) error {
+func (rr *replicaRecovery) receiveVerification(m message.Message) error {
 	result, err := logserver.DecodeBatchVerificationReply(m)
-	v, batch := &x.verification, result.Batch
+	v, batch := &rr.verification, result.Batch
 	switch index := slices.Index(v.unverified, batch); {
 	case err != nil:
-		x.config.Logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
+		rr.config.Logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
 	case index < 0:
-	case !result.IsFinal || x.config.Topology.GetLocation(m.From).Zone == x.location.Zone:
+	case !result.IsFinal || rr.config.Topology.GetLocation(m.From).Zone == rr.location.Zone:
 		// A replica that was paused and given up with this node still knows its old leader.
 		v.hasProvisionalResult = v.hasProvisionalResult || result.IsValid
 	case !result.IsValid:
 		return fmt.Errorf("the log on node %d has no batch %d with seal time %d in stream %v: %w", m.From, batch.Sequence, batch.SealTime, batch.Stream, errForkedCheckpoint)
 	default:
 		if !v.hasFinalResult {
-			x.requireVerification()
+			rr.requireVerification()
 		}
 		v.unverified, v.hasFinalResult = slices.Delete(v.unverified, index, index+1), true
 	}

@@ -40,18 +40,18 @@ func TestNodeSubscribesOnlyAfterTheLogHasVerifiedItsCheckpoint(t *testing.T) {
 		return x.Step(now, newVerificationReply(2, result))
 	}
 	require.NoError(t, deliverResult(logserver.BatchVerification{Batch: batch}))
-	require.False(t, x.mayFollowLogs())
+	require.False(t, x.recovery.mayFollowLogs())
 	require.NoError(t, deliverResult(logserver.BatchVerification{Batch: batch, IsValid: true}))
 	require.NoError(t, x.Tick(now))
 	require.NotZero(t, sentCounts[message.Subscribe])
 
 	x.followers.find(txn.Stream{}).sequence++
 	require.NoError(t, deliverResult(logserver.BatchVerification{Batch: batch, IsValid: true, IsFinal: true}))
-	require.False(t, x.mayFollowLogs(), "the last batch came from a log that was not confirmed")
+	require.False(t, x.recovery.mayFollowLogs(), "the last batch came from a log that was not confirmed")
 	batch.Sequence++
 	require.ErrorIs(t, deliverResult(logserver.BatchVerification{Batch: batch, IsFinal: true}), errForkedCheckpoint)
 	require.NoError(t, deliverResult(logserver.BatchVerification{Batch: batch, IsValid: true, IsFinal: true}))
-	require.True(t, x.isCheckpointVerified())
+	require.True(t, x.recovery.isCheckpointVerified())
 }
 
 // truncatedSource is a log that starts at batch 100.
@@ -93,7 +93,7 @@ func TestNodeAnnouncesNoEraBeforeTheLogHasVerifiedItsCheckpoint(t *testing.T) {
 	f, batch := x.followers.find(txn.Stream{}), logserver.SealedBatch{StreamSequence: logserver.StreamSequence{Sequence: 7}, SealTime: testStartTime}
 	f.sequence, f.seal.Time = batch.Sequence, batch.SealTime
 	x.followers.byHome[x.config.Topology.GetWorld()][0].leader = 2
-	x.requireVerification()
+	x.recovery.requireVerification()
 
 	now := testStartTime
 	for _, isFinal := range []bool{false, true} {

@@ -46,7 +46,9 @@ type delaySummary struct {
 	roundTrip, clockOffset time.Duration
 }
 
+// delayEstimator measures the delay from this node to the leaders of each home.
 type delayEstimator struct {
+	*nodeContext
 	homes []delayEstimate
 	// usable is homes without the samples above maxUsableRoundTrip.
 	usable     []delayEstimate
@@ -59,9 +61,9 @@ type delayEstimator struct {
 	steppedAt txn.Time
 }
 
-func newDelayEstimator(topology *placement.Topology) delayEstimator {
-	regionCount := topology.GetRegions().Count()
-	return delayEstimator{homes: make([]delayEstimate, regionCount), usable: make([]delayEstimate, regionCount)}
+func newDelayEstimator(node *nodeContext) *delayEstimator {
+	regionCount := node.config.Topology.GetRegions().Count()
+	return &delayEstimator{nodeContext: node, homes: make([]delayEstimate, regionCount), usable: make([]delayEstimate, regionCount)}
 }
 
 func (e *delayEstimate) addSample(sample delaySample) {
@@ -90,82 +92,82 @@ func isRise(baseline, roundTrip time.Duration) bool { return roundTrip > 2*basel
 
 // isClockUsable reports whether other clocks have confirmed this node's. Before that it may be far off,
 // and so would be the expiries and positions of records.
-func (x *Executor) isClockUsable() bool {
+func (x *nodeContext) isClockUsable() bool {
 	return x.config.IsClockUsable == nil || x.config.IsClockUsable()
 }
 
 // getDelay returns the estimate of the region that sequences home. For home world that is the region of
 // its newest batch's leader.
-func (x *Executor) getDelay(home txn.Home) *delayEstimate {
-	if topology := x.config.Topology; home == topology.GetWorld() {
-		home = x.location.Region
-		if leader := x.followers.byHome[topology.GetWorld()][0].leader; leader != 0 {
+func (d *delayEstimator) getDelay(home txn.Home) *delayEstimate {
+	if topology := d.config.Topology; home == topology.GetWorld() {
+		home = d.location.Region
+		if leader := d.followers.byHome[topology.GetWorld()][0].leader; leader != 0 {
 			home = topology.GetLocation(leader).Region
 		}
 	}
-	return &x.delays.homes[home]
+	return &d.homes[home]
 }
 
 // summarizeDelay returns what a position in home must allow for.
-func (x *Executor) summarizeDelay(home txn.Home) delaySummary {
-	summary := x.getDelay(home).delaySummary
-	if home == x.config.Topology.GetWorld() && x.delays.world.sampleCount > 0 {
-		summary.arrival = max(summary.arrival, x.delays.world.arrival)
+func (d *delayEstimator) summarizeDelay(home txn.Home) delaySummary {
+	summary := d.getDelay(home).delaySummary
+	if home == d.config.Topology.GetWorld() && d.world.sampleCount > 0 {
+		summary.arrival = max(summary.arrival, d.world.arrival)
 	}
 	return summary
 }
 
 // probeClocks measures the delay to one leader of each home, taking the partitions in turn.
-func (x *Executor) probeClocks(now txn.Time) {
+func (d *delayEstimator) probeClocks(now txn.Time) {
 	// Samples from before a step would put positions and expiries as far from the logs' time.
-	if probedAt := x.delays.timer.firedAt; probedAt != 0 && now.Sub(probedAt).Abs() >= minClockStep {
-		clear(x.delays.homes)
-		clear(x.delays.usable)
-		x.delays.world, x.delays.steppedAt = delayEstimate{}, now
+	if probedAt := d.timer.firedAt; probedAt != 0 && now.Sub(probedAt).Abs() >= minClockStep {
+		clear(d.homes)
+		clear(d.usable)
+		d.world, d.steppedAt = delayEstimate{}, now
 	}
-	if !x.isClockUsable() || !x.delays.timer.fire(now, clockProbeInterval) {
+	if !d.isClockUsable() || !d.timer.fire(now, clockProbeInterval) {
 		return
 	}
-	x.delays.probeCount++
-	worldLeader, isWorldProbed := x.followers.byHome[x.config.Topology.GetWorld()][0].leader, false
-	if worldLeader != x.delays.worldLeader {
-		x.delays.world, x.delays.worldLeader = delayEstimate{}, worldLeader
+	d.probeCount++
+	worldLeader, isWorldProbed := d.followers.byHome[d.config.Topology.GetWorld()][0].leader, false
+	if worldLeader != d.worldLeader {
+		d.world, d.worldLeader = delayEstimate{}, worldLeader
 	}
-	for home := range x.delays.homes {
-		followers := x.followers.byHome[home]
-		f := followers[x.delays.probeCount%len(followers)]
+	for home := range d.homes {
+		followers := d.followers.byHome[home]
+		f := followers[d.probeCount%len(followers)]
 		if f.leader == 0 {
 			continue
 		}
-		x.config.Send(logserver.NewClockProbe(f.leader, now))
+		d.config.Send(logserver.NewClockProbe(f.leader, now))
 		isWorldProbed = isWorldProbed || f.leader == worldLeader
-		if x.delays.homes[home].isRising() {
+		if d.homes[home].isRising() {
 			// If only the leader is slow, this sample keeps the region's round trip low, and with it the lead of eras.
-			nextZone := (x.config.Topology.GetLocation(f.leader).Zone + 1) % placement.ZonesPerRegion
-			x.config.Send(logserver.NewClockProbe(x.config.Topology.ListSequencers(f.stream)[nextZone], now))
+			nextZone := (d.config.Topology.GetLocation(f.leader).Zone + 1) % placement.ZonesPerRegion
+			d.config.Send(logserver.NewClockProbe(d.config.Topology.ListSequencers(f.stream)[nextZone], now))
 		}
 	}
 	if worldLeader != 0 && !isWorldProbed {
-		x.config.Send(logserver.NewClockProbe(worldLeader, now))
+		d.config.Send(logserver.NewClockProbe(worldLeader, now))
 	}
 }
 
-func (x *Executor) receiveClockReply(now txn.Time, m message.Message) error {
+func (d *delayEstimator) receiveClockReply(now txn.Time, m message.Message) error {
 	sentAt, receivedAt, err := logserver.DecodeClockReply(m)
-	if err != nil || sentAt < x.delays.steppedAt || sentAt > now {
+	if err != nil || sentAt < d.steppedAt || sentAt > now {
 		return err
 	}
-	region := x.config.Topology.GetLocation(m.From).Region
-	estimate := &x.delays.homes[region]
+	region := d.config.Topology.GetLocation(m.From).Region
+	estimate := &d.homes[region]
 	sample := delaySample{arrival: receivedAt.Sub(sentAt), roundTrip: now.Sub(sentAt)}
-	if m.From == x.delays.worldLeader {
-		x.delays.world.addSample(sample)
+	if m.From == d.worldLeader {
+		d.world.addSample(sample)
 	}
 	// A slow follower's sample would show a rise, which causes its next probe, and so delay all positions in its home.
-	if x.isRegionLeader(now, m.From) || !isRise(estimate.getNewestRoundTrip(), now.Sub(sentAt)) {
+	if d.isRegionLeader(now, m.From) || !isRise(estimate.getNewestRoundTrip(), now.Sub(sentAt)) {
 		estimate.addSample(sample)
 		if sample.roundTrip <= maxUsableRoundTrip {
-			x.delays.usable[region].addSample(sample)
+			d.usable[region].addSample(sample)
 		}
 	}
 	return nil
@@ -173,24 +175,28 @@ func (x *Executor) receiveClockReply(now txn.Time, m message.Message) error {
 
 // isRegionLeader reports whether positions in the region of node must allow for the delay to node: it leads a
 // partition of that home, or it leads home world while that home has no leader.
-func (x *Executor) isRegionLeader(now txn.Time, node txn.NodeID) bool {
-	home := x.config.Topology.GetLocation(node).Region
-	if slices.ContainsFunc(x.followers.byHome[home], func(f *follower) bool { return f.leader == node }) {
+func (d *delayEstimator) isRegionLeader(now txn.Time, node txn.NodeID) bool {
+	home := d.config.Topology.GetLocation(node).Region
+	if slices.ContainsFunc(d.followers.byHome[home], func(f *follower) bool { return f.leader == node }) {
 		return true
 	}
-	health := x.GetHomeHealth(now, home)
-	return node == x.followers.byHome[x.config.Topology.GetWorld()][0].leader && (!health.IsKnown || health.Silence >= removalSilence)
+	health := d.GetHomeHealth(now, home)
+	return node == d.followers.byHome[d.config.Topology.GetWorld()][0].leader && (!health.IsKnown || health.Silence >= removalSilence)
 }
 
 // GetMaxRoundTrip returns the highest round trip to any region, of those up to maxUsableRoundTrip. The estimates take 3 s to follow a
 // rise. If the newest samples of most regions show one, this node's own links are slow, and it counts at once:
 // an era scheduled by the old value would start before any region knows it (journal/slow-region.md).
 func (x *Executor) GetMaxRoundTrip() time.Duration {
+	return x.delays.getMaxRoundTrip()
+}
+
+func (d *delayEstimator) getMaxRoundTrip() time.Duration {
 	var highest time.Duration
 	newest := make([]time.Duration, 0, txn.MaxRegionCount)
-	for home := range x.delays.homes {
-		e := &x.delays.homes[home]
-		if highest = max(highest, x.delays.usable[home].roundTrip); e.sampleCount > 0 && txn.Home(home) != x.location.Region {
+	for home := range d.homes {
+		e := &d.homes[home]
+		if highest = max(highest, d.usable[home].roundTrip); e.sampleCount > 0 && txn.Home(home) != d.location.Region {
 			newest = append(newest, e.getNewestRoundTrip())
 		}
 	}

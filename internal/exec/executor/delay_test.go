@@ -20,7 +20,7 @@ func estimateDelay(t *testing.T, slowNodes []txn.NodeID, leaders ...txn.NodeID) 
 	var probed []txn.NodeID
 	x, err := New(testStartTime, newTestConfig(func(m message.Message) { probed = append(probed, m.To) }))
 	require.NoError(t, err)
-	estimate, now := x.getDelay(us), testStartTime
+	estimate, now := x.delays.getDelay(us), testStartTime
 	estimate.addSample(delaySample{arrival: fastRoundTrip / 2, roundTrip: fastRoundTrip})
 	// replies is keyed by the time of arrival.
 	replies := map[txn.Time][]message.Message{}
@@ -28,7 +28,7 @@ func estimateDelay(t *testing.T, slowNodes []txn.NodeID, leaders ...txn.NodeID) 
 		x.followers.byHome[us][0].leader = leader
 		for range 2 * delaySampleCount {
 			probed, now = nil, now.Add(clockProbeInterval)
-			x.probeClocks(now)
+			x.delays.probeClocks(now)
 			for _, node := range probed {
 				roundTrip := fastRoundTrip
 				if slices.Contains(slowNodes, node) {
@@ -40,7 +40,7 @@ func estimateDelay(t *testing.T, slowNodes []txn.NodeID, leaders ...txn.NodeID) 
 				replies[now.Add(roundTrip)] = append(replies[now.Add(roundTrip)], message.Message{From: node, Public: reply})
 			}
 			for _, reply := range slices.Backward(replies[now.Add(fastRoundTrip)]) {
-				require.NoError(t, x.receiveClockReply(now.Add(fastRoundTrip), reply))
+				require.NoError(t, x.delays.receiveClockReply(now.Add(fastRoundTrip), reply))
 			}
 		}
 	}
@@ -73,14 +73,14 @@ func TestArrivalInHomeWorldAllowsForItsLeadersClock(t *testing.T) {
 		x.followers.byHome[world][0].leader = leader
 		for range delaySampleCount {
 			probed, now = nil, now.Add(clockProbeInterval)
-			x.probeClocks(now)
+			x.delays.probeClocks(now)
 			for _, node := range probed {
 				var reply codec.Writer
 				reply.PutInt(int64(now))
 				reply.PutInt(int64(now.Add(fastRoundTrip/2 + clockOffsets[node])))
-				require.NoError(t, x.receiveClockReply(now.Add(fastRoundTrip), message.Message{From: node, Public: reply}))
+				require.NoError(t, x.delays.receiveClockReply(now.Add(fastRoundTrip), message.Message{From: node, Public: reply}))
 			}
 		}
-		require.Equal(t, fastRoundTrip/2+clockOffsets[leader], x.summarizeDelay(world).arrival, "leader %d", leader)
+		require.Equal(t, fastRoundTrip/2+clockOffsets[leader], x.delays.summarizeDelay(world).arrival, "leader %d", leader)
 	}
 }

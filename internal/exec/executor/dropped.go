@@ -33,23 +33,23 @@ type droppedRelations struct {
 	purgePoint purge.Point
 }
 
-// queueDroppedRelations adds the relations that nothing can read any more to x.dropped.spans.
-func (x *Executor) queueDroppedRelations() {
-	if x.config.ListDroppedRelations == nil {
+// queueDroppedRelations adds the relations that nothing can read any more to cp.dropped.spans.
+func (cp *checkpointer) queueDroppedRelations() {
+	if cp.config.ListDroppedRelations == nil {
 		return
 	}
-	d := &x.dropped
+	d := &cp.dropped
 	var added []txn.Span
-	for index, era := range x.shards.ListOldestReadEras() {
+	for index, era := range cp.shards.ListOldestReadEras() {
 		// No snapshot is protected in an era that has been dropped for its size.
-		era = max(era, x.history.GetOldestEra())
-		home, global := txn.Home(index), x.history.GetSnapshot(era)
+		era = max(era, cp.history.GetOldestEra())
+		home, global := txn.Home(index), cp.history.GetSnapshot(era)
 		if era <= d.listedEras[home] || global == nil {
 			continue
 		}
-		relations, err := x.config.ListDroppedRelations(global)
+		relations, err := cp.config.ListDroppedRelations(global)
 		if err != nil {
-			x.config.Logger.Error("failed to list the dropped relations", "era", era, "error", err)
+			cp.config.Logger.Error("failed to list the dropped relations", "era", era, "error", err)
 			continue
 		}
 		d.listedEras[home] = era
@@ -57,11 +57,16 @@ func (x *Executor) queueDroppedRelations() {
 			if !d.known[homedRelation{home, relation}] {
 				d.known[homedRelation{home, relation}] = true
 				added = append(added, txn.NewPrefixSpan(txn.NewKey(home, relation)))
-				x.shards.DiscardRelation(home, relation, era)
+				cp.shards.DiscardRelation(home, relation, era)
 			}
 		}
 	}
 	d.addSpans(added)
+}
+
+// forgetListedRelations must follow a copy of other homes, which may hold rows of relations that this node has already deleted once.
+func (d *droppedRelations) forgetListedRelations() {
+	d.known, d.listedEras = map[homedRelation]bool{}, [txn.Global]txn.Era{}
 }
 
 // addSpans adds the spans of whole relations. After a copy between regions they may be queued already, and then replace

@@ -14,10 +14,10 @@ const minEraRetention = time.Second
 func getMaxEraBytes(shards *shard.Engine) int { return shards.HistoryBytes / 2 }
 
 // dropEras forgets the eras in which no transaction will execute, once they are too old or too large for a snapshot.
-func (x *Executor) dropEras(now txn.Time) {
-	oldestNeeded := x.shards.FindOldestEra()
-	x.history.DropEras(oldestNeeded, now.Add(-shard.MaxSnapshotAge))
-	x.history.DropExcessEras(oldestNeeded, now.Add(-minEraRetention), getMaxEraBytes(x.shards)/2)
+func (s *logSubscriber) dropEras(now txn.Time) {
+	oldestNeeded := s.shards.FindOldestEra()
+	s.history.DropEras(oldestNeeded, now.Add(-shard.MaxSnapshotAge))
+	s.history.DropExcessEras(oldestNeeded, now.Add(-minEraRetention), getMaxEraBytes(s.shards)/2)
 }
 
 // IsGlobalHistoryFull reports whether the eras that this node cannot drop yet have reached their bound.

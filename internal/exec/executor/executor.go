@@ -27,6 +27,7 @@ import (
 	"github.com/domicile-db/domicile/internal/log/logserver"
 	"github.com/domicile-db/domicile/internal/log/sequencer"
 	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/storage/snapshot"
 )
 
 // TickInterval is how often Tick must be called.
@@ -68,6 +69,12 @@ type nodeContext struct {
 	history   *globallog.History
 	shards    *shard.Engine
 	followers followerSet
+	submitter *submitter
+	// published is shared with other goroutines.
+	published *atomic.Pointer[logStatus]
+	// role starts as snapshot.Idle, and becomes snapshot.Source once the node has caught up. Either can become
+	// snapshot.Receiver, which only Reload ends.
+	role snapshot.Role
 }
 
 // Executor is the state machine. Its Get, Check and Try methods may run concurrently with each other
@@ -75,27 +82,22 @@ type nodeContext struct {
 // method returns an error the node must stop.
 type Executor struct {
 	nodeContext
-	submitter *submitter
-	driver    shard.Driver
-	// published is shared with other goroutines, and publishedHistory is its copy of history.
-	published        *atomic.Pointer[logStatus]
+	driver shard.Driver
+	// publishedHistory is the copy of history in published.
 	publishedHistory *globallog.History
 
-	delays      delayEstimator
-	outcomes    outcomeState
+	delays      *delayEstimator
+	backlog     *backlogMonitor
+	outcomes    *outcomeTracker
+	checkpoints *checkpointer
+	recovery    *replicaRecovery
+	logs        *logSubscriber
 	status      statusExchange
 	digests     *digestcheck.Checker
-	checkpoints checkpointState
-	recovery    recoveryState
 	views       viewChanger
-	dropped     droppedRelations
 	quarantines quarantineExchange
-	backlog     backlogState
 	departure   departureState
 	inherited   inheritedCounters
-
-	verification checkpointVerification
-	globalJob    globalJobState
 }
 
 // inheritedCounters is the counts from before the last Reload. They are metrics, which must not decrease within a process.
@@ -106,7 +108,7 @@ type inheritedCounters struct {
 
 // New returns an Executor that continues from the checkpoint in config.
 func New(now txn.Time, config Config) (*Executor, error) {
-	x := &Executor{published: new(atomic.Pointer[logStatus])}
+	x := &Executor{nodeContext: nodeContext{published: new(atomic.Pointer[logStatus])}}
 	x.submitter = newSubmitter(&config, x.published)
 	if err := x.initialize(now, config); err != nil {
 		return nil, err
@@ -115,13 +117,16 @@ func New(now txn.Time, config Config) (*Executor, error) {
 }
 
 func (x *Executor) initialize(now txn.Time, config Config) error {
-	*x = Executor{published: x.published, submitter: x.submitter, driver: x.driver, inherited: x.inherited}
-	x.nodeContext = nodeContext{config: config, location: config.Topology.GetLocation(config.Self)}
+	node := nodeContext{config: config, location: config.Topology.GetLocation(config.Self), published: x.published, submitter: x.submitter}
+	*x = Executor{nodeContext: node, driver: x.driver, inherited: x.inherited}
 	defer x.publishHistory()
 	x.history = globallog.NewHistory(commit.NewViews(config.Topology))
 	x.shards = shard.NewEngine(shard.Config{
 		Self: config.Self, Topology: config.Topology, Storage: config.Storage, Eras: eraSource{x.published}, Send: config.Send,
-		OnOutcome: x.submitter.complete, OnExecuted: x.recordOutcome, InitialCounters: x.inherited.shards,
+		OnOutcome: x.submitter.complete, InitialCounters: x.inherited.shards,
+		OnExecuted: func(record *txn.Record, position txn.Position, isCommitted bool) {
+			x.outcomes.recordOutcome(record, position, isCommitted)
+		},
 		Limits: shard.Limits{
 			CacheBytes: config.CacheBytes, UnsavedBytes: config.UnsavedBytes, OutboxBytes: config.OutboxBytes, LargeInputBytes: config.LargeInputBytes,
 			PendingBytes: config.PendingBytes,
@@ -132,19 +137,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 		},
 	})
 	x.followers = newFollowerSet(now, config.Topology)
-	x.delays = newDelayEstimator(config.Topology)
-	x.outcomes.journal = txnstatus.NewJournal(txnstatus.MaxEntryCount)
-	x.quarantines = quarantineExchange{nodeContext: &x.nodeContext, publishStatus: x.publishStatus}
-	x.status = statusExchange{nodeContext: &x.nodeContext, peers: map[txn.NodeID]*peerStatus{}}
-	x.digests = digestcheck.New(digestcheck.Config{
-		Self: config.Self, Topology: config.Topology, CollectDigests: x.collectComparedDigests, Send: config.Send, Logger: config.Logger,
-	})
-	x.checkpoints.durable, x.dropped.known = x.listSequences(), map[homedRelation]bool{}
-	x.initializeBacklog()
-	x.views = viewChanger{
-		nodeContext: &x.nodeContext, delays: &x.delays, submitter: x.submitter, published: x.published,
-		transfers: x.backlog.transfers, proposals: map[proposalSubject]sentProposal{},
-	}
+	x.initializeParts()
 	x.shards.SetReadable(false)
 	if string(config.State) == storage.IncompleteState {
 		return x.RequireSnapshot(errIncompleteCheckpoint)
@@ -155,9 +148,30 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 		}
 		x.config.State, x.config.PersonalState = nil, nil
 	}
-	x.requireVerification()
-	x.subscribe()
+	x.recovery.requireVerification()
+	x.logs.subscribe()
 	return nil
+}
+
+// initializeParts creates each part after those that it uses.
+func (x *Executor) initializeParts() {
+	node, config := &x.nodeContext, &x.config
+	x.delays = newDelayEstimator(node)
+	x.quarantines = quarantineExchange{nodeContext: node, publishStatus: x.publishStatus}
+	x.status = statusExchange{nodeContext: node, peers: map[txn.NodeID]*peerStatus{}}
+	x.digests = digestcheck.New(digestcheck.Config{
+		Self: config.Self, Topology: config.Topology, CollectDigests: x.collectComparedDigests, Send: config.Send, Logger: config.Logger,
+	})
+	x.backlog = newBacklogMonitor(node, &x.quarantines)
+	x.outcomes = &outcomeTracker{nodeContext: node, backlog: x.backlog, journal: txnstatus.NewJournal(txnstatus.MaxEntryCount)}
+	x.checkpoints = &checkpointer{nodeContext: node, backlog: x.backlog, outcomes: x.outcomes, digests: x.digests, durable: x.listSequences()}
+	x.checkpoints.dropped.forgetListedRelations()
+	x.recovery = &replicaRecovery{nodeContext: node, backlog: x.backlog, checkpoints: x.checkpoints, publishStatus: x.publishStatus}
+	x.logs = &logSubscriber{
+		nodeContext: node, backlog: x.backlog, checkpoints: x.checkpoints, outcomes: x.outcomes, recovery: x.recovery,
+		publishStatus: x.publishStatus, publishHistory: x.publishHistory,
+	}
+	x.views = viewChanger{nodeContext: node, delays: x.delays, transfers: x.backlog.transfers, proposals: map[proposalSubject]sentProposal{}}
 }
 
 // eraSource presents the published era history to the shards.
@@ -177,27 +191,27 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 	var err error
 	switch m.Kind {
 	case message.SliceBatches:
-		return x.receiveBatches(now, m)
+		return x.logs.receiveBatches(now, m)
 	case message.BatchVerificationReply:
-		return x.receiveVerification(m)
+		return x.recovery.receiveVerification(m)
 	case message.ReadRequest:
 		err = x.shards.ReceiveReads(m, x.runReadJob)
 	case message.TransactionStatusRequest:
-		err = x.serveStatusRequest(m)
+		err = x.outcomes.serveStatusRequest(m)
 	case message.FreezeReply:
 		err = x.views.receiveFreezeReply(now, m)
 	case message.RegionObservation:
 		err = x.views.receiveObservation(now, m)
 	case message.CertificateNotice:
-		err = x.receiveCertificate(m)
+		err = x.logs.receiveCertificate(m)
 	case message.ClockReply:
-		err = x.receiveClockReply(now, m)
+		err = x.delays.receiveClockReply(now, m)
 	case message.ValuesTooLarge:
 		err = x.submitter.receiveValuesTooLarge(m)
 	case message.Quarantine:
 		err = x.quarantines.receiveQuarantine(now, m)
 	case message.HomeSurveyRequest, message.HomeSurveyReply, message.HomePageRequest, message.HomePageReply:
-		err = x.stepTransfer(now, m)
+		err = x.backlog.stepTransfer(now, m)
 	case message.FrontiersRequest:
 		if x.IsCaughtUp() {
 			x.backlog.exchange.serveFrontiersRequest(now, m.From)
@@ -205,9 +219,9 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 	case message.FrontiersReply:
 		err = x.backlog.exchange.receiveFrontiersReply(m)
 	case message.BacklogRequest:
-		err = x.serveBacklogRequest(m)
+		err = x.recovery.serveBacklogRequest(m)
 	case message.BacklogReply:
-		err = x.receiveBacklogReply(m)
+		err = x.recovery.receiveBacklogReply(m)
 	case message.Departure:
 		x.receiveDeparture(now, m.From)
 	case message.DigestRequest, message.DigestReply, message.DivergenceNotice:
@@ -254,41 +268,45 @@ func (x *Executor) Run(now txn.Time) error {
 	} else if err != nil {
 		return fmt.Errorf("shard: %w", err)
 	}
-	x.releaseGlobalOutcomes()
+	x.outcomes.releaseGlobalOutcomes()
 	return nil
 }
 
 // Tick does the work that depends on time, and then calls Run.
 func (x *Executor) Tick(now txn.Time) error {
 	x.followers.exemptStall(now)
-	if err := x.tickRecovery(now); err != nil {
+	if err := x.recovery.tickRecovery(now); err != nil {
 		return err
 	}
 	if x.isAwaitingSnapshot() {
 		x.publishStatus()
-		x.reportProgress(now)
+		x.checkpoints.reportProgress(now)
 		x.shards.RetractCheckpoint(now)
-		if x.followers.scheduleTimer.fire(now, eraScheduleInterval) {
+		if x.logs.scheduleTimer.fire(now, eraScheduleInterval) {
 			x.config.Send(logserver.NewReplayProgress(x.config.Self, sequencer.ReplayProgress{}))
 		}
 		return nil
 	}
-	if err := x.tickBacklog(now); err != nil {
+	if x.backlog.tryObserveCommittedRound() {
+		x.checkpoints.dropped.forgetListedRelations()
+		if err := x.logs.retryGaps(now); err != nil {
+			return err
+		}
+	}
+	x.backlog.tickBacklog(now)
+	if err := x.logs.replayGlobalBatches(now); err != nil {
 		return err
 	}
-	if err := x.replayGlobalBatches(now); err != nil {
-		return err
-	}
-	x.tickFollowers(now)
+	x.logs.tickFollowers(now)
 	x.publishStatus()
 	x.tickDeparture(now)
-	x.probeClocks(now)
+	x.delays.probeClocks(now)
 	x.views.monitorRegions(now)
 	x.views.requestFreezes(now)
 	x.submitter.tickSubmissions(now)
 	x.quarantines.exchangeQuarantines(now, x.followers.getOverdueAge(now))
-	x.forgetOldOutcomes()
-	x.reportProgress(now)
+	x.outcomes.forgetOldOutcomes()
+	x.checkpoints.reportProgress(now)
 	if err := errors.Join(x.status.exchangeStatus(now), x.digests.Tick(now)); err != nil {
 		return err
 	}

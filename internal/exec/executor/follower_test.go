@@ -36,7 +36,7 @@ func TestEraScheduleReachesTheLogReplicasOfOtherZones(t *testing.T) {
 	}))
 	require.NoError(t, err)
 	expected := map[txn.NodeID]bool{1: true, 2: true, 3: true}
-	require.NoError(t, x.appendGlobalBatch(testStartTime, &txn.Batch{Sequence: 1, Seal: txn.Seal{Era: 1, Time: testStartTime.Add(time.Second)}}))
+	require.NoError(t, x.logs.appendGlobalBatch(testStartTime, &txn.Batch{Sequence: 1, Seal: txn.Seal{Era: 1, Time: testStartTime.Add(time.Second)}}))
 	require.Equal(t, expected, recipients, "before the era starts")
 
 	clear(recipients)

@@ -22,7 +22,7 @@ func buildCheckpointSeed(f *testing.F) []byte {
 	record.Homes, record.Buckets = record.Footprint.CollectHomes(), record.Footprint.CollectBuckets()
 	record.Position = txn.NewCrossBorderPosition(txn.Seal{Time: testStartTime}, record.ID)
 	batch := txn.Batch{Sequence: 1, Seal: txn.Seal{Time: testStartTime + 1}, Leader: 1, Entries: []txn.Entry{{Record: record.Encode()}}}
-	require.NoError(f, x.appendDelivery(testStartTime, x.followers.find(txn.Stream{}), &feed.Delivery{Batch: batch, Personal: [][]byte{nil}}))
+	require.NoError(f, x.logs.appendDelivery(testStartTime, x.followers.find(txn.Stream{}), &feed.Delivery{Batch: batch, Personal: [][]byte{nil}}))
 	require.NoError(f, x.shards.Run(testStartTime))
 	built, err := x.TakeCheckpoint().Build()
 	require.NoError(f, err)

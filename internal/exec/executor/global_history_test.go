@@ -36,7 +36,7 @@ func TestErasAreDroppedEarlyOnlyIfTheyAreLargeAndNoHomeNeedsThem(t *testing.T) {
 			record := txn.Record{Header: txn.Header{ID: txn.ID{Origin: 2, Serial: 1}, Homes: txn.NewHomeSet(txn.Global)}}
 			for seal := (txn.Seal{Time: testStartTime}); seal.Era < eraCount; {
 				seal = txn.Seal{Era: seal.Era + 1, Time: seal.Time.Add(100 * time.Millisecond)}
-				require.NoError(t, x.appendGlobalBatch(seal.Time, &txn.Batch{Seal: seal, Entries: []txn.Entry{{Record: record.Encode()}}}))
+				require.NoError(t, x.logs.appendGlobalBatch(seal.Time, &txn.Batch{Seal: seal, Entries: []txn.Entry{{Record: record.Encode()}}}))
 				for home := range test.advancingHomes.All() {
 					require.NoError(t, x.shards.Append(txn.Stream{Home: home}, &txn.Batch{Seal: seal}, nil))
 				}

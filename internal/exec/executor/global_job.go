@@ -17,22 +17,22 @@ const (
 )
 
 // tryTakeGlobalBatch reports whether batch, the next in the queue, must be appended now. It starts the job of a large one.
-func (x *Executor) tryTakeGlobalBatch(batch txn.Batch) bool {
-	switch x.globalJob {
+func (s *logSubscriber) tryTakeGlobalBatch(batch txn.Batch) bool {
+	switch s.globalJob {
 	case globalJobRunning:
 		return false
 	case globalJobFinished:
-		x.globalJob = noGlobalJob
+		s.globalJob = noGlobalJob
 		return true
 	}
 	byteCount := 0
 	for _, entry := range batch.Entries {
 		byteCount += len(entry.Record)
 	}
-	if byteCount <= maxInlineGlobalBytes || batch.Sequence != x.followers.find(txn.GlobalStream).sequence+1 {
+	if byteCount <= maxInlineGlobalBytes || batch.Sequence != s.followers.find(txn.GlobalStream).sequence+1 {
 		return true
 	}
-	x.globalJob = globalJobRunning
-	x.shards.AddJob(x.history.StartExecution(&batch, x.config.Evaluate, x.config.Self).Run, func() { x.globalJob = globalJobFinished })
+	s.globalJob = globalJobRunning
+	s.shards.AddJob(s.history.StartExecution(&batch, s.config.Evaluate, s.config.Self).Run, func() { s.globalJob = globalJobFinished })
 	return false
 }

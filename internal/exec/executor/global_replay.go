@@ -30,15 +30,15 @@ type globalReplay struct {
 }
 
 // replayGlobalBatches replays the queue until it must wait for a job, or a node that catches up for its homes.
-func (x *Executor) replayGlobalBatches(now txn.Time) error {
-	r := &x.followers.globalReplay
-	for len(r.queue) > 0 && x.mayFollowLogs() && !x.isAwaitingSnapshot() && (!x.isBehindOwnHome(now) || x.tryAdmitEra(now)) {
+func (s *logSubscriber) replayGlobalBatches(now txn.Time) error {
+	r := &s.followers.globalReplay
+	for len(r.queue) > 0 && s.recovery.mayFollowLogs() && !s.isAwaitingSnapshot() && (!s.isBehindOwnHome(now) || s.tryAdmitEra(now)) {
 		delivery := r.queue[0]
-		if !x.tryTakeGlobalBatch(delivery.Batch) {
+		if !s.tryTakeGlobalBatch(delivery.Batch) {
 			break
 		}
 		r.queue[0], r.queue = feed.Delivery{}, r.queue[1:]
-		if err := x.appendDelivery(now, x.followers.find(txn.GlobalStream), &delivery); err != nil {
+		if err := s.appendDelivery(now, s.followers.find(txn.GlobalStream), &delivery); err != nil {
 			return err
 		}
 	}
@@ -46,20 +46,20 @@ func (x *Executor) replayGlobalBatches(now txn.Time) error {
 }
 
 // isBehindOwnHome is false if the node serves its region, whose work must not wait for the replay of another home.
-func (x *Executor) isBehindOwnHome(now txn.Time) bool {
-	return !x.IsCaughtUp() || now.Sub(x.shards.GetFrontier(x.location.Region).Time) > globalReplayTimeout
+func (s *logSubscriber) isBehindOwnHome(now txn.Time) bool {
+	return !s.IsCaughtUp() || now.Sub(s.shards.GetFrontier(s.location.Region).Time) > globalReplayTimeout
 }
 
 // tryAdmitEra drops the eras that it can. It returns false if the history is still full, and waiting may shrink it.
-func (x *Executor) tryAdmitEra(now txn.Time) bool {
-	r := &x.followers.globalReplay
-	x.dropEras(now)
-	byteCount, maxBytes := x.history.MeasureSupersededBytes(), getMaxEraBytes(x.shards)
+func (s *logSubscriber) tryAdmitEra(now txn.Time) bool {
+	r := &s.followers.globalReplay
+	s.dropEras(now)
+	byteCount, maxBytes := s.history.MeasureSupersededBytes(), getMaxEraBytes(s.shards)
 	lowestFrontier := txn.NoDeadline
-	for home := range x.config.Topology.GetHomes().All() {
-		lowestFrontier = min(lowestFrontier, x.shards.GetFrontier(home).Time)
+	for home := range s.config.Topology.GetHomes().All() {
+		lowestFrontier = min(lowestFrontier, s.shards.GetFrontier(home).Time)
 	}
-	if oldestEra := x.shards.FindOldestEra(); byteCount <= maxBytes || oldestEra != r.oldestEra {
+	if oldestEra := s.shards.FindOldestEra(); byteCount <= maxBytes || oldestEra != r.oldestEra {
 		r.oldestEra, r.advancedAt, r.lowestFrontier, r.allowedBytes = oldestEra, now, lowestFrontier, maxBytes
 	} else if now.HasElapsed(r.advancedAt, globalReplayTimeout) {
 		if isCatchingUp := lowestFrontier.Sub(r.lowestFrontier) > now.Sub(r.advancedAt)*5/4; !isCatchingUp {

@@ -57,10 +57,10 @@ func (s *lateEraState) postponeStarts(starts []txn.Seal) []txn.Seal {
 }
 
 // tryEndPostponement ends the postponements of the eras that a home has entered, and all if the clock has stepped back.
-func (x *Executor) tryEndPostponement(now txn.Time) bool {
-	state := &x.followers.lateEra
+func (s *logSubscriber) tryEndPostponement(now txn.Time) bool {
+	state := &s.lateEra
 	hasEnded := func(postponed txn.Seal) bool {
-		return postponed.Time.Sub(now) > lateEraDelay || postponed.Era <= x.findEnteredEra()
+		return postponed.Time.Sub(now) > lateEraDelay || postponed.Era <= s.findEnteredEra()
 	}
 	if !slices.ContainsFunc(state.postponed, hasEnded) {
 		return false
@@ -71,11 +71,11 @@ func (x *Executor) tryEndPostponement(now txn.Time) bool {
 
 // findEnteredEra returns the highest era of the home logs. Where at least two regions postpone an era together, it
 // ignores the logs that are led in the region of the global log's leader, which may have learned of the era on time.
-func (x *Executor) findEnteredEra() (era txn.Era) {
-	topology := x.config.Topology
-	leaderRegion := topology.GetLocation(x.followers.find(txn.GlobalStream).leader).Region
-	ignoresLeaderRegion := leaderRegion != x.location.Region && topology.GetRegions().Count() > 2
-	for _, f := range x.followers.all {
+func (s *logSubscriber) findEnteredEra() (era txn.Era) {
+	topology := s.config.Topology
+	leaderRegion := topology.GetLocation(s.followers.find(txn.GlobalStream).leader).Region
+	ignoresLeaderRegion := leaderRegion != s.location.Region && topology.GetRegions().Count() > 2
+	for _, f := range s.followers.all {
 		if f.stream.Home != txn.Global && f.leader != 0 && (!ignoresLeaderRegion || topology.GetLocation(f.leader).Region != leaderRegion) {
 			era = max(era, f.seal.Era)
 		}

@@ -20,7 +20,7 @@ func newLateEraExecutor(t *testing.T) *Executor {
 	for home, leader := range map[txn.Home]txn.NodeID{0: 1, 1: 4, 2: 7, config.Topology.GetWorld(): 7, txn.Global: 7} {
 		x.followers.byHome[home][0].leader = leader
 	}
-	x.followers.lateEra.wasOnTime = true
+	x.logs.lateEra.wasOnTime = true
 	appendLateEra(t, x, testStartTime, 1)
 	return x
 }
@@ -29,13 +29,13 @@ func appendLateEra(t *testing.T, x *Executor, now txn.Time, era txn.Era) {
 	batch := &txn.Batch{Sequence: uint64(era), Seal: txn.Seal{Era: era, Time: now.Add(-time.Second)}}
 	_, err := x.history.Append(batch, x.config.Evaluate, x.config.Self)
 	require.NoError(t, err)
-	x.followers.lateEra.observeEra(now, batch.Seal, true)
+	x.logs.lateEra.observeEra(now, batch.Seal, true)
 	x.publishHistory()
 }
 
 // reserveEra returns the era of a record of homes that is submitted at now.
 func reserveEra(x *Executor, now txn.Time, homes ...txn.Home) txn.Era {
-	x.tryEndPostponement(now)
+	x.logs.tryEndPostponement(now)
 	x.publishStatus()
 	return x.published.Load().reserveSeal(now, txn.NewHomeSet(homes...), txn.Position{}).Era
 }
@@ -44,7 +44,7 @@ func TestEachLateEraOfASeriesGetsTheWholeDelay(t *testing.T) {
 	x, now := newLateEraExecutor(t), testStartTime.Add(lateEraDelay+lateEraSkew/2)
 	appendLateEra(t, x, now, 2)
 	require.EqualValues(t, 1, reserveEra(x, now, 0, 1))
-	require.Equal(t, []txn.Seal{{Era: 2, Time: now.Add(lateEraDelay + lateEraSkew)}}, x.followers.lateEra.postponeStarts(x.history.ListStarts(now)))
+	require.Equal(t, []txn.Seal{{Era: 2, Time: now.Add(lateEraDelay + lateEraSkew)}}, x.logs.lateEra.postponeStarts(x.history.ListStarts(now)))
 
 	x.followers.byHome[1][0].seal.Era = 1
 	require.EqualValues(t, 1, reserveEra(x, now.Add(lateEraDelay/2), 0, 1))

@@ -34,7 +34,7 @@ type homeStatus struct {
 // publishStatus must follow a new era or view before the shards or the submitter act on it.
 func (x *Executor) publishStatus() {
 	status := &logStatus{
-		history: x.publishedHistory, homes: make([]homeStatus, x.config.Topology.GetHomes().Count()), postponed: x.followers.lateEra.postponed,
+		history: x.publishedHistory, homes: make([]homeStatus, x.config.Topology.GetHomes().Count()), postponed: x.logs.lateEra.postponed,
 		global: x.followers.find(txn.GlobalStream).streamStatus, shards: x.shards, tickedAt: x.followers.tickedAt, isCaughtUp: x.IsCaughtUp(),
 		isReady: x.IsReady(), quarantine: x.GetQuarantine(), refusedHomes: x.digests.GetRefusedHomes(),
 	}
@@ -44,7 +44,7 @@ func (x *Executor) publishStatus() {
 		for _, f := range x.followers.byHome[home] {
 			streams = append(streams, f.streamStatus)
 		}
-		status.homes[home] = homeStatus{streams[first:], x.summarizeDelay(txn.Home(home))}
+		status.homes[home] = homeStatus{streams[first:], x.delays.summarizeDelay(txn.Home(home))}
 	}
 	x.published.Store(status)
 }
@@ -78,7 +78,7 @@ type HomeHealth struct {
 }
 
 // GetHomeHealth returns the health of a home other than txn.Global. It may ignore the batches since the last tick.
-func (x *Executor) GetHomeHealth(now txn.Time, home txn.Home) HomeHealth {
+func (x *nodeContext) GetHomeHealth(now txn.Time, home txn.Home) HomeHealth {
 	return x.published.Load().getHomeHealth(now, home)
 }
 

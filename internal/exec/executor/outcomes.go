@@ -12,8 +12,10 @@ import (
 	"github.com/domicile-db/domicile/internal/log/sequencer"
 )
 
-// outcomeState is the evidence for domicile.transaction_status.
-type outcomeState struct {
+// outcomeTracker keeps the evidence for domicile.transaction_status.
+type outcomeTracker struct {
+	*nodeContext
+	backlog *backlogMonitor
 	// journal covers the records that this region's gateways submitted and this node executed, and those of
 	// txnstatus.Ticket.IsKeptAtHomes and IsKeptEverywhere.
 	journal *txnstatus.Journal
@@ -33,35 +35,35 @@ func NewTicket(record *txn.Record, region txn.Home) txnstatus.Ticket {
 
 // releaseGlobalOutcomes acknowledges a global transaction once this region's home is in its era, so
 // that every later transaction of the region sees it.
-func (x *Executor) releaseGlobalOutcomes() {
-	x.outcomes.global = slices.DeleteFunc(x.outcomes.global, func(outcome shard.Outcome) bool {
-		isVisible := outcome.Position.Era <= x.shards.GetFrontier(x.location.Region).Era
+func (o *outcomeTracker) releaseGlobalOutcomes() {
+	o.global = slices.DeleteFunc(o.global, func(outcome shard.Outcome) bool {
+		isVisible := outcome.Position.Era <= o.shards.GetFrontier(o.location.Region).Era
 		if isVisible {
-			x.submitter.complete(outcome)
+			o.submitter.complete(outcome)
 		}
 		return isVisible
 	})
 }
 
-func (x *Executor) isOwnRegion(origin txn.NodeID) bool {
+func (x *nodeContext) isOwnRegion(origin txn.NodeID) bool {
 	topology := x.config.Topology
 	return topology.HasNode(origin) && topology.GetLocation(origin).Region == x.location.Region
 }
 
-func (x *Executor) keepsOutcome(header *txn.Header) bool {
-	topology, origin := x.config.Topology, header.ID.Origin
+func (o *outcomeTracker) keepsOutcome(header *txn.Header) bool {
+	topology, origin := o.config.Topology, header.ID.Origin
 	if !topology.HasNode(origin) {
 		return false
 	}
 	region := topology.GetLocation(origin).Region
-	return region == x.location.Region || header.Homes.Contains(x.location.Region) && !header.Homes.Contains(region) ||
+	return region == o.location.Region || header.Homes.Contains(o.location.Region) && !header.Homes.Contains(region) ||
 		header.Homes == txn.NewHomeSet(topology.GetWorld())
 }
 
-func (x *Executor) recordOutcome(record *txn.Record, position txn.Position, isCommitted bool) {
-	x.backlog.transfers.ObserveExecution(&record.Header)
-	if x.keepsOutcome(&record.Header) {
-		x.outcomes.journal.Record(record, position, isCommitted)
+func (o *outcomeTracker) recordOutcome(record *txn.Record, position txn.Position, isCommitted bool) {
+	o.backlog.transfers.ObserveExecution(&record.Header)
+	if o.keepsOutcome(&record.Header) {
+		o.journal.Record(record, position, isCommitted)
 	}
 }
 
@@ -70,13 +72,17 @@ func (x *Executor) GetOutcomeCount() int { return x.outcomes.journal.GetEntryCou
 
 // GetTransactionStatus returns what this node knows of ticket.
 func (x *Executor) GetTransactionStatus(ticket *txnstatus.Ticket) (txnstatus.Answer, error) {
-	topology := x.config.Topology
+	return x.outcomes.getTransactionStatus(ticket)
+}
+
+func (o *outcomeTracker) getTransactionStatus(ticket *txnstatus.Ticket) (txnstatus.Answer, error) {
+	topology := o.config.Topology
 	hasValidHomes := ticket.Homes == txn.NewHomeSet(txn.Global) || ticket.Homes != 0 && ticket.Homes&^topology.GetHomes() == 0
-	if !hasValidHomes || !x.keepsOutcome(&ticket.Header) || topology.GetBucketOwner(x.config.Self, ticket.GetBucket()) != x.config.Self {
-		return txnstatus.Answer{}, fmt.Errorf("node %d does not keep the outcome of record %v", x.config.Self, ticket.ID)
+	if !hasValidHomes || !o.keepsOutcome(&ticket.Header) || topology.GetBucketOwner(o.config.Self, ticket.GetBucket()) != o.config.Self {
+		return txnstatus.Answer{}, fmt.Errorf("node %d does not keep the outcome of record %v", o.config.Self, ticket.ID)
 	}
-	answer := x.outcomes.journal.Find(ticket, func() bool { return x.isAwaitingSnapshot() || x.mayExecute(&ticket.Header) })
-	if answer.State == txnstatus.Aborted && x.backlog.transfers.MayHaveMissed(&ticket.Header) {
+	answer := o.journal.Find(ticket, func() bool { return o.isAwaitingSnapshot() || o.mayExecute(&ticket.Header) })
+	if answer.State == txnstatus.Aborted && o.backlog.transfers.MayHaveMissed(&ticket.Header) {
 		answer.State = txnstatus.Forgotten
 	}
 	return answer, nil
@@ -84,51 +90,51 @@ func (x *Executor) GetTransactionStatus(ticket *txnstatus.Ticket) (txnstatus.Ans
 
 // mayExecute reports whether a record may yet arrive, or has arrived and is unfinished. It uses seals
 // and no clock.
-func (x *Executor) mayExecute(header *txn.Header) bool {
-	if header.IsCrossBorder() && x.history.GetViews().IsFencedOff(header) {
+func (o *outcomeTracker) mayExecute(header *txn.Header) bool {
+	if header.IsCrossBorder() && o.history.GetViews().IsFencedOff(header) {
 		return false
 	}
-	if x.isDetachedFrom(header.Homes) {
+	if o.backlog.isDetachedFrom(header.Homes) {
 		return true
 	}
 	for home := range header.Homes.All() {
-		seal := x.findFollower(home, header.ID).seal
+		seal := o.findFollower(home, header.ID).seal
 		switch {
 		case home == txn.Global:
 			return seal.Time.Add(-sequencer.GlobalExpirySlack) <= header.Expiry
 		case header.IsCrossBorder() && seal.Covers(header.Position), !header.IsCrossBorder() && seal.Time > header.Expiry:
 			// This home has delivered the record if it ever accepts it.
-			return x.shards.IsPending(header)
+			return o.shards.IsPending(header)
 		}
 	}
 	return true
 }
 
-func (x *Executor) serveStatusRequest(m message.Message) error {
+func (o *outcomeTracker) serveStatusRequest(m message.Message) error {
 	requestID, ticket, err := txnstatus.DecodeRequest(m)
 	if err != nil {
 		return err
 	}
-	answer, err := x.GetTransactionStatus(&ticket)
+	answer, err := o.getTransactionStatus(&ticket)
 	if err == nil {
-		x.config.Send(txnstatus.NewReply(m.From, requestID, answer))
+		o.config.Send(txnstatus.NewReply(m.From, requestID, answer))
 	}
 	return err
 }
 
-func (x *Executor) forgetOldOutcomes() {
-	x.outcomes.journal.Forget(x.shards.GetFrontier(x.location.Region).Time.Add(-txnstatus.Retention))
+func (o *outcomeTracker) forgetOldOutcomes() {
+	o.journal.Forget(o.shards.GetFrontier(o.location.Region).Time.Add(-txnstatus.Retention))
 }
 
 // describeJournalScope identifies the set of records that this node's journal covers.
-func (x *Executor) describeJournalScope() string {
-	zoneSize := len(x.config.Topology.ListZoneNodes(x.location.Region, x.location.Zone))
-	return fmt.Sprintf("%d/%d/%d", x.location.Region, x.location.Index, zoneSize)
+func (o *outcomeTracker) describeJournalScope() string {
+	zoneSize := len(o.config.Topology.ListZoneNodes(o.location.Region, o.location.Zone))
+	return fmt.Sprintf("%d/%d/%d", o.location.Region, o.location.Index, zoneSize)
 }
 
 // captureOutcomes returns a function that appends the journal, and may run on another goroutine.
-func (x *Executor) captureOutcomes() func(*codec.Writer) {
-	scope, encodeJournal := x.describeJournalScope(), x.outcomes.journal.Capture()
+func (o *outcomeTracker) captureOutcomes() func(*codec.Writer) {
+	scope, encodeJournal := o.describeJournalScope(), o.journal.Capture()
 	return func(w *codec.Writer) {
 		w.PutString(scope)
 		encodeJournal(w)
@@ -137,12 +143,12 @@ func (x *Executor) captureOutcomes() func(*codec.Writer) {
 
 // restoreOutcomes runs once the followers' seals are restored. The checkpoint of a node with another
 // scope lacks the outcomes that this node is asked about, and a missing outcome must not count as an abort.
-func (x *Executor) restoreOutcomes(r *codec.Reader) {
+func (o *outcomeTracker) restoreOutcomes(r *codec.Reader) {
 	scope := r.GetString()
-	x.outcomes.journal = txnstatus.NewJournal(txnstatus.MaxEntryCount)
-	if x.outcomes.journal.Restore(r); scope != x.describeJournalScope() {
-		for _, f := range x.followers.all {
-			x.outcomes.journal.Forget(f.seal.Time.Add(txn.MaxRecordLifetime))
+	o.journal = txnstatus.NewJournal(txnstatus.MaxEntryCount)
+	if o.journal.Restore(r); scope != o.describeJournalScope() {
+		for _, f := range o.followers.all {
+			o.journal.Forget(f.seal.Time.Add(txn.MaxRecordLifetime))
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // GetPurgePoint returns the erasures whose values the store does not hold. A store that awaits a snapshot
 // may hold any.
-func (x *Executor) GetPurgePoint() purge.Point {
+func (x *nodeContext) GetPurgePoint() purge.Point {
 	if x.isAwaitingSnapshot() {
 		return purge.Point{}
 	}
@@ -19,21 +19,21 @@ func (x *Executor) GetPurgePoint() purge.Point {
 
 // GetDroppedPurgePoint returns the erasures whose values are in no dropped relation either. An erasure
 // cannot reach the rows of a table that was dropped or rebuilt before it, so it waits for their deletion.
-func (x *Executor) GetDroppedPurgePoint() purge.Point { return x.dropped.purgePoint }
+func (x *Executor) GetDroppedPurgePoint() purge.Point { return x.checkpoints.dropped.purgePoint }
 
 // advanceDroppedPurgePoint is called when a checkpoint has become durable.
-func (x *Executor) advanceDroppedPurgePoint() {
-	d, home, point := &x.dropped, x.location.Region, x.GetPurgePoint()
+func (cp *checkpointer) advanceDroppedPurgePoint() {
+	d, home, point := &cp.dropped, cp.location.Region, cp.GetPurgePoint()
 	if slices.ContainsFunc(d.spans, func(span txn.Span) bool { return span.Start.GetHome() == home }) {
 		return
 	}
-	if era := point.Through.Era; x.config.ListDroppedRelations != nil && era > d.listedEras[home] {
-		global := x.history.GetSnapshot(max(era, x.history.GetOldestEra()))
+	if era := point.Through.Era; cp.config.ListDroppedRelations != nil && era > d.listedEras[home] {
+		global := cp.history.GetSnapshot(max(era, cp.history.GetOldestEra()))
 		if global == nil {
 			return
 		}
 		// queueDroppedRelations logs an error.
-		relations, err := x.config.ListDroppedRelations(global)
+		relations, err := cp.config.ListDroppedRelations(global)
 		if err != nil || slices.ContainsFunc(relations, func(relation txn.RelationID) bool { return !d.known[homedRelation{home, relation}] }) {
 			return
 		}
@@ -42,7 +42,7 @@ func (x *Executor) advanceDroppedPurgePoint() {
 }
 
 // RequestCheckpoint makes a Runner take a checkpoint now.
-func (x *Executor) RequestCheckpoint() { x.recovery.isCheckpointRequested = true }
+func (x *Executor) RequestCheckpoint() { x.checkpoints.isRequested = true }
 
 // SetErasureObserver is shard.Engine.SetErasureObserver.
 func (x *Executor) SetErasureObserver(observe shard.ErasureObserver) {
@@ -60,4 +60,4 @@ func (x *Executor) RemovePendingValues(position txn.Position, dead purge.Referen
 }
 
 // IsCheckpointOfOwnHistory reports whether a replica of the region's log has the last batches of the restored checkpoint.
-func (x *Executor) IsCheckpointOfOwnHistory() bool { return x.mayFollowLogs() }
+func (x *Executor) IsCheckpointOfOwnHistory() bool { return x.recovery.mayFollowLogs() }

@@ -59,7 +59,7 @@ func (r *Runner) StartRebuild(request RebuildRequest) (err error) {
 // IsRebuilding reports whether a call of StartRebuild has neither finished nor failed.
 func (r *Runner) IsRebuilding() bool { return r.rebuildRequest.Load() != nil }
 
-// rebuildProgress belongs to the checkpointer.
+// rebuildProgress belongs to the checkpointWorker.
 type rebuildProgress struct {
 	logs []LogSuffix
 	// subscribers is parallel to logs. An element is nil once it has reached endTime.
@@ -71,9 +71,11 @@ type rebuildProgress struct {
 }
 
 // isReadingLog reports whether a rebuild has yet to start its transfer. Any other transfer would delete the old values.
-func (c *checkpointer) isReadingLog() bool { return c.runner.IsRebuilding() && c.rebuild.source == 0 }
+func (c *checkpointWorker) isReadingLog() bool {
+	return c.runner.IsRebuilding() && c.rebuild.source == 0
+}
 
-func (c *checkpointer) tickRebuild(now txn.Time) (err error) {
+func (c *checkpointWorker) tickRebuild(now txn.Time) (err error) {
 	request, p := c.runner.rebuildRequest.Load(), &c.rebuild
 	if request == nil {
 		return nil
@@ -110,7 +112,7 @@ func (c *checkpointer) tickRebuild(now txn.Time) (err error) {
 	return err
 }
 
-func (c *checkpointer) receiveLoggedValues(now txn.Time, m message.Message) {
+func (c *checkpointWorker) receiveLoggedValues(now txn.Time, m message.Message) {
 	p := &c.rebuild
 	stream, err := feed.PeekStream(m)
 	index := slices.IndexFunc(p.logs, func(log LogSuffix) bool { return log.Partition == stream.Partition && log.Replica == m.From })
@@ -133,7 +135,7 @@ func (c *checkpointer) receiveLoggedValues(now txn.Time, m message.Message) {
 	}
 }
 
-func (c *checkpointer) endRebuild() {
+func (c *checkpointWorker) endRebuild() {
 	c.rebuild = rebuildProgress{}
 	c.runner.rebuildRequest.Store(nil)
 }

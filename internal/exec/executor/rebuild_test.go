@@ -64,7 +64,7 @@ func TestRebuildReadsTheSectionThatOnlyOneReplicaHolds(t *testing.T) {
 		config, reference := newTestConfig(func(m message.Message) { requests = append(requests, m) }), txn.Reference{Slot: 1}
 		x, err := New(testStartTime, config)
 		require.NoError(t, err)
-		c := &checkpointer{runner: NewRunner(x)}
+		c := &checkpointWorker{runner: NewRunner(x)}
 		require.NoError(t, c.runner.StartRebuild(RebuildRequest{Source: 4, Logs: []LogSuffix{{0, 1, 1}, {0, 2, 1}, {0, 3, 1}}}))
 		requests = nil
 		require.NoError(t, c.tickRebuild(testStartTime))

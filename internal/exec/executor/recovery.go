@@ -30,13 +30,20 @@ var (
 	errLostInputs           = errors.New("the other nodes have discarded inputs that this node needs")
 )
 
-// recoveryState takes a node from its checkpoint to the present. The role starts as snapshot.Idle and
-// becomes snapshot.Source once the node has caught up. Either can become snapshot.Receiver, which only
-// Reload ends.
-type recoveryState struct {
-	role snapshot.Role
-	// isCheckpointRequested is set from RequestCheckpoint until the next checkpoint starts.
-	isCheckpointRequested bool
+// replicaRecovery takes a node from its checkpoint to the present, and so sets nodeContext.role.
+type replicaRecovery struct {
+	*nodeContext
+	backlog     *backlogMonitor
+	checkpoints *checkpointer
+	// publishStatus is the method of Executor.
+	publishStatus func()
+
+	progress     catchUpProgress
+	verification checkpointVerification
+}
+
+// catchUpProgress is reset when the role changes.
+type catchUpProgress struct {
 	// reply receives the requested read index, on another goroutine. It is nil if none is requested.
 	reply *atomic.Pointer[readclient.ReadIndex]
 	// target is the read index that arrived at targetAt, or nil.
@@ -60,72 +67,72 @@ type recoveryState struct {
 
 // GetSnapshotRole returns this node's role in snapshot transfers. While it is snapshot.Receiver, the
 // Executor does not use its storage and must not be checkpointed.
-func (x *Executor) GetSnapshotRole() snapshot.Role { return x.recovery.role }
+func (x *Executor) GetSnapshotRole() snapshot.Role { return x.role }
 
 // IsCaughtUp reports whether the node has executed what its region's logs held at some time since it
 // started, as far as it can alone, and can continue. Otherwise it answers no read.
-func (x *Executor) IsCaughtUp() bool { return x.recovery.role == snapshot.Source }
+func (x *nodeContext) IsCaughtUp() bool { return x.role == snapshot.Source }
 
-func (x *Executor) isAwaitingSnapshot() bool { return x.recovery.role == snapshot.Receiver }
+func (x *nodeContext) isAwaitingSnapshot() bool { return x.role == snapshot.Receiver }
 
 // RequireSnapshot stops execution until Reload, because of cause. It returns an error if no other node
 // stores this node's buckets.
 func (x *Executor) RequireSnapshot(cause error) error {
-	if x.isAwaitingSnapshot() {
+	return x.recovery.requireSnapshot(cause)
+}
+
+func (rr *replicaRecovery) requireSnapshot(cause error) error {
+	if rr.isAwaitingSnapshot() {
 		return nil
 	}
-	if len(x.config.Topology.ListBucketReplicas(x.config.Self)) == 0 {
+	if len(rr.config.Topology.ListBucketReplicas(rr.config.Self)) == 0 {
 		return fmt.Errorf("this node needs a snapshot, but no other zone of its region has as many nodes as its own: %w", cause)
 	}
-	x.config.Logger.Warn("this node needs a snapshot, and answers no client until it has one", "cause", cause)
-	wasCaughtUp := x.IsCaughtUp()
-	x.recovery, x.verification = recoveryState{role: snapshot.Receiver}, checkpointVerification{}
+	rr.config.Logger.Warn("this node needs a snapshot, and answers no client until it has one", "cause", cause)
+	wasCaughtUp := rr.IsCaughtUp()
+	rr.role, rr.progress, rr.verification = snapshot.Receiver, catchUpProgress{}, checkpointVerification{}
 	if wasCaughtUp {
-		x.publishStatus()
+		rr.publishStatus()
 	}
-	x.shards.Stop()
-	x.abandonSubmissions()
-	// Reporting no progress makes the logs retain all that their limits allow, which covers the snapshot.
-	x.checkpoints.durable = x.listSequences()
-	for i := range x.checkpoints.durable {
-		x.checkpoints.durable[i].Sequence = 0
-	}
+	rr.shards.Stop()
+	rr.abandonSubmissions()
+	rr.checkpoints.retractProgress()
 	return nil
 }
 
 // Reload replaces the whole state with that of the snapshot that is now in the storage.
 func (x *Executor) Reload(now txn.Time, state, personalState []byte) error {
 	x.shards.Stop()
-	x.abandonSubmissions()
+	x.recovery.abandonSubmissions()
 	x.inherited = inheritedCounters{shards: x.GetStatistics().Counters, homeTransferCount: x.GetHomeTransferCount()}
 	config := x.config
 	config.State, config.PersonalState = state, personalState
 	return x.initialize(now, config)
 }
 
-func (x *Executor) abandonSubmissions() {
-	x.submitter.completeSelected(StatusUnknown, func(*submission) bool { return true })
+func (rr *replicaRecovery) abandonSubmissions() {
+	rr.submitter.completeSelected(StatusUnknown, func(*submission) bool { return true })
 }
 
 // tickRecovery notices that the node has caught up, or that it cannot.
-func (x *Executor) tickRecovery(now txn.Time) error {
-	r := &x.recovery
-	isReached := r.target != nil && x.hasReachedTarget(now)
+func (rr *replicaRecovery) tickRecovery(now txn.Time) error {
+	r := &rr.progress
+	isReached := r.target != nil && rr.hasReachedTarget(now)
 	switch {
-	case !x.isCheckpointVerified():
-		x.requestVerification(now)
-	case x.verification.snapshotCause != nil:
-		return x.RequireSnapshot(x.verification.snapshotCause)
-	case x.shards.HasLostInputs():
-		x.requireSnapshotAfterVerification(errLostInputs)
-	case r.role == snapshot.Source:
-		x.tickReadiness(now)
-	case r.role != snapshot.Idle || !x.isClockUsable():
-	case isReached && r.isTargetRecent(now) && x.isHomeLagAcceptable(now):
-		x.recovery = recoveryState{role: snapshot.Source, backlogLimit: r.target}
-		x.tickReadiness(now)
-		x.shards.SetReadable(true)
-		x.config.Logger.Info("this node has caught up")
+	case !rr.isCheckpointVerified():
+		rr.requestVerification(now)
+	case rr.verification.snapshotCause != nil:
+		return rr.requireSnapshot(rr.verification.snapshotCause)
+	case rr.shards.HasLostInputs():
+		rr.requireSnapshotAfterVerification(errLostInputs)
+	case rr.role == snapshot.Source:
+		rr.tickReadiness(now)
+	case rr.role != snapshot.Idle || !rr.isClockUsable():
+	case isReached && r.isTargetRecent(now) && rr.isHomeLagAcceptable(now):
+		rr.role, rr.progress = snapshot.Source, catchUpProgress{backlogLimit: r.target}
+		rr.tickReadiness(now)
+		rr.shards.SetReadable(true)
+		rr.config.Logger.Info("this node has caught up")
 	case r.target != nil && (!now.HasElapsed(r.targetAt, catchUpTargetLifetime) || r.hasExecuted && !isReached):
 	case r.reply == nil:
 		if r.hasExecuted {
@@ -133,44 +140,44 @@ func (x *Executor) tickRecovery(now txn.Time) error {
 		}
 		reply := new(atomic.Pointer[readclient.ReadIndex])
 		r.reply, r.target = reply, nil
-		mark, homes := r.scope.selectMark(x.config.Reads.TakeMark()), r.scope.selectHomes(x.config.Topology, x.location.Region)
-		x.config.Reads.RequestIndexSince(now, mark, homes, func(index readclient.ReadIndex) { reply.Store(&index) })
+		mark, homes := r.scope.selectMark(rr.config.Reads.TakeMark()), r.scope.selectHomes(rr.config.Topology, rr.location.Region)
+		rr.config.Reads.RequestIndexSince(now, mark, homes, func(index readclient.ReadIndex) { reply.Store(&index) })
 	case r.reply.Load() != nil:
 		target := r.scope.acceptIndex(now, *r.reply.Load())
-		*r = recoveryState{target: target, targetAt: now, pendingCount: -1, firstReachedAt: r.firstReachedAt, previousDuration: r.previousDuration, scope: r.scope}
+		*r = catchUpProgress{target: target, targetAt: now, pendingCount: -1, firstReachedAt: r.firstReachedAt, previousDuration: r.previousDuration, scope: r.scope}
 	}
 	return nil
 }
 
 // isTargetRecent reports whether a newer target would bring the node no closer to its region. While long transactions
 // keep arriving, no replica reaches a target within catchUpTargetLifetime.
-func (r *recoveryState) isTargetRecent(now txn.Time) bool {
+func (r *catchUpProgress) isTargetRecent(now txn.Time) bool {
 	return !r.hasExecuted || !now.HasElapsed(r.targetAt, catchUpTargetLifetime) || r.previousDuration > 0 && now.HasElapsed(r.targetAt, r.previousDuration)
 }
 
 // isHomeLagAcceptable is called while the node has reached its target.
-func (x *Executor) isHomeLagAcceptable(now txn.Time) bool {
-	r := &x.recovery
+func (rr *replicaRecovery) isHomeLagAcceptable(now txn.Time) bool {
+	r := &rr.progress
 	r.firstReachedAt = cmp.Or(r.firstReachedAt, now)
-	return now.Sub(x.shards.GetFrontier(x.location.Region).Time) <= maxStartingLag || now.HasElapsed(r.firstReachedAt, startingLagTimeout)
+	return now.Sub(rr.shards.GetFrontier(rr.location.Region).Time) <= maxStartingLag || now.HasElapsed(r.firstReachedAt, startingLagTimeout)
 }
 
-func (x *Executor) hasReachedTarget(now txn.Time) bool {
-	r := &x.recovery
+func (rr *replicaRecovery) hasReachedTarget(now txn.Time) bool {
+	r := &rr.progress
 	// The own home's frontier also shows that the node knows the era. Another home may be in an era that
 	// this region has not mirrored, so its batches only have to be here.
-	if x.shards.GetFrontier(x.location.Region).Less(r.target[x.location.Region]) {
+	if rr.shards.GetFrontier(rr.location.Region).Less(r.target[rr.location.Region]) {
 		return false
 	}
-	for _, f := range x.followers.all {
-		if int(f.stream.Home) < len(r.target) && f.seal.Less(r.target[f.stream.Home]) && !x.shards.IsBacklogged(f.stream) && !x.isReplayDeferred(f) {
+	for _, f := range rr.followers.all {
+		if int(f.stream.Home) < len(r.target) && f.seal.Less(r.target[f.stream.Home]) && !rr.shards.IsBacklogged(f.stream) && !rr.backlog.isReplayDeferred(f) {
 			return false
 		}
 	}
-	if count := x.shards.CountPendingThrough(r.target); count != r.pendingCount {
+	if count := rr.shards.CountPendingThrough(r.target); count != r.pendingCount {
 		r.pendingCount, r.advancedAt = count, now
 	}
-	if x.shards.IsExecutingThrough(r.target) {
+	if rr.shards.IsExecutingThrough(r.target) {
 		r.hasExecuted, r.advancedAt = true, now
 		return false
 	}

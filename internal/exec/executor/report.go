@@ -7,7 +7,9 @@ import (
 )
 
 // GetRoundTrip returns the measured round trip to the region that sequences home, or 0.
-func (x *Executor) GetRoundTrip(home txn.Home) time.Duration { return x.getDelay(home).roundTrip }
+func (x *Executor) GetRoundTrip(home txn.Home) time.Duration {
+	return x.delays.getDelay(home).roundTrip
+}
 
 // CountTransactions returns the number of distinct transactions in q, which may be nil.
 func (q *ZoneQuarantine) CountTransactions() int {

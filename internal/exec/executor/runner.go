@@ -53,7 +53,7 @@ type Runner struct {
 	maxRoundTrip    atomic.Int64
 	rebuildRequest  atomic.Pointer[RebuildRequest]
 	hasAllValues    atomic.Bool
-	// isValueLossRequested is set from AcceptValueLoss until the checkpointer has handled it.
+	// isValueLossRequested is set from AcceptValueLoss until the checkpointWorker has handled it.
 	isValueLossRequested atomic.Bool
 }
 
@@ -115,10 +115,10 @@ func (r *Runner) GetMaxRoundTrip() time.Duration { return time.Duration(r.maxRou
 // until ctx ends or the Executor fails. store is the Executor's storage.
 func (r *Runner) Run(ctx context.Context, checkpointInterval time.Duration, store snapshot.Store) error {
 	group, ctx := errgroup.WithContext(ctx)
-	checkpointer := r.newCheckpointer(checkpointInterval, store)
+	checkpointWorker := r.newCheckpointWorker(checkpointInterval, store)
 	r.startHomeWorkers(ctx, group)
 	group.Go(func() error { return r.processMessages(ctx) })
-	group.Go(func() error { return checkpointer.run(ctx) })
+	group.Go(func() error { return checkpointWorker.run(ctx) })
 	for range loaderCount {
 		group.Go(func() error { return r.fetches.runLoader(ctx) })
 	}

@@ -32,7 +32,7 @@ func DecodeCheckpoint(topology *placement.Topology, self txn.NodeID, state []byt
 	c := &StoredCheckpoint{StoredState: shard.StoredState{Frontiers: make([]txn.Seal, topology.GetHomes().Count())}}
 	if state != nil {
 		r := codec.NewReader(state)
-		if err = x.restoreProgress(&r); err == nil {
+		if err = x.checkpoints.restoreProgress(&r); err == nil {
 			c.StoredState, err = shard.DecodeStoredState(&r, topology)
 		}
 		if err = cmp.Or(err, r.Finish()); err != nil {

@@ -23,7 +23,7 @@ func TestRecordIsResentAtOnceToAReelectedLeader(t *testing.T) {
 	f := x.followers.find(txn.Stream{})
 	deliverBatch := func(startsTerm bool) {
 		batch := txn.Batch{Sequence: f.sequence + 1, Seal: txn.Seal{Time: testStartTime + txn.Time(f.sequence)}, Leader: leader, StartsTerm: startsTerm}
-		require.NoError(t, x.appendDelivery(testStartTime, f, &feed.Delivery{Batch: batch}))
+		require.NoError(t, x.logs.appendDelivery(testStartTime, f, &feed.Delivery{Batch: batch}))
 	}
 	deliverBatch(true)
 	footprint := txn.Footprint{Keys: []txn.KeyAccess{{Key: txn.NewKey(0, 1024).AppendInt(1)}}}

@@ -14,7 +14,7 @@ func (r *Runner) AcceptValueLoss() { r.isValueLossRequested.Store(true) }
 // IsAcceptingValueLoss reports whether a call of AcceptValueLoss has yet to take effect.
 func (r *Runner) IsAcceptingValueLoss() bool { return r.isValueLossRequested.Load() }
 
-func (c *checkpointer) tickValueLoss() error {
+func (c *checkpointWorker) tickValueLoss() error {
 	role := c.getRole()
 	if c.isReplayingLostSections && role != snapshot.Idle {
 		c.runner.Update(func(x *Executor, _ txn.Time) { c.setReplayingLostSections(x, false) })
@@ -33,7 +33,7 @@ func (c *checkpointer) tickValueLoss() error {
 	if err == nil {
 		c.runner.Update(func(x *Executor, now txn.Time) {
 			if err = x.Reload(now, state, personalState); err != nil {
-				x.recovery.role = snapshot.Receiver // the partial state must not execute
+				x.role = snapshot.Receiver // the partial state must not execute
 			}
 			c.setReplayingLostSections(x, true)
 		})
@@ -44,7 +44,7 @@ func (c *checkpointer) tickValueLoss() error {
 	return nil
 }
 
-func (c *checkpointer) setReplayingLostSections(x *Executor, isReplaying bool) {
+func (c *checkpointWorker) setReplayingLostSections(x *Executor, isReplaying bool) {
 	c.isReplayingLostSections = isReplaying
 	for _, f := range x.followers.byHome[x.location.Region] {
 		if f.subscriber != nil {

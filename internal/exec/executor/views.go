@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/message"
@@ -42,9 +41,7 @@ type sentProposal struct {
 type viewChanger struct {
 	*nodeContext
 	delays    *delayEstimator
-	submitter *submitter
 	transfers *hometransfer.Endpoint
-	published *atomic.Pointer[logStatus]
 
 	// applied is the views that the shards and the submitter have been given.
 	applied     *commit.Views

@@ -14,9 +14,9 @@ import (
 	"github.com/domicile-db/domicile/internal/storage/snapshot"
 )
 
-// checkpointer is the goroutine of a Runner that writes to the store. It also makes the snapshot
+// checkpointWorker is the goroutine of a Runner that writes to the store. It also makes the snapshot
 // transfers, so that a chunk is never read while a checkpoint is half written.
-type checkpointer struct {
+type checkpointWorker struct {
 	runner   *Runner
 	store    snapshot.Store
 	endpoint *snapshot.Endpoint
@@ -29,9 +29,9 @@ type checkpointer struct {
 	isReplayingLostSections bool
 }
 
-func (r *Runner) newCheckpointer(interval time.Duration, store snapshot.Store) *checkpointer {
+func (r *Runner) newCheckpointWorker(interval time.Duration, store snapshot.Store) *checkpointWorker {
 	config := &r.executor.config
-	return &checkpointer{
+	return &checkpointWorker{
 		runner: r, store: store, interval: interval,
 		dueAt: computeDueTime(config.Self, time.Now().Add(interval/2), interval),
 		endpoint: snapshot.NewEndpoint(snapshot.Config{
@@ -48,7 +48,7 @@ func computeDueTime(node txn.NodeID, start time.Time, interval time.Duration) ti
 	return start.Add(interval - (time.Duration(start.UnixNano())+phase)%interval)
 }
 
-func (c *checkpointer) run(ctx context.Context) (err error) {
+func (c *checkpointWorker) run(ctx context.Context) (err error) {
 	ticker := time.NewTicker(min(c.interval, 200*time.Millisecond))
 	defer ticker.Stop()
 	defer func() { err = errors.Join(err, c.endpoint.Close()) }()
@@ -76,7 +76,7 @@ func (c *checkpointer) run(ctx context.Context) (err error) {
 	return err
 }
 
-func (c *checkpointer) publishValueCoverage() {
+func (c *checkpointWorker) publishValueCoverage() {
 	c.runner.hasAllValues.Store(c.getRole() != snapshot.Receiver && c.endpoint.HasAllValues())
 }
 
@@ -91,20 +91,20 @@ func (r *Runner) supplyValues(rows []storage.KeyVersion) (err error) {
 	return err
 }
 
-func (c *checkpointer) getRole() (role snapshot.Role) {
+func (c *checkpointWorker) getRole() (role snapshot.Role) {
 	c.runner.View(func(x *Executor) { role = x.GetSnapshotRole() })
 	return role
 }
 
-func (c *checkpointer) writeCheckpointIfDue() error {
+func (c *checkpointWorker) writeCheckpointIfDue() error {
 	r := c.runner
 	var checkpoint *Checkpoint
 	r.Update(func(x *Executor, _ txn.Time) {
 		x.shards.SetRebuildSource(c.endpoint.IsRebuildSource(ReadClock()))
 		// A failed Executor may have stopped in the middle of a transaction.
-		if r.failure == nil && !x.isAwaitingSnapshot() && (time.Now().After(c.dueAt) || x.IsCheckpointUrgent() || x.recovery.isCheckpointRequested) {
+		if r.failure == nil && !x.isAwaitingSnapshot() && (time.Now().After(c.dueAt) || x.IsCheckpointUrgent() || x.checkpoints.isRequested) {
 			checkpoint = x.TakeCheckpoint()
-			x.recovery.isCheckpointRequested = checkpoint == nil
+			x.checkpoints.isRequested = checkpoint == nil
 			if checkpoint == nil {
 				c.retry = time.After(TickInterval)
 			}
@@ -126,13 +126,13 @@ func (c *checkpointer) writeCheckpointIfDue() error {
 	c.publishValueCoverage()
 	r.Update(func(x *Executor, _ txn.Time) {
 		x.FinishCheckpoint(checkpoint)
-		x.advanceDroppedPurgePoint()
+		x.checkpoints.advanceDroppedPurgePoint()
 	})
 	r.checkpointCount.Add(1)
 	return nil
 }
 
-func (c *checkpointer) stepTransfer(m message.Message) error {
+func (c *checkpointWorker) stepTransfer(m message.Message) error {
 	if m.Kind == message.SliceBatches {
 		c.receiveLoggedValues(ReadClock(), m)
 	}
@@ -150,7 +150,7 @@ func (c *checkpointer) stepTransfer(m message.Message) error {
 	if err == nil {
 		c.runner.Update(func(x *Executor, now txn.Time) {
 			if err = x.Reload(now, state, personalState); err != nil {
-				x.recovery.role = snapshot.Receiver // the partial state must not execute
+				x.role = snapshot.Receiver // the partial state must not execute
 			}
 		})
 	}
