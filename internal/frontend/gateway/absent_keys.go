@@ -14,7 +14,7 @@ const minProbedKeyCount = 64
 
 // observeEmptySpans observes the absence of many keys with one scan for each relation and owner, since a bulk load
 // usually fills a range that has no rows. keys is sorted. The result reuses its memory, and has the keys that still need a read.
-func (s *session) observeEmptySpans(keys []txn.Key, rows *guessedRows) ([]txn.Key, error) {
+func (w *writeCoordinator) observeEmptySpans(keys []txn.Key, rows *guessedRows) ([]txn.Key, error) {
 	if len(keys) < minProbedKeyCount {
 		return keys, nil
 	}
@@ -26,7 +26,7 @@ func (s *session) observeEmptySpans(keys []txn.Key, rows *guessedRows) ([]txn.Ke
 		var emptyPage *shard.ReadResult
 		if len(run) >= minProbedKeyCount {
 			var err error
-			emptyPage, err = s.probeSpan(txn.Span{Start: run[0], End: run[len(run)-1].GetSuccessor()})
+			emptyPage, err = w.probeSpan(txn.Span{Start: run[0], End: run[len(run)-1].GetSuccessor()})
 			if err != nil {
 				return nil, err
 			}
@@ -43,9 +43,9 @@ func (s *session) observeEmptySpans(keys []txn.Key, rows *guessedRows) ([]txn.Ke
 }
 
 // probeSpan returns the owners' answer with the lowest frontier if span has neither a row nor a pending write, and otherwise nil.
-func (s *session) probeSpan(span txn.Span) (*shard.ReadResult, error) {
-	g := s.gateway
-	request := shard.ReadRequest{Span: span, Position: s.token, Mode: shard.ReadGuessing, Limit: 1}
+func (w *writeCoordinator) probeSpan(span txn.Span) (*shard.ReadResult, error) {
+	g := w.gateway
+	request := shard.ReadRequest{Span: span, Position: w.token, Mode: shard.ReadGuessing, Limit: 1}
 	var pages []*shard.ReadResult
 	var remoteReads []speculativeRead
 	for _, owner := range g.Topology.ListSpanOwners(g.Self, span) {
@@ -53,13 +53,13 @@ func (s *session) probeSpan(span txn.Span) (*shard.ReadResult, error) {
 			remoteReads = append(remoteReads, speculativeRead{owner: owner, request: request})
 			continue
 		}
-		page, err := s.sendRead(owner, &request)
+		page, err := w.reader.sendRead(owner, &request)
 		if err != nil {
 			return nil, err
 		}
 		pages = append(pages, &page)
 	}
-	if err := s.sendSpeculativeReads(remoteReads); err != nil {
+	if err := w.reader.sendSpeculativeReads(remoteReads); err != nil {
 		return nil, err
 	}
 	for i := range remoteReads {

@@ -9,17 +9,17 @@ import (
 )
 
 // awaitAcknowledgement returns once the client may learn a final outcome, or returns 40003.
-func (s *session) awaitAcknowledgement(outcome shard.Outcome, footprint *txn.Footprint, homes txn.HomeSet, mayErase bool) error {
+func (w *writeCoordinator) awaitAcknowledgement(outcome shard.Outcome, footprint *txn.Footprint, homes txn.HomeSet, mayErase bool) error {
 	if outcome.Status != shard.StatusCommitted {
 		return nil
 	}
 	if mayErase {
-		if err := s.recordErasures(footprint, outcome); err != nil {
+		if err := w.recordErasures(footprint, outcome); err != nil {
 			return err
 		}
 	}
-	isForeign := homes != 0 && !homes.Contains(s.gateway.region) && !homes.Contains(txn.Global)
-	if isForeign && s.isClient && s.awaitOwnFrontier(outcome.Position) != nil {
+	isForeign := homes != 0 && !homes.Contains(w.gateway.region) && !homes.Contains(txn.Global)
+	if isForeign && w.isClient && w.awaitOwnFrontier(outcome.Position) != nil {
 		return newLostResultsError(outcome, "the transaction committed, but the log of this region has not passed its position")
 	}
 	return nil
@@ -27,13 +27,13 @@ func (s *session) awaitAcknowledgement(outcome shard.Outcome, footprint *txn.Foo
 
 // awaitOwnFrontier returns once the read index of the region's own home covers position, so that a fresh read needs no
 // other. It waits only if that log is further behind the clock than the other homes are away.
-func (s *session) awaitOwnFrontier(position txn.Position) error {
-	g := s.gateway
+func (c *requestContext) awaitOwnFrontier(position txn.Position) error {
+	g := c.gateway
 	hasPassed := func() bool { return g.getFrontier(g.region).Covers(position) }
 	if hasPassed() {
 		return nil
 	}
 	// The request ends the dormancy of the log.
 	g.Reads.RequestIndex(g.ReadClock(), txn.NewHomeSet(g.region), func(readclient.ReadIndex) {})
-	return s.poll(hasPassed, func(time.Duration) error { return nil })
+	return c.poll(hasPassed, func(time.Duration) error { return nil })
 }

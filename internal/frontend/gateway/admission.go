@@ -93,9 +93,9 @@ func (s *session) awaitBackoff() error {
 
 // releaseSlot frees the slot of the call in progress, if it has one. A call does so before it waits for
 // another region, so that a slow region cannot use up the slots of local work.
-func (s *session) releaseSlot() {
-	if s.hasSlot {
-		s.hasSlot = false
-		s.gateway.limiter.ReleaseSlot()
+func (c *requestContext) releaseSlot() {
+	if c.hasSlot {
+		c.hasSlot = false
+		c.gateway.limiter.ReleaseSlot()
 	}
 }

@@ -15,9 +15,9 @@ import (
 // This file is what package backup needs from a Gateway.
 
 // runBackupCommand implements domicile.backup_command.
-func (s *session) runBackupCommand(request value.Value) (value.Value, error) {
-	s.releaseSlot()
-	response, err := s.gateway.RunBackupCommand(request.GetText())
+func (f *functionRunner) runBackupCommand(request value.Value) (value.Value, error) {
+	f.releaseSlot()
+	response, err := f.gateway.RunBackupCommand(request.GetText())
 	return value.NewText(response), err
 }
 
@@ -36,7 +36,7 @@ func (g *Gateway) HoldSnapshot(time txn.Time) (release func()) {
 
 // FetchReadIndex returns seals of homes that cover everything that the region has acknowledged.
 func (g *Gateway) FetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error) {
-	return g.startInternalSession().fetchReadIndex(homes)
+	return g.startInternalSession().reader.fetchReadIndex(homes)
 }
 
 // LoadEra returns the home Global and the catalog of an era, waiting for the global log to deliver it.
@@ -58,7 +58,7 @@ func (g *Gateway) WriteWithValues(token txn.Position, call sql.InternalCall, val
 		return value.Null, token, err
 	}
 	t.restoredValues = values
-	results, err := s.write(t)
+	results, err := s.writer.write(t)
 	if err != nil || len(results[0].Rows) == 0 {
 		return value.Null, s.token, err
 	}
@@ -76,7 +76,7 @@ func (g *Gateway) ScanSpans(ctx context.Context, spans []txn.Span, seal txn.Seal
 	defer g.HoldSnapshot(seal.Time)()
 	s := g.startInternalSession()
 	for i := 0; i < len(spans) && err == nil; i++ {
-		err = s.scanAtFloor(ctx, spans[i], &snapshot{floor: seal.GetLastPosition(), isFixed: true}, visit)
+		err = s.reader.scanAtFloor(ctx, spans[i], &snapshot{floor: seal.GetLastPosition(), isFixed: true}, visit)
 	}
 	return err
 }

@@ -9,31 +9,31 @@ import (
 
 // applyCallSettings puts call.Settings in effect for one run of call, until restore is called. The request's
 // deadline does not count the time of a call that has no timeout.
-func (s *session) applyCallSettings(call *Call) (restore func()) {
+func (c *requestContext) applyCallSettings(call *Call) (restore func()) {
 	own := call.Settings
 	if call.inheritedAccess != nil {
-		access := s.settings.Access
-		s.settings.Access = call.inheritedAccess
-		return func() { s.settings.Access = access }
+		access := c.settings.Access
+		c.settings.Access = call.inheritedAccess
+		return func() { c.settings.Access = access }
 	} else if own == nil {
 		return func() {}
 	}
-	start, deadline, access, lockTimeout := s.gateway.Now(), s.deadline, s.settings.Access, s.settings.LockTimeout
+	start, deadline, access, lockTimeout := c.gateway.Now(), c.deadline, c.settings.Access, c.settings.LockTimeout
 	if own.StatementTimeout == 0 {
-		s.deadline = time.Time{}
+		c.deadline = time.Time{}
 	} else {
-		s.deadline = start.Add(s.limitTimeout(own.StatementTimeout))
+		c.deadline = start.Add(c.limitTimeout(own.StatementTimeout))
 	}
 	if own.Access != nil {
-		s.settings.Access, s.settings.LockTimeout = own.Access, own.LockTimeout
+		c.settings.Access, c.settings.LockTimeout = own.Access, own.LockTimeout
 	}
 	return func() {
-		isExempt := s.deadline.IsZero()
-		if s.deadline = deadline; isExempt && !deadline.IsZero() {
-			s.deadline = deadline.Add(s.gateway.measureSince(start))
+		isExempt := c.deadline.IsZero()
+		if c.deadline = deadline; isExempt && !deadline.IsZero() {
+			c.deadline = deadline.Add(c.gateway.measureSince(start))
 		}
 		if own.Access != nil {
-			s.settings.Access, s.settings.LockTimeout = access, lockTimeout
+			c.settings.Access, c.settings.LockTimeout = access, lockTimeout
 		}
 	}
 }

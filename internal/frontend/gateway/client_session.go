@@ -41,10 +41,10 @@ func (c clientSession) Execute(calls []Call) ([]*sql.Result, error) {
 		if err != nil {
 			results, err = c.retryForSchemaChange(calls, results, err)
 		}
-		c.finishCopy(err)
+		c.writer.finishCopy(err)
 	}
 	c.mayReclassify = c.mayReclassify || sql.IsDuplicateTransaction(err) && hasDefinition(calls)
-	failure := c.finalizeEffects(c.confirmReclassification(err))
+	failure := c.functions.finalizeEffects(c.confirmReclassification(err))
 	if err == nil && failure != nil {
 		results = nil
 	}
@@ -56,20 +56,20 @@ func (c clientSession) Execute(calls []Call) ([]*sql.Result, error) {
 func (c clientSession) Commit() error {
 	defer c.releaseLocks()
 	c.startCall()
-	err := c.checkResentValues()
+	err := c.writer.checkResentValues()
 	if err == nil {
 		err = c.commitInteractive()
 	} else {
 		c.session.Rollback()
 	}
-	c.finishCopy(err)
-	return c.finalizeEffects(c.confirmReclassification(err))
+	c.writer.finishCopy(err)
+	return c.functions.finalizeEffects(c.confirmReclassification(err))
 }
 
 // Rollback implements Session.
 func (c clientSession) Rollback() {
 	c.session.Rollback()
-	c.finishCopy(nil)
+	c.writer.finishCopy(nil)
 	c.startCall()
 	c.releaseLocks()
 }
@@ -79,7 +79,7 @@ func (c clientSession) Discard() {
 	if c.effects != nil {
 		c.startCall()
 		c.effects.locks.ReleaseAllLocks()
-		c.effects = nil
+		c.effects, c.leasedLocks = nil, nil
 	}
 }
 

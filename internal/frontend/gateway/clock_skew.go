@@ -36,9 +36,9 @@ func (g *Gateway) CheckClockSkew(homes txn.HomeSet) error {
 }
 
 // awaitCommonClock outlasts the outdated samples that follow a step of a clock.
-func (s *session) awaitCommonClock(homes txn.HomeSet) error {
-	g := s.gateway
-	return s.poll(func() bool { return g.CheckClockSkew(homes) == nil }, func(waited time.Duration) error {
+func (c *requestContext) awaitCommonClock(homes txn.HomeSet) error {
+	g := c.gateway
+	return c.poll(func() bool { return g.CheckClockSkew(homes) == nil }, func(waited time.Duration) error {
 		if waited < unavailableAfter {
 			return nil
 		}

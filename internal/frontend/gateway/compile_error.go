@@ -20,7 +20,7 @@ func (s *session) runUntilCompileError(calls []Call, index int, writes bool, fai
 	} else if writes {
 		results, err = s.runBeforeError(calls[:index], nil)
 	} else {
-		results, err = s.read(calls[:index])
+		results, err = s.reader.read(calls[:index])
 	}
 	if err == nil && MayTakeAdvisoryLock(calls[:index]) {
 		// The previous holder may have created what the call lacked.
@@ -52,9 +52,9 @@ func (s *session) confirmFailure(results []*sql.Result, failure error, failureEr
 // The last run's results are reported, because their number tells the caller which call has failed.
 const maxFailureRetryCount = 9
 
-func (s *session) takeFailureRetry() bool {
-	s.failureRetryCount++
-	return s.failureRetryCount <= maxFailureRetryCount
+func (c *requestContext) takeFailureRetry() bool {
+	c.failureRetryCount++
+	return c.failureRetryCount <= maxFailureRetryCount
 }
 
 // errChangedCatalog reports that DDL has outdated the error of a call. The whole transaction must start again.
@@ -124,10 +124,10 @@ var statementErrorClasses = []string{"22", "2B", "42"}
 func (s *session) refuseWrites(calls []Call) ([]*sql.Result, error) {
 	index := slices.IndexFunc(calls, func(call Call) bool { return call.Statement.Parsed.Kind == parser.DDL })
 	if index < 0 {
-		return s.read(calls)
+		return s.reader.read(calls)
 	} else if index == 0 {
 		return nil, newReadOnlyError()
 	}
-	results, err := s.read(calls[:index])
+	results, err := s.reader.read(calls[:index])
 	return results, cmp.Or(err, newReadOnlyError())
 }

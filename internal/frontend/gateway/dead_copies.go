@@ -41,9 +41,9 @@ func (g *Gateway) FindDeadCopies(ctx context.Context, pending shard.CopyInDoubt)
 		switch span := spans[i]; {
 		case span.Start.GetHome() != g.region:
 		case span.End == nil:
-			err = s.scanOwnerAtFloor(ctx, g.getOwner(span.Start), span, p, markFound)
+			err = s.reader.scanOwnerAtFloor(ctx, g.getOwner(span.Start), span, p, markFound)
 		default:
-			err = s.scanAtFloor(ctx, span, p, markFound)
+			err = s.reader.scanAtFloor(ctx, span, p, markFound)
 		}
 	}
 	if err != nil {

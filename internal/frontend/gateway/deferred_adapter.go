@@ -68,7 +68,7 @@ type deferredSession struct {
 func (s *deferredSession) IsEntryAvailable(key txn.Key) bool {
 	g := s.gateway
 	request := shard.ReadRequest{Span: txn.Span{Start: key}, Position: g.getFrontier(g.region).GetLastPosition(), Mode: shard.ReadWithoutWaiting}
-	page, err := s.sendRead(g.Self, &request)
+	page, err := s.reader.sendRead(g.Self, &request)
 	return err == nil && page.Status == shard.ReadServed && len(page.Rows) > 0
 }
 
@@ -102,7 +102,7 @@ func (s *deferredSession) PrepareTransaction(call *sql.DeferredCall, key txn.Key
 }
 
 func (s *deferredSession) FindHomes() (txn.HomeSet, error) {
-	guess, err := s.reconnoiterUntilConsistent(s.prepared, false)
+	guess, err := s.writer.reconnoiterUntilConsistent(s.prepared, false)
 	if err == nil && guess.erases {
 		err = s.prepared.appendErasureCheck()
 	}
@@ -117,7 +117,7 @@ func (s *deferredSession) FindHomes() (txn.HomeSet, error) {
 }
 
 func (s *deferredSession) CommitTransaction() error {
-	_, err := s.write(s.prepared)
+	_, err := s.writer.write(s.prepared)
 	return s.cancelErasures(s.prepared, err)
 }
 
@@ -139,4 +139,4 @@ func (s *deferredSession) RestartTimeout() { s.startCall() }
 
 func (s *deferredSession) CheckDeadline() error { return s.checkDeadline() }
 
-func (s *deferredSession) GetFunctionTime() time.Duration { return s.functionTime }
+func (s *deferredSession) GetFunctionTime() time.Duration { return s.functions.functionTime }

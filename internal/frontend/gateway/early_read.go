@@ -62,15 +62,15 @@ func (src *source) overlapReadIndex(request *shard.ReadRequest) error {
 	needsFlush := g.Reads.QueueRead(g.ReadClock(), owner, &read.request, func(page shard.ReadResult) {
 		read.page = page
 		if read.finishedCount.Add(1) == 2 {
-			s.onReadWakeup()
+			s.reader.onReadWakeup()
 		}
 	})
 	if needsFlush {
-		s.scheduleReadFlush()
+		s.reader.scheduleReadFlush()
 	}
 	err := src.sampleReadIndex(startFrontier)
 	if err == nil && read.finishedCount.Add(1) < 2 {
-		_, err = s.readResults.receive(s)
+		_, err = s.reader.readResults.receive()
 	}
 	if err != nil || read.page.Status != shard.ReadServed {
 		return cmp.Or(err, s.checkDeadline())

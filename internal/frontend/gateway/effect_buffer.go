@@ -43,7 +43,7 @@ type functionCall struct {
 
 // effectBuffer holds the side effects of the functions of eval.GatewayCall for one session. Attempts start again for many
 // reasons, and a replay may make only the first calls of its dry run. So a call changes only this buffer, which can be rewound,
-// and session.finalizeEffects publishes the changes of the calls that count. Only the reservation of sequence values and the
+// and functionRunner.finalizeEffects publishes the changes of the calls that count. Only the reservation of sequence values and the
 // acquisition of a lock precede that, since they must exclude other sessions.
 type effectBuffer struct {
 	functionLog

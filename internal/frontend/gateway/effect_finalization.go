@@ -21,61 +21,61 @@ const (
 )
 
 // write sequences t, and leaves the session with the function calls of the execution that counts.
-func (s *session) write(t *transaction) ([]*sql.Result, error) {
-	if !s.ownsEffects(t) {
-		return s.runTrackedAttempts(t)
+func (w *writeCoordinator) write(t *transaction) ([]*sql.Result, error) {
+	if !w.ownsEffects(t) {
+		return w.runTrackedAttempts(t)
 	}
 	var restoreSequences func()
-	if t.restoreSequences != nil && s.effects != nil {
-		restoreSequences = s.effects.sequences.SaveValues()
+	if t.restoreSequences != nil && w.effects != nil {
+		restoreSequences = w.effects.sequences.SaveValues()
 	}
 	t.reachedCallCount = 0
-	results, err := s.runTrackedAttempts(t)
-	hasDiverged := s.verification.hasDiverged || t.reachedCallCount < len(s.listFunctionCalls())
-	s.verification = callVerification{}
+	results, err := w.runTrackedAttempts(t)
+	hasDiverged := w.functions.verification.hasDiverged || t.reachedCallCount < len(w.listFunctionCalls())
+	w.functions.verification = callVerification{}
 	if t.hasSettledCalls && (err != nil || !hasDiverged) {
 		// The statements that ran for the client count.
-		if s.rewindFunctions(0); restoreSequences != nil {
+		if w.rewindFunctions(0); restoreSequences != nil {
 			restoreSequences()
 		}
 	}
-	if s.rewindFunctions(t.reachedCallCount); !s.isClient {
-		err = s.finalizeEffects(err)
+	if w.rewindFunctions(t.reachedCallCount); !w.isClient {
+		err = w.functions.finalizeEffects(err)
 	}
 	return results, err
 }
 
 // ownsEffects is false for a step that the gateway adds to a client's transaction.
-func (s *session) ownsEffects(t *transaction) bool { return !s.isClient || !t.isInternal }
+func (w *writeCoordinator) ownsEffects(t *transaction) bool { return !w.isClient || !t.isInternal }
 
 // finalizeEffects ends a call whose error is failure, and returns the error for the client. It makes the logged locks and
 // unlocks final, and publishes the calls of setval.
-func (s *session) finalizeEffects(failure error) error {
-	e := s.effects
-	if s.source = nil; e == nil {
+func (f *functionRunner) finalizeEffects(failure error) error {
+	e := f.effects
+	if f.source = nil; e == nil {
 		return failure
 	}
 	counterIDs := e.sequences.ListResetCounterIDs()
 	if counterIDs != nil {
-		failure = s.finalizeResets(failure)
+		failure = f.finalizeResets(failure)
 	}
 	e.sequences.EmptyBuffer(failure == nil || e.resetLocation == resetsPublished)
 	e.functionLog = functionLog{}
 	e.locks.SettleCounts()
 	if ticket := findTicket(failure); ticket != nil && (e.locks.HasHolds() || counterIDs != nil) {
-		s.trackPendingWrite(ticket, counterIDs)
+		f.trackPendingWrite(ticket, counterIDs)
 	}
 	return failure
 }
 
 // trackPendingWrite adds the write of ticket, and the publication of its setval of the sequences with counterIDs, to the
 // session's pendingWrites.
-func (s *session) trackPendingWrite(ticket *txnstatus.Ticket, counterIDs []int64) {
-	g, previous, token := s.gateway, s.effects.pendingWrites, s.token
+func (f *functionRunner) trackPendingWrite(ticket *txnstatus.Ticket, counterIDs []int64) {
+	g, previous, token := f.gateway, f.effects.pendingWrites, f.token
 	pending := &advisorylock.PendingWrites{Done: make(chan struct{})}
-	s.effects.pendingWrites = pending
+	f.effects.pendingWrites = pending
 	for _, counterID := range counterIDs {
-		s.effects.pendingResets[counterID] = pending
+		f.effects.pendingResets[counterID] = pending
 	}
 	go func() {
 		if answer := g.awaitFinalAnswer(ticket); answer.State == txnstatus.Committed {
@@ -93,13 +93,13 @@ func (s *session) trackPendingWrite(ticket *txnstatus.Ticket, counterIDs []int64
 
 // listRecordCalls returns the calls of t's record. Those of t precede its buffered calls of setval and, in a global record, a
 // check of the session's holds.
-func (s *session) listRecordCalls(t *transaction, era *eraState) ([]*sql.Call, error) {
+func (w *writeCoordinator) listRecordCalls(t *transaction, era *eraState) ([]*sql.Call, error) {
 	var trailing []sql.InternalCall
-	if s.commitsResets(t) {
-		trailing = append(trailing, s.effects.newResetCall(t.isGlobal, len(s.effects.calls)))
+	if w.commitsResets(t) {
+		trailing = append(trailing, w.effects.newResetCall(t.isGlobal, len(w.effects.calls)))
 	}
 	if t.isGlobal {
-		if tickets := s.listLockTickets(); len(tickets) > 0 {
+		if tickets := w.listLockTickets(); len(tickets) > 0 {
 			trailing = append(trailing, sql.NewLockFenceCheck(tickets))
 		}
 	}
@@ -109,7 +109,7 @@ func (s *session) listRecordCalls(t *transaction, era *eraState) ([]*sql.Call, e
 		if err != nil {
 			return nil, err
 		}
-		prepared, err := s.prepareInTransaction(t, era, call.Statement)
+		prepared, err := w.prepareInTransaction(t, era, call.Statement)
 		if err != nil {
 			return nil, err
 		}
@@ -148,17 +148,17 @@ func (g *Gateway) awaitFinalAnswer(ticket *txnstatus.Ticket) txnstatus.Answer {
 
 // awaitDetached starts work that must finish even if the call in progress is canceled or times out. It waits until then,
 // for at most internalTimeout, and reports whether work has finished.
-func (s *session) awaitDetached(work func()) bool {
+func (c *requestContext) awaitDetached(work func()) bool {
 	var isFinished atomic.Bool
 	go func() {
 		work()
 		isFinished.Store(true)
-		s.wake()
+		c.wake()
 	}()
-	s.releaseSlot()
-	deadline := s.gateway.Now().Add(s.limitTimeout(internalTimeout))
-	for isWaiting := true; isWaiting && !isFinished.Load() && !s.isCanceled.Load(); {
-		isWaiting = s.parkUntil(deadline)
+	c.releaseSlot()
+	deadline := c.gateway.Now().Add(c.limitTimeout(internalTimeout))
+	for isWaiting := true; isWaiting && !isFinished.Load() && !c.isCanceled.Load(); {
+		isWaiting = c.parkUntil(deadline)
 	}
 	return isFinished.Load()
 }

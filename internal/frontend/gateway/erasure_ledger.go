@@ -16,10 +16,10 @@ import (
 )
 
 // readSystemRows returns all rows of span, which is in the gateway's home, at position or later.
-func (s *session) readSystemRows(span txn.Span, position txn.Position) ([]shard.KeyVersion, error) {
-	rows, skipped, err := s.readExecutedRows(span, position)
+func (r *snapshotReader) readSystemRows(span txn.Span, position txn.Position) ([]shard.KeyVersion, error) {
+	rows, skipped, err := r.readExecutedRows(span, position)
 	if len(skipped) > 0 {
-		return nil, s.gateway.newQuarantineError(span.Start.GetHome())
+		return nil, r.gateway.newQuarantineError(span.Start.GetHome())
 	}
 	return rows, err
 }
@@ -42,10 +42,10 @@ func (s *session) recordErasures(footprint *txn.Footprint, outcome shard.Outcome
 }
 
 // newBackupContext bounds a wait for the backups, also if the statement has no timeout.
-func (s *session) newBackupContext() (context.Context, context.CancelFunc) {
+func (c *requestContext) newBackupContext() (context.Context, context.CancelFunc) {
 	timeout := internalTimeout
-	if !s.deadline.IsZero() {
-		timeout = s.getRemainingTime()
+	if !c.deadline.IsZero() {
+		timeout = c.getRemainingTime()
 	}
 	return context.WithTimeout(context.Background(), timeout)
 }
@@ -105,7 +105,7 @@ func (s *session) confirmDuplicate(claim sql.IdempotencyClaim, failure error) er
 		return failure
 	}
 	g, reader := s.gateway, s.newNestedSession(internalTimeout)
-	claims, err := reader.readSystemRows(txn.NewPrefixSpan(claim.BuildKey(g.region)), s.token)
+	claims, err := reader.reader.readSystemRows(txn.NewPrefixSpan(claim.BuildKey(g.region)), s.token)
 	if len(claims) == 0 {
 		return cmp.Or(err, failure)
 	}
@@ -116,7 +116,7 @@ func (s *session) confirmDuplicate(claim sql.IdempotencyClaim, failure error) er
 		return err
 	}
 	span := sql.NewClaimedErasureSpan(g.region, claims[0].Row)
-	erasures, err := reader.readSystemRows(span, s.token)
+	erasures, err := reader.reader.readSystemRows(span, s.token)
 	if len(erasures) > 0 {
 		err = s.awaitErasureRecord(span, shard.Outcome{ID: txn.ID{Origin: g.Self}, Position: erasures[0].Position})
 	}

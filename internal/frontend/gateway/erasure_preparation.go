@@ -44,9 +44,9 @@ func (t *transaction) appendErasureCheck() error {
 //
 // No client waits for the acknowledgement of a deferred call, so its effects are the only sign that it is done. Its
 // erasures therefore enter the backups before they can commit.
-func (s *session) prepareErasures(t *transaction, recorder *workspace.Recorder, footprint *txn.Footprint) error {
+func (w *writeCoordinator) prepareErasures(t *transaction, recorder *workspace.Recorder, footprint *txn.Footprint) error {
 	if !t.isDeferred {
-		return s.checkErasedHolders(t, recorder)
+		return w.checkErasedHolders(t, recorder)
 	}
 	next := TentativeErasures{Transaction: t.referenceOwner, AttemptNumber: 1}
 	var keys []txn.KeyAccess
@@ -72,11 +72,11 @@ func (s *session) prepareErasures(t *transaction, recorder *workspace.Recorder, 
 	} else if next.Rows == nil {
 		return nil
 	}
-	if err := s.awaitHomes(txn.NewHomeSet(next.Home)); err != nil {
+	if err := w.awaitHomes(txn.NewHomeSet(next.Home)); err != nil {
 		return err
 	}
 	t.tentativeErasures = &next
-	return cmp.Or(s.storeTentativeErasures(next), s.checkDeadline())
+	return cmp.Or(w.storeTentativeErasures(next), w.checkDeadline())
 }
 
 // maxHolderCheckDuration bounds the wait of checkErasedHolders for a repository that does not answer.
@@ -84,7 +84,7 @@ const maxHolderCheckDuration = 3 * time.Second
 
 // checkErasedHolders returns the repository's refusal of the erasures in recorder, the dry run of t. If the repository cannot be
 // reached, they commit unchecked, and recordErasures finds the undecided holders.
-func (s *session) checkErasedHolders(t *transaction, recorder *workspace.Recorder) error {
+func (w *writeCoordinator) checkErasedHolders(t *transaction, recorder *workspace.Recorder) error {
 	erasures := TentativeErasures{Transaction: t.referenceOwner}
 	recorder.VisitWrites(func(write workspace.Write) {
 		if isPendingErasure(write.Key) && write.Row != nil {
@@ -94,16 +94,16 @@ func (s *session) checkErasedHolders(t *transaction, recorder *workspace.Recorde
 	if erasures.Rows == nil || t.isInternal {
 		return nil
 	}
-	if err := s.awaitHomes(txn.NewHomeSet(erasures.Home)); err != nil {
+	if err := w.awaitHomes(txn.NewHomeSet(erasures.Home)); err != nil {
 		return err
 	}
 	timeout := maxHolderCheckDuration
-	if !s.deadline.IsZero() {
-		timeout = min(timeout, s.getRemainingTime()/2)
+	if !w.deadline.IsZero() {
+		timeout = min(timeout, w.getRemainingTime()/2)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	if refusal, isRefusal := errors.AsType[*sqlerr.Error](s.gateway.PrepareErasures(ctx, erasures)); isRefusal {
+	if refusal, isRefusal := errors.AsType[*sqlerr.Error](w.gateway.PrepareErasures(ctx, erasures)); isRefusal {
 		return refusal
 	}
 	return nil

@@ -27,11 +27,11 @@ func (src *source) skipQuarantinedErasure(request *shard.ReadRequest, page *shar
 // ReadPendingErasures returns the rows of span, a part of the pending erasures of the gateway's home, at position or later.
 // skipped has the positions of the quarantined transactions that may still add rows.
 func (g *Gateway) ReadPendingErasures(span txn.Span, position txn.Position) (rows []shard.KeyVersion, skipped []txn.Position, err error) {
-	return g.startInternalSession().readExecutedRows(span, position)
+	return g.startInternalSession().reader.readExecutedRows(span, position)
 }
 
-func (s *session) readExecutedRows(span txn.Span, position txn.Position) (rows []shard.KeyVersion, skipped []txn.Position, err error) {
+func (r *snapshotReader) readExecutedRows(span txn.Span, position txn.Position) (rows []shard.KeyVersion, skipped []txn.Position, err error) {
 	p := &snapshot{floor: position}
-	err = s.scanAtFloor(context.Background(), span, p, func(page []shard.KeyVersion) { rows = append(rows, page...) })
+	err = r.scanAtFloor(context.Background(), span, p, func(page []shard.KeyVersion) { rows = append(rows, page...) })
 	return rows, p.skippedErasures, err
 }

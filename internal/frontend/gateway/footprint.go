@@ -36,19 +36,19 @@ type footprintState struct {
 
 // declareFootprint returns the footprint of t's next attempt. If its keys are known to move, that covers more than its
 // guess: the next values of a counter, the keys of further runs, and in the end whole ranges.
-func (s *session) declareFootprint(t *transaction, f *footprintState, guess *guess) txn.Footprint {
+func (w *writeCoordinator) declareFootprint(t *transaction, f *footprintState, guess *guess) txn.Footprint {
 	if t.blindPolicy != nil && !f.isBlind {
 		// The earlier attempts declared the erased spans as inputs, which would exclude them from blind erasure.
 		f.declared, f.stale, f.isBlind = workspace.Accesses{}, nil, true
 	}
-	g, latest := s.gateway, guess.recorder.GetAccesses()
+	g, latest := w.gateway, guess.recorder.GetAccesses()
 	isLocal := latest.CollectTakenHomes().Without(g.region) == 0
 	// A pending write is usually a cross-border transaction, or waits for one.
 	isSlow := !isLocal || guess.rows.hasPendingWrite
 	var hint *movementHint
 	isExplained := false
 	if f.stale != nil {
-		hint, isExplained = s.learnMovement(t, f.stale, latest, f.runCount)
+		hint, isExplained = w.learnMovement(t, f.stale, latest, f.runCount)
 		f.declared.Unite(f.stale)
 		f.stale = nil
 	} else if !f.wasTooLarge {
@@ -66,11 +66,11 @@ func (s *session) declareFootprint(t *transaction, f *footprintState, guess *gue
 	}
 	f.runCount = 0
 	if hint != nil && hint.movement.IsScattered && (f.staleCount > 0 || hint.isLookaheadUseful.Load()) {
-		f.runCount = s.lookAhead(t, guess, &f.declared, hint.selectLookahead(f.staleCount, isSlow))
+		f.runCount = w.lookAhead(t, guess, &f.declared, hint.selectLookahead(f.staleCount, isSlow))
 		hint.isLookaheadUseful.CompareAndSwap(false, f.runCount > 0)
 	}
 	isAnticipated := hint != nil && hint.movement.IsScattered && !hint.isLookaheadUseful.Load() && guess.rows.pendingKey != nil &&
-		s.anticipateWriters(t, guess.rows.pendingKey, latest, &f.declared)
+		w.anticipateWriters(t, guess.rows.pendingKey, latest, &f.declared)
 	if f.staleCount >= widenTailAfter && (f.runCount == 0 && !isExplained || f.staleCount >= 2*widenTailAfter) {
 		level := workspace.WidenTail
 		if wideningCount >= widenPrefixAfter {

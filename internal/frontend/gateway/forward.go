@@ -40,13 +40,13 @@ func (g *Gateway) NewForwardingServer(send message.Sender, schedule func(job fun
 
 // forwardReads is readOnSnapshot on the node that owns all rows of calls. It returns errNotForwarded unless they are one
 // statement on one partition of another node, and that node has served it.
-func (s *session) forwardReads(era *eraState, p *snapshot, calls []Call) (results []*sql.Result, newest txn.Position, err error) {
-	src := source{session: s, era: era, snapshot: p}
-	if len(calls) != 1 || !src.IsPrefetching() || s.gateway.Executor.GetRefusedHomes() != 0 {
+func (r *snapshotReader) forwardReads(era *eraState, p *snapshot, calls []Call) (results []*sql.Result, newest txn.Position, err error) {
+	src := source{session: r.session, era: era, snapshot: p}
+	if len(calls) != 1 || !src.IsPrefetching() || r.gateway.Executor.GetRefusedHomes() != 0 {
 		return nil, newest, errNotForwarded
 	}
-	g, call, prepared := s.gateway, &calls[0], p.plans[0]
-	location, isLocated := g.Engine.LocateCall(prepared, call.Arguments, s.settings.TimeZone)
+	g, call, prepared := r.gateway, &calls[0], p.plans[0]
+	location, isLocated := g.Engine.LocateCall(prepared, call.Arguments, r.settings.TimeZone)
 	owner := g.Topology.GetBucketOwner(g.Self, location.Bucket)
 	if !isLocated {
 		return nil, newest, errNotForwarded
@@ -59,9 +59,9 @@ func (s *session) forwardReads(era *eraState, p *snapshot, calls []Call) (result
 		call.Statement.forwardingSkipCount--
 		return nil, newest, errNotForwarded
 	}
-	encoded := prepared.EncodeRemoteCall(call.Arguments, &sql.Environment{Now: g.ReadClock(), Role: s.settings.Role, TimeZone: s.settings.TimeZone})
+	encoded := prepared.EncodeRemoteCall(call.Arguments, &sql.Environment{Now: g.ReadClock(), Role: r.settings.Role, TimeZone: r.settings.TimeZone})
 	// The gateway reports a missing privilege itself, since the snapshot for the owner may be unavailable.
-	if encoded == nil || prepared.AuthorizeRole(era.catalog, s.settings.Role) != nil {
+	if encoded == nil || prepared.AuthorizeRole(era.catalog, r.settings.Role) != nil {
 		return nil, newest, errNotForwarded
 	}
 	reply, err := src.sendStatement(owner, location, encoded)
@@ -70,14 +70,14 @@ func (s *session) forwardReads(era *eraState, p *snapshot, calls []Call) (result
 	}
 	switch reply.Status {
 	case readclient.StatementServed:
-		results, err = s.decodeForwardedResult(prepared, reply.Rows)
+		results, err = r.decodeForwardedResult(prepared, reply.Rows)
 		return results, reply.Newest, err
 	case readclient.StatementBehind:
 		err = g.checkReachable(location.Home)
 	case readclient.StatementDeclined:
 		call.Statement.forwardingSkipCount = declinedSkipCount
 	}
-	return nil, newest, cmp.Or(err, s.checkDeadline(), errNotForwarded)
+	return nil, newest, cmp.Or(err, r.checkDeadline(), errNotForwarded)
 }
 
 // coverLocation makes the snapshot valid for all that a statement at location may read, as newRequest does for one read.
@@ -101,11 +101,11 @@ func (src *source) coverLocation(location sql.Location) (readclient.Snapshot, er
 	return snapshot, err
 }
 
-func (s *session) decodeForwardedResult(prepared *sql.Prepared, rows []byte) ([]*sql.Result, error) {
+func (r *snapshotReader) decodeForwardedResult(prepared *sql.Prepared, rows []byte) ([]*sql.Result, error) {
 	result, err := prepared.DecodeRemoteResult(rows)
 	if err == nil {
-		s.callMemory.ShrinkTo(s.heldBytes)
-		err = s.callMemory.Grow(MeasureResult(result))
+		r.callMemory.ShrinkTo(r.heldBytes)
+		err = r.callMemory.Grow(MeasureResult(result))
 	}
 	if err != nil {
 		return nil, err
@@ -128,8 +128,8 @@ func (src *source) sendStatement(owner txn.NodeID, location sql.Location, call [
 	if location.Home != s.gateway.region && src.snapshot.mode == shard.ReadWaiting {
 		s.releaseSlot()
 	}
-	s.queueStatement(owner, snapshot, call)
-	return s.statementResults.receive(s)
+	s.reader.queueStatement(owner, snapshot, call)
+	return s.reader.statementResults.receive()
 }
 
 // sendEarlyStatement is overlapReadIndex for a statement: owner runs it at its frontier while the read index is fetched.
@@ -142,20 +142,20 @@ func (src *source) sendEarlyStatement(owner txn.NodeID, location sql.Location, c
 	if frontier.Era != src.era.number || !g.indexLead.isRare() {
 		return readclient.StatementResult{}, false, src.sampleReadIndex(frontier)
 	}
-	s.queueStatement(owner, readclient.Snapshot{
+	s.reader.queueStatement(owner, readclient.Snapshot{
 		Home: g.region, Era: frontier.Era, Position: frontier.GetLastPosition(), Barrier: frontier,
 		CoversGlobal: location.ReadsGlobal, CoversErasures: location.ReadsPersonal, IsLowerBound: true,
 	}, call)
 	err = src.sampleReadIndex(frontier)
 	// The mailbox must be empty for the next statement, whatever err is.
-	result, stopError := s.statementResults.receive(s)
+	result, stopError := s.reader.statementResults.receive()
 	return result, true, cmp.Or(stopError, err)
 }
 
-func (s *session) queueStatement(owner txn.NodeID, snapshot readclient.Snapshot, call []byte) {
-	g := s.gateway
-	needsFlush := g.Reads.QueueStatement(g.ReadClock(), owner, &readclient.StatementRequest{Snapshot: snapshot, Call: call}, s.statementResults.put)
+func (r *snapshotReader) queueStatement(owner txn.NodeID, snapshot readclient.Snapshot, call []byte) {
+	g := r.gateway
+	needsFlush := g.Reads.QueueStatement(g.ReadClock(), owner, &readclient.StatementRequest{Snapshot: snapshot, Call: call}, r.statementResults.put)
 	if needsFlush {
-		s.scheduleReadFlush()
+		r.scheduleReadFlush()
 	}
 }

@@ -22,7 +22,7 @@ func (g *Gateway) LoadFreshCatalog() (*catalog.Catalog, error) {
 // when the call in progress began. This node may lag behind them by any amount.
 func (s *session) confirmEra() (err error) {
 	if !s.isEraConfirmed {
-		_, err = s.fetchReadIndex(txn.NewHomeSet(s.gateway.region))
+		_, err = s.reader.fetchReadIndex(txn.NewHomeSet(s.gateway.region))
 	}
 	return err
 }
@@ -45,12 +45,12 @@ func (s *session) loadWriteEra(isGlobal bool) (*eraState, error) {
 
 // checkClassification returns errRestart if a call of t, which was bound in era, may have other personal arguments in the
 // newest era. That may start before the record is sequenced, and another region may already have acknowledged it.
-func (s *session) checkClassification(t *transaction, era *eraState) error {
-	number := s.gateway.getNewestEra()
-	if !s.isClient || t.isGlobal || t.isStaged || number <= era.number {
+func (w *writeCoordinator) checkClassification(t *transaction, era *eraState) error {
+	number := w.gateway.getNewestEra()
+	if !w.isClient || t.isGlobal || t.isStaged || number <= era.number {
 		return nil
 	}
-	newest, err := s.loadEra(number)
+	newest, err := w.loadEra(number)
 	if err != nil {
 		return err
 	}
@@ -58,8 +58,8 @@ func (s *session) checkClassification(t *transaction, era *eraState) error {
 		if bound.Prepared.IsCurrent(newest.catalog) {
 			continue
 		}
-		if prepared, err := s.compile(newest.catalog, t.calls[i].Statement); err != nil || prepared.UsesPersonal {
-			s.minimumEra = number
+		if prepared, err := w.compile(newest.catalog, t.calls[i].Statement); err != nil || prepared.UsesPersonal {
+			w.minimumEra = number
 			return errRestart
 		}
 	}

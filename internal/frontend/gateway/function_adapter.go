@@ -44,7 +44,7 @@ func (s functionSession) RunSideEffect(home txn.Home, call sql.InternalCall) ([]
 			return nil, sqlerr.New(sqlerr.HomeUnavailable, "after 'domicile recover', the sequences of region %q wait until its newest backup is read", g.Topology.GetHomeName(home)).
 				WithHint("Run 'domicile backup list'. Mount the backups again, or delete them.")
 		}
-		if err := s.pause(sequenceAdvancePollInterval); err != nil {
+		if err := s.functions.pause(sequenceAdvancePollInterval); err != nil {
 			return nil, err
 		}
 	}
@@ -59,7 +59,7 @@ func (s functionSession) QueryInternal(token txn.Position, timeout time.Duration
 func (s functionSession) GuessRow(key txn.Key) (row.Row, error) { return s.gateway.guessRow(key) }
 
 func (s functionSession) PauseLockWait(duration time.Duration, start time.Time) error {
-	return cmp.Or(s.pause(duration), s.checkLockTimeout(start))
+	return cmp.Or(s.functions.pause(duration), s.functions.checkLockTimeout(start))
 }
 
 func (s functionSession) AwaitDetached(work func()) { s.awaitDetached(work) }

@@ -27,22 +27,22 @@ type callVerification struct {
 func hasEffect(call functionCall) bool { return call.kind == effectFunction }
 
 // startVerification begins a dry run of t, which has settled calls.
-func (s *session) startVerification(t *transaction) {
-	s.verification = callVerification{isActive: true}
-	if f := s.effects; f != nil && t.restoreSequences != nil {
-		f.restoreSequences = t.restoreSequences
-		f.restoreSequences()
+func (f *functionRunner) startVerification(t *transaction) {
+	f.verification = callVerification{isActive: true}
+	if effects := f.effects; effects != nil && t.restoreSequences != nil {
+		effects.restoreSequences = t.restoreSequences
+		effects.restoreSequences()
 	}
 }
 
 // startRepetition prepares a run of t, which has settled calls, on a new snapshot. finish undoes the function calls of that run.
-func (s *session) startRepetition(t *transaction) (finish func()) {
+func (f *functionRunner) startRepetition(t *transaction) (finish func()) {
 	t.sql.RestartOnSnapshot()
-	restoreSequences := s.getEffects().sequences.SaveValues()
-	s.startVerification(t)
+	restoreSequences := f.getEffects().sequences.SaveValues()
+	f.startVerification(t)
 	return func() {
-		s.verification = callVerification{}
-		s.rewindFunctions(0)
+		f.verification = callVerification{}
+		f.rewindFunctions(0)
 		restoreSequences()
 	}
 }
@@ -70,9 +70,9 @@ func (v *callVerification) finishStatement() error {
 	return nil
 }
 
-// verifyFunction is dispatchFunction while s.verification is active.
-func (s *session) verifyFunction(call *eval.GatewayCall, logged *functionCall) (value.Value, error) {
-	v, sequences, definition := &s.verification, s.effects.sequences, call.Sequence
+// verifyFunction is dispatchFunction while f.verification is active.
+func (f *functionRunner) verifyFunction(call *eval.GatewayCall, logged *functionCall) (value.Value, error) {
+	v, sequences, definition := &f.verification, f.effects.sequences, call.Sequence
 	if original := v.takeExpected(logged); original != nil {
 		if call.Function == "setval" && original.failure == nil && countsAsDrawn(call) {
 			logged.apply = func() { sequences.SetCurrentValue(definition, original.result.GetInt()) }
@@ -88,5 +88,5 @@ func (s *session) verifyFunction(call *eval.GatewayCall, logged *functionCall) (
 	case settingQueryFunction, effectFunction:
 		return value.Null, errChangedEffects
 	}
-	return s.dispatchFunction(call, logged)
+	return f.dispatchFunction(call, logged)
 }

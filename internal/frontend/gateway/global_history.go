@@ -11,13 +11,13 @@ const globalHistoryTimeout = 5 * time.Second
 
 // awaitGlobalHistory returns once the node has the memory for the rows that t would supersede, if t is a client's global
 // transaction. The gateway's own are small, and homed writes depend on those of sequences.
-func (s *session) awaitGlobalHistory(t *transaction) error {
+func (w *writeCoordinator) awaitGlobalHistory(t *transaction) error {
 	if !t.isGlobal || t.isInternal {
 		return nil
 	}
-	g := s.gateway
-	s.releaseSlot()
-	return s.poll(func() bool { return !g.Executor.IsGlobalHistoryFull() }, func(waited time.Duration) error {
+	g := w.gateway
+	w.releaseSlot()
+	return w.poll(func() bool { return !g.Executor.IsGlobalHistoryFull() }, func(waited time.Duration) error {
 		if waited < globalHistoryTimeout && !g.isAnyHomeUnreachable() {
 			return nil
 		}

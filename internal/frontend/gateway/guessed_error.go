@@ -46,10 +46,10 @@ func (g *guessedRows) mayHaveCaused(failure error) bool {
 
 // runConfirmedDryRun is dryRun. An error that it returns is never sequenced, so one that may be due to wrong guesses must
 // recur on a snapshot. Otherwise it returns errRestart.
-func (s *session) runConfirmedDryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (guess, error) {
-	result, err := s.dryRun(t, mode, &source{guesses: rows})
+func (w *writeCoordinator) runConfirmedDryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (guess, error) {
+	result, err := w.dryRun(t, mode, &source{guesses: rows})
 	if err != nil && !t.isGlobal && rows.mayHaveCaused(err) {
-		if _, err = s.dryRunOnSnapshot(t, mode, rows); err == nil {
+		if _, err = w.dryRunOnSnapshot(t, mode, rows); err == nil {
 			t.readsInsertedKeys, err = true, errRestart
 		}
 	}
@@ -62,14 +62,14 @@ func (s *session) runConfirmedDryRun(t *transaction, mode sql.RunMode, rows *gue
 }
 
 // dryRunOnSnapshot is dryRun on a snapshot that covers rows and all that the region has acknowledged.
-func (s *session) dryRunOnSnapshot(t *transaction, mode sql.RunMode, rows *guessedRows) (guess, error) {
-	g := s.gateway
-	index, err := s.fetchReadIndex(txn.NewHomeSet(g.region))
+func (w *writeCoordinator) dryRunOnSnapshot(t *transaction, mode sql.RunMode, rows *guessedRows) (guess, error) {
+	g := w.gateway
+	index, err := w.reader.fetchReadIndex(txn.NewHomeSet(g.region))
 	if err != nil {
 		return guess{}, err
 	}
-	position := txn.MaxPosition(txn.MaxPosition(index[g.region].GetLastPosition(), s.token), rows.bounds.newestVersion)
-	s.snapshotTime.Store(int64(max(position.Time, 1)))
-	defer s.snapshotTime.Store(0)
-	return s.dryRun(t, mode, &source{snapshot: &snapshot{position: position, covered: g.Topology.GetHomes().With(txn.Global), isFixed: true}})
+	position := txn.MaxPosition(txn.MaxPosition(index[g.region].GetLastPosition(), w.token), rows.bounds.newestVersion)
+	w.snapshotTime.Store(int64(max(position.Time, 1)))
+	defer w.snapshotTime.Store(0)
+	return w.dryRun(t, mode, &source{snapshot: &snapshot{position: position, covered: g.Topology.GetHomes().With(txn.Global), isFixed: true}})
 }

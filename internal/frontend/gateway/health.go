@@ -80,12 +80,12 @@ func (g *Gateway) checkNotDiverged(homes txn.HomeSet) error {
 
 // awaitAdmission returns once a cross-border record may name all of homes. It waits only for the era
 // of a view that is already installed.
-func (s *session) awaitAdmission(homes txn.HomeSet) error {
-	g := s.gateway
+func (c *requestContext) awaitAdmission(homes txn.HomeSet) error {
+	g := c.gateway
 	if err := g.checkView(homes); err != nil {
 		return err
 	}
-	return s.poll(func() bool { return g.areHomesAdmitted(homes) }, func(time.Duration) error { return g.checkView(homes) })
+	return c.poll(func() bool { return g.areHomesAdmitted(homes) }, func(time.Duration) error { return g.checkView(homes) })
 }
 
 // isGlobalLogReachable reports whether the global log has had a leader, and this node hears a
@@ -112,16 +112,16 @@ func (g *Gateway) newUnavailableError(home txn.Home) error {
 
 // poll waits until isDone returns true. Between calls it asks shouldFail for an error, given the
 // time that it has waited.
-func (s *session) poll(isDone func() bool, shouldFail func(waited time.Duration) error) error {
+func (c *requestContext) poll(isDone func() bool, shouldFail func(waited time.Duration) error) error {
 	if isDone() {
 		return nil
 	}
-	for start := s.gateway.Now(); ; {
-		err := s.sleep(pollInterval)
+	for start := c.gateway.Now(); ; {
+		err := c.sleep(pollInterval)
 		if err != nil || isDone() {
 			return err
 		}
-		if err := cmp.Or(shouldFail(s.gateway.measureSince(start)), s.checkDeadline()); err != nil {
+		if err := cmp.Or(shouldFail(c.gateway.measureSince(start)), c.checkDeadline()); err != nil {
 			return err
 		}
 	}
@@ -143,27 +143,27 @@ func (g *Gateway) checkReachable(home txn.Home) error {
 
 // awaitHomes returns once a record can be sent to all of homes. Refusing before anything is
 // sequenced is what makes 55R01 clean.
-func (s *session) awaitHomes(homes txn.HomeSet) error {
-	g := s.gateway
+func (c *requestContext) awaitHomes(homes txn.HomeSet) error {
+	g := c.gateway
 	if err := g.checkNotDiverged(homes); err != nil {
 		return err
 	}
 	if homes != txn.NewHomeSet(g.region) {
-		s.releaseSlot()
+		c.releaseSlot()
 	}
 	if homes.Contains(txn.Global) {
-		return s.poll(g.isGlobalLogReachable, g.failGlobalWait)
+		return c.poll(g.isGlobalLogReachable, g.failGlobalWait)
 	}
 	if homes != txn.NewHomeSet(g.region) {
-		if err := s.awaitAdmission(homes); err != nil {
+		if err := c.awaitAdmission(homes); err != nil {
 			return err
 		}
-		if err := s.awaitCommonClock(homes); err != nil {
+		if err := c.awaitCommonClock(homes); err != nil {
 			return err
 		}
 	}
 	for home := range homes.All() {
-		err := s.poll(func() bool { return g.IsHomeCurrent(home) }, func(waited time.Duration) error {
+		err := c.poll(func() bool { return g.IsHomeCurrent(home) }, func(waited time.Duration) error {
 			if g.hasWaitedTooLong(home, waited) && !g.getHomeHealth(home).IsPaused {
 				return g.newUnavailableError(home)
 			}
@@ -184,23 +184,23 @@ func (g *Gateway) failGlobalWait(waited time.Duration) error {
 }
 
 // awaitEra returns once this node has the state of era.
-func (s *session) awaitEra(era txn.Era) error {
-	if s.gateway.getNewestEra() >= era {
+func (c *requestContext) awaitEra(era txn.Era) error {
+	if c.gateway.getNewestEra() >= era {
 		return nil
 	}
-	s.releaseSlot()
-	return s.poll(func() bool { return s.gateway.getNewestEra() >= era }, s.gateway.failGlobalWait)
+	c.releaseSlot()
+	return c.poll(func() bool { return c.gateway.getNewestEra() >= era }, c.gateway.failGlobalWait)
 }
 
 // fetchReadIndex returns the read index of homes.
-func (s *session) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error) {
-	g := s.gateway
-	for currentAt, mark := g.Now(), cmp.Or(s.arrivalMark, g.Reads.TakeMark()); ; {
-		g.Reads.RequestIndexSince(g.ReadClock(), mark, homes, s.readIndexes.put)
-		s.arrivalMark = 0
-		index, err := s.readIndexes.receive(s)
+func (r *snapshotReader) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error) {
+	g := r.gateway
+	for currentAt, mark := g.Now(), cmp.Or(r.arrivalMark, g.Reads.TakeMark()); ; {
+		g.Reads.RequestIndexSince(g.ReadClock(), mark, homes, r.readIndexes.put)
+		r.arrivalMark = 0
+		index, err := r.readIndexes.receive()
 		if index != nil && homes.Contains(g.region) {
-			s.minimumEra, s.isEraConfirmed, s.confirmedSeal = max(s.minimumEra, index[g.region].Era), true, index[g.region]
+			r.minimumEra, r.isEraConfirmed, r.confirmedSeal = max(r.minimumEra, index[g.region].Era), true, index[g.region]
 		}
 		if index != nil || err != nil {
 			return index, err
@@ -214,7 +214,7 @@ func (s *session) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error
 		} else if g.measureSince(currentAt) >= unavailableAfter {
 			return nil, g.newUnavailableError(g.region)
 		}
-		if err := s.checkDeadline(); err != nil {
+		if err := r.checkDeadline(); err != nil {
 			return nil, err
 		}
 	}

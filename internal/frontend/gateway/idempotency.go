@@ -102,17 +102,17 @@ func (s *session) checkUnclaimed(claim sql.IdempotencyClaim) error {
 }
 
 // writeOnce sequences a client's transaction, behind the claim of its idempotency key if it has one.
-func (s *session) writeOnce(t *transaction) ([]*sql.Result, error) {
-	if err := s.adoptIdempotencyKey(t); err != nil {
+func (w *writeCoordinator) writeOnce(t *transaction) ([]*sql.Result, error) {
+	if err := w.adoptIdempotencyKey(t); err != nil {
 		return nil, err
 	}
 	if t.idempotencyKey == "" {
-		return s.write(t)
+		return w.write(t)
 	}
-	claim := s.gateway.newClaim(t.idempotencyKey, t.idempotencyRole)
+	claim := w.gateway.newClaim(t.idempotencyKey, t.idempotencyRole)
 	if t.isGlobal {
 		// A global transaction cannot read the claims in the region's home.
-		if err := s.checkUnclaimed(claim); err != nil {
+		if err := w.checkUnclaimed(claim); err != nil {
 			return nil, err
 		}
 		t.globalClaim = &claim
@@ -122,17 +122,17 @@ func (s *session) writeOnce(t *transaction) ([]*sql.Result, error) {
 		return nil, err
 	}
 	t.calls, t.bound = slices.Concat([]Call{call}, t.calls), slices.Concat([]*sql.Call{nil}, t.bound)
-	results, err := s.write(t)
-	if !t.isGlobal && sql.IsKeyReservedError(err) && s.tryRevokeReservations(claim) {
-		results, err = s.write(t)
+	results, err := w.write(t)
+	if !t.isGlobal && sql.IsKeyReservedError(err) && w.tryRevokeReservations(claim) {
+		results, err = w.write(t)
 	}
 	if t.isGlobal && sql.IsDuplicateTransaction(err) {
 		// This acknowledges the original, whose era may not have started.
-		err = cmp.Or(s.awaitOwnFrontier(s.token), err)
+		err = cmp.Or(w.awaitOwnFrontier(w.token), err)
 	} else if t.isKeyReserved && err != nil && findTicket(err) == nil {
-		s.releaseKey(t)
+		w.releaseKey(t)
 	}
-	return results[min(1, len(results)):], s.confirmClaimClassification(claim, s.confirmDuplicate(claim, err))
+	return results[min(1, len(results)):], w.confirmClaimClassification(claim, w.confirmDuplicate(claim, err))
 }
 
 // newErasureScopeError refuses t, which erases and touches more than one home.

@@ -77,7 +77,7 @@ func (s *session) commitInteractive() error {
 		}
 		t.calls, t.bound = slices.Insert(t.calls, 0, call), slices.Insert(t.bound, 0, nil)
 	}
-	_, err := s.writeOnce(&t.transaction)
+	_, err := s.writer.writeOnce(&t.transaction)
 	return err
 }
 
@@ -102,7 +102,7 @@ func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 		// A trial run finds the position at which the first calls wait for nothing. The real run reports errors.
 		var trial snapshot
 		token, earlierCallCount := s.token, len(s.listFunctionCalls())
-		_, err := s.chooseSnapshotAndRead(&trial, calls)
+		_, err := s.reader.chooseSnapshotAndRead(&trial, calls)
 		s.token = token // the client sees nothing of the trial
 		s.rewindFunctions(earlierCallCount)
 		if err == nil && trial.covered != 0 {
@@ -154,7 +154,7 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 	defer func() {
 		t.pipeline = nil
 		s.observe(t.source.newest)
-		s.observeDefinitions(t.source.era, t.source.snapshot)
+		s.reader.observeDefinitions(t.source.era, t.source.snapshot)
 		t.source.finishCalls()
 	}()
 	results := make([]*sql.Result, 0, len(calls))

@@ -24,33 +24,33 @@ type unusedReservation struct {
 }
 
 // reserveKey precedes each submission of t. It keeps homed transactions from claiming the key of a global one.
-func (s *session) reserveKey(t *transaction) error {
+func (w *writeCoordinator) reserveKey(t *transaction) error {
 	if t.globalClaim == nil || t.isKeyReserved {
 		return nil
 	}
 	// The write may outlast the statement's timeout, so that its outcome is known.
-	writer := newSession(s.gateway, &Settings{StatementTimeout: max(s.limitTimeout(internalTimeout), cancelGrace), Task: s.task})
-	_, token, err := writer.queryInternal(s.token, t.globalClaim.NewReservationChange(1))
+	writer := newSession(w.gateway, &Settings{StatementTimeout: max(w.limitTimeout(internalTimeout), cancelGrace), Task: w.task})
+	_, token, err := writer.queryInternal(w.token, t.globalClaim.NewReservationChange(1))
 	if t.isKeyReserved = err == nil; t.isKeyReserved || sql.IsDuplicateTransaction(err) {
-		s.observe(token)
+		w.observe(token)
 	} else if ticket := findTicket(err); ticket != nil {
-		s.gateway.enqueueReservation(&unusedReservation{t.globalClaim, token, ticket, txnstatus.Committed})
+		w.gateway.enqueueReservation(&unusedReservation{t.globalClaim, token, ticket, txnstatus.Committed})
 	}
-	return cmp.Or(s.hideUnknownOutcome(s.gateway.region, err), s.checkDeadline())
+	return cmp.Or(w.hideUnknownOutcome(w.gateway.region, err), w.checkDeadline())
 }
 
 // tryRevokeReservations reports whether the global transactions that have reserved the key of claim are decided at the
 // session's token. Their gateways may have failed.
-func (s *session) tryRevokeReservations(claim sql.IdempotencyClaim) bool {
-	_, err := s.writeSideEffects(txn.Global, claim.NewReservationRevocation())
+func (w *writeCoordinator) tryRevokeReservations(claim sql.IdempotencyClaim) bool {
+	_, err := w.writeSideEffects(txn.Global, claim.NewReservationRevocation())
 	return err == nil || sql.IsDuplicateTransaction(err)
 }
 
 // releaseKey undoes reserveKey after a definite failure of t, also if that is the statement's timeout.
-func (s *session) releaseKey(t *transaction) {
-	r := &unusedReservation{claim: t.globalClaim, token: s.token}
-	if !r.tryRemoval(newSession(s.gateway, &Settings{StatementTimeout: cancelGrace, Task: s.task})) {
-		s.gateway.enqueueReservation(r)
+func (w *writeCoordinator) releaseKey(t *transaction) {
+	r := &unusedReservation{claim: t.globalClaim, token: w.token}
+	if !r.tryRemoval(newSession(w.gateway, &Settings{StatementTimeout: cancelGrace, Task: w.task})) {
+		w.gateway.enqueueReservation(r)
 	}
 }
 

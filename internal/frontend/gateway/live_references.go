@@ -10,19 +10,19 @@ import (
 
 // scanAtFloor calls visit with each page of span at p.floor, which rises if its versions are gone, unless p is fixed.
 // Each page is a call of s, with its own timeout.
-func (s *session) scanAtFloor(ctx context.Context, span txn.Span, p *snapshot, visit func([]shard.KeyVersion)) error {
-	for _, owner := range s.gateway.Topology.ListSpanOwners(s.gateway.Self, span) {
-		if err := s.scanOwnerAtFloor(ctx, owner, span, p, visit); err != nil {
+func (r *snapshotReader) scanAtFloor(ctx context.Context, span txn.Span, p *snapshot, visit func([]shard.KeyVersion)) error {
+	for _, owner := range r.gateway.Topology.ListSpanOwners(r.gateway.Self, span) {
+		if err := r.scanOwnerAtFloor(ctx, owner, span, p, visit); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *session) scanOwnerAtFloor(ctx context.Context, owner txn.NodeID, span txn.Span, p *snapshot, visit func([]shard.KeyVersion)) error {
-	src, request := &source{session: s, snapshot: p}, shard.ReadRequest{Span: span, Limit: localPageRowCount}
+func (r *snapshotReader) scanOwnerAtFloor(ctx context.Context, owner txn.NodeID, span txn.Span, p *snapshot, visit func([]shard.KeyVersion)) error {
+	src, request := &source{session: r.session, snapshot: p}, shard.ReadRequest{Span: span, Limit: localPageRowCount}
 	for request.Span.Start != nil && ctx.Err() == nil {
-		s.startCall()
+		r.startCall()
 		request.Position = p.floor
 		page, err := src.readPage(owner, &request)
 		if errors.Is(err, errRestart) && request.Position.Less(p.floor) {
@@ -47,7 +47,7 @@ func (g *Gateway) VisitReferences(ctx context.Context, owner txn.NodeID, seal tx
 	}
 	for _, relation := range c.ListRelationsWithReferences() {
 		span := txn.NewPrefixSpan(txn.NewKey(g.region, relation))
-		err := g.startInternalSession().scanOwnerAtFloor(ctx, owner, span, &snapshot{floor: seal.GetLastPosition(), isFixed: true}, func(rows []shard.KeyVersion) {
+		err := g.startInternalSession().reader.scanOwnerAtFloor(ctx, owner, span, &snapshot{floor: seal.GetLastPosition(), isFixed: true}, func(rows []shard.KeyVersion) {
 			for _, found := range rows {
 				for reference := range found.Row.IterateReferences() {
 					visit(reference)

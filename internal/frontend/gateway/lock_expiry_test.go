@@ -16,12 +16,13 @@ func TestGlobalRecordFailsBehindTheFenceOfItsHold(t *testing.T) {
 	engine, era := sql.NewEngine([]string{"eu"}), &eraState{catalog: catalog.NewEmpty()}
 	store := workspace.NewBuffer(globallog.NewHistory(nil).GetSnapshot(0))
 	replayUnderHolds := func(internal sql.InternalCall, tickets ...int64) (isCommitted bool) {
-		s := &session{gateway: &Gateway{Config: Config{Engine: engine}}, inheritedLockTickets: tickets}
+		s := newSession(&Gateway{Config: Config{Engine: engine}}, &Settings{})
+		s.inheritedLockTickets = tickets
 		call, err := parseInternalCall(internal)
 		require.NoError(t, err)
 		write := &transaction{sql: engine.NewTransaction(sql.Environment{}), calls: []Call{call}, bound: make([]*sql.Call, 1), isGlobal: true}
-		require.NoError(t, s.bindCall(write, era, 0))
-		calls, err := s.listRecordCalls(write, era)
+		require.NoError(t, s.writer.bindCall(write, era, 0))
+		calls, err := s.writer.listRecordCalls(write, era)
 		require.NoError(t, err)
 		_, isCommitted, err = engine.Replay(era.catalog, store, write.sql.EncodeProgram(calls), true)
 		require.NoError(t, err)

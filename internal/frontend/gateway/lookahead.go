@@ -19,18 +19,18 @@ type trial struct {
 }
 
 // startTrial returns nil if t allows none. A trial would declare the spans of blind erasures as inputs.
-func (s *session) startTrial(t *transaction) *trial {
+func (w *writeCoordinator) startTrial(t *transaction) *trial {
 	if t.isInteractive || t.isStaged || t.blindPolicy != nil ||
 		slices.ContainsFunc(t.bound, func(call *sql.Call) bool { return call == nil || call.Prepared.UsesPersonal }) {
 		return nil
 	}
-	g := s.gateway
-	era, err := s.loadEra(max(g.Executor.GetHomeEra(), s.token.Era))
+	g := w.gateway
+	era, err := w.loadEra(max(g.Executor.GetHomeEra(), w.token.Era))
 	if err != nil || slices.ContainsFunc(t.bound, func(call *sql.Call) bool { return !call.Prepared.IsCurrent(era.catalog) }) {
 		return nil
 	}
-	recorder := workspace.NewRecorder(&source{session: s, era: era, guesses: &guessedRows{mayAssumeAbsence: true}}, g.region, t.referenceOwner)
-	recorder.Memory = &s.callMemory
+	recorder := workspace.NewRecorder(&source{session: w.session, era: era, guesses: &guessedRows{mayAssumeAbsence: true}}, g.region, t.referenceOwner)
+	recorder.Memory = &w.callMemory
 	return &trial{original: t, sql: t.sql.NewTrial(), era: era, recorder: recorder}
 }
 
@@ -53,13 +53,13 @@ type lookaheadLimits struct{ runCount, keyCount int }
 // lookAhead extends declared by the accesses of several runs of t, each on the writes of the ones before. A consumer of a queue
 // needs the keys of a later run if concurrent consumers are sequenced before it, and no range holds just those.
 // It returns their number, or 0 if the later runs touch nothing new, or another home than guess does.
-func (s *session) lookAhead(t *transaction, guess *guess, declared *workspace.Accesses, limits lookaheadLimits) int {
-	r, latest, startedAt := s.startTrial(t), guess.recorder.GetAccesses(), s.gateway.Now()
+func (w *writeCoordinator) lookAhead(t *transaction, guess *guess, declared *workspace.Accesses, limits lookaheadLimits) int {
+	r, latest, startedAt := w.startTrial(t), guess.recorder.GetAccesses(), w.gateway.Now()
 	if r == nil || 2*latest.CountKeys() > limits.keyCount || 2*guess.duration > maxLookaheadDuration {
 		return 0
 	}
 	accesses, growingRunCount := r.recorder.GetAccesses(), 0
-	for ; growingRunCount < limits.runCount && accesses.CountKeys() < limits.keyCount && s.gateway.measureSince(startedAt) < maxLookaheadDuration; growingRunCount++ {
+	for ; growingRunCount < limits.runCount && accesses.CountKeys() < limits.keyCount && w.gateway.measureSince(startedAt) < maxLookaheadDuration; growingRunCount++ {
 		keyCount := accesses.CountKeys()
 		r.runCalls()
 		if accesses.CountKeys() == keyCount {
@@ -78,12 +78,12 @@ const maxAnticipatedStepCount = 1024
 
 // anticipateWriters extends declared by the accesses of t after each pending writer of key. A bid that refunds the
 // previous bidder needs a key that only the arguments of such a writer hold.
-func (s *session) anticipateWriters(t *transaction, key txn.Key, latest, declared *workspace.Accesses) (isExtended bool) {
-	r := s.startTrial(t)
+func (w *writeCoordinator) anticipateWriters(t *transaction, key txn.Key, latest, declared *workspace.Accesses) (isExtended bool) {
+	r := w.startTrial(t)
 	if r == nil || latest.CountKeys() > maxFirstKeyCount {
 		return false
 	}
-	page, _ := s.sendRead(s.gateway.getOwner(key), &shard.ReadRequest{Span: txn.Span{Start: key}, Mode: shard.ReadGuessing, WithPendingPrograms: true})
+	page, _ := w.reader.sendRead(w.gateway.getOwner(key), &shard.ReadRequest{Span: txn.Span{Start: key}, Mode: shard.ReadGuessing, WithPendingPrograms: true})
 	for _, program := range page.Provenance.PendingPrograms {
 		stepCount := sql.EstimateStepCount(program)
 		if stepCount == 0 || stepCount > maxAnticipatedStepCount {
@@ -92,7 +92,7 @@ func (s *session) anticipateWriters(t *transaction, key txn.Key, latest, declare
 		// The Buffer takes the writer's rows without recording its accesses.
 		buffer := &r.recorder.Buffer
 		_ = buffer.Probe(func() error {
-			_, isCommit, err := s.bindProgram(r.era, program)(buffer)
+			_, isCommit, err := w.bindProgram(r.era, program)(buffer)
 			if isCommit && buffer.HasWrites() {
 				r.runCalls()
 			}

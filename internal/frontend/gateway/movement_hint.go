@@ -97,11 +97,11 @@ func (g *Gateway) takeHint(t *transaction, isSlow bool) *movementHint {
 
 // learnMovement stores and returns the hint for t's statement after its keys have moved from the stale guess, which
 // looked ahead by staleRunCount runs, to the latest.
-func (s *session) learnMovement(t *transaction, stale, latest *workspace.Accesses, staleRunCount int) (hint *movementHint, isExplained bool) {
-	g := s.gateway
+func (w *writeCoordinator) learnMovement(t *transaction, stale, latest *workspace.Accesses, staleRunCount int) (hint *movementHint, isExplained bool) {
+	g := w.gateway
 	previous, _ := g.movementHints.Get(t.getHintKey())
 	hint = newMovementHint(previous)
-	hint.movement, isExplained = hint.movement.Learn(stale, latest, (&source{session: s}).Scan)
+	hint.movement, isExplained = hint.movement.Learn(stale, latest, (&source{session: w.session}).Scan)
 	hint.runCount = max(hint.runCount, min(staleRunCount*3/2, maxRunCount))
 	g.movementHints.Put(t.getHintKey(), hint, 1+len(t.getHintKey())/1024)
 	g.hasMovementHints.Store(true)

@@ -39,26 +39,26 @@ type speculativeRead struct {
 
 // sendSpeculativeReads sets the pages of reads in one round trip. It waits for no pending version, and
 // retries nothing: the caller uses only the pages that were served.
-func (s *session) sendSpeculativeReads(reads []speculativeRead) error {
+func (r *snapshotReader) sendSpeculativeReads(reads []speculativeRead) error {
 	if len(reads) == 0 {
 		return nil
 	}
-	if err := s.checkDeadline(); err != nil {
+	if err := r.checkDeadline(); err != nil {
 		return err
 	}
 	var remainingCount atomic.Int64
 	remainingCount.Store(int64(len(reads)))
-	now, needsFlush := s.gateway.ReadClock(), false
+	now, needsFlush := r.gateway.ReadClock(), false
 	for i := range reads {
 		read := &reads[i]
 		if read.request.Mode == shard.ReadWaiting {
-			if read.request.Mode = shard.ReadWithoutWaiting; read.request.Span.Start.GetHome() != s.gateway.region {
-				s.releaseSlot()
+			if read.request.Mode = shard.ReadWithoutWaiting; read.request.Span.Start.GetHome() != r.gateway.region {
+				r.releaseSlot()
 			}
 		}
-		queueRead := s.gateway.Reads.QueueRead
+		queueRead := r.gateway.Reads.QueueRead
 		if read.isDirect {
-			queueRead = s.gateway.Reads.QueueDirectRead
+			queueRead = r.gateway.Reads.QueueDirectRead
 		}
 		needsFlush = queueRead(now, read.owner, &read.request, func(page shard.ReadResult) {
 			if read.maxRowBytes > 0 && len(page.Rows) > 0 && len(page.Rows[0].Row)+len(page.Rows[0].Personal) > read.maxRowBytes {
@@ -66,14 +66,14 @@ func (s *session) sendSpeculativeReads(reads []speculativeRead) error {
 			}
 			read.page = page
 			if remainingCount.Add(-1) == 0 {
-				s.onReadWakeup()
+				r.onReadWakeup()
 			}
 		}) || needsFlush
 	}
 	if needsFlush {
-		s.scheduleReadFlush()
+		r.scheduleReadFlush()
 	}
-	_, err := s.readResults.receive(s)
+	_, err := r.readResults.receive()
 	return err
 }
 
@@ -84,7 +84,7 @@ func (src *source) sendSpeculativeReads(reads []speculativeRead) error {
 			return err
 		}
 	}
-	return src.session.sendSpeculativeReads(reads)
+	return src.session.reader.sendSpeculativeReads(reads)
 }
 
 // prefetchFirstPages fills the cursors of the other nodes together.

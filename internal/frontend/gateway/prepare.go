@@ -28,11 +28,11 @@ func newSnapshotTooOldError() error {
 }
 
 // loadEra returns the state of an era, waiting for the global log to deliver it.
-func (s *session) loadEra(number txn.Era) (*eraState, error) {
-	if err := s.awaitEra(number); err != nil {
+func (c *requestContext) loadEra(number txn.Era) (*eraState, error) {
+	if err := c.awaitEra(number); err != nil {
 		return nil, err
 	}
-	return s.gateway.loadDeliveredEra(number)
+	return c.gateway.loadDeliveredEra(number)
 }
 
 func (g *Gateway) loadDeliveredEra(number txn.Era) (*eraState, error) {

@@ -12,10 +12,10 @@ import (
 // The rows of a staged schema change commit before its publication. Nothing acknowledges the change between the two.
 
 // loadRetainedEra returns the state of era number, or of the oldest era if the node has dropped that one.
-func (s *session) loadRetainedEra(number txn.Era) (*eraState, error) {
+func (c *requestContext) loadRetainedEra(number txn.Era) (*eraState, error) {
 	for {
-		era, err := s.loadEra(number)
-		oldest := s.gateway.Executor.GetOldestEra()
+		era, err := c.loadEra(number)
+		oldest := c.gateway.Executor.GetOldestEra()
 		if err == nil || number >= oldest {
 			return era, err
 		}

@@ -50,8 +50,8 @@ func (d *ambiguityDetector) Add(key txn.Key, deltas []row.Delta, decide func(low
 // checkQuarantine returns nil if a record with footprint would not wait behind an overdue transaction.
 // Otherwise the record must not be sequenced, since its own writes would then be blocked too: it returns
 // 55P03, or errRestart after a delay if the outcome may yet arrive. ambiguousKey is from its dry run.
-func (s *session) checkQuarantine(footprint *txn.Footprint, ambiguousKey txn.Key) error {
-	g := s.gateway
+func (w *writeCoordinator) checkQuarantine(footprint *txn.Footprint, ambiguousKey txn.Key) error {
+	g := w.gateway
 	quarantine := g.Executor.GetQuarantine()
 	if quarantine == nil {
 		return nil
@@ -61,17 +61,17 @@ func (s *session) checkQuarantine(footprint *txn.Footprint, ambiguousKey txn.Key
 		conflict = quarantine.Parts[i].FindConflict(footprint)
 	}
 	if conflict == nil {
-		return s.awaitBulkWrites(quarantine, footprint)
+		return w.awaitBulkWrites(quarantine, footprint)
 	}
-	s.releaseSlot()
+	w.releaseSlot()
 	// An unreachable home is the more specific reason.
-	if err := s.awaitHomes(footprint.CollectHomes()); err != nil {
+	if err := w.awaitHomes(footprint.CollectHomes()); err != nil {
 		return err
 	}
 	if g.isHiddenByCut(quarantine) {
 		return g.refuseQuarantined(footprint.CollectHomes(), conflict)
 	}
-	if err := s.poll(func() bool { return g.Executor.GetQuarantine() != quarantine }, func(time.Duration) error { return nil }); err != nil {
+	if err := w.poll(func() bool { return g.Executor.GetQuarantine() != quarantine }, func(time.Duration) error { return nil }); err != nil {
 		return err
 	}
 	return errRestart
@@ -79,13 +79,13 @@ func (s *session) checkQuarantine(footprint *txn.Footprint, ambiguousKey txn.Key
 
 // awaitBulkWrites reads the parts of footprint that a quarantined bulk write may write. Like any read, it waits for
 // such a write, or returns 55P03.
-func (s *session) awaitBulkWrites(quarantine *executor.ZoneQuarantine, footprint *txn.Footprint) error {
-	g := s.gateway
+func (w *writeCoordinator) awaitBulkWrites(quarantine *executor.ZoneQuarantine, footprint *txn.Footprint) error {
+	g := w.gateway
 	for _, part := range quarantine.Parts {
 		for span := range part.IterateBulkOverlaps(footprint) {
-			if err := s.awaitPendingWrites(span); sqlerr.HasCode(err, sqlerr.LockNotAvailable) {
+			if err := w.awaitPendingWrites(span); sqlerr.HasCode(err, sqlerr.LockNotAvailable) {
 				homes := footprint.CollectHomes()
-				if err := s.awaitHomes(homes); err != nil {
+				if err := w.awaitHomes(homes); err != nil {
 					return err
 				}
 				return g.refuseQuarantined(homes, span.Start)
@@ -98,8 +98,8 @@ func (s *session) awaitBulkWrites(quarantine *executor.ZoneQuarantine, footprint
 }
 
 // awaitPendingWrites returns once no transaction below the frontier may still write in span.
-func (s *session) awaitPendingWrites(span txn.Span) error {
-	g := s.gateway
+func (w *writeCoordinator) awaitPendingWrites(span txn.Span) error {
+	g := w.gateway
 	owners := []txn.NodeID{g.getOwner(span.Start)}
 	if span.End != nil {
 		owners = g.Topology.ListSpanOwners(g.Self, span)
@@ -108,8 +108,8 @@ func (s *session) awaitPendingWrites(span txn.Span) error {
 		request := shard.ReadRequest{Span: span, Mode: shard.ReadWaiting, Limit: maxPageRowCount}
 		for request.Span.Start != nil {
 			request.Position = g.getFrontier(span.Start.GetHome()).GetLastPosition()
-			page, err := (&source{session: s}).awaitPage(owner, &request)
-			if err = cmp.Or(err, s.checkDeadline()); err != nil {
+			page, err := (&source{session: w.session}).awaitPage(owner, &request)
+			if err = cmp.Or(err, w.checkDeadline()); err != nil {
 				return err
 			}
 			request.Span.Start = page.Resume
@@ -168,18 +168,18 @@ func (g *Gateway) newQuarantineError(home txn.Home) error {
 
 // sendReadOutsideQuarantine is sendRead, but returns 55P03 at once if request would wait for a
 // transaction whose outcome a cut has hidden.
-func (s *session) sendReadOutsideQuarantine(owner txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error) {
-	g := s.gateway
+func (r *snapshotReader) sendReadOutsideQuarantine(owner txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error) {
+	g := r.gateway
 	if g.Executor.GetQuarantine() == nil || request.Mode != shard.ReadWaiting {
-		return s.sendRead(owner, request)
+		return r.sendRead(owner, request)
 	}
 	request.Mode = shard.ReadWithoutWaiting
-	page, err := s.sendRead(owner, request)
+	page, err := r.sendRead(owner, request)
 	if request.Mode = shard.ReadWaiting; err != nil || page.Status != shard.ReadBlocked {
 		return page, err
 	}
 	if g.isBlockedByCut(page.Position) {
 		return page, g.newQuarantineError(request.Span.Start.GetHome())
 	}
-	return s.sendRead(owner, request)
+	return r.sendRead(owner, request)
 }

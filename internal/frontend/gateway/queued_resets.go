@@ -22,7 +22,7 @@ func (s functionSession) ReadQueuedResets(counterID int64) (queued []sql.Counter
 	for region := range g.Topology.GetRegions().All() {
 		key, position := sql.BuildCounterBacklogKey(region, counterID), g.getFrontier(region).GetLastPosition()
 		if region == g.region {
-			position = txn.MaxPosition(position, txn.MaxPosition(s.token, s.confirmedSeal.GetLastPosition()))
+			position = txn.MaxPosition(position, txn.MaxPosition(s.token, s.reader.confirmedSeal.GetLastPosition()))
 		} else if g.checkNotDiverged(txn.NewHomeSet(region)) != nil {
 			continue
 		}
@@ -33,7 +33,7 @@ func (s functionSession) ReadQueuedResets(counterID int64) (queued []sql.Counter
 			remoteReads = append(remoteReads, read)
 		}
 	}
-	if err := s.sendSpeculativeReads(remoteReads); err != nil {
+	if err := s.reader.sendSpeculativeReads(remoteReads); err != nil {
 		return nil, err
 	}
 	for _, read := range append(localReads, remoteReads...) {
@@ -84,7 +84,7 @@ func appendQueuedResets(queued []sql.CounterReset, rows []shard.KeyVersion) ([]s
 func (s *session) confirmResets(region txn.Home, position txn.Position, isRequired func(sql.CounterReset) bool) (txn.Position, bool) {
 	publisher := s.newNestedSession(internalTimeout)
 	publisher.startCall()
-	rows, _, err := publisher.readExecutedRows(sql.NewCounterBacklogSpan(region), position)
+	rows, _, err := publisher.reader.readExecutedRows(sql.NewCounterBacklogSpan(region), position)
 	if err != nil {
 		return position, false
 	}

@@ -42,12 +42,6 @@ type readAheadState struct {
 
 func isFirstPage(request *shard.ReadRequest) bool { return request.Limit == firstPageRowCount }
 
-// pollInterrupt implements sql.Environment.Interrupt.
-func (s *session) pollInterrupt() error {
-	s.pollCount++
-	return s.checkDeadline()
-}
-
 // finishCalls ends the execution of src.running.
 func (src *source) finishCalls() {
 	src.pages.release(&src.session.callMemory)
@@ -109,7 +103,7 @@ func (src *source) readAhead(owner txn.NodeID, request *shard.ReadRequest) error
 		}
 		for i := range reads[:count] {
 			if src.snapshot == nil && slices.ContainsFunc(reads[i].page.Rows, hasPersonalValues) {
-				s.beginCopy()
+				s.writer.beginCopy()
 			}
 			if !src.pages.add(&s.callMemory, &reads[i]) {
 				return nil

@@ -65,15 +65,15 @@ func (s *session) prepareReclassification(era *eraState, t *transaction) error {
 }
 
 // awaitClassification returns once no region takes an input to be shared that is personal at position.
-func (s *session) awaitClassification(position txn.Position) error {
-	g := s.gateway
-	era, err := s.loadEra(position.Era)
+func (c *requestContext) awaitClassification(position txn.Position) error {
+	g := c.gateway
+	era, err := c.loadEra(position.Era)
 	if err != nil {
 		return err
 	}
 	for region := range g.listOutdatedRegions(era, era.catalog.ListInputs(true)).All() {
 		hasEntered := func() bool { return g.getFrontier(region).Era >= era.getCatalogPosition().Era }
-		if err := s.poll(hasEntered, func(time.Duration) error { return g.checkReachable(region) }); err != nil {
+		if err := c.poll(hasEntered, func(time.Duration) error { return g.checkReachable(region) }); err != nil {
 			return err
 		}
 	}
@@ -109,7 +109,7 @@ func (s *session) confirmClaimClassification(claim sql.IdempotencyClaim, failure
 	if err != nil || g.listOutdatedRegions(era, era.catalog.ListInputs(true)) == 0 {
 		return cmp.Or(err, failure)
 	}
-	claims, err := s.newNestedSession(internalTimeout).readSystemRows(txn.NewPrefixSpan(claim.BuildKey(g.region)), s.token)
+	claims, err := s.newNestedSession(internalTimeout).reader.readSystemRows(txn.NewPrefixSpan(claim.BuildKey(g.region)), s.token)
 	if err != nil {
 		return err
 	}

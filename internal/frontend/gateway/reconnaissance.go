@@ -34,17 +34,17 @@ type guess struct {
 const maxImmediateRestartCount = 8
 
 // reconnoiterUntilConsistent repeats reconnoiter while it returns errRestart.
-func (s *session) reconnoiterUntilConsistent(t *transaction, isRetry bool) (guess, error) {
+func (w *writeCoordinator) reconnoiterUntilConsistent(t *transaction, isRetry bool) (guess, error) {
 	for restartCount := 0; ; restartCount++ {
 		if restartCount > maxImmediateRestartCount {
-			if err := s.sleep(pollInterval); err != nil {
+			if err := w.sleep(pollInterval); err != nil {
 				return guess{}, err
 			}
 		}
-		if err := s.checkDeadline(); err != nil {
+		if err := w.checkDeadline(); err != nil {
 			return guess{}, err
 		}
-		latest, err := s.reconnoiter(t, isRetry)
+		latest, err := w.reconnoiter(t, isRetry)
 		if !errors.Is(err, errRestart) && !t.trySwitchToBlindErasures(err) {
 			return latest, err
 		}
@@ -54,41 +54,41 @@ func (s *session) reconnoiterUntilConsistent(t *transaction, isRetry bool) (gues
 // reconnoiter runs t on the newest local data to learn its footprint and to evaluate its personal
 // computations. A first local attempt declares only the branches that it took, which keeps the cost
 // of replay low. A retry, and any attempt whose retry would cross a border, covers all branches.
-func (s *session) reconnoiter(t *transaction, isRetry bool) (guess, error) {
+func (w *writeCoordinator) reconnoiter(t *transaction, isRetry bool) (guess, error) {
 	rows := &guessedRows{mayAssumeAbsence: !isRetry && !t.readsInsertedKeys}
-	if s.gateway.mayResolve(t) && t.blindPolicy == nil {
-		rows.observations = &workspace.Observations{Memory: &s.callMemory}
+	if w.gateway.mayResolve(t) && t.blindPolicy == nil {
+		rows.observations = &workspace.Observations{Memory: &w.callMemory}
 	}
 	if t.skipsUntakenBranches {
-		return s.runConfirmedDryRun(t, sql.Reconnaissance, rows)
+		return w.runConfirmedDryRun(t, sql.Reconnaissance, rows)
 	}
 	if !isRetry {
-		first, err := s.runConfirmedDryRun(t, sql.Reconnaissance, rows)
-		if err != nil || first.recorder.GetAccesses().CollectHomes().Without(s.gateway.region) == 0 {
+		first, err := w.runConfirmedDryRun(t, sql.Reconnaissance, rows)
+		if err != nil || first.recorder.GetAccesses().CollectHomes().Without(w.gateway.region) == 0 {
 			return first, err
 		}
 		rows.stopObserving()
 	}
-	return s.runConfirmedDryRun(t, sql.ReconnaissanceAllBranches, rows)
+	return w.runConfirmedDryRun(t, sql.ReconnaissanceAllBranches, rows)
 }
 
 // dryRun runs t on src, which has only its guesses or its snapshot set. It returns errRestart if it should be repeated.
-func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (_ guess, runError error) {
-	g, rows := s.gateway, src.guesses
-	if s.ownsEffects(t) {
-		s.rewindFunctions(0)
+func (w *writeCoordinator) dryRun(t *transaction, mode sql.RunMode, src *source) (_ guess, runError error) {
+	g, rows := w.gateway, src.guesses
+	if w.ownsEffects(t) {
+		w.rewindFunctions(0)
 	}
 	if t.hasSettledCalls {
-		s.startVerification(t)
+		w.functions.startVerification(t)
 	}
-	era, err := s.loadWriteEra(t.isGlobal)
+	era, err := w.loadWriteEra(t.isGlobal)
 	if err != nil {
 		return guess{}, err
 	}
-	src.session, src.era, src.isDryRun, s.source = s, era, true, src
+	src.session, src.era, src.isDryRun, w.source = w.session, era, true, src
 	startedAt := g.Now()
 	result := guess{era: era, recorder: workspace.NewRecorder(src, g.region, t.referenceOwner), rows: rows, hasAllBranches: mode == sql.ReconnaissanceAllBranches}
-	s.restartExecution(&result.recorder.Resolver)
+	w.restartExecution(&result.recorder.Resolver)
 	if t.blindPolicy != nil && !t.isGlobal {
 		result.recorder.AllowBlindErasures(t.blindPolicy)
 		defer func() {
@@ -112,8 +112,8 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (_ guess
 		if failure != nil && t.isStaged && t.bound[i] != nil {
 			continue // the catalog lacks the DDL that has not run
 		}
-		if err := s.bindCall(t, era, i); err != nil {
-			s.observe(era.getCatalogPosition())
+		if err := w.bindCall(t, era, i); err != nil {
+			w.observe(era.getCatalogPosition())
 			return guess{}, err
 		}
 		prepared := t.bound[i].Prepared
@@ -128,9 +128,9 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (_ guess
 		}
 		src.recordOrigins = prepared.WritesHomed && (prepared.UsesPersonal || i+1 < len(t.calls))
 		src.running = runningCalls{transaction: t.sql, catalog: t.getCatalog(era), calls: t.calls[i:], bound: t.bound[i:]}
-		s.verification.expected = t.calls[i].functionCalls
+		w.functions.verification.expected = t.calls[i].functionCalls
 		var guessedResult *sql.Result
-		restoreSettings := s.applyCallSettings(&t.calls[i])
+		restoreSettings := w.applyCallSettings(&t.calls[i])
 		guessedResult, failure = t.sql.Run(t.getCatalog(era), store, t.bound[i], mode)
 		if failure == nil && i == len(t.calls)-1 {
 			failure = t.sql.CheckDeferredKeys(store, t.bound[i])
@@ -139,27 +139,27 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (_ guess
 		t.calls[i].hasTimedOut = failure != nil && t.calls[i].Settings != nil && isTimeoutError(failure)
 		if failure == nil && !t.isInteractive {
 			// This stands for the real result, which cannot be refused.
-			failure = s.chargeResult(&result.recorder.Resolver, guessedResult)
+			failure = w.chargeResult(&result.recorder.Resolver, guessedResult)
 			result.results = append(result.results, guessedResult)
 		}
 		if failure != nil && t.bound[i].IsExpectedFailure(failure) {
 			failure = nil
 		}
 		if failure == nil && t.hasSettledCalls {
-			failure = s.verification.finishStatement()
+			failure = w.functions.verification.finishStatement()
 		}
 		if t.isGlobal && (result.recorder.GetAccesses().CollectHomes() != 0 || t.leavesPendingWork(i, failure)) {
 			return guess{}, t.refuseGlobalRecord()
 		}
-		if err := s.classifyFailure(t, failure); err != nil {
-			if s.observe(era.getCatalogPosition()); t.isGlobal {
-				s.observe(src.newest)
+		if err := w.classifyFailure(t, failure); err != nil {
+			if w.observe(era.getCatalogPosition()); t.isGlobal {
+				w.observe(src.newest)
 			}
 			return guess{}, err
 		}
 	}
-	if !t.isGlobal && s.commitsResets(t) {
-		if err := s.declareResetRows(&result); err != nil {
+	if !t.isGlobal && w.commitsResets(t) {
+		if err := w.declareResetRows(&result); err != nil {
 			return guess{}, err
 		}
 	}
@@ -172,7 +172,7 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (_ guess
 
 // classifyFailure returns nil if the transaction must be sequenced although its dry run failed. An
 // error that depends on rows is only a guess, and execution at a position gives the real outcome.
-func (s *session) classifyFailure(t *transaction, failure error) error {
+func (w *writeCoordinator) classifyFailure(t *transaction, failure error) error {
 	if failure == nil {
 		return nil
 	}
@@ -182,7 +182,7 @@ func (s *session) classifyFailure(t *transaction, failure error) error {
 	}
 	sqlError, isSQLError := errors.AsType[*sqlerr.Error](failure)
 	// A replay cannot meet the failure of a gateway function, unless the memo holds it.
-	if !isSQLError || s.effects != nil && s.effects.hasFailed && eval.FindRecoverableError(failure) == nil {
+	if !isSQLError || w.effects != nil && w.effects.hasFailed && eval.FindRecoverableError(failure) == nil {
 		return failure
 	}
 	if sql.IsCatalogConflict(failure) {
@@ -209,15 +209,15 @@ func (s *session) classifyFailure(t *transaction, failure error) error {
 }
 
 // bindCall makes t.bound[index] valid for the catalog that the call sees.
-func (s *session) bindCall(t *transaction, era *eraState, index int) error {
+func (w *writeCoordinator) bindCall(t *transaction, era *eraState, index int) error {
 	if bound := t.bound[index]; bound != nil && bound.Prepared.IsCurrent(t.getCatalog(era)) {
 		return nil
 	} else if bound != nil && t.isInteractive {
 		return newConflictError()
 	}
-	prepared, err := s.prepareInTransaction(t, era, t.calls[index].Statement)
+	prepared, err := w.prepareInTransaction(t, era, t.calls[index].Statement)
 	if err == nil {
-		t.bound[index], err = s.bindArguments(t.sql, t.getCatalog(era), prepared, t.calls[index], t.calls)
+		t.bound[index], err = w.bindArguments(t.sql, t.getCatalog(era), prepared, t.calls[index], t.calls)
 	}
 	return err
 }

@@ -31,7 +31,7 @@ func (g *Gateway) selectInputLimit(footprint *txn.Footprint) txn.InputLimit {
 
 // applyRecordLimits sets the input limit of request, and returns 54000 if a log or the shards would refuse it.
 // If wasTooLarge is set, it adds no rows to the footprint.
-func (s *session) applyRecordLimits(request *executor.Submission, latest *guess, wasTooLarge bool) error {
+func (w *writeCoordinator) applyRecordLimits(request *executor.Submission, latest *guess, wasTooLarge bool) error {
 	record := &request.Record
 	recordBytes := record.MeasureMaxLength() + len(request.Section)
 	if recordBytes > executor.MaxRecordBytes {
@@ -39,11 +39,11 @@ func (s *session) applyRecordLimits(request *executor.Submission, latest *guess,
 			WithHint("Divide the rows among several transactions.")
 	}
 	// The program and the encoded record each stay in memory.
-	if err := s.callMemory.Grow(2 * recordBytes); err != nil {
+	if err := w.callMemory.Grow(2 * recordBytes); err != nil {
 		return err
 	}
 	if latest.erases {
-		return s.reserveErasureMemory(latest.recorder)
+		return w.reserveErasureMemory(latest.recorder)
 	}
 	// A key that was only written may have the row that a scan has visited.
 	upperBound := latest.rows.readSize
@@ -51,17 +51,17 @@ func (s *session) applyRecordLimits(request *executor.Submission, latest *guess,
 	if latest.recorder.CoverDenseWrites(&record.Footprint) {
 		latest.isWidened = true
 		if !wasTooLarge {
-			workspace.CoverUnscannedWrites(&record.Footprint, s.scanUncontendedSpan, upperBound, s.gateway.selectInputLimit(&record.Footprint))
+			workspace.CoverUnscannedWrites(&record.Footprint, w.scanUncontendedSpan, upperBound, w.gateway.selectInputLimit(&record.Footprint))
 		}
-		if err := s.checkDeadline(); err != nil {
+		if err := w.checkDeadline(); err != nil {
 			return err
 		}
 	}
-	record.InputLimit = s.gateway.selectInputLimit(&record.Footprint)
+	record.InputLimit = w.gateway.selectInputLimit(&record.Footprint)
 	if !record.InputLimit.IsExceededBy(upperBound) {
 		return nil
 	}
-	size, err := (&source{session: s, guesses: latest.rows}).measureFootprint(record.InputLimit, latest.recorder.GetAccesses().BuildFootprint())
+	size, err := (&source{session: w.session, guesses: latest.rows}).measureFootprint(record.InputLimit, latest.recorder.GetAccesses().BuildFootprint())
 	if err == nil && record.InputLimit.IsExceededBy(size) {
 		return newInputLimitError(record.InputLimit)
 	}
@@ -70,10 +70,10 @@ func (s *session) applyRecordLimits(request *executor.Submission, latest *guess,
 
 // reserveErasureMemory is the only limit on the bytes of an erasure, whose dry run is in recorder. Besides the writes, which
 // recorder has charged, the node's version log holds each row's old and new version until the next checkpoint.
-func (s *session) reserveErasureMemory(recorder *workspace.Recorder) error {
+func (w *writeCoordinator) reserveErasureMemory(recorder *workspace.Recorder) error {
 	byteCount := 0
 	recorder.VisitWrites(func(write workspace.Write) { byteCount += len(write.Key) + len(write.Row) })
-	if err := s.callMemory.Grow(2 * max(byteCount-eval.MaxWrittenBytes, 0)); err != nil {
+	if err := w.callMemory.Grow(2 * max(byteCount-eval.MaxWrittenBytes, 0)); err != nil {
 		return sqlerr.Convert(err).WithHint("Set the personal columns of some of the subject's rows to NULL in other transactions, and repeat the erasure.")
 	}
 	return nil
@@ -83,9 +83,9 @@ var errContendedSpan = errors.New("the span has a pending write")
 
 // scanUncontendedSpan scans the newest rows of span without changing the attempt's guess. It fails if it passes a
 // pending write, for which a record that declares span would have to wait.
-func (s *session) scanUncontendedSpan(span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
+func (w *writeCoordinator) scanUncontendedSpan(span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
 	var guesses guessedRows
-	err := (&source{session: s, guesses: &guesses}).Scan(span, flags, visit)
+	err := (&source{session: w.session, guesses: &guesses}).Scan(span, flags, visit)
 	if err == nil && guesses.hasPendingWrite {
 		return errContendedSpan
 	}

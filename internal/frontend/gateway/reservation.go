@@ -30,7 +30,7 @@ type retryState struct {
 }
 
 // prepareRetry follows an attempt that left footprint, and whose reconnaissance gave stale.
-func (s *session) prepareRetry(t *transaction, r *retryState, stale *guess, footprint *txn.Footprint) {
+func (w *writeCoordinator) prepareRetry(t *transaction, r *retryState, stale *guess, footprint *txn.Footprint) {
 	r.staleCount++
 	r.staleRowCount += stale.recorder.GetAccesses().CountKeys() + stale.rows.readSize.SpanRowCount
 	switch {
@@ -39,16 +39,16 @@ func (s *session) prepareRetry(t *transaction, r *retryState, stale *guess, foot
 		scope := reservation.Scope(min(r.reservationCount/attemptsPerScope, int(reservation.ScopeRelations)))
 		r.reservationCount++
 		if r.holder == nil {
-			r.holder = &reservation.Holder{Table: &s.gateway.Reservations, Priority: r.priority}
+			r.holder = &reservation.Holder{Table: &w.gateway.Reservations, Priority: r.priority}
 		}
 		duration := time.Duration(scope+1) * (minReservationDuration + reservationDurationFactor*stale.duration)
 		r.holder.Reserve(reservation.BuildSpans(footprint, scope), duration)
 	case r.staleCount == gateRetriesAfter:
-		r.leaveGate = s.enterRetryGate(t, footprint)
+		r.leaveGate = w.enterRetryGate(t, footprint)
 	}
 }
 
-func (s *session) finishRetries(r *retryState) {
+func (w *writeCoordinator) finishRetries(r *retryState) {
 	if r.leaveGate != nil {
 		r.leaveGate()
 	}
@@ -59,22 +59,22 @@ func (s *session) finishRetries(r *retryState) {
 
 // awaitReservations waits while an older transaction has reserved a row that footprint may write. It then returns
 // errRestart, since the guess is outdated.
-func (s *session) awaitReservations(priority reservation.Priority, footprint *txn.Footprint) (err error) {
-	table := &s.gateway.Reservations
+func (w *writeCoordinator) awaitReservations(priority reservation.Priority, footprint *txn.Footprint) (err error) {
+	table := &w.gateway.Reservations
 	for !table.IsEmpty() {
-		expiresAt, isFound := table.FindConflict(priority, footprint, s.wake)
+		expiresAt, isFound := table.FindConflict(priority, footprint, w.wake)
 		if !isFound {
 			break
 		}
-		s.releaseSlot()
-		if !s.deadline.IsZero() && s.deadline.Before(expiresAt) {
-			expiresAt = s.deadline
+		w.releaseSlot()
+		if !w.deadline.IsZero() && w.deadline.Before(expiresAt) {
+			expiresAt = w.deadline
 		}
-		if err := s.checkDeadline(); err != nil {
+		if err := w.checkDeadline(); err != nil {
 			return err
 		}
-		s.parkUntil(expiresAt)
-		if s.gateway.hasStopped() {
+		w.parkUntil(expiresAt)
+		if w.gateway.hasStopped() {
 			return newShutdownError()
 		}
 		err = errRestart

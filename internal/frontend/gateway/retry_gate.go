@@ -60,15 +60,15 @@ func (r *retryGates) removeSession(key retryGateKey, s *session) {
 
 // enterRetryGate waits until t, whose last attempt left footprint, may retry, or until the call has timed out or is canceled.
 // The caller checks for that, and calls leave once t has finished.
-func (s *session) enterRetryGate(t *transaction, footprint *txn.Footprint) (leave func()) {
+func (w *writeCoordinator) enterRetryGate(t *transaction, footprint *txn.Footprint) (leave func()) {
 	key := retryGateKey{statement: t.getHintKey(), homes: footprint.CollectHomes()}
 	if len(footprint.Keys) > 0 {
 		key.bucket = footprint.Keys[0].Key.GetBucket()
 	}
-	gates := &s.gateway.retryGates
-	gates.addSession(key, s)
-	for isWaiting := true; isWaiting && !gates.hasPassed(key, s) && !s.isCanceled.Load(); {
-		isWaiting = s.parkUntil(s.deadline)
+	gates := &w.gateway.retryGates
+	gates.addSession(key, w.session)
+	for isWaiting := true; isWaiting && !gates.hasPassed(key, w.session) && !w.isCanceled.Load(); {
+		isWaiting = w.parkUntil(w.deadline)
 	}
-	return func() { gates.removeSession(key, s) }
+	return func() { gates.removeSession(key, w.session) }
 }

@@ -72,9 +72,11 @@ func (s schemaSession) ObservePosition(position txn.Position) { s.observe(positi
 
 func (s schemaSession) CheckDeadline() error { return s.checkDeadline() }
 
-func (s schemaSession) CheckLockTimeout(start time.Time) error { return s.checkLockTimeout(start) }
+func (s schemaSession) CheckLockTimeout(start time.Time) error {
+	return s.functions.checkLockTimeout(start)
+}
 
-func (s schemaSession) PausePolling() error { return s.pause(pollInterval) }
+func (s schemaSession) PausePolling() error { return s.functions.pause(pollInterval) }
 
 func (s schemaSession) AwaitHomes(homes txn.HomeSet) error { return s.awaitHomes(homes) }
 
@@ -107,7 +109,7 @@ func (s schemaSession) QueryDetached(timeout, grace time.Duration, call sql.Inte
 		err    error
 	}
 	var results mailbox[queryResult]
-	results.initialize(s.session)
+	results.initialize(&s.taskWaiter, stageContention)
 	go func(token txn.Position) {
 		values, token, err := schemaGateway{s.gateway}.QueryInternal(token, timeout, call)
 		results.put(queryResult{values, token, err})
@@ -127,7 +129,7 @@ func (s schemaSession) QueryDetached(timeout, grace time.Duration, call sql.Inte
 func (s schemaSession) WriteInternal(call sql.InternalCall) error {
 	t, err := s.newInternalTransaction(call)
 	if err == nil {
-		_, err = s.write(t)
+		_, err = s.writer.write(t)
 	}
 	return err
 }
@@ -182,7 +184,7 @@ func (t schemaTransaction) HasBufferedReset(definition catalog.Sequence) bool {
 }
 
 func (t schemaTransaction) WriteGlobalRecord() ([]*sql.Result, error) {
-	return t.writeOnce(&t.open.transaction)
+	return t.writer.writeOnce(&t.open.transaction)
 }
 
 func (t schemaTransaction) WriteHomedRecord(leading []sql.InternalCall, trailing sql.InternalCall) ([]*sql.Result, error) {
@@ -194,7 +196,7 @@ func (t schemaTransaction) WriteHomedRecord(leading []sql.InternalCall, trailing
 	record.calls = slices.Concat(added.calls[:leadingCount], record.calls, added.calls[leadingCount:])
 	record.bound = slices.Concat(added.bound[:leadingCount], record.bound, added.bound[leadingCount:])
 	record.isGlobal, record.isStaged = false, true
-	results, err := t.writeOnce(record)
+	results, err := t.writer.writeOnce(record)
 	if ticket := findTicket(err); ticket != nil {
 		ticket.IsStaged = true
 		err = ticket.NewError(sqlerr.Convert(err).Message)

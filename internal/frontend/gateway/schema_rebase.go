@@ -50,7 +50,7 @@ func (s *session) rebaseTransaction(t *interactiveTransaction, base *catalog.Cat
 	t.calls, t.bound = make([]Call, 0, len(calls)), make([]*sql.Call, 0, len(calls))
 	t.isGlobal, t.writes, s.interactive = false, true, t
 	defer s.Rollback()
-	defer s.startRepetition(&t.transaction)()
+	defer s.functions.startRepetition(&t.transaction)()
 	if s.openSnapshot(t, nil) != nil {
 		return false
 	}
@@ -76,9 +76,9 @@ func (s *session) rebaseTransaction(t *interactiveTransaction, base *catalog.Cat
 
 // repeatDefinition runs call as the next of t, and reports whether it has the result of original.
 func (s *session) repeatDefinition(t *interactiveTransaction, call Call, original *sql.Call) bool {
-	call.original, s.verification.expected = original, call.functionCalls
+	call.original, s.functions.verification.expected = original, call.functionCalls
 	callCount := len(t.bound)
-	if _, err := s.runClientCall(t, call); err != nil || s.verification.finishStatement() != nil || s.verification.hasDiverged {
+	if _, err := s.runClientCall(t, call); err != nil || s.functions.verification.finishStatement() != nil || s.functions.verification.hasDiverged {
 		return false
 	}
 	return slices.ContainsFunc(t.bound[callCount:], func(rebound *sql.Call) bool {

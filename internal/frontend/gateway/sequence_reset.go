@@ -38,17 +38,17 @@ func (s *session) HasBufferedResets() bool {
 	return s.effects != nil && s.effects.sequences.ListResetCounterIDs() != nil
 }
 
-func (s *session) commitsResets(t *transaction) bool {
-	return s.HasBufferedResets() && s.ownsEffects(t)
+func (w *writeCoordinator) commitsResets(t *transaction) bool {
+	return w.HasBufferedResets() && w.ownsEffects(t)
 }
 
 // declareResetRows adds the rows that the result of newResetCall writes to dryRun, which is of a homed transaction.
-func (s *session) declareResetRows(dryRun *guess) error {
+func (w *writeCoordinator) declareResetRows(dryRun *guess) error {
 	if dryRun.rows != nil {
 		dryRun.rows.stopObserving() // the write set of the dry run lacks those rows
 	}
-	for _, counterID := range s.effects.sequences.ListResetCounterIDs() {
-		if _, err := dryRun.recorder.Get(sql.BuildCounterBacklogKey(s.gateway.region, counterID), kv.ForWrite); err != nil {
+	for _, counterID := range w.effects.sequences.ListResetCounterIDs() {
+		if _, err := dryRun.recorder.Get(sql.BuildCounterBacklogKey(w.gateway.region, counterID), kv.ForWrite); err != nil {
 			return err
 		}
 	}
@@ -64,31 +64,31 @@ func (e *effectBuffer) newResetCall(isGlobal bool, callCount int) sql.InternalCa
 }
 
 // noteRecordedResets follows the submission of a record of t that has committed, or still may.
-func (s *session) noteRecordedResets(t *transaction) {
-	if !s.commitsResets(t) {
+func (w *writeCoordinator) noteRecordedResets(t *transaction) {
+	if !w.commitsResets(t) {
 		return
 	}
-	if s.effects.resetLocation = resetsInHomedRecord; t.isGlobal {
-		s.effects.resetLocation = resetsInGlobalRecord
+	if w.effects.resetLocation = resetsInHomedRecord; t.isGlobal {
+		w.effects.resetLocation = resetsInGlobalRecord
 	}
 }
 
 // finalizeResets publishes the calls of setval of a request whose error is failure, and returns the error for the client. That
 // is 40003 if they may take effect later.
-func (s *session) finalizeResets(failure error) error {
-	e := s.effects
+func (f *functionRunner) finalizeResets(failure error) error {
+	e := f.effects
 	switch {
 	case e.resetLocation == resetsInBuffer:
-		_, err := s.writeSideEffects(txn.Global, e.newResetCall(true, sql.AnyCallCount))
-		if ticket := findTicket(err); ticket != nil && (failure != nil || s.interactive != nil) {
+		_, err := f.writeSideEffects(txn.Global, e.newResetCall(true, sql.AnyCallCount))
+		if ticket := findTicket(err); ticket != nil && (failure != nil || f.interactive != nil) {
 			return newPendingResetError(ticket)
 		} else if err == nil {
 			e.resetLocation = resetsPublished
 		}
 		return cmp.Or(failure, err)
 	case e.resetLocation == resetsInHomedRecord && failure == nil:
-		if committedAt := s.token; e.sequences.PublishQueuedResets(e.sequences.ListResetCounterIDs()) != nil {
-			return s.gateway.newUnpublishedResetError(committedAt)
+		if committedAt := f.token; e.sequences.PublishQueuedResets(e.sequences.ListResetCounterIDs()) != nil {
+			return f.gateway.newUnpublishedResetError(committedAt)
 		}
 	case e.resetLocation == resetsInHomedRecord:
 		if ticket := findTicket(failure); ticket != nil {
@@ -115,7 +115,7 @@ func (s functionSession) TryPublishResets() (bool, error) {
 	_, err := s.writeSideEffects(txn.Global, e.newResetCall(true, sql.AnyCallCount))
 	if ticket := findTicket(err); ticket != nil {
 		err = newPendingResetError(ticket)
-		s.trackPendingWrite(ticket, e.sequences.ListResetCounterIDs())
+		s.functions.trackPendingWrite(ticket, e.sequences.ListResetCounterIDs())
 	} else if err != nil {
 		return false, err
 	}
@@ -174,14 +174,14 @@ func (g *Gateway) sweepQueuedResets(ctx context.Context) {
 }
 
 // awaitPendingResets returns once no earlier setval of the session can still change the sequence with counterID.
-func (s *session) awaitPendingResets(counterID int64) error {
-	for pending := s.effects.pendingResets; pending[counterID] != nil; {
+func (f *functionRunner) awaitPendingResets(counterID int64) error {
+	for pending := f.effects.pendingResets; pending[counterID] != nil; {
 		select {
 		case <-pending[counterID].Done:
-			s.observe(pending[counterID].Position)
+			f.observe(pending[counterID].Position)
 			delete(pending, counterID)
 		default:
-			if err := s.pause(pollInterval); err != nil {
+			if err := f.pause(pollInterval); err != nil {
 				return err
 			}
 		}

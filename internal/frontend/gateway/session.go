@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -9,45 +8,35 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
-	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
-	"github.com/domicile-db/domicile/internal/net/eventloop"
 	"github.com/domicile-db/domicile/internal/sql"
-	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
-	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // maxTokenLead is how far a session token may lie ahead of this node's clock.
 const maxTokenLead = time.Second
 
-// session implements Session.
+// session implements Session. It holds what outlasts a call: the token, the open transaction and the side effects of
+// functions. reader, writer and functions do the work, and are fields so that all of it is one allocation.
 type session struct {
-	gateway  *Gateway
-	settings *Settings
-	token    txn.Position
+	requestContext
+	token txn.Position
 	// interactive is the open transaction, if there is one.
 	interactive *interactiveTransaction
 	sessionMemory
 	// snapshotTime is the time of the open snapshot, or 0.
-	snapshotTime atomic.Int64
-	// copyFloor is set from beginCopy until finishCopy.
-	copyFloor             atomic.Pointer[txn.Seal]
+	snapshotTime          atomic.Int64
 	hasUsedIdempotencyKey bool
-	// effects is nil until the first call of onFunctionCall, which is runFunction, bound once.
-	effects        *effectBuffer
-	onFunctionCall func(*eval.GatewayCall) (value.Value, error)
+	// effects is nil until the first call of a function of eval.GatewayCall.
+	effects *effectBuffer
 	// source is that of the running execution, for its functions.
-	source       *source
-	verification callVerification
+	source *source
 	// sideEffectSession is set during runSideEffect.
 	sideEffectSession atomic.Pointer[session]
-	// isClient is false in the gateway's own sessions. hasSlot is set while the limiter counts the call.
-	isClient, hasSlot bool
+	// isClient is false in the gateway's own sessions.
+	isClient bool
 	// runsDeferredCall marks the one kind of the gateway's own sessions that may take advisory locks.
 	runsDeferredCall bool
-	// functionTime is the time that the session has spent in pause, and in the calls that dispatchTimedFunction counts.
-	functionTime time.Duration
 	// mayReclassify is set if confirmReclassification must check the call in progress.
 	mayReclassify bool
 	// inheritedLockTickets is set in a session that writes the side effects of another.
@@ -56,97 +45,27 @@ type session struct {
 	stalledHomes txn.HomeSet
 	// backoffEnd is zero unless the last call was refused with 53000.
 	backoffEnd time.Time
-
-	// arrivalMark is Settings.ArrivalMark until the call in progress has used it.
-	arrivalMark uint64
-	// minimumEra is the oldest era whose definitions the call in progress may use. Once isEraConfirmed is set, it
-	// covers all that the region had acknowledged when the call began.
-	minimumEra     txn.Era
-	isEraConfirmed bool
-	// confirmedSeal is the last read index of the region's own home.
-	confirmedSeal txn.Seal
-	// failureRetryCount counts the calls of takeFailureRetry during the call in progress.
-	failureRetryCount int
-	// staleGuessPosition and staleGuessHomes are those of the last stale attempt in runAttempts. The retry's reads of those
-	// homes wait for that position, since an owner whose log is paused would otherwise serve the same rows again.
-	staleGuessPosition txn.Position
-	staleGuessHomes    txn.HomeSet
-
-	// deadline bounds the call in progress. It is zero if the call has no timeout.
-	deadline   time.Time
-	isCanceled atomic.Bool
-
-	// task is nil unless the session runs on an event loop. Otherwise it waits for wakeup. timer is that of parkUntil.
-	task   *eventloop.Task
-	wakeup chan struct{}
-	timer  Timer
-	// readFlush is nil until the first scheduleReadFlush.
-	readFlush *eventloop.Task
-
-	readIndexes      mailbox[readclient.ReadIndex]
-	readResults      mailbox[shard.ReadResult]
-	statementResults mailbox[readclient.StatementResult]
-	outcomes         mailbox[shard.Outcome]
-	onReadWakeup     func()
-	checkInterrupt   func() error
-	// pollCount counts the calls of pollInterrupt during the call in progress.
-	pollCount int
-
 	// onTransactionStatus is fetchTransactionStatus, bound once.
 	onTransactionStatus func(id string) (string, error)
+
+	reader    snapshotReader
+	writer    writeCoordinator
+	functions functionRunner
 }
 
 func newSession(g *Gateway, settings *Settings) *session {
-	s := &session{gateway: g, settings: settings, task: settings.Task, wakeup: make(chan struct{}, 1)}
-	s.readIndexes.initialize(s)
-	s.readResults.initialize(s)
-	s.statementResults.initialize(s)
-	s.outcomes.initialize(s)
-	s.onReadWakeup = func() { s.readResults.put(shard.ReadResult{}) }
-	s.onFunctionCall = s.runFunction
-	s.checkInterrupt, s.onTransactionStatus = s.pollInterrupt, s.fetchTransactionStatus
+	s := &session{}
+	s.taskWaiter = taskWaiter{gateway: g, task: settings.Task, wakeup: make(chan struct{}, 1)}
+	s.settings, s.checkInterrupt, s.onTransactionStatus = settings, s.pollInterrupt, s.fetchTransactionStatus
+	s.reader.initialize(s)
+	s.writer.initialize(s)
+	s.functions.initialize(s)
 	return s
 }
 
 // newNestedSession returns a session of the gateway's own, which s drives on its task during the call in progress.
 func (s *session) newNestedSession(timeout time.Duration) *session {
 	return newSession(s.gateway, &Settings{StatementTimeout: s.limitTimeout(timeout), Task: s.task})
-}
-
-// limitTimeout returns timeout, which is 0 for none, or the time left to the call in progress if that is shorter.
-func (s *session) limitTimeout(timeout time.Duration) time.Duration {
-	if s.deadline.IsZero() {
-		return timeout
-	}
-	remaining := max(s.getRemainingTime(), time.Millisecond)
-	return min(cmp.Or(timeout, remaining), remaining)
-}
-
-// startCall starts the timeout of one call from the protocol layer.
-func (s *session) startCall() {
-	s.arrivalMark, s.settings.ArrivalMark = s.settings.ArrivalMark, 0
-	s.pollCount, s.failureRetryCount, s.minimumEra, s.isEraConfirmed = 0, 0, 0, false
-	s.isCanceled.Store(false)
-	if s.deadline = (time.Time{}); s.settings.StatementTimeout > 0 {
-		s.deadline = s.gateway.Now().Add(s.settings.StatementTimeout)
-	}
-}
-
-// getRemainingTime returns the time until s.deadline, which must be set.
-func (s *session) getRemainingTime() time.Duration { return s.deadline.Sub(s.gateway.Now()) }
-
-// checkDeadline returns 57014 if the call in progress was canceled or has timed out.
-func (s *session) checkDeadline() error {
-	if s.isCanceled.Load() {
-		return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to user request")
-	}
-	if !s.deadline.IsZero() && s.getRemainingTime() <= 0 {
-		return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to statement timeout")
-	}
-	if s.effects != nil {
-		return s.effects.locks.CheckLease()
-	}
-	return nil
 }
 
 // Cancel implements Session.
@@ -285,14 +204,14 @@ func (s *session) executeWhole(calls []Call) ([]*sql.Result, error) {
 		writes, isGlobal = writes || mayWrite(prepared), isGlobal || prepared.WritesGlobal
 	}
 	if !writes {
-		return s.read(calls)
+		return s.reader.read(calls)
 	}
 	if s.settings.IsReadOnly {
 		return s.refuseWrites(calls)
 	}
 	t := s.newTransaction()
 	t.calls, t.bound, t.isGlobal = calls, make([]*sql.Call, len(calls)), isGlobal
-	results, err := s.writeOnce(&t)
+	results, err := s.writer.writeOnce(&t)
 	if err != nil && len(results) == 0 {
 		return s.addEarlierResults(&t, calls, err)
 	}
@@ -362,6 +281,6 @@ func (s *session) newEnvironment() sql.Environment {
 	return sql.Environment{
 		Now: g.ReadClock(), Seed: g.Uint64(), TimeZone: s.settings.TimeZone, Role: s.settings.Role,
 		Home: g.region, ReferenceOwner: g.newReferenceOwner(), Interrupt: s.checkInterrupt, FetchTransactionStatus: s.onTransactionStatus,
-		RunAtGateway: s.onFunctionCall,
+		RunAtGateway: s.functions.onFunctionCall,
 	}
 }

@@ -54,22 +54,35 @@ func (s *session) getEffects() *effectBuffer {
 			pendingResets: map[int64]*advisorylock.PendingWrites{},
 			locks:         advisorylock.New(functionSession{s}, s.gateway.Topology.GetWorld()),
 		}
+		s.leasedLocks = s.effects.locks
 	}
 	return s.effects
 }
 
+// functionRunner runs a session's calls of the functions of eval.GatewayCall against its effectBuffer, and publishes that.
+type functionRunner struct {
+	*session
+	verification callVerification
+	// functionTime is the time that the session has spent in pause, and in the calls that dispatchTimedFunction counts.
+	functionTime time.Duration
+	// onFunctionCall is runFunction, bound once.
+	onFunctionCall func(*eval.GatewayCall) (value.Value, error)
+}
+
+func (f *functionRunner) initialize(s *session) { f.session, f.onFunctionCall = s, f.runFunction }
+
 // runFunction implements sql.Environment.RunAtGateway.
-func (s *session) runFunction(call *eval.GatewayCall) (value.Value, error) {
-	f, logged := s.getEffects(), newFunctionCall(call)
-	if f.restoreSequences == nil {
-		f.restoreSequences = f.sequences.SaveValues()
+func (f *functionRunner) runFunction(call *eval.GatewayCall) (value.Value, error) {
+	effects, logged := f.getEffects(), newFunctionCall(call)
+	if effects.restoreSequences == nil {
+		effects.restoreSequences = effects.sequences.SaveValues()
 	}
-	if t := s.interactive; t != nil && t.restoreSequences == nil {
-		t.restoreSequences = f.restoreSequences
+	if t := f.interactive; t != nil && t.restoreSequences == nil {
+		t.restoreSequences = effects.restoreSequences
 	}
 	isOnSequence := logged.kind == drawFunction || logged.kind == drawQueryFunction
-	if len(f.calls) > 0 {
-		logged.otherCallCount = f.calls[len(f.calls)-1].otherCallCount
+	if len(effects.calls) > 0 {
+		logged.otherCallCount = effects.calls[len(effects.calls)-1].otherCallCount
 	}
 	if !isOnSequence {
 		logged.otherCallCount++
@@ -77,19 +90,19 @@ func (s *session) runFunction(call *eval.GatewayCall) (value.Value, error) {
 	switch {
 	case logged.otherCallCount > maxOtherCallCount:
 		logged.failure = sqlerr.New(sqlerr.ProgramLimitExceeded, "a statement calls %s and similar functions more than %d times", call.Function, maxOtherCallCount)
-	case s.verification.isActive:
-		logged.result, logged.failure = s.verifyFunction(call, &logged)
-	case s.runsDeferredCall:
-		logged.result, logged.failure = s.dispatchTimedFunction(call, &logged)
+	case f.verification.isActive:
+		logged.result, logged.failure = f.verifyFunction(call, &logged)
+	case f.runsDeferredCall:
+		logged.result, logged.failure = f.dispatchTimedFunction(call, &logged)
 	default:
-		logged.result, logged.failure = s.dispatchFunction(call, &logged)
+		logged.result, logged.failure = f.dispatchFunction(call, &logged)
 	}
 	if logged.failure != nil {
-		f.hasFailed, logged.isReusable, logged.apply = true, false, nil
-	} else if logged.kind == drawFunction && (!call.IsFill || !f.sequences.IsFillDiscarded(call.Order)) {
+		effects.hasFailed, logged.isReusable, logged.apply = true, false, nil
+	} else if logged.kind == drawFunction && (!call.IsFill || !effects.sequences.IsFillDiscarded(call.Order)) {
 		definition, drawn, order, countDraw := call.Sequence, logged.result.GetInt(), call.Order, logged.apply
 		logged.apply = func() {
-			if f.sequences.NoteDraw(definition, drawn, order); countDraw != nil {
+			if effects.sequences.NoteDraw(definition, drawn, order); countDraw != nil {
 				countDraw()
 			}
 		}
@@ -97,21 +110,21 @@ func (s *session) runFunction(call *eval.GatewayCall) (value.Value, error) {
 	if logged.apply != nil {
 		logged.apply()
 	}
-	if !isOnSequence || call.MayBeReplayed || len(f.calls) < maxLoggedDrawCount {
-		f.calls = append(f.calls, logged)
+	if !isOnSequence || call.MayBeReplayed || len(effects.calls) < maxLoggedDrawCount {
+		effects.calls = append(effects.calls, logged)
 	} else if logged.kind == drawFunction {
-		f.sequences.KeepDraws(call.Sequence)
+		effects.sequences.KeepDraws(call.Sequence)
 	}
 	return logged.result, logged.failure
 }
 
-// dispatchTimedFunction is dispatchFunction. It adds the call to s.functionTime if no fault has delayed it, since a retry
+// dispatchTimedFunction is dispatchFunction. It adds the call to f.functionTime if no fault has delayed it, since a retry
 // would then take as long.
-func (s *session) dispatchTimedFunction(call *eval.GatewayCall, logged *functionCall) (value.Value, error) {
-	startedAt, earlierTime := s.gateway.Now(), s.functionTime
-	result, err := s.dispatchFunction(call, logged)
-	if duration := s.gateway.measureSince(startedAt); (err == nil || errors.Is(err, errRestart)) && duration < maxSideEffectDuration {
-		s.functionTime = earlierTime + duration
+func (f *functionRunner) dispatchTimedFunction(call *eval.GatewayCall, logged *functionCall) (value.Value, error) {
+	startedAt, earlierTime := f.gateway.Now(), f.functionTime
+	result, err := f.dispatchFunction(call, logged)
+	if duration := f.gateway.measureSince(startedAt); (err == nil || errors.Is(err, errRestart)) && duration < maxSideEffectDuration {
+		f.functionTime = earlierTime + duration
 	}
 	return result, err
 }
@@ -122,77 +135,77 @@ func countsAsDrawn(call *eval.GatewayCall) bool {
 }
 
 // dispatchFunction returns the result of call, and sets logged.isReusable and logged.apply.
-func (s *session) dispatchFunction(call *eval.GatewayCall, logged *functionCall) (result value.Value, err error) {
-	f := s.effects
+func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functionCall) (result value.Value, err error) {
+	effects := f.effects
 	if call.Function == "nextval" || call.Function == "setval" {
-		if err := s.awaitPendingResets(call.Sequence.CounterID); err != nil {
+		if err := f.awaitPendingResets(call.Sequence.CounterID); err != nil {
 			return value.Null, err
 		}
 	}
-	if published := f.findPublishedCall(logged.key); published != nil {
+	if published := effects.findPublishedCall(logged.key); published != nil {
 		logged.apply = published.apply
 		return published.result, nil
 	}
-	if logged.isReusable = logged.kind == unrepeatedFunction || logged.kind == drawFunction && !f.sequences.HasReset(call.Sequence); logged.isReusable {
-		if result, exists := f.takeSpareResult(logged.key); exists {
+	if logged.isReusable = logged.kind == unrepeatedFunction || logged.kind == drawFunction && !effects.sequences.HasReset(call.Sequence); logged.isReusable {
+		if result, exists := effects.takeSpareResult(logged.key); exists {
 			return result, nil
 		}
 	}
 	switch call.Function {
 	case "nextval":
-		result, logged.apply, err = f.sequences.DrawValue(call.Sequence)
+		result, logged.apply, err = effects.sequences.DrawValue(call.Sequence)
 		return result, err
 	case "setval":
 		base, drawKey := call.Arguments[0].GetInt(), newFunctionCall(&eval.GatewayCall{Function: "nextval", Sequence: call.Sequence}).key
-		logged.apply, err = f.sequences.PrepareReset(call.Sequence, base, countsAsDrawn(call), len(f.calls) > 0 && f.calls[len(f.calls)-1].key == drawKey)
+		logged.apply, err = effects.sequences.PrepareReset(call.Sequence, base, countsAsDrawn(call), len(effects.calls) > 0 && effects.calls[len(effects.calls)-1].key == drawKey)
 		return value.NewInt(base), err
 	case "currval":
-		return f.sequences.GetCurrentValue(call.Sequence)
+		return effects.sequences.GetCurrentValue(call.Sequence)
 	case "lastval":
-		return f.sequences.GetLastValue(call.Catalog)
+		return effects.sequences.GetLastValue(call.Catalog)
 	case "current_setting", "set_config":
-		return s.runSettingFunction(call, logged)
+		return f.runSettingFunction(call, logged)
 	case sql.BackupFunction:
-		return s.runBackupCommand(call.Arguments[0])
+		return f.runBackupCommand(call.Arguments[0])
 	}
-	if rows := s.source.guesses; rows != nil && rows.bounds.assumedAbsenceCount > 0 {
+	if rows := f.source.guesses; rows != nil && rows.bounds.assumedAbsenceCount > 0 {
 		return value.Null, errAssumedAbsence
 	}
 	if call.Function == "pg_sleep" {
 		const maxSeconds = 1e9
 		if seconds := call.Arguments[0].GetFloat(); seconds > 0 {
-			if err = f.locks.ReleaseBeforeWait(); err == nil {
-				err = s.pause(time.Duration(min(seconds, maxSeconds) * float64(time.Second)))
+			if err = effects.locks.ReleaseBeforeWait(); err == nil {
+				err = f.pause(time.Duration(min(seconds, maxSeconds) * float64(time.Second)))
 			}
 		}
 		return value.NewVoid(), err
 	}
-	if !s.isClient && !s.runsDeferredCall {
+	if !f.isClient && !f.runsDeferredCall {
 		return value.Null, sqlerr.NewUnsupported("%s outside a client's session", call.Function)
 	}
-	if result, logged.apply, err = f.locks.RunFunction(call.Function, call.Arguments); f.locks.TakeAcquiredFlag() {
+	if result, logged.apply, err = effects.locks.RunFunction(call.Function, call.Arguments); effects.locks.TakeAcquiredFlag() {
 		// The session reads what the previous holder wrote.
-		err = cmp.Or(err, s.advanceSnapshot(s.token, false))
+		err = cmp.Or(err, f.advanceSnapshot(f.token, false))
 	}
 	return result, err
 }
 
 // pause waits for duration without a slot, unless the call in progress is canceled or times out.
-func (s *session) pause(duration time.Duration) error {
-	s.releaseSlot()
-	startedAt := s.gateway.Now()
-	err := s.sleep(duration)
-	s.functionTime += s.gateway.measureSince(startedAt)
-	return cmp.Or(err, s.checkDeadline())
+func (f *functionRunner) pause(duration time.Duration) error {
+	f.releaseSlot()
+	startedAt := f.gateway.Now()
+	err := f.sleep(duration)
+	f.functionTime += f.gateway.measureSince(startedAt)
+	return cmp.Or(err, f.checkDeadline())
 }
 
 // checkLockTimeout returns 55P03 if a wait for a lock that began at start has exceeded lock_timeout.
-func (s *session) checkLockTimeout(start time.Time) error {
-	timeout := s.settings.LockTimeout
-	if s.runsDeferredCall && s.effects != nil && s.effects.locks.HasHolds() {
+func (f *functionRunner) checkLockTimeout(start time.Time) error {
+	timeout := f.settings.LockTimeout
+	if f.runsDeferredCall && f.effects != nil && f.effects.locks.HasHolds() {
 		timeout = deferredHolderTimeout
 	}
-	if timeout > 0 && s.gateway.measureSince(start) >= timeout {
+	if timeout > 0 && f.gateway.measureSince(start) >= timeout {
 		return sqlerr.New(sqlerr.LockNotAvailable, "canceling statement due to lock timeout")
 	}
 	return nil
@@ -216,7 +229,7 @@ func (s *session) writeInternalCalls(calls ...sql.InternalCall) ([]value.Value, 
 	if err != nil {
 		return nil, s.token, err
 	}
-	results, err := s.write(t)
+	results, err := s.writer.write(t)
 	var values []value.Value
 	for _, result := range results {
 		if len(result.Rows) > 0 {
@@ -234,9 +247,9 @@ func (s *session) runSideEffect(home txn.Home, call sql.InternalCall) ([]value.V
 
 // hideUnknownOutcome replaces the 40003 of a side effect in home. Its ID would pass for that of the client's transaction,
 // which has certainly not committed.
-func (s *session) hideUnknownOutcome(home txn.Home, err error) error {
+func (c *requestContext) hideUnknownOutcome(home txn.Home, err error) error {
 	if sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) {
-		return cmp.Or(s.checkDeadline(), s.gateway.newUnavailableError(home))
+		return cmp.Or(c.checkDeadline(), c.gateway.newUnavailableError(home))
 	}
 	return err
 }

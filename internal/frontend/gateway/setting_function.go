@@ -15,14 +15,14 @@ type SettingAccess interface {
 }
 
 // runSettingFunction runs current_setting or set_config.
-func (s *session) runSettingFunction(call *eval.GatewayCall, logged *functionCall) (value.Value, error) {
-	access, name := s.settings.Access, call.Arguments[0].GetText()
+func (f *functionRunner) runSettingFunction(call *eval.GatewayCall, logged *functionCall) (value.Value, error) {
+	access, name := f.settings.Access, call.Arguments[0].GetText()
 	if access == nil {
 		return value.Null, sqlerr.NewUnsupported("%s of %q outside a client's session", call.Function, name)
 	}
 	if call.Function == "set_config" {
-		if f := s.effects; f.restoreSettings == nil {
-			f.restoreSettings = access.SaveSettings()
+		if effects := f.effects; effects.restoreSettings == nil {
+			effects.restoreSettings = access.SaveSettings()
 		}
 		if err := access.ChangeSetting(name, call.Arguments[1].GetText(), call.Arguments[2].GetBool()); err != nil {
 			return value.Null, err

@@ -74,7 +74,7 @@ func (src *source) loadSeals(homes txn.HomeSet) error {
 		p.sealed |= homes
 		return nil
 	}
-	index, err := s.fetchReadIndex(homes)
+	index, err := s.reader.fetchReadIndex(homes)
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (src *source) loadSeals(homes txn.HomeSet) error {
 // getErasureBarrier returns a seal that covers every erasure acknowledged before the statement began.
 func (src *source) getErasureBarrier() (txn.Seal, error) {
 	if p, region := src.snapshot, src.session.gateway.region; !p.hasBarrier {
-		index, err := src.session.fetchReadIndex(txn.NewHomeSet(region))
+		index, err := src.session.reader.fetchReadIndex(txn.NewHomeSet(region))
 		if err != nil {
 			return txn.Seal{}, err
 		}

@@ -18,11 +18,11 @@ func (s *session) tryRenewSnapshot(t *interactiveTransaction) bool {
 	}
 	src := t.source
 	defer src.finishCalls()
-	defer s.startRepetition(&t.transaction)()
+	defer s.functions.startRepetition(&t.transaction)()
 	for i, bound := range t.bound {
 		src.running = runningCalls{transaction: t.sql, catalog: src.era.catalog, calls: t.calls[i:], bound: t.bound[i:]}
-		s.source, src.recordOrigins, s.verification.expected = src, mayWrite(bound.Prepared), t.calls[i].functionCalls
-		if !t.sql.ReproducesResult(src.era.catalog, t.recorder, bound) || s.verification.finishStatement() != nil || s.verification.hasDiverged {
+		s.source, src.recordOrigins, s.functions.verification.expected = src, mayWrite(bound.Prepared), t.calls[i].functionCalls
+		if !t.sql.ReproducesResult(src.era.catalog, t.recorder, bound) || s.functions.verification.finishStatement() != nil || s.functions.verification.hasDiverged {
 			return false
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // execution has the global rows of era 11.
 func newRestartedSource(mode shard.ReadMode) *source {
 	return &source{
-		session: &session{gateway: &Gateway{}, settings: &Settings{}},
+		session: newSession(&Gateway{}, &Settings{}),
 		era:     &eraState{number: 11},
 		snapshot: &snapshot{
 			mode: mode, seals: []txn.Seal{{Era: 10, Time: 100}, {Era: 10, Time: 90}}, sealed: txn.NewHomeSet(0, 1),

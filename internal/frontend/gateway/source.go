@@ -66,8 +66,8 @@ func (src *source) newRequest(span txn.Span, flags kv.Flags) (shard.ReadRequest,
 		} else {
 			src.guesses.stopObserving()
 		}
-		if src.session.staleGuessHomes.Contains(span.Start.GetHome()) {
-			request.Position = txn.MaxPosition(request.Position, src.session.staleGuessPosition)
+		if src.session.writer.staleGuessHomes.Contains(span.Start.GetHome()) {
+			request.Position = txn.MaxPosition(request.Position, src.session.writer.staleGuessPosition)
 		}
 		return request, nil
 	}
@@ -286,14 +286,14 @@ func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shar
 	var blockedSince time.Time
 	hadReachedRead := false
 	for {
-		page, err := s.sendReadOutsideQuarantine(owner, request)
+		page, err := s.reader.sendReadOutsideQuarantine(owner, request)
 		if src.skipQuarantinedErasure(request, &page) {
 			continue
 		} else if err != nil {
 			return page, err
 		}
 		if page.Status == shard.ReadTooOld && src.snapshot != nil && (request.Mode == shard.ReadWithoutWaiting || src.snapshot.isFixed) {
-			page = s.readFromReplicas(owner, request, page)
+			page = s.reader.readFromReplicas(owner, request, page)
 		}
 		switch page.Status {
 		case shard.ReadServed:
@@ -339,41 +339,41 @@ func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shar
 }
 
 // sendRead returns owner's answer to request, after a bounded wait for a final one.
-func (s *session) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page shard.ReadResult, err error) {
-	g := s.gateway
+func (r *snapshotReader) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page shard.ReadResult, err error) {
+	g := r.gateway
 	if owner != g.Self {
 		// Nothing interrupts the wait for another node, so it must not start late.
-		if err := s.checkDeadline(); err != nil {
+		if err := r.checkDeadline(); err != nil {
 			return page, err
 		}
-		if g.Reads.QueueRead(g.ReadClock(), owner, request, s.readResults.put) {
-			s.scheduleReadFlush()
+		if g.Reads.QueueRead(g.ReadClock(), owner, request, r.readResults.put) {
+			r.scheduleReadFlush()
 		}
-		return s.readResults.receive(s)
+		return r.readResults.receive()
 	}
-	page, isFinal := g.Executor.TryReadOrPark(request, s.onReadWakeup)
+	page, isFinal := g.Executor.TryReadOrPark(request, r.onReadWakeup)
 	if !isFinal {
-		if _, err = s.readResults.receive(s); err == nil {
+		if _, err = r.readResults.receive(); err == nil {
 			page, _ = g.Executor.TryRead(request)
 		}
 		if err == nil && page.Status == shard.ReadServed {
 			// Each of many rows may be served after a wait.
-			err = s.checkDeadline()
+			err = r.checkDeadline()
 		}
 	}
 	return page, err
 }
 
 // scheduleReadFlush sends the queued reads once the sessions that are ready now have queued theirs.
-func (s *session) scheduleReadFlush() {
-	if s.task == nil {
-		s.gateway.Reads.Flush()
+func (r *snapshotReader) scheduleReadFlush() {
+	if r.task == nil {
+		r.gateway.Reads.Flush()
 		return
 	}
-	if s.readFlush == nil {
-		s.readFlush = s.task.NewCallback(s.gateway.Reads.Flush)
+	if r.readFlush == nil {
+		r.readFlush = r.task.NewCallback(r.gateway.Reads.Flush)
 	}
-	s.readFlush.Wake()
+	r.readFlush.Wake()
 }
 
 func (src *source) chargeMemory(byteCount int) error { return src.session.callMemory.Grow(byteCount) }
@@ -390,7 +390,7 @@ func (src *source) retainValues(found *shard.KeyVersion, flags kv.Flags) error {
 		byteCount += len(found.Personal)
 		src.values.Add(found.Personal)
 		if src.snapshot == nil && len(found.Personal) > 0 {
-			src.session.beginCopy()
+			src.session.writer.beginCopy()
 		}
 	}
 	if src.samples != nil && (isResolvable || src.recordOrigins) {

@@ -28,11 +28,11 @@ func (g *Gateway) mayResolve(t *transaction) bool {
 
 // bindProgram returns the evaluator that a shard uses for program in era. It fails if the call of s is interrupted, even if
 // the program handles that error.
-func (s *session) bindProgram(era *eraState, program []byte) workspace.Evaluator {
+func (w *writeCoordinator) bindProgram(era *eraState, program []byte) workspace.Evaluator {
 	return func(store kv.Store) ([]byte, bool, error) {
 		var interruption error
-		results, isCommit, err := s.gateway.Engine.ReplayWithInterrupt(era.catalog, store, program, true, func() error {
-			interruption = cmp.Or(interruption, s.checkDeadline())
+		results, isCommit, err := w.gateway.Engine.ReplayWithInterrupt(era.catalog, store, program, true, func() error {
+			interruption = cmp.Or(interruption, w.checkDeadline())
 			return interruption
 		})
 		return results, isCommit, cmp.Or(interruption, err)
@@ -40,8 +40,8 @@ func (s *session) bindProgram(era *eraState, program []byte) workspace.Evaluator
 }
 
 // attachSpeculation gives request the write set that follows from the rows of its guess, if there is one.
-func (s *session) attachSpeculation(t *transaction, request *executor.Submission, latest *guess, homes txn.HomeSet) error {
-	g, record, observations := s.gateway, &request.Record, latest.rows.observations
+func (w *writeCoordinator) attachSpeculation(t *transaction, request *executor.Submission, latest *guess, homes txn.HomeSet) error {
+	g, record, observations := w.gateway, &request.Record, latest.rows.observations
 	recordBytes := record.MeasureMaxLength()
 	if latest.isWidened && observations != nil && !latest.rows.hasPendingWrite {
 		// The write set is logged only if nothing has moved, and then the guess suffices.
@@ -51,12 +51,12 @@ func (s *session) attachSpeculation(t *transaction, request *executor.Submission
 	if observations == nil || homes != txn.NewHomeSet(g.region) || !observations.MaySpeculate(record) || recordBytes+len(request.Section) > maxResolvableBytes {
 		return nil
 	}
-	unobserved, err := s.observeEmptySpans(observations.ListUnobservedKeys(&record.Footprint), latest.rows)
+	unobserved, err := w.observeEmptySpans(observations.ListUnobservedKeys(&record.Footprint), latest.rows)
 	if err != nil {
 		return err
 	}
 	for keys := range slices.Chunk(unobserved, maxUnobservedKeyBatch) {
-		areServed, err := s.readUnobservedKeys(keys, latest.rows)
+		areServed, err := w.readUnobservedKeys(keys, latest.rows)
 		if err != nil || !areServed {
 			return err
 		}
@@ -64,34 +64,34 @@ func (s *session) attachSpeculation(t *transaction, request *executor.Submission
 	record.PersonalHome = g.region
 	evaluate := latest.recorder.GetTraceEvaluator(t.sql.EncodeResults(t.bound, latest.results))
 	if evaluate == nil {
-		evaluate = s.bindProgram(latest.era, record.Program)
+		evaluate = w.bindProgram(latest.era, record.Program)
 	}
 	speculation := observations.Speculate(record, latest.era.number, latest.era.global, evaluate)
 	if speculation != nil && len(speculation.Writes.Assignments) <= min(smallWriteSetBytes+maxWriteSetFactor*recordBytes, maxResolvableBytes-recordBytes) {
 		request.Speculation = speculation
 	}
-	return s.checkDeadline()
+	return w.checkDeadline()
 }
 
 // readUnobservedKeys reads, in one round trip, keys that the dry run took to be absent or wrote without reading. The
 // second kind is optional, but one read here spares one in every zone. It retries nothing, since a replay needs none of them.
-func (s *session) readUnobservedKeys(keys []txn.Key, rows *guessedRows) (areServed bool, err error) {
-	g := s.gateway
+func (w *writeCoordinator) readUnobservedKeys(keys []txn.Key, rows *guessedRows) (areServed bool, err error) {
+	g := w.gateway
 	var remoteReads []speculativeRead
 	for _, key := range keys {
-		request := shard.ReadRequest{Span: txn.Span{Start: key}, Position: s.token, Mode: shard.ReadGuessing}
+		request := shard.ReadRequest{Span: txn.Span{Start: key}, Position: w.token, Mode: shard.ReadGuessing}
 		read := speculativeRead{owner: g.Topology.GetBucketOwner(g.Self, key.GetBucket()), request: request, maxRowBytes: maxUnobservedRowBytes}
 		if read.owner != g.Self {
 			remoteReads = append(remoteReads, read)
 			continue
 		}
-		page, err := s.sendRead(g.Self, &read.request)
+		page, err := w.reader.sendRead(g.Self, &read.request)
 		if err != nil || page.Status != shard.ReadServed {
 			return false, err
 		}
 		rows.observePoint(key, &page)
 	}
-	if err := s.sendSpeculativeReads(remoteReads); err != nil {
+	if err := w.reader.sendSpeculativeReads(remoteReads); err != nil {
 		return false, err
 	}
 	areServed = true
@@ -99,5 +99,5 @@ func (s *session) readUnobservedKeys(keys []txn.Key, rows *guessedRows) (areServ
 		areServed = areServed && remoteReads[i].page.Status == shard.ReadServed
 		rows.observePoint(remoteReads[i].request.Span.Start, &remoteReads[i].page)
 	}
-	return areServed, s.checkDeadline()
+	return areServed, w.checkDeadline()
 }

@@ -83,14 +83,14 @@ func (s *session) acknowledgeCommit(ticket *txnstatus.Ticket, position txn.Posit
 }
 
 // fetchAnswer asks the region of ticket's origin, and the other regions that keep its outcome if that one has none.
-func (s *session) fetchAnswer(ticket *txnstatus.Ticket) (txnstatus.Answer, error) {
-	topology := s.gateway.Topology
-	answer, err := s.fetchRegionAnswer(ticket, topology.GetLocation(ticket.ID.Origin).Region)
+func (c *requestContext) fetchAnswer(ticket *txnstatus.Ticket) (txnstatus.Answer, error) {
+	topology := c.gateway.Topology
+	answer, err := c.fetchRegionAnswer(ticket, topology.GetLocation(ticket.ID.Origin).Region)
 	if answer.State != txnstatus.Forgotten {
 		return answer, err
 	}
 	for region := range ticket.ListOtherKeepers(topology.GetRegions()).All() {
-		kept, regionError := s.fetchRegionAnswer(ticket, region)
+		kept, regionError := c.fetchRegionAnswer(ticket, region)
 		if kept.State > txnstatus.Forgotten {
 			return kept, nil
 		}
@@ -101,29 +101,29 @@ func (s *session) fetchAnswer(ticket *txnstatus.Ticket) (txnstatus.Answer, error
 }
 
 // fetchRegionAnswer returns the most useful answer of region's zones. Any one zone's final answer is right.
-func (s *session) fetchRegionAnswer(ticket *txnstatus.Ticket, region txn.Home) (txnstatus.Answer, error) {
+func (c *requestContext) fetchRegionAnswer(ticket *txnstatus.Ticket, region txn.Home) (txnstatus.Answer, error) {
 	for range statusRoundCount {
-		if answer := s.runStatusRound(ticket, region); answer.State != 0 {
+		if answer := c.runStatusRound(ticket, region); answer.State != 0 {
 			return answer, nil
 		}
-		if err := s.checkDeadline(); err != nil {
+		if err := c.checkDeadline(); err != nil {
 			return txnstatus.Answer{}, err
 		}
 	}
-	return txnstatus.Answer{}, s.gateway.newUnavailableError(region)
+	return txnstatus.Answer{}, c.gateway.newUnavailableError(region)
 }
 
 // runStatusRound returns the zero Answer if no zone replies.
-func (s *session) runStatusRound(ticket *txnstatus.Ticket, region txn.Home) (best txnstatus.Answer) {
+func (c *requestContext) runStatusRound(ticket *txnstatus.Ticket, region txn.Home) (best txnstatus.Answer) {
 	answers := make(chan txnstatus.Answer, placement.ZonesPerRegion)
-	defer s.gateway.Reads.RequestStatus(ticket, region, func(answer txnstatus.Answer) {
+	defer c.gateway.Reads.RequestStatus(ticket, region, func(answer txnstatus.Answer) {
 		select {
 		case answers <- answer:
-			s.wake()
+			c.wake()
 		default:
 		}
 	})()
-	deadline := s.gateway.Now().Add(statusRoundTimeout)
+	deadline := c.gateway.Now().Add(statusRoundTimeout)
 	for count := 0; count < placement.ZonesPerRegion && !best.IsFinal(); {
 		select {
 		case answer := <-answers:
@@ -132,7 +132,7 @@ func (s *session) runStatusRound(ticket *txnstatus.Ticket, region txn.Home) (bes
 				best = answer
 			}
 		default:
-			if !s.parkUntil(deadline) {
+			if !c.parkUntil(deadline) {
 				return best
 			}
 		}
@@ -150,6 +150,6 @@ func (s *session) advanceGlobalLog(ticket *txnstatus.Ticket) {
 	writer.deadline = s.deadline
 	if t, err := writer.newInternalTransaction(sql.InternalCall{Text: "SELECT"}); err == nil {
 		t.isGlobal = true
-		_, _ = writer.write(t) // after a failure the status is still 'pending', and the next call tries again
+		_, _ = writer.writer.write(t) // after a failure the status is still 'pending', and the next call tries again
 	}
 }

@@ -18,9 +18,9 @@ import (
 const maxGuessLag = 500 * time.Millisecond
 
 // beginCopy notes that the current call, which writes, has a stored personal value.
-func (s *session) beginCopy() {
-	if s.copyFloor.Load() == nil {
-		s.copyFloor.Store(new(s.gateway.getCopyFloor()))
+func (w *writeCoordinator) beginCopy() {
+	if w.copyFloor.Load() == nil {
+		w.copyFloor.Store(new(w.gateway.getCopyFloor()))
 	}
 }
 
@@ -30,11 +30,11 @@ func (g *Gateway) getCopyFloor() txn.Seal {
 
 // markCopiedValues lets the nodes that checkpoint request, while it is pending, delay the erasures whose values it may hold.
 // required is from sql.Transaction.ListRequiredReferences.
-func (s *session) markCopiedValues(request *executor.Submission, latest *guess, required []txn.Reference) {
-	floor := s.copyFloor.Load()
-	if !s.isClient {
+func (w *writeCoordinator) markCopiedValues(request *executor.Submission, latest *guess, required []txn.Reference) {
+	floor := w.copyFloor.Load()
+	if !w.isClient {
 		// It has no personal arguments, so its values may all derive from stored ones.
-		floor = &txn.Seal{Era: min(latest.era.number, s.gateway.Executor.GetHomeEra()), Time: s.gateway.getCopyFloor().Time.Add(-latest.duration)}
+		floor = &txn.Seal{Era: min(latest.era.number, w.gateway.Executor.GetHomeEra()), Time: w.gateway.getCopyFloor().Time.Add(-latest.duration)}
 	}
 	if floor != nil {
 		request.Section = purge.AppendCopyFloor(request.Section, *floor, required...)
@@ -42,13 +42,13 @@ func (s *session) markCopiedValues(request *executor.Submission, latest *guess, 
 }
 
 // runTrackedAttempts is runAttempts, as one call for the purposes of beginCopy if s has no client.
-func (s *session) runTrackedAttempts(t *transaction) ([]*sql.Result, error) {
-	if s.isClient || !s.gateway.tryAddInternalWriter(s) {
-		return s.runAttempts(t)
+func (w *writeCoordinator) runTrackedAttempts(t *transaction) ([]*sql.Result, error) {
+	if w.isClient || !w.gateway.tryAddInternalWriter(w.session) {
+		return w.runAttempts(t)
 	}
-	defer s.gateway.removeInternalWriter(s)
-	results, err := s.runAttempts(t)
-	s.finishCopy(err)
+	defer w.gateway.removeInternalWriter(w.session)
+	results, err := w.runAttempts(t)
+	w.finishCopy(err)
 	return results, err
 }
 
@@ -68,17 +68,17 @@ func (g *Gateway) removeInternalWriter(s *session) {
 }
 
 // finishCopy is called when the call has ended with err.
-func (s *session) finishCopy(err error) {
-	floor := s.copyFloor.Load()
+func (w *writeCoordinator) finishCopy(err error) {
+	floor := w.copyFloor.Load()
 	if floor == nil {
 		return
 	}
-	end := txn.Seal{Era: max(s.token.Era, s.gateway.Executor.GetHomeEra()), Time: max(s.token.Time, s.gateway.ReadClock())}
+	end := txn.Seal{Era: max(w.token.Era, w.gateway.Executor.GetHomeEra()), Time: max(w.token.Time, w.gateway.ReadClock())}
 	if sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) {
 		end.Time = end.Time.Add(txn.MaxRecordLifetime)
 	}
-	s.gateway.Purge.AddCopy(purge.Copy{From: *floor, To: end})
-	s.copyFloor.Store(nil)
+	w.gateway.Purge.AddCopy(purge.Copy{From: *floor, To: end})
+	w.copyFloor.Store(nil)
 }
 
 // FindOldestCopy implements purge.Config.FindOldestCopy.
@@ -87,7 +87,7 @@ func (g *Gateway) FindOldestCopy() (oldest txn.Seal) {
 	defer g.mutex.Unlock()
 	for _, sessions := range []map[*session]struct{}{g.sessions, g.internalWriters} {
 		for s := range sessions {
-			if floor := s.copyFloor.Load(); floor != nil && (oldest == txn.Seal{} || floor.Less(oldest)) {
+			if floor := s.writer.copyFloor.Load(); floor != nil && (oldest == txn.Seal{} || floor.Less(oldest)) {
 				oldest = *floor
 			}
 		}
@@ -97,12 +97,12 @@ func (g *Gateway) FindOldestCopy() (oldest txn.Seal) {
 
 // checkResentValues precedes the commit of an interactive transaction, whose client may have sent back a
 // value that it has read. If that has been erased, the commit fails here, before any log has the value.
-func (s *session) checkResentValues() error {
-	t := s.interactive
+func (w *writeCoordinator) checkResentValues() error {
+	t := w.interactive
 	if t == nil || !t.writes || t.source == nil || len(t.source.samples.byPartitionValue) == 0 {
 		return nil
 	}
-	s.beginCopy()
+	w.beginCopy()
 	if !slices.ContainsFunc(t.bound, func(call *sql.Call) bool { return call != nil && call.Prepared.ReturnsPersonal }) {
 		return nil
 	}

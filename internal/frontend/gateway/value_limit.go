@@ -34,7 +34,7 @@ func newValueLimitError() error {
 
 // limitHeldValues returns 54000 if the values that latest writes exceed the limit in this region's home. It adds the values of other homes to
 // request.Copies, so that those measure them.
-func (s *session) limitHeldValues(t *transaction, request *executor.Submission, latest *guess) error {
+func (w *writeCoordinator) limitHeldValues(t *transaction, request *executor.Submission, latest *guess) error {
 	held := latest.recorder.GetHeldValues()
 	if t.restoredValues != nil || sql.IsPassStep(t.getHintKey()) {
 		return nil // these choose their rows by size, and must accept a single row of any size
@@ -51,7 +51,7 @@ func (s *session) limitHeldValues(t *transaction, request *executor.Submission, 
 	var local []txn.ValueCopy
 	measuredHomes := findHomesWithSeveralHolders(held.Stored)
 	for _, stored := range held.Stored {
-		if stored.Key.GetHome() == s.gateway.region {
+		if stored.Key.GetHome() == w.gateway.region {
 			local = append(local, stored)
 		} else if !hasFewRows || measuredHomes.Contains(stored.Key.GetHome()) {
 			request.Copies = append(request.Copies, stored)
@@ -64,7 +64,7 @@ func (s *session) limitHeldValues(t *transaction, request *executor.Submission, 
 	if hasFewRows && latest.rows.areValuesWithin((maxHeldValueBytes-held.NewBytes)/maxUnmeasuredHolderCount) {
 		return nil
 	}
-	_, err := s.loadValues(&request.Record.Footprint, local, maxHeldValueBytes-held.NewBytes)
+	_, err := w.loadValues(&request.Record.Footprint, local, maxHeldValueBytes-held.NewBytes)
 	if errors.Is(err, ErrValuesTooLarge) {
 		return newValueLimitError()
 	}

@@ -106,17 +106,17 @@ func (src *source) recoverValues(recoveries []ValueRecovery) error {
 			if replica := replicas[zoneIndex]; replica != g.Self {
 				reads = append(reads, speculativeRead{owner: replica, request: request, maxRowBytes: maxSearchBatchRowBytes, isDirect: true})
 				targets = append(targets, r)
-			} else if err := s.readReplica(replica, request, r); err != nil {
+			} else if err := s.reader.readReplica(replica, request, r); err != nil {
 				return err
 			}
 		}
-		if err := s.sendSpeculativeReads(reads); err != nil {
+		if err := s.reader.sendSpeculativeReads(reads); err != nil {
 			return err
 		}
 		for i := range reads {
 			if read := &reads[i]; read.page.Status == shard.ReadServed {
 				targets[i].applyPage(&read.page)
-			} else if err := s.readReplica(read.owner, read.request, targets[i]); err != nil {
+			} else if err := s.reader.readReplica(read.owner, read.request, targets[i]); err != nil {
 				return err
 			}
 		}
@@ -129,19 +129,19 @@ func (src *source) recoverValues(recoveries []ValueRecovery) error {
 	return nil
 }
 
-// readReplica waits until the log of replica has reached request, and applies its answer to r.
-func (s *session) readReplica(replica txn.NodeID, request shard.ReadRequest, r *ValueRecovery) (err error) {
+// readReplica waits until the log of replica has reached request, and applies its answer to recovery.
+func (r *snapshotReader) readReplica(replica txn.NodeID, request shard.ReadRequest, recovery *ValueRecovery) (err error) {
 	reads := []speculativeRead{{owner: replica, request: request, page: shard.ReadResult{Status: shard.ReadBehind}, isDirect: true}}
 	for reads[0].page.Status == shard.ReadBehind {
-		if replica == s.gateway.Self {
-			reads[0].page, err = s.sendRead(replica, &request)
+		if replica == r.gateway.Self {
+			reads[0].page, err = r.sendRead(replica, &request)
 		} else {
-			err = s.sendSpeculativeReads(reads)
+			err = r.sendSpeculativeReads(reads)
 		}
-		if err := cmp.Or(err, s.checkDeadline()); err != nil {
+		if err := cmp.Or(err, r.checkDeadline()); err != nil {
 			return err
 		}
 	}
-	r.applyPage(&reads[0].page)
+	recovery.applyPage(&reads[0].page)
 	return nil
 }

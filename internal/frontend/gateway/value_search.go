@@ -111,7 +111,7 @@ func (v *valueSearch) readKeys(keys []txn.Key) error {
 		if v.missingCount == 0 {
 			break
 		}
-		err := s.sendSpeculativeReads(remoteReads)
+		err := s.reader.sendSpeculativeReads(remoteReads)
 		for i := 0; i < len(remoteReads) && err == nil; i++ {
 			if read := &remoteReads[i]; read.page.Status == shard.ReadServed {
 				err = v.addRows(read.page.Rows)

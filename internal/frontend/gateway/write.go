@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -16,160 +17,165 @@ import (
 // cancelGrace is how long a canceled statement still waits for the outcome of a submitted record.
 const cancelGrace = time.Second
 
+// writeCoordinator sequences a session's transactions: it runs the dry runs, builds and submits the records, and retries them.
+type writeCoordinator struct {
+	*session
+	outcomes mailbox[shard.Outcome]
+	// staleGuessPosition and staleGuessHomes are those of the last stale attempt in runAttempts. The retry's reads of those
+	// homes wait for that position, since an owner whose log is paused would otherwise serve the same rows again.
+	staleGuessPosition txn.Position
+	staleGuessHomes    txn.HomeSet
+	// copyFloor is set from beginCopy until finishCopy.
+	copyFloor atomic.Pointer[txn.Seal]
+}
+
+func (w *writeCoordinator) initialize(s *session) {
+	w.session = s
+	w.outcomes.initialize(&s.taskWaiter, stageRowRead)
+}
+
+// attemptHistory is what the earlier attempts of a transaction pass on to the next.
+type attemptHistory struct {
+	footprint footprintState
+	retries   retryState
+	// lateCount counts the attempts that were not sequenced.
+	lateCount int
+}
+
+// writeAttempt is one dry run and the record that follows from it.
+type writeAttempt struct {
+	guess       guess
+	recordCalls []*sql.Call
+	request     *executor.Submission
+	homes       txn.HomeSet
+}
+
+// retryReason is the error with which a step of runAttempts asks for another attempt. The current one has changed nothing.
+type retryReason string
+
+const (
+	retryConcealedValues retryReason = "repeated values were concealed"
+	retryBlindErasures   retryReason = "the erasures need other spans"
+	retryFewerBranches   retryReason = "only an untaken branch may need a quarantined row"
+	retryOutdatedDryRun  retryReason = "the dry run became outdated before its submission"
+	retryNotSequenced    retryReason = "the record was not sequenced"
+	retryStaleGuess      retryReason = "the execution left its footprint"
+	retryTooLarge        retryReason = "the widened footprint exceeded the input limit"
+)
+
+func (r retryReason) Error() string { return "the transaction needs another attempt: " + string(r) }
+
+// convertRestart returns retryOutdatedDryRun if err is errRestart, and otherwise err.
+func convertRestart(err error) error {
+	if errors.Is(err, errRestart) {
+		return retryOutdatedDryRun
+	}
+	return err
+}
+
 // runAttempts sequences t, retrying until one attempt has a final outcome. At most one attempt takes effect,
 // because the next starts only once the previous is known to have changed nothing.
-func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
-	var footprint footprintState
-	lateCount, retries := 0, retryState{priority: reservation.Priority{StartedAt: s.gateway.ReadClock(), ID: t.referenceOwner}}
-	defer s.finishRetries(&retries)
-	defer func() { s.staleGuessHomes = 0 }()
+func (w *writeCoordinator) runAttempts(t *transaction) ([]*sql.Result, error) {
+	history := attemptHistory{retries: retryState{priority: reservation.Priority{StartedAt: w.gateway.ReadClock(), ID: t.referenceOwner}}}
+	defer w.finishRetries(&history.retries)
+	defer func() { w.staleGuessHomes = 0 }()
 	for {
-		guess, err := s.reconnoiterUntilConsistent(t, footprint.staleCount > 0)
-		if err != nil {
-			if t.isGlobal {
-				t.reachedCallCount = allFunctionCalls // the dry run saw one whole era
-			}
-			return nil, err
-		}
-		isChanged, err := t.sql.ConcealRepeatedValues(t.bound)
-		if err != nil {
-			return nil, err
-		} else if isChanged {
-			continue
-		}
-		recordCalls, err := s.listRecordCalls(t, guess.era)
-		if err != nil {
-			return nil, err
-		}
-		token := txn.MaxPosition(s.token, txn.Position{Era: s.minimumEra})
-		request := &executor.Submission{Token: token, IsHomeSequenced: guess.erases, LateCount: lateCount, Copies: t.sql.ListForeignCopies()}
-		request.Record = txn.Record{ReferenceOwner: t.referenceOwner, ReturnsPersonal: guess.returnsPersonal, Program: t.sql.EncodeProgram(recordCalls)}
-		request.SetPersonalValues(guess.recorder.IterateStoredValues)
-		s.markCopiedValues(request, &guess, t.sql.ListRequiredReferences(recordCalls))
-		request.Section = append(request.Section, t.restoredValues...)
-		homes := txn.NewHomeSet(txn.Global)
-		if t.isGlobal {
-			request.Record.Homes = homes
-		} else {
-			request.Record.Footprint = s.declareFootprint(t, &footprint, &guess)
-			if !guess.recorder.TryDeclareBlindSpans(&request.Record.Footprint) {
-				continue
-			}
-			homes = request.Record.Footprint.CollectHomes()
-		}
-		if err := s.limitHeldValues(t, request, &guess); err != nil {
-			return nil, err
-		}
-		if guess.erases && homes.Count() > 1 {
-			return nil, newErasureScopeError(t)
-		} else if guess.erases {
-			if err := s.prepareErasures(t, guess.recorder, &request.Record.Footprint); err != nil {
-				return nil, err
-			}
-		}
-		if err := s.applyRecordLimits(request, &guess, footprint.wasTooLarge); t.trySwitchToBlindErasures(err) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		if err := s.checkQuarantine(&request.Record.Footprint, guess.ambiguousKey); errors.Is(err, errRestart) {
-			continue
-		} else if sqlerr.HasCode(err, sqlerr.LockNotAvailable) && guess.hasAllBranches {
-			// The row may be one that only an untaken branch or an earlier guess needs.
-			t.skipsUntakenBranches, footprint = true, footprintState{}
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		if err := s.awaitReservations(retries.priority, &request.Record.Footprint); errors.Is(err, errRestart) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		if err := s.attachSpeculation(t, request, &guess, homes); err != nil {
-			return nil, err
-		}
-		if err := s.awaitGlobalHistory(t); err != nil {
-			return nil, err
-		}
-		if t.isGlobal && !t.isInternal {
-			if err := s.prepareReclassification(guess.era, t); err != nil {
-				return nil, err
-			}
-		}
-		if err := s.awaitHomes(homes); err != nil {
-			return nil, err
-		}
-		if s.commitsResets(t) {
-			if err := s.awaitHomes(txn.NewHomeSet(txn.Global)); err != nil {
-				return nil, err
-			}
-		}
-		if err := s.checkClassification(t, guess.era); errors.Is(err, errRestart) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		if err := s.reserveKey(t); err != nil {
-			return nil, err
-		}
-		outcome, err := s.submit(request, homes)
-		if err != nil || outcome.Status == shard.StatusCommitted {
-			s.noteRecordedResets(t)
-		}
-		if err != nil {
-			t.reachedCallCount = allFunctionCalls
-			return nil, err
-		}
-		if outcome.Status == shard.StatusCommitted {
-			s.gateway.noteCommit(request, guess.era, &outcome)
-		}
-		switch outcome.Status {
-		case shard.StatusNotSequenced:
-			if outcome.AreValuesTooLarge {
-				return nil, newValueLimitError()
-			}
-			lateCount++
-		case shard.StatusStaleGuess:
-			footprint.stale = guess.recorder.GetAccesses()
-			footprint.staleCount++
-			s.staleGuessPosition, s.staleGuessHomes = outcome.Position, homes
-			s.prepareRetry(t, &retries, &guess, &request.Record.Footprint)
-			// The record may have met a catalog that this gateway has yet to use.
-			s.observe(txn.Position{Era: outcome.Position.Era})
-		case shard.StatusTooLarge:
-			if t.trySwitchToBlindErasures(newInputLimitError(request.Record.InputLimit)) {
-				continue
-			}
-			if !guess.isWidened {
-				s.observe(outcome.Position)
-				return nil, newInputLimitError(request.Record.InputLimit)
-			}
-			// The rows that hints and retries have added may be the cause, so the next attempt starts without them.
-			footprint = footprintState{wasTooLarge: true}
-		default:
-			s.observe(outcome.Position)
-			t.reachedCallCount = sql.CountGatewayCalls(outcome.Results)
-			if err := s.awaitAcknowledgement(outcome, &request.Record.Footprint, homes, guess.erases); err != nil {
-				return nil, err
-			}
-			t.isCommitRecorded = outcome.Status == shard.StatusCommitted
-			return s.finishWrite(t, recordCalls, outcome, guess.recorder)
+		results, err := w.runAttempt(t, &history)
+		if _, isRetry := errors.AsType[retryReason](err); !isRetry {
+			return results, err
 		}
 	}
 }
 
+// runAttempt returns the results of t, or a retryReason.
+func (w *writeCoordinator) runAttempt(t *transaction, history *attemptHistory) (_ []*sql.Result, err error) {
+	var attempt writeAttempt
+	if attempt.guess, err = w.reconnoiterUntilConsistent(t, history.footprint.staleCount > 0); err != nil {
+		if t.isGlobal {
+			t.reachedCallCount = allFunctionCalls // the dry run saw one whole era
+		}
+		return nil, err
+	}
+	if err := w.buildSubmission(t, history, &attempt); err != nil {
+		return nil, err
+	}
+	if err := w.awaitConflicts(t, history, &attempt); err != nil {
+		return nil, err
+	}
+	if err := w.attachSpeculation(t, attempt.request, &attempt.guess, attempt.homes); err != nil {
+		return nil, err
+	}
+	if err := w.awaitPreconditions(t, &attempt); err != nil {
+		return nil, err
+	}
+	outcome, err := w.submit(attempt.request, attempt.homes)
+	if err != nil || outcome.Status == shard.StatusCommitted {
+		w.noteRecordedResets(t)
+	}
+	if err != nil {
+		t.reachedCallCount = allFunctionCalls
+		return nil, err
+	}
+	if outcome.Status == shard.StatusCommitted {
+		w.gateway.noteCommit(attempt.request, attempt.guess.era, &outcome)
+	}
+	if err := w.classifyOutcome(t, history, &attempt, &outcome); err != nil {
+		return nil, err
+	}
+	w.observe(outcome.Position)
+	t.reachedCallCount = sql.CountGatewayCalls(outcome.Results)
+	if err := w.awaitAcknowledgement(outcome, &attempt.request.Record.Footprint, attempt.homes, attempt.guess.erases); err != nil {
+		return nil, err
+	}
+	t.isCommitRecorded = outcome.Status == shard.StatusCommitted
+	return w.finishWrite(t, attempt.recordCalls, outcome, attempt.guess.recorder)
+}
+
+// classifyOutcome returns nil if outcome has the results of t. Otherwise it returns a retryReason, having updated history,
+// or the client's error.
+func (w *writeCoordinator) classifyOutcome(t *transaction, history *attemptHistory, attempt *writeAttempt, outcome *shard.Outcome) error {
+	record := &attempt.request.Record
+	switch outcome.Status {
+	case shard.StatusNotSequenced:
+		if outcome.AreValuesTooLarge {
+			return newValueLimitError()
+		}
+		history.lateCount++
+		return retryNotSequenced
+	case shard.StatusStaleGuess:
+		history.footprint.stale = attempt.guess.recorder.GetAccesses()
+		history.footprint.staleCount++
+		w.staleGuessPosition, w.staleGuessHomes = outcome.Position, attempt.homes
+		w.prepareRetry(t, &history.retries, &attempt.guess, &record.Footprint)
+		// The record may have met a catalog that this gateway has yet to use.
+		w.observe(txn.Position{Era: outcome.Position.Era})
+		return retryStaleGuess
+	case shard.StatusTooLarge:
+		if t.trySwitchToBlindErasures(newInputLimitError(record.InputLimit)) {
+			return retryBlindErasures
+		}
+		if !attempt.guess.isWidened {
+			w.observe(outcome.Position)
+			return newInputLimitError(record.InputLimit)
+		}
+		// The rows that hints and retries have added may be the cause, so the next attempt starts without them.
+		history.footprint = footprintState{wasTooLarge: true}
+		return retryTooLarge
+	}
+	return nil
+}
+
 // submit sends one attempt and waits for its outcome.
-func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard.Outcome, error) {
-	g := s.gateway
-	request.Done = s.outcomes.put
+func (w *writeCoordinator) submit(request *executor.Submission, homes txn.HomeSet) (shard.Outcome, error) {
+	g := w.gateway
+	request.Done = w.outcomes.put
 	footprint := request.Record.Footprint // the executor owns request until its outcome
 	g.Submitter.Submit(request)
-	if !s.awaitOutcome(homes, &footprint) {
+	if !w.awaitOutcome(homes, &footprint) {
 		// The executor decides between an outcome that has just arrived and none, and keeps the evidence.
 		g.Submitter.AbandonSubmission(request)
 	}
-	outcome, err := s.outcomes.receive(s)
+	outcome, err := w.outcomes.receive()
 	if err != nil {
 		outcome.Status = executor.StatusUnknown
 	}
@@ -183,7 +189,7 @@ func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard
 }
 
 // finishWrite returns the client's results for a final outcome.
-func (s *session) finishWrite(t *transaction, recordCalls []*sql.Call, outcome shard.Outcome, recorder *workspace.Recorder) ([]*sql.Result, error) {
+func (w *writeCoordinator) finishWrite(t *transaction, recordCalls []*sql.Call, outcome shard.Outcome, recorder *workspace.Recorder) ([]*sql.Result, error) {
 	results, err := t.sql.DecodeResults(recordCalls, outcome.Results)
 	results = results[:min(len(results), len(t.bound))]
 	if err != nil && outcome.Status == shard.StatusCommitted {
@@ -214,4 +220,27 @@ func (s *session) finishWrite(t *transaction, recordCalls []*sql.Call, outcome s
 func newConflictError() error {
 	return sqlerr.New(sqlerr.SerializationFailure, "could not serialize access due to concurrent update").
 		WithHint("The transaction might succeed if retried.")
+}
+
+// awaitOutcome reports whether w.outcomes was filled before the deadline, the end of cancelGrace, the expiry of
+// Settings.InDoubtTimeout or the node's stop. homes and footprint are those of the submitted record.
+func (w *writeCoordinator) awaitOutcome(homes txn.HomeSet, footprint *txn.Footprint) bool {
+	const inDoubtPollInterval = 100 * time.Millisecond
+	deadline, isCanceled, inDoubtTimeout := w.deadline, false, w.settings.InDoubtTimeout
+	isExtensible := deadline.IsZero() && inDoubtTimeout > 0
+	if isExtensible {
+		deadline = w.gateway.Now().Add(inDoubtTimeout)
+	}
+	for !w.outcomes.isFull() {
+		if !isCanceled && w.isCanceled.Load() {
+			isCanceled, isExtensible, deadline = true, false, w.gateway.Now().Add(cancelGrace)
+		}
+		if !w.parkInStage(stageCommit+waitStage(w.gateway.getPath(homes)), deadline) {
+			if !isExtensible || w.gateway.hasStopped() || w.gateway.isOutcomeHidden(homes, footprint, inDoubtTimeout) {
+				return false
+			}
+			deadline = w.gateway.Now().Add(inDoubtPollInterval)
+		}
+	}
+	return true
 }

@@ -49,7 +49,7 @@ func (g *Gateway) verifyWriteSet(request *executor.Submission, era *eraState, po
 		return
 	}
 	// A session that has started no call has no deadline.
-	evaluate := newSession(g, &Settings{}).bindProgram(era, record.Program)
+	evaluate := newSession(g, &Settings{}).writer.bindProgram(era, record.Program)
 	results, err := workspace.VerifyWriteSet(record, inputs, era.global, evaluate, &speculation.Writes)
 	if err == nil && (position.Era != era.number || !bytes.Equal(results, speculation.Results)) {
 		err = errors.New("the era or the results differ from those of the replay")

@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/advisorylock"
+)
+
+// requestContext bounds a session's call in progress. Its methods wait until a condition holds, or the call is canceled or
+// times out. They see no token, transaction or rows.
+type requestContext struct {
+	taskWaiter
+	settings *Settings
+	callState
+	isCanceled atomic.Bool
+	// hasSlot is set while the limiter counts the call.
+	hasSlot bool
+	// leasedLocks is effectBuffer.locks, or nil. The expiry of their lease ends the call.
+	leasedLocks *advisorylock.Locks
+	// checkInterrupt is pollInterrupt, bound once.
+	checkInterrupt func() error
+}
+
+// callState is the part of a requestContext that startCall replaces.
+type callState struct {
+	// deadline is zero if the call has no timeout.
+	deadline time.Time
+	// arrivalMark is Settings.ArrivalMark until the call has used it.
+	arrivalMark uint64
+	// minimumEra is the oldest era whose definitions the call may use. Once isEraConfirmed is set, it
+	// covers all that the region had acknowledged when the call began.
+	minimumEra     txn.Era
+	isEraConfirmed bool
+	// failureRetryCount counts the calls of takeFailureRetry, and pollCount those of pollInterrupt.
+	failureRetryCount, pollCount int
+}
+
+// startCall starts the timeout of one call from the protocol layer.
+func (c *requestContext) startCall() {
+	c.callState, c.settings.ArrivalMark = callState{arrivalMark: c.settings.ArrivalMark}, 0
+	c.isCanceled.Store(false)
+	if c.settings.StatementTimeout > 0 {
+		c.deadline = c.gateway.Now().Add(c.settings.StatementTimeout)
+	}
+}
+
+// limitTimeout returns timeout, which is 0 for none, or the time left to the call in progress if that is shorter.
+func (c *requestContext) limitTimeout(timeout time.Duration) time.Duration {
+	if c.deadline.IsZero() {
+		return timeout
+	}
+	remaining := max(c.getRemainingTime(), time.Millisecond)
+	return min(cmp.Or(timeout, remaining), remaining)
+}
+
+// getRemainingTime returns the time until c.deadline, which must be set.
+func (c *requestContext) getRemainingTime() time.Duration { return c.deadline.Sub(c.gateway.Now()) }
+
+// checkDeadline returns 57014 if the call in progress was canceled or has timed out.
+func (c *requestContext) checkDeadline() error {
+	if c.isCanceled.Load() {
+		return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to user request")
+	}
+	if !c.deadline.IsZero() && c.getRemainingTime() <= 0 {
+		return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to statement timeout")
+	}
+	if c.leasedLocks != nil {
+		return c.leasedLocks.CheckLease()
+	}
+	return nil
+}
+
+// pollInterrupt implements sql.Environment.Interrupt.
+func (c *requestContext) pollInterrupt() error {
+	c.pollCount++
+	return c.checkDeadline()
+}
