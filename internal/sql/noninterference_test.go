@@ -23,7 +23,7 @@ const (
 )
 
 var secretReplacers = [2]*strings.Replacer{
-	strings.NewReplacer(secretText, "'canary'", secretNumber, "3", "#stored", "'a-canary'"),
+	strings.NewReplacer(secretText, "'canary x'", secretNumber, "3", "#stored", "'a-canary'"),
 	strings.NewReplacer(secretText, "'other, longer canary'", secretNumber, "-5000000000.5", "#stored", "'canary-z, longer'"),
 }
 

@@ -44,7 +44,7 @@ func (t *Transaction) CheckLockKeys(calls []*Call) error {
 		}
 		statements[i].Personal = call.personalArguments
 		if call.Prepared.TakesAdvisoryLock {
-			statements[i].Shared = call.listPublicValues()
+			statements[i].Shared, statements[i].AllowsSingleWords = call.listPublicValues(), !call.Prepared.source.keepsLiterals()
 		}
 	}
 	repeatedIndexes := map[*Call][]int{}

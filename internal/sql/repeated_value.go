@@ -39,7 +39,7 @@ func (t *Transaction) ConcealRepeatedValues(calls []*Call) (isChanged bool, err 
 			return false, sqlerr.New(sqlerr.InsufficientPrivilege, "the statement would show other regions that a personal number is an integer").
 				WithHint("Give the number a type, as in 2::bigint or 2::numeric.")
 		}
-		statements[i] = equality.Statement{Personal: call.personalArguments, Shared: call.listPublicValues()}
+		statements[i] = equality.Statement{Personal: call.personalArguments, Shared: call.listPublicValues(), AllowsSingleWords: !call.Prepared.source.keepsLiterals()}
 		personalCount += len(call.personalArguments)
 	}
 	if personalCount < len(t.personalValues) {

@@ -24,6 +24,8 @@ type Error struct {
 	Constraint string
 	// Routine is the name of the PostgreSQL function by which drivers recognize the error. It is not encoded.
 	Routine string
+	// UnsupportedFormat is the format that NewUnsupported was given. It names the feature, and quotes no value. It is not encoded.
+	UnsupportedFormat string
 	// UnavailableHomes is set in a 55R01 that an unreachable log caused. It is not encoded.
 	UnavailableHomes txn.HomeSet
 	// Position is the 1-based character offset in the client's statement, or 0.
@@ -40,9 +42,11 @@ func New(code Code, format string, arguments ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// NewUnsupported returns a 0A000 error that names the feature.
+// NewUnsupported returns a 0A000 error that names the feature. format must be a constant.
 func NewUnsupported(format string, arguments ...any) *Error {
-	return New(FeatureNotSupported, format+" is not supported", arguments...)
+	e := New(FeatureNotSupported, format+" is not supported", arguments...)
+	e.UnsupportedFormat = format
+	return e
 }
 
 func (e *Error) Error() string { return e.Message + " (SQLSTATE " + string(e.Code) + ")" }

@@ -25,7 +25,12 @@ const (
 )
 
 // Statement holds the plain arguments of one statement. References and NULLs are ignored.
-type Statement struct{ Personal, Shared []value.Value }
+type Statement struct {
+	Personal, Shared []value.Value
+	// AllowsSingleWords makes the match of two single words a coincidence, as for a person named Florence who lives in Florence.
+	// It is for arguments, and not for keys or for parts of a statement's text.
+	AllowsSingleWords bool
+}
 
 // Match identifies an element of Statement.Shared that equals or contains a personal value.
 type Match struct {
@@ -40,6 +45,8 @@ type personalSet struct {
 	entropies map[string]int
 	// isSequentialUUID is set for the keys that only such UUIDs have. Short IDs equal them by chance.
 	isSequentialUUID map[string]bool
+	// isSingleWord is set for the keys that only single words have.
+	isSingleWord map[string]bool
 	// embeddedKeys maps the folded text of each value that is searched inside others to its key.
 	embeddedKeys      map[string]string
 	hasEmbeddedLength [maxEmbeddedLength + 1]bool
@@ -58,16 +65,22 @@ func getOutline(folded string) outline {
 	return outline{folded[:maxEmbeddedLength], folded[len(folded)-maxEmbeddedLength:], len(folded)}
 }
 
+// markIfUnanimous keeps key in keys while hasProperty has been true for each of its spellings.
+func (p *personalSet) markIfUnanimous(keys map[string]bool, key string, hasProperty bool) {
+	if !hasProperty {
+		delete(keys, key)
+	} else if _, isKnown := p.entropies[key]; !isKnown {
+		keys[key] = true
+	}
+}
+
 func (p *personalSet) addSpelling(s spelling) {
 	key, entropy := s.computeKey(), s.estimateEntropy()
 	if key == "" {
 		return
 	}
-	if _, isKnown := p.entropies[key]; !s.isSequentialUUID() {
-		delete(p.isSequentialUUID, key)
-	} else if !isKnown {
-		p.isSequentialUUID[key] = true
-	}
+	p.markIfUnanimous(p.isSequentialUUID, key, s.isSequentialUUID())
+	p.markIfUnanimous(p.isSingleWord, key, s.isSingleWord())
 	p.entropies[key] = max(p.entropies[key], entropy)
 	if entropy < minEmbeddedEntropy {
 		return
@@ -150,7 +163,10 @@ func FindMatches(statements []Statement) (matches []Match) {
 	for _, statement := range statements {
 		personalCount += len(statement.Personal)
 	}
-	personal := personalSet{entropies: make(map[string]int, personalCount), embeddedKeys: make(map[string]string, personalCount), isSequentialUUID: map[string]bool{}}
+	personal := personalSet{
+		entropies: make(map[string]int, personalCount), embeddedKeys: make(map[string]string, personalCount),
+		isSequentialUUID: map[string]bool{}, isSingleWord: map[string]bool{},
+	}
 	spellings := make([]spelling, 0, 2)
 	for _, statement := range statements {
 		for _, v := range statement.Personal {
@@ -170,6 +186,9 @@ func FindMatches(statements []Statement) (matches []Match) {
 					entropy, isPersonal := personal.entropies[key]
 					entropy = min(entropy, len(s.text)) // padding zeros that the shared value lacks are no evidence
 					if isFound = isFound || isPersonal; entropy < minEntropy || entropy < minEmbeddedEntropy && personal.isSequentialUUID[key] {
+						continue
+					}
+					if statement.AllowsSingleWords && key == sharedKey && personal.isSingleWord[key] && s.isSingleWord() {
 						continue
 					}
 					if pairs == nil {

@@ -194,6 +194,30 @@ func (s spelling) isSequentialUUID() bool {
 	return strings.HasPrefix(s.text, "00000000-0000-0000-0000-")
 }
 
+// maxSingleWordLength is the greatest number of letters in a word that two values may share by coincidence.
+const maxSingleWordLength = 15
+
+// unspacedScripts write a full name, or an address, without spaces.
+var unspacedScripts = []*unicode.RangeTable{
+	unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Hangul, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar,
+}
+
+// isSingleWord reports whether s, without surrounding spaces, has only up to maxSingleWordLength letters and their marks.
+func (s spelling) isSingleWord() bool {
+	letterCount := 0
+	for _, character := range strings.Trim(s.text, " ") {
+		if unicode.IsLetter(character) {
+			letterCount++
+		} else if !unicode.IsMark(character) {
+			return false
+		}
+		if letterCount > maxSingleWordLength || isSyllable(character) && unicode.In(character, unspacedScripts...) {
+			return false
+		}
+	}
+	return letterCount > 0
+}
+
 // estimateEntropy returns roughly the decimal logarithm of the number of values that are as likely as s.
 // Round numbers are common, so trailing zeros count a quarter, and other repeated zeros half. A word counts
 // as one of 100,000 unless it is too long for one.

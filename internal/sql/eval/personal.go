@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"regexp"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -132,11 +133,16 @@ func NewOtherSubjectError() *sqlerr.Error {
 	return sqlerr.New(sqlerr.InsufficientPrivilege, "a personal value of one data subject cannot be stored under another")
 }
 
-// RedactError returns err with its SQLSTATE and none of its text, which may quote a personal value.
+// RedactError returns err with its SQLSTATE and none of its text, which may quote a personal value. It still names an unsupported feature.
 func RedactError(err error) error {
 	failure, isSQL := errors.AsType[*sqlerr.Error](err)
 	if !isSQL || isTransient(failure.Code) {
 		return err
+	}
+	if failure.UnsupportedFormat != "" {
+		redacted := sqlerr.NewUnsupported("%s", verbPattern.ReplaceAllString(failure.UnsupportedFormat, "..."))
+		redacted.UnsupportedFormat = failure.UnsupportedFormat // an enclosing expression may redact it again
+		return redacted
 	}
 	condition, isNamed := conditionNames[failure.Code]
 	if !isNamed {
@@ -145,7 +151,10 @@ func RedactError(err error) error {
 	return sqlerr.New(failure.Code, "%s in an expression over a personal value", condition)
 }
 
+var verbPattern = regexp.MustCompile(`%[a-z]`)
+
 var conditionNames = map[sqlerr.Code]string{
+	sqlerr.FeatureNotSupported:       "unsupported argument",
 	sqlerr.DivisionByZero:            "division by zero",
 	sqlerr.NumericValueOutOfRange:    "numeric value out of range",
 	sqlerr.InvalidTextRepresentation: "invalid input syntax",
