@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/server/config"
 	"github.com/domicile-db/domicile/internal/server/recovery"
 )
@@ -26,6 +27,8 @@ const (
 	OmitGenerationCheck
 	// KeepPeerState leaves the running executors the digests and inputs of the lost nodes.
 	KeepPeerState
+	// OmitInheritedDependencies hides from the plan the batches on which an executor's inputs depended.
+	OmitInheritedDependencies
 )
 
 var errInterrupted = errors.New("the command was interrupted")
@@ -80,6 +83,11 @@ func (o *operator) CollectReports(context.Context) (reports []recovery.Report, _
 			}
 		}
 		report.Executors, report.UnreadyReason = []recovery.ExecutorReport{o.getRecoveryNode(n).BuildExecutorReport(n.executor)}, o.findUnreadyReason(n)
+		for i := range report.Executors[0].Streams {
+			if o.options.Defect == OmitInheritedDependencies {
+				report.Executors[0].Streams[i].Inherited = shard.Dependency{}
+			}
+		}
 		for _, id := range o.topology.ListRegionNodes(n.region) {
 			report.Hosts = append(report.Hosts, o.getNodeName(id))
 		}
