@@ -83,10 +83,7 @@ The design came from reading the code. "Simulation" marks what a run showed, and
 - Seed 259 diverged after `--accept-fork`. Empty nodes had replayed with inputs from a survivor that had lost batches, and the plan then advised replacing that survivor's rows by theirs. The first fix refused every
   node with inputs from another zone above a record in doubt. Seed 79 refuted it: clean inputs after an interrupted command then blocked the next one for good. Such a node now counts only while its region has an executor with lost batches.
 
-## Open
-
-A node that took inputs from a lost zone, and is beyond no end, can still differ from the other regions after `--accept-fork`. The plan lists the transactions, and the verification fails.
-Seed 259 [shows it](bugs/bug-f501-inputs-from-lost-batches.md). An exact check needs each sender's progress in its inputs.
+That rule missed a node whose sender was gone by the time of the plan. [F501](bugs/bug-f501-inputs-from-lost-batches.md) replaced it, and the position of the last failover, by dependencies that travel with the inputs.
 
 ## Costs
 
