@@ -57,7 +57,8 @@ func getWindowStart(seal txn.Seal) txn.Seal {
 	return seal
 }
 
-func (d *digestHistory) addWrite(position txn.Position, key txn.Key, value row.Row, deltas []row.Delta) {
+// HashWrite returns what an assignment of value, or a bounded add of deltas, adds to a Digest.
+func HashWrite(position txn.Position, key txn.Key, value row.Row, deltas []row.Delta) uint64 {
 	var buffer [64]byte
 	fields := buffer[:0]
 	for _, field := range [...]uint64{uint64(position.Era), uint64(position.Time), position.TieBreak, xxhash.Sum64(key), xxhash.Sum64(value)} {
@@ -66,6 +67,10 @@ func (d *digestHistory) addWrite(position txn.Position, key txn.Key, value row.R
 	for _, delta := range deltas {
 		fields = binary.AppendVarint(binary.AppendVarint(fields, int64(delta.Field)), delta.Amount)
 	}
+	return xxhash.Sum64(fields)
+}
+
+func (d *digestHistory) addWrite(position txn.Position, key txn.Key, value row.Row, deltas []row.Delta) {
 	start := getWindowStart(position.GetSeal())
 	index := len(d.Windows) - 1
 	if index < 0 || d.Windows[index].Start != start {
@@ -77,7 +82,7 @@ func (d *digestHistory) addWrite(position txn.Position, key txn.Key, value row.R
 			d.Windows = slices.Insert(d.Windows, index, DigestWindow{Start: start})
 		}
 	}
-	d.Windows[index].Sum += xxhash.Sum64(fields)
+	d.Windows[index].Sum += HashWrite(position, key, value, deltas)
 }
 
 // CollectDigests returns the digest of each home. It does not wait for one that is in a turn, but returns an earlier

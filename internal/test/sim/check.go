@@ -41,7 +41,7 @@ func (s *simulation) checkAllZones(serial *serialState) error {
 			}
 		}
 	}
-	return s.checkDigests()
+	return s.checkDigests(serial)
 }
 
 func checkAttempt(serial *serialState, a attempt) error {
@@ -116,8 +116,8 @@ func (s *simulation) checkValues(version storage.KeyVersion, region txn.Home) er
 	return nil
 }
 
-// checkDigests requires every zone's digests to add up to the same sums.
-func (s *simulation) checkDigests() error {
+// checkDigests requires every zone's digests to add up to those of serial execution.
+func (s *simulation) checkDigests(serial *serialState) error {
 	limit := s.finalSeal
 	limit.Time -= limit.Time % 1_000_000
 	sumsByZone := map[[2]int][]uint64{}
@@ -142,5 +142,5 @@ func (s *simulation) checkDigests() error {
 			return fmt.Errorf("zone %v has the digests %x, and the first zone has %x", zone, sums, expected)
 		}
 	}
-	return nil
+	return serial.checkDigestSums(sumsByZone[[2]int{}], limit)
 }

@@ -85,12 +85,14 @@ func (s *serialState) installWriteSet(writes *txn.WriteSet) {
 		if access.Mode == txn.Write {
 			next = txn.DecodeAssignment(&assignments).Row
 		}
+		var deltas []row.Delta
 		for _, bound := range access.Bounds {
-			if next != nil {
-				next, _ = next.ApplyDeltas([]row.Delta{{Field: bound.Field, Amount: bound.Min + bound.Max}})
-			}
+			deltas = append(deltas, row.Delta{Field: bound.Field, Amount: bound.Min + bound.Max})
 		}
-		s.addVersion(workspace.Write{Key: access.Key, Row: next})
+		if next != nil && deltas != nil {
+			next, _ = next.ApplyDeltas(deltas)
+		}
+		s.addVersion(workspace.Write{Key: access.Key, Row: next}, deltas)
 	}
 }
 

@@ -132,10 +132,11 @@ type serialVersion struct {
 type serialState struct {
 	versions map[string][]serialVersion
 	// keys holds the keys of versions, sorted.
-	keys        []string
-	values      map[txn.Reference][]byte
-	outcomes    map[txn.ID]shard.Outcome
-	erasedSpans map[txn.ID][]txn.Span
+	keys         []string
+	values       map[txn.Reference][]byte
+	outcomes     map[txn.ID]shard.Outcome
+	erasedSpans  map[txn.ID][]txn.Span
+	hashedWrites []hashedWrite
 	// staleWriteSets has the records that logObserver.allowsStaleWriteSets has let pass. They have no outcome.
 	staleWriteSets []*loggedRecord
 	// schemaPosition is that of the first DDL.
@@ -183,7 +184,8 @@ func (s *simulation) executeSerially() (*serialState, error) {
 			}
 			if outcome.Results, outcome.Status = results, shard.StatusFailed; isCommit {
 				outcome.Status, state.erasedSpans[record.ID] = shard.StatusCommitted, erasures.spans
-				store.VisitWrites(state.addVersion)
+				deltas := state.collectDeltas(&logged.record)
+				store.VisitWrites(func(write workspace.Write) { state.addVersion(write, deltas[string(write.Key)]) })
 			}
 		}
 		state.outcomes[logged.record.ID] = outcome
@@ -197,7 +199,8 @@ func (s *serialState) bindProgram(encoded []byte) workspace.Evaluator {
 	}
 }
 
-func (s *serialState) addVersion(write workspace.Write) {
+func (s *serialState) addVersion(write workspace.Write, deltas []row.Delta) {
+	s.addWriteHash(write, deltas)
 	key := string(write.Key)
 	if index, isFound := slices.BinarySearch(s.keys, key); !isFound {
 		s.keys = slices.Insert(s.keys, index, key)

@@ -118,6 +118,9 @@ func (s *simulation) loadCatalog(global workspace.Source) *catalog.Catalog {
 // evaluateProgram replays a key-value program, which is JSON, or a SQL program.
 func (s *simulation) evaluateProgram(global workspace.Source, store kv.Store, encoded []byte, encodeResults bool) ([]byte, bool, error) {
 	if bytes.HasPrefix(encoded, []byte("{")) {
+		if _, isOracle := global.(*serialState); !isOracle && s.options.Defect == SkipAbsentDeletions {
+			store = deletionSkipper{store}
+		}
 		return evaluateOperations(store, encoded)
 	}
 	return s.engine.Replay(s.loadCatalog(global), store, encoded, encodeResults)

@@ -44,6 +44,8 @@ const (
 	DropOverwrittenVersions
 	// ResolveCopiedReference offers a write set that copies a reference from another key.
 	ResolveCopiedReference
+	// SkipAbsentDeletions makes all nodes omit a write that changes no row, so that only the digests show it.
+	SkipAbsentDeletions
 )
 
 // filterProvenance plants IgnorePendingWrites.

@@ -57,6 +57,7 @@ func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 		"SkipStatusOwner":         {sim.SkipStatusOwner, "status of record"},
 		"DropOverwrittenVersions": {sim.DropOverwrittenVersions, "write set|diverged"},
 		"ResolveCopiedReference":  {sim.ResolveCopiedReference, "has the values"},
+		"SkipAbsentDeletions":     {sim.SkipAbsentDeletions, "installed writes with digest"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
