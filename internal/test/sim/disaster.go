@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/feed"
 	"github.com/domicile-db/domicile/internal/log/raftlog"
+	"github.com/domicile-db/domicile/internal/server/recovery"
 	"github.com/domicile-db/domicile/internal/storage/storagetest"
 )
 
@@ -63,6 +64,7 @@ type disasterRun struct {
 	absentNodes         []txn.NodeID
 	excludesAbsentNodes bool
 	lostAt              txn.Time
+	lastSurvivingEra    txn.Era
 	archive             batchArchive
 	result              RecoverySummary
 }
@@ -188,6 +190,7 @@ func (d *disasterRun) loseZones() {
 		}
 	}
 	d.runFor(d.lostAt.Sub(d.now))
+	d.archiveNewBatches()
 	for region := range d.damagedRegions.All() {
 		emptyNodes, isRebooted := listZone(region, 1), d.random.IntN(3) == 0 || d.disaster == LostFreeze
 		if d.random.IntN(3) == 0 || d.options.Defect == OmitGenerationCheck {
@@ -211,13 +214,30 @@ func (d *disasterRun) loseZones() {
 		d.nodes[id-1].crash()
 	}
 	d.runFor(time.Second)
-	for _, n := range d.nodes {
-		// These clients bypass the gateway, which would wait for the era of a lost token.
-		n.token = txn.Position{}
-	}
 	for _, n := range d.listPresentNodes() {
 		n.start()
 	}
+	d.lastSurvivingEra = d.findLastStoredEra()
+	for _, n := range d.nodes {
+		// A gateway refuses the token of a lost era with 55R01, and the client then starts a new session. These clients bypass the gateway.
+		if n.token.Era > d.lastSurvivingEra {
+			n.token = txn.Position{}
+		}
+	}
+}
+
+// findLastStoredEra returns the highest era whose batch of the global log is on the disk of a present node.
+func (d *disasterRun) findLastStoredEra() (era txn.Era) {
+	var report recovery.Report
+	for _, n := range d.listPresentNodes() {
+		d.check(d.getRecoveryNode(n).AddReplicaReports(&report, n.logs))
+	}
+	for _, replica := range report.Replicas {
+		if replica.Stream == txn.GlobalStream {
+			era = max(era, replica.LastBatches[len(replica.LastBatches)-1].Seal.Era)
+		}
+	}
+	return era
 }
 
 func (d *disasterRun) wipeNode(n *node) {

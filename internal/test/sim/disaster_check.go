@@ -38,6 +38,11 @@ func newBatchArchive() batchArchive {
 }
 
 func (d *disasterRun) archiveBatches() {
+	d.archiveNewBatches()
+	d.schedule(archiveInterval, d.archiveBatches)
+}
+
+func (d *disasterRun) archiveNewBatches() {
 	for _, n := range slices.DeleteFunc(d.listPresentNodes(), func(n *node) bool { return n.logs == nil }) {
 		for _, replica := range n.logs.GetStatus().Replicas {
 			key := archivedReplica{node: n.id, bootCount: n.bootCount, stream: replica.Stream}
@@ -52,21 +57,27 @@ func (d *disasterRun) archiveBatches() {
 			}
 		}
 	}
-	d.schedule(archiveInterval, d.archiveBatches)
+}
+
+// decodeChain returns the batches of the hash chain that ends at cursor.
+func (a *batchArchive) decodeChain(cursor archiveCursor) (batches []txn.Batch, err error) {
+	batches = make([]txn.Batch, cursor.sequence)
+	for i := range slices.Backward(batches) {
+		if batches[i], err = txn.DecodeBatch(a.batchesByHash[cursor.hash]); err != nil {
+			return nil, fmt.Errorf("batch %d: %w", i+1, err)
+		}
+		cursor.hash = batches[i].PreviousHash
+	}
+	return batches, nil
 }
 
 // observeFinalLogs gives the observer the hash chain that ends in each log's newest batch. The global log comes first, for its views.
 func (d *disasterRun) observeFinalLogs() error {
 	for _, stream := range slices.Backward(d.topology.ListStreams()) {
 		n := d.nodes[d.topology.ListSequencers(stream)[0]-1]
-		cursor := d.archive.cursors[archivedReplica{node: n.id, bootCount: n.bootCount, stream: stream}]
-		batches := make([]txn.Batch, cursor.sequence)
-		for i := range slices.Backward(batches) {
-			var err error
-			if batches[i], err = txn.DecodeBatch(d.archive.batchesByHash[cursor.hash]); err != nil {
-				return fmt.Errorf("batch %d of stream %v: %w", i+1, stream, err)
-			}
-			cursor.hash = batches[i].PreviousHash
+		batches, err := d.archive.decodeChain(d.archive.cursors[archivedReplica{node: n.id, bootCount: n.bootCount, stream: stream}])
+		if err != nil {
+			return fmt.Errorf("stream %v: %w", stream, err)
 		}
 		for i := range batches {
 			if err := d.observer.observeBatch(stream, &batches[i]); err != nil {

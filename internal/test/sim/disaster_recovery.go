@@ -157,17 +157,3 @@ func (d *disasterRun) checkAcceptedPlan(plan *recovery.Plan) {
 		}
 	}
 }
-
-// checkRefusal allows only the obstacles that the disaster can cause, and only before any change.
-func (d *disasterRun) checkRefusal() {
-	for _, obstacle := range d.result.Obstacles {
-		// Even one damaged region can have executed batches that no mirror had fetched.
-		isExpected := d.keepsExecutors && strings.Contains(obstacle, "that no log has")
-		if d.damagedRegions.Count() > 1 || d.options.RegionCount == 1 {
-			isExpected = isExpected || strings.Contains(obstacle, "a change of the view") || strings.Contains(obstacle, "after a lost global transaction")
-		}
-		if !isExpected || d.result.ChangingCommandCount > 0 {
-			d.check(fmt.Errorf("after %d commands with changes, the command refuses: %s", d.result.ChangingCommandCount, obstacle))
-		}
-	}
-}

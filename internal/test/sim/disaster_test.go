@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"regexp"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,12 +16,20 @@ import (
 var disasterSeedCount = flag.Uint64("disaster-seeds", 12, "the number of seeds that TestRecoveryKeepsItsPromises runs")
 
 func TestRecoveryKeepsItsPromises(t *testing.T) {
+	var runCount, refusalCount atomic.Int64
+	// A refusal is correct if its reason is true, but exercises no recovery. Rounding up lets a single seed refuse.
+	t.Cleanup(func() {
+		require.LessOrEqual(t, refusalCount.Load(), (runCount.Load()+3)/4, "three quarters of the recoveries must complete")
+	})
 	for seed := *firstSeed; seed < *firstSeed+*disasterSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			options := sim.Options{Seed: seed, RegionCount: []int{1, 2, 2, 3, 3, 3}[seed%6], NodesPerZone: 1 + int(seed/6%2), PartitionCount: 1 + int(seed%13/12)}
 			summary, err := sim.RunRecovery(options, sim.RandomLoss)
 			t.Logf("%+v", summary)
+			if runCount.Add(1); summary.Obstacles != nil {
+				refusalCount.Add(1)
+			}
 			require.NoError(t, err)
 		})
 	}
