@@ -30,12 +30,16 @@ const (
 	LostFragment
 	// LostPeers loses the end of the log of world. The last zones keep running, with the digests and inputs of the zones that executed it.
 	LostPeers
+	// LostInputs loses the end of the log of world, which the last zones have executed. They send their inputs to the empty nodes, and then lose their rows.
+	LostInputs
 )
 
 const (
 	// lagDuration is how long before the loss the first replica falls behind. fenceDuration lets a fence close.
 	lagDuration   = 1500 * time.Millisecond
 	fenceDuration = 6 * time.Second
+	// replayDuration lets an empty node replay the logs, and checkpoint the result.
+	replayDuration = 8 * time.Second
 )
 
 // groupStall drops the Raft messages of node's replica of a group from startAt until endAt.
@@ -149,11 +153,30 @@ func (d *disasterRun) prepareDisaster() {
 				d.stalls = append(d.stalls, groupStall{dropsBatches: true, node: node, group: getRegionalGroupID(stream), startAt: d.now, endAt: d.lostAt})
 			}
 		}
+	case LostInputs:
+		d.damagedRegions, d.keepsExecutors, stream.Home = d.topology.GetRegions(), true, d.topology.GetWorld()
+		for _, region := range regions {
+			d.stallLastZone(region, stream, lagDuration)
+		}
+		d.scheduleCopiesFromWorld()
 	case LostFragment:
 		d.damagedRegions = txn.NewHomeSet(regions[0], regions[1])
 		d.stallLastZone(regions[0], stream, lagDuration)
 		d.stallLastZone(regions[1], stream, lagDuration)
 		d.stallMirrorFetch(regions[2], stream, d.now, d.lostAt)
+	}
+}
+
+// scheduleCopiesFromWorld submits, around the end that the log of world keeps, writes to one of its rows and copies of that row which nothing overwrites.
+func (d *disasterRun) scheduleCopiesFromWorld() {
+	source := txn.NewKey(d.topology.GetWorld(), accounts).AppendInt(0)
+	for i := range int64(100) {
+		d.schedule(d.drawDuration(lagDuration/3), func() {
+			n := d.pickNode()
+			d.submit(&clientTransaction{node: n, program: program{Operations: []operation{{Kind: writeValue, Key: source, Amount: i}}}})
+			destination := txn.NewKey(txn.Home(d.random.IntN(d.options.RegionCount)), accounts).AppendInt(100 + i)
+			d.submit(&clientTransaction{node: n, program: program{Operations: []operation{{Kind: readValue, Key: source}, {Kind: writeValue, Key: destination}}}})
+		})
 	}
 }
 
@@ -193,7 +216,7 @@ func (d *disasterRun) loseZones() {
 	d.archiveNewBatches()
 	for region := range d.damagedRegions.All() {
 		emptyNodes, isRebooted := listZone(region, 1), d.random.IntN(3) == 0 || d.disaster == LostFreeze
-		if d.random.IntN(3) == 0 || d.options.Defect == OmitGenerationCheck {
+		if d.random.IntN(3) == 0 && d.disaster != LostInputs || d.options.Defect == OmitGenerationCheck {
 			d.absentNodes = append(d.absentNodes, listZone(region, 2)...)
 		} else {
 			emptyNodes = slices.Concat(emptyNodes, listZone(region, 2))
@@ -238,6 +261,25 @@ func (d *disasterRun) findLastStoredEra() (era txn.Era) {
 		}
 	}
 	return era
+}
+
+// removeLastCheckpoints lets the empty nodes replay the logs, and then restarts the last zones without their rows.
+func (d *disasterRun) removeLastCheckpoints() {
+	for _, n := range d.nodes {
+		n.skipsCheckpoints = false
+	}
+	d.runFor(replayDuration)
+	for region := range d.damagedRegions.All() {
+		for _, id := range d.topology.ListZoneNodes(region, d.lastZones[region]) {
+			d.nodes[id-1].restartWithoutCheckpoint()
+		}
+	}
+}
+
+func (n *node) restartWithoutCheckpoint() {
+	n.crash()
+	n.storage = storagetest.Memory{}
+	n.start()
 }
 
 func (d *disasterRun) wipeNode(n *node) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/recovery"
-	"github.com/domicile-db/domicile/internal/storage/storagetest"
 )
 
 // maxCommandCount bounds the commands of one recovery.
@@ -48,6 +47,10 @@ func RunRecovery(options Options, disaster Disaster) (RecoverySummary, error) {
 	defer s.stopSessions()
 	d := &disasterRun{simulation: s, disaster: disaster, archive: newBatchArchive()}
 	s.network.isBlocked, s.network.blocksLoopback, s.observer.ignoresMessages = d.isBlocked, true, true
+	for _, n := range s.nodes {
+		// The logs and outboxes then retain what an empty node needs for a replay.
+		n.skipsCheckpoints = disaster == LostInputs
+	}
 	s.startAllNodes()
 	s.schedule(0, d.archiveBatches)
 	for s.runFor(time.Second); !s.isRecovered() && s.failure == nil && s.now.Sub(startTime) < recoveryTimeout; {
@@ -57,6 +60,9 @@ func RunRecovery(options Options, disaster Disaster) (RecoverySummary, error) {
 	s.runFor(time.Second)
 	d.prepareDisaster()
 	d.loseZones()
+	if disaster == LostInputs {
+		d.removeLastCheckpoints()
+	}
 	acceptedPlans := d.runCommands()
 	if s.failure == nil && d.result.Obstacles == nil {
 		d.replaceAbsentNodes()
@@ -110,7 +116,7 @@ func (d *disasterRun) runCommands() (acceptedPlans []*recovery.Plan) {
 			}
 		case d.cutEndsAt > startedAt:
 			d.runFor(max(d.cutEndsAt.Sub(d.now), 0))
-		case errors.Is(err, recovery.ErrObstacles) && d.tryRemoveCheckpoints(o.plans[len(o.plans)-1].Obstacles):
+		case errors.Is(err, recovery.ErrObstacles) && d.tryFollowAdvice(o.plans[len(o.plans)-1].Obstacles):
 		case errors.Is(err, recovery.ErrObstacles):
 			d.result.Obstacles = o.plans[len(o.plans)-1].Obstacles
 			d.checkRefusal()
@@ -123,19 +129,22 @@ func (d *disasterRun) runCommands() (acceptedPlans []*recovery.Plan) {
 	return nil
 }
 
-// tryRemoveCheckpoints follows the advice of obstacles if each of them names a checkpoint to remove, and reports whether it has.
-func (d *disasterRun) tryRemoveCheckpoints(obstacles []string) (isRemoved bool) {
-	if slices.ContainsFunc(obstacles, func(obstacle string) bool { return !strings.HasPrefix(obstacle, "The checkpoint of ") }) {
-		return false
-	}
+// tryFollowAdvice removes the checkpoints and kills the nodes that obstacles name, and reports whether there is one.
+func (d *disasterRun) tryFollowAdvice(obstacles []string) (isFollowed bool) {
 	for _, n := range d.listPresentNodes() {
-		if strings.Contains(strings.Join(obstacles, "\n"), "The checkpoint of "+d.getNodeName(n.id)) {
-			n.crash()
-			n.storage, isRemoved = storagetest.Memory{}, true
-			n.start()
+		for _, obstacle := range obstacles {
+			switch name := d.getNodeName(n.id); {
+			case strings.HasPrefix(obstacle, "The checkpoint of "+name):
+				n.restartWithoutCheckpoint()
+				isFollowed = true
+			case strings.HasPrefix(obstacle, name) && strings.Contains(obstacle, "SIGKILL"):
+				n.crash()
+				n.start()
+				isFollowed = true
+			}
 		}
 	}
-	return isRemoved
+	return isFollowed
 }
 
 func (d *disasterRun) restartRandomNode() {

@@ -22,7 +22,7 @@ func (d *disasterRun) checkRefusal() {
 	}
 	for _, obstacle := range d.result.Obstacles {
 		// Even one damaged region can have executed batches that no mirror had fetched.
-		isExpected := d.keepsExecutors && strings.Contains(obstacle, "that no log has")
+		isExpected := d.keepsExecutors && strings.Contains(obstacle, "has executed batches")
 		if len(lostGlobalBatches) > 0 && (d.damagedRegions.Count() > 1 || d.options.RegionCount == 1) {
 			isExpected = isExpected || strings.Contains(obstacle, "a change of the view") && slices.ContainsFunc(lostGlobalBatches, d.hasProposal) ||
 				strings.Contains(obstacle, "after a lost global transaction") && d.hasWriteSetOfLostEra(obstacle)

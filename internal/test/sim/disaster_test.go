@@ -49,6 +49,7 @@ func TestPlantedDefectsOfARecoveryAreCaught(t *testing.T) {
 		"era check":       {sim.OmitEraCheck, sim.LostGlobalWrite, 2, 1, "serial execution"},
 		"intact logs":     {sim.OmitIntactLogs, sim.LostFragment, 3, 1, "serial execution"},
 		"generation":      {sim.OmitGenerationCheck, sim.LostFragment, 3, 1, "forked"},
+		"dependencies":    {sim.OmitInheritedDependencies, sim.LostInputs, 2, 2, "diverged|different writes|serial execution"},
 		"peer state":      {sim.KeepPeerState, sim.LostPeers, 1, 2, "diverged|different writes|serial execution"},
 	} {
 		t.Run(name, func(t *testing.T) {
