@@ -6,9 +6,9 @@ import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 )
 
-// batchVersion is the format version of batches and of the records in them. Version 1 differs only in that
-// no record has an InputLimit or is resolved.
-const batchVersion = 2
+// batchVersion is the format version of batches and of the records in them. Version 2 ends after the entries. In version 1,
+// no record has an InputLimit or is resolved either.
+const batchVersion = 3
 
 // Certificate states that region Witness durably mirrored a stream through Seal before it froze any
 // view from FrozenBelow on. It counts for each of those views that has Witness among its witnesses.
@@ -37,7 +37,7 @@ type Entry struct {
 }
 
 // Batch is the public section of one log entry of a stream. A slice of a batch is a Batch with a
-// subset of the entries.
+// subset of the entries, verdicts and repaired results.
 type Batch struct {
 	// Sequence numbers the batches of a stream from 1, without gaps.
 	Sequence uint64
@@ -60,10 +60,16 @@ type Batch struct {
 	// Certificates holds the highest certificate of each witness that the leader has received.
 	Certificates []Certificate
 	Entries      []Entry
+	// Verdicts is in order of position, and RepairedResults in that of the entries.
+	Verdicts        []Verdict
+	RepairedResults []RepairedResult
 	// FrozenBelow is the view below which a mirror had stopped certifying when it appended the batch. It
 	// differs between regions, so logs and feeds carry it beside the encoding.
 	FrozenBelow ViewNumber
 }
+
+// HasRecords reports whether b has an entry, or a verdict for an earlier one.
+func (b *Batch) HasRecords() bool { return len(b.Entries)+len(b.Verdicts) > 0 }
 
 // BuildCertificate returns what b certifies once the mirror in region witness has committed it.
 func (b *Batch) BuildCertificate(witness Home) Certificate {
@@ -85,12 +91,15 @@ func (b *Batch) Encode(w *codec.Writer) {
 		w.PutUint(uint64(entry.Index))
 		w.PutBytes(entry.Record)
 	})
+	codec.PutList(w, b.Verdicts, Verdict.Encode)
+	codec.PutList(w, b.RepairedResults, RepairedResult.Encode)
 }
 
 // DecodeBatch decodes a batch. The result aliases data.
 func DecodeBatch(data []byte) (Batch, error) {
 	r := codec.NewReader(data)
-	if version := r.GetByte(); version < 1 || version > batchVersion {
+	version := r.GetByte()
+	if version < 1 || version > batchVersion {
 		return Batch{}, fmt.Errorf("batch format version %d, expected 1 to %d: %w", version, batchVersion, codec.ErrCorrupt)
 	}
 	batch := Batch{
@@ -100,6 +109,9 @@ func DecodeBatch(data []byte) (Batch, error) {
 		Entries: codec.GetList(&r, func(r *codec.Reader) Entry {
 			return Entry{Index: uint32(r.GetUint()), Record: r.GetBytes()}
 		}),
+	}
+	if version >= 3 {
+		batch.Verdicts, batch.RepairedResults = codec.GetList(&r, DecodeVerdict), codec.GetList(&r, DecodeRepairedResult)
 	}
 	for region, age := range batch.MirroredTimes {
 		batch.MirroredTimes[region] = batch.Seal.Time - age

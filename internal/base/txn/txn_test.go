@@ -95,6 +95,8 @@ func TestRecordsAndBatchesRoundTripAndRejectTruncation(t *testing.T) {
 	batch := txn.Batch{
 		Sequence: 1, Seal: txn.Seal{Era: 2, Time: 3}, PreviousHash: 4, Leader: 5, StartsTerm: true, MirroredSequence: 6,
 		Certificates: []txn.Certificate{{Witness: 2, FrozenBelow: 3, Seal: txn.Seal{Time: 1}}}, Entries: []txn.Entry{{Index: 3, Record: encoded}},
+		Verdicts:        []txn.Verdict{{Position: record.Position, Buckets: record.Buckets, Writes: []byte("w")}},
+		RepairedResults: []txn.RepairedResult{{ID: record.ID, Results: []byte("r")}},
 	}
 	var w codec.Writer
 	batch.Encode(&w)
@@ -110,4 +112,11 @@ func TestRecordsAndBatchesRoundTripAndRejectTruncation(t *testing.T) {
 		_, err := txn.DecodeBatch(w[:length])
 		require.ErrorIs(t, err, codec.ErrCorrupt)
 	}
+}
+
+func TestBatchOfVersion2HasNoVerdicts(t *testing.T) {
+	expected := txn.Batch{Sequence: 1, Seal: txn.Seal{Era: 2}, Leader: 5, Entries: []txn.Entry{{Index: 3, Record: []byte("r")}}}
+	decoded, err := txn.DecodeBatch([]byte{2, 1, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 5, 0, 0, 0, 0, 1, 3, 1, 'r'})
+	require.NoError(t, err)
+	require.Equal(t, expected, decoded)
 }

@@ -97,10 +97,12 @@ func (d *RecordDecoder) DecodeReadSet(data []byte) (ReadSet, error) {
 type Resolution struct {
 	// Record is an encoded resolved Record, and ReadSet an encoded ReadSet.
 	Record, ReadSet []byte
+	// Inputs is empty unless the leader may repair the record.
+	Inputs []byte
 }
 
 // GetByteCount returns the size of r.
-func (r Resolution) GetByteCount() int { return len(r.Record) + len(r.ReadSet) }
+func (r Resolution) GetByteCount() int { return len(r.Record) + len(r.ReadSet) + len(r.Inputs) }
 
 // BuildResolved returns the record that installs writes instead of running the program of record. It also reaches
 // the owner of statusBucket, which answers domicile.transaction_status.

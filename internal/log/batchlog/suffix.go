@@ -38,7 +38,7 @@ func identifyLastBatch(entry raftlog.Entry) (id BatchID, err error) {
 	err = visitBatches(entry, func(batch *txn.Batch, encoded []byte) {
 		id = new(NewTail(batch, encoded)).GetID()
 		id.entryIndex, id.IsTentative = entry.Index, entry.Public[0] != repairedEntry
-		id.HasRecords = id.IsTentative && len(batch.Entries) > 0
+		id.HasRecords = id.IsTentative && batch.HasRecords()
 	})
 	return id, err
 }

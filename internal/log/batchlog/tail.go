@@ -23,7 +23,7 @@ type Tail struct {
 // NewTail returns the tail of a stream that ends in batch, whose encoding is encoded.
 func NewTail(batch *txn.Batch, encoded []byte) Tail {
 	tail := Tail{Batch: *batch, Hash: xxhash.Sum64(encoded)}
-	tail.Entries = nil
+	tail.Entries, tail.Verdicts, tail.RepairedResults = nil, nil, nil
 	return tail
 }
 

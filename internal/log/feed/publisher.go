@@ -263,7 +263,18 @@ func (run *batchRun) buildSlices(topology *placement.Topology, node txn.NodeID) 
 				slice.Entries, sections = append(slice.Entries, entry), append(sections, whole.Personal[j])
 			}
 		}
-		if len(slice.Entries) < len(whole.Batch.Entries) {
+		slice.Verdicts, slice.RepairedResults = nil, nil
+		for _, verdict := range whole.Batch.Verdicts {
+			if topology.IsInSlice(node, &txn.Header{Buckets: verdict.Buckets}) {
+				slice.Verdicts = append(slice.Verdicts, verdict)
+			}
+		}
+		for _, repaired := range whole.Batch.RepairedResults {
+			if repaired.ID.Origin == node {
+				slice.RepairedResults = append(slice.RepairedResults, repaired)
+			}
+		}
+		if len(slice.Entries) < len(whole.Batch.Entries) || len(slice.Verdicts) < len(whole.Batch.Verdicts) {
 			result[i] = EncodeBatch(&slice, sections)
 		}
 	}
@@ -275,6 +286,12 @@ func EncodeBatch(batch *txn.Batch, sections [][]byte) EncodedBatch {
 	byteCount := 64
 	for _, entry := range batch.Entries {
 		byteCount += 8 + len(entry.Record)
+	}
+	for _, verdict := range batch.Verdicts {
+		byteCount += 32 + 2*len(verdict.Buckets) + len(verdict.Writes)
+	}
+	for _, repaired := range batch.RepairedResults {
+		byteCount += 16 + len(repaired.Results)
 	}
 	w := make(codec.Writer, 0, byteCount)
 	batch.Encode(&w)

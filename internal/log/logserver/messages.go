@@ -15,10 +15,11 @@ func NewSubmit(to txn.NodeID, stream txn.Stream, record, personal []byte) messag
 
 // NewResolvableSubmit is NewSubmit for a record that may appear in the stream as resolution.Record instead.
 func NewResolvableSubmit(to txn.NodeID, stream txn.Stream, record, personal []byte, resolution txn.Resolution) message.Message {
-	w := make(codec.Writer, 0, 12+len(record)+resolution.GetByteCount())
+	w := make(codec.Writer, 0, 16+len(record)+resolution.GetByteCount())
 	stream.Encode(&w)
 	w.PutBytes(resolution.Record)
 	w.PutBytes(resolution.ReadSet)
+	w.PutBytes(resolution.Inputs)
 	return message.Message{To: to, Kind: message.Submit, Public: append(w, record...), Personal: personal}
 }
 
@@ -26,7 +27,7 @@ func NewResolvableSubmit(to txn.NodeID, stream txn.Stream, record, personal []by
 func DecodeSubmit(m message.Message) (stream txn.Stream, record []byte, resolution txn.Resolution, err error) {
 	r := codec.NewReader(m.Public)
 	stream = txn.DecodeStream(&r)
-	resolution = txn.Resolution{Record: r.GetBytes(), ReadSet: r.GetBytes()}
+	resolution = txn.Resolution{Record: r.GetBytes(), ReadSet: r.GetBytes(), Inputs: r.GetBytes()}
 	return stream, r.GetRemaining(), resolution, r.Err()
 }
 

@@ -176,7 +176,7 @@ func (m *Mirror) Receive(now txn.Time, received message.Message) error {
 		}
 		leader.pending = append(leader.pending, feed.EncodedBatch{Public: delivery.Encoded, SkippedCount: skippedCount})
 		leader.pendingBytes += batchOverheadBytes + len(delivery.Encoded)
-		if len(delivery.Batch.Entries) > 0 || m.isCrossRegion() {
+		if delivery.Batch.HasRecords() || m.isCrossRegion() {
 			leader.recordSeenAt = now
 		}
 	}
