@@ -24,7 +24,7 @@ func (s *session) runUntilCompileError(calls []Call, index int, writes bool, fai
 	}
 	if err == nil && MayTakeAdvisoryLock(calls[:index]) {
 		// The previous holder may have created what the call lacked.
-		if _, failure = s.prepareCurrent(calls[index].Statement, false); failure == nil {
+		if _, failure = s.prepareCurrent(calls[index].Statement, confirmForWrites); failure == nil {
 			return s.executeCalls(calls)
 		}
 	}
@@ -57,8 +57,8 @@ func (c *requestContext) takeFailureRetry() bool {
 	return c.failureRetryCount <= maxFailureRetryCount
 }
 
-// errChangedCatalog reports that DDL has outdated the error of a call. The whole transaction must start again.
-var errChangedCatalog = errors.New("the catalog has changed since a call failed")
+// errChangedCatalog reports that DDL may have outdated the plan or the error of a call. The whole transaction must start again.
+var errChangedCatalog = errors.New("the catalog has changed since a call was compiled")
 
 // MayTakeAdvisoryLock reports whether any of calls that has been compiled may take an advisory lock.
 func MayTakeAdvisoryLock(calls []Call) bool {

@@ -30,12 +30,16 @@ func (s *session) confirmEra() (err error) {
 // loadWriteEra returns the era for a dry run. In every read mode a client's arguments must be classified by
 // acknowledged definitions: replay would abort the record, but only after other regions have its shared arguments.
 func (s *session) loadWriteEra(isGlobal bool) (*eraState, error) {
-	if s.isClient || isGlobal {
+	if s.isClient && !s.isEraProvisional || isGlobal {
 		if err := s.confirmEra(); err != nil {
 			return nil, err
 		}
 	}
 	number := max(s.gateway.Executor.GetHomeEra(), s.token.Era, s.minimumEra)
+	if s.isEraProvisional && number != s.provisionalEra {
+		// The statement may have side effects in that era.
+		return nil, errRestart
+	}
 	if isGlobal {
 		// A global record follows every era that has been opened, started or not.
 		number = max(number, s.gateway.getNewestEra())

@@ -110,8 +110,7 @@ func (src *source) prefetchFirstPages(cursors []scanCursor) error {
 
 // IsPrefetching implements kv.Prefetcher.
 func (src *source) IsPrefetching() bool {
-	g := src.session.gateway
-	return len(g.Topology.ListZoneNodes(g.region, g.Topology.GetLocation(g.Self).Zone)) > 1
+	return src.session.gateway.isZoneSharded()
 }
 
 // AnnounceLookups implements kv.Prefetcher.

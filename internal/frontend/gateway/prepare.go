@@ -64,8 +64,8 @@ func (s *session) loadCurrentEra() (*eraState, error) {
 }
 
 // prepareCurrent compiles statement for the current era. It confirms that era for a statement whose arguments may be
-// logged. For any other it does so only if confirmsReads is set, since the snapshot of a read covers its definitions.
-func (s *session) prepareCurrent(statement *Statement, confirmsReads bool) (*sql.Prepared, error) {
+// logged, and for others according to policy.
+func (s *session) prepareCurrent(statement *Statement, policy eraPolicy) (*sql.Prepared, error) {
 	era, err := s.loadCurrentEra()
 	if err != nil {
 		return nil, err
@@ -73,13 +73,16 @@ func (s *session) prepareCurrent(statement *Statement, confirmsReads bool) (*sql
 	prepared, failure := s.prepare(era.catalog, statement)
 	needsConfirmation := s.settings.ReadMode == ReadFresh
 	if failure == nil {
-		needsConfirmation = mayWrite(prepared) || prepared.TakesAdvisoryLock || confirmsReads && prepared.HasDependencies()
+		needsConfirmation = mayWrite(prepared) || prepared.TakesAdvisoryLock || policy == confirmForAll && prepared.HasDependencies()
+		if policy == overlapDryRun && s.tryStartEraConfirmation(prepared, era.number) {
+			return prepared, nil
+		}
 	}
 	if needsConfirmation {
 		if err := s.confirmEra(); err != nil {
 			return nil, err
 		} else if s.minimumEra > era.number {
-			return s.prepareCurrent(statement, confirmsReads)
+			return s.prepareCurrent(statement, policy)
 		}
 	}
 	if failure != nil {

@@ -45,6 +45,9 @@ func (w *writeCoordinator) reconnoiterUntilConsistent(t *transaction, isRetry bo
 			return guess{}, err
 		}
 		latest, err := w.reconnoiter(t, isRetry)
+		if err := w.finishEraConfirmation(); err != nil {
+			return guess{}, err
+		}
 		if !errors.Is(err, errRestart) && !t.trySwitchToBlindErasures(err) {
 			return latest, err
 		}

@@ -35,6 +35,9 @@ type callState struct {
 	// covers all that the region had acknowledged when the call began.
 	minimumEra     txn.Era
 	isEraConfirmed bool
+	// isEraProvisional is set from tryStartEraConfirmation, for provisionalEra, until finishEraConfirmation.
+	isEraProvisional bool
+	provisionalEra   txn.Era
 	// failureRetryCount counts the calls of takeFailureRetry, and pollCount those of pollInterrupt.
 	failureRetryCount, pollCount int
 }

@@ -133,8 +133,10 @@ func (s *session) describeStatement(statement *Statement) error {
 	var err error
 	if s.interactive != nil && s.interactive.recorder != nil {
 		_, err = s.prepareInTransaction(&s.interactive.transaction, s.interactive.source.era, statement)
+	} else if s.settings.ReadMode == ReadFresh || statement.DescribesWrite {
+		_, err = s.prepareCurrent(statement, confirmForAll)
 	} else {
-		_, err = s.prepareCurrent(statement, s.settings.ReadMode == ReadFresh || statement.DescribesWrite)
+		_, err = s.prepareCurrent(statement, confirmForWrites)
 	}
 	if err == nil && statement.Parsed.IsCopyRow {
 		err = s.authorizeCopy(statement.Prepared)
@@ -189,7 +191,10 @@ func (s *session) executeCalls(calls []Call) ([]*sql.Result, error) {
 // executeWhole runs calls as one transaction, or returns errMayWrite or errChangedCatalog.
 func (s *session) executeWhole(calls []Call) ([]*sql.Result, error) {
 	s.rewindFunctions(0)
-	writes, isGlobal := false, false
+	writes, isGlobal, policy := false, false, confirmForWrites
+	if len(calls) == 1 {
+		policy = overlapDryRun
+	}
 	for i, call := range calls {
 		if call.Statement.Parsed.Kind == parser.DDL {
 			// The calls after it may depend on it, so they are prepared in turn.
@@ -197,7 +202,7 @@ func (s *session) executeWhole(calls []Call) ([]*sql.Result, error) {
 			writes, isGlobal = true, true
 			break
 		}
-		prepared, err := s.prepareCurrent(call.Statement, false)
+		prepared, err := s.prepareCurrent(call.Statement, policy)
 		if err != nil {
 			return s.runUntilCompileError(calls, i, writes, err)
 		}
