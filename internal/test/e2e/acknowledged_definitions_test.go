@@ -17,17 +17,7 @@ import (
 
 func TestLaggingGatewayUsesAcknowledgedDefinitions(t *testing.T) {
 	t.Parallel()
-	checkLaggingGateway(t, 1)
-}
-
-// In a sharded zone the dry run precedes the confirmation of its era.
-func TestLaggingGatewayOfAShardedZoneUsesAcknowledgedDefinitions(t *testing.T) {
-	t.Parallel()
-	checkLaggingGateway(t, 2)
-}
-
-func checkLaggingGateway(t *testing.T, nodesPerZone int) {
-	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, NodesPerZone: nodesPerZone, Capture: true}})
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, Capture: true}})
 	// migrate returns a session in mode whose gateway has seen setup, and has not yet received migration.
 	migrate := func(t *testing.T, mode, setup, migration string) client {
 		migrator, application := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-c")

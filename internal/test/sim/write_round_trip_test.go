@@ -11,11 +11,12 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 )
 
-func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
+// startShardedRegion returns a healthy region with 20 accounts, and a node that runs no replica of its home's log.
+func startShardedRegion(t *testing.T) (*ledgerRun, *node) {
 	s, err := newSimulation(Options{Seed: 1, RegionCount: 1, NodesPerZone: 2, PartitionCount: 1, HasDefaultLimits: true})
 	require.NoError(t, err)
-	defer s.stopSessions()
-	r, client := &ledgerRun{simulation: s, t: t}, s.nodes[1]
+	t.Cleanup(s.stopSessions)
+	r := &ledgerRun{simulation: s, t: t}
 	s.network.heal()
 	s.startAllNodes()
 	r.runUntil(r.isRecovered)
@@ -23,6 +24,11 @@ func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
 	r.awaitExecution()
 	r.executeRequest(0, sqlRequest{calls: r.buildCalls("INSERT INTO accounts SELECT 100, NULL, 'eu', id FROM generate_series(0, 19) id")})
 	r.awaitExecution()
+	return r, s.nodes[1]
+}
+
+func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
+	s, client := startShardedRegion(t)
 	var remoteIDs []int64
 	for id := range int64(20) {
 		if s.topology.GetBucketOwner(client.id, txn.NewKey(0, accounts).AppendInt(id).GetBucket()) != client.id {
@@ -38,7 +44,7 @@ func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
 		}
 		return dropsReadIndexes && m.Kind == message.ReadIndexReply
 	}
-	calls := r.buildCalls("SELECT transfer('eu', $1, 'eu', $2, 5)", remoteIDs[0], remoteIDs[1])
+	calls := s.buildCalls("SELECT transfer('eu', $1, 'eu', $2, 5)", remoteIDs[0], remoteIDs[1])
 	transfer := &sqlTransaction{sqlRequest: sqlRequest{calls: calls, mode: gateway.ReadFresh, timeout: statementTimeout}}
 	client.startSQLTransaction(transfer)
 	s.runFor(50 * time.Millisecond)
@@ -46,8 +52,31 @@ func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
 	require.Zero(t, sentCounts[message.Submit], "the submission waits for the read index")
 
 	dropsReadIndexes = false
-	r.runUntil(func() bool { return transfer.isFinished })
+	s.runUntil(func() bool { return transfer.isFinished })
 	require.NoError(t, transfer.err)
 	require.Equal(t, 1, sentCounts[message.ReadRequest])
 	require.Equal(t, 1, sentCounts[message.Submit])
+}
+
+func TestWriteOfALaggingGatewayIsNotSubmittedInItsProvisionalEra(t *testing.T) {
+	s, client := startShardedRegion(t)
+	submissionCount, isLagging := 0, true
+	s.network.blocksLoopback = true
+	s.network.isBlocked = func(m message.Message) bool {
+		if m.From == client.id && m.Kind == message.Submit {
+			submissionCount++
+		}
+		return isLagging && m.To == client.id && m.Kind == message.SliceBatches
+	}
+	s.executeRequest(0, sqlRequest{calls: s.buildCalls("CREATE OR REPLACE FUNCTION get_fee() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN 2; END $$")})
+	transfer := &sqlTransaction{sqlRequest: sqlRequest{calls: s.buildCalls("SELECT transfer('eu', 1, 'eu', 2, 5)"), mode: gateway.ReadFresh, timeout: statementTimeout}}
+	client.startSQLTransaction(transfer)
+	s.runFor(50 * time.Millisecond)
+	require.Zero(t, submissionCount)
+
+	isLagging = false
+	s.runUntil(func() bool { return transfer.isFinished })
+	require.NoError(t, transfer.err)
+	require.Equal(t, "7", transfer.responses[0].fields[1])
+	require.Equal(t, 1, submissionCount)
 }
