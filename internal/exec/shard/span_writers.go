@@ -2,26 +2,26 @@ package shard
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"sort"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// spanWriter is an installed transaction that may still write anywhere in span.
+// spanWriter is an installed transaction that may still write anywhere in spans, which are sorted and disjoint.
 type spanWriter struct {
-	span   txn.Span
-	writer *transaction
-	// coversKeys is set if span is one of writer.coveringSpans, in which it writes only its declared keys.
+	position txn.Position
+	writer   *transaction
+	spans    []txn.SpanAccess
+	// coversKeys is set if spans is part of writer.coveringSpans, in which it writes only its declared keys.
 	coversKeys bool
-	// precedingCount is the number of elements that precede this one in its run: consecutive elements of one writer
-	// whose spans are sorted and disjoint.
-	precedingCount int
 }
 
 // mayWrite reports whether w may write in span. If span.End is nil, span is the single key span.Start.
 func (w *spanWriter) mayWrite(span txn.Span) bool {
-	if span.End == nil && !w.span.Contains(span.Start) || span.End != nil && !w.span.Overlaps(span) {
+	first := sort.Search(len(w.spans)-1, func(index int) bool { return bytes.Compare(span.Start, w.spans[index].End) < 0 })
+	if span.End == nil && !w.spans[first].Contains(span.Start) || span.End != nil && !w.spans[first].Overlaps(span) {
 		return false
 	}
 	if !w.coversKeys {
@@ -36,39 +36,74 @@ func (w *spanWriter) mayWrite(span txn.Span) bool {
 	return index < end && slices.ContainsFunc(footprint.Keys[index:end], func(access txn.KeyAccess) bool { return access.Mode != txn.Read })
 }
 
-func (w *spanWriter) continuesRun(previous *spanWriter) bool {
-	return w.writer == previous.writer && slices.IsSortedFunc([][]byte{previous.span.Start, previous.span.End, w.span.Start, w.span.End}, bytes.Compare)
+// spanWriterList is in position order.
+type spanWriterList []spanWriter
+
+// countThrough returns the number of elements at or below position.
+func (l spanWriterList) countThrough(position txn.Position) int {
+	return sort.Search(len(l), func(index int) bool { return position.Less(l[index].position) })
 }
 
-// splitLastRun divides list, which is not empty, before its last run.
-func splitLastRun(list []spanWriter) (rest, run []spanWriter, writer *transaction) {
-	last := &list[len(list)-1]
-	start := len(list) - 1 - last.precedingCount
-	return list[:start], list[start:], last.writer
-}
+// spanWriters holds the span writers of one home by relation, and then by getPartitionKey. It has no empty map or list.
+// So a transaction's cost does not grow with the writers that are queued before it.
+type spanWriters map[relationKey]map[string]spanWriterList
 
-// mayRunWrite reports whether mayWrite is true for an element of run.
-func mayRunWrite(run []spanWriter, span txn.Span) bool {
-	// The last element is the only candidate if all others end before span.
-	first := sort.Search(len(run)-1, func(index int) bool { return bytes.Compare(span.Start, run[index].span.End) < 0 })
-	for index := first; index == first || index < len(run) && bytes.Compare(run[index].span.Start, span.End) < 0; index++ {
-		if run[index].mayWrite(span) {
-			return true
-		}
+// getPartitionKey returns the partition prefix that all keys of span have, or "". If span.End is nil, span is the single key span.Start.
+func getPartitionKey(span txn.Span) string {
+	prefix := span.Start.PartitionPrefix()
+	if len(prefix) == txn.KeyPrefixLength || span.End != nil && !bytes.HasPrefix(span.End, prefix) {
+		return ""
 	}
-	return false
+	return viewString(prefix)
 }
-
-// spanWriters holds the span writers of one home by relation, in the order of their installation. It has no empty list.
-type spanWriters map[relationKey][]spanWriter
 
 func (s spanWriters) addWriter(added spanWriter) {
-	relation := getRelationKey(added.span.Start)
-	list := s[relation]
-	if last := len(list) - 1; last >= 0 && added.continuesRun(&list[last]) {
-		added.precedingCount = list[last].precedingCount + 1
+	relation, partition := getRelationKey(added.spans[0].Start), getPartitionKey(added.spans[0].Span)
+	if s[relation] == nil {
+		s[relation] = map[string]spanWriterList{}
 	}
-	s[relation] = append(list, added)
+	list := s[relation][partition]
+	s[relation][partition] = slices.Insert(list, list.countThrough(added.position), added)
+}
+
+// removeWriter undoes one addWriter of the transaction of removed in its list.
+func (s spanWriters) removeWriter(removed spanWriter) {
+	relation, partition := getRelationKey(removed.spans[0].Start), getPartitionKey(removed.spans[0].Span)
+	lists := s[relation]
+	list := lists[partition]
+	index := list.countThrough(removed.position) - 1
+	for list[index].writer != removed.writer {
+		index--
+	}
+	switch {
+	case len(list) == 1 && len(lists) == 1:
+		delete(s, relation)
+	case len(list) == 1:
+		delete(lists, partition)
+	case index == 0:
+		list[0], lists[partition] = spanWriter{}, list[1:]
+	default:
+		lists[partition] = slices.Delete(list, index, index+1)
+	}
+}
+
+// iterateLists yields the lists whose spans may overlap span, in no particular order.
+func (s spanWriters) iterateLists(span txn.Span) iter.Seq[spanWriterList] {
+	return func(yield func(spanWriterList) bool) {
+		lists := s[getRelationKey(span.Start)]
+		if lists == nil {
+			return
+		}
+		if partition := getPartitionKey(span); partition != "" {
+			_ = yield(lists[partition]) && yield(lists[""])
+			return
+		}
+		for _, list := range lists {
+			if !yield(list) {
+				return
+			}
+		}
+	}
 }
 
 // coverKey extends spans, which has one for each relation, to key. The keys come in ascending order.
@@ -91,58 +126,49 @@ func (e *nodeState) coverWrittenKeys(t *transaction) {
 	}
 }
 
-// listSpans returns the spans of t's footprint and its coveringSpans.
-func (t *transaction) listSpans() []txn.SpanAccess {
-	return append(slices.Clip(t.record.Footprint.Spans), t.coveringSpans...)
-}
-
-func (e *homeEngine) installSpanWriter(t *transaction) {
-	for index, access := range t.listSpans() {
-		if access.Mode != txn.Write || !e.ownsPartOf(access.Span) {
-			continue
+// visitSpanWriters calls visit, under the latch, for each run of t's local written spans that share a spanWriterList.
+func (e *homeEngine) visitSpanWriters(t *transaction, visit func(spanWriters, spanWriter)) {
+	for listIndex, spans := range [...][]txn.SpanAccess{t.record.Footprint.Spans, t.coveringSpans} {
+		for length := 0; len(spans) > 0; spans = spans[length:] {
+			first := &spans[0]
+			if length = 1; first.Mode != txn.Write || !e.ownsPartOf(first.Span) {
+				continue
+			}
+			for length < len(spans) && spans[length].Mode == txn.Write && getRelationKey(spans[length].Start) == getRelationKey(first.Start) &&
+				getPartitionKey(spans[length].Span) == getPartitionKey(first.Span) {
+				length++
+			}
+			e.rows.latch.beginWrite()
+			if e.spanWriters == nil {
+				e.spanWriters = spanWriters{}
+			}
+			visit(e.spanWriters, spanWriter{position: t.position, writer: t, spans: spans[:length], coversKeys: listIndex == 1})
+			e.rows.latch.endWrite()
 		}
-		e.rows.latch.beginWrite()
-		if e.spanWriters == nil {
-			e.spanWriters = spanWriters{}
-		}
-		e.spanWriters.addWriter(spanWriter{span: access.Span, writer: t, coversKeys: index >= len(t.record.Footprint.Spans)})
-		e.rows.latch.endWrite()
 	}
 }
 
+func (e *homeEngine) installSpanWriter(t *transaction) { e.visitSpanWriters(t, spanWriters.addWriter) }
+
 func (e *homeEngine) removeSpanWriter(t *transaction) {
-	var previous relationKey
-	for _, access := range t.listSpans() {
-		home, relation := access.Start.GetHome(), getRelationKey(access.Start)
-		if access.Mode != txn.Write || !t.isInstalled || home != e.home || relation == previous {
-			continue
-		}
-		previous = relation
-		writers := e.spanWriters
-		e.rows.latch.beginWrite()
-		if remaining := slices.DeleteFunc(writers[relation], func(w spanWriter) bool { return w.writer == t }); len(remaining) > 0 {
-			writers[relation] = remaining
-		} else {
-			delete(writers, relation)
-		}
-		e.rows.latch.endWrite()
+	if t.isInstalled {
+		e.visitSpanWriters(t, spanWriters.removeWriter)
 	}
 }
 
 // findSpanWriter returns the newest pending transaction at or below position that may write
 // anywhere in a span that overlaps span. If span.End is nil, span is the single key span.Start.
 // It ignores the transactions at skipped.
-func (e *homeEngine) findSpanWriter(span txn.Span, position txn.Position, skipped ...txn.Position) *transaction {
-	writers := e.spanWriters
-	if len(writers) == 0 {
+func (e *homeEngine) findSpanWriter(span txn.Span, position txn.Position, skipped ...txn.Position) (newest *transaction) {
+	if len(e.spanWriters) == 0 {
 		return nil
 	}
-	for list := writers[getRelationKey(span.Start)]; len(list) > 0; {
-		rest, run, writer := splitLastRun(list)
-		if !position.Less(writer.position) && mayRunWrite(run, span) && !slices.Contains(skipped, writer.position) {
-			return writer
+	for list := range e.spanWriters.iterateLists(span) {
+		for index := list.countThrough(position) - 1; index >= 0 && (newest == nil || newest.position.Less(list[index].position)); index-- {
+			if w := &list[index]; w.mayWrite(span) && !slices.Contains(skipped, w.position) {
+				newest = w.writer
+			}
 		}
-		list = rest
 	}
-	return nil
+	return newest
 }

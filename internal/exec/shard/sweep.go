@@ -42,12 +42,12 @@ func (e *homeEngine) startSweep(committed *transaction, spanIndexes []int) {
 
 // findSweep returns a sweep that may still write in span, or nil. If span.End is nil, span is the single key span.Start.
 func (e *homeEngine) findSweep(span txn.Span) (oldest *transaction) {
-	for list := e.spanWriters[getRelationKey(span.Start)]; len(list) > 0; {
-		rest, run, writer := splitLastRun(list)
-		if writer.isSweep() && mayRunWrite(run, span) {
-			oldest = writer
+	for list := range e.spanWriters.iterateLists(span) {
+		for index := range list {
+			if w := &list[index]; w.spans[0].IsBlind && w.writer.isSweep() && (oldest == nil || w.position.Less(oldest.position)) && w.mayWrite(span) {
+				oldest = w.writer
+			}
 		}
-		list = rest
 	}
 	return oldest
 }
