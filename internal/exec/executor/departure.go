@@ -37,8 +37,5 @@ func (x *Executor) receiveDeparture(now txn.Time, from txn.NodeID) {
 		return
 	}
 	x.config.Reads.AvoidNode(now, from)
-	x.shards.AvoidPeer(from)
-	for _, f := range x.followers.all {
-		f.subscriber.AvoidSource(now, from)
-	}
+	x.avoidPeer(now, from)
 }

@@ -97,6 +97,7 @@ type Executor struct {
 	views       viewChanger
 	quarantines quarantineExchange
 	departure   departureState
+	slowPeers   slowPeerMonitor
 	inherited   inheritedCounters
 }
 
@@ -158,6 +159,7 @@ func (x *Executor) initializeParts() {
 	node, config := &x.nodeContext, &x.config
 	x.delays = newDelayEstimator(node)
 	x.quarantines = quarantineExchange{nodeContext: node, publishStatus: x.publishStatus}
+	x.slowPeers = slowPeerMonitor{nodeContext: &x.nodeContext}
 	x.status = statusExchange{nodeContext: node, peers: map[txn.NodeID]*peerStatus{}}
 	x.digests = digestcheck.New(digestcheck.Config{
 		Self: config.Self, Topology: config.Topology, CollectDigests: x.collectComparedDigests, Send: config.Send, Logger: config.Logger,
@@ -300,6 +302,7 @@ func (x *Executor) Tick(now txn.Time) error {
 	x.logs.tickFollowers(now)
 	x.publishStatus()
 	x.tickDeparture(now)
+	x.slowPeers.bypassSlowPeers(now)
 	x.delays.probeClocks(now)
 	x.views.monitorRegions(now)
 	x.views.requestFreezes(now)

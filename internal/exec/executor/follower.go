@@ -40,6 +40,8 @@ type follower struct {
 	afterGap    *feed.Delivery
 	excerptEnds batchlog.ExcerptEnds
 	spoolTimer  periodicTimer
+	// suspectedAt is when slowPeerMonitor last reported the source.
+	suspectedAt txn.Time
 }
 
 type followerSet struct {

@@ -88,10 +88,10 @@ func (s *logSubscriber) appendDelivery(now txn.Time, f *follower, delivery *feed
 	} else if !s.backlog.tryCrossGap(f, delivery) {
 		return nil
 	}
-	if f.emptyBatchCount++; len(batch.Entries) > 0 {
+	if f.emptyBatchCount++; batch.HasRecords() {
 		f.emptyBatchCount = 0
 	}
-	s.shards.Dependencies.ObserveBatch(stream, batch.Seal, len(batch.Entries) > 0)
+	s.shards.Dependencies.ObserveBatch(stream, batch.Seal, batch.HasRecords())
 	// A submission goes to the newest leader, and needs a position above the seal. The rest can wait for a tick.
 	affectsSubmissions := batch.Leader != f.leader || batch.Seal.Time > now
 	f.sequence, f.seal, f.leader, f.heardAt, f.isHeard = batch.Sequence, batch.Seal, batch.Leader, now, true

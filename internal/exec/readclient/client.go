@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/latency"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -26,13 +27,15 @@ const readTimeout = 500 * time.Millisecond
 // Client is a state machine with no goroutines or clock. Its methods are safe for concurrent use.
 // Callbacks run inside them, and must neither block nor call back.
 type Client struct {
+	self     txn.NodeID
 	topology *placement.Topology
 	location placement.Location
 	send     message.Sender
 
 	// lastRound is the number of the newest read index round. It is raised under mutex.
-	lastRound      atomic.Uint64
-	sentBatchCount atomic.Uint64
+	lastRound                              atomic.Uint64
+	sentBatchCount, hedgeCount, probeCount atomic.Uint64
+	isOverloaded                           atomic.Bool
 
 	mutex sync.Mutex
 	// outgoing is sent once mutex is released, because a message to this node may be answered inside send.
@@ -44,8 +47,18 @@ type Client struct {
 	reads       map[uint64]pendingRead
 	readsSentAt []txn.Time
 	lastReadID  uint64
-	batches     []readBatch
-	failures    failureDetector
+	// batches waits for Flush.
+	batches []*readBatch
+	hedger  hedger
+
+	// peers is indexed by node ID, and is nil outside the region.
+	peers []*peer
+	// watchedSets is the sets with an open round of probes or an avoided member.
+	watchedSets []*replicaSet
+	// now is that of the last Step or Tick, and checkedAt that of the last checkDeadlinesLocked.
+	now, tickedAt, checkedAt txn.Time
+	// suspicionCount counts the rounds that suspectNodeLocked has started since tickedAt.
+	suspicionCount int
 
 	// statusRequests holds the receivers of RequestStatus by request ID.
 	statusRequests map[uint64]func(txnstatus.Answer)
@@ -53,7 +66,9 @@ type Client struct {
 }
 
 type pendingRead struct {
-	node txn.NodeID
+	node     txn.NodeID
+	isDirect bool
+	batch    *readBatch
 	// One of these is set.
 	done          func(shard.ReadResult)
 	statementDone func(StatementResult)
@@ -63,7 +78,8 @@ type pendingRead struct {
 // to an earlier boot matches one.
 func New(self txn.NodeID, topology *placement.Topology, send message.Sender, random *rand.Rand) *Client {
 	c := &Client{
-		topology: topology, location: topology.GetLocation(self), send: send,
+		self: self, topology: topology, location: topology.GetLocation(self), send: send,
+		peers: newPeers(topology, topology.GetLocation(self).Region), hedger: hedger{latencies: latency.NewWindow(hedgeSampleCount)},
 		reads: map[uint64]pendingRead{}, lastReadID: random.Uint64(), delegation: delegation{node: selectDelegate(topology, self)},
 	}
 	c.statusRequests, c.lastStatusID = map[uint64]func(txnstatus.Answer){}, c.lastReadID
@@ -85,13 +101,12 @@ func (c *Client) unlockAndSend() {
 	}
 }
 
-func (c *Client) completeReadLocked(id uint64, result shard.ReadResult) {
-	read, isPending := c.reads[id]
-	if !isPending {
+func (c *Client) completeReadLocked(id uint64, sender txn.NodeID, result shard.ReadResult) {
+	read, isTaken := c.takeReadLocked(id, sender, result.Status == shard.ReadFailed || result.Status == shard.ReadTooOld)
+	if !isTaken {
 		return
 	}
-	delete(c.reads, id)
-	c.failures.recordResult(read.node, result.Status)
+	c.recordResultLocked(sender, result.Status)
 	if read.done != nil {
 		read.done(result)
 	} else {
@@ -103,6 +118,14 @@ func (c *Client) completeReadLocked(id uint64, result shard.ReadResult) {
 func (c *Client) Step(now txn.Time, m message.Message) error {
 	c.mutex.Lock()
 	defer c.unlockAndSend()
+	if m.Kind == message.TransactionStatusReply {
+		return c.receiveStatusLocked(m)
+	}
+	if !c.topology.HasNode(m.From) || c.peers[m.From] == nil {
+		return fmt.Errorf("message of kind %d from node %d, which is outside this region", m.Kind, m.From)
+	}
+	c.now = now
+	defer c.checkDeadlinesLocked(now)
 	switch m.Kind {
 	case message.ReadIndexReply:
 		return c.receiveIndexLocked(now, m)
@@ -110,10 +133,8 @@ func (c *Client) Step(now txn.Time, m message.Message) error {
 		return c.serveDelegatedRequestLocked(now, m)
 	case message.DelegatedIndexReply:
 		return c.receiveDelegatedIndexLocked(now, m)
-	case message.TransactionStatusReply:
-		return c.receiveStatusLocked(m)
 	case message.ReadReply:
-		return shard.DecodeReadReply(m, c.completeReadLocked)
+		return shard.DecodeReadReply(m, func(id uint64, result shard.ReadResult) { c.completeReadLocked(id, m.From, result) })
 	case message.StatementReply:
 		return c.receiveStatementResultsLocked(m)
 	default:
@@ -121,15 +142,27 @@ func (c *Client) Step(now txn.Time, m message.Message) error {
 	}
 }
 
+// checkDeadlinesLocked also runs after messages, which under load are far more frequent than ticks.
+func (c *Client) checkDeadlinesLocked(now txn.Time) {
+	if now.HasElapsed(c.checkedAt, time.Millisecond) {
+		c.checkedAt = now
+		c.judgeProbesLocked(now)
+		c.resendOverdueBatchesLocked(now)
+	}
+}
+
 // Tick repeats and expires requests.
 func (c *Client) Tick(now txn.Time) {
 	c.mutex.Lock()
 	defer c.unlockAndSend()
+	c.now = now
+	c.checkDeadlinesLocked(now)
+	c.tickProbesLocked(now)
 	for i := range c.rounds {
 		c.tickIndexLocked(now, &c.rounds[i])
 	}
-	c.probeFailedNodesLocked(now)
 	for ; len(c.readsSentAt) > 0 && now.HasElapsed(c.readsSentAt[0], readTimeout); c.readsSentAt = c.readsSentAt[1:] {
-		c.completeReadLocked(c.lastReadID-uint64(len(c.readsSentAt)-1), shard.ReadResult{Status: shard.ReadFailed})
+		id := c.lastReadID - uint64(len(c.readsSentAt)-1)
+		c.completeReadLocked(id, c.reads[id].node, shard.ReadResult{Status: shard.ReadFailed})
 	}
 }

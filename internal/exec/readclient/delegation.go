@@ -54,17 +54,18 @@ func (c *Client) tryDelegateLocked(now txn.Time, round *indexRound) bool {
 	if round.sentAt = now; d.awaitedSince == 0 {
 		d.awaitedSince = now
 	}
-	return d.isResponsive(now)
+	return c.isDelegateResponsiveLocked(now)
 }
 
-func (d *delegation) isResponsive(now txn.Time) bool {
-	return d.node != 0 && (d.awaitedSince == 0 || !now.HasElapsed(d.awaitedSince, delegateTimeout))
+func (c *Client) isDelegateResponsiveLocked(now txn.Time) bool {
+	d := &c.delegation
+	return d.node != 0 && !c.peers[d.node].isAvoided() && (d.awaitedSince == 0 || !now.HasElapsed(d.awaitedSince, delegateTimeout))
 }
 
-// getRetryInterval returns how long a round waits before it asks all zones. If a delegate that is merely
+// getRetryIntervalLocked returns how long a round waits before it asks all zones. If a delegate that is merely
 // busy caused that, the logs would get the most requests when the region has the least capacity.
-func (d *delegation) getRetryInterval(now txn.Time) time.Duration {
-	if d.isResponsive(now) {
+func (c *Client) getRetryIntervalLocked(now txn.Time) time.Duration {
+	if c.isDelegateResponsiveLocked(now) {
 		return delegateTimeout
 	}
 	return indexRetryInterval

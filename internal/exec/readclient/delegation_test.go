@@ -63,6 +63,8 @@ func runDelegatedReads(t *testing.T, isDelegateDown bool) (replicaRequestCount i
 				reply := answerRequest(topology, m, txn.Seal{Time: now})
 				reply.To = m.From
 				send(reply)
+			case m.Kind == message.ReadRequest:
+				require.True(t, isDelegateDown, "a healthy zone was probed")
 			case !isDelegateDown || m.To != nodeCount:
 				require.NoError(t, clients[m.To].Step(now, m))
 			}

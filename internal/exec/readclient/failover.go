@@ -4,76 +4,138 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/latency"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
-// probeInterval is the time between reads that test whether a failed node answers again.
-const probeInterval = 100 * time.Millisecond
+// This file chooses among the replicas of a node's buckets, from what probe.go has measured (journal/slow-machines.md).
 
-// failureDetector remembers the nodes whose last read failed, so that only the first reads of a node
-// that is down wait for the timeout.
-type failureDetector struct {
-	failed   []txn.NodeID
-	probedAt txn.Time
-	// lagProbes holds the probes of the failed nodes that answer, but whose logs are behind.
-	lagProbes map[txn.NodeID]shard.ReadRequest
+const probeSampleCount = 8
+
+// peer is a node of this region.
+type peer struct {
+	node txn.NodeID
+	set  *replicaSet
+	// answeredBatchTime is readBatch.queuedAt of the newest batch of which it has answered a request.
+	answeredBatchTime txn.Time
+	// hasFailed is set if its last read failed, so that only the first reads of a node that is down wait for the timeout.
+	hasFailed bool
+	// lagProbe is set for a failed node that answers, but whose log is behind.
+	lagProbe *shard.ReadRequest
+	// slowUntil grows with each probe to which it is an outlier.
+	slowUntil      txn.Time
+	probeLatencies latency.Window
 }
 
-// newProbe returns a read of a key of home that belongs to no relation.
-func newProbe(home txn.Home) shard.ReadRequest {
-	return shard.ReadRequest{Span: txn.Span{Start: txn.NewKey(home, 0)}, Mode: shard.ReadGuessing, Limit: 1}
+// replicaSet is the nodes that store the same buckets, and the same logs.
+type replicaSet struct {
+	members []*peer
+	// outlier is the one member that has failed or, if none has, the slowest of the slow ones. It may be nil.
+	outlier  *peer
+	rounds   []*probeRound
+	probedAt txn.Time
+}
+
+// newPeers returns the nodes of region by ID.
+func newPeers(topology *placement.Topology, region txn.Home) []*peer {
+	peers := make([]*peer, topology.GetNodeCount()+1)
+	for _, first := range topology.ListRegionNodes(region) {
+		if peers[first] != nil {
+			continue
+		}
+		set := &replicaSet{}
+		for _, node := range append([]txn.NodeID{first}, topology.ListBucketReplicas(first)...) {
+			peers[node] = &peer{node: node, set: set, probeLatencies: latency.NewWindow(probeSampleCount)}
+			set.members = append(set.members, peers[node])
+		}
+	}
+	return peers
+}
+
+func (p *peer) isAvoided() bool { return p.hasFailed || p.set.outlier == p }
+
+func (p *peer) getTailLatency() time.Duration { return p.probeLatencies.GetPercentile(75) }
+
+// selectAlternative returns the fastest other replica that is not avoided, or nil.
+func (p *peer) selectAlternative() (fastest *peer) {
+	for _, member := range p.set.members {
+		if member != p && !member.isAvoided() && (fastest == nil || member.getTailLatency() < fastest.getTailLatency()) {
+			fastest = member
+		}
+	}
+	return fastest
+}
+
+// selectReplicaLocked returns the node to ask for the buckets of owner. A caller that names a node of another zone
+// has already had no answer in its own, so only a failure overrides that choice.
+func (c *Client) selectReplicaLocked(owner txn.NodeID) txn.NodeID {
+	if p := c.peers[owner]; p.hasFailed || p.isAvoided() && c.topology.GetLocation(owner).Zone == c.location.Zone {
+		if alternative := p.selectAlternative(); alternative != nil {
+			return alternative.node
+		}
+	}
+	return owner
+}
+
+func (c *Client) isAnyAvoidedLocked(nodes []txn.NodeID) bool {
+	return len(c.watchedSets) > 0 && slices.ContainsFunc(nodes, func(node txn.NodeID) bool { return c.peers[node].isAvoided() })
+}
+
+func (s *replicaSet) selectOutlier(now txn.Time) {
+	s.outlier = nil
+	failedCount := 0
+	for _, member := range s.members {
+		if member.hasFailed {
+			s.outlier, failedCount = member, failedCount+1
+		} else if failedCount == 0 && member.slowUntil > now && (s.outlier == nil || member.slowUntil > s.outlier.slowUntil) {
+			s.outlier = member
+		}
+	}
+	if failedCount > 1 || len(s.members) < placement.ZonesPerRegion {
+		s.outlier = nil
+	}
+}
+
+// ListOutliers returns the other nodes that are down or slow while both of their replicas answer.
+func (c *Client) ListOutliers() (nodes []txn.NodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, set := range c.watchedSets {
+		if set.outlier != nil && set.outlier.node != c.self {
+			nodes = append(nodes, set.outlier.node)
+		}
+	}
+	return nodes
+}
+
+func (c *Client) recordResultLocked(node txn.NodeID, status shard.ReadStatus) {
+	p := c.peers[node]
+	if hasFailed := status == shard.ReadFailed; hasFailed != p.hasFailed && status != shard.ReadBehind {
+		if p.hasFailed = hasFailed; !hasFailed {
+			p.lagProbe = nil
+		}
+		c.watchSetLocked(p.set)
+		p.set.selectOutlier(c.now)
+	}
 }
 
 // ReportLag treats node as failed until it is no longer behind request.
 func (c *Client) ReportLag(node txn.NodeID, request *shard.ReadRequest) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	probe := shard.ReadRequest{
+	c.peers[node].lagProbe = &shard.ReadRequest{
 		Span:     txn.Span{Start: slices.Clone(request.Span.Start), End: slices.Clone(request.Span.End)},
 		Position: request.Position, Barrier: request.Barrier, IsReverse: request.IsReverse, Limit: 1,
 	}
-	if c.failures.lagProbes == nil {
-		c.failures.lagProbes = map[txn.NodeID]shard.ReadRequest{}
-	}
-	c.failures.lagProbes[node] = probe
-	c.failures.recordResult(node, shard.ReadFailed)
+	c.recordResultLocked(node, shard.ReadFailed)
 }
 
-// selectReplicaLocked returns owner, or else the first of its replicas that has not failed.
-func (c *Client) selectReplicaLocked(owner txn.NodeID) txn.NodeID {
-	if !slices.Contains(c.failures.failed, owner) {
-		return owner
-	}
-	for _, replica := range c.topology.ListBucketReplicas(owner) {
-		if !slices.Contains(c.failures.failed, replica) {
-			return replica
-		}
-	}
-	return owner
-}
-
-func (d *failureDetector) recordResult(node txn.NodeID, status shard.ReadStatus) {
-	switch index := slices.Index(d.failed, node); {
-	case status == shard.ReadFailed && index < 0:
-		d.failed = append(d.failed, node)
-	case status != shard.ReadFailed && status != shard.ReadBehind && index >= 0:
-		delete(d.lagProbes, node)
-		d.failed = slices.Delete(d.failed, index, index+1)
-	}
-}
-
-func (c *Client) probeFailedNodesLocked(now txn.Time) {
-	if len(c.failures.failed) == 0 || !now.HasElapsed(c.failures.probedAt, probeInterval) {
-		return
-	}
-	c.failures.probedAt = now
-	for _, node := range c.failures.failed {
-		probe, isLagging := c.failures.lagProbes[node]
-		if !isLagging {
-			probe = newProbe(c.location.Region)
-		}
-		c.queueReadLocked(now, node, &probe, func(shard.ReadResult) {})
-	}
-	c.flushLocked()
+// AvoidNode treats node, which is about to stop, as failed until it answers a later probe.
+func (c *Client) AvoidNode(now txn.Time, node txn.NodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.recordResultLocked(node, shard.ReadFailed)
+	c.peers[node].set.probedAt = now
 }

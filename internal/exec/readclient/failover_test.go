@@ -21,7 +21,7 @@ func TestLaggingOwnerIsAvoidedUntilItServesAProbe(t *testing.T) {
 	answerProbe := func(status shard.ReadStatus) {
 		now = now.Add(probeInterval)
 		client.Tick(now)
-		client.completeReadLocked(client.lastReadID, shard.ReadResult{Status: status})
+		client.completeReadLocked(client.lastReadID, owner, shard.ReadResult{Status: status})
 	}
 	answerProbe(shard.ReadBehind)
 	require.Equal(t, topology.ListBucketReplicas(owner)[0], client.selectReplicaLocked(owner))

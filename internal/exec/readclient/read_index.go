@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/latency"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -171,7 +172,7 @@ func (c *Client) sendRequestsLocked(now txn.Time, r *indexRounds, round *indexRo
 	round.sentAt = now
 	asked := make([]txn.NodeID, 0, 8)
 	for i, s := range r.streams {
-		asksAllZones := asksAllZones || c.failures.hasAnyFailed(s.replicas)
+		asksAllZones := asksAllZones || c.isAnyAvoidedLocked(s.replicas)
 		for zone, node := range s.replicas {
 			if r.isAwaited(round, i) && (asksAllZones || zone == c.location.Zone || zone == s.partnerZone) && !slices.Contains(asked, node) {
 				asked = append(asked, node)
@@ -293,6 +294,18 @@ func (round *indexRound) notifyReceivers(index ReadIndex) {
 	round.receivers = nil
 }
 
+func (c *Client) suspectAwaitedNodesLocked(now txn.Time, r *indexRounds, round *indexRound) {
+	if c.isDelegateResponsiveLocked(now) {
+		c.suspectNodeLocked(now, c.delegation.node, round.startedAt)
+		return
+	}
+	for i, s := range r.streams {
+		if r.isAwaited(round, i) {
+			c.suspectNodeLocked(now, s.replicas[s.partnerZone], round.startedAt)
+		}
+	}
+}
+
 func (c *Client) tickIndexLocked(now txn.Time, r *indexRounds) {
 	timeout := indexTimeout
 	if r.isSlow {
@@ -303,8 +316,11 @@ func (c *Client) tickIndexLocked(now txn.Time, r *indexRounds) {
 		r.isSlow, r.timedOutNumber = false, cmp.Or(r.timedOutNumber, r.open[0].number)
 		r.closeRounds(nil, func(round *indexRound) bool { return now.HasElapsed(round.startedAt, timeout) })
 	}
+	if len(r.open) > 0 && now.HasElapsed(r.open[0].startedAt, latency.OutlierMargin) {
+		c.suspectAwaitedNodesLocked(now, r, r.open[0])
+	}
 	for _, round := range r.open {
-		if now.HasElapsed(round.sentAt, c.delegation.getRetryInterval(now)) {
+		if now.HasElapsed(round.sentAt, c.getRetryIntervalLocked(now)) {
 			c.sendRequestsLocked(now, r, round, true)
 		}
 	}

@@ -115,10 +115,10 @@ func (c *Client) receiveStatementResultsLocked(m message.Message) error {
 			continue
 		}
 		if result.Status == StatementFailed {
-			c.completeReadLocked(id, shard.ReadResult{Status: shard.ReadFailed})
+			c.completeReadLocked(id, m.From, shard.ReadResult{Status: shard.ReadFailed})
 			continue
 		}
-		delete(c.reads, id)
+		c.takeReadLocked(id, m.From, false)
 		read.statementDone(result)
 	}
 	return errors.Join(public.Finish(), personal.Finish())

@@ -7,7 +7,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// AvoidPeer subscribes to the inputs of the replicas of node, if that is another node of this zone.
+// AvoidPeer subscribes to the inputs of the replicas of node, if that is another node of this zone. It also
+// asks them for the inputs that are missing now.
 func (e *exchanger) AvoidPeer(node txn.NodeID) {
 	if node == e.Self || !slices.Contains(e.peers, node) {
 		return
@@ -16,5 +17,12 @@ func (e *exchanger) AvoidPeer(node txn.NodeID) {
 	peer.isBypassed = true
 	for _, replica := range peer.replicas {
 		e.Send(message.Message{To: replica, Kind: message.InputsSubscription})
+	}
+	for t := range e.iteratePending {
+		if e.needsInputs(t) && slices.Contains(t.exchange.readers, node) && t.exchange.isMissingInputs(node) {
+			for _, replica := range peer.replicas {
+				e.getPeer(replica).requests.addPosition(t.position, t.record.Homes)
+			}
+		}
 	}
 }

@@ -39,17 +39,49 @@ func (e *exchanger) requestMissingInputs(now txn.Time) {
 		}
 	}
 	for t := range e.iteratePending {
-		if t.exchange == nil || !t.isCommitted || t.isConcluded || !slices.Contains(t.exchange.writers, e.Self) || !e.isInstalledIn(t.record.Homes, t.position) {
+		if !e.needsInputs(t) {
 			continue
 		}
 		for _, reader := range t.exchange.readers {
-			if t.exchange.wasWaiting && reader != e.Self && findInputs(t.exchange.received, reader) < 0 && t.exchange.findDownload(reader).isStalled() {
+			if t.exchange.wasWaiting && reader != e.Self && t.exchange.isMissingInputs(reader) {
 				e.requestInputs(t, e.getPeer(reader))
 			}
 		}
 		t.exchange.wasWaiting = true
 		e.retryDownloads(t)
 	}
+}
+
+// needsInputs reports whether this node executes t as soon as it has the inputs of the other readers.
+func (e *exchanger) needsInputs(t *transaction) bool {
+	return t.exchange != nil && t.isCommitted && !t.isConcluded && slices.Contains(t.exchange.writers, e.Self) && e.isInstalledIn(t.record.Homes, t.position)
+}
+
+func (x *exchange) isMissingInputs(reader txn.NodeID) bool {
+	return findInputs(x.received, reader) < 0 && x.findDownload(reader).isStalled()
+}
+
+// isOverdue reports whether further batches of every home of t have followed its own.
+func (e *exchanger) isOverdue(t *transaction) bool {
+	return e.isInstalledIn(t.record.Homes, txn.Position{Era: t.position.Era, Time: t.position.Time.Add(2 * txn.LoadedAppendInterval)})
+}
+
+// ListAwaitedReaders returns the nodes whose inputs are overdue.
+func (e *exchanger) ListAwaitedReaders() (readers []txn.NodeID) {
+	if len(e.peers) == 1 {
+		return nil
+	}
+	for t := range e.iteratePending {
+		if !e.needsInputs(t) || !t.exchange.wasWaiting && !e.isOverdue(t) {
+			continue
+		}
+		for _, reader := range t.exchange.readers {
+			if reader != e.Self && t.exchange.isMissingInputs(reader) && !slices.Contains(readers, reader) {
+				readers = append(readers, reader)
+			}
+		}
+	}
+	return readers
 }
 
 func (e *exchanger) requestInputs(t *transaction, reader *peerState) {

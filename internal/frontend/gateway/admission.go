@@ -48,6 +48,7 @@ func (g *Gateway) controlAdmission(ctx context.Context) {
 		}
 		limit := controller.Observe(sample)
 		g.isBusy.Store(controller.IsBusy())
+		g.Reads.SetOverloaded(controller.IsBusy() || limit != admission.NoLimit)
 		if g.limiter.SetLimit(limit); limit != admission.NoLimit {
 			cpuTime := readProcessCPUTime()
 			g.limiter.AddRefusalBudget(cpuTime - previousCPUTime)

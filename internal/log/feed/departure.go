@@ -15,3 +15,6 @@ func (s *Subscriber) AvoidSource(now txn.Time, node txn.NodeID) {
 		s.selectSource(now, sources[(slices.Index(sources, node)+1)%len(sources)])
 	}
 }
+
+// GetSource returns the replica that is subscribed to.
+func (s *Subscriber) GetSource() txn.NodeID { return s.source }

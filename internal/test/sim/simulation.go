@@ -116,6 +116,8 @@ type Options struct {
 	// HasDefaultLimits omits the small limits, small caches and delays of the executors and resolvers. With those, a
 	// transaction can hold its rows for several milliseconds, which bounds the throughput of a hot row.
 	HasDefaultLimits bool
+	// HasUniformDelays omits the rare long delays of disks and tasks, which would otherwise determine the p99.
+	HasUniformDelays bool
 	// These are the fields of shard.Limits.
 	UnsavedBytes, LargeInputBytes, PendingBytes int
 	// InputLimit is that of every record.
@@ -319,7 +321,7 @@ func (s *simulation) drawDuration(limit time.Duration) time.Duration {
 
 // drawDelay returns a delay that is usually short and now and then long.
 func (s *simulation) drawDelay() time.Duration {
-	if s.random.IntN(50) == 0 {
+	if !s.options.HasUniformDelays && s.random.IntN(50) == 0 {
 		return s.drawDuration(30 * time.Millisecond)
 	}
 	return s.drawDuration(500 * time.Microsecond)

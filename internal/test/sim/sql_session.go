@@ -43,8 +43,8 @@ type sqlRequest struct {
 // sqlTransaction is a request and what its client saw.
 type sqlTransaction struct {
 	sqlRequest
-	node      *node
-	startedAt txn.Time
+	node                  *node
+	startedAt, finishedAt txn.Time
 	// acknowledged is what the region had acknowledged before the transaction began.
 	acknowledged map[txn.Home]txn.Position
 	// The tokens are from before the first call, after the last one, and after COMMIT.
@@ -243,7 +243,7 @@ func (c *sqlSession) sleep(duration time.Duration) {
 // finishTransaction acts on the result as a careful client would.
 func (c *sqlSession) finishTransaction() {
 	h, s, t := c.host, c.host.node.simulation, c.transaction
-	t.isFinished, c.transaction, h.idleSessions = true, nil, append(h.idleSessions, c)
+	t.isFinished, t.finishedAt, c.transaction, h.idleSessions = true, s.now, nil, append(h.idleSessions, c)
 	if h.isStopping {
 		t.err = errConnectionLost
 	}

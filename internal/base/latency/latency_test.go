@@ -1,0 +1,23 @@
+package latency
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPercentilesEqualThoseOfTheSortedNewestSamples(t *testing.T) {
+	const capacity = 16
+	random, window, samples := rand.New(rand.NewPCG(1, 2)), NewWindow(capacity), make([]time.Duration, capacity)
+	for range 10 * capacity {
+		sample := time.Duration(1 + random.IntN(capacity))
+		window.AddSample(sample)
+		samples = append(samples[1:], sample)
+		for _, percent := range []int{0, 50, 85, 99} {
+			require.Equal(t, slices.Sorted(slices.Values(samples))[capacity*percent/100], window.GetPercentile(percent))
+		}
+	}
+}
