@@ -2,7 +2,6 @@ package txn
 
 import (
 	"math"
-	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 )
@@ -39,6 +38,11 @@ func NewUndo(position Position, previous, next []byte) Undo {
 
 // Restore returns the arguments of NewUndo.
 func (u Undo) Restore(next []byte) (position Position, previous []byte, err error) {
+	return u.AppendRestored(nil, next)
+}
+
+// AppendRestored is Restore, but appends previous to buffer.
+func (u Undo) AppendRestored(buffer, next []byte) (position Position, previous []byte, err error) {
 	r := codec.NewReader(u)
 	position = DecodeSeal(&r).GetLastPosition()
 	position.TieBreak = r.GetUint()<<48 | r.GetUint()
@@ -46,5 +50,5 @@ func (u Undo) Restore(next []byte) (position Position, previous []byte, err erro
 	if r.Err() != nil || prefixLength > length || suffixLength > length {
 		return Position{}, nil, codec.ErrCorrupt
 	}
-	return position, slices.Concat(next[:prefixLength], r.GetRemaining(), next[length-suffixLength:]), nil
+	return position, append(append(append(buffer, next[:prefixLength]...), r.GetRemaining()...), next[length-suffixLength:]...), nil
 }

@@ -17,7 +17,7 @@ type arrival struct {
 	part *part
 	// planned is set if a Job has done the work of homeEngine.planArrival.
 	planned *transaction
-	// isInstalled is set if a checkpoint holds the record below the frontier.
+	// isInstalled is set if the record is not to be held, because the frontier has reached it.
 	isInstalled bool
 }
 
@@ -157,7 +157,11 @@ func (e *homeEngine) admitArrivals(maxKeyCount int) error {
 			if i%prefetchTransactionCount == 0 {
 				e.prefetchArrivals(batch.records[i:])
 			}
-			if _, err := e.admit(&batch.records[i]); err != nil {
+			isQueued, err := e.tryEnqueue(&batch.records[i])
+			if !isQueued && err == nil {
+				_, err = e.admit(&batch.records[i])
+			}
+			if err != nil {
 				return err
 			}
 		}

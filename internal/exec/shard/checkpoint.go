@@ -150,6 +150,9 @@ func (e *homeEngine) capturePending(snapshot *Snapshot) {
 			snapshot.addPending(record, t.section)
 		}
 	}
+	for _, record := range e.queue.listRecords() {
+		snapshot.addArrival(e.home, record.buildArrival())
+	}
 	for _, batch := range e.arrivals {
 		for i := range batch.records {
 			if batch.records[i].part == nil {

@@ -55,6 +55,7 @@ type Config struct {
 	Send     message.Sender
 	// OnOutcome receives the outcomes of records that Self submitted.
 	OnOutcome func(Outcome)
+	Defect    Defect
 	// InitialCounters is those of the Engine that this one replaces.
 	InitialCounters Counters
 	Limits
@@ -154,6 +155,7 @@ func (e *Engine) RunInline(now txn.Time) error {
 }
 
 func (e *Engine) run(now txn.Time, mayStartHomes bool) error {
+	e.isGrouping, e.inlineCount = mayStartHomes, 0
 	e.collectOutputs()
 	for home := range e.links {
 		e.releaseCovered(txn.Home(home))
@@ -170,6 +172,7 @@ func (e *Engine) run(now txn.Time, mayStartHomes bool) error {
 	if e.failure != nil {
 		return e.failure
 	}
+	e.startEvaluationGroup()
 	e.flushMessages()
 	e.reuseFinished()
 	return nil

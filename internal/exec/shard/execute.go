@@ -27,6 +27,9 @@ func (e *scheduler) execute(t *transaction) error {
 	global, isResponder := e.Eras.GetSource(t.position.Era), e.isResponder(t)
 	class := e.classifyCost(t)
 	if class == noSlot {
+		if e.tryGroupEvaluation(t, global, isResponder) {
+			return nil
+		}
 		result, err := e.evaluate(t, &e.replay, global, isResponder)
 		if err != nil {
 			return err
@@ -39,15 +42,18 @@ func (e *scheduler) execute(t *transaction) error {
 			result, err = e.evaluate(copied, &workspace.Replay{}, global, isResponder)
 			result.writes.values.BuildTable()
 			return err
-		}, func(copied *transaction) error {
-			if result.status == 0 && t.exchange != nil && !t.exchange.hasSameInputs(copied.exchange) {
-				// The exact row may have arrived during the job.
-				return e.owner.gatherAndExecute(t)
-			}
-			return e.owner.applyEvaluation(t, result)
-		})
+		}, func(copied *transaction) error { return e.applyJobEvaluation(t, result, copied.exchange) })
 	}
 	return nil
+}
+
+// applyJobEvaluation acts on a result that a Job has computed from the inputs in used.
+func (e *scheduler) applyJobEvaluation(t *transaction, result evaluation, used *exchange) error {
+	if result.status == 0 && t.exchange != nil && !t.exchange.hasSameInputs(used) {
+		// The exact row may have arrived during the job.
+		return e.owner.gatherAndExecute(t)
+	}
+	return e.owner.applyEvaluation(t, result)
 }
 
 // evaluate runs the program of t on replay. A Job may call it.

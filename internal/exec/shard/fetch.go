@@ -70,8 +70,9 @@ type fetcher struct {
 }
 
 type uncheckedKey struct {
-	transaction *transaction
-	index       int
+	key txn.Key
+	// limit is the highest frontier that does not cover the record of key.
+	limit txn.Seal
 }
 
 func (e *homeEngine) noteUncheckedKeys(t *transaction) {
@@ -79,9 +80,15 @@ func (e *homeEngine) noteUncheckedKeys(t *transaction) {
 		return // fetchKeySlice loads them without holding back the frontier
 	}
 	for i := range t.keys {
-		if t.keys[i].owner == e.Self && !t.keys[i].hasLoggedInput && len(e.unchecked) < maxUncheckedKeyCount {
-			e.unchecked, e.uncheckedHashes = append(e.unchecked, uncheckedKey{t, i}), append(e.uncheckedHashes, t.keys[i].hash)
+		if t.keys[i].owner == e.Self && !t.keys[i].hasLoggedInput {
+			e.noteUncheckedKey(t.record.Footprint.Keys[i].Key, t.keys[i].hash, t.position)
 		}
+	}
+}
+
+func (f *fetcher) noteUncheckedKey(key txn.Key, hash versionlog.Hash, position txn.Position) {
+	if len(f.unchecked) < maxUncheckedKeyCount {
+		f.unchecked, f.uncheckedHashes = append(f.unchecked, uncheckedKey{key, getPrecedingSeal(position)}), append(f.uncheckedHashes, hash)
 	}
 }
 
@@ -115,12 +122,10 @@ func (e *homeEngine) fetchUncheckedKeys() {
 		if i%prefetchKeyCount == 0 {
 			e.rows.log.Prefetch(e.uncheckedHashes[i:min(i+prefetchKeyCount, len(e.unchecked))])
 		}
-		t := unchecked.transaction
-		key := t.record.Footprint.Keys[unchecked.index].Key
+		key, limit := unchecked.key, unchecked.limit
 		if e.rows.log.Use(key, e.uncheckedHashes[i]) != nil {
 			continue
 		}
-		limit := getPrecedingSeal(t.position)
 		if fetch == nil {
 			fetch = &Fetch{limit: limit}
 		}

@@ -30,8 +30,9 @@ type homeEngine struct {
 	// arrivals is the records that have not been decoded yet. admittedCount and admittedBytes measure all earlier ones.
 	arrivals                     []arrivalBatch
 	admittedCount, admittedBytes int
-	// held is the decoded transactions that lie above frontier.
-	held transactionHeap
+	// held and queue are the decoded records that lie above frontier.
+	held  transactionHeap
+	queue installQueue
 	// largeCount is the number of pending transactions for which hasManyKeys holds.
 	largeCount    int
 	pendingMemory pendingMemory
@@ -131,6 +132,7 @@ func (e *homeEngine) run() error {
 	e.reportWrites()
 	e.retryParkedReads(e.now)
 	e.reuseFinished()
+	e.queue.reclaimRemoved()
 	// This would keep the rows of the last transactions in memory.
 	clear(e.covered)
 	return nil
@@ -144,23 +146,63 @@ func (e *homeEngine) hasRemainingWork() bool {
 func (e *homeEngine) advanceFrontier() error {
 	frontier := e.findReachableFrontier()
 	e.hasCoveredRecords = false
-	for keyCount := 0; len(e.held) > 0 && frontier.Covers(e.held[0].position); {
-		if seal := e.held[0].position.GetSeal(); keyCount >= e.InlineKeyCount && seal.Less(frontier) {
-			frontier, e.hasCoveredRecords = seal, true
+	for keyCount := 0; ; {
+		lowest, isFound := e.findLowestHeld()
+		if !isFound || !frontier.Covers(lowest) {
+			break
 		}
-		for _, t := range e.takeCovered(frontier) {
-			keyCount += len(t.keys) + seekKeyCount*len(t.record.Footprint.Spans)
-			if err := e.release(t); err != nil {
-				return err
-			}
-			// Executing now keeps the chains of hot rows short.
-			if err := e.runReady(); err != nil {
-				return err
-			}
+		if keyCount >= e.InlineKeyCount && lowest.GetSeal().Less(frontier) {
+			frontier, e.hasCoveredRecords = lowest.GetSeal(), true
 		}
+		releasedKeyCount, err := e.releaseNext(frontier)
+		if err != nil {
+			return err
+		}
+		keyCount += releasedKeyCount
 	}
 	e.setFrontier(frontier)
 	return nil
+}
+
+// findLowestHeld returns the lowest position in held and queue.
+func (e *homeEngine) findLowestHeld() (lowest txn.Position, isFound bool) {
+	if queued := e.queue.listRecords(); len(queued) > 0 {
+		lowest, isFound = queued[0].position, true
+	}
+	if len(e.held) > 0 && (!isFound || e.held[0].position.Less(lowest)) {
+		return e.held[0].position, true
+	}
+	return lowest, isFound
+}
+
+// countHeld returns the number of records in held and queue.
+func (e *homeEngine) countHeld() int { return len(e.held) + len(e.queue.listRecords()) }
+
+// releaseNext releases the next few records that frontier covers, in position order, and returns the number of their keys.
+func (e *homeEngine) releaseNext(frontier txn.Seal) (keyCount int, _ error) {
+	if queued := e.queue.listRecords(); len(queued) > e.SliceKeyCount {
+		frontier = txn.MinSeal(frontier, queued[e.SliceKeyCount].position.GetSeal())
+	}
+	for _, t := range e.takeCovered(frontier) {
+		queuedKeyCount, err := e.releaseQueued(t.position)
+		if err != nil {
+			return 0, err
+		}
+		keyCount += queuedKeyCount + len(t.keys) + seekKeyCount*len(t.record.Footprint.Spans)
+		if err := e.release(t); err != nil {
+			return 0, err
+		}
+		// Executing now keeps the chains of hot rows short.
+		if err := e.runReady(); err != nil {
+			return 0, err
+		}
+	}
+	limit := frontier.GetLastPosition()
+	if len(e.held) > 0 {
+		limit = txn.MinPosition(limit, e.held[0].position)
+	}
+	queuedKeyCount, err := e.releaseQueued(limit)
+	return keyCount + queuedKeyCount, err
 }
 
 // findReachableFrontier returns the highest seal up to released that covers no record which is undecoded or awaits a Fetch.

@@ -67,6 +67,7 @@ func (e *homeEngine) hasRecord(id txn.ID) bool {
 		}
 	}
 	return e.hasPending(func(t *transaction) bool { return t.record.ID == id }) ||
+		slices.ContainsFunc(e.queue.listRecords(), func(record queuedRecord) bool { return record.id == id }) ||
 		slices.ContainsFunc(e.mailbox.output.executions, func(executed execution) bool { return executed.header.ID == id })
 }
 
@@ -87,7 +88,7 @@ func (e *Engine) HasFinishedThrough(home txn.Home, seal txn.Seal) bool {
 func (e *Engine) CountPendingThrough(seals []txn.Seal) (count int) {
 	for engine := range e.iterateLockedHomes(e.localHomes) {
 		if link := &e.links[engine.home]; engine.frontier.Less(txn.MinSeal(link.released, seals[engine.home])) {
-			count += link.sentCount - engine.admittedCount + len(engine.held)
+			count += link.sentCount - engine.admittedCount + engine.countHeld()
 		}
 		for t := range engine.iteratePending {
 			if t.isCommittedThrough(seals) {

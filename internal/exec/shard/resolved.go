@@ -5,14 +5,15 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
-// A resolved record declares exactly the keys that it writes, and takes the steps of any single-home record: it waits
-// behind lower placeholders, keeps the versions that it supersedes, and takes personal values from them. But it
+// A resolved record declares exactly the keys that it writes. Unless the installQueue takes it, it has the steps of any single-home record:
+// it waits behind lower placeholders, keeps the versions that it supersedes, and takes personal values from them. But it
 // exchanges no inputs, runs no program and reports no outcome.
 
 // planResolved reports whether this node has a part in t, which is resolved. The owner of the bucket that answers for
@@ -25,10 +26,24 @@ func (e *homeEngine) planResolved(t *transaction) bool {
 		}
 		t.keys[i].assignmentOffset = uint32(len(t.record.Program) - len(assignments.GetRemaining()))
 		assignment := txn.DecodeAssignment(&assignments)
-		// At home, only storage has the personal values of the superseded row.
-		t.keys[i].hasLoggedInput = assignment.WasAbsent || assignment.Undo != nil && !t.record.Homes.Contains(e.region)
+		t.keys[i].hasLoggedInput = e.describesSuperseded(&assignment)
 	}
-	return slices.ContainsFunc(t.record.Buckets, func(bucket txn.Bucket) bool { return e.Topology.GetBucketOwner(e.Self, bucket) == e.Self })
+	return e.ownsAnyBucket(t.record.Buckets)
+}
+
+func (e *nodeState) ownsAnyBucket(buckets []txn.Bucket) bool {
+	return slices.ContainsFunc(buckets, func(bucket txn.Bucket) bool { return e.Topology.GetBucketOwner(e.Self, bucket) == e.Self })
+}
+
+// describesSuperseded reports whether assignment gives the whole version that it supersedes. At home, only storage has the
+// personal values of a row with references. A Job may call it.
+func (e *homeEngine) describesSuperseded(assignment *txn.Assignment) bool {
+	if assignment.Undo == nil || e.home != e.region {
+		return assignment.WasAbsent || assignment.Undo != nil
+	}
+	var buffer [256]byte
+	_, previous, err := assignment.Undo.AppendRestored(buffer[:0], assignment.Row)
+	return err == nil && !row.Row(previous).HasReference()
 }
 
 // evaluateRecord sets the effects of replay, which has been reset for t.
@@ -44,17 +59,28 @@ func (s *versionStore) loadInput(key txn.Key, state *keyState, assignments []byt
 	if !state.hasLoggedInput {
 		return s.load(key, state.hash)
 	}
-	if newest := s.log.Find(key, state.hash); newest != nil {
-		return newest, nil
-	}
 	r := codec.NewReader(assignments[state.assignmentOffset:])
 	assignment := txn.DecodeAssignment(&r)
-	if assignment.WasAbsent {
-		return s.fill(key, state.hash, &storage.Version{}), nil
+	return s.loadSuperseded(key, state.hash, &assignment)
+}
+
+// loadSuperseded is load, but prefers the WasAbsent or Undo of assignment to storage.
+func (s *versionStore) loadSuperseded(key txn.Key, hash versionlog.Hash, assignment *txn.Assignment) (*versionlog.Entry, error) {
+	if !assignment.WasAbsent && assignment.Undo == nil {
+		return s.load(key, hash)
 	}
-	position, previous, err := assignment.Undo.Restore(assignment.Row)
+	if newest := s.log.Find(key, hash); newest != nil {
+		return newest, nil
+	}
+	if assignment.WasAbsent {
+		return s.fill(key, hash, &storage.Version{}), nil
+	}
+	position, previous, err := assignment.Undo.AppendRestored(s.rowBuffer, assignment.Row)
 	if err != nil {
 		return nil, fmt.Errorf("superseded row in a write set: %w", err)
 	}
-	return s.fill(key, state.hash, &storage.Version{Position: position, Row: previous}), nil
+	if cap(previous) <= maxBufferBytes {
+		s.rowBuffer = previous[:0]
+	}
+	return s.fill(key, hash, &storage.Version{Position: position, Row: previous}), nil
 }

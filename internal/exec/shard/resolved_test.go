@@ -14,12 +14,16 @@ import (
 
 // submitResolved sequences the write set of s in eu.
 func (h *harness) submitResolved(s step, section personal.Values) {
+	h.seal(eu, h.buildResolved(s), section)
+}
+
+func (h *harness) buildResolved(s step) *txn.Record {
 	record := h.newRecord(s)
 	writes := txn.WriteSet{Keys: record.Footprint.Keys}
 	if s.Delta == 0 {
 		txn.Assignment{Row: s.Row}.Encode(&writes.Assignments)
 	}
-	h.seal(eu, record.BuildResolved(&writes, s.Key.GetBucket()), section)
+	return record.BuildResolved(&writes, s.Key.GetBucket())
 }
 
 func (h *harness) readProvenance(span txn.Span) workspace.Provenance {

@@ -31,6 +31,7 @@ type scheduler struct {
 	// jobs is those that have not been handed out yet.
 	jobs []*Job
 	slotClient
+	evaluationGroups
 	// installingCount is the number of transactions that have isInstalling set.
 	installingCount int
 	// installedSliceAt is when a home last installed a slice of writes, or 0.

@@ -11,6 +11,10 @@ type Counters struct {
 	AmbiguousAddCount uint64
 	// JobCount and SliceCount count the long steps that ran on other goroutines, and the slices of others.
 	JobCount, SliceCount uint64
+	// DirectInstallCount counts the resolved records that needed no transaction.
+	DirectInstallCount uint64
+	// GroupedEvaluationCount counts the short programs that shared a Job.
+	GroupedEvaluationCount uint64
 	// MissingValueCount counts references stored at home without their value. It must stay 0.
 	MissingValueCount uint64
 }
@@ -41,8 +45,9 @@ type homeSummary struct {
 func (e *homeEngine) buildSummary() homeSummary {
 	log, statistics := e.rows.log, e.statistics
 	statistics.ChainCount, statistics.DirtyCount, statistics.CacheBytes = len(e.rows.chains), log.GetDirtyCount(), log.GetByteCount()
+	statistics.PendingCount += len(e.queue.listRecords())
 	return homeSummary{
-		statistics: statistics, unsaved: e.measureOwnUnsaved(), admittedCount: e.admittedCount, admittedBytes: e.admittedBytes, heldCount: len(e.held),
+		statistics: statistics, unsaved: e.measureOwnUnsaved(), admittedCount: e.admittedCount, admittedBytes: e.admittedBytes, heldCount: e.countHeld(),
 		installingCount: e.installingCount, pendingMemory: e.pendingMemory,
 		insertedBytes: statistics.CacheBytes + e.cleanedBytes, historyBytes: log.GetHistoryBytes(), oldestEra: e.oldestEra, horizonEra: e.eraHorizon.era,
 		fetchCount: len(e.fetches), hasLargeTransactions: e.mayHaveLongTurns(),
@@ -62,6 +67,7 @@ func (e *Engine) GetStatistics() Statistics {
 	for i := range e.links {
 		home := &e.links[i].summary.statistics
 		total.AmbiguousAddCount += home.AmbiguousAddCount
+		total.DirectInstallCount += home.DirectInstallCount
 		total.JobCount += home.JobCount
 		total.SliceCount += home.SliceCount
 		total.MissingValueCount += home.MissingValueCount

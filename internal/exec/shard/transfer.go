@@ -139,6 +139,9 @@ func (e *homeEngine) discardTransactions(seal txn.Seal, visit func(*txn.Header))
 	if err := e.admitArrivals(math.MaxInt); err != nil {
 		return err
 	}
+	if err := e.admitQueued(); err != nil {
+		return err
+	}
 	for _, t := range slices.Collect(e.iteratePending) {
 		if t.part == nil && seal.Covers(t.position) {
 			if !t.isSweep() {

@@ -21,12 +21,15 @@ type WorkLimits struct {
 	InlineScanKeyCount int
 	// SliceKeyCount is the number of keys or writes in a slice.
 	SliceKeyCount int
+	// InlineEvaluationCount bounds the programs of distributed transactions that one Run evaluates itself. A Job takes twice as many.
+	InlineEvaluationCount int
 }
 
 func (l WorkLimits) applyDefaults() WorkLimits {
 	return WorkLimits{
 		InlineKeyCount: cmp.Or(l.InlineKeyCount, maxListedKeyCount), InlineScanKeyCount: cmp.Or(l.InlineScanKeyCount, 512),
 		SliceKeyCount: cmp.Or(l.SliceKeyCount, 1024), InlineTurnKeyCount: cmp.Or(l.InlineTurnKeyCount, 256),
+		InlineEvaluationCount: cmp.Or(l.InlineEvaluationCount, 16),
 	}
 }
 

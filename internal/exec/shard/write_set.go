@@ -180,7 +180,7 @@ func (e *homeEngine) applyWrites(t *transaction, writes *writeSet, end int) (err
 	for ; writes.nextIndex < end && err == nil; writes.nextIndex++ {
 		if index := writes.nextIndex; index >= len(writes.effects) {
 			write := &writes.spanWrites[index-len(writes.effects)]
-			err = e.writeRow(t, write.Key, e.rows.log.ComputeHash(write.Key), write.Row, &writes.values)
+			err = e.writeRow(t.position, write.Key, e.rows.log.ComputeHash(write.Key), write.Row, &writes.values)
 			*write = workspace.Write{}
 		} else if e.isLocalEffect(t, writes, index) {
 			err = e.applyEffect(t, t.record.Footprint.Keys[index].Key, &t.keys[index], &writes.effects[index], &writes.values)
@@ -209,10 +209,9 @@ func (e *homeEngine) applyEffect(t *transaction, key txn.Key, state *keyState, e
 		t.placeholderCount--
 	}
 	if effect.IsWritten {
-		err = e.writeRow(t, key, state.hash, effect.Row, values)
+		err = e.writeRow(t.position, key, state.hash, effect.Row, values)
 	} else {
-		e.digest.addWrite(t.position, key, nil, effect.Deltas)
-		err = e.rows.add(key, state.hash, t.position, effect.Deltas)
+		err = e.addToRow(t.position, key, state.hash, effect.Deltas)
 	}
 	if err != nil {
 		return err
@@ -223,17 +222,22 @@ func (e *homeEngine) applyEffect(t *transaction, key txn.Key, state *keyState, e
 	return nil
 }
 
-// writeRow stores a row that t wrote, with the values that it refers to if this is its home.
-func (e *homeEngine) writeRow(t *transaction, key txn.Key, hash versionlog.Hash, value row.Row, values *personal.Index) error {
+func (e *homeEngine) addToRow(position txn.Position, key txn.Key, hash versionlog.Hash, deltas []row.Delta) error {
+	e.digest.addWrite(position, key, nil, deltas)
+	return e.rows.add(key, hash, position, deltas)
+}
+
+// writeRow stores a row at position, with the values that it refers to if this is its home.
+func (e *homeEngine) writeRow(position txn.Position, key txn.Key, hash versionlog.Hash, value row.Row, values *personal.Index) error {
 	// The version that it supersedes must be in memory, because the next checkpoint overwrites it.
 	superseded, err := e.rows.load(key, hash)
 	if err != nil {
 		return err
 	}
 	if e.isReportingWrites() && (value.HasReference() || superseded.GetVersion().Row.HasReference()) {
-		e.writeReporter.next.AddWrite(key, t.position, value)
+		e.writeReporter.next.AddWrite(key, position, value)
 	}
-	version := storage.Version{Position: t.position, Row: value, Personal: e.valueBuffer}
+	version := storage.Version{Position: position, Row: value, Personal: e.valueBuffer}
 	if e.Topology.MayHoldPersonal(e.Self, key.GetHome()) {
 		for reference := range value.IterateReferences() {
 			if data, isFound := values.Find(reference); isFound {
@@ -245,7 +249,7 @@ func (e *homeEngine) writeRow(t *transaction, key txn.Key, hash versionlog.Hash,
 			}
 		}
 	}
-	e.digest.addWrite(t.position, key, value, nil)
+	e.digest.addWrite(position, key, value, nil)
 	if e.rows.write(key, hash, &version); cap(version.Personal) <= maxBufferBytes {
 		clear(version.Personal)
 		e.valueBuffer = version.Personal[:0]

@@ -22,9 +22,9 @@ func (n *node) getWorkLimits() shard.WorkLimits {
 		return shard.WorkLimits{}
 	}
 	if !n.hasLongSteps() {
-		return shard.WorkLimits{InlineTurnKeyCount: 1 + int(n.id)%2}
+		return shard.WorkLimits{InlineTurnKeyCount: 1 + int(n.id)%2, InlineEvaluationCount: 1}
 	}
-	return shard.WorkLimits{InlineTurnKeyCount: 1, InlineKeyCount: 1 + int(n.id)%3, InlineScanKeyCount: 1 + int(n.id)%4, SliceKeyCount: 1 + int(n.id)%2}
+	return shard.WorkLimits{InlineTurnKeyCount: 1, InlineEvaluationCount: 1, InlineKeyCount: 1 + int(n.id)%3, InlineScanKeyCount: 1 + int(n.id)%4, SliceKeyCount: 1 + int(n.id)%2}
 }
 
 // estimateStepCount gives a third of the programs a cost in any class.

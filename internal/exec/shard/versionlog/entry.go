@@ -111,3 +111,6 @@ func (e *Entry) SetPending(isPending bool) {
 		e.flags |= flagPending
 	}
 }
+
+// ViewPersonal returns the personal values of GetVersion without copying them. The next Clean may zero them.
+func (e *Entry) ViewPersonal() []byte { return e.getUnerasedVersion().Personal }

@@ -1,0 +1,14 @@
+package shard
+
+// Defect is a rule that an Engine breaks, to show that the simulation notices. A server has the zero value, which breaks none.
+type Defect uint8
+
+// These apply to the records that are installed without a transaction.
+const (
+	// InstallUnderPlaceholder ignores the lower placeholders of a written key.
+	InstallUnderPlaceholder Defect = iota + 1
+	// InstallUnderSpanWriter ignores the lower transactions that may write a span with the key.
+	InstallUnderSpanWriter
+	// InstallWithoutOutcome omits the call of Config.OnExecuted.
+	InstallWithoutOutcome
+)
