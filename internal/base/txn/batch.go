@@ -98,23 +98,34 @@ func (b *Batch) Encode(w *codec.Writer) {
 // DecodeBatch decodes a batch. The result aliases data.
 func DecodeBatch(data []byte) (Batch, error) {
 	r := codec.NewReader(data)
-	version := r.GetByte()
-	if version < 1 || version > batchVersion {
+	batch, err := decodeBatchHeader(&r)
+	if err != nil {
+		return Batch{}, err
+	}
+	batch.Entries = codec.GetList(&r, func(r *codec.Reader) Entry { return Entry{Index: uint32(r.GetUint()), Record: r.GetBytes()} })
+	if version := data[0]; version >= 3 {
+		batch.Verdicts, batch.RepairedResults = codec.GetList(&r, DecodeVerdict), codec.GetList(&r, DecodeRepairedResult)
+	}
+	return batch, r.Finish()
+}
+
+// DecodeBatchHeader decodes only the fields before Entries.
+func DecodeBatchHeader(data []byte) (Batch, error) {
+	r := codec.NewReader(data)
+	return decodeBatchHeader(&r)
+}
+
+func decodeBatchHeader(r *codec.Reader) (Batch, error) {
+	if version := r.GetByte(); version < 1 || version > batchVersion {
 		return Batch{}, fmt.Errorf("batch format version %d, expected 1 to %d: %w", version, batchVersion, codec.ErrCorrupt)
 	}
 	batch := Batch{
-		Sequence: r.GetUint(), Seal: DecodeSeal(&r), PreviousHash: r.GetFixed64(), Leader: NodeID(r.GetUint()), StartsTerm: r.GetBool(),
-		MirroredSequence: r.GetUint(), MirroredTimes: codec.GetList(&r, func(r *codec.Reader) Time { return Time(r.GetInt()) }),
-		Certificates: codec.GetList(&r, DecodeCertificate),
-		Entries: codec.GetList(&r, func(r *codec.Reader) Entry {
-			return Entry{Index: uint32(r.GetUint()), Record: r.GetBytes()}
-		}),
-	}
-	if version >= 3 {
-		batch.Verdicts, batch.RepairedResults = codec.GetList(&r, DecodeVerdict), codec.GetList(&r, DecodeRepairedResult)
+		Sequence: r.GetUint(), Seal: DecodeSeal(r), PreviousHash: r.GetFixed64(), Leader: NodeID(r.GetUint()), StartsTerm: r.GetBool(),
+		MirroredSequence: r.GetUint(), MirroredTimes: codec.GetList(r, func(r *codec.Reader) Time { return Time(r.GetInt()) }),
+		Certificates: codec.GetList(r, DecodeCertificate),
 	}
 	for region, age := range batch.MirroredTimes {
 		batch.MirroredTimes[region] = batch.Seal.Time - age
 	}
-	return batch, r.Finish()
+	return batch, r.Err()
 }

@@ -149,9 +149,13 @@ func takeList[T any](r *codec.Reader, buffer *[]T) []T {
 	return (*buffer)[:count:count]
 }
 
+func (h *Header) decodeFixedFields(r *codec.Reader) {
+	h.ID, h.Expiry, h.Homes, h.View, h.Position = DecodeID(r), Time(r.GetInt()), HomeSet(r.GetUint()), ViewNumber(r.GetUint()), DecodePosition(r)
+}
+
 func (d *RecordDecoder) decodeHeader(r *codec.Reader, header *Header) {
-	header.ID, header.Expiry, header.Homes, header.View = DecodeID(r), Time(r.GetInt()), HomeSet(r.GetUint()), ViewNumber(r.GetUint())
-	header.Position, header.Buckets = DecodePosition(r), takeList(r, &d.buckets)
+	header.decodeFixedFields(r)
+	header.Buckets = takeList(r, &d.buckets)
 	for i := range header.Buckets {
 		header.Buckets[i] = Bucket(r.GetUint() % BucketCount)
 	}

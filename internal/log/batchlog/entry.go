@@ -28,7 +28,7 @@ func encodeEntry(batches []feed.EncodedBatch, frozenBelow txn.ViewNumber) (publi
 		byteCount += 4 + len(batch.Public)
 	}
 	last := batches[len(batches)-1]
-	lastBatch, err := txn.DecodeBatch(last.Public)
+	lastBatch, err := txn.DecodeBatchHeader(last.Public)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -33,6 +33,8 @@ type Writer interface {
 	// ObserveCommit is called on every replica for each committed batch that the log still holds, in
 	// order, again at every start.
 	ObserveCommit(batch *txn.Batch) error
+	// NeedsRecords is false if ObserveCommit needs only the result of txn.DecodeBatchHeader.
+	NeedsRecords() bool
 	// StartLeading is called when the replica leads and has applied all earlier terms. tail is then
 	// the end of the log, and whatever the writer appends will follow it.
 	StartLeading(now txn.Time, log Appender, tail Tail)
@@ -169,6 +171,9 @@ func (l *Log) Append(batches []feed.EncodedBatch) error {
 
 // GetTail returns the last committed batch.
 func (l *Log) GetTail() Tail { return l.tail }
+
+// GetCommittedSeal returns the seal of the last committed batch.
+func (l *Log) GetCommittedSeal() txn.Seal { return l.tail.Seal }
 
 // GetHighestAppendedSeal returns a seal that is at or above every batch in the local log, committed
 // or not. It is valid from Start on.
@@ -317,8 +322,12 @@ func (l *stateMachine) Apply(entry raftlog.Entry) error {
 	if err != nil {
 		return err
 	}
+	decodeBatch := txn.DecodeBatchHeader
+	if l.writer.NeedsRecords() {
+		decodeBatch = txn.DecodeBatch
+	}
 	for i, encoded := range batches {
-		batch, err := txn.DecodeBatch(encoded.Public)
+		batch, err := decodeBatch(encoded.Public)
 		if err != nil {
 			return err
 		}

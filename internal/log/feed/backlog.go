@@ -96,14 +96,17 @@ func hasBacklog(state SourceState, nextSequence uint64) bool {
 // selectLimits returns the window of s, and how much one Tick reads for it.
 func (s *subscription) selectLimits(state SourceState) (maxInFlightCost, maxReadBytes int) {
 	unacknowledged := s.nextSequence
-	if len(s.inFlight) > 0 {
-		unacknowledged = s.inFlight[0].lastSequence
+	if len(s.window.messages) > 0 {
+		unacknowledged = s.window.messages[0].lastSequence
 	}
 	if s.isForeignSlice && hasBacklog(state, unacknowledged) {
 		return backlogWindowBytes, backlogReadBytes
 	}
-	if s.isPaced(state) {
-		return windowBytes, catchUpReadBytes
+	if s.isSliced {
+		return windowBytes, readBytes
 	}
-	return windowBytes, readBytes
+	if s.isPaced(state) {
+		return s.window.computeMirrorLimit(), catchUpReadBytes
+	}
+	return s.window.computeMirrorLimit(), readBytes
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -8,7 +9,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/log/raftlog"
 )
 
 const (
@@ -37,12 +37,6 @@ type WholeSource interface {
 	GetWholeSourceState() SourceState
 }
 
-// sentMessage is an unacknowledged message.
-type sentMessage struct {
-	lastSequence uint64
-	cost         int
-}
-
 type subscription struct {
 	subscriber   txn.NodeID
 	isSliced     bool
@@ -53,10 +47,9 @@ type subscription struct {
 	// caughtUpAt is when a message last took a remote subscription to the end of the log, or 0.
 	caughtUpAt txn.Time
 	// remotePhase is common to all messages to one region, which therefore stores and replays them together.
-	remotePhase  time.Duration
-	pace         catchUpPace
-	inFlight     []sentMessage
-	inFlightCost int
+	remotePhase time.Duration
+	pace        catchUpPace
+	window      sendWindow
 	// isForeignSlice is set for an executor outside the stream's home.
 	isForeignSlice bool
 	isGlobal       bool
@@ -64,8 +57,11 @@ type subscription struct {
 
 // canSend reports whether the source has the subscription's next batch and the window has room.
 func (s *subscription) canSend(state SourceState) bool {
+	if s.nextSequence < state.FirstSequence || s.nextSequence > state.LastSequence {
+		return false
+	}
 	maxInFlightCost, _ := s.selectLimits(state)
-	return state.FirstSequence <= s.nextSequence && s.nextSequence <= state.LastSequence && s.inFlightCost < maxInFlightCost
+	return s.window.measureInFlightCost() < maxInFlightCost
 }
 
 // getSendTime returns the earliest time at which the next batches may be sent.
@@ -85,17 +81,24 @@ func (s *subscription) getHeartbeatTime() txn.Time {
 type Publisher struct {
 	// IsRemote, unless nil, reports whether a mirror's batches may wait for remoteSendInterval.
 	IsRemote func(subscriber txn.NodeID) bool
+	// ShouldCompress, unless nil, reports whether to compress a mirror's batches.
+	ShouldCompress func(subscriber txn.NodeID) bool
+	// SliceWorker and MirrorWorker, unless nil, encode and send the messages of the sliced and the whole subscriptions. ShouldCompress and
+	// the message.Sender must then be safe for concurrent use.
+	SliceWorker, MirrorWorker Worker
 
 	topology      *placement.Topology
 	stream        txn.Stream
 	source        Source
 	send          message.Sender
 	subscriptions []*subscription
+	slicer        slicer
+	compressor    compressor
 }
 
 // NewPublisher returns a publisher of the stream that source stores.
 func NewPublisher(topology *placement.Topology, stream txn.Stream, source Source, send message.Sender) *Publisher {
-	return &Publisher{topology: topology, stream: stream, source: source, send: send}
+	return &Publisher{topology: topology, stream: stream, source: source, send: send, slicer: slicer{topology: topology}}
 }
 
 // sourceStates is what a source offers to each kind of subscription.
@@ -145,10 +148,7 @@ func (p *Publisher) Receive(now txn.Time, request Request) {
 	}
 	s.pace.adjustSpeedup(now, request.isBusy)
 	s.heardAt, s.nextSequence = now, max(s.nextSequence, request.nextSequence)
-	for len(s.inFlight) > 0 && s.inFlight[0].lastSequence < request.nextSequence {
-		s.inFlightCost -= s.inFlight[0].cost
-		s.inFlight = s.inFlight[1:]
-	}
+	s.window.acknowledgeMessages(now, request.nextSequence)
 }
 
 // Tick sends each subscriber at most one message: new batches, or a heartbeat if one is due. An
@@ -158,25 +158,32 @@ func (p *Publisher) Tick(now txn.Time) error {
 		return now.HasElapsed(s.heardAt, subscriptionTimeout) || !s.isSliced && now.HasElapsed(s.heardAt, wholeSubscriptionTimeout)
 	})
 	states := p.getStates()
-	var run batchRun
+	var previous response
+	var sliced, whole []outgoingResponse
 	for _, s := range p.subscriptions {
 		state := states.selectState(s.isSliced)
-		reply := response{stream: p.stream, session: s.session, source: state, startSequence: s.nextSequence}
-		if s.canSend(state) && (now >= s.getSendTime() || now < s.sentAt) {
-			if err := p.addBatches(&reply, s, &run); err != nil {
+		hasBatches := s.canSend(state) && (now >= s.getSendTime() || now < s.sentAt)
+		if !hasBatches && s.sentAt <= now && now < s.getHeartbeatTime() {
+			continue
+		}
+		reply := outgoingResponse{response: response{stream: p.stream, session: s.session, source: state, startSequence: s.nextSequence}, recipient: s.subscriber}
+		if hasBatches {
+			if err := p.addBatches(now, &reply, s, &previous); err != nil {
 				return err
 			}
+			previous = reply.response
 			s.startPause(now, state, reply.batches)
 			if s.caughtUpAt = 0; !s.isSliced && s.nextSequence > state.LastSequence && p.IsRemote != nil && p.IsRemote(s.subscriber) {
 				s.caughtUpAt = now
 			}
-		} else if s.sentAt <= now && now < s.getHeartbeatTime() {
-			continue
 		}
-		s.sentAt = now
-		p.send(reply.encode(s.subscriber, s.isSliced))
+		if s.sentAt = now; s.isSliced {
+			sliced = append(sliced, reply)
+		} else {
+			whole = append(whole, reply)
+		}
 	}
-	return nil
+	return errors.Join(p.scheduleResponses(sliced, true), p.scheduleResponses(whole, false))
 }
 
 // GetNextDeadline returns the time at which Tick next has work. It may be in the past.
@@ -192,93 +199,18 @@ func (p *Publisher) GetNextDeadline() txn.Time {
 	return deadline
 }
 
-// addBatches puts the next batches of s in reply. It reuses run if that starts at the same batch.
-func (p *Publisher) addBatches(reply *response, s *subscription, run *batchRun) error {
-	if run.startSequence != s.nextSequence {
+// addBatches puts the next batches of s in reply. It reuses those of previous if they start at the same batch.
+func (p *Publisher) addBatches(now txn.Time, reply *outgoingResponse, s *subscription, previous *response) (err error) {
+	if reply.batches = previous.batches; previous.startSequence != s.nextSequence {
 		_, maxReadBytes := s.selectLimits(reply.source)
-		batches, err := p.source.ReadBatches(s.nextSequence, maxReadBytes)
-		if err != nil {
+		if reply.batches, err = p.source.ReadBatches(s.nextSequence, maxReadBytes); err != nil {
 			return err
 		}
-		*run = batchRun{startSequence: s.nextSequence, batches: batches}
 	}
-	reply.batches = run.batches
 	reply.withPersonal = s.isSliced && p.topology.MayHoldPersonal(s.subscriber, p.stream.Home)
-	location := p.topology.GetLocation(s.subscriber)
-	if s.isSliced && len(p.topology.ListZoneNodes(location.Region, location.Zone)) > 1 {
-		var err error
-		if reply.batches, err = run.buildSlices(p.topology, s.subscriber); err != nil {
-			return err
-		}
-	}
-	s.nextSequence += uint64(len(reply.batches)) + run.batches[0].SkippedCount
-	cost := reply.computeCost()
-	s.inFlight = append(s.inFlight, sentMessage{lastSequence: s.nextSequence - 1, cost: cost})
-	s.inFlightCost += cost
+	s.nextSequence += uint64(len(reply.batches)) + reply.batches[0].SkippedCount
+	reply.sent = s.window.addMessage(now, s.nextSequence-1, reply.computeCost())
 	return nil
-}
-
-// batchRun is consecutive batches that the subscriptions of one Tick share.
-type batchRun struct {
-	startSequence uint64
-	batches       []EncodedBatch
-	// decoded and headers are parallel to batches once a subscription has needed slices.
-	decoded []Delivery
-	headers [][]txn.Header
-}
-
-func (run *batchRun) decodeHeaders() error {
-	for _, encoded := range run.batches[len(run.decoded):] {
-		delivery, err := encoded.decode(!raftlog.IsPurged(encoded.Personal))
-		if err != nil {
-			return err
-		}
-		headers := make([]txn.Header, len(delivery.Batch.Entries))
-		for i, entry := range delivery.Batch.Entries {
-			if headers[i], err = txn.DecodeHeader(entry.Record); err != nil {
-				return err
-			}
-		}
-		run.decoded, run.headers = append(run.decoded, delivery), append(run.headers, headers)
-	}
-	return nil
-}
-
-// buildSlices returns node's slice of each batch.
-func (run *batchRun) buildSlices(topology *placement.Topology, node txn.NodeID) ([]EncodedBatch, error) {
-	if err := run.decodeHeaders(); err != nil {
-		return nil, err
-	}
-	result := slices.Clone(run.batches)
-	for i, whole := range run.decoded {
-		if whole.Personal == nil {
-			// The batch is purged, which the subscriber learns from the marker.
-			continue
-		}
-		slice := whole.Batch
-		slice.Entries = make([]txn.Entry, 0, len(whole.Batch.Entries))
-		sections := make([][]byte, 0, len(whole.Batch.Entries))
-		for j, entry := range whole.Batch.Entries {
-			if topology.IsInSlice(node, &run.headers[i][j]) {
-				slice.Entries, sections = append(slice.Entries, entry), append(sections, whole.Personal[j])
-			}
-		}
-		slice.Verdicts, slice.RepairedResults = nil, nil
-		for _, verdict := range whole.Batch.Verdicts {
-			if topology.IsInSlice(node, &txn.Header{Buckets: verdict.Buckets}) {
-				slice.Verdicts = append(slice.Verdicts, verdict)
-			}
-		}
-		for _, repaired := range whole.Batch.RepairedResults {
-			if repaired.ID.Origin == node {
-				slice.RepairedResults = append(slice.RepairedResults, repaired)
-			}
-		}
-		if len(slice.Entries) < len(whole.Batch.Entries) || len(slice.Verdicts) < len(whole.Batch.Verdicts) {
-			result[i] = EncodeBatch(&slice, sections)
-		}
-	}
-	return result, nil
 }
 
 // EncodeBatch encodes batch and the personal sections of its entries.

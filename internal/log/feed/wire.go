@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// windowBytes bounds the cost of the unacknowledged messages of one subscription.
+	// windowBytes bounds the cost of the unacknowledged messages of one subscription. That of a mirror may grow.
 	windowBytes = 8 << 20
 	// batchOverheadBytes is the cost of a batch beyond its encoding. It bounds the batch count of a window.
 	batchOverheadBytes = 256
@@ -139,6 +139,8 @@ type response struct {
 	startSequence uint64
 	withPersonal  bool
 	batches       []EncodedBatch
+	// frames, unless nil, is parallel to batches. An element that is not nil is sent instead of the public section.
+	frames [][]byte
 }
 
 // computeCost returns the share of the window that the response takes.
@@ -153,10 +155,40 @@ func (p *response) computeCost() int {
 	return cost
 }
 
+// wireBatch is the public part of a batch in a response.
+type wireBatch struct {
+	frozenBelow txn.ViewNumber
+	// data is the public section if plainLength is 0, and otherwise a Zstandard frame of it.
+	plainLength uint64
+	data        []byte
+}
+
+func (p *response) getWireBatch(index int) wireBatch {
+	batch := &p.batches[index]
+	if p.frames == nil || p.frames[index] == nil {
+		return wireBatch{frozenBelow: batch.FrozenBelow, data: batch.Public}
+	}
+	return wireBatch{frozenBelow: batch.FrozenBelow, plainLength: uint64(len(batch.Public)), data: p.frames[index]}
+}
+
+func (b wireBatch) encodePrefix(w *codec.Writer) {
+	w.PutUint(uint64(b.frozenBelow))
+	w.PutUint(b.plainLength)
+}
+
+func (b wireBatch) encode(w *codec.Writer) {
+	b.encodePrefix(w)
+	w.PutBytes(b.data)
+}
+
+func decodeWireBatch(r *codec.Reader) wireBatch {
+	return wireBatch{frozenBelow: txn.ViewNumber(r.GetUint()), plainLength: r.GetUint(), data: r.GetBytes()}
+}
+
 func (p *response) encode(to txn.NodeID, isSliced bool) message.Message {
 	publicBytes, personalBytes := 48, 0
-	for _, batch := range p.batches {
-		publicBytes += 6 + len(batch.Public)
+	for i, batch := range p.batches {
+		publicBytes += 12 + len(p.getWireBatch(i).data)
 		personalBytes += len(batch.Personal)
 	}
 	w := make(codec.Writer, 0, publicBytes)
@@ -167,10 +199,11 @@ func (p *response) encode(to txn.NodeID, isSliced bool) message.Message {
 	w.PutUint(uint64(p.source.Leader))
 	w.PutUint(p.startSequence)
 	w.PutBool(p.withPersonal)
-	codec.PutList(&w, p.batches, func(batch EncodedBatch, w *codec.Writer) {
-		w.PutBytes(batch.Public)
-		w.PutUint(uint64(batch.FrozenBelow))
-	})
+	w.PutBool(p.frames != nil)
+	w.PutCount(len(p.batches))
+	for i := range p.batches {
+		p.getWireBatch(i).encode(&w)
+	}
 	m := message.Message{To: to, Kind: message.MirrorBatches, Public: w}
 	if isSliced {
 		m.Kind = message.SliceBatches
@@ -185,16 +218,27 @@ func (p *response) encode(to txn.NodeID, isSliced bool) message.Message {
 	return m
 }
 
-func decodeResponse(m message.Message) (response, error) {
-	r := codec.NewReader(m.Public)
-	p := response{
-		stream: txn.DecodeStream(&r), session: r.GetUint(),
+// decodeResponseHeader consumes everything before the list of batches. hasFrames is its last byte.
+func decodeResponseHeader(r *codec.Reader) (p response, hasFrames bool) {
+	p = response{
+		stream: txn.DecodeStream(r), session: r.GetUint(),
 		source:        SourceState{FirstSequence: r.GetUint(), LastSequence: r.GetUint(), Leader: txn.NodeID(r.GetUint())},
 		startSequence: r.GetUint(), withPersonal: r.GetBool(),
-		batches: codec.GetList(&r, func(r *codec.Reader) EncodedBatch {
-			return EncodedBatch{Public: r.GetBytes(), FrozenBelow: txn.ViewNumber(r.GetUint())}
-		}),
 	}
+	return p, r.GetBool()
+}
+
+func decodeResponse(m message.Message) (response, error) {
+	m, err := Decompress(m)
+	if err != nil {
+		return response{}, err
+	}
+	r := codec.NewReader(m.Public)
+	p, _ := decodeResponseHeader(&r)
+	p.batches = codec.GetList(&r, func(r *codec.Reader) EncodedBatch {
+		batch := decodeWireBatch(r)
+		return EncodedBatch{Public: batch.data, FrozenBelow: batch.frozenBelow}
+	})
 	if err := r.Finish(); err != nil || len(m.Personal) == 0 {
 		return p, err
 	}

@@ -75,6 +75,8 @@ type testCluster struct {
 	// storage and retention apply from a node's next start.
 	storage   raftlog.Options
 	retention Retention
+	// observeMessage, unless nil, is called during each send.
+	observeMessage func(from *testNode, m message.Message)
 }
 
 func newTestCluster(t *testing.T, seed uint64, partitionCount int) *testCluster {
@@ -227,7 +229,9 @@ func (c *testCluster) drawFaultDelay() time.Duration {
 }
 
 func (c *testCluster) send(from *testNode, m message.Message) {
-	m.From = from.id
+	if m.From = from.id; c.observeMessage != nil {
+		c.observeMessage(from, m)
+	}
 	var prefix codec.Writer
 	prefix.PutInt(int64(c.now))
 	_, _ = c.trace.Write(append(prefix, byte(m.From), byte(m.To), byte(m.Kind)))

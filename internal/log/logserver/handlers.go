@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/feed"
 	"github.com/domicile-db/domicile/internal/log/raftlog"
+	"github.com/domicile-db/domicile/internal/log/sequencer"
 )
 
 func (s *Server) findReplica(id raftlog.GroupID) *replica {
@@ -98,15 +99,24 @@ func (s *Server) handleRaft(now txn.Time, m message.Message) error {
 }
 
 func (s *Server) handleSubmit(m message.Message) error {
+	record, err := s.prepareRecord(m)
+	if err == nil {
+		record.Enqueue()
+	}
+	return err
+}
+
+// prepareRecord may run concurrently with any method.
+func (s *Server) prepareRecord(m message.Message) (sequencer.PreparedRecord, error) {
 	stream, record, resolution, err := DecodeSubmit(m)
 	if err != nil {
-		return err
+		return sequencer.PreparedRecord{}, err
 	}
 	r, err := s.findSequencer(stream)
 	if err != nil {
-		return err
+		return sequencer.PreparedRecord{}, err
 	}
-	return r.sequencer.SubmitResolvable(m.From, record, m.Personal, resolution)
+	return r.sequencer.PrepareRecord(m.From, record, m.Personal, resolution)
 }
 
 func (s *Server) handleCertify(m message.Message) error {
@@ -181,31 +191,6 @@ func (s *Server) recordCheckpoints(executor txn.NodeID, reports []StreamSequence
 			r.checkpoints.sequences[executor] = report.Sequence
 		}
 	}
-	return nil
-}
-
-func (s *Server) handleReadIndexRequest(m message.Message) error {
-	round, homes, err := decodeReadIndexRequest(m)
-	if err != nil {
-		return err
-	}
-	var replicas []ReplicaProgress
-	for _, r := range s.replicas {
-		if r.isCrossRegion || !homes.Contains(r.stream.Home) {
-			continue
-		}
-		if r.sequencer != nil {
-			r.sequencer.NoteDemand()
-		}
-		// A reader relies on one of any two replies covering each committed batch.
-		if status := r.log.GetGroupStatus(); status.Phase == raftlog.PhaseActive {
-			replicas = append(replicas, ReplicaProgress{
-				Stream: r.stream, Term: status.Term, Leader: status.Leader,
-				Appended: r.log.GetHighestAppendedSeal(), Committed: r.log.GetTail().Seal, IsCommitKnown: status.HasAppliedCommits,
-			})
-		}
-	}
-	s.config.Send(NewReadIndexReply(m.From, round, replicas))
 	return nil
 }
 

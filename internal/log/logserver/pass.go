@@ -73,13 +73,19 @@ func (r *Runner) processEvents() {
 	if r.isStopped {
 		return
 	}
-	r.messages = r.swapInbox(r.messages)
+	r.messages = r.inbox.swapMessages(r.messages)
 	now := readClock()
 	if len(r.finishedJobs) > 0 {
 		r.server.FinishJob(<-r.finishedJobs)
 	}
-	for _, m := range r.messages {
-		err := r.server.Step(now, m)
+	for i := range r.messages {
+		m := &r.messages[i]
+		if m.record.Sequencer != nil {
+			r.server.announceStall(m.Message)
+			m.record.Enqueue()
+			continue
+		}
+		err := r.server.Step(now, m.Message)
 		if err != nil && now.HasElapsed(r.refusalLoggedAt, refusalLogInterval) {
 			r.refusalLoggedAt = now
 			r.logger.Warn("the log server refused a message", "error", err)
@@ -95,6 +101,9 @@ func (r *Runner) processEvents() {
 	job := r.server.TakeJob(now)
 	if job != nil {
 		r.jobs <- job
+	}
+	if r.inbox.finishPass(r.server.replicas) {
+		r.hasEvents.Store(true)
 	}
 	finishedAt := readClock()
 	if finishedAt.Sub(now) >= minSlowDuration {

@@ -52,6 +52,7 @@ type replica struct {
 
 	log       *batchlog.Log
 	publisher *feed.Publisher
+	published publishedProgress
 	// Exactly one of sequencer and mirror is set.
 	sequencer *sequencer.Sequencer
 	mirror    *mirror.Mirror
@@ -109,6 +110,11 @@ func buildStoreConfig(config Config, replicas []*replica) raftlog.Config {
 }
 
 func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error {
+	send := config.Send
+	config.Send = func(m message.Message) {
+		r.publishProgress()
+		send(m)
+	}
 	group := raftlog.GroupConfig{
 		Timing: regionalTiming, ID: r.id, Voters: r.voters, FormerVoters: r.formerVoters, PreferredLeader: r.preferredLeader,
 		Rand: config.Rand, Send: config.Send,
@@ -130,7 +136,11 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 	if r.retention = config.Retention; r.sequencer != nil && r.stream != txn.GlobalStream {
 		log.KeepExcerpts()
 	}
-	r.log, r.publisher = log, feed.NewPublisher(config.Topology, r.stream, log, config.Send)
+	r.log, r.publisher = log, feed.NewPublisher(config.Topology, r.stream, log, send)
+	r.publisher.ShouldCompress = func(subscriber txn.NodeID) bool {
+		return config.CompressesBatches && config.Topology.GetLocation(subscriber).Region != config.Topology.GetLocation(config.Self).Region
+	}
+	r.publishProgress()
 	if !r.isCrossRegion {
 		r.publisher.IsRemote = config.IsRemote
 	}
@@ -175,6 +185,7 @@ func (r *replica) tick(now txn.Time, shouldTruncate bool) error {
 	if err := r.log.Tick(now); err != nil {
 		return err
 	}
+	r.publishProgress()
 	if err := r.publisher.Tick(now); err != nil || !shouldTruncate {
 		return err
 	}

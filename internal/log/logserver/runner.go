@@ -19,11 +19,6 @@ import (
 )
 
 const (
-	// maxInboxBytes is the volume of waiting messages from which further ones are dropped. Submit
-	// messages are dropped from half of it, so that overload cannot displace Raft's messages.
-	maxInboxBytes = 256 << 20
-	// messageOverheadBytes is the cost of a waiting message beyond its sections.
-	messageOverheadBytes = 1 << 10
 	// MaxSleep bounds the effect of a clock step on a deadline.
 	MaxSleep = 50 * time.Millisecond
 	// refusalLogInterval limits the rate of log lines about refused messages.
@@ -49,16 +44,17 @@ type Runner struct {
 
 	passMeter, writeMeter stagetime.Meter
 
-	inboxMutex   sync.Mutex
-	inbox        []message.Message
-	inboxBytes   int
-	droppedCount uint64
+	// feedWorkers is constant after NewRunner.
+	feedWorkers    []*feedWorker
+	feedGoroutines sync.WaitGroup
+
+	inbox inbox
 
 	serverMutex     sync.Mutex
 	server          *Server
 	refusalLoggedAt txn.Time
 	isClosed        bool
-	messages        []message.Message
+	messages        []queuedMessage
 	// isStopped is set once no pass may run, which is before the last job has ended.
 	isStopped bool
 }
@@ -78,65 +74,32 @@ func NewRunner(config Config, logger *slog.Logger) (*Runner, error) {
 			flush()
 		}
 	}
-	server, err := New(readClock(), config)
-	if err != nil {
+	r := &Runner{
+		logger: logger, flush: flush, wakeup: make(chan struct{}, 1), failure: make(chan error, 1),
+		jobs: make(chan *raftlog.Job, 1), finishedJobs: make(chan *raftlog.Job, 1),
+	}
+	var err error
+	if r.server, err = New(readClock(), config); err != nil {
 		return nil, err
 	}
-	return &Runner{
-		logger: logger, flush: flush, server: server, wakeup: make(chan struct{}, 1), failure: make(chan error, 1),
-		jobs: make(chan *raftlog.Job, 1), finishedJobs: make(chan *raftlog.Job, 1),
-	}, nil
+	for _, replica := range r.server.replicas {
+		home := config.Topology.GetHomeName(replica.stream.Home)
+		replica.publisher.SliceWorker, replica.publisher.MirrorWorker = r.openFeedWorker("log_slicing", home), r.openFeedWorker("log_compression", home)
+	}
+	return r, nil
 }
 
 func readClock() txn.Time { return clock.ReadProcessClock() }
 
-// Deliver is Queue, and causes a pass on another goroutine. Config.Send may call it.
-func (r *Runner) Deliver(m message.Message) {
-	if r.Queue(m) {
-		r.requestPass()
-	}
-}
-
-// Queue queues a message without blocking, or drops it if the inbox is full. It reports whether the message needs
-// a call of ProcessQueued. Otherwise its reply has been passed to Config.Send, without Config.Flush.
-func (r *Runner) Queue(m message.Message) (needsPass bool) {
-	if m.Kind == message.ReadIndexRequest && r.serverMutex.TryLock() {
-		err := r.server.handleReadIndexRequest(m)
-		r.serverMutex.Unlock()
-		if err == nil {
-			return false
+// ListStages returns the totals of the passes, the write jobs and the feeds that have had large batches. It waits for none of them.
+func (r *Runner) ListStages() []stagetime.Reading {
+	stages := []stagetime.Reading{r.passMeter.GetReading("log_pass", ""), r.writeMeter.GetReading("log_write", "")}
+	for _, w := range r.feedWorkers {
+		if reading := w.meter.GetReading(w.stage, w.home); reading.BusyTime > 0 {
+			stages = append(stages, reading)
 		}
 	}
-	if len(m.Public)+len(m.Personal) >= minSlowBytes {
-		r.noteSlowWork()
-	}
-	limit := maxInboxBytes
-	if m.Kind == message.Submit {
-		limit /= 2
-	}
-	r.passMeter.NoteQueued()
-	r.inboxMutex.Lock()
-	if r.inboxBytes < limit {
-		r.inbox = append(r.inbox, m)
-		r.inboxBytes += messageOverheadBytes + len(m.Public) + len(m.Personal)
-	} else {
-		r.droppedCount++
-	}
-	r.inboxMutex.Unlock()
-	r.hasEvents.Store(true)
-	return true
-}
-
-// GetDroppedCount returns the number of messages that found the inbox full.
-func (r *Runner) GetDroppedCount() uint64 {
-	r.inboxMutex.Lock()
-	defer r.inboxMutex.Unlock()
-	return r.droppedCount
-}
-
-// ListStages returns the totals of the passes and of the write jobs. It never waits for either.
-func (r *Runner) ListStages() []stagetime.Reading {
-	return []stagetime.Reading{r.passMeter.GetReading("log_pass", ""), r.writeMeter.GetReading("log_write", "")}
+	return stages
 }
 
 // GetStatus returns the server's status. Config.Send and Config.GetEraLead must not call it.
@@ -187,6 +150,7 @@ func (r *Runner) Run(ctx context.Context) error {
 		return nil
 	})
 	err := group.Wait()
+	r.feedGoroutines.Wait()
 	r.serverMutex.Lock()
 	defer r.serverMutex.Unlock()
 	r.isClosed = true
@@ -232,13 +196,4 @@ func (r *Runner) serveTimer() error {
 		r.runPasses()
 	}
 	return nil
-}
-
-// swapInbox returns the waiting messages, and reuses buffer for later ones.
-func (r *Runner) swapInbox(buffer []message.Message) []message.Message {
-	r.inboxMutex.Lock()
-	defer r.inboxMutex.Unlock()
-	messages := r.inbox
-	r.inbox, r.inboxBytes = buffer[:0], 0
-	return messages
 }

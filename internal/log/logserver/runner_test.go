@@ -137,15 +137,15 @@ func TestLargestRecordCommits(t *testing.T) {
 }
 
 func TestFullInboxDropsSubmissionsFirst(t *testing.T) {
-	runner := &Runner{wakeup: make(chan struct{}, 1)}
+	runner := &Runner{wakeup: make(chan struct{}, 1), server: &Server{config: Config{Topology: placement.NewUniformTopology([]string{"eu"}, 1, 1)}}}
 	payload := make([]byte, 1<<20-messageOverheadBytes)
 	for _, kind := range []message.Kind{message.Submit, message.Raft} {
 		for range 200 {
 			runner.Deliver(message.Message{Kind: kind, Public: payload})
 		}
 	}
-	require.Len(t, runner.inbox, maxInboxBytes>>20)
-	require.Equal(t, message.Raft, runner.inbox[maxInboxBytes>>21].Kind)
+	require.Len(t, runner.inbox.messages, maxInboxBytes>>20)
+	require.Equal(t, message.Raft, runner.inbox.messages[maxInboxBytes>>21].Kind)
 	require.EqualValues(t, 400-maxInboxBytes>>20, runner.GetDroppedCount())
 }
 

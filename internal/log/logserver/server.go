@@ -39,14 +39,16 @@ type Config struct {
 	Retention Retention
 	// Rand belongs to the server from New on.
 	Rand *rand.Rand
+	// A Runner calls Send and Flush on several goroutines at once.
 	Send message.Sender
 	// Flush, unless nil, sends what Send has only queued. A Runner calls it after each pass.
 	Flush func()
-	// GetEraLead returns sequencer.ComputeEraLead of the highest measured round trip to any region. A
-	// Runner calls it, like Send, on its own goroutine.
+	// GetEraLead returns sequencer.ComputeEraLead of the highest measured round trip to any region.
 	GetEraLead func() time.Duration
 	// IsRemote is feed.Publisher.IsRemote for the logs of this node's region. It may be nil.
 	IsRemote func(txn.NodeID) bool
+	// CompressesBatches applies to the batches that go to the mirrors of other regions.
+	CompressesBatches bool
 	// IsBusy reports whether the node has no CPU time to spare for a mirror's backlog. Nil means false.
 	IsBusy func() bool
 	// IsClockUsable reports whether the times passed to the server are those of a clock.Clock that is

@@ -115,6 +115,9 @@ func (m *Mirror) ObserveCommit(batch *txn.Batch) error {
 	return nil
 }
 
+// NeedsRecords implements batchlog.Writer.
+func (*Mirror) NeedsRecords() bool { return false }
+
 // StartLeading implements batchlog.Writer.
 func (m *Mirror) StartLeading(now txn.Time, log batchlog.Appender, tail batchlog.Tail) {
 	m.leader = &leaderState{log: log, tail: tail, recordSeenAt: now, committedSequence: tail.Sequence, committedTime: tail.Seal.Time}
@@ -229,10 +232,13 @@ func (leader *leaderState) canAppend() bool {
 	return len(leader.pending) > 0 && leader.log.CanAppend(maxInFlight)
 }
 
-// getAppendTime returns the time of the next append, which the node's other logs share.
+// getAppendTime returns the time of the next append, which the node's other logs share unless an entry is full.
 func (leader *leaderState) getAppendTime() txn.Time {
+	if leader.pendingBytes >= maxEntryBytes {
+		return leader.pendingSince
+	}
 	interval := txn.LoadedAppendInterval
-	if leader.pendingSince.Sub(leader.recordSeenAt) >= txn.DormancyDelay && leader.pendingBytes < maxEntryBytes {
+	if leader.pendingSince.Sub(leader.recordSeenAt) >= txn.DormancyDelay {
 		interval = txn.DormantAppendInterval
 	}
 	return leader.pendingSince.NextShiftedMultiple(interval, leader.phase)

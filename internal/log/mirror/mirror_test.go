@@ -186,3 +186,11 @@ func TestFetchingPausesWhileAppendsDoNotCommit(t *testing.T) {
 	l.advance(time.Second)
 	require.Equal(t, l.homeTail, l.committed)
 }
+
+func TestMirrorAppendsFullEntriesWithoutWaitingForTheInterval(t *testing.T) {
+	const batchCount = 20
+	l := newTestLink(t, txn.Stream{})
+	l.sealBatches(batchCount, maxEntryBytes*2/3, 2*time.Millisecond)
+	l.advance(2 * txn.LoadedAppendInterval)
+	require.EqualValues(t, batchCount, l.committed.Sequence)
+}

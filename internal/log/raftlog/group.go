@@ -110,6 +110,8 @@ type Group struct {
 	held                []heldMessage
 	lastAcknowledgement acknowledgement
 	failure             error
+	// lastAppend is empty between calls of Tick, since it may hold personal sections.
+	lastAppend appendEncoding
 }
 
 // StartGroup starts the replica of a group in Config.Groups. It must be called once for each group.
@@ -252,6 +254,7 @@ func (g *Group) advance(now txn.Time) {
 	g.tickHandover(now)
 	g.handOverIfDiskStalled()
 	err := errors.Join(g.releaseHeldMessages(), g.tickElectionTimer(now), g.processReady())
+	g.lastAppend = appendEncoding{}
 	if g.failure = cmp.Or(g.failure, err); g.failure == nil {
 		g.sendReplies()
 		g.sendExclusionRequests(now)
@@ -399,7 +402,7 @@ func (g *Group) deliverMessage(m *raftpb.Message) error {
 		m.LogTerm, m.Index = &end.term, &end.index
 	}
 	if !g.isSendingSuspended() && g.getTraffic(m.GetTo()).admitSent(m) {
-		g.config.Send(encodeMessage(g.config.ID, g.promise, m))
+		g.config.Send(g.lastAppend.encodeMessage(g.config.ID, g.promise, m))
 	}
 	if m.GetType() == raftpb.MsgSnap {
 		// The leader resumes probing, and sends the snapshot again if this one turns out to be lost.

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 )
@@ -72,7 +73,7 @@ func (job *Job) encode(first *checkpoint, promises []promiseRecord) {
 	store := job.store
 	active := store.segments[len(store.segments)-1]
 	job.segment, job.publicOffset, job.personalOffset = active.number, active.public.length, active.personal.length
-	job.public = make(codec.Writer, 0, 128+store.pendingBytes)
+	job.public, store.frameBuffer = slices.Grow(store.frameBuffer, 128+store.pendingBytes), nil
 	if first != nil {
 		job.public = appendFileHeader(job.public)
 	}

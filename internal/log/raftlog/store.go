@@ -18,6 +18,9 @@ import (
 // maxBacklogBytes is the volume of entries that are not durable at which groups stop accepting more.
 const maxBacklogBytes = 128 << 20
 
+// maxFrameBufferBytes bounds the buffer that one Job leaves to the next.
+const maxFrameBufferBytes = 4 << 20
+
 const lockFileName = "LOCK"
 
 // Options tunes a Store. A zero field takes its default.
@@ -118,6 +121,8 @@ type Store struct {
 	// needsCheckpoint forces a new segment. hasNewSnapshot asks for one at SegmentAge even if idle.
 	needsCheckpoint, hasNewSnapshot bool
 	writtenBytes                    uint64
+	// frameBuffer is the emptied public frame of the last Job.
+	frameBuffer []byte
 }
 
 // Open recovers the store in config.Directory, or creates it. All recovered state is durable when it
@@ -205,6 +210,9 @@ func (s *Store) FinishJob(job *Job) {
 	s.finishedJob, s.runningBytes = job.number, 0
 	s.mark.position, s.mark.isChanged = s.getEndPosition(), true
 	s.writtenBytes += uint64(len(job.public) + len(job.personal))
+	if cap(job.public) <= maxFrameBufferBytes {
+		s.frameBuffer = job.public[:0]
+	}
 	for _, log := range s.logs {
 		log.shrinkCache(s.config.CacheBytes)
 	}

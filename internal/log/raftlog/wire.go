@@ -50,6 +50,26 @@ func encodeMessage(group GroupID, promise Promise, m *raftpb.Message) message.Me
 	return message.Message{To: txn.NodeID(m.GetTo()), Kind: message.Raft, Public: w, Personal: personal}
 }
 
+// appendEncoding lets the followers that need the same entries share one encoded message.
+type appendEncoding struct {
+	source  *raftpb.Message
+	encoded message.Message
+}
+
+// encodeMessage may repeat an earlier promise, which the receiver's record ignores.
+func (e *appendEncoding) encodeMessage(group GroupID, promise Promise, m *raftpb.Message) message.Message {
+	if m.GetType() != raftpb.MsgApp {
+		return encodeMessage(group, promise, m)
+	}
+	// A leader never changes its own entries, so the term and the indexes identify them.
+	if last := e.source; last == nil || last.GetTerm() != m.GetTerm() || last.GetIndex() != m.GetIndex() || last.GetCommit() != m.GetCommit() ||
+		len(last.GetEntries()) != len(m.GetEntries()) {
+		e.source, e.encoded = m, encodeMessage(group, promise, m)
+	}
+	e.encoded.To = txn.NodeID(m.GetTo())
+	return e.encoded
+}
+
 // decodeMessage also returns the newest promise of the sender.
 func (l *groupLog) decodeMessage(m message.Message) (*raftpb.Message, Promise, error) {
 	r, personalReader := codec.NewReader(m.Public), codec.NewReader(m.Personal)
@@ -75,7 +95,13 @@ func (l *groupLog) decodeMessage(m message.Message) (*raftpb.Message, Promise, e
 			personal = personalReader.GetBytes()
 		}
 		index++
-		return newRaftEntry(index, r.GetUint(), r.GetBytes(), personal)
+		term, encoded := r.GetUint(), r.GetRemaining()
+		public := r.GetBytes()
+		if length := len(encoded) - len(r.GetRemaining()); len(public) > 0 && len(personal) == 0 {
+			// The message has the result of joinSections already.
+			return &raftpb.Entry{Index: new(index), Term: &term, Data: encoded[:length:length]}
+		}
+		return newRaftEntry(index, term, public, personal)
 	})
 	if fields.kind == raftpb.MsgSnap {
 		decoded.Snapshot = l.newRaftSnapshot(decodeSnapshot(&r))

@@ -62,7 +62,7 @@ func (s *Sequencer) classifyRecord(now txn.Time, seal txn.Seal, header *txn.Head
 func (s *Sequencer) takeRecords(now txn.Time, seal txn.Seal) []*submission {
 	leader := s.leader
 	s.releaseHeldRecords(now, seal)
-	var accepted []*submission
+	accepted := make([]*submission, 0, min(len(leader.ready), maxBatchBytes/recordOverheadBytes))
 	batchBytes, takenCount := 0, 0
 	for _, item := range leader.ready {
 		if batchBytes > 0 && batchBytes+item.measureEntry() > maxBatchBytes {
@@ -100,5 +100,5 @@ func (s *Sequencer) releaseHeldRecords(now txn.Time, seal txn.Seal) {
 
 func (leader *leaderState) dropRecord(item *submission) {
 	leader.queueBytes -= item.computeCost()
-	delete(leader.uncommittedIDs, item.header.ID)
+	leader.uncommittedIDs.remove(item.header.ID)
 }

@@ -8,8 +8,7 @@ const serialsPerBlock = 64
 // idSet remembers IDs at least until their expiry. An origin's serials are consecutive, so it stores them as bitmaps,
 // which stay in the processor's cache.
 type idSet struct {
-	// members is keyed by the first ID of each block.
-	members map[txn.ID]idBlock
+	members map[blockKey]idBlock
 	// queue has one element for each block, with the expiry that it had when the element was appended.
 	queue []expiringID
 }
@@ -21,18 +20,41 @@ type idBlock struct {
 }
 
 type expiringID struct {
-	id     txn.ID
+	id     blockKey
 	expiry txn.Time
 }
 
-func locateID(id txn.ID) (first txn.ID, bit uint64) {
+// blockKey is the first ID of a block. Unlike txn.ID it has no padding, so a map hashes it in one step.
+type blockKey struct{ origin, serial uint64 }
+
+func locateID(id txn.ID) (first blockKey, bit uint64) {
 	offset := id.Serial % serialsPerBlock
-	return txn.ID{Origin: id.Origin, Serial: id.Serial - offset}, 1 << offset
+	return blockKey{origin: uint64(id.Origin), serial: id.Serial - offset}, 1 << offset
+}
+
+// idBitmap is a set of IDs without expiries.
+type idBitmap map[blockKey]uint64
+
+// tryAdd returns false if b has id already.
+func (b idBitmap) tryAdd(id txn.ID) bool {
+	first, bit := locateID(id)
+	bits := b[first]
+	b[first] = bits | bit
+	return bits&bit == 0
+}
+
+func (b idBitmap) remove(id txn.ID) {
+	first, bit := locateID(id)
+	if bits := b[first] &^ bit; bits != 0 {
+		b[first] = bits
+	} else {
+		delete(b, first)
+	}
 }
 
 func (set *idSet) add(id txn.ID, expiry txn.Time) {
 	if set.members == nil {
-		set.members = map[txn.ID]idBlock{}
+		set.members = map[blockKey]idBlock{}
 	}
 	first, bit := locateID(id)
 	block := set.members[first]

@@ -27,3 +27,13 @@ func TestSealAfterALargeBatchIsNotEarly(t *testing.T) {
 		require.Equal(t, expectedBatchCount, runIntervals(20), "%d records in each interval", recordCount)
 	}
 }
+
+func TestSealAfterAFullBatchIsEarly(t *testing.T) {
+	const batchCount, recordsPerBatch = 10, 2 * loadedRecordCount
+	l, section := newTestLog(t, 0, 1), make([]byte, maxBatchBytes/recordsPerBatch-1000)
+	for serial := range uint64(batchCount * recordsPerBatch) {
+		require.NoError(t, l.Submit(localNode, l.newRecord(serial).Encode(), section))
+	}
+	l.advance((batchCount + 1) * txn.BusyAppendInterval)
+	require.Zero(t, l.leader.queueBytes)
+}

@@ -99,6 +99,11 @@ func (s *Sequencer) GetNextDeadline() txn.Time {
 	return min(idleDeadline, max(s.getWorkTime(), s.findNextMultiple(leader.sealedAt, txn.BusyAppendInterval)))
 }
 
+// IsSealScheduled reports whether the replica leads a loaded log of its region, whose next seal no further record would advance.
+func (s *Sequencer) IsSealScheduled() bool {
+	return s.leader != nil && s.leader.isLoaded && !s.isGlobal() && !s.isWideAreaHome()
+}
+
 // NoteDemand keeps the log from being dormant. A reader may be about to wait for its frontier.
 func (s *Sequencer) NoteDemand() {
 	if s.leader != nil {

@@ -68,7 +68,7 @@ type leaderState struct {
 	sealedAt txn.Time
 	// demandedAt is sealedAt as of the last record or reader.
 	demandedAt txn.Time
-	// isLoaded is set if the last batch had at least loadedRecordCount records.
+	// isLoaded is set if the last batch had at least loadedRecordCount records, and was not full.
 	isLoaded bool
 
 	// ready is in order of arrival. held has the records whose token the seal had not passed, in
@@ -76,7 +76,7 @@ type leaderState struct {
 	ready, held []*submission
 	queueBytes  int
 	// uncommittedIDs has the records that are waiting or in an uncommitted batch.
-	uncommittedIDs map[txn.ID]struct{}
+	uncommittedIDs idBitmap
 
 	// certificates is ordered by witness. It is replaced on change, because batches share it.
 	certificates []txn.Certificate
@@ -119,7 +119,7 @@ func (s *Sequencer) isWorld() bool { return s.config.Stream.Home == s.config.Top
 // ObserveCommit implements batchlog.Writer.
 func (s *Sequencer) ObserveCommit(batch *txn.Batch) error {
 	for _, entry := range batch.Entries {
-		header, err := txn.DecodeHeader(entry.Record)
+		header, err := txn.PeekHeader(entry.Record)
 		if err != nil {
 			return fmt.Errorf("record %d of batch %d: %w", entry.Index, batch.Sequence, err)
 		}
@@ -128,7 +128,7 @@ func (s *Sequencer) ObserveCommit(batch *txn.Batch) error {
 			s.highestFragment = txn.MaxSeal(s.highestFragment, header.Position.GetSeal())
 		}
 		if s.leader != nil {
-			delete(s.leader.uncommittedIDs, header.ID)
+			s.leader.uncommittedIDs.remove(header.ID)
 		}
 	}
 	s.committedSeal, s.committedSequence = batch.Seal, batch.Sequence
@@ -136,9 +136,12 @@ func (s *Sequencer) ObserveCommit(batch *txn.Batch) error {
 	return nil
 }
 
+// NeedsRecords implements batchlog.Writer.
+func (*Sequencer) NeedsRecords() bool { return true }
+
 // StartLeading implements batchlog.Writer.
 func (s *Sequencer) StartLeading(now txn.Time, log batchlog.Appender, tail batchlog.Tail) {
-	s.leader = &leaderState{log: log, tail: tail, demandedAt: now, certificates: tail.Certificates, uncommittedIDs: map[txn.ID]struct{}{}}
+	s.leader = &leaderState{log: log, tail: tail, demandedAt: now, certificates: tail.Certificates, uncommittedIDs: idBitmap{}}
 	s.leader.resolver = s.createResolver(tail.Seal)
 }
 
@@ -154,24 +157,39 @@ func (s *Sequencer) Submit(from txn.NodeID, record, personal []byte) error {
 
 // SubmitResolvable is Submit for a record that resolution may replace.
 func (s *Sequencer) SubmitResolvable(from txn.NodeID, record, personal []byte, resolution txn.Resolution) error {
+	prepared, err := s.PrepareRecord(from, record, personal, resolution)
+	if err == nil {
+		prepared.Enqueue()
+	}
+	return err
+}
+
+// PreparedRecord is a record that Sequencer has decoded and checked.
+type PreparedRecord struct {
+	Sequencer *Sequencer
+	item      *submission
+}
+
+// PrepareRecord is the part of SubmitResolvable that may run concurrently with any method.
+func (s *Sequencer) PrepareRecord(from txn.NodeID, record, personal []byte, resolution txn.Resolution) (PreparedRecord, error) {
 	header, err := txn.DecodeHeader(record)
 	if err != nil {
-		return fmt.Errorf("submitted record: %w", err)
+		return PreparedRecord{}, fmt.Errorf("submitted record: %w", err)
 	}
 	item := &submission{header: header, record: record, personal: personal, resolution: resolution}
 	if err := s.checkSubmission(from, item); err != nil {
-		return err
+		return PreparedRecord{}, err
 	}
-	leader := s.leader
-	if leader == nil || leader.queueBytes >= maxQueueBytes || s.committedIDs.contains(header.ID) {
-		return nil
+	return PreparedRecord{Sequencer: s, item: item}, nil
+}
+
+// Enqueue is the rest of SubmitResolvable.
+func (p PreparedRecord) Enqueue() {
+	leader, id := p.Sequencer.leader, p.item.header.ID
+	if leader != nil && leader.queueBytes < maxQueueBytes && !p.Sequencer.committedIDs.contains(id) && leader.uncommittedIDs.tryAdd(id) {
+		leader.ready = append(leader.ready, p.item)
+		leader.queueBytes += p.item.computeCost()
 	}
-	if _, isDuplicate := leader.uncommittedIDs[header.ID]; !isDuplicate {
-		leader.uncommittedIDs[header.ID] = struct{}{}
-		leader.ready = append(leader.ready, item)
-		leader.queueBytes += item.computeCost()
-	}
-	return nil
 }
 
 func (s *Sequencer) checkSubmission(from txn.NodeID, item *submission) error {
@@ -274,7 +292,7 @@ func (s *Sequencer) Tick(now txn.Time) error {
 	if len(accepted) > 0 {
 		s.NoteDemand()
 	}
-	leader.isLoaded = len(accepted) >= loadedRecordCount
+	leader.isLoaded = len(accepted) >= loadedRecordCount && len(leader.ready) == 0
 	leader.fragments.observeSeal(seal)
 	if s.isWorld() {
 		// Its commit certifies a batch, so a sealed fragment awaits nothing more.

@@ -47,7 +47,7 @@ func startLogNode(ctx context.Context, p *nodeProcess) (_ statusFiller, err erro
 	}
 	if hasLogs {
 		if logs, err = logserver.NewRunner(logserver.Config{
-			Self: p.Self, Topology: p.topology, FS: vfs.Default, Directory: p.DataDirectory, Rand: newRandom(), Send: p.transport.Queue, Flush: p.transport.Flush,
+			Self: p.Self, Topology: p.topology, FS: vfs.Default, Directory: p.DataDirectory, Rand: newRandom(), Send: p.transport.Queue, Flush: p.transport.Flush, CompressesBatches: true,
 			GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(p.Log.RoundTrip) },
 		}, p.logger); err != nil {
 			return nil, err

@@ -1,0 +1,70 @@
+package feed
+
+import (
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// Worker runs a Publisher's tasks one after another, in the order of the calls, on any goroutine.
+type Worker interface {
+	// ScheduleTask takes a task that processes about byteCount bytes. It returns the error of that or an earlier task, if it is known.
+	ScheduleTask(byteCount int, task func() error) error
+}
+
+// outgoingResponse is a response that still has whole, uncompressed batches.
+type outgoingResponse struct {
+	response
+	recipient txn.NodeID
+	// sent is nil for a heartbeat.
+	sent *sentMessage
+}
+
+// scheduleResponses takes responses of one kind of subscription. Those with the same batches should be adjacent.
+func (p *Publisher) scheduleResponses(responses []outgoingResponse, isSliced bool) error {
+	worker := p.MirrorWorker
+	if isSliced {
+		worker = p.SliceWorker
+	}
+	if worker == nil || len(responses) == 0 {
+		return p.sendResponses(responses, isSliced)
+	}
+	byteCount := 0
+	for i := range responses {
+		byteCount = max(byteCount, responses[i].computeCost())
+	}
+	return worker.ScheduleTask(byteCount, func() error { return p.sendResponses(responses, isSliced) })
+}
+
+// sendResponses uses no mutable field of p but slicer, if isSliced is set, or else compressor.
+func (p *Publisher) sendResponses(responses []outgoingResponse, isSliced bool) error {
+	for len(responses) > 0 {
+		count := 1
+		for count < len(responses) && responses[0].hasSameBatches(&responses[count].response) {
+			count++
+		}
+		if isSliced && len(responses[0].batches) > 0 {
+			if err := p.slicer.replaceBatches(responses[:count]); err != nil {
+				return err
+			}
+		}
+		for i := range responses[:count] {
+			p.sendResponse(&responses[i], isSliced)
+		}
+		responses = responses[count:]
+	}
+	return nil
+}
+
+func (p *Publisher) sendResponse(outgoing *outgoingResponse, isSliced bool) {
+	if !isSliced && p.ShouldCompress != nil && p.ShouldCompress(outgoing.recipient) {
+		p.compressor.addFrames(&outgoing.response)
+	}
+	if outgoing.sent != nil {
+		outgoing.sent.slicedCost.Store(int64(outgoing.computeCost()))
+	}
+	p.send(outgoing.encode(outgoing.recipient, isSliced))
+}
+
+// hasSameBatches reports whether p and other share one result of Source.ReadBatches.
+func (p *response) hasSameBatches(other *response) bool {
+	return len(p.batches) > 0 && len(p.batches) == len(other.batches) && &p.batches[0] == &other.batches[0]
+}

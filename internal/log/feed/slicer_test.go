@@ -1,0 +1,81 @@
+package feed
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+func generateBatch(random *rand.Rand, nodeCount, recordCount int) (batch txn.Batch, sections [][]byte) {
+	drawBuckets := func() (buckets []txn.Bucket) {
+		for range random.IntN(4) {
+			buckets = append(buckets, txn.Bucket(random.IntN(txn.BucketCount)))
+		}
+		return buckets
+	}
+	drawNumber := func() uint64 { return random.Uint64() >> random.IntN(64) }
+	for i := range recordCount {
+		record := txn.Record{Header: txn.Header{
+			ID: txn.ID{Origin: txn.NodeID(random.IntN(nodeCount + 2)), Serial: random.Uint64()}, Buckets: drawBuckets(), Expiry: txn.Time(drawNumber()),
+			Homes: txn.HomeSet(drawNumber()), View: txn.ViewNumber(drawNumber()), Position: txn.Position{Era: txn.Era(drawNumber()), Time: txn.Time(drawNumber()), TieBreak: drawNumber()},
+		}}
+		batch.Entries, sections = append(batch.Entries, txn.Entry{Index: uint32(i), Record: record.Encode()}), append(sections, fmt.Append(nil, "personal-", i))
+		if i < 3 {
+			batch.Verdicts = append(batch.Verdicts, txn.Verdict{Position: record.Position, Buckets: drawBuckets()})
+			batch.RepairedResults = append(batch.RepairedResults, txn.RepairedResult{ID: record.ID})
+		}
+	}
+	return batch, sections
+}
+
+func buildResponses(encoded EncodedBatch, nodeIndexes []int) (responses []outgoingResponse) {
+	shared := response{batches: []EncodedBatch{encoded}}
+	for _, index := range nodeIndexes {
+		responses = append(responses, outgoingResponse{response: shared, recipient: txn.NodeID(index + 1)})
+	}
+	return responses
+}
+
+func TestSlicerAgreesWithTheTopology(t *testing.T) {
+	var locations []placement.Location
+	for zone, size := range []int{5, 2, 3} {
+		locations = append(locations, slices.Repeat([]placement.Location{{Zone: zone}}, size)...)
+	}
+	topology, err := placement.NewTopology([]string{"eu"}, 1, locations)
+	require.NoError(t, err)
+	random, s := rand.New(rand.NewPCG(1, 2)), slicer{topology: topology}
+	for range 200 {
+		batch, sections := generateBatch(random, len(locations), random.IntN(20))
+		responses := buildResponses(EncodeBatch(&batch, sections), random.Perm(len(locations))[random.IntN(len(locations)):])
+		require.NoError(t, s.replaceBatches(responses))
+		for _, outgoing := range responses {
+			var expected txn.Batch
+			var expectedSections [][]byte
+			for i, entry := range batch.Entries {
+				header, err := txn.DecodeHeader(entry.Record)
+				if require.NoError(t, err); topology.IsInSlice(outgoing.recipient, &header) {
+					expected.Entries, expectedSections = append(expected.Entries, entry), append(expectedSections, sections[i])
+				}
+			}
+			expected.Verdicts = slices.DeleteFunc(slices.Clone(batch.Verdicts), func(verdict txn.Verdict) bool {
+				return !topology.IsInSlice(outgoing.recipient, &txn.Header{Buckets: verdict.Buckets})
+			})
+			expected.RepairedResults = slices.DeleteFunc(slices.Clone(batch.RepairedResults), func(repaired txn.RepairedResult) bool { return repaired.ID.Origin != outgoing.recipient })
+			require.Equal(t, []EncodedBatch{EncodeBatch(&expected, expectedSections)}, outgoing.batches)
+		}
+	}
+}
+
+func TestSlicerAllocatesNothingForARecord(t *testing.T) {
+	const zoneSize, recordCount = 6, 3000
+	random, s := rand.New(rand.NewPCG(1, 2)), slicer{topology: placement.NewUniformTopology([]string{"eu"}, 1, zoneSize)}
+	batch, sections := generateBatch(random, zoneSize, recordCount)
+	encoded := EncodeBatch(&batch, sections)
+	require.Less(t, testing.AllocsPerRun(5, func() { require.NoError(t, s.replaceBatches(buildResponses(encoded, random.Perm(zoneSize)))) }), 20.0*zoneSize)
+}

@@ -1,0 +1,48 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// simulateLink sends for 4 s whenever the window allows. It returns the rate of the last second, and the highest cost in flight.
+func simulateLink(roundTrip time.Duration, linkBytesPerSecond int) (bytesPerSecond, maxInFlightCost int) {
+	const messageBytes, start = 1 << 20, txn.Time(1e15)
+	var w sendWindow
+	var acknowledgementTimes []txn.Time
+	var linkIdleAt txn.Time
+	acknowledgedCount := 0
+	for now := start; now < start.Add(4*time.Second); now = now.Add(time.Millisecond) {
+		for acknowledgedCount < len(acknowledgementTimes) && acknowledgementTimes[acknowledgedCount] <= now {
+			acknowledgedCount++
+			if w.acknowledgeMessages(now, uint64(acknowledgedCount+1)); now >= start.Add(3*time.Second) {
+				bytesPerSecond += messageBytes
+			}
+		}
+		for w.measureInFlightCost() < w.computeMirrorLimit() {
+			linkIdleAt = max(linkIdleAt, now).Add(messageBytes * time.Second / time.Duration(linkBytesPerSecond))
+			acknowledgementTimes = append(acknowledgementTimes, linkIdleAt.Add(roundTrip))
+			w.addMessage(now, uint64(len(acknowledgementTimes)), messageBytes)
+		}
+		maxInFlightCost = max(maxInFlightCost, w.measureInFlightCost())
+	}
+	return bytesPerSecond, maxInFlightCost
+}
+
+func TestMirrorWindowFollowsTheBandwidthDelayProduct(t *testing.T) {
+	const roundTrip = 250 * time.Millisecond
+	for _, c := range []struct{ linkRate, expectedRate, expectedWindow int }{
+		{8 << 20, 8 << 20, windowBytes},
+		{80 << 20, 80 << 20, 40 << 20},
+		{1000 << 20, 4 * maxWindowBytes, maxWindowBytes},
+	} {
+		rate, window := simulateLink(roundTrip, c.linkRate)
+		require.InEpsilon(t, c.expectedRate, rate, 0.05, "%d bytes a second", c.linkRate)
+		require.InEpsilon(t, c.expectedWindow, window, 0.1, "%d bytes a second", c.linkRate)
+		require.LessOrEqual(t, window, maxWindowBytes)
+	}
+}
