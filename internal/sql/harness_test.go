@@ -13,7 +13,9 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/principal"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -115,7 +117,8 @@ func (run *dryRun) runCall(c *catalog.Catalog, call *Call, mode RunMode) {
 func (d *testDatabase) runStatements(script string, mode RunMode, arguments ...string) *dryRun {
 	d.serial++
 	run := &dryRun{store: d.cloneStore(d.home), Transaction: d.gateway.NewTransaction(Environment{
-		Now: testNow, Seed: d.serial, Role: d.role, Home: d.home, ReferenceOwner: txn.ID{Origin: 1, Serial: d.serial},
+		RunAtGateway: answerGatewayCall,
+		Now:          testNow, Seed: d.serial, Role: d.role, Home: d.home, ReferenceOwner: txn.ID{Origin: 1, Serial: d.serial},
 	})}
 	var statements []*parser.Statement
 	statements, run.err = parser.Parse(script)
@@ -179,6 +182,14 @@ func (d *testDatabase) replayRun(run *dryRun) (*kvtest.Store, []*Result, error) 
 		d.store.Begin(d.home)
 	}
 	return store, results, err
+}
+
+// answerGatewayCall is a gateway without sessions or statistics.
+func answerGatewayCall(call *eval.GatewayCall) (value.Value, error) {
+	if call.Function == pgcatalog.StatisticsFunction {
+		return value.NewText("{}"), nil
+	}
+	return value.Null, sqlerr.NewUnsupported("%s outside a session", call.Function)
 }
 
 func checkCanary(name string, data []byte) error {

@@ -24,7 +24,7 @@ func hashRoleName(name string) []byte {
 }
 
 func canSetRole(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	for _, role := range c.Catalog.ListRoles() {
+	for _, role := range c.Catalog.ListVisibleRoles(c.IsBeforeVersion4) {
 		if bytes.Equal(hashRoleName(role.Name), arguments[0].GetBytes()) {
 			requested := principal.Decode(c.Role)
 			requested.Role, requested.RoleID = role.Name, role.ID

@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/memory"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/statementstats"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -42,8 +43,9 @@ type Settings struct {
 	// ArrivalMark, unless it is 0, is a readclient.Client.TakeMark from after the next call had arrived and
 	// the previous one had ended. For Describe only the former matters. That call resets it.
 	ArrivalMark uint64
-	// Access is nil in a session without a client.
-	Access SettingAccess
+	// Access and Statistics are nil in a session without a client.
+	Access     SettingAccess
+	Statistics StatisticsAccess
 	// Task, if it is set when the session is opened, is the task that makes all its calls but Cancel. Once the node
 	// has stopped, only Cancel is sure to end such a call.
 	Task *eventloop.Task
@@ -86,6 +88,8 @@ type Call struct {
 	// unless Access is nil. All or none of the calls of an Execute have it. Role and TimeZone may differ from the
 	// session's only in a whole transaction that writes.
 	Settings *Settings
+	// Timer, if it is set, measures the runs of this call.
+	Timer *statementstats.RunTimer
 
 	areLockKeysChecked bool
 	// inheritedAccess is, for an internal call, the Settings.Access of the client's call that caused it.

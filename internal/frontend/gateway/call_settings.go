@@ -7,9 +7,22 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
-// applyCallSettings puts call.Settings in effect for one run of call, until restore is called. The request's
-// deadline does not count the time of a call that has no timeout.
+// applyCallSettings precedes each run of call, and restore follows it.
 func (c *requestContext) applyCallSettings(call *Call) (restore func()) {
+	timer, restoreSettings := call.Timer, c.substituteSettings(call)
+	if timer == nil {
+		return restoreSettings
+	}
+	timer.Start()
+	return func() {
+		timer.Stop()
+		restoreSettings()
+	}
+}
+
+// substituteSettings puts call.Settings in effect for one run of call, until restore is called. The request's
+// deadline does not count the time of a call that has no timeout.
+func (c *requestContext) substituteSettings(call *Call) (restore func()) {
 	own := call.Settings
 	if call.inheritedAccess != nil {
 		access := c.settings.Access

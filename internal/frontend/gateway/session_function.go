@@ -13,6 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/sequence"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -40,7 +41,7 @@ func newFunctionCall(call *eval.GatewayCall) functionCall {
 		logged.kind = drawQueryFunction
 	case "current_setting":
 		logged.kind = settingQueryFunction
-	case "pg_sleep", sql.BackupFunction:
+	case "pg_sleep", sql.BackupFunction, pgcatalog.StatisticsFunction, pgcatalog.ProcessIDFunction:
 		logged.kind = unrepeatedFunction
 	}
 	return logged
@@ -170,6 +171,9 @@ func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functi
 	}
 	if rows := f.source.guesses; rows != nil && rows.bounds.assumedAbsenceCount > 0 {
 		return value.Null, errAssumedAbsence
+	}
+	if call.Function == pgcatalog.StatisticsFunction || call.Function == pgcatalog.ProcessIDFunction {
+		return f.runStatisticsFunction(call)
 	}
 	if call.Function == "pg_sleep" {
 		const maxSeconds = 1e9

@@ -119,6 +119,7 @@ func (w *writeCoordinator) runAttempt(t *transaction, history *attemptHistory) (
 	if outcome.Status == shard.StatusCommitted {
 		w.gateway.noteCommit(attempt.request, attempt.guess.era, &outcome)
 	}
+	w.recordAttempt(&attempt, &outcome)
 	if err := w.classifyOutcome(t, history, &attempt, &outcome); err != nil {
 		return nil, err
 	}

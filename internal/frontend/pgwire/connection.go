@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -43,8 +44,8 @@ func isConnectionError(err error) bool {
 	return isFatal || errors.Is(err, errDisconnected)
 }
 
-// connection is the state of one client. Apart from isCancelRequested, session.Cancel and what Drain
-// touches, only its own goroutine uses it.
+// connection is the state of one client. Apart from session.Cancel and what Drain and AnswerStatisticsRequest
+// touch, only its own goroutine uses it.
 type connection struct {
 	server  *Server
 	socket  net.Conn
@@ -63,6 +64,8 @@ type connection struct {
 	cancelKey pgproto3.BackendKeyData
 	// isCancelRequested stops a request outside calls of session: while it is parsed, or receives the rows of a COPY.
 	isCancelRequested atomic.Bool
+	// isTerminated is set by pg_terminate_backend.
+	isTerminated atomic.Bool
 	// isAwaitingRequest is set while all messages have been answered. A cancel then has no effect.
 	isAwaitingRequest bool
 
@@ -83,7 +86,11 @@ type connection struct {
 
 	statistics *requeststats.Stripe
 	// failedClass is the class of the request whose error has not been sent yet.
-	failedClass requeststats.Class
+	failedClass       requeststats.Class
+	sessionStatistics sessionStatistics
+	// These are for pg_stat_activity, and constant once the session is registered.
+	user     string
+	openedAt time.Time
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
@@ -229,6 +236,9 @@ func (c *connection) convertReceiveError(err error) error {
 	if c.server.isClosed.Load() {
 		return newFatalError(sqlerr.AdminShutdown, "terminating connection because the node is shutting down")
 	}
+	if c.isTerminated.Load() {
+		return errTerminated
+	}
 	if err == nil || errors.Is(err, errFlushDue) {
 		return err
 	}
@@ -343,6 +353,7 @@ func (c *connection) sendReadyForQuery() {
 	_ = c.reportHeldMemory()
 	c.releaseClosedStatements()
 	c.settings.reportChanges(&c.output)
+	c.markIdle()
 	c.output.appendReadyForQuery(c.transaction.status)
 	c.hasRunCommit, c.isAwaitingRequest, c.input.isFlushPending = false, true, false
 	if c.output.flushBuffer(); c.transaction.status == statusIdle {
@@ -360,7 +371,9 @@ func (c *connection) reportError(err error) {
 	err = c.convertDuplicateError(err)
 	c.saveResendableKey(err)
 	c.abortTransaction()
-	c.appendError("ERROR", sqlerr.Convert(err))
+	if !c.reportTermination(err) {
+		c.appendError("ERROR", sqlerr.Convert(err))
+	}
 }
 
 // sendNotice sends a notice unless client_min_messages suppresses it.

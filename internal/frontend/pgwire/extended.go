@@ -31,7 +31,8 @@ type statement struct {
 	bindCount      int
 	hasSentColumns bool
 	// hasRun is set by the first result from the gateway.
-	hasRun bool
+	hasRun   bool
+	counters statementCounters
 }
 
 func newStatement(parsed *parser.Statement, parameterOIDs []uint32) *statement {

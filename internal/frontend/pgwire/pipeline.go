@@ -172,6 +172,7 @@ func (c *connection) runPipeline() error {
 		return nil
 	}
 	start := requeststats.ReadClock()
+	c.startCalls(start)
 	c.transaction.hasDDL = c.transaction.hasDDL || p.hasDDL
 	c.transaction.hasNonCopyCall = c.transaction.hasNonCopyCall || hasNonCopyEntry(p.entries)
 	var results []*sql.Result
@@ -179,7 +180,7 @@ func (c *connection) runPipeline() error {
 	if err == nil {
 		results, err = c.executeSegments()
 	}
-	c.recordRequest(c.classifyPipeline(), len(p.calls), start, err)
+	c.recordCalls(results, err, c.recordRequest(c.classifyPipeline(), len(p.calls), start, err))
 	if p.hasCopy {
 		c.transaction.hasCopyFrom = c.transaction.hasCopyFrom || p.entries[0].copyRowNumber > 0
 		c.transaction.copyDuration += max(requeststats.ReadClock()-start, 1)

@@ -84,6 +84,7 @@ func (c *connection) executePortal(p *portal, rowLimit uint32) error {
 	if s.Parsed.Node.GetCopyStmt().GetIsFrom() {
 		c.transaction.endsIdempotencyKey = true // it may fail or end before its first row
 	}
+	c.startUtility(s)
 	result, err := c.runUtility(p)
 	if len(c.pipeline.calls) == 0 {
 		c.consumeArrivalMark()

@@ -10,7 +10,7 @@ import (
 	"crypto/subtle"
 	"errors"
 	"log/slog"
-	"math"
+	mathrand "math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -22,9 +22,11 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/requeststats"
+	"github.com/domicile-db/domicile/internal/frontend/statementstats"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
 	"github.com/domicile-db/domicile/internal/net/security"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 )
 
 // DefaultMaxSessionCount is the initial value of Server.MaxSessionCount.
@@ -56,6 +58,11 @@ type Server struct {
 	AdoptSocket func(net.Conn) net.Conn
 	// Statistics counts the requests and errors of all connections.
 	Statistics requeststats.Counters
+	// Statements counts their statements and write conflicts.
+	Statements statementstats.Statistics
+	// AskRegion and ProcessIDBase, if they are set before Serve, extend the statistics views to the other servers of the region.
+	AskRegion     func(pgcatalog.StatisticsRequest) pgcatalog.StatisticsReply
+	ProcessIDBase uint32
 
 	gateway  gateway.SessionOpener
 	logger   *slog.Logger
@@ -80,7 +87,9 @@ func NewServer(opener gateway.SessionOpener, logger *slog.Logger) *Server {
 		logger = slog.New(slog.DiscardHandler)
 	}
 	s := NewRefusingServer(nil, logger)
-	s.gateway, s.statementAccount = opener, opener.NewSharedAccount()
+	s.gateway, s.statementAccount, s.AskRegion = opener, opener.NewSharedAccount(), s.AnswerStatisticsRequest
+	// After a restart, an ID that an operator has just read is unlikely to name another session.
+	s.lastProcessID = mathrand.Uint32()
 	return s
 }
 
@@ -209,11 +218,12 @@ func (s *Server) registerSession(c *connection) error {
 		return sqlerr.New(sqlerr.TooManyConnections, "too many connections: the limit is %d", s.MaxSessionCount)
 	}
 	for c.cancelKey.ProcessID == 0 || s.sessions[c.cancelKey.ProcessID] != nil {
-		s.lastProcessID = s.lastProcessID%math.MaxInt32 + 1
-		c.cancelKey.ProcessID = s.lastProcessID
+		s.lastProcessID = s.lastProcessID%(statementstats.ProcessIDsPerNode-1) + 1
+		c.cancelKey.ProcessID = s.ProcessIDBase + s.lastProcessID
 	}
 	c.cancelKey.SecretKey = make([]byte, 4)
 	_, _ = rand.Read(c.cancelKey.SecretKey) // It never returns an error.
+	c.user, c.openedAt = c.settings.login.User, time.Now()
 	s.sessions[c.cancelKey.ProcessID] = c
 	return nil
 }
@@ -229,7 +239,6 @@ func (s *Server) cancelCall(request *pgproto3.CancelRequest) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if c := s.sessions[request.ProcessID]; c != nil && subtle.ConstantTimeCompare(c.cancelKey.SecretKey, request.SecretKey) == 1 {
-		c.isCancelRequested.Store(true)
-		c.session.Cancel()
+		c.cancelRequest()
 	}
 }

@@ -122,7 +122,7 @@ func TestSettingsReachGateway(t *testing.T) {
 		require.NoError(t, executeStatement(t, client, step.text))
 		_, settings := server.fake.takeEvents()
 		require.NotNil(t, settings.Access)
-		settings.Access = nil
+		settings.Access, settings.Statistics = nil, nil
 		require.Equal(t, step.expected, settings, step.text)
 	}
 

@@ -141,6 +141,7 @@ func (s *settingStore) deriveEffectiveSettings() {
 	lockTimeout, _ := parseDuration(s.current[lockTimeoutIndex])
 	s.effective = gateway.Settings{
 		Access:           s.effective.Access,
+		Statistics:       s.effective.Statistics,
 		Task:             s.effective.Task,
 		LockTimeout:      lockTimeout,
 		ReadMode:         readModes[s.current[readModeIndex]],

@@ -95,6 +95,7 @@ func (c *connection) openSession(startup *pgproto3.StartupMessage) error {
 		return err
 	}
 	c.settings.effective.Access, c.settings.effective.Task = c, c.task
+	c.settings.effective.Statistics, c.sessionStatistics.Contention = c, &c.server.Statements.Contention
 	c.session = c.server.gateway.OpenSession(&c.settings.effective)
 	for _, each := range assignments {
 		if err := c.assignSetting(each, false); err != nil {

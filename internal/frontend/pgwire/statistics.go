@@ -23,12 +23,14 @@ func (c *connection) classifyPipeline() requeststats.Class {
 	return requeststats.Read
 }
 
-// recordRequest counts a call of the session that began at start and returned err.
-func (c *connection) recordRequest(class requeststats.Class, statementCount int, start time.Duration, err error) {
-	c.statistics.Record(class, statementCount, requeststats.ReadClock()-start, err)
+// recordRequest counts a call of the session that began at start and returned err. It returns the current time.
+func (c *connection) recordRequest(class requeststats.Class, statementCount int, start time.Duration, err error) time.Duration {
+	now := requeststats.ReadClock()
+	c.statistics.Record(class, statementCount, now-start, err)
 	if err != nil {
 		c.failedClass = class
 	}
+	return now
 }
 
 // appendError counts err and appends it to the output.

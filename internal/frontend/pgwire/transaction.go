@@ -7,7 +7,6 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
-	"github.com/domicile-db/domicile/internal/frontend/requeststats"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
@@ -87,9 +86,7 @@ func (c *connection) commitTransaction(isImplicit bool) error {
 		if c.setTimeoutExemption(isImplicit && c.transaction.hasCopyFrom); c.settings.effective.StatementTimeout > 0 {
 			c.settings.effective.StatementTimeout += copyCommitFactor * c.transaction.copyDuration
 		}
-		start := requeststats.ReadClock()
-		err = c.session.Commit()
-		c.recordRequest(requeststats.Commit, 1, start, err)
+		err = c.commitInteractive()
 		c.setTimeoutExemption(false)
 		if err != nil && isImplicit {
 			c.output.retractCommandComplete()

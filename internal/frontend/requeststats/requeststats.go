@@ -63,6 +63,17 @@ var clockOrigin = time.Now()
 // ReadClock returns the start time for Record. It reads only the monotonic clock.
 func ReadClock() time.Duration { return time.Since(clockOrigin) }
 
+// ConvertToTime returns the microseconds since 1970 of a result of ReadClock, or 0 for 0.
+func ConvertToTime(reading time.Duration) int64 {
+	if reading == 0 {
+		return 0
+	}
+	// The wall clock may have been stepped since clockOrigin. The rounding keeps the result constant between steps.
+	now := time.Now()
+	step := (now.Round(0).Sub(clockOrigin) - now.Sub(clockOrigin)).Round(100 * time.Millisecond)
+	return clockOrigin.Add(reading + step).UnixMicro()
+}
+
 // Record counts a request that took duration and returned err.
 func (s *Stripe) Record(class Class, statementCount int, duration time.Duration, err error) {
 	counters := &s.classes[class]

@@ -29,6 +29,7 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/forwarding"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/pgwire"
+	"github.com/domicile-db/domicile/internal/frontend/statementstats"
 	"github.com/domicile-db/domicile/internal/log/logserver"
 	"github.com/domicile-db/domicile/internal/log/raftlog"
 	"github.com/domicile-db/domicile/internal/log/sequencer"
@@ -77,18 +78,19 @@ type node struct {
 	keys   *keycustody.Agent
 	cipher *filecipher.Cipher
 
-	store     *storage.ReplaceableStore
-	transport *transport.Transport
-	router    *relay.Router
-	logs      *logserver.Runner
-	executor  *executor.Runner
-	reads     *readclient.Client
-	gateway   *gateway.Gateway
-	purge     *purge.Tracker
-	scrub     logScrub
-	valueScan valueScan
-	backups   *backup.Agent
-	statuses  *status.Collector
+	store      *storage.ReplaceableStore
+	transport  *transport.Transport
+	router     *relay.Router
+	logs       *logserver.Runner
+	executor   *executor.Runner
+	reads      *readclient.Client
+	gateway    *gateway.Gateway
+	purge      *purge.Tracker
+	scrub      logScrub
+	valueScan  valueScan
+	backups    *backup.Agent
+	statuses   *status.Collector
+	statistics *statementstats.Region
 	// forwarded serves the statements of other gateways.
 	forwarded        *forwarding.Server
 	statementWorkers forwarding.Workers
@@ -176,6 +178,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, poller.Close()) }()
 	sqlServer := pgwire.NewServer(n.gateway, n.logger)
 	sqlServer.CheckReady, sqlServer.AdoptSocket = n.gateway.CheckCaughtUp, poller.Adopt
+	sqlServer.AskRegion, sqlServer.ProcessIDBase = n.statistics.Ask, n.statistics.GetProcessIDBase()
 	n.sqlServer = sqlServer
 	n.registerStatusMetrics(metrics.registry)
 	metrics.registry.MustRegister(stageCollector{n, poller})
@@ -198,6 +201,8 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	group.Go(func() error { return tickUntilDone(ctx, deletionScanInterval, n.executor.ScanDeletions) })
 	group.Go(func() error { return tickUntilDone(ctx, relay.TickInterval, n.router.Tick) })
 	group.Go(func() error { return n.statuses.Run(ctx, n.buildReport) })
+	group.Go(func() error { return n.statistics.Run(ctx, sqlServer.AnswerStatisticsRequest) })
+	group.Go(func() error { return tickUntilDone(ctx, statementstats.SampleInterval, n.sampleStatistics) })
 	group.Go(func() error { return n.backups.Run(ctx) })
 	group.Go(func() error { return n.scrubOverdueLogs(ctx) })
 	group.Go(func() error { return n.saveWriteReports(ctx) })
@@ -259,6 +264,8 @@ func (n *node) deliver(m message.Message) {
 		n.logMalformedMessage(m, n.scrub.writes.Receive(m))
 	case m.Kind == message.ReferenceQuery || m.Kind == message.ReferenceReply:
 		n.logMalformedMessage(m, n.scrub.queries.Receive(m))
+	case m.Kind == message.StatisticsRequest || m.Kind == message.StatisticsReply:
+		n.logMalformedMessage(m, n.statistics.Receive(m))
 	case m.Kind == message.StatusRequest || m.Kind == message.StatusReply:
 		n.logMalformedMessage(m, n.statuses.Receive(m))
 	case m.Kind.IsForLogServer() && m.From == n.self:
@@ -349,6 +356,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.backups, engine.ListPendingNodes = n.newBackupAgent(), n.listPendingHolders
 	engine.FindUnrecordedErasures = n.backups.FindUnrecordedErasures
 	n.statuses = status.NewCollector(n.transport.Send)
+	n.statistics = statementstats.NewRegion(n.self, n.topology.ListRegionNodes(n.topology.GetLocation(n.self).Region), n.transport.Send)
 	n.isAssembled.Store(true)
 	return nil
 }

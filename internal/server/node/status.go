@@ -98,6 +98,10 @@ func getCountGauge(b status.Backlog) float64 { return maskUnknown(b.Count, b.IsU
 
 func getAgeGauge(b status.Backlog) float64 { return maskUnknown(b.OldestSeconds, b.IsUnknown()) }
 
+func (n *node) sampleStatistics(txn.Time) {
+	n.sqlServer.Statements.TakeSample(requeststats.ReadClock())
+}
+
 func (n *node) buildReport() status.Report {
 	report := status.Report{
 		Release: release.GetVersion(), UptimeSeconds: time.Since(processStart).Seconds(),

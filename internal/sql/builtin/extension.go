@@ -16,7 +16,7 @@ import (
 )
 
 // ExtensionVersions maps the name of each extension that CREATE EXTENSION accepts to its version. Their functions are built in.
-var ExtensionVersions = map[string]string{"pgcrypto": "1.3", "plpgsql": "1.0", "uuid-ossp": "1.1"}
+var ExtensionVersions = map[string]string{"pg_stat_statements": "1.10", "pgcrypto": "1.3", "plpgsql": "1.0", "uuid-ossp": "1.1"}
 
 // missingExtensionFunctions lists their other functions. Most need secret randomness, which a replay cannot have.
 var missingExtensionFunctions = strings.Fields(`armor crypt dearmor decrypt decrypt_iv encrypt encrypt_iv gen_random_bytes gen_salt

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -20,6 +21,10 @@ const (
 	DiscloseRole = "domicile_disclose"
 	// EraseRole lets its members call domicile.erase.
 	EraseRole = "domicile_erase"
+	// ReadAllStatsRole lets its members see the statements of all roles, and MonitorRole is one of them.
+	ReadAllStatsRole, MonitorRole = "pg_read_all_stats", "pg_monitor"
+	// SignalBackendRole lets its members cancel and terminate the sessions of all roles but superusers.
+	SignalBackendRole = "pg_signal_backend"
 )
 
 const (
@@ -27,8 +32,8 @@ const (
 	PublicGrantee = "public"
 	// MaxRoleNameLength is PostgreSQL's limit on identifiers, in bytes.
 	MaxRoleNameLength = 63
-	// MaxRoleCount bounds the roles, since every DDL statement copies them.
-	MaxRoleCount = 4096
+	// MaxRoleCount bounds the roles, since every DDL statement copies them. Three of them are IsSinceVersion4.
+	MaxRoleCount = 4096 + 3
 )
 
 // Role is a user or a group.
@@ -50,11 +55,15 @@ func newPredefinedRoles() map[string]*Role {
 	return map[string]*Role{
 		AdminRole:        {Name: AdminRole, IsSuperuser: true, CanLogin: true},
 		ReadPersonalRole: {Name: ReadPersonalRole}, DiscloseRole: {Name: DiscloseRole}, EraseRole: {Name: EraseRole},
+		ReadAllStatsRole: {Name: ReadAllStatsRole}, SignalBackendRole: {Name: SignalBackendRole}, MonitorRole: {Name: MonitorRole, MemberOf: []string{ReadAllStatsRole}},
 	}
 }
 
 // IsPredefined reports whether r is one of the roles that every catalog has.
 func (r *Role) IsPredefined() bool { return newPredefinedRoles()[r.Name] != nil }
+
+// IsSinceVersion4 reports whether r is a predefined role that earlier programs do not see. No other name has its prefix.
+func (r *Role) IsSinceVersion4() bool { return strings.HasPrefix(r.Name, "pg_") }
 
 // Clone returns a copy of r that may be edited.
 func (r *Role) Clone() *Role {
@@ -78,6 +87,11 @@ func (c *Catalog) FindRole(name string) *Role { return c.roles[name] }
 // ListRoles returns all roles, sorted by name.
 func (c *Catalog) ListRoles() []*Role {
 	return slices.SortedFunc(maps.Values(c.roles), func(a, b *Role) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// ListVisibleRoles is ListRoles for a program.
+func (c *Catalog) ListVisibleRoles(isBeforeVersion4 bool) []*Role {
+	return slices.DeleteFunc(c.ListRoles(), func(r *Role) bool { return isBeforeVersion4 && r.IsSinceVersion4() })
 }
 
 // applyRoleEdits returns a copy of every role in base, with edits applied.
@@ -108,6 +122,11 @@ func (c *Catalog) listMemberships(role *Role, isInherited bool) []string {
 // IsMember reports whether member is the role named group, or belongs to it directly or indirectly.
 func (c *Catalog) IsMember(member *Role, group string) bool {
 	return slices.Contains(c.listMemberships(member, false), group)
+}
+
+// HasPrivilegesOf reports whether member is a superuser, or has the privileges of the role named group without SET ROLE.
+func (c *Catalog) HasPrivilegesOf(member *Role, group string) bool {
+	return member.IsSuperuser || slices.Contains(c.listMemberships(member, true), group)
 }
 
 // ResolvePrincipal returns the role whose privileges apply to an encoded principal.Principal. It fails

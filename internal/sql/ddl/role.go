@@ -69,7 +69,7 @@ func (e *execution) listRoleNames(specs []*pg_query.Node) []string {
 
 // resolveRole returns a copy of the named role.
 func (e *execution) resolveRole(name string) (*catalog.Role, error) {
-	if role := e.Catalog.FindRole(name); role != nil {
+	if role := e.Catalog.FindRole(name); role != nil && (!e.ctx.IsBeforeVersion4 || !role.IsSinceVersion4()) {
 		return role.Clone(), nil
 	}
 	return nil, sqlerr.New(sqlerr.UndefinedObject, `role "%s" does not exist`, name)

@@ -201,7 +201,7 @@ func hasTablePrivilege(c *call) (any, error) {
 	role, err := c.catalog.ResolvePrincipal(c.context.Role)
 	arguments := c.arguments
 	if len(arguments) == 3 {
-		if role, arguments = c.catalog.FindRole(arguments[0].GetText()), arguments[1:]; role == nil {
+		if role, arguments = c.catalog.FindRole(arguments[0].GetText()), arguments[1:]; role == nil || c.version.IsBeforeVersion4 && role.IsSinceVersion4() {
 			err = sqlerr.New(sqlerr.UndefinedObject, `role "%s" does not exist`, c.arguments[0])
 		}
 	}

@@ -1,7 +1,7 @@
 // Package pgcatalog presents a catalog.Catalog as the read-only relations of the schemas pg_catalog
 // and information_schema, and implements the functions that describe their objects.
 //
-// Every result is a pure function of the catalog, so a transaction that writes may use them too.
+// Every result is a pure function of the catalog and of gateway calls, so a transaction that writes may use them too.
 // Clients see the type region as text, and personal.T as T.
 package pgcatalog
 
@@ -36,6 +36,8 @@ type Relation struct {
 	version4Columns []string
 	// listRows is nil for a relation that describes a feature which Domicile does not have.
 	listRows func(*snapshot) []fields
+	// fetchRows replaces listRows in a statistics view.
+	fetchRows func(*eval.Context, *snapshot) ([]fields, error)
 }
 
 // fields is a row by column name. An element is nil, a value.Value, a slice for an array or a vector,
@@ -57,7 +59,7 @@ func init() {
 		}
 		version3Relations = append(version3Relations, &earlier)
 	}
-	relations = append(relations, defineVersion4Relations()...)
+	relations = slices.Concat(relations, defineVersion4Relations(), defineStatisticsViews())
 }
 
 func listRelations(version builtin.ProgramVersion) []*Relation {
@@ -145,7 +147,7 @@ func selectIf(condition bool, field any) any {
 // FindRelation returns the named relation, or nil. schema is "" for an unqualified name.
 func FindRelation(schema, name string, version builtin.ProgramVersion) *Relation {
 	for _, r := range listRelations(version) {
-		if r.name == name && (r.Schema == schema || schema == "" && r.Schema == CatalogSchema) {
+		if r.name == name && (r.Schema == schema || schema == "" && r.Schema == CatalogSchema || schema == catalog.PublicSchema && name == statementsView) {
 			return r
 		}
 	}
@@ -158,14 +160,22 @@ func (r *Relation) ListRows(c *eval.Context) ([][]value.Value, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.fetchRows != nil {
+		fetched, err := r.fetchRows(c, s)
+		return r.convertRows(s, fetched), err
+	}
 	return s.rows[r](), nil
 }
 
-func (r *Relation) buildRows(s *snapshot) (rows [][]value.Value) {
+func (r *Relation) buildRows(s *snapshot) [][]value.Value {
 	if r.listRows == nil {
 		return nil
 	}
-	for _, named := range r.listRows(s) {
+	return r.convertRows(s, r.listRows(s))
+}
+
+func (r *Relation) convertRows(s *snapshot, namedRows []fields) (rows [][]value.Value) {
+	for _, named := range namedRows {
 		row, usedCount := slices.Clone(r.defaults), 0
 		for i, column := range r.Columns {
 			if field, isSet := named[column.Name]; isSet {

@@ -144,7 +144,7 @@ func newSnapshot(c *catalog.Catalog, version builtin.ProgramVersion) *snapshot {
 		r := &routine{s.allocateOID("routine", definition.Schema, definition.Name), definition, s}
 		s.routines, s.objects[r.oid] = append(s.routines, r), r
 	}
-	for _, role := range c.ListRoles() {
+	for _, role := range c.ListVisibleRoles(s.version.IsBeforeVersion4) {
 		oid := s.allocateOID("role", role.Name)
 		if role.Name == catalog.AdminRole {
 			oid = adminRoleOID

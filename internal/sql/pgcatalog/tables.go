@@ -294,7 +294,7 @@ func listRoutineRows(s *snapshot) (rows []fields) {
 }
 
 func listMembershipRows(s *snapshot) (rows []fields) {
-	for _, role := range s.catalog.ListRoles() {
+	for _, role := range s.catalog.ListVisibleRoles(s.version.IsBeforeVersion4) {
 		for _, group := range role.MemberOf {
 			rows = append(rows, fields{"roleid": s.roleOIDs[group], "member": s.roleOIDs[role.Name]})
 		}

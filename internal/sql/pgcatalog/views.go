@@ -30,7 +30,7 @@ func defineViews() []*Relation {
 }
 
 func listRoleRows(s *snapshot) (rows []fields) {
-	for _, role := range s.catalog.ListRoles() {
+	for _, role := range s.catalog.ListVisibleRoles(s.version.IsBeforeVersion4) {
 		rows = append(rows, fields{
 			"rolname": role.Name, "rolsuper": role.IsSuperuser, "rolinherit": !role.IgnoresMemberships, "rolcreaterole": role.IsSuperuser,
 			"rolcanlogin": role.CanLogin, "oid": s.roleOIDs[role.Name],

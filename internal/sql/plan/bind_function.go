@@ -159,7 +159,12 @@ func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 
 // isVersion4Builtin reports whether a call is of a function that program version 4 has added, and not of a routine with its name.
 func (b *compiler) isVersion4Builtin(schema, name string) bool {
-	if !isBuiltinSchema(schema) && schema != catalog.PublicSchema || !builtin.IsVersion4Function(name) || b.scope.IsBeforeVersion4 ||
+	return builtin.IsVersion4Function(name) && b.mayUseVersion4Name(schema, name)
+}
+
+// mayUseVersion4Name reports whether the program has version 4, and no routine takes precedence over a built-in function of that name.
+func (b *compiler) mayUseVersion4Name(schema, name string) bool {
+	if !isBuiltinSchema(schema) && schema != catalog.PublicSchema || b.scope.IsBeforeVersion4 ||
 		b.scope.Catalog.FindRoutine(schema, name) != nil && b.scope.ResolveRoutine != nil {
 		return false
 	}
@@ -183,7 +188,7 @@ func (b *compiler) isAggregate(schema, name string) bool {
 // refuseUnsupportedFunction fails with 0A000 if call can only be of a function of PostgreSQL that is not implemented.
 func (b *compiler) refuseUnsupportedFunction(schema, name string, call *pg_query.FuncCall) {
 	if !b.scope.IsVersion1 && isBuiltinSchema(schema) && builtin.IsMissingFunction(name, len(call.Args)) && b.scope.Catalog.FindRoutine(schema, name) == nil &&
-		!b.isVersion4Builtin(schema, name) {
+		!b.isVersion4Builtin(schema, name) && (statisticsFunctions[name] == nil || b.scope.IsBeforeVersion4) {
 		abortUnsupported("function %s", name)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -45,12 +46,32 @@ var sessionFunctions = func() map[string][]sessionFunction {
 	return functions
 }()
 
+// statisticsFunctions is like sessionFunctions for those that program version 4 has added. A routine of the same name precedes them.
+var statisticsFunctions = map[string][]sessionFunction{
+	pgcatalog.ProcessIDFunction: {{value.Int4, nil, callGateway}},
+	"pg_cancel_backend":         {{value.Bool, []value.Kind{value.Int4}, pgcatalog.SignalBackend}},
+	"pg_terminate_backend": {
+		{value.Bool, []value.Kind{value.Int4}, pgcatalog.SignalBackend},
+		{value.Bool, []value.Kind{value.Int4, value.Int8}, pgcatalog.SignalBackend},
+	},
+	"pg_stat_statements_reset": {
+		{value.Void, nil, pgcatalog.ResetStatementStatistics},
+		{value.Void, []value.Kind{value.OID}, pgcatalog.ResetStatementStatistics},
+		{value.Void, []value.Kind{value.OID, value.OID}, pgcatalog.ResetStatementStatistics},
+		{value.Void, []value.Kind{value.OID, value.OID, value.Int8}, pgcatalog.ResetStatementStatistics},
+	},
+}
+
 // bindSessionFunction returns nil unless call matches one of sessionFunctions.
 func (b *compiler) bindSessionFunction(call *functionCall) *expr {
 	if !isBuiltinSchema(call.schema) || call.hasNamedArgument() {
 		return nil
 	}
-	for _, function := range sessionFunctions[call.name] {
+	overloads := sessionFunctions[call.name]
+	if added := statisticsFunctions[call.name]; added != nil && b.mayUseVersion4Name(call.schema, call.name) {
+		overloads = added
+	}
+	for _, function := range overloads {
 		if !slices.EqualFunc(call.args, function.parameters, func(arg *expr, kind value.Kind) bool {
 			return builtin.CanCast(arg.typ.GetBase(), value.NewType(kind), builtin.Implicit)
 		}) {
@@ -59,8 +80,8 @@ func (b *compiler) bindSessionFunction(call *functionCall) *expr {
 		if b.names.level.clause == checkClause {
 			abortUnsupported("calling %s in a check constraint", call.name)
 		}
-		if call.name == "setval" {
-			b.addRequirement(catalog.Requirement{Action: "call setval"})
+		if call.name == "setval" || call.name == "pg_stat_statements_reset" {
+			b.addRequirement(catalog.Requirement{Action: "call " + call.name})
 		}
 		b.summary.Merge(Effects{CallsSessionFunction: true, CallsSetval: call.name == "setval", TakesAdvisoryLock: strings.Contains(call.name, "_lock")})
 		routine, name := &Routine{Result: value.NewType(function.result)}, call.name

@@ -28,7 +28,7 @@ func (b *compiler) findSystemRelation(name *pg_query.RangeVar) *fromItem {
 	}
 	r := b.newRelation(name.Relname, columns)
 	r.schema, b.systemRelations = system.Schema, append(b.systemRelations, name)
-	return &fromItem{relation: r, build: func() *operator {
+	item := &fromItem{relation: r, build: func() *operator {
 		base, ordinals := r.base, r.listUsedOrdinals()
 		return newOperator("Catalog Scan on "+name.Relname, func(c *eval.Context, next consumer) error {
 			rows, err := system.ListRows(c)
@@ -41,6 +41,12 @@ func (b *compiler) findSystemRelation(name *pg_query.RangeVar) *fromItem {
 			return err
 		})
 	}}
+	if scan := item.build; system.IsFromGateways() {
+		// A join or a correlated query asks the gateways only once.
+		b.summary.Merge(Effects{CallsSessionFunction: true})
+		item.build = func() *operator { return buildCache(scan(), listUsedRegisters(r), b.newCacheIndex()) }
+	}
+	return item
 }
 
 // resolveCatalogCall is resolveCall for the functions that describe the catalog. It returns nil for

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/statementstats"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// StatisticsAccess is the protocol layer's statistics of a client's session. A session calls it from within Execute and Commit.
+type StatisticsAccess interface {
+	// RecordAttempt is called with the outcome of each record that the session submits for the client.
+	RecordAttempt(attempt statementstats.Attempt)
+	// RunStatisticsFunction runs pgcatalog.StatisticsFunction or pgcatalog.ProcessIDFunction. It may block for a second.
+	RunStatisticsFunction(call *eval.GatewayCall) (value.Value, error)
+}
+
+// recordAttempt counts the retries and the contended tables of a client's statement.
+func (w *writeCoordinator) recordAttempt(attempt *writeAttempt, outcome *shard.Outcome) {
+	if w.settings.Statistics == nil {
+		return
+	}
+	isStale := outcome.Status == shard.StatusStaleGuess
+	w.settings.Statistics.RecordAttempt(statementstats.Attempt{
+		Footprint: &attempt.request.Record.Footprint, NeedsRetry: isStale || outcome.Status == shard.StatusNotSequenced,
+		HasConflict: isStale || attempt.request.Speculation != nil && !outcome.IsResolved,
+	})
+}
+
+func (f *functionRunner) runStatisticsFunction(call *eval.GatewayCall) (value.Value, error) {
+	if f.settings.Statistics == nil {
+		return value.Null, sqlerr.NewUnsupported("%s outside a client's session", call.Function)
+	}
+	f.releaseSlot()
+	result, err := f.settings.Statistics.RunStatisticsFunction(call)
+	if err == nil {
+		err = f.checkDeadline() // the session may have signaled itself
+	}
+	return result, err
+}
