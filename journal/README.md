@@ -50,6 +50,7 @@ The entries describe their own time. The [manual](../README.md#documentation) de
 - [Reads: batched sockets and read index rounds](batched-sockets.md)
 - [Reading the rows of other nodes](remote-reads.md)
 - [Forwarding statements to their owner](statement-forwarding.md)
+- [Direct reads](direct-reads.md)
 - [Fresh reads of other homes](fresh-foreign-reads.md)
 - [Closed-loop index scans](closed-loop-scans.md)
 - [Deferring statements in the protocol layer](pipelined-transactions.md)

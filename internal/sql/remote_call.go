@@ -5,22 +5,24 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
-	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// A remote call is a SELECT on one partition, which a gateway has the partition's owner run. Both encodings hold plain
-// personal values, so neither may leave the gateway's region or be stored.
+// A remote call is a SELECT on one partition, encoded so that a CallRunner of any replica of the partition can run it. The
+// result holds plain personal values, and an argument may repeat one, so neither may leave the gateway's region or be stored.
 //
-//	call:   descriptor, now, role, time zone, the arguments and then the literals
-//	result: row count, values
+//	call:   descriptor, now, role, time zone, result formats, the arguments and then the literals
+//	result: fixed32 row count, DataRow messages
 
-// maxRemoteCallBytes bounds the text and the arguments of a remote call, and so the time to compile it.
-const maxRemoteCallBytes = 4 << 10
+const (
+	// maxRemoteCallBytes bounds the text and the arguments of a remote call, and so the time to compile it.
+	maxRemoteCallBytes = 4 << 10
+	// TypicalArgumentCount is a constant capacity that keeps most lists of arguments off the heap.
+	TypicalArgumentCount = 8
+)
 
 // Location is where the rows of a remote call are.
 type Location struct {
@@ -30,20 +32,64 @@ type Location struct {
 	ReadsGlobal, ReadsPersonal bool
 }
 
-// LocateCall returns the one bucket that p reads with the client's arguments, and false if it is no remote call.
-func (e *Engine) LocateCall(p *Prepared, arguments []value.Value, zone *time.Location) (Location, bool) {
-	locality := p.compiled.locality
-	if locality == nil || len(arguments) != len(p.ParameterTypes) {
+// RemoteCall is what a remote call takes from its session. Now, Role and TimeZone are those of an Environment.
+type RemoteCall struct {
+	Now           txn.Time
+	Role          string
+	TimeZone      *time.Location
+	ResultFormats value.Formats
+}
+
+// MayBeRemoteCall reports whether some arguments make p a remote call. A personal argument needs a Transaction.
+func (p *Prepared) MayBeRemoteCall() bool {
+	return p.compiled.locality != nil && p.compiled == p.source &&
+		!slices.ContainsFunc(p.source.parameterTypes, func(t value.Type) bool { return t.IsPersonal })
+}
+
+// EncodeRemoteCall appends the input of CallRunner.RunCall to w, which is empty, and returns the one bucket that p reads with the
+// client's arguments. It returns false if there is no such bucket, if the call is too large, or if Bind would refuse a literal.
+func (e *Engine) EncodeRemoteCall(w *codec.Writer, p *Prepared, arguments []value.Value, call *RemoteCall) (Location, bool) {
+	if !p.MayBeRemoteCall() || len(arguments) != len(p.ParameterTypes) || !call.ResultFormats.IsValid(len(p.Columns)) {
 		return Location{}, false
 	}
+	slots := append(make([]value.Value, 0, TypicalArgumentCount), arguments[:p.Statement.ParameterCount]...)
+	for i := range p.Statement.Literals {
+		literal, err := p.parseLiteral(i, call.TimeZone)
+		if err != nil {
+			return Location{}, false
+		}
+		slots = append(slots, literal)
+	}
+	location, isLocated := e.locateCall(p.compiled.locality, slots)
+	if !isLocated || len(p.source.descriptor) > maxRemoteCallBytes {
+		return Location{}, false
+	}
+	w.PutBytes(p.source.descriptor)
+	w.PutInt(int64(call.Now))
+	w.PutString(call.Role)
+	encodeTimeZone(w, call.TimeZone)
+	w.PutCount(len(call.ResultFormats))
+	for _, code := range call.ResultFormats {
+		w.PutByte(byte(code))
+	}
+	for _, slot := range slots {
+		if len(*w)+slot.GetSize() > maxRemoteCallBytes {
+			return Location{}, false
+		}
+		slot.Encode(w)
+	}
+	return location, true
+}
+
+func (e *Engine) locateCall(locality *plan.Locality, slots []value.Value) (Location, bool) {
 	location := Location{ReadsGlobal: locality.ReadsGlobal, ReadsPersonal: locality.ReadsPersonal}
 	for i := range locality.Partitions {
 		partition := &locality.Partitions[i]
 		home, hasHome := partition.TableHome, true
 		if partition.HomeName != nil {
-			home, hasHome = eval.LookupHome(e.regionNames, p.evaluateOperand(partition.HomeName, arguments, zone).GetText())
+			home, hasHome = eval.LookupHome(e.regionNames, partition.HomeName.GetValue(slots).GetText())
 		}
-		partitionValue := p.evaluateOperand(&partition.Value, arguments, zone)
+		partitionValue := partition.Value.GetValue(slots)
 		if !hasHome || partitionValue.IsNull() {
 			return Location{}, false
 		}
@@ -56,83 +102,7 @@ func (e *Engine) LocateCall(p *Prepared, arguments []value.Value, zone *time.Loc
 	return location, true
 }
 
-// evaluateOperand returns NULL for a literal that does not parse.
-func (p *Prepared) evaluateOperand(operand *plan.Operand, arguments []value.Value, zone *time.Location) value.Value {
-	switch {
-	case operand.Slot == plan.NoSlot:
-		return operand.Constant
-	case operand.Slot < p.Statement.ParameterCount:
-		return arguments[operand.Slot]
-	}
-	parsed, err := p.parseLiteral(operand.Slot-p.Statement.ParameterCount, zone)
-	if err != nil {
-		return value.Null
-	}
-	return parsed
-}
-
-// EncodeRemoteCall returns the input of RunRemoteCall for a call that LocateCall has accepted. It uses the time, the
-// role and the time zone of environment. It returns nil if the call is too large, or if Bind would refuse a literal.
-func (p *Prepared) EncodeRemoteCall(arguments []value.Value, environment *Environment) []byte {
-	const typicalFieldBytes = 96
-	w := make(codec.Writer, 0, len(p.source.descriptor)+typicalFieldBytes)
-	w.PutBytes(p.source.descriptor)
-	w.PutInt(int64(environment.Now))
-	w.PutString(environment.Role)
-	encodeTimeZone(&w, environment.TimeZone)
-	for _, argument := range arguments[:p.Statement.ParameterCount] {
-		if len(w)+argument.GetSize() > maxRemoteCallBytes {
-			return nil
-		}
-		argument.Encode(&w)
-	}
-	for i := range p.Statement.Literals {
-		literal, err := p.parseLiteral(i, environment.TimeZone)
-		if err != nil || len(w)+literal.GetSize() > maxRemoteCallBytes {
-			return nil
-		}
-		literal.Encode(&w)
-	}
-	return w
-}
-
-// RunRemoteCall runs the output of EncodeRemoteCall on store, and appends the input of DecodeRemoteResult to w unless it
-// fails. environment supplies what the call does not.
-func (e *Engine) RunRemoteCall(c *catalog.Catalog, store kv.Store, environment Environment, encoded []byte, w *codec.Writer) (err error) {
-	defer recoverAsError(&err)
-	r := codec.NewReader(encoded)
-	source, err := e.findFingerprinted(c, r.GetBytes())
-	if err != nil {
-		return err
-	}
-	environment.Now, environment.Role = txn.Time(r.GetInt()), r.GetString()
-	environment.TimeZone, err = decodeTimeZone(&r)
-	arguments := decodeValues(&r, len(source.parameterTypes))
-	if err != nil || r.Finish() != nil || slices.ContainsFunc(arguments, value.Value.IsReference) {
-		return newCorruptError("call")
-	}
-	t := e.NewTransaction(environment)
-	call := &Call{Prepared: e.newPrepared(c, nil, nil, source), transaction: t, role: environment.Role, zone: environment.TimeZone}
-	err = t.bindArguments(call, arguments)
-	if err != nil {
-		return err
-	}
-	result, err := t.Run(c, store, call, ReadOnly)
-	if err == nil {
-		err = t.Reveal(result, store.Resolve)
-	}
-	if err == nil {
-		codec.PutList(w, result.Rows, func(row []value.Value, w *codec.Writer) { encodeRow(w, row) })
-	}
-	return err
-}
-
-// DecodeRemoteResult returns the Result that RunRemoteCall encoded for a call of p.
-func (p *Prepared) DecodeRemoteResult(encoded []byte) (*Result, error) {
-	r := codec.NewReader(encoded)
-	rows := decodeRows(&r, len(p.Columns))
-	if r.Finish() != nil {
-		return nil, newCorruptError("result")
-	}
-	return p.newResult(int64(len(rows)), nil, rows, nil), nil
+// NewRowlessResult returns the Result of a remote call of p, without its rowCount rows.
+func (p *Prepared) NewRowlessResult(rowCount int) *Result {
+	return p.newResult(int64(rowCount), nil, nil, nil)
 }

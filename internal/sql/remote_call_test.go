@@ -1,9 +1,11 @@
 package sql
 
 import (
+	"encoding/binary"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -46,6 +48,37 @@ func (d *testDatabase) prepareRemoteCall(text string) (*Prepared, []value.Value)
 	return prepared, arguments
 }
 
+// encodeRemoteCall returns nil if prepared is no remote call.
+func (d *testDatabase) encodeRemoteCall(prepared *Prepared, arguments []value.Value, call RemoteCall) ([]byte, Location) {
+	var encoded codec.Writer
+	location, isEncoded := d.gateway.EncodeRemoteCall(&encoded, prepared, arguments, &call)
+	if !isEncoded {
+		return nil, location
+	}
+	return encoded, location
+}
+
+// encodeDataRows returns the result of a remote call that equals result. It shares no framing with CallRunner.
+func encodeDataRows(t *testing.T, result *Result, call RemoteCall) []byte {
+	encoded := binary.BigEndian.AppendUint32(nil, uint32(len(result.Rows)))
+	for _, row := range result.Rows {
+		message := pgproto3.DataRow{Values: make([][]byte, len(row))}
+		for index, field := range row {
+			switch {
+			case field.IsNull():
+			case call.ResultFormats.IsBinary(index):
+				message.Values[index] = field.AppendBinary([]byte{}, result.Columns[index].Type)
+			default:
+				message.Values[index] = field.AppendText([]byte{}, call.TimeZone)
+			}
+		}
+		var err error
+		encoded, err = message.Encode(encoded)
+		require.NoError(t, err)
+	}
+	return encoded
+}
+
 func TestRemoteCallReadsOnlyItsLocationAndGivesTheLocalResult(t *testing.T) {
 	d := newRemoteCallDatabase(t)
 	zone, err := value.LoadTimeZone("Asia/Tokyo")
@@ -64,12 +97,13 @@ func TestRemoteCallReadsOnlyItsLocationAndGivesTheLocalResult(t *testing.T) {
 		"SELECT rate FROM users JOIN global.rates USING (city) WHERE home = 'eu' AND id = $1",
 	} {
 		prepared, arguments := d.prepareRemoteCall(text)
-		location, isLocated := d.gateway.LocateCall(prepared, arguments, zone)
-		require.True(t, isLocated, text)
+		remoteCall := RemoteCall{Now: testNow, Role: d.role, TimeZone: zone}
+		encoded, location := d.encodeRemoteCall(prepared, arguments, remoteCall)
+		require.NotNil(t, encoded, text)
 
-		var encoded codec.Writer
 		store := d.cloneStore(d.home)
-		require.NoError(t, d.replica.RunRemoteCall(d.loadCatalog(), store, Environment{}, prepared.EncodeRemoteCall(arguments, &environment), &encoded), text)
+		actual, err := d.replica.NewCallRunner(store, d.home).RunCall(d.loadCatalog(), encoded, nil)
+		require.NoError(t, err, text)
 		observed := Location{Home: txn.Global}
 		for _, access := range store.Accesses {
 			key := access.Span.Start
@@ -89,9 +123,7 @@ func TestRemoteCallReadsOnlyItsLocationAndGivesTheLocalResult(t *testing.T) {
 		expected, err := local.Run(d.loadCatalog(), localStore, call, ReadOnly)
 		require.NoError(t, err)
 		require.NoError(t, local.Reveal(expected, localStore.Resolve))
-		actual, err := prepared.DecodeRemoteResult(encoded)
-		require.NoError(t, err)
-		require.Equal(t, expected, actual, text)
+		require.Equal(t, encodeDataRows(t, expected, remoteCall), actual, text)
 	}
 }
 
@@ -125,28 +157,31 @@ func TestStatementsThatAreNoRemoteCalls(t *testing.T) {
 		"DELETE" + fromUser,
 	} {
 		prepared, arguments := d.prepareRemoteCall(text)
-		_, isLocated := d.gateway.LocateCall(prepared, arguments, nil)
-		require.False(t, isLocated, text)
+		encoded, _ := d.encodeRemoteCall(prepared, arguments, RemoteCall{})
+		require.Nil(t, encoded, text)
 	}
 }
 
 func TestRemoteCallChecksItsEncodingRoleAndCatalog(t *testing.T) {
 	d := newRemoteCallDatabase(t)
 	runCall := func(encoded []byte) error {
-		return d.replica.RunRemoteCall(d.loadCatalog(), d.cloneStore(d.home), Environment{}, encoded, new(codec.Writer))
+		_, err := d.replica.NewCallRunner(d.cloneStore(d.home), d.home).RunCall(d.loadCatalog(), encoded, nil)
+		return err
 	}
 	large, _ := d.prepareRemoteCall("SELECT code FROM codes WHERE home = 'eu' AND code = '" + strings.Repeat("x", maxRemoteCallBytes) + "'")
-	require.Nil(t, large.EncodeRemoteCall(nil, &Environment{}))
+	encoded, _ := d.encodeRemoteCall(large, nil, RemoteCall{})
+	require.Nil(t, encoded)
 
 	prepared, arguments := d.prepareRemoteCall("SELECT city FROM users WHERE home = 'eu' AND id = $1")
-	encoded := prepared.EncodeRemoteCall(arguments, &Environment{Role: d.role})
+	encoded, _ = d.encodeRemoteCall(prepared, arguments, RemoteCall{Role: d.role})
 	require.NoError(t, runCall(encoded))
 	for length := range encoded {
 		require.Error(t, runCall(encoded[:length]))
 	}
 	d.mustExecute("CREATE ROLE guest LOGIN")
 	guest := principal.Principal{User: "guest"}.Encode()
-	err := runCall(prepared.EncodeRemoteCall(arguments, &Environment{Role: guest}))
+	guestCall, _ := d.encodeRemoteCall(prepared, arguments, RemoteCall{Role: guest})
+	err := runCall(guestCall)
 	require.True(t, sqlerr.HasCode(err, sqlerr.InsufficientPrivilege), "%v", err)
 	d.mustExecute("ALTER TABLE users ADD COLUMN age int")
 	require.ErrorIs(t, runCall(encoded), kv.ErrStaleGuess)

@@ -29,8 +29,6 @@ const (
 	ReadWithoutWaiting
 	// ReadGuessing ignores it: it returns the newest executed versions, once the frontier has reached Position.
 	ReadGuessing
-	// ReadAtFrontier is ReadWithoutWaiting with Position and Barrier raised to the frontier. Only other nodes may use it.
-	ReadAtFrontier
 )
 
 // ReadRequest asks for this node's rows in a span at a snapshot position.
@@ -76,7 +74,7 @@ type ReadResult struct {
 	Resume txn.Key
 	// Position is the newest version examined, absent rows included, if Status is ReadServed.
 	Position txn.Position
-	// Provenance is set in mode ReadGuessing. In another node's answer to ReadAtFrontier, only its Frontier is.
+	// Provenance is set in mode ReadGuessing.
 	Provenance workspace.Provenance
 	// ValueBytes is the size of the personal values of the row of a point read, even without WithPersonal.
 	ValueBytes int

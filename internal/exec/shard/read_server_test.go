@@ -89,19 +89,6 @@ func TestRemoteReadsWaitIndependently(t *testing.T) {
 	require.Equal(t, shard.ReadBehind, r.results[1].Status)
 }
 
-func TestReadAtFrontierReportsItsSnapshotAndSkipsNoPendingWrite(t *testing.T) {
-	h := newHarness(t)
-	h.submitLocal(step{Key: account, Row: buildBalance(1)})
-	requests := []shard.ReadRequest{newPointRead(account, h.now), newPointRead(otherAccount, h.now)}
-	requests[0].Mode, requests[1].Mode = shard.ReadAtFrontier, shard.ReadAtFrontier
-	h.submitLocal(step{Key: account, Row: buildBalance(2)})
-	h.submitCrossBorder(step{Key: otherAccount, IsErase: true})
-	r := h.sendReads(requests...)
-	require.Equal(t, buildBalance(2), r.results[0].Rows[0].Row)
-	require.Equal(t, h.engine.GetFrontier(eu), r.results[0].Provenance.Frontier)
-	require.Equal(t, shard.ReadBlocked, r.results[1].Status)
-}
-
 func TestRemoteReadsEqualLocalReads(t *testing.T) {
 	const keyCount = 40
 	h, random := newHarness(t), rand.New(rand.NewPCG(1, 2))

@@ -15,7 +15,11 @@ func TestReadIgnoresOnlyTheSkippedWriters(t *testing.T) {
 	keyWriter := h.submitCrossBorder(step{Key: account, Row: buildBalance(2)}).Position
 	spanWriter := h.submitCrossBorder(step{Key: otherAccount, IsErase: true}).Position
 	readRelation := func(skipped ...txn.Position) shard.ReadResult {
-		return h.sendReads(shard.ReadRequest{Span: txn.NewPrefixSpan(txn.NewKey(eu, 1)), Mode: shard.ReadAtFrontier, Limit: 10, SkippedPositions: skipped}).results[0]
+		frontier := h.engine.GetFrontier(eu)
+		return h.sendReads(shard.ReadRequest{
+			Span: txn.NewPrefixSpan(txn.NewKey(eu, 1)), Position: frontier.GetLastPosition(), Barrier: frontier,
+			Mode: shard.ReadWithoutWaiting, Limit: 10, SkippedPositions: skipped,
+		}).results[0]
 	}
 	for skipped, blocker := range map[txn.Position]txn.Position{keyWriter: spanWriter, spanWriter: keyWriter} {
 		page := readRelation(skipped)

@@ -50,10 +50,6 @@ func (e *Engine) decodeRemoteRead(r *codec.Reader) (remoteRead, error) {
 	if home := read.request.Span.Start.GetHome(); int(home) >= len(e.homes) {
 		return read, fmt.Errorf("read of home %d, expected a home below %d", home, len(e.homes))
 	}
-	if request := &read.request; request.Mode == ReadAtFrontier {
-		request.Barrier = txn.MaxSeal(request.Position.GetSeal(), e.GetFrontier(request.Span.Start.GetHome()))
-		request.Mode, request.Position = ReadWithoutWaiting, request.Barrier.GetLastPosition()
-	}
 	return read, nil
 }
 
@@ -65,9 +61,6 @@ type readReply struct {
 func (reply *readReply) getByteCount() int { return len(reply.public) + len(reply.personal) }
 
 func (reply *readReply) appendResult(read *remoteRead, result *ReadResult) {
-	if read.request.Mode != ReadGuessing {
-		result.Provenance.Frontier = read.request.Barrier
-	}
 	const maxLengthBytes = 5
 	publicSize, personalSize := 64+len(result.Resume), 0
 	for i := range result.Rows {

@@ -39,7 +39,7 @@ func NewLimiter() *Limiter {
 
 // AcquireSlot reports whether a call is admitted. If it is, the caller must call ReleaseSlot once.
 func (l *Limiter) AcquireSlot() bool {
-	if l.tryAcquireSlot() {
+	if l.TryAcquireSlot() {
 		return true
 	}
 	l.hasWaited.Store(true)
@@ -69,10 +69,11 @@ func (l *Limiter) waitForSlot() bool {
 	case <-timer.C:
 	}
 	// A slot may have become free before the wait began, or through a higher limit.
-	return l.tryAcquireSlot()
+	return l.TryAcquireSlot()
 }
 
-func (l *Limiter) tryAcquireSlot() bool {
+// TryAcquireSlot is AcquireSlot without a wait. Its failure counts as no refusal.
+func (l *Limiter) TryAcquireSlot() bool {
 	if l.inFlightCount.Add(1) <= l.limit.Load() {
 		return true
 	}

@@ -1,5 +1,5 @@
-// Package forwarding runs the read-only statements that other gateways of the region send to the owner of their
-// partition (journal/statement-forwarding.md).
+// Package forwarding runs read-only statements at the owner of their partition, for its own gateway and for the others of the
+// region (journal/direct-reads.md).
 //
 // The gateway has chosen the snapshot. The owner runs only what is brief and succeeds: for an error, a pending version
 // or a large result, the gateway runs the statement itself on fetched rows. So timeouts, cancellation, the memory
@@ -13,13 +13,9 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/message"
-	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
-	"github.com/domicile-db/domicile/internal/sql"
-	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
 const (
@@ -39,15 +35,8 @@ type Shards interface {
 
 // Config is what a Server needs from its node.
 type Config struct {
-	Self     txn.NodeID
-	Topology *placement.Topology
-	Engine   *sql.Engine
-	Shards   Shards
-	// FindEra returns the catalog and the global tables of an era without waiting, or nil.
-	FindEra func(txn.Era) (*catalog.Catalog, *globallog.Snapshot)
-	// NewReferenceOwner returns a unique sql.Environment.ReferenceOwner.
-	NewReferenceOwner func() txn.ID
-	Send              message.Sender
+	Executions *ExecutionPool
+	Send       message.Sender
 	// Schedule arranges a later call of job, unless the node is overloaded. It never blocks.
 	Schedule func(job func())
 	// Now returns a monotonic time.
@@ -66,12 +55,12 @@ type Server struct {
 
 // NewServer returns a Server.
 func NewServer(config Config) *Server {
-	return &Server{config: config, region: config.Topology.GetLocation(config.Self).Region}
+	return &Server{config: config, region: config.Executions.Topology.GetLocation(config.Executions.Self).Region}
 }
 
 // Receive handles m. An error means that it was malformed.
 func (s *Server) Receive(m message.Message) error {
-	if s.config.Topology.GetLocation(m.From).Region != s.region {
+	if s.config.Executions.Topology.GetLocation(m.From).Region != s.region {
 		return fmt.Errorf("statement of node %d, which is outside this region", m.From)
 	}
 	requests, err := readclient.DecodeStatementRequests(m)
@@ -82,7 +71,7 @@ func (s *Server) Receive(m message.Message) error {
 	var behind []readclient.StatementRequest
 	for _, request := range requests {
 		switch snapshot := &request.Snapshot; {
-		case int(snapshot.Home) >= s.config.Topology.GetHomes().Count():
+		case int(snapshot.Home) >= s.config.Executions.Topology.GetHomes().Count():
 			return fmt.Errorf("statement on unknown home %d", snapshot.Home)
 		case s.isBehind(snapshot):
 			behind = append(behind, request)
@@ -103,7 +92,7 @@ func (s *Server) Receive(m message.Message) error {
 }
 
 func (s *Server) isBehind(snapshot *readclient.Snapshot) bool {
-	frontier := s.config.Shards.GetFrontier(snapshot.Home)
+	frontier := s.config.Executions.Shards.GetFrontier(snapshot.Home)
 	return !frontier.Covers(snapshot.Position) || frontier.Less(snapshot.Barrier)
 }
 
@@ -116,23 +105,27 @@ func (s *Server) parkRequests(from txn.NodeID, requests []readclient.StatementRe
 		first := requests[0].Snapshot
 		var group []readclient.StatementRequest
 		requests = slices.DeleteFunc(requests, func(request readclient.StatementRequest) bool {
-			isInGroup := request.Snapshot.Home == first.Home && getRequiredPosition(&request.Snapshot) == getRequiredPosition(&first)
+			isInGroup := request.Snapshot.Home == first.Home && GetRequiredPosition(&request.Snapshot) == GetRequiredPosition(&first)
 			if isInGroup {
 				group = append(group, request)
 			}
 			return isInGroup
 		})
-		queueGroup := func() { s.queueJobs(from, group) }
-		// This key belongs to no relation.
-		probe := shard.ReadRequest{Span: txn.Span{Start: txn.NewKey(first.Home, 0)}, Position: getRequiredPosition(&first), Mode: shard.ReadGuessing, Limit: 1}
-		_, isFinal := s.config.Shards.TryReadOrPark(&probe, queueGroup)
-		if isFinal {
-			queueGroup()
-		}
+		AwaitPosition(s.config.Executions.Shards, first.Home, GetRequiredPosition(&first), func() { s.queueJobs(from, group) })
 	}
 }
 
-func getRequiredPosition(snapshot *readclient.Snapshot) txn.Position {
+// AwaitPosition calls done, which must not block, once the frontier of home has reached position or the shard's wait has ended.
+func AwaitPosition(shards Shards, home txn.Home, position txn.Position, done func()) {
+	// This key belongs to no relation.
+	probe := shard.ReadRequest{Span: txn.Span{Start: txn.NewKey(home, 0)}, Position: position, Mode: shard.ReadGuessing, Limit: 1}
+	if _, isFinal := shards.TryReadOrPark(&probe, done); isFinal {
+		done()
+	}
+}
+
+// GetRequiredPosition returns the position that the frontier must cover for a read at snapshot.
+func GetRequiredPosition(snapshot *readclient.Snapshot) txn.Position {
 	return txn.MaxPosition(snapshot.Position, snapshot.Barrier.GetLastPosition())
 }
 
@@ -154,9 +147,10 @@ func (s *Server) runJob(from txn.NodeID, requests []readclient.StatementRequest)
 	reply := message.Message{
 		To: from, Kind: message.StatementReply, Public: make([]byte, 0, count*typicalHeaderBytes), Personal: make([]byte, 0, count*typicalRowsBytes),
 	}
-	x := &execution{server: s}
+	x := s.config.Executions.Acquire()
+	defer s.config.Executions.Release(x)
 	for i := range requests {
-		result := x.runStatement(&requests[i])
+		result := x.RunStatement(&requests[i])
 		if result.Status == readclient.StatementServed {
 			servedCount++
 		}

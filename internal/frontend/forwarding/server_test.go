@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/kv/kvtest"
 	"github.com/domicile-db/domicile/internal/base/message"
@@ -80,13 +82,15 @@ func newTestZone(t *testing.T) *testZone {
 		require.NoError(t, z.server.Receive(m))
 	}, rand.New(rand.NewPCG(1, 2)))
 	z.server = forwarding.NewServer(forwarding.Config{
-		Self: z.owner, Topology: z.topology, Engine: z.engine, Shards: z, NewReferenceOwner: func() txn.ID { return txn.ID{Origin: z.owner} },
 		Schedule: func(job func()) { z.jobs = append(z.jobs, job) }, Now: func() time.Time { return z.now },
-		FindEra: func(era txn.Era) (*catalog.Catalog, *globallog.Snapshot) {
-			if era != 1 {
-				return nil, nil
-			}
-			return z.loadCatalog(), globallog.NewEmptySnapshot()
+		Executions: &forwarding.ExecutionPool{
+			Self: z.owner, Topology: z.topology, Engine: z.engine, Shards: z,
+			FindEra: func(era txn.Era) (*catalog.Catalog, *globallog.Snapshot) {
+				if era != 1 {
+					return nil, nil
+				}
+				return z.loadCatalog(), globallog.NewEmptySnapshot()
+			},
 		},
 		Send: func(m message.Message) {
 			z.messages = append(z.messages, m)
@@ -148,10 +152,13 @@ func (z *testZone) TryReadOrPark(request *shard.ReadRequest, wake func()) (shard
 	return page, true
 }
 
-// queueStatement forwards text whether or not a gateway would. The channel gets the result.
+// queueStatement forwards text to z.owner, whichever node owns its partition. The channel gets the result.
 func (z *testZone) queueStatement(text string) chan readclient.StatementResult {
 	results := make(chan readclient.StatementResult, 1)
-	request := readclient.StatementRequest{Snapshot: z.snapshot, Call: z.prepare(text).EncodeRemoteCall(nil, &environment)}
+	var call codec.Writer
+	_, isEncoded := z.engine.EncodeRemoteCall(&call, z.prepare(text), nil, &sql.RemoteCall{Role: environment.Role})
+	require.True(z.t, isEncoded, text)
+	request := readclient.StatementRequest{Snapshot: z.snapshot, Call: call}
 	z.client.QueueStatement(0, z.owner, &request, func(result readclient.StatementResult) { results <- result })
 	return results
 }
@@ -182,24 +189,13 @@ func TestStatementsShareMessagesAndReadAtTheirSnapshot(t *testing.T) {
 	for _, read := range z.reads {
 		require.Equal(t, z.snapshot.Position, read.Position)
 	}
-	result, err := z.prepare(selectIDs).DecodeRemoteResult((<-ids).Rows)
-	require.NoError(t, err)
-	require.Equal(t, "SELECT 100", result.Tag)
-	for i, values := range result.Rows {
-		require.EqualValues(t, 100-i, values[0].GetInt())
+	dataRows, rowCount, _ := sql.SplitRemoteResult((<-ids).Rows)
+	require.Equal(t, 100, rowCount)
+	var expected []byte
+	for id := 100; id > 0; id-- {
+		expected, _ = (&pgproto3.DataRow{Values: [][]byte{fmt.Append(nil, id)}}).Encode(expected)
 	}
-}
-
-func TestOwnerRaisesLowerBoundOnlyWithinItsEra(t *testing.T) {
-	z := newTestZone(t)
-	z.snapshot.IsLowerBound, z.snapshot.Position = true, z.frontier.GetLastPosition()
-	later := txn.Seal{Era: 1, Time: 200}
-	for frontier, expected := range map[txn.Seal]txn.Seal{later: later, {Era: 2, Time: 300}: z.snapshot.Barrier} {
-		z.frontier, z.reads = frontier, nil
-		require.Equal(t, expected, z.forwardStatement(selectName).Barrier)
-		require.Equal(t, expected, z.reads[0].Barrier)
-		require.Equal(t, expected.GetLastPosition(), z.reads[0].Position)
-	}
+	require.Equal(t, expected, dataRows)
 }
 
 func TestOwnerDeclinesWhatItCannotAnswerBriefly(t *testing.T) {
@@ -212,14 +208,12 @@ func TestOwnerDeclinesWhatItCannotAnswerBriefly(t *testing.T) {
 	for reason, text := range map[string]string{
 		"no erasure barrier": selectName,
 		"another node":       fmt.Sprint("SELECT id FROM items WHERE home = 'eu' AND owner = ", otherPartition),
-		"several partitions": "SELECT id FROM items WHERE home = 'eu' AND owner >= 1 LIMIT 1",
 		"another home":       fmt.Sprint("SELECT id FROM items WHERE home = 'us' AND owner = ", otherPartition),
-		"global table":       "SELECT id FROM global.rates",
+		"global table":       "SELECT (SELECT id FROM global.rates) FROM users WHERE home = 'eu' AND id = 1",
 		"error":              "SELECT id / 0 FROM items WHERE home = 'eu' AND owner = 1 AND id = 1",
 		"many steps":         "SELECT count(*) FROM items WHERE home = 'eu' AND owner = 1 AND id < 1200",
 		"large result":       "SELECT note FROM items WHERE home = 'eu' AND owner = 1 AND id > 2996",
 		"large rows":         "SELECT id FROM items WHERE home = 'eu' AND owner = 1 AND id > 2990",
-		"session function":   "SELECT current_setting('TimeZone')",
 	} {
 		require.Equal(t, readclient.StatementResult{Status: readclient.StatementDeclined}, z.forwardStatement(text), reason)
 	}

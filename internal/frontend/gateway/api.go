@@ -73,8 +73,8 @@ type Statement struct {
 	DecodeArguments func(encoded string) []value.Value
 
 	isDescribed bool
-	// forwardingSkipCount is the number of executions that still fetch rows after an owner has declined one.
-	forwardingSkipCount int
+	// directSkipCount is the number of executions that BeginRead still refuses after an owner has declined one.
+	directSkipCount int
 }
 
 // Call is a statement with plain values for its parameters.
@@ -112,6 +112,13 @@ type Session interface {
 	// On an error it returns the
 	// results of the calls before the failing one; an error of the transaction as a whole has none.
 	Execute(calls []Call) ([]*sql.Result, error)
+	// BeginRead starts read outside Begin, or returns false and changes nothing. It never parks, and does not retain read.
+	// A nil Statement.Prepared is set as by Describe if the read is served. Until the read has ended, only PollRead, Cancel and
+	// Close may be called.
+	BeginRead(read *DirectRead) bool
+	// PollRead returns the status of that read, and appends its DataRow messages to output if it is served. It never parks,
+	// but may read from storage.
+	PollRead(output []byte) (_ []byte, rowCount int, status ReadStatus)
 	// Begin opens an interactive transaction. Its snapshot is taken by its first Execute.
 	Begin()
 	// Commit ends the interactive transaction, whether or not it succeeds.

@@ -29,7 +29,7 @@ func (g *Gateway) startInternalSession() *session {
 
 // HoldSnapshot keeps the versions from time on readable, like an open transaction, until release is called.
 func (g *Gateway) HoldSnapshot(time txn.Time) (release func()) {
-	holder := g.OpenSession(&Settings{}).(clientSession)
+	holder := g.OpenSession(&Settings{}).(*directReader)
 	holder.snapshotTime.Store(int64(time))
 	return holder.Close
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/frontend/admission"
+	"github.com/domicile-db/domicile/internal/frontend/forwarding"
 	"github.com/domicile-db/domicile/internal/frontend/reservation"
 	"github.com/domicile-db/domicile/internal/frontend/schemachange"
 	"github.com/domicile-db/domicile/internal/frontend/sequence"
@@ -89,7 +90,9 @@ type Gateway struct {
 	// movementHints is keyed by transaction.getHintKey. hasMovementHints spares the lookup while it is empty.
 	movementHints     *cache.Cache[*movementHint]
 	hasMovementHints  atomic.Bool
-	indexLead         indexLead
+	readGroups        readGroups
+	executions        *forwarding.ExecutionPool
+	DirectReadCounts  DirectReadCounts
 	retryGates        retryGates
 	Reservations      reservation.Table
 	CommitCounts      CommitCounts
@@ -110,7 +113,7 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	g := &Gateway{Config: config, region: config.Topology.GetLocation(config.Self).Region, sessions: map[*session]struct{}{}}
 	g.internalWriters = map[*session]struct{}{}
-	g.schemaChanges = g.newSchemaCoordinator()
+	g.schemaChanges, g.executions = g.newSchemaCoordinator(), g.newExecutionPool()
 	g.sequences = sequence.NewAllocator(config.Topology, g.region)
 	g.Reservations = reservation.Table{Self: g.Self, NodeCount: g.Topology.GetNodeCount(), Send: g.Send, Now: g.Now,
 		RunAfter: func(delay time.Duration, run func()) { g.AfterFunc(delay, run) }}
@@ -131,7 +134,7 @@ func (g *Gateway) OpenSession(settings *Settings) Session {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.sessions[s] = struct{}{}
-	return clientSession{s}
+	return newDirectReader(clientSession{s})
 }
 
 func (g *Gateway) removeSession(s *session) {

@@ -81,13 +81,7 @@ func (r *snapshotReader) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sq
 		if err := r.awaitReadIndex(p); err != nil {
 			return nil, err
 		}
-		results, newest, err := []*sql.Result(nil), txn.Position{}, errNotForwarded
-		if !p.refusesWrites {
-			results, newest, err = r.forwardReads(era, p, calls)
-		}
-		if errors.Is(err, errNotForwarded) {
-			results, newest, err = r.readOnSnapshot(era, p, calls)
-		}
+		results, newest, err := r.readOnSnapshot(era, p, calls)
 		switch {
 		case errors.Is(err, errRestart), r.tryLowerBelowStage(p, era, err):
 		case errors.Is(err, eval.ErrWriteReached):
@@ -141,15 +135,18 @@ func (r *snapshotReader) preparePlans(era *eraState, p *snapshot, calls []Call) 
 
 // observeDefinitions raises the token to the DDL that an execution in era has used on p.
 func (r *snapshotReader) observeDefinitions(era *eraState, p *snapshot) {
-	if p.covered == 0 {
-		return // it has used no definition
+	if p.covered != 0 { // otherwise it has used no definition
+		r.observe(era.getDefinitionsPosition(p.position))
 	}
-	position := era.getCatalogPosition()
-	if position.Era > p.position.Era {
-		// The plans are the same at p. A token above it would make the next read wait for the home that holds p back.
-		position = p.position
+}
+
+// getDefinitionsPosition returns the token for the DDL that an execution in e has used at snapshot.
+func (e *eraState) getDefinitionsPosition(snapshot txn.Position) txn.Position {
+	if position := e.getCatalogPosition(); position.Era <= snapshot.Era {
+		return position
 	}
-	r.observe(position)
+	// The plans are the same at snapshot. A token above it would make the next read wait for the home that holds it back.
+	return snapshot
 }
 
 // awaitReadIndex does the waits that nearly every fresh read has before it begins to execute. The execution then runs

@@ -71,11 +71,6 @@ func (src *source) newRequest(span txn.Span, flags kv.Flags) (shard.ReadRequest,
 		}
 		return request, nil
 	}
-	if isOwnHome {
-		if err := src.overlapReadIndex(&request); err != nil {
-			return request, err
-		}
-	}
 	if err := src.coverHome(span.Start.GetHome()); err != nil {
 		return request, err
 	}

@@ -103,6 +103,11 @@ func (c *connection) visitSegments(segments []segment, callCount int, visit func
 // executeSegments passes the queued calls to the gateway. It makes the transaction interactive if they cannot share settings.
 func (c *connection) executeSegments() (results []*sql.Result, err error) {
 	p := &c.pipeline
+	if len(p.segments) == 0 {
+		if result := c.readCallDirectly(); result != nil {
+			return []*sql.Result{result}, nil
+		}
+	}
 	if hasOnlySettings(p.segments, c.settings.current) && (len(p.segments) == 0 || !p.hasDDL) {
 		return c.executeCalls(0, len(p.calls))
 	}

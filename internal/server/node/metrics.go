@@ -39,6 +39,8 @@ func newMetrics(n *node) *metrics {
 		func() uint64 { return n.transport.GetCounters().WideAreaSentBytes })
 	addCounter("domicile_dropped_messages_total", "Messages that the transport could not send.",
 		func() uint64 { return n.transport.GetCounters().DroppedMessages })
+	addCounter("domicile_direct_reads_total", "Statements of this node's clients that it has passed to the owner of their partition.", func() uint64 { return n.gateway.DirectReadCounts.Begun.Load() })
+	addCounter("domicile_direct_reads_declined_total", "Those of them that this node has then run as a transaction.", func() uint64 { return n.gateway.DirectReadCounts.Declined.Load() })
 	addCounter("domicile_forwarded_statements_served_total", "Statements of other gateways that this node has run.", func() uint64 { return n.forwarded.ServedCount.Load() })
 	addCounter("domicile_forwarded_statements_returned_total", "Statements of other gateways that this node has left to them.", func() uint64 { return n.forwarded.ReturnedCount.Load() })
 	addCounter("domicile_read_messages_total", "Messages that asked other nodes for rows or results.", func() uint64 { return n.reads.GetSentBatchCount() })

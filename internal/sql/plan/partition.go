@@ -15,6 +15,14 @@ type Operand struct {
 	Constant value.Value
 }
 
+// GetValue returns the value of o in an execution with slots.
+func (o *Operand) GetValue(slots []value.Value) value.Value {
+	if o.Slot == NoSlot {
+		return o.Constant
+	}
+	return slots[o.Slot]
+}
+
 // Partition names the rows with one home and one partition value.
 type Partition struct {
 	// HomeName is nil for a table without a home column, whose rows are in TableHome.

@@ -147,3 +147,13 @@ func (v Value) isWellFormed() bool {
 	}
 	return getLayout(v.kind) != layoutInvalid
 }
+
+// ViewEncodedText is Decode without a copy. It returns false unless encoded is exactly one value of representation Text.
+func ViewEncodedText(encoded []byte) (Value, bool) {
+	r := codec.NewReader(encoded)
+	if Kind(r.GetByte()) != Text {
+		return Null, false
+	}
+	text := NewText(viewString(r.GetBytes()))
+	return text, r.Finish() == nil
+}

@@ -32,6 +32,12 @@ func newTableKey(reference txn.Reference) tableKey {
 // NewIndex returns an Index of lists, which it does not modify.
 func NewIndex(lists []Values) Index { return Index{lists: lists[:len(lists):len(lists)]} }
 
+// Reset empties x, which is not from NewIndex, and keeps its memory for lists.
+func (x *Index) Reset() {
+	clear(x.lists)
+	*x = Index{lists: x.lists[:0]}
+}
+
 // Add adds a list.
 func (x *Index) Add(values Values) {
 	if len(values) > 0 {

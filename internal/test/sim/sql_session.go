@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"runtime/debug"
 	"slices"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -203,7 +206,7 @@ func (c *sqlSession) executeCalls(calls []sqlCall) error {
 		}
 		request = append(request, gateway.Call{Statement: c.statements[call.statement], Arguments: slices.Clone(call.arguments)})
 	}
-	results, err := c.session.Execute(request)
+	results, err := c.runRequest(request)
 	c.checkTimeout(requestedAt)
 	if err != nil && c.host.node.simulation.options.Defect == WithholdEarlierResults {
 		results = nil
@@ -213,13 +216,53 @@ func (c *sqlSession) executeCalls(calls []sqlCall) error {
 		requestedAt = t.startedAt
 	}
 	for _, result := range results {
-		t.responses = append(t.responses, sqlResponse{requestedAt, formatResult(result)})
+		t.responses = append(t.responses, sqlResponse{requestedAt, result})
 	}
 	// The check of an idempotency key reads outside the snapshot.
 	if !sql.IsDuplicateTransaction(err) {
 		t.readToken = c.session.GetToken()
 	}
 	return err
+}
+
+// runRequest returns the sqlResponse.fields of each call that has succeeded.
+func (c *sqlSession) runRequest(request []gateway.Call) (formatted [][]string, err error) {
+	if len(request) == 1 && !c.transaction.isInteractive {
+		mark := c.settings.ArrivalMark
+		if fields := c.readDirectly(&request[0]); fields != nil {
+			return [][]string{fields}, nil
+		}
+		c.settings.ArrivalMark = mark
+	}
+	results, err := c.session.Execute(request)
+	for _, result := range results {
+		formatted = append(formatted, formatResult(result))
+	}
+	return formatted, err
+}
+
+// readDirectly returns nil unless call is served as a gateway.DirectRead.
+func (c *sqlSession) readDirectly(call *gateway.Call) []string {
+	if !c.session.BeginRead(&gateway.DirectRead{Statement: call.Statement, Arguments: call.Arguments}) {
+		return nil
+	}
+	messages, rowCount, status := c.session.PollRead(nil)
+	for ; status == gateway.ReadPending; messages, rowCount, status = c.session.PollRead(nil) {
+		c.settings.Task.Park()
+	}
+	if status != gateway.ReadServed {
+		return nil
+	}
+	fields, frontend := []string{fmt.Sprint("SELECT ", rowCount)}, pgproto3.NewFrontend(bytes.NewReader(messages), nil)
+	for message, err := frontend.Receive(); err == nil; message, err = frontend.Receive() {
+		for _, field := range message.(*pgproto3.DataRow).Values {
+			if field == nil {
+				field = []byte("NULL")
+			}
+			fields = append(fields, string(field))
+		}
+	}
+	return fields
 }
 
 func (c *sqlSession) checkTimeout(requestedAt txn.Time) {
