@@ -122,7 +122,7 @@ func TestWriteErrors(t *testing.T) {
 		{insertRow("items", "mars", 9, 1, nil, "x"), sqlerr.Error{Code: "22023", Message: `region "mars" does not exist`}},
 		{insertRow("items", "global", 9, 1, nil, "x"), sqlerr.Error{Code: "22023", Message: `region "global" does not exist`}},
 		{changeRows("items", []any{"eu", 2}, map[string]any{"home": "us"}), sqlerr.Error{
-			Code: "0A000", Message: `changing the home column "home" of a row is not supported`,
+			Code: "0A000", Message: `changing the home column "home" of a row is not supported`, UnsupportedFormat: `changing the home column "%s" of a row`,
 		}},
 	} {
 		require.Equal(t, &test.expected, d.write(eu, test.statement))
