@@ -58,6 +58,7 @@ type Config struct {
 	WorkLimits        shard.WorkLimits
 	EstimateStepCount func(program []byte) int
 	ReportWrites      func(report []byte)
+	Defect            shard.Defect
 	// TransferPageKeyCount is hometransfer.Config.PageKeyCount.
 	TransferPageKeyCount int
 }
@@ -132,7 +133,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 			CacheBytes: config.CacheBytes, UnsavedBytes: config.UnsavedBytes, OutboxBytes: config.OutboxBytes, LargeInputBytes: config.LargeInputBytes,
 			PendingBytes: config.PendingBytes,
 		},
-		WorkLimits: config.WorkLimits, Driver: x.driver, EstimateStepCount: config.EstimateStepCount, ReportWrites: config.ReportWrites,
+		WorkLimits: config.WorkLimits, Driver: x.driver, EstimateStepCount: config.EstimateStepCount, ReportWrites: config.ReportWrites, Defect: config.Defect,
 		Evaluate: func(global workspace.Source, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
 			return config.Evaluate(global.(*globallog.Snapshot), store, program, encodeResults)
 		},
@@ -261,8 +262,8 @@ func (x *Executor) FinishJob(job *shard.Job) { x.shards.FinishJob(job) }
 
 // Run executes what the messages so far have made possible.
 func (x *Executor) Run(now txn.Time) error {
-	if x.isAwaitingSnapshot() {
-		return nil
+	if err := x.logs.appendQueued(now); err != nil || x.isAwaitingSnapshot() {
+		return err
 	}
 	x.views.applyViews()
 	if err := x.shards.Run(now); errors.Is(err, storage.ErrCorrupt) {

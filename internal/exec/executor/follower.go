@@ -32,6 +32,7 @@ type streamStatus struct {
 type follower struct {
 	streamStatus
 	subscriber *feed.Subscriber
+	queue      deliveryQueue
 	// sequence is that of the newest batch.
 	sequence uint64
 	// emptyBatchCount is the number of consecutive batches without a record that end there, since the start.

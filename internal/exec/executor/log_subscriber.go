@@ -73,12 +73,8 @@ func (s *logSubscriber) receiveBatches(now txn.Time, m message.Message) error {
 		s.followers.globalReplay.queue = append(s.followers.globalReplay.queue, deliveries...)
 		return s.replayGlobalBatches(now)
 	}
-	for i := 0; i < len(deliveries) && !s.isAwaitingSnapshot(); i++ {
-		if err := s.appendDelivery(now, f, &deliveries[i]); err != nil {
-			return err
-		}
-	}
-	return nil
+	f.queue.pushAll(deliveries)
+	return s.appendQueued(now)
 }
 
 func (s *logSubscriber) appendDelivery(now txn.Time, f *follower, delivery *feed.Delivery) error {
@@ -197,7 +193,7 @@ func (s *logSubscriber) tickFollowers(now txn.Time) {
 	s.shards.SetAwaitingCheckpoint(s.checkpoints.isCheckpointOverdue() || s.shards.PostponesLargeWrites())
 	for _, f := range s.followers.all {
 		home := f.stream.Home
-		f.isPaused = home != txn.Global && (s.checkpoints.isCheckpointOverdue() || s.shards.IsOutboxFull() || s.shards.IsBacklogged(f.stream) ||
+		f.isPaused = home != txn.Global && (f.isDelayed(now) || s.checkpoints.isCheckpointOverdue() || s.shards.IsOutboxFull() || s.shards.IsBacklogged(f.stream) ||
 			s.backlog.isExecutionBehind(home) || home != s.location.Region && s.shards.IsFetchBehind(home))
 		if s.recovery.mayFollowLogs() {
 			f.subscriber.SetPaused(now, f.isPaused || s.backlog.isHeld(f) || home == txn.Global && len(s.followers.globalReplay.queue) > 0)

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -41,9 +42,11 @@ type quarantineExchange struct {
 	publishStatus func()
 	timer         periodicTimer
 	// peers is indexed by the index in the zone, and is nil until a peer has sent a quarantine.
-	peers       []peerQuarantine
-	isPublished bool
-	zone        *ZoneQuarantine
+	peers []peerQuarantine
+	// sent is the last quarantine of this node that the peers have been sent, at sentAt.
+	sent   *shard.Quarantine
+	sentAt txn.Time
+	zone   *ZoneQuarantine
 }
 
 // GetQuarantine returns the quarantine of this node's zone, or nil if it is empty.
@@ -58,6 +61,21 @@ func (s *followerSet) getOverdueAge(now txn.Time) time.Duration {
 	return overdueAge
 }
 
+// getLogTime returns now, less the lag of the most current home log at this node. A transaction is not overdue merely because
+// the node has yet to reach the batches that decide it.
+func (s *followerSet) getLogTime(now txn.Time) (logTime txn.Time) {
+	for _, f := range s.all {
+		switch {
+		case f.stream.Home == txn.Global || f.emptyBatchCount > minBacklogBatchCount:
+		case len(f.queue.deliveries) > 0 || f.queue.hasBacklog:
+			logTime = max(logTime, f.seal.Time.Add(now.Sub(f.heardAt)))
+		default:
+			return now
+		}
+	}
+	return min(now, cmp.Or(logTime, now))
+}
+
 func (x *quarantineExchange) exchangeQuarantines(now txn.Time, overdueAge time.Duration) {
 	if !x.timer.fire(now, quarantineInterval) {
 		return
@@ -70,11 +88,12 @@ func (x *quarantineExchange) exchangeQuarantines(now txn.Time, overdueAge time.D
 			peer.quarantine = nil
 		}
 	}
-	own := x.shards.BuildQuarantine(now.Add(-overdueAge), parts)
-	if own != nil || x.isPublished {
+	own := x.shards.BuildQuarantine(x.followers.getLogTime(now).Add(-overdueAge), parts)
+	if own != x.sent || own != nil && now.HasElapsed(x.sentAt, quarantineLifetime/4) {
 		x.publishQuarantine(own)
+		x.sent, x.sentAt = own, now
 	}
-	if x.isPublished = own != nil; own != nil {
+	if own != nil {
 		parts = append(parts, own)
 	}
 	previous := x.zone

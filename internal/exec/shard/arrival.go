@@ -92,6 +92,7 @@ func (e *Engine) routeRecord(home txn.Home, next *arrival) (isForHome bool, _ er
 	if t == nil || t.isConcluded || t.accepted.Contains(home) {
 		return selected == routeHome, nil
 	}
+	e.notePacedRecord(home, t.record.Homes)
 	t.addPart(home, next)
 	return true, nil
 }

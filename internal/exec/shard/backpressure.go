@@ -62,17 +62,9 @@ func (e *Engine) IsExecutionBehind(home txn.Home, quarantines []*Quarantine) boo
 // hasUnblockedDistributed reports whether a distributed transaction of home has a slot, or waits only for the work of the zone.
 // That work may need this node's inputs for any lower transaction, so none of those may be undecided here.
 func (e *Engine) hasUnblockedDistributed(home txn.Home, quarantines []*Quarantine) bool {
-	var lowest *transaction
-	for t := range e.iteratePending {
-		isInHome := t.record.Homes.Contains(home)
-		if isInHome && t.slot != noSlot {
-			return true
-		}
-		if !t.isConcluded && (isInHome || !t.isCommitted) && (lowest == nil || t.position.Less(lowest.position)) {
-			lowest = t
-		}
-	}
-	return lowest != nil && lowest.isCommitted && !isQuarantined(quarantines, lowest.position)
+	e.surveyDistributed()
+	lowest := e.lowestCommitted[home]
+	return e.homesWithSlots.Contains(home) || lowest.Less(e.lowestUndecided) && !isQuarantined(quarantines, lowest)
 }
 
 func isQuarantined(quarantines []*Quarantine, position txn.Position) bool {

@@ -54,9 +54,9 @@ func (e *homeEngine) tick(tick homeTick) {
 	e.advanceOldestEra()
 }
 
-// mayReadCollected reports whether t, which is installed, may need a version that is superseded at or below collectedTime.
-func (e *homeEngine) mayReadCollected(t *transaction) bool {
-	return t.position.Time <= e.rows.collectedTime || t.position.Era < e.frontier.Era
+// mayReadCollected reports whether a transaction at position may need a version that is superseded at or below collectedTime.
+func (e *homeEngine) mayReadCollected(position txn.Position) bool {
+	return position.Time <= e.rows.collectedTime || position.Era < e.frontier.Era
 }
 
 // findStaleSnapshotTime returns the oldest time at which a read in mode stale may still need a home
@@ -95,7 +95,7 @@ func (e *homeEngine) collectVersions(tick homeTick) {
 	rows.log.Clean(e.now, rows.durableEpoch, func() *versionlog.Retention {
 		var large []*transaction
 		retention := &versionlog.Retention{
-			Pins:                 e.findPinsUnlatched(e.mayReadCollected, &large),
+			Pins:                 e.findCollectedPins(&large),
 			ListReaders:          e.listReaders,
 			OnDropBetweenReaders: func() { rows.foldedTime = max(rows.foldedTime, rows.collectedTime) },
 			OnSegmentCleaned:     rows.latch.admitReaders,
@@ -133,7 +133,7 @@ func (e *homeEngine) collectGeneration(tick homeTick) {
 		return
 	}
 	rows.collectedTime = max(rows.collectedTime, oldest.newestTime)
-	pins := e.findPinsUnlatched(e.mayReadCollected, nil)
+	pins := e.findCollectedPins(nil)
 	rows.dropOldestGeneration()
 	e.foldAdds()
 	for key := range pins {

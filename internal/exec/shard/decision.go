@@ -55,12 +55,19 @@ func (e *Engine) releaseCovered(home txn.Home) {
 	}
 	hasConcluded := link.hasConcludedUncertified
 	link.hasConcludedUncertified = false
+	// A certificate that does not reach one position reaches no higher one of the same view.
+	lowest := uncertifiedTransaction{position: noPosition}
 	link.uncertified = slices.DeleteFunc(link.uncertified, func(entry uncertifiedTransaction) bool {
+		if !hasConcluded && entry.view == lowest.view && lowest.position.Less(entry.position) {
+			return false
+		}
 		t := entry.transaction
 		isSettled := hasConcluded && t.isConcluded || e.evidence.IsCertified(home, &txn.Header{View: entry.view, Position: entry.position})
 		if isSettled {
 			t.uncertified = t.uncertified.Without(home)
 			e.decide(t)
+		} else {
+			lowest = entry
 		}
 		return isSettled
 	})
@@ -96,7 +103,9 @@ func (e *Engine) decide(t *transaction) {
 		return
 	}
 	if !t.record.IsCrossBorder() {
-		t.isCommitted = t.released != 0
+		if t.released != 0 {
+			e.markCommitted(t)
+		}
 		return
 	}
 	switch decision := e.evidence.Decide(&t.record.Header, t.accepted); {
@@ -104,7 +113,7 @@ func (e *Engine) decide(t *transaction) {
 		e.statistics.AbortedCount++
 		e.conclude(t, evaluation{})
 	case decision == commit.Commit && t.released == t.record.Homes:
-		t.isCommitted = true
+		e.markCommitted(t)
 		for _, p := range t.parts {
 			e.sendPartCommand(p, len(t.keys), p.commit)
 		}

@@ -18,8 +18,8 @@ func (e *exchanger) AvoidPeer(node txn.NodeID) {
 	for _, replica := range peer.replicas {
 		e.Send(message.Message{To: replica, Kind: message.InputsSubscription})
 	}
-	for t := range e.iteratePending {
-		if e.needsInputs(t) && slices.Contains(t.exchange.readers, node) && t.exchange.isMissingInputs(node) {
+	for t := range e.sampleAwaiting() {
+		if slices.Contains(t.exchange.readers, node) && t.exchange.isMissingInputs(node) {
 			for _, replica := range peer.replicas {
 				e.getPeer(replica).requests.addPosition(t.position, t.record.Homes)
 			}

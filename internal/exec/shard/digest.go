@@ -116,12 +116,7 @@ func (e *homeEngine) collectDigest() Digest {
 		return Digest{}
 	}
 	digest := &e.digest
-	digest.FinalBelow = getWindowStart(e.frontier)
-	for t := range e.iteratePending {
-		if t.isInstalled {
-			digest.FinalBelow = txn.MinSeal(digest.FinalBelow, getWindowStart(t.position.GetSeal()))
-		}
-	}
+	digest.FinalBelow = getWindowStart(e.findLowestInstalled().GetSeal())
 	for len(digest.Windows) > maxFinalWindowCount && digest.Windows[maxFinalWindowCount].Start.Less(digest.FinalBelow) {
 		digest.Base = DigestWindow{Start: digest.Windows[1].Start, Sum: digest.Base.Sum + digest.Windows[0].Sum}
 		digest.Windows = digest.Windows[1:]

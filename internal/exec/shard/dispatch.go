@@ -27,6 +27,7 @@ type homeLink struct {
 	summary   homeSummary
 	collected homeOutput
 	digest    Digest
+	pace      homePace
 	cacheShare
 	// tick goes with the next turn, and tickedAt is when the last one went.
 	tick     homeTick

@@ -96,6 +96,8 @@ type nodeState struct {
 	largeInputs       largeInputLedger
 	// fetchedBytes is the size of the rows in the unfinished fetches.
 	fetchedBytes atomic.Int64
+	// scannedCount is Counters.ScannedCount.
+	scannedCount atomic.Uint64
 }
 
 // Engine is the shards of one node. Any goroutine may call RunHome, GetFrontier and the methods that serve reads at any
@@ -109,6 +111,7 @@ type Engine struct {
 	decodings []*decoding
 	exchanger
 	memoryState
+	surveyState
 
 	// executedRecord is the argument of OnExecuted for a transaction that a home has executed.
 	executedRecord txn.Record
@@ -155,7 +158,7 @@ func (e *Engine) RunInline(now txn.Time) error {
 }
 
 func (e *Engine) run(now txn.Time, mayStartHomes bool) error {
-	e.isGrouping, e.inlineCount = mayStartHomes, 0
+	e.ranAt, e.isGrouping, e.inlineCount = now, mayStartHomes, 0
 	e.collectOutputs()
 	for home := range e.links {
 		e.releaseCovered(txn.Home(home))

@@ -38,18 +38,23 @@ func (e *exchanger) requestMissingInputs(now txn.Time) {
 			}
 		}
 	}
-	for t := range e.iteratePending {
-		if !e.needsInputs(t) {
-			continue
-		}
-		for _, reader := range t.exchange.readers {
-			if t.exchange.wasWaiting && reader != e.Self && t.exchange.isMissingInputs(reader) {
-				e.requestInputs(t, e.getPeer(reader))
-			}
-		}
-		t.exchange.wasWaiting = true
-		e.retryDownloads(t)
+	e.visitAwaiting()
+}
+
+// requestOverdueInputs is the part of a request round for t.
+func (e *exchanger) requestOverdueInputs(t *transaction) (isRequested bool) {
+	if !e.needsInputs(t) {
+		return false
 	}
+	for _, reader := range t.exchange.readers {
+		if t.exchange.wasWaiting && reader != e.Self && t.exchange.isMissingInputs(reader) {
+			e.requestInputs(t, e.getPeer(reader))
+			isRequested = true
+		}
+	}
+	t.exchange.wasWaiting = true
+	e.retryDownloads(t)
+	return isRequested
 }
 
 // needsInputs reports whether this node executes t as soon as it has the inputs of the other readers.
@@ -71,8 +76,8 @@ func (e *exchanger) ListAwaitedReaders() (readers []txn.NodeID) {
 	if len(e.peers) == 1 {
 		return nil
 	}
-	for t := range e.iteratePending {
-		if !e.needsInputs(t) || !t.exchange.wasWaiting && !e.isOverdue(t) {
+	for t := range e.sampleAwaiting() {
+		if !t.exchange.wasWaiting && !e.isOverdue(t) {
 			continue
 		}
 		for _, reader := range t.exchange.readers {

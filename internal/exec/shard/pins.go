@@ -34,11 +34,15 @@ func (e *homeEngine) findPins(isSelected func(*transaction) bool, large *[]*tran
 	return pins
 }
 
-// findPinsUnlatched is findPins for a caller that holds the latch and has left the rows consistent.
-func (e *homeEngine) findPinsUnlatched(isSelected func(*transaction) bool, large *[]*transaction) map[string]txn.Position {
+// findCollectedPins is findPins for the transactions for which mayReadCollected holds. The caller holds the latch, and has left
+// the rows consistent.
+func (e *homeEngine) findCollectedPins(large *[]*transaction) map[string]txn.Position {
 	e.rows.latch.endWrite()
 	defer e.rows.latch.beginWrite()
-	return e.findPins(isSelected, large)
+	if !e.mayReadCollected(e.lowestInstalled) || !e.mayReadCollected(e.findLowestInstalled()) {
+		return nil
+	}
+	return e.findPins(func(t *transaction) bool { return e.mayReadCollected(t.position) }, large)
 }
 
 // findPin returns what findPins would for key and transactions.

@@ -31,18 +31,21 @@ type Quarantine struct {
 
 // BuildQuarantine returns nil unless a transaction is blocked: it is undecided with a position time
 // below overdueBefore, or one of the quarantines of the zone's other nodes has it, or it waits for a
-// blocked one. Only then does it pause the homes.
-func (e *Engine) BuildQuarantine(overdueBefore txn.Time, peers []*Quarantine) (q *Quarantine) {
+// blocked one. Only then does it pause the homes. If many transactions are pending, it may repeat its last result.
+func (e *Engine) BuildQuarantine(overdueBefore txn.Time, peers []*Quarantine) *Quarantine {
+	if !e.quarantineLimiter.tryStartScan(e.ranAt, &e.scheduler) {
+		return e.quarantine
+	}
 	var overdue []*transaction
 	for t := range e.iteratePending {
 		if t.released != 0 && (!t.isCommitted && t.position.Time < overdueBefore || isQuarantined(peers, t.position)) {
 			overdue = append(overdue, t)
 		}
 	}
-	if overdue != nil {
-		e.PauseHomes(func() { q = e.buildQuarantineOf(listBlocked(overdue)) })
+	if e.quarantine = nil; overdue != nil {
+		e.PauseHomes(func() { e.quarantine = e.buildQuarantineOf(listBlocked(overdue)) })
 	}
-	return q
+	return e.quarantine
 }
 
 // listBlocked returns the installed transactions of the homes that are parts of the distributed ones in overdue, or wait for one.

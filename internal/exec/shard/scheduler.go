@@ -27,7 +27,9 @@ type scheduler struct {
 	ready []*transaction
 	// postponed is the transactions that the next Tick schedules again.
 	postponed []*transaction
-	replay    workspace.Replay
+	// awaiting is in the order in which the request rounds of the Engine take its elements.
+	awaiting []awaitingTransaction
+	replay   workspace.Replay
 	// jobs is those that have not been handed out yet.
 	jobs []*Job
 	slotClient

@@ -15,6 +15,8 @@ type Counters struct {
 	DirectInstallCount uint64
 	// GroupedEvaluationCount counts the short programs that shared a Job.
 	GroupedEvaluationCount uint64
+	// ScannedCount adds up the lengths of all scans of pending transactions.
+	ScannedCount uint64
 	// MissingValueCount counts references stored at home without their value. It must stay 0.
 	MissingValueCount uint64
 }
@@ -63,6 +65,7 @@ func (l *homeLink) countAboveFrontier() int { return l.countUndecoded() + l.summ
 // GetStatistics returns the counters as of the last Run.
 func (e *Engine) GetStatistics() Statistics {
 	total := e.statistics
+	total.ScannedCount += e.scannedCount.Load()
 	total.PendingCount, total.OutboxCount = total.PendingCount+len(e.decodings), e.outbox.entryCount
 	for i := range e.links {
 		home := &e.links[i].summary.statistics
@@ -92,11 +95,7 @@ func (e *Engine) FindOldestEra() txn.Era {
 }
 
 func (e *homeEngine) advanceOldestEra() {
-	if e.oldestEra == e.frontier.Era {
-		return
-	}
-	e.oldestEra = e.frontier.Era
-	for t := range e.iteratePending {
-		e.oldestEra = min(e.oldestEra, t.position.Era)
+	if e.oldestEra != e.frontier.Era {
+		e.oldestEra = e.findLowestInstalled().Era
 	}
 }

@@ -22,6 +22,7 @@ type transactionBuffers struct {
 // pendingList is the unfinished transactions in the order of their arrival.
 type pendingList struct {
 	first, last *transaction
+	count       int
 }
 
 // tracker is the part of a scheduler that holds the transactions.
@@ -82,6 +83,7 @@ func (e *scheduler) track(t *transaction) {
 		t.previous.next = t
 	}
 	e.pending.last = t
+	e.pending.count++
 	if t.part == nil {
 		e.statistics.PendingCount++
 	}
@@ -100,6 +102,7 @@ func (e *scheduler) untrack(t *transaction) {
 		t.next.previous = t.previous
 	}
 	t.previous, t.next = nil, nil
+	e.pending.count--
 	if t.part == nil {
 		e.statistics.PendingCount--
 	}
@@ -113,6 +116,7 @@ func (t *transaction) mayBeListed() bool { return !t.isCommitted || t.hasWaited 
 
 // iteratePending yields the pending transactions, none of which may finish meanwhile.
 func (e *scheduler) iteratePending(yield func(*transaction) bool) {
+	e.scannedCount.Add(uint64(e.pending.count))
 	for t := e.pending.first; t != nil; t = t.next {
 		if !yield(t) {
 			return

@@ -79,6 +79,9 @@ func (e *Engine) ListPendingLinks() []txn.HomeSet {
 // ListBlockedTimes returns, by home, the time of the oldest record in its log that names another home whose
 // log this node has only up to more than maxLag before it, or txn.NoDeadline. lagging is those other homes.
 func (e *Engine) ListBlockedTimes(maxLag time.Duration) (times []txn.Time, lagging txn.HomeSet) {
+	if !e.blockedLimiter.tryStartScan(e.ranAt, &e.scheduler) && e.blockedTimes != nil {
+		return e.blockedTimes, e.laggingHomes
+	}
 	times = slices.Repeat([]txn.Time{txn.NoDeadline}, len(e.homes))
 	for t := range e.iteratePending {
 		for missing := range (t.record.Homes &^ t.accepted).All() {
@@ -90,6 +93,7 @@ func (e *Engine) ListBlockedTimes(maxLag time.Duration) (times []txn.Time, laggi
 			}
 		}
 	}
+	e.blockedTimes, e.laggingHomes = times, lagging
 	return times, lagging
 }
 

@@ -22,7 +22,7 @@ func (e *homeEngine) isReportingWrites() bool { return e.home == e.region && e.R
 // reportWrites ends a turn, which is when the frontier covers every write.
 func (e *homeEngine) reportWrites() {
 	r := &e.writeReporter
-	if !e.isReportingWrites() || !r.hasErasure && !e.now.HasElapsed(r.reportedAt, writeReportInterval) {
+	if !e.isReportingWrites() || !r.hasErasure && (!e.now.HasElapsed(r.reportedAt, writeReportInterval) || !e.reportLimiter.tryStartScan(e.now, &e.scheduler)) {
 		return
 	}
 	if r.next.Number == 0 {

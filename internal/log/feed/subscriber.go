@@ -40,6 +40,8 @@ type Delivery struct {
 	Personal [][]byte
 	// Encoded is the encoding of Batch.
 	Encoded []byte
+	// SourceSequence is that of the last batch that the source had when it sent this one.
+	SourceSequence uint64
 }
 
 // SubscriberConfig configures a Subscriber.
@@ -171,6 +173,7 @@ func (s *Subscriber) decodeNewBatches(p *response) ([]Delivery, error) {
 		if expected := s.nextSequence + uint64(i); delivery.Batch.Sequence < expected || delivery.Batch.Sequence > expected && len(p.batches) > 1 {
 			return nil, fmt.Errorf("batch has sequence %d, expected %d: %w", delivery.Batch.Sequence, expected, codec.ErrCorrupt)
 		}
+		delivery.SourceSequence = p.source.LastSequence
 		deliveries[i] = delivery
 	}
 	return deliveries, nil

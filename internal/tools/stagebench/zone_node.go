@@ -79,6 +79,11 @@ func (n *zoneNode) deliver(m message.Message) {
 		n.feed.queueRequest(m)
 	case message.SliceBatches:
 		n.executor.Deliver(n.feed.redirectResponse(m))
+	case message.ReadReply:
+		// This answers the probe of a peer that seemed slow.
+		if err := n.reads.Step(executor.ReadClock(), m); err != nil {
+			n.logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
+		}
 	case message.CheckpointNotice:
 		// The outbox keeps inputs until the writer's replicas have checkpointed too.
 		for _, m.From = range append(n.topology.ListBucketReplicas(m.From), m.From) {

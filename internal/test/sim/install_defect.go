@@ -1,0 +1,15 @@
+package sim
+
+import "github.com/domicile-db/domicile/internal/exec/shard"
+
+// These are the values of shard.Defect.
+const (
+	InstallUnderPlaceholder Defect = iota + 200
+	InstallUnderSpanWriter
+	InstallWithoutOutcome
+)
+
+var shardDefects = map[Defect]shard.Defect{
+	InstallUnderPlaceholder: shard.InstallUnderPlaceholder, InstallUnderSpanWriter: shard.InstallUnderSpanWriter,
+	InstallWithoutOutcome: shard.InstallWithoutOutcome,
+}
