@@ -17,6 +17,8 @@ const maxSlackExponent = 56
 type Speculation struct {
 	ReadSet txn.ReadSet
 	Writes  txn.WriteSet
+	// Inputs encodes the rows of ReadSet for RestoreObservations. It is empty if they are large or include a span.
+	Inputs []byte
 	// Results stays at the gateway.
 	Results []byte
 }
@@ -75,7 +77,7 @@ func (o *Observations) Speculate(record *txn.Record, era txn.Era, global Source,
 	}
 	return &Speculation{
 		ReadSet: txn.ReadSet{Era: era, Frontier: o.frontier, Reads: store.listReads()}, Results: results,
-		Writes: store.buildWriteSet(store.buildAssignment),
+		Writes: store.buildWriteSet(store.buildAssignment), Inputs: store.encodeInputs(),
 	}
 }
 

@@ -12,11 +12,25 @@ func (s *submission) attachResolution(request *Submission) {
 		return
 	}
 	resolved := record.BuildResolved(&speculation.Writes, shard.SelectExecutingBucket(&record.Footprint))
-	s.resolution, s.results = txn.Resolution{Record: resolved.Encode(), ReadSet: speculation.ReadSet.Encode()}, speculation.Results
+	s.resolution = txn.Resolution{Record: resolved.Encode(), ReadSet: speculation.ReadSet.Encode(), Inputs: speculation.Inputs}
+	s.results = speculation.Results
 }
 
-// buildResolvedOutcome returns the outcome of s once the log has committed its write set at position. No shard can
-// change that outcome, so none reports it.
-func (s *submission) buildResolvedOutcome(position txn.Position) shard.Outcome {
-	return shard.Outcome{ID: s.header.ID, Position: position, Status: shard.StatusCommitted, Results: s.results, IsResolved: true}
+// takeRepairedResultsLocked must precede the outcomes of batch.
+func (u *submitter) takeRepairedResultsLocked(batch *txn.Batch) {
+	for _, repaired := range batch.RepairedResults {
+		if s := u.byID[repaired.ID]; s != nil {
+			s.results, s.isRepaired = repaired.Results, true
+		}
+	}
+}
+
+// buildResolvedOutcome returns the outcome of s once the log has committed the resolved record logged at position. No
+// shard can change that outcome, so none reports it.
+func (s *submission) buildResolvedOutcome(logged []byte, position txn.Position) shard.Outcome {
+	outcome := shard.Outcome{ID: s.header.ID, Position: position, Status: shard.StatusCommitted, Results: s.results, IsResolved: true}
+	if s.isRepaired {
+		outcome.RepairedRecord = logged
+	}
+	return outcome
 }

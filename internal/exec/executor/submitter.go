@@ -72,9 +72,10 @@ type submission struct {
 	copies  []txn.ValueCopy
 	// areValuesTooLarge is set once a home has answered with message.ValuesTooLarge.
 	areValuesTooLarge bool
-	// resolution and results are from Submission.Speculation.
+	// resolution and results are from Submission.Speculation, unless isRepaired is set.
 	resolution txn.Resolution
 	results    []byte
+	isRepaired bool
 	// missing is the homes whose logs have not shown the record yet.
 	missing             txn.HomeSet
 	submittedAt, sentAt txn.Time
@@ -243,13 +244,14 @@ func (u *submitter) observeBatch(now txn.Time, stream txn.Stream, batch *txn.Bat
 	if len(u.unaccepted) == 0 {
 		return
 	}
+	u.takeRepairedResultsLocked(batch)
 	for _, entry := range batch.Entries {
 		r := codec.NewReader(entry.Record)
 		if id := txn.DecodeID(&r); id.Origin == u.self {
 			if s := u.byID[id]; s != nil {
 				s.missing = s.missing.Without(stream.Home)
 				if txn.IsResolvedRecord(entry.Record) {
-					u.completeLocked(s.buildResolvedOutcome(txn.NewLocalPosition(batch.Seal, stream, entry.Index)))
+					u.completeLocked(s.buildResolvedOutcome(entry.Record, txn.NewLocalPosition(batch.Seal, stream, entry.Index)))
 				}
 			}
 		}

@@ -35,6 +35,8 @@ type Outcome struct {
 	Values personal.Values
 	// IsResolved is set if the log holds the record as a write set.
 	IsResolved bool
+	// RepairedRecord is the encoding of that write set if the leader has computed it, and Results, instead of the gateway.
+	RepairedRecord []byte
 	// AreValuesTooLarge is set by the submitter if a home has answered with message.ValuesTooLarge.
 	AreValuesTooLarge bool
 }

@@ -31,18 +31,22 @@ func (g *Gateway) noteCommit(request *executor.Submission, era *eraState, outcom
 	}
 	counts.Resolved.Add(1)
 	if g.verifiesWriteSets {
-		go g.verifyWriteSet(request, era, outcome.Position)
+		go g.verifyWriteSet(request, era, *outcome)
 	}
 }
 
 // verifyWriteSet replays a resolved record on the snapshot just below its position, and panics if the writes or
 // the results differ. It gives up if it cannot read that snapshot.
-func (g *Gateway) verifyWriteSet(request *executor.Submission, era *eraState, position txn.Position) {
+func (g *Gateway) verifyWriteSet(request *executor.Submission, era *eraState, outcome shard.Outcome) {
 	defer g.CommitCounts.runningVerifications.Add(-1)
 	if g.CommitCounts.runningVerifications.Add(1) > maxVerificationCount {
 		return
 	}
-	record, speculation := &request.Record, request.Speculation
+	record, position, writes := &request.Record, outcome.Position, request.Speculation.Writes
+	if outcome.RepairedRecord != nil {
+		repaired, _ := txn.DecodeRecord(outcome.RepairedRecord) // a malformed one differs from the replay
+		writes = txn.WriteSet{Keys: repaired.Footprint.Keys, Assignments: repaired.Program}
+	}
 	below := &snapshot{position: position.GetPredecessor(), covered: record.Homes, isFixed: true}
 	inputs, err := workspace.LoadInputs(&source{session: g.startInternalSession(), era: era, snapshot: below}, &record.Footprint)
 	if err != nil {
@@ -50,8 +54,8 @@ func (g *Gateway) verifyWriteSet(request *executor.Submission, era *eraState, po
 	}
 	// A session that has started no call has no deadline.
 	evaluate := newSession(g, &Settings{}).writer.bindProgram(era, record.Program)
-	results, err := workspace.VerifyWriteSet(record, inputs, era.global, evaluate, &speculation.Writes)
-	if err == nil && (position.Era != era.number || !bytes.Equal(results, speculation.Results)) {
+	results, err := workspace.VerifyWriteSet(record, inputs, era.global, evaluate, &writes)
+	if err == nil && (position.Era != era.number || !bytes.Equal(results, outcome.Results)) {
 		err = errors.New("the era or the results differ from those of the replay")
 	}
 	if err != nil {

@@ -154,7 +154,7 @@ func (r *replica) createWriter(config Config) batchlog.Writer {
 			noticeRecipients = nil
 		}
 		r.sequencer = sequencer.New(sequencer.Config{
-			Self: config.Self, Topology: config.Topology, Stream: r.stream, GetEraLead: config.GetEraLead,
+			Self: config.Self, Topology: config.Topology, Stream: r.stream, GetEraLead: config.GetEraLead, Repairer: config.Repairer,
 			AnnounceCertificate: func(certificate txn.Certificate) {
 				notice := NewCertify(0, r.stream, certificate)
 				notice.Kind = message.CertificateNotice

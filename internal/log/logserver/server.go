@@ -24,6 +24,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/raftlog"
+	"github.com/domicile-db/domicile/internal/log/sequencer"
 )
 
 const truncationInterval = time.Second
@@ -45,6 +46,8 @@ type Config struct {
 	Flush func()
 	// GetEraLead returns sequencer.ComputeEraLead of the highest measured round trip to any region.
 	GetEraLead func() time.Duration
+	// Repairer is that of sequencer.Config.
+	Repairer sequencer.Repairer
 	// IsRemote is feed.Publisher.IsRemote for the logs of this node's region. It may be nil.
 	IsRemote func(txn.NodeID) bool
 	// CompressesBatches applies to the batches that go to the mirrors of other regions.

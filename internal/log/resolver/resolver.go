@@ -1,6 +1,6 @@
 // Package resolver tells the leader of a home's log whether the rows that a gateway has read are still current at the
-// next position. It remembers recent writes in bounded memory. Whatever it has forgotten or merged counts as a
-// conflict, which only makes the record a replayed one. Its state ends with the leadership.
+// next position, and which newer rows a repair could use instead. It remembers recent writes in bounded memory. Whatever
+// it has forgotten or merged counts as a conflict, which only makes the record a replayed one. Its state ends with the leadership.
 package resolver
 
 import (
@@ -10,6 +10,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -21,8 +23,8 @@ const (
 	// maxExactKeyCount bounds the time that one record takes from the leader. The keys of a larger one stand for their
 	// whole relations.
 	maxExactKeyCount = 1 << 15
-	// maxFragmentBytes bounds the fragments that wait for their positions.
-	maxFragmentBytes = 32 << 20
+	// maxNewerRowCount bounds the stale reads of a record that can be repaired.
+	maxNewerRowCount = 64
 )
 
 // batchNumber counts the batches of one Resolver. The tail at its start has number 0.
@@ -35,24 +37,29 @@ type relationMarks struct {
 	partitionSpan, wideSpan batchNumber
 }
 
-type fragment struct {
-	position txn.Seal
-	record   []byte
+// NewerRow is the current row of a key that a gateway has read. Row is nil if the key is absent.
+type NewerRow struct {
+	Key txn.Key
+	Row row.Row
 }
 
 // Resolver is the recent writes of one home.
 type Resolver struct {
 	// floor is a seal above which every write has been or will be recorded.
 	floor txn.Seal
-	// seals holds the last batches of the current era. The last element is that of batch current.
+	// seals holds the last batches of era. The last element is that of batch current.
 	seals   []txn.Seal
+	era     txn.Era
 	current batchNumber
-	// fragments is the accepted cross-border records above the last seal, in order of position.
-	fragments     []fragment
+	// fragments is the accepted cross-border records above the last seal.
+	fragments     fragmentHeap
 	fragmentBytes int
+	// verdicts is those of batch current.
+	verdicts []txn.Verdict
 
 	marks     markTable
 	adds      addHistory
+	rows      rowCache
 	relations map[txn.RelationID]*relationMarks
 
 	decoder txn.RecordDecoder
@@ -62,39 +69,32 @@ type Resolver struct {
 // fragment need not count: its time has passed, so it lies below every seal of its era that follows tail.
 func New(tail, highestFragment txn.Seal, historyBytes int) *Resolver {
 	return &Resolver{
-		floor: txn.MaxSeal(tail, highestFragment), seals: []txn.Seal{tail},
-		marks: newMarkTable(historyBytes), relations: map[txn.RelationID]*relationMarks{},
+		floor: txn.MaxSeal(tail, highestFragment), seals: []txn.Seal{tail}, era: tail.Era,
+		marks: newMarkTable(historyBytes), rows: newRowCache(historyBytes), relations: map[txn.RelationID]*relationMarks{},
 	}
 }
 
-// AddFragment takes an encoded cross-border record before the StartBatch of the batch that accepts it.
-func (r *Resolver) AddFragment(position txn.Seal, record []byte) {
-	if r.fragmentBytes+len(record) > maxFragmentBytes {
-		r.floor = txn.MaxSeal(r.floor, position)
-		return
-	}
-	index := sort.Search(len(r.fragments), func(i int) bool { return position.Less(r.fragments[i].position) })
-	r.fragments, r.fragmentBytes = slices.Insert(r.fragments, index, fragment{position, record}), r.fragmentBytes+len(record)
-}
-
-// StartBatch begins the next batch, and records the writes of the fragments that seal covers.
+// StartBatch begins the next batch, and handles the fragments that precede its single-home records.
 func (r *Resolver) StartBatch(seal txn.Seal) {
 	if r.current == math.MaxUint32 {
 		clear(r.marks.sets)
-		r.current, r.adds, r.seals = 0, addHistory{}, nil
-	}
-	if len(r.seals) == 0 || r.getSeal().Era != seal.Era {
-		// No earlier read resolves from here on, so the marks of dropped relations can go.
+		clear(r.rows.slots)
 		clear(r.relations)
-		r.seals = nil
+		r.current, r.adds, r.seals = 0, addHistory{}, nil
 	}
 	r.current++
 	r.seals = append(r.seals[max(len(r.seals)-maxSealCount, 0):], seal)
 	r.adds.startBatch(r.current)
-	for len(r.fragments) > 0 && !seal.Less(r.fragments[0].position) {
-		r.RecordWrites(r.fragments[0].record)
-		r.fragmentBytes -= len(r.fragments[0].record)
-		r.fragments[0], r.fragments = fragment{}, r.fragments[1:]
+	r.passFragments(txn.Position{Era: seal.Era, Time: seal.Time})
+	r.enterEra(seal.Era)
+}
+
+// enterEra precedes each position in era. No read from before the current batch is valid in a new era, so the marks of
+// dropped relations can go.
+func (r *Resolver) enterEra(era txn.Era) {
+	if era != r.era {
+		clear(r.relations)
+		r.era, r.seals = era, r.seals[len(r.seals)-1:]
 	}
 }
 
@@ -125,9 +125,17 @@ func (r *Resolver) RecordWrites(encoded []byte) {
 		r.floor = txn.MaxSeal(r.floor, r.getSeal())
 		return
 	}
+	assignments := codec.NewReader(record.Program)
 	for i := range record.Footprint.Keys {
-		if access := &record.Footprint.Keys[i]; access.Mode != txn.Read {
-			r.recordKey(access, len(record.Footprint.Keys) <= maxExactKeyCount)
+		switch access := &record.Footprint.Keys[i]; {
+		case access.Mode == txn.Read:
+		case len(record.Footprint.Keys) > maxExactKeyCount:
+			relation := r.openRelation(access.Key)
+			relation.anyWrite, relation.wideSpan = r.current, r.current
+		case record.IsResolved && access.Mode == txn.Write:
+			r.rows.putRow(r.recordKey(access), access.Key, txn.DecodeAssignment(&assignments).Row, r.current)
+		default:
+			r.rows.removeRow(r.recordKey(access))
 		}
 	}
 	for _, access := range record.Footprint.Spans {
@@ -137,19 +145,16 @@ func (r *Resolver) RecordWrites(encoded []byte) {
 	}
 }
 
-func (r *Resolver) recordKey(access *txn.KeyAccess, isExact bool) {
-	relation := r.openRelation(access.Key)
-	relation.anyWrite = r.current
-	if !isExact {
-		relation.wideSpan = r.current
-		return
-	}
+// recordKey returns the hash of the key.
+func (r *Resolver) recordKey(access *txn.KeyAccess) uint64 {
+	r.openRelation(access.Key).anyWrite = r.current
 	hash, kind := xxhash.Sum64(access.Key), keyAssigned
 	if access.Mode == txn.Add && r.adds.tryRecord(hash, access.Bounds) {
 		kind = keyAdded
 	}
 	r.marks.setMark(hash, kind, r.current)
 	r.marks.setMark(hashPartition(access.Key), partitionWritten, r.current)
+	return hash
 }
 
 func (r *Resolver) recordSpan(span txn.Span) {
@@ -166,25 +171,38 @@ func (r *Resolver) recordSpan(span txn.Span) {
 
 func hashPartition(key txn.Key) uint64 { return xxhash.Sum64(key.PartitionPrefix()) }
 
-// ValidateReads reports whether an encoded txn.ReadSet holds after the writes recorded so far.
-func (r *Resolver) ValidateReads(encoded []byte) bool {
+// FindNewerRows checks an encoded txn.ReadSet against the writes recorded so far. It returns the current row of each stale
+// key, or fails if it lacks one. So the read set holds if it succeeds with no row.
+func (r *Resolver) FindNewerRows(encoded []byte) (newerRows []NewerRow, areKnown bool) {
 	defer r.releaseLargeFootprint(encoded)
 	readSet, err := r.decoder.DecodeReadSet(encoded)
-	if err != nil || readSet.Era != r.getSeal().Era {
-		return false
+	if err != nil || readSet.Era != r.era {
+		return nil, false
 	}
 	reads := &readSet.Reads
 	seen, isKnown := r.findLastBatch(readSet.Frontier)
 	if !isKnown {
-		return len(reads.Keys)+len(reads.Spans) == 0
+		return nil, len(reads.Keys)+len(reads.Spans) == 0
 	}
 	r.marks.prefetchKeys(reads.Keys)
 	for i := range reads.Keys {
-		if !r.isKeyCurrent(&reads.Keys[i], seen, len(reads.Keys) <= maxExactKeyCount) {
-			return false
+		access := &reads.Keys[i]
+		relation := r.relations[access.Key.GetRelation()]
+		if relation == nil || relation.anyWrite <= seen {
+			continue
+		}
+		if len(reads.Keys) > maxExactKeyCount || r.hasSpanWrite(relation, access.Key, seen) {
+			return nil, false
+		}
+		if hash := xxhash.Sum64(access.Key); !r.isKeyCurrent(access, hash, seen) {
+			newer, isFound := r.rows.findRow(hash, access.Key, seen)
+			if !isFound || len(newerRows) == maxNewerRowCount {
+				return nil, false
+			}
+			newerRows = append(newerRows, NewerRow{access.Key, newer})
 		}
 	}
-	return !slices.ContainsFunc(reads.Spans, func(access txn.SpanAccess) bool { return !r.isSpanCurrent(access.Span, seen) })
+	return newerRows, !slices.ContainsFunc(reads.Spans, func(access txn.SpanAccess) bool { return !r.isSpanCurrent(access.Span, seen) })
 }
 
 // findLastBatch returns the last batch that frontier covers. It fails if the writes after that are not all known, or if
@@ -197,16 +215,12 @@ func (r *Resolver) findLastBatch(frontier txn.Seal) (_ batchNumber, isKnown bool
 	return r.current - batchNumber(len(r.seals)-coveredCount), true
 }
 
-func (r *Resolver) isKeyCurrent(access *txn.KeyAccess, seen batchNumber, isExact bool) bool {
-	switch relation := r.relations[access.Key.GetRelation()]; {
-	case relation == nil || relation.anyWrite <= seen:
-		return true
-	case !isExact || relation.wideSpan > seen:
-		return false
-	case relation.partitionSpan > seen && r.marks.getMark(hashPartition(access.Key), partitionSpanWritten) > seen:
-		return false
-	}
-	hash := xxhash.Sum64(access.Key)
+// hasSpanWrite reports whether a span that may contain key has been written after batch seen.
+func (r *Resolver) hasSpanWrite(relation *relationMarks, key txn.Key, seen batchNumber) bool {
+	return relation.wideSpan > seen || relation.partitionSpan > seen && r.marks.getMark(hashPartition(key), partitionSpanWritten) > seen
+}
+
+func (r *Resolver) isKeyCurrent(access *txn.KeyAccess, hash uint64, seen batchNumber) bool {
 	if r.marks.getMark(hash, keyAssigned) > seen {
 		return false
 	}

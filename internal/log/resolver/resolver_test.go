@@ -24,6 +24,15 @@ func encodeReads(frontier txn.Seal, keys ...txn.KeyAccess) []byte {
 	return (&txn.ReadSet{Era: frontier.Era, Frontier: frontier, Reads: txn.Footprint{Keys: keys}}).Encode()
 }
 
+func (r *Resolver) validateReads(readSet []byte) bool {
+	newerRows, areKnown := r.FindNewerRows(readSet)
+	return areKnown && newerRows == nil
+}
+
+func newFragment(seal txn.Seal, serial uint64, record, readSet []byte) *Fragment {
+	return &Fragment{Verdict: txn.Verdict{Position: txn.NewCrossBorderPosition(seal, txn.ID{Serial: serial})}, Record: record, ReadSet: readSet}
+}
+
 // drawFootprint returns one key or span with mode, or an add whose bounds are below maxAmount.
 func drawFootprint(random *rand.Rand, mode txn.Mode, maxAmount int64) txn.Footprint {
 	key := buildKey(txn.RelationID(1+random.IntN(2)), random.Int64N(4), random.Int64N(3))
@@ -70,14 +79,14 @@ func TestValidationNeverMissesAConflict(t *testing.T) {
 		validCount, acceptedCount := 0.0, 0.0
 		for batch := 1; batch < batchCount; batch++ {
 			fragment, position := drawFootprint(random, txn.Write, 10), batch+random.IntN(maxFragmentLead)
-			r.AddFragment(txn.Seal{Time: txn.Time(position)}, (&txn.Record{Footprint: fragment}).Encode())
+			r.AddFragment(newFragment(txn.Seal{Time: txn.Time(2*position - 1)}, uint64(batch), (&txn.Record{Footprint: fragment}).Encode(), nil))
 			writesByBatch[position] = append(writesByBatch[position], fragment)
-			r.StartBatch(txn.Seal{Time: txn.Time(batch)})
+			r.StartBatch(txn.Seal{Time: txn.Time(2 * batch)})
 			for range random.IntN(4) {
 				seen := max(batch-1-random.IntN([]int{4, 200}[random.IntN(2)]), 0)
-				readSet := txn.ReadSet{Frontier: txn.Seal{Time: txn.Time(seen)}, Reads: drawFootprint(random, txn.Read, 30)}
+				readSet := txn.ReadSet{Frontier: txn.Seal{Time: txn.Time(2 * seen)}, Reads: drawFootprint(random, txn.Read, 30)}
 				isValid := !hasConflict(readSet.Reads, slices.Concat(writesByBatch[seen+1:batch+1]...))
-				if r.ValidateReads(readSet.Encode()) {
+				if r.validateReads(readSet.Encode()) {
 					require.True(t, isValid, "batch %d accepts %+v", batch, readSet)
 					acceptedCount++
 				}
@@ -111,7 +120,9 @@ func TestForgottenWritesCountAsConflicts(t *testing.T) {
 		"large record": func(r *Resolver) {
 			r.RecordWrites(encodeRecord(slices.Repeat([]txn.KeyAccess{write}, maxExactKeyCount+1)...))
 		},
-		"large fragment": func(r *Resolver) { r.AddFragment(txn.Seal{Time: 3}, bytes.Repeat([]byte{0}, maxFragmentBytes+1)) },
+		"large fragment": func(r *Resolver) {
+			r.AddFragment(newFragment(txn.Seal{Time: 3}, 1, bytes.Repeat([]byte{0}, maxFragmentBytes+1), nil))
+		},
 		"overflowing sum": func(r *Resolver) {
 			r.RecordWrites(encodeRecord(buildAdd(read.Key, math.MaxInt64), buildAdd(read.Key, math.MaxInt64), buildAdd(read.Key, 3)))
 		},
@@ -134,9 +145,9 @@ func TestForgottenWritesCountAsConflicts(t *testing.T) {
 		frontier := txn.Seal{Time: 1}
 		r := New(frontier, txn.Seal{}, DefaultHistoryBytes)
 		startBatches(r, 1)
-		require.True(t, r.ValidateReads(encodeReads(frontier, read)), name)
+		require.True(t, r.validateReads(encodeReads(frontier, read)), name)
 		change(r)
-		require.False(t, r.ValidateReads(encodeReads(frontier, read)), name)
+		require.False(t, r.validateReads(encodeReads(frontier, read)), name)
 	}
 }
 
@@ -147,12 +158,12 @@ func TestFrontierMustLieBetweenFloorAndCurrentBatch(t *testing.T) {
 	}
 	read := txn.KeyAccess{Key: buildKey(1, 1, 1)}
 	for frontier, expected := range map[txn.Time]bool{9: false, 10: false, 24: false, 25: true, 39: true, 40: false} {
-		require.Equal(t, expected, r.ValidateReads(encodeReads(txn.Seal{Time: frontier}, read)), frontier)
+		require.Equal(t, expected, r.validateReads(encodeReads(txn.Seal{Time: frontier}, read)), frontier)
 	}
 	// A frontier that stops below a fragment of the old era may have a later time than the new era's seals.
 	r.StartBatch(txn.Seal{Era: 1, Time: 50})
 	r.StartBatch(txn.Seal{Era: 1, Time: 60})
-	require.False(t, r.ValidateReads((&txn.ReadSet{Era: 1, Frontier: txn.Seal{Time: 55}, Reads: txn.Footprint{Keys: []txn.KeyAccess{read}}}).Encode()))
+	require.False(t, r.validateReads((&txn.ReadSet{Era: 1, Frontier: txn.Seal{Time: 55}, Reads: txn.Footprint{Keys: []txn.KeyAccess{read}}}).Encode()))
 }
 
 // BenchmarkResolveRecord validates and records transactions that read five random keys, assign three and add to one.
@@ -177,7 +188,7 @@ func BenchmarkResolveRecord(b *testing.B) {
 		if index%recordsPerBatch == 0 {
 			r.StartBatch(txn.Seal{Time: txn.Time(index/recordsPerBatch + 1)})
 		}
-		if r.ValidateReads(readSets[index]) {
+		if r.validateReads(readSets[index]) {
 			resolvedCount++
 		}
 		r.RecordWrites(records[index])

@@ -7,10 +7,11 @@ import (
 
 // Resolver has the methods of resolver.Resolver.
 type Resolver interface {
-	AddFragment(position txn.Seal, record []byte)
+	AddFragment(*resolver.Fragment)
 	StartBatch(seal txn.Seal)
-	ValidateReads(readSet []byte) bool
+	FindNewerRows(readSet []byte) (_ []resolver.NewerRow, areKnown bool)
 	RecordWrites(record []byte)
+	FinishBatch() []txn.Verdict
 }
 
 // ResolverFactory returns the Resolver of one leadership. Its parameters are those of resolver.New.
@@ -30,26 +31,53 @@ func (s *Sequencer) createResolver(tail txn.Seal) Resolver {
 	return resolver.New(tail, s.highestFragment, resolver.DefaultHistoryBytes)
 }
 
-// resolveRecords replaces each record of the batch with seal by its write set, if nothing that it read has changed.
-func (s *Sequencer) resolveRecords(seal txn.Seal, accepted []*submission) {
+// batchResolution orders the records of one batch.
+type batchResolution struct {
+	resolver        Resolver
+	ordered         []*submission
+	repairedResults []txn.RepairedResult
+}
+
+// appendRecord gives item the next index, and so its position if it has one home.
+func (b *batchResolution) appendRecord(item *submission) {
+	if b.ordered = append(b.ordered, item); !item.header.IsCrossBorder() {
+		b.resolver.RecordWrites(item.record)
+	}
+}
+
+// resolveRecords replaces each record of the batch with seal by its write set, if nothing that it read has changed. It
+// moves the records that it tries to repair to the end of accepted.
+func (s *Sequencer) resolveRecords(seal txn.Seal, accepted []*submission) ([]txn.Verdict, []txn.RepairedResult) {
 	r := s.leader.resolver
 	if r == nil {
-		return
+		return nil, nil
 	}
 	// A fragment may precede the single-home records of the batch that accepts it.
 	for _, item := range accepted {
 		if item.header.IsCrossBorder() {
-			r.AddFragment(item.header.Position.GetSeal(), item.record)
+			verdict := txn.Verdict{Position: item.header.Position, Buckets: item.header.Buckets, Writes: item.resolution.Record}
+			r.AddFragment(&resolver.Fragment{Verdict: verdict, Record: item.record, ReadSet: item.resolution.ReadSet})
 		}
 	}
 	r.StartBatch(seal)
+	var plan repairPlan
+	batch := batchResolution{resolver: r, ordered: accepted[:0]}
 	for _, item := range accepted {
-		if item.header.IsCrossBorder() {
-			continue
+		if !item.header.IsCrossBorder() && txn.IsResolvedRecord(item.resolution.Record) {
+			switch newerRows, areKnown := r.FindNewerRows(item.resolution.ReadSet); {
+			case areKnown && newerRows == nil:
+				item.record = item.resolution.Record
+			case areKnown && s.config.Repairer != nil && plan.tryAdd(item, newerRows):
+				continue
+			}
 		}
-		if txn.IsResolvedRecord(item.resolution.Record) && r.ValidateReads(item.resolution.ReadSet) {
-			item.record = item.resolution.Record
-		}
-		r.RecordWrites(item.record)
+		batch.appendRecord(item)
 	}
+	if plan.recordCount > 0 {
+		s.config.Repairer.ResetBudget()
+	}
+	for _, items := range plan.rounds {
+		batch.repairRound(s.config.Repairer, items)
+	}
+	return r.FinishBatch(), batch.repairedResults
 }

@@ -40,6 +40,8 @@ type Config struct {
 	IsClockUsable func() bool
 	// GetReleasedSequence, unless nil, returns the batch above which the mirrors must not truncate.
 	GetReleasedSequence func() uint64
+	// Repairer may be nil. Every stale record is then replayed.
+	Repairer Repairer
 }
 
 // submission is a record that waits for a batch.
@@ -274,11 +276,11 @@ func (s *Sequencer) Tick(now txn.Time) error {
 	if s.isGlobal() && len(accepted) == 0 && leader.sealedAt != 0 {
 		return nil
 	}
-	s.resolveRecords(seal, accepted)
+	verdicts, repairedResults := s.resolveRecords(seal, accepted)
 	batch := txn.Batch{
 		Sequence: leader.tail.Sequence + 1, Seal: seal, PreviousHash: leader.tail.Hash, Leader: s.config.Self, StartsTerm: leader.sealedAt == 0,
 		MirroredSequence: max(leader.tail.MirroredSequence, s.GetMirroredSequence()), MirroredTimes: s.listMirroredTimes(seal),
-		Certificates: leader.certificates, Entries: make([]txn.Entry, len(accepted)),
+		Certificates: leader.certificates, Verdicts: verdicts, RepairedResults: repairedResults, Entries: make([]txn.Entry, len(accepted)),
 	}
 	sections := make([][]byte, len(accepted))
 	for i, item := range accepted {

@@ -39,7 +39,8 @@ type logObserver struct {
 	values map[txn.Reference][]byte
 	fences fenceOracle
 	// send carries the subscribers' requests. It discards them unless followHomeLogs replaces it.
-	send message.Sender
+	send          message.Sender
+	repairedCount int
 	// ignoresMessages is set if the logs may lose batches, so that only their final state counts.
 	ignoresMessages bool
 	// allowsStaleWriteSets makes serial execution install a write set that differs from its replay.
@@ -80,6 +81,7 @@ func (o *logObserver) observe(now txn.Time, m message.Message) error {
 }
 
 func (o *logObserver) observeBatch(stream txn.Stream, batch *txn.Batch) error {
+	o.repairedCount += len(batch.RepairedResults)
 	for _, entry := range batch.Entries {
 		if hometransfer.IsCommand(entry.Record) {
 			continue

@@ -129,7 +129,7 @@ func (n *node) newResolver(tail, highestFragment txn.Seal) sequencer.Resolver {
 		historyBytes = resolver.DefaultHistoryBytes
 	}
 	return &defectiveResolver{
-		Resolver: resolver.New(tail, highestFragment, historyBytes), defect: defect, historyBytes: historyBytes,
+		Resolver: resolver.New(tail, highestFragment, historyBytes), defect: defect, historyBytes: historyBytes, assignedRows: assignedRows{},
 		floor: txn.MaxSeal(tail, highestFragment), seal: tail, highestFragment: highestFragment, restarts: n.simulation.options.RestartsResolvers,
 	}
 }
@@ -141,14 +141,15 @@ type defectiveResolver struct {
 	floor, seal, highestFragment txn.Seal
 	historyBytes, batchCount     int
 	restarts                     bool
+	assignedRows                 assignedRows
 }
 
 // restartBatchCount is the interval of Options.RestartsResolvers. Real changes of leader are too rare to expose IgnoreFloor.
 const restartBatchCount = 16
 
-func (r *defectiveResolver) AddFragment(position txn.Seal, record []byte) {
-	r.highestFragment = txn.MaxSeal(r.highestFragment, position)
-	r.Resolver.AddFragment(position, record)
+func (r *defectiveResolver) AddFragment(fragment *resolver.Fragment) {
+	r.highestFragment = txn.MaxSeal(r.highestFragment, fragment.Verdict.Position.GetSeal())
+	r.Resolver.AddFragment(fragment)
 }
 
 func (r *defectiveResolver) StartBatch(seal txn.Seal) {
@@ -161,18 +162,25 @@ func (r *defectiveResolver) StartBatch(seal txn.Seal) {
 }
 
 func (r *defectiveResolver) RecordWrites(record []byte) {
+	if r.defect == KeepCachedRows {
+		r.assignedRows.addRecord(record)
+	}
 	if r.defect != IgnoreReplayedWrites || txn.IsResolvedRecord(record) {
 		r.Resolver.RecordWrites(record)
 	}
 }
 
-func (r *defectiveResolver) ValidateReads(encoded []byte) bool {
-	readSet, err := new(txn.RecordDecoder).DecodeReadSet(encoded)
+func (r *defectiveResolver) FindNewerRows(encoded []byte) ([]resolver.NewerRow, bool) {
+	readSet, _ := new(txn.RecordDecoder).DecodeReadSet(encoded)
 	switch r.defect {
 	case IgnoreFloor:
 		readSet.Frontier = txn.MaxSeal(readSet.Frontier, r.floor)
 	case IgnoreEra:
 		readSet.Era = r.seal.Era
 	}
-	return err == nil && r.Resolver.ValidateReads(readSet.Encode())
+	newerRows, areKnown := r.Resolver.FindNewerRows(readSet.Encode())
+	if !areKnown && r.defect == KeepCachedRows && readSet.Era == r.seal.Era {
+		return r.assignedRows.findRows(&readSet.Reads)
+	}
+	return newerRows, areKnown
 }

@@ -20,7 +20,8 @@ func deriveResolverOptions(seed uint64) sim.Options {
 func TestResolvedRecordsMatchSerialExecution(t *testing.T) {
 	t.Parallel()
 	runSeeds(t, max(*seedCount/3, 1), deriveResolverOptions, func(t *testing.T, summary sim.Summary) {
-		require.Positive(t, summary.ResolvedCount)
+		require.Greater(t, summary.ResolvedCount, summary.RepairedCount)
+		require.Positive(t, summary.RepairedCount)
 		require.Greater(t, summary.OutcomeCounts[shard.StatusCommitted], summary.CrossBorderCount)
 	})
 }
@@ -58,6 +59,9 @@ func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 		"DropOverwrittenVersions": {sim.DropOverwrittenVersions, "write set|diverged"},
 		"ResolveCopiedReference":  {sim.ResolveCopiedReference, "has the values"},
 		"SkipAbsentDeletions":     {sim.SkipAbsentDeletions, "installed writes with digest"},
+		"SkipSecondValidation":    {sim.SkipSecondValidation, wrongWriteSet},
+		"KeepCachedRows":          {sim.KeepCachedRows, wrongWriteSet},
+		"ReturnGatewayResults":    {sim.ReturnGatewayResults, `RepairedRecord:\[\d.*serial execution gives`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -150,8 +150,8 @@ type Summary struct {
 	// PartialCount the number that only some homes accepted.
 	CrossBorderCount, PartialCount           int
 	ReadCount, CrashCount, AmbiguousAddCount int
-	// ResolvedCount is the number of records that were logged as write sets.
-	ResolvedCount int
+	// ResolvedCount is the number of records that were logged as write sets, and RepairedCount those of them that a leader computed.
+	ResolvedCount, RepairedCount int
 	// WipedLogCount and RestoredLogCount count the starts on empty and on old log files.
 	WipedLogCount, RestoredLogCount int
 	// OutageRebootCount is the number of zones that resumed after a reboot while another zone was down.
@@ -384,6 +384,7 @@ func (s *simulation) summarize() Summary {
 	for _, a := range s.attempts {
 		summary.OutcomeCounts[a.outcome.Status]++
 	}
+	summary.RepairedCount = s.observer.repairedCount
 	summary.ViewChangeCount = len(s.observer.fences.members) - 1
 	for _, logged := range s.observer.records {
 		if logged.record.IsResolved {

@@ -120,6 +120,8 @@ func (s *simulation) startResolverTransaction(t *clientTransaction) {
 			n.schedule(s.drawDuration(100*time.Millisecond), func(txn.Time) { s.submit(t) })
 		}
 		return
+	case 3, 4:
+		s.startRepairBurst(n)
 	}
 	s.submit(t)
 }

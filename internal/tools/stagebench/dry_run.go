@@ -178,5 +178,5 @@ func (r *dryRunner) speculate(record *txn.Record, frontier txn.Seal) txn.Resolut
 		return txn.Resolution{}
 	}
 	resolved := record.BuildResolved(&speculation.Writes, shard.SelectExecutingBucket(&record.Footprint))
-	return txn.Resolution{Record: resolved.Encode(), ReadSet: speculation.ReadSet.Encode()}
+	return txn.Resolution{Record: resolved.Encode(), ReadSet: speculation.ReadSet.Encode(), Inputs: speculation.Inputs}
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/exec/repair"
+	"github.com/domicile-db/domicile/internal/log/sequencer"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/storage/personal"
@@ -67,6 +69,27 @@ func (d *referenceDatabase) setGlobal(global *globallog.Snapshot) (err error) {
 	d.global = global
 	d.catalog, err = d.engine.LoadCatalog(workspace.NewBuffer(global))
 	return err
+}
+
+// ResetBudget implements sequencer.Repairer, without a limit on time.
+func (*referenceDatabase) ResetBudget() {}
+
+// RunRepairs implements sequencer.Repairer.
+func (d *referenceDatabase) RunRepairs(requests []sequencer.RepairRequest) (repairs []*sequencer.Repair) {
+	config := d.buildRepairConfig()
+	for i := range requests {
+		repairs = append(repairs, config.RunRepair(&requests[i]))
+	}
+	return repairs
+}
+
+func (d *referenceDatabase) buildRepairConfig() repair.Config {
+	return repair.Config{
+		GetGlobalSnapshot: func(txn.Era) *globallog.Snapshot { return d.global }, EstimateStepCount: sql.EstimateStepCount,
+		Evaluate: func(_ *globallog.Snapshot, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
+			return d.engine.Replay(d.catalog, store, program, encodeResults)
+		},
+	}
 }
 
 func findRow(rows []referenceRow, key txn.Key) (int, bool) {

@@ -103,7 +103,7 @@ func (s *simulation) createLog(directory string, home txn.Home) (*logWriter, err
 	stream := txn.Stream{Home: home}
 	log := &logWriter{file: file, writer: bufio.NewWriter(file), Sequencer: sequencer.New(sequencer.Config{
 		Self: s.topology.ListSequencers(stream)[0], Topology: s.topology, Stream: stream,
-		AnnounceCertificate: func(txn.Certificate) {}, GetEraLead: func() time.Duration { return 0 },
+		AnnounceCertificate: func(txn.Certificate) {}, GetEraLead: func() time.Duration { return 0 }, Repairer: s.database,
 	})}
 	log.StartLeading(s.now, log, batchlog.Tail{})
 	return log, nil
