@@ -45,10 +45,13 @@ func (t *Transaction) ReproducesResults(c *catalog.Catalog, store kv.Store, call
 	return !slices.ContainsFunc(calls, func(call *Call) bool { return !t.ReproducesResult(c, store, call) })
 }
 
-// ReproducesResult runs call as the next of t, and reports whether it has the result that ExpectResult has received.
+// ReproducesResult runs call as the next of t, and reports whether it has the outcome that ExpectResult or ExpectFailure has received.
 func (t *Transaction) ReproducesResult(c *catalog.Catalog, store kv.Store, call *Call) bool {
 	result, err := t.Run(c, store, t.CopyCall(call), Reconnaissance)
-	return err == nil && t.newResultExpectation(call, result).plainDigest == call.plainDigest
+	if err != nil {
+		return call.IsExpectedFailure(err)
+	}
+	return t.newResultExpectation(call, result).plainDigest == call.plainDigest
 }
 
 func (t *Transaction) newResultExpectation(call *Call, result *Result) expectation {

@@ -23,7 +23,7 @@ func (t *Transaction) RepeatGatewayCalls() { t.oracle.RepeatGatewayCalls() }
 // CopyCall returns a call of t that equals call, which belongs to the transaction that t is a Fork of.
 func (t *Transaction) CopyCall(call *Call) *Call {
 	copied := *call
-	copied.transaction, copied.expectation = t, expectation{}
+	copied.transaction, copied.expectation, copied.RowLocks.Observer = t, expectation{}, nil
 	return &copied
 }
 

@@ -100,6 +100,12 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 		if call.Prepared.ReadsStatementTime() {
 			w.PutInt(int64(call.StatementTime))
 		}
+		if call.Prepared.compiled.effects.SkipsLockedRows {
+			w.PutCount(len(call.RowLocks.SkippedRows))
+			for _, row := range call.RowLocks.SkippedRows {
+				row.Encode(&w)
+			}
+		}
 		encodeRow(&w, call.arguments)
 	}
 	return w
@@ -195,6 +201,11 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 		}
 		if x.StatementTime = 0; s.effects.ReadsStatementTime {
 			x.StatementTime = txn.Time(r.GetInt())
+		}
+		if x.RowLocks.SkippedRows = nil; s.effects.SkipsLockedRows {
+			for range r.GetCount() {
+				x.RowLocks.SkippedRows = append(x.RowLocks.SkippedRows, txn.DecodeRowHash(&r))
+			}
 		}
 		arguments := x.PushValues(len(s.parameterTypes))
 		for i := range arguments {

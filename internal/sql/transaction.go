@@ -88,6 +88,7 @@ type attempt struct {
 type Call struct {
 	Prepared *Prepared
 	Portal   eval.Portal
+	RowLocks eval.RowLocks
 	// StatementTime is the gateway's clock when it bound the call, if Prepared.ReadsStatementTime.
 	StatementTime txn.Time
 
@@ -189,7 +190,7 @@ func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call 
 	if x.StatementTime = 0; call.Prepared.ReadsStatementTime() {
 		x.StatementTime = call.StatementTime
 	}
-	x.IsDeferredCall, x.Modifications = t.attempt.isDeferredCall, t.modifications
+	x.IsDeferredCall, x.Modifications, x.RowLocks = t.attempt.isDeferredCall, t.modifications, call.RowLocks
 	if t.attempt.catalog == nil {
 		x.SetSeed(environment.Seed)
 	} else if c != nil && c.Version == t.attempt.catalog.Version {

@@ -71,5 +71,8 @@ func (a *Account) WasRefusedForOthers() bool {
 	return a.refusedBytes > 0 && a.refusedBytes <= a.Pool.limitBytes/2
 }
 
+// GetUsedBytes returns the size of a.
+func (a *Account) GetUsedBytes() int { return int(a.usedBytes) }
+
 // ShrinkTo releases all but at most byteCount.
 func (a *Account) ShrinkTo(byteCount int) { _ = a.Resize(min(int(a.usedBytes), byteCount)) }

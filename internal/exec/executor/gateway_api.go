@@ -88,3 +88,8 @@ func (h *Handle) Submit(request *Submission) { h.submitter.submit(h.readClock(),
 // AbandonSubmission is Executor.AbandonSubmission for a request that was passed to Submit. When it returns,
 // request.Done has been called.
 func (h *Handle) AbandonSubmission(request *Submission) { h.submitter.abandon(request.Record.ID) }
+
+// GetHomeLeader returns the leader of the first partition of this region's log, or 0 if none is known.
+func (h *Handle) GetHomeLeader() txn.NodeID {
+	return h.published.Load().homes[h.submitter.region].streams[0].leader
+}

@@ -95,11 +95,15 @@ func (c clientSession) DiscardSequences() {
 // Close implements Session.
 func (c clientSession) Close() {
 	c.Discard()
+	c.rowLocks.releaseLocks(c.token)
 	c.session.Close()
 }
 
-// releaseLocks releases the advisory locks that have ended with the call or with its transaction.
+// releaseLocks releases the locks that have ended with the call or with its transaction.
 func (c clientSession) releaseLocks() {
+	if c.interactive == nil {
+		c.rowLocks.releaseLocks(c.token)
+	}
 	if c.effects != nil && c.interactive != nil {
 		c.effects.locks.ReleaseUnusedLocks()
 	} else if c.effects != nil {

@@ -16,7 +16,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
-// interactiveTransaction runs on a snapshot and takes no locks. At commit its calls are sequenced as
+// interactiveTransaction runs on a snapshot. At commit its calls are sequenced as
 // one record, which commits if each call gives the result that the client saw.
 type interactiveTransaction struct {
 	transaction
@@ -41,6 +41,8 @@ type interactiveTransaction struct {
 	schema *schemachange.Change
 	// writeRefusal is why an earlier call could run only outside the log, if one could.
 	writeRefusal error
+	// restoreAttempt returns t.sql to its state before the running call. It is set while t has a savepoint.
+	restoreAttempt func()
 	// pipeline holds the calls of the request in progress.
 	pipeline []Call
 }
@@ -122,9 +124,8 @@ func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 		t.source.snapshot, t.source.era = p, src.era
 		return nil
 	}
-	t.source, t.recorder = src, workspace.NewRecorder(src, g.region, t.referenceOwner)
-	s.storeMemory.ShrinkTo(0)
-	t.recorder.Memory = &s.storeMemory
+	t.source = src
+	s.replaceRecorder(t)
 	return nil
 }
 
@@ -226,7 +227,11 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 
 	var result *sql.Result
 	if t.writes || t.writeRefusal == nil {
-		result, err = t.sql.Run(c, t.recorder, bound, sql.Reconnaissance)
+		if prepared.LocksRows && t.isInteractive && s.isClient {
+			result, err = s.runLockingCall(t, bound)
+		} else {
+			result, err = t.sql.Run(c, t.recorder, bound, sql.Reconnaissance)
+		}
 		// A record has budgets and cannot sort on personal values, but a read-only transaction can.
 		if sqlerr.HasCode(err, sqlerr.FeatureNotSupported) || sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded) {
 			t.writeRefusal = err
@@ -236,6 +241,9 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 		// ROLLBACK TO has only undone the homed writes of a refused call.
 		t.recorder.GetAccesses().KeepHomes(0)
 		t.noteSavepointChange(err == nil && prepared.IsSavepointRollback())
+	}
+	if prepared.Statement.IsInternal {
+		defer func() { s.rowLocks.noteSavepointChange(t.sql.CountSavepoints(), prepared.IsSavepointRollback()) }()
 	}
 	switch {
 	case t.writeRefusal != nil && t.writes:

@@ -147,11 +147,12 @@ func (s *session) runRecoverableCall(t *interactiveTransaction, call Call) (*sql
 	if !t.sql.HasSavepoint() {
 		return s.runInteractiveCall(t, call)
 	}
-	restoreAttempt, writeRefusal, callCount := t.sql.SaveAttempt(), t.writeRefusal, len(t.calls)
+	t.restoreAttempt = t.sql.SaveAttempt()
+	writeRefusal, callCount := t.writeRefusal, len(t.calls)
 	isGlobal, writesGlobalRows, homes := t.isGlobal, t.writesGlobalRows, t.recorder.GetAccesses().CollectHomes()
 	result, err := s.runInteractiveCall(t, call)
 	if err != nil && len(t.calls) == callCount {
-		restoreAttempt()
+		t.restoreAttempt()
 		if t.writeRefusal = writeRefusal; t.writesGlobalRows {
 			// The call is not in the program, so it does not decide whether t is global or homed.
 			t.isGlobal, t.writesGlobalRows = isGlobal, writesGlobalRows

@@ -23,6 +23,7 @@ type session struct {
 	token txn.Position
 	// interactive is the open transaction, if there is one.
 	interactive *interactiveTransaction
+	rowLocks    heldRowLocks
 	sessionMemory
 	// snapshotTime is the time of the open snapshot, or 0.
 	snapshotTime          atomic.Int64

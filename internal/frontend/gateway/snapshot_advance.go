@@ -8,8 +8,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
-	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // advanceSnapshot makes the rest of the running execution see the writes up to position, which the token covers, or
@@ -104,23 +102,12 @@ func (s *session) tryMoveSnapshot(t *interactiveTransaction) (isMoved bool, err 
 
 // reproducesResults reports whether the calls of t, which have not written, have their earlier results on its snapshot.
 func (s *session) reproducesResults(t *interactiveTransaction) bool {
-	var expected []functionCall
-	for _, call := range t.calls {
-		expected = append(expected, call.functionCalls...)
-	}
-	repeatFunction := func(call *eval.GatewayCall) (value.Value, error) {
-		if len(expected) == 0 || expected[0].key != newFunctionCall(call).key {
-			return value.Null, errChangedEffects
-		}
-		original := expected[0]
-		expected = expected[1:]
-		return original.result, original.failure
-	}
-	fork := t.sql.Fork(s.checkInterrupt, repeatFunction)
+	repeater := newFunctionRepeater(t.calls)
+	fork := t.sql.Fork(s.checkInterrupt, repeater.repeatFunction)
 	fork.RepeatGatewayCalls()
 	// After a writeRefusal, t.calls is incomplete.
 	recorder := workspace.NewRecorder(t.source, s.gateway.region, t.referenceOwner)
-	return t.writeRefusal == nil && fork.ReproducesResults(t.source.era.catalog, recorder, t.bound) && len(expected) == 0
+	return t.writeRefusal == nil && fork.ReproducesResults(t.source.era.catalog, recorder, t.bound) && len(*repeater) == 0
 }
 
 // convertOutdatedError returns 40001 instead of an error that the definitions of an outdated snapshot may have caused.

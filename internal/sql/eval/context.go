@@ -77,6 +77,7 @@ type Context struct {
 	// AbortsOnWrite replaces that 25006 by ErrWriteReached.
 	AbortsOnWrite bool
 	Portal        Portal
+	RowLocks      RowLocks
 	// IsPastRowLimit is set once a SELECT has produced Portal.RowLimit rows.
 	IsPastRowLimit bool
 	// Modifications is nil unless a locking query is open.

@@ -43,7 +43,7 @@ var unreadFields = map[string]string{
 	"no effect without inheritance, grant options or grouping sets": `
 		Constraint.IsNoInherit RangeVar.Inh GrantRoleStmt.Behavior GrantStmt.Behavior SelectStmt.GroupDistinct`,
 	"selects only among PostgreSQL's locks": `
-		DropStmt.Concurrent IndexStmt.Concurrent LockingClause.Strength`,
+		DropStmt.Concurrent IndexStmt.Concurrent`,
 	"read from the statement's tokens": `
 		AlterEnumStmt.OldVal DeclareCursorStmt.Query IndexStmt.WhereClause ViewStmt.Query`,
 	"tunes only PostgreSQL's storage": `

@@ -6,6 +6,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -50,6 +51,8 @@ type query struct {
 
 	// lockedKeys is fromItem.lockedKeys for all items that a locking clause of the query covers.
 	lockedKeys []*relation
+	// lockClauses has the combined clauses of each of them.
+	lockClauses map[*relation]txn.LockClause
 	// checksLockedRows means that the query omits modified rows, or reports its lockedKeys to a cursor. See markLockingQueries.
 	checksLockedRows bool
 	// isJoined marks a subquery or a common table that is an input of a join.

@@ -23,6 +23,7 @@ func (b *compiler) buildQuery(q *query) *operator {
 		defer func() { b.isInChunkedQuery = false }()
 	}
 	input, isSorted := b.buildQueryInput(q)
+	input = buildSkipFilter(q, input)
 	if q.isGrouped {
 		input = b.buildFilter(b.buildGrouping(q, input), q.having)
 	}
@@ -77,7 +78,7 @@ func (b *compiler) buildQuery(q *query) *operator {
 		}
 		input = buildDistinct(input, b.generateKeys(keys))
 	}
-	input = b.buildLocking(q, buildProjection(buildTargetSets(input, lateSets), late), window)
+	input = buildLockReport(q, b.buildLocking(q, buildProjection(buildTargetSets(input, lateSets), late), window))
 	if window != nil {
 		input = buildLimit(input, window)
 	}

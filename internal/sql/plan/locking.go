@@ -12,20 +12,20 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// bindLockingClauses checks FOR UPDATE and the similar clauses of statement, which is bound as q. They take no
-// lock, since every transaction is serializable without one.
+// bindLockingClauses applies FOR UPDATE and the similar clauses of statement, which is bound as q.
 func (b *compiler) bindLockingClauses(q *query, statement *pg_query.SelectStmt) {
 	for _, node := range statement.LockingClause {
 		clause := node.GetLockingClause()
-		if clause.WaitPolicy != pg_query.LockWaitPolicy_LockWaitBlock && !b.scope.IsStored {
-			abortWith(sqlerr.NewUnsupported("SKIP LOCKED or NOWAIT").
-				WithHint("No row is ever locked, so omit the option. One UPDATE or DELETE with RETURNING claims a row without a conflict."))
+		if !b.scope.IsBeforeVersion4 {
+			b.summary.SkipsLockedRows = b.summary.SkipsLockedRows || clause.WaitPolicy == pg_query.LockWaitPolicy_LockWaitSkip
+		} else if clause.WaitPolicy != pg_query.LockWaitPolicy_LockWaitBlock && !b.scope.IsStored {
+			abortWith(sqlerr.NewUnsupported("SKIP LOCKED or NOWAIT"))
 		}
 		if len(q.windows)+len(q.targetSets) > 0 {
 			abort(sqlerr.FeatureNotSupported, "FOR UPDATE is not allowed with window functions or set-returning functions in the target list")
 		}
 		if len(clause.LockedRels) == 0 {
-			b.lockQuery(q, "")
+			b.lockQuery(q, "", clause)
 		}
 		for _, locked := range clause.LockedRels {
 			name := locked.GetRangeVar()
@@ -35,29 +35,30 @@ func (b *compiler) bindLockingClauses(q *query, statement *pg_query.SelectStmt) 
 			if !slices.ContainsFunc(listRelations(q.from...), func(r *relation) bool { return r.name == name.Relname }) {
 				abort(sqlerr.UndefinedTable, `relation "%s" in FOR UPDATE clause not found in FROM clause`, name.Relname)
 			}
-			b.lockQuery(q, name.Relname)
+			b.lockQuery(q, name.Relname, clause)
 		}
 	}
 }
 
 // lockQuery applies a locking clause to the relations of q that have name, or to all of them if it is "".
-func (b *compiler) lockQuery(q *query, name string) {
-	keys := b.lockItems(q.from, name)
+func (b *compiler) lockQuery(q *query, name string, clause *pg_query.LockingClause) {
+	keys := b.lockItems(q.from, name, clause)
+	q.addLockClause(keys, clause)
 	q.lockedKeys = append(q.lockedKeys, subtractRelations(keys, q.lockedKeys)...)
 }
 
 // lockItems is lockQuery for items, and returns their lockedKeys.
-func (b *compiler) lockItems(items []*fromItem, name string) (keys []*relation) {
+func (b *compiler) lockItems(items []*fromItem, name string, clause *pg_query.LockingClause) (keys []*relation) {
 	for _, item := range items {
 		switch {
 		case item.relation == nil:
-			keys = append(keys, b.lockItems([]*fromItem{item.left, item.right}, name)...)
+			keys = append(keys, b.lockItems([]*fromItem{item.left, item.right}, name, clause)...)
 		case name != "" && item.relation.name != name:
 			continue
 		case item.query != nil && item.query.isMergeable():
-			item.lockedKeys = b.lockItems(item.query.from, "")
+			item.lockedKeys = b.lockItems(item.query.from, "", clause)
 		case item.query != nil:
-			b.lockQuery(item.query, "")
+			b.lockQuery(item.query, "", clause)
 		case item.table != nil:
 			b.locksRows, b.summary.LocksRows = true, true
 			if item.lockedKeys == nil && !b.scope.IsBeforeVersion3 {
@@ -217,7 +218,7 @@ func (b *compiler) buildLockingRefusal(q *query, input *operator) *operator {
 			key := c.Row[register].GetBytes()
 			if mayBeModified && c.Modifications.IsModifiedSince(key, getState(c).modificationCount) {
 				return false, sqlerr.NewUnsupported("locking a row that the statement has already modified, in a write, a join or an expression,").
-					WithHint("Select the rows in an earlier statement, or omit FOR UPDATE: no row is ever locked.")
+					WithHint("Select the rows in an earlier statement, or omit FOR UPDATE.")
 			}
 			if isCursor {
 				c.LockedRows = append(c.LockedRows, eval.LockedRow{Key: slices.Clone(key), AffectsOtherRows: true})

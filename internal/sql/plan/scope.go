@@ -146,6 +146,8 @@ type Effects struct {
 	ResolvesPersonal bool
 	// LocksRows means a locking clause, such as FOR UPDATE, on a table.
 	LocksRows bool
+	// SkipsLockedRows means one with SKIP LOCKED.
+	SkipsLockedRows bool
 	// IsVolatile means that the number of evaluations is observable, as with nextval or random.
 	IsVolatile bool
 	// DrawsSharedRandom means a call of random() or the like whose result is not personal.
@@ -172,6 +174,7 @@ func (e *Effects) Merge(other Effects) {
 	e.Discloses = e.Discloses || other.Discloses
 	e.Branches = e.Branches || other.Branches
 	e.LocksRows = e.LocksRows || other.LocksRows
+	e.SkipsLockedRows = e.SkipsLockedRows || other.SkipsLockedRows
 	e.IsVolatile = e.IsVolatile || other.IsVolatile
 	e.DrawsSharedRandom = e.DrawsSharedRandom || other.DrawsSharedRandom
 	e.DrawsOutsideDefault = e.DrawsOutsideDefault || other.DrawsOutsideDefault

@@ -147,10 +147,12 @@ WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT v + 1 FROM (SELECT n FROM r) s LE
 ! INSERT INTO cells VALUES (1, 1) ON CONFLICT (id) WHERE missing DO NOTHING
 ! SELECT date '2024 05 xx'
 
+-- Without another transaction, no row is locked.
+SELECT id FROM cells ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED
+DELETE FROM cells WHERE id = (SELECT min(id) FROM (SELECT id FROM cells FOR SHARE NOWAIT) s)
+CREATE FUNCTION claim_cell() RETURNS int LANGUAGE sql AS 'SELECT id FROM cells FOR UPDATE SKIP LOCKED'
+
 -- Unsupported features.
-? SELECT id FROM cells ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED
-? DELETE FROM cells WHERE id = (SELECT min(id) FROM (SELECT id FROM cells FOR SHARE NOWAIT) s)
-? CREATE FUNCTION claim_cell() RETURNS int LANGUAGE sql AS 'SELECT id FROM cells FOR UPDATE SKIP LOCKED'
 ? DO $$ DECLARE a int[]; BEGIN a[1] := 5; END $$
 ? SELECT ctid FROM cells
 ? CREATE TABLE refunds (amount int REFERENCES vouchers (amount))

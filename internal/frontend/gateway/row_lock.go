@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/rowlock"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+)
+
+// heldRowLocks is the row locks of a session's transaction block.
+type heldRowLocks struct {
+	owner *rowlock.Owner
+	locks []txn.RowLock
+	// savepointCounts is parallel to locks. It has the number of savepoints that enclose the statement that took each.
+	savepointCounts []int
+}
+
+// lockCollector implements eval.LockObserver for one run of a call.
+type lockCollector struct {
+	home txn.Home
+	// locks starts with those of earlier calls. strengths has the highest of each row.
+	locks     []txn.RowLock
+	strengths map[txn.RowHash]txn.LockStrength
+	isSkipped map[txn.RowHash]bool
+}
+
+func newLockCollector(home txn.Home, held []txn.RowLock) *lockCollector {
+	c := &lockCollector{home: home, locks: held, strengths: make(map[txn.RowHash]txn.LockStrength, len(held)), isSkipped: map[txn.RowHash]bool{}}
+	for _, lock := range held {
+		c.strengths[lock.Row] = lock.Strength
+	}
+	return c
+}
+
+func (c *lockCollector) ObserveLock(key txn.Key, clause txn.LockClause) {
+	if hash := key.ComputeRowHash(); key.GetHome() == c.home && c.strengths[hash] < clause.Strength && len(c.locks) < rowlock.MaxLockCount {
+		c.locks, c.strengths[hash] = append(c.locks, txn.RowLock{Row: hash, Relation: key.GetRelation(), LockClause: clause}), clause.Strength
+	}
+}
+
+func (c *lockCollector) ObserveSkip(row txn.RowHash) { c.isSkipped[row] = true }
+
+// runLockingCall runs bound as the next call of t, and then acquires the locks that it has selected. It runs bound again
+// if it must skip a row, or if a previous holder has committed above the snapshot.
+func (s *session) runLockingCall(t *interactiveTransaction, bound *sql.Call) (_ *sql.Result, callError error) {
+	held, earlierCallCount := &s.rowLocks, len(s.listFunctionCalls())
+	defer func() {
+		if bound.RowLocks.Observer = nil; callError != nil && held.owner != nil {
+			held.owner.SetLocks(held.locks, nil)
+		}
+	}()
+	for isRepeated := false; ; isRepeated = true {
+		collector, restoreAttempt := newLockCollector(s.gateway.region, held.locks), t.sql.SaveAttempt()
+		bound.RowLocks.Observer = collector
+		result, failure := t.sql.Run(t.getCatalog(t.source.era), t.recorder, bound, sql.Reconnaissance)
+		if !isRepeated && len(collector.locks) == len(held.locks) || failure != nil && eval.FindRecoverableError(failure) == nil {
+			return result, failure
+		}
+		answer, err := s.acquireRowLocks(collector.locks)
+		if err != nil {
+			return nil, err
+		}
+		position := t.source.snapshot.position
+		if t.readMode != ReadStale && t.canRepeatCalls() {
+			if position, err = s.selectLaterPosition(t, answer.LastCommit); err != nil {
+				return nil, err
+			}
+		}
+		if answer.Status != rowlock.Skipped && position == t.source.snapshot.position {
+			held.keepLocks(collector.locks, t.sql.CountSavepoints())
+			bound.RowLocks.SkippedRows = slices.Sorted(maps.Keys(collector.isSkipped))
+			return result, failure
+		}
+		skipped := append(bound.RowLocks.SkippedRows, answer.BusyRows...)
+		slices.Sort(skipped)
+		bound.RowLocks.SkippedRows = slices.Compact(skipped)
+		if s.rewindFunctions(earlierCallCount); position == t.source.snapshot.position && !mayWrite(bound.Prepared) {
+			restoreAttempt()
+		} else if !t.canRepeatCalls() || !s.tryRepeatCallsAt(t, position) {
+			return nil, cmp.Or(s.checkDeadline(), newConflictError())
+		}
+	}
+}
+
+// selectLaterPosition returns position if that is above the snapshot of t and has its catalog, and otherwise the position of that snapshot.
+func (s *session) selectLaterPosition(t *interactiveTransaction, position txn.Position) (txn.Position, error) {
+	current := t.source.snapshot.position
+	if !current.Less(position) {
+		return current, nil
+	}
+	era, err := s.loadEra(position.Era)
+	if err != nil || era.getCatalogPosition() != t.source.era.getCatalogPosition() {
+		return current, err
+	}
+	return position, nil
+}
+
+// acquireRowLocks returns a result that is Granted or Skipped. If the leader is silent, it returns one that is still Waiting.
+func (s *session) acquireRowLocks(locks []txn.RowLock) (rowlock.Result, error) {
+	g, startedAt := s.gateway, s.gateway.Now()
+	if s.rowLocks.owner == nil {
+		s.rowLocks.owner = g.RowLocks.NewOwner(g.newReferenceOwner())
+	}
+	if s.rowLocks.owner.SetLocks(locks, s.wake); len(locks) == 0 {
+		return rowlock.Result{Status: rowlock.Granted}, nil
+	}
+	s.releaseSlot()
+	for {
+		if err := s.checkDeadline(); err != nil {
+			return rowlock.Result{}, err
+		}
+		result, answeredAt := s.rowLocks.owner.GetResult()
+		switch {
+		case result.Status == rowlock.Refused:
+			return result, sqlerr.New(sqlerr.LockNotAvailable, "could not obtain lock on row")
+		case result.Status == rowlock.Deadlocked:
+			return result, sqlerr.New(sqlerr.DeadlockDetected, "deadlock detected")
+		case result.Status != rowlock.Waiting || g.measureSince(answeredAt) >= unavailableAfter:
+			return result, nil
+		case g.hasStopped():
+			return result, newShutdownError()
+		}
+		if err := s.functions.checkLockTimeout(startedAt); err != nil {
+			return result, err
+		}
+		s.parkUntil(g.Now().Add(5 * pollInterval))
+	}
+}
+
+// keepLocks takes h.locks followed by those that a call has acquired.
+func (h *heldRowLocks) keepLocks(locks []txn.RowLock, savepointCount int) {
+	for index := len(h.locks); index < len(locks); index++ {
+		// If a new leader has given the row to another transaction, later calls wait for it.
+		locks[index].Policy, h.savepointCounts = txn.LockWait, append(h.savepointCounts, savepointCount)
+	}
+	h.locks = locks
+}
+
+// noteSavepointChange follows SAVEPOINT, RELEASE and ROLLBACK TO, which have left count savepoints.
+func (h *heldRowLocks) noteSavepointChange(count int, isRollback bool) {
+	if isRollback && h.owner != nil {
+		keptCount, _ := slices.BinarySearch(h.savepointCounts, count)
+		h.locks, h.savepointCounts = h.locks[:keptCount], h.savepointCounts[:keptCount]
+		h.owner.SetLocks(h.locks, nil)
+	}
+	for index := len(h.savepointCounts) - 1; index >= 0 && h.savepointCounts[index] > count; index-- {
+		h.savepointCounts[index] = count
+	}
+}
+
+// releaseLocks follows the end of the block. token covers its commit.
+func (h *heldRowLocks) releaseLocks(token txn.Position) {
+	if h.owner != nil {
+		h.owner.Release(token)
+		*h = heldRowLocks{}
+	}
+}

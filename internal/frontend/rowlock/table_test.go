@@ -1,0 +1,85 @@
+package rowlock
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+func newUpdateRequest(serial, sequence uint64, rows ...txn.RowHash) request {
+	q := request{owner: txn.ID{Serial: serial}, sequence: sequence}
+	for _, row := range rows {
+		q.locks = append(q.locks, txn.RowLock{Row: row, LockClause: txn.LockClause{Strength: txn.LockForUpdate}})
+	}
+	return q
+}
+
+func (t *table) getResult(serial uint64) Result { return t.owners[txn.ID{Serial: serial}].result }
+
+func TestWaitersAreServedInOrderWithTheLastCommit(t *testing.T) {
+	locks, now := newTable(), time.Now()
+	for serial := range uint64(3) {
+		locks.handleRequest(now, newUpdateRequest(serial, 1, 7))
+	}
+	release := request{sequence: 2, commit: txn.Position{Time: 9}}
+	locks.handleRequest(now, release)
+	locks.handleRequest(now, newUpdateRequest(0, 1, 7))
+	require.Equal(t, Result{Status: Granted, LastCommit: release.commit}, locks.getResult(1))
+	require.Len(t, locks.relations[0][7].waiters, 1, "the delayed request is ignored")
+
+	locks.handleRequest(now.Add(leaseDuration-repeatInterval), newUpdateRequest(2, 1, 7))
+	require.Equal(t, Waiting, locks.getResult(2).Status)
+	locks.handleRequest(now.Add(leaseDuration), newUpdateRequest(2, 1, 7))
+	require.Equal(t, Granted, locks.getResult(2).Status)
+}
+
+func TestRandomRequestsExcludeEachOtherAndFinish(t *testing.T) {
+	statusCounts := map[Status]int{}
+	for seed := range uint64(200) {
+		random, locks, now := rand.New(rand.NewPCG(seed, 0)), newTable(), time.Now()
+		for sequence := range uint64(100) {
+			q := newUpdateRequest(random.Uint64N(6), sequence+1)
+			if o := locks.owners[q.owner]; o != nil {
+				q.locks = slices.Clone(o.locks[:random.IntN(len(o.locks)+1)])
+			}
+			for range random.IntN(3) {
+				clause := txn.LockClause{Strength: txn.LockStrength(1 + random.IntN(4)), Policy: txn.LockWaitPolicy(max(random.IntN(8)-5, 0))}
+				q.locks = append(q.locks, txn.RowLock{Row: txn.RowHash(random.IntN(4)), LockClause: clause})
+			}
+			decoded, err := decodeRequest(q.encode())
+			require.NoError(t, err)
+			locks.handleRequest(now, decoded)
+			statusCounts[locks.owners[q.owner].result.Status]++
+			requireExclusion(t, locks)
+		}
+		// Without an undetected deadlock, each pass ends an owner.
+		for range locks.expiryOrder {
+			for _, o := range locks.expiryOrder {
+				if o.result.Status != Waiting {
+					locks.handleRequest(now, request{owner: o.owner, sequence: o.sequence + 1})
+				}
+			}
+		}
+		require.Empty(t, locks.relations, "seed %d", seed)
+		require.Zero(t, locks.rowCount)
+	}
+	require.Len(t, statusCounts, int(Deadlocked)+1)
+}
+
+func requireExclusion(t *testing.T, locks *table) {
+	var granted []txn.RowLock
+	for _, o := range locks.expiryOrder {
+		if o.result.Status != Granted {
+			continue
+		}
+		for _, lock := range o.locks {
+			require.False(t, slices.ContainsFunc(granted, func(other txn.RowLock) bool { return other.Row == lock.Row && other.Strength.ConflictsWith(lock.Strength) }))
+		}
+		granted = append(granted, o.locks...)
+	}
+}
