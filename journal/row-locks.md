@@ -1,0 +1,28 @@
+# Row locks for transaction blocks
+
+## Problem
+
+`FOR UPDATE` took no lock. Four threads in Rails's `with_lock` got 40001 in 60 of 100 blocks, where PostgreSQL gives none, and job libraries could not use `SKIP LOCKED`.
+
+## Decision
+
+The locks only order the blocks. The commit still compares every result at its position, so they can be soft state. The alternatives were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Rows in the log, as for advisory locks | Two more commits for each block, in all regions |
+| A table at each row's owner | A deadlock then spans nodes, and each owner needs a failover rule |
+| **One table at the leader of the region's log** | Chosen. Every gateway already knows that node, and one graph finds each deadlock at once. The cost is load on that node |
+| A message for each change of a lock | It needs acknowledgements, renewals and a recovery at a new leader. Repeating the whole list does all three, at a cost that is quadratic in a block's locking statements |
+| Locking inside the executor, row by row | A round trip for each row, and a wait in the middle of a plan whose snapshot is about to change |
+| Advancing the snapshot after every lock | It repeats all earlier statements even without contention, and gives read-only blocks new conflicts |
+
+So a statement runs, reports what it selected, and acquires that in one round trip. The answer has the last commit of an earlier holder. Only if that is above the snapshot do all statements run again.
+The row's own version would not do: `with_lock` often guards other rows, and leaves the locked one unchanged.
+
+`SKIP LOCKED` is an input of the call, like an argument. A memo entry for each candidate row would have made every auto-commit queue consumer stale once its head moved. Since the list is known before the
+statement runs, its filter precedes the sort, which keeps its limit.
+
+The repetition replaces the undo log of the savepoints. A saved state from before it would have restored the old log over the new writes, which I noticed while writing it, so the transaction now holds that state.
+
+`TestRowLocks` runs 40 contended blocks in each of eight forms through four gateways, and none gets 40001.
