@@ -23,6 +23,7 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/admission"
 	"github.com/domicile-db/domicile/internal/frontend/forwarding"
 	"github.com/domicile-db/domicile/internal/frontend/reservation"
+	"github.com/domicile-db/domicile/internal/frontend/rowlock"
 	"github.com/domicile-db/domicile/internal/frontend/schemachange"
 	"github.com/domicile-db/domicile/internal/frontend/sequence"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -95,6 +96,7 @@ type Gateway struct {
 	DirectReadCounts  DirectReadCounts
 	retryGates        retryGates
 	Reservations      reservation.Table
+	RowLocks          rowlock.Service
 	CommitCounts      CommitCounts
 	verifiesWriteSets bool
 	waits             [len(waitStageNames)]stagetime.Waits
@@ -117,6 +119,7 @@ func New(config Config) *Gateway {
 	g.sequences = sequence.NewAllocator(config.Topology, g.region)
 	g.Reservations = reservation.Table{Self: g.Self, NodeCount: g.Topology.GetNodeCount(), Send: g.Send, Now: g.Now,
 		RunAfter: func(delay time.Duration, run func()) { g.AfterFunc(delay, run) }}
+	g.RowLocks = rowlock.Service{Send: g.Send, GetLeader: g.Executor.GetHomeLeader, Now: g.Now, RunAfter: g.Reservations.RunAfter}
 	g.unusedReservations = make(chan *unusedReservation, maxUnusedReservationCount)
 	g.movementHints = cache.New[*movementHint](movementHintCapacity)
 	g.confirmedErasures = cache.New[struct{}](confirmedErasureCapacity)
