@@ -220,6 +220,8 @@ func (n *node) receive(m message.Message) {
 	case m.Kind.IsForLogServer():
 		n.check(n.logs.Step(now, m))
 		n.driveLogs(now)
+	case m.Kind == message.RowLockRequest || m.Kind == message.RowLockReply:
+		n.check(n.host.gateway.RowLocks.Receive(m))
 	case m.Kind == message.Reservation:
 		n.check(n.host.gateway.Reservations.Receive(m))
 	case m.Kind == message.StatementRequest:
