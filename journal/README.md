@@ -55,6 +55,7 @@ The entries describe their own time. The [manual](../README.md#documentation) de
 - [Closed-loop index scans](closed-loop-scans.md)
 - [Deferring statements in the protocol layer](pipelined-transactions.md)
 - [Sequences, advisory locks and savepoints](session-functions.md)
+- [Row locks for transaction blocks](row-locks.md)
 - [Committing setval with its transaction](transactional-setval.md)
 - [Idempotency keys and deferred calls as system rows](deferred-calls.md)
 - [Evidence for `domicile.transaction_status`](transaction-status.md)
