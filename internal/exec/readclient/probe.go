@@ -79,10 +79,8 @@ func (c *Client) watchSetLocked(set *replicaSet) {
 func (c *Client) startProbeRoundLocked(now txn.Time, set *replicaSet) {
 	round, probe := &probeRound{sentAt: now}, newProbe(c.location.Region)
 	set.rounds, set.probedAt = append(set.rounds, round), now
-	if finished := c.rounds[ownHomeRounds].finished; finished != nil {
-		seal := finished.index[c.location.Region]
-		probe.Position = txn.Position{Era: seal.Era, Time: max(seal.Time.Add(-maxProbeLag), 0)}
-	}
+	newest := c.getNewestIndexLocked()
+	probe.Position = txn.Position{Era: newest.Era, Time: max(newest.Time.Add(-maxProbeLag), 0)}
 	for i, member := range set.members {
 		c.sendProbeLocked(now, member.node, &probe, func(result shard.ReadResult) {
 			if result.Status != shard.ReadFailed && result.Status != shard.ReadBehind {

@@ -98,11 +98,9 @@ func newIndexRounds(topology *placement.Topology, location placement.Location, h
 // computeBound returns a seal at or above every batch that was committed before two replicas replied.
 func computeBound(a, b logserver.ReplicaProgress) txn.Seal {
 	// A later term could have committed nothing without one of the two knowing of that term.
-	if a.IsCommitKnown && b.Term <= a.Term {
-		return a.Committed
-	}
-	if b.IsCommitKnown && a.Term <= b.Term {
-		return b.Committed
+	// Both followers take part in a commit without the leader, so either one covers that.
+	if a.IsCommitKnown && b.Term <= a.Term || b.IsCommitKnown && a.Term <= b.Term {
+		return txn.MaxSeal(a.Committed, b.Committed)
 	}
 	// One of any two replicas holds each committed batch. This bound needs no leader, but a read has
 	// to wait until the batches up to it have committed too.
@@ -111,6 +109,22 @@ func computeBound(a, b logserver.ReplicaProgress) txn.Seal {
 
 // TakeMark returns a number, never 0, that is below those of exactly the rounds that start later.
 func (c *Client) TakeMark() uint64 { return c.lastRound.Load() }
+
+// GetNewestIndex returns the last read index of the region's own home, or a zero seal.
+func (c *Client) GetNewestIndex() txn.Seal {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.getNewestIndexLocked()
+}
+
+func (c *Client) getNewestIndexLocked() (newest txn.Seal) {
+	for i := range c.rounds {
+		if finished := c.rounds[i].finished; finished != nil {
+			newest = txn.MaxSeal(newest, finished.index[c.location.Region])
+		}
+	}
+	return newest
+}
 
 // RequestIndex calls done exactly once with the read index of homes, which exclude txn.Global.
 func (c *Client) RequestIndex(now txn.Time, homes txn.HomeSet, done func(ReadIndex)) {

@@ -44,7 +44,7 @@ func (g *Gateway) controlAdmission(ctx context.Context) {
 		sample.Delay, sample.IsPaused = sample.SchedulingDelay, health.IsPaused
 		// The lag of a silent home is that of an election or a lost quorum, and no sign of load.
 		if health.Silence < maxSilence {
-			sample.Delay = max(sample.Delay, health.Lag)
+			sample.Delay = max(sample.Delay, g.measureExecutionLag())
 		}
 		limit := controller.Observe(sample)
 		g.isBusy.Store(controller.IsBusy())
@@ -55,6 +55,12 @@ func (g *Gateway) controlAdmission(ctx context.Context) {
 			previousCPUTime = cpuTime
 		}
 	}
+}
+
+// measureExecutionLag returns how far this node is behind what its region's log has committed. The age of the frontier would
+// also include the log's commit latency, which no refusal at this node shortens.
+func (g *Gateway) measureExecutionLag() time.Duration {
+	return g.Reads.GetNewestIndex().Time.Sub(g.getFrontier(g.region).Time)
 }
 
 func readProcessCPUTime() time.Duration {
