@@ -42,6 +42,8 @@ type peerDistance struct {
 	probedAt txn.Time
 	// wasOverdue is set if this reply was overdue. Until the others arrive, their old samples hide a new delay.
 	wasOverdue bool
+	// reportsOutlier is the peer's isTailOutlier of this replica. hasHandedOver is set for handoverInterval after its own handover.
+	reportsOutlier, hasHandedOver bool
 }
 
 type handoverState struct {
@@ -55,11 +57,12 @@ type handoverState struct {
 	wasCutFromRegion bool
 	// isResigning is set by the first call of Resign, and hasResigned by one that hands over.
 	isResigning, hasResigned bool
+	tail                     tailState
 }
 
 func (g *Group) getProbeDeadline() txn.Time {
 	// All groups of a node probe at the same times, so that their messages travel together.
-	return g.handover.probedAt.GetNextMultiple(probeHeartbeatCount * g.config.HeartbeatInterval)
+	return g.handover.probedAt.GetNextMultiple(probeHeartbeatCount * g.config.HeartbeatInterval).Add(g.handover.tail.probePhase)
 }
 
 // measureQuorumRoundTrip returns the time in which this replica hears a quorum, or 0 if it hears none.
@@ -76,6 +79,7 @@ func (g *Group) tickHandover(now txn.Time) {
 		return
 	}
 	state.probedAt, state.round, state.wereRepliesOverdue = now, state.round+1, g.areRepliesOverdue()
+	g.startTailRound(now)
 	state.distances = slices.DeleteFunc(state.distances, func(d peerDistance) bool { return state.round-d.round > sampleLifetimeRounds })
 	if g.role == raft.StateLeader || len(g.config.Voters) <= maxFullProbeVoterCount || state.round%sampleLifetimeRounds == 1 {
 		var w codec.Writer
@@ -97,9 +101,13 @@ func (g *Group) tickHandover(now txn.Time) {
 	if successor == 0 && !isAwaitingReplies {
 		state.slowRounds = 0
 	}
-	if successor != 0 && state.slowRounds >= slowRoundCount && now.HasElapsed(state.handedOverAt, handoverInterval) {
+	reason := "the leader is slow"
+	if successor == 0 || state.slowRounds < slowRoundCount {
+		successor, reason = g.findTailSuccessor(), "the leader often stalls"
+	}
+	if successor != 0 && now.HasElapsed(state.handedOverAt, handoverInterval) {
 		state.slowRounds, state.handedOverAt = 0, now
-		g.handOver(successor, "the leader is slow")
+		g.handOver(successor, reason)
 	}
 }
 
@@ -185,6 +193,8 @@ func (g *Group) receiveDistanceProbe(m message.Message) error {
 	w.PutUint(uint64(g.config.ID))
 	w.PutInt(sentAt)
 	w.PutInt(int64(quorumRoundTrip))
+	w.PutBool(g.isTailOutlier(m.From))
+	w.PutBool(!g.tickedAt.HasElapsed(g.handover.handedOverAt, handoverInterval))
 	g.config.Send(message.Message{To: m.From, Kind: message.DistanceReply, Public: w})
 	return nil
 }
@@ -192,11 +202,14 @@ func (g *Group) receiveDistanceProbe(m message.Message) error {
 func (g *Group) receiveDistanceReply(now txn.Time, m message.Message) error {
 	r := codec.NewReader(m.Public)
 	_, sentAt, quorumRoundTrip := r.GetUint(), txn.Time(r.GetInt()), time.Duration(r.GetInt())
+	reportsOutlier, hasHandedOver := r.GetBool(), r.GetBool()
 	if err := r.Finish(); err != nil {
 		return fmt.Errorf("probe reply for group %#x: %w", g.config.ID, err)
 	}
 	state := &g.handover
 	added := peerDistance{peer: m.From, round: state.round, roundTrip: max(now.Sub(sentAt), time.Microsecond), quorumRoundTrip: quorumRoundTrip}
+	added.reportsOutlier, added.hasHandedOver = reportsOutlier, hasHandedOver
+	g.addTailSample(added)
 	added.wasOverdue = slices.ContainsFunc(state.distances, func(d peerDistance) bool { return d.peer == m.From && g.isReplyOverdue(now, d) })
 	state.distances = append(slices.DeleteFunc(state.distances, func(d peerDistance) bool { return d.peer == m.From }), added)
 	slices.SortStableFunc(state.distances, func(a, b peerDistance) int { return cmp.Compare(a.roundTrip, b.roundTrip) })

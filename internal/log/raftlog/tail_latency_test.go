@@ -1,0 +1,71 @@
+package raftlog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+)
+
+// advanceWithStalls appends an entry every 5 ms, and stops the replicas that isStalled selects without losing their messages.
+// It returns the number of changes of the leader.
+func (c *testCluster) advanceWithStalls(duration time.Duration, isStalled func(index int, elapsed time.Duration) bool) (changeCount int) {
+	var leader *testReplica
+	c.holdMessage = func(m message.Message) bool { return c.replicas[m.To-1].isPaused }
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += time.Millisecond {
+		for i, r := range c.replicas {
+			if r.isPaused = isStalled(i, elapsed); !r.isPaused && elapsed%(5*time.Millisecond) == 0 && r.group.GetLeadershipTerm() != 0 {
+				require.NoError(c.t, r.group.Propose([]byte("entry"), nil))
+				if leader != nil && leader != r {
+					changeCount++
+				}
+				leader = r
+			}
+		}
+		c.advance(time.Millisecond)
+	}
+	return changeCount
+}
+
+const stallPeriod = 100 * time.Millisecond
+
+func TestLeaderWithPeriodicStallsHandsOverOnce(t *testing.T) {
+	for _, stall := range []time.Duration{50 * time.Millisecond, 80 * time.Millisecond} {
+		for phase := time.Duration(0); phase < stallPeriod; phase += 10 * time.Millisecond {
+			c := newTestCluster(t)
+			c.electPreferredLeader()
+			isStalled := func(index int, elapsed time.Duration) bool { return index == 0 && (elapsed+phase)%stallPeriod < stall }
+			require.EqualValues(t, 1, c.advanceWithStalls(3*time.Second, isStalled), "stall %v, phase %v", stall, phase)
+			require.Zero(t, c.advanceWithStalls(5*time.Second, isStalled))
+			require.False(t, c.replicas[0].group.GetStatus().IsLeader)
+		}
+	}
+}
+
+func TestStallsOfFollowersOrRareStallsMoveNoLeader(t *testing.T) {
+	for name, isStalled := range map[string]func(int, time.Duration) bool{
+		"one follower": func(index int, elapsed time.Duration) bool {
+			return index == 1 && elapsed%stallPeriod < 80*time.Millisecond
+		},
+		"all replicas": func(index int, elapsed time.Duration) bool {
+			return elapsed%(stallPeriod+time.Duration(index)*7*time.Millisecond) < 50*time.Millisecond
+		},
+		"the leader, every 2 s": func(index int, elapsed time.Duration) bool {
+			return index == 0 && elapsed%(2*time.Second) < 250*time.Millisecond
+		},
+	} {
+		c := newTestCluster(t)
+		c.electPreferredLeader()
+		require.Zero(t, c.advanceWithStalls(15*time.Second, isStalled), name)
+	}
+}
+
+func TestLeadershipDoesNotCycleIfLeadingCausesTheStalls(t *testing.T) {
+	c := newTestCluster(t)
+	c.electPreferredLeader()
+	require.EqualValues(t, 2, c.advanceWithStalls(handoverInterval, func(index int, elapsed time.Duration) bool {
+		return c.replicas[index].group.GetStatus().IsLeader && elapsed%stallPeriod < 80*time.Millisecond
+	}))
+}
