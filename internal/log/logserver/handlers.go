@@ -40,7 +40,7 @@ func (s *Server) findMirror(stream txn.Stream) (*replica, error) {
 func (s *Server) dispatchMessage(now txn.Time, m message.Message) error {
 	switch m.Kind {
 	case message.Raft, message.ReplicaQuery, message.ReplicaReply, message.StallNotice,
-		message.DistanceProbe, message.DistanceReply, message.HandoverNotice, message.ExclusionReply:
+		message.DistanceProbe, message.DistanceReply, message.HandoverNotice, message.CommitQuery, message.CommitReply, message.ExclusionReply:
 		return s.handleRaft(now, m)
 	case message.ExclusionRequest:
 		return s.handleExclusionRequest(m)

@@ -79,8 +79,8 @@ type ReplicaProgress struct {
 	Leader txn.NodeID
 	// Appended is at or above every batch in the log, committed or not.
 	Appended txn.Seal
-	// Committed is the seal of the last applied batch. If IsCommitKnown is set, the replica leads Term
-	// and no batch above Committed has been committed in that term or an earlier one.
+	// Committed covers the applied batches, and those that this follower has helped another to commit. If IsCommitKnown
+	// is set, the replica leads Term, and only its followers can have committed a later batch by that term.
 	Committed     txn.Seal
 	IsCommitKnown bool
 }

@@ -29,6 +29,9 @@ func (r *replica) publishProgress() {
 		Stream: r.stream, Term: status.Term, Leader: status.Leader,
 		Appended: r.log.GetHighestAppendedSeal(), Committed: r.log.GetCommittedSeal(), IsCommitKnown: status.HasAppliedCommits,
 	}
+	if status.MayHaveUnappliedCommit {
+		p.progress.Committed = p.progress.Appended
+	}
 	if p.hasReader && r.sequencer != nil {
 		r.sequencer.NoteDemand()
 	}

@@ -45,3 +45,12 @@ func setCrossRegionTiming(group *raftlog.GroupConfig, topology *placement.Topolo
 		return regionCampaignStagger*time.Duration(rank) + zoneCampaignStagger*time.Duration(location.Zone+1)
 	}
 }
+
+// newRegionalCampaignDelay lets the zone after the last leader's campaign first, once the other follower's lease has ended.
+// Jitter up to the maximum election timeout would stall the writes for up to 200 ms longer.
+func newRegionalCampaignDelay(topology *placement.Topology, self txn.NodeID) func(lastLeader txn.NodeID) time.Duration {
+	return func(lastLeader txn.NodeID) time.Duration {
+		rank := (topology.GetLocation(self).Zone + placement.ZonesPerRegion - 1 - topology.GetLocation(lastLeader).Zone) % placement.ZonesPerRegion
+		return zoneCampaignStagger/3 + zoneCampaignStagger*time.Duration(rank)
+	}
+}

@@ -78,19 +78,20 @@ type acknowledgement struct{ term, index uint64 }
 // leader's acknowledgement to itself included, is held until their Job has finished. So an entry
 // commits when a quorum has synced it, and is applied then even if this node's disk is slower.
 type Group struct {
-	config       GroupConfig
-	self         txn.NodeID
-	store        *Store
-	log          *groupLog
-	node         *raft.RawNode
-	stateMachine StateMachine
-	timer        electionTimer
-	quorumTimer  quorumTimer
-	diskTimer    diskTimer
-	handover     handoverState
-	succession   successionState
-	traffic      []followerTraffic // parallel to config.Voters
-	logger       *slog.Logger
+	config         GroupConfig
+	self           txn.NodeID
+	store          *Store
+	log            *groupLog
+	node           *raft.RawNode
+	stateMachine   StateMachine
+	timer          electionTimer
+	quorumTimer    quorumTimer
+	diskTimer      diskTimer
+	handover       handoverState
+	succession     successionState
+	followerCommit followerCommitState
+	traffic        []followerTraffic // parallel to config.Voters
+	logger         *slog.Logger
 
 	rejoin          rejoinState
 	mark            *groupMark
@@ -172,6 +173,8 @@ func (g *Group) Step(now txn.Time, m message.Message) error {
 		return g.receiveDistanceProbe(m)
 	case m.Kind == message.DistanceReply:
 		return g.receiveDistanceReply(now, m)
+	case m.Kind == message.CommitQuery || m.Kind == message.CommitReply:
+		return g.receiveCommitMessage(m)
 	case m.Kind == message.HandoverNotice:
 		return g.receiveHandoverNotice(now, m)
 	}
@@ -258,6 +261,7 @@ func (g *Group) advance(now txn.Time) {
 	if g.failure = cmp.Or(g.failure, err); g.failure == nil {
 		g.sendReplies()
 		g.sendExclusionRequests(now)
+		g.tickFollowerCommit(now)
 	}
 }
 
@@ -266,7 +270,7 @@ func (g *Group) GetNextDeadline() txn.Time {
 	if g.hasWork || g.failure != nil || g.canReleaseMessage() || g.canSendReply() {
 		return 0
 	}
-	return min(g.getElectionDeadline(), g.getRejoinDeadline(), g.getProbeDeadline())
+	return min(g.getElectionDeadline(), g.getRejoinDeadline(), g.getProbeDeadline(), g.getCommitQueryDeadline())
 }
 
 func (g *Group) processReady() error {
@@ -476,6 +480,8 @@ type GroupStatus struct {
 	// HasAppliedCommits is set on a leader that has applied everything that it knows to be committed,
 	// which includes all earlier terms.
 	HasAppliedCommits bool
+	// MayHaveUnappliedCommit is set if the other follower may have committed an entry above AppliedIndex without the leader's knowledge.
+	MayHaveUnappliedCommit bool
 	// LastTerm is the term of entry LastIndex.
 	LastTerm uint64
 	// Phase is PhaseActive if the log holds everything that the replica has ever acknowledged.
@@ -487,6 +493,7 @@ func (g *Group) GetStatus() GroupStatus {
 	return GroupStatus{
 		Leader: g.leader, IsLeader: g.role == raft.StateLeader, Term: g.log.state.term, FirstIndex: g.log.snapshot.Index + 1, LastIndex: g.log.getLastIndex(),
 		CommitIndex: g.log.state.commit, AppliedIndex: g.log.appliedIndex, Phase: g.rejoin.phase, LastTerm: g.log.getLastEntryID().term,
-		HasAppliedCommits: g.GetLeadershipTerm() != 0 && g.log.appliedIndex == g.log.state.commit,
+		HasAppliedCommits:      g.GetLeadershipTerm() != 0 && g.log.appliedIndex == g.log.state.commit,
+		MayHaveUnappliedCommit: min(g.followerCommit.confirmedIndex, g.log.getLastIndex()) > g.log.appliedIndex,
 	}
 }

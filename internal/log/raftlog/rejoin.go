@@ -91,6 +91,7 @@ type rejoinState struct {
 func (g *Group) enterPhase(phase Phase) {
 	g.rejoin = rejoinState{phase: phase}
 	g.restartQueries()
+	g.followerCommit.confirmedIndex = g.log.getLastIndex()
 	if phase != PhaseVerifying {
 		g.mark.isProven, g.store.mark.isChanged = phase == PhaseActive, true
 	}

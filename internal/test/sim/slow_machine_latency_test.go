@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 )
@@ -118,6 +119,7 @@ func TestNoMachineSetsThePace(t *testing.T) {
 	t.Parallel()
 	const outageDuration = 2 * time.Second
 	for role, selectNode := range map[string]func(*simulation) *node{
+		"leader": func(s *simulation) *node { return s.findLeader(txn.Stream{}) },
 		"follower": func(s *simulation) *node {
 			return s.nodes[s.topology.ListBucketReplicas(s.findLeader(txn.Stream{}).id)[0]-1]
 		},
@@ -147,4 +149,20 @@ func TestNoMachineSetsThePace(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The leader repeatedly gets no acknowledgement, so only its followers commit, while it still answers read index requests.
+func TestFreshReadsSeeWhatOnlyTheFollowersHaveCommitted(t *testing.T) {
+	t.Parallel()
+	replyCount := 0
+	runWithImpairedNode(t, func(s *simulation) *node { return s.findLeader(txn.Stream{}) }, func(leader *node) {
+		s := leader.simulation
+		s.network.isBlocked = func(m message.Message) bool {
+			if m.Kind == message.CommitReply {
+				replyCount++
+			}
+			return m.Kind == message.Raft && m.To == leader.id && s.now.Sub(0)%(200*time.Millisecond) < 100*time.Millisecond
+		}
+	}, 4*time.Second)
+	require.Greater(t, replyCount, 10)
 }

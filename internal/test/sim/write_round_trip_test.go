@@ -37,6 +37,9 @@ func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
 	}
 
 	sentCounts, dropsReadIndexes := map[message.Kind]int{}, true
+	// The overdue read index causes probes, which are read requests too.
+	earlierProbeCount := client.reads.GetProbeCount()
+	countRowRequests := func() int { return sentCounts[message.ReadRequest] - int(client.reads.GetProbeCount()-earlierProbeCount) }
 	s.network.blocksLoopback = true
 	s.network.isBlocked = func(m message.Message) bool {
 		if m.From == client.id {
@@ -48,13 +51,13 @@ func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
 	transfer := &sqlTransaction{sqlRequest: sqlRequest{calls: calls, mode: gateway.ReadFresh, timeout: statementTimeout}}
 	client.startSQLTransaction(transfer)
 	s.runFor(50 * time.Millisecond)
-	require.Equal(t, 1, sentCounts[message.ReadRequest], "the dry run does not wait for the read index")
+	require.Equal(t, 1, countRowRequests(), "the dry run does not wait for the read index")
 	require.Zero(t, sentCounts[message.Submit], "the submission waits for the read index")
 
 	dropsReadIndexes = false
 	s.runUntil(func() bool { return transfer.isFinished })
 	require.NoError(t, transfer.err)
-	require.Equal(t, 1, sentCounts[message.ReadRequest])
+	require.Equal(t, 1, countRowRequests())
 	require.Equal(t, 1, sentCounts[message.Submit])
 }
 
