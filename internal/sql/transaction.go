@@ -44,6 +44,8 @@ const (
 	Reconnaissance
 	// ReconnaissanceAllBranches also runs, inside Store.Probe, the statements that routines skip.
 	ReconnaissanceAllBranches
+	// ReconnaissanceWithoutGuards adds eval.Context.IgnoresGuards to that. Only its accesses are meaningful.
+	ReconnaissanceWithoutGuards
 	// ReadOnlyTransaction is ReadOnly for a transaction that is READ ONLY. It refuses a write or a locking
 	// clause only when it is reached.
 	ReadOnlyTransaction
@@ -216,7 +218,8 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	}
 	x := t.acquireExecution(c, store, call, evalMode)
 	defer t.engine.releaseExecution(x)
-	x.interpreter.ProbesBranches = mode == ReconnaissanceAllBranches
+	x.IgnoresGuards = mode == ReconnaissanceWithoutGuards
+	x.interpreter.ProbesBranches = mode == ReconnaissanceAllBranches || x.IgnoresGuards
 	x.RefusesWrites, x.AbortsOnWrite, x.ReadsSnapshot = refusesWrites, mode == ReadUntilWrite, !t.hasRestarted
 	t.oracle.DefineBound(store)
 	modificationCount := x.Modifications.CountEntries()

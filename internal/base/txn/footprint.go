@@ -38,10 +38,14 @@ type SpanAccess struct {
 	Mode Mode
 	// IsBlind restricts mode Write to kv.BlindEraser. The rows of the span are then no inputs, and no declared key lies in it.
 	IsBlind bool
+	// IsTail restricts the access to the span's last row at the record's position, and the keys above that row. That row is then
+	// its only input, however many have been appended since the reconnaissance. Each owner supplies its own last row, so
+	// InputSize, which must not depend on the placement, counts none of them.
+	IsTail bool
 }
 
-// blindSpanFlag is added to the encoded mode of a span with IsBlind.
-const blindSpanFlag = 0x80
+// These are added to the encoded mode of a span with IsBlind or IsTail.
+const blindSpanFlag, tailSpanFlag = 0x80, 0x40
 
 // Footprint is everything that a transaction may touch outside the Global home. Keys is sorted and
 // has no duplicates. Spans is sorted and disjoint, and no key with mode Add lies in a span.
@@ -74,6 +78,12 @@ func (f *Footprint) FindSpan(key Key) (int, bool) {
 		}
 		return bytes.Compare(access.Start, key)
 	})
+}
+
+// IsInTail reports whether key lies in a span with IsTail.
+func (f *Footprint) IsInTail(key Key) bool {
+	index, isInSpan := f.FindSpan(key)
+	return isInSpan && f.Spans[index].IsTail
 }
 
 // CollectHomes returns the homes that f touches.
@@ -140,6 +150,9 @@ func (f *Footprint) Encode(w *codec.Writer) {
 		if access.IsBlind {
 			access.Mode |= blindSpanFlag
 		}
+		if access.IsTail {
+			access.Mode |= tailSpanFlag
+		}
 		w.PutByte(byte(access.Mode))
 	})
 }
@@ -163,7 +176,7 @@ func (d *RecordDecoder) decodeFootprint(r *codec.Reader) (f Footprint) {
 	f.Spans = takeList(r, &d.spans)
 	for i := range f.Spans {
 		span, mode := DecodeSpan(r), Mode(r.GetByte())
-		f.Spans[i] = SpanAccess{Span: span, Mode: mode &^ blindSpanFlag, IsBlind: mode&blindSpanFlag != 0}
+		f.Spans[i] = SpanAccess{Span: span, Mode: mode &^ (blindSpanFlag | tailSpanFlag), IsBlind: mode&blindSpanFlag != 0, IsTail: mode&tailSpanFlag != 0}
 	}
 	return f
 }

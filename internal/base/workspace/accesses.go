@@ -15,6 +15,8 @@ type Accesses struct {
 	// roles is parallel to keys.accesses.
 	roles []accessRole
 	spans []txn.SpanAccess
+	// lastRowScans repeats those of spans in which a reverse scan has ended at its first row or found none, up to maxTailCount.
+	lastRowScans []txn.Span
 	// takenHomes leaves out the homes that only a Probe has touched.
 	homes, takenHomes txn.HomeSet
 }
@@ -116,10 +118,10 @@ func (a *Accesses) KeepHomes(homes txn.HomeSet) {
 		return
 	}
 	all := *a
-	*a = Accesses{}
-	for _, access := range all.keys.accesses {
+	*a = Accesses{lastRowScans: all.lastRowScans}
+	for i, access := range all.keys.accesses {
 		if homes.Contains(access.Key.GetHome()) {
-			a.mergeKey(access, roleRow, uniteBounds)
+			a.mergeKey(access, all.roles[i], uniteBounds)
 		}
 	}
 	for _, access := range all.spans {
@@ -135,9 +137,10 @@ func (a *Accesses) CountKeys() int { return len(a.keys.accesses) }
 // Unite makes a cover everything that other covers.
 func (a *Accesses) Unite(other *Accesses) {
 	a.keys.accesses = slices.Grow(a.keys.accesses, max(other.CountKeys()-a.CountKeys(), 0))
-	for _, access := range other.sortKeys() {
-		a.mergeKey(access, roleRow, uniteBounds)
+	for i, access := range other.keys.accesses {
+		a.mergeKey(access, other.roles[i], uniteBounds)
 	}
+	a.lastRowScans = append(a.lastRowScans, other.lastRowScans...)
 	a.spans, a.homes = append(a.spans, other.spans...), a.homes|other.homes
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -12,12 +11,16 @@ import (
 )
 
 const (
+	// maxComparedKeyCount bounds the work of Learn. A larger footprint gains more from a reservation.
+	maxComparedKeyCount = 2048
+	// These bound the rows that concurrent transactions can have appended above a guess by the time of Learn. A tail of
+	// partition values makes unrelated rows wait, so it needs more evidence.
+	maxAppendedRowCount, maxAppendedPartitionRowCount = 1024, 32
 	// A window covers minWindowLength values, plus windowFactor times the step that was seen. An element that
-	// moves by more than maxStep is taken to be random.
-	minWindowLength, windowFactor, maxStep = 16, 4, 1024
-	// maxWindowRowCount bounds the rows in a window when it is learned, since every replay reads them.
-	// A window of partition values makes unrelated rows wait, so it must be nearly empty.
-	maxWindowRowCount, maxPartitionWindowRowCount = 1024, 8
+	// moves by more than maxWindowStep is taken to be random.
+	minWindowLength, windowFactor, maxWindowStep = 16, 4, 256
+	// scatteredGuessCount is the number of other stale guesses after which one with scattered keys no longer counts.
+	scatteredGuessCount = 16
 )
 
 // accessRole tells apart the accesses of one program to one relation, such as the index entry that it deletes and the
@@ -28,8 +31,6 @@ const (
 	roleRow accessRole = iota
 	roleInsert
 	roleDelete
-	roleScanStart
-	roleScanEnd
 )
 
 type accessGroup struct {
@@ -37,69 +38,70 @@ type accessGroup struct {
 	role     accessRole
 }
 
-// window is the values around a guessed one that the key element with elementIndex may have.
-type window struct {
+// counter is a rising integer in the key element with elementIndex. If windowLength is 0, it numbers the rows at the end of
+// its prefix, as an order ID does, and gets a tail. Otherwise it is the head of a queue, and gets a span of that many values.
+type counter struct {
 	elementIndex int
-	below, above int64
-	// isRefused is set permanently once the partition value has moved backwards or at random.
-	isRefused bool
+	windowLength int64
 }
 
-// Movement describes how concurrent transactions move the keys of one program. It is immutable, and the zero value
-// describes no movement.
+// Movement describes how the keys of one program depend on rows that concurrent transactions write. It is immutable, and
+// the zero value describes no dependence.
 type Movement struct {
-	// windows is for keys that hold a counter, such as the next order ID or the head of a queue.
-	windows map[accessGroup]window
-	// IsScattered is set if keys have moved outside those windows, and HasSufficed if the windows alone have explained a stale guess.
-	IsScattered, HasSufficed bool
+	counters map[accessGroup]counter
+	// BranchKeyCount is the size of the largest guess that had more keys than its predecessor. A smaller one may lack a branch.
+	BranchKeyCount int
+	// scatteredCountdown falls from scatteredGuessCount.
+	scatteredCountdown int
 }
 
-// move is the first element in which two guesses of one key differ. step is 0 unless it is an integer near origin.
-type move struct {
-	group        accessGroup
-	elementIndex int
-	origin, step int64
-	destination  txn.Key
-	// isAnchor is set if the key is inserted or is the stop of a scan, which a random key rarely is.
-	isAnchor bool
-}
+// HasCounters reports whether AddTails or AddWindows can change a footprint.
+func (m Movement) HasCounters() bool { return len(m.counters) > 0 }
 
-// Learn returns m, updated by the difference between two guesses of one transaction. isExplained is set if keys have
-// moved, and the result's windows cover all differences. scan reads the current rows.
+// IsScattered reports whether keys have recently been replaced by others that no counter explains, such as the customer of the next order.
+func (m Movement) IsScattered() bool { return m.scatteredCountdown > 0 }
+
+// Learn returns m, updated by the difference between two guesses of one transaction. isExplained is set if they
+// differ, and only by counters and branches. scan reads the current rows.
 func (m Movement) Learn(earlier, latest *Accesses, scan ScanFunc) (_ Movement, isExplained bool) {
-	moves := listMoves(earlier, latest)
-	anchors := slices.DeleteFunc(slices.Clone(moves), func(other move) bool { return !other.isAnchor || other.step == 0 })
-	isUniform := !slices.ContainsFunc(moves, func(other move) bool { return other.step != moves[0].step })
-	// The longest step of each group sets its window.
-	slices.SortStableFunc(moves, func(a, b move) int { return cmp.Compare(max(b.step, -b.step), max(a.step, -a.step)) })
-	learned, isMeasured := map[accessGroup]window{}, map[accessGroup]bool{}
-	for _, moved := range moves {
-		isCounter := isUniform && moved.step > 0 && moved.elementIndex > 0 || slices.ContainsFunc(anchors, func(anchor move) bool {
-			return anchor.step == moved.step && (moved.elementIndex > 0 || anchor.origin == moved.origin)
-		})
+	if max(earlier.CountKeys(), latest.CountKeys()) > maxComparedKeyCount {
+		return m, false
+	}
+	next := Movement{counters: map[accessGroup]counter{}, BranchKeyCount: m.BranchKeyCount, scatteredCountdown: m.scatteredCountdown}
+	maps.Copy(next.counters, m.counters)
+	removed, added := earlier.groupKeysMissingFrom(latest), latest.groupKeysMissingFrom(earlier)
+	if isExplained = len(added) > 0; isExplained {
+		next.scatteredCountdown = max(m.scatteredCountdown-1, 0)
+	}
+	// The simulation must be able to repeat the order of the scans.
+	for _, group := range slices.SortedFunc(maps.Keys(added), func(a, b accessGroup) int {
+		return cmp.Or(cmp.Compare(a.relation, b.relation), cmp.Compare(a.role, b.role))
+	}) {
+		moves := matchKeys(removed[group], added[group])
+		learned, isCounter := m.counters[group]
 		switch {
-		case m.windows[moved.group].isRefused || learned[moved.group].isRefused || moved.elementIndex == 0 && moved.step <= 0:
-			learned[moved.group] = window{isRefused: true}
-		case isCounter && !isMeasured[moved.group]:
-			isMeasured[moved.group] = true
-			next := m.windows[moved.group].adaptTo(moved)
-			if !next.hasTooManyRows(moved.destination, scan) {
-				learned[moved.group] = next
-			}
+		case len(removed[group]) == 0:
+			continue
+		case moves.count < min(len(removed[group]), len(added[group])):
+			isCounter = false
+		case moves.elementIndex == 0 && latest.hasGroup(accessGroup{group.relation, roleDelete}):
+			isCounter = false // an update of an indexed column has moved an entry to another partition
+		case isCounter && learned == (counter{elementIndex: moves.elementIndex}) && group.role == roleInsert:
+		case group.role != roleDelete && moves.isAtEndOfPrefix(group.role, scan):
+			learned, isCounter = counter{elementIndex: moves.elementIndex}, true
+		default:
+			isCounter = moves.elementIndex > 0 && moves.maxStep <= maxWindowStep
+			learned = counter{moves.elementIndex, max(learned.windowLength*3/4, minWindowLength+windowFactor*int64(moves.maxStep))}
+		}
+		if next.counters[group] = learned; !isCounter {
+			delete(next.counters, group)
+			next.scatteredCountdown, isExplained = scatteredGuessCount, false
 		}
 	}
-	next := Movement{windows: map[accessGroup]window{}, IsScattered: m.IsScattered}
-	maps.Copy(next.windows, m.windows)
-	isExplained = len(moves) > 0 && !hasOtherBounds(earlier, latest)
-	for _, moved := range moves {
-		if w := learned[moved.group]; w.elementIndex != moved.elementIndex || moved.step == 0 || moved.step < -w.below || moved.step > w.above {
-			delete(next.windows, moved.group)
-			next.IsScattered, isExplained = true, false
-		}
+	if latest.CountKeys() > earlier.CountKeys() {
+		next.BranchKeyCount = max(m.BranchKeyCount, latest.CountKeys())
 	}
-	maps.Copy(next.windows, learned)
-	next.HasSufficed = m.HasSufficed || isExplained
-	return next, isExplained
+	return next, isExplained && !hasOtherBounds(earlier, latest)
 }
 
 // hasOtherBounds reports whether two guesses add different amounts to one key.
@@ -110,116 +112,26 @@ func hasOtherBounds(earlier, latest *Accesses) bool {
 	})
 }
 
-// buildSpan returns the keys of w around key, or false if there are none.
-func (w window) buildSpan(key txn.Key) (txn.Span, bool) {
-	start := txn.KeyPrefixLength
-	for range w.elementIndex {
-		start += txn.MeasureElement(key[start:])
-	}
-	value, isCounter := decodeCounter(key[start:])
-	if !isCounter || w.below+w.above == 0 {
-		return txn.Span{}, false
-	}
-	prefix := key[:start:start]
-	return txn.Span{Start: prefix.AppendInt(value - w.below), End: prefix.AppendInt(value + w.above).GetPrefixEnd()}, true
+func (a *Accesses) getGroup(keyIndex int) accessGroup {
+	return accessGroup{a.keys.accesses[keyIndex].Key.GetRelation(), a.roles[keyIndex]}
 }
 
-func (w window) hasTooManyRows(key txn.Key, scan ScanFunc) bool {
-	span, exists := w.buildSpan(key)
-	remainingCount := maxWindowRowCount
-	if w.elementIndex == 0 {
-		remainingCount = maxPartitionWindowRowCount
-	}
-	return !exists || scan(span, 0, func(txn.Key, row.Row) (bool, error) {
-		remainingCount--
-		return remainingCount >= 0, nil
-	}) != nil || remainingCount < 0
-}
-
-// adaptTo returns a window that covers moved with a margin, and most of w.
-func (w window) adaptTo(moved move) window {
-	next := window{elementIndex: moved.elementIndex}
-	if w.elementIndex == moved.elementIndex {
-		next.below, next.above = w.below*3/4, w.above*3/4
-	}
-	if moved.step > 0 {
-		next.above = max(next.above, minWindowLength+windowFactor*moved.step)
-	} else {
-		next.below = max(next.below, minWindowLength-windowFactor*moved.step)
-	}
-	return next
-}
-
-// maxComparedAccessCount bounds the work of Learn. A larger footprint gains more from a reservation.
-const maxComparedAccessCount = 2048
-
-// listMoves pairs the keys of each group in key order, and the scans in the order of their execution.
-func listMoves(earlier, latest *Accesses) (moves []move) {
-	if latest.CountKeys()+len(latest.spans) > maxComparedAccessCount {
-		return nil
-	}
-	origins, destinations := earlier.groupKeys(), latest.groupKeys()
-	// The order of moves is that of Learn's scans, which the simulation must be able to repeat.
-	groups := slices.SortedFunc(maps.Keys(destinations), func(a, b accessGroup) int {
-		return cmp.Or(cmp.Compare(a.relation, b.relation), cmp.Compare(a.role, b.role))
-	})
-	for _, group := range groups {
-		others, keys := origins[group], destinations[group]
-		if len(others) != len(keys) {
-			others, keys = slices.DeleteFunc(others, latest.hasKey), slices.DeleteFunc(keys, earlier.hasKey)
-		}
-		others, keys = alignPartitions(others, keys, func(key txn.Key) txn.Key { return key })
-		for i := range min(len(others), len(keys)) {
-			moves = appendMove(moves, group.role, others[i], keys[i], group.role == roleInsert)
+func (a *Accesses) hasGroup(group accessGroup) bool {
+	for i := range a.roles {
+		if a.getGroup(i) == group {
+			return true
 		}
 	}
-	earlierSpans, latestSpans := earlier.spans, latest.spans
-	if len(earlierSpans) != len(latestSpans) {
-		earlierSpans, latestSpans = earlier.listSpansMissingFrom(latest), latest.listSpansMissingFrom(earlier)
-	}
-	earlierSpans, latestSpans = alignPartitions(earlierSpans, latestSpans, func(access txn.SpanAccess) txn.Key { return access.Start })
-	for i := range min(len(earlierSpans), len(latestSpans)) {
-		if origin, destination := earlierSpans[i], latestSpans[i]; origin.Start.GetRelation() == destination.Start.GetRelation() {
-			moves = appendMove(moves, roleScanStart, origin.Start, destination.Start, bytes.Equal(origin.End, destination.End))
-			moves = appendMove(moves, roleScanEnd, origin.End, destination.End, bytes.Equal(origin.Start, destination.Start))
-		}
-	}
-	return moves
+	return false
 }
 
-// alignPartitions returns the accesses to pair. If one guess touches all partitions of the other and more, it has
-// taken a longer branch, and the further partitions are no evidence of a move.
-func alignPartitions[Access any](earlier, latest []Access, getKey func(Access) txn.Key) (_, _ []Access) {
-	if len(earlier) == len(latest) {
-		return earlier, latest
-	}
-	keepShared := func(accesses, others []Access) []Access {
-		isTouched := make(map[string]bool, len(others))
-		for _, access := range others {
-			isTouched[string(getKey(access).PartitionPrefix())] = true
-		}
-		return slices.DeleteFunc(slices.Clone(accesses), func(access Access) bool { return !isTouched[string(getKey(access).PartitionPrefix())] })
-	}
-	sharedEarlier, sharedLatest := keepShared(earlier, latest), keepShared(latest, earlier)
-	if len(sharedEarlier) < len(earlier) && len(sharedLatest) < len(latest) {
-		return earlier, latest
-	}
-	return sharedEarlier, sharedLatest
-}
-
-func (a *Accesses) listSpansMissingFrom(other *Accesses) []txn.SpanAccess {
-	isShared := make(map[[2]string]bool, len(other.spans))
-	for _, access := range other.spans {
-		isShared[[2]string{string(access.Start), string(access.End)}] = true
-	}
-	return slices.DeleteFunc(slices.Clone(a.spans), func(access txn.SpanAccess) bool { return isShared[[2]string{string(access.Start), string(access.End)}] })
-}
-
-func (a *Accesses) groupKeys() map[accessGroup][]txn.Key {
+// groupKeysMissingFrom returns the sorted keys of a that other lacks.
+func (a *Accesses) groupKeysMissingFrom(other *Accesses) map[accessGroup][]txn.Key {
 	groups := map[accessGroup][]txn.Key{}
 	for i, access := range a.keys.accesses {
-		group := accessGroup{access.Key.GetRelation(), a.roles[i]}
-		groups[group] = append(groups[group], access.Key)
+		if !other.hasKey(access.Key) {
+			groups[a.getGroup(i)] = append(groups[a.getGroup(i)], access.Key)
+		}
 	}
 	for _, keys := range groups {
 		slices.SortFunc(keys, compareKeys)
@@ -227,43 +139,64 @@ func (a *Accesses) groupKeys() map[accessGroup][]txn.Key {
 	return groups
 }
 
-func appendMove(moves []move, role accessRole, origin, destination txn.Key, isAnchor bool) []move {
-	if bytes.Equal(origin, destination) {
-		return moves
+// counterMoves is count keys whose integer element with elementIndex has risen. destination is the last of them.
+type counterMoves struct {
+	count, elementIndex int
+	maxStep             uint64
+	destination         txn.Key
+}
+
+// matchKeys pairs each of added with the nearest unpaired key of removed below it, and returns the pairs that first
+// differ in the deepest integer element. Both lists are sorted.
+func matchKeys(removed, added []txn.Key) (moves counterMoves) {
+	var origins []txn.Key
+	for _, destination := range added {
+		for ; len(removed) > 0 && bytes.Compare(removed[0], destination) < 0; removed = removed[1:] {
+			origins = append(origins, removed[0])
+		}
+		if len(origins) == 0 {
+			continue
+		}
+		elementIndex, step := findChangedElement(origins[len(origins)-1], destination)
+		if step == 0 || elementIndex < moves.elementIndex {
+			continue
+		} else if elementIndex > moves.elementIndex {
+			moves = counterMoves{}
+		}
+		moves, origins = counterMoves{moves.count + 1, elementIndex, max(moves.maxStep, step), destination}, origins[:len(origins)-1]
 	}
-	moved := move{group: accessGroup{origin.GetRelation(), role}, destination: destination, isAnchor: isAnchor}
+	return moves
+}
+
+// findChangedElement returns the index of the first element in which two keys of one relation differ. step is 0 unless
+// that is an integer. origin is below destination.
+func findChangedElement(origin, destination txn.Key) (elementIndex int, step uint64) {
 	from, to := origin[txn.KeyPrefixLength:], destination[txn.KeyPrefixLength:]
 	for length := txn.MeasureElement(from); length > 0 && bytes.HasPrefix(to, from[:length]); length = txn.MeasureElement(from) {
 		from, to = from[length:], to[length:]
-		moved.elementIndex++
+		elementIndex++
 	}
-	low, isLowCounter := decodeCounter(from)
-	high, isHighCounter := decodeCounter(to)
-	if isLowCounter && isHighCounter && origin.GetHome() == destination.GetHome() && max(high-low, low-high) <= maxStep {
-		moved.origin, moved.step = low, high-low
+	low, isOriginInteger := txn.DecodeIntElement(from)
+	high, isDestinationInteger := txn.DecodeIntElement(to)
+	if isOriginInteger && isDestinationInteger && origin.GetHome() == destination.GetHome() {
+		step = uint64(high) - uint64(low)
 	}
-	return append(moves, moved)
+	return elementIndex, step
 }
 
-// decodeCounter returns the first of elements, unless it is no integer or a window or difference could overflow.
-func decodeCounter(elements []byte) (value int64, isCounter bool) {
-	value, isInt := txn.DecodeIntElement(elements)
-	return value, isInt && value > math.MinInt64/2 && value < math.MaxInt64/2
-}
-
-// Cover extends a by the windows of movement around the keys and scans of latest.
-func (a *Accesses) Cover(latest *Accesses, movement Movement) {
-	coverKey := func(key txn.Key, role accessRole, mode txn.Mode) {
-		span, exists := movement.windows[accessGroup{key.GetRelation(), role}].buildSpan(key)
-		if exists && mode != txn.Add {
-			a.declareSpan(span, mode)
-		}
+// isAtEndOfPrefix reports whether few enough rows have a higher counter value than m.destination.
+func (m counterMoves) isAtEndOfPrefix(role accessRole, scan ScanFunc) bool {
+	remainingCount := maxAppendedRowCount
+	if role != roleInsert {
+		remainingCount = 0 // the head of a short queue would pass otherwise
+	} else if m.elementIndex == 0 {
+		remainingCount = maxAppendedPartitionRowCount
 	}
-	for i, access := range latest.keys.accesses {
-		coverKey(access.Key, latest.roles[i], access.Mode)
-	}
-	for _, access := range latest.spans {
-		coverKey(access.Start, roleScanStart, txn.Read)
-		coverKey(access.End, roleScanEnd, txn.Read)
-	}
+	tail, _ := counter{elementIndex: m.elementIndex}.buildSpan(m.destination)
+	tail.Start = tail.Start.GetPrefixEnd()
+	err := scan(tail, 0, func(txn.Key, row.Row) (bool, error) {
+		remainingCount--
+		return remainingCount >= 0, nil
+	})
+	return err == nil && remainingCount >= 0
 }

@@ -1,8 +1,8 @@
 package workspace_test
 
 import (
+	"errors"
 	"math"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -26,86 +26,79 @@ func isCovered(accesses *workspace.Accesses, key txn.Key) bool {
 	return newReplay(&txn.Record{Footprint: accesses.BuildFootprint()}, nil).Put(key, nil) == nil
 }
 
-// recordAllocation takes the free unit with serial from an index by product, order and serial, and inserts an order that has its
+// recordAllocation moves the free unit with serial within an index by product, order and serial, and inserts an order that has its
 // number as the partition value.
-func recordAllocation(t *testing.T, product, serial, order, buyer int64) *workspace.Accesses {
-	free := buildKey(product, 0, serial)
-	recorder := workspace.NewRecorder(mapSource{string(free): row.Row{0}}, 0, txn.ID{})
-	require.NoError(t, recorder.Scan(txn.NewPrefixSpan(buildKey(product, 0)), 0, func(txn.Key, row.Row) (bool, error) { return false, nil }))
-	require.NoError(t, recorder.Put(free, nil))
+func recordAllocation(t *testing.T, product, serial, order int64) *workspace.Accesses {
+	recorder := workspace.NewRecorder(mapSource{}, 0, txn.ID{})
+	require.NoError(t, recorder.Put(buildKey(product, 0, serial), nil))
 	for _, key := range []txn.Key{buildKey(product, order, serial), txn.NewKey(0, 2).AppendInt(order)} {
 		require.NoError(t, recorder.Put(key, row.Row{0}))
-	}
-	for _, key := range []txn.Key{txn.NewKey(0, 3).AppendInt(product).AppendInt(serial), txn.NewKey(0, 4).AppendInt(buyer)} {
-		_, err := recorder.Get(key, kv.ForWrite)
-		require.NoError(t, err)
 	}
 	return recorder.GetAccesses()
 }
 
-func TestMovementCoversTheNextValuesInOtherTransactions(t *testing.T) {
-	movement, isExplained := workspace.Movement{}.Learn(recordAllocation(t, 1, 10, 254, 7), recordAllocation(t, 1, 10, 257, 7), mapSource{}.Scan)
-	require.True(t, isExplained)
-	movement, isExplained = movement.Learn(recordAllocation(t, 1, 10, 254, 7), recordAllocation(t, 1, 12, 255, 7), mapSource{}.Scan)
-	require.True(t, isExplained && !movement.IsScattered)
-
-	coversAllocation := func(product, serial, order, buyer int64) bool {
-		declared := recordAllocation(t, 2, 500, 40, 9)
-		declared.Cover(recordAllocation(t, 2, 500, 40, 9), movement)
-		expected := declared.BuildFootprint()
-		declared.Unite(recordAllocation(t, product, serial, order, buyer))
-		return reflect.DeepEqual(expected, declared.BuildFootprint())
-	}
-	require.True(t, coversAllocation(2, 515, 49, 9))
-	for _, other := range [][4]int64{{3, 500, 40, 9}, {2, 499, 40, 9}, {2, 600, 40, 9}, {2, 500, 39, 9}, {2, 500, 140, 9}, {2, 500, 40, 10}} {
-		require.False(t, coversAllocation(other[0], other[1], other[2], other[3]), other)
-	}
-
-	// A unit was freed below the guess. The buyer moves by the step of the order, but is not the same counter.
-	movement, isExplained = movement.Learn(recordAllocation(t, 1, 10, 254, 7), recordAllocation(t, 1, 8, 255, 8), mapSource{}.Scan)
-	require.True(t, !isExplained && movement.IsScattered && movement.HasSufficed)
-	require.True(t, coversAllocation(2, 490, 49, 9) && coversAllocation(2, 510, 49, 9))
-	require.False(t, coversAllocation(2, 500, 40, 10))
+func buildWithTails(accesses *workspace.Accesses, movement workspace.Movement) *txn.Record {
+	record := &txn.Record{Footprint: accesses.BuildFootprint()}
+	movement.AddTails(&record.Footprint, accesses)
+	return record
 }
 
-func TestRandomKeysGetNoWindow(t *testing.T) {
-	earlier := []txn.Key{buildKey(1, 5, 1), buildKey(2, 5, 1)}
-	for name, latest := range map[string][]txn.Key{
-		"no move":         earlier,
-		"backwards":       {buildKey(1, 4, 1), buildKey(2, 4, 1)},
-		"unequal steps":   {buildKey(1, 6, 1), buildKey(2, 7, 1)},
-		"long step":       {buildKey(1, 5000, 1), buildKey(2, 5000, 1)},
-		"overflow":        {buildKey(1, math.MinInt64, 1), buildKey(2, math.MinInt64, 1)},
-		"partition value": {buildKey(3, 5, 1), buildKey(4, 5, 1)},
+func TestTailsCoverAllLaterValuesInOtherTransactions(t *testing.T) {
+	movement, isExplained := workspace.Movement{}.Learn(recordAllocation(t, 1, 10, 254), recordAllocation(t, 1, 10, 257), mapSource{}.Scan)
+	require.True(t, isExplained && !movement.IsScattered())
+	// The head of the queue of free units has moved too.
+	movement, isExplained = movement.Learn(recordAllocation(t, 1, 10, 254), recordAllocation(t, 1, 12, 255), mapSource{}.Scan)
+	require.True(t, isExplained && !movement.IsScattered())
+	declared := recordAllocation(t, 2, 500, 40)
+	movement.AddWindows(declared)
+	for serial, expected := range map[int64]bool{499: false, 515: true, 600: false} {
+		require.Equal(t, expected, isCovered(declared, buildKey(2, 0, serial)), serial)
+	}
+	// A unit was freed below the guess.
+	movement, isExplained = movement.Learn(recordAllocation(t, 1, 10, 254), recordAllocation(t, 1, 8, 255), mapSource{}.Scan)
+	require.True(t, !isExplained && movement.IsScattered())
+
+	replay := newReplay(buildWithTails(recordAllocation(t, 2, 500, 40), movement), nil)
+	for _, key := range []txn.Key{buildKey(2, 40, 1), buildKey(2, math.MaxInt64, 500), txn.NewKey(0, 2).AppendInt(90_000)} {
+		require.NoError(t, replay.Put(key, row.Row{0}))
+	}
+	for _, key := range []txn.Key{buildKey(2, 39, 500), buildKey(3, 40, 500), buildKey(2, 0, 501), txn.NewKey(0, 2).AppendInt(39)} {
+		require.ErrorIs(t, replay.Put(key, row.Row{0}), kv.ErrStaleGuess)
+	}
+}
+
+func TestOnlyKeysAtTheEndOfTheirPrefixGetTails(t *testing.T) {
+	rows := mapSource{}
+	for id := range int64(2000) {
+		rows[string(buildKey(9, id))] = row.Row{0}
+	}
+	const insert, update = kv.ForWrite | kv.ExpectAbsent, kv.ForWrite
+	for name, test := range map[string]struct {
+		flags             kv.Flags
+		earlier, latest   txn.Key
+		deletes, expected bool
+	}{
+		"append":                    {flags: insert, earlier: buildKey(9, 1990), latest: buildKey(9, 1995), expected: true},
+		"append of a partition":     {flags: insert, earlier: buildKey(9, 1), latest: buildKey(10, 1), expected: true},
+		"update of the last row":    {flags: update, earlier: buildKey(9, 1990), latest: buildKey(9, 1999), expected: true},
+		"head of a short queue":     {flags: update, earlier: buildKey(9, 1990), latest: buildKey(9, 1998)},
+		"backwards":                 {flags: insert, earlier: buildKey(9, 3000), latest: buildKey(9, 2500)},
+		"among other rows":          {flags: insert, earlier: buildKey(9, 5), latest: buildKey(9, 6)},
+		"among other partitions":    {flags: insert, earlier: buildKey(5, 1), latest: buildKey(6, 1)},
+		"move to another partition": {flags: insert, earlier: buildKey(9, 1), latest: buildKey(10, 1), deletes: true},
 	} {
-		movement, isExplained := workspace.Movement{}.Learn(recordWrites(t, earlier...), recordWrites(t, latest...), mapSource{}.Scan)
-		var declared workspace.Accesses
-		declared.Cover(recordWrites(t, latest...), movement)
-		require.False(t, isExplained, name)
-		require.Empty(t, declared.BuildFootprint().Spans, name)
-	}
-}
-
-func TestInsertsAmongOtherRowsGetNoWindow(t *testing.T) {
-	recordInsert := func(partition int64) *workspace.Accesses {
-		recorder := workspace.NewRecorder(mapSource{}, 0, txn.ID{})
-		require.NoError(t, recorder.Put(buildKey(partition, 1), row.Row{0}))
-		return recorder.GetAccesses()
-	}
-	hasWindowAfter := func(rows mapSource, partitions ...int64) (isExplained bool) {
-		var movement workspace.Movement
-		for i, partition := range partitions[1:] {
-			movement, isExplained = movement.Learn(recordInsert(partitions[i]), recordInsert(partition), rows.Scan)
+		recordAccess := func(key txn.Key) *workspace.Accesses {
+			recorder := workspace.NewRecorder(mapSource{}, 0, txn.ID{})
+			_, err := recorder.Get(key, test.flags)
+			require.NoError(t, err)
+			if test.deletes {
+				require.NoError(t, recorder.Put(buildKey(1, 1), nil))
+			}
+			return recorder.GetAccesses()
 		}
-		return isExplained
+		movement, _ := workspace.Movement{}.Learn(recordAccess(test.earlier), recordAccess(test.latest), rows.Scan)
+		require.Equal(t, test.expected, buildWithTails(recordAccess(test.latest), movement).Footprint.IsInTail(test.latest), name)
 	}
-	dense := mapSource{}
-	for id := range int64(20) {
-		dense[string(buildKey(9, id))] = row.Row{0}
-	}
-	require.True(t, hasWindowAfter(nil, 5, 6))
-	require.False(t, hasWindowAfter(dense, 5, 6))
-	require.False(t, hasWindowAfter(nil, 8, 5, 6))
 }
 
 func TestKeepHomesDropsTheHomeOfAProbe(t *testing.T) {
@@ -134,31 +127,58 @@ func TestLearnScansTheRelationsInKeyOrder(t *testing.T) {
 		earlier, latest = append(earlier, slices.Clone(prefix).AppendInt(5)), append(latest, prefix.AppendInt(6))
 		expected = append(expected, relation)
 	}
-	workspace.Movement{}.Learn(recordWrites(t, earlier...), recordWrites(t, latest...), func(span txn.Span, _ kv.Flags, _ workspace.Visitor) error {
+	recordInserts := func(keys []txn.Key) *workspace.Accesses {
+		recorder := workspace.NewRecorder(mapSource{}, 0, txn.ID{})
+		for _, key := range keys {
+			require.NoError(t, recorder.Put(key, row.Row{0}))
+		}
+		return recorder.GetAccesses()
+	}
+	workspace.Movement{}.Learn(recordInserts(earlier), recordInserts(latest), func(span txn.Span, _ kv.Flags, _ workspace.Visitor) error {
 		scanned = append(scanned, span.Start.GetRelation())
 		return nil
 	})
 	require.Equal(t, expected, scanned)
 }
 
-// recordEntries inserts the entries with the given account and number, each after a scan for the previous number.
-func recordEntries(t *testing.T, entries ...[2]int64) *workspace.Accesses {
-	source := mapSource{}
-	recorder := workspace.NewRecorder(source, 0, txn.ID{})
-	for _, entry := range entries {
-		account := txn.NewKey(0, 1).AppendInt(entry[0])
-		source[string(slices.Clip(account).AppendInt(entry[1]-1))] = row.Row{0}
-		require.NoError(t, recorder.Scan(txn.NewPrefixSpan(account), kv.Reverse, func(txn.Key, row.Row) (bool, error) { return false, nil }))
-		require.NoError(t, recorder.Put(slices.Clip(account).AppendInt(entry[1]), row.Row{0}))
+// appendEntries inserts a row numbered max() + 1 for each of accounts.
+func appendEntries(store kv.Store, accounts ...int64) error {
+	for _, account := range accounts {
+		prefix, number := buildKey(account), int64(0)
+		err := store.Scan(txn.NewPrefixSpan(prefix), kv.Reverse, func(key txn.Key, _ row.Row) (bool, error) {
+			number, _ = txn.DecodeIntElement(key[len(prefix):])
+			return false, nil
+		})
+		if err = errors.Join(err, store.Put(buildKey(account, number+1), row.Row{0})); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// buildEntries returns entryCount entries for each of the accounts 3 to 9.
+func buildEntries(entryCount int64) mapSource {
+	rows := mapSource{}
+	for index := range 7 * entryCount {
+		rows[string(buildKey(3+index%7, 1+index/7))] = row.Row{0}
+	}
+	return rows
+}
+
+func recordEntries(t *testing.T, entryCount int64, accounts ...int64) *workspace.Accesses {
+	recorder := workspace.NewRecorder(buildEntries(entryCount), 0, txn.ID{})
+	require.NoError(t, appendEntries(recorder, accounts...))
 	return recorder.GetAccesses()
 }
 
-// A declined payment guesses only the entry of account 9. Its retry also has that of account 3.
+// A declined payment guesses only the entry of account 5. Its retry has further ones.
 func TestAdditionalAccountOfARetryIsNoMoveOfThePartition(t *testing.T) {
-	movement, _ := workspace.Movement{}.Learn(recordEntries(t, [2]int64{9, 20}), recordEntries(t, [2]int64{3, 5}, [2]int64{9, 22}), mapSource{}.Scan)
-	require.False(t, movement.IsScattered)
-	declared := recordEntries(t, [2]int64{4, 70})
-	declared.Cover(recordEntries(t, [2]int64{4, 70}), movement)
-	require.True(t, isCovered(declared, txn.NewKey(0, 1).AppendInt(4).AppendInt(75)))
+	movement, _ := workspace.Movement{}.Learn(recordEntries(t, 20, 5), recordEntries(t, 22, 3, 5, 9), mapSource{}.Scan)
+	require.False(t, movement.IsScattered())
+	require.Equal(t, 3, movement.BranchKeyCount)
+	for _, guessedCount := range []int64{0, 7} {
+		record := buildWithTails(recordEntries(t, guessedCount, 4, 4, 5), movement)
+		require.True(t, len(record.Footprint.Spans) == 2 && record.Footprint.Spans[0].IsTail && record.Footprint.Spans[1].IsTail)
+		require.NoError(t, appendEntries(newReplay(record, buildEntries(100)), 4, 4, 5))
+	}
 }

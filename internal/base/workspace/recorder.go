@@ -158,9 +158,17 @@ func trackScan(scan ScanFunc, span txn.Span, flags kv.Flags, visit Visitor) (txn
 
 // Scan implements kv.Store.
 func (r *Recorder) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
-	visited, err := trackScan(r.scanAndCount, span, flags, visit)
+	hasPassedRow := false
+	visited, err := trackScan(r.scanAndCount, span, flags, func(key txn.Key, value row.Row) (bool, error) {
+		proceed, err := visit(key, value)
+		hasPassedRow = hasPassedRow || proceed
+		return proceed, err
+	})
 	if flags&kv.Untracked == 0 {
 		r.accesses.declareSpan(visited, txn.Read)
+		if flags&kv.Reverse != 0 && !hasPassedRow && len(r.accesses.lastRowScans) < maxTailCount {
+			r.accesses.lastRowScans = append(r.accesses.lastRowScans, visited)
+		}
 	} else if r.blind != nil {
 		r.blind.untracked.declareSpan(visited, txn.Read)
 	}

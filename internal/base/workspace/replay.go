@@ -24,7 +24,7 @@ type KeyInput struct {
 type Inputs struct {
 	// Keys is parallel to Footprint.Keys.
 	Keys []KeyInput
-	// SpanRows is the rows in Footprint.Spans, in key order, other than those of Streamed.
+	// SpanRows is the rows in Footprint.Spans, in key order, other than those of Streamed. A tail needs only its last row.
 	SpanRows []Write
 	// Streamed, if set, supplies rows in Footprint.Spans on demand.
 	Streamed Source
@@ -49,7 +49,9 @@ func (in *Inputs) Measure(footprint *txn.Footprint) (size txn.InputSize) {
 		size.AddKeyRow(footprint.Keys[i].Mode, len(input.Row))
 	}
 	for _, input := range in.SpanRows {
-		size.AddSpanRow(input.Key, len(input.Row))
+		if !footprint.IsInTail(input.Key) {
+			size.AddSpanRow(input.Key, len(input.Row))
+		}
 	}
 	return size
 }
@@ -103,12 +105,12 @@ func (r *Replay) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
 	if span.IsEmpty() || span.Start.GetHome() == txn.Global {
 		return r.Buffer.Scan(span, flags, visit)
 	}
-	known, isFound := r.declared.clipSpan(span, flags&kv.Reverse != 0)
-	if !isFound {
-		return kv.ErrStaleGuess
+	known, err := r.declared.clipSpan(span, flags&kv.Reverse != 0)
+	if err != nil {
+		return err
 	}
 	proceed := true
-	err := r.Buffer.Scan(known, flags, func(key txn.Key, value row.Row) (_ bool, err error) {
+	err = r.Buffer.Scan(known, flags, func(key txn.Key, value row.Row) (_ bool, err error) {
 		proceed, err = visit(key, value)
 		return proceed, err
 	})
@@ -148,8 +150,8 @@ func (r *Replay) Put(key txn.Key, value row.Row) error {
 		}
 		return nil
 	}
-	if index, isDeclared := findInputSpan(&record.Footprint, key); !isDeclared || record.Footprint.Spans[index].Mode != txn.Write {
-		return kv.ErrStaleGuess
+	if err := r.declared.checkSpanAccess(key, txn.Write); err != nil {
+		return err
 	}
 	return r.Buffer.Put(key, value)
 }
@@ -205,7 +207,7 @@ func (r *Replay) Add(key txn.Key, deltas []row.Delta, decide func(low, high row.
 func (r *Replay) Erase(span txn.Span) error {
 	footprint := &r.declared.record.Footprint
 	index, isDeclared := findInputSpan(footprint, span.Start)
-	if !isDeclared || footprint.Spans[index].Mode != txn.Write || bytes.Compare(footprint.Spans[index].End, span.End) < 0 {
+	if !isDeclared || footprint.Spans[index].Mode != txn.Write || footprint.Spans[index].IsTail || bytes.Compare(footprint.Spans[index].End, span.End) < 0 {
 		return kv.ErrStaleGuess
 	}
 	r.ErasedSpans = append(r.ErasedSpans, span)
@@ -242,8 +244,8 @@ func (d *declaredRows) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 			return d.inputs.Keys[index].Row, nil
 		}
 	}
-	if _, isDeclared := findInputSpan(footprint, key); !isDeclared {
-		return nil, kv.ErrStaleGuess
+	if err := d.checkSpanAccess(key, txn.Read); err != nil {
+		return nil, err
 	}
 	if index, exists := d.inputs.findSpanRow(key); exists {
 		return d.inputs.SpanRows[index].Row, nil
@@ -254,8 +256,36 @@ func (d *declaredRows) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	return nil, nil
 }
 
+// checkSpanAccess returns kv.ErrStaleGuess unless a span permits mode at key.
+func (d *declaredRows) checkSpanAccess(key txn.Key, mode txn.Mode) error {
+	footprint := &d.record.Footprint
+	index, isDeclared := findInputSpan(footprint, key)
+	if !isDeclared || footprint.Spans[index].Mode < mode {
+		return kv.ErrStaleGuess
+	}
+	if !footprint.Spans[index].IsTail {
+		return nil
+	}
+	known, err := d.clipTail(footprint.Spans[index].Span)
+	if err == nil && !known.Contains(key) {
+		return kv.ErrStaleGuess
+	}
+	return err
+}
+
+// clipTail returns the part of tail from its last input row.
+func (d *declaredRows) clipTail(tail txn.Span) (txn.Span, error) {
+	if end, _ := d.inputs.findSpanRow(tail.End); end > 0 && tail.Contains(d.inputs.SpanRows[end-1].Key) {
+		tail.Start = d.inputs.SpanRows[end-1].Key
+	}
+	if d.inputs.Streamed == nil {
+		return tail, nil
+	}
+	return trackScan(d.inputs.Streamed.Scan, tail, kv.Reverse, func(txn.Key, row.Row) (bool, error) { return false, nil })
+}
+
 // clipSpan returns the declared part of span at the end where a scan begins.
-func (d *declaredRows) clipSpan(span txn.Span, isReverse bool) (txn.Span, bool) {
+func (d *declaredRows) clipSpan(span txn.Span, isReverse bool) (txn.Span, error) {
 	spans := d.record.Footprint.Spans
 	index, isFound := d.record.Footprint.FindSpan(span.Start)
 	if isReverse {
@@ -265,23 +295,25 @@ func (d *declaredRows) clipSpan(span txn.Span, isReverse bool) (txn.Span, bool) 
 		isFound = index < len(spans) && bytes.Compare(spans[index].Start, span.End) < 0
 	}
 	if !isFound || spans[index].IsBlind {
-		return span, false
+		return span, kv.ErrStaleGuess
 	}
+	if spans[index].IsTail {
+		known, err := d.clipTail(spans[index].Span)
+		if err == nil && (!known.Overlaps(span) || !isReverse && !known.Contains(span.Start)) {
+			err = kv.ErrStaleGuess
+		}
+		return span.Intersect(known), err
+	}
+	hasAllRows := func(index int) bool { return !spans[index].IsBlind && !spans[index].IsTail }
 	// Recorder.CoverDenseWrites divides a span into adjacent ones.
 	firstIndex, lastIndex := index, index
-	for firstIndex > 0 && !spans[firstIndex-1].IsBlind && bytes.Equal(spans[firstIndex-1].End, spans[firstIndex].Start) {
+	for firstIndex > 0 && hasAllRows(firstIndex-1) && bytes.Equal(spans[firstIndex-1].End, spans[firstIndex].Start) {
 		firstIndex--
 	}
-	for lastIndex+1 < len(spans) && !spans[lastIndex+1].IsBlind && bytes.Equal(spans[lastIndex].End, spans[lastIndex+1].Start) {
+	for lastIndex+1 < len(spans) && hasAllRows(lastIndex+1) && bytes.Equal(spans[lastIndex].End, spans[lastIndex+1].Start) {
 		lastIndex++
 	}
-	if bytes.Compare(span.Start, spans[firstIndex].Start) < 0 {
-		span.Start = spans[firstIndex].Start
-	}
-	if bytes.Compare(spans[lastIndex].End, span.End) < 0 {
-		span.End = spans[lastIndex].End
-	}
-	return span, true
+	return span.Intersect(txn.Span{Start: spans[firstIndex].Start, End: spans[lastIndex].End}), nil
 }
 
 // Scan implements Source for a span that lies inside a declared one.

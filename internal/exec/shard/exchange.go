@@ -253,24 +253,28 @@ func (e *exchanger) sendOwnInputs(t *transaction) {
 }
 
 // encodeLocalInputs sets the payload of t.exchange.own. A Job may call it.
-func (e *exchanger) encodeLocalInputs(t *transaction) (err error) {
+func (e *exchanger) encodeLocalInputs(t *transaction) error {
+	rowCount, err := e.countSpanRows(t)
+	if err != nil {
+		return err
+	}
 	// A key and a row below 2 MiB need at most this much for their lengths.
 	const lengthBytes = 5
 	own, size := &t.exchange.own, t.localSize
-	payload := codec.Writer(slices.Grow(own.payload, size.KeyBytes+size.SpanBytes+lengthBytes*(1+len(t.keys)+size.SpanRowCount)))
+	payload := codec.Writer(slices.Grow(own.payload, size.KeyBytes+size.SpanBytes+lengthBytes*(1+len(t.keys)+rowCount)))
 	for i, input := range t.inputs.Keys {
 		if t.keys[i].owner == e.Self {
 			payload.PutBytes(input.Row)
 			payload.PutBytes(input.High)
 		}
 	}
-	payload.PutCount(size.SpanRowCount)
+	payload.PutCount(rowCount)
 	own.payload = payload
 	for _, input := range t.spanRows {
 		own.appendSpanRow(input.Key, input.Row)
 	}
 	if e.isStreamed(t) {
-		err = e.visitSpanRows(t, false, func(found storage.KeyVersion) { own.appendSpanRow(found.Key, found.Row) })
+		err = e.visitSpanRows(t, t.record.Footprint.Spans, false, func(found storage.KeyVersion) { own.appendSpanRow(found.Key, found.Row) })
 	}
 	own.setChecksumIfLarge(e.LargeInputBytes)
 	return err
@@ -328,7 +332,9 @@ func (t *transaction) assembleInputs() (isWithinLimits bool) {
 		for range rowCount {
 			input := workspace.Write{Key: txn.DecodeKey(&r), Row: r.GetBytes()}
 			spanRows = append(spanRows, input)
-			size.AddSpanRow(input.Key, len(input.Row))
+			if !t.record.Footprint.IsInTail(input.Key) {
+				size.AddSpanRow(input.Key, len(input.Row))
+			}
 		}
 		if r.Finish() != nil {
 			panic(fmt.Sprintf("shard: inputs from node %d do not match the record at %v", received.from, t.position))

@@ -105,7 +105,7 @@ func (e *homeEngine) iterateUnreadSpans(t *transaction) iter.Seq[txn.Span] {
 			if !e.ownsPartOf(span) {
 				continue
 			}
-			if t.spanCursor != nil {
+			if t.spanCursor != nil && !t.isGatheringTail() {
 				span.Start = t.spanCursor
 			}
 			if !yield(span) {
@@ -114,6 +114,9 @@ func (e *homeEngine) iterateUnreadSpans(t *transaction) iter.Seq[txn.Span] {
 		}
 	}
 }
+
+// isGatheringTail reports whether the next unread span of t is read in reverse, and only as far as its last row.
+func (t *transaction) isGatheringTail() bool { return t.record.Footprint.Spans[t.nextSpan].IsTail }
 
 func (e *homeEngine) needsValues(t *transaction, span txn.Span) bool {
 	return span.Start.GetHome() == e.region && !t.hasOmittedValues && !t.record.Footprint.Spans[t.nextSpan].IsBlind
@@ -139,8 +142,8 @@ func (e *homeEngine) gatherSpans(t *transaction) (blocker *transaction, err erro
 	for span := range e.iterateUnreadSpans(t) {
 		isLong := e.isStorageSlow.Load() || keyCount >= e.InlineScanKeyCount
 		if !isLong {
-			span, _ = e.rows.deleted.trimSpan(span, false, position)
-			err = e.rows.scan(span, false, e.needsValues(t, span), func(newest *versionlog.Entry, input storage.KeyVersion) bool {
+			span, _ = e.rows.deleted.trimSpan(span, t.isGatheringTail(), position)
+			err = e.rows.scan(span, t.isGatheringTail(), e.needsValues(t, span), func(newest *versionlog.Entry, input storage.KeyVersion) bool {
 				if newest != nil {
 					blocker = e.rows.findChain(newest).findBlocker(position)
 				}
@@ -153,10 +156,7 @@ func (e *homeEngine) gatherSpans(t *transaction) (blocker *transaction, err erro
 				if newest != nil {
 					input.Version = e.rows.readResolved(newest, position)
 				}
-				if input.Row != nil {
-					e.addSpanRow(t, &input)
-				}
-				return !t.isTooLarge()
+				return input.Row == nil || e.addSpanRow(t, &input)
 			})
 		}
 		if blocker != nil || err != nil || t.isTooLarge() {
@@ -178,9 +178,8 @@ func (e *homeEngine) startSpanJob(t *transaction) {
 	}
 	e.startJob(t, func(copied *transaction) (err error) {
 		for span := range e.iterateUnreadSpans(copied) {
-			copied.spanCursor, err = e.openStream(copied).scanUntilPending(span, false, e.needsValues(copied, span), func(input storage.KeyVersion) bool {
-				e.addSpanRow(copied, &input)
-				return !copied.isTooLarge()
+			copied.spanCursor, err = e.openStream(copied).scanUntilPending(span, copied.isGatheringTail(), e.needsValues(copied, span), func(input storage.KeyVersion) bool {
+				return e.addSpanRow(copied, &input)
 			})
 			if copied.spanCursor != nil || err != nil || copied.isTooLarge() {
 				break
@@ -193,17 +192,21 @@ func (e *homeEngine) startSpanJob(t *transaction) {
 	})
 }
 
-func (e *homeEngine) addSpanRow(t *transaction, input *storage.KeyVersion) {
+// addSpanRow reports whether t needs further rows of its current span.
+func (e *homeEngine) addSpanRow(t *transaction, input *storage.KeyVersion) (proceed bool) {
 	if t.record.Footprint.Spans[t.nextSpan].IsBlind {
-		return
+		return true
 	}
-	t.localSize.AddSpanRow(input.Key, len(input.Row))
+	if !t.isGatheringTail() {
+		t.localSize.AddSpanRow(input.Key, len(input.Row))
+	}
 	t.retainValues(input.Personal)
 	if e.isStreamed(t) {
 		t.spanRows = nil
 	} else {
 		t.spanRows = append(t.spanRows, workspace.Write{Key: input.Key, Row: input.Row})
 	}
+	return !t.isGatheringTail() && !t.isTooLarge()
 }
 
 // isTooLarge reports whether the local inputs alone exceed the limits of the record.

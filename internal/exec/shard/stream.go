@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -103,15 +104,26 @@ func (s streamedRows) Scan(span txn.Span, flags kv.Flags, visit workspace.Visito
 	return cmp.Or(err, visitErr)
 }
 
-// visitSpanRows reads the local rows of t's spans again, after gatherSpans has finished.
-func (e *scheduler) visitSpanRows(t *transaction, withPersonal bool, visit func(storage.KeyVersion)) error {
-	for _, access := range t.record.Footprint.Spans {
+// countSpanRows returns the number of local rows that gatherSpans has found.
+func (e *scheduler) countSpanRows(t *transaction) (int, error) {
+	if !e.isStreamed(t) {
+		return len(t.spanRows), nil
+	}
+	rowCount := t.localSize.SpanRowCount
+	tails := slices.DeleteFunc(slices.Clone(t.record.Footprint.Spans), func(access txn.SpanAccess) bool { return !access.IsTail })
+	err := e.visitSpanRows(t, tails, false, func(storage.KeyVersion) { rowCount++ })
+	return rowCount, err
+}
+
+// visitSpanRows reads the local rows of some spans of t again, after gatherSpans has finished.
+func (e *scheduler) visitSpanRows(t *transaction, spans []txn.SpanAccess, withPersonal bool, visit func(storage.KeyVersion)) error {
+	for _, access := range spans {
 		if access.IsBlind || !e.ownsPartOf(access.Span) {
 			continue
 		}
-		err := e.openStream(t).scanVersions(access.Span, false, withPersonal, func(found storage.KeyVersion) bool {
+		err := e.openStream(t).scanVersions(access.Span, access.IsTail, withPersonal, func(found storage.KeyVersion) bool {
 			visit(found)
-			return true
+			return !access.IsTail
 		})
 		if err != nil {
 			return err
@@ -151,6 +163,6 @@ func (e *scheduler) loadWrittenValues(t *transaction, replay *workspace.Replay) 
 			addValues(storage.KeyVersion{Version: version})
 		}
 	}
-	err = e.visitSpanRows(t, true, addValues)
+	err = e.visitSpanRows(t, t.record.Footprint.Spans, true, addValues)
 	return values, err
 }

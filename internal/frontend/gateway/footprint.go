@@ -35,7 +35,7 @@ type footprintState struct {
 }
 
 // declareFootprint returns the footprint of t's next attempt. If its keys are known to move, that covers more than its
-// guess: the next values of a counter, the keys of further runs, and in the end whole ranges.
+// guess: the tails of counters, other branches, the keys of further runs, and in the end whole ranges.
 func (w *writeCoordinator) declareFootprint(t *transaction, f *footprintState, guess *guess) txn.Footprint {
 	if t.blindPolicy != nil && !f.isBlind {
 		// The earlier attempts declared the erased spans as inputs, which would exclude them from blind erasure.
@@ -46,31 +46,41 @@ func (w *writeCoordinator) declareFootprint(t *transaction, f *footprintState, g
 	// A pending write is usually a cross-border transaction, or waits for one.
 	isSlow := !isLocal || guess.rows.hasPendingWrite
 	var hint *movementHint
-	isExplained := false
+	isExplained, isContended := false, f.stale != nil
 	if f.stale != nil {
 		hint, isExplained = w.learnMovement(t, f.stale, latest, f.runCount)
 		f.declared.Unite(f.stale)
 		f.stale = nil
-	} else if !f.wasTooLarge {
-		hint = g.takeHint(t, isSlow)
+	} else if !f.wasTooLarge && !t.skipsUntakenBranches {
+		hint, isContended = g.takeHint(t, isSlow)
 	}
-	if hint == nil && f.staleCount == 0 {
-		return g.buildFootprint(*latest, latest.CollectTakenHomes())
+	isPassStep := (hint != nil || f.staleCount > 0) && sql.IsPassStep(t.getHintKey())
+	var movement workspace.Movement
+	if hint != nil && !isPassStep && !guess.erases {
+		movement = hint.movement
 	}
-	guess.isWidened = true
+	isRowPending := guess.rows.hasPendingWrite || guess.rows.hasPendingAdd
+	mayLackBranch := !movement.IsScattered() && hint != nil && !isPassStep && !guess.erases && !t.skipsUntakenBranches &&
+		(f.staleCount > 0 || (isContended || isRowPending) && latest.CountKeys() < movement.BranchKeyCount)
+	isScattered := isContended && movement.IsScattered()
+	if f.staleCount == 0 && !movement.HasCounters() && !mayLackBranch && !isScattered {
+		return g.buildFootprint(*latest, latest.CollectTakenHomes(), movement)
+	}
+	guess.isWidened, guess.hasAllBranches = true, !t.skipsUntakenBranches
 	moved, wideningCount := latest, f.staleCount-reservedRetryCount
-	isPassStep := sql.IsPassStep(t.getHintKey())
 	if isPassStep {
 		// A step may wait behind any row of its table, and a written span would pass that wait on to new rows.
-		moved, wideningCount, hint, isExplained = latest.CopyAsReads(), f.staleCount, nil, false
+		moved, wideningCount, isExplained = latest.CopyAsReads(), f.staleCount, false
 	}
-	f.runCount = 0
-	if hint != nil && hint.movement.IsScattered && (f.staleCount > 0 || hint.isLookaheadUseful.Load()) {
-		f.runCount = w.lookAhead(t, guess, &f.declared, hint.selectLookahead(f.staleCount, isSlow))
-		hint.isLookaheadUseful.CompareAndSwap(false, f.runCount > 0)
+	if f.runCount = 0; isScattered {
+		if f.staleCount > 0 || hint.isLookaheadUseful.Load() {
+			f.runCount = w.lookAhead(t, guess, &f.declared, hint.selectLookahead(f.staleCount, isSlow))
+			hint.isLookaheadUseful.CompareAndSwap(false, f.runCount > 0)
+		}
+		if !hint.isLookaheadUseful.Load() && guess.rows.pendingKey != nil {
+			w.anticipateWriters(t, guess.rows.pendingKey, latest, &f.declared)
+		}
 	}
-	isAnticipated := hint != nil && hint.movement.IsScattered && !hint.isLookaheadUseful.Load() && guess.rows.pendingKey != nil &&
-		w.anticipateWriters(t, guess.rows.pendingKey, latest, &f.declared)
 	if f.staleCount >= widenTailAfter && (f.runCount == 0 && !isExplained || f.staleCount >= 2*widenTailAfter) {
 		level := workspace.WidenTail
 		if wideningCount >= widenPrefixAfter {
@@ -80,24 +90,37 @@ func (w *writeCoordinator) declareFootprint(t *transaction, f *footprintState, g
 		f.declared.Widen(moved, level, hasStayedLocal && wideningCount >= crossPartitionsAfter)
 	}
 	f.declared.Unite(latest)
-	// If scattered keys always move with the counters, windows alone prevent no stale guess, and a lookahead needs none.
-	if hint != nil && (hint.movement.HasSufficed || isAnticipated) {
-		f.declared.Cover(latest, hint.movement)
+	keptHomes := txn.NewHomeSet(g.region)
+	if mayLackBranch {
+		// A transaction behind a pending write waits for another region in any case.
+		if branchHomes := w.coverBranches(t, guess, &f.declared); isRowPending {
+			keptHomes |= branchHomes
+		}
+	}
+	// If scattered keys move with a queue, windows alone prevent no stale guess, and a lookahead needs none.
+	if isContended && f.runCount == 0 {
+		movement.AddWindows(&f.declared)
+	}
+	if f.staleCount >= widenTailAfter {
+		f.declared.KeepScansWhole()
 	}
 	if isLocal && f.staleCount < keepHomesAfter {
-		f.declared.KeepHomes(txn.NewHomeSet(g.region))
+		f.declared.KeepHomes(keptHomes)
 	}
-	return g.buildFootprint(f.declared, latest.CollectTakenHomes())
+	return g.buildFootprint(f.declared, latest.CollectTakenHomes(), movement)
 }
 
 // buildFootprint omits the unavailable homes outside takenHomes, which only an untaken branch or an earlier guess needs.
-func (g *Gateway) buildFootprint(accesses workspace.Accesses, takenHomes txn.HomeSet) txn.Footprint {
+func (g *Gateway) buildFootprint(accesses workspace.Accesses, takenHomes txn.HomeSet, movement workspace.Movement) txn.Footprint {
 	for home := range (accesses.CollectHomes() &^ takenHomes).All() {
 		if !g.IsHomeCurrent(home) {
 			accesses.KeepHomes(accesses.CollectHomes().Without(home))
 		}
 	}
 	footprint := accesses.BuildFootprint()
+	if movement.HasCounters() {
+		movement.AddTails(&footprint, &accesses)
+	}
 	if len(footprint.Keys)+len(footprint.Spans) == 0 {
 		// Some shard must execute the record. This key belongs to no relation.
 		footprint.Keys = []txn.KeyAccess{{Key: txn.NewKey(g.region, 0)}}

@@ -22,7 +22,7 @@ type guessedRows struct {
 	// valueBytes sums the personal values of the rows that were read by key. A scan does not report those of its rows.
 	valueBytes int
 	// hasPendingWrite is set if a read has ignored a pending write other than a bounded add.
-	hasPendingWrite bool
+	hasPendingWrite, hasPendingAdd bool
 	// pendingKey is the key of the first such point read, or nil.
 	pendingKey txn.Key
 	// observations is nil if the attempt cannot be resolved. An assumed absence is no observation.
@@ -90,6 +90,7 @@ func (g *guessedRows) notePage(key txn.Key, page *shard.ReadResult) {
 	if g == nil {
 		return
 	}
+	g.hasPendingAdd = g.hasPendingAdd || page.Provenance.Interval.High != nil
 	if g.bounds.addPage(page); page.Provenance.HasPendingWrite && page.Provenance.Interval.High == nil {
 		g.hasPendingWrite = true
 		if g.pendingKey == nil {

@@ -34,19 +34,38 @@ func (w *writeCoordinator) startTrial(t *transaction) *trial {
 	return &trial{original: t, sql: t.sql.NewTrial(), era: era, recorder: recorder}
 }
 
-func (r *trial) runCalls() {
+func (r *trial) runCalls(mode sql.RunMode) {
 	r.sql.Restart()
 	for i, bound := range r.original.bound {
 		call, err := r.sql.Bind(bound.Prepared, r.original.calls[i].getArguments())
 		if err == nil {
 			// What a call has touched before an error is as good a guess as any.
-			_, _ = r.sql.Run(r.era.catalog, r.recorder, call, sql.Reconnaissance)
+			_, _ = r.sql.Run(r.era.catalog, r.recorder, call, mode)
 		}
 	}
 }
 
 // maxLookaheadDuration ends the lookahead of a slow statement, whose every run meets the keys of concurrent writes.
 const maxLookaheadDuration = 250 * time.Millisecond
+
+// coverBranches extends declared by the accesses of t if all its guards hold, and returns their homes. A payment that the
+// guess declines may succeed after a pending credit, and only the update that it skipped gives the number of its entry.
+func (w *writeCoordinator) coverBranches(t *transaction, guess *guess, declared *workspace.Accesses) txn.HomeSet {
+	if guess.recorder.GetAccesses().CountKeys() > maxFirstKeyCount || 2*guess.duration > maxLookaheadDuration {
+		return 0
+	}
+	r := w.startTrial(t)
+	if r == nil {
+		return 0
+	}
+	r.runCalls(sql.ReconnaissanceWithoutGuards)
+	accesses := r.recorder.GetAccesses()
+	if accesses.CountKeys() > maxFirstKeyCount {
+		return 0
+	}
+	declared.Unite(accesses)
+	return accesses.CollectHomes()
+}
 
 type lookaheadLimits struct{ runCount, keyCount int }
 
@@ -61,7 +80,7 @@ func (w *writeCoordinator) lookAhead(t *transaction, guess *guess, declared *wor
 	accesses, growingRunCount := r.recorder.GetAccesses(), 0
 	for ; growingRunCount < limits.runCount && accesses.CountKeys() < limits.keyCount && w.gateway.measureSince(startedAt) < maxLookaheadDuration; growingRunCount++ {
 		keyCount := accesses.CountKeys()
-		r.runCalls()
+		r.runCalls(sql.Reconnaissance)
 		if accesses.CountKeys() == keyCount {
 			break
 		}
@@ -78,10 +97,10 @@ const maxAnticipatedStepCount = 1024
 
 // anticipateWriters extends declared by the accesses of t after each pending writer of key. A bid that refunds the
 // previous bidder needs a key that only the arguments of such a writer hold.
-func (w *writeCoordinator) anticipateWriters(t *transaction, key txn.Key, latest, declared *workspace.Accesses) (isExtended bool) {
+func (w *writeCoordinator) anticipateWriters(t *transaction, key txn.Key, latest, declared *workspace.Accesses) {
 	r := w.startTrial(t)
 	if r == nil || latest.CountKeys() > maxFirstKeyCount {
-		return false
+		return
 	}
 	page, _ := w.reader.sendRead(w.gateway.getOwner(key), &shard.ReadRequest{Span: txn.Span{Start: key}, Mode: shard.ReadGuessing, WithPendingPrograms: true})
 	for _, program := range page.Provenance.PendingPrograms {
@@ -94,12 +113,11 @@ func (w *writeCoordinator) anticipateWriters(t *transaction, key txn.Key, latest
 		_ = buffer.Probe(func() error {
 			_, isCommit, err := w.bindProgram(r.era, program)(buffer)
 			if isCommit && buffer.HasWrites() {
-				r.runCalls()
+				r.runCalls(sql.Reconnaissance)
 			}
 			return err
 		})
 	}
 	r.recorder.GetAccesses().KeepHomes(latest.CollectHomes())
 	declared.Unite(r.recorder.GetAccesses())
-	return r.recorder.GetAccesses().CountKeys() > 0
 }

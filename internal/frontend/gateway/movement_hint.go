@@ -8,8 +8,8 @@ import (
 
 const (
 	movementHintCapacity = 1024
-	// hintedAttemptCount is how many transactions of a contended statement use a hint after each stale guess. Replaying a span
-	// costs more than replaying its keys, so a statement that is no longer contended must drop it. One that still is pays one retry.
+	// hintedAttemptCount is how many transactions of a contended statement look ahead after each stale guess. That costs
+	// runs and keys, so a statement that is no longer contended must stop. One that still is pays one retry. Tails never lapse.
 	hintedAttemptCount = 512
 	// slowHintedAttemptCount replaces it for attempts whose retry would cost a round trip to another region.
 	slowHintedAttemptCount = 4096
@@ -38,8 +38,10 @@ type movementHint struct {
 
 // newMovementHint returns the hint that replaces previous, which may be nil, after a stale guess.
 func newMovementHint(previous *movementHint) *movementHint {
-	if previous == nil || previous.attemptCount.Load() > slowHintedAttemptCount+maxContendedAttemptCount {
+	if previous == nil {
 		return &movementHint{}
+	} else if previous.attemptCount.Load() > slowHintedAttemptCount+maxContendedAttemptCount {
+		return &movementHint{movement: previous.movement}
 	}
 	unhintedCount := previous.attemptCount.Load()
 	if previous.isContended {
@@ -82,17 +84,14 @@ func (t *transaction) getHintKey() string {
 	return ""
 }
 
-// takeHint returns the hint for the first attempt of t, or nil. During a quarantine there is none, since t would be
-// refused for a row that it may not need.
-func (g *Gateway) takeHint(t *transaction, isSlow bool) *movementHint {
-	if !g.hasMovementHints.Load() || g.Executor.GetQuarantine() != nil {
-		return nil
+// takeHint returns the hint for the first attempt of t, or nil, and whether that attempt may look ahead. During a
+// quarantine it may not, since t would wait for rows that it is unlikely to need.
+func (g *Gateway) takeHint(t *transaction, isSlow bool) (_ *movementHint, isContended bool) {
+	if !g.hasMovementHints.Load() {
+		return nil, false
 	}
 	hint, exists := g.movementHints.Get(t.getHintKey())
-	if !exists || !hint.takeUse(isSlow) {
-		return nil
-	}
-	return hint
+	return hint, exists && hint.takeUse(isSlow) && g.Executor.GetQuarantine() == nil
 }
 
 // learnMovement stores and returns the hint for t's statement after its keys have moved from the stale guess, which

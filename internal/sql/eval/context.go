@@ -103,6 +103,8 @@ type Context struct {
 	IsStaged bool
 	// ReadsSnapshot means that a reconnaissance runs on one snapshot, and not on guessed rows.
 	ReadsSnapshot bool
+	// IgnoresGuards makes every CHECK hold, and every further condition on a row that is read by its key. Only a trial sets it.
+	IgnoresGuards bool
 	// CompletedTable is the table whose pending work is running, or 0.
 	CompletedTable txn.RelationID
 	// PendingEnvironment is that of the expression which this work is evaluating, or nil.

@@ -259,6 +259,8 @@ func (t sumTerm) apply(c *eval.Context, partial int64) (int64, bool) {
 func (a *boundedAdd) decide(c *eval.Context, key txn.Key, lowRow, highRow row.Row) (kv.Decision, error) {
 	if lowRow == nil {
 		return kv.Skip, nil
+	} else if c.IgnoresGuards {
+		return kv.Apply, nil
 	}
 	low, high := a.low.getValues(c), a.high.getValues(c)
 	a.reader.Decode(c, table.Stored{Key: key, Row: lowRow}, low)

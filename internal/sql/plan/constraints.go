@@ -133,7 +133,7 @@ func (b *compiler) generateChecks(checks *checkSet) func(*eval.Context) table.Ch
 	}
 	return func(c *eval.Context) table.Check {
 		return func(index int, values []value.Value) (bool, error) {
-			if conditions[index] == nil {
+			if conditions[index] == nil || c.IgnoresGuards {
 				return true, nil
 			}
 			copy(row.getValues(c), values)

@@ -238,7 +238,7 @@ func (s *tableScan) getRow(c *eval.Context) (stored table.Stored, err error) {
 	if err != nil || !stored.Exists() {
 		return table.Stored{}, err
 	}
-	if isAccepted, err := s.residual.accepts(c); !isAccepted {
+	if isAccepted, err := s.residual.accepts(c); !isAccepted && (err != nil || !c.IgnoresGuards) {
 		return table.Stored{}, err
 	}
 	return stored, nil

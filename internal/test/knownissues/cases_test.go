@@ -31,7 +31,6 @@ var testCases = []testCase{
 	{"F271", loopWithLimitOutsideLockingQuery, compressedRegion, deterministic, `^53200`},
 	{"F348", backUpDuringLargeErasure, compressedRegion, race, `^the backup failed without a fault$`},
 	newPackageCase("F205"),
-	newPackageCase("F500"),
 
 	// False errors and misleading reports.
 	{"F108", sendWholeTransactionWithSavepoint, nil, race, `^40001`},

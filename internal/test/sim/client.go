@@ -148,6 +148,7 @@ func (s *simulation) submit(t *clientTransaction) {
 		return
 	}
 	request.Speculation = source.speculate(&request.Record)
+	s.addItemTails(t, &request.Record.Footprint)
 	if t.positionLead > 0 && t.declared.CollectHomes().Without(n.region) != 0 {
 		request.Token = txn.MaxPosition(request.Token, txn.Position{Era: source.era, Time: n.readClock(s.now).Add(t.positionLead)})
 	}

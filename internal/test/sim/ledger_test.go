@@ -14,20 +14,21 @@ import (
 var (
 	ledgerRate     = flag.Int("ledger-rate", 0, "make TestLedgerMeetsTargets run every workload and zone size at this many payments a second")
 	ledgerDuration = flag.Duration("ledger-duration", 2*time.Second, "the simulated duration of the load with -ledger-rate")
-	ledgerSeed     = flag.Uint64("ledger-seed", 1, "the seed of TestLedgerMeetsTargets")
+	ledgerSeed     = flag.Uint64("ledger-seed", 1, "the seed with -ledger-rate")
 )
 
 func listLedgerOptions() (runs []ledgerOptions) {
 	if *ledgerRate <= 0 {
-		// F500 excludes higher rates and ledger-declines.
 		return []ledgerOptions{
-			{"ledger", 1, 300, 4 * time.Second, *ledgerSeed},
-			{"ledger", 2, 300, 4 * time.Second, *ledgerSeed},
-			{"ledger-counter", 2, 300, 4 * time.Second, *ledgerSeed},
-			{"ledger-fee", 1, 100, 6 * time.Second, *ledgerSeed},
-			{"ledger-max", 1, 300, 4 * time.Second, *ledgerSeed},
-			{"ledger-resends", 2, 300, 4 * time.Second, *ledgerSeed},
-			{"ledger-upsert", 1, 300, 4 * time.Second, *ledgerSeed},
+			{"ledger", 1, 1200, 2 * time.Second, 3},
+			{"ledger", 2, 1200, 2 * time.Second, 3},
+			{"ledger-counter", 2, 1200, 2 * time.Second, 3},
+			{"ledger-declines", 1, 1200, 2 * time.Second, 1},
+			{"ledger-declines", 2, 1200, 2 * time.Second, 1},
+			{"ledger-fee", 1, 2400, 2 * time.Second, 1},
+			{"ledger-max", 2, 1200, 2 * time.Second, 3},
+			{"ledger-resends", 1, 2400, 2 * time.Second, 3},
+			{"ledger-upsert", 1, 1200, 2 * time.Second, 3},
 		}
 	}
 	for _, name := range workload.ListScenarios() {
