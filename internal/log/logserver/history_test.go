@@ -37,7 +37,7 @@ type history struct {
 func newHistory() *history {
 	return &history{
 		batches: map[txn.Stream][][]byte{}, tails: map[txn.Stream]batchlog.Tail{}, deliveredAt: map[homedID]txn.Time{},
-		regionSeals: map[txn.Home]map[txn.Stream]txn.Seal{0: {}, 1: {}, 2: {}},
+		regionSeals: map[txn.Home]map[txn.Stream]txn.Seal{0: {}, 1: {}, 2: {}, 3: {}, 4: {}, 5: {}},
 	}
 }
 
