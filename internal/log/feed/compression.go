@@ -16,7 +16,7 @@ import (
 const (
 	// A batch below minCompressedBytes would save too little for the fixed cost of a frame. One above maxCompressedBytes has a single
 	// large record, and would delay the heartbeats behind it.
-	minCompressedBytes = 4 << 10
+	minCompressedBytes = 16 << 10
 	maxCompressedBytes = 2 << 20
 	// cachedFrameCount exceeds the batches of remoteSendInterval, so that the mirrors that have caught up share each frame.
 	cachedFrameCount = 8

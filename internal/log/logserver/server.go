@@ -67,6 +67,7 @@ type Server struct {
 	region      txn.Home
 	store       *raftlog.Store
 	replicas    []*replica
+	tickStates  []tickState // parallel to replicas
 	truncatedAt txn.Time
 	purge       purgeProgress
 	eraSchedule eraScheduleState
@@ -90,7 +91,7 @@ func New(now txn.Time, config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.store = store
+	s.store, s.tickStates = store, make([]tickState, len(s.replicas))
 	for _, r := range s.replicas {
 		if err := r.start(now, config, store); err != nil {
 			return nil, errors.Join(fmt.Errorf("start the log of stream %v: %w", r.stream, err), store.Close())
@@ -121,6 +122,7 @@ func (s *Server) Step(now txn.Time, m message.Message) error {
 		return fmt.Errorf("message of kind %d from unknown node %d", m.Kind, m.From)
 	}
 	s.announceStall(m)
+	s.markRecipients(m)
 	if err := s.dispatchMessage(now, m); err != nil {
 		return fmt.Errorf("message of kind %d from node %d: %w", m.Kind, m.From, err)
 	}
@@ -135,7 +137,10 @@ func (s *Server) Tick(now txn.Time) error {
 	if shouldTruncate {
 		s.truncatedAt = now
 	}
-	for _, r := range s.replicas {
+	for i, r := range s.replicas {
+		if !s.tryStartTick(now, i) && !shouldTruncate && r.repair == nil {
+			continue
+		}
 		if err := r.tick(now, shouldTruncate); err != nil {
 			return fmt.Errorf("log of stream %v: %w", r.stream, err)
 		}
@@ -152,7 +157,7 @@ func (s *Server) Tick(now txn.Time) error {
 func (s *Server) GetNextDeadline() txn.Time {
 	deadline := min(s.truncatedAt.GetNextMultiple(truncationInterval), s.promisesReportedAt.GetNextMultiple(promiseReportInterval))
 	for _, r := range s.replicas {
-		deadline = min(deadline, r.log.GetNextDeadline(), r.publisher.GetNextDeadline())
+		deadline = min(deadline, r.getNextDeadline())
 	}
 	for _, p := range s.spools {
 		if p.subscriber != nil {

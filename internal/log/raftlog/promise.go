@@ -95,6 +95,9 @@ type promiseTable struct {
 	isDiskOld bool
 }
 
+// IsDiskOld reports whether a group has broken a promise since Open.
+func (s *Store) IsDiskOld() bool { return s.promises.isDiskOld }
+
 // RecordPromise records a promise of the replica of group on node, and returns the newest one known.
 func (s *Store) RecordPromise(node txn.NodeID, group GroupID, promise Promise) Promise {
 	table := &s.promises
