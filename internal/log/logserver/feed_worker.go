@@ -7,6 +7,7 @@ import (
 )
 
 const (
+	slicingStage, compressionStage = "log_slicing", "log_compression"
 	// minWorkerBytes is the size from which a task takes longer than waking a goroutine for it.
 	minWorkerBytes = 32 << 10
 	// maxWaitingTaskCount is the number of tasks at which a pass waits for the worker. The subscriptions' windows bound their bytes.
@@ -34,6 +35,16 @@ func (r *Runner) openFeedWorker(stage, home string) *feedWorker {
 	w := &feedWorker{runner: r, stage: stage, home: home, tasks: make(chan func() error, maxWaitingTaskCount)}
 	r.feedWorkers = append(r.feedWorkers, w)
 	return w
+}
+
+func (r *Runner) findBusiestWorker(stage string) stagetime.Reading {
+	busiest := stagetime.Reading{Stage: stage}
+	for _, w := range r.feedWorkers {
+		if reading := w.meter.GetReading(w.stage, ""); w.stage == stage && reading.BusyTime > busiest.BusyTime {
+			busiest = reading
+		}
+	}
+	return busiest
 }
 
 // ScheduleTask implements feed.Worker.

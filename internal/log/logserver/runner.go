@@ -84,22 +84,18 @@ func NewRunner(config Config, logger *slog.Logger) (*Runner, error) {
 	}
 	for _, replica := range r.server.replicas {
 		home := config.Topology.GetHomeName(replica.stream.Home)
-		replica.publisher.SliceWorker, replica.publisher.MirrorWorker = r.openFeedWorker("log_slicing", home), r.openFeedWorker("log_compression", home)
+		replica.publisher.SliceWorker, replica.publisher.MirrorWorker = r.openFeedWorker(slicingStage, home), r.openFeedWorker(compressionStage, home)
 	}
 	return r, nil
 }
 
 func readClock() txn.Time { return clock.ReadProcessClock() }
 
-// ListStages returns the totals of the passes, the write jobs and the feeds that have had large batches. It waits for none of them.
+// ListStages returns the totals of the passes, the write jobs and the busiest feed workers. It waits for none of them.
 func (r *Runner) ListStages() []stagetime.Reading {
-	stages := []stagetime.Reading{r.passMeter.GetReading("log_pass", ""), r.writeMeter.GetReading("log_write", "")}
-	for _, w := range r.feedWorkers {
-		if reading := w.meter.GetReading(w.stage, w.home); reading.BusyTime > 0 {
-			stages = append(stages, reading)
-		}
+	return []stagetime.Reading{
+		r.passMeter.GetReading("log_pass", ""), r.writeMeter.GetReading("log_write", ""), r.findBusiestWorker(slicingStage), r.findBusiestWorker(compressionStage),
 	}
-	return stages
 }
 
 // GetStatus returns the server's status. Config.Send and Config.GetEraLead must not call it.
