@@ -336,7 +336,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.forwarded = n.gateway.NewForwardingServer(n.transport.Send, n.statementWorkers.Schedule)
 	n.logs, err = logserver.NewRunner(logserver.Config{
 		Self: n.self, Topology: n.topology, FS: slowdisk.NewFS(n.own.Name), Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote,
-		Send: n.queueLogMessage, Flush: n.transport.Flush,
+		Send: n.queueLogMessage, Flush: n.transport.Flush, CompressesBatches: !n.cluster.DisableCompression,
 		IsBusy:     n.gateway.IsBusy,
 		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
 		Retention: logserver.Retention{
