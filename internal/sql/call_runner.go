@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -34,6 +35,7 @@ type CallRunner struct {
 	region txn.Home
 	// execution.emit is appendDataRow.
 	execution execution
+	flat      *plan.FlatRunner
 
 	// role, zoneName and zone are those of the last call, which the next one mostly shares.
 	role, zoneName string
@@ -51,6 +53,7 @@ type CallRunner struct {
 func (e *Engine) NewCallRunner(store kv.Store, region txn.Home) *CallRunner {
 	r := &CallRunner{engine: e, store: store, region: region}
 	r.execution.emit = r.appendDataRow
+	r.flat = plan.NewFlatRunner(&r.execution.Context, r.execution.emit)
 	return r
 }
 
@@ -87,6 +90,11 @@ func (r *CallRunner) runStatement(c *catalog.Catalog, encoded []byte) (rowCount 
 	}
 	x.Store, x.Catalog, x.RegionNames, x.Home, x.Interrupt = r.store, c, r.engine.regionNames, r.region, stopRemoteCall
 	x.Role, x.TimeZone, x.Slots, r.columns = r.role, r.zone, r.slots, s.columns
+	if flat := s.locality.Flat; flat != nil {
+		if rowCount, hasRun, err := r.flat.Run(flat); hasRun {
+			return rowCount, err
+		}
+	}
 	if rowCount, err = s.run(x); err == nil && len(x.Notices) > 0 {
 		err = ErrNeedsTransaction
 	}
@@ -161,9 +169,6 @@ func (r *CallRunner) revealValue(reference value.Reference, column *Column) (val
 	data, isFound := r.store.Resolve(reference.Reference)
 	if !isFound {
 		return value.Null, ErrNeedsTransaction
-	}
-	if text, isText := value.ViewEncodedText(data); isText {
-		return text, nil
 	}
 	return decodeResultValue(data, *column)
 }

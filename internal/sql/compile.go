@@ -107,6 +107,9 @@ func (e *Engine) compileStatement(c *catalog.Catalog, source descriptor) (s *com
 	if slices.ContainsFunc(s.parameterTypes, func(t value.Type) bool { return !t.IsPersonal }) {
 		s.uncheckedInputError = linker.UncheckedInputError
 	}
+	if slices.ContainsFunc(s.parameterTypes, func(t value.Type) bool { return t.IsPersonal }) {
+		s.locality = nil // a personal argument needs a Transaction
+	}
 	if s.uncheckedInputError != nil && s.effects.HasWrites() {
 		return nil, s.uncheckedInputError
 	}

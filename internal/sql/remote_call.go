@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -40,10 +39,9 @@ type RemoteCall struct {
 	ResultFormats value.Formats
 }
 
-// MayBeRemoteCall reports whether some arguments make p a remote call. A personal argument needs a Transaction.
+// MayBeRemoteCall reports whether some arguments make p a remote call.
 func (p *Prepared) MayBeRemoteCall() bool {
-	return p.compiled.locality != nil && p.compiled == p.source &&
-		!slices.ContainsFunc(p.source.parameterTypes, func(t value.Type) bool { return t.IsPersonal })
+	return p.compiled == p.source && p.compiled.locality != nil
 }
 
 // EncodeRemoteCall appends the input of CallRunner.RunCall to w, which is empty, and returns the one bucket that p reads with the

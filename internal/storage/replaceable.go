@@ -127,12 +127,19 @@ func (s *ReplaceableStore) classifyError(err error) error {
 }
 
 // Get implements Reader.
-func (s *ReplaceableStore) Get(key txn.Key) (Version, error) {
+func (s *ReplaceableStore) Get(key txn.Key) (Version, error) { return s.getVersion(key, (*Store).Get) }
+
+// GetShared implements Reader.
+func (s *ReplaceableStore) GetShared(key txn.Key) (Version, error) {
+	return s.getVersion(key, (*Store).GetShared)
+}
+
+func (s *ReplaceableStore) getVersion(key txn.Key, read func(*Store, txn.Key) (Version, error)) (Version, error) {
 	store := s.store.Load()
 	if store == nil {
 		return Version{}, ErrCorrupt
 	}
-	version, err := store.Get(key)
+	version, err := read(store, key)
 	return version, s.classifyError(err)
 }
 

@@ -132,6 +132,15 @@ func (s *Store) Get(key txn.Key) (Version, error) {
 	return version, nil
 }
 
+// GetShared implements Reader.
+func (s *Store) GetShared(key txn.Key) (Version, error) {
+	version, _, err := s.readRow(key)
+	if err != nil {
+		return Version{}, fmt.Errorf("storage: get: %w", err)
+	}
+	return version, nil
+}
+
 // readRow returns the stored version at key without its personal values, and their location.
 func (s *Store) readRow(key txn.Key) (Version, personal.Locator, error) {
 	value, err := s.cachedRows.Get(key)

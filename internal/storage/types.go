@@ -40,6 +40,8 @@ type Checkpoint struct {
 type Reader interface {
 	// Get returns the version at key, with its personal values, or the zero Version.
 	Get(key txn.Key) (Version, error)
+	// GetShared is Get without Version.Personal.
+	GetShared(key txn.Key) (Version, error)
 	// Scan calls visit for the rows in span, in key order or its reverse, until visit returns false.
 	// It sets Version.Personal only if withPersonal is true.
 	Scan(span txn.Span, reverse, withPersonal bool, visit func(KeyVersion) bool) error

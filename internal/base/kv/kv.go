@@ -103,6 +103,12 @@ type Prefetcher interface {
 	AnnounceLookups(lookups Lookups)
 }
 
+// Pager is implemented by a Store that reads rows in pages. It affects no result.
+type Pager interface {
+	// ExpectRowCount says that the visitor of the next Scan stops after rowCount rows.
+	ExpectRowCount(rowCount int64)
+}
+
 // Preview is implemented by a Store that runs statements only to learn their keys, and lacks some rows. A missing parent
 // row is then no error, so that the other foreign keys are looked up too.
 type Preview interface{ MarkPreview() }

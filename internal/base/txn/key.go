@@ -122,7 +122,10 @@ func (k Key) PartitionPrefix() Key {
 
 // GetPrefixEnd returns a new key above all keys that extend k by whole elements, and below all others
 // that are above k.
-func (k Key) GetPrefixEnd() Key { return append(k[:len(k):len(k)], tagLimit) }
+func (k Key) GetPrefixEnd() Key { return k[:len(k):len(k)].AppendPrefixEnd() }
+
+// AppendPrefixEnd is GetPrefixEnd in the spare capacity of k.
+func (k Key) AppendPrefixEnd() Key { return append(k, tagLimit) }
 
 // GetSuccessor returns a new key that is the immediate successor of k.
 func (k Key) GetSuccessor() Key { return append(k[:len(k):len(k)], 0) }

@@ -23,11 +23,9 @@ type Snapshot struct {
 	Barrier  txn.Seal
 	// CoversGlobal and CoversErasures allow reads of global tables and of personal values.
 	CoversGlobal, CoversErasures bool
-	// IsLowerBound lets the owner raise Position and Barrier to its frontier, if that is in Era.
-	IsLowerBound bool
 }
 
-// StatementRequest asks the owner of a partition to run Call, which is from sql.Prepared.EncodeRemoteCall.
+// StatementRequest asks the owner of a partition to run Call, which is from sql.Engine.EncodeRemoteCall.
 type StatementRequest struct {
 	// ID is set by DecodeStatementRequests.
 	ID       uint64
@@ -56,9 +54,7 @@ type StatementResult struct {
 	Status StatementStatus
 	// Newest is the newest version examined.
 	Newest txn.Position
-	// Barrier is that of the snapshot that was read.
-	Barrier txn.Seal
-	// Rows is for sql.Prepared.DecodeRemoteResult.
+	// Rows is for sql.SplitRemoteResult.
 	Rows []byte
 }
 
@@ -76,7 +72,10 @@ func (c *Client) QueueStatement(now txn.Time, owner txn.NodeID, request *Stateme
 	snapshot.Barrier.Encode(w)
 	w.PutBool(snapshot.CoversGlobal)
 	w.PutBool(snapshot.CoversErasures)
-	w.PutBool(snapshot.IsLowerBound)
+	if batch.personal == nil {
+		const typicalCallsBytes = 1 << 10
+		batch.personal = make(codec.Writer, 0, typicalCallsBytes)
+	}
 	batch.personal.PutBytes(request.Call)
 	return needsFlush
 }
@@ -89,7 +88,7 @@ func DecodeStatementRequests(m message.Message) ([]StatementRequest, error) {
 	for r := &public; len(r.GetRemaining()) > 0; {
 		requests = append(requests, StatementRequest{ID: r.GetFixed64(), Call: personal.GetBytes(), Snapshot: Snapshot{
 			Home: txn.Home(r.GetByte()), Era: txn.Era(r.GetUint()), Position: txn.DecodePosition(r), Barrier: txn.DecodeSeal(r),
-			CoversGlobal: r.GetBool(), CoversErasures: r.GetBool(), IsLowerBound: r.GetBool(),
+			CoversGlobal: r.GetBool(), CoversErasures: r.GetBool(),
 		}})
 	}
 	return requests, errors.Join(public.Finish(), personal.Finish())
@@ -101,7 +100,6 @@ func AppendStatementResult(reply *message.Message, id uint64, result *StatementR
 	public.PutFixed64(id)
 	public.PutByte(byte(result.Status))
 	result.Newest.Encode(public)
-	result.Barrier.Encode(public)
 	personal.PutBytes(result.Rows)
 }
 
@@ -109,7 +107,7 @@ func (c *Client) receiveStatementResultsLocked(m message.Message) error {
 	public, personal := codec.NewReader(m.Public), codec.NewReader(m.Personal)
 	for len(public.GetRemaining()) > 0 {
 		id := public.GetFixed64()
-		result := StatementResult{Status: StatementStatus(public.GetByte()), Newest: txn.DecodePosition(&public), Barrier: txn.DecodeSeal(&public), Rows: personal.GetBytes()}
+		result := StatementResult{Status: StatementStatus(public.GetByte()), Newest: txn.DecodePosition(&public), Rows: personal.GetBytes()}
 		read := c.reads[id]
 		if public.Err() != nil || personal.Err() != nil || read.statementDone == nil {
 			continue

@@ -46,6 +46,8 @@ type ReadRequest struct {
 	WithPendingPrograms bool
 	// SkippedPositions names pending transactions that the read treats as if they wrote nothing.
 	SkippedPositions []txn.Position
+	// RowBuffer is empty. ReadResult.Rows may use its capacity. It is not sent to other nodes.
+	RowBuffer []storage.KeyVersion
 }
 
 // ReadStatus says whether a read was served.
@@ -76,7 +78,7 @@ type ReadResult struct {
 	Position txn.Position
 	// Provenance is set in mode ReadGuessing.
 	Provenance workspace.Provenance
-	// ValueBytes is the size of the personal values of the row of a point read, even without WithPersonal.
+	// ValueBytes is the size of the personal values of the row of a guessing point read, even without WithPersonal.
 	ValueBytes int
 	// blocker is the transaction at Position, if Status is ReadBlocked.
 	blocker *transaction
@@ -244,6 +246,7 @@ type pageBuilder struct {
 func (p *pageBuilder) addRows(stored *storedPage) bool {
 	key := p.request.Span.Start
 	if p.request.Span.End == nil {
+		p.result.Rows = p.request.RowBuffer
 		newest := p.rows.log.Use(key, p.rows.log.ComputeHash(key))
 		switch {
 		case newest != nil:
@@ -251,7 +254,9 @@ func (p *pageBuilder) addRows(stored *storedPage) bool {
 		case stored == nil:
 			return false
 		default:
-			p.rows.queueFill(&stored.rows[0])
+			if !stored.omitsPersonal || !stored.rows[0].Row.HasReference() {
+				p.rows.queueFill(&stored.rows[0])
+			}
 			p.add(nil, stored.rows[0])
 		}
 		return true
@@ -263,8 +268,10 @@ func (p *pageBuilder) addRows(stored *storedPage) bool {
 		return false
 	}
 	p.storedResume = stored.resume
-	p.result.Rows = slices.Grow(stored.merged[:0], min(len(stored.rows), max(p.request.Limit, 1)))
-	defer func() { p.result.Rows = stored.takeMergedRows(p.result.Rows) }()
+	if p.result.Rows = p.request.RowBuffer; p.result.Rows == nil {
+		p.result.Rows = slices.Grow(stored.merged[:0], min(len(stored.rows), max(p.request.Limit, 1)))
+		defer func() { p.result.Rows = stored.takeMergedRows(p.result.Rows) }()
+	}
 	p.examine(stored.deletion)
 	merger := p.rows.openMerger(stored.span, p.request.IsReverse)
 	defer p.rows.deleted.recordDeletions(stored.span, p.request.IsReverse, &merger.leading)
@@ -319,7 +326,9 @@ func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bo
 			return false
 		}
 		var isKnown bool
-		if found.Version, isKnown = p.rows.readSnapshot(newest, p.request.Position); !isKnown {
+		if !p.request.WithPersonal && p.request.Mode != ReadGuessing && !p.request.Position.Less(newest.GetPosition()) {
+			found.Version = newest.GetSharedVersion()
+		} else if found.Version, isKnown = p.rows.readSnapshot(newest, p.request.Position); !isKnown {
 			p.result = ReadResult{Status: ReadTooOld}
 			return false
 		}

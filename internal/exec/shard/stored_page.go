@@ -9,6 +9,11 @@ import (
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
+// The version log caches only whole versions, and a row's personal values cost a read of another file. A snapshot read that does
+// not need them therefore fills the cache at one in fillSamplingPeriod positions, which soon caches a hot row. It is a prime, so that
+// periodic seals do not all fall on one side.
+const fillSamplingPeriod = 7
+
 // storedPage is the rows that storage has for one page of a read. They are loaded without the latch. A key that is
 // written meanwhile stays listed and in the log until a later checkpoint is durable, so the log overrides every
 // outdated row of the page for as long as versionStore.durableEpoch is unchanged.
@@ -20,6 +25,8 @@ type storedPage struct {
 	// resume is nil if rows exhausts the span. Otherwise it is the key of the last row, at which the page must end.
 	resume       txn.Key
 	durableEpoch uint64
+	// omitsPersonal means that the row of a point read is loaded without its personal values.
+	omitsPersonal bool
 	// merged is the memory in which a short result is collected, so that it is allocated once and at its final length.
 	merged [16]storage.KeyVersion
 }
@@ -36,7 +43,11 @@ var storedPages = sync.Pool{New: func() any { return &storedPage{} }}
 
 func (p *storedPage) load(reader storage.Reader, request *ReadRequest) error {
 	if key := request.Span.Start; request.Span.End == nil {
-		version, err := reader.Get(key)
+		getVersion := storage.Reader.Get
+		if p.omitsPersonal {
+			getVersion = storage.Reader.GetShared
+		}
+		version, err := getVersion(reader, key)
 		p.rows = append(p.rows, storage.KeyVersion{Key: key, Version: version})
 		return err
 	}
@@ -90,6 +101,7 @@ func (s *versionStore) readLatched(request *ReadRequest, read func(stored *store
 		}
 		stored = storedPages.Get().(*storedPage)
 		stored.span, stored.durableEpoch = span, durableEpoch
+		stored.omitsPersonal = request.Mode == ReadWithoutWaiting && !request.WithPersonal && request.Position.Time%fillSamplingPeriod != 0
 		if err := stored.load(s.storage, request); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package forwarding
 import (
 	"sync"
 
+	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
@@ -41,6 +42,8 @@ type Execution struct {
 	runner *sql.CallRunner
 	store  partitionStore
 	result []byte
+	// reply collects the results of a job, so that its message is allocated once.
+	reply message.Message
 }
 
 // RunStatement returns a result whose Rows are valid until the next call.
@@ -54,6 +57,7 @@ func (x *Execution) RunStatement(request *readclient.StatementRequest) readclien
 	var err error
 	x.result, err = x.runner.RunCall(catalog, request.Call, x.result[:0])
 	store.values.Reset()
+	clear(store.pointRows[:])
 	switch {
 	case store.status != readclient.StatementServed:
 		return readclient.StatementResult{Status: store.status}

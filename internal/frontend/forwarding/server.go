@@ -16,6 +16,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/sql"
 )
 
 const (
@@ -142,11 +143,7 @@ func (s *Server) queueJobs(from txn.NodeID, requests []readclient.StatementReque
 
 // runJob answers requests in one reply.
 func (s *Server) runJob(from txn.NodeID, requests []readclient.StatementRequest) {
-	const typicalHeaderBytes, typicalRowsBytes = 32, 96
 	startedAt, count, servedCount := s.config.Now(), len(requests), 0
-	reply := message.Message{
-		To: from, Kind: message.StatementReply, Public: make([]byte, 0, count*typicalHeaderBytes), Personal: make([]byte, 0, count*typicalRowsBytes),
-	}
 	x := s.config.Executions.Acquire()
 	defer s.config.Executions.Release(x)
 	for i := range requests {
@@ -154,7 +151,7 @@ func (s *Server) runJob(from txn.NodeID, requests []readclient.StatementRequest)
 		if result.Status == readclient.StatementServed {
 			servedCount++
 		}
-		readclient.AppendStatementResult(&reply, requests[i].ID, &result)
+		readclient.AppendStatementResult(&x.reply, requests[i].ID, &result)
 	}
 	s.ServedCount.Add(uint64(servedCount))
 	s.ReturnedCount.Add(uint64(count - servedCount))
@@ -162,5 +159,9 @@ func (s *Server) runJob(from txn.NodeID, requests []readclient.StatementRequest)
 	const weight = 16
 	sample := min(s.config.Now().Sub(startedAt)/time.Duration(count), 4*maxFastStatementTime)
 	s.statementTime.Add((int64(sample) - s.statementTime.Load()) / weight)
-	s.config.Send(reply)
+	data, publicBytes := slices.Concat(x.reply.Public, x.reply.Personal), len(x.reply.Public)
+	if x.reply.Public, x.reply.Personal = x.reply.Public[:0], x.reply.Personal[:0]; len(data) > sql.MaxRemoteResultBytes {
+		x.reply.Personal = nil
+	}
+	s.config.Send(message.Message{To: from, Kind: message.StatementReply, Public: data[:publicBytes:publicBytes], Personal: data[publicBytes:]})
 }

@@ -93,7 +93,7 @@ func newTestZone(t *testing.T) *testZone {
 			},
 		},
 		Send: func(m message.Message) {
-			z.messages = append(z.messages, m)
+			m.From, z.messages = z.messages[len(z.messages)-1].To, append(z.messages, m)
 			require.NoError(t, z.client.Step(0, m))
 		},
 	})

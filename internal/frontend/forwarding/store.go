@@ -1,6 +1,8 @@
 package forwarding
 
 import (
+	"cmp"
+
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -27,6 +29,9 @@ type partitionStore struct {
 	// request is a field so that a read does not allocate it.
 	request shard.ReadRequest
 	values  shard.PersonalIndex
+	// pointRows and scanRows hold the rows of a Get, and of a page of the outermost Scan. Its visitor may read again.
+	pointRows [1]shard.KeyVersion
+	scanRows  [firstPageRowCount]shard.KeyVersion
 	statementState
 }
 
@@ -37,6 +42,9 @@ type statementState struct {
 	status              readclient.StatementStatus
 	newest              txn.Position
 	keyCount, byteCount int
+	// expectedRowCount is 0 unless ExpectRowCount has preceded the next Scan.
+	expectedRowCount int
+	isScanning       bool
 }
 
 func (s *partitionStore) stopWithStatus(status readclient.StatementStatus) error {
@@ -59,9 +67,9 @@ func (s *partitionStore) isReadable(span txn.Span) bool {
 	return (hasBucket || span.End == nil) && span.Start.GetHome() == s.snapshot.Home && s.pool.Topology.GetBucketOwner(s.pool.Self, bucket) == s.pool.Self
 }
 
-func (s *partitionStore) readPage(span txn.Span, flags kv.Flags, limit int) (shard.ReadResult, error) {
+func (s *partitionStore) readPage(span txn.Span, flags kv.Flags, limit int, rowBuffer []shard.KeyVersion) (shard.ReadResult, error) {
 	s.request = shard.ReadRequest{
-		Span: span, Position: s.snapshot.Position, Mode: shard.ReadWithoutWaiting, Limit: limit,
+		Span: span, Position: s.snapshot.Position, Mode: shard.ReadWithoutWaiting, Limit: limit, RowBuffer: rowBuffer,
 		IsReverse: flags&kv.Reverse != 0, WithPersonal: flags&kv.WithPersonal != 0 && s.snapshot.Home == s.region,
 	}
 	if s.request.WithPersonal {
@@ -105,7 +113,7 @@ func (s *partitionStore) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 		}
 		return s.global.Get(key, flags)
 	}
-	page, err := s.readPage(txn.Span{Start: key}, flags, 1)
+	page, err := s.readPage(txn.Span{Start: key}, flags, 1, s.pointRows[:0])
 	if err != nil || len(page.Rows) == 0 {
 		return nil, err
 	}
@@ -121,8 +129,14 @@ func (s *partitionStore) Scan(span txn.Span, flags kv.Flags, visit workspace.Vis
 		}
 		return s.global.Scan(span, flags, visit)
 	}
-	for limit := firstPageRowCount; ; limit = min(4*limit, maxPageRowCount) {
-		page, err := s.readPage(span, flags, limit)
+	var rowBuffer []shard.KeyVersion
+	if !s.isScanning {
+		rowBuffer, s.isScanning = s.scanRows[:0], true
+		defer func() { s.scanRows, s.isScanning = [firstPageRowCount]shard.KeyVersion{}, false }()
+	}
+	limit := cmp.Or(s.expectedRowCount, firstPageRowCount)
+	for s.expectedRowCount = 0; ; limit = min(4*limit, maxPageRowCount) {
+		page, err := s.readPage(span, flags, limit, rowBuffer)
 		if err != nil {
 			return err
 		}
@@ -137,6 +151,11 @@ func (s *partitionStore) Scan(span txn.Span, flags kv.Flags, visit workspace.Vis
 		}
 		span = page.GetRemainingSpan(span, flags&kv.Reverse != 0)
 	}
+}
+
+// ExpectRowCount implements kv.Pager.
+func (s *partitionStore) ExpectRowCount(rowCount int64) {
+	s.expectedRowCount = int(min(rowCount, maxPageRowCount))
 }
 
 // Resolve implements kv.Store.

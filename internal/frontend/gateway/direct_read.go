@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
@@ -15,8 +16,7 @@ import (
 const (
 	// declinedSkipCount is the number of executions for which a statement that an owner has declined is no direct read.
 	declinedSkipCount = 16
-	// maxRetainedCallBytes bounds the buffer that an idle session keeps.
-	maxRetainedCallBytes = 1 << 10
+	inlineCallBytes   = 256
 )
 
 // DirectRead is a statement that is a whole transaction. If it is a brief SELECT on one partition, the partition's owner runs it
@@ -71,6 +71,8 @@ type directRead struct {
 	statement *Statement
 	// hasCompiled means that BeginRead has set statement.Prepared.
 	hasCompiled bool
+	// inlineCall holds request.Call unless that is long.
+	inlineCall [inlineCallBytes]byte
 }
 
 func (d *directRead) setResult(result readclient.StatementResult) {
@@ -97,6 +99,9 @@ func newDirectReader(client clientSession) *directReader {
 
 // BeginRead implements Session.
 func (s *directReader) BeginRead(read *DirectRead) bool {
+	// Hundreds of sessions take turns, so none of this memory is in the processor's cache.
+	prefetch.GetObjectRange(s).Prefetch()
+	prefetch.GetObjectRange(&s.requestContext).Prefetch()
 	g, d, statement := s.gateway, &s.direct, read.Statement
 	if !s.mayReadDirectly(statement) {
 		return false
@@ -161,7 +166,7 @@ func (s *directReader) encodeDirectRead(read *DirectRead) bool {
 		}
 	}
 	call := sql.RemoteCall{Now: g.ReadClock(), Role: s.settings.Role, TimeZone: zone, ResultFormats: read.ResultFormats}
-	d.request.Call = d.request.Call[:0]
+	d.request.Call = d.inlineCall[:0]
 	var isEncoded bool
 	d.location, isEncoded = g.Engine.EncodeRemoteCall((*codec.Writer)(&d.request.Call), prepared, arguments, &call)
 	return isEncoded
@@ -176,10 +181,7 @@ func (d *directRead) discardStatement() {
 }
 
 func (d *directRead) releaseReferences() {
-	d.statement, d.prepared, d.result.Rows = nil, nil, nil
-	if cap(d.request.Call) > maxRetainedCallBytes {
-		d.request.Call = nil
-	}
+	d.statement, d.prepared, d.result.Rows, d.request.Call = nil, nil, nil, nil
 }
 
 // PollRead implements Session.
@@ -211,6 +213,9 @@ func (s *directReader) finishDirectRead(result *readclient.StatementResult, outp
 	if result.Status != readclient.StatementServed || !isValid {
 		if result.Status == readclient.StatementDeclined {
 			d.statement.directSkipCount = declinedSkipCount
+		}
+		if !s.deadline.IsZero() && !s.isCanceled.Load() {
+			s.declinedReadTime = s.settings.StatementTimeout - s.getRemainingTime()
 		}
 		d.discardStatement()
 		s.gateway.DirectReadCounts.Declined.Add(1)

@@ -17,6 +17,8 @@ type requestContext struct {
 	settings *Settings
 	callState
 	isCanceled atomic.Bool
+	// declinedReadTime is the duration of a DirectRead that the next call repeats. It counts against that call's timeout.
+	declinedReadTime time.Duration
 	// hasSlot is set while the limiter counts the call.
 	hasSlot bool
 	// leasedLocks is effectBuffer.locks, or nil. The expiry of their lease ends the call.
@@ -47,8 +49,9 @@ func (c *requestContext) startCall() {
 	c.callState, c.settings.ArrivalMark = callState{arrivalMark: c.settings.ArrivalMark}, 0
 	c.isCanceled.Store(false)
 	if c.settings.StatementTimeout > 0 {
-		c.deadline = c.gateway.Now().Add(c.settings.StatementTimeout)
+		c.deadline = c.gateway.Now().Add(c.settings.StatementTimeout - c.declinedReadTime)
 	}
+	c.declinedReadTime = 0
 }
 
 // limitTimeout returns timeout, which is 0 for none, or the time left to the call in progress if that is shorter.

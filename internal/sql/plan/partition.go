@@ -37,6 +37,8 @@ type Locality struct {
 	// Partitions has an element for each scan of a table that is not global.
 	Partitions                 []Partition
 	ReadsGlobal, ReadsPersonal bool
+	// Flat is nil unless the statement also has that form.
+	Flat *FlatRead
 }
 
 // localityBuilder collects the Locality of a statement while it is compiled.
@@ -44,6 +46,7 @@ type localityBuilder struct {
 	Locality
 	// fixedColumns holds the home and partition columns of the scans so far.
 	fixedColumns map[*column]*Operand
+	scans        []generatedScan
 	// isUnknown means that the statement has no Locality.
 	isUnknown bool
 }
@@ -70,6 +73,7 @@ func (l *localityBuilder) findOperand(k *constraint) *Operand {
 }
 
 func (l *localityBuilder) addScan(path *accessPath, scan *tableScan) {
+	l.scans = append(l.scans, generatedScan{path, scan})
 	scanned := path.item.table
 	homeOrdinal := scanned.Definition.GetHomeColumn()
 	if homeOrdinal < 0 && scanned.Definition.Home == txn.Global {

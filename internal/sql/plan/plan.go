@@ -181,6 +181,9 @@ func (b *compiler) bindSelect(statement *pg_query.SelectStmt, into []Column) fun
 			source = buildProjection(source, b.generateProjection(result, exprs))
 		} else {
 			result.base = q.outputs.base // no column needs a conversion
+			if len(b.catalogLiterals) == 0 && !b.locality.isUnknown {
+				b.locality.Flat = buildFlatRead(q, b.locality.scans)
+			}
 		}
 		p := newSelectPlan(source, result)
 		p.InlineBody = body

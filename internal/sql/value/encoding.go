@@ -148,12 +148,17 @@ func (v Value) isWellFormed() bool {
 	return getLayout(v.kind) != layoutInvalid
 }
 
-// ViewEncodedText is Decode without a copy. It returns false unless encoded is exactly one value of representation Text.
-func ViewEncodedText(encoded []byte) (Value, bool) {
+// ViewEncoded is Decode without a copy. It returns false unless encoded is exactly one value that is only a number or only bytes.
+func ViewEncoded(encoded []byte) (Value, bool) {
 	r := codec.NewReader(encoded)
-	if Kind(r.GetByte()) != Text {
+	v := Value{kind: Kind(r.GetByte())}
+	switch getLayout(v.kind) {
+	case layoutNumber:
+		v.number = r.GetInt()
+	case layoutData:
+		v.data = viewString(r.GetBytes())
+	default:
 		return Null, false
 	}
-	text := NewText(viewString(r.GetBytes()))
-	return text, r.Finish() == nil
+	return v, r.Finish() == nil && v.isWellFormed()
 }

@@ -57,6 +57,13 @@ func (m *Memory) Scan(span txn.Span, reverse, withPersonal bool, visit func(stor
 	return nil
 }
 
+// GetShared implements storage.Reader.
+func (m *Memory) GetShared(key txn.Key) (storage.Version, error) {
+	version, err := m.Get(key)
+	version.Personal = nil
+	return version, err
+}
+
 // OpenSnapshot implements storage.Reader.
 func (m *Memory) OpenSnapshot() (storage.RowSnapshot, error) { return &memorySnapshot{m.Clone()}, nil }
 

@@ -30,6 +30,11 @@ func (c cachedStorage) Get(key txn.Key) (storage.Version, error) {
 	return decodeVersion(value, true), err
 }
 
+func (c cachedStorage) GetShared(key txn.Key) (storage.Version, error) {
+	value, err := c.cache.Get(key)
+	return decodeVersion(value, false), err
+}
+
 func (c cachedStorage) Scan(span txn.Span, reverse, withPersonal bool, visit func(storage.KeyVersion) bool) error {
 	return c.cache.Scan(span.Start, span.End, reverse, func(key, value []byte) (bool, error) {
 		return visit(storage.KeyVersion{Key: bytes.Clone(key), Version: decodeVersion(value, withPersonal)}), nil

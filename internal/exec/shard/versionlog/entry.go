@@ -102,6 +102,13 @@ func (e *Entry) GetVersion() storage.Version {
 	return version
 }
 
+// GetSharedVersion is GetVersion without the personal values.
+func (e *Entry) GetSharedVersion() storage.Version {
+	version := e.getWrittenVersion()
+	version.Row, version.Personal = e.detachPayload(version.Row), nil
+	return version
+}
+
 // IsPending reports whether SetPending has marked the key of e, which is its newest version.
 func (e *Entry) IsPending() bool { return e.flags&flagPending != 0 }
 
