@@ -215,10 +215,18 @@ func TestRemoteCallsEqualTransactions(t *testing.T) {
 	require.Greater(t, flatRowCount, 250)
 }
 
-// recordedStore repeats the rows of its first Scan, without allocating.
+// recordedStore repeats the rows of its first Scan and the values that it has resolved, without allocating.
 type recordedStore struct {
 	kv.Store
-	rows []table.Stored
+	rows   []table.Stored
+	values map[txn.Reference][]byte
+}
+
+func (s *recordedStore) Resolve(reference txn.Reference) ([]byte, bool) {
+	if s.values[reference] == nil {
+		s.values[reference], _ = s.Store.Resolve(reference)
+	}
+	return s.values[reference], s.values[reference] != nil
 }
 
 func (s *recordedStore) Scan(span txn.Span, flags kv.Flags, visit func(txn.Key, row.Row) (bool, error)) (err error) {
@@ -242,7 +250,7 @@ func TestFlatScanWithPersonalValuesDoesNotAllocate(t *testing.T) {
 	d.mustExecute("INSERT INTO users VALUES ('eu', 7); INSERT INTO visits SELECT 'eu', 7, n, 'canary', 52.52, now() FROM generate_series(1, 12) n")
 	prepared, arguments := d.prepareRemoteCall("SELECT * FROM visits WHERE home = 'eu' AND id = $1 ORDER BY line DESC LIMIT 10")
 	encoded, _ := d.encodeRemoteCall(prepared, arguments, RemoteCall{Role: catalog.AdminRole})
-	runner, c := d.replica.NewCallRunner(&recordedStore{Store: d.cloneStore(d.home)}, d.home), d.loadCatalog()
+	runner, c := d.replica.NewCallRunner(&recordedStore{Store: d.cloneStore(d.home), values: map[txn.Reference][]byte{}}, d.home), d.loadCatalog()
 	var result []byte
 	require.Zero(t, testing.AllocsPerRun(100, func() { result, _ = runner.RunCall(c, encoded, result[:0]) }))
 	require.Equal(t, 10, strings.Count(string(result), canary))
