@@ -20,6 +20,9 @@ const maxQueuedRecordBytes = 16 << 10
 // queuedRecordBytes estimates the memory of a queuedRecord and its writes.
 const queuedRecordBytes = 512
 
+// maxIdleQueueCapacity bounds the elements for which an empty installQueue keeps memory.
+const maxIdleQueueCapacity = 1 << 16
+
 type queuedRecord struct {
 	position   txn.Position
 	encoded    []byte
@@ -70,7 +73,7 @@ func (q *installQueue) reclaimRemoved() {
 	switch {
 	case len(q.records) > 0:
 		q.deltas = q.deltas[len(q.deltas):]
-	case cap(q.writes)+cap(q.records) > 16*maxFreeCount:
+	case cap(q.writes)+cap(q.records) > maxIdleQueueCapacity:
 		*q = installQueue{}
 	default:
 		q.deltas = q.deltas[:0]

@@ -36,7 +36,7 @@ const (
 	deletionScanInterval       = 100 * time.Millisecond
 	trimInterval               = time.Second
 	// maxHugePageBytes keeps the reservation within what the kernel lets a process overcommit.
-	maxHugePageBytes = 2 << 30
+	maxHugePageBytes = 16 << 30
 )
 
 // memoryBudget is the memory that a node aims to use, in bytes.
