@@ -49,7 +49,9 @@ func (e *Engine) Tick(now, oldestSnapshot txn.Time) {
 
 func (e *homeEngine) tick(tick homeTick) {
 	e.resumePostponed()
-	e.collectVersions(tick)
+	if e.mayCollectVersions() {
+		e.collectVersions(tick)
+	}
 	e.advanceEraHorizon(tick.oldestSnapshot)
 	e.advanceOldestEra()
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -34,10 +35,9 @@ func (e *homeEngine) foldAdds() {
 func (c *chain) foldAdds(limit txn.Time, pending []txn.Position) (foldedTime txn.Time) {
 	folded := c.versions[:0]
 	for _, v := range c.versions {
-		isSeparated := false
-		for len(pending) > 0 && !v.position.Less(pending[0]) {
-			isSeparated, pending = true, pending[1:]
-		}
+		lowerCount := sort.Search(len(pending), func(index int) bool { return v.position.Less(pending[index]) })
+		isSeparated := lowerCount > 0
+		pending = pending[lowerCount:]
 		if last := len(folded) - 1; !isSeparated && v.writer == nil && last >= 0 && folded[last].writer == nil && v.position.Time <= limit {
 			if sum, fits := sumDeltas(folded[last].deltas, v.deltas); fits {
 				c.updateSums(&folded[last], -1)

@@ -47,8 +47,8 @@ type homeEngine struct {
 	// oldestEra is a lower bound of the eras in which a transaction of the home may still execute.
 	oldestEra txn.Era
 	// lowestInstalled is the last result of findLowestInstalled.
-	lowestInstalled                 txn.Position
-	installedLimiter, reportLimiter scanLimiter
+	lowestInstalled                             txn.Position
+	installedLimiter, reportLimiter, pinLimiter scanLimiter
 	// sliced is the part of the unsaved changes that slices made.
 	sliced unsavedSize
 	// cleanedBytes is the memory that has left the version log.

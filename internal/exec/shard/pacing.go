@@ -16,34 +16,25 @@ const (
 	maxHomeLead = 250 * time.Millisecond
 	// maxExecutionLead is how far they may be ahead of a committed transaction, which usually waits for another node.
 	maxExecutionLead = time.Second
-	// pacingTimeout is how long a home waits for work that does not advance. That may need a later batch, so the
-	// unfinished transactions may then grow by stalledGrowthBytes in each further pacingTimeout.
-	pacingTimeout      = 500 * time.Millisecond
-	stalledGrowthBytes = 4 << 20
+	// pacingTimeout is how long a home waits while none of its transactions finishes. They may need a later batch, so they
+	// may then grow by stalledGrowthBytes.
+	pacingTimeout      = 250 * time.Millisecond
+	stalledGrowthBytes = 2 << 20
 	// A home is paced once its unfinished transactions exceed Limits.PendingBytes divided by one of these. The first applies
 	// if its next batch is older than minLateAge, so that no client expects it within the usual latency.
 	latePendingDivisor, currentPendingDivisor = 128, 8
 	minLateAge                                = 500 * time.Millisecond
 )
 
-// progressMark is a position time, and when it last changed.
-type progressMark struct{ time, advancedAt txn.Time }
-
-func (m *progressMark) update(now, positionTime txn.Time) {
-	if positionTime != m.time {
-		m.time, m.advancedAt = positionTime, now
-	}
-}
-
 // homePace is the part of a homeLink that IsAheadOfExecution uses.
 type homePace struct {
 	// sharedAt holds, by home, the seal time of the newest batch of this home that had a transaction with that one.
 	sharedAt [txn.Global]txn.Time
-	// oldestCommitted is the lowest committed distributed transaction that is not concluded, or txn.NoDeadline.
-	frontier, oldestCommitted progressMark
-	// allowedBytes bounds the unfinished transactions while the awaited work is stalled. It was set at allowedAt.
+	// allowedBytes is the size of the unfinished transactions up to which the home does not wait.
 	allowedBytes int
-	allowedAt    txn.Time
+	// advancedAt is when the home last did not have to wait, or when its unfinished transactions last shrank from previousBytes.
+	advancedAt    txn.Time
+	previousBytes int
 }
 
 // notePacedRecord records that the log of home has a distributed transaction of homes.
@@ -62,40 +53,31 @@ func (e *Engine) IsAheadOfExecution(now txn.Time, home txn.Home, sealTime txn.Ti
 		maxBytes = e.PendingBytes / latePendingDivisor
 	}
 	pace, byteCount := &link.pace, link.summary.installedBytes+link.countAboveFrontier()*queuedRecordBytes
-	if byteCount <= maxBytes {
-		pace.allowedBytes = 0
-		return false
+	pace.allowedBytes = min(pace.allowedBytes, byteCount+stalledGrowthBytes)
+	isAhead := byteCount > max(maxBytes, pace.allowedBytes) && e.exceedsLead(home, backlogged)
+	switch {
+	case !isAhead || byteCount < pace.previousBytes:
+	case now.HasElapsed(pace.advancedAt, pacingTimeout):
+		pace.allowedBytes, isAhead = byteCount+stalledGrowthBytes, false
+	default:
+		pace.previousBytes = byteCount
+		return true
 	}
-	isAhead, isAdvancing := e.compareProgress(now, home, backlogged)
-	if !isAhead || isAdvancing {
-		return isAhead
-	}
-	if pace.allowedBytes == 0 || now.HasElapsed(pace.allowedAt, pacingTimeout) {
-		pace.allowedBytes, pace.allowedAt = byteCount+stalledGrowthBytes, now
-	}
-	return byteCount > pace.allowedBytes
+	pace.advancedAt, pace.previousBytes = now, byteCount
+	return isAhead
 }
 
-// compareProgress reports whether the appended batches of home are too far ahead of work that they may need, and whether
-// any such work is advancing.
-func (e *Engine) compareProgress(now txn.Time, home txn.Home, backlogged txn.HomeSet) (isAhead, isAdvancing bool) {
-	compare := func(mark *progressMark, sealTime txn.Time, maxLead time.Duration) {
-		if mark.time < sealTime.Add(-maxLead) {
-			isAhead, isAdvancing = true, isAdvancing || !now.HasElapsed(mark.advancedAt, pacingTimeout)
-		}
-	}
+// exceedsLead reports whether the appended batches of home are too far ahead of work that they may need.
+func (e *Engine) exceedsLead(home txn.Home, backlogged txn.HomeSet) bool {
 	pace, appendedTime := &e.links[home].pace, e.evidence.GetFrontier(home).Time
 	pace.sharedAt[home] = appendedTime
 	for other := range e.localHomes.All() {
-		frontier := &e.links[other].pace.frontier
-		frontier.update(now, e.GetFrontier(other).Time)
-		if backlogged.Contains(other) || e.findFrontierInKnownEra(other).Time.Sub(frontier.time) > maxHomeLead/2 {
-			compare(frontier, pace.sharedAt[other], maxHomeLead)
+		frontierTime := e.GetFrontier(other).Time
+		hasBacklog := backlogged.Contains(other) || e.findFrontierInKnownEra(other).Time.Sub(frontierTime) > maxHomeLead/2
+		if hasBacklog && frontierTime < pace.sharedAt[other].Add(-maxHomeLead) {
+			return true
 		}
 	}
-	if !isAdvancing {
-		e.surveyDistributed()
-		compare(&pace.oldestCommitted, appendedTime, maxExecutionLead)
-	}
-	return isAhead, isAdvancing
+	e.surveyDistributed()
+	return e.lowestCommitted[home].Time < appendedTime.Add(-maxExecutionLead)
 }

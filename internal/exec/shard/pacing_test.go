@@ -67,7 +67,7 @@ func TestHomeWaitsForTheBacklogOfAHomeThatSharesItsTransactions(t *testing.T) {
 	require.False(t, h.engine.IsAheadOfExecution(now, eu, h.now, 0), "a home that is slow or cut off has no backlog here")
 	require.False(t, h.engine.IsAheadOfExecution(h.now, eu, h.now, txn.NewHomeSet(br)), "clients wait for a current batch")
 
-	require.InDelta(t, 3000, h.appendUntilAhead(now.Add(time.Second)), 500, "a stalled home allows a bounded growth")
+	require.InDelta(t, 1500, h.appendUntilAhead(now.Add(time.Second)), 250, "a stalled home allows a bounded growth")
 	h.seal(br, nil, nil)
 	require.False(t, h.engine.IsAheadOfExecution(now.Add(time.Second), eu, h.now, txn.NewHomeSet(br)))
 }

@@ -45,6 +45,7 @@ func (e *Engine) BuildQuarantine(overdueBefore txn.Time, peers []*Quarantine) *Q
 	if e.quarantine = nil; overdue != nil {
 		e.PauseHomes(func() { e.quarantine = e.buildQuarantineOf(listBlocked(overdue)) })
 	}
+	e.quarantineLimiter.visitsKeys = e.quarantine != nil && len(e.quarantine.Positions) > maxUnlimitedScanCount
 	return e.quarantine
 }
 

@@ -13,14 +13,23 @@ const (
 	// A scan of up to maxUnlimitedScanCount transactions is always due. A longer one is due after scanInterval for each.
 	maxUnlimitedScanCount = 1024
 	scanInterval          = 20 * time.Microsecond
+	keyScanFactor         = 4
 )
 
 // scanLimiter bounds the transactions that one periodic scan visits in a second.
-type scanLimiter struct{ scannedAt txn.Time }
+type scanLimiter struct {
+	scannedAt txn.Time
+	// visitsKeys is set if the scan also visits the keys of each transaction, which costs keyScanFactor times as much.
+	visitsKeys bool
+}
 
 // tryStartScan reports whether a scan of the transactions of e is due.
 func (l *scanLimiter) tryStartScan(now txn.Time, e *scheduler) bool {
-	if count := e.pending.count; count > maxUnlimitedScanCount && !now.HasElapsed(l.scannedAt, time.Duration(count)*scanInterval) {
+	interval := time.Duration(e.pending.count) * scanInterval
+	if l.visitsKeys {
+		interval *= keyScanFactor
+	}
+	if e.pending.count > maxUnlimitedScanCount && !now.HasElapsed(l.scannedAt, interval) {
 		return false
 	}
 	l.scannedAt = now
@@ -70,9 +79,6 @@ func (e *Engine) surveyDistributed() {
 			}
 		}
 	}
-	for home := range e.links {
-		e.links[home].pace.oldestCommitted.update(e.ranAt, e.lowestCommitted[home].Time)
-	}
 }
 
 // findLowestInstalled returns a lower bound of the positions of the transactions that are installed, or will be.
@@ -86,4 +92,10 @@ func (e *homeEngine) findLowestInstalled() txn.Position {
 		}
 	}
 	return e.lowestInstalled
+}
+
+// mayCollectVersions reports whether findCollectedPins would have nothing to scan, or is due.
+func (e *homeEngine) mayCollectVersions() bool {
+	e.pinLimiter.visitsKeys = true
+	return !e.mayReadCollected(e.lowestInstalled) || !e.mayReadCollected(e.findLowestInstalled()) || e.pinLimiter.tryStartScan(e.now, &e.scheduler)
 }

@@ -145,7 +145,7 @@ func (n *node) start() {
 		Evaluate: n.evaluate, Send: n.send, Random: newRandom(), Logger: slog.New(slog.DiscardHandler),
 		FindOldestSnapshot: func() txn.Time { return n.host.gateway.FindOldestSnapshot() }, Reads: n.reads, OutboxBytes: s.getOutboxBytes(),
 		TransferPageKeyCount: transferPageKeyCount, CacheBytes: n.getCacheBytes(),
-		WorkLimits: n.getWorkLimits(), EstimateStepCount: n.estimateStepCount,
+		WorkLimits: n.getWorkLimits(), EstimateStepCount: n.estimateStepCount, Defect: shardDefects[s.options.Defect],
 		UnsavedBytes: s.options.UnsavedBytes, LargeInputBytes: s.options.LargeInputBytes, PendingBytes: s.options.PendingBytes,
 	})
 	n.check(err)
