@@ -38,7 +38,8 @@ func (g *Group) startTailRound(now txn.Time) {
 	for len(state.roundTrips) < regionalVoterCount {
 		state.roundTrips = append(state.roundTrips, latency.NewWindow(tailSampleCount))
 	}
-	state.probePhase = now.Sub(0) / interval * probePhaseStep % (interval / 2)
+	roundNumber := int64(now.Sub(0) / interval)
+	state.probePhase = time.Duration(roundNumber) * probePhaseStep % (interval / 2)
 }
 
 // addTailSample takes one reply of a peer in each round, since a long stall ends with several.

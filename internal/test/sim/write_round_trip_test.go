@@ -39,7 +39,9 @@ func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
 	sentCounts, dropsReadIndexes := map[message.Kind]int{}, true
 	// The overdue read index causes probes, which are read requests too.
 	earlierProbeCount := client.reads.GetProbeCount()
-	countRowRequests := func() int { return sentCounts[message.ReadRequest] - int(client.reads.GetProbeCount()-earlierProbeCount) }
+	countRowRequests := func() int {
+		return sentCounts[message.ReadRequest] - int(client.reads.GetProbeCount()-earlierProbeCount)
+	}
 	s.network.blocksLoopback = true
 	s.network.isBlocked = func(m message.Message) bool {
 		if m.From == client.id {
