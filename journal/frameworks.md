@@ -5,7 +5,7 @@ To find a failure that a tool hides, log the driver's errors, or run the project
 
 | Framework | Project | Next failure, or what is untested |
 |---|---|---|
-| Django 6.0 | Passes | `contrib.postgres` (GIN, ranges, search); `manage.py test` needs `CREATE DATABASE`; `select_for_update(skip_locked=True)` |
+| Django 6.0 | Passes | `contrib.postgres` (GIN, ranges, search); `manage.py test` needs `CREATE DATABASE` |
 | Drizzle 0.45 | Passes | GIN indexes, generated columns, policies |
 | GORM 1.31 | Passes | None known |
 | Knex 3.3 | Passes | Materialized views |

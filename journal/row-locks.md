@@ -26,3 +26,16 @@ statement runs, its filter precedes the sort, which keeps its limit.
 The repetition replaces the undo log of the savepoints. A saved state from before it would have restored the old log over the new writes, which I noticed while writing it, so the transaction now holds that state.
 
 `TestRowLocks` runs 40 contended blocks in each of eight forms through four gateways, and none gets 40001.
+
+## Timing
+
+These are single 3 s runs of `pgbench`, on one region of nine nodes with 12 cores to itself. Each block locks one row, and updates or deletes it. None failed.
+
+| Block | Clients | Blocks a second |
+|---|---|---|
+| One of 20,000 rows | 1; 32 | 98; 2,186 |
+| The same row | 4; 64 | 99; 98, which is one for each commit latency |
+| The first job that `SKIP LOCKED` finds | 4; 32 | 285; 214 |
+
+Selecting 20,000 rows `FOR UPDATE` took 38 ms, and a block of 3,000 locking statements 4.7 s. `SKIP LOCKED` does not scale, probably because all workers that lost one row then ask for the same next one.
+A request with several candidates, of which the table grants the first free ones, is untried.

@@ -61,7 +61,7 @@ test.assertEqual([order.rank for order in Order.objects.annotate(rank=Window(Ran
 test.assertEqual(Customer.objects.values_list(JSONObject(name="name"), flat=True).get(pk=emile.pk), {"name": "Émile"})
 test.assertEqual([order.delay.seconds for order in Order.objects.order_by("total").iterator(chunk_size=1)], [3600, 10800])
 with transaction.atomic():
-    Order.objects.select_for_update().get(total=3)
+    Order.objects.select_for_update(skip_locked=True).get(total=3)
     Order.objects.filter(total=3).update(total=F("total") + Decimal("0.5"))
 with test.assertRaises(IntegrityError):
     Customer.objects.create(name="Other", email="J@example.com")

@@ -37,6 +37,8 @@ assert_equal [customer], Customer.where("profile @> ? AND ? = ANY (labels)", { t
 assert_equal({ false => 2, true => 1.5 }, Order.group(:is_open).sum(:total))
 assert_equal customer, Customer.find_or_create_by!(email: customer.email)
 order.with_lock { order.update!(total: 4) }
+Array.new(4) { Thread.new { 25.times { Order.find(order.id).then { |copy| copy.with_lock { copy.update!(total: copy.total + 1) } } } } }.each(&:join)
+assert_equal 104, order.reload.total
 Order.transaction do
   assert_raises(ActiveRecord::RecordNotUnique) { Order.transaction(requires_new: true) { Order.create!(customer_id: customer.id, is_open: true) } }
   Order.upsert_all([{ customer_id: customer.id, is_open: true, total: 5 }], unique_by: :one_open_order)
