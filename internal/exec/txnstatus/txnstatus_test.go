@@ -1,6 +1,9 @@
 package txnstatus
 
 import (
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -84,4 +87,32 @@ func BenchmarkRecord(b *testing.B) {
 		record.Reported.End = i / originCount
 		j.Record(record, txn.Position{}, true)
 	}
+}
+
+func TestEntryTableMatchesAMap(t *testing.T) {
+	const serialCount = 4 * pageSerialCount
+	random, table, expected := rand.New(rand.NewPCG(1, 1)), newEntryTable(), map[txn.ID]entry{}
+	drawID := func() txn.ID {
+		return txn.ID{Origin: txn.NodeID(1 + random.IntN(2)), Serial: random.Uint64N(serialCount)}
+	}
+	for now := range txn.Time(20_000) {
+		switch id, end := drawID(), random.Uint64N(serialCount); random.IntN(200) {
+		case 0:
+			table.deleteExpired(now - 300)
+			maps.DeleteFunc(expected, func(_ txn.ID, e entry) bool { return e.expiry <= now-300 })
+		case 1, 2, 3, 4:
+			table.deleteRange(id.Origin, txn.SerialRange{Start: id.Serial, End: end})
+			maps.DeleteFunc(expected, func(other txn.ID, _ entry) bool {
+				return other.Origin == id.Origin && id.Serial <= other.Serial && other.Serial < end
+			})
+		default:
+			expected[id] = entry{id: id, expiry: now}
+			table.put(expected[id])
+		}
+		id := drawID()
+		found, _ := table.find(id)
+		require.Equal(t, expected[id], found)
+		require.Len(t, expected, table.count)
+	}
+	require.ElementsMatch(t, slices.Collect(maps.Values(expected)), table.listEntries())
 }
