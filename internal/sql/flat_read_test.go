@@ -122,6 +122,9 @@ func (g *readGenerator) drawRead() string {
 	for range g.random.IntN(3) {
 		where += " AND " + g.pickText(orders...) + g.pickText(" = ", " < ", " <= ", " > ", " >= ") + drawNumber()
 	}
+	if g.random.IntN(10) == 0 {
+		where += " AND 1 < " + drawNumber()
+	}
 	if g.random.IntN(3) > 0 {
 		outputs = append(outputs, "t.*")
 		for _, column := range g.columns[tableName] {

@@ -6,6 +6,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -37,6 +38,11 @@ type RemoteCall struct {
 	Role          string
 	TimeZone      *time.Location
 	ResultFormats value.Formats
+}
+
+// MayCompileToRemoteCall is false if s is of another kind, or too long.
+func MayCompileToRemoteCall(s *parser.Statement) bool {
+	return s.Kind == parser.Query && len(s.Text) < maxRemoteCallBytes
 }
 
 // MayBeRemoteCall reports whether some arguments make p a remote call.

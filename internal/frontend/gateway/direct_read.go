@@ -9,7 +9,6 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
 	"github.com/domicile-db/domicile/internal/sql"
-	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -124,7 +123,7 @@ func (s *directReader) BeginRead(read *DirectRead) bool {
 
 func (s *directReader) mayReadDirectly(statement *Statement) bool {
 	switch {
-	case statement.Prepared != nil && !statement.Prepared.MayBeRemoteCall(), statement.Prepared == nil && statement.Parsed.Kind != parser.Query:
+	case statement.Prepared != nil && !statement.Prepared.MayBeRemoteCall(), statement.Prepared == nil && !sql.MayCompileToRemoteCall(statement.Parsed):
 	case statement.RequiredColumns != nil && len(statement.RequiredColumns) != len(statement.Prepared.Columns), statement.ColumnQuery != nil:
 	case s.task == nil || s.interactive != nil || s.direct.stage.Load() != directReadIdle || !s.backoffEnd.IsZero():
 	case statement.directSkipCount > 0:

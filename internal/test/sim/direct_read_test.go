@@ -84,6 +84,28 @@ func TestDirectReadsShareMessagesAndRunOnce(t *testing.T) {
 	}
 }
 
+// The read arrived before both writes, and its gateway reaches it only after them.
+func TestDelayedDirectReadJoinsNoGlobalRowsOfALaterEra(t *testing.T) {
+	t.Parallel()
+	n := startZoneWithAccounts(t)
+	s, mark := n.simulation, n.reads.TakeMark()
+	n.reads.RequestIndex(n.readClock(s.now), txn.NewHomeSet(n.region), func(readclient.ReadIndex) {})
+	s.runFor(20 * time.Millisecond)
+	s.network.isBlocked = func(m message.Message) bool { return m.To == n.id && m.Kind == message.ReadIndexReply }
+	requireCommit(t, s.nodes[0], `UPDATE accounts SET balance = 100 WHERE home = $1 AND id = 1`, n.region)
+	rate := requireCommit(t, s.nodes[0], `INSERT INTO global.rates (id, amount) VALUES (1000, $1)`, int64(7))
+	for n.executor.GetFrontier(n.region).Era < rate.endToken.Era {
+		s.runFor(time.Millisecond)
+	}
+	calls := s.buildCalls(`SELECT balance, amount FROM accounts a JOIN global.rates r ON r.id = 1000 WHERE home = $1 AND a.id = 1`, n.region)
+	read := &sqlTransaction{sqlRequest: sqlRequest{calls: calls, timeout: statementTimeout}}
+	n.startSQLTransaction(read)
+	n.host.sessions[0].settings.ArrivalMark = mark
+	s.runFor(20 * time.Millisecond)
+	require.Len(t, read.responses, 1)
+	require.Equal(t, []string{"SELECT 1", "100", "7"}, read.responses[0].fields)
+}
+
 // taskQueue is an eventloop.Scheduler that does not allocate.
 type taskQueue struct{ tasks []*eventloop.Task }
 
