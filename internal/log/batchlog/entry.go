@@ -19,27 +19,31 @@ const gapEntry = 3
 // repairedEntry replaces batchesEntry in the entries of a Repair.
 const repairedEntry = 4
 
-func encodeEntry(batches []feed.EncodedBatch, frozenBelow txn.ViewNumber) (public, personal []byte, err error) {
-	byteCount := 32
+// encodeEntry copies no batch. The public section is the concatenation of publicParts.
+func encodeEntry(batches []feed.EncodedBatch, frozenBelow txn.ViewNumber) (publicParts [][]byte, personal []byte, err error) {
 	for _, batch := range batches {
 		if len(batch.Personal) > 0 && len(batches) > 1 {
 			return nil, nil, fmt.Errorf("an entry with a personal section has %d batches, expected 1", len(batches))
 		}
-		byteCount += 4 + len(batch.Public)
 	}
 	last := batches[len(batches)-1]
 	lastBatch, err := txn.DecodeBatchHeader(last.Public)
 	if err != nil {
 		return nil, nil, err
 	}
-	w := make(codec.Writer, 0, byteCount)
+	w := make(codec.Writer, 0, 32+4*len(batches))
 	if w.PutByte(batchesEntry); batches[0].SkippedCount > 0 {
 		w[0] = gapEntry
 	}
 	lastBatch.Seal.Encode(&w)
 	w.PutUint(uint64(frozenBelow))
-	codec.PutList(&w, batches, func(batch feed.EncodedBatch, w *codec.Writer) { w.PutBytes(batch.Public) })
-	return w, last.Personal, nil
+	w.PutCount(len(batches))
+	publicParts = make([][]byte, 0, 2*len(batches))
+	for _, batch := range batches {
+		w.PutCount(len(batch.Public))
+		publicParts, w = append(publicParts, w, batch.Public), w[len(w):]
+	}
+	return publicParts, last.Personal, nil
 }
 
 func decodeEntryPrefix(r *codec.Reader) (lastSeal txn.Seal) {

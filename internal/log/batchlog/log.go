@@ -161,12 +161,12 @@ func (l *Log) IsHandoverPending() bool { return l.group.IsHandoverPending() }
 
 // Append implements Appender.
 func (l *Log) Append(batches []feed.EncodedBatch) error {
-	public, personal, err := encodeEntry(batches, l.appendedFreeze)
+	publicParts, personal, err := encodeEntry(batches, l.appendedFreeze)
 	if err != nil {
 		return err
 	}
 	l.inFlightCount++
-	return l.group.Propose(public, personal)
+	return l.group.ProposeParts(publicParts, personal)
 }
 
 // GetTail returns the last committed batch.
@@ -322,12 +322,8 @@ func (l *stateMachine) Apply(entry raftlog.Entry) error {
 	if err != nil {
 		return err
 	}
-	decodeBatch := txn.DecodeBatchHeader
-	if l.writer.NeedsRecords() {
-		decodeBatch = txn.DecodeBatch
-	}
 	for i, encoded := range batches {
-		batch, err := decodeBatch(encoded.Public)
+		batch, err := txn.DecodeBatchHeader(encoded.Public)
 		if err != nil {
 			return err
 		}
@@ -335,6 +331,13 @@ func (l *stateMachine) Apply(entry raftlog.Entry) error {
 		l.outages = l.outages.observeBatch(l.tail.Seal.Time, &batch, entry.Public[0] == repairedEntry)
 		if err := l.extendTail(&batch, encoded.Public, i == 0 && entry.Public[0] == gapEntry); err != nil {
 			return err
+		}
+		// The hash has read the batch sequentially, so the steps from record to record now hit the cache.
+		if l.writer.NeedsRecords() {
+			if batch, err = txn.DecodeBatch(encoded.Public); err != nil {
+				return err
+			}
+			batch.FrozenBelow = encoded.FrozenBelow
 		}
 		if err := l.writer.ObserveCommit(&batch); err != nil {
 			return err

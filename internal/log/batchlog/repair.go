@@ -60,10 +60,11 @@ func (r *Repair) AddBatches(batches [][]byte) error {
 		if r.holdsPersonal {
 			sections = feed.EncodePersonal(slices.Repeat([][]byte{[]byte(txn.LostSection)}, len(batch.Entries)))
 		}
-		public, personal, err := encodeEntry([]feed.EncodedBatch{{Public: encoded, Personal: sections}}, 0)
+		publicParts, personal, err := encodeEntry([]feed.EncodedBatch{{Public: encoded, Personal: sections}}, 0)
 		if err != nil {
 			return err
 		}
+		public := slices.Concat(publicParts...)
 		public[0] = repairedEntry
 		ids = append(ids[:offset], BatchID{Sequence: batch.Sequence, Hash: hash, entryIndex: firstIndex + uint64(len(publicSections))})
 		publicSections, personalSections = append(publicSections, public), append(personalSections, personal)

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,6 +19,8 @@ const (
 	// large record, and would delay the heartbeats behind it.
 	minCompressedBytes = 16 << 10
 	maxCompressedBytes = 2 << 20
+	// A batch is compressed in independent chunks of chunkBytes, on up to maxEncoderCount cores.
+	chunkBytes, maxEncoderCount = 128 << 10, 4
 	// cachedFrameCount exceeds the batches of remoteSendInterval, so that the mirrors that have caught up share each frame.
 	cachedFrameCount = 8
 )
@@ -25,8 +28,8 @@ const (
 // The options are constant and valid. The transport and the hash chain make a frame's checksum redundant.
 var (
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1),
-			zstd.WithWindowSize(maxCompressedBytes/2))
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(maxEncoderCount),
+			zstd.WithWindowSize(chunkBytes))
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
@@ -62,9 +65,24 @@ func (c *compressor) compressBatch(public []byte) []byte {
 	if index := slices.IndexFunc(c.frames, func(cached cachedFrame) bool { return string(cached.public) == string(public) }); index >= 0 {
 		return c.frames[index].frame
 	}
-	frame := getEncoder().EncodeAll(public, make([]byte, 0, len(public)/2))
+	frame := compressChunks(public)
 	c.frames = append(slices.Delete(c.frames, 0, max(len(c.frames)+1-cachedFrameCount, 0)), cachedFrame{public, frame})
 	return frame
+}
+
+// compressChunks returns one frame for each chunk of data. A decoder reads their concatenation like a single frame.
+func compressChunks(data []byte) []byte {
+	chunks := slices.Collect(slices.Chunk(data, chunkBytes))
+	compressChunk := func(index int) {
+		chunks[index] = getEncoder().EncodeAll(chunks[index], make([]byte, 0, len(chunks[index])*2/3))
+	}
+	var encoders sync.WaitGroup
+	for index := 1; index < len(chunks); index++ {
+		encoders.Go(func() { compressChunk(index) })
+	}
+	compressChunk(0)
+	encoders.Wait()
+	return bytes.Join(chunks, nil)
 }
 
 // Decompress returns a message of Kind MirrorBatches as it would be without compression. Subscriber.Receive accepts both forms, so this only

@@ -78,10 +78,8 @@ func listReplicas(topology *placement.Topology, self txn.NodeID) []*replica {
 		if !slices.Contains(voters, self) {
 			continue
 		}
-		// A region's log and mirrors are led from one zone, so that their appends share messages and syncs.
-		leaderZone := int(region) + int(stream.Partition)
 		replicas = append(replicas, &replica{
-			id: newGroupID(stream, false), stream: stream, voters: voters, preferredLeader: voters[leaderZone%len(voters)],
+			id: newGroupID(stream, false), stream: stream, voters: voters, preferredLeader: voters[selectLeaderZone(topology, region, stream)],
 		})
 	}
 	for _, stream := range []txn.Stream{{Home: topology.GetWorld()}, txn.GlobalStream} {
@@ -93,6 +91,17 @@ func listReplicas(topology *placement.Topology, self txn.NodeID) []*replica {
 		}
 	}
 	return replicas
+}
+
+// selectLeaderZone returns the same zone for a region's log and mirrors, so that their appends share messages and syncs. A region with
+// large zones spreads the mirrors' leaders instead, since a leader decompresses and replicates, which is three times a follower's work.
+func selectLeaderZone(topology *placement.Topology, region txn.Home, stream txn.Stream) int {
+	const minSpreadZoneSize = 6
+	zone := int(region) + int(stream.Partition)
+	if !topology.IsCrossRegion(stream.Home) && len(topology.ListZoneNodes(region, 0)) >= minSpreadZoneSize {
+		zone = int(stream.Home) + int(stream.Partition)
+	}
+	return zone % placement.ZonesPerRegion
 }
 
 func buildStoreConfig(config Config, replicas []*replica) raftlog.Config {

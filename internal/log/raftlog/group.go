@@ -435,12 +435,18 @@ func (g *Group) IsBacklogged() bool { return g.store.isBacklogged() }
 
 // Propose appends an entry with a non-empty public section. It fails unless this replica is the leader.
 func (g *Group) Propose(public, personal []byte) error {
-	if len(public) == 0 {
+	return g.ProposeParts([][]byte{public}, personal)
+}
+
+// ProposeParts is Propose for the concatenation of publicParts.
+func (g *Group) ProposeParts(publicParts [][]byte, personal []byte) error {
+	data := joinParts(publicParts, personal)
+	if data == nil {
 		return fmt.Errorf("proposal to group %#x has an empty public section", g.config.ID)
 	}
 	defer g.recoverReadFailure()
 	g.hasWork = true
-	return g.node.Propose(joinSections(public, personal))
+	return g.node.Propose(data)
 }
 
 // ReadEntry returns an entry from GroupStatus.FirstIndex through GroupStatus.LastIndex.

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -13,6 +14,10 @@ import (
 // entryOverheadBytes is the cost of an entry beyond its data, in caches and in read budgets.
 const entryOverheadBytes = 256
 
+// A busy log fills Options.CacheBytes in 50 ms, and each subscriber that lags more would have its entries read from the files.
+// So the newest recentEntryCount entries may take recentBytesFactor times as much.
+const recentEntryCount, recentBytesFactor = 32, 4
+
 // GroupID identifies a group on all of its replicas.
 type GroupID uint32
 
@@ -23,13 +28,22 @@ type Entry struct {
 }
 
 // joinSections returns the single byte string in which Raft carries the two sections of an entry.
-func joinSections(public, personal []byte) []byte {
-	if len(public) == 0 {
+func joinSections(public, personal []byte) []byte { return joinParts([][]byte{public}, personal) }
+
+// joinParts is joinSections for the concatenation of publicParts.
+func joinParts(publicParts [][]byte, personal []byte) []byte {
+	publicBytes := 0
+	for _, part := range publicParts {
+		publicBytes += len(part)
+	}
+	if publicBytes == 0 {
 		return nil
 	}
-	w := make(codec.Writer, 0, binary.MaxVarintLen32+len(public)+len(personal))
-	w.PutBytes(public)
-	return append(w, personal...)
+	const typicalPartCount = 8 // a constant capacity keeps the list off the heap
+	var length [binary.MaxVarintLen64]byte
+	parts := append(make([][]byte, 0, typicalPartCount), binary.AppendUvarint(length[:0], uint64(publicBytes)))
+	// Unlike make, Join does not zero its result first.
+	return bytes.Join(append(append(parts, publicParts...), personal), nil)
 }
 
 func splitEntry(entry *raftpb.Entry) Entry {
@@ -168,7 +182,7 @@ func (l *groupLog) shrinkCache(maxBytes int) {
 // isCacheOversized does not count the first entry if it has yet to be applied, and alone exceeds maxBytes. It will be
 // needed soon, and reading it back would hold up all logs of the node.
 func (l *groupLog) isCacheOversized(maxBytes int) bool {
-	if l.cacheBytes <= maxBytes {
+	if l.cacheBytes <= maxBytes || len(l.cache) <= recentEntryCount && l.cacheBytes <= recentBytesFactor*maxBytes {
 		return false
 	}
 	cost := computeEntryCost(l.cache[0])

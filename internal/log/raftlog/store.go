@@ -33,7 +33,7 @@ type Options struct {
 	// PreallocationBytes is how far files are zero-filled ahead of the data. The default is 256 KiB.
 	// A crashable vfs.MemFS copies a whole file at each sync, so simulations should set it low.
 	PreallocationBytes int
-	// CacheBytes bounds the durable entries that each group keeps in memory. The default is 4 MiB.
+	// CacheBytes bounds the durable entries that each group keeps in memory, unless they are few and recent. The default is 4 MiB.
 	CacheBytes int
 	// UnsafeTrustDisk lets replicas vote with whatever the disk holds, which loses committed entries. It
 	// exists so that fault tests can show that they detect this (journal/log-rejoin.md).

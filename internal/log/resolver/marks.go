@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -36,8 +37,18 @@ type markTable struct {
 	// sets is nil until the first mark, so an idle home takes no memory.
 	sets     []markSet
 	setCount uint64
-	// prefetchSum keeps the compiler from removing the loads of prefetchKeys.
-	prefetchSum batchNumber
+	// pending holds the newest marks while their sets are being prefetched. The next one replaces that at pendingIndex.
+	pending      [pendingMarkCount]pendingMark
+	pendingIndex int
+}
+
+const pendingMarkCount = 8
+
+// pendingMark is unused if batch is 0.
+type pendingMark struct {
+	hash  uint64
+	kind  markKind
+	batch batchNumber
 }
 
 func newMarkTable(byteCount int) markTable {
@@ -53,14 +64,10 @@ func (t *markTable) prefetchKeys(keys []txn.KeyAccess) {
 	if t.sets == nil {
 		return
 	}
-	var hashes [8]uint64
-	count := min(len(keys), len(hashes))
-	for i := range count {
-		hashes[i] = xxhash.Sum64(keys[i].Key)
-	}
-	for _, hash := range hashes[:count] {
-		set, _ := t.locateMark(hash, keyAssigned)
-		t.prefetchSum += set.evicted
+	const maxPrefetchedCount = 8
+	for i := range min(len(keys), maxPrefetchedCount) {
+		set, _ := t.locateMark(xxhash.Sum64(keys[i].Key), keyAssigned)
+		prefetch.GetObjectRange(set).Prefetch()
 	}
 }
 
@@ -69,6 +76,21 @@ func (t *markTable) setMark(hash uint64, kind markKind, batch batchNumber) {
 	if t.sets == nil {
 		t.sets = make([]markSet, t.setCount)
 	}
+	set, _ := t.locateMark(hash, kind)
+	prefetch.GetObjectRange(set).Prefetch()
+	oldest := &t.pending[t.pendingIndex]
+	if oldest.batch != 0 {
+		t.storeMark(oldest.hash, oldest.kind, oldest.batch)
+	}
+	*oldest, t.pendingIndex = pendingMark{hash, kind, batch}, (t.pendingIndex+1)%pendingMarkCount
+}
+
+func (t *markTable) clearMarks() {
+	clear(t.sets)
+	clear(t.pending[:])
+}
+
+func (t *markTable) storeMark(hash uint64, kind markKind, batch batchNumber) {
 	set, tag := t.locateMark(hash, kind)
 	oldest := 0
 	for i := range marksPerSet {
@@ -84,6 +106,16 @@ func (t *markTable) setMark(hash uint64, kind markKind, batch batchNumber) {
 }
 
 func (t *markTable) getMark(hash uint64, kind markKind) batchNumber {
+	batch := t.getStoredMark(hash, kind)
+	for i := range t.pending {
+		if mark := &t.pending[i]; mark.hash == hash && mark.kind == kind {
+			batch = max(batch, mark.batch)
+		}
+	}
+	return batch
+}
+
+func (t *markTable) getStoredMark(hash uint64, kind markKind) batchNumber {
 	if t.sets == nil {
 		return 0
 	}

@@ -77,7 +77,7 @@ func New(tail, highestFragment txn.Seal, historyBytes int) *Resolver {
 // StartBatch begins the next batch, and handles the fragments that precede its single-home records.
 func (r *Resolver) StartBatch(seal txn.Seal) {
 	if r.current == math.MaxUint32 {
-		clear(r.marks.sets)
+		r.marks.clearMarks()
 		clear(r.rows.slots)
 		clear(r.relations)
 		r.current, r.adds, r.seals = 0, addHistory{}, nil

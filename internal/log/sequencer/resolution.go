@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/resolver"
 )
@@ -45,6 +46,19 @@ func (b *batchResolution) appendRecord(item *submission) {
 	}
 }
 
+// prefetchAhead loads later elements of items and their messages, which other cores have written.
+func prefetchAhead(items []*submission) {
+	const distance, maxBytes = 3, 512
+	if len(items) > 2*distance {
+		prefetch.GetObjectRange(items[2*distance]).Prefetch()
+	}
+	if len(items) > distance {
+		resolution := &items[distance].resolution
+		prefetch.GetArrayRange(resolution.ReadSet, maxBytes).Prefetch()
+		prefetch.GetArrayRange(resolution.Record, maxBytes).Prefetch()
+	}
+}
+
 // resolveRecords replaces each record of the batch with seal by its write set, if nothing that it read has changed. It
 // moves the records that it tries to repair to the end of accepted.
 func (s *Sequencer) resolveRecords(seal txn.Seal, accepted []*submission) ([]txn.Verdict, []txn.RepairedResult) {
@@ -62,7 +76,8 @@ func (s *Sequencer) resolveRecords(seal txn.Seal, accepted []*submission) ([]txn
 	r.StartBatch(seal)
 	var plan repairPlan
 	batch := batchResolution{resolver: r, ordered: accepted[:0]}
-	for _, item := range accepted {
+	for i, item := range accepted {
+		prefetchAhead(accepted[i:])
 		if !item.header.IsCrossBorder() && txn.IsResolvedRecord(item.resolution.Record) {
 			switch newerRows, areKnown := r.FindNewerRows(item.resolution.ReadSet); {
 			case areKnown && newerRows == nil:
