@@ -4,7 +4,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// Worker runs a Publisher's tasks one after another, in the order of the calls, on any goroutine.
+// Worker runs tasks one after another, in the order of the calls, on any goroutine.
 type Worker interface {
 	// ScheduleTask takes a task that processes about byteCount bytes. It returns the error of that or an earlier task, if it is known.
 	ScheduleTask(byteCount int, task func() error) error

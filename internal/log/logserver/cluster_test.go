@@ -75,6 +75,8 @@ type testCluster struct {
 	// storage and retention apply from a node's next start.
 	storage   raftlog.Options
 	retention Retention
+	// hasWorkers gives the nodes that start a delayedWorker for each stage.
+	hasWorkers bool
 	// observeMessage, unless nil, is called during each send.
 	observeMessage func(from *testNode, m message.Message)
 }
@@ -148,6 +150,9 @@ func (c *testCluster) startNode(node *testNode) {
 		GetEraLead: func() time.Duration { return 260 * time.Millisecond },
 	})
 	c.check(err)
+	if c.hasWorkers {
+		c.addWorkers(node, server)
+	}
 	node.server, node.job, node.wakeAt, node.subscribers = server, nil, txn.NoDeadline, nil
 	location := c.topology.GetLocation(node.id)
 	for _, checkpoint := range node.checkpoint {

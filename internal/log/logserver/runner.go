@@ -44,9 +44,9 @@ type Runner struct {
 
 	passMeter, writeMeter stagetime.Meter
 
-	// feedWorkers is constant after NewRunner.
-	feedWorkers    []*feedWorker
-	feedGoroutines sync.WaitGroup
+	// workers is constant after NewRunner.
+	workers          []*stageWorker
+	workerGoroutines sync.WaitGroup
 
 	inbox inbox
 
@@ -84,17 +84,21 @@ func NewRunner(config Config, logger *slog.Logger) (*Runner, error) {
 	}
 	for _, replica := range r.server.replicas {
 		home := config.Topology.GetHomeName(replica.stream.Home)
-		replica.publisher.SliceWorker, replica.publisher.MirrorWorker = r.openFeedWorker(slicingStage, home), r.openFeedWorker(compressionStage, home)
+		replica.publisher.SliceWorker, replica.publisher.MirrorWorker = r.openWorker(slicingStage, home), r.openWorker(compressionStage, home)
+		if replica.sequencer != nil {
+			replica.sequencer.SetWorker(r.openWorker(validationStage, home))
+		}
 	}
 	return r, nil
 }
 
 func readClock() txn.Time { return clock.ReadProcessClock() }
 
-// ListStages returns the totals of the passes, the write jobs and the busiest feed workers. It waits for none of them.
+// ListStages returns the totals of the passes, the write jobs and the busiest workers. It waits for none of them.
 func (r *Runner) ListStages() []stagetime.Reading {
 	return []stagetime.Reading{
-		r.passMeter.GetReading("log_pass", ""), r.writeMeter.GetReading("log_write", ""), r.findBusiestWorker(slicingStage), r.findBusiestWorker(compressionStage),
+		r.passMeter.GetReading("log_pass", ""), r.writeMeter.GetReading("log_write", ""),
+		r.findBusiestWorker(validationStage), r.findBusiestWorker(slicingStage), r.findBusiestWorker(compressionStage),
 	}
 }
 
@@ -146,7 +150,7 @@ func (r *Runner) Run(ctx context.Context) error {
 		return nil
 	})
 	err := group.Wait()
-	r.feedGoroutines.Wait()
+	r.workerGoroutines.Wait()
 	r.serverMutex.Lock()
 	defer r.serverMutex.Unlock()
 	r.isClosed = true

@@ -59,11 +59,11 @@ func (s *Sequencer) classifyRecord(now txn.Time, seal txn.Seal, header *txn.Head
 
 // takeRecords removes the records of the batch with seal from the queues, and drops those that no
 // batch can take any more.
-func (s *Sequencer) takeRecords(now txn.Time, seal txn.Seal) []*submission {
+func (s *Sequencer) takeRecords(now txn.Time, seal txn.Seal) (_ []*submission, batchBytes int) {
 	leader := s.leader
 	s.releaseHeldRecords(now, seal)
 	accepted := make([]*submission, 0, min(len(leader.ready), maxBatchBytes/recordOverheadBytes))
-	batchBytes, takenCount := 0, 0
+	takenCount := 0
 	for _, item := range leader.ready {
 		if batchBytes > 0 && batchBytes+item.measureEntry() > maxBatchBytes {
 			break
@@ -82,7 +82,7 @@ func (s *Sequencer) takeRecords(now txn.Time, seal txn.Seal) []*submission {
 		}
 	}
 	leader.ready = slices.Delete(leader.ready, 0, takenCount)
-	return accepted
+	return accepted, batchBytes
 }
 
 // releaseHeldRecords moves the held records that seal decides to the front of the ready queue.

@@ -61,8 +61,7 @@ func prefetchAhead(items []*submission) {
 
 // resolveRecords replaces each record of the batch with seal by its write set, if nothing that it read has changed. It
 // moves the records that it tries to repair to the end of accepted.
-func (s *Sequencer) resolveRecords(seal txn.Seal, accepted []*submission) ([]txn.Verdict, []txn.RepairedResult) {
-	r := s.leader.resolver
+func (s *Sequencer) resolveRecords(r Resolver, seal txn.Seal, accepted []*submission) ([]txn.Verdict, []txn.RepairedResult) {
 	if r == nil {
 		return nil, nil
 	}

@@ -65,11 +65,13 @@ func (s *Sequencer) findNextMultiple(t txn.Time, interval time.Duration) txn.Tim
 }
 
 // GetNextDeadline implements batchlog.Writer. It returns the time of the next seal, or txn.NoDeadline
-// if that waits for a commit, a record, a handover or the clock.
+// if that waits for the worker, a commit, a record, a handover or the clock.
 func (s *Sequencer) GetNextDeadline() txn.Time {
 	leader := s.leader
 	switch {
-	case !leader.log.CanAppend(s.getMaxInFlight()):
+	case leader.sealed != nil && leader.sealed.isBuilt.Load():
+		return 0
+	case leader.sealed != nil, !leader.log.CanAppend(s.getMaxInFlight()):
 		return txn.NoDeadline
 	case leader.sealedAt == 0 && s.config.IsClockUsable != nil && !s.config.IsClockUsable():
 		// A seal by a clock that is far ahead could never be taken back.

@@ -66,6 +66,8 @@ type leaderState struct {
 	log batchlog.Appender
 	// tail is the last appended batch, committed or not.
 	tail batchlog.Tail
+	// sealed is nil unless a batch is being built.
+	sealed *sealedBatch
 	// sealedAt is the clock at the last seal of this leadership, or 0.
 	sealedAt txn.Time
 	// demandedAt is sealedAt as of the last record or reader.
@@ -104,6 +106,8 @@ type Sequencer struct {
 	gate              replayGate
 	// resolverFactory is nil outside tests.
 	resolverFactory ResolverFactory
+	// worker is nil if Tick builds the batches.
+	worker feed.Worker
 	// leader is nil unless the replica leads.
 	leader *leaderState
 }
@@ -264,41 +268,3 @@ func (s *Sequencer) GetRetentionTime() txn.Time {
 
 // ScheduleEras tells a home log the start times of eras that its region has mirrored.
 func (s *Sequencer) ScheduleEras(starts []txn.Seal) { s.eras.merge(starts, s.committedSeal.Era) }
-
-// Tick implements batchlog.Writer. It appends at most one batch.
-func (s *Sequencer) Tick(now txn.Time) error {
-	leader := s.leader
-	if deadline := s.GetNextDeadline(); deadline == txn.NoDeadline || (leader.sealedAt <= now && now < deadline) {
-		return nil
-	}
-	seal := s.computeSeal(now)
-	accepted := s.takeRecords(now, seal)
-	if s.isGlobal() && len(accepted) == 0 && leader.sealedAt != 0 {
-		return nil
-	}
-	verdicts, repairedResults := s.resolveRecords(seal, accepted)
-	batch := txn.Batch{
-		Sequence: leader.tail.Sequence + 1, Seal: seal, PreviousHash: leader.tail.Hash, Leader: s.config.Self, StartsTerm: leader.sealedAt == 0,
-		MirroredSequence: max(leader.tail.MirroredSequence, s.GetMirroredSequence()), MirroredTimes: s.listMirroredTimes(seal),
-		Certificates: leader.certificates, Verdicts: verdicts, RepairedResults: repairedResults, Entries: make([]txn.Entry, len(accepted)),
-	}
-	sections := make([][]byte, len(accepted))
-	for i, item := range accepted {
-		batch.Entries[i], sections[i] = txn.Entry{Index: uint32(i), Record: item.record}, item.personal
-		if item.header.IsCrossBorder() && !s.isGlobal() {
-			leader.fragments.add(item.header.Position.GetSeal())
-		}
-	}
-	encoded := feed.EncodeBatch(&batch, sections)
-	leader.tail, leader.sealedAt = batchlog.NewTail(&batch, encoded.Public), now
-	if len(accepted) > 0 {
-		s.NoteDemand()
-	}
-	leader.isLoaded = len(accepted) >= loadedRecordCount && len(leader.ready) == 0
-	leader.fragments.observeSeal(seal)
-	if s.isWorld() {
-		// Its commit certifies a batch, so a sealed fragment awaits nothing more.
-		leader.fragments.observeCertificate(seal)
-	}
-	return leader.log.Append([]feed.EncodedBatch{encoded})
-}

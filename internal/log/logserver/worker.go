@@ -7,16 +7,16 @@ import (
 )
 
 const (
-	slicingStage, compressionStage = "log_slicing", "log_compression"
+	validationStage, slicingStage, compressionStage = "log_validation", "log_slicing", "log_compression"
 	// minWorkerBytes is the size from which a task takes longer than waking a goroutine for it.
 	minWorkerBytes = 32 << 10
 	// maxWaitingTaskCount is the number of tasks at which a pass waits for the worker. The subscriptions' windows bound their bytes.
 	maxWaitingTaskCount = 256
 )
 
-// feedWorker is a feed.Worker that takes large tasks out of the pass. Each home has its own, so the logs and mirrors
-// of a node slice and compress in parallel. Only a pass may call ScheduleTask.
-type feedWorker struct {
+// stageWorker is a feed.Worker that takes large tasks out of the pass. Each stage of each home has its own, so they
+// all run in parallel. Only a pass may call ScheduleTask.
+type stageWorker struct {
 	runner      *Runner
 	stage, home string
 	meter       stagetime.Meter
@@ -26,20 +26,20 @@ type feedWorker struct {
 	failure         atomic.Pointer[error]
 }
 
-func (r *Runner) openFeedWorker(stage, home string) *feedWorker {
-	for _, w := range r.feedWorkers {
+func (r *Runner) openWorker(stage, home string) *stageWorker {
+	for _, w := range r.workers {
 		if w.stage == stage && w.home == home {
 			return w
 		}
 	}
-	w := &feedWorker{runner: r, stage: stage, home: home, tasks: make(chan func() error, maxWaitingTaskCount)}
-	r.feedWorkers = append(r.feedWorkers, w)
+	w := &stageWorker{runner: r, stage: stage, home: home, tasks: make(chan func() error, maxWaitingTaskCount)}
+	r.workers = append(r.workers, w)
 	return w
 }
 
 func (r *Runner) findBusiestWorker(stage string) stagetime.Reading {
 	busiest := stagetime.Reading{Stage: stage}
-	for _, w := range r.feedWorkers {
+	for _, w := range r.workers {
 		if reading := w.meter.GetReading(w.stage, ""); w.stage == stage && reading.BusyTime > busiest.BusyTime {
 			busiest = reading
 		}
@@ -48,7 +48,7 @@ func (r *Runner) findBusiestWorker(stage string) stagetime.Reading {
 }
 
 // ScheduleTask implements feed.Worker.
-func (w *feedWorker) ScheduleTask(byteCount int, task func() error) error {
+func (w *stageWorker) ScheduleTask(byteCount int, task func() error) error {
 	if err := w.failure.Load(); err != nil {
 		return *err
 	}
@@ -57,18 +57,20 @@ func (w *feedWorker) ScheduleTask(byteCount int, task func() error) error {
 	}
 	w.tasks <- task
 	if w.unfinishedCount.Add(1) == 1 {
-		w.runner.feedGoroutines.Go(w.runTasks)
+		w.runner.workerGoroutines.Go(w.runTasks)
 	}
 	return nil
 }
 
-func (w *feedWorker) runTasks() {
+func (w *stageWorker) runTasks() {
 	for hasTask := true; hasTask; hasTask = w.unfinishedCount.Add(-1) > 0 {
 		w.meter.StartTurn()
 		if err := (<-w.tasks)(); err != nil {
 			w.failure.Store(&err)
 		}
 		w.runner.flush()
-		w.meter.EndTurn()
+		if w.meter.EndTurn(); w.stage == validationStage {
+			w.runner.requestPass()
+		}
 	}
 }
