@@ -14,9 +14,9 @@ import (
 // entryOverheadBytes is the cost of an entry beyond its data, in caches and in read budgets.
 const entryOverheadBytes = 256
 
-// A busy log fills Options.CacheBytes in 50 ms, and each subscriber that lags more would have its entries read from the files.
-// So the newest recentEntryCount entries may take recentBytesFactor times as much.
-const recentEntryCount, recentBytesFactor = 32, 4
+// A busy log fills the default cache in 50 ms, and each subscriber that lags more would have its entries read from the files.
+// So the newest recentEntryCount entries may take defaultRecentCacheBytes.
+const recentEntryCount, defaultRecentCacheBytes = 32, 16 << 20
 
 // GroupID identifies a group on all of its replicas.
 type GroupID uint32
@@ -182,7 +182,7 @@ func (l *groupLog) shrinkCache(maxBytes int) {
 // isCacheOversized does not count the first entry if it has yet to be applied, and alone exceeds maxBytes. It will be
 // needed soon, and reading it back would hold up all logs of the node.
 func (l *groupLog) isCacheOversized(maxBytes int) bool {
-	if l.cacheBytes <= maxBytes || len(l.cache) <= recentEntryCount && l.cacheBytes <= recentBytesFactor*maxBytes {
+	if l.cacheBytes <= maxBytes || len(l.cache) <= recentEntryCount && l.cacheBytes <= l.store.recentCacheBytes {
 		return false
 	}
 	cost := computeEntryCost(l.cache[0])

@@ -33,7 +33,7 @@ type Options struct {
 	// PreallocationBytes is how far files are zero-filled ahead of the data. The default is 256 KiB.
 	// A crashable vfs.MemFS copies a whole file at each sync, so simulations should set it low.
 	PreallocationBytes int
-	// CacheBytes bounds the durable entries that each group keeps in memory, unless they are few and recent. The default is 4 MiB.
+	// CacheBytes bounds the durable entries that each group keeps in memory. The default is 4 MiB, or 16 MiB for the newest 32.
 	CacheBytes int
 	// UnsafeTrustDisk lets replicas vote with whatever the disk holds, which loses committed entries. It
 	// exists so that fault tests can show that they detect this (journal/log-rejoin.md).
@@ -93,6 +93,7 @@ type segment struct {
 // Store is the write-ahead log of one node.
 type Store struct {
 	config           Config
+	recentCacheBytes int
 	lock             io.Closer
 	public, personal directory
 	logs             []*groupLog
@@ -131,10 +132,13 @@ func Open(now txn.Time, config Config) (*Store, error) {
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, 64<<20)
 	config.SegmentAge = cmp.Or(config.SegmentAge, 10*time.Second)
 	config.PreallocationBytes = cmp.Or(config.PreallocationBytes, 256<<10)
-	config.CacheBytes = cmp.Or(config.CacheBytes, 4<<20)
+	recentCacheBytes := config.CacheBytes
+	if config.CacheBytes == 0 {
+		config.CacheBytes, recentCacheBytes = 4<<20, defaultRecentCacheBytes
+	}
 	zeros := make([]byte, config.PreallocationBytes)
 	s := &Store{
-		config: config, exclusions: map[replicaID]*exclusionRecord{},
+		config: config, recentCacheBytes: recentCacheBytes, exclusions: map[replicaID]*exclusionRecord{},
 		public:   directory{fs: config.FS, path: config.FS.PathJoin(config.Directory, PublicDirectory), zeros: zeros},
 		personal: directory{fs: config.FS, path: config.FS.PathJoin(config.Directory, PersonalDirectory), zeros: zeros},
 	}
