@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -19,29 +20,45 @@ import (
 var paceSeed = flag.Uint64("pace-seed", 1, "the seed of TestNoMachineSetsThePace")
 
 const (
-	paceAccountCount = 60
-	// One request in paceWriteDivisor is a write.
+	// Each home has paceAccountCount accounts for local requests, and paceCrossBorderAccountCount after them.
+	paceAccountCount, paceCrossBorderAccountCount = 60, 1000
+	// paceWideAreaDelay is short, so that a stall of 80 ms would double a cross-border commit.
+	paceWideAreaDelay = 15 * time.Millisecond
+	// One request in paceWriteDivisor is a local write. With two regions, one in paceCrossBorderDivisor of the rest crosses the border.
+	paceCrossBorderDivisor                  = 4
 	paceRequestsPerSecond, paceWriteDivisor = 750, 3
 	paceHealthyDuration, paceSettlingTime   = 2 * time.Second, 5 * time.Second
 	paceFaultDuration                       = paceSettlingTime + 2*time.Second
 )
 
-// paceRun drives reads and transfers open-loop through the gateways of one region of nine nodes, except that of impaired.
-type paceRun struct {
-	ledgerRun
-	impaired      *node
-	faultAt       txn.Time
-	reads, writes []*sqlTransaction
+// paceLayout is the cluster of a paceRun.
+type paceLayout struct {
+	regionCount, nodesPerZone int
+	// gatewayCount, unless 0, limits the clients to that many nodes, which are in the zone of the impaired one.
+	gatewayCount int
 }
 
-func runWithImpairedNode(t *testing.T, selectNode func(*simulation) *node, impairNode func(*node), faultDuration time.Duration) *paceRun {
-	s, err := newSimulation(Options{Seed: *paceSeed, RegionCount: 1, NodesPerZone: 3, PartitionCount: 1, HasDefaultLimits: true, HasUniformDelays: true})
+var nineNodes = paceLayout{regionCount: 1, nodesPerZone: 3}
+
+// paceRun drives reads and transfers open-loop through the gateways of the first region, except that of impaired.
+type paceRun struct {
+	ledgerRun
+	paceLayout
+	impaired                   *node
+	faultAt                    txn.Time
+	reads, writes, crossBorder []*sqlTransaction
+}
+
+func runWithImpairedNode(t *testing.T, layout paceLayout, selectNode func(*simulation) *node, impairNode func(*node), faultDuration time.Duration) *paceRun {
+	s, err := newSimulation(Options{Seed: *paceSeed, RegionCount: layout.regionCount, NodesPerZone: layout.nodesPerZone, PartitionCount: 1, HasDefaultLimits: true, HasUniformDelays: true})
 	require.NoError(t, err)
 	defer s.stopSessions()
-	r := &paceRun{ledgerRun: ledgerRun{simulation: s, t: t}}
+	r := &paceRun{ledgerRun: ledgerRun{simulation: s, t: t}, paceLayout: layout}
 	s.network.heal()
 	s.startAllNodes()
-	s.followHomeLogs()
+	if s.network.wideAreaDelay = paceWideAreaDelay; layout.regionCount == 1 {
+		s.followHomeLogs()
+	}
 	r.createAccounts()
 	// The requests have their own random stream, so that a change of the server does not change them.
 	random := rand.New(rand.NewPCG(*paceSeed, 1))
@@ -52,7 +69,8 @@ func runWithImpairedNode(t *testing.T, selectNode func(*simulation) *node, impai
 	}
 	s.schedule(faultDelay, func() { impairNode(r.impaired) })
 	s.runFor(faultDelay + faultDuration + time.Second)
-	for _, transaction := range slices.Concat(r.reads, r.writes) {
+	for _, transaction := range slices.Concat(r.reads, r.writes, r.crossBorder) {
+		require.NotNil(t, transaction.node, "the gateway had no idle session")
 		require.True(t, transaction.isFinished)
 		require.NoError(t, transaction.err)
 	}
@@ -69,17 +87,26 @@ func (r *paceRun) createAccounts() {
 	r.runUntil(func() bool {
 		return !slices.ContainsFunc(r.hosts, func(h *gatewayHost) bool { return !h.checkSchema() })
 	})
-	for id := range int64(paceAccountCount) {
-		r.executeRequest(0, sqlRequest{calls: r.buildCalls(`INSERT INTO accounts VALUES (1000000, NULL, $1, $2)`, txn.Home(0), id)})
+	for home := range r.topology.GetRegions().All() {
+		const insert = `INSERT INTO accounts SELECT 1000000, NULL, $1, id FROM generate_series(0, $2::bigint) id`
+		r.executeRequest(home, sqlRequest{calls: r.buildCalls(insert, home, int64(paceAccountCount+paceCrossBorderAccountCount))})
 	}
+	r.awaitExecution()
 }
 
 func (r *paceRun) startRequest(random *rand.Rand) {
-	gateways := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return n == r.impaired })
+	gateways := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool {
+		return n == r.impaired || n.region != 0 || r.gatewayCount > 0 && r.topology.GetLocation(n.id).Zone != r.topology.GetLocation(r.impaired.id).Zone
+	})
+	gateways = gateways[:cmp.Or(r.gatewayCount, len(gateways))]
 	transaction := &sqlTransaction{sqlRequest: sqlRequest{mode: gateway.ReadFresh, timeout: statementTimeout}}
 	if home, id := txn.Home(0), random.Int64N(paceAccountCount); random.IntN(paceWriteDivisor) == 0 {
 		transaction.calls = r.buildCalls(`SELECT transfer($1, $2, $1, $3, 1)`, home, id, random.Int64N(paceAccountCount))
 		r.writes = append(r.writes, transaction)
+	} else if r.regionCount > 1 && random.IntN(paceCrossBorderDivisor) == 0 {
+		source, target := paceAccountCount+random.Int64N(paceCrossBorderAccountCount), paceAccountCount+random.Int64N(paceCrossBorderAccountCount)
+		transaction.calls = r.buildCalls(`SELECT transfer($1, $2, $3, $4, 1)`, home, source, home+1, target)
+		r.crossBorder = append(r.crossBorder, transaction)
 	} else {
 		transaction.calls, r.reads = r.buildCalls(accountQuery, home, id), append(r.reads, transaction)
 	}
@@ -115,6 +142,37 @@ func stopWithUncommittedBatch(stop func(*node)) (impairNode func(*node)) {
 	}
 }
 
+// checkSlowMachines requires that no way of slowing the selected node doubles a p99 of the other gateways.
+func checkSlowMachines(t *testing.T, layout paceLayout, selectNode func(*simulation) *node) {
+	t.Parallel()
+	for name, fault := range map[string]machineFault{"throttled": throttledProcess, "slow disk": slowDisk, "lossy": lossyLinks} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := runWithImpairedNode(t, layout, selectNode, func(n *node) { n.startMachineFault(fault) }, paceFaultDuration)
+			for class, transactions := range map[string][]*sqlTransaction{"read": r.reads, "write": r.writes, "cross-border": r.crossBorder} {
+				if len(transactions) == 0 {
+					continue
+				}
+				healthy, settled := r.computeP99(transactions, -paceHealthyDuration, -throttlePeriod), r.computeP99(transactions, paceSettlingTime, paceFaultDuration)
+				t.Logf("%s p99: %v healthy, %v with the fault", class, healthy, settled)
+				assert.LessOrEqual(t, settled, 2*healthy, class)
+			}
+		})
+	}
+}
+
+func TestNoMachineSetsThePaceOfOtherLayouts(t *testing.T) {
+	t.Parallel()
+	selectNode := func(id txn.NodeID) func(*simulation) *node { return func(s *simulation) *node { return s.nodes[id-1] } }
+	t.Run("leader of two regions", func(t *testing.T) { checkSlowMachines(t, paceLayout{regionCount: 2, nodesPerZone: 3}, selectNode(1)) })
+	t.Run("mirror leader", func(t *testing.T) { checkSlowMachines(t, paceLayout{regionCount: 2, nodesPerZone: 2}, selectNode(2)) })
+	t.Run("mirror leader abroad", func(t *testing.T) { checkSlowMachines(t, paceLayout{regionCount: 2, nodesPerZone: 2}, selectNode(10)) })
+	t.Run("delegate", func(t *testing.T) { checkSlowMachines(t, paceLayout{regionCount: 1, nodesPerZone: 7}, selectNode(7)) })
+	t.Run("peer without clients", func(t *testing.T) {
+		checkSlowMachines(t, paceLayout{regionCount: 1, nodesPerZone: 4, gatewayCount: 2}, selectNode(3))
+	})
+}
+
 func TestNoMachineSetsThePace(t *testing.T) {
 	t.Parallel()
 	const outageDuration = 2 * time.Second
@@ -125,21 +183,11 @@ func TestNoMachineSetsThePace(t *testing.T) {
 		},
 		"other": func(s *simulation) *node { return s.nodes[len(s.nodes)-1] },
 	} {
-		for name, fault := range map[string]machineFault{"throttled": throttledProcess, "slow disk": slowDisk, "lossy": lossyLinks} {
-			t.Run(fmt.Sprint(role, ",", name), func(t *testing.T) {
-				t.Parallel()
-				r := runWithImpairedNode(t, selectNode, func(n *node) { n.startMachineFault(fault) }, paceFaultDuration)
-				for class, transactions := range map[string][]*sqlTransaction{"read": r.reads, "write": r.writes} {
-					healthy, settled := r.computeP99(transactions, -paceHealthyDuration, -throttlePeriod), r.computeP99(transactions, paceSettlingTime, paceFaultDuration)
-					t.Logf("%s p99: %v healthy, %v with the fault", class, healthy, settled)
-					assert.LessOrEqual(t, settled, 2*healthy, class)
-				}
-			})
-		}
+		t.Run(role, func(t *testing.T) { checkSlowMachines(t, nineNodes, selectNode) })
 		for name, stop := range map[string]func(*node){"killed": (*node).crash, "paused": func(n *node) { n.pausedUntil = n.simulation.now.Add(outageDuration) }} {
 			t.Run(fmt.Sprint(role, ",", name), func(t *testing.T) {
 				t.Parallel()
-				r := runWithImpairedNode(t, selectNode, stopWithUncommittedBatch(stop), outageDuration)
+				r := runWithImpairedNode(t, nineNodes, selectNode, stopWithUncommittedBatch(stop), outageDuration)
 				for start := time.Duration(0); start < outageDuration; start += time.Second {
 					readP99, writeP99 := r.computeP99(r.reads, start, start+time.Second), r.computeP99(r.writes, start, start+time.Second)
 					t.Logf("p99 from %v: read %v, write %v", start, readP99, writeP99)
@@ -155,7 +203,7 @@ func TestNoMachineSetsThePace(t *testing.T) {
 func TestFreshReadsSeeWhatOnlyTheFollowersHaveCommitted(t *testing.T) {
 	t.Parallel()
 	replyCount := 0
-	runWithImpairedNode(t, func(s *simulation) *node { return s.findLeader(txn.Stream{}) }, func(leader *node) {
+	runWithImpairedNode(t, nineNodes, func(s *simulation) *node { return s.findLeader(txn.Stream{}) }, func(leader *node) {
 		s := leader.simulation
 		s.network.isBlocked = func(m message.Message) bool {
 			if m.Kind == message.CommitReply {
