@@ -56,7 +56,7 @@ func newPeers(topology *placement.Topology, region txn.Home) []*peer {
 
 func (p *peer) isAvoided() bool { return p.hasFailed || p.set.outlier == p }
 
-func (p *peer) getTailLatency() time.Duration { return p.probeLatencies.GetPercentile(75) }
+func (p *peer) getTailLatency() time.Duration { return p.probeLatencies.GetPercentile(99) }
 
 // selectAlternative returns the fastest other replica that is not avoided, or nil.
 func (p *peer) selectAlternative() (fastest *peer) {

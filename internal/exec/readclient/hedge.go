@@ -38,6 +38,11 @@ func (h *hedger) addBatch(batch *readBatch) {
 // SetOverloaded suspends hedging, which would add to the load.
 func (c *Client) SetOverloaded(isOverloaded bool) { c.isOverloaded.Store(isOverloaded) }
 
+// isOverloadedLocked also covers queues at the other nodes, which delay most batches and not only a few.
+func (c *Client) isOverloadedLocked() bool {
+	return c.isOverloaded.Load() || c.hedger.latencies.GetPercentile(50) > latency.OutlierMargin
+}
+
 // resendOverdueBatchesLocked hedges within the budget. The batches of an avoided node are all resent, since that is
 // where they would go now.
 func (c *Client) resendOverdueBatchesLocked(now txn.Time) {
@@ -52,7 +57,7 @@ func (c *Client) resendOverdueBatchesLocked(now txn.Time) {
 			c.suspectNodeLocked(now, batch.node, batch.queuedAt)
 		}
 		// If the node has answered a later batch, this one waits for rows, and would on any replica.
-		if age < hedgeDelay || p.answeredBatchTime >= batch.queuedAt || h.budget < batchesPerHedge || c.isOverloaded.Load() || !c.tryResendLocked(batch) {
+		if age < hedgeDelay || p.answeredBatchTime >= batch.queuedAt || h.budget < batchesPerHedge || c.isOverloadedLocked() || !c.tryResendLocked(batch) {
 			return false
 		}
 		h.budget -= batchesPerHedge

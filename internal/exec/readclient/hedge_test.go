@@ -173,3 +173,24 @@ func TestRoundsBypassASlowDelegate(t *testing.T) {
 	}
 	require.Contains(t, kinds, message.ReadIndexRequest)
 }
+
+func TestOverloadOfAllReplicasDivertsFewReadsAndHidesNoLaterFailure(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	r := newTestRegion(func(txn.NodeID) time.Duration { return time.Duration(2+random.ExpFloat64()*30) * time.Millisecond })
+	r.runReads(t, time.Millisecond, time.Second)
+	divertedCount, hedgeCount := 0, r.GetHedgeCount()
+	const sampleCount = 100
+	for range sampleCount {
+		r.runReads(t, 2*time.Millisecond, 200*time.Millisecond)
+		divertedCount += len(r.ListOutliers())
+	}
+	require.LessOrEqual(t, divertedCount, sampleCount/10)
+	require.Less(t, r.GetHedgeCount()-hedgeCount, r.GetSentBatchCount()/100)
+
+	r.getLatency = getHealthyLatency
+	r.runReads(t, time.Millisecond, 2*time.Second)
+	r.getLatency = func(node txn.NodeID) time.Duration {
+		return map[bool]time.Duration{true: time.Hour, false: time.Millisecond}[node == testOwner]
+	}
+	require.Less(t, slices.Max(r.runReads(t, time.Millisecond, time.Second)), 30*time.Millisecond)
+}

@@ -22,6 +22,8 @@ const (
 	// is late in 6% of the rounds stays slow, and a single stall is soon forgotten.
 	latePenalty     = 500 * time.Millisecond
 	maxSlowDuration = 10 * time.Second
+	// probeSampleLifetime keeps the samples of an earlier overload from hiding a new outlier.
+	probeSampleLifetime = time.Second
 	// maxProbeLag is how far a member's log may be behind the newest read index without delaying its probe.
 	maxProbeLag = 2 * txn.LoadedAppendInterval
 	// maxSuspicionsPerTick bounds the rounds for new suspects, however many nodes a zone has.
@@ -52,7 +54,7 @@ func (c *Client) SuspectNode(now txn.Time, node txn.NodeID, awaitedSince txn.Tim
 
 func (c *Client) suspectNodeLocked(now txn.Time, node txn.NodeID, awaitedSince txn.Time) {
 	p, interval := c.peers[node], slowProbeInterval
-	if p.answeredBatchTime >= awaitedSince || c.isOverloaded.Load() {
+	if p.answeredBatchTime >= awaitedSince || c.isOverloadedLocked() {
 		interval = probeInterval
 	}
 	if c.suspicionCount < maxSuspicionsPerTick && p.set.canCompareMembers() && now.HasElapsed(p.set.probedAt, interval) {
@@ -78,6 +80,11 @@ func (c *Client) watchSetLocked(set *replicaSet) {
 
 func (c *Client) startProbeRoundLocked(now txn.Time, set *replicaSet) {
 	round, probe := &probeRound{sentAt: now}, newProbe(c.location.Region)
+	if now.HasElapsed(set.probedAt, probeSampleLifetime) {
+		for _, member := range set.members {
+			member.probeLatencies = latency.NewWindow(probeSampleCount)
+		}
+	}
 	set.rounds, set.probedAt = append(set.rounds, round), now
 	newest := c.getNewestIndexLocked()
 	probe.Position = txn.Position{Era: newest.Era, Time: max(newest.Time.Add(-maxProbeLag), 0)}
