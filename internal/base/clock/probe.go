@@ -105,7 +105,12 @@ func (c *Clock) selectProbeTargetsLocked(monotonic txn.Time) []txn.NodeID {
 	if !isVerified || c.majority.isOverridden || c.majority.step.isPending() || c.hasVotingRegions() && c.probeCount%regionProbeRatio == 0 {
 		for region := range topology.GetRegions().Without(c.location.Region).All() {
 			nodes := topology.ListZoneNodes(region, c.probeCount%placement.ZonesPerRegion)
-			targets = append(targets, nodes[(c.location.Index+c.probeCount/placement.ZonesPerRegion)%len(nodes)])
+			// Probes of the same node need only one connection.
+			index := c.location.Index
+			if !c.majority.regions[region].isHeardWithin(monotonic, regionProbeRatio*probeInterval*3/2) {
+				index += c.probeCount / placement.ZonesPerRegion
+			}
+			targets = append(targets, nodes[index%len(nodes)])
 		}
 	}
 	c.probedAt = monotonic

@@ -45,6 +45,7 @@ type Router struct {
 	location placement.Location
 	topology *placement.Topology
 	send     message.Sender
+	reports  *reportAggregation
 
 	mutex     sync.Mutex
 	links     []link                         // by region
@@ -56,7 +57,7 @@ type Router struct {
 // NewRouter returns the router of node self, which sends through send.
 func NewRouter(self txn.NodeID, topology *placement.Topology, send message.Sender) *Router {
 	return &Router{
-		self: self, location: topology.GetLocation(self), topology: topology, send: send,
+		self: self, location: topology.GetLocation(self), topology: topology, send: send, reports: newReportAggregation(self, topology),
 		links: make([]link, topology.GetRegions().Count()), nodePaths: make([]nodePath, topology.GetNodeCount()+1),
 	}
 }
@@ -89,14 +90,39 @@ func isMirrorKind(kind message.Kind) bool {
 }
 
 // Send is a message.Sender that takes a detour while the direct link is cut and another path is up.
-func (r *Router) Send(m message.Message) { r.send(r.RouteMessage(m)) }
+// In a large region it aggregates the periodic reports.
+func (r *Router) Send(m message.Message) {
+	if !r.reports.tryBundle(m) {
+		r.send(r.RouteMessage(m))
+	}
+}
 
 // RouteMessage returns the message that Send passes to the transport for m.
 func (r *Router) RouteMessage(m message.Message) message.Message {
 	if (canDetour(m.Kind) || r.canDetourInRegion(m.Kind, r.self, m.To) || isMirrorKind(m.Kind) && !r.isInRegion(m.To)) && r.mayCarry(m, r.topology.GetLocation(m.To)) {
 		return r.buildDetour(m, r.selectVia(m))
 	}
-	return m
+	return r.buildDetour(m, r.selectDigestVia(m))
+}
+
+func isDigestKind(kind message.Kind) bool {
+	return kind == message.DigestRequest || kind == message.DigestReply
+}
+
+// selectDigestVia returns the first node of a large zone that another region asks for its digests, or 0. That spares the other nodes a
+// connection to every zone. Without its first node, a zone has no sum anyway.
+func (r *Router) selectDigestVia(m message.Message) txn.NodeID {
+	if !isDigestKind(m.Kind) || r.isInRegion(m.To) {
+		return 0
+	}
+	asked := r.location
+	if m.Kind == message.DigestRequest {
+		asked = r.topology.GetLocation(m.To)
+	}
+	if nodes := r.topology.ListZoneNodes(asked.Region, asked.Zone); asked.Index > 0 && len(nodes) >= minAggregatedZoneSize {
+		return nodes[0]
+	}
+	return 0
 }
 
 // buildDetour returns the message that takes m through via, or m if via is 0.
@@ -159,12 +185,15 @@ func (r *Router) selectViaRegionLocked(destination txn.Home) (via txn.NodeID) {
 	return via
 }
 
-// Tick pings one node of each other zone of this region, and of each other region, and the nodes that are in use.
+// Tick pings one node of each other zone of this region, and of each other region, and the nodes that are in use. It also sends the aggregated reports.
 func (r *Router) Tick(now txn.Time) {
 	var w codec.Writer
 	w.PutInt(int64(now))
 	for _, target := range r.selectPingTargets() {
 		r.send(r.buildDetour(message.Message{To: target.to, Kind: message.LinkPing, Public: w}, target.via))
+	}
+	for _, m := range r.reports.tick(now) {
+		r.send(m)
 	}
 }
 
@@ -176,7 +205,7 @@ func (r *Router) selectPingTargets() (targets []pingRoute) {
 	for zone := range r.zoneLinks {
 		if nodes := r.topology.ListZoneNodes(r.location.Region, zone); zone != r.location.Zone {
 			r.zoneLinks[zone].unansweredCount++
-			targets = r.appendDirectPingLocked(targets, nodes[(r.location.Index+r.tickCount)%len(nodes)])
+			targets = r.appendZonePingsLocked(targets, nodes, r.tickCount)
 		}
 	}
 	// Two regions have no detour through a third.
@@ -186,14 +215,25 @@ func (r *Router) selectPingTargets() (targets []pingRoute) {
 	for region := range r.topology.GetRegions().Without(r.location.Region).All() {
 		r.links[region].unansweredCount++
 		nodes := r.topology.ListZoneNodes(region, (r.location.Zone+r.tickCount)%placement.ZonesPerRegion)
-		targets = r.appendDirectPingLocked(targets, nodes[(r.location.Index+r.tickCount/placement.ZonesPerRegion)%len(nodes)])
+		targets = r.appendZonePingsLocked(targets, nodes, r.tickCount/placement.ZonesPerRegion)
 	}
 	return r.appendNodePingsLocked(targets)
 }
 
+// appendZonePingsLocked always pings the same one of a zone's nodes, which needs only one connection. While that does not answer,
+// it also pings the others in turn.
+func (r *Router) appendZonePingsLocked(targets []pingRoute, nodes []txn.NodeID, turn int) []pingRoute {
+	usual := nodes[r.location.Index%len(nodes)]
+	if len(nodes) > 1 && r.nodePaths[usual].unansweredSince != 0 {
+		targets = r.appendDirectPingLocked(targets, nodes[(r.location.Index+1+turn%(len(nodes)-1))%len(nodes)])
+	}
+	return r.appendDirectPingLocked(targets, usual)
+}
+
 // IsRouterKind reports whether Receive handles kind.
 func IsRouterKind(kind message.Kind) bool {
-	return kind == message.LinkPing || kind == message.LinkPong || kind == message.Detour
+	return kind == message.LinkPing || kind == message.LinkPong || kind == message.Detour ||
+		kind == message.ReportBundle || kind == message.ReportAggregate || kind == message.ReportRefusal
 }
 
 // Receive handles a message for which IsRouterKind. It passes a message that has completed its detour
@@ -205,8 +245,17 @@ func (r *Router) Receive(now txn.Time, m message.Message, deliver func(message.M
 		return nil
 	case message.LinkPong:
 		return r.receivePong(now, m)
-	default:
+	case message.Detour:
 		return r.receiveDetour(m, deliver)
+	default:
+		reports, replies, err := r.reports.receive(now, m)
+		for _, report := range reports {
+			deliver(report)
+		}
+		for _, reply := range replies {
+			r.send(reply)
+		}
+		return err
 	}
 }
 
@@ -248,7 +297,7 @@ func (r *Router) receiveDetour(m message.Message, deliver func(message.Message))
 	reader := codec.NewReader(m.Public)
 	origin, destination, kind := reader.GetUint(), reader.GetUint(), message.Kind(reader.GetByte())
 	nodeCount := uint64(r.topology.GetNodeCount())
-	isRelayedKind := canDetour(kind) || isMirrorKind(kind) || kind == message.LinkPing || kind == message.LinkPong
+	isRelayedKind := canDetour(kind) || isDigestKind(kind) || isMirrorKind(kind) || kind == message.LinkPing || kind == message.LinkPong
 	switch {
 	case reader.Err() != nil:
 		return reader.Err()
