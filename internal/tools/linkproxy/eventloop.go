@@ -24,12 +24,11 @@ const (
 	timerDisarmed     = time.Duration(math.MaxInt64)
 )
 
-// An epoll event carries a stream ID in Fd and one of these in Pad. It does not carry the descriptor,
+// An epoll event carries the ID of the stream that reads its socket in Fd, and one of these in Pad. It does not carry the descriptor,
 // which may be closed and reused between the wait and the handling of its event.
 const (
 	eventTimer = iota
 	eventSource
-	eventDestination
 )
 
 var clockOrigin = time.Now()
@@ -90,18 +89,10 @@ func (l *eventLoop) handleEvents(events []unix.EpollEvent) (isDone bool, err err
 	defer l.mutex.Unlock()
 	now := readClock()
 	for _, event := range events {
-		s := l.streams[event.Fd]
-		switch {
-		case event.Pad == eventTimer:
+		if s := l.streams[event.Fd]; event.Pad == eventTimer {
 			l.timerDue = timerDisarmed
-		case s == nil || s.isCut:
-		case event.Pad == eventSource:
-			l.readSourceLocked(s, now)
-		case event.Events == unix.EPOLLOUT:
-			l.writeDestinationLocked(s, now)
-		case event.Events&unix.EPOLLIN != 0 && s.returnReply(l.readBuffer):
-		default:
-			l.closeStreamLocked(s)
+		} else if s != nil {
+			l.handleSocketEventLocked(s, event.Events, now)
 		}
 	}
 	// A stream that is still due after its write is served again, so the bound lets reads run too.
@@ -116,6 +107,16 @@ func (l *eventLoop) handleEvents(events []unix.EpollEvent) (isDone bool, err err
 		l.wakeByLocked(l.scheduled[0].getDueTime() - deliveryTolerance/2)
 	}
 	return l.isStopped || l.err != nil, l.err
+}
+
+// handleSocketEventLocked serves the source of s, which s.reverse writes to.
+func (l *eventLoop) handleSocketEventLocked(s *stream, events uint32, now time.Duration) {
+	if s.reverse.isBlocked && events != unix.EPOLLIN {
+		l.writeDestinationLocked(s.reverse, now)
+	}
+	if s.source.events&unix.EPOLLIN != 0 && events != unix.EPOLLOUT {
+		l.readSourceLocked(s, now)
+	}
 }
 
 func (l *eventLoop) readSourceLocked(s *stream, now time.Duration) {
@@ -141,31 +142,24 @@ func (l *eventLoop) writeDestinationLocked(s *stream, now time.Duration) {
 	s.isBlocked = false
 	err := s.writeDueChunks(now+deliveryTolerance, l.vectors)
 	l.totalQueuedBytes.Add(s.queuedBytes - previousBytes)
-	if err != nil {
-		l.closeStreamLocked(s)
-		return
+	if s.hasWriteFailed = err != nil; s.hasWriteFailed {
+		l.dropQueueLocked(s)
 	}
 	l.scheduleLocked(s, now)
 }
 
-// scheduleLocked registers what the uncut stream s waits for next. A stream with queued chunks is
+// scheduleLocked registers what s waits for next. A stream with queued chunks is
 // always either in the heap or waiting for EPOLLOUT, so a suspended read is always reconsidered.
 func (l *eventLoop) scheduleLocked(s *stream, now time.Duration) {
-	if s.isSourceClosed && len(s.queue) == 0 {
-		l.closeStreamLocked(s)
+	if s.hasEndedConnection() {
+		l.closeConnectionLocked(s)
 		return
 	}
-	sourceEvents, destinationEvents := uint32(0), uint32(unix.EPOLLRDHUP|unix.EPOLLIN)
-	if s.canRead(now, l.totalQueuedBytes.Load()) {
-		sourceEvents = unix.EPOLLIN
-	}
-	if s.isBlocked {
-		destinationEvents |= unix.EPOLLOUT
-	} else if len(s.queue) > 0 && s.heapIndex < 0 {
+	if !s.isBlocked && len(s.queue) > 0 && s.heapIndex < 0 {
 		heap.Push(&l.scheduled, s)
 	}
-	l.registerLocked(s, &s.source, eventSource, sourceEvents)
-	l.registerLocked(s, &s.destination, eventDestination, destinationEvents)
+	l.registerLocked(s, unix.EPOLLIN, s.canRead(now, l.totalQueuedBytes.Load()))
+	l.registerLocked(s.reverse, unix.EPOLLOUT, s.isBlocked)
 }
 
 // unscheduleLocked must precede any change to the due time of s, which orders the heap.
@@ -175,8 +169,13 @@ func (l *eventLoop) unscheduleLocked(s *stream) {
 	}
 }
 
-func (l *eventLoop) registerLocked(s *stream, target *socket, kind int32, events uint32) {
-	operation := unix.EPOLL_CTL_MOD
+// registerLocked adds event to those of the source of s, or removes it.
+func (l *eventLoop) registerLocked(s *stream, event uint32, isEnabled bool) {
+	target, operation := &s.source, unix.EPOLL_CTL_MOD
+	events := target.events &^ event
+	if isEnabled {
+		events |= event
+	}
 	switch {
 	case events == target.events:
 		return
@@ -187,22 +186,23 @@ func (l *eventLoop) registerLocked(s *stream, target *socket, kind int32, events
 		operation = unix.EPOLL_CTL_ADD
 	}
 	target.events = events
-	l.recordErrorLocked(unix.EpollCtl(l.epoll, operation, target.descriptor, &unix.EpollEvent{Events: events, Fd: s.id, Pad: kind}))
+	l.recordErrorLocked(unix.EpollCtl(l.epoll, operation, target.descriptor, &unix.EpollEvent{Events: events, Fd: s.id, Pad: eventSource}))
 }
 
-// suspendLocked drops the queued bytes of s and ignores its sockets, which stay open.
-func (l *eventLoop) suspendLocked(s *stream) {
+func (l *eventLoop) dropQueueLocked(s *stream) {
 	l.unscheduleLocked(s)
-	l.registerLocked(s, &s.source, eventSource, 0)
-	l.registerLocked(s, &s.destination, eventDestination, 0)
 	l.totalQueuedBytes.Add(-s.queuedBytes)
-	s.queue, s.queuedBytes = nil, 0
+	s.queue, s.queuedBytes, s.isBlocked = nil, 0, false
 }
 
-func (l *eventLoop) closeStreamLocked(s *stream) {
-	l.suspendLocked(s)
+// closeConnectionLocked ends s and its reverse.
+func (l *eventLoop) closeConnectionLocked(s *stream) {
+	for _, each := range [...]*stream{s, s.reverse} {
+		l.dropQueueLocked(each)
+		l.registerLocked(each, unix.EPOLLIN|unix.EPOLLOUT, false)
+		delete(l.streams, each.id)
+	}
 	s.closeSockets()
-	delete(l.streams, s.id)
 }
 
 // wakeByLocked makes run handle events no later than due.
@@ -222,20 +222,22 @@ func (l *eventLoop) recordErrorLocked(err error) {
 	}
 }
 
-// addStream takes ownership of s, and forwards its preamble.
-func (l *eventLoop) addStream(s *stream, initial conditions) {
+// addStreamPair takes ownership of s and its reverse, and forwards the preamble.
+func (l *eventLoop) addStreamPair(s *stream, getConditions func(link) conditions) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.lastID++
-	s.id, s.conditions = l.lastID, initial
-	l.streams[s.id] = s
-	if s.isCut {
-		return
+	for _, each := range [...]*stream{s, s.reverse} {
+		l.lastID++
+		each.id, each.conditions = l.lastID, getConditions(each.link)
+		l.streams[each.id] = each
 	}
 	now := readClock()
-	l.recordErrorLocked(s.enqueue(s.link.Append(nil), now))
-	l.totalQueuedBytes.Add(s.queuedBytes)
+	if !s.isCut {
+		l.recordErrorLocked(s.enqueue(s.link.Append(nil), now))
+		l.totalQueuedBytes.Add(s.queuedBytes)
+	}
 	l.scheduleLocked(s, now)
+	l.scheduleLocked(s.reverse, now)
 	l.wakeByLocked(now)
 }
 
@@ -249,9 +251,10 @@ func (l *eventLoop) updateConditions(getConditions func(link) conditions) {
 		s.conditions = getConditions(s.link)
 		switch {
 		case s.isCut:
-			l.suspendLocked(s)
+			l.dropQueueLocked(s)
+			l.scheduleLocked(s, now)
 		case wasCut:
-			l.closeStreamLocked(s)
+			l.closeConnectionLocked(s)
 		default:
 			l.scheduleLocked(s, now)
 		}

@@ -20,11 +20,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/transport"
 )
 
 const (
+	acceptRetryDelay = 100 * time.Millisecond
 	handshakeTimeout = 5 * time.Second
 	// The event loop count was chosen by measurement: see journal/link-proxy.md.
 	coresPerEventLoop = 8
@@ -135,7 +137,10 @@ func (p *Proxy) closeParkedLocked() {
 func (p *Proxy) acceptConnections(ctx context.Context, group *errgroup.Group, destination txn.NodeID) error {
 	for {
 		connection, err := p.listNodes()[destination-1].Listener.Accept()
-		if err != nil {
+		// The nodes of a large cluster all call each other when they start. Those connections soon end.
+		if errors.Is(err, unix.EMFILE) && clock.SleepUnlessDone(ctx, acceptRetryDelay) {
+			continue
+		} else if err != nil {
 			if ctx.Err() != nil {
 				return nil
 			}
@@ -176,14 +181,15 @@ func (p *Proxy) openStream(ctx context.Context, source net.Conn, destination txn
 	if err != nil {
 		return err
 	}
-	s, err := newStream(preamble, source, target, p.captures[regionPair{from.Region, to.Region}])
+	s, err := newStreamPair(preamble, source, target)
 	if err != nil {
 		return err
 	}
+	s.capture, s.reverse.capture = p.captures[regionPair{from.Region, to.Region}], p.captures[regionPair{to.Region, from.Region}]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	// All links of a source share a loop, so that one wakeup serves a broadcast.
-	p.loops[int(preamble.Source)%len(p.loops)].addStream(s, p.getConditionsLocked(preamble))
+	// The connections that a node has dialed share a loop, so that one wakeup serves much of a broadcast.
+	p.loops[int(preamble.Source)%len(p.loops)].addStreamPair(s, p.getConditionsLocked)
 	return nil
 }
 

@@ -128,6 +128,57 @@ func TestOneWayCutKeepsTheReverseLink(t *testing.T) {
 	requireText(t, reverseReceiver, "delivered")
 }
 
+func TestFaultsAndCapturesApplyToWhatTheAcceptorWrites(t *testing.T) {
+	directory := t.TempDir()
+	n := startNetwork(t, 0, directory, "eu", "us")
+	dialer, acceptor := n.openLink(1, 2)
+	require.NoError(t, n.proxy.AddFault(Fault{SideA: []txn.NodeID{2}, SideB: []txn.NodeID{1}, IsOneWay: true, Delay: MaxDelay}))
+	writeText(t, acceptor, "delayed")
+	requireSilence(t, dialer)
+	n.proxy.Heal()
+	requireText(t, dialer, "delayed")
+	captured, err := os.ReadFile(filepath.Join(directory, "us-eu.bin"))
+	require.NoError(t, err)
+	require.Equal(t, "delayed", string(captured))
+
+	require.NoError(t, n.proxy.AddFault(Fault{SideA: []txn.NodeID{2}, SideB: []txn.NodeID{1}, IsOneWay: true, IsCut: true}))
+	writeText(t, acceptor, "lost")
+	writeText(t, dialer, "delivered")
+	requireText(t, acceptor, "delivered")
+	requireSilence(t, dialer)
+	n.proxy.Heal()
+	requireClosed(t, dialer)
+}
+
+func TestLastBytesOfAStoppedAcceptorArriveAlthoughAWriteToItFails(t *testing.T) {
+	n := startNetwork(t, 0, "", "eu", "us")
+	dialer, acceptor := n.openLink(1, 2)
+	require.NoError(t, n.proxy.AddFault(Fault{SideA: []txn.NodeID{2}, SideB: []txn.NodeID{1}, IsOneWay: true, Delay: MaxDelay}))
+	writeText(t, acceptor, "last")
+	require.NoError(t, acceptor.Close())
+	for range 2 {
+		writeText(t, dialer, "refused")
+		requireSilence(t, dialer)
+	}
+	n.proxy.Heal()
+	requireText(t, dialer, "last")
+	requireClosed(t, dialer)
+}
+
+func TestCaptureKeepsAValueWholeThatAnotherConnectionInterrupts(t *testing.T) {
+	directory := t.TempDir()
+	n := startNetwork(t, 0, directory, "eu", "us")
+	sender, receiver := n.openLink(1, 2)
+	for _, text := range []string{"\x01\x00\x00\x00\x06\x00\x00\x00\x00CRC.can", "ary"} {
+		writeText(t, sender, text)
+		requireText(t, receiver, text)
+		n.openLink(1, 2)
+	}
+	captured, err := os.ReadFile(filepath.Join(directory, "eu-us.bin"))
+	require.NoError(t, err)
+	require.Contains(t, string(captured), "canary")
+}
+
 func TestCutDropsBytesInFlight(t *testing.T) {
 	n := startNetwork(t, 0, "", "eu", "us")
 	sender, receiver := n.openLink(1, 2)

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/domicile-db/domicile/internal/net/transport"
 )
 
 const (
@@ -38,32 +40,37 @@ type socket struct {
 	events     uint32 // the registered epoll events; 0 means not registered
 }
 
-// stream is one forwarded connection. It belongs to one eventLoop, whose mutex guards it.
+// stream is one direction of a forwarded connection. Both belong to one eventLoop, whose mutex guards them.
 type stream struct {
-	id                  int32
-	link                link
-	source, destination socket
-	capture             *os.File // nil if the link is not captured
-	overlap             captureOverlap
+	id     int32
+	link   link
+	source socket
+	// reverse is the other direction. Its source is the destination of this one.
+	reverse *stream
+	capture *os.File // nil if the link is not captured
+	overlap captureOverlap
 	conditions
 
 	queue       []chunk
 	queuedBytes int64
-	// isSourceClosed means that the stream closes once its queue is empty.
+	// isSourceClosed means that the connection closes once the queue is empty.
 	isSourceClosed bool
+	// hasWriteFailed means that the stream has ended, and that the connection closes once reverse has.
+	hasWriteFailed bool
 	// isBlocked means that the destination's socket buffer is full.
 	isBlocked bool
 	// heapIndex is the stream's index in its loop's streamHeap, or -1.
 	heapIndex int
 }
 
-// newStream takes over the sockets of source and destination, and closes both net.Conn values.
-func newStream(l link, source, destination net.Conn, capture *os.File) (*stream, error) {
-	s := &stream{link: l, capture: capture, heapIndex: -1}
+// newStreamPair takes over the sockets of source and destination, and closes both net.Conn values. It returns the direction of l.
+func newStreamPair(l link, source, destination net.Conn) (*stream, error) {
+	s := &stream{link: l, heapIndex: -1, overlap: captureOverlap{preambleBytes: transport.PreambleSize}}
+	s.reverse = &stream{link: link{Source: l.Destination, Destination: l.Source}, reverse: s, heapIndex: -1}
 	var sourceErr, destinationErr error
 	s.source.descriptor, sourceErr = detachDescriptor(source)
-	s.destination.descriptor, destinationErr = detachDescriptor(destination)
-	if err := errors.Join(sourceErr, destinationErr, enableTimestamps(s.source.descriptor)); err != nil {
+	s.reverse.source.descriptor, destinationErr = detachDescriptor(destination)
+	if err := errors.Join(sourceErr, destinationErr, enableTimestamps(s.source.descriptor), enableTimestamps(s.reverse.source.descriptor)); err != nil {
 		s.closeSockets()
 		return nil, err
 	}
@@ -88,7 +95,12 @@ func detachDescriptor(connection net.Conn) (int, error) {
 
 func (s *stream) closeSockets() {
 	_ = unix.Close(s.source.descriptor)
-	_ = unix.Close(s.destination.descriptor)
+	_ = unix.Close(s.reverse.source.descriptor)
+}
+
+// hasEndedConnection reports whether the end of the source or the destination is to be passed on. A cut passes on nothing.
+func (s *stream) hasEndedConnection() bool {
+	return !s.isCut && (s.isSourceClosed && len(s.queue) == 0 || s.hasWriteFailed && (s.reverse.isCut || s.reverse.hasWriteFailed))
 }
 
 // getDueTime returns when the oldest chunk is to be delivered. The queue must not be empty.
@@ -96,7 +108,7 @@ func (s *stream) getDueTime() time.Duration { return s.queue[0].arrivedAt + s.de
 
 func (s *stream) canRead(now time.Duration, totalQueuedBytes int64) bool {
 	switch {
-	case s.isSourceClosed:
+	case s.isSourceClosed || s.isCut || s.hasWriteFailed:
 		return false
 	case s.queuedBytes < minStreamQueuedBytes:
 		return true
@@ -134,7 +146,7 @@ func (s *stream) writeDueChunks(deadline time.Duration, vectors [][]byte) error 
 	if dueBytes == 0 {
 		return nil
 	}
-	writtenBytes, err := unix.Writev(s.destination.descriptor, vectors)
+	writtenBytes, err := unix.Writev(s.reverse.source.descriptor, vectors)
 	clear(vectors)
 	if err != nil && !isRetryable(err) {
 		return err
