@@ -46,6 +46,7 @@ type Runner struct {
 	inbox         chan message.Message
 	snapshotInbox chan message.Message
 	gatewayQueues
+	turns           turnState
 	topology        *placement.Topology
 	meters          stageMeters
 	checkpointCount atomic.Uint64
@@ -77,6 +78,7 @@ func (r *Runner) Deliver(m message.Message) {
 		inbox = r.snapshotInbox
 	} else {
 		r.meters.consumer.NoteQueued()
+		defer r.requestTurn(len(m.Public))
 	}
 	select {
 	case inbox <- m:
@@ -126,50 +128,32 @@ func (r *Runner) Run(ctx context.Context, checkpointInterval time.Duration, stor
 	return group.Wait()
 }
 
-func (r *Runner) processMessages(ctx context.Context) error {
+func (r *Runner) processMessages(ctx context.Context) (err error) {
+	r.setTurnContext(ctx)
+	// This waits for a short turn. A later one finds a failure, or that ctx has ended.
+	defer r.setTurnContext(ctx)
 	tick, _ := clock.ScheduleTick(TickInterval)
-	for r.failure == nil {
+	for err == nil {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-tick:
 			tick, _ = clock.ScheduleTick(TickInterval)
-			r.runTurn(ctx, func(x *Executor, now txn.Time) {
+			err = r.runTurn(ctx, func(x *Executor, now txn.Time) {
 				r.failure = x.Tick(now)
 				r.maxRoundTrip.Store(int64(x.GetMaxRoundTrip()))
 				x.shards.SetStorageSlow(!r.fetches.isFast())
 			})
 		case <-r.runWakeup:
-			r.runTurn(ctx, func(*Executor, txn.Time) {})
+			err = r.runTurn(ctx, func(*Executor, txn.Time) {})
 		case job := <-r.finishedJobs:
-			r.runTurn(ctx, func(x *Executor, _ txn.Time) { x.FinishJob(job) })
+			err = r.runTurn(ctx, func(x *Executor, _ txn.Time) { x.FinishJob(job) })
 		case fetch := <-r.fetches.finished:
 			r.fetches.runningCount.Add(-1)
-			r.runTurn(ctx, func(x *Executor, _ txn.Time) { x.FinishFetch(fetch) })
-		case m := <-r.inbox:
-			r.runTurn(ctx, func(x *Executor, now txn.Time) { r.failure = x.Step(now, m) })
+			err = r.runTurn(ctx, func(x *Executor, _ txn.Time) { x.FinishFetch(fetch) })
 		}
 	}
-	return r.failure
-}
-
-// runTurn handles one event and the waiting messages, executes what they make possible, and starts the resulting work.
-func (r *Runner) runTurn(ctx context.Context, handleEvent func(x *Executor, now txn.Time)) {
-	r.meters.consumer.StartTurn()
-	defer r.meters.consumer.EndTurn()
-	r.Update(func(x *Executor, now txn.Time) {
-		handleEvent(x, now)
-		for count := min(len(r.inbox), maxStepCount); count > 0 && r.failure == nil; count-- {
-			r.failure = x.Step(now, <-r.inbox)
-		}
-		if r.failure != nil {
-			return
-		}
-		r.failure = x.Run(now)
-		if r.failure == nil {
-			r.startWork(ctx, x.TakeWork())
-		}
-	})
+	return err
 }
 
 func (r *Runner) startWork(ctx context.Context, work shard.Work) {
