@@ -25,7 +25,7 @@ const (
 	alpnProtocol = "postgresql"
 )
 
-// startTLS answers an SSLRequest with the handshake. The new Backend discards what the client sent in
+// startTLS answers an SSLRequest with the handshake. It discards what the client sent in
 // clear after its request, which must not pass for encrypted input.
 func (c *connection) startTLS() error {
 	c.output.buffer = append(c.output.buffer, 'S')
@@ -36,6 +36,7 @@ func (c *connection) startTLS() error {
 	if session.Handshake() != nil {
 		return errDisconnected
 	}
+	c.input.unparsed = nil
 	c.socket, c.input.reader, c.output.writer, c.backend = session, session, session, pgproto3.NewBackend(&c.input, nil)
 	c.backend.SetMaxBodyLen(maxStartupMessageSize)
 	return nil

@@ -50,11 +50,10 @@ type connection struct {
 	server  *Server
 	socket  net.Conn
 	backend *pgproto3.Backend // for input only
-	input   input
 	output  output
-	// marks is the socket below any encryption, if a poller has adopted it. task then runs the connection.
-	marks netbatch.Socket
-	task  *eventloop.Task
+	// polled is the socket below any encryption, if a poller has adopted it. task then runs the connection.
+	polled *netbatch.Socket
+	task   *eventloop.Task
 	// arrivalMark is the mark of the latest input. isArrivalMarkUsed is set once a statement has run since then.
 	arrivalMark       uint64
 	isArrivalMarkUsed bool
@@ -72,9 +71,6 @@ type connection struct {
 	statements      map[string]*statement
 	statementMemory statementMemory
 	portals         map[string]*portal
-	firstPortal     portalSlot
-	pipeline        pipeline
-	transaction     transaction
 	// isSkippingToSync is set by an error in the extended protocol.
 	isSkippingToSync bool
 	// hasRunCommit is set from an attempt to commit until the next ReadyForQuery.
@@ -91,6 +87,12 @@ type connection struct {
 	// These are for pg_stat_activity, and constant once the session is registered.
 	user     string
 	openedAt time.Time
+
+	staged      stagedRead
+	input       input
+	firstPortal portalSlot
+	pipeline    pipeline
+	transaction transaction
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
@@ -99,27 +101,33 @@ func newConnection(server *Server, socket net.Conn) *connection {
 		statements: map[string]*statement{}, portals: map[string]*portal{}, statistics: server.Statistics.AssignStripe(),
 	}
 	c.backend = pgproto3.NewBackend(&c.input, nil)
-	c.marks, _ = socket.(netbatch.Socket)
+	c.polled, _ = socket.(*netbatch.Socket)
+	c.input.polled, c.staged.step = c.polled, c.stepStagedReads
 	return c
 }
 
 // consumeArrivalMark returns gateway.Settings.ArrivalMark for the first statement that runs after input has
 // arrived. A later one gets 0, because it must see what was acknowledged until the first one ended.
 func (c *connection) consumeArrivalMark() uint64 {
-	mark := c.getArrivalMark()
-	if c.isArrivalMarkUsed {
-		return 0
-	}
+	mark := c.peekArrivalMark()
 	c.isArrivalMarkUsed = true
 	return mark
 }
 
+// peekArrivalMark returns what consumeArrivalMark would.
+func (c *connection) peekArrivalMark() uint64 {
+	if mark := c.getArrivalMark(); !c.isArrivalMarkUsed {
+		return mark
+	}
+	return 0
+}
+
 // getArrivalMark returns a mark from after all input so far had arrived, or 0.
 func (c *connection) getArrivalMark() uint64 {
-	if c.marks == nil {
+	if c.polled == nil {
 		return 0
 	}
-	if mark := c.marks.ConsumeMark(); mark != 0 {
+	if mark := c.polled.ConsumeMark(); mark != 0 {
 		c.arrivalMark, c.isArrivalMarkUsed = mark, false
 	}
 	return c.arrivalMark
@@ -190,12 +198,14 @@ func (c *connection) runProtocol() error {
 		return err
 	}
 	c.task.AddHotRange(prefetch.GetObjectRange(c))
-	c.task.AddHotRange(prefetch.GetObjectRange(c.backend))
 	return c.handleMessages()
 }
 
 func (c *connection) handleMessages() error {
 	for {
+		if err := c.serveStagedReads(); err != nil {
+			return err
+		}
 		message, err := c.receiveMessage()
 		if !c.leaveBoundary() {
 			return errDrained
@@ -222,6 +232,9 @@ func (c *connection) receiveMessage() (pgproto3.FrontendMessage, error) {
 		return nil, errDisconnected
 	}
 	message, err := c.backend.Receive()
+	if err == nil && !c.input.isStartup {
+		c.input.backendMessageCount--
+	}
 	if _, isTerminate := message.(*pgproto3.Terminate); isTerminate {
 		return nil, errDisconnected
 	}
@@ -355,7 +368,7 @@ func (c *connection) sendReadyForQuery() {
 	c.settings.reportChanges(&c.output)
 	c.markIdle()
 	c.output.appendReadyForQuery(c.transaction.status)
-	c.hasRunCommit, c.isAwaitingRequest, c.input.isFlushPending = false, true, false
+	c.hasRunCommit, c.isAwaitingRequest, c.input.isFlushPending, c.staged.isDeclined = false, true, false, false
 	if c.output.flushBuffer(); c.transaction.status == statusIdle {
 		c.firstPortal = portalSlot{}
 		c.enterBoundary()

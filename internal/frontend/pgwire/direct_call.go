@@ -8,7 +8,7 @@ import (
 // readCallDirectly returns nil unless the pipeline is one call that is served as a gateway.DirectRead. Its description and its
 // rows are then in the output, and the result has only the command tag.
 func (c *connection) readCallDirectly() *sql.Result {
-	if len(c.pipeline.calls) != 1 || c.transaction.isInteractive || c.checkCanceled() != nil {
+	if len(c.pipeline.calls) != 1 || c.transaction.isInteractive || c.staged.isDeclined || c.checkCanceled() != nil {
 		return nil
 	}
 	call, entry, o := &c.pipeline.calls[0], &c.pipeline.entries[0], &c.output

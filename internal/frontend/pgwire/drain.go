@@ -53,6 +53,13 @@ func (c *connection) leaveBoundary() bool {
 	return b.state.Swap(0) != drainedState && !c.server.refusesTransactions.Load()
 }
 
+// tryLeaveBoundary is leaveBoundary, except that a connection which Drain has taken stays at its boundary.
+func (c *connection) tryLeaveBoundary() bool {
+	b := &c.boundary
+	b.isReached = !b.state.CompareAndSwap(b.number, 0)
+	return !b.isReached
+}
+
 func (c *connection) discardInput() {
 	_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
 	_, _ = io.Copy(io.Discard, c.socket)

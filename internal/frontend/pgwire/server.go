@@ -24,6 +24,7 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/requeststats"
 	"github.com/domicile-db/domicile/internal/frontend/statementstats"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
+	"github.com/domicile-db/domicile/internal/net/netbatch"
 	"github.com/domicile-db/domicile/internal/net/security"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
@@ -54,8 +55,8 @@ type Server struct {
 	LoadCatalog func() (*catalog.Catalog, error)
 	// StartupTimeout bounds the time from a connection to its login. Set it before Serve.
 	StartupTimeout time.Duration
-	// AdoptSocket, if it is set before Serve, replaces each accepted socket. See netbatch.Poller.Adopt.
-	AdoptSocket func(net.Conn) net.Conn
+	// Poller, if it is set before Serve, adopts each accepted socket. Its event loop then runs the connections.
+	Poller *netbatch.Poller
 	// Statistics counts the requests and errors of all connections.
 	Statistics requeststats.Counters
 	// Statements counts their statements and write conflicts.
@@ -66,7 +67,6 @@ type Server struct {
 
 	gateway  gateway.SessionOpener
 	logger   *slog.Logger
-	loop     eventloop.Loop
 	isClosed atomic.Bool
 	// statementAccount holds the prepared statements of all connections.
 	statementAccount *memory.SharedAccount
@@ -112,8 +112,8 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 	for {
 		socket, err := listener.Accept()
-		if err == nil && s.AdoptSocket != nil {
-			socket = s.AdoptSocket(socket)
+		if err == nil && s.Poller != nil {
+			socket, err = s.Poller.AdoptClient(socket)
 		}
 		switch {
 		case err == nil && s.registerSocket(socket):
@@ -138,13 +138,12 @@ func (s *Server) startConnection(socket net.Conn) {
 		defer s.closeSocket(socket)
 		c.serveClient()
 	}
-	if c.marks == nil {
+	if c.polled == nil {
 		go serve()
 		return
 	}
-	eventloop.Start(&s.loop, func(task *eventloop.Task) {
+	c.polled.StartTask(func(task *eventloop.Task) {
 		c.task = task
-		c.marks.BindTask(task)
 		serve()
 	})
 }

@@ -21,6 +21,7 @@ const (
 
 // negotiateStartup returns nil once the session is ready for a query.
 func (c *connection) negotiateStartup() error {
+	c.input.isStartup = true
 	c.backend.SetMaxBodyLen(maxStartupMessageSize)
 	if c.socket.SetDeadline(time.Now().Add(c.server.StartupTimeout)) != nil {
 		return errDisconnected
@@ -45,6 +46,7 @@ func (c *connection) negotiateStartup() error {
 			c.settings.reportChanges(&c.output)
 			c.output.appendMessage(&c.cancelKey)
 			c.sendReadyForQuery()
+			c.input.isStartup = false
 			c.backend.SetMaxBodyLen(maxMessageSize)
 			return c.socket.SetDeadline(time.Time{})
 		}

@@ -1,14 +1,15 @@
 package eventloop
 
-// NewCallback returns a task on the Scheduler of t that has no coroutine. After each Wake it calls run, behind the tasks
-// that are ready by then. So run can send together what those tasks have queued. It must not block or park.
-func (t *Task) NewCallback(run func()) *Task {
-	callback := &Task{scheduler: t.scheduler}
-	callback.state.Store(taskParked)
-	callback.resume = func() (struct{}, bool) {
-		callback.state.Swap(taskRunning)
+// NewCallback returns a task that has no coroutine. After each Wake it calls run, behind the tasks of its priority
+// that are ready by then. So run can send together what those tasks have queued. It must not park.
+func NewCallback(scheduler Scheduler, priority Priority, run func()) *Task {
+	callback := &Task{scheduler: scheduler, priority: priority, step: func() bool {
 		run()
-		return struct{}{}, true
-	}
+		return false
+	}}
+	callback.state.Store(taskParked)
 	return callback
 }
+
+// NewCallback returns a callback with the Scheduler and the priority of t.
+func (t *Task) NewCallback(run func()) *Task { return NewCallback(t.scheduler, t.priority, run) }

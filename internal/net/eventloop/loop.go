@@ -1,15 +1,16 @@
-// Package eventloop runs many coroutines on as few threads as keep up with them.
+// Package eventloop polls for events and runs the coroutines that they wake, on as few threads as keep up with them.
 //
-// Waking a goroutine for each request spreads a batch of requests over all processors, and the hand-offs then cost more
-// than a point read does. A Task is ordinary blocking code whose frequent waits go through Task.Park. A Loop runs the
-// tasks that are ready one after another on one worker goroutine, without entering Go's scheduler.
+// Waking a goroutine also wakes a thread, which costs more than a point read or a peer's message does. A Task is ordinary
+// blocking code whose frequent waits go through Task.Park. The worker that has polled runs the ready tasks itself, one
+// after another, and then polls again. That is one pass.
 //
-// A task may also block or compute for long in any other way. The tasks behind it then get another worker, so the Loop
-// degrades to a goroutine for each request, and never to a stall (journal/event-loop.md).
+// A task may also block or compute for long in any other way. Another worker then takes over, so the Loop degrades to a
+// goroutine for each request, and never to a stall (journal/event-loop.md).
 package eventloop
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -18,121 +19,255 @@ const (
 	// maxQueueDelay is the wait of a ready task, or the run time of a task, from which the Loop adds a worker.
 	maxQueueDelay = time.Millisecond
 	// maxDrainTime is the expected time until the queue is empty from which the Loop adds one.
-	maxDrainTime = 250 * time.Microsecond
+	maxDrainTime = 500 * time.Microsecond
+	// maxPollInterval is the time after which a busy worker polls between two tasks.
+	maxPollInterval = 200 * time.Microsecond
 	// runTimeWeight is the number of tasks over which Loop.runTime is averaged.
 	runTimeWeight = 32
-	// watchdogInterval bounds the time until that is noticed if no other task becomes ready.
-	watchdogInterval = 5 * time.Millisecond
+	// maxIdleWorkerCount bounds the workers that are kept for the sake of their grown stacks.
+	maxIdleWorkerCount = 16
 )
 
 // clockOrigin lets time.Since read only the monotonic clock.
 var clockOrigin = time.Now()
 
-// Loop is a queue of ready tasks and the workers that run them. It has no goroutine while no task is ready. The zero
-// value is usable, and its methods are goroutine-safe.
-type Loop struct {
-	mutex       sync.Mutex
-	first, last *Task
-	readyCount  int
-	// runTime is a moving average of the duration of Task.Run.
-	runTime time.Duration
-	// addedCount is the number of workers that have joined since one started on an idle Loop.
-	addedCount int
-	// newestWorker numbers the workers. Only the newest is relied on, since the others may be blocked in a task.
-	newestWorker uint64
-	state        workerState
-	// startedAt is when the newest worker started, and dequeuedAt when any worker last took a task.
-	startedAt, dequeuedAt time.Duration
-	hasWatchdog           bool
+func readClock() time.Duration { return time.Since(clockOrigin) }
+
+// Source supplies the events of a Loop, which calls one method at a time.
+type Source interface {
+	// FetchEvents reports whether there are events. If mayWait is set, it returns false only once the Loop is to be closed.
+	FetchEvents(mayWait bool) bool
+	// DispatchEvents wakes the tasks of the fetched events.
+	DispatchEvents()
 }
 
-type workerState uint8
+// worker is a goroutine of a Loop.
+type worker struct {
+	// progressAt is when it last took a task, polled or was woken. isStarting is set from then until it runs.
+	progressAt time.Duration
+	isStarting bool
+	wakeup     chan struct{}
+}
 
-const (
-	workerFinished workerState = iota
-	workerStarting
-	workerRunning
-)
+// Loop is the ready tasks and the workers that run them. Its methods are goroutine-safe.
+type Loop struct {
+	source Source
+
+	mutex          sync.Mutex
+	urgent, normal taskQueue
+	// runTime is a moving average of the duration of Task.Run.
+	runTime time.Duration
+	// active holds the workers that the Loop relies on: those that neither wait nor have been in one task for long.
+	active, idle []*worker
+	// addedAt is when a worker last became active.
+	addedAt, polledAt   time.Duration
+	isPolling, isClosed bool
+	pollEnded           sync.Cond
+	watchdog            watchdog
+}
+
+// NewLoop starts a Loop.
+func NewLoop(source Source) (*Loop, error) {
+	l := &Loop{source: source}
+	l.pollEnded.L = &l.mutex
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err := l.watchdog.start(l.replaceBlockedWorkers); err != nil {
+		return nil, err
+	}
+	l.addWorkerIfNeededLocked(readClock())
+	return l, nil
+}
+
+// Close returns once the Loop has stopped using its Source, which must have ended its wait. Tasks still run afterwards, but
+// one that blocks may stall the others.
+func (l *Loop) Close() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isClosed = true
+	l.watchdog.close()
+	for _, w := range l.idle {
+		close(w.wakeup)
+	}
+	for l.idle = nil; l.isPolling; {
+		l.pollEnded.Wait()
+	}
+}
+
+// IsRunning reports whether a pass is under way, in which a newly woken task would run without a thread's wake-up.
+func (l *Loop) IsRunning() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.active) > 0
+}
 
 // Schedule implements Scheduler.
 func (l *Loop) Schedule(t *Task) {
-	t.readyAt = time.Since(clockOrigin)
+	now := readClock()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.first == nil {
-		l.first = t
+	if t.readyAt = now; t.priority == Urgent {
+		l.urgent.push(t)
 	} else {
-		l.last.next = t
+		l.normal.push(t)
 	}
-	l.last, l.readyCount = t, l.readyCount+1
-	l.addWorkerIfNeededLocked(t.readyAt)
-	if !l.hasWatchdog {
-		l.hasWatchdog = true
-		time.AfterFunc(watchdogInterval, l.runWatchdog)
+	l.addWorkerIfNeededLocked(now)
+}
+
+// replaceBlockedWorkers follows an expiry of the watchdog, and reports whether that is still open.
+func (l *Loop) replaceBlockedWorkers() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := readClock()
+	if l.addWorkerIfNeededLocked(now); len(l.active) > 0 {
+		l.watchdog.postpone(now)
+	}
+	return !l.watchdog.isClosed
+}
+
+func (l *Loop) needsWorkerLocked(now time.Duration) bool {
+	readyCount := l.urgent.length + l.normal.length
+	switch {
+	case len(l.active) == 0:
+		return readyCount > 0 || !l.isPolling && !l.isClosed
+	case l.hasStartingWorkerLocked():
+		return false
+	default:
+		return time.Duration(readyCount)*l.runTime > time.Duration(len(l.active))*maxDrainTime ||
+			l.normal.first != nil && now-max(l.normal.first.readyAt, l.addedAt) > maxQueueDelay
 	}
 }
 
-func (l *Loop) runWatchdog() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.addWorkerIfNeededLocked(time.Since(clockOrigin))
-	l.hasWatchdog = l.first != nil
-	if l.hasWatchdog {
-		time.AfterFunc(watchdogInterval, l.runWatchdog)
-	}
+func (l *Loop) hasStartingWorkerLocked() bool {
+	return slices.ContainsFunc(l.active, func(w *worker) bool { return w.isStarting })
 }
 
 func (l *Loop) addWorkerIfNeededLocked(now time.Duration) {
-	if l.first == nil || l.state == workerStarting {
+	l.active = slices.DeleteFunc(l.active, func(w *worker) bool { return !w.isStarting && now-w.progressAt > maxQueueDelay })
+	if !l.needsWorkerLocked(now) {
 		return
 	}
-	waitingSince := min(l.dequeuedAt, max(l.first.readyAt, l.startedAt))
-	isBacklogged := l.state == workerRunning && time.Duration(l.readyCount)*l.runTime > time.Duration(l.addedCount+1)*maxDrainTime
-	if l.state == workerFinished || isBacklogged || now-waitingSince > maxQueueDelay {
-		l.addedCount++
-		if l.state == workerFinished {
-			l.addedCount = 0
-		}
-		l.newestWorker, l.state = l.newestWorker+1, workerStarting
-		go l.runWorker(l.newestWorker)
+	var w *worker
+	if last := len(l.idle) - 1; last >= 0 {
+		w, l.idle = l.idle[last], l.idle[:last]
+	} else {
+		w = &worker{wakeup: make(chan struct{}, 1)}
+		go l.runWorker(w)
 	}
+	w.isStarting, l.active = true, append(l.active, w)
+	w.wakeup <- struct{}{}
 }
 
-func (l *Loop) runWorker(worker uint64) {
-	for now, runTime := time.Since(clockOrigin), time.Duration(0); ; now += runTime {
-		t, hasStartingWorker := l.takeTask(worker, now, runTime)
-		if t == nil {
+func (l *Loop) runWorker(w *worker) {
+	for range w.wakeup {
+		l.mutex.Lock()
+		l.runPassesLocked(w)
+		isKept := !l.isClosed && len(l.idle) < maxIdleWorkerCount
+		if isKept {
+			l.idle = append(l.idle, w)
+		}
+		if l.mutex.Unlock(); !isKept {
 			return
 		}
-		if hasStartingWorker {
-			// The runtime reserves a new goroutine for the thread that created it, and any other sleeps for the timer
-			// slack before it steals it. A goroutine that yields is taken at once.
-			runtime.Gosched()
-			now = time.Since(clockOrigin)
-		}
-		t.Run()
-		runTime = time.Since(clockOrigin) - now
 	}
 }
 
-// takeTask returns nil if no task is ready, and worker must then finish. runTime is that of its previous task, or 0.
-func (l *Loop) takeTask(worker uint64, now, runTime time.Duration) (_ *Task, hasStartingWorker bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if runTime > 0 {
-		l.runTime += (min(runTime, maxQueueDelay) - l.runTime) / runTimeWeight
-	}
-	t, isNewest := l.first, worker == l.newestWorker
-	if t == nil {
-		if isNewest {
-			l.state = workerFinished
+// runPassesLocked returns once no task is ready, and another worker polls.
+func (l *Loop) runPassesLocked(w *worker) {
+	for now := readClock(); ; {
+		isEmpty, mayPoll := l.urgent.length+l.normal.length == 0, !l.isPolling && !l.isClosed
+		switch {
+		case mayPoll && (isEmpty || now-l.polledAt > maxPollInterval):
+			now = l.pollLocked(w, isEmpty)
+		case isEmpty:
+			l.deactivateLocked(w)
+			return
+		default:
+			now = l.runTaskLocked(w, now)
 		}
-		return nil, false
 	}
-	if isNewest && l.state == workerStarting {
-		l.state, l.startedAt = workerRunning, now
+}
+
+func (l *Loop) activateLocked(w *worker, now time.Duration) {
+	if w.isStarting {
+		w.isStarting, l.addedAt = false, now
+	} else if !slices.Contains(l.active, w) {
+		l.active, l.addedAt = append(l.active, w), now
 	}
-	l.first, t.next, l.readyCount, l.dequeuedAt = t.next, nil, l.readyCount-1, now
+	w.progressAt = now
+	l.watchdog.postpone(now)
+}
+
+func (l *Loop) deactivateLocked(w *worker) {
+	w.isStarting = false
+	if l.active = slices.DeleteFunc(l.active, func(other *worker) bool { return other == w }); len(l.active) == 0 {
+		l.watchdog.stop()
+	}
+}
+
+// pollLocked releases the mutex meanwhile, and returns the time of its end.
+func (l *Loop) pollLocked(w *worker, mayWait bool) time.Duration {
+	if l.isPolling = true; mayWait {
+		l.deactivateLocked(w)
+	}
+	l.mutex.Unlock()
+	hasEvents := l.source.FetchEvents(mayWait)
+	if hasEvents {
+		l.mutex.Lock()
+		l.activateLocked(w, readClock())
+		l.mutex.Unlock()
+		l.source.DispatchEvents()
+	}
+	now := readClock()
+	l.mutex.Lock()
+	l.isPolling, l.polledAt, l.isClosed = false, now, l.isClosed || mayWait && !hasEvents
+	l.pollEnded.Broadcast()
+	return now
+}
+
+// runTaskLocked runs the first ready task. It releases the mutex meanwhile, and returns the time of its end.
+func (l *Loop) runTaskLocked(w *worker, now time.Duration) time.Duration {
+	t := l.urgent.pop()
+	if t == nil {
+		t = l.normal.pop()
+	}
+	l.activateLocked(w, now)
 	l.addWorkerIfNeededLocked(now)
-	return t, l.state == workerStarting
+	hasStartingWorker := l.hasStartingWorkerLocked()
+	l.mutex.Unlock()
+	if hasStartingWorker {
+		// The runtime reserves a woken goroutine for the thread that woke it, and any other sleeps for the timer
+		// slack before it steals it. A goroutine that yields is taken at once.
+		runtime.Gosched()
+		now = readClock()
+	}
+	t.Run()
+	finishedAt := readClock()
+	l.mutex.Lock()
+	l.runTime += (min(finishedAt-now, maxQueueDelay) - l.runTime) / runTimeWeight
+	return finishedAt
+}
+
+// taskQueue is a list through Task.next, oldest first.
+type taskQueue struct {
+	first, last *Task
+	length      int
+}
+
+func (q *taskQueue) push(t *Task) {
+	if q.first == nil {
+		q.first = t
+	} else {
+		q.last.next = t
+	}
+	q.last, q.length = t, q.length+1
+}
+
+// pop returns nil if q is empty.
+func (q *taskQueue) pop() *Task {
+	t := q.first
+	if t != nil {
+		q.first, t.next, q.length = t.next, nil, q.length-1
+	}
+	return t
 }

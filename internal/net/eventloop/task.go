@@ -26,12 +26,26 @@ const (
 // its stack, and up to maxHotRangeCount other ranges (journal/event-loop.md).
 const maxHotRangeCount = 6
 
+// Priority orders the ready tasks of a Loop.
+type Priority uint8
+
+// Urgent tasks run before all Normal ones.
+const (
+	Normal Priority = iota
+	Urgent
+)
+
 // Task is a coroutine.
 type Task struct {
 	scheduler Scheduler
 	state     atomic.Int32
-	resume    func() (struct{}, bool)
-	suspend   func(struct{}) bool
+	priority  Priority
+	// isYielding is set during Yield.
+	isYielding bool
+	// step, if it is set, runs in place of the coroutine.
+	step    func() (isDone bool)
+	resume  func() (struct{}, bool)
+	suspend func(struct{}) bool
 
 	// next and readyAt belong to the Loop that has the task in its queue.
 	next    *Task
@@ -42,8 +56,11 @@ type Task struct {
 }
 
 // Start schedules a new task that calls body.
-func Start(scheduler Scheduler, body func(*Task)) {
-	t := &Task{scheduler: scheduler}
+func Start(scheduler Scheduler, body func(*Task)) { StartWithPriority(scheduler, Normal, body) }
+
+// StartWithPriority is Start for any priority.
+func StartWithPriority(scheduler Scheduler, priority Priority, body func(*Task)) {
+	t := &Task{scheduler: scheduler, priority: priority}
 	t.resume, _ = iter.Pull(func(suspend func(struct{}) bool) {
 		t.suspend = suspend
 		body(t)
@@ -57,11 +74,40 @@ func (t *Task) Run() {
 		hot.Prefetch()
 	}
 	for {
-		_, isAlive := t.resume()
-		if !isAlive || t.state.CompareAndSwap(taskRunning, taskParked) {
+		if t.step != nil {
+			t.state.Swap(taskRunning)
+			if t.step() {
+				t.step = nil
+				continue
+			}
+		} else if _, isAlive := t.resume(); !isAlive {
+			return
+		} else if t.step != nil {
+			continue
+		}
+		if t.isYielding {
+			t.isYielding = false
+			t.state.Store(taskWoken)
+			t.scheduler.Schedule(t)
+			return
+		} else if t.state.CompareAndSwap(taskRunning, taskParked) {
 			return
 		}
 	}
+}
+
+// RunSteps calls step at once and after each Wake, until it returns true. The calls run on the worker's stack, which unlike that of t
+// is in the processor's cache. Only t itself may call it, and step must not call Park.
+func (t *Task) RunSteps(step func() (isDone bool)) {
+	t.step = step
+	t.suspend(struct{}{})
+	prefetch.GetStackRange().Prefetch()
+}
+
+// Yield lets the ready tasks of the same priority run first. Only t itself may call it.
+func (t *Task) Yield() {
+	t.isYielding = true
+	t.suspend(struct{}{})
 }
 
 // AddHotRange names memory that t uses after nearly every Park. Only t itself may call it. It does nothing if t is nil.

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"net"
 	"slices"
 	"sync"
 
@@ -15,7 +14,7 @@ import (
 const maxDirectBytes = 128 << 10
 
 // isSentAlone reports whether a message of kind is rarely followed by another to the same node, so that
-// the writer goroutine would have nothing to coalesce.
+// a new pass of the event loop would have nothing to coalesce.
 func isSentAlone(kind message.Kind) bool {
 	switch kind {
 	case message.LinkPing, message.LinkPong, message.ZoneClockProbe, message.ZoneClockReply, message.ClockProbe, message.ReadIndexRequest,
@@ -82,41 +81,15 @@ func (p *peer) tryWriteQueue() bool {
 		return false
 	}
 	defer c.mutex.Unlock()
-	if len(c.direct.unwritten) > 0 {
+	if c.socket.HasUnwritten() || p.outbound.Load() != c {
 		return false
 	}
 	batch, isTaken := p.swapQueue(c.batch, maxDirectBytes)
 	if !isTaken {
 		return false
 	}
-	c.direct.isNonBlocking = true
+	c.socket.SetNonBlockingWrite(true)
 	err := c.writeAndRecycle(batch)
-	c.direct.isNonBlocking = false
-	return err == nil && len(c.direct.unwritten) == 0
-}
-
-// nonBlockingWriter is implemented by the result of netbatch.BypassScheduler on Linux.
-type nonBlockingWriter interface {
-	TryWrite(data []byte) (writtenBytes int)
-}
-
-// directSocket lies beneath TLS, which cannot resume a write.
-type directSocket struct {
-	net.Conn
-	// While isNonBlocking is set, Write appends to unwritten what the kernel does not accept at once. The
-	// writer goroutine writes that before anything else, and gets the socket's error if it has one.
-	isNonBlocking bool
-	unwritten     []byte
-}
-
-func (s *directSocket) Write(data []byte) (int, error) {
-	if !s.isNonBlocking {
-		return s.Conn.Write(data)
-	}
-	writtenBytes := 0
-	if writer, isSupported := s.Conn.(nonBlockingWriter); isSupported && len(s.unwritten) == 0 {
-		writtenBytes = writer.TryWrite(data)
-	}
-	s.unwritten = append(s.unwritten, data[writtenBytes:]...)
-	return len(data), nil
+	c.socket.SetNonBlockingWrite(false)
+	return err == nil && !c.socket.HasUnwritten()
 }

@@ -10,46 +10,70 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/stagetime"
-	"github.com/domicile-db/domicile/internal/net/netbatch"
+	"github.com/domicile-db/domicile/internal/net/eventloop"
 )
 
-const readBufferSize = 64 << 10
+const readBufferSize, maxBytesBetweenYields = 64 << 10, 256 << 10
 
 // Serve delivers the messages of an accepted connection until it fails or the Transport is closed.
-func (t *Transport) Serve(connection net.Conn, preamble Preamble) {
+func (t *Transport) Serve(socket net.Conn, preamble Preamble) {
 	t.serving.RLock()
 	defer t.serving.RUnlock()
-	if t.lifetime.Err() != nil {
-		return
-	}
-	defer context.AfterFunc(t.lifetime, func() { _ = connection.Close() })()
-	if err := t.receiveMessages(netbatch.BypassScheduler(connection), preamble); errors.Is(err, errProtocol) {
-		t.refusals.report(t.config.Logger, connection, err)
+	if t.lifetime.Err() == nil {
+		t.reportViolation(socket, t.serveAccepted(socket, preamble))
 	}
 }
 
-func (t *Transport) receiveMessages(connection net.Conn, preamble Preamble) error {
+// reportViolation counts err, which has ended the connection of socket, if it is a protocol violation.
+func (t *Transport) reportViolation(socket net.Conn, err error) {
+	if errors.Is(err, errProtocol) {
+		t.refusals.report(t.config.Logger, socket, err)
+	}
+}
+
+func (t *Transport) serveAccepted(socket net.Conn, preamble Preamble) error {
 	source, err := t.identifyPeer(preamble)
 	if err != nil {
 		return err
 	}
-	var input io.Reader = connection
+	c, err := source.newConnection(socket, preamble.getSourceEndpoint(), preamble.ClusterID)
+	if err != nil {
+		return err
+	}
+	defer c.closeSocket()
+	defer context.AfterFunc(t.lifetime, c.closeSocket)()
 	if t.config.NewTLSConfig != nil {
-		if input, err = t.acceptTLS(connection, preamble); err != nil {
+		if c.stream, err = t.acceptTLS(c.socket, preamble); err != nil {
 			return err
 		}
 	}
-	source.replaceInbound(connection)
-	deliveries := &deliveryReader{input: input, transport: t, meter: &source.receiveMeter}
+	source.replaceAccepted(c)
+	c.runReader()
+	return nil
+}
+
+// runReader delivers the messages of c in a task of the event loop. It returns once c has ended, and is closed.
+func (c *connection) runReader() {
+	c.socket.StartTask(func(task *eventloop.Task) {
+		c.peer.transport.reportViolation(c.socket, c.receiveMessages(task))
+		c.closeSocket()
+		close(c.ended)
+	})
+	<-c.ended
+}
+
+func (c *connection) receiveMessages(task *eventloop.Task) error {
+	source, t := c.peer, c.peer.transport
+	deliveries := &deliveryReader{input: c.stream, transport: t, task: task, meter: &source.receiveMeter}
 	defer source.receiveMeter.EndTurn()
 	defer deliveries.finishDeliveries()
 	reader := bufio.NewReaderSize(deliveries, readBufferSize)
 	for {
 		m, err := readMessage(reader, !source.isWideArea)
-		switch routes := t.config.Directory.GetRoutes(); {
+		switch {
 		case err != nil:
 			return fmt.Errorf("node %d: %w", source.node, err)
-		case routes.ConnectionID != preamble.ClusterID || !source.isCurrent(routes, preamble.getSourceEndpoint()):
+		case !c.isCurrent(t.config.Directory.GetRoutes()):
 			return ErrSuperseded
 		case m.Kind != message.Placements:
 			m.From, m.To = source.node, t.config.Self
@@ -65,30 +89,36 @@ func (t *Transport) receiveMessages(connection net.Conn, preamble Preamble) erro
 	}
 }
 
-// deliveryReader finishes the work of the delivered messages before each read, which may block.
+// deliveryReader schedules the work of the delivered messages before each read, which may park task.
 type deliveryReader struct {
 	input        io.Reader
 	transport    *Transport
+	task         *eventloop.Task
 	meter        *stagetime.Meter
 	hasDelivered bool
+	// readBytes counts the input since task last yielded. Under continuous input it would never park.
+	readBytes int
 }
 
 func (r *deliveryReader) Read(buffer []byte) (int, error) {
 	r.finishDeliveries()
 	r.meter.EndTurn()
 	defer r.meter.StartTurn()
-	return r.input.Read(buffer)
+	if r.readBytes >= maxBytesBetweenYields {
+		r.readBytes = 0
+		r.task.Yield()
+	}
+	length, err := r.input.Read(buffer)
+	r.readBytes += length
+	return length, err
 }
 
 func (r *deliveryReader) finishDeliveries() {
-	if !r.hasDelivered {
-		return
+	if r.hasDelivered {
+		r.hasDelivered = false
+		r.transport.afterDelivery.Wake()
+		r.transport.urgentFlush.Wake()
 	}
-	r.hasDelivered = false
-	if r.transport.config.AfterDelivery != nil {
-		r.transport.config.AfterDelivery()
-	}
-	r.transport.Flush()
 }
 
 func (t *Transport) identifyPeer(preamble Preamble) (*peer, error) {
@@ -105,15 +135,4 @@ func (t *Transport) identifyPeer(preamble Preamble) (*peer, error) {
 		return nil, ErrSuperseded
 	}
 	return t.peers[from], nil
-}
-
-// replaceInbound closes the peer's previous connection, which may be half-open after a partition.
-func (p *peer) replaceInbound(connection net.Conn) {
-	p.mutex.Lock()
-	previous := p.inbound
-	p.inbound = connection
-	p.mutex.Unlock()
-	if previous != nil {
-		_ = previous.Close()
-	}
 }

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
+	"sync"
 	"time"
 )
 
@@ -18,7 +18,7 @@ import (
 const handshakeTimeout = 5 * time.Second
 
 // dialTLS sends the preamble and performs the handshake. It closes socket if it fails.
-func (p *peer) dialTLS(socket net.Conn, preamble Preamble) (net.Conn, error) {
+func (p *peer) dialTLS(socket net.Conn, preamble Preamble) (io.ReadWriter, error) {
 	t := p.transport
 	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
 	defer cancel()
@@ -35,19 +35,21 @@ func (p *peer) dialTLS(socket net.Conn, preamble Preamble) (net.Conn, error) {
 		return nil, errors.Join(err, socket.Close())
 	}
 	records.isBuffering = true
-	return &encryptingConnection{Conn: socket, session: session, records: records}, nil
+	return &encryptedStream{session: session, records: records}, nil
 }
 
-// acceptTLS performs the handshake with the source of preamble, and returns the reader of its frames.
-func (t *Transport) acceptTLS(socket net.Conn, preamble Preamble) (io.Reader, error) {
+// acceptTLS performs the handshake with the source of preamble, and returns the stream of frames.
+func (t *Transport) acceptTLS(socket net.Conn, preamble Preamble) (io.ReadWriter, error) {
 	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
 	defer cancel()
-	session := tls.Server(socket, t.config.NewTLSConfig(preamble.Source, preamble.SourceVirtualNode))
+	records := &recordBuffer{Conn: socket}
+	session := tls.Server(records, t.config.NewTLSConfig(preamble.Source, preamble.SourceVirtualNode))
 	err := session.HandshakeContext(ctx)
 	if err != nil && ctx.Err() == nil && !isConnectionLoss(err) {
 		err = fmt.Errorf("%w: TLS handshake with node %d: %w", errProtocol, preamble.Source, err)
 	}
-	return session, err
+	records.isBuffering = true
+	return &encryptedStream{session: session, records: records}, err
 }
 
 func isConnectionLoss(err error) bool {
@@ -59,42 +61,47 @@ func isConnectionLoss(err error) bool {
 type recordBuffer struct {
 	net.Conn
 	isBuffering bool
-	data        []byte
+	// mutex guards data, because a read of the session may write an alert.
+	mutex sync.Mutex
+	data  []byte
 }
 
 func (b *recordBuffer) Write(record []byte) (int, error) {
 	if !b.isBuffering {
 		return b.Conn.Write(record)
 	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	b.data = append(b.data, record...)
 	return len(record), nil
 }
 
-// encryptingConnection is the dialer's end. Only Write uses TLS: the acceptor sends nothing after the
-// handshake but an alert, so any byte that Read returns means that the connection has ended.
-type encryptingConnection struct {
-	net.Conn
-	session *tls.Conn
-	records *recordBuffer
+// swapRecords returns the collected records, and reuses the array of previous for the next ones.
+func (b *recordBuffer) swapRecords(previous []byte) (records []byte) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	records, b.data = b.data, previous[:0]
+	return records
 }
 
-// Write makes one system call for each coalescingLimit bytes. A record cannot be abandoned halfway,
-// so Write extends the deadline for as long as the socket accepts bytes.
-func (c *encryptingConnection) Write(data []byte) (int, error) {
+// encryptedStream is a TLS session after its handshake.
+type encryptedStream struct {
+	session *tls.Conn
+	records *recordBuffer
+	written []byte
+}
+
+func (s *encryptedStream) Read(buffer []byte) (int, error) { return s.session.Read(buffer) }
+
+// Write passes the socket the records of coalescingLimit bytes at a time.
+func (s *encryptedStream) Write(data []byte) (int, error) {
 	for offset := 0; offset < len(data); offset += coalescingLimit {
-		c.records.data = c.records.data[:0]
-		if _, err := c.session.Write(data[offset:min(offset+coalescingLimit, len(data))]); err != nil {
-			return 0, err
+		if _, err := s.session.Write(data[offset:min(offset+coalescingLimit, len(data))]); err != nil {
+			return offset, err
 		}
-		for pending := c.records.data; len(pending) > 0; {
-			length, err := c.Conn.Write(pending)
-			if length > 0 && errors.Is(err, os.ErrDeadlineExceeded) {
-				err = c.SetWriteDeadline(time.Now().Add(writeTimeout))
-			}
-			if err != nil {
-				return 0, err
-			}
-			pending = pending[length:]
+		s.written = s.records.swapRecords(s.written)
+		if _, err := s.records.Conn.Write(s.written); err != nil {
+			return offset, err
 		}
 	}
 	return len(data), nil

@@ -120,5 +120,5 @@ func TestTLSEncryptsABatchIntoOneWrite(t *testing.T) {
 	require.Equal(t, m.Personal, receiveMessage(t, inbox).Personal)
 	require.Len(t, log.writes, 1)
 	require.False(t, bytes.Contains(log.writes[0], []byte("canary")))
-	require.NoError(t, connection.Close())
+	require.NoError(t, socket.Close())
 }

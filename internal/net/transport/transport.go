@@ -1,5 +1,5 @@
-// Package transport carries messages between virtual nodes over TCP, best-effort. Each ordered pair of
-// them has one connection, on which only the dialer writes: a Preamble, then checksummed frames.
+// Package transport carries messages between virtual nodes over TCP, best-effort. Each pair of them that
+// exchanges messages has one connection. The dialer writes a Preamble, and then both write checksummed frames.
 //
 // It is the one place that enforces residency on links: the Personal part of a message is neither
 // sent to nor accepted from another region.
@@ -10,12 +10,15 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/net/eventloop"
+	"github.com/domicile-db/domicile/internal/net/netbatch"
 )
 
 // Config holds the parameters of a Transport.
@@ -25,12 +28,13 @@ type Config struct {
 	// Endpoint is the incarnation of Self. The Transport sends and delivers nothing once Directory has another.
 	Endpoint  Endpoint
 	Directory Directory
-	// Deliver receives each message. It is called concurrently: on one goroutine per inbound
+	// Poller watches the connections. It must outlive the Transport.
+	Poller *netbatch.Poller
+	// Deliver receives each message. It is called concurrently: in one task of the event loop for each
 	// connection, which reads nothing more while Deliver blocks, and inside Send for a message to
 	// Self, where it must not block.
 	Deliver func(message.Message)
-	// AfterDelivery, unless nil, is called on the goroutine of an inbound connection that has delivered all
-	// the messages of one read.
+	// AfterDelivery, unless nil, is called in a task of its own once the ready connections have delivered their messages.
 	AfterDelivery func()
 	// NewTLSConfig, if set, makes every connection use TLS. Its result must accept only the certificate
 	// of the process host in the region of virtualNode, as a client and as a server.
@@ -45,6 +49,8 @@ type Counters struct {
 	SentBytes uint64
 	// WideAreaSentBytes is the part of SentBytes that went to other regions.
 	WideAreaSentBytes uint64
+	// Writes counts the writes to sockets, each of which has one or more messages or a part of one.
+	Writes uint64
 	// DroppedMessages counts the messages discarded because of a full queue or a failed
 	// dial or write.
 	DroppedMessages uint64
@@ -60,12 +66,15 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	unflushed  unflushedPeers
+	// These callbacks run Config.AfterDelivery, Flush behind the peers' tasks, and Flush behind the sessions' tasks.
+	afterDelivery, urgentFlush, normalFlush *eventloop.Task
 
 	// serving is held for reading by each call of Serve.
 	serving sync.RWMutex
 
-	sentBytes, wideAreaSentBytes, droppedMessages atomic.Uint64
-	refusals                                      refusalLog
+	sentBytes, wideAreaSentBytes, droppedMessages, writeCount atomic.Uint64
+	sentCounts                                                [math.MaxUint8 + 1]atomic.Uint64 // by message.Kind
+	refusals                                                  refusalLog
 }
 
 // New returns a Transport that dials a peer on the first Send to it. The caller passes it connections with Serve.
@@ -78,6 +87,11 @@ func New(config Config) (*Transport, error) {
 		return nil, fmt.Errorf("transport: Self is %d, expected 1 to %d", config.Self, nodeCount)
 	}
 	t := &Transport{config: config, peers: make([]*peer, nodeCount+1)}
+	loop := config.Poller.Loop
+	t.urgentFlush, t.normalFlush = eventloop.NewCallback(loop, eventloop.Urgent, t.Flush), eventloop.NewCallback(loop, eventloop.Normal, t.Flush)
+	if config.AfterDelivery != nil {
+		t.afterDelivery = eventloop.NewCallback(loop, eventloop.Urgent, config.AfterDelivery)
+	}
 	region := config.Topology.GetLocation(config.Self).Region
 	for index := 1; index <= nodeCount; index++ {
 		node := txn.NodeID(index)
@@ -101,14 +115,16 @@ func New(config Config) (*Transport, error) {
 
 // Send is a message.Sender. It never blocks, and drops m if the queue of m.To is full. It panics if
 // m.To is not a node, or if m has a Personal part and m.To is in another region.
+// The messages of one pass of the event loop share a write.
 func (t *Transport) Send(m message.Message) {
 	p := t.routeMessage(m)
 	switch {
 	case p == nil:
-	case isSentAlone(m.Kind):
+	case isSentAlone(m.Kind) && !t.config.Poller.Loop.IsRunning():
 		p.flushQueue()
 	default:
-		p.wakeWriter()
+		t.unflushed.addPeer(p)
+		t.normalFlush.Wake()
 	}
 }
 
@@ -138,9 +154,21 @@ func (t *Transport) GetCounters() Counters {
 	return Counters{
 		SentBytes:          t.sentBytes.Load(),
 		WideAreaSentBytes:  t.wideAreaSentBytes.Load(),
+		Writes:             t.writeCount.Load(),
 		DroppedMessages:    t.droppedMessages.Load(),
 		RefusedConnections: t.refusals.count.Load(),
 	}
+}
+
+// CountSentMessages returns the number of messages that have been written, for each kind that has any.
+func (t *Transport) CountSentMessages() map[message.Kind]uint64 {
+	counts := map[message.Kind]uint64{}
+	for kind := range t.sentCounts {
+		if count := t.sentCounts[kind].Load(); count > 0 {
+			counts[message.Kind(kind)] = count
+		}
+	}
+	return counts
 }
 
 // Close closes all connections, and waits for the calls of Deliver that they are

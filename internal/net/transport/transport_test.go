@@ -16,6 +16,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/net/netbatch"
 )
 
 const testTimeout = 20 * time.Second
@@ -81,6 +82,10 @@ func (c *testCluster) startTransport(config Config) (*Transport, chan message.Me
 	inbox := make(chan message.Message, 4096)
 	config.Topology, config.Deliver = c.topology, func(m message.Message) { inbox <- m }
 	config.Endpoint = config.Directory.GetRoutes().ByVirtualNode[config.Self-1].Endpoint
+	poller, err := netbatch.NewPoller(netbatch.Config{})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { require.NoError(c.t, poller.Close()) })
+	config.Poller = poller
 	transport, err := New(config)
 	require.NoError(c.t, err)
 	c.acceptor = &Acceptor{Listener: c.listeners[config.Endpoint.Host], MaxConnectionCount: 64, Serve: transport.Serve, Logger: transport.config.Logger}

@@ -79,6 +79,7 @@ type node struct {
 	cipher *filecipher.Cipher
 
 	store      *storage.ReplaceableStore
+	poller     *netbatch.Poller
 	transport  *transport.Transport
 	router     *relay.Router
 	logs       *logserver.Runner
@@ -115,6 +116,10 @@ func (n *node) run(ctx context.Context) (err error) {
 	if n.keys != nil {
 		defer func() { err = errors.Join(err, n.keys.Close()) }()
 	}
+	if n.poller, err = n.newPoller(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.poller.Close()) }()
 	if n.transport, err = n.startTransport(); err != nil {
 		return err
 	}
@@ -171,17 +176,12 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	if err := n.assemble(n.directory, ctx.Done(), metrics); err != nil {
 		return err
 	}
-	poller, err := netbatch.NewPoller(netbatch.Config{Interval: requestBatchInterval, TakeMark: n.reads.TakeMark})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, poller.Close()) }()
 	sqlServer := pgwire.NewServer(n.gateway, n.logger)
-	sqlServer.CheckReady, sqlServer.AdoptSocket = n.gateway.CheckCaughtUp, poller.Adopt
+	sqlServer.CheckReady, sqlServer.Poller = n.gateway.CheckCaughtUp, n.poller
 	sqlServer.AskRegion, sqlServer.ProcessIDBase = n.statistics.Ask, n.statistics.GetProcessIDBase()
 	n.sqlServer = sqlServer
 	n.registerStatusMetrics(metrics.registry)
-	metrics.registry.MustRegister(stageCollector{n, poller})
+	metrics.registry.MustRegister(stageCollector{n, n.poller})
 	httpServer := n.host.newHTTPServer(n.newHTTPHandler(metrics))
 	checkpointInterval := time.Duration(cmp.Or(n.cluster.CheckpointIntervalMS, defaultCheckpointIntervalMS)) * time.Millisecond
 	checkpointInterval = min(checkpointInterval, n.getPurgeDeadline().GetMaxCheckpointInterval())
@@ -238,7 +238,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 
 func (n *node) startTransport() (*transport.Transport, error) {
 	return transport.New(transport.Config{
-		Self: n.self, Topology: n.topology, Directory: n.host.directory, Deliver: n.deliver, AfterDelivery: n.processDeliveries, Logger: n.logger,
+		Self: n.self, Topology: n.topology, Directory: n.host.directory, Poller: n.poller, Deliver: n.deliver, AfterDelivery: n.processDeliveries, Logger: n.logger,
 		Endpoint: transport.Endpoint{Host: n.assignment.Host, Incarnation: n.assignment.Incarnation}, NewTLSConfig: n.host.getPeerTLS(),
 	})
 }
@@ -327,6 +327,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		return fmt.Errorf("restore the checkpoint in %s: %w", directory, err)
 	}
 	n.executor = executor.NewRunner(x)
+	n.runShortTurnsOnLoop()
 	n.gateway = gateway.New(gateway.Config{
 		Self: n.self, Topology: n.topology, Engine: engine, Executor: n.executor.Handle, Runtime: gateway.SystemRuntime{}, Reads: n.reads, Memory: n.host.memory.newSessionPool(),
 		Send: n.router.Send, Stopped: stopped, Attempts: metrics.attempts, DeferredSteps: metrics.deferredSteps, ExpiredRows: metrics.expiredRows, Logger: n.logger,

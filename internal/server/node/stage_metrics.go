@@ -21,7 +21,10 @@ var (
 		"Time for which the first work of each turn waited for a serial stage.", stageLabels, nil)
 	requestWaitDescription = prometheus.NewDesc("domicile_request_wait_seconds",
 		"Time for which the requests of this gateway's clients waited, by stage.", stageLabels[:2], nil)
-	cpuWaitDescription = prometheus.NewDesc("domicile_cpu_wait_seconds_total",
+	sentMessagesDescription = prometheus.NewDesc("domicile_sent_messages_total",
+		"Messages written to other nodes, by the number of their kind.", []string{"virtual_node", "kind"}, nil)
+	peerWritesDescription = prometheus.NewDesc("domicile_peer_writes_total", "Writes to the sockets of other nodes.", stageLabels[:1], nil)
+	cpuWaitDescription    = prometheus.NewDesc("domicile_cpu_wait_seconds_total",
 		"Time for which the threads of this process were runnable without a core.", nil, nil)
 )
 
@@ -33,7 +36,7 @@ type stageCollector struct {
 
 // Describe implements prometheus.Collector.
 func (stageCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{stageBusyDescription, stageWaitDescription, requestWaitDescription, cpuWaitDescription} {
+	for _, description := range []*prometheus.Desc{stageBusyDescription, stageWaitDescription, requestWaitDescription, sentMessagesDescription, peerWritesDescription, cpuWaitDescription} {
 		descriptions <- description
 	}
 }
@@ -51,6 +54,10 @@ func (c stageCollector) Collect(metrics chan<- prometheus.Metric) {
 				metrics <- prometheus.MustNewConstSummary(requestWaitDescription, uint64(r.WaitCount), r.WaitTime.Seconds(), nil, virtualNode, r.Stage)
 			}
 		}
+		for kind, count := range n.transport.CountSentMessages() {
+			metrics <- prometheus.MustNewConstMetric(sentMessagesDescription, prometheus.CounterValue, float64(count), virtualNode, strconv.Itoa(int(kind)))
+		}
+		metrics <- prometheus.MustNewConstMetric(peerWritesDescription, prometheus.CounterValue, float64(n.transport.GetCounters().Writes), virtualNode)
 		for _, r := range stages {
 			metrics <- prometheus.MustNewConstMetric(stageBusyDescription, prometheus.CounterValue, r.BusyTime.Seconds(), virtualNode, r.Stage, r.Part)
 			metrics <- prometheus.MustNewConstSummary(stageWaitDescription, uint64(r.WaitCount), r.WaitTime.Seconds(), nil, virtualNode, r.Stage, r.Part)

@@ -21,6 +21,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/stagetime"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/net/netbatch"
 	"github.com/domicile-db/domicile/internal/net/transport"
 	"github.com/domicile-db/domicile/internal/server/node"
 )
@@ -175,9 +176,13 @@ func (p *nodeProcess) createTransport(deliver func(message.Message), afterDelive
 	for index, address := range p.Addresses {
 		directory.ByVirtualNode = append(directory.ByVirtualNode, transport.Route{Endpoint: transport.Endpoint{Host: txn.NodeID(index + 1)}, Address: address})
 	}
+	poller, err := netbatch.NewPoller(netbatch.Config{})
+	if err != nil {
+		return err
+	}
 	p.transport, err = transport.New(transport.Config{
 		Self: p.Self, Topology: p.topology, Endpoint: transport.Endpoint{Host: p.Self}, Directory: directory,
-		Deliver: deliver, AfterDelivery: afterDelivery, Logger: p.logger,
+		Poller: poller, Deliver: deliver, AfterDelivery: afterDelivery, Logger: p.logger,
 	})
 	return err
 }

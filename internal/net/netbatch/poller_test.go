@@ -31,12 +31,11 @@ func startPoller(t *testing.T, config Config) *Poller {
 }
 
 // connectPair returns the two ends of a connection, the first of which p has adopted.
-func connectPair(t *testing.T, p *Poller) (*socket, net.Conn) {
-	adopted, peer := connectWrappedPair(t, p.Adopt)
-	return adopted.(*socket), peer
+func connectPair(t *testing.T, p *Poller) (*Socket, net.Conn) {
+	return connectWrappedPair(t, p.AdoptClient)
 }
 
-func connectWrappedPair(t *testing.T, wrap func(net.Conn) net.Conn) (wrapped, peer net.Conn) {
+func connectWrappedPair(t *testing.T, wrap func(net.Conn) (*Socket, error)) (wrapped *Socket, peer net.Conn) {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	checkNoError(t, err)
 	peer, err = new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
@@ -44,7 +43,8 @@ func connectWrappedPair(t *testing.T, wrap func(net.Conn) net.Conn) (wrapped, pe
 	t.Cleanup(func() { _ = peer.Close() })
 	accepted, err := listener.Accept()
 	checkNoError(t, errors.Join(err, listener.Close()))
-	wrapped = wrap(accepted)
+	wrapped, err = wrap(accepted)
+	checkNoError(t, err)
 	checkNoError(t, errors.Join(wrapped.SetDeadline(time.Now().Add(testTimeout)), peer.SetDeadline(time.Now().Add(testTimeout))))
 	return wrapped, peer
 }
@@ -52,10 +52,10 @@ func connectWrappedPair(t *testing.T, wrap func(net.Conn) net.Conn) (wrapped, pe
 // Writes of random sizes and pauses move the sockets between both sets and fill the kernel's buffers. The
 // end of the input arrives together with its last bytes.
 func TestEchoKeepsEveryByte(t *testing.T) {
-	for _, wrap := range []func(net.Conn) net.Conn{
-		startPoller(t, Config{Interval: 100 * time.Microsecond}).Adopt,
-		startPoller(t, Config{Interval: 100 * time.Microsecond, DelaysAllSockets: true}).Adopt,
-		BypassScheduler,
+	for _, wrap := range []func(net.Conn) (*Socket, error){
+		startPoller(t, Config{Interval: 100 * time.Microsecond}).AdoptClient,
+		startPoller(t, Config{Interval: time.Microsecond}).AdoptClient,
+		startPoller(t, Config{}).AdoptPeer,
 	} {
 		var group errgroup.Group
 		for seed := range uint64(8) {
@@ -115,7 +115,7 @@ func TestDeadlineAndCloseInterruptRead(t *testing.T) {
 // A mark from before its input was sent would let a read miss an acknowledged write.
 func TestMarkFollowsInputAndIsConsumedOnce(t *testing.T) {
 	var sentCount atomic.Uint64
-	adopted, peer := connectPair(t, startPoller(t, Config{Interval: 50 * time.Microsecond, DelaysAllSockets: true, TakeMark: sentCount.Load}))
+	adopted, peer := connectPair(t, startPoller(t, Config{Interval: 5 * time.Microsecond, TakeMark: sentCount.Load}))
 	go func() {
 		for range 250 {
 			_, _ = peer.Write([]byte{byte(sentCount.Add(1))})
@@ -161,7 +161,7 @@ func TestOnlySocketsWithLongWaitsAreDelayed(t *testing.T) {
 }
 
 func TestDirectWriteReportsItsProgressAtTheDeadline(t *testing.T) {
-	direct, peer := connectWrappedPair(t, BypassScheduler)
+	direct, peer := connectWrappedPair(t, startPoller(t, Config{}).AdoptPeer)
 	var expectedLength int
 	for data := make([]byte, 64<<20); expectedLength == 0; {
 		checkNoError(t, direct.SetWriteDeadline(time.Now().Add(50*time.Millisecond)))

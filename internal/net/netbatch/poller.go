@@ -6,11 +6,14 @@ import (
 	"net"
 	"os"
 	"sync"
+	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/base/stagetime"
+	"github.com/domicile-db/domicile/internal/net/eventloop"
 )
 
 const (
@@ -20,37 +23,37 @@ const (
 	maxInputSize = 2048
 )
 
-// Poller watches sockets on one goroutine. Its methods are goroutine-safe.
+// Poller watches sockets for its Loop. Apart from those of eventloop.Source, its methods are goroutine-safe.
 type Poller struct {
-	// Meter measures that goroutine.
+	Loop *eventloop.Loop
+	// Meter measures DispatchEvents.
 	Meter  stagetime.Meter
 	config Config
 	// Go's poller watches immediateSet, through file. That set holds the sockets whose input is not
 	// delayed, timer, and delayedSet, which is enabled only while timer is stopped.
 	immediateSet, delayedSet, timer int
 	file                            *os.File
-	stopped                         chan struct{}
+	raw                             syscall.RawConn
 
 	mutex    sync.RWMutex
-	sockets  map[int32]*socket // by descriptor
+	sockets  map[int32]*Socket // by descriptor
 	isClosed bool
 
-	// These belong to the goroutine. woken is the sockets whose readers are to be woken.
+	// These belong to the worker that polls. woken is the sockets whose readers are to be woken.
+	fetched                        []unix.EpollEvent
+	tryFetch                       func(uintptr) bool
 	immediateEvents, delayedEvents [maxEventCount]unix.EpollEvent
 	input                          [maxInputSize]byte
-	eventSockets                   [maxEventCount]*socket
-	woken                          []*socket
+	eventSockets                   [maxEventCount]*Socket
+	woken                          []*Socket
 }
 
 // NewPoller starts a Poller.
 func NewPoller(config Config) (*Poller, error) {
-	if config.Interval <= 0 {
-		return nil, fmt.Errorf("netbatch: Interval is %v, expected a positive duration", config.Interval)
-	}
 	if config.TakeMark == nil {
 		config.TakeMark = func() uint64 { return 0 }
 	}
-	p := &Poller{config: config, sockets: map[int32]*socket{}, stopped: make(chan struct{})}
+	p := &Poller{config: config, sockets: map[int32]*Socket{}}
 	var errs [3]error
 	p.immediateSet, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.delayedSet, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -62,7 +65,16 @@ func NewPoller(config Config) (*Poller, error) {
 		return nil, fmt.Errorf("netbatch: %w", err)
 	}
 	p.file = os.NewFile(uintptr(p.immediateSet), "epoll")
-	go p.run()
+	p.tryFetch = func(uintptr) bool {
+		p.fetched = takeEvents(p.immediateSet, p.immediateEvents[:])
+		return len(p.fetched) > 0
+	}
+	if p.raw, err = p.file.SyscallConn(); err == nil {
+		p.Loop, err = eventloop.NewLoop(p)
+	}
+	if err != nil {
+		return nil, errors.Join(err, p.closeDescriptors())
+	}
 	return p, nil
 }
 
@@ -70,28 +82,42 @@ func (p *Poller) watchDelayedSet(operation int) error {
 	return controlSet(p.immediateSet, operation, p.delayedSet, unix.EPOLLIN|unix.EPOLLONESHOT)
 }
 
-// Adopt returns the connection to use instead of connection, which no other goroutine may be using. That
-// is connection itself if it is not a TCP socket or cannot be taken over.
-func (p *Poller) Adopt(connection net.Conn) net.Conn {
+// AdoptClient closes connection, which no other goroutine may be using, and returns its replacement.
+func (p *Poller) AdoptClient(connection net.Conn) (*Socket, error) {
+	return p.adoptSocket(connection, false)
+}
+
+// AdoptPeer is AdoptClient for a connection with another node. Its input is never delayed, and its task is urgent.
+func (p *Poller) AdoptPeer(connection net.Conn) (*Socket, error) {
+	return p.adoptSocket(connection, true)
+}
+
+func (p *Poller) adoptSocket(connection net.Conn, isPeer bool) (*Socket, error) {
+	// Closing the original descriptor is the only way to remove it from Go's poller.
+	defer connection.Close() //nolint:errcheck // nothing has been written that it could lose
 	tcp, isTCP := connection.(*net.TCPConn)
 	if !isTCP {
-		return connection
+		return nil, fmt.Errorf("netbatch: connection has type %T, expected *net.TCPConn", connection)
 	}
-	s := newSocket(p, connection)
 	raw, err := tcp.SyscallConn()
-	if err != nil || raw.Control(func(original uintptr) { s.descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) }) != nil || err != nil {
-		return connection
+	if err != nil {
+		return nil, err
+	}
+	s := newSocket(p, connection, isPeer)
+	controlErr := raw.Control(func(original uintptr) { s.descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	if err := errors.Join(controlErr, err); err != nil {
+		return nil, err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isClosed || controlSet(s.set, unix.EPOLL_CTL_ADD, s.descriptor, socketEvents) != nil {
-		_ = unix.Close(s.descriptor)
-		return connection
+	if err = net.ErrClosed; !p.isClosed {
+		err = controlSet(s.set, unix.EPOLL_CTL_ADD, s.descriptor, socketEvents)
+	}
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(s.descriptor))
 	}
 	p.sockets[int32(s.descriptor)] = s
-	// Closing the original descriptor is the only way to remove it from Go's poller.
-	_ = connection.Close()
-	return s
+	return s, nil
 }
 
 // Close closes the sockets that are still open, and stops the Poller.
@@ -106,25 +132,29 @@ func (p *Poller) Close() error {
 	for _, s := range sockets {
 		_ = s.Close()
 	}
-	err := p.file.Close()
-	<-p.stopped
-	return errors.Join(err, unix.Close(p.delayedSet), unix.Close(p.timer))
+	err := p.file.SetReadDeadline(time.Now())
+	p.Loop.Close()
+	return errors.Join(err, p.closeDescriptors())
 }
 
-func (p *Poller) run() {
-	defer close(p.stopped)
-	raw, err := p.file.SyscallConn()
-	for err == nil {
-		// Read waits for the set whenever the function returns false, and fails once file is closed.
-		err = raw.Read(func(uintptr) bool { return p.handleEvents() })
+func (p *Poller) closeDescriptors() error {
+	return errors.Join(p.file.Close(), unix.Close(p.delayedSet), unix.Close(p.timer))
+}
+
+// FetchEvents implements eventloop.Source.
+func (p *Poller) FetchEvents(mayWait bool) bool {
+	if !mayWait {
+		return p.tryFetch(0)
 	}
+	// Read waits for the set whenever the function returns false, and fails after Close.
+	return p.raw.Read(p.tryFetch) == nil
 }
 
-// handleEvents reports whether immediateSet may have more events.
-func (p *Poller) handleEvents() bool {
+// DispatchEvents implements eventloop.Source.
+func (p *Poller) DispatchEvents() {
 	p.Meter.StartTurn()
 	defer p.Meter.EndTurn()
-	events := takeEvents(p.immediateSet, p.immediateEvents[:])
+	events := p.fetched
 	for i, event := range events {
 		switch int(event.Fd) {
 		case p.delayedSet:
@@ -138,13 +168,15 @@ func (p *Poller) handleEvents() bool {
 			p.collectInput(events[i : i+1])
 		}
 	}
-	mark := p.config.TakeMark()
+	if len(p.woken) == 0 {
+		return
+	}
+	mark, now := p.config.TakeMark(), time.Since(clockOrigin)
 	for _, s := range p.woken {
-		s.wakeReader(mark)
+		s.wakeReader(mark, now)
 	}
 	clear(p.woken)
 	p.woken = p.woken[:0]
-	return len(events) == maxEventCount
 }
 
 func (p *Poller) startInterval() {
