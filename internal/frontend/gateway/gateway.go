@@ -94,7 +94,6 @@ type Gateway struct {
 	readGroups        readGroups
 	executions        *forwarding.ExecutionPool
 	DirectReadCounts  DirectReadCounts
-	retryGates        retryGates
 	Reservations      reservation.Table
 	RowLocks          rowlock.Service
 	CommitCounts      CommitCounts

@@ -25,17 +25,13 @@ type retryState struct {
 	// holder is nil while reservationCount is 0.
 	holder           *reservation.Holder
 	reservationCount int
-	// leaveGate is nil unless the transaction has entered a retry gate.
-	leaveGate func()
 }
 
 // prepareRetry follows an attempt that left footprint, and whose reconnaissance gave stale.
 func (w *writeCoordinator) prepareRetry(t *transaction, r *retryState, stale *guess, footprint *txn.Footprint) {
 	r.staleCount++
 	r.staleRowCount += stale.recorder.GetAccesses().CountKeys() + stale.rows.readSize.SpanRowCount
-	switch {
-	case t.isGlobal:
-	case (r.staleCount >= reserveAfter || r.staleRowCount >= reserveAfterRowCount) && !sql.IsPassStep(t.getHintKey()):
+	if !t.isGlobal && (r.staleCount >= reserveAfter || r.staleRowCount >= reserveAfterRowCount) && !sql.IsPassStep(t.getHintKey()) {
 		scope := reservation.Scope(min(r.reservationCount/attemptsPerScope, int(reservation.ScopeRelations)))
 		r.reservationCount++
 		if r.holder == nil {
@@ -43,15 +39,10 @@ func (w *writeCoordinator) prepareRetry(t *transaction, r *retryState, stale *gu
 		}
 		duration := time.Duration(scope+1) * (minReservationDuration + reservationDurationFactor*stale.duration)
 		r.holder.Reserve(reservation.BuildSpans(footprint, scope), duration)
-	case r.staleCount == gateRetriesAfter:
-		r.leaveGate = w.enterRetryGate(t, footprint)
 	}
 }
 
 func (w *writeCoordinator) finishRetries(r *retryState) {
-	if r.leaveGate != nil {
-		r.leaveGate()
-	}
 	if r.holder != nil {
 		r.holder.Release()
 	}
