@@ -48,6 +48,8 @@ type nodeSettings struct {
 	// ClockOffset is added to the wall clock, so that the generated logs are current.
 	ClockOffset                           time.Duration
 	IsSubmitting, IsMeasuring, IsFinished bool
+	// WritesCheckpoint makes a node of a zone answer once its changed rows are stored.
+	WritesCheckpoint bool
 	// ReportsUsage asks for the CPU times and the memory, which are too costly for every poll.
 	ReportsUsage bool
 }

@@ -44,6 +44,8 @@ type ZonePhase struct {
 	TransactionsPerSecond float64 `json:"transactions_per_second"`
 	// CPUMicrosecondsPerCopy is the CPU time of all nodes for one transaction.
 	CPUMicrosecondsPerCopy float64 `json:"cpu_us_per_copy"`
+	// StoredCPUMicrosecondsPerCopy also counts the checkpoint of the rows that were still unsaved at the end.
+	StoredCPUMicrosecondsPerCopy float64 `json:"cpu_us_per_stored_copy"`
 	Usage
 }
 
@@ -90,7 +92,9 @@ func RunZone(ctx context.Context, options Options) (_ *ZoneReport, err error) {
 	if err != nil {
 		return nil, err
 	}
-	report.CatchUp = c.measurePhase(catchUp, w, w.getDuration())
+	if report.CatchUp, err = c.measurePhase(catchUp, w, w.getDuration()); err != nil {
+		return nil, err
+	}
 	options.printProgress("comparing the stored rows with serial execution")
 	rows, err := c.summarizeRows()
 	if err == nil && !slices.Equal(rows, input.Rows) {
@@ -138,26 +142,36 @@ func (c *cluster) runPacedPhase(ctx context.Context, paced *phase) (*ZoneReport,
 		lags = append(lags, lag)
 		return paced.isApplied(statuses)
 	})
-	if c.settings.IsMeasuring = false; err != nil {
+	if err != nil {
 		return nil, err
 	}
 	slices.Sort(lags)
 	count, finalLag := float64(paced.countTransactions()), max(0, w.last[0].Zone.Now.Sub(paced.End)-longestDelay)
+	measured, err := c.measurePhase(paced, w, c.options.Duration+finalLag)
+	c.settings.IsMeasuring = false
 	return &ZoneReport{
 		OfferedRate: count / c.options.Duration.Seconds(), ReplayedShare: float64(paced.ReplayedCount) / count, CrossBorderShare: float64(paced.CrossBorderCount) / count,
-		Paced:       c.measurePhase(paced, w, c.options.Duration+finalLag),
+		Paced:       measured,
 		MedianLagMS: convertToMilliseconds(lags[len(lags)/2]), MaxLagMS: convertToMilliseconds(lags[len(lags)-1]),
 		FinalLagMS: convertToMilliseconds(finalLag), IsRateHeld: finalLag <= maxHeldLag,
-	}, nil
+	}, err
 }
 
-func (c *cluster) measurePhase(measured *phase, w window, duration time.Duration) ZonePhase {
-	var cpuTime time.Duration
-	for i := range w.last {
-		cpuTime += w.last[i].CPUTime - w.first[i].CPUTime
-	}
+// measurePhase must follow the end of w at once.
+func (c *cluster) measurePhase(measured *phase, w window, duration time.Duration) (ZonePhase, error) {
+	c.settings.WritesCheckpoint = true
+	_, checkpointErr := c.pollNodes()
+	c.settings.WritesCheckpoint = false
+	stored, err := c.pollUsage()
 	count := float64(measured.countTransactions())
-	return ZonePhase{count / duration.Seconds(), float64(cpuTime.Microseconds()) / count, c.measureUsage(w)}
+	measureCopy := func(last []nodeStatus) float64 {
+		var cpuTime time.Duration
+		for i := range last {
+			cpuTime += last[i].CPUTime - w.first[i].CPUTime
+		}
+		return float64(cpuTime.Microseconds()) / count
+	}
+	return ZonePhase{count / duration.Seconds(), measureCopy(w.last), measureCopy(stored), c.measureUsage(w)}, errors.Join(checkpointErr, err)
 }
 
 // summarizeRows lets all nodes write a checkpoint, and describes their storage by home.
@@ -181,10 +195,12 @@ func (c *cluster) summarizeRows() ([]rowSummary, error) {
 func (r *ZoneReport) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "The logs hold %.0f transactions a second: %.1f%% cross-border, %.1f%% local and replayed, and the others as write sets\n\n",
 		r.OfferedRate, 100*r.CrossBorderShare, 100*r.ReplayedShare)
-	fmt.Fprintf(w, "In real time: %.0f transactions a second, %.1f us for each copy\n", r.Paced.TransactionsPerSecond, r.Paced.CPUMicrosecondsPerCopy)
+	fmt.Fprintf(w, "In real time: %.0f transactions a second, %.1f us for each copy, or %.1f with the last checkpoint\n",
+		r.Paced.TransactionsPerSecond, r.Paced.CPUMicrosecondsPerCopy, r.Paced.StoredCPUMicrosecondsPerCopy)
 	fmt.Fprintf(w, "%s. Lag: median %.0f ms, maximum %.0f ms, at the end %.0f ms\n", formatVerdict(r.IsRateHeld), r.MedianLagMS, r.MaxLagMS, r.FinalLagMS)
 	r.Paced.writeText(w)
-	fmt.Fprintf(w, "Catching up: %.0f transactions a second, %.1f us for each copy\n", r.CatchUp.TransactionsPerSecond, r.CatchUp.CPUMicrosecondsPerCopy)
+	fmt.Fprintf(w, "Catching up: %.0f transactions a second, %.1f us for each copy, or %.1f with the last checkpoint\n",
+		r.CatchUp.TransactionsPerSecond, r.CatchUp.CPUMicrosecondsPerCopy, r.CatchUp.StoredCPUMicrosecondsPerCopy)
 	r.CatchUp.writeText(w)
 	fmt.Fprintf(w, "The %d stored rows equal those of serial execution\n", r.RowCount)
 }

@@ -30,7 +30,40 @@ type zoneFeed struct {
 	// sources holds the replica to which this node's executor has sent its last request.
 	sources  [txn.Global + 1]atomic.Uint32
 	requests chan message.Message
-	meter    stagetime.Meter
+	workers  [txn.Global + 1]sliceWorker
+}
+
+// sliceWorker is a feed.Worker with its own goroutine. A log server also has one for each home.
+type sliceWorker struct {
+	tasks chan func() error
+	meter stagetime.Meter
+}
+
+// ScheduleTask implements feed.Worker.
+func (w *sliceWorker) ScheduleTask(_ int, task func() error) error {
+	w.tasks <- task
+	return nil
+}
+
+func (f *zoneFeed) runWorker(w *sliceWorker) (err error) {
+	for err == nil {
+		task := <-w.tasks
+		w.meter.StartTurn()
+		err = task()
+		w.meter.EndTurn()
+		f.transport.Flush()
+	}
+	return err
+}
+
+// findBusiestWorker returns the reading of the worker that has run the longest.
+func (f *zoneFeed) findBusiestWorker() (busiest stagetime.Reading) {
+	for home := range f.workers {
+		if reading := f.workers[home].meter.GetReading("slicing", ""); reading.BusyTime >= busiest.BusyTime {
+			busiest = reading
+		}
+	}
+	return busiest
 }
 
 // getArrivalDelay returns the time from a seal of home until the log or mirror in measuredRegion has committed its batch.
@@ -50,6 +83,9 @@ func openZoneFeed(p *nodeProcess) (_ *zoneFeed, err error) {
 		}
 		if replica == p.Self {
 			f.publishers[home] = feed.NewPublisher(p.topology, stream, f.logs[home], p.transport.Queue)
+			worker := &f.workers[home]
+			worker.tasks, f.publishers[home].SliceWorker = make(chan func() error, maxQueuedRequestCount), worker
+			p.startGoroutine(func() error { return f.runWorker(worker) })
 		}
 	}
 	return f, nil
@@ -89,7 +125,6 @@ func (f *zoneFeed) run(ctx context.Context, reads *readclient.Client) (err error
 		for range len(f.requests) {
 			err = errors.Join(err, f.handleRequest(<-f.requests, reads))
 		}
-		f.meter.StartTurn()
 		now := clock.ReadProcessClock()
 		deadline := now.Add(time.Second)
 		for _, publisher := range f.publishers {
@@ -98,8 +133,6 @@ func (f *zoneFeed) run(ctx context.Context, reads *readclient.Client) (err error
 				deadline = min(deadline, publisher.GetNextDeadline(), now.GetNextMultiple(feedInterval))
 			}
 		}
-		f.meter.EndTurn()
-		f.transport.Flush()
 		timer.Reset(deadline.Sub(clock.ReadProcessClock()))
 	}
 	return err

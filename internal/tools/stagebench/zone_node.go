@@ -95,12 +95,15 @@ func (n *zoneNode) deliver(m message.Message) {
 }
 
 func (n *zoneNode) fillStatus(settings nodeSettings, status *nodeStatus) (err error) {
+	if settings.WritesCheckpoint || settings.IsFinished {
+		n.writeCheckpoint()
+	}
 	if settings.IsFinished {
 		status.Zone.Rows, err = n.summarizeStorage()
 	}
 	zone := &status.Zone
 	zone.Now, zone.IsCaughtUp, zone.CheckpointCount = clock.ReadProcessClock(), n.executor.IsCaughtUp(), n.executor.GetCheckpointCount()
-	status.Stages = append(append(status.Stages, n.executor.ListStages()...), n.feed.meter.GetReading("slicing", ""))
+	status.Stages = append(append(status.Stages, n.executor.ListStages()...), n.feed.findBusiestWorker())
 	// The frontiers come first, so that the pending transactions include all below them.
 	for home := range n.topology.GetRegions().All() {
 		zone.Frontiers = append(zone.Frontiers, n.executor.GetFrontier(home).Time)
@@ -109,11 +112,14 @@ func (n *zoneNode) fillStatus(settings nodeSettings, status *nodeStatus) (err er
 	return err
 }
 
-func (n *zoneNode) summarizeStorage() (summaries []rowSummary, err error) {
+func (n *zoneNode) writeCheckpoint() {
 	// The first checkpoint may have started before the last write.
 	for target := n.executor.GetCheckpointCount() + 2; n.executor.GetCheckpointCount() < target; time.Sleep(pollInterval) {
 		n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.RequestCheckpoint() })
 	}
+}
+
+func (n *zoneNode) summarizeStorage() (summaries []rowSummary, err error) {
 	summaries = make([]rowSummary, len(regionNames))
 	for home := range n.topology.GetRegions().All() {
 		span := txn.Span{Start: txn.NewKey(home, 0), End: txn.NewKey(home, math.MaxUint32)}
