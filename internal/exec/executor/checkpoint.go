@@ -21,11 +21,12 @@ const (
 	stateVersion = 4
 	// progressInterval is the time between reports of the durable checkpoint to the logs.
 	progressInterval = time.Second
-	// earlyCheckpointRowCount is the number of changed rows that starts a checkpoint ahead of time.
-	earlyCheckpointRowCount = 300_000
-	// maxDirtyRowCount is the number of changed rows at which the node stops taking batches until the
+	// A checkpoint starts ahead of time at minEarlyRowCount changed rows, or one for each cacheBytesPerDirtyRow of the row cache if
+	// that is more. A longer one stores a hot row less often, and causes fewer compactions.
+	minEarlyRowCount, cacheBytesPerDirtyRow = 300_000, 4096
+	// maxEarlyRowCount keeps a checkpoint within a few seconds. That many further rows make the node stop taking batches until the
 	// checkpoint in progress is durable.
-	maxDirtyRowCount = 4 * earlyCheckpointRowCount
+	maxEarlyRowCount = 900_000
 )
 
 // checkpointer captures and restores the state of an Executor, and tracks what the durable checkpoint covers.
@@ -66,11 +67,15 @@ func (x *Executor) IsCheckpointUrgent() bool {
 }
 
 func (cp *checkpointer) isCheckpointUrgent() bool {
-	return cp.shards.GetStatistics().DirtyCount >= earlyCheckpointRowCount || cp.shards.IsCheckpointUrgent() || len(cp.dropped.spans) > 0 || cp.backlog.transfers.IsCheckpointAwaited()
+	return cp.shards.GetStatistics().DirtyCount >= cp.getEarlyRowCount() || cp.shards.IsCheckpointUrgent() || len(cp.dropped.spans) > 0 || cp.backlog.transfers.IsCheckpointAwaited()
+}
+
+func (cp *checkpointer) getEarlyRowCount() int {
+	return min(max(cp.shards.CacheBytes/cacheBytesPerDirtyRow, minEarlyRowCount), maxEarlyRowCount)
 }
 
 func (cp *checkpointer) isCheckpointOverdue() bool {
-	return cp.shards.CountUnslicedChanges() >= maxDirtyRowCount || cp.shards.IsCheckpointOverdue()
+	return cp.shards.CountUnslicedChanges() >= cp.getEarlyRowCount()+maxEarlyRowCount || cp.shards.IsCheckpointOverdue()
 }
 
 // describeLayout returns the facts of the topology that this node's stored data depends on. They are
