@@ -154,9 +154,10 @@ func (e *homeEngine) admitArrivals(maxKeyCount int) error {
 	batchCount := 0
 	for firstBytes := e.admittedBytes; batchCount < len(e.arrivals) && (e.admittedBytes-firstBytes)/encodedKeyBytes <= maxKeyCount; batchCount++ {
 		batch := &e.arrivals[batchCount]
+		prefetchArrivals(batch.records)
 		for i := range batch.records {
-			if i%prefetchTransactionCount == 0 {
-				e.prefetchArrivals(batch.records[i:])
+			if next := i + prefetchTransactionCount; next < len(batch.records) {
+				prefetchElements(batch.records[next].encoded)
 			}
 			isQueued, err := e.tryEnqueue(&batch.records[i])
 			if !isQueued && err == nil {

@@ -52,8 +52,10 @@ type installQueue struct {
 	// writes holds the local writes of each record in turn, and hashes is parallel to it.
 	writes []queuedWrite
 	hashes []versionlog.Hash
-	// The elements before recordIndex and writeIndex have been removed. Those before prefetchedIndex are in the processor's cache.
-	recordIndex, writeIndex, prefetchedIndex int
+	// The elements before recordIndex and writeIndex have been removed.
+	recordIndex, writeIndex int
+	// These are the first writes whose slots and entries have not been prefetched.
+	slotIndex, entryIndex int
 
 	// These are buffers.
 	deltas     []row.Delta
@@ -69,7 +71,7 @@ func (q *installQueue) reclaimRemoved() {
 		return
 	}
 	q.records, q.writes, q.hashes = slices.Delete(q.records, 0, q.recordIndex), slices.Delete(q.writes, 0, q.writeIndex), slices.Delete(q.hashes, 0, q.writeIndex)
-	q.recordIndex, q.writeIndex, q.prefetchedIndex = 0, 0, 0
+	q.recordIndex, q.writeIndex, q.slotIndex, q.entryIndex = 0, 0, 0, 0
 	switch {
 	case len(q.records) > 0:
 		q.deltas = q.deltas[len(q.deltas):]
@@ -147,11 +149,8 @@ func (e *homeEngine) dequeueRecord() (*queuedRecord, []queuedWrite, []versionlog
 // releaseQueued releases the queued records at or below limit, and returns the number of their writes.
 func (e *homeEngine) releaseQueued(limit txn.Position) (keyCount int, _ error) {
 	for q := &e.queue; q.recordIndex < len(q.records) && !limit.Less(q.records[q.recordIndex].position); {
-		if q.writeIndex >= q.prefetchedIndex {
-			q.prefetchedIndex = min(q.writeIndex+prefetchKeyCount, len(q.hashes))
-			e.rows.log.PrefetchForWrites(q.hashes[q.writeIndex:q.prefetchedIndex])
-		}
 		record, writes, hashes := e.dequeueRecord()
+		e.prefetchQueued()
 		keyCount += len(writes)
 		isInstallable, err := e.prepareWrites(record.position, writes, hashes)
 		switch {
@@ -166,6 +165,18 @@ func (e *homeEngine) releaseQueued(limit txn.Position) (keyCount int, _ error) {
 		}
 	}
 	return keyCount, nil
+}
+
+// prefetchQueued starts to load the rows of the next writes, so that their cache misses overlap with the current ones.
+func (e *homeEngine) prefetchQueued() {
+	const entryDistance, slotDistance = 8, 20
+	q, log := &e.queue, e.rows.log
+	for end := min(q.writeIndex+slotDistance, len(q.hashes)); q.slotIndex < end; q.slotIndex++ {
+		log.StartSlotPrefetch(q.hashes[q.slotIndex])
+	}
+	for end := min(q.writeIndex+entryDistance, len(q.hashes)); q.entryIndex < end; q.entryIndex++ {
+		log.StartEntryPrefetch(q.hashes[q.entryIndex])
+	}
 }
 
 // prepareWrites loads the versions that writes supersede, which snapshots still read, and collects their personal values. It returns

@@ -57,6 +57,16 @@ func (c *outboxChunk) decodeAt(offset int, entry *outboxEntry) (end int) {
 	return len(c.data) - len(r.GetRemaining())
 }
 
+// isRetainedWhole reports whether isRetained holds for every entry of c. It decodes them into entry.
+func (c *outboxChunk) isRetainedWhole(entry *outboxEntry, isRetained func(*outboxEntry) bool) bool {
+	for offset := 0; offset < len(c.data); {
+		if offset = c.decodeAt(offset, entry); !isRetained(entry) {
+			return false
+		}
+	}
+	return true
+}
+
 // outboxChunks is the entries, oldest first.
 type outboxChunks struct {
 	chunks []outboxChunk
@@ -130,7 +140,7 @@ func (o *outboxChunks) sweep(isDue func(chunkIndex int) bool, isRetained func(*o
 	o.chunks = nil
 	for i := range chunks {
 		c := &chunks[i]
-		if c.decodeAt(c.lastOffset, &entry); !isDue(i) && isRetained(&entry) {
+		if c.decodeAt(c.lastOffset, &entry); isRetained(&entry) && (!isDue(i) || c.isRetainedWhole(&entry, isRetained)) {
 			o.chunks = append(o.chunks, *c)
 			continue
 		}

@@ -44,21 +44,10 @@ func prefetchElements[T any](elements []T) {
 	prefetch.GetArrayRange(elements[:len(elements):len(elements)], maxPrefetchBytes).Prefetch()
 }
 
-// prefetchArrivals prefetches the first few of records, and the free transactions into which they will be decoded.
-func (e *homeEngine) prefetchArrivals(records []arrival) {
-	// The buffers of a free transaction have the capacity of its largest record so far.
-	const typicalBufferBytes = 256
-	records = getPrefetchGroup(records)
-	free := e.free[max(len(e.free)-len(records), 0):]
-	for _, t := range free {
-		prefetch.GetObjectRange(t).Prefetch()
-	}
-	for i := range records {
+// prefetchArrivals prefetches the first few of records.
+func prefetchArrivals(records []arrival) {
+	for i := range getPrefetchGroup(records) {
 		prefetchElements(records[i].encoded)
-	}
-	for _, t := range free {
-		t.decoder.PrefetchBuffers(typicalBufferBytes)
-		prefetch.GetArrayRange(t.keys, typicalBufferBytes/2).Prefetch()
 	}
 }
 

@@ -88,12 +88,8 @@ func (l *Log) Prefetch(hashes []Hash) {
 	l.prefetchSlots(hashes)
 	addresses := make([]address, 0, typicalHashCount)
 	for _, hash := range hashes {
-		t := l.getTable(hash)
-		for index := t.getFirstIndex(hash); atomic.LoadUint64(&t.slots[index]) != 0; index = t.getNextIndex(index) {
-			if slot := atomic.LoadUint64(&t.slots[index]); getSlotHash(slot) == hash {
-				addresses = append(addresses, address(slot))
-				break
-			}
+		if a, isFound := l.findAddress(hash); isFound {
+			addresses = append(addresses, a)
 		}
 	}
 	var sum byte
@@ -102,6 +98,30 @@ func (l *Log) Prefetch(hashes []Hash) {
 		sum += data[0] + data[min(cacheLineSize, len(data)-1)] + data[min(2*cacheLineSize, len(data)-1)]
 	}
 	runtime.KeepAlive(sum)
+}
+
+// StartSlotPrefetch starts to load the first slot of hash, and returns at once.
+func (l *Log) StartSlotPrefetch(hash Hash) {
+	t := l.getTable(hash)
+	prefetch.GetObjectRange(&t.slots[t.getFirstIndex(hash)]).Prefetch()
+}
+
+// StartEntryPrefetch starts to load the newest version of hash. It should follow StartSlotPrefetch by a few hundred nanoseconds.
+func (l *Log) StartEntryPrefetch(hash Hash) {
+	const headerAndKeyBytes = 80
+	if a, isFound := l.findAddress(hash); isFound {
+		prefetch.GetArrayRange(l.getBytes(a), headerAndKeyBytes).Prefetch()
+	}
+}
+
+// findAddress returns the newest version of the first key that has hash.
+func (l *Log) findAddress(hash Hash) (_ address, isFound bool) {
+	t := l.getTable(hash)
+	for index := t.getFirstIndex(hash); ; index = t.getNextIndex(index) {
+		if slot := atomic.LoadUint64(&t.slots[index]); slot == 0 || getSlotHash(slot) == hash {
+			return address(slot), slot != 0
+		}
+	}
 }
 
 // PrefetchForWrites is Prefetch, and also prefetches the memory to which a Write of each of hashes appends.

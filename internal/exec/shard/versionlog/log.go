@@ -210,8 +210,8 @@ func (l *Log) Write(key txn.Key, hash Hash, version *storage.Version) (isFirst b
 }
 
 func (l *Log) isDirtyAt(newest *Entry, a address) bool {
-	// The first comparison spares most cache misses in l.dirty.
-	return a-l.epochStart < l.next-l.epochStart && int(newest.link) < len(l.dirty) && l.dirty[newest.link] == a
+	// An entry of this epoch that is not dirty has link 0. So no cache miss in l.dirty is needed.
+	return len(l.dirty) > 0 && a-l.epochStart < l.next-l.epochStart && (newest.link > 0 || l.dirty[0] == a)
 }
 
 // IsDirty reports whether key is in the next checkpoint.
