@@ -32,7 +32,8 @@ type homePace struct {
 	sharedAt [txn.Global]txn.Time
 	// allowedBytes is the size of the unfinished transactions up to which the home does not wait.
 	allowedBytes int
-	// advancedAt is when the home last did not have to wait, or when its unfinished transactions last shrank from previousBytes.
+	isWaiting    bool
+	// advancedAt is when the home began to wait, or when its unfinished transactions last shrank from previousBytes.
 	advancedAt    txn.Time
 	previousBytes int
 }
@@ -56,14 +57,14 @@ func (e *Engine) IsAheadOfExecution(now txn.Time, home txn.Home, sealTime txn.Ti
 	pace.allowedBytes = min(pace.allowedBytes, byteCount+stalledGrowthBytes)
 	isAhead := byteCount > max(maxBytes, pace.allowedBytes) && e.exceedsLead(home, backlogged)
 	switch {
-	case !isAhead || byteCount < pace.previousBytes:
+	case !isAhead || !pace.isWaiting || byteCount < pace.previousBytes:
 	case now.HasElapsed(pace.advancedAt, pacingTimeout):
 		pace.allowedBytes, isAhead = byteCount+stalledGrowthBytes, false
 	default:
 		pace.previousBytes = byteCount
 		return true
 	}
-	pace.advancedAt, pace.previousBytes = now, byteCount
+	pace.isWaiting, pace.advancedAt, pace.previousBytes = isAhead, now, byteCount
 	return isAhead
 }
 
@@ -79,5 +80,7 @@ func (e *Engine) exceedsLead(home txn.Home, backlogged txn.HomeSet) bool {
 		}
 	}
 	e.surveyDistributed()
-	return e.lowestCommitted[home].Time < appendedTime.Add(-maxExecutionLead)
+	// A transaction behind one that is in doubt waits for another region, which must not delay the others.
+	lowest := e.lowestCommitted[home]
+	return lowest.Time < appendedTime.Add(-maxExecutionLead) && lowest.Less(e.lowestUndecided) && (e.quarantine == nil || !e.quarantine.ContainsPosition(lowest))
 }

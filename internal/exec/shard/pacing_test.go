@@ -67,7 +67,22 @@ func TestHomeWaitsForTheBacklogOfAHomeThatSharesItsTransactions(t *testing.T) {
 	require.False(t, h.engine.IsAheadOfExecution(now, eu, h.now, 0), "a home that is slow or cut off has no backlog here")
 	require.False(t, h.engine.IsAheadOfExecution(h.now, eu, h.now, txn.NewHomeSet(br)), "clients wait for a current batch")
 
+	require.Zero(t, h.appendUntilAhead(now))
 	require.InDelta(t, 1500, h.appendUntilAhead(now.Add(time.Second)), 250, "a stalled home allows a bounded growth")
 	h.seal(br, nil, nil)
 	require.False(t, h.engine.IsAheadOfExecution(now.Add(time.Second), eu, h.now, txn.NewHomeSet(br)))
+}
+
+func TestHomeWaitsForAnotherNodeButNotForAQuarantine(t *testing.T) {
+	z := newZone(t, 2, smallPendingLimits)
+	engine := z.engines[0]
+	z.isLost = func(m message.Message) bool { return m.To == 1 }
+	z.submit(txn.NoInputLimit, slices.Repeat([]tally{z.buildRemoteScan(0)}, 8)...)
+	first := txn.NewLocalPosition(z.lastSeal, txn.Stream{Home: eu}, 0)
+	require.False(t, engine.IsAheadOfExecution(z.now, eu, z.now, 0))
+	z.runTicks(10)
+	z.submit(txn.NoInputLimit)
+	require.True(t, engine.IsAheadOfExecution(z.now, eu, z.now, 0))
+	engine.BuildQuarantine(0, []*shard.Quarantine{{Positions: []txn.Position{first}}})
+	require.False(t, engine.IsAheadOfExecution(z.now, eu, z.now, 0))
 }
