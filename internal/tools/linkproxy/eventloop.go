@@ -2,6 +2,7 @@ package linkproxy
 
 import (
 	"container/heap"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -28,6 +29,7 @@ const (
 // which may be closed and reused between the wait and the handling of its event.
 const (
 	eventTimer = iota
+	eventAddition
 	eventSource
 )
 
@@ -40,6 +42,11 @@ func readClock() time.Duration { return time.Since(clockOrigin) }
 type eventLoop struct {
 	epoll, timer     int
 	totalQueuedBytes *atomic.Int64 // shared by all loops
+
+	// added holds the connections that run has not adopted yet, which the eventfd addition signals. A busy loop rarely releases mutex.
+	addedMutex sync.Mutex
+	added      []*stream
+	addition   int
 
 	mutex         sync.Mutex
 	streams       map[int32]*stream
@@ -58,12 +65,15 @@ func newEventLoop(totalQueuedBytes *atomic.Int64) (*eventLoop, error) {
 		totalQueuedBytes: totalQueuedBytes, streams: map[int32]*stream{}, timerDue: timerDisarmed,
 		readBuffer: make([]byte, readBufferSize), vectors: make([][]byte, 0, maxChunksPerWrite),
 	}
-	var epollErr, timerErr error
+	var epollErr, timerErr, additionErr error
+	l.addition, additionErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	l.epoll, epollErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	l.timer, timerErr = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
-	// Edge triggering reports each expiry once, so the timer never needs a read.
+	// Edge triggering reports each expiry and signal once, so neither needs a read.
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Pad: eventTimer}
-	if err := errors.Join(epollErr, timerErr, unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, l.timer, &event)); err != nil {
+	additionEvent := unix.EpollEvent{Events: event.Events, Pad: eventAddition}
+	if err := errors.Join(epollErr, timerErr, additionErr, unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, l.timer, &event),
+		unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, l.addition, &additionEvent)); err != nil {
 		l.close()
 		return nil, fmt.Errorf("create event loop: %w", err)
 	}
@@ -88,6 +98,7 @@ func (l *eventLoop) handleEvents(events []unix.EpollEvent) (isDone bool, err err
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := readClock()
+	l.adoptAddedLocked(now)
 	for _, event := range events {
 		if s := l.streams[event.Fd]; event.Pad == eventTimer {
 			l.timerDue = timerDisarmed
@@ -222,29 +233,39 @@ func (l *eventLoop) recordErrorLocked(err error) {
 	}
 }
 
-// addStreamPair takes ownership of s and its reverse, and forwards the preamble.
-func (l *eventLoop) addStreamPair(s *stream, getConditions func(link) conditions) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, each := range [...]*stream{s, s.reverse} {
-		l.lastID++
-		each.id, each.conditions = l.lastID, getConditions(each.link)
-		l.streams[each.id] = each
+// addStreamPair takes ownership of s and its reverse, whose conditions are current.
+func (l *eventLoop) addStreamPair(s *stream) {
+	l.addedMutex.Lock()
+	l.added = append(l.added, s)
+	l.addedMutex.Unlock()
+	_, _ = unix.Write(l.addition, binary.NativeEndian.AppendUint64(nil, 1)) // it fails only after 2^64 signals
+}
+
+// adoptAddedLocked registers the added connections, and forwards their preambles.
+func (l *eventLoop) adoptAddedLocked(now time.Duration) {
+	l.addedMutex.Lock()
+	added := l.added
+	l.added = nil
+	l.addedMutex.Unlock()
+	for _, s := range added {
+		for _, each := range [...]*stream{s, s.reverse} {
+			l.lastID++
+			each.id, l.streams[l.lastID] = l.lastID, each
+		}
+		if !s.isCut {
+			l.recordErrorLocked(s.enqueue(s.link.Append(nil), now))
+			l.totalQueuedBytes.Add(s.queuedBytes)
+		}
+		l.scheduleLocked(s, now)
+		l.scheduleLocked(s.reverse, now)
 	}
-	now := readClock()
-	if !s.isCut {
-		l.recordErrorLocked(s.enqueue(s.link.Append(nil), now))
-		l.totalQueuedBytes.Add(s.queuedBytes)
-	}
-	l.scheduleLocked(s, now)
-	l.scheduleLocked(s.reverse, now)
-	l.wakeByLocked(now)
 }
 
 func (l *eventLoop) updateConditions(getConditions func(link) conditions) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := readClock()
+	l.adoptAddedLocked(now)
 	for _, s := range l.streams {
 		l.unscheduleLocked(s)
 		wasCut := s.isCut
@@ -272,8 +293,12 @@ func (l *eventLoop) stop() {
 // close releases all descriptors. run must not be running.
 func (l *eventLoop) close() {
 	for _, s := range l.streams {
+		_ = unix.Close(s.source.descriptor)
+	}
+	for _, s := range l.added {
 		s.closeSockets()
 	}
+	_ = unix.Close(l.addition)
 	_ = unix.Close(l.timer)
 	_ = unix.Close(l.epoll)
 }

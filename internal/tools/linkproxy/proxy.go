@@ -188,8 +188,9 @@ func (p *Proxy) openStream(ctx context.Context, source net.Conn, destination txn
 	s.capture, s.reverse.capture = p.captures[regionPair{from.Region, to.Region}], p.captures[regionPair{to.Region, from.Region}]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	s.conditions, s.reverse.conditions = p.getConditionsLocked(s.link), p.getConditionsLocked(s.reverse.link)
 	// The connections that a node has dialed share a loop, so that one wakeup serves much of a broadcast.
-	p.loops[int(preamble.Source)%len(p.loops)].addStreamPair(s, p.getConditionsLocked)
+	p.loops[int(preamble.Source)%len(p.loops)].addStreamPair(s)
 	return nil
 }
 
