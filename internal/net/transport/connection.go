@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/message"
@@ -13,7 +14,8 @@ import (
 )
 
 const (
-	dialTimeout = 2 * time.Second
+	dialTimeout        = 2 * time.Second
+	defaultIdleTimeout = 15 * time.Second
 	// writeTimeout is how long a connection may make no progress before it is replaced.
 	writeTimeout = 5 * time.Second
 )
@@ -28,6 +30,8 @@ type connection struct {
 	// endpoint, which is the peer's, and connectionID are those of the preamble.
 	endpoint     Endpoint
 	connectionID ClusterID
+	// wasUsed is set by each message in either direction.
+	wasUsed atomic.Bool
 
 	// mutex guards the remaining fields, and is held from taking a batch until it is written.
 	mutex  sync.Mutex

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 
 	"github.com/domicile-db/domicile/internal/base/message"
@@ -64,7 +63,7 @@ func (c *connection) runReader() {
 
 func (c *connection) receiveMessages(task *eventloop.Task) error {
 	source, t := c.peer, c.peer.transport
-	deliveries := &deliveryReader{input: c.stream, transport: t, task: task, meter: &source.receiveMeter}
+	deliveries := &deliveryReader{connection: c, transport: t, task: task, meter: &source.receiveMeter}
 	defer source.receiveMeter.EndTurn()
 	defer deliveries.finishDeliveries()
 	reader := bufio.NewReaderSize(deliveries, readBufferSize)
@@ -91,7 +90,7 @@ func (c *connection) receiveMessages(task *eventloop.Task) error {
 
 // deliveryReader schedules the work of the delivered messages before each read, which may park task.
 type deliveryReader struct {
-	input        io.Reader
+	connection   *connection
 	transport    *Transport
 	task         *eventloop.Task
 	meter        *stagetime.Meter
@@ -108,7 +107,8 @@ func (r *deliveryReader) Read(buffer []byte) (int, error) {
 		r.readBytes = 0
 		r.task.Yield()
 	}
-	length, err := r.input.Read(buffer)
+	length, err := r.connection.stream.Read(buffer)
+	r.connection.wasUsed.Store(true)
 	r.readBytes += length
 	return length, err
 }

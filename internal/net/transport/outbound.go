@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"net"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/message"
 )
@@ -12,24 +14,28 @@ import (
 // written without being copied.
 const coalescingLimit = 256 << 10
 
-var errDuplicate = errors.New("the peer has dialed another connection")
+var errUnneeded = errors.New("the connection is idle, or the peer has dialed another")
 
 // writeQueuedMessages writes each batch that accumulates during the previous write, until the
 // connection ends.
 func (c *connection) writeQueuedMessages() error {
 	c.peer.outbound.Store(c)
-	for {
-		isDuplicate := c.peer.isDuplicate(c)
-		if isDuplicate {
+	idleCheck := time.NewTicker(cmp.Or(c.peer.transport.config.IdleTimeout, defaultIdleTimeout))
+	defer idleCheck.Stop()
+	for isIdle := false; ; {
+		isUnneeded := isIdle || c.peer.isDuplicate(c)
+		if isUnneeded {
 			c.peer.outbound.Store(nil)
 		}
-		if err := c.writeQueue(!isDuplicate); err != nil {
+		if err := c.writeQueue(!isUnneeded); err != nil {
 			return err
-		} else if isDuplicate {
-			return errDuplicate
+		} else if isUnneeded {
+			return errUnneeded
 		}
 		select {
 		case <-c.peer.wakeup:
+		case <-idleCheck.C:
+			isIdle = !c.wasUsed.Swap(false)
 		case <-c.ended:
 			return net.ErrClosed
 		}
@@ -118,6 +124,7 @@ func (c *connection) writeBytes(data []byte) error {
 		return nil
 	}
 	c.peer.transport.writeCount.Add(1)
+	c.wasUsed.Store(true)
 	length, err := c.stream.Write(data)
 	c.peer.transport.sentBytes.Add(uint64(length))
 	if c.peer.isWideArea {

@@ -69,3 +69,13 @@ func TestDialerRefusesAPersonalPartFromAbroad(t *testing.T) {
 	require.Eventually(t, func() bool { return dialer.GetCounters().RefusedConnections == 1 }, testTimeout, time.Millisecond)
 	require.Empty(t, inbox)
 }
+
+func TestIdleConnectionIsClosedAndDialedAgain(t *testing.T) {
+	cluster := newTestCluster(t)
+	dialer, _ := cluster.startTransport(Config{Self: 1, Directory: cluster.newDirectory(), IdleTimeout: 10 * time.Millisecond})
+	for range 2 {
+		rest, err := io.ReadAll(cluster.acceptFrom(dialer, 2))
+		require.NoError(t, err)
+		require.Empty(t, rest)
+	}
+}

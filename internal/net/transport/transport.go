@@ -13,6 +13,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -39,6 +40,8 @@ type Config struct {
 	// NewTLSConfig, if set, makes every connection use TLS. Its result must accept only the certificate
 	// of the process host in the region of virtualNode, as a client and as a server.
 	NewTLSConfig func(host, virtualNode txn.NodeID) *tls.Config
+	// IdleTimeout, or a default for 0, is the least time without a message after which a connection is closed.
+	IdleTimeout time.Duration
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 }
