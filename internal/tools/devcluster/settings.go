@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	settingsVersion = 1
-	maxPortCount    = 1000
+	settingsVersion  = 1
+	maxPortCount     = 1000
+	peerLoopbackHost = "127.0.0.2"
 )
 
 // A cluster's ports are one run of consecutive ports for each kind, with one port for each node, and
@@ -105,7 +106,7 @@ func (s Settings) Validate() error {
 			return err
 		}
 	}
-	maxNodesPerZone := (maxPortCount - 1) / portKindCount / (len(s.Regions) * placement.ZonesPerRegion)
+	maxNodesPerZone := (maxPortCount - 1) / (portKindCount - 1) / (len(s.Regions) * placement.ZonesPerRegion)
 	switch {
 	case s.NodesPerZone < 1 || s.NodesPerZone > maxNodesPerZone:
 		return fmt.Errorf("--nodes-per-zone is %d, expected 1 to %d (%d regions must fit in %d ports)",
@@ -140,7 +141,15 @@ func (s Settings) Validate() error {
 func (s Settings) CountNodes() int { return len(s.Regions) * placement.ZonesPerRegion * s.NodesPerZone }
 
 // CountPorts returns the number of consecutive ports, from BasePort, that the cluster listens on.
-func (s Settings) CountPorts() int { return portKindCount*s.CountNodes() + 1 }
+func (s Settings) CountPorts() int {
+	if s.sharesPeerPorts() {
+		return (portKindCount-1)*s.CountNodes() + 1
+	}
+	return portKindCount*s.CountNodes() + 1
+}
+
+// sharesPeerPorts reports whether the cluster is so large that each node listens on the number of its proxy port, at peerLoopbackHost.
+func (s Settings) sharesPeerPorts() bool { return portKindCount*s.CountNodes() >= maxPortCount }
 
 // CountPortsWithAddedNodes is CountPorts once addedCount nodes have been added.
 func (s Settings) CountPortsWithAddedNodes(addedCount int) int {
@@ -148,10 +157,15 @@ func (s Settings) CountPortsWithAddedNodes(addedCount int) int {
 }
 
 func (s Settings) getAddress(portKind, nodeIndex int) string {
+	if portKind == portKindPeer && s.sharesPeerPorts() {
+		return net.JoinHostPort(peerLoopbackHost, strconv.Itoa(s.BasePort+portKindProxy*s.CountNodes()+nodeIndex))
+	}
 	return formatLoopbackAddress(s.BasePort + portKind*s.CountNodes() + nodeIndex)
 }
 
-func (s Settings) getControlAddress() string { return s.getAddress(portKindCount, 0) }
+func (s Settings) getControlAddress() string {
+	return formatLoopbackAddress(s.BasePort + s.CountPorts() - 1)
+}
 
 func formatLoopbackAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 

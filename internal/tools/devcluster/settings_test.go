@@ -14,7 +14,7 @@ func TestValidateNamesTheInvalidFlag(t *testing.T) {
 		`--rtt zalenta has no round trips for region "ch"`: func(s *Settings) { s.Regions[0] = "ch" },
 		`unknown --rtt "fast"`:                             func(s *Settings) { s.RTT = "fast" },
 		"--nodes-per-zone is 0":                            func(s *Settings) { s.NodesPerZone = 0 },
-		"--nodes-per-zone is 14, expected 1 to 13":         func(s *Settings) { s.NodesPerZone = 14 },
+		"--nodes-per-zone is 19, expected 1 to 18":         func(s *Settings) { s.NodesPerZone = 19 },
 		"--base-port is 65464, expected 1 to 65463":        func(s *Settings) { s.BasePort = 65464 },
 		"--partitions is 0":                                func(s *Settings) { s.Partitions = 0 },
 		"--checkpoint-interval is -1s":                     func(s *Settings) { s.CheckpointInterval = -time.Second },
