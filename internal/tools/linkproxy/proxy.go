@@ -26,8 +26,9 @@ import (
 )
 
 const (
-	acceptRetryDelay = 100 * time.Millisecond
-	handshakeTimeout = 5 * time.Second
+	maxHandshakeCount = 1024
+	acceptRetryDelay  = 100 * time.Millisecond
+	handshakeTimeout  = 5 * time.Second
 	// The event loop count was chosen by measurement: see journal/link-proxy.md.
 	coresPerEventLoop = 8
 	maxEventLoopCount = 8
@@ -64,6 +65,8 @@ type Proxy struct {
 	// nodes is Config.Nodes and those of AddNode, which signals nodeAdded.
 	nodes     atomic.Pointer[[]Node]
 	nodeAdded chan struct{}
+	// handshakeSlots leaves further connections in the kernel's queues, where they need no descriptor.
+	handshakeSlots chan struct{}
 
 	mutex  sync.Mutex // acquired before any eventLoop.mutex
 	faults []Fault
@@ -78,6 +81,7 @@ func New(config Config) (*Proxy, error) {
 		return nil, err
 	}
 	p := &Proxy{config: config, captures: captures, parked: map[link]net.Conn{}, nodeAdded: make(chan struct{}, 1)}
+	p.handshakeSlots = make(chan struct{}, maxHandshakeCount)
 	p.nodes.Store(&config.Nodes)
 	totalQueuedBytes := new(atomic.Int64)
 	for range min(1+(runtime.GOMAXPROCS(0)-1)/coresPerEventLoop, maxEventLoopCount) {
@@ -146,7 +150,9 @@ func (p *Proxy) acceptConnections(ctx context.Context, group *errgroup.Group, de
 			}
 			return fmt.Errorf("accept for node %d: %w", destination, err)
 		}
+		p.handshakeSlots <- struct{}{}
 		group.Go(func() error {
+			defer func() { <-p.handshakeSlots }()
 			if err := p.openStream(ctx, connection, destination); err != nil {
 				_ = connection.Close()
 				// A refused connection is the normal state of a stopped node.
