@@ -45,6 +45,8 @@ type testNetwork struct {
 	delivered   []Delivery
 	lastSender  txn.NodeID
 	lastError   error
+	// delayLine has one element for each millisecond by which messages take longer.
+	delayLine [][]message.Message
 }
 
 var sourceNodes = []txn.NodeID{1, 3, 5}
@@ -83,8 +85,9 @@ func (n *testNetwork) appendBatch(programBytes int, buckets ...txn.Bucket) {
 // advance runs for duration. Messages are lost, duplicated and delayed with lossPercent each.
 func (n *testNetwork) advance(duration time.Duration) {
 	for end := n.now.Add(duration); n.now < end; n.now = n.now.Add(time.Millisecond) {
-		messages := n.inFlight
-		n.inFlight = nil
+		n.delayLine = append(n.delayLine, n.inFlight)
+		messages := n.delayLine[0]
+		n.inFlight, n.delayLine = nil, n.delayLine[1:]
 		for _, m := range messages {
 			if n.random.IntN(100) < n.lossPercent {
 				n.inFlight = append(n.inFlight, m)

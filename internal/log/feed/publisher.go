@@ -49,6 +49,7 @@ type subscription struct {
 	// remotePhase is common to all messages to one region, which therefore stores and replays them together.
 	remotePhase time.Duration
 	pace        catchUpPace
+	held        heldQueue
 	window      sendWindow
 	// isForeignSlice is set for an executor outside the stream's home.
 	isForeignSlice bool
@@ -148,7 +149,7 @@ func (p *Publisher) Receive(now txn.Time, request Request) {
 	}
 	s.pace.adjustSpeedup(now, request.isBusy)
 	s.heardAt, s.nextSequence = now, max(s.nextSequence, request.nextSequence)
-	s.window.acknowledgeMessages(now, request.nextSequence)
+	s.window.acknowledgeMessages(now, request.nextSequence, request.isSessionDelivering)
 }
 
 // Tick sends each subscriber at most one message: new batches, or a heartbeat if one is due. An
@@ -171,7 +172,9 @@ func (p *Publisher) Tick(now txn.Time) error {
 			if err := p.addBatches(now, &reply, s, &previous); err != nil {
 				return err
 			}
-			previous = reply.response
+			if reply.held == nil {
+				previous = reply.response
+			}
 			s.startPause(now, state, reply.batches)
 			if s.caughtUpAt = 0; !s.isSliced && s.nextSequence > state.LastSequence && p.IsRemote != nil && p.IsRemote(s.subscriber) {
 				s.caughtUpAt = now
@@ -183,7 +186,7 @@ func (p *Publisher) Tick(now txn.Time) error {
 			whole = append(whole, reply)
 		}
 	}
-	return errors.Join(p.scheduleResponses(sliced, true), p.scheduleResponses(whole, false))
+	return errors.Join(p.scheduleResponses(p.addHolders(sliced), true), p.scheduleResponses(whole, false))
 }
 
 // GetNextDeadline returns the time at which Tick next has work. It may be in the past.
@@ -201,6 +204,11 @@ func (p *Publisher) GetNextDeadline() txn.Time {
 
 // addBatches puts the next batches of s in reply. It reuses those of previous if they start at the same batch.
 func (p *Publisher) addBatches(now txn.Time, reply *outgoingResponse, s *subscription, previous *response) (err error) {
+	if reply.held = s.held.takeSlices(s.nextSequence); reply.held != nil {
+		s.nextSequence = reply.held.endSequence
+		reply.sent = s.window.addMessage(now, s.nextSequence-1, reply.held.wholeCost)
+		return nil
+	}
 	if reply.batches = previous.batches; previous.startSequence != s.nextSequence {
 		_, maxReadBytes := s.selectLimits(reply.source)
 		if reply.batches, err = p.source.ReadBatches(s.nextSequence, maxReadBytes); err != nil {

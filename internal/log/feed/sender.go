@@ -14,8 +14,9 @@ type Worker interface {
 type outgoingResponse struct {
 	response
 	recipient txn.NodeID
-	// sent is nil for a heartbeat.
+	// sent is nil for a heartbeat, and for a response that only fills held. Otherwise held, unless nil, has the batches.
 	sent *sentMessage
+	held *heldSlices
 }
 
 // scheduleResponses takes responses of one kind of subscription. Those with the same batches should be adjacent.
@@ -55,6 +56,13 @@ func (p *Publisher) sendResponses(responses []outgoingResponse, isSliced bool) e
 }
 
 func (p *Publisher) sendResponse(outgoing *outgoingResponse, isSliced bool) {
+	if outgoing.held != nil && outgoing.sent == nil {
+		outgoing.held.batches = outgoing.batches
+		return
+	}
+	if outgoing.held != nil {
+		outgoing.batches = outgoing.held.batches
+	}
 	if !isSliced && p.ShouldCompress != nil && p.ShouldCompress(outgoing.recipient) {
 		p.compressor.addFrames(&outgoing.response)
 	}

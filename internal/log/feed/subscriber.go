@@ -78,6 +78,10 @@ type Subscriber struct {
 	// session is 0 before the first Tick. It derives from the clock, so it differs after a restart.
 	session    uint64
 	isAnswered bool
+	// answerDelay is how long the last answered session waited for its first response.
+	answerDelay time.Duration
+	// deliverySession is the session that delivered the last batch.
+	deliverySession uint64
 	// healthyAt is when source was selected, or last showed that it has a leader or new batches.
 	healthyAt txn.Time
 	// advancedAt is when source was selected, or last sent new batches.
@@ -107,7 +111,7 @@ func (s *Subscriber) GetNextSequence() uint64 { return s.nextSequence }
 func (s *Subscriber) SetPurgedAsLost(isLost bool) { s.treatsPurgedAsLost = isLost }
 
 // SetPaused applies backpressure. A paused subscriber sends nothing, so at most one more window
-// (8 MiB plus one message) arrives. Receive still delivers it.
+// (8 MiB, or up to 64 MiB for a mirror, plus one message) arrives. Receive still delivers it.
 func (s *Subscriber) SetPaused(now txn.Time, isPaused bool) {
 	if s.isPaused && !isPaused {
 		s.healthyAt, s.advancedAt, s.search.progressAt, s.requestedAt = now, now, now, 0
@@ -143,7 +147,7 @@ func (s *Subscriber) Receive(now txn.Time, m message.Message) ([]Delivery, error
 		return nil, fmt.Errorf("stream %v from node %d: %w", p.stream, m.From, err)
 	}
 	if len(deliveries) > 0 {
-		s.nextSequence = deliveries[len(deliveries)-1].Batch.Sequence + 1
+		s.nextSequence, s.deliverySession = deliveries[len(deliveries)-1].Batch.Sequence+1, p.session
 	}
 	if len(deliveries) > 0 || p.stream == txn.GlobalStream && m.From == s.source && p.source.Leader == m.From {
 		s.search.progressAt = now
@@ -181,8 +185,10 @@ func (s *Subscriber) decodeNewBatches(p *response) ([]Delivery, error) {
 
 func (s *Subscriber) handleSourceResponse(now txn.Time, p *response, hasNewBatches bool) {
 	s.backoffShift = 0
-	if hasNewBatches {
-		s.advancedAt = now
+	// A source that only waits for acknowledgements is not stalled. Another would start with the smallest window again.
+	awaitsWindow := !s.config.IsSliced && p.session == s.session && p.source.Leader != 0 && p.startSequence <= s.nextSequence && s.nextSequence <= p.source.LastSequence
+	if hasNewBatches || awaitsWindow {
+		s.advancedAt, s.search.progressAt = now, now
 	}
 	isStalled := p.stream != txn.GlobalStream && now.HasElapsed(s.advancedAt, stallTimeout)
 	if hasNewBatches || (p.source.Leader != 0 && !isStalled) {
@@ -194,7 +200,9 @@ func (s *Subscriber) handleSourceResponse(now txn.Time, p *response, hasNewBatch
 	if p.session != s.session {
 		return
 	}
-	s.isAnswered = true
+	if !s.isAnswered {
+		s.isAnswered, s.answerDelay = true, min(now.Sub(txn.Time(s.session)), wholeTimeout<<maxBackoffShift)
+	}
 	s.unacknowledgedCost += p.computeCost()
 	switch {
 	case s.isPaused:
@@ -220,6 +228,7 @@ func (s *Subscriber) handleProbeResponse(now txn.Time, from txn.NodeID, state So
 		allowedLag = 1
 	}
 	if state.Leader != 0 && state.LastSequence+allowedLag >= s.probedSequence {
+		s.search.switchedAt = now
 		s.selectSource(now, from)
 	}
 	s.probedSequence = 0
@@ -276,6 +285,10 @@ func (s *Subscriber) getTimeout() time.Duration {
 	if s.config.IsSliced {
 		return slicedTimeout << s.backoffShift
 	}
+	if !s.isAnswered {
+		// Otherwise a mirror behind slow links would leave its preferred source each time before the answer.
+		return max(wholeTimeout<<s.backoffShift, s.answerDelay+acknowledgeInterval)
+	}
 	return wholeTimeout << s.backoffShift
 }
 
@@ -305,7 +318,7 @@ func (s *Subscriber) sendSubscribe(now txn.Time) {
 
 func (s *Subscriber) sendRequest(to txn.NodeID, action action) {
 	s.config.Send(Request{
-		Stream: s.config.Stream, IsSliced: s.config.IsSliced,
+		Stream: s.config.Stream, IsSliced: s.config.IsSliced, isSessionDelivering: s.deliverySession == s.session,
 		action: action, session: s.session, nextSequence: s.nextSequence, isBusy: s.config.IsBusy != nil && s.config.IsBusy(),
 	}.encode(to))
 }

@@ -60,13 +60,13 @@ func (w *sendWindow) measureInFlightCost() int {
 }
 
 // acknowledgeMessages removes the messages whose batches are all below nextSequence.
-func (w *sendWindow) acknowledgeMessages(now txn.Time, nextSequence uint64) {
+func (w *sendWindow) acknowledgeMessages(now txn.Time, nextSequence uint64, showsRoundTrip bool) {
 	var newest *sentMessage
 	for len(w.messages) > 0 && w.messages[0].lastSequence < nextSequence {
 		newest, w.messages, w.settledCount = w.messages[0], w.messages[1:], max(w.settledCount-1, 0)
 		w.inFlightCost, w.acknowledgedCost = w.inFlightCost-newest.cost, w.acknowledgedCost+newest.cost
 	}
-	if newest == nil || now <= newest.sentAt {
+	if newest == nil || !showsRoundTrip || now <= newest.sentAt {
 		return
 	}
 	roundTrip := now.Sub(newest.sentAt)

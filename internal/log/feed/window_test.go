@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -19,7 +20,7 @@ func simulateLink(roundTrip time.Duration, linkBytesPerSecond int) (bytesPerSeco
 	for now := start; now < start.Add(4*time.Second); now = now.Add(time.Millisecond) {
 		for acknowledgedCount < len(acknowledgementTimes) && acknowledgementTimes[acknowledgedCount] <= now {
 			acknowledgedCount++
-			if w.acknowledgeMessages(now, uint64(acknowledgedCount+1)); now >= start.Add(3*time.Second) {
+			if w.acknowledgeMessages(now, uint64(acknowledgedCount+1), true); now >= start.Add(3*time.Second) {
 				bytesPerSecond += messageBytes
 			}
 		}
@@ -44,5 +45,20 @@ func TestMirrorWindowFollowsTheBandwidthDelayProduct(t *testing.T) {
 		require.InEpsilon(t, c.expectedRate, rate, 0.05, "%d bytes a second", c.linkRate)
 		require.InEpsilon(t, c.expectedWindow, window, 0.1, "%d bytes a second", c.linkRate)
 		require.LessOrEqual(t, window, maxWindowBytes)
+	}
+}
+
+// Until its window has grown, a mirror receives one burst in each round trip, which is longer than searchDelay and wholeTimeout.
+func TestMirrorOfABusyLogCatchesUpOverASlowLink(t *testing.T) {
+	const batchBytes, backlogCount = 300 << 10, 30
+	for delay, batchCount := range map[time.Duration]int{240 * time.Millisecond: 300, 400 * time.Millisecond: 800} {
+		n := newTestNetwork(t, 7, false)
+		n.delayLine = make([][]message.Message, delay/time.Millisecond)
+		for i := range batchCount {
+			if n.appendBatch(batchBytes, 0); i >= backlogCount {
+				n.advance(txn.LoadedAppendInterval)
+			}
+		}
+		require.InDelta(t, batchCount-int(delay/txn.LoadedAppendInterval), len(n.delivered), 2, "a delay of %v", delay)
 	}
 }

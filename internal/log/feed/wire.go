@@ -44,6 +44,8 @@ type Request struct {
 	nextSequence uint64
 	// isBusy is the result of SubscriberConfig.IsBusy.
 	isBusy bool
+	// isSessionDelivering is false if the batch before nextSequence came from another session, and so shows no round trip.
+	isSessionDelivering bool
 }
 
 func (request Request) encode(to txn.NodeID) message.Message {
@@ -54,6 +56,7 @@ func (request Request) encode(to txn.NodeID) message.Message {
 	w.PutUint(request.session)
 	w.PutUint(request.nextSequence)
 	w.PutBool(request.isBusy)
+	w.PutBool(request.isSessionDelivering)
 	return message.Message{To: to, Kind: message.Subscribe, Public: w}
 }
 
@@ -63,6 +66,7 @@ func DecodeRequest(m message.Message) (Request, error) {
 	request := Request{
 		Stream: txn.DecodeStream(&r), IsSliced: r.GetBool(),
 		subscriber: m.From, action: action(r.GetByte()), session: r.GetUint(), nextSequence: r.GetUint(), isBusy: r.GetBool(),
+		isSessionDelivering: r.GetBool(),
 	}
 	if request.action > actionProbe || request.nextSequence == 0 {
 		r.Fail()
