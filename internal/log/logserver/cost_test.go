@@ -34,7 +34,7 @@ func TestFixedCostOfAnAppendInterval(t *testing.T) {
 
 	// The limits are for one region and interval. The idle logs of world and global add the last term of each.
 	for kind, limit := range map[message.Kind]float64{
-		message.Raft:          regionCount*6 + 4.5, // an append, an acknowledgement and a commit index for each follower
+		message.Raft:          regionCount*6 + 3.7, // an append, an acknowledgement and a commit index for each follower
 		message.SliceBatches:  regionCount*placement.ZonesPerRegion + 1.1,
 		message.MirrorBatches: regionCount - 1 + 0.6,
 		message.Certify:       regionCount - 1,

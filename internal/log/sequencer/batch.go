@@ -61,7 +61,7 @@ func (s *Sequencer) sealBatch(now txn.Time, seal txn.Seal, accepted []*submissio
 	if leader.sealedAt = now; len(accepted) > 0 {
 		s.NoteDemand()
 	}
-	leader.isLoaded = len(accepted) >= loadedRecordCount && len(leader.ready) == 0
+	leader.updateLoad(len(accepted))
 	leader.fragments.observeSeal(seal)
 	if s.isWorld() {
 		// Its commit certifies a batch, so a sealed fragment awaits nothing more.

@@ -1,7 +1,9 @@
 package sequencer
 
 import (
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,4 +38,16 @@ func TestSealAfterAFullBatchIsEarly(t *testing.T) {
 	}
 	l.advance((batchCount + 1) * txn.BusyAppendInterval)
 	require.Zero(t, l.leader.queueBytes)
+}
+
+func TestRandomArrivalsAboveTheThresholdCauseFewEarlySeals(t *testing.T) {
+	const recordsPerSecond, secondCount = 1100, 5
+	l, random := newTestLog(t, 0, 1), rand.New(rand.NewPCG(1, 2))
+	for serial := range uint64(secondCount * 10_000) {
+		if random.IntN(10_000) < recordsPerSecond {
+			l.submit(l.newRecord(serial))
+		}
+		l.advance(100 * time.Microsecond)
+	}
+	require.Less(t, len(l.committed)/secondCount, 105)
 }

@@ -10,8 +10,9 @@ import (
 const (
 	// idleSealInterval is the longest time between the seals of a home log that is not dormant.
 	idleSealInterval = txn.LoadedAppendInterval
-	// After a batch of loadedRecordCount records the next seal is never early, which halves the syncs under load.
-	loadedRecordCount = 8
+	// After a batch of loadedRecordCount records the next loadedSealCount seals are never early, which halves the syncs under load.
+	// With only one, each batch that is smaller by chance would start a run of early seals, whose batches are half as large.
+	loadedRecordCount, loadedSealCount = 8, 3
 	// A home log seals early for waiting work, but once in each txn.BusyAppendInterval and with fewer
 	// than maxEarlyInFlight batches uncommitted.
 	maxEarlyInFlight = 2
@@ -95,15 +96,27 @@ func (s *Sequencer) GetNextDeadline() txn.Time {
 	if leader.sealedAt.Sub(leader.demandedAt) >= txn.DormancyDelay {
 		idleDeadline = s.findNextMultiple(leader.sealedAt, txn.DormantAppendInterval)
 	}
-	if leader.isLoaded || !leader.log.CanAppend(maxEarlyInFlight) {
+	if leader.lateSealCount > 0 || !leader.log.CanAppend(maxEarlyInFlight) {
 		return idleDeadline
 	}
 	return min(idleDeadline, max(s.getWorkTime(), s.findNextMultiple(leader.sealedAt, txn.BusyAppendInterval)))
 }
 
+// updateLoad follows the seal of a batch with recordCount records. One that was full leaves records waiting, and makes the next seal early.
+func (leader *leaderState) updateLoad(recordCount int) {
+	switch {
+	case len(leader.ready) > 0:
+		leader.lateSealCount = 0
+	case recordCount >= loadedRecordCount:
+		leader.lateSealCount = loadedSealCount
+	default:
+		leader.lateSealCount = max(leader.lateSealCount-1, 0)
+	}
+}
+
 // IsSealScheduled reports whether the replica leads a loaded log of its region, whose next seal no further record would advance.
 func (s *Sequencer) IsSealScheduled() bool {
-	return s.leader != nil && s.leader.isLoaded && !s.isGlobal() && !s.isWideAreaHome()
+	return s.leader != nil && s.leader.lateSealCount > 0 && !s.isGlobal() && !s.isWideAreaHome()
 }
 
 // NoteDemand keeps the log from being dormant. A reader may be about to wait for its frontier.

@@ -72,8 +72,8 @@ type leaderState struct {
 	sealedAt txn.Time
 	// demandedAt is sealedAt as of the last record or reader.
 	demandedAt txn.Time
-	// isLoaded is set if the last batch had at least loadedRecordCount records, and was not full.
-	isLoaded bool
+	// lateSealCount is the number of following seals that will not be early.
+	lateSealCount int
 
 	// ready is in order of arrival. held has the records whose token the seal had not passed, in
 	// order of token.
