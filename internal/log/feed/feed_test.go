@@ -209,7 +209,9 @@ func TestWholeSubscriptionFollowsTheLeader(t *testing.T) {
 	for _, source := range n.sources {
 		source.leader = 5
 	}
-	n.requireSource(100*time.Millisecond, 5)
+	// The next heartbeat names the leader, and both sources send until its first answer.
+	n.requireSource(110*time.Millisecond, 5)
+	require.Empty(t, n.sources[1].publisher.subscriptions)
 }
 
 func TestPausedSubscriberGetsOneWindowAndIsThenForgotten(t *testing.T) {

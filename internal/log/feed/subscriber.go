@@ -82,6 +82,10 @@ type Subscriber struct {
 	answerDelay time.Duration
 	// deliverySession is the session that delivered the last batch.
 	deliverySession uint64
+	// formerSource, unless 0, keeps sending formerSession until a later session is answered. So a mirror that moves to a better
+	// source does not pause for a wide-area round trip.
+	formerSource  txn.NodeID
+	formerSession uint64
 	// healthyAt is when source was selected, or last showed that it has a leader or new batches.
 	healthyAt txn.Time
 	// advancedAt is when source was selected, or last sent new batches.
@@ -201,6 +205,7 @@ func (s *Subscriber) handleSourceResponse(now txn.Time, p *response, hasNewBatch
 		return
 	}
 	if !s.isAnswered {
+		s.cancelFormerSession()
 		s.isAnswered, s.answerDelay = true, min(now.Sub(txn.Time(s.session)), wholeTimeout<<maxBackoffShift)
 	}
 	s.unacknowledgedCost += p.computeCost()
@@ -228,7 +233,9 @@ func (s *Subscriber) handleProbeResponse(now txn.Time, from txn.NodeID, state So
 		allowedLag = 1
 	}
 	if state.Leader != 0 && state.LastSequence+allowedLag >= s.probedSequence {
-		s.search.switchedAt = now
+		if s.search.switchedAt = now; !s.config.IsSliced && s.isAnswered {
+			s.formerSource, s.formerSession = s.source, s.session
+		}
 		s.selectSource(now, from)
 	}
 	s.probedSequence = 0
@@ -279,7 +286,17 @@ func (s *Subscriber) GetNextDeadline() txn.Time {
 }
 
 // Cancel asks the source to stop sending. The subscriber must not be used afterwards.
-func (s *Subscriber) Cancel() { s.sendRequest(s.source, actionCancel) }
+func (s *Subscriber) Cancel() {
+	s.cancelFormerSession()
+	s.sendRequest(s.source, actionCancel)
+}
+
+func (s *Subscriber) cancelFormerSession() {
+	if s.formerSource != 0 {
+		s.sendRequest(s.formerSource, actionCancel)
+		s.formerSource = 0
+	}
+}
 
 func (s *Subscriber) getTimeout() time.Duration {
 	if s.config.IsSliced {
@@ -300,7 +317,12 @@ func (s *Subscriber) getRequestTime() txn.Time {
 }
 
 func (s *Subscriber) selectSource(now txn.Time, source txn.NodeID) {
-	s.sendRequest(s.source, actionCancel)
+	if s.source != s.formerSource {
+		s.sendRequest(s.source, actionCancel)
+	}
+	if source == s.formerSource {
+		s.cancelFormerSession()
+	}
 	s.source, s.healthyAt, s.advancedAt = source, now, now
 	s.probedAt, s.probedSequence = now, 0
 	s.startSession(now)
@@ -314,11 +336,18 @@ func (s *Subscriber) startSession(now txn.Time) {
 func (s *Subscriber) sendSubscribe(now txn.Time) {
 	s.requestedAt, s.unacknowledgedCost = now, 0
 	s.sendRequest(s.source, actionSubscribe)
+	if s.formerSource != 0 {
+		s.sendRequest(s.formerSource, actionSubscribe)
+	}
 }
 
 func (s *Subscriber) sendRequest(to txn.NodeID, action action) {
+	session := s.session
+	if to == s.formerSource {
+		session = s.formerSession
+	}
 	s.config.Send(Request{
-		Stream: s.config.Stream, IsSliced: s.config.IsSliced, isSessionDelivering: s.deliverySession == s.session,
-		action: action, session: s.session, nextSequence: s.nextSequence, isBusy: s.config.IsBusy != nil && s.config.IsBusy(),
+		Stream: s.config.Stream, IsSliced: s.config.IsSliced, isSessionDelivering: s.deliverySession == session,
+		action: action, session: session, nextSequence: s.nextSequence, isBusy: s.config.IsBusy != nil && s.config.IsBusy(),
 	}.encode(to))
 }

@@ -62,3 +62,21 @@ func TestMirrorOfABusyLogCatchesUpOverASlowLink(t *testing.T) {
 		require.InDelta(t, batchCount-int(delay/txn.LoadedAppendInterval), len(n.delivered), 2, "a delay of %v", delay)
 	}
 }
+
+func TestMirrorMovesToTheNewLeaderWithoutAPause(t *testing.T) {
+	const delay = 150 * time.Millisecond
+	n := newTestNetwork(t, 7, false)
+	n.delayLine = make([][]message.Message, delay/time.Millisecond)
+	for i := range 300 {
+		n.appendBatch(0, 0)
+		if n.advance(txn.LoadedAppendInterval); i < 100 {
+			continue
+		}
+		for _, source := range n.sources {
+			source.leader = 5
+		}
+		require.InDelta(t, len(n.batches)-int(delay/txn.LoadedAppendInterval), len(n.delivered), 1)
+	}
+	require.EqualValues(t, 5, n.lastSender)
+	require.Empty(t, n.sources[1].publisher.subscriptions)
+}
