@@ -20,6 +20,8 @@ type peer struct {
 	set  *replicaSet
 	// answeredBatchTime is readBatch.queuedAt of the newest batch of which it has answered a request.
 	answeredBatchTime txn.Time
+	// indexAwaitedSince is the time of the first read index request after its last answer, or 0.
+	indexAwaitedSince txn.Time
 	// hasFailed is set if its last read failed, so that only the first reads of a node that is down wait for the timeout.
 	hasFailed bool
 	// lagProbe is set for a failed node that answers, but whose log is behind.
@@ -77,10 +79,6 @@ func (c *Client) selectReplicaLocked(owner txn.NodeID) txn.NodeID {
 		}
 	}
 	return owner
-}
-
-func (c *Client) isAnyAvoidedLocked(nodes []txn.NodeID) bool {
-	return len(c.watchedSets) > 0 && slices.ContainsFunc(nodes, func(node txn.NodeID) bool { return c.peers[node].isAvoided() })
 }
 
 func (s *replicaSet) selectOutlier(now txn.Time) {

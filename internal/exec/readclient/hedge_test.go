@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/latency"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -193,4 +194,25 @@ func TestOverloadOfAllReplicasDivertsFewReadsAndHidesNoLaterFailure(t *testing.T
 		return map[bool]time.Duration{true: time.Hour, false: time.Millisecond}[node == testOwner]
 	}
 	require.Less(t, slices.Max(r.runReads(t, time.Millisecond, time.Second)), 30*time.Millisecond)
+}
+
+func TestRoundsAskTwoFollowersOnlyWhileTheLeaderIsSilent(t *testing.T) {
+	const leader = 3
+	for _, test := range []struct {
+		outlier  txn.NodeID
+		silence  time.Duration
+		expected []txn.NodeID
+	}{{leader, minRoundSpacing, []txn.NodeID{1, leader}}, {1, minRoundSpacing, []txn.NodeID{leader, 5}}, {leader, latency.OutlierMargin, []txn.NodeID{1, leader, 5}}} {
+		r := newTestRegion(getHealthyLatency)
+		r.rounds[ownHomeRounds].streams[0].selectPartner(0, 0, leader)
+		r.peers[leader].set.outlier = r.peers[test.outlier]
+		r.RequestIndex(r.time, txn.NewHomeSet(0), func(ReadIndex) {})
+		r.sent = nil
+		r.RequestIndex(r.time.Add(test.silence), txn.NewHomeSet(0), func(ReadIndex) {})
+		var asked []txn.NodeID
+		for _, m := range r.sent {
+			asked = append(asked, m.To)
+		}
+		require.Equal(t, test.expected, asked)
+	}
 }

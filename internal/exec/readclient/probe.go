@@ -18,10 +18,10 @@ const (
 	slowProbeInterval = 30 * time.Millisecond
 	// probeInterval applies to failed members, and to a suspect that answers other requests.
 	probeInterval = 100 * time.Millisecond
-	// A member is slow for latePenalty longer after each late probe, and at most for maxSlowDuration from now. So one that
-	// is late in 6% of the rounds stays slow, and a single stall is soon forgotten.
-	latePenalty     = 500 * time.Millisecond
-	maxSlowDuration = 10 * time.Second
+	// Each late probe doubles the time for which a member remains slow, by a step within these bounds, up to maxSlowDuration.
+	// So a single stall is soon forgotten, and a slow member stays slow while it is late in 6% of the rounds.
+	minLatePenalty, maxLatePenalty = 100 * time.Millisecond, 500 * time.Millisecond
+	maxSlowDuration                = 10 * time.Second
 	// probeSampleLifetime keeps the samples of an earlier overload from hiding a new outlier.
 	probeSampleLifetime = time.Second
 	// maxProbeLag is how far a member's log may be behind the newest read index without delaying its probe.
@@ -117,7 +117,8 @@ func (s *replicaSet) judgeRound(now txn.Time, round *probeRound) (isOver bool) {
 			elapsed, isOver = now.Sub(round.sentAt), false
 		}
 		if reference := s.findReference(round, member); reference > 0 && latency.IsOutlier(elapsed, reference) {
-			round.isLate[i], member.slowUntil = true, max(member.slowUntil, now).Add(latePenalty)
+			penalty := min(max(member.slowUntil.Sub(now), minLatePenalty), maxLatePenalty)
+			round.isLate[i], member.slowUntil = true, max(member.slowUntil, now).Add(penalty)
 		}
 	}
 	return isOver || now.HasElapsed(round.sentAt, readTimeout)

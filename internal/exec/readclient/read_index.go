@@ -63,6 +63,8 @@ type streamReplicas struct {
 	replicas []txn.NodeID
 	// partnerZone is the other zone that a round asks first: the leader's, where that is known.
 	partnerZone int
+	// leader is that of the last reply.
+	leader txn.NodeID
 }
 
 // indexRound is one round of messages.
@@ -182,14 +184,34 @@ func (r *indexRounds) isAwaited(round *indexRound, streamIndex int) bool {
 	return round.homes.Contains(r.streams[streamIndex].stream.Home) && round.replies[streamIndex].count < 2
 }
 
+// selectOmittedZoneLocked returns the zone that a round need not ask about s, or -1. It omits the leader's never, and
+// a follower's whenever it can, because the bound of two followers makes reads wait for the next commit.
+func (c *Client) selectOmittedZoneLocked(now txn.Time, s *streamReplicas) (omittedZone int) {
+	omittedZone = slices.IndexFunc(s.replicas, func(node txn.NodeID) bool { return node != s.leader && c.peers[node].isAvoided() })
+	for zone := 0; omittedZone < 0; zone++ {
+		if zone != c.location.Zone && zone != s.partnerZone {
+			omittedZone = zone
+		}
+	}
+	for zone, node := range s.replicas {
+		if p := c.peers[node]; zone != omittedZone && (p.hasFailed || p.indexAwaitedSince != 0 && now.HasElapsed(p.indexAwaitedSince, latency.OutlierMargin)) {
+			return -1
+		}
+	}
+	return omittedZone
+}
+
 func (c *Client) sendRequestsLocked(now txn.Time, r *indexRounds, round *indexRound, asksAllZones bool) {
 	round.sentAt = now
 	asked := make([]txn.NodeID, 0, 8)
 	for i, s := range r.streams {
-		asksAllZones := asksAllZones || c.isAnyAvoidedLocked(s.replicas)
+		if !r.isAwaited(round, i) {
+			continue
+		}
+		omittedZone := c.selectOmittedZoneLocked(now, &s)
 		for zone, node := range s.replicas {
-			if r.isAwaited(round, i) && (asksAllZones || zone == c.location.Zone || zone == s.partnerZone) && !slices.Contains(asked, node) {
-				asked = append(asked, node)
+			if (asksAllZones || zone != omittedZone) && !slices.Contains(asked, node) {
+				asked, c.peers[node].indexAwaitedSince = append(asked, node), cmp.Or(c.peers[node].indexAwaitedSince, now)
 				c.outgoing = append(c.outgoing, logserver.NewReadIndexRequest(node, round.number, round.homes))
 			}
 		}
@@ -198,6 +220,9 @@ func (c *Client) sendRequestsLocked(now txn.Time, r *indexRounds, round *indexRo
 
 func (c *Client) receiveIndexLocked(now txn.Time, m message.Message) error {
 	number, replies, err := logserver.DecodeReadIndexReply(m)
+	if len(replies) > 0 {
+		c.peers[m.From].indexAwaitedSince = 0
+	}
 	for kind := 0; kind < roundKindCount && err == nil; kind++ {
 		r := &c.rounds[kind]
 		index := slices.IndexFunc(r.open, func(round *indexRound) bool { return round.number == number })
@@ -227,6 +252,7 @@ func (r *indexRounds) addReplies(round *indexRound, ownZone int, sender txn.Node
 }
 
 func (s *streamReplicas) selectPartner(ownZone, replyZone int, leader txn.NodeID) {
+	s.leader = leader
 	if leaderZone := slices.Index(s.replicas, leader); leaderZone >= 0 && leaderZone != ownZone {
 		s.partnerZone = leaderZone
 	} else if replyZone != ownZone {
