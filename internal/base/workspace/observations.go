@@ -33,15 +33,13 @@ type Provenance struct {
 	PendingPrograms [][]byte
 }
 
-// Observations is the rows that a reconnaissance has read from the owners of one home. The zero value is empty.
+// Observations is the rows that a reconnaissance has read from their owners. The zero value is empty.
 type Observations struct {
 	// Memory, if set, is charged as long as it has memory to spare. It must not shrink during the reads.
 	Memory *memory.Account
-	// frontier is the lowest of all reads, if hasFrontier is set. Two reads of one row can differ only by a write
-	// above it, so it does not matter which of them is used.
-	frontier    txn.Seal
-	hasFrontier bool
-	keys        []observedKey
+	// Two reads of one row can differ only by a write above its home's frontier, so it does not matter which of them is used.
+	frontiers homeFrontiers
+	keys      []observedKey
 	// spanRows is the rows in the spans of scanned, in any order and possibly repeated.
 	scanned   Accesses
 	spanRows  []Write
@@ -60,12 +58,6 @@ type observedKey struct {
 func (o *Observations) Discard() {
 	_ = o.Memory.Grow(-memoryFactor * o.byteCount)
 	*o = Observations{isDiscarded: true}
-}
-
-func (o *Observations) lowerFrontier(frontier txn.Seal) {
-	if !o.hasFrontier || frontier.Less(o.frontier) {
-		o.frontier, o.hasFrontier = frontier, true
-	}
 }
 
 // reserveRow reports whether o can retain one more row of byteCount bytes.
@@ -89,14 +81,14 @@ func (o *Observations) AddPointRead(key txn.Key, value row.Row, provenance *Prov
 		}
 	}
 	if o.reserveRow(len(key) + len(input.Row) + len(input.High)) {
-		o.lowerFrontier(provenance.Frontier)
+		o.frontiers.lowerFrontier(key.GetHome(), provenance.Frontier)
 		o.keys = append(slices.Grow(o.keys, 4), observedKey{key: key, input: input, version: provenance.Version})
 	}
 }
 
 // AddScanPage must be called for each page that the scan of an ObserveScan uses.
-func (o *Observations) AddScanPage(provenance *Provenance) {
-	o.lowerFrontier(provenance.Frontier)
+func (o *Observations) AddScanPage(home txn.Home, provenance *Provenance) {
+	o.frontiers.lowerFrontier(home, provenance.Frontier)
 	if provenance.HasPendingWrite {
 		o.Discard()
 	}

@@ -39,9 +39,9 @@ func (s *speculativeStore) encodeInputs() []byte {
 }
 
 // RestoreObservations returns the observations from which readSet and inputs, two parts of a Speculation, were derived.
-func RestoreObservations(readSet *txn.ReadSet, inputs []byte) (*Observations, error) {
+func RestoreObservations(home txn.Home, readSet *txn.ReadSet, inputs []byte) (*Observations, error) {
 	o, r := &Observations{keys: make([]observedKey, len(readSet.Reads.Keys))}, codec.NewReader(inputs)
-	o.lowerFrontier(readSet.Frontier)
+	o.frontiers.lowerFrontier(home, readSet.Frontier)
 	for i, access := range readSet.Reads.Keys {
 		if o.keys[i] = (observedKey{key: access.Key, input: KeyInput{Row: r.GetBytes(), High: r.GetBytes()}}); r.GetBool() {
 			o.keys[i].version = txn.DecodePosition(&r)

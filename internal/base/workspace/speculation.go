@@ -15,12 +15,14 @@ const maxSlackExponent = 56
 
 // Speculation is the outcome of a record that commits, at any position at which ReadSet holds.
 type Speculation struct {
+	// ReadSet has the frontier of the record's PersonalHome.
 	ReadSet txn.ReadSet
 	Writes  txn.WriteSet
 	// Inputs encodes the rows of ReadSet for RestoreObservations. It is empty if they are large or include a span.
 	Inputs []byte
 	// Results stays at the gateway.
-	Results []byte
+	Results   []byte
+	frontiers homeFrontiers
 }
 
 // Evaluator runs the program of one record on store, exactly as a shard does.
@@ -52,7 +54,7 @@ func (o *Observations) MaySpeculate(record *txn.Record) bool {
 		!slices.ContainsFunc(record.Footprint.Spans, func(access txn.SpanAccess) bool { return access.Mode != txn.Read })
 }
 
-// Speculate replays a single-home record on the observed rows, and on global, the Global home in era. It returns
+// Speculate replays record on the observed rows, and on global, the Global home in era. It returns
 // nil unless the record commits and its owners could install its writes.
 func (o *Observations) Speculate(record *txn.Record, era txn.Era, global Source, evaluate Evaluator) *Speculation {
 	if !o.MaySpeculate(record) {
@@ -76,7 +78,7 @@ func (o *Observations) Speculate(record *txn.Record, era txn.Era, global Source,
 		return nil
 	}
 	return &Speculation{
-		ReadSet: txn.ReadSet{Era: era, Frontier: o.frontier, Reads: store.listReads()}, Results: results,
+		ReadSet: txn.ReadSet{Era: era, Frontier: o.frontiers.getFrontier(record.PersonalHome), Reads: store.listReads()}, Results: results, frontiers: o.frontiers,
 		Writes: store.buildWriteSet(store.buildAssignment), Inputs: store.encodeInputs(),
 	}
 }

@@ -5,15 +5,26 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
-// attachResolution offers the leader the write set of request, whose record has its header.
+// attachResolution offers the leaders the write set of request, whose record has its header.
 func (s *submission) attachResolution(request *Submission) {
 	record, speculation := &request.Record, request.Speculation
-	if speculation == nil || record.IsCrossBorder() {
+	if speculation == nil {
+		return
+	}
+	if s.results = speculation.Results; record.IsCrossBorder() {
+		s.homeResolutions = speculation.BuildHomeResolutions(record)
 		return
 	}
 	resolved := record.BuildResolved(&speculation.Writes, shard.SelectExecutingBucket(&record.Footprint))
 	s.resolution = txn.Resolution{Record: resolved.Encode(), ReadSet: speculation.ReadSet.Encode(), Inputs: speculation.Inputs}
-	s.results = speculation.Results
+}
+
+// getResolution returns what accompanies the record of s to the log of home.
+func (s *submission) getResolution(home txn.Home) txn.Resolution {
+	if s.header.IsCrossBorder() {
+		return s.homeResolutions[home]
+	}
+	return s.resolution
 }
 
 // takeRepairedResultsLocked must precede the outcomes of batch.
@@ -28,7 +39,7 @@ func (u *submitter) takeRepairedResultsLocked(batch *txn.Batch) {
 // buildResolvedOutcome returns the outcome of s once the log has committed the resolved record logged at position. No
 // shard can change that outcome, so none reports it.
 func (s *submission) buildResolvedOutcome(logged []byte, position txn.Position) shard.Outcome {
-	outcome := shard.Outcome{ID: s.header.ID, Position: position, Status: shard.StatusCommitted, Results: s.results, IsResolved: true}
+	outcome := shard.Outcome{ID: s.header.ID, Position: position, Status: shard.StatusCommitted, IsResolved: true}
 	if s.isRepaired {
 		outcome.RepairedRecord = logged
 	}

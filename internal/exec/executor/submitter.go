@@ -48,7 +48,7 @@ type Submission struct {
 	Section personal.Values
 	// Copies lists the values that other homes measure, or add to the record as their own personal sections.
 	Copies []txn.ValueCopy
-	// Speculation, if set, lets the leader log the write set of a record of this region's home.
+	// Speculation, if set, lets the leaders log the write set of the record. It excludes IsHomeSequenced and Copies outside this region's home.
 	Speculation *workspace.Speculation
 	// Token is the session token, which the position will exceed. Its era must be known to this node.
 	Token txn.Position
@@ -76,6 +76,8 @@ type submission struct {
 	resolution txn.Resolution
 	results    []byte
 	isRepaired bool
+	// homeResolutions replaces resolution in a cross-border record.
+	homeResolutions map[txn.Home]txn.Resolution
 	// missing is the homes whose logs have not shown the record yet.
 	missing             txn.HomeSet
 	submittedAt, sentAt txn.Time
@@ -227,7 +229,7 @@ func (u *submitter) transmit(t *transmission) {
 			section = t.section
 		}
 		if target := t.status.findStream(home, t.header.ID); target.leader != 0 {
-			u.send(attachCopies(logserver.NewResolvableSubmit(target.leader, target.stream, t.encoded, section, t.resolution), home, t.copies))
+			u.send(attachCopies(logserver.NewResolvableSubmit(target.leader, target.stream, t.encoded, section, t.getResolution(home)), home, t.copies))
 		}
 	}
 }
@@ -258,7 +260,7 @@ func (u *submitter) observeBatch(now txn.Time, stream txn.Stream, batch *txn.Bat
 	}
 	u.unaccepted = slices.DeleteFunc(u.unaccepted, func(s *submission) bool {
 		if s.missing == 0 || s.done == nil {
-			s.encoded, s.section, s.resolution, s.results = nil, nil, txn.Resolution{}, nil
+			s.encoded, s.section, s.resolution, s.homeResolutions = nil, nil, txn.Resolution{}, nil
 			u.awaiting = append(u.awaiting, s)
 			return true
 		}
@@ -291,7 +293,9 @@ func (u *submitter) completeLocked(outcome shard.Outcome) {
 		if delete(u.byID, outcome.ID); outcome.Status == StatusUnknown {
 			u.unknownSerials[outcome.ID.Serial] = struct{}{}
 		}
-		outcome.AreValuesTooLarge = s.areValuesTooLarge
+		if outcome.AreValuesTooLarge = s.areValuesTooLarge; outcome.IsResolved {
+			outcome.Results = s.results
+		}
 		s.done(outcome)
 		s.done = nil
 	}

@@ -37,7 +37,7 @@ func (c *Config) RunRepair(request *sequencer.RepairRequest) *sequencer.Repair {
 	}
 	record, recordError := txn.DecodeRecord(request.Record)
 	readSet, readSetError := new(txn.RecordDecoder).DecodeReadSet(request.Resolution.ReadSet)
-	observations, inputsError := workspace.RestoreObservations(&readSet, request.Resolution.Inputs)
+	observations, inputsError := workspace.RestoreObservations(record.PersonalHome, &readSet, request.Resolution.Inputs)
 	global := c.GetGlobalSnapshot(readSet.Era)
 	if errors.Join(recordError, readSetError, inputsError) != nil || global == nil || c.EstimateStepCount(record.Program) > maxStepCount {
 		return nil

@@ -54,6 +54,7 @@ func (e *Engine) Append(stream txn.Stream, batch *txn.Batch, sections [][]byte) 
 			arrivals.records = append(arrivals.records, next)
 		}
 	}
+	e.addVerdicts(stream.Home, batch.Verdicts)
 	e.sendArrivals(stream.Home, arrivals)
 	e.links[stream.Home].seals[stream.Partition] = batch.Seal
 	e.evidence.Observe(stream, batch)

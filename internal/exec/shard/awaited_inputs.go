@@ -24,7 +24,7 @@ type awaitingTransaction struct {
 // markCommitted follows the commit rule, or the release of a transaction with one home.
 func (e *exchanger) markCommitted(t *transaction) {
 	t.isCommitted = true
-	if t.exchange != nil && slices.Contains(t.exchange.writers, e.Self) {
+	if t.exchange != nil && !t.isValidated && slices.Contains(t.exchange.writers, e.Self) {
 		e.awaiting = append(e.awaiting, awaitingTransaction{position: t.position})
 	}
 }

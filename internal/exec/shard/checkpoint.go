@@ -32,12 +32,13 @@ type pendingRecord struct {
 	position            txn.Position
 	encoded             []byte
 	accepted, installed txn.HomeSet
+	verdicts            Verdicts
 }
 
 func (r pendingRecord) encode(w *codec.Writer) {
 	r.position.Encode(w)
 	w.PutBytes(r.encoded)
-	w.PutUint(uint64(r.accepted))
+	encodeAccepted(w, r.accepted, r.verdicts)
 	w.PutUint(uint64(r.installed))
 }
 
@@ -128,7 +129,7 @@ func (e *Engine) capturePending(snapshot *Snapshot) {
 				installed = installed.With(p.home)
 			}
 		}
-		snapshot.addPending(pendingRecord{t.position, t.encoded, t.accepted, installed}, t.section)
+		snapshot.addPending(pendingRecord{t.position, t.encoded, t.accepted, installed, t.verdicts}, t.section)
 	}
 	for _, d := range e.decodings {
 		snapshot.addArrival(d.home, &d.arrival)
@@ -327,11 +328,12 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 		return fmt.Errorf("pending record at %v in shard checkpoint names an unknown home or node: %w", position, codec.ErrCorrupt)
 	}
 	next := arrival{position: position, encoded: t.encoded, section: private.GetBytes()}
-	accepted, installed := txn.HomeSet(r.GetUint()), txn.HomeSet(r.GetUint())
+	accepted, verdicts := decodeAccepted(r)
+	installed := txn.HomeSet(r.GetUint())
 	if accepted == 0 || accepted&^t.record.Homes != 0 || installed&^accepted != 0 {
 		return fmt.Errorf("pending record at %v in shard checkpoint is accepted or installed outside its homes: %w", position, codec.ErrCorrupt)
 	}
-	t.position = position
+	t.position, t.verdicts = position, verdicts
 	selected := e.planRoute(t)
 	if selected == routeDistributed {
 		for home := range installed.All() {

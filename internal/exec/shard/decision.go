@@ -113,8 +113,10 @@ func (e *Engine) decide(t *transaction) {
 		e.statistics.AbortedCount++
 		e.conclude(t, evaluation{})
 	case decision == commit.Commit && t.released == t.record.Homes:
+		t.isValidated = t.verdicts.Homes == t.record.Homes
 		e.markCommitted(t)
 		for _, p := range t.parts {
+			p.isValidated = t.isValidated
 			e.sendPartCommand(p, len(t.keys), p.commit)
 		}
 	}

@@ -18,6 +18,7 @@ type distributedState struct {
 	accepted, released txn.HomeSet
 	// uncertified is the homes whose homeLink.uncertified holds it.
 	uncertified txn.HomeSet
+	verdicts    Verdicts
 	// gathered is the homes whose parts have their inputs, and unfinished those whose parts have not finished.
 	gathered, unfinished txn.HomeSet
 	// parts is in the order of the homes, and so of their keys.
@@ -79,6 +80,9 @@ func (e *Engine) mergeLocalInputs(t *transaction) {
 func (e *Engine) gatherAndExecute(t *transaction) error {
 	if t.gathered != t.record.Homes || e.postponeIfCheckpointOverdue(t) {
 		return nil
+	}
+	if t.isValidated {
+		return e.executeValidated(t)
 	}
 	if t.exchange != nil {
 		if err := e.shareInputs(t); err != nil || t.isInterrupted() {

@@ -27,7 +27,7 @@ func (e *scheduler) execute(t *transaction) error {
 	global, isResponder := e.Eras.GetSource(t.position.Era), e.isResponder(t)
 	class := e.classifyCost(t)
 	if class == noSlot {
-		if e.tryGroupEvaluation(t, global, isResponder) {
+		if !t.isValidated && e.tryGroupEvaluation(t, global, isResponder) {
 			return nil
 		}
 		result, err := e.evaluate(t, &e.replay, global, isResponder)
@@ -59,7 +59,7 @@ func (e *scheduler) applyJobEvaluation(t *transaction, result evaluation, used *
 // evaluate runs the program of t on replay. A Job may call it.
 func (e *scheduler) evaluate(t *transaction, replay *workspace.Replay, global workspace.Source, encodeResults bool) (evaluation, error) {
 	t.inputs.SpanRows = t.spanRows
-	if t.exchange != nil && !t.assembleInputs() {
+	if t.exchange != nil && !t.isValidated && !t.assembleInputs() {
 		return evaluation{status: StatusTooLarge}, nil
 	}
 	if e.isStreamed(t) {

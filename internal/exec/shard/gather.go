@@ -24,13 +24,13 @@ const seekKeyCount = 8
 // too large, or is postponed or suspended.
 func (e *homeEngine) gatherKeys(t *transaction) (*transaction, error) {
 	position := t.position.GetPredecessor()
-	isAdmitted := t.part == nil || !t.part.hasExchange
+	isAdmitted := t.part == nil || !t.part.hasExchange || t.isValidated
 	if e.hasManyKeys(t) {
 		defer e.countSlicedGrowth(e.measureUnsaved())
 	}
 	for valueBytes := 0; t.nextKey < len(t.keys); t.nextKey++ {
 		state, access := &t.keys[t.nextKey], &t.record.Footprint.Keys[t.nextKey]
-		if state.owner != e.Self {
+		if state.owner != e.Self || t.isValidated && access.Mode == txn.Read {
 			continue
 		}
 		if t.localSize.KeyBytes > e.LargeInputBytes {
@@ -209,8 +209,10 @@ func (e *homeEngine) addSpanRow(t *transaction, input *storage.KeyVersion) (proc
 	return !t.isGatheringTail() && !t.isTooLarge()
 }
 
-// isTooLarge reports whether the local inputs alone exceed the limits of the record.
-func (t *transaction) isTooLarge() bool { return t.record.InputLimit.IsExceededBy(t.localSize) }
+// isTooLarge reports whether the local inputs alone exceed the limits of the record. A write set has none.
+func (t *transaction) isTooLarge() bool {
+	return !t.isValidated && t.record.InputLimit.IsExceededBy(t.localSize)
+}
 
 func (t *transaction) retainValues(values personal.Values) {
 	switch {

@@ -243,7 +243,7 @@ func (e *homeEngine) release(t *transaction) error {
 // scheduleIfCommitted schedules t if it is installed and does not await the commit rule.
 func (e *homeEngine) scheduleIfCommitted(t *transaction) {
 	if t.isInstalled && (!t.record.IsCrossBorder() || t.part.isCommitted) {
-		t.isCommitted = true
+		t.isCommitted, t.isValidated = true, t.part != nil && t.part.isValidated
 		e.schedule(t)
 	}
 }
@@ -257,7 +257,7 @@ func (e *homeEngine) gatherAndExecute(t *transaction) error {
 		return nil
 	}
 	blocker, err := e.gatherKeys(t)
-	if len(t.record.Footprint.Spans) > 0 && blocker == nil && err == nil && !t.isInterrupted() && !t.isTooLarge() {
+	if len(t.record.Footprint.Spans) > 0 && !t.isValidated && blocker == nil && err == nil && !t.isInterrupted() && !t.isTooLarge() {
 		blocker, err = e.gatherSpans(t)
 	}
 	switch {

@@ -33,7 +33,7 @@ type Outcome struct {
 	Results []byte
 	// Values holds the personal values that the transaction read, if the record asked for them.
 	Values personal.Values
-	// IsResolved is set if the log holds the record as a write set.
+	// IsResolved is set if the logs hold the write set of the record. No shard then has its Results.
 	IsResolved bool
 	// RepairedRecord is the encoding of that write set if the leader has computed it, and Results, instead of the gateway.
 	RepairedRecord []byte
@@ -68,7 +68,7 @@ type execution struct {
 func (e *nodeState) buildExecution(t *transaction, status Status, results []byte) execution {
 	executed := execution{
 		header: t.record.Header, reported: t.record.Reported, isResponder: e.isResponder(t),
-		outcome: Outcome{ID: t.record.ID, Position: t.position, Status: status, Results: results},
+		outcome: Outcome{ID: t.record.ID, Position: t.position, Status: status, Results: results, IsResolved: t.isValidated},
 	}
 	executed.header.Buckets = nil // in the memory of t
 	if executed.isResponder && t.record.ReturnsPersonal {
@@ -107,6 +107,7 @@ func (e *exchanger) reportOutcome(outcome Outcome) {
 	outcome.Position.Encode(&pending.public)
 	pending.public.PutByte(byte(outcome.Status))
 	pending.public.PutBytes(outcome.Results)
+	pending.public.PutBool(outcome.IsResolved)
 	pending.personal.PutBytes(outcome.Values)
 	if pending.isFull() {
 		e.flushOutcomes(peer)
@@ -119,7 +120,7 @@ func (e *exchanger) receiveOutcomes(m message.Message) error {
 	return decodeItems(m, func(public *codec.Reader, values personal.Values) {
 		outcome := Outcome{
 			ID: txn.DecodeID(public), Position: txn.DecodePosition(public), Status: Status(public.GetByte()),
-			Results: public.GetBytes(), Values: values,
+			Results: public.GetBytes(), IsResolved: public.GetBool(), Values: values,
 		}
 		if public.Err() == nil {
 			e.OnOutcome(outcome)

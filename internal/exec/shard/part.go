@@ -16,6 +16,8 @@ type part struct {
 	local                   *transaction
 	isCommitted, isCanceled bool
 
+	// The Engine sets isValidated before it sends commit.
+	isValidated bool
 	// The Engine sets these before it sends conclude. isAwaited asks for a Run once the part has finished.
 	writes              writeSet
 	isSliced, isAwaited bool

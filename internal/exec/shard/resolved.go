@@ -51,6 +51,9 @@ func (e *nodeState) evaluateRecord(t *transaction, replay *workspace.Replay, glo
 	if t.record.IsResolved {
 		return nil, true, replay.LoadWriteSet()
 	}
+	if t.isValidated {
+		return nil, true, replay.LoadVerdicts(t.verdicts.Writes)
+	}
 	return e.Evaluate(global, replay, t.record.Program, encodeResults)
 }
 

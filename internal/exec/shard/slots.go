@@ -35,7 +35,7 @@ const (
 // classifyCost returns the slot that t needs for its inputs so far and its program, or noSlot if they are small.
 func (e *nodeState) classifyCost(t *transaction) slotClass {
 	stepCount, byteCount := 0, len(t.encoded)+t.localSize.KeyBytes+t.localSize.SpanBytes
-	if e.EstimateStepCount != nil && !t.record.IsResolved {
+	if e.EstimateStepCount != nil && !t.record.IsResolved && !t.isValidated {
 		stepCount = e.EstimateStepCount(t.record.Program)
 	}
 	if t.exchange != nil {

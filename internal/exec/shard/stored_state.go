@@ -30,6 +30,7 @@ type StoredRecord struct {
 	Record   txn.Record
 	Position txn.Position
 	Accepted txn.HomeSet
+	Verdicts Verdicts
 }
 
 // PinnedKey is a key that a pending record reads below its newest write.
@@ -62,7 +63,9 @@ func DecodeStoredState(r *codec.Reader, topology *placement.Topology) (s StoredS
 		if stored.Record, err = txn.DecodeRecord(r.GetBytes()); err != nil {
 			return s, fmt.Errorf("pending record at %v in shard checkpoint: %w", stored.Position, err)
 		}
-		if stored.Accepted, _ = txn.HomeSet(r.GetUint()), r.GetUint(); (&transaction{record: stored.Record}).isSweep() {
+		stored.Accepted, stored.Verdicts = decodeAccepted(r)
+		r.GetUint() // the homes that have installed it
+		if (&transaction{record: stored.Record}).isSweep() {
 			s.Sweeps = append(s.Sweeps, stored)
 		} else {
 			s.Pending = append(s.Pending, stored)

@@ -155,7 +155,7 @@ func (e *scheduler) loadWrittenValues(t *transaction, replay *workspace.Replay) 
 		}
 	}
 	for i, access := range t.record.Footprint.Keys {
-		if t.keys[i].owner == e.Self && access.Mode != txn.Add {
+		if t.keys[i].owner == e.Self && (access.Mode == txn.Write || access.Mode == txn.Read && !t.isValidated) {
 			version, err := e.openStream(t).readVersion(access.Key)
 			if err != nil {
 				return nil, err
@@ -163,6 +163,8 @@ func (e *scheduler) loadWrittenValues(t *transaction, replay *workspace.Replay) 
 			addValues(storage.KeyVersion{Version: version})
 		}
 	}
-	err = e.visitSpanRows(t, t.record.Footprint.Spans, true, addValues)
+	if !t.isValidated {
+		err = e.visitSpanRows(t, t.record.Footprint.Spans, true, addValues)
+	}
 	return values, err
 }

@@ -30,6 +30,8 @@ type transactionState struct {
 	// isInstalled is set once its home has its placeholders.
 	isInstalled                          bool
 	isCommitted, isScheduled, isFinished bool
+	// isValidated is set with isCommitted if the record has all its verdicts.
+	isValidated bool
 	// hasWaited is set once the transaction has been among the waiters of another.
 	hasWaited bool
 	// isPostponed is set while the transaction waits for memory.

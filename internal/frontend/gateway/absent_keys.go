@@ -45,7 +45,7 @@ func (w *writeCoordinator) observeEmptySpans(keys []txn.Key, rows *guessedRows) 
 // probeSpan returns the owners' answer with the lowest frontier if span has neither a row nor a pending write, and otherwise nil.
 func (w *writeCoordinator) probeSpan(span txn.Span) (*shard.ReadResult, error) {
 	g := w.gateway
-	request := shard.ReadRequest{Span: span, Position: w.token, Mode: shard.ReadGuessing, Limit: 1}
+	request := shard.ReadRequest{Span: span, Position: w.getGuessPosition(span.Start.GetHome()), Mode: shard.ReadGuessing, Limit: 1}
 	var pages []*shard.ReadResult
 	var remoteReads []speculativeRead
 	for _, owner := range g.Topology.ListSpanOwners(g.Self, span) {

@@ -115,10 +115,10 @@ func (g *guessedRows) observePoint(key txn.Key, page *shard.ReadResult) {
 }
 
 // observeScanPage must get every page whose rows, or lack of rows, a scan uses.
-func (g *guessedRows) observeScanPage(page *shard.ReadResult) {
+func (g *guessedRows) observeScanPage(home txn.Home, page *shard.ReadResult) {
 	g.notePage(nil, page)
 	if g.isObserving() {
-		g.observations.AddScanPage(&page.Provenance)
+		g.observations.AddScanPage(home, &page.Provenance)
 	}
 }
 

@@ -70,7 +70,6 @@ func (w *writeCoordinator) reconnoiter(t *transaction, isRetry bool) (guess, err
 		if err != nil || first.recorder.GetAccesses().CollectHomes().Without(w.gateway.region) == 0 {
 			return first, err
 		}
-		rows.stopObserving()
 	}
 	return w.runConfirmedDryRun(t, sql.ReconnaissanceAllBranches, rows)
 }

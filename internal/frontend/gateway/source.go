@@ -63,8 +63,6 @@ func (src *source) newRequest(span txn.Span, flags kv.Flags) (shard.ReadRequest,
 		if isOwnHome {
 			// The session's last write may have been acknowledged before its owners installed it.
 			request.Position = src.session.token
-		} else {
-			src.guesses.stopObserving()
 		}
 		if src.session.writer.staleGuessHomes.Contains(span.Start.GetHome()) {
 			request.Position = txn.MaxPosition(request.Position, src.session.writer.staleGuessPosition)
@@ -154,7 +152,7 @@ type scanCursor struct {
 }
 
 func (cursor *scanCursor) acceptPage(page *shard.ReadResult, guesses *guessedRows) {
-	guesses.observeScanPage(page)
+	guesses.observeScanPage(cursor.request.Span.Start.GetHome(), page)
 	cursor.rows, cursor.request.Limit = page.Rows, min(4*cursor.request.Limit, maxPageRowCount)
 	cursor.isExhausted = page.Resume == nil
 	if !cursor.isExhausted {
@@ -167,7 +165,7 @@ func (src *source) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) 
 	if err := src.noteRowRead(span.Start); err != nil {
 		return err
 	}
-	if src.guesses.isObserving() && flags&kv.Untracked == 0 && span.Start.GetHome() == src.session.gateway.region {
+	if src.guesses.isObserving() && flags&kv.Untracked == 0 {
 		return src.guesses.observations.ObserveScan(src.scanOwners, span, flags, visit)
 	}
 	if src.guesses != nil && flags&kv.Untracked != 0 {

@@ -21,9 +21,23 @@ const (
 	maxUnobservedKeyBatch, maxUnobservedRowBytes = 2048, 1 << 10
 )
 
-// mayResolve reports whether the leader of this region's log could log t as a write set.
+// mayResolve reports whether the leaders of its homes' logs could log t as a write set.
 func (g *Gateway) mayResolve(t *transaction) bool {
 	return !t.isGlobal && !t.isStaged && t.restoredValues == nil && g.Topology.GetPartitionCount(g.region) == 1
+}
+
+// mayOfferWriteSet reports whether the leaders of homes could log the write set of request. That of World has no
+// resolver, and only a replay stores the values that another home copies.
+func (g *Gateway) mayOfferWriteSet(request *executor.Submission, homes txn.HomeSet) bool {
+	return homes == txn.NewHomeSet(g.region) || homes != 0 && homes&^g.Topology.GetRegions() == 0 && !request.IsHomeSequenced && len(request.Copies) == 0
+}
+
+// getGuessPosition returns what an owner in home must have reached for a guess. Another home's log may be far behind the token.
+func (w *writeCoordinator) getGuessPosition(home txn.Home) txn.Position {
+	if home != w.gateway.region {
+		return txn.Position{}
+	}
+	return w.token
 }
 
 // bindProgram returns the evaluator that a shard uses for program in era. It fails if the call of s is interrupted, even if
@@ -48,7 +62,7 @@ func (w *writeCoordinator) attachSpeculation(t *transaction, request *executor.S
 		exact := *record
 		exact.Footprint, record = latest.recorder.GetAccesses().BuildFootprint(), &exact
 	}
-	if observations == nil || homes != txn.NewHomeSet(g.region) || !observations.MaySpeculate(record) || recordBytes+len(request.Section) > maxResolvableBytes {
+	if observations == nil || !g.mayOfferWriteSet(request, homes) || !observations.MaySpeculate(record) || recordBytes+len(request.Section) > maxResolvableBytes {
 		return nil
 	}
 	unobserved, err := w.observeEmptySpans(observations.ListUnobservedKeys(&record.Footprint), latest.rows)
@@ -79,7 +93,7 @@ func (w *writeCoordinator) readUnobservedKeys(keys []txn.Key, rows *guessedRows)
 	g := w.gateway
 	var remoteReads []speculativeRead
 	for _, key := range keys {
-		request := shard.ReadRequest{Span: txn.Span{Start: key}, Position: w.token, Mode: shard.ReadGuessing}
+		request := shard.ReadRequest{Span: txn.Span{Start: key}, Position: w.getGuessPosition(key.GetHome()), Mode: shard.ReadGuessing}
 		read := speculativeRead{owner: g.Topology.GetBucketOwner(g.Self, key.GetBucket()), request: request, maxRowBytes: maxUnobservedRowBytes}
 		if read.owner != g.Self {
 			remoteReads = append(remoteReads, read)

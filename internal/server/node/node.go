@@ -26,6 +26,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
+	"github.com/domicile-db/domicile/internal/exec/repair"
 	"github.com/domicile-db/domicile/internal/frontend/forwarding"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/pgwire"
@@ -83,6 +84,7 @@ type node struct {
 	transport  *transport.Transport
 	router     *relay.Router
 	logs       *logserver.Runner
+	repairs    *repair.Pool
 	executor   *executor.Runner
 	reads      *readclient.Client
 	gateway    *gateway.Gateway
@@ -186,6 +188,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	checkpointInterval := time.Duration(cmp.Or(n.cluster.CheckpointIntervalMS, defaultCheckpointIntervalMS)) * time.Millisecond
 	checkpointInterval = min(checkpointInterval, n.getPurgeDeadline().GetMaxCheckpointInterval())
 	group.Go(func() error { return n.logs.Run(ctx) })
+	group.Go(func() error { return n.repairs.Run(ctx) })
 	group.Go(func() error { return n.executor.Run(ctx, checkpointInterval, n.store) })
 	group.Go(func() error {
 		n.gateway.RunBackgroundWork(ctx)
@@ -335,8 +338,11 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	})
 	n.statementWorkers = forwarding.NewWorkers()
 	n.forwarded = n.gateway.NewForwardingServer(n.transport.Send, n.statementWorkers.Schedule)
+	n.repairs = repair.NewPool(repair.Config{
+		GetGlobalSnapshot: n.executor.GetGlobalSnapshot, Evaluate: newSQLEvaluator(engine), EstimateStepCount: sql.EstimateStepCount,
+	}, repair.BatchBudget)
 	n.logs, err = logserver.NewRunner(logserver.Config{
-		Self: n.self, Topology: n.topology, FS: slowdisk.NewFS(n.own.Name), Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote,
+		Self: n.self, Topology: n.topology, FS: slowdisk.NewFS(n.own.Name), Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote, Repairer: n.repairs,
 		Send: n.queueLogMessage, Flush: n.transport.Flush, CompressesBatches: !n.cluster.DisableCompression,
 		IsBusy:     n.gateway.IsBusy,
 		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },

@@ -36,6 +36,8 @@ type HeaderPage struct {
 	LastLocalRecord txn.Position     `json:"last_local_record"`
 	LastWriteSet    txn.Position     `json:"last_write_set"`
 	Proposals       []LoggedProposal `json:"proposals"`
+	// Verdicts has the position of each txn.Verdict, in ascending order.
+	Verdicts []txn.Position `json:"verdicts"`
 	// StageFinishes has the seal of each global batch for which sql.MayFinishStage holds.
 	StageFinishes []txn.Seal `json:"stage_finishes"`
 	// Certificates has the highest one for each witness and freeze.
@@ -74,6 +76,9 @@ func (page *HeaderPage) addBatch(request *HeaderRequest, encoded []byte) error {
 		page.FirstSeal = batch.Seal
 	}
 	page.addCertificates(batch.Certificates)
+	for _, verdict := range batch.Verdicts {
+		page.Verdicts = append(page.Verdicts, verdict.Position)
+	}
 	for _, entry := range filterSlice(batch.Entries, func(entry txn.Entry) bool { return !hometransfer.IsCommand(entry.Record) }) {
 		record, err := txn.DecodeRecord(entry.Record)
 		if err != nil {

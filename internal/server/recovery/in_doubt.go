@@ -213,7 +213,34 @@ func (a analysis) findLastWriteSets() map[txn.Home]txn.Position {
 			positions[stream.Home] = txn.MaxPosition(scan.LastWriteSet, scan.getUnreadLimit().GetLastPosition())
 		}
 	}
+	// The gateway of a cross-border record has read its own region's mirrors, whichever homes the record has.
+	if slices.ContainsFunc(a.cluster.Regions, a.hasLostMirroredBatches) {
+		for stream := range a.scans {
+			if a.partitionCounts[stream.Home] == 1 && slices.Contains(a.cluster.Regions, a.homeNames[stream.Home]) {
+				positions[stream.Home] = txn.MaxPosition(positions[stream.Home], a.findLastValidated(stream))
+			}
+		}
+	}
 	return positions
+}
+
+// findLastValidated returns an upper bound on the cross-border records of stream that have a verdict of each of their homes.
+func (a analysis) findLastValidated(stream txn.Stream) txn.Position {
+	scan, homes := a.scans[stream], map[txn.Position]txn.HomeSet{}
+	for _, header := range scan.Headers {
+		homes[header.Position] = header.Homes
+	}
+	for _, position := range slices.Backward(scan.Verdicts) {
+		lacksVerdict := func(home txn.Home) bool {
+			other := a.scans[txn.Stream{Home: home}]
+			_, isFound := slices.BinarySearchFunc(other.Verdicts, position, txn.Position.Compare)
+			return !isFound && !other.getUnreadLimit().Covers(position)
+		}
+		if !slices.ContainsFunc(slices.Collect(homes[position].All()), lacksVerdict) {
+			return txn.MaxPosition(position, scan.getUnreadLimit().GetLastPosition())
+		}
+	}
+	return scan.getUnreadLimit().GetLastPosition()
 }
 
 // addInDoubt lists the records in doubt. It also lists each later one that may have read their results and may remain partly applied.

@@ -58,6 +58,14 @@ func TestPlanListsEachTransactionThatAWriteSetMayHaveUsed(t *testing.T) {
 			s[txn.Stream{Home: 2}].Headers = []txn.Header{newCrossBorderHeader(22, 1, 2), newCrossBorderHeader(27, 1, 2), newCrossBorderHeader(31, 1, 2)}
 			s[usStream].Headers = append(s[usStream].Headers, s[txn.Stream{Home: 2}].Headers...)
 		}, []string{"25 [us]", "27 [us]"}},
+		"later record with all verdicts": {func(_ []Report, s scanMap) {
+			s[usStream].LastWriteSet, s[usStream].Verdicts = txn.Position{}, []txn.Position{newPosition(30)}
+			s[usStream].Headers = append(s[usStream].Headers, newCrossBorderHeader(30, 1))
+		}, []string{"25 [us]", "30 [us]"}},
+		"later record without one verdict": {func(_ []Report, s scanMap) {
+			s[usStream].LastWriteSet, s[usStream].Verdicts = txn.Position{}, []txn.Position{newPosition(30)}
+			s[usStream].Headers = append(s[usStream].Headers, newCrossBorderHeader(30, 0, 1))
+		}, []string{"25 []", "30 []"}},
 		"aborted by a seal": {func(_ []Report, s scanMap) { s[euStream].Headers, s[usStream].Headers = s[usStream].Headers, nil }, nil},
 		"below a tentative seal": {func(r []Report, s scanMap) {
 			tentative := newBatchID(21)

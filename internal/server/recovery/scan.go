@@ -25,7 +25,7 @@ func (s *logScan) addPage(page *HeaderPage) {
 		s.FirstSeal = page.FirstSeal
 	}
 	s.addCertificates(page.Certificates)
-	s.StageFinishes = append(s.StageFinishes, page.StageFinishes...)
+	s.StageFinishes, s.Verdicts = append(s.StageFinishes, page.StageFinishes...), append(s.Verdicts, page.Verdicts...)
 	s.NextSequence, s.Headers, s.Proposals = page.NextSequence, append(s.Headers, page.Headers...), append(s.Proposals, page.Proposals...)
 	s.LastLocalRecord, s.LastWriteSet = txn.MaxPosition(s.LastLocalRecord, page.LastLocalRecord), txn.MaxPosition(s.LastWriteSet, page.LastWriteSet)
 }

@@ -145,6 +145,13 @@ func (r *replayer) executeRecord(stored *shard.StoredRecord) (*workspace.Replay,
 		}
 		return replay, nil
 	}
+	if record.IsCrossBorder() && stored.Verdicts.Homes == record.Homes {
+		replay.Reset(record, nil, nil)
+		if err := replay.LoadVerdicts(stored.Verdicts.Writes); err != nil {
+			return nil, err
+		}
+		return replay, nil
+	}
 	if global == nil {
 		return nil, errUnknownEra
 	}

@@ -60,6 +60,7 @@ func (r *replayer) collectRecords() (map[txn.Position]*shard.StoredRecord, error
 	addRecord := func(found shard.StoredRecord) {
 		if known := records[found.Position]; known != nil {
 			known.Accepted |= found.Accepted
+			known.Verdicts.Merge(found.Verdicts)
 		} else {
 			records[found.Position] = &found
 		}
@@ -90,7 +91,20 @@ func (r *replayer) collectRecords() (map[txn.Position]*shard.StoredRecord, error
 			}
 		}
 	}
+	r.addVerdicts(records)
 	return records, nil
+}
+
+func (r *replayer) addVerdicts(records map[txn.Position]*shard.StoredRecord) {
+	for stream, log := range r.logs {
+		for _, batch := range log.batches {
+			for _, verdict := range batch.Verdicts {
+				if record := records[verdict.Position]; record != nil {
+					record.Verdicts.Merge(shard.Verdicts{Homes: txn.NewHomeSet(stream.Home), Writes: verdict.Writes})
+				}
+			}
+		}
+	}
 }
 
 // listGapEvents returns the events that put all rows of a home in doubt where s reaches a gap in its log.

@@ -147,11 +147,13 @@ func (d *disasterRun) checkRecoveredHistory(acceptedPlans []*recovery.Plan) erro
 	stated := sumPlans(acceptedPlans)
 	d.result.StaleWriteSetCount = len(serial.staleWriteSets)
 	for _, stale := range serial.staleWriteSets {
-		home := d.topology.GetHomeName(d.nodes[stale.record.ID.Origin-1].region)
+		isHomeOfStale := func(name string) bool {
+			return slices.ContainsFunc(slices.Collect(stale.homes.All()), func(home txn.Home) bool { return d.topology.GetHomeName(home) == name })
+		}
 		if !slices.ContainsFunc(stated.partial, func(t recovery.Transaction) bool {
-			return slices.Contains(t.PartialHomes, home) && !stale.position.Less(t.Position)
+			return slices.ContainsFunc(t.PartialHomes, isHomeOfStale) && !stale.position.Less(t.Position)
 		}) {
-			return fmt.Errorf("the write set at %v differs from serial execution, but follows no listed transaction of %s", stale.position, home)
+			return fmt.Errorf("the write set at %v differs from serial execution, but follows no listed transaction of homes %b", stale.position, stale.homes)
 		}
 	}
 	for _, a := range d.attempts {

@@ -29,6 +29,33 @@ type loggedRecord struct {
 	homes    txn.HomeSet
 }
 
+// findResolvedRecord returns the write set of logged as a resolved record, or nil if it is replayed.
+func (o *logObserver) findResolvedRecord(logged *loggedRecord) (*txn.Record, error) {
+	if logged.record.IsResolved {
+		return &logged.record, nil
+	}
+	verdicts := o.verdicts[logged.position]
+	if !logged.record.IsCrossBorder() || verdicts.Homes != logged.record.Homes {
+		return nil, nil
+	}
+	writes, err := buildValidatedWriteSet(&logged.record, verdicts.Writes)
+	return logged.record.BuildResolved(writes, 0), err
+}
+
+// observeVerdicts requires each verdict to be in the first batch that covers it. A node may decide its record after that one.
+func (o *logObserver) observeVerdicts(stream txn.Stream, batch *txn.Batch) error {
+	for _, verdict := range batch.Verdicts {
+		if o.seals[stream].Covers(verdict.Position) || !batch.Seal.Covers(verdict.Position) {
+			return fmt.Errorf("batch %d of stream %v is not the first that covers its verdict at %v", batch.Sequence, stream, verdict.Position)
+		}
+		verdicts := o.verdicts[verdict.Position]
+		verdicts.Merge(shard.Verdicts{Homes: txn.NewHomeSet(stream.Home), Writes: verdict.Writes})
+		o.verdicts[verdict.Position] = verdicts
+	}
+	o.seals[stream] = batch.Seal
+	return nil
+}
+
 // logObserver reconstructs every log from the batches that its sequencers send to mirrors.
 type logObserver struct {
 	subscribers map[txn.Stream]*feed.Subscriber
@@ -41,6 +68,9 @@ type logObserver struct {
 	// send carries the subscribers' requests. It discards them unless followHomeLogs replaces it.
 	send          message.Sender
 	repairedCount int
+	verdicts      map[txn.Position]shard.Verdicts
+	// seals has that of each stream's last batch.
+	seals map[txn.Stream]txn.Seal
 	// ignoresMessages is set if the logs may lose batches, so that only their final state counts.
 	ignoresMessages bool
 	// allowsStaleWriteSets makes serial execution install a write set that differs from its replay.
@@ -51,6 +81,7 @@ func newLogObserver(topology *placement.Topology) *logObserver {
 	observer := &logObserver{subscribers: map[txn.Stream]*feed.Subscriber{}, records: map[txn.ID]*loggedRecord{}, submitted: map[txn.ID]*txn.Record{}}
 	observer.fences = fenceOracle{topology: topology, members: []txn.HomeSet{topology.GetRegions()}}
 	observer.send, observer.values = func(message.Message) {}, map[txn.Reference][]byte{}
+	observer.verdicts, observer.seals = map[txn.Position]shard.Verdicts{}, map[txn.Stream]txn.Seal{}
 	for _, stream := range topology.ListStreams() {
 		observer.subscribers[stream] = feed.NewSubscriber(feed.SubscriberConfig{
 			Self: 1, Stream: stream, Sources: topology.ListSequencers(stream), Send: func(m message.Message) { observer.send(m) },
@@ -115,7 +146,7 @@ func (o *logObserver) observeBatch(stream txn.Stream, batch *txn.Batch) error {
 			logged.position = txn.NewLocalPosition(batch.Seal, stream, entry.Index)
 		}
 	}
-	return nil
+	return o.observeVerdicts(stream, batch)
 }
 
 // listRecords returns the records in position order.
@@ -161,8 +192,15 @@ func (s *simulation) executeSerially() (*serialState, error) {
 		}
 		state.position = logged.position
 		outcome, record := shard.Outcome{ID: logged.record.ID, Position: logged.position}, &logged.record
-		if record.IsResolved {
-			writes := txn.WriteSet{Keys: record.Footprint.Keys, Assignments: record.Program}
+		resolved, err := observer.findResolvedRecord(logged)
+		if err != nil {
+			return nil, fmt.Errorf("verdicts at %v: %w", logged.position, err)
+		}
+		if resolved != nil {
+			if record.IsCrossBorder() {
+				s.summary.ValidatedCount++
+			}
+			writes := txn.WriteSet{Keys: resolved.Footprint.Keys, Assignments: resolved.Program}
 			record = observer.submitted[record.ID]
 			_, err := workspace.VerifyWriteSet(record, state.loadInputs(record), state, state.bindProgram(record.Program), &writes)
 			err = errors.Join(err, state.checkUndoPositions(&writes))
@@ -186,7 +224,7 @@ func (s *simulation) executeSerially() (*serialState, error) {
 			}
 			if outcome.Results, outcome.Status = results, shard.StatusFailed; isCommit {
 				outcome.Status, state.erasedSpans[record.ID] = shard.StatusCommitted, erasures.spans
-				deltas := state.collectDeltas(&logged.record)
+				deltas := state.collectDeltas(cmp.Or(resolved, record))
 				store.VisitWrites(func(write workspace.Write) { state.addVersion(write, deltas[string(write.Key)]) })
 			}
 		}

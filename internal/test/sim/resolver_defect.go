@@ -108,7 +108,7 @@ func plantSpeculationDefect(defect Defect, speculation *workspace.Speculation) {
 func (n *node) removeStatusBucket(m message.Message) message.Message {
 	stream, record, resolution, err := logserver.DecodeSubmit(m)
 	n.check(err)
-	if resolution.Record != nil {
+	if header, _ := txn.DecodeHeader(record); resolution.Record != nil && !header.IsCrossBorder() {
 		resolved, err := txn.DecodeRecord(resolution.Record)
 		n.check(err)
 		resolved.Buckets = resolved.Footprint.CollectBuckets()
@@ -129,7 +129,7 @@ func (n *node) newResolver(tail, highestFragment txn.Seal) sequencer.Resolver {
 		historyBytes = resolver.DefaultHistoryBytes
 	}
 	return &defectiveResolver{
-		Resolver: resolver.New(tail, highestFragment, historyBytes), defect: defect, historyBytes: historyBytes, assignedRows: assignedRows{},
+		Resolver: resolver.New(tail, highestFragment, historyBytes), defect: defect, historyBytes: historyBytes, assignedRows: assignedRows{}, home: n.region,
 		floor: txn.MaxSeal(tail, highestFragment), seal: tail, highestFragment: highestFragment, restarts: n.simulation.options.RestartsResolvers,
 	}
 }
@@ -142,6 +142,9 @@ type defectiveResolver struct {
 	historyBytes, batchCount     int
 	restarts                     bool
 	assignedRows                 assignedRows
+	home                         txn.Home
+	// offered is the verdicts of the fragments that some defects keep.
+	offered []txn.Verdict
 }
 
 // restartBatchCount is the interval of Options.RestartsResolvers. Real changes of leader are too rare to expose IgnoreFloor.
@@ -149,6 +152,7 @@ const restartBatchCount = 16
 
 func (r *defectiveResolver) AddFragment(fragment *resolver.Fragment) {
 	r.highestFragment = txn.MaxSeal(r.highestFragment, fragment.Verdict.Position.GetSeal())
+	r.plantFragmentDefect(fragment)
 	r.Resolver.AddFragment(fragment)
 }
 

@@ -22,6 +22,7 @@ func TestResolvedRecordsMatchSerialExecution(t *testing.T) {
 	runSeeds(t, max(*seedCount/3, 1), deriveResolverOptions, func(t *testing.T, summary sim.Summary) {
 		require.Greater(t, summary.ResolvedCount, summary.RepairedCount)
 		require.Positive(t, summary.RepairedCount)
+		require.Positive(t, summary.ValidatedCount)
 		require.Greater(t, summary.OutcomeCounts[shard.StatusCommitted], summary.CrossBorderCount)
 	})
 }
@@ -60,6 +61,12 @@ func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 		"ResolveCopiedReference":  {sim.ResolveCopiedReference, "has the values"},
 		"SkipAbsentDeletions":     {sim.SkipAbsentDeletions, "installed writes with digest"},
 		"SkipSecondValidation":    {sim.SkipSecondValidation, wrongWriteSet},
+		"ValidateWithoutHistory":  {sim.ValidateWithoutHistory, wrongWriteSet},
+		"IgnoreTieBreak":          {sim.IgnoreTieBreak, wrongWriteSet},
+		"IgnoreFragmentEra":       {sim.IgnoreFragmentEra, wrongWriteSet},
+		"ValidateOnlyAtGateway":   {sim.ValidateOnlyAtGateway, wrongWriteSet},
+		"TrustWriteSet":           {sim.TrustWriteSet, wrongWriteSet},
+		"SliceVerdictsNarrowly":   {sim.SliceVerdictsNarrowly, "did not finish"},
 		"KeepCachedRows":          {sim.KeepCachedRows, wrongWriteSet},
 		"ReturnGatewayResults":    {sim.ReturnGatewayResults, `RepairedRecord:\[\d.*serial execution gives`},
 	} {
@@ -67,7 +74,7 @@ func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 			t.Parallel()
 			requireFailingSeed(t, test.expected, func(seed uint64) sim.Options {
 				options := deriveResolverOptions(seed)
-				options.Defect, options.RestartsResolvers = test.defect, test.defect == sim.IgnoreFloor
+				options.Defect, options.RestartsResolvers = test.defect, test.defect == sim.IgnoreFloor || test.defect == sim.ValidateWithoutHistory
 				return options
 			})
 		})

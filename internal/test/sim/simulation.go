@@ -152,6 +152,8 @@ type Summary struct {
 	ReadCount, CrashCount, AmbiguousAddCount int
 	// ResolvedCount is the number of records that were logged as write sets, and RepairedCount those of them that a leader computed.
 	ResolvedCount, RepairedCount int
+	// ValidatedCount is the number of cross-border records that committed with all their verdicts.
+	ValidatedCount int
 	// WipedLogCount and RestoredLogCount count the starts on empty and on old log files.
 	WipedLogCount, RestoredLogCount int
 	// OutageRebootCount is the number of zones that resumed after a reboot while another zone was down.

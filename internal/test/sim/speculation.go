@@ -51,7 +51,7 @@ func (g *guessSource) Scan(span txn.Span, flags kv.Flags, visit workspace.Visito
 
 func (g *guessSource) scanZone(span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
 	versions, err := g.simulation.readZone(g.node, shard.ReadRequest{Span: span, Mode: shard.ReadGuessing}, func(page *shard.ReadResult) {
-		g.observations.AddScanPage(g.simulation.filterProvenance(&page.Provenance))
+		g.observations.AddScanPage(span.Start.GetHome(), g.simulation.filterProvenance(&page.Provenance))
 	})
 	if err != nil {
 		return err
@@ -68,7 +68,7 @@ func bindProgram(encoded []byte) workspace.Evaluator {
 
 // speculate returns the write set that a gateway would offer with record, or nil.
 func (g *guessSource) speculate(record *txn.Record) *workspace.Speculation {
-	if record.Footprint.CollectHomes() != txn.NewHomeSet(g.node.region) {
+	if homes := record.Footprint.CollectHomes(); homes == 0 {
 		return nil
 	}
 	defect := g.simulation.options.Defect
@@ -122,6 +122,8 @@ func (s *simulation) startResolverTransaction(t *clientTransaction) {
 		return
 	case 3, 4:
 		s.startRepairBurst(n)
+	case 5, 6:
+		s.startVerdictBurst()
 	}
 	s.submit(t)
 }

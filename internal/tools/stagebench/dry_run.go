@@ -37,6 +37,8 @@ type attempt struct {
 	submission
 	call   workload.Call
 	record txn.Record
+	// homeResolutions replaces Resolution in a cross-border attempt.
+	homeResolutions map[txn.Home]txn.Resolution
 	// result is that of the dry run.
 	result []byte
 	sentAt txn.Time
@@ -140,11 +142,18 @@ func (r *dryRunner) completeAttempt(a *attempt, frontier txn.Seal, mode sql.RunM
 	record.ReferenceOwner, record.PersonalHome, record.InputLimit = record.ID, home, exchangedInputLimit
 	record.Program, record.Expiry, record.Position = t.EncodeProgram([]*sql.Call{bound}), a.sentAt.Add(recordLifetime), txn.Position{Era: frontier.Era, Time: frontier.Time}
 	a.Section, record.PersonalSlots = personal.BuildSection(recorder.IterateStoredValues)
-	if isLocal {
-		a.Resolution = r.speculate(record, frontier)
-	} else {
-		seal := txn.Seal{Era: frontier.Era, Time: a.sentAt.Add(a.getLongestDelay() + positionMargin)}
+	if !isLocal {
+		// No batch has an odd time, so no frontier covers a record that has yet to execute.
+		seal := txn.Seal{Era: frontier.Era, Time: a.sentAt.Add(a.getLongestDelay()+positionMargin) | 1}
 		record.View, record.Position = txn.InitialView, txn.NewCrossBorderPosition(seal, record.ID)
+	}
+	switch speculation := r.speculate(record, frontier); {
+	case speculation == nil:
+	case isLocal:
+		resolved := record.BuildResolved(&speculation.Writes, shard.SelectExecutingBucket(&record.Footprint))
+		a.Resolution = txn.Resolution{Record: resolved.Encode(), ReadSet: speculation.ReadSet.Encode(), Inputs: speculation.Inputs}
+	default:
+		a.homeResolutions = speculation.BuildHomeResolutions(record)
 	}
 	a.Record, a.result = record.Encode(), encodeResult(result)
 	return nil
@@ -158,25 +167,28 @@ func (a *attempt) getLongestDelay() (longest time.Duration) {
 	return longest
 }
 
-// speculate returns the write set of a local record, if it has one.
-func (r *dryRunner) speculate(record *txn.Record, frontier txn.Seal) txn.Resolution {
+// speculate returns nil if record has no write set. It takes the rows of another home from the database too, but reports
+// the frontier of a mirror. If a row has changed since that frontier, the leader finds a conflict whatever was read.
+func (r *dryRunner) speculate(record *txn.Record, frontier txn.Seal) *workspace.Speculation {
 	d := r.database
+	buildProvenance := func(home txn.Home, version txn.Position) *workspace.Provenance {
+		provenance := &workspace.Provenance{Frontier: frontier, Version: version}
+		if home != record.PersonalHome {
+			provenance.Frontier.Time = frontier.Time.Add(-getOneWayDelay(home, record.PersonalHome) - txn.LoadedAppendInterval)
+		}
+		return provenance
+	}
 	var observations workspace.Observations
 	for _, access := range record.Footprint.Keys {
 		stored := d.getRow(access.Key)
-		observations.AddPointRead(access.Key, stored.Row, &workspace.Provenance{Frontier: frontier, Version: stored.position})
+		observations.AddPointRead(access.Key, stored.Row, buildProvenance(access.Key.GetHome(), stored.position))
 	}
 	for _, access := range record.Footprint.Spans {
-		observations.AddScanPage(&workspace.Provenance{Frontier: frontier})
+		observations.AddScanPage(access.Start.GetHome(), buildProvenance(access.Start.GetHome(), txn.Position{}))
 		// After an error, Speculate returns nil.
 		_ = observations.ObserveScan(d.Scan, access.Span, 0, func(txn.Key, row.Row) (bool, error) { return true, nil })
 	}
-	speculation := observations.Speculate(record, frontier.Era, d.global, func(store kv.Store) ([]byte, bool, error) {
+	return observations.Speculate(record, frontier.Era, d.global, func(store kv.Store) ([]byte, bool, error) {
 		return d.engine.Replay(d.catalog, store, record.Program, false)
 	})
-	if speculation == nil {
-		return txn.Resolution{}
-	}
-	resolved := record.BuildResolved(&speculation.Writes, shard.SelectExecutingBucket(&record.Footprint))
-	return txn.Resolution{Record: resolved.Encode(), ReadSet: speculation.ReadSet.Encode(), Inputs: speculation.Inputs}
 }

@@ -38,6 +38,8 @@ type phase struct {
 	Start, End txn.Time
 	// The first three divide the attempts, which include the stale ones.
 	ResolvedCount, ReplayedCount, CrossBorderCount, StaleCount int64
+	// These are parts of ResolvedCount and of CrossBorderCount.
+	RepairedCount, ValidatedCount int64
 }
 
 func (p *phase) countTransactions() int64 {

@@ -134,23 +134,28 @@ func (c *logClient) submitDueRecords(now txn.Time) error {
 
 // renewSample returns sample as if its dry run had just read the rows of the last batch.
 func (c *logClient) renewSample(sample submission, id txn.ID, now txn.Time) (_ submission, err error) {
+	isCrossBorder := false
 	renewRecord := func(encoded []byte) []byte {
 		var record txn.Record
 		err = errors.Join(err, c.decoder.Decode(encoded, &record))
 		record.ID, record.Expiry, record.Reported = id, now.Add(recordLifetime), txn.SerialRange{End: uint64(c.status.Records.Count)}
-		if record.IsCrossBorder() {
+		if isCrossBorder = record.IsCrossBorder(); isCrossBorder {
 			record.Position = txn.NewCrossBorderPosition(txn.Seal{Era: c.status.Seal.Era, Time: now.Add(c.Log.RoundTrip/2 + positionMargin)}, id)
 		} else if !record.IsResolved {
 			record.Position = txn.Position{Era: c.status.Seal.Era, Time: c.status.Seal.Time}
 		}
 		return record.Encode()
 	}
-	if sample.Record = renewRecord(sample.Record); sample.Resolution.Record == nil {
+	if sample.Record = renewRecord(sample.Record); sample.Resolution.ReadSet == nil {
 		return sample, err
 	}
-	sample.Resolution.Record = renewRecord(sample.Resolution.Record)
 	reads, readsError := c.decoder.DecodeReadSet(sample.Resolution.ReadSet)
 	reads.Era, reads.Frontier = c.status.Seal.Era, c.status.Seal
+	if isCrossBorder {
+		reads.Frontier.Time = reads.Frontier.Time.Add(-c.Log.RoundTrip / 2)
+	} else {
+		sample.Resolution.Record = renewRecord(sample.Resolution.Record)
+	}
 	sample.Resolution.ReadSet = reads.Encode()
 	return sample, errors.Join(err, readsError)
 }

@@ -2,11 +2,16 @@ package stagebench
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/exec/repair"
+	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/log/logserver"
 	"github.com/domicile-db/domicile/internal/log/sequencer"
 )
@@ -17,6 +22,22 @@ type logNodeConfig struct {
 	// The node submits Rate records a second: every SubmitterCount-th sample, from SubmitterIndex on.
 	Rate                           float64
 	SubmitterIndex, SubmitterCount int
+}
+
+// newRepairPool takes the schema from the global log of the input.
+func newRepairPool(p *nodeProcess) (*repair.Pool, error) {
+	log, err := openLog(formatLogPath(p.InputDirectory, txn.Global), 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	d, history := newReferenceDatabase(), globallog.NewHistory(commit.NewViews(p.topology))
+	err = d.setGlobal(history.GetSnapshot(0))
+	for _, encoded := range log.batches {
+		batch, decodeError := txn.DecodeBatch(encoded.Public)
+		_, appendError := history.Append(&batch, d.evaluateProgram, 0)
+		err = errors.Join(err, decodeError, appendError, d.setGlobal(history.GetSnapshot(history.GetNewestEra())))
+	}
+	return repair.NewPool(d.buildRepairConfig(), repair.BatchBudget), err
 }
 
 // startLogNode starts a log server if the topology places logs on the node, and a logClient in place of its executor and gateway.
@@ -46,9 +67,14 @@ func startLogNode(ctx context.Context, p *nodeProcess) (_ statusFiller, err erro
 		return nil, err
 	}
 	if hasLogs {
+		repairs, err := newRepairPool(p)
+		if err != nil {
+			return nil, err
+		}
+		p.startGoroutine(func() error { return repairs.Run(ctx) })
 		if logs, err = logserver.NewRunner(logserver.Config{
 			Self: p.Self, Topology: p.topology, FS: vfs.Default, Directory: p.DataDirectory, Rand: newRandom(), Send: p.transport.Queue, Flush: p.transport.Flush, CompressesBatches: true,
-			GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(p.Log.RoundTrip) },
+			GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(p.Log.RoundTrip) }, Repairer: repairs,
 		}, p.logger); err != nil {
 			return nil, err
 		}

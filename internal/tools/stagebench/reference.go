@@ -84,12 +84,12 @@ func (d *referenceDatabase) RunRepairs(requests []sequencer.RepairRequest) (repa
 }
 
 func (d *referenceDatabase) buildRepairConfig() repair.Config {
-	return repair.Config{
-		GetGlobalSnapshot: func(txn.Era) *globallog.Snapshot { return d.global }, EstimateStepCount: sql.EstimateStepCount,
-		Evaluate: func(_ *globallog.Snapshot, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
-			return d.engine.Replay(d.catalog, store, program, encodeResults)
-		},
-	}
+	return repair.Config{GetGlobalSnapshot: func(txn.Era) *globallog.Snapshot { return d.global }, Evaluate: d.evaluateProgram, EstimateStepCount: sql.EstimateStepCount}
+}
+
+// evaluateProgram is a globallog.Evaluator for the era of the last setGlobal.
+func (d *referenceDatabase) evaluateProgram(_ *globallog.Snapshot, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
+	return d.engine.Replay(d.catalog, store, program, encodeResults)
 }
 
 func findRow(rows []referenceRow, key txn.Key) (int, bool) {

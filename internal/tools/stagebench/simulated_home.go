@@ -16,6 +16,8 @@ type simulatedHome struct {
 	inTransit  []*attempt
 	// unexecuted holds the local attempts that the log has received.
 	unexecuted map[txn.ID]*attempt
+	// hasVerdict covers the cross-border attempts that have not executed.
+	hasVerdict map[txn.Position]bool
 	// sealed is the last batch until it has executed. frontier is the seal of the last one that has.
 	sealed   txn.Batch
 	frontier txn.Seal
@@ -39,6 +41,8 @@ func (h *simulatedHome) sealBatch() (err error) {
 		}
 		if !a.record.IsCrossBorder() {
 			h.unexecuted[a.record.ID] = a
+		} else {
+			sent.Resolution = a.homeResolutions[h.home]
 		}
 		if h.keepsSamples {
 			h.samples = append(h.samples, sent)
@@ -57,6 +61,10 @@ func (h *simulatedHome) sealBatch() (err error) {
 	}
 	if err == nil {
 		h.sealed, err = h.log.sealBatch(s.now)
+	}
+	h.counts.RepairedCount += int64(len(h.sealed.RepairedResults))
+	for _, verdict := range h.sealed.Verdicts {
+		h.hasVerdict[verdict.Position] = true
 	}
 	return err
 }

@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -72,7 +71,7 @@ func generateInput(ctx context.Context, options *Options, directory string, sett
 		}
 		defer func() { err = errors.Join(err, log.close()) }()
 		log.ScheduleEras([]txn.Seal{{Era: s.era}})
-		s.homes = append(s.homes, &simulatedHome{simulation: s, home: home, log: log, unexecuted: map[txn.ID]*attempt{}})
+		s.homes = append(s.homes, &simulatedHome{simulation: s, home: home, log: log, unexecuted: map[txn.ID]*attempt{}, hasVerdict: map[txn.Position]bool{}})
 	}
 	options.printProgress("generating the load of %d riders", settings.RiderCount)
 	if err := s.runLoadPhase(ctx); err != nil {
@@ -128,9 +127,7 @@ func (s *simulation) createSchema(directory string) (err error) {
 		}
 		submitError := log.Submit(id.Origin, record.Encode(), nil)
 		batch, sealError := log.sealBatch(s.now)
-		results, err := history.Append(&batch, func(_ *globallog.Snapshot, store kv.Store, program []byte, _ bool) ([]byte, bool, error) {
-			return d.engine.Replay(d.catalog, store, program, false)
-		}, 0)
+		results, err := history.Append(&batch, d.evaluateProgram, 0)
 		if err := errors.Join(submitError, sealError, err); err != nil || !results[0].IsCommitted {
 			return errors.Join(fmt.Errorf("%.60q did not commit", call.SQL), err)
 		}
@@ -209,6 +206,7 @@ func (s *simulation) runPhase(ctx context.Context, isOffering func(now txn.Time)
 	}
 	for _, home := range s.homes {
 		s.counts.ResolvedCount += home.counts.ResolvedCount
+		s.counts.RepairedCount += home.counts.RepairedCount
 		s.counts.ReplayedCount += home.counts.ReplayedCount
 		s.counts.StaleCount += home.counts.StaleCount
 		home.counts = phase{}
@@ -276,6 +274,14 @@ func (s *simulation) executeCrossBorder(through txn.Time) (err error) {
 	for _, a := range due {
 		if a.isCommitted, err = s.database.executeRecord(&replay, &a.record, a.record.Position); err != nil {
 			return err
+		}
+		isValidated := true
+		for home := range a.record.Homes.All() {
+			isValidated = isValidated && s.homes[home].hasVerdict[a.record.Position]
+			delete(s.homes[home].hasVerdict, a.record.Position)
+		}
+		if isValidated {
+			s.counts.ValidatedCount++
 		}
 		// A cross-border commit takes 1.5 round trips.
 		a.answeredAt = a.sentAt.Add(3 * a.getLongestDelay())

@@ -37,8 +37,9 @@ func TestZoneIsComparedWithSerialExecution(t *testing.T) {
 	report, err := RunZone(t.Context(), options)
 	require.NoError(t, err)
 	require.InEpsilon(t, options.Rate, report.OfferedRate, 0.1)
-	require.Positive(t, report.ReplayedShare)
-	require.Positive(t, report.CrossBorderShare)
+	require.Positive(t, report.RepairedShare)
+	require.Positive(t, report.ValidatedShare)
+	require.Greater(t, report.CrossBorderShare, report.ValidatedShare)
 	require.Greater(t, report.RowCount, 3*options.RiderCount)
 	require.FileExists(t, filepath.Join(options.ProfileDirectory, "in-a-3.pprof"))
 

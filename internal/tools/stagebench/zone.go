@@ -23,9 +23,11 @@ const (
 type ZoneReport struct {
 	// OfferedRate is what the logs hold. It is below Options.Rate if the riders are too few for it.
 	OfferedRate float64 `json:"offered_transactions_per_second"`
-	// The shares are of the transactions. The others are logged as write sets.
+	// The shares are of the transactions. ValidatedShare is the part of CrossBorderShare that needs no replay.
 	ReplayedShare    float64 `json:"replayed_local_share"`
 	CrossBorderShare float64 `json:"cross_border_share"`
+	RepairedShare    float64 `json:"repaired_share"`
+	ValidatedShare   float64 `json:"validated_share"`
 	// Paced is the phase in which batches arrive in real time. In CatchUp, as many are available at once.
 	Paced   ZonePhase `json:"paced"`
 	CatchUp ZonePhase `json:"catch_up"`
@@ -151,7 +153,8 @@ func (c *cluster) runPacedPhase(ctx context.Context, paced *phase) (*ZoneReport,
 	c.settings.IsMeasuring = false
 	return &ZoneReport{
 		OfferedRate: count / c.options.Duration.Seconds(), ReplayedShare: float64(paced.ReplayedCount) / count, CrossBorderShare: float64(paced.CrossBorderCount) / count,
-		Paced:       measured,
+		Paced:         measured,
+		RepairedShare: float64(paced.RepairedCount) / count, ValidatedShare: float64(paced.ValidatedCount) / count,
 		MedianLagMS: convertToMilliseconds(lags[len(lags)/2]), MaxLagMS: convertToMilliseconds(lags[len(lags)-1]),
 		FinalLagMS: convertToMilliseconds(finalLag), IsRateHeld: finalLag <= maxHeldLag,
 	}, err
@@ -193,10 +196,10 @@ func (c *cluster) summarizeRows() ([]rowSummary, error) {
 
 // WriteText writes r as tables.
 func (r *ZoneReport) WriteText(w io.Writer) {
-	fmt.Fprintf(w, "The logs hold %.0f transactions a second: %.1f%% cross-border, %.1f%% local and replayed, and the others as write sets\n\n",
-		r.OfferedRate, 100*r.CrossBorderShare, 100*r.ReplayedShare)
 	fmt.Fprintf(w, "In real time: %.0f transactions a second, %.1f us for each copy, or %.1f with the last checkpoint\n",
 		r.Paced.TransactionsPerSecond, r.Paced.CPUMicrosecondsPerCopy, r.Paced.StoredCPUMicrosecondsPerCopy)
+	fmt.Fprintf(w, "The logs hold %.0f transactions a second: %.1f%% cross-border (%.1f%% with all verdicts), %.1f%% local and replayed, and the others as write sets (%.1f%% repaired)\n\n",
+		r.OfferedRate, 100*r.CrossBorderShare, 100*r.ValidatedShare, 100*r.ReplayedShare, 100*r.RepairedShare)
 	fmt.Fprintf(w, "%s. Lag: median %.0f ms, maximum %.0f ms, at the end %.0f ms\n", formatVerdict(r.IsRateHeld), r.MedianLagMS, r.MaxLagMS, r.FinalLagMS)
 	r.Paced.writeText(w)
 	fmt.Fprintf(w, "Catching up: %.0f transactions a second, %.1f us for each copy, or %.1f with the last checkpoint\n",

@@ -1,0 +1,36 @@
+package salvage
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+)
+
+// No node retains inputs for such a record, so a replay could not stand in for its write set.
+func TestRecordWithAllVerdictsNeedsNeitherInputsNorItsEra(t *testing.T) {
+	record := txn.Record{Header: txn.Header{Homes: txn.NewHomeSet(0, 1), View: txn.InitialView, Position: txn.Position{Time: 5}}}
+	record.Footprint.Keys = []txn.KeyAccess{{Key: txn.NewKey(0, 1), Mode: txn.Write}, {Key: txn.NewKey(1, 1), Mode: txn.Write}}
+	r := &replayer{job: &job{topology: placement.NewUniformTopology([]string{"eu", "us"}, 1, 1)}, logs: map[txn.Stream]*mergedLog{}}
+	for home := range record.Homes.All() {
+		r.logs[txn.Stream{Home: home}] = &mergedLog{batches: []*hashedBatch{{Batch: txn.Batch{
+			Entries: []txn.Entry{{Record: record.Encode()}}, Verdicts: []txn.Verdict{{Position: record.Position, Writes: []byte{byte(home), 1, 'a' + byte(home)}}},
+		}}}}
+	}
+	executeRecord := func() (*workspace.Replay, error) {
+		records, err := r.collectRecords()
+		require.NoError(t, err)
+		return r.executeRecord(records[record.Position])
+	}
+	replay, err := executeRecord()
+	require.NoError(t, err)
+	require.Equal(t, []workspace.Effect{{IsWritten: true, Row: row.Row("a")}, {IsWritten: true, Row: row.Row("b")}}, replay.GetEffects())
+
+	r.logs[txn.Stream{Home: 1}].batches[0].Verdicts = nil
+	_, err = executeRecord()
+	require.ErrorIs(t, err, errUnknownEra)
+}
