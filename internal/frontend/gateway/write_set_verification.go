@@ -19,7 +19,9 @@ const maxVerificationCount = 1024
 type CommitCounts struct {
 	// Resolved is those of Total that were logged as write sets, and Verified those of them that equal their replay.
 	Total, Resolved, Verified atomic.Uint64
-	runningVerifications      atomic.Int64
+	// Repaired is those of Resolved that a leader computed, and Validated those that are cross-border.
+	Repaired, Validated  atomic.Uint64
+	runningVerifications atomic.Int64
 }
 
 // noteCommit takes the outcome of request, which has committed. era is that of its dry run.
@@ -30,6 +32,11 @@ func (g *Gateway) noteCommit(request *executor.Submission, era *eraState, outcom
 		return
 	}
 	counts.Resolved.Add(1)
+	if outcome.RepairedRecord != nil {
+		counts.Repaired.Add(1)
+	} else if request.Record.IsCrossBorder() {
+		counts.Validated.Add(1)
+	}
 	if g.verifiesWriteSets {
 		go g.verifyWriteSet(request, era, *outcome)
 	}

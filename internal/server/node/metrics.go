@@ -68,6 +68,10 @@ func newMetrics(n *node) *metrics {
 	addCounter("domicile_commits_total", "Transactions that this gateway committed.", func() uint64 { return n.gateway.CommitCounts.Total.Load() })
 	addCounter("domicile_resolved_commits_total", "Transactions of this gateway that were logged as write sets.",
 		func() uint64 { return n.gateway.CommitCounts.Resolved.Load() })
+	addCounter("domicile_repaired_commits_total", "Transactions of this gateway whose write sets the log's leader computed.",
+		func() uint64 { return n.gateway.CommitCounts.Repaired.Load() })
+	addCounter("domicile_validated_commits_total", "Cross-border transactions of this gateway that needed no replay.",
+		func() uint64 { return n.gateway.CommitCounts.Validated.Load() })
 	addCounter("domicile_verified_write_sets_total", "Write sets that this gateway replayed and found correct.",
 		func() uint64 { return n.gateway.CommitCounts.Verified.Load() })
 	addCounter("domicile_overload_refusals_total", "Calls that this gateway refused with 53000.",

@@ -13,7 +13,7 @@ import (
 
 // No node retains inputs for such a record, so a replay could not stand in for its write set.
 func TestRecordWithAllVerdictsNeedsNeitherInputsNorItsEra(t *testing.T) {
-	record := txn.Record{Header: txn.Header{Homes: txn.NewHomeSet(0, 1), View: txn.InitialView, Position: txn.Position{Time: 5}}}
+	record := txn.Record{Header: txn.Header{ID: txn.ID{Origin: 1}, Homes: txn.NewHomeSet(0, 1), View: txn.InitialView, Position: txn.Position{Time: 5}}}
 	record.Footprint.Keys = []txn.KeyAccess{{Key: txn.NewKey(0, 1), Mode: txn.Write}, {Key: txn.NewKey(1, 1), Mode: txn.Write}}
 	r := &replayer{job: &job{topology: placement.NewUniformTopology([]string{"eu", "us"}, 1, 1)}, logs: map[txn.Stream]*mergedLog{}}
 	for home := range record.Homes.All() {

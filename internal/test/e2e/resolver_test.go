@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -84,6 +86,65 @@ func TestResolvedRecords(t *testing.T) {
 	require.EqualValues(t, 50, withdrawalCount.Load())
 	c.requireRows("0", "SELECT balance FROM owners WHERE home = 'eu' AND id = 1")
 	c.requireRows(strconv.Itoa(sessionCount*statementCount*1_000_000), "SELECT code FROM owners WHERE home = 'eu' AND id = 2")
+	checkRepairs(t, cluster)
+	checkVerdicts(t, cluster)
 	waitUntil(t, "the gateway has verified a write set", func() bool { return readMetric(t, gateway, "domicile_verified_write_sets_total") > 0 })
 	requireEqualDigests(t, cluster)
+}
+
+// checkRepairs increments one row concurrently. Each statement also draws from a sequence and computes a personal value.
+func checkRepairs(t *testing.T, cluster *devtest.Cluster) {
+	sessions := []client{connect(t, cluster, "eu-a-1"), connect(t, cluster, "eu-a-1"), connect(t, cluster, "eu-a-1")}
+	c := sessions[0]
+	c.query(`CREATE SEQUENCE tickets; CREATE TABLE counters (home region, id bigint, n bigint, ticket bigint, name personal.text, label personal.text, PRIMARY KEY (home, id))`)
+	c.query("INSERT INTO counters VALUES ('eu', 1, 0, 0, 'Cleo', NULL)")
+	var numbers []int
+	waitUntil(t, "the leader has repaired five records", func() bool {
+		returned := make([]int, len(sessions))
+		var group sync.WaitGroup
+		for i, session := range sessions {
+			group.Go(func() {
+				text, err := session.queryAvailable(`UPDATE counters SET n = n + 1, ticket = nextval('tickets'), label = upper(name) WHERE home = 'eu' AND id = 1 RETURNING n || '/' || ticket`)
+				number, ticket, _ := strings.Cut(text, "/")
+				current, _ := session.queryAvailable("SELECT currval('tickets')")
+				assert.NoError(t, err)
+				assert.Equal(t, ticket, current)
+				returned[i], _ = strconv.Atoi(number)
+			})
+		}
+		group.Wait()
+		numbers = append(numbers, returned...)
+		return readMetric(t, cluster.GetNode("eu-a-1"), "domicile_repaired_commits_total") >= 5
+	})
+	for index, number := range slices.Sorted(slices.Values(numbers)) {
+		require.Equal(t, index+1, number)
+	}
+	c.requireRows(strconv.Itoa(len(numbers)), "SELECT n FROM counters WHERE home = 'eu' AND id = 1")
+	c.requireRows("CLEO", "SELECT label FROM counters WHERE home = 'eu' AND id = 1")
+}
+
+func checkVerdicts(t *testing.T, cluster *devtest.Cluster) {
+	c, abroad := connect(t, cluster, "eu-a-1"), connect(t, cluster, "us-b-1")
+	countValidated := func() float64 { return readMetric(t, cluster.GetNode("eu-a-1"), "domicile_validated_commits_total") }
+	abroad.query("INSERT INTO owners VALUES ('us', 1, 1, 1000000, 'Dan')")
+	id := 5000
+	for _, format := range []string{
+		"UPDATE owners SET code = %d WHERE home = 'us' AND id = 1 RETURNING code",
+		"UPDATE owners SET balance = balance - 1 WHERE home = 'us' AND id = 1; INSERT INTO owners VALUES ('eu', %[1]d, %[1]d, 1, 'Fay') RETURNING code",
+	} {
+		before := countValidated()
+		waitUntil(t, "the logs have the verdicts of "+format, func() bool {
+			id++
+			c.requireRows(strconv.Itoa(id), fmt.Sprintf(format, id))
+			return countValidated() > before
+		})
+	}
+	c.requireRows("Fay", fmt.Sprintf("SELECT name FROM owners WHERE home = 'eu' AND id = %d", id))
+
+	validatedCount := countValidated()
+	c.query("INSERT INTO cards SELECT home, id, 1, name FROM owners WHERE home = 'us' AND id = 1")
+	c.requireRows("Bob", "UPDATE owners SET code = 2 WHERE home = 'us' AND id = 1; UPDATE owners SET code = 0 WHERE home = 'eu' AND id = 2 RETURNING name")
+	require.Equal(t, validatedCount, countValidated(), "these transactions need a replay")
+	abroad.continueSession(c)
+	abroad.requireRows("Dan", "SELECT name FROM cards WHERE home = 'us' AND owner_id = 1")
 }
