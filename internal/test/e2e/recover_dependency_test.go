@@ -31,7 +31,7 @@ func startTransferCluster(t *testing.T, regions []string, stoppedNodes ...string
 	eu := connect(t, cluster, "eu-a")
 	eu.query("CREATE TABLE global.prices (id int PRIMARY KEY, amount int)")
 	eu.query("INSERT INTO global.prices VALUES (1, 10)")
-	eu.query("CREATE TABLE accounts (home region, id int, balance int, note text, PRIMARY KEY (home, id))")
+	eu.query("CREATE TABLE accounts (home region, id int, balance int, note text, name personal.text, PRIMARY KEY (home, id))")
 	eu.query("INSERT INTO accounts VALUES ('eu', 1, 100), ('us', 1, 100), ('us', 2, 0)")
 	connect(t, cluster, "eu-c").query("UPDATE accounts SET note = 'eu-c'")
 	connect(t, cluster, "us-c").query("UPDATE accounts SET note = 'us-c'")
@@ -129,7 +129,7 @@ func TestRecoverAbortsALostTransferWithoutLaterCommits(t *testing.T) {
 	connect(t, cluster, "us-c").requireRows("100,100,0", selectBalances)
 }
 
-// transferAfterLostPrices transfers a price that neither last zone has.
+// transferAfterLostPrices transfers a price that neither last zone has. Its personal result makes the transfer a replayed record.
 func transferAfterLostPrices(t *testing.T) (*devtest.Cluster, client) {
 	t.Helper()
 	cluster, us := startTransferCluster(t, []string{"eu", "us"}, "eu-c-2", "us-c-2")
@@ -137,7 +137,7 @@ func transferAfterLostPrices(t *testing.T) (*devtest.Cluster, client) {
 	for _, amount := range []string{"30", "40", "50"} {
 		us.query("UPDATE global.prices SET amount = " + amount)
 	}
-	us.query(transferPriceToUS)
+	us.query(transferPriceToUS + " RETURNING CASE WHEN home = 'us' THEN name END")
 	return cluster, us
 }
 
@@ -153,11 +153,16 @@ func TestRecoverReplaysATransferThatReadALostGlobalWrite(t *testing.T) {
 
 func TestRecoverRefusesAWriteSetAfterALostGlobalWrite(t *testing.T) {
 	t.Parallel()
-	cluster, us := transferAfterLostPrices(t)
-	runAsWriteSet(t, cluster, us, updateCreditedRow)
-	applyFaultToAll(t, cluster.Kill, "us", "eu")
-	startWithOnlyZoneCIntact(t, cluster)
-	requireRefusal(t, cluster, "eu,us", "The log of us has rows that were written after a lost global transaction")
+	for name, update := range map[string]string{"resolved": updateCreditedRow, "validated": transferPriceToUS} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, us := transferAfterLostPrices(t)
+			runAsWriteSet(t, cluster, us, update)
+			applyFaultToAll(t, cluster.Kill, "us", "eu")
+			startWithOnlyZoneCIntact(t, cluster)
+			requireRefusal(t, cluster, "eu,us", "The log of us has rows that were written after a lost global transaction")
+		})
+	}
 }
 
 func TestRecoverRefusesToResumeOneOfTwoDamagedRegions(t *testing.T) {

@@ -29,6 +29,8 @@ const (
 	KeepPeerState
 	// OmitInheritedDependencies hides from the plan the batches on which an executor's inputs depended.
 	OmitInheritedDependencies
+	// OmitVerdicts hides from the plan that a cross-border record is a write set.
+	OmitVerdicts
 )
 
 var errInterrupted = errors.New("the command was interrupted")
@@ -113,6 +115,9 @@ func (o *operator) ReadHeaders(_ context.Context, _ string, request recovery.Hea
 	page, err := request.ReadPage(o.nodes[request.VirtualNode-1].logs)
 	page.Headers = slices.DeleteFunc(page.Headers, func(header txn.Header) bool {
 		return o.options.Defect == OmitEraCheck && header.Position.Era > request.LastEra || o.options.Defect == OmitIntactLogs && !o.damagedRegions.Contains(request.Stream.Home)
+	})
+	page.Verdicts = slices.DeleteFunc(page.Verdicts, func(position txn.Position) bool {
+		return o.options.Defect == OmitVerdicts || o.options.Defect == OmitEraCheck && position.Era > request.LastEra
 	})
 	if o.options.Defect == OmitEraCheck && page.LastWriteSet.Era > request.LastEra {
 		page.LastWriteSet = txn.Position{}

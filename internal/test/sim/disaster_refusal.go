@@ -72,7 +72,11 @@ func (d *disasterRun) hasProposal(batch txn.Batch) bool {
 // hasWriteSetOfLostEra reports whether the log that obstacle names has a write set above lastSurvivingEra.
 func (d *disasterRun) hasWriteSetOfLostEra(obstacle string) bool {
 	return slices.ContainsFunc(d.observer.listRecords(), func(logged *loggedRecord) bool {
-		home := d.topology.GetHomeName(d.nodes[logged.record.ID.Origin-1].region)
-		return logged.record.IsResolved && logged.position.Era > d.lastSurvivingEra && strings.HasPrefix(obstacle, "The log of "+home+" ")
+		resolved, err := d.observer.findResolvedRecord(logged)
+		d.check(err)
+		isNamed := func(home txn.Home) bool {
+			return strings.HasPrefix(obstacle, "The log of "+d.topology.GetHomeName(home)+" ")
+		}
+		return resolved != nil && logged.position.Era > d.lastSurvivingEra && slices.ContainsFunc(slices.Collect(logged.homes.All()), isNamed)
 	})
 }

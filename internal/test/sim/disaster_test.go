@@ -48,6 +48,7 @@ func TestPlantedDefectsOfARecoveryAreCaught(t *testing.T) {
 		"mirror's freeze": {sim.OmitMirrorFreeze, sim.LostFreeze, 3, 1, "did not state|diverged|different writes"},
 		"era check":       {sim.OmitEraCheck, sim.LostGlobalWrite, 2, 1, "serial execution"},
 		"intact logs":     {sim.OmitIntactLogs, sim.LostFragment, 3, 1, "serial execution"},
+		"verdicts":        {sim.OmitVerdicts, sim.LostGlobalWrite, 2, 1, "serial execution"},
 		"generation":      {sim.OmitGenerationCheck, sim.LostFragment, 3, 1, "forked"},
 		"dependencies":    {sim.OmitInheritedDependencies, sim.LostInputs, 2, 2, "diverged|different writes|serial execution"},
 		"peer state":      {sim.KeepPeerState, sim.LostPeers, 1, 2, "diverged|different writes|serial execution"},
@@ -57,6 +58,7 @@ func TestPlantedDefectsOfARecoveryAreCaught(t *testing.T) {
 			var err error
 			for seed := *firstSeed; seed < *firstSeed+12 && !regexp.MustCompile(test.expected).MatchString(fmt.Sprint(err)); seed++ {
 				options := sim.Options{Seed: seed, RegionCount: test.regionCount, NodesPerZone: test.nodesPerZone, PartitionCount: 1}
+				options.ReplaysLocalRecords = test.defect == sim.OmitVerdicts
 				summary, correctErr := sim.RunRecovery(options, test.disaster)
 				t.Logf("%+v", summary)
 				require.NoError(t, correctErr)

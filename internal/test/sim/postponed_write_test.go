@@ -78,7 +78,8 @@ func TestRestartedNodeIsNotReadyWhileItLacksInputs(t *testing.T) {
 				return isAffected && (m.Kind == message.Inputs || m.Kind == message.InputsOffer)
 			}
 			s.restartNodes([]txn.NodeID{restarted.id}, 3*time.Second)
-			requireCommit(t, s.nodes[0], `UPDATE jobs SET priority = priority + 1 WHERE home IN ($1, $2)`, txn.Home(0), txn.Home(1))
+			// The log of world gives no verdicts, so this is replayed.
+			requireCommit(t, s.nodes[0], `UPDATE jobs SET priority = priority + 1 WHERE home IN ($1, $2)`, txn.Home(0), s.topology.GetWorld())
 			s.runFor(10 * time.Second)
 			require.Positive(t, restarted.executor.GetStatistics().PendingCount)
 			require.Equal(t, test.blocksReplicas, restarted.host.gateway.CheckCaughtUp() == nil)

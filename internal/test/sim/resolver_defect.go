@@ -129,7 +129,7 @@ func (n *node) newResolver(tail, highestFragment txn.Seal) sequencer.Resolver {
 		historyBytes = resolver.DefaultHistoryBytes
 	}
 	return &defectiveResolver{
-		Resolver: resolver.New(tail, highestFragment, historyBytes), defect: defect, historyBytes: historyBytes, assignedRows: assignedRows{}, home: n.region,
+		Resolver: resolver.New(tail, highestFragment, historyBytes), defect: defect, historyBytes: historyBytes, assignedRows: assignedRows{}, home: n.region, replaysLocalRecords: n.simulation.options.ReplaysLocalRecords,
 		floor: txn.MaxSeal(tail, highestFragment), seal: tail, highestFragment: highestFragment, restarts: n.simulation.options.RestartsResolvers,
 	}
 }
@@ -137,12 +137,12 @@ func (n *node) newResolver(tail, highestFragment txn.Seal) sequencer.Resolver {
 // defectiveResolver differs from its Resolver only under a defect or Options.RestartsResolvers.
 type defectiveResolver struct {
 	*resolver.Resolver
-	defect                       Defect
-	floor, seal, highestFragment txn.Seal
-	historyBytes, batchCount     int
-	restarts                     bool
-	assignedRows                 assignedRows
-	home                         txn.Home
+	defect                        Defect
+	floor, seal, highestFragment  txn.Seal
+	historyBytes, batchCount      int
+	restarts, replaysLocalRecords bool
+	assignedRows                  assignedRows
+	home                          txn.Home
 	// offered is the verdicts of the fragments that some defects keep.
 	offered []txn.Verdict
 }
@@ -175,6 +175,9 @@ func (r *defectiveResolver) RecordWrites(record []byte) {
 }
 
 func (r *defectiveResolver) FindNewerRows(encoded []byte) ([]resolver.NewerRow, bool) {
+	if r.replaysLocalRecords {
+		return nil, false
+	}
 	readSet, _ := new(txn.RecordDecoder).DecodeReadSet(encoded)
 	switch r.defect {
 	case IgnoreFloor:

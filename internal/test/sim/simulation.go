@@ -86,7 +86,9 @@ type Options struct {
 	HasUnequalRegions bool
 	// RestartsResolvers makes each resolver discard its history regularly, as at a change of leader.
 	RestartsResolvers bool
-	Defect            Defect
+	// ReplaysLocalRecords leaves only the write sets of cross-border records.
+	ReplaysLocalRecords bool
+	Defect              Defect
 	// OutageNode, if it is not 0, is down from the start of the faults until the end of the load. No other
 	// node fails.
 	OutageNode txn.NodeID
