@@ -20,6 +20,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/cache"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
 const (
@@ -35,6 +36,8 @@ const (
 type Engine struct {
 	// ListPendingNodes is eval.Context.ListPendingNodes. It may be set only before the first use.
 	ListPendingNodes func(startedAt txn.Time) []string
+	// ListBucketOwners is eval.Context.ListBucketOwners.
+	ListBucketOwners func() []eval.BucketOwner
 	// FindUnrecordedErasures is eval.Context.FindUnrecordedErasures.
 	FindUnrecordedErasures func() (map[string]bool, error)
 

@@ -73,7 +73,7 @@ func newExecution() *execution {
 func (e *Engine) acquireExecution(c *catalog.Catalog, store kv.Store, mode eval.Mode) *execution {
 	x := e.executions.Get().(*execution)
 	x.Store, x.Mode, x.RegionNames, x.Host, x.Catalog = store, mode, e.regionNames, &x.interpreter, c
-	x.ListPendingNodes, x.FindUnrecordedErasures = e.ListPendingNodes, e.FindUnrecordedErasures
+	x.ListPendingNodes, x.FindUnrecordedErasures, x.ListBucketOwners = e.ListPendingNodes, e.FindUnrecordedErasures, e.ListBucketOwners
 	x.committedCatalog, x.CompileRowExpression = c, ddl.CompileRowExpression
 	return x
 }

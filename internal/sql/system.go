@@ -13,7 +13,7 @@ import (
 var systemRoutines []plpgsql.SystemRoutine
 
 func init() {
-	systemRoutines = slices.Concat(tableRoutines, backupRoutines, erasureRoutines, idempotencyRoutines, deferralRoutines, schemaChangeRoutines, sequenceRoutines, savepointRoutines, residencyRoutines,
+	systemRoutines = slices.Concat(tableRoutines, backupRoutines, erasureRoutines, idempotencyRoutines, deferralRoutines, schemaChangeRoutines, sequenceRoutines, savepointRoutines, residencyRoutines, routingViews,
 		[]plpgsql.SystemRoutine{deleteExpiredRoutine, advisoryLockRoutine, lockExpiryRoutine, lockWaitRoutine, lockFenceRoutine, lockFenceCheckRoutine, roleQueryRoutine, placementRoutine, transactionStatusRoutine, deferredCallsView, disclosuresView})
 }
 

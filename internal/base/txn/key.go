@@ -138,8 +138,11 @@ const BucketCount = 4096
 
 // GetBucket returns the bucket of k.
 func (k Key) GetBucket() Bucket {
-	return Bucket((xxhash.Sum64(k.PartitionValue()) + uint64(k.GetHome())*1531) % BucketCount)
+	return Bucket((xxhash.Sum64(k.PartitionValue()) + uint64(k.GetHome().GetBucketOffset())) % BucketCount)
 }
+
+// GetBucketOffset returns what h adds to the hash of a partition value, so that equal values of several homes get different buckets.
+func (h Home) GetBucketOffset() Bucket { return Bucket(uint64(h) * 1531 % BucketCount) }
 
 // DecodeKey consumes a length-prefixed Key.
 func DecodeKey(r *codec.Reader) Key {

@@ -363,7 +363,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.purge = n.newPurgeTracker(metrics.registry)
 	n.gateway.Purge = n.purge
 	n.backups, engine.ListPendingNodes = n.newBackupAgent(), n.listPendingHolders
-	engine.FindUnrecordedErasures = n.backups.FindUnrecordedErasures
+	engine.FindUnrecordedErasures, engine.ListBucketOwners = n.backups.FindUnrecordedErasures, n.listBucketOwners
 	n.statuses = status.NewCollector(n.transport.Send)
 	n.statistics = statementstats.NewRegion(n.self, n.topology.ListRegionNodes(n.topology.GetLocation(n.self).Region), n.transport.Send)
 	n.isAssembled.Store(true)

@@ -93,6 +93,8 @@ type Context struct {
 	Copy               Copy
 	// ListPendingNodes implements domicile.erasures.pending_nodes. Only mode ReadOnly may call it.
 	ListPendingNodes func(startedAt txn.Time) []string
+	// ListBucketOwners implements domicile.bucket_map. Only mode ReadOnly may call it.
+	ListBucketOwners func() []BucketOwner
 	// FindUnrecordedErasures returns the keys of the pending erasures that a backup may lack. It is set with ListPendingNodes.
 	FindUnrecordedErasures func() (map[string]bool, error)
 	// NewRowObserver is nil unless the program has version 3.

@@ -33,6 +33,8 @@ type SystemRoutine struct {
 	IsVariadic bool
 	// ScanView is set instead of Run for a view, whose columns are the output parameters.
 	ScanView ViewFunc
+	// IsViewSinceVersion4 hides the view from earlier programs.
+	IsViewSinceVersion4 bool
 }
 
 // RoutineName is the name in a call. Schema is "" if the name is not qualified.

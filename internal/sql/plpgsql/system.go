@@ -30,7 +30,7 @@ func (r *routine) expandVariadic(argumentCount int) *routine {
 
 func (l *Linker) resolveView(schema, name string) (*plan.Routine, error) {
 	for _, system := range l.system {
-		if system.ScanView != nil && system.Definition.Schema == schema && system.Definition.Name == name {
+		if system.ScanView != nil && system.Definition.Schema == schema && system.Definition.Name == name && (!system.IsViewSinceVersion4 || !l.IsBeforeVersion4) {
 			l.requireSystemRoutine(&system)
 			return &plan.Routine{Columns: newRoutine(system.Definition).columns, ReturnsSet: true, Rows: system.ScanView.collectRows}, nil
 		}
