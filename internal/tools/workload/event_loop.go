@@ -38,7 +38,7 @@ type eventLoop struct {
 	epollSet int
 	// clients is keyed by descriptor.
 	clients map[int32]*client
-	// pools is indexed by region times classCount, plus class.
+	// pools is indexed by region times classCount, plus class. Each pool.ownerPools follows those.
 	pools []*pool
 	// nextSlots holds the number of each source's next operation. The loops take the numbers in turn.
 	nextSlots   []int
@@ -167,7 +167,7 @@ func (l *eventLoop) generateOperations(now time.Time) (nextDue time.Time) {
 			if op.due = due; l.measured.contains(due) {
 				l.schedulingDelays.record(time.Since(due), 0, Counts{Completed: 1})
 			}
-			p := l.pools[op.region*int(classCount)+int(op.class)]
+			p := l.selectPool(op)
 			p.queue = append(p.queue, op)
 			l.unfinishedCount++
 		}
@@ -188,7 +188,7 @@ func (l *eventLoop) startOperations(ctx context.Context, now time.Time, isDraini
 			c, op := p.takeClient(), popFirst(&p.queue)
 			p.busyCount++
 			c.operation, c.sentAt, c.retryCount = op, time.Now(), 0
-			op.sendDelay, op.networkDelay, op.gatewayNumber = c.sentAt.Sub(op.due), c.networkDelay, int32(c.gatewayIndex+1)
+			op.sendDelay, op.networkDelay, op.gatewayNumber = c.sentAt.Sub(op.due), c.networkDelay, int32(p.gatewayIndexes[c.gatewayIndex]+1)
 			l.startAttempt(ctx, c)
 		}
 		p.grow(ctx)

@@ -31,6 +31,10 @@ type pool struct {
 	loop        *eventLoop
 	regionIndex int
 	class       class
+	// gatewayIndexes has the indexes in Region.GatewayURLs of the pool's gateways. Every other gatewayIndex here is an index in it.
+	gatewayIndexes []int
+	// ownerPools is nil unless the class is routed. It is then parallel to regionRoutes.ownerSets.
+	ownerPools []*pool
 	// size includes the connections that are being opened. It grows to maxSize.
 	size, maxSize             int
 	connectedCount, busyCount int
@@ -65,7 +69,7 @@ func (p *pool) openClient(ctx context.Context, gatewayIndex int) (*client, error
 	} else if offered.token != "" {
 		setupSQL = formatSetToken(offered.token)
 	}
-	c, err := openClient(ctx, target.Regions[p.regionIndex].GatewayURLs[gatewayIndex], setupSQL, offered.statements[p.class])
+	c, err := openClient(ctx, target.Regions[p.regionIndex].GatewayURLs[p.gatewayIndexes[gatewayIndex]], setupSQL, offered.statements[p.class])
 	if err != nil {
 		return nil, err
 	}

@@ -69,20 +69,37 @@ func (r *runner) computePoolLatencies() [classCount]time.Duration {
 func (l *eventLoop) createPools(connectionLimit int) {
 	latencies := l.computePoolLatencies()
 	var totalSize, usedCount int
+	newPool := func(regionIndex int, c class, gatewayIndexes []int, rate float64) *pool {
+		p := &pool{loop: l, regionIndex: regionIndex, class: c, gatewayIndexes: gatewayIndexes, growthCounts: make([]int, len(gatewayIndexes))}
+		if len(l.traffic.statements[c]) == 0 || !l.target.isDriven(regionIndex) && rate == 0 {
+			return p
+		}
+		if p.size = minPoolSize; l.target.isDriven(regionIndex) {
+			p.size = max(p.size, len(gatewayIndexes))
+		}
+		p.size += int(math.Ceil(rate * latencies[c].Seconds() / float64(l.loopCount)))
+		totalSize, usedCount = totalSize+p.size, usedCount+1
+		return p
+	}
+	var allOwnerPools []*pool
 	for i, region := range l.target.Regions {
+		allGateways := make([]int, len(region.GatewayURLs))
+		for index := range allGateways {
+			allGateways[index] = index
+		}
 		for c := range classCount {
-			p := &pool{loop: l, regionIndex: i, class: c, growthCounts: make([]int, len(region.GatewayURLs))}
-			l.pools = append(l.pools, p)
-			if len(l.traffic.statements[c]) == 0 || !l.target.isDriven(i) && l.traffic.rates[i][c] == 0 {
-				continue
+			rate, ownerPools := l.traffic.rates[i][c], []*pool(nil)
+			if routes := l.routes[i]; routes != nil && c == classLocalRead {
+				for _, owners := range routes.ownerSets {
+					ownerPools = append(ownerPools, newPool(i, c, owners, rate/float64(len(routes.ownerSets))))
+				}
+				rate, allOwnerPools = 0, append(allOwnerPools, ownerPools...)
 			}
-			if p.size = minPoolSize; l.target.isDriven(i) {
-				p.size = max(p.size, len(region.GatewayURLs))
-			}
-			p.size += int(math.Ceil(l.traffic.rates[i][c] * latencies[c].Seconds() / float64(l.loopCount)))
-			totalSize, usedCount = totalSize+p.size, usedCount+1
+			p := newPool(i, c, allGateways, rate)
+			p.ownerPools, l.pools = ownerPools, append(l.pools, p)
 		}
 	}
+	l.pools = append(l.pools, allOwnerPools...)
 	for _, p := range l.pools {
 		p.maxSize = min(maxPoolGrowth*p.size, 1+p.size*max(0, connectionLimit/l.loopCount-usedCount)/totalSize)
 		p.size = min(p.size, p.maxSize)

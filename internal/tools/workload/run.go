@@ -43,6 +43,8 @@ type RunOptions struct {
 	Seed uint64
 	// MaxConnections bounds the sum of the connection pools. 0 means the limit of open files, or max_connections for PostgreSQL.
 	MaxConnections int
+	// RoutesReads sends each local read to an owner of its partition, as package pgxroute would.
+	RoutesReads bool
 	// StartAt, if set, delays the first operation, so that several drivers measure the same window.
 	StartAt time.Time
 	// TimelinePath, if set, is the file that receives a TimelineRow for each second, class and pair of regions.
@@ -112,6 +114,8 @@ type runner struct {
 	sourceMutexes []sync.Mutex
 	loopCount     int
 	loops         []*eventLoop
+	// routes has the driven regions by index, if RunOptions.RoutesReads is set.
+	routes map[int]*regionRoutes
 	// timelines is indexed by region and class. Its elements are nil without RunOptions.TimelinePath.
 	timelines [][classCount]*timeline
 	start     time.Time
@@ -170,6 +174,14 @@ func (r *runner) openLoops(ctx context.Context) error {
 	connectionLimit, err := r.readConnectionLimit(ctx)
 	if err != nil {
 		return err
+	}
+	r.routes = map[int]*regionRoutes{}
+	for i := range r.target.Regions {
+		if r.options.RoutesReads && r.target.isDriven(i) {
+			if r.routes[i], err = readRegionRoutes(ctx, r.target, i); err != nil {
+				return err
+			}
+		}
 	}
 	operationRate := 0.0
 	for _, source := range r.traffic.sources {
