@@ -188,17 +188,7 @@ func (o *output) appendRow(messageType byte, row []value.Value, columns []sql.Co
 	offset := o.beginMessage(messageType)
 	buffer := binary.BigEndian.AppendUint16(o.buffer, uint16(len(row)))
 	for index, field := range row {
-		buffer = binary.BigEndian.AppendUint32(buffer, nullLength)
-		if field.IsNull() {
-			continue
-		}
-		start := len(buffer)
-		if formats.getFormat(index) == pgproto3.BinaryFormat {
-			buffer = field.AppendBinary(buffer, columns[index].Type)
-		} else {
-			buffer = field.AppendText(buffer, zone)
-		}
-		binary.BigEndian.PutUint32(buffer[start-4:], uint32(len(buffer)-start))
+		buffer = field.AppendWireField(buffer, columns[index].Type, value.Formats(formats).IsBinary(index), zone)
 	}
 	o.buffer = buffer
 	o.endMessage(offset)

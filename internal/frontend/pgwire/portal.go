@@ -39,6 +39,8 @@ type portal struct {
 	isStarted    bool
 	result       *sql.Result
 	sentRowCount int
+	// hasReachedRowLimit means that readCallDirectly has sent as many rows as Execute allows.
+	hasReachedRowLimit bool
 	// resultBytes caches the memory of result.
 	resultBytes int
 	// suspensionTime is when the portal was first suspended, or zero.
@@ -174,7 +176,7 @@ func (c *connection) sendPortalRows(p *portal, rowLimit uint32) {
 	}
 	p.sentRowCount += len(rows)
 	p.result.MarkFetched(p.sentRowCount, isSuspended)
-	if isSuspended {
+	if isSuspended || p.hasReachedRowLimit {
 		p.markSuspended()
 		c.output.appendEmptyMessage(typePortalSuspended)
 		return

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
@@ -17,7 +18,7 @@ import (
 type protocolRead struct {
 	text, home string
 	id         int
-	// protocol is "simple", "unnamed" or "named".
+	// protocol is "simple", "unnamed", "limited" or "named".
 	protocol     string
 	resultFormat int16
 }
@@ -35,6 +36,8 @@ func (r *protocolRead) describeOutcome(c client) string {
 		if result.Err = err; err == nil {
 			result = results[0]
 		}
+	case "limited":
+		return r.describeLimitedExecution(c, parameters, formats)
 	case "unnamed":
 		result = connection.ExecParams(ctx, r.text, parameters, nil, formats, formats).Read()
 	default:
@@ -46,6 +49,24 @@ func (r *protocolRead) describeOutcome(c client) string {
 		return result.Err.Error()
 	}
 	return fmt.Sprintf("%v %q %s", result.FieldDescriptions, result.Rows, result.CommandTag)
+}
+
+// describeLimitedExecution returns the responses to an Execute of at most two rows.
+func (r *protocolRead) describeLimitedExecution(c client, parameters [][]byte, formats []int16) (responses string) {
+	frontend := c.PgConn().Frontend()
+	frontend.Send(&pgproto3.Parse{Query: r.text})
+	frontend.Send(&pgproto3.Bind{Parameters: parameters, ParameterFormatCodes: formats, ResultFormatCodes: formats})
+	frontend.Send(&pgproto3.Execute{MaxRows: 2})
+	frontend.Send(&pgproto3.Sync{})
+	require.NoError(c.t, frontend.Flush())
+	for {
+		response, err := c.PgConn().ReceiveMessage(c.t.Context())
+		require.NoError(c.t, err)
+		if _, isLast := response.(*pgproto3.ReadyForQuery); isLast {
+			return responses
+		}
+		responses += fmt.Sprintf("%T %[1]v\n", response)
+	}
 }
 
 // A statement inside a transaction block is never a direct read.
@@ -78,7 +99,7 @@ func TestDirectReadsEqualReadsInTransactions(t *testing.T) {
 				SET extra_float_digits = %s; SET ROLE %s`, token, pickText("fresh", "session"), pickText("UTC", "Asia/Tokyo"),
 				pickText("postgres", "iso_8601"), pickText("1", "3"), pickText("NONE", "NONE", "guest")))
 			read := protocolRead{
-				home: pickText("eu", "eu", "eu", "us"), id: random.IntN(userCount + 1), protocol: pickText("simple", "unnamed", "named"), resultFormat: int16(random.IntN(2)),
+				home: pickText("eu", "eu", "eu", "us"), id: random.IntN(userCount + 1), protocol: pickText("simple", "unnamed", "limited", "named"), resultFormat: int16(random.IntN(2)),
 				text: pickText(
 					"SELECT * FROM users WHERE home = $1 AND id = $2",
 					"SELECT name, label FROM users JOIN global.kinds USING (kind) WHERE home = $1 AND id = $2",

@@ -11,7 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
-// The owner runs a statement before the gateway knows the read index, and has often not applied the last commit by then.
+// The owner has often not applied the last commit when a statement arrives.
 func TestForwardedStatementsSeeAcknowledgedChanges(t *testing.T) {
 	const userCount = 30
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, NodesPerZone: 2}})
