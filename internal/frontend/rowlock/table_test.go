@@ -78,7 +78,9 @@ func requireExclusion(t *testing.T, locks *table) {
 			continue
 		}
 		for _, lock := range o.locks {
-			require.False(t, slices.ContainsFunc(granted, func(other txn.RowLock) bool { return other.Row == lock.Row && other.Strength.ConflictsWith(lock.Strength) }))
+			require.False(t, slices.ContainsFunc(granted, func(other txn.RowLock) bool {
+				return other.Row == lock.Row && other.Strength.ConflictsWith(lock.Strength)
+			}))
 		}
 		granted = append(granted, o.locks...)
 	}
