@@ -242,6 +242,9 @@ type Backlog struct {
 	OldestAt txn.Time
 	// IsComplete is unset if the node may have lacked erasures when it counted, or has never counted.
 	IsComplete bool
+	// OverdueAt is when the oldest erasure was last found past the deadline, or 0 if none was since the node started. It then had OverdueAge.
+	OverdueAt  txn.Time
+	OverdueAge time.Duration
 }
 
 // GetAge returns the age of the oldest erasure of b, or 0.
@@ -256,6 +259,11 @@ func (b Backlog) GetAge(now txn.Time) time.Duration {
 func (t *Tracker) RecordBacklog(now txn.Time, backlog Backlog) {
 	deadline := t.config.Deadline
 	t.mutex.Lock()
+	backlog.OverdueAt, backlog.OverdueAge = t.backlog.OverdueAt, t.backlog.OverdueAge
+	// A node that is catching up may list an erasure that was purged in time.
+	if age := backlog.GetAge(now); age > time.Duration(deadline) && backlog.IsComplete {
+		backlog.OverdueAt, backlog.OverdueAge = now, age
+	}
 	t.backlog = backlog
 	shouldWarn := backlog.GetAge(now) >= deadline.GetWarningAge() && now.HasElapsed(t.warnedAt, time.Duration(deadline)/5)
 	if shouldWarn {
@@ -275,7 +283,7 @@ func (t *Tracker) MarkBacklogIncomplete() {
 	t.backlog.IsComplete = false
 }
 
-// GetBacklog returns the last argument of RecordBacklog.
+// GetBacklog returns the last argument of RecordBacklog, with the last missed deadline.
 func (t *Tracker) GetBacklog() Backlog {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/frontend/statementstats"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -14,6 +15,14 @@ type StatisticsAccess interface {
 	RecordAttempt(attempt statementstats.Attempt)
 	// RunStatisticsFunction runs pgcatalog.StatisticsFunction or pgcatalog.ProcessIDFunction. It may block for a second.
 	RunStatisticsFunction(call *eval.GatewayCall) (value.Value, error)
+}
+
+// GetCachedCatalog returns the catalog that the gateway has used last, or nil. It never waits.
+func (g *Gateway) GetCachedCatalog() *catalog.Catalog {
+	if era := g.newestEra.Load(); era != nil {
+		return era.catalog
+	}
+	return nil
 }
 
 // recordAttempt counts the retries and the contended tables of a client's statement.

@@ -133,7 +133,11 @@ func (c *connection) commitInteractive() error {
 	s := &c.sessionStatistics
 	s.RequestStart, s.RetryCount = requeststats.ReadClock(), 0
 	err := c.session.Commit()
-	s.requestEnd = c.recordRequest(requeststats.Commit, 1, s.RequestStart, err)
+	class := requeststats.Commit
+	if err == nil && !c.transaction.hasWrite {
+		class = requeststats.ReadOnlyCommit
+	}
+	s.requestEnd = c.recordRequest(class, 1, s.RequestStart, err)
 	execution := statementstats.Execution{Duration: s.requestEnd - s.RequestStart, RetryCount: s.RetryCount, HasFailed: err != nil}
 	c.server.Statements.Table.Record(c.resolveText("COMMIT"), c.cancelKey.ProcessID, execution)
 	return err

@@ -30,25 +30,40 @@ const (
 	Commit
 	// Bulk is a request with DDL or COPY.
 	Bulk
+	// ReadOnlyCommit is the successful end of an open transaction without a write. Prometheus gets it as a Commit.
+	ReadOnlyCommit
 	ClassCount
 )
 
 func (c Class) String() string {
-	return [ClassCount]string{"none", "read", "write", "interactive", "commit", "bulk"}[c]
+	return [ClassCount]string{"none", "read", "write", "interactive", "commit", "bulk", "read_only_commit"}[c]
 }
 
 const (
 	// BucketCount is the size of a latency histogram. Bucket i holds the durations below GetBucketLimit(i)
 	// that no earlier one does, and the last has no limit.
-	BucketCount      = 19
-	firstBucketLimit = 125 * time.Microsecond
-	stripeCount      = 64
+	BucketCount = 17*bucketsPerDoubling + 2
+	// bucketsPerDoubling limits the error of a quantile to an eighth. Prometheus gets only the limits that double.
+	bucketsPerDoubling = 8
+	firstBucketLimit   = 125 * time.Microsecond
+	stripeCount        = 64
 	// maxErrorSeriesCount bounds the label values, since RAISE can produce any SQLSTATE.
 	maxErrorSeriesCount = 256
 )
 
 // GetBucketLimit returns the upper limit of a bucket other than the last.
-func GetBucketLimit(index int) time.Duration { return firstBucketLimit << index }
+func GetBucketLimit(index int) time.Duration {
+	return firstBucketLimit << (index / bucketsPerDoubling) * time.Duration(bucketsPerDoubling+index%bucketsPerDoubling) / bucketsPerDoubling
+}
+
+func findBucket(duration time.Duration) int {
+	if duration < firstBucketLimit {
+		return 0
+	}
+	stepCount := uint64(duration / (firstBucketLimit / bucketsPerDoubling))
+	doublingCount := bits.Len64(stepCount/bucketsPerDoubling) - 1
+	return min(doublingCount*bucketsPerDoubling+int(stepCount>>doublingCount)-bucketsPerDoubling+1, BucketCount-1)
+}
 
 // Stripe is the counters that some of the connections share.
 type Stripe struct {
@@ -83,7 +98,7 @@ func (s *Stripe) Record(class Class, statementCount int, duration time.Duration,
 	if err != nil {
 		buckets = &counters.failedBuckets
 	}
-	buckets[min(bits.Len64(uint64(duration/firstBucketLimit)), BucketCount-1)].Add(1)
+	buckets[findBucket(duration)].Add(1)
 }
 
 type errorSeries struct {
@@ -117,14 +132,16 @@ func (c *Counters) RecordError(class Class, code sqlerr.Code) {
 	c.errorCounts[series]++
 }
 
-// CountErrors returns the number of calls of RecordError.
-func (c *Counters) CountErrors() (total uint64) {
+// CountErrors returns the number of calls of RecordError, in all and by SQLSTATE.
+func (c *Counters) CountErrors() (total uint64, byCode map[sqlerr.Code]uint64) {
 	c.errorMutex.Lock()
 	defer c.errorMutex.Unlock()
-	for _, count := range c.errorCounts {
+	byCode = map[sqlerr.Code]uint64{}
+	for series, count := range c.errorCounts {
 		total += count
+		byCode[series.code] += count
 	}
-	return total
+	return total, byCode
 }
 
 // Totals is the sum of one class over all stripes.
@@ -136,7 +153,9 @@ type Totals struct {
 }
 
 // SumClass returns the totals of class.
-func (c *Counters) SumClass(class Class) (totals Totals) {
+func (c *Counters) SumClass(class Class) Totals { return c.addClass(Totals{}, class) }
+
+func (c *Counters) addClass(totals Totals, class Class) Totals {
 	for i := range c.stripes {
 		counters := &c.stripes[i].classes[class]
 		totals.StatementCount += counters.statementCount.Load()
@@ -164,11 +183,14 @@ func (c *Counters) Describe(descriptions chan<- *prometheus.Desc) {
 
 // Collect implements prometheus.Collector.
 func (c *Counters) Collect(metrics chan<- prometheus.Metric) {
-	for class := Read; class < ClassCount; class++ {
+	for class := Read; class < ReadOnlyCommit; class++ {
 		totals, cumulative := c.SumClass(class), map[float64]uint64{}
+		if class == Commit {
+			totals = c.addClass(totals, ReadOnlyCommit)
+		}
 		var requestCount uint64
 		for bucket, count := range totals.Buckets {
-			if requestCount += count + totals.FailedBuckets[bucket]; bucket < BucketCount-1 {
+			if requestCount += count + totals.FailedBuckets[bucket]; bucket%bucketsPerDoubling == 0 {
 				cumulative[GetBucketLimit(bucket).Seconds()] = requestCount
 			}
 		}

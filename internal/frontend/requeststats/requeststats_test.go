@@ -20,6 +20,9 @@ func TestDurationsFallInTheirBuckets(t *testing.T) {
 	require.Equal(t, [BucketCount]uint64{0: 2, 1: 1, 5: 1, BucketCount - 1: 1}, totals.Buckets)
 	require.EqualValues(t, 10, totals.StatementCount)
 	require.Zero(t, counters.SumClass(Read))
+	for index := range BucketCount - 1 {
+		require.Equal(t, [2]int{index, index + 1}, [2]int{findBucket(GetBucketLimit(index) - 1), findBucket(GetBucketLimit(index))})
+	}
 }
 
 func TestErrorSeriesAreBounded(t *testing.T) {
@@ -33,7 +36,9 @@ func TestErrorSeriesAreBounded(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "domicile_errors_total", families[0].GetName())
 	require.Len(t, families[0].GetMetric(), maxErrorSeriesCount+1)
-	require.EqualValues(t, 1000, counters.CountErrors())
+	total, byCode := counters.CountErrors()
+	require.EqualValues(t, 1000, total)
+	require.EqualValues(t, 1000-maxErrorSeriesCount, byCode["other"])
 }
 
 func TestRecordAllocatesNothing(t *testing.T) {

@@ -20,7 +20,9 @@ import (
 // took between 1 and 2 ms.
 func listNodes(uptime uint64) (nodes []status.Node) {
 	empty, reads := make([]uint64, requeststats.BucketCount), make([]uint64, requeststats.BucketCount)
-	reads[4] = 10 * uptime
+	for bucket := 25; bucket <= 32; bucket++ {
+		reads[bucket] = 10 * uptime / 8
+	}
 	for _, region := range []string{"eu", "us", "in", "br", "jp", "au"} {
 		for i := range 90 {
 			zone := region + "-" + string("abc"[i%3])
@@ -39,7 +41,7 @@ func TestConsoleWithHundredsOfNodes(t *testing.T) {
 	mux := http.NewServeMux()
 	Register(mux)
 	mux.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(status.Summarize("eu-a-1", listNodes(uptime.Add(2)), 5*time.Minute))
+		_ = json.NewEncoder(w).Encode(status.Summarize("eu-a-1", listNodes(uptime.Add(4)), 5*time.Minute))
 	})
 	server := httptest.NewServer(mux)
 	defer server.Close()
@@ -57,6 +59,8 @@ func TestConsoleWithHundredsOfNodes(t *testing.T) {
 	page.Evaluate(`document.getElementById("node-jp-c-30").click()`)
 	page.WaitForText("#details", "jp-c-30 is ready · 7 connections")
 	page.Evaluate(`(region.value = "br", region.dispatchEvent(new Event("change")))`)
+	page.WaitForText("#throughput .legend", `reads 900\s`)
+	page.Reload()
 	page.WaitForText("#throughput .legend", `reads 900\s`)
 
 	server.Close()

@@ -24,7 +24,7 @@ func TestFailedPollLeavesAGapAndAPressSelectsANode(t *testing.T) {
 		if isDown.Load() {
 			w.WriteHeader(http.StatusBadGateway)
 		}
-		_ = json.NewEncoder(w).Encode(status.Summarize("eu-a-1", listNodes(uptime.Add(2)), 5*time.Minute))
+		_ = json.NewEncoder(w).Encode(status.Summarize("eu-a-1", listNodes(uptime.Add(4)), 5*time.Minute))
 	})
 	server := httptest.NewServer(mux)
 	defer server.Close()

@@ -60,7 +60,7 @@ func (n *node) measureState() (status.State, string) {
 }
 
 func (n *node) measureLink(home txn.Home) status.Link {
-	link := status.Link{Home: n.topology.GetHomeName(home), IsCurrent: n.gateway.IsHomeCurrent(home)}
+	link := status.Link{Home: n.topology.GetHomeName(home), IsCurrent: n.gateway.IsHomeCurrent(home), IsCut: n.router.IsCut(home)}
 	n.executor.View(func(x *executor.Executor) {
 		health := x.GetHomeHealth(executor.ReadClock(), home)
 		link.IsLagUnknown = !health.IsKnown
@@ -107,9 +107,13 @@ func (n *node) buildReport() status.Report {
 		Release: release.GetVersion(), UptimeSeconds: time.Since(processStart).Seconds(),
 		ConnectionCount: n.sqlServer.GetSessionCount(), LeaderCount: n.logs.GetStatus().CountLeaders(), InDoubt: n.measureInDoubt(),
 		Erasures: n.measureErasures(),
-		Requests: map[string][]uint64{}, ErrorCount: n.sqlServer.Statistics.CountErrors(),
+		Requests: map[string][]uint64{}, Top: n.sqlServer.Statements.ListTop(n.gateway.GetCachedCatalog(), requeststats.ReadClock()),
 	}
 	report.State, report.Problem = n.measureState()
+	report.ErrorCount, report.ErrorCounts = n.sqlServer.Statistics.CountErrors()
+	if backlog := n.purge.GetBacklog(); backlog.OverdueAt != 0 {
+		report.MissedDeadline = &status.MissedDeadline{SecondsAgo: executor.ReadClock().Sub(backlog.OverdueAt).Seconds(), UnpurgedSeconds: backlog.OverdueAge.Seconds()}
+	}
 	report.DivergedHomes = n.listDivergedHomes()
 	report.DiskAvailableBytes, report.DiskCapacityBytes = n.measureDisk()
 	for home := range n.topology.GetHomes().All() {

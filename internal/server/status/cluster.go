@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/frontend/requeststats"
+	"github.com/domicile-db/domicile/internal/frontend/statementstats"
 )
 
 // minAvailableDiskPercent is the free space below which a cluster is not healthy.
@@ -17,8 +18,10 @@ type Cluster struct {
 	// CollectedBy names the node that asked the others.
 	CollectedBy string `json:"collected_by"`
 	// IsHealthy is set if Problems is empty.
-	IsHealthy            bool      `json:"is_healthy"`
-	Problems             []string  `json:"problems"`
+	IsHealthy bool     `json:"is_healthy"`
+	Problems  []string `json:"problems"`
+	// Warnings need attention, but do not make it unsafe to stop a node.
+	Warnings             []string  `json:"warnings"`
 	PurgeDeadlineSeconds float64   `json:"purge_deadline_seconds"`
 	LatencyLimitsSeconds []float64 `json:"latency_limits_seconds"`
 	Regions              []Region  `json:"regions"`
@@ -31,6 +34,7 @@ type Region struct {
 	Links    []Link  `json:"links"`
 	InDoubt  Backlog `json:"in_doubt"`
 	Erasures Backlog `json:"erasures"`
+	statementstats.Top
 }
 
 // Summarize returns the status of a cluster of nodes.
@@ -76,6 +80,10 @@ func Summarize(collectedBy string, nodes []Node, purgeDeadline time.Duration) *C
 			addProblem("%s: an erasure is unpurged after %.0f s, past the deadline of %.0f s", region.Name, region.Erasures.OldestSeconds, purgeDeadline.Seconds())
 		}
 	}
+	for i := range nodes {
+		nodes[i].Top = statementstats.Top{}
+	}
+	cluster.Warnings = cluster.listWarnings()
 	cluster.IsHealthy = len(cluster.Problems) == 0
 	return cluster
 }
@@ -108,11 +116,13 @@ func abbreviateNames(names []string) string {
 
 func summarizeRegion(name string, nodes []Node) Region {
 	region, erasures := Region{Name: name, Links: []Link{}, InDoubt: Backlog{IsIncomplete: true}}, map[string][]Backlog{}
+	var tops []statementstats.Top
 	for _, node := range nodes {
 		if node.Region != name {
 			continue
 		}
 		erasures[node.Zone] = append(erasures[node.Zone], node.Erasures)
+		tops = append(tops, node.Top)
 		region.InDoubt = mergeReplicas(region.InDoubt, node.InDoubt)
 		for _, link := range node.Links {
 			index := slices.IndexFunc(region.Links, func(known Link) bool { return known.Home == link.Home })
@@ -122,9 +132,10 @@ func summarizeRegion(name string, nodes []Node) Region {
 			}
 			worst := &region.Links[index]
 			worst.IsCurrent, worst.IsLagUnknown = worst.IsCurrent && link.IsCurrent, worst.IsLagUnknown || link.IsLagUnknown
+			worst.IsCut = worst.IsCut || link.IsCut
 			worst.LagSeconds, worst.RoundTripSeconds = max(worst.LagSeconds, link.LagSeconds), max(worst.RoundTripSeconds, link.RoundTripSeconds)
 		}
 	}
-	region.Erasures = sumErasures(erasures)
+	region.Erasures, region.Top = sumErasures(erasures), statementstats.MergeTops(tops...)
 	return region
 }

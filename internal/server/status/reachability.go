@@ -7,16 +7,22 @@ import (
 
 // describeReachability returns the problems of whole regions that follow from which nodes have answered.
 func (c *Cluster) describeReachability() (problems []string) {
+	collector := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == c.CollectedBy })
+	if collector >= 0 && slices.ContainsFunc(c.Nodes, isUnreachable) &&
+		!slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.Zone != c.Nodes[collector].Zone && !isUnreachable(node) }) {
+		return []string{c.CollectedBy + ": this node reaches no other zone, so it cannot tell the state of any region. Ask a node of another zone"}
+	}
 	var silentRegions []string
 	for _, region := range c.Regions {
 		nodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(node Node) bool { return node.Region != region.Name })
 		if !slices.ContainsFunc(nodes, func(node Node) bool { return node.State != Unreachable }) {
 			silentRegions = append(silentRegions, region.Name)
-		} else if lacksQuorum(nodes) {
+		} else if lacksQuorum(nodes, isUnreachable) {
 			problems = append(problems, fmt.Sprintf("%s: no quorum for some of its rows or logs, since their nodes in two zones give no answer to %s", region.Name, c.CollectedBy))
+		} else if lacksQuorum(nodes, func(node Node) bool { return isUnreachable(node) || node.State == Unavailable }) {
+			problems = append(problems, region.Name+": no quorum for some of its rows or logs, since their nodes in two zones are unavailable")
 		}
 	}
-	collector := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == c.CollectedBy })
 	if collector >= 0 && 2*len(silentRegions) >= len(c.Regions) {
 		return append(problems, fmt.Sprintf("%s: cut off from a majority of the regions, unless all nodes of %s are down", c.Nodes[collector].Region, abbreviateNames(silentRegions)))
 	}
@@ -26,17 +32,19 @@ func (c *Cluster) describeReachability() (problems []string) {
 	return problems
 }
 
-// lacksQuorum reports whether most replicas of one of nodes, which are those of one region, are unreachable. Replicas have
+func isUnreachable(node Node) bool { return node.State == Unreachable }
+
+// lacksQuorum reports whether most replicas of one of nodes, which are those of one region, are missing. Replicas have
 // the same index in their zones.
-func lacksQuorum(nodes []Node) bool {
-	zoneSizes, unreachableCounts := map[string]int{}, make([]int, len(nodes))
+func lacksQuorum(nodes []Node, isMissing func(Node) bool) bool {
+	zoneSizes, missingCounts := map[string]int{}, make([]int, len(nodes))
 	for _, node := range nodes {
-		if node.State == Unreachable {
-			unreachableCounts[zoneSizes[node.Zone]]++
+		if isMissing(node) {
+			missingCounts[zoneSizes[node.Zone]]++
 		}
 		zoneSizes[node.Zone]++
 	}
-	return 2*slices.Max(unreachableCounts) > len(zoneSizes)
+	return 2*slices.Max(missingCounts) > len(zoneSizes)
 }
 
 // AddUnpurgedNode adds the problem of a member that may still have the files of a virtual node that has left it. Nodes

@@ -40,6 +40,9 @@ func (c *Cluster) WriteText(output io.Writer) error {
 	for _, problem := range c.Problems {
 		fmt.Fprintln(table, problem)
 	}
+	for _, warning := range c.Warnings {
+		fmt.Fprintln(table, "Warning:", warning)
+	}
 	if c.IsHealthy {
 		fmt.Fprintf(table, "The cluster is healthy, as seen from %s.\n", c.CollectedBy)
 	}

@@ -12,6 +12,41 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+/**
+ * Gives parent the content of children, and keeps the nodes that it has where it can. So a selection and the focus survive.
+ * @param {Element} parent
+ * @param {Node[]} children
+ * @returns {void}
+ */
+export function updateChildren(parent, children) {
+  for (const surplus of [...parent.childNodes].slice(children.length)) surplus.remove();
+  for (const [index, child] of children.entries()) {
+    const current = parent.childNodes[index];
+    if (!current) {
+      parent.append(child);
+    } else if (current instanceof HTMLElement && child instanceof HTMLElement && current.tagName === child.tagName && !child.hasAttribute("style")) {
+      for (const { name } of [...current.attributes]) if (!child.hasAttribute(name)) current.removeAttribute(name);
+      for (const { name, value } of child.attributes) if (current.getAttribute(name) !== value) current.setAttribute(name, value);
+      updateChildren(current, [...child.childNodes]);
+    } else if (!current.isEqualNode(child)) {
+      current.replaceWith(child);
+    }
+  }
+}
+
+/**
+ * Updates the element with id, unless the user has selected some of its text, which a changed text would lose.
+ * @param {string} id
+ * @param {Node[]} children
+ * @returns {void}
+ */
+export function renderElement(id, children) {
+  const [element, selection] = [getElement(id), getSelection()];
+  const isSelected = selection !== null && !selection.isCollapsed && element.contains(selection.getRangeAt(0).commonAncestorContainer);
+  element.classList.toggle("paused", isSelected);
+  if (!isSelected) updateChildren(element, children);
+}
+
 /** @type {(id: string) => HTMLElement} */
 export const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 

@@ -2,8 +2,8 @@
 
 /**
  * The rates of one region or of the cluster, per second. The arrays are latency histograms of the requests that
- * succeeded. isPartial is set if the rates of a node are missing.
- * @typedef {{reads: number[], writes: number[], errors: number, isPartial: boolean}} Rates
+ * succeeded, and transactions counts those that committed. isPartial is set if the rates of a node are missing.
+ * @typedef {{reads: number[], writes: number[], transactions: number, errors: number, errorsByCode: Map<string, number>, isPartial: boolean}} Rates
  * @typedef {{time: number, byRegion: Map<string, Rates>}} Sample The key "" is the whole cluster.
  */
 
@@ -35,15 +35,23 @@ export class History {
       }
       const [after, before, seconds] = [node.requests, previous.requests, node.uptime_seconds - previous.uptime_seconds];
       /** @type {(histogram: number[], className: string) => void} */
-      const addRates = (histogram, className) => after[className].forEach((count, bucket) => {
+      const addRates = (histogram, className) => after[className]?.forEach((count, bucket) => {
         histogram[bucket] = (histogram[bucket] ?? 0) + Math.max(count - before[className][bucket], 0) / seconds;
       });
       for (const key of [node.region, ""]) {
-        const rates = byRegion.get(key) ?? { reads: [], writes: [], errors: 0, isPartial: false };
+        const rates = byRegion.get(key) ?? { reads: [], writes: [], transactions: 0, errors: 0, errorsByCode: new Map(), isPartial: false };
         addRates(rates.reads, "read");
+        addRates(rates.reads, "interactive");
         addRates(rates.writes, "write");
         addRates(rates.writes, "commit");
         rates.errors += Math.max(node.errors - previous.errors, 0) / seconds;
+        for (const [code, count] of Object.entries(node.errors_by_sqlstate ?? {})) {
+          rates.errorsByCode.set(code, (rates.errorsByCode.get(code) ?? 0) + Math.max(count - (previous.errors_by_sqlstate?.[code] ?? 0), 0) / seconds);
+        }
+        /** @type {number[]} */
+        const commits = [];
+        for (const className of ["read", "write", "commit", "read_only_commit"]) addRates(commits, className);
+        rates.transactions += sumBuckets(commits);
         byRegion.set(key, rates);
       }
     }

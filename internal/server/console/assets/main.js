@@ -1,11 +1,14 @@
 /** @import {Cluster} from "./types.js" */
 /** @import {Rates} from "./history.js" */
-import { createElement, formatCount, formatDuration, getElement } from "./format.js";
+import { createElement, formatCount, formatDuration, getElement, renderElement } from "./format.js";
 import { History, estimateQuantile, sumBuckets } from "./history.js";
 import { renderPlot } from "./plot.js";
-import { renderBacklogs, renderLinks, renderRegions } from "./tables.js";
+import { listErrorWarnings, renderRequests } from "./requests.js";
+import { getProcessName, renderBacklogs, renderLinks, renderRegions } from "./tables.js";
 
 const pollMilliseconds = 1500;
+/** A node answers within 2 s even if others do not. A later answer is still shown, until the timeout. */
+const overdueMilliseconds = 3000;
 const timeoutMilliseconds = 10_000;
 
 const history = new History();
@@ -33,27 +36,35 @@ function renderPlots(cluster) {
     renderPlot(getElement(id), times, isPartial, [50, 99].map((percent) =>
       createSeries(`p${percent}`, (rates) => estimateQuantile(rates[kind], cluster.latency_limits_seconds, percent / 100))), formatDuration);
   }
+  renderRequests(cluster, regionSelect.value, ratesList.at(-1));
 }
 
 /**
  * @param {string} summary
  * @param {string[]} problems
+ * @param {string[]} warnings
  * @returns {void}
  */
-function renderHealth(summary, problems) {
-  getElement("health").className = `badge ${problems.length > 0 ? "bad" : "good"}`;
+function renderHealth(summary, problems, warnings) {
+  getElement("health").className = `badge ${problems.length > 0 ? "bad" : warnings.length > 0 ? "warning" : "good"}`;
   getElement("health").textContent = summary;
-  getElement("problems").replaceChildren(...problems.map((problem) => createElement("li", "", problem)));
+  renderElement("problems", problems.map((problem) => createElement("li", "", problem)));
+  renderElement("warnings", warnings.map((warning) => createElement("li", "", warning)));
+  document.querySelector("main")?.classList.toggle("stale", summary === "Disconnected");
 }
+
+/** @type {(reason: unknown) => void} */
+const renderDisconnection = (reason) => renderHealth("Disconnected", [`This node does not answer (${reason}). Any other node serves the console too.`], []);
 
 /**
  * @param {Cluster} cluster
  * @returns {void}
  */
 function renderCluster(cluster) {
-  renderHealth(cluster.is_healthy ? "Healthy" : "Not healthy", cluster.problems);
-  getElement("source").textContent = `${cluster.nodes.length} nodes, as seen from ${cluster.collected_by} at ${new Date().toLocaleTimeString()}`;
-  regionSelect.append(...cluster.regions.slice(regionSelect.length - 1).map((region) => new Option(region.name)));
+  const warnings = [...cluster.warnings, ...listErrorWarnings(history.samples.at(-1)?.byRegion ?? new Map())];
+  renderHealth(!cluster.is_healthy ? "Not healthy" : warnings.length > 0 ? "Warning" : "Healthy", cluster.problems, warnings);
+  getElement("source").textContent = `${new Set(cluster.nodes.map(getProcessName)).size} nodes, as seen from ${cluster.collected_by} at ${new Date().toLocaleTimeString()}`;
+  regionSelect.append(...cluster.regions.slice(regionSelect.length - 1).map((region) => new Option(region.name, region.name, false, location.hash === `#${region.name}`)));
   renderPlots(cluster);
   renderRegions(cluster, selectedName);
   renderLinks(cluster);
@@ -70,22 +81,24 @@ async function fetchCluster() {
 
 /** @returns {Promise<void>} */
 async function pollCluster() {
-  let isStale = false;
+  const overdueTimer = setTimeout(renderDisconnection, overdueMilliseconds, `no response in ${overdueMilliseconds / 1000} s`);
   try {
     newest = await fetchCluster();
     history.addSample(newest.nodes, performance.now());
     renderCluster(newest);
   } catch (error) {
-    isStale = true;
     history.addSample([], performance.now());
-    renderHealth("Disconnected", [`This node does not answer (${error}). Any other node serves the console too.`]);
+    renderDisconnection(error);
   }
-  document.querySelector("main")?.classList.toggle("stale", isStale);
+  clearTimeout(overdueTimer);
   setTimeout(pollCluster, pollMilliseconds);
 }
 
-regionSelect.addEventListener("change", () => newest && renderPlots(newest));
-// A poll replaces the buttons, and one between the press and the release prevents the click. A keyboard gives only the click.
+regionSelect.addEventListener("change", () => {
+  location.replace(`#${regionSelect.value}`);
+  if (newest) renderPlots(newest);
+});
+// A poll between the press and the release may move the button, which prevents the click. A keyboard gives only the click.
 for (const eventType of ["pointerdown", "click"]) {
   getElement("regions").addEventListener(eventType, (event) => {
     const { name } = /** @type {HTMLElement} */ (event.target).dataset;

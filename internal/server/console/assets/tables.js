@@ -1,5 +1,5 @@
 /** @import {Cluster, ClusterNode, Link, Region} from "./types.js" */
-import { createElement, formatCount, formatDuration, getElement } from "./format.js";
+import { createElement, formatCount, formatDuration, getElement, renderElement } from "./format.js";
 
 /** A zone with more nodes shows them without names. */
 const maxNamedNodeCount = 2;
@@ -7,7 +7,23 @@ const maxNamedNodeCount = 2;
 const purgeWarningShare = 3 / 5;
 
 /** @type {(...children: (Node | string)[]) => HTMLElement} */
-const createCell = (...children) => createElement("td", "", ...children);
+export const createCell = (...children) => createElement("td", "", ...children);
+
+/**
+ * @param {string} id
+ * @param {string[]} headings
+ * @param {HTMLElement[][]} rows
+ * @returns {void}
+ */
+export function renderRows(id, headings, rows) {
+  renderElement(id, [
+    createElement("thead", "", createElement("tr", "", ...headings.map((heading) => createElement("th", "", heading)))),
+    createElement("tbody", "", ...(rows.length > 0 ? rows : [[createElement("td", "note", "none")]]).map((cells) => createElement("tr", "", ...cells))),
+  ]);
+}
+
+/** @type {(node: ClusterNode) => string} */
+export const getProcessName = (node) => node.name.split("/")[0];
 
 /**
  * Fills a table that has one row for each region.
@@ -18,10 +34,7 @@ const createCell = (...children) => createElement("td", "", ...children);
  * @returns {void}
  */
 function renderTable(id, headings, regions, createCells) {
-  getElement(id).replaceChildren(
-    createElement("thead", "", createElement("tr", "", ...headings.map((heading) => createElement("th", "", heading)))),
-    createElement("tbody", "", ...regions.map((region) => createElement("tr", "", createElement("th", "", region.name), ...createCells(region)))),
-  );
+  renderRows(id, headings, regions.map((region) => [createElement("th", "", region.name), ...createCells(region)]));
 }
 
 /**
@@ -52,10 +65,10 @@ export function renderRegions(cluster, selectedName) {
     button.dataset.name = node.name;
     return button;
   };
-  const focusedID = document.activeElement?.id ?? "";
   renderTable("regions", ["Region", "Zones", "", "", "Serving", "Connections"], cluster.regions, (region) => {
     const nodes = cluster.nodes.filter((node) => node.region === region.name);
-    const servingCount = nodes.filter((node) => node.state === "ready" || node.state === "degraded").length;
+    const processes = [...Map.groupBy(nodes, getProcessName).values()];
+    const servingCount = processes.filter((hosted) => hosted.every((node) => node.state === "ready" || node.state === "degraded")).length;
     // A node that does not answer this one may still serve its own clients.
     const unknownCount = nodes.filter((node) => node.state === "unreachable").length;
     /** @type {(text: string) => string} */
@@ -66,13 +79,12 @@ export function renderRegions(cluster, selectedName) {
       return createCell(createElement("div", "note", zone), createElement("div", "nodes", ...buttons));
     });
     return [
-      ...zoneCells, createElement("td", servingCount < nodes.length ? "warning" : "", formatSum(`${servingCount}/${nodes.length}`)),
+      ...zoneCells, createElement("td", servingCount < processes.length ? "warning" : "", formatSum(`${servingCount}/${processes.length}`)),
       createCell(formatSum(formatCount(nodes.reduce((sum, node) => sum + node.connections, 0)))),
     ];
   });
-  document.getElementById(focusedID)?.focus({ preventScroll: true });
   const selected = cluster.nodes.find((node) => node.name === selectedName);
-  getElement("details").textContent = selected ? describeNode(selected) : "";
+  renderElement("details", selected ? [new Text(describeNode(selected))] : []);
 }
 
 /**
@@ -81,8 +93,9 @@ export function renderRegions(cluster, selectedName) {
  */
 function createLinkCell(link) {
   if (!link) return createCell(createElement("div", "link", "–", createElement("small", "", "no report")));
-  const note = createElement("small", "", link.is_current ? `⇄ ${formatDuration(link.round_trip_seconds)}` : "not current");
-  return createCell(createElement("div", `link ${link.is_current ? "good" : "bad"}`, link.is_lag_unknown ? "unknown" : formatDuration(link.lag_seconds), note));
+  const note = createElement("small", "", !link.is_current ? "not current" : link.is_cut ? "cut, relayed" : `⇄ ${formatDuration(link.round_trip_seconds)}`);
+  const tone = !link.is_current ? "bad" : link.is_cut ? "warning" : "good";
+  return createCell(createElement("div", `link ${tone}`, link.is_lag_unknown ? "unknown" : formatDuration(link.lag_seconds), note));
 }
 
 /**

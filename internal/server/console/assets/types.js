@@ -1,9 +1,12 @@
 // The answer of GET /status. Package status documents the fields.
 
 /**
- * @typedef {{home: string, is_current: boolean, lag_seconds: number, is_lag_unknown?: boolean, round_trip_seconds: number}} Link
+ * @typedef {{home: string, is_current: boolean, lag_seconds: number, is_lag_unknown?: boolean, round_trip_seconds: number, is_cut?: boolean}} Link
  * @typedef {{count: number | null, oldest_seconds: number | null, is_incomplete?: boolean}} Backlog
- * @typedef {{name: string, links: Link[], in_doubt: Backlog, erasures: Backlog}} Region
+ * @typedef {{calls: number, seconds: number, retries: number, errors: number}} Load
+ * @typedef {{text: string, total: Load, per_second: Load, max_seconds: number}} TopStatement
+ * @typedef {{name: string, conflicts: number, conflicts_per_second: number}} TopTable
+ * @typedef {{name: string, links: Link[], in_doubt: Backlog, erasures: Backlog, top_statements?: TopStatement[], contended_tables?: TopTable[]}} Region
  */
 
 /**
@@ -20,6 +23,7 @@
  * @property {number} disk_available_bytes
  * @property {Record<string, number[]> | null} requests null if the node is unreachable
  * @property {number} errors
+ * @property {Record<string, number>} [errors_by_sqlstate]
  */
 
 /**
@@ -27,6 +31,7 @@
  * @property {string} collected_by
  * @property {boolean} is_healthy
  * @property {string[]} problems
+ * @property {string[]} warnings
  * @property {number} purge_deadline_seconds
  * @property {number[]} latency_limits_seconds
  * @property {Region[]} regions

@@ -39,6 +39,18 @@ func OpenPage(t *testing.T, url string) Page {
 	return Page{t, ctx}
 }
 
+// Reload loads the page again.
+func (p Page) Reload() {
+	p.t.Helper()
+	require.NoError(p.t, chromedp.Do(p.ctx, chromedp.Reload()))
+}
+
+// Resize sets the size of the viewport, in pixels.
+func (p Page) Resize(width, height int64) {
+	p.t.Helper()
+	require.NoError(p.t, chromedp.Do(p.ctx, chromedp.EmulateViewport(width, height)))
+}
+
 // Evaluate returns the value of a JavaScript expression, as text.
 func (p Page) Evaluate(expression string) string {
 	p.t.Helper()
