@@ -7,7 +7,6 @@ import (
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
@@ -58,6 +57,8 @@ type code struct {
 	returnsRows     bool
 	returnsPersonal bool
 	isCopyRow       bool
+	// isPlanOnly marks an EXPLAIN that does not run its statement.
+	isPlanOnly bool
 	// locality is plan.Plan.Locality.
 	locality *plan.Locality
 }
@@ -214,32 +215,4 @@ func wrapCall(command string, call *plpgsql.ProcedureCall) code {
 		return 0, err
 	}
 	return wrapped
-}
-
-func compileExplain(l *plpgsql.Linker, scope *plan.Scope, explain *pg_query.ExplainStmt) (code, error) {
-	for _, node := range explain.Options {
-		// A plan has no costs and only one level of detail, so these two options change nothing.
-		if name := node.GetDefElem().GetDefname(); name != "costs" && name != "verbose" {
-			return code{}, sqlerr.NewUnsupported("the EXPLAIN option %q", name)
-		}
-	}
-	explanation, err := plan.Explain(scope, explain.Query)
-	if err != nil {
-		return code{}, err
-	}
-	l.AddTables(explanation.Tables...)
-	wrapped := code{command: "EXPLAIN", run: func(x *execution) (int64, error) {
-		lines, err := explanation.ListLines(&x.Context)
-		if err != nil {
-			return 0, err
-		}
-		for _, line := range lines {
-			if err := x.emit([]value.Value{value.NewText(line)}); err != nil {
-				return 0, err
-			}
-		}
-		return 0, nil
-	}}
-	wrapped.setColumns([]plan.Column{{Name: "QUERY PLAN", Type: value.NewType(value.Text)}})
-	return wrapped, nil
 }

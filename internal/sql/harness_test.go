@@ -188,6 +188,8 @@ func (d *testDatabase) replayRun(run *dryRun) (*kvtest.Store, []*Result, error) 
 func answerGatewayCall(call *eval.GatewayCall) (value.Value, error) {
 	if call.Function == pgcatalog.StatisticsFunction {
 		return value.NewText("{}"), nil
+	} else if call.Function == eval.MeasurementFunction {
+		return call.Measurement, nil
 	}
 	return value.Null, sqlerr.NewUnsupported("%s outside a session", call.Function)
 }

@@ -116,7 +116,7 @@ func (s *compiledStatement) buildPublicDescriptor(widensIntegers bool) descripto
 				types[i].Kind = value.Int8
 			}
 		}
-		if s.command != "EXPLAIN" && slices.ContainsFunc(s.numberCalls, func(call plan.NumberCall) bool { return call.IsSelectable }) {
+		if !s.isPlanOnly && slices.ContainsFunc(s.numberCalls, func(call plan.NumberCall) bool { return call.IsSelectable }) {
 			return types
 		}
 		return slices.DeleteFunc(types, func(declared value.Type) bool { return declared == plan.OperationKindsType })

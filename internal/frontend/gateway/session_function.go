@@ -41,7 +41,7 @@ func newFunctionCall(call *eval.GatewayCall) functionCall {
 		logged.kind = drawQueryFunction
 	case "current_setting":
 		logged.kind = settingQueryFunction
-	case "pg_sleep", sql.BackupFunction, pgcatalog.StatisticsFunction, pgcatalog.ProcessIDFunction:
+	case "pg_sleep", sql.BackupFunction, pgcatalog.StatisticsFunction, pgcatalog.ProcessIDFunction, eval.MeasurementFunction:
 		logged.kind = unrepeatedFunction
 	}
 	return logged
@@ -166,6 +166,8 @@ func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functi
 		return effects.sequences.GetLastValue(call.Catalog)
 	case "current_setting", "set_config":
 		return f.runSettingFunction(call, logged)
+	case eval.MeasurementFunction:
+		return call.Measurement, nil
 	case sql.BackupFunction:
 		return f.runBackupCommand(call.Arguments[0])
 	}

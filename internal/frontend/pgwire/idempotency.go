@@ -94,10 +94,14 @@ func (c *connection) convertDuplicateError(err error) error {
 
 var undefinedNameCodes = []sqlerr.Code{sqlerr.UndefinedTable, sqlerr.UndefinedColumn, sqlerr.UndefinedFunction}
 
+func isAnalyzeOption(option *pg_query.Node) bool {
+	return option.GetDefElem().GetDefname() == "analyze"
+}
+
 // mayWrite is false only if s is known not to write. Without a plan, a call of any routine may.
 func mayWrite(s *gateway.Statement) bool {
 	switch {
-	case s.Parsed == nil || s.Parsed.Kind == parser.Explain:
+	case s.Parsed == nil || s.Parsed.Kind == parser.Explain && !slices.ContainsFunc(s.Parsed.Node.GetExplainStmt().GetOptions(), isAnalyzeOption):
 		return false
 	case s.Prepared != nil:
 		return s.Prepared.WritesHomed || s.Prepared.WritesGlobal

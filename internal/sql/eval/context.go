@@ -115,6 +115,8 @@ type Context struct {
 	FillDraws FillDraws
 	// CompileRowExpression compiles a stored expression of t to the type result, for EvaluateOnRow. timeZone is that of its literals.
 	CompileRowExpression func(c *Context, t *catalog.Table, text, timeZone string, result value.Type) (Expr, error)
+	// Profile is set while EXPLAIN ANALYZE runs.
+	Profile *Profile
 	// Host is state of the caller that its own Exprs need, such as the depth of routine calls.
 	Host any
 	// Arena holds the keys and references that the execution builds.

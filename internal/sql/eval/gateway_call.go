@@ -19,6 +19,8 @@ type GatewayCall struct {
 	// Sequence is set for a function on a sequence.
 	Sequence  *catalog.Sequence
 	Arguments []value.Value
+	// Measurement is set for MeasurementFunction. Unlike Arguments, it may differ in a replay.
+	Measurement value.Value
 	// Catalog, MayBeReplayed and Order are set by CallGateway.
 	Catalog       *catalog.Catalog
 	MayBeReplayed bool

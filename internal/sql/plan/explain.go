@@ -56,6 +56,10 @@ func Explain(scope *Scope, statement *pg_query.Node) (_ *Explanation, err error)
 
 // ListLines returns the output of EXPLAIN for the arguments in c.Slots. Of these it shows only the names of homes.
 func (x *Explanation) ListLines(c *eval.Context) ([]string, error) {
+	return x.appendResidency(c, x.Explain())
+}
+
+func (x *Explanation) appendResidency(c *eval.Context, lines []string) ([]string, error) {
 	var homes []string
 	for _, listHomes := range x.homes {
 		names, err := listHomes(c)
@@ -70,7 +74,7 @@ func (x *Explanation) ListLines(c *eval.Context) ([]string, error) {
 	} else if len(x.dependencies) > 0 {
 		footprint = "needs reconnaissance of " + formatList(x.dependencies)
 	}
-	return append(x.Explain(), "Homes: "+formatList(homes), "Footprint: "+footprint, "Personal: "+formatList(x.personalValues)), nil
+	return append(lines, "Homes: "+formatList(homes), "Footprint: "+footprint, "Personal: "+formatList(x.personalValues)), nil
 }
 
 // formatList omits repeated items.

@@ -13,7 +13,7 @@ var joinLabels = [...]string{innerJoin: "Join", leftJoin: "Left Join", fullJoin:
 func buildNestedLoop(kind joinKind, left, right *operator, rightRegisters []int) *operator {
 	label := "Nested Loop " + joinLabels[kind]
 	if kind == innerJoin && left.fetch != nil && right.fetch != nil {
-		return newLookup(label, chainFetches(left.fetch, right.fetch), left, right)
+		return newChainedLookup(label, &left.fetch, &right.fetch, left, right)
 	}
 	return newOperator(label, func(c *eval.Context, next consumer) error {
 		if kind == innerJoin {

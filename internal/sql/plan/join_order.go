@@ -26,7 +26,7 @@ type joinPlanner struct {
 // buildFrom joins items and applies conjuncts. It reports whether the rows are in order, which may be nil.
 func (b *compiler) buildFrom(items []*fromItem, conjuncts []*expr, order *ordering) (*operator, bool) {
 	if len(items) == 0 {
-		return b.buildFilter(singleRow, conjuncts), false
+		return b.buildFilter(newSingleRow(), conjuncts), false
 	}
 	p := &joinPlanner{compiler: b, pending: listRelations(items...), order: order}
 	if len(p.pending) > 1 {

@@ -20,6 +20,8 @@ type operator struct {
 	// fetch is set if the operator produces at most one row. It puts that row in the registers and
 	// reports whether there is one, so its caller allocates no consumer.
 	fetch func(*eval.Context) (bool, error)
+	// buildFetch, if it is set, derives fetch from those of the inputs, which EXPLAIN ANALYZE replaces.
+	buildFetch func() func(*eval.Context) (bool, error)
 	// label and inputs are for EXPLAIN, which omits an operator without a label.
 	label  string
 	inputs []*operator
@@ -44,7 +46,7 @@ func newLookup(label string, fetch func(*eval.Context) (bool, error), inputs ...
 // which it returns true.
 func buildRowStep(label string, input *operator, step func(*eval.Context) (bool, error)) *operator {
 	if input.fetch != nil {
-		return newLookup(label, chainFetches(input.fetch, step), input)
+		return newChainedLookup(label, &input.fetch, &step, input)
 	}
 	return newOperator(label, func(c *eval.Context, next consumer) error {
 		return input.run(c, func(c *eval.Context) error {
@@ -54,6 +56,14 @@ func buildRowStep(label string, input *operator, step func(*eval.Context) (bool,
 			return next(c)
 		})
 	}, input)
+}
+
+// newChainedLookup returns the lookup of chainFetches. It reads first and second again only for EXPLAIN ANALYZE.
+func newChainedLookup(label string, first, second *func(*eval.Context) (bool, error), inputs ...*operator) *operator {
+	buildFetch := func() func(*eval.Context) (bool, error) { return chainFetches(*first, *second) }
+	lookup := newLookup(label, buildFetch(), inputs...)
+	lookup.buildFetch = buildFetch
+	return lookup
 }
 
 // chainFetches returns a function that calls second if first has a row.
@@ -74,8 +84,10 @@ func produceRow(c *eval.Context, next consumer) error {
 	return next(c)
 }
 
-// singleRow is the input of a SELECT without FROM.
-var singleRow = newLookup("Result", func(*eval.Context) (bool, error) { return true, nil })
+// newSingleRow returns the input of a SELECT without FROM.
+func newSingleRow() *operator {
+	return newLookup("Result", func(*eval.Context) (bool, error) { return true, nil })
+}
 
 func (b *compiler) buildFilter(input *operator, conjuncts []*expr) *operator {
 	if len(conjuncts) == 0 {
@@ -354,16 +366,16 @@ func buildDistinct(input *operator, keys []eval.Expr) *operator {
 }
 
 // explain appends one line for each labelled operator of the tree.
-func (o *operator) explain(lines []string, indent string) []string {
+func (o *operator) explain(lines []string, indent string, annotate func(*operator) string) []string {
 	if o.label != "" {
 		if indent == "" {
-			lines, indent = append(lines, o.label), "  "
+			lines, indent = append(lines, o.label+annotate(o)), "  "
 		} else {
-			lines, indent = append(lines, indent+"->  "+o.label), indent+"      "
+			lines, indent = append(lines, indent+"->  "+o.label+annotate(o)), indent+"      "
 		}
 	}
 	for _, input := range o.inputs {
-		lines = input.explain(lines, indent)
+		lines = input.explain(lines, indent, annotate)
 	}
 	return lines
 }

@@ -71,10 +71,13 @@ func (p *Plan) Collect(c *eval.Context) ([][]value.Value, int64, error) {
 }
 
 // Explain returns the lines of EXPLAIN.
-func (p *Plan) Explain() []string {
-	lines := p.root.explain(nil, "")
+func (p *Plan) Explain() []string { return p.explainWith(func(*operator) string { return "" }) }
+
+// explainWith appends the result of annotate to the label of each operator.
+func (p *Plan) explainWith(annotate func(*operator) string) []string {
+	lines := p.root.explain(nil, "", annotate)
 	for _, subplan := range p.subplans {
-		lines = subplan.explain(lines, "")
+		lines = subplan.explain(lines, "", annotate)
 	}
 	return lines
 }
@@ -124,7 +127,7 @@ func CompileArguments(scope *Scope, arguments []*pg_query.Node, parameters []Col
 		}
 		result := b.newRelation("", columns)
 		return func() *Plan {
-			return newSelectPlan(buildProjection(singleRow, b.generateProjection(result, exprs)), result)
+			return newSelectPlan(buildProjection(newSingleRow(), b.generateProjection(result, exprs)), result)
 		}
 	})
 }

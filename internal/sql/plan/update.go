@@ -212,7 +212,7 @@ func (b *compiler) buildModification(m *modification) *Plan {
 		if add := b.generateBoundedAdd(m, path, scan, p.execute); add != nil {
 			p.execute, label = add.execute, label+" as a bounded add"
 		}
-		p.root = newOperator(label, nil, scan.buildOperator())
+		p.root = newOperator(label, nil, newOperator(scan.label, nil))
 		return p
 	}
 	source, stored := b.buildModifiedRows(m, f), m.from[0].stored

@@ -97,7 +97,7 @@ func (b *compiler) newCommonTableItem(common *commonTable) *fromItem {
 	}
 	return &fromItem{relation: r, commonTable: common, inputs: []*query{common.query}, restrict: restrict, build: func() *operator {
 		source := b.buildCommonTable(common)
-		scan := newOperator("CTE Scan on "+common.name, source.run)
+		scan := newOperator("CTE Scan on "+common.name, func(c *eval.Context, next consumer) error { return source.run(c, next) })
 		return buildProjection(scan, b.generateProjection(r, exprs))
 	}}
 }
