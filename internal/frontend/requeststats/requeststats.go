@@ -132,16 +132,23 @@ func (c *Counters) RecordError(class Class, code sqlerr.Code) {
 	c.errorCounts[series]++
 }
 
-// CountErrors returns the number of calls of RecordError, in all and by SQLSTATE.
-func (c *Counters) CountErrors() (total uint64, byCode map[sqlerr.Code]uint64) {
+// CountErrors returns the number of calls of RecordError.
+func (c *Counters) CountErrors() (total uint64) {
+	for _, count := range c.CountErrorsByCode() {
+		total += count
+	}
+	return total
+}
+
+// CountErrorsByCode is CountErrors for each SQLSTATE.
+func (c *Counters) CountErrorsByCode() map[sqlerr.Code]uint64 {
 	c.errorMutex.Lock()
 	defer c.errorMutex.Unlock()
-	byCode = map[sqlerr.Code]uint64{}
+	byCode := map[sqlerr.Code]uint64{}
 	for series, count := range c.errorCounts {
-		total += count
 		byCode[series.code] += count
 	}
-	return total, byCode
+	return byCode
 }
 
 // Totals is the sum of one class over all stripes.

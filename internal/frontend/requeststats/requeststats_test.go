@@ -36,9 +36,8 @@ func TestErrorSeriesAreBounded(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "domicile_errors_total", families[0].GetName())
 	require.Len(t, families[0].GetMetric(), maxErrorSeriesCount+1)
-	total, byCode := counters.CountErrors()
-	require.EqualValues(t, 1000, total)
-	require.EqualValues(t, 1000-maxErrorSeriesCount, byCode["other"])
+	require.EqualValues(t, 1000, counters.CountErrors())
+	require.EqualValues(t, 1000-maxErrorSeriesCount, counters.CountErrorsByCode()["other"])
 }
 
 func TestRecordAllocatesNothing(t *testing.T) {

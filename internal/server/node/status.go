@@ -110,7 +110,7 @@ func (n *node) buildReport() status.Report {
 		Requests: map[string][]uint64{}, Top: n.sqlServer.Statements.ListTop(n.gateway.GetCachedCatalog(), requeststats.ReadClock()),
 	}
 	report.State, report.Problem = n.measureState()
-	report.ErrorCount, report.ErrorCounts = n.sqlServer.Statistics.CountErrors()
+	report.ErrorCount, report.ErrorCounts = n.sqlServer.Statistics.CountErrors(), n.sqlServer.Statistics.CountErrorsByCode()
 	if backlog := n.purge.GetBacklog(); backlog.OverdueAt != 0 {
 		report.MissedDeadline = &status.MissedDeadline{SecondsAgo: executor.ReadClock().Sub(backlog.OverdueAt).Seconds(), UnpurgedSeconds: backlog.OverdueAge.Seconds()}
 	}

@@ -8,8 +8,7 @@ import (
 // describeReachability returns the problems of whole regions that follow from which nodes have answered.
 func (c *Cluster) describeReachability() (problems []string) {
 	collector := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == c.CollectedBy })
-	if collector >= 0 && slices.ContainsFunc(c.Nodes, isUnreachable) &&
-		!slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.Zone != c.Nodes[collector].Zone && !isUnreachable(node) }) {
+	if collector >= 0 && c.isIsolated(c.Nodes[collector].Zone) {
 		return []string{c.CollectedBy + ": this node reaches no other zone, so it cannot tell the state of any region. Ask a node of another zone"}
 	}
 	var silentRegions []string
@@ -30,6 +29,13 @@ func (c *Cluster) describeReachability() (problems []string) {
 		problems = append(problems, fmt.Sprintf("%s: down, or cut off from %s", name, c.CollectedBy))
 	}
 	return problems
+}
+
+// isIsolated reports whether there are several other zones, and none of them answers.
+func (c *Cluster) isIsolated(zone string) bool {
+	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(node Node) bool { return node.Zone == zone })
+	return slices.ContainsFunc(others, func(node Node) bool { return node.Zone != others[0].Zone }) &&
+		!slices.ContainsFunc(others, func(node Node) bool { return !isUnreachable(node) })
 }
 
 func isUnreachable(node Node) bool { return node.State == Unreachable }
