@@ -37,3 +37,18 @@ equality 12 ns, numeric addition 114 ns (all without allocation), numeric divisi
 
 The text of nested records doubles its quotes at each level, so 40 nested `ROW(...)` would print a terabyte.
 `Value.Size` includes that expansion, which lets the 64 MiB limit refuse the record when it is built.
+
+## Trigonometry and templates
+
+| Option for `sin`, `acos`, `log10` | Verdict |
+|---|---|
+| Package `math` | Its last bits depend on the processor, because the compiler fuses its products on arm64 |
+| `math/big`, as for `ln` | Not built: at about 25 us a call, a distance with five calls would take over 10 s for 100,000 drivers |
+| **Double-double Taylor series over `math.FMA`** | 0.55, 1.65 and 0.84 us (a single run on a busy machine). Correctly rounded in all of 2,100 checks against 400 bits, and a digest of 140,000 results is equal with `GOAMD64=v3` |
+
+The first comparison with PostgreSQL failed for `log10(3.8857848352)` by two units in the last place, so the comparison allows the C library two.
+Reusing the accumulator of `avg` for `corr` and `regr_*` gave other last bits: PostgreSQL divides there, but multiplies by a reciprocal here.
+PostgreSQL 15's `age` of an infinite timestamp is about 292,000 years, an artifact of its representation. Domicile refuses it.
+
+An ordered-set aggregate compiles to a scalar function of `array_agg`, so grouping and personal values need no new rule. The price is
+the array's limit of 64 MiB for each group.

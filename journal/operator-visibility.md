@@ -10,7 +10,7 @@ Reads are the most frequent operation, so a counter on their path must cost next
 | Counters in each connection | Not built: no sharing, but about 1 KiB for each of up to 32,768 sessions, which every scrape would walk under the server's lock |
 | **64 stripes, assigned to connections in turn** | 115 ns for a request with both clock readings, and 106 ns of CPU with 8 cores recording at once. No allocation (`go test ./internal/frontend/requeststats -bench .`) |
 
-Buckets double, so the index is one `bits.Len64`. Quantiles are therefore only accurate to a factor of two; `domicile bench` has exact ones.
+Buckets first doubled, and the console showed a p50 of 384 ms for `pg_sleep(0.27)`. Each doubling now has eight; Prometheus still gets one. `domicile bench` has exact quantiles.
 Errors go through a mutex and a map, since they are rare and their codes are open-ended.
 
 ## Collecting the status

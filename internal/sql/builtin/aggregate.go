@@ -30,7 +30,7 @@ type Accumulator interface {
 var aggregatesByName = indexAggregates()
 
 // version4Aggregates is like version4Functions.
-var version4Aggregates = addVarianceAggregates(indexJSONAggregates())
+var version4Aggregates = addRegressionAggregates(addVarianceAggregates(indexJSONAggregates()))
 
 // IsVersion4Aggregate is IsAggregate for those that program version 4 has added.
 func IsVersion4Aggregate(name string) bool { return version4Aggregates[name] != nil }

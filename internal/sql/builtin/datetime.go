@@ -34,7 +34,7 @@ func listDatetimeFunctions() []*Function {
 		listTimestampFunctions(value.Timestamp, value.Timestamptz, Immutable),
 		listTimestampFunctions(value.Timestamptz, value.Timestamp, Stable),
 		[]*Function{
-			declare("to_timestamp", value.Timestamptz, value.Text, value.Text),
+			defineTemplateFunction("to_timestamp", value.Text, value.Timestamptz, parseTimestampWithTemplate),
 			defineUnary("to_timestamp", value.Float8, value.Timestamptz, func(_ *Environment, a value.Value) (value.Value, error) {
 				timestamp, err := datetime.ConvertUnixSeconds(a.GetFloat())
 				return value.NewTimestamptz(timestamp), err

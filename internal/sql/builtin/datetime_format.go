@@ -39,10 +39,10 @@ func listDatetimeFormatFunctions() []*Function {
 			return value.NewDate(date), nil
 		}),
 	}
-	for _, kind := range []value.Kind{value.Int4, value.Int8, value.Float4, value.Float8, value.Numeric, value.Interval} {
-		functions = append(functions, declare("to_char", text, kind, text))
+	for _, kind := range []value.Kind{value.Int4, value.Int8, value.Float4, value.Float8, value.Numeric} {
+		functions = append(functions, defineTemplateFunction("to_char", kind, text, formatNumber))
 	}
-	return functions
+	return append(functions, declare("to_char", text, value.Interval, text))
 }
 
 // templateToken splits a template into quoted text, patterns with an optional prefix FM, and characters.

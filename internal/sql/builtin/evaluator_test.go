@@ -68,7 +68,7 @@ func (e evaluator) evaluate(node *pgquery.Node) (typedValue, error) {
 		})
 	case node.GetFuncCall() != nil:
 		name := getLastName(node.GetFuncCall().Funcname)
-		if IsAggregate(name) {
+		if IsAggregate(name) || IsVersion4Aggregate(name) {
 			return e.aggregate(name, len(node.GetFuncCall().Args))
 		}
 		return e.call(node.GetFuncCall().Args, func(types []value.Type) (*Function, error) { return ResolveFunction(name, types) })

@@ -85,6 +85,8 @@ type Function struct {
 	Variadic VariadicFunc
 
 	repeatsLastParameter bool
+	// isSinceVersion4 is set if earlier programs may resolve a call to this overload, but not run it.
+	isSinceVersion4 bool
 	// declaredParameters is Parameters before anyKind was replaced.
 	declaredParameters []value.Type
 }

@@ -45,7 +45,7 @@ func listJSONBFunctions() []*Function {
 				return value.NewInt(int64(len(node.Children))), nil
 			}),
 			defineUnary("to_jsonb", anyKind, document, func(env *Environment, a value.Value) (value.Value, error) {
-				nodes, err := convertToNodes(env, []value.Value{a})
+				nodes, err := ConvertToJSONNodes(env, []value.Value{a})
 				if err != nil {
 					return value.Null, err
 				}
@@ -74,7 +74,7 @@ func listJSONBAccessors(selector value.Kind, getChild func(jsonb.Node, value.Val
 }
 
 func buildArray(env *Environment, arguments []value.Value) (value.Value, error) {
-	elements, err := convertToNodes(env, arguments)
+	elements, err := ConvertToJSONNodes(env, arguments)
 	if err != nil {
 		return value.Null, err
 	}
@@ -94,7 +94,7 @@ func convertToMembers(env *Environment, arguments []value.Value) ([]jsonb.Node, 
 	if len(arguments)%2 != 0 {
 		return nil, sqlerr.New(sqlerr.InvalidParameterValue, "argument list must have even number of elements")
 	}
-	nodes, err := convertToNodes(env, arguments)
+	nodes, err := ConvertToJSONNodes(env, arguments)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +114,8 @@ func convertToMembers(env *Environment, arguments []value.Value) ([]jsonb.Node, 
 
 func isRecord(v value.Value) bool { return v.GetKind() == value.Record }
 
-func convertToNodes(env *Environment, values []value.Value) ([]jsonb.Node, error) {
+// ConvertToJSONNodes converts each of values as to_jsonb does.
+func ConvertToJSONNodes(env *Environment, values []value.Value) ([]jsonb.Node, error) {
 	nodes := make([]jsonb.Node, len(values))
 	var size int64
 	for index, v := range values {

@@ -83,7 +83,7 @@ func (r reference) compareExpressions(t *testing.T, expressions []string) {
 		result, err := evaluateSQL(r.env, expression)
 		actual := describeResult(r.env, result, err)
 		switch _, expected := r.query(t, expression, 0); {
-		case actual == expected || isLastBitDifference(expression, expected, actual):
+		case actual == expected || isLastBitDifference(expression, expected, actual) || isLibraryError(expression, expected, actual):
 		case actual == unsupportedTag:
 			unsupportedCount++
 		default:
@@ -120,6 +120,8 @@ func TestAgainstPostgreSQL(t *testing.T) {
 	for name, generate := range map[string]func(generator) []string{
 		"resolution": generateResolutionCases, "calls": generateCallCases, "casts": generateCastCases,
 		"aggregates": generateAggregateCases, "input": generateInputCases, "patterns": generatePatternCases,
+		"mathematics": generateMathematicsCases, "regression": generateRegressionCases, "number templates": generateNumberTemplateCases,
+		"date templates": generateDateTemplateCases,
 	} {
 		runCheck(name, func(r reference, t *testing.T) { r.compareExpressions(t, generate(newGenerator(*seedFlag))) })
 	}

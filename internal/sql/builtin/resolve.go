@@ -153,9 +153,13 @@ func (f *Function) expandParameters(argumentCount int) []value.Type {
 	return slices.Concat(f.Parameters, slices.Repeat(f.Parameters[declaredCount-1:], argumentCount-declaredCount))
 }
 
+func (f *Function) newUnimplementedError() error {
+	return sqlerr.NewUnsupported(`"%s" with parameter types %v`, f.Name, f.Parameters)
+}
+
 func instantiate(f *Function, arguments []value.Type) (*Function, error) {
 	if f.Unary == nil && f.Binary == nil && f.Variadic == nil {
-		return nil, sqlerr.NewUnsupported(`"%s" with parameter types %v`, f.Name, f.Parameters)
+		return nil, f.newUnimplementedError()
 	}
 	instance := *f
 	instance.declaredParameters = f.expandParameters(len(arguments))

@@ -12,6 +12,7 @@ import (
 // otherwise make ambiguous. A user's routine of the same name, which an earlier release may have stored, precedes them.
 var version4Functions = indexFunctions(slices.Concat(
 	listTimeFunctions(), listNetworkFunctions(), listExtensionFunctions(), listJSONBuilders(), listJSONAccessors(), listJSONBEditors(), listJSONPathQueries(),
+	listTrigonometricFunctions(), listLogarithms(), listCalendarFunctions(),
 ))
 
 // IsVersion4Function reports whether program version 4 has added name, a scalar, aggregate or set-returning function.
@@ -47,6 +48,14 @@ func resolveVersion4(name string, arguments []value.Type) (*Function, error) {
 		return nil, err
 	}
 	return instantiate(overloads[index], arguments)
+}
+
+// CheckVersion returns the error with which a program of version has refused f, or nil.
+func (f *Function) CheckVersion(version ProgramVersion) error {
+	if f.isSinceVersion4 && version.IsBeforeVersion4 {
+		return f.newUnimplementedError()
+	}
+	return nil
 }
 
 func isJSONKind(kind value.Kind) bool { return kind == value.JSON || kind == value.JSONB }

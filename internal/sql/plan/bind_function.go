@@ -30,6 +30,8 @@ func (call *functionCall) hasNamedArgument() bool {
 
 func (b *compiler) bindFunctionCall(node *pg_query.FuncCall) *expr {
 	switch schema, name := splitQualifiedName(node.Funcname); {
+	case node.AggWithinGroup && builtin.IsOrderedSetAggregate(name) && isBuiltinSchema(schema) && !b.scope.IsBeforeVersion4:
+		return b.bindOrderedSetAggregate(name, node)
 	case node.AggWithinGroup && !b.scope.IsVersion1:
 		abortUnsupported("WITHIN GROUP")
 	case node.Over != nil:
@@ -122,6 +124,9 @@ func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 	default:
 		var function *builtin.Function
 		if function, builtinError = builtin.ResolveFunction(call.name, listTypes(call.args)); builtinError == nil {
+			builtinError = function.CheckVersion(b.scope.ProgramVersion)
+		}
+		if builtinError == nil {
 			if function.Volatility == builtin.Volatile && !b.scope.IsBeforeVersion3 {
 				return b.bindDraw(call.name, function), nil
 			}

@@ -15,6 +15,9 @@ var resolveSite = eval.NewSite("domicile.resolve")
 
 // bindDomicileFunction binds the built-in functions of schema domicile, and returns nil for others.
 func (b *compiler) bindDomicileFunction(name string, args []*expr) *expr {
+	if name == "export_subject" && !b.scope.IsBeforeVersion4 {
+		return b.bindSubjectExport(args)
+	}
 	if name != "disclose" && name != "ref" && name != "resolve" {
 		return nil
 	}

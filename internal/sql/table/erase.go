@@ -19,15 +19,9 @@ import (
 // home is a region name, and id a plain value for ConvertSubjectID. Its dependencies are all covered by subject.Version.
 // visitPartition is that of VisitOwnedSpans.
 func Erase(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, id value.Value, visitPartition PartitionVisitor) error {
-	owner, id, err := ResolveSubject(ctx, subject.GetSummary(), home, id)
-	if err == nil && !ctx.IsBeforeVersion3 {
-		err = c.CheckDeclarationsApplied(subject)
-	}
+	owner, id, err := resolveErasableSubject(ctx, c, subject, home, id)
 	if err != nil {
 		return err
-	}
-	if undeclared := c.ListUndeclaredKeys(subject); len(undeclared) > 0 && !ctx.IsVersion1 {
-		return undeclared[0].NewError(sqlerr.ObjectNotInPrerequisiteState)
 	}
 	ctx.ErasureCount++
 	return VisitOwnedSpans(ctx, c, subject, owner, id, visitPartition, func(definition *catalog.Table, span txn.Span) error {
@@ -37,6 +31,21 @@ func Erase(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, 
 		}
 		return t.eraseSpan(ctx, span)
 	})
+}
+
+// resolveErasableSubject is ResolveSubject. It also fails if the rows that belong to subject are not known.
+func resolveErasableSubject(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, id value.Value) (txn.Home, value.Value, error) {
+	owner, id, err := ResolveSubject(ctx, subject.GetSummary(), home, id)
+	if err == nil && !ctx.IsBeforeVersion3 {
+		err = c.CheckDeclarationsApplied(subject)
+	}
+	if err != nil {
+		return 0, id, err
+	}
+	if undeclared := c.ListUndeclaredKeys(subject); len(undeclared) > 0 && !ctx.IsVersion1 {
+		return 0, id, undeclared[0].NewError(sqlerr.ObjectNotInPrerequisiteState)
+	}
+	return owner, id, nil
 }
 
 // ResolveSubject validates the arguments of an erasure in subject, and returns the home and the partition value.

@@ -35,6 +35,7 @@ var suites = map[string]func(*comparison){
 	"schema changes": compareSchemaChanges,
 	"types":          newScriptSuite("types.sql"),
 	"json":           newScriptSuite("json.sql"),
+	"reports":        newScriptSuite("reports.sql"),
 	"objects":        newScriptSuite("objects.sql"),
 	"validation":     newScriptSuite("validation.sql"),
 	"unicode":        newScriptSuite("unicode.sql"),

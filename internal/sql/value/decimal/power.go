@@ -89,6 +89,28 @@ func (d Decimal) Ln() (Decimal, error) {
 	return convertFromFloat(d.computeLn(countBits(scale)), scale)
 }
 
+// Log returns the logarithm of d to base.
+func Log(base, d Decimal) (Decimal, error) {
+	if base.form == NaN || d.form == NaN {
+		return NewSpecial(NaN), nil
+	}
+	switch err := CheckLnArgument(min(base.GetSign(), d.GetSign())); {
+	case err != nil || base.form == Infinity && d.form == Finite:
+		return Decimal{}, err
+	case base.form == Infinity:
+		return NewSpecial(NaN), nil
+	case d.form == Infinity:
+		return d, nil
+	case Compare(base, one) == 0:
+		return Decimal{}, NewDivisionByZeroError()
+	}
+	digitCount := d.estimateLnExponent() - base.estimateLnExponent()
+	scale := selectScale(digitCount, max(base.scale, d.scale))
+	precision := countBits(scale + max(digitCount, 0))
+	logarithm := d.computeLn(precision)
+	return convertFromFloat(logarithm.Quo(logarithm, base.computeLn(precision)), scale)
+}
+
 // Power returns base to the power exponent.
 func Power(base, exponent Decimal) (Decimal, error) {
 	if base.form == NaN || exponent.form == NaN {

@@ -1,0 +1,27 @@
+# Statement statistics, activity and `EXPLAIN ANALYZE`
+
+## Problem
+
+With a slow join, or 16 clients on one row, the console showed regional totals and "Healthy". The statistics had to cost under 2% of the
+main job, hold no personal value, and cover a region, since a pool's connections are spread over its gateways.
+
+## Decisions
+
+| Question | Rejected (none was built) | Chosen |
+|---|---|---|
+| Where a statement's counters are | On the compiled statement: its cache evicts at random, and DDL replaces it. In each connection: 32,768 sessions times their statements | A table of its own. A prepared statement keeps a pointer, and a flag tells it of an eviction or a reset |
+| Synchronization | Atomics: the minimum, the maximum and the sum of squares need three more loops | Four stripes of one cache line, each with a mutex |
+| Texts of DDL and `DO`, which keep literals | Replacing each literal, which needs the C scanner for every execution | The text ends before the first quote or digit. The query ID hashes only that part, since a hash of a literal can be guessed |
+| The time of a pipeline | An equal share, which blames the fast statements | Each statement's runs are timed, only if the request has several |
+| Which table is contended | All tables of a conflicting footprint, which blames an insert-only table as much as the hot one. Asking the resolver, which sees no cross-border record | A direct-mapped cache of 8,192 key hashes with the end time of their last write. Overlap shows a conflict at one gateway; two conflicts in a row on one key show one between gateways |
+| Views in a transaction that writes | 0A000: `INSERT INTO history SELECT * FROM pg_stat_statements` is how operators keep a history | The reading goes through the memo, like `current_setting`. Signals are refused there, because a reconnaissance may guess the row that selects the target |
+| Times in `EXPLAIN ANALYZE` of a write | Returning the reconnaissance's text: its row counts are guesses | The replay counts the rows, and takes only the times from the memo |
+| Instrumentation | A test in each operator | The finished plan's operators are wrapped. Chained lookups capture their inputs' functions, so they are rebuilt |
+
+A statement that does not compile is not listed by its text: `SET name = "Ada Lovelace"` puts a personal value in an identifier.
+
+The console's warnings are separate from its problems. A rolling restart waits for "healthy", and an application's 40001 must not stop it.
+A missed purge deadline is remembered only in memory; `domicile.erasures` has the durable record.
+
+## Cost
+
