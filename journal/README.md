@@ -119,5 +119,6 @@ The entries describe their own time. The [manual](../README.md#documentation) de
 - [The stage benchmarks](stage-benchmarks.md)
 - [The link proxy's timing and CPU cost](link-proxy.md)
 - [Request metrics and the cluster's status](operator-visibility.md)
+- [Statement statistics, activity and `EXPLAIN ANALYZE`](statement-statistics.md)
 - [The fault test's checker](fault-checker.md)
 - [The gateway in the simulation](gateway-simulation.md)
