@@ -176,3 +176,23 @@ func TestDirectWriteReportsItsProgressAtTheDeadline(t *testing.T) {
 		t.Fatalf("the peer received %d bytes, expected %d", length, expectedLength)
 	}
 }
+
+// A mark from before the end of the previous statement would let a read miss what was acknowledged during it.
+func TestInputGetsNoMarkWhileItsReaderIsBusy(t *testing.T) {
+	var mark atomic.Uint64
+	adopted, peer := connectPair(t, startPoller(t, Config{TakeMark: mark.Load}))
+	buffer := make([]byte, 1)
+	adopted.SetNonBlockingRead(true)
+	if _, err := adopted.Read(buffer); !errors.Is(err, ErrWouldBlock) {
+		t.Fatalf("Read without input returned %v", err)
+	}
+	adopted.SetNonBlockingRead(false)
+	_, err := peer.Write(buffer)
+	checkNoError(t, err)
+	time.Sleep(50 * time.Millisecond)
+	mark.Store(1)
+	_, err = adopted.Read(buffer)
+	if checkNoError(t, err); adopted.ConsumeMark() != 1 {
+		t.Fatal("the mark precedes the Read")
+	}
+}

@@ -114,7 +114,11 @@ func (s *Socket) StartTask(body func(*eventloop.Task)) {
 }
 
 // SetNonBlockingRead makes Read return ErrWouldBlock instead of waiting. Only the reader may call it.
-func (s *Socket) SetNonBlockingRead(isOn bool) { s.reader.isNonBlocking = isOn }
+func (s *Socket) SetNonBlockingRead(isOn bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reader.isNonBlocking, s.reader.isWaiting = isOn, false
+}
 
 // SetNonBlockingWrite makes Write keep what the kernel does not accept at once, since TLS cannot resume a write. The next
 // blocking Write, even an empty one, sends that first. Only the writer may call it.
