@@ -21,8 +21,10 @@ const (
 	DiscloseRole = "domicile_disclose"
 	// EraseRole lets its members call domicile.erase.
 	EraseRole = "domicile_erase"
-	// ReadAllStatsRole lets its members see the statements of all roles, and MonitorRole is one of them.
-	ReadAllStatsRole, MonitorRole = "pg_read_all_stats", "pg_monitor"
+	// ReadAllStatsRole lets its members see the statements of all roles.
+	ReadAllStatsRole = "pg_read_all_stats"
+	// MonitorRole is a member of ReadAllStatsRole.
+	MonitorRole = "pg_monitor"
 	// SignalBackendRole lets its members cancel and terminate the sessions of all roles but superusers.
 	SignalBackendRole = "pg_signal_backend"
 )

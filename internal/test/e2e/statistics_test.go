@@ -75,7 +75,9 @@ func checkStatementCounters(t *testing.T, a, b client) {
 }
 
 func checkStatisticsHoldNoValue(t *testing.T, a, b client) {
-	readViews := func() string { return a.query("SELECT query FROM pg_stat_activity UNION ALL SELECT query FROM pg_stat_statements") }
+	readViews := func() string {
+		return a.query("SELECT query FROM pg_stat_activity UNION ALL SELECT query FROM pg_stat_statements")
+	}
 	for _, text := range []string{
 		"UPDATE people SET name = 'canary' WHERE home = 'eu' AND id = 4711", "SELECT id FROM people WHERE home = 'eu' AND name = $$canary$$ -- canary",
 		`UPDATE people SET name = "canary"`, "SELECT 1 ORDER BY 'canary'", "SELECT extract($x$canary$x$ FROM now())", "SELECT canary canary canary",
