@@ -3,6 +3,7 @@ package workspace
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -27,8 +28,8 @@ func (c counter) buildSpan(key txn.Key) (_ txn.Span, isInteger bool) {
 
 // listSpans returns the tails or else the windows of the keys of a.
 func (m Movement) listSpans(a *Accesses, isTail bool) (spans []txn.SpanAccess) {
-	for i, access := range a.keys.accesses {
-		if c, isCounter := m.counters[a.getGroup(i)]; isCounter && (c.windowLength == 0) == isTail && access.Mode != txn.Add {
+	for group, access := range a.iterateGroupedKeys {
+		if c, isCounter := m.counters[group]; isCounter && (c.windowLength == 0) == isTail && access.Mode != txn.Add {
 			if span, isInteger := c.buildSpan(access.Key); isInteger {
 				spans = append(spans, txn.SpanAccess{Span: span, Mode: access.Mode, IsTail: isTail})
 			}
@@ -59,35 +60,29 @@ func (m Movement) AddTails(footprint *txn.Footprint, a *Accesses) {
 // KeepScansWhole keeps AddTails from reducing a scan of a to its last row, which may be what has made a guess stale.
 func (a *Accesses) KeepScansWhole() { a.lastRowScans = nil }
 
-// tryInsertTail reports whether footprint has gained a tail. It omits one that would cover a bounded add, or only a part of
-// a span whose rows are all inputs.
+// tryInsertTail merges tail with the spans that reach it, and reports whether footprint has gained a tail. The result is
+// an ordinary span if one of those needs all its rows. It omits a tail that would cover a bounded add.
 func (a *Accesses) tryInsertTail(footprint *txn.Footprint, tail txn.SpanAccess) bool {
 	firstKeyIndex, _ := footprint.FindKey(tail.Start)
 	endKeyIndex, _ := footprint.FindKey(tail.End)
-	index, isInSpan := footprint.FindSpan(tail.Start)
-	overlaps := func(index int) bool {
-		return index < len(footprint.Spans) && footprint.Spans[index].Overlaps(tail.Span)
+	if slices.ContainsFunc(footprint.Keys[firstKeyIndex:endKeyIndex], func(access txn.KeyAccess) bool { return access.Mode == txn.Add }) {
+		return false
 	}
-	isLastRowScan := overlaps(index) && !footprint.Spans[index].IsTail && slices.ContainsFunc(a.lastRowScans, func(scanned txn.Span) bool {
-		other := footprint.Spans[index]
-		return other.Mode == txn.Read && bytes.Equal(scanned.Start, other.Start) && bytes.Equal(scanned.End, other.End)
+	spans, isNew := footprint.Spans, true
+	firstIndex := sort.Search(len(spans), func(index int) bool { return bytes.Compare(spans[index].End, tail.Start) >= 0 })
+	endIndex := firstIndex
+	for ; endIndex < len(spans) && bytes.Compare(spans[endIndex].Start, tail.End) < 0; endIndex++ {
+		other := spans[endIndex]
+		tail.Start = slices.MinFunc([]txn.Key{tail.Start, other.Start}, compareKeys)
+		tail.End = slices.MaxFunc([]txn.Key{tail.End, other.End}, compareKeys)
+		tail.Mode, tail.IsTail, isNew = combineModes(tail.Mode, other.Mode), tail.IsTail && (other.IsTail || a.isLastRowScan(other)), isNew && !other.IsTail
+	}
+	footprint.Spans = slices.Replace(spans, firstIndex, endIndex, tail)
+	return isNew && tail.IsTail
+}
+
+func (a *Accesses) isLastRowScan(access txn.SpanAccess) bool {
+	return access.Mode == txn.Read && slices.ContainsFunc(a.lastRowScans, func(scanned txn.Span) bool {
+		return bytes.Equal(scanned.Start, access.Start) && bytes.Equal(scanned.End, access.End)
 	})
-	switch {
-	case isInSpan && !isLastRowScan && bytes.Compare(tail.End, footprint.Spans[index].End) <= 0:
-		if other := &footprint.Spans[index]; other.IsTail || bytes.Equal(tail.End, other.End) {
-			other.Mode = combineModes(other.Mode, tail.Mode)
-		}
-		return false
-	case overlaps(index) && !isLastRowScan, overlaps(index + 1),
-		slices.ContainsFunc(footprint.Keys[firstKeyIndex:endKeyIndex], func(access txn.KeyAccess) bool { return access.Mode == txn.Add }):
-		return false
-	case isLastRowScan:
-		scanned := footprint.Spans[index]
-		tail.Start = slices.MinFunc([]txn.Key{tail.Start, scanned.Start}, compareKeys)
-		tail.End = slices.MaxFunc([]txn.Key{tail.End, scanned.End}, compareKeys)
-		footprint.Spans[index] = tail
-	default:
-		footprint.Spans = slices.Insert(footprint.Spans, index, tail)
-	}
-	return true
 }

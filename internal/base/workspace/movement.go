@@ -31,6 +31,7 @@ const (
 	roleRow accessRole = iota
 	roleInsert
 	roleDelete
+	roleScanEnd
 )
 
 type accessGroup struct {
@@ -39,7 +40,7 @@ type accessGroup struct {
 }
 
 // counter is a rising integer in the key element with elementIndex. If windowLength is 0, it numbers the rows at the end of
-// its prefix, as an order ID does, and gets a tail. Otherwise it is the head of a queue, and gets a span of that many values.
+// its prefix, as an order ID does, and gets a tail. Otherwise, as at the head of a queue, it gets a span of that many values.
 type counter struct {
 	elementIndex int
 	windowLength int64
@@ -64,7 +65,7 @@ func (m Movement) IsScattered() bool { return m.scatteredCountdown > 0 }
 // Learn returns m, updated by the difference between two guesses of one transaction. isExplained is set if they
 // differ, and only by counters and branches. scan reads the current rows.
 func (m Movement) Learn(earlier, latest *Accesses, scan ScanFunc) (_ Movement, isExplained bool) {
-	if max(earlier.CountKeys(), latest.CountKeys()) > maxComparedKeyCount {
+	if max(earlier.CountKeys()+len(earlier.spans), latest.CountKeys()+len(latest.spans)) > maxComparedKeyCount {
 		return m, false
 	}
 	next := Movement{counters: map[accessGroup]counter{}, BranchKeyCount: m.BranchKeyCount, scatteredCountdown: m.scatteredCountdown}
@@ -87,7 +88,7 @@ func (m Movement) Learn(earlier, latest *Accesses, scan ScanFunc) (_ Movement, i
 		case moves.elementIndex == 0 && latest.hasGroup(accessGroup{group.relation, roleDelete}):
 			isCounter = false // an update of an indexed column has moved an entry to another partition
 		case isCounter && learned == (counter{elementIndex: moves.elementIndex}) && group.role == roleInsert:
-		case group.role != roleDelete && moves.isAtEndOfPrefix(group.role, scan):
+		case (group.role == roleRow || group.role == roleInsert) && moves.isAtEndOfPrefix(group.role, scan):
 			learned, isCounter = counter{elementIndex: moves.elementIndex}, true
 		default:
 			isCounter = moves.elementIndex > 0 && moves.maxStep <= maxWindowStep
@@ -112,25 +113,39 @@ func hasOtherBounds(earlier, latest *Accesses) bool {
 	})
 }
 
-func (a *Accesses) getGroup(keyIndex int) accessGroup {
-	return accessGroup{a.keys.accesses[keyIndex].Key.GetRelation(), a.roles[keyIndex]}
+// iterateGroupedKeys yields the keys of a, and the ends of its scans.
+func (a *Accesses) iterateGroupedKeys(yield func(accessGroup, txn.KeyAccess) bool) {
+	for i, access := range a.keys.accesses {
+		if !yield(accessGroup{access.Key.GetRelation(), a.roles[i]}, access) {
+			return
+		}
+	}
+	for _, access := range a.spans {
+		if !yield(accessGroup{access.End.GetRelation(), roleScanEnd}, txn.KeyAccess{Key: access.End}) {
+			return
+		}
+	}
 }
 
-func (a *Accesses) hasGroup(group accessGroup) bool {
-	for i := range a.roles {
-		if a.getGroup(i) == group {
+func (a *Accesses) hasGroup(expected accessGroup) bool {
+	for group := range a.iterateGroupedKeys {
+		if group == expected {
 			return true
 		}
 	}
 	return false
 }
 
-// groupKeysMissingFrom returns the sorted keys of a that other lacks.
+// groupKeysMissingFrom returns the sorted results of a.iterateGroupedKeys that other lacks.
 func (a *Accesses) groupKeysMissingFrom(other *Accesses) map[accessGroup][]txn.Key {
+	isScanEnd := make(map[string]bool, len(other.spans))
+	for _, access := range other.spans {
+		isScanEnd[string(access.End)] = true
+	}
 	groups := map[accessGroup][]txn.Key{}
-	for i, access := range a.keys.accesses {
-		if !other.hasKey(access.Key) {
-			groups[a.getGroup(i)] = append(groups[a.getGroup(i)], access.Key)
+	for group, access := range a.iterateGroupedKeys {
+		if group.role == roleScanEnd && !isScanEnd[string(access.Key)] || group.role != roleScanEnd && !other.hasKey(access.Key) {
+			groups[group] = append(groups[group], access.Key)
 		}
 	}
 	for _, keys := range groups {

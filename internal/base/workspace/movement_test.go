@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -180,5 +181,34 @@ func TestAdditionalAccountOfARetryIsNoMoveOfThePartition(t *testing.T) {
 		record := buildWithTails(recordEntries(t, guessedCount, 4, 4, 5), movement)
 		require.True(t, len(record.Footprint.Spans) == 2 && record.Footprint.Spans[0].IsTail && record.Footprint.Spans[1].IsTail)
 		require.NoError(t, appendEntries(newReplay(record, buildEntries(100)), 4, 4, 5))
+	}
+}
+
+// A limit on recent payments reads the entries before the next number.
+func TestCountersCoverReadsOfRecentRows(t *testing.T) {
+	scanRecentRows := func(store kv.Store, number int64) error {
+		return store.Scan(txn.Span{Start: buildKey(4, number-3), End: buildKey(4, number)}, 0, func(txn.Key, row.Row) (bool, error) { return true, nil })
+	}
+	readAndAppend := func(distance int64) func(kv.Store, int64) error {
+		return func(store kv.Store, number int64) error {
+			_, err := store.Get(buildKey(4, number-distance), 0)
+			return errors.Join(err, store.Put(buildKey(4, number), row.Row{0}))
+		}
+	}
+	for name, run := range map[string]func(kv.Store, int64) error{
+		"scan": scanRecentRows, "last row": readAndAppend(1), "earlier row": readAndAppend(2),
+		"scan and append": func(store kv.Store, number int64) error {
+			return errors.Join(scanRecentRows(store, number), store.Put(buildKey(4, number), row.Row{0}))
+		},
+	} {
+		recordRun := func(entryCount int64) *workspace.Accesses {
+			recorder := workspace.NewRecorder(buildEntries(entryCount), 0, txn.ID{})
+			require.NoError(t, run(recorder, entryCount+1))
+			return recorder.GetAccesses()
+		}
+		movement, _ := workspace.Movement{}.Learn(recordRun(10), recordRun(15), buildEntries(15).Scan)
+		declared := recordRun(40)
+		movement.AddWindows(declared)
+		assert.NoError(t, run(newReplay(buildWithTails(declared, movement), buildEntries(60)), 61), name)
 	}
 }

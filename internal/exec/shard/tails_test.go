@@ -61,3 +61,22 @@ func TestOnlyTheLastRowOfATailIsAnInput(t *testing.T) {
 		}
 	}
 }
+
+func TestTailWaitsOnlyForPendingKeysFromItsLastRow(t *testing.T) {
+	buildEntryKey := func(number int64) txn.Key { return txn.NewKey(eu, 2).AppendInt(1).AppendInt(number) }
+	for pendingNumber, expected := range map[int64]shard.Status{4: shard.StatusCommitted, 5: shard.StatusCommitted, 7: shard.StatusStaleGuess} {
+		h := newHarness(t)
+		h.submitLocal(step{Key: buildEntryKey(5), Row: buildBalance(1)})
+		pending := h.submitCrossBorder(step{Key: buildEntryKey(pendingNumber), Row: buildBalance(2)})
+		record := h.newRecord(step{Key: buildEntryKey(6), Row: buildBalance(3)})
+		tail := txn.Span{Start: buildEntryKey(1), End: buildEntryKey(100)}
+		record.Footprint = txn.Footprint{Spans: []txn.SpanAccess{{Span: tail, Mode: txn.Write, IsTail: true}}}
+		h.seal(eu, record, nil)
+		require.Equal(t, pendingNumber < 5, h.outcomes[record.ID.Serial] != 0, pendingNumber)
+
+		h.checkpoint()
+		h.start()
+		h.seal(br, pending, nil)
+		require.Equal(t, expected, h.outcomes[record.ID.Serial], pendingNumber)
+	}
+}
