@@ -315,7 +315,12 @@ func (g *Group) storeChanges(ready *raft.Ready) error {
 		}
 	}
 	if len(ready.Entries) > 0 {
+		neededJob := g.store.needsJob
 		g.log.appendEntries(ready.Entries)
+		if g.GetLeadershipTerm() != 0 && len(g.config.Voters) == regionalVoterCount {
+			// Experiment: both followers commit the entries, and the leader syncs them later.
+			g.store.needsJob, g.store.hasDeferredEntries = neededJob, true
+		}
 	}
 	for _, entry := range ready.Entries {
 		if err := g.stateMachine.ObserveAppend(splitEntry(entry)); err != nil {

@@ -92,11 +92,13 @@ type segment struct {
 
 // Store is the write-ahead log of one node.
 type Store struct {
-	config           Config
-	recentCacheBytes int
-	lock             io.Closer
-	public, personal directory
-	logs             []*groupLog
+	config             Config
+	recentCacheBytes   int
+	hasDeferredEntries bool
+	jobTakenAt         txn.Time
+	lock               io.Closer
+	public, personal   directory
+	logs               []*groupLog
 	// segments is in ascending order. Jobs write to the last one.
 	segments         []*segment
 	segmentStartedAt txn.Time
@@ -190,11 +192,12 @@ func (s *Store) Close() error {
 // TakeJob returns everything that waits to be written, or nil if nothing does or a Job is unfinished.
 func (s *Store) TakeJob(now txn.Time) *Job {
 	isExpired := now.HasElapsed(s.segmentStartedAt, s.config.SegmentAge)
-	hasWork := s.needsJob || (isExpired && (s.hasNewSnapshot || len(s.setAsidePaths) > 0))
+	hasWork := s.needsJob || s.hasDeferredEntries && now.HasElapsed(s.jobTakenAt, 100*time.Millisecond) || (isExpired && (s.hasNewSnapshot || len(s.setAsidePaths) > 0))
 	if !hasWork || s.takenJob > s.finishedJob {
 		return nil
 	}
 	s.takenJob++
+	s.hasDeferredEntries, s.jobTakenAt = false, now
 	job := &Job{store: s, number: s.takenJob}
 	var first *checkpoint
 	if s.needsCheckpoint || isExpired || s.isSegmentFull() {
