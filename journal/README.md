@@ -14,6 +14,7 @@ The entries describe their own time. The [manual](../README.md#documentation) de
 - [One write-ahead log for all Raft groups of a node](write-ahead-log.md)
 - [When logs append](log-cadence.md)
 - [Wake-ups in the logs and peer links](log-wakeups.md)
+- [The throughput of a log, and its fixed cost](log-throughput.md)
 - [Rejoining a log with an empty or old disk](log-rejoin.md)
 - [Bounding the logs while a node is down](log-retention.md)
 - [Running on the median of the zones' clocks](median-clock.md)

@@ -1,0 +1,69 @@
+# The throughput of a log, and its fixed cost
+
+## Problem
+
+One log with five mirrors, 300 ms away, must take 250,000 records a second. On 12 reserved cores `domicile bench log` committed 75,000, and on an idle machine of 32 it dropped a quarter of the records or more.
+The leader's pass was always busy: it decoded, validated, encoded, replicated and sliced.
+
+The reserved cores share their caches and their disk with other work, at a load average of 40 to 90. The benchmark's 33 processes wait there four times as long as they run, so only the idle machine shows a ceiling.
+
+## Changes
+
+| Change | Its own figure |
+|---|---|
+| One pass over the records selects every subscriber's slice, on a worker | Slicing was 21% of the pass, and allocated for each record |
+| The receiving goroutine decodes a submission, and one for a loaded log causes no pass | `Step` was 32% of an overloaded pass, and `Enqueue` takes 0.13 µs |
+| Read indexes come from a copy that a replica publishes before each message that it sends | Not measured alone |
+| Validation and encoding run on a worker, between the seal and the append | They were 73% of the remaining pass. At 125,000 a second it fell from 100% busy to 27% (single runs, the second with a change of leader) |
+| Prefetching the next submissions and the mark table | 3.34, 3.20, 3.38 µs a record to 3.19, 2.86, 3.01, in alternating runs of the sequencer alone |
+| The window is twice the bandwidth-delay product | In the test's model of a link with 250 ms, 32 MiB/s becomes the link's rate, up to 256 MiB/s |
+| A full batch or mirror entry no longer waits for the next 10 ms | At 250,000 a second a mirror could append exactly the log's rate, and so never caught up |
+| Executors that are behind share each read of a batch | One read and one slicing instead of one for each node of the zone |
+
+### Compression
+
+These are 40 MiB of the generated log of the reference workload, in blocks of each size. Times are µs for a record of 240 bytes, from one run.
+
+| Block | Zstandard's fastest level: ratio; encoding; decoding | S2 |
+|---|---|---|
+| 1 KiB | 1.46; 6.6; 1.8 | 1.32; 0.9; 0.2 |
+| 4 KiB | 1.88; 3.4; 0.9 | 1.51; 0.7; 0.2 |
+| 32 KiB | 2.23; 2.6; 0.6 | 1.66; 0.7; 0.2 |
+| 512 KiB | 2.35; 2.7; 0.5 | 1.71; 0.7; 0.2 |
+
+Zstandard costs 3 µs more for a record and its five copies, and saves 190 wide-area bytes more. It is in the feed and not in the transport, which would compress each batch five times.
+One goroutine was 61 to 80% busy with it at the target, so a batch is now compressed in chunks. In `bench log` the wide-area bytes of a record fell from about 1,300 to between 380 and 480. That overstates the gain,
+since its gateways give all records of 2 ms the same times.
+
+## The fixed cost
+
+18 nodes in six regions, at 1,500 transactions a second, spent 19% in passes and 8% in writing the log, besides the wake-ups. The profile is flat: every 5 to 10 ms a node steps six Raft groups whose state has left the cache.
+`TestFixedCostOfAnAppendInterval` has the counts. **The fixed cost has hardly fallen.**
+
+| Attempt | Result |
+|---|---|
+| A pass ticks only the replicas with input or a deadline. Kept | The pass without its sends took 17.0 and 17.4% instead of 17.8 and 19.0%. The totals show no gain: 4,083 and 4,298 µs against 4,041 and 4,248 |
+| A loaded log stays at 10 ms through two small batches. Kept | Under 105 batches a second instead of 139, for 1,100 random arrivals a second |
+| The leader postpones its own sync by 100 ms (`4009ef02`). Rejected | Writing fell from 8.9 to 6.7%, and the total from 4,311 and 4,152 µs to 4,094 and 4,138. Latency was no worse on the one shared disk. But each commit then waits for the slower follower, and a hedge would fire exactly when the disk is busy |
+
+These were estimated from the profile, and not built:
+
+- Sending a mirror's commit index with its next append saves two of six messages, or 1.5%, and delays foreign batches by 10 ms in two zones.
+- Sending to remote regions every 40 ms saves 4%, and keeps each cross-border write pending for 10 ms longer.
+- One Raft group for all five mirrors would remove about half of the Raft steps. It needs a migration of every log, and a retention for each stream within a group.
+- Empty slices share their write with the other streams' slices, and carry the frontier.
+
+## Not built
+
+**Moving mirrors to other nodes.** Voters are fixed, so it needs a second layout that every stored cluster must record, and at low rates it multiplies the syncs by up to five. The ceiling that it was to remove was
+slicing, which now has a worker for each home. Zones of six or more nodes spread the mirrors' leaders instead, which needs no migration and has no figure of its own. One node of each zone still carries all mirrors' traffic.
+
+**One message for several submissions.** The transport already writes a gateway's submissions together. What a message costs beyond that, about 1 µs, is on the receiving goroutines and not serial.
+
+## Wrong guesses
+
+- That a larger window was enough. Above a round trip of about 450 ms, a mirror at 30 MB/s never caught up: it took the pause after each window for a stall, changed its source, and began at 8 MiB again.
+  A source that only awaits acknowledgements now counts as progress. Batches of an earlier session also gave a round trip near zero, which kept the window small.
+  At 1.1 s the mirror still changes its source about ten times, and needs 10 s before it gains on the log.
+- That a mirror should wait longer for its preferred source to answer. It then succeeded in moving there, and the pause of one round trip failed `TestCrossRegionLogsServeOverSlowLinks` on 15 of 20 seeds. It now keeps the old source until the new one answers.
+- That cache misses were most of validation. Prefetching gained 9%, and the rest is flat.
