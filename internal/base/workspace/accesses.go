@@ -71,10 +71,11 @@ func (a *Accesses) mergeKey(access txn.KeyAccess, role accessRole, combine bound
 	if access.Key.GetHome() == txn.Global {
 		return
 	}
+	// A Probe may have declared the key without taking its home.
+	a.addHome(access.Key.GetHome())
 	keyIndex := a.keys.findKey(access.Key)
 	if keyIndex < 0 {
 		keyIndex, a.roles = a.keys.appendKey(access.Key, access.Mode), append(a.roles, role)
-		a.addHome(access.Key.GetHome())
 	} else if role == roleDelete {
 		a.roles[keyIndex] = role
 	}

@@ -11,6 +11,10 @@ func (s *submission) attachResolution(request *Submission) {
 	if speculation == nil {
 		return
 	}
+	// The speculation may have had another footprint. Only the logs of record.Homes validate reads and install writes.
+	if written := (txn.Footprint{Keys: speculation.Writes.Keys}); (written.CollectHomes()|speculation.ReadSet.Reads.CollectHomes())&^record.Homes != 0 {
+		return
+	}
 	if s.results = speculation.Results; record.IsCrossBorder() {
 		s.homeResolutions = speculation.BuildHomeResolutions(record)
 		return

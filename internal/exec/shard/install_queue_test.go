@@ -103,3 +103,9 @@ func TestRunLeavesMostDistributedProgramsToJobs(t *testing.T) {
 	}
 	require.EqualValues(t, transactionCount-writer.InlineEvaluationCount, writer.GetStatistics().GroupedEvaluationCount)
 }
+
+func TestWriteSetInstallsNoKeyOfAnotherHome(t *testing.T) {
+	h := newHarness(t)
+	h.submitResolved(step{Key: txn.NewKey(br, 1).AppendInt(1), Row: buildBalance(1)}, nil)
+	require.Empty(t, h.engine.TakeSnapshot().ListRows())
+}
