@@ -23,6 +23,7 @@ The entries describe their own time. The [manual](../README.md#documentation) de
 - [Work between other regions while the global leader's region is slow](slow-region.md)
 - [Region phases and the append interval under load](region-phases.md)
 - [Peer transport](peer-transport.md)
+- [Aggregating the periodic reports](report-aggregation.md)
 
 ## Execution and contention
 
@@ -48,6 +49,7 @@ The entries describe their own time. The [manual](../README.md#documentation) de
 ## Reads and sessions
 
 - [Sessions on an event loop](event-loop.md)
+- [One event loop for clients and peers](one-event-loop.md)
 - [Reads: batched sockets and read index rounds](batched-sockets.md)
 - [Reading the rows of other nodes](remote-reads.md)
 - [Forwarding statements to their owner](statement-forwarding.md)

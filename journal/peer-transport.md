@@ -20,3 +20,12 @@ a border.
 
 No alternative was built. `BenchmarkSend` measured 0.73 microseconds and one allocation per 200-byte
 message over loopback, with 256 in flight, on a shared EPYC VM.
+
+## One connection for both directions
+
+The first choice above was reversed, to halve the descriptors and let replies carry the acknowledgements. Its gain was not measured apart from that of [one event loop](one-event-loop.md).
+
+Concurrent dials are common, because the periodic loops of all nodes fire together. A half-close of the duplicate would have needed support in the link proxy. Instead a node selects a connection only
+when it has none, and only the higher node ever changes. So nothing is in flight towards the end that closes.
+
+The proxy had passed the acceptor's bytes without delay, cut or capture. Testing that direction showed that its capture took the preamble for a frame, and so never joined a value that arrived in two reads.

@@ -1,0 +1,39 @@
+# Aggregating the periodic reports
+
+## Problem
+
+Shard status, purge reports and checkpoint notices went from every node of a region to every other, twice a second. Purge reports also kept a ping going on each path.
+Link pings and clock probes visited the nodes of each zone in turn, and 18 nodes asked all others for digests. So each node held two connections with nearly every other,
+and 144 nodes exceeded the link proxy's 20,000 descriptors.
+
+## Options
+
+| Option | Result |
+|---|---|
+| An aggregator computes the minimum of its zone | Not built. The purge names each pending node and counts two rounds of each, and the outbox needs each writer's notice. All three protocols would need a new argument |
+| One aggregator for each zone, and a receiver asks a silent origin directly | Not built. Every failure leaves a gap of 1.6 s, against a version retention of 3 s, and a staggered start becomes all-to-all |
+| Each node sends to one aggregator in every zone, which passes the reports on unread | Chosen. Two aggregators can fail without a gap. It costs three copies of each report |
+
+Bytes still grow with the region, although messages do not.
+
+The purge's second round guards against a node that reports, loses its disk and copies an unpurged peer. A repeated or late report would defeat it. So a recipient takes each bundle once,
+in order, and within 1.5 s by the nodes' clocks. It tells the origin of a bundle that it refuses, which then reports directly. A wrong clock thus costs only messages.
+
+Pings and clock probes now stay with one node of each zone while it answers. Digests cross a border at the first node of a large zone, without which the zone has no sum anyway.
+
+## Starting 288 nodes
+
+The descriptors were only one of the obstacles:
+
+| Obstacle | Change |
+|---|---|
+| 4N + 1 ports exceed the promised 1,000 | A large cluster's nodes listen on a second loopback address |
+| Each new connection waited for the mutex of a busy proxy loop, and the control port timed out at 72 nodes | The loop adopts them from a list |
+| All nodes call each other for the cluster ID: 83,000 connections at once | Each node bounds its calls to each zone |
+| The proxy dropped what it had no descriptor for, and the first ID needs an answer from every node at once | It leaves the excess in the kernel's queues |
+| A slow start makes nodes try peers that they never need again: 75 sockets for each of 72 nodes | Idle connections close |
+
+## Wrong guesses
+
+- That one bound on a node's calls would do. Its slots had to expire after a second, or a cut would delay the calls inside the region, and then 56,000 connections queued at the proxy.
+- That the all-to-all messages were the idle cost of a small cluster. Of the 993 messages a second of each of 18 nodes, they are 8. Raft has 374, and its distance probes 223.
