@@ -245,7 +245,8 @@ func (s *recordedStore) Scan(span txn.Span, flags kv.Flags, visit func(txn.Key, 
 	return err
 }
 
-func TestFlatScanWithPersonalValuesDoesNotAllocate(t *testing.T) {
+// prepareVisitScan returns a function that runs a remote call for ten rows with personal values, and returns its result.
+func prepareVisitScan(t testing.TB, isFlat bool) func() []byte {
 	d := newTestDatabase(t)
 	d.mustExecute(`CREATE TABLE users (home region, id bigint, name personal.text, PRIMARY KEY (home, id));
 		CREATE TABLE visits (home region, id bigint, line int, address personal.text, latitude personal.float8, at timestamptz,
@@ -254,7 +255,32 @@ func TestFlatScanWithPersonalValuesDoesNotAllocate(t *testing.T) {
 	prepared, arguments := d.prepareRemoteCall("SELECT * FROM visits WHERE home = 'eu' AND id = $1 ORDER BY line DESC LIMIT 10")
 	encoded, _ := d.encodeRemoteCall(prepared, arguments, RemoteCall{Role: catalog.AdminRole})
 	runner, c := d.replica.NewCallRunner(&recordedStore{Store: d.cloneStore(d.home), values: map[txn.Reference][]byte{}}, d.home), d.loadCatalog()
+	if !isFlat {
+		compiled, err := d.replica.findFingerprinted(c, prepared.source.descriptor)
+		require.NoError(t, err)
+		compiled.locality.Flat = nil
+	}
 	var result []byte
-	require.Zero(t, testing.AllocsPerRun(100, func() { result, _ = runner.RunCall(c, encoded, result[:0]) }))
-	require.Equal(t, 10, strings.Count(string(result), canary))
+	return func() []byte {
+		result, _ = runner.RunCall(c, encoded, result[:0])
+		return result
+	}
+}
+
+func TestFlatScanWithPersonalValuesDoesNotAllocate(t *testing.T) {
+	runScan := prepareVisitScan(t, true)
+	require.Zero(t, testing.AllocsPerRun(100, func() { runScan() }))
+	require.Equal(t, 10, strings.Count(string(runScan()), canary))
+}
+
+func BenchmarkRemoteScan(b *testing.B) {
+	for _, isFlat := range []bool{false, true} {
+		b.Run(fmt.Sprintf("flat=%t", isFlat), func(b *testing.B) {
+			runScan := prepareVisitScan(b, isFlat)
+			b.ReportAllocs()
+			for b.Loop() {
+				runScan()
+			}
+		})
+	}
 }
