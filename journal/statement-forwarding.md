@@ -1,5 +1,7 @@
 # Forwarding statements to their owner
 
+[Direct reads](direct-reads.md) have since replaced the gateway's side of this design, and the overlap with the read index.
+
 ## Problem
 
 A prepared point read cost 200 µs with three nodes a zone and 65 with one, against targets of 40 and 25. The gateway
