@@ -52,3 +52,15 @@ PostgreSQL 15's `age` of an infinite timestamp is about 292,000 years, an artifa
 
 An ordered-set aggregate compiles to a scalar function of `array_agg`, so grouping and personal values need no new rule. The price is
 the array's limit of 64 MiB for each group.
+
+Single runs through `psql` on a busy machine, over `generate_series`. All results equal PostgreSQL's.
+
+| Query | 1,000 rows | 300,000 rows | PostgreSQL 15, 300,000 rows |
+|---|---|---|---|
+| A haversine with four trigonometric calls | 8 ms | 1,605 ms | 133 ms |
+| `to_char` of a number | 6 ms | 895 ms | 305 ms |
+| `to_date` | 8 ms | 1,137 ms | 156 ms |
+| `percentile_cont` | 4 ms | 462 ms | 113 ms |
+| `corr` | 2 ms | 40 ms | 97 ms |
+
+Each call parses its template again. `domicile.export_subject` took 9 ms for 11 rows, and 266 ms for 50,001.

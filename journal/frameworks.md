@@ -36,3 +36,17 @@ A new kind of definition must also be added to `server/salvage/schema.go` and, i
 - **A stored routine takes precedence over a built-in function of a later program version,** so an upgrade changes no call.
 - **New syntax is not refused in programs before version 4.** No release logs DDL that fails, or a statement that does not compile
   (`classifyFailure` in the gateway). Only what such a program could reach keeps its old result: names in stored routines, errors at run time, and the catalogs.
+
+## `pg_dump`: not built
+
+A plain dump from PostgreSQL 15 was loaded with `psql`. It had four tables, serial and identity columns, an enum, a view, a function, and partial and expression indexes.
+The tables, rows, keys, sequences and view loaded. These statements failed:
+
+| Statement | What it needs |
+|---|---|
+| `set_config('search_path', '', false)`, at which `pg_dump` of Domicile also stops | Accepting it without an effect would resolve names that PostgreSQL refuses. The path would have to be part of a statement's descriptor |
+| `SET check_function_bodies = false`, and a function with a literal that precedes its table | Every region stores the body, and only compiling it shows that the literal is not personal. The definition would have to wait outside the global log |
+| `SET xmloption = content` | A setting with one value |
+| `ALTER ... OWNER TO`; `ALTER TABLE` that names a sequence | Owners. `pg_dump --no-owner` omits these |
+
+Row triggers are not built either.

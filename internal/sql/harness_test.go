@@ -186,9 +186,10 @@ func (d *testDatabase) replayRun(run *dryRun) (*kvtest.Store, []*Result, error) 
 
 // answerGatewayCall is a gateway without sessions or statistics.
 func answerGatewayCall(call *eval.GatewayCall) (value.Value, error) {
-	if call.Function == pgcatalog.StatisticsFunction {
+	switch call.Function {
+	case pgcatalog.StatisticsFunction:
 		return value.NewText("{}"), nil
-	} else if call.Function == eval.MeasurementFunction {
+	case eval.MeasurementFunction:
 		return call.Measurement, nil
 	}
 	return value.Null, sqlerr.NewUnsupported("%s outside a session", call.Function)

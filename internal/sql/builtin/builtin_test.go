@@ -29,7 +29,7 @@ func TestLimitsAndUnsupportedFeatures(t *testing.T) {
 		"'a' ~ '(?=a)'":                                        sqlerr.FeatureNotSupported,
 		"'now'::timestamptz":                                   sqlerr.FeatureNotSupported,
 		"'January 8, 1999'::date":                              sqlerr.FeatureNotSupported,
-		"to_char(1, 'RN')":                                      sqlerr.FeatureNotSupported,
+		"to_char(1, 'RN')":                                     sqlerr.FeatureNotSupported,
 		"substring('a', 'a', 'a')":                             sqlerr.FeatureNotSupported,
 		"'{}'::jsonb @@ '$.a > 1'":                             sqlerr.FeatureNotSupported,
 		"'10:00'::timetz":                                      sqlerr.FeatureNotSupported,

@@ -43,11 +43,12 @@ type templatePattern struct {
 }
 
 const (
-	templateSpaces = " \t\n\v\f\r"
-	// The SQLSTATE of an offset above maxTemplateZoneHours.
-	invalidZoneDisplacement sqlerr.Code = "22009"
-	maxTemplateZoneHours                = 15
+	templateSpaces       = " \t\n\v\f\r"
+	maxTemplateZoneHours = 15
 )
+
+// invalidZoneDisplacement is the SQLSTATE of an offset above maxTemplateZoneHours.
+const invalidZoneDisplacement sqlerr.Code = "22009"
 
 // templatePatterns has each pattern before its prefixes. Those without a field are not supported.
 var templatePatterns = []templatePattern{
