@@ -57,6 +57,14 @@ func (m Movement) AddTails(footprint *txn.Footprint, a *Accesses) {
 	}
 }
 
+// RemoveKeysInTails removes the keys of footprint that a written tail covers. They are then accessible only from its last row.
+func RemoveKeysInTails(footprint *txn.Footprint) {
+	footprint.Keys = slices.DeleteFunc(footprint.Keys, func(access txn.KeyAccess) bool {
+		index, isInSpan := footprint.FindSpan(access.Key)
+		return isInSpan && footprint.Spans[index].IsTail && footprint.Spans[index].Mode == txn.Write
+	})
+}
+
 // KeepScansWhole keeps AddTails from reducing a scan of a to its last row, which may be what has made a guess stale.
 func (a *Accesses) KeepScansWhole() { a.lastRowScans = nil }
 

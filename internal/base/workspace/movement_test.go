@@ -181,6 +181,9 @@ func TestAdditionalAccountOfARetryIsNoMoveOfThePartition(t *testing.T) {
 		record := buildWithTails(recordEntries(t, guessedCount, 4, 4, 5), movement)
 		require.True(t, len(record.Footprint.Spans) == 2 && record.Footprint.Spans[0].IsTail && record.Footprint.Spans[1].IsTail)
 		require.NoError(t, appendEntries(newReplay(record, buildEntries(100)), 4, 4, 5))
+		workspace.RemoveKeysInTails(&record.Footprint)
+		require.Empty(t, record.Footprint.Keys)
+		require.NoError(t, appendEntries(newReplay(record, buildEntries(guessedCount)), 4, 4, 5))
 	}
 }
 

@@ -107,7 +107,12 @@ func (w *writeCoordinator) declareFootprint(t *transaction, f *footprintState, g
 	if isLocal && f.staleCount < keepHomesAfter {
 		f.declared.KeepHomes(keptHomes)
 	}
-	return g.buildFootprint(f.declared, latest.CollectTakenHomes(), movement)
+	footprint := g.buildFootprint(f.declared, latest.CollectTakenHomes(), movement)
+	if guess.rows.hasPendingWrite && f.staleCount == 0 && !movement.IsScattered() {
+		// These guesses are probably outdated. On a replica that lags, the search for each last row would pass their placeholders.
+		workspace.RemoveKeysInTails(&footprint)
+	}
+	return footprint
 }
 
 // buildFootprint omits the unavailable homes outside takenHomes, which only an untaken branch or an earlier guess needs.
