@@ -52,6 +52,8 @@ type Movement struct {
 	counters map[accessGroup]counter
 	// BranchKeyCount is the size of the largest guess that had more keys than its predecessor. A smaller one may lack a branch.
 	BranchKeyCount int
+	// HasSufficed is set once counters and branches alone have explained a stale guess.
+	HasSufficed bool
 	// scatteredCountdown falls from scatteredGuessCount.
 	scatteredCountdown int
 }
@@ -102,7 +104,9 @@ func (m Movement) Learn(earlier, latest *Accesses, scan ScanFunc) (_ Movement, i
 	if latest.CountKeys() > earlier.CountKeys() {
 		next.BranchKeyCount = max(m.BranchKeyCount, latest.CountKeys())
 	}
-	return next, isExplained && !hasOtherBounds(earlier, latest)
+	isExplained = isExplained && !hasOtherBounds(earlier, latest)
+	next.HasSufficed = m.HasSufficed || isExplained
+	return next, isExplained
 }
 
 // hasOtherBounds reports whether two guesses add different amounts to one key.

@@ -57,7 +57,7 @@ func TestTailsCoverAllLaterValuesInOtherTransactions(t *testing.T) {
 	}
 	// A unit was freed below the guess.
 	movement, isExplained = movement.Learn(recordAllocation(t, 1, 10, 254), recordAllocation(t, 1, 8, 255), mapSource{}.Scan)
-	require.True(t, !isExplained && movement.IsScattered())
+	require.True(t, !isExplained && movement.IsScattered() && movement.HasSufficed)
 
 	replay := newReplay(buildWithTails(recordAllocation(t, 2, 500, 40), movement), nil)
 	for _, key := range []txn.Key{buildKey(2, 40, 1), buildKey(2, math.MaxInt64, 500), txn.NewKey(0, 2).AppendInt(90_000)} {

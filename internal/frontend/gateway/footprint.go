@@ -98,7 +98,7 @@ func (w *writeCoordinator) declareFootprint(t *transaction, f *footprintState, g
 		}
 	}
 	// If scattered keys move with a queue, windows alone prevent no stale guess, and a lookahead needs none.
-	if isContended && f.runCount == 0 {
+	if isContended && (f.runCount == 0 || movement.HasSufficed) {
 		movement.AddWindows(&f.declared)
 	}
 	if f.staleCount >= widenTailAfter {
