@@ -228,5 +228,14 @@ func (s *directReader) finishDirectRead(result *readclient.StatementResult, outp
 	return append(output, dataRows...), rowCount, ReadServed
 }
 
+// Execute implements Session. It starts no further wait for a declined read that has used up its timeout.
+func (s *directReader) Execute(calls []Call) ([]*sql.Result, error) {
+	if timeout := s.settings.StatementTimeout; timeout > 0 && s.declinedReadTime >= timeout {
+		s.startCall()
+		return nil, s.checkDeadline()
+	}
+	return s.clientSession.Execute(calls)
+}
+
 // DirectReadCounts counts the reads that BeginRead has accepted, and those of them that ended with ReadDeclined.
 type DirectReadCounts struct{ Begun, Declined atomic.Uint64 }

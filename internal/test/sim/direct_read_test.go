@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
@@ -104,6 +105,18 @@ func TestDelayedDirectReadJoinsNoGlobalRowsOfALaterEra(t *testing.T) {
 	s.runFor(20 * time.Millisecond)
 	require.Len(t, read.responses, 1)
 	require.Equal(t, []string{"SELECT 1", "100", "7"}, read.responses[0].fields)
+}
+
+func TestDirectReadThatHasTimedOutIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	n := startZoneWithAccounts(t)
+	s, mark := n.simulation, n.reads.TakeMark()
+	s.network.isBlocked = func(m message.Message) bool { return m.From == n.id && m.Kind == message.ReadIndexRequest }
+	read := &sqlTransaction{sqlRequest: sqlRequest{calls: s.buildCalls(pointReadText, n.region, int64(1)), timeout: 50 * time.Millisecond}}
+	n.startSQLTransaction(read)
+	s.runFor(time.Second)
+	require.True(t, sqlerr.HasCode(read.err, sqlerr.QueryCanceled), "%v", read.err)
+	require.EqualValues(t, 1, n.reads.TakeMark()-mark, "rounds of the read index")
 }
 
 // taskQueue is an eventloop.Scheduler that does not allocate.
