@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -11,13 +12,15 @@ import (
 // A batch takes three steps. sealBatch fixes its header and its set of records, buildBatch validates and encodes them, and Tick
 // appends the result. The second step may run on a worker, while the owner replicates and delivers the earlier batches.
 
-// sealedBatch is the successor of leaderState.tail. buildBatch owns its other fields until it sets isBuilt.
+// maxSealedCount lets the worker start the next batch without waiting for the owner.
+const maxSealedCount = 2
+
+// sealedBatch is a batch that is not appended yet. buildBatch owns its other fields until it sets isBuilt.
 type sealedBatch struct {
 	isBuilt  atomic.Bool
 	batch    txn.Batch
 	accepted []*submission
 	encoded  feed.EncodedBatch
-	tail     batchlog.Tail
 }
 
 // SetWorker makes worker build the batches, and so use the Resolver and the Repairer. The owner must call Tick after each of its tasks.
@@ -26,10 +29,10 @@ func (s *Sequencer) SetWorker(worker feed.Worker) { s.worker = worker }
 // Tick implements batchlog.Writer. It seals at most one batch.
 func (s *Sequencer) Tick(now txn.Time) error {
 	leader := s.leader
-	if err := leader.appendIfBuilt(); err != nil {
+	if err := leader.appendBuiltBatches(); err != nil {
 		return err
 	}
-	if deadline := s.GetNextDeadline(); leader.sealed != nil || deadline == txn.NoDeadline || (leader.sealedAt <= now && now < deadline) {
+	if deadline := s.getSealTime(); deadline == txn.NoDeadline || (leader.sealedAt <= now && now < deadline) {
 		return nil
 	}
 	seal := s.computeSeal(now)
@@ -38,21 +41,22 @@ func (s *Sequencer) Tick(now txn.Time) error {
 		return nil
 	}
 	sealed := s.sealBatch(now, seal, accepted)
-	if leader.sealed = sealed; s.worker == nil {
-		s.buildBatch(leader.resolver, sealed)
-	} else if err := s.worker.ScheduleTask(byteCount, func() error { s.buildBatch(leader.resolver, sealed); return nil }); err != nil {
+	if leader.sealed = append(leader.sealed, sealed); s.worker == nil {
+		s.buildBatch(leader, sealed)
+	} else if err := s.worker.ScheduleTask(byteCount, func() error { s.buildBatch(leader, sealed); return nil }); err != nil {
 		return err
 	}
-	return leader.appendIfBuilt()
+	return leader.appendBuiltBatches()
 }
 
 func (s *Sequencer) sealBatch(now txn.Time, seal txn.Seal, accepted []*submission) *sealedBatch {
 	leader := s.leader
 	sealed := &sealedBatch{accepted: accepted, batch: txn.Batch{
-		Sequence: leader.tail.Sequence + 1, Seal: seal, PreviousHash: leader.tail.Hash, Leader: s.config.Self, StartsTerm: leader.sealedAt == 0,
+		Sequence: leader.tail.Sequence + 1, Seal: seal, Leader: s.config.Self, StartsTerm: leader.sealedAt == 0,
 		MirroredSequence: max(leader.tail.MirroredSequence, s.GetMirroredSequence()), MirroredTimes: s.listMirroredTimes(seal),
 		Certificates: leader.certificates,
 	}}
+	leader.tail = sealed.batch
 	for _, item := range accepted {
 		if item.header.IsCrossBorder() && !s.isGlobal() {
 			leader.fragments.add(item.header.Position.GetSeal())
@@ -70,24 +74,27 @@ func (s *Sequencer) sealBatch(now txn.Time, seal txn.Seal, accepted []*submissio
 	return sealed
 }
 
-// buildBatch uses no mutable field of s. It may outlast the leadership of r.
-func (s *Sequencer) buildBatch(r Resolver, sealed *sealedBatch) {
+// buildBatch uses no mutable field of s, and of leader only resolver and builtHash. It may outlast that leadership.
+func (s *Sequencer) buildBatch(leader *leaderState, sealed *sealedBatch) {
 	batch, sections := &sealed.batch, make([][]byte, len(sealed.accepted))
-	batch.Verdicts, batch.RepairedResults = s.resolveRecords(r, batch.Seal, sealed.accepted)
-	batch.Entries = make([]txn.Entry, len(sealed.accepted))
+	batch.Verdicts, batch.RepairedResults = s.resolveRecords(leader.resolver, batch.Seal, sealed.accepted)
+	batch.PreviousHash, batch.Entries = leader.builtHash, make([]txn.Entry, len(sealed.accepted))
 	for i, item := range sealed.accepted {
 		batch.Entries[i], sections[i] = txn.Entry{Index: uint32(i), Record: item.record}, item.personal
 	}
 	sealed.encoded = feed.EncodeBatch(batch, sections)
-	sealed.tail = batchlog.NewTail(batch, sealed.encoded.Public)
+	leader.builtHash = batchlog.NewTail(batch, sealed.encoded.Public).Hash
 	sealed.isBuilt.Store(true)
 }
 
-func (leader *leaderState) appendIfBuilt() error {
-	sealed := leader.sealed
-	if sealed == nil || !sealed.isBuilt.Load() {
-		return nil
+func (leader *leaderState) hasBuiltBatch() bool {
+	return len(leader.sealed) > 0 && leader.sealed[0].isBuilt.Load()
+}
+
+func (leader *leaderState) appendBuiltBatches() (err error) {
+	for err == nil && leader.hasBuiltBatch() {
+		err = leader.log.Append([]feed.EncodedBatch{leader.sealed[0].encoded})
+		leader.sealed = slices.Delete(leader.sealed, 0, 1)
 	}
-	leader.tail, leader.sealed = sealed.tail, nil
-	return leader.log.Append([]feed.EncodedBatch{sealed.encoded})
+	return err
 }

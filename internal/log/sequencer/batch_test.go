@@ -25,22 +25,22 @@ func (w *manualWorker) runTasks(l *testLog) {
 	l.advance(txn.LoadedAppendInterval)
 }
 
-func TestNoBatchIsSealedWhileAWorkerBuildsTheLast(t *testing.T) {
+func TestOneBatchIsSealedWhileAWorkerBuildsTheLast(t *testing.T) {
 	l, worker := newTestLog(t, 0, 1), &manualWorker{}
 	l.SetWorker(worker)
 	l.committed = nil
 	l.submit(l.newRecord(1))
 	late := l.newFragment(2, l.now+1)
-	l.advance(5 * txn.LoadedAppendInterval)
+	l.advance(txn.BusyAppendInterval)
 	require.Len(t, worker.tasks, 1)
 	require.Empty(t, l.committed)
 
 	// The first is a duplicate, and the unfinished batch's seal covers the second.
 	l.submit(l.newRecord(1), late, l.newRecord(3))
-	l.advance(txn.LoadedAppendInterval)
+	l.advance(5 * txn.LoadedAppendInterval)
+	worker.runTasks(l)
+	require.Len(t, l.committed, maxSealedCount)
 	for i, expectedSerial := range []uint64{1, 3} {
-		worker.runTasks(l)
-		require.Len(t, l.committed, i+1)
 		require.Len(t, l.committed[i].Entries, 1)
 		header, err := txn.DecodeHeader(l.committed[i].Entries[0].Record)
 		require.NoError(t, err)

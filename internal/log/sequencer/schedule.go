@@ -65,14 +65,19 @@ func (s *Sequencer) findNextMultiple(t txn.Time, interval time.Duration) txn.Tim
 	return t.NextShiftedMultiple(interval, s.config.Topology.GetPhase(s.config.Stream.Home, txn.BusyAppendInterval))
 }
 
-// GetNextDeadline implements batchlog.Writer. It returns the time of the next seal, or txn.NoDeadline
-// if that waits for the worker, a commit, a record, a handover or the clock.
+// GetNextDeadline implements batchlog.Writer.
 func (s *Sequencer) GetNextDeadline() txn.Time {
+	if s.leader.hasBuiltBatch() {
+		return 0
+	}
+	return s.getSealTime()
+}
+
+// getSealTime returns the time of the next seal, or txn.NoDeadline if that waits for the worker, a commit, a record, a handover or the clock.
+func (s *Sequencer) getSealTime() txn.Time {
 	leader := s.leader
 	switch {
-	case leader.sealed != nil && leader.sealed.isBuilt.Load():
-		return 0
-	case leader.sealed != nil, !leader.log.CanAppend(s.getMaxInFlight()):
+	case len(leader.sealed) == maxSealedCount, !leader.log.CanAppend(s.getMaxInFlight() - len(leader.sealed)):
 		return txn.NoDeadline
 	case leader.sealedAt == 0 && s.config.IsClockUsable != nil && !s.config.IsClockUsable():
 		// A seal by a clock that is far ahead could never be taken back.

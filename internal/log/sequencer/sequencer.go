@@ -64,10 +64,11 @@ func (item *submission) measureEntry() int {
 // leaderState is what a leader knows beyond the committed log. It ends with the leadership.
 type leaderState struct {
 	log batchlog.Appender
-	// tail is the last appended batch, committed or not.
-	tail batchlog.Tail
-	// sealed is nil unless a batch is being built.
-	sealed *sealedBatch
+	// tail is the header of the last sealed batch, and builtHash the hash of the last built one.
+	tail      txn.Batch
+	builtHash uint64
+	// sealed is in order of sequence.
+	sealed []*sealedBatch
 	// sealedAt is the clock at the last seal of this leadership, or 0.
 	sealedAt txn.Time
 	// demandedAt is sealedAt as of the last record or reader.
@@ -147,7 +148,7 @@ func (*Sequencer) NeedsRecords() bool { return true }
 
 // StartLeading implements batchlog.Writer.
 func (s *Sequencer) StartLeading(now txn.Time, log batchlog.Appender, tail batchlog.Tail) {
-	s.leader = &leaderState{log: log, tail: tail, demandedAt: now, certificates: tail.Certificates, uncommittedIDs: idBitmap{}}
+	s.leader = &leaderState{log: log, tail: tail.Batch, builtHash: tail.Hash, demandedAt: now, certificates: tail.Certificates, uncommittedIDs: idBitmap{}}
 	s.leader.resolver = s.createResolver(tail.Seal)
 }
 
