@@ -62,10 +62,10 @@ func (s *Sequencer) sealBatch(now txn.Time, seal txn.Seal, accepted []*submissio
 			leader.fragments.add(item.header.Position.GetSeal())
 		}
 	}
+	leader.updateLoad(len(accepted), now.Sub(leader.sealedAt))
 	if leader.sealedAt = now; len(accepted) > 0 {
 		s.NoteDemand()
 	}
-	leader.updateLoad(len(accepted))
 	leader.fragments.observeSeal(seal)
 	if s.isWorld() {
 		// Its commit certifies a batch, so a sealed fragment awaits nothing more.

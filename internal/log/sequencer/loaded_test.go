@@ -51,3 +51,16 @@ func TestRandomArrivalsAboveTheThresholdCauseFewEarlySeals(t *testing.T) {
 	}
 	require.Less(t, len(l.committed)/secondCount, 105)
 }
+
+func TestLogWithAHighRateSealsInEveryInterval(t *testing.T) {
+	const intervalCount, recordsPerInterval = 20, 30
+	l := newTestLog(t, 0, 1)
+	l.committed = nil
+	for serial := range uint64(intervalCount * recordsPerInterval) {
+		if l.submit(l.newRecord(serial)); (serial+1)%recordsPerInterval == 0 {
+			l.advance(txn.BusyAppendInterval)
+			require.True(t, l.IsSealScheduled())
+		}
+	}
+	require.Len(t, l.committed, intervalCount)
+}

@@ -13,6 +13,8 @@ const (
 	// After a batch of loadedRecordCount records the next loadedSealCount seals are never early, which halves the syncs under load.
 	// With only one, each batch that is smaller by chance would start a run of early seals, whose batches are half as large.
 	loadedRecordCount, loadedSealCount = 8, 3
+	// From highRecordsPerSecond on, every seal is early. The further appends then cost about 3% of the region's CPU time.
+	highRecordsPerSecond = 5000
 	// A home log seals early for waiting work, but once in each txn.BusyAppendInterval and with fewer
 	// than maxEarlyInFlight batches uncommitted.
 	maxEarlyInFlight = 2
@@ -101,27 +103,32 @@ func (s *Sequencer) getSealTime() txn.Time {
 	if leader.sealedAt.Sub(leader.demandedAt) >= txn.DormancyDelay {
 		idleDeadline = s.findNextMultiple(leader.sealedAt, txn.DormantAppendInterval)
 	}
-	if leader.lateSealCount > 0 || !leader.log.CanAppend(maxEarlyInFlight) {
+	switch earlyDeadline := s.findNextMultiple(leader.sealedAt, txn.BusyAppendInterval); {
+	case !leader.log.CanAppend(maxEarlyInFlight):
 		return idleDeadline
+	case leader.highRateCountdown > 0:
+		return earlyDeadline
+	case leader.loadedCountdown > 0:
+		return idleDeadline
+	default:
+		return min(idleDeadline, max(s.getWorkTime(), earlyDeadline))
 	}
-	return min(idleDeadline, max(s.getWorkTime(), s.findNextMultiple(leader.sealedAt, txn.BusyAppendInterval)))
 }
 
-// updateLoad follows the seal of a batch with recordCount records. One that was full leaves records waiting, and makes the next seal early.
-func (leader *leaderState) updateLoad(recordCount int) {
-	switch {
-	case len(leader.ready) > 0:
-		leader.lateSealCount = 0
-	case recordCount >= loadedRecordCount:
-		leader.lateSealCount = loadedSealCount
-	default:
-		leader.lateSealCount = max(leader.lateSealCount-1, 0)
+// updateLoad follows the seal of a batch with recordCount records, interval after the previous one. A full batch leaves records waiting.
+func (leader *leaderState) updateLoad(recordCount int, interval time.Duration) {
+	leader.loadedCountdown, leader.highRateCountdown = max(leader.loadedCountdown-1, 0), max(leader.highRateCountdown-1, 0)
+	if recordCount < loadedRecordCount {
+		return
+	}
+	if leader.loadedCountdown = loadedSealCount; len(leader.ready) > 0 || float64(recordCount) >= highRecordsPerSecond*interval.Seconds() {
+		leader.highRateCountdown = loadedSealCount
 	}
 }
 
 // IsSealScheduled reports whether the replica leads a loaded log of its region, whose next seal no further record would advance.
 func (s *Sequencer) IsSealScheduled() bool {
-	return s.leader != nil && s.leader.lateSealCount > 0 && !s.isGlobal() && !s.isWideAreaHome()
+	return s.leader != nil && s.leader.loadedCountdown > 0 && !s.isGlobal() && !s.isWideAreaHome()
 }
 
 // NoteDemand keeps the log from being dormant. A reader may be about to wait for its frontier.

@@ -73,8 +73,8 @@ type leaderState struct {
 	sealedAt txn.Time
 	// demandedAt is sealedAt as of the last record or reader.
 	demandedAt txn.Time
-	// lateSealCount is the number of following seals that will not be early.
-	lateSealCount int
+	// These are the numbers of following seals for which the log counts as loaded, and as having a high rate.
+	loadedCountdown, highRateCountdown int
 
 	// ready is in order of arrival. held has the records whose token the seal had not passed, in
 	// order of token.
