@@ -18,6 +18,7 @@ The reserved cores share their caches and their disk with other work, at a load 
 | Prefetching the next submissions and the mark table | 3.34, 3.20, 3.38 µs a record to 3.19, 2.86, 3.01, in alternating runs of the sequencer alone |
 | The window is twice the bandwidth-delay product | In the test's model of a link with 250 ms, 32 MiB/s becomes the link's rate, up to 256 MiB/s |
 | A full batch or mirror entry no longer waits for the next 10 ms | At 250,000 a second a mirror could append exactly the log's rate, and so never caught up |
+| A second sealed batch may wait for the worker | Before it, 350,000 offered gave 251,000 on the idle machine, with the worker 75% busy (a single run) |
 | Executors that are behind share each read of a batch | One read and one slicing instead of one for each node of the zone |
 
 ### Compression
@@ -53,6 +54,18 @@ These were estimated from the profile, and not built:
 - One Raft group for all five mirrors would remove about half of the Raft steps. It needs a migration of every log, and a retention for each stream within a group.
 - Empty slices share their write with the other streams' slices, and carry the frontier.
 
+## The latency of a write
+
+A write took 13 ms longer than a read, of which 5 were the mean wait for a seal. From 5,000 records a second a log now seals every 5 ms again. That threshold is where the further appends should cost 3%, and was not tuned.
+These are alternating runs of one region of nine nodes at 15,000 a second, on the idle machine, with the invariants checked. Reads were unchanged.
+
+| Interval | Write p50 / p99, ms | Server µs | Busiest `log_write` |
+|---|---|---|---|
+| 10 ms | 19.7 / 34.8, 18.8 / 29.6, 18.7 / 29.0 | 810, 744, 725 | 11% |
+| **5 ms** | 15.5 / 29.8, 14.7 / 23.6, 14.8 / 23.7 | 842, 755, 836 | 21% |
+
+It meets the limit of 25 ms in two of the runs, for 11 to 111 µs more. I expected 15.
+
 ## Not built
 
 **Moving mirrors to other nodes.** Voters are fixed, so it needs a second layout that every stored cluster must record, and at low rates it multiplies the syncs by up to five. The ceiling that it was to remove was
@@ -65,5 +78,5 @@ slicing, which now has a worker for each home. Zones of six or more nodes spread
 - That a larger window was enough. Above a round trip of about 450 ms, a mirror at 30 MB/s never caught up: it took the pause after each window for a stall, changed its source, and began at 8 MiB again.
   A source that only awaits acknowledgements now counts as progress. Batches of an earlier session also gave a round trip near zero, which kept the window small.
   At 1.1 s the mirror still changes its source about ten times, and needs 10 s before it gains on the log.
-- That a mirror should wait longer for its preferred source to answer. It then succeeded in moving there, and the pause of one round trip failed `TestCrossRegionLogsServeOverSlowLinks` on 15 of 20 seeds. It now keeps the old source until the new one answers.
+- That a mirror should wait longer for its preferred source to answer. It then succeeded in moving there, and the pause between its own voter and the distant leader failed `TestCrossRegionLogsServeOverSlowLinks` on 15 of 20 seeds. It now keeps the old source until the new one answers.
 - That cache misses were most of validation. Prefetching gained 9%, and the rest is flat.

@@ -83,7 +83,7 @@ type Subscriber struct {
 	// deliverySession is the session that delivered the last batch.
 	deliverySession uint64
 	// formerSource, unless 0, keeps sending formerSession until a later session is answered. So a mirror that moves to a better
-	// source does not pause for a wide-area round trip.
+	// source does not pause if that is farther away.
 	formerSource  txn.NodeID
 	formerSession uint64
 	// healthyAt is when source was selected, or last showed that it has a leader or new batches.

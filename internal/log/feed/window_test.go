@@ -63,11 +63,17 @@ func TestMirrorOfABusyLogCatchesUpOverASlowLink(t *testing.T) {
 	}
 }
 
+// The new leader answers the subscription 100 ms later than the old source would.
 func TestMirrorMovesToTheNewLeaderWithoutAPause(t *testing.T) {
 	const delay = 150 * time.Millisecond
 	n := newTestNetwork(t, 7, false)
 	n.delayLine = make([][]message.Message, delay/time.Millisecond)
+	intervalsSinceMove := 0
 	for i := range 300 {
+		if n.subscriber.source == 5 {
+			intervalsSinceMove++
+			n.sources[5].isDown = intervalsSinceMove < 25
+		}
 		n.appendBatch(0, 0)
 		if n.advance(txn.LoadedAppendInterval); i < 100 {
 			continue
