@@ -106,7 +106,7 @@ func (e *homeEngine) tryEnqueue(next *arrival) (bool, error) {
 		if access.Mode == txn.Write {
 			write.assignment = txn.DecodeAssignment(&assignments)
 		}
-		// A log of an earlier release may have a key of another home, which no node installs.
+		// No gateway offers a key of another home. A transaction would skip it, and all replicas must agree.
 		isLocal := access.Key.GetHome() == e.home && (len(record.Buckets) == 1 || e.getOwner(access.Key) == e.Self)
 		if isLocal && (access.Mode == txn.Write || access.Bounds != nil) {
 			e.enqueueWrite(&write, access.Bounds, next.position)

@@ -41,8 +41,10 @@ func (e *homeEngine) describesSuperseded(assignment *txn.Assignment) bool {
 	if assignment.Undo == nil || e.home != e.region {
 		return assignment.WasAbsent || assignment.Undo != nil
 	}
-	var buffer [256]byte
-	_, previous, err := assignment.Undo.AppendRestored(buffer[:0], assignment.Row)
+	if row.Row(assignment.Row).HasReference() {
+		return false // the superseded row most likely has one too
+	}
+	_, previous, err := assignment.Undo.AppendRestored(make([]byte, 0, len(assignment.Row)+len(assignment.Undo)), assignment.Row)
 	return err == nil && !row.Row(previous).HasReference()
 }
 
