@@ -217,8 +217,12 @@ func (s *session) executeWhole(calls []Call) ([]*sql.Result, error) {
 	}
 	t := s.newTransaction()
 	t.calls, t.bound, t.isGlobal = calls, make([]*sql.Call, len(calls)), isGlobal
+	wasKeyUsed := s.hasUsedIdempotencyKey
 	results, err := s.writer.writeOnce(&t)
-	if err != nil && len(results) == 0 {
+	if errors.Is(err, errChangedCatalog) {
+		// In the new catalog the calls may only read.
+		s.hasUsedIdempotencyKey = wasKeyUsed
+	} else if err != nil && len(results) == 0 {
 		return s.addEarlierResults(&t, calls, err)
 	}
 	return results, err

@@ -80,6 +80,20 @@ func TestStatementsFollowOtherSessionsDDL(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, NodesPerZone: 2}})
 
+	t.Run("a function that no longer writes leaves the idempotency key", func(t *testing.T) {
+		const function = "CREATE OR REPLACE FUNCTION record_visit() RETURNS int LANGUAGE sql AS "
+		migrator, application := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-c")
+		application.query("CREATE TABLE visits (id int PRIMARY KEY);" + function + "'INSERT INTO visits VALUES (1) RETURNING id'")
+		application.query("SET domicile.idempotency_key = 'visit'")
+		require.NoError(t, cluster.Delay(t.Context(), "eu-c", 120*time.Millisecond))
+		t.Cleanup(func() { require.NoError(t, cluster.Heal(context.Background())) })
+		migrator.query(function + "'SELECT 7'")
+		application.requireRows("7", "SELECT record_visit()")
+		application.query("INSERT INTO visits VALUES (2)")
+		application.query("SET domicile.idempotency_key = 'visit'")
+		application.requireCode("23505", "INSERT INTO visits VALUES (3)")
+	})
+
 	t.Run("the token covers the definitions", func(t *testing.T) {
 		migrator := connect(t, cluster, "eu-a-1")
 		migrator.query("CREATE TABLE coupons (id int PRIMARY KEY); CREATE TABLE dropped (id int)")
