@@ -64,7 +64,8 @@ func TestTwoDivergedRegionsStopServingEachOthersHomes(t *testing.T) {
 	require.Equal(t, 6, replacedCount)
 	restartAllNodes(t, cluster)
 	connect(t, cluster, "us-a").requireRows("modified;modified", `SELECT body FROM notes WHERE home <> 'world'`)
-	connect(t, cluster, "eu-a").query(`UPDATE notes SET body = body || '!' WHERE home IN ('eu', 'us') AND id = 1`)
+	// The log of world gives no verdicts, so each region replays this on its own rows. A write set would make them equal again.
+	connect(t, cluster, "eu-a").query(`UPDATE notes SET body = body || '!' WHERE home IN ('eu', 'us') AND id = (SELECT id FROM notes WHERE home = 'world')`)
 
 	requireRefusals := func(region, foreignHome string) {
 		for _, node := range listNodes(region) {
