@@ -338,7 +338,9 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 	if accepted == 0 || accepted&^t.record.Homes != 0 || installed&^accepted != 0 {
 		return fmt.Errorf("pending record at %v in shard checkpoint is accepted or installed outside its homes: %w", position, codec.ErrCorrupt)
 	}
-	t.position, t.verdicts = position, verdicts
+	if t.position = position; e.Defect != ForgetVerdicts {
+		t.verdicts = verdicts
+	}
 	selected := e.planRoute(t)
 	if selected == routeDistributed {
 		for home := range installed.All() {

@@ -118,7 +118,7 @@ func (e *Engine) decide(t *transaction) {
 		e.statistics.AbortedCount++
 		e.conclude(t, evaluation{})
 	case decision == commit.Commit && t.released == t.record.Homes:
-		t.isValidated = t.verdicts.Homes == t.record.Homes
+		t.isValidated = t.verdicts.Homes == t.record.Homes || t.verdicts.Homes != 0 && e.Defect == AcceptOneVerdict
 		e.markCommitted(t)
 		for _, p := range t.parts {
 			p.isValidated = t.isValidated

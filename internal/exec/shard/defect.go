@@ -12,3 +12,11 @@ const (
 	// InstallWithoutOutcome omits the call of Config.OnExecuted.
 	InstallWithoutOutcome
 )
+
+// These apply to cross-border records.
+const (
+	// AcceptOneVerdict validates a record for which any home has a verdict.
+	AcceptOneVerdict Defect = iota + 16
+	// ForgetVerdicts restores the pending records of a checkpoint without their verdicts.
+	ForgetVerdicts
+)

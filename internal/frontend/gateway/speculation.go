@@ -16,6 +16,8 @@ const (
 	smallWriteSetBytes, maxWriteSetFactor = 1 << 10, 8
 	// maxResolvableBytes bounds a record and the rows of its write set together, since a large log entry delays all others.
 	maxResolvableBytes = 16 << 20
+	// maxValidatedBytes replaces that for a cross-border record, whose position allows no time to transfer its write set.
+	maxValidatedBytes = 32 << 10
 	// maxUnobservedKeyBatch bounds the unobserved keys that one round trip reads. They are expected to be absent or
 	// index entries, and one with a row above maxUnobservedRowBytes ends the speculation.
 	maxUnobservedKeyBatch, maxUnobservedRowBytes = 2048, 1 << 10
@@ -62,7 +64,11 @@ func (w *writeCoordinator) attachSpeculation(t *transaction, request *executor.S
 		exact := *record
 		exact.Footprint, record = latest.recorder.GetAccesses().BuildFootprint(), &exact
 	}
-	if observations == nil || !g.mayOfferWriteSet(request, homes) || !observations.MaySpeculate(record) || recordBytes+len(request.Section) > maxResolvableBytes {
+	maxBytes := maxResolvableBytes
+	if homes != txn.NewHomeSet(g.region) {
+		maxBytes = maxValidatedBytes
+	}
+	if observations == nil || !g.mayOfferWriteSet(request, homes) || !observations.MaySpeculate(record) || recordBytes+len(request.Section) > maxBytes {
 		return nil
 	}
 	unobserved, err := w.observeEmptySpans(observations.ListUnobservedKeys(&record.Footprint), latest.rows)
@@ -81,7 +87,7 @@ func (w *writeCoordinator) attachSpeculation(t *transaction, request *executor.S
 		evaluate = w.bindProgram(latest.era, record.Program)
 	}
 	speculation := observations.Speculate(record, latest.era.number, latest.era.global, evaluate)
-	if speculation != nil && len(speculation.Writes.Assignments) <= min(smallWriteSetBytes+maxWriteSetFactor*recordBytes, maxResolvableBytes-recordBytes) {
+	if speculation != nil && len(speculation.Writes.Assignments) <= min(smallWriteSetBytes+maxWriteSetFactor*recordBytes, maxBytes-recordBytes) {
 		request.Speculation = speculation
 	}
 	return w.checkDeadline()

@@ -7,9 +7,11 @@ const (
 	InstallUnderPlaceholder Defect = iota + 200
 	InstallUnderSpanWriter
 	InstallWithoutOutcome
+	AcceptOneVerdict
+	ForgetVerdicts
 )
 
 var shardDefects = map[Defect]shard.Defect{
 	InstallUnderPlaceholder: shard.InstallUnderPlaceholder, InstallUnderSpanWriter: shard.InstallUnderSpanWriter,
-	InstallWithoutOutcome: shard.InstallWithoutOutcome,
+	InstallWithoutOutcome: shard.InstallWithoutOutcome, AcceptOneVerdict: shard.AcceptOneVerdict, ForgetVerdicts: shard.ForgetVerdicts,
 }

@@ -203,6 +203,9 @@ func (n *node) receive(m message.Message) {
 		return
 	}
 	now := n.readClock(n.simulation.now)
+	if m.Kind == message.InputsRequest {
+		n.simulation.observer.observeInputsRequest(m)
+	}
 	if m.Kind == message.Submit && n.simulation.options.Defect == SkipStatusOwner {
 		m = n.removeStatusBucket(m)
 	}

@@ -66,9 +66,10 @@ type logObserver struct {
 	values map[txn.Reference][]byte
 	fences fenceOracle
 	// send carries the subscribers' requests. It discards them unless followHomeLogs replaces it.
-	send          message.Sender
-	repairedCount int
-	verdicts      map[txn.Position]shard.Verdicts
+	send            message.Sender
+	repairedCount   int
+	verdicts        map[txn.Position]shard.Verdicts
+	inputRequesters map[txn.Position]txn.NodeID
 	// seals has that of each stream's last batch.
 	seals map[txn.Stream]txn.Seal
 	// ignoresMessages is set if the logs may lose batches, so that only their final state counts.
@@ -81,6 +82,7 @@ func newLogObserver(topology *placement.Topology) *logObserver {
 	observer := &logObserver{subscribers: map[txn.Stream]*feed.Subscriber{}, records: map[txn.ID]*loggedRecord{}, submitted: map[txn.ID]*txn.Record{}}
 	observer.fences = fenceOracle{topology: topology, members: []txn.HomeSet{topology.GetRegions()}}
 	observer.send, observer.values = func(message.Message) {}, map[txn.Reference][]byte{}
+	observer.inputRequesters = map[txn.Position]txn.NodeID{}
 	observer.verdicts, observer.seals = map[txn.Position]shard.Verdicts{}, map[txn.Stream]txn.Seal{}
 	for _, stream := range topology.ListStreams() {
 		observer.subscribers[stream] = feed.NewSubscriber(feed.SubscriberConfig{
@@ -197,6 +199,9 @@ func (s *simulation) executeSerially() (*serialState, error) {
 			return nil, fmt.Errorf("verdicts at %v: %w", logged.position, err)
 		}
 		if resolved != nil {
+			if requester := observer.inputRequesters[logged.position]; requester != 0 {
+				return nil, fmt.Errorf("node %d has requested inputs of the write set at %v", requester, logged.position)
+			}
 			if record.IsCrossBorder() {
 				s.summary.ValidatedCount++
 			}

@@ -67,6 +67,8 @@ func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 		"ValidateOnlyAtGateway":   {sim.ValidateOnlyAtGateway, wrongWriteSet},
 		"TrustWriteSet":           {sim.TrustWriteSet, wrongWriteSet},
 		"SliceVerdictsNarrowly":   {sim.SliceVerdictsNarrowly, "did not finish"},
+		"AcceptOneVerdict":        {sim.AcceptOneVerdict, wrongWriteSet},
+		"ForgetVerdicts":          {sim.ForgetVerdicts, "has requested inputs"},
 		"KeepCachedRows":          {sim.KeepCachedRows, wrongWriteSet},
 		"ReturnGatewayResults":    {sim.ReturnGatewayResults, `RepairedRecord:\[\d.*serial execution gives`},
 	} {

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/log/resolver"
@@ -62,6 +64,13 @@ func (r *defectiveResolver) FinishBatch() []txn.Verdict {
 		r.offered = remaining
 	}
 	return verdicts
+}
+
+// observeInputsRequest takes a message of that kind. A node that has lost a verdict asks for inputs that no other has kept.
+func (o *logObserver) observeInputsRequest(m message.Message) {
+	for r := codec.NewReader(m.Public); len(r.GetRemaining()) > 0; r.GetUint() {
+		o.inputRequesters[txn.DecodePosition(&r)] = m.From
+	}
 }
 
 // buildValidatedWriteSet converts the writes in the verdicts of record.
