@@ -85,6 +85,9 @@ The design came from reading the code. "Simulation" marks what a run showed, and
 
 That rule missed a node whose sender was gone by the time of the plan. [F501](bugs/bug-f501-inputs-from-lost-batches.md) replaced it, and the position of the last failover, by dependencies that travel with the inputs.
 
+A later schedule of seed 6 refused after an interrupted command, and I suspected those dependencies. The cause was a spool, which was never synced: a reboot between the two commands removed
+batches on which the first plan had relied. A node now syncs its spools when it reports them. A power loss of the last zone before any command still ends in that refusal.
+
 ## Costs
 
 - The check is conservative. A write set to an unrelated row now needs `--accept-fork`, as it is indistinguishable from F374's.

@@ -88,3 +88,12 @@ resolved record to verify it, and those reads were counted too.
 These still take a round trip for each row: a chain in which each key comes from the previous row, a scan of all nodes
 for each row, the server's internal statements, and identity keys in an interactive transaction while other sessions draw
 from the sequence.
+
+## Overlapping a write's era confirmation
+
+A write waited for the read index, and only then read its rows. In a sharded zone, a single statement without session functions now does both at once, and starts again if the index has a later era.
+With one node a zone the reads are local, so an earlier dry run would only be staler. The simulation asserts the overlap. Its gain was not measured by itself; the wait that it hides averaged 1.9 ms.
+
+- The existing end-to-end test of a lagging gateway still passed with the restart removed, so `TestWriteOfALaggingGatewayIsNotSubmittedInItsProvisionalEra` was added.
+- The tester found that the discarded run consumed the idempotency key. If the function no longer wrote in the later era, the next write had no key, and its resend committed twice. The restart now returns the key.
+- The round trip for keys that a write assumed absent stays. Previews already fetch those that follow from the arguments, and the others, such as index entries, depend on the rows.

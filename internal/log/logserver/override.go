@@ -87,6 +87,9 @@ func (s *Server) ListExtents() (extents []CopyExtent, err error) {
 	}
 	for _, p := range s.spools {
 		if tail := &p.file.tail; tail.Sequence > 0 {
+			if err := p.file.syncBatches(); err != nil {
+				return nil, err
+			}
 			status := ReplicaStatus{Stream: p.stream, FirstSequence: p.file.GetSourceState().FirstSequence, LastSequence: tail.Sequence}
 			extents = append(extents, CopyExtent{ReplicaStatus: status, Kind: SpoolCopy, FirstContiguousSequence: status.FirstSequence, LastBatches: []batchlog.BatchID{tail.GetID()}})
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/batchlog"
 	"github.com/domicile-db/domicile/internal/log/feed"
@@ -18,7 +19,7 @@ import (
 // spoolHeaderBytes holds the length and the hash of a batch.
 const spoolHeaderBytes = 4 + 8
 
-// spoolFile holds the public sections of consecutive committed batches. It is never synced, and ends at the first invalid batch.
+// spoolFile holds the public sections of consecutive committed batches. It is synced only for a recovery, and ends at the first invalid batch.
 type spoolFile struct {
 	fs   vfs.FS
 	path string
@@ -107,6 +108,11 @@ func (f *spoolFile) ReadBatches(sequence uint64, maxBytes int) (batches []feed.E
 		batches, maxBytes = append(batches, feed.EncodedBatch{Public: encoded}), maxBytes-len(encoded)
 	}
 	return batches, nil
+}
+
+// syncBatches keeps a reboot from removing batches on which a recovery's plan relies.
+func (f *spoolFile) syncBatches() error {
+	return errors.Join(f.handle.Sync(), filesync.SyncDirectory(f.fs, f.fs.PathDir(f.path)))
 }
 
 func (f *spoolFile) closeHandle() error {

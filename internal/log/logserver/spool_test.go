@@ -37,3 +37,18 @@ func TestSpoolStartsWhenAnExecutorBypassesTheReplica(t *testing.T) {
 		})
 	}
 }
+
+func TestSpoolThatARecoveryHasSeenSurvivesAReboot(t *testing.T) {
+	c := newTestClusterWithTopology(t, 1, placement.NewUniformTopology([]string{"eu"}, 1, 2))
+	c.advance(3 * time.Second)
+	c.crashNode(c.nodes[4])
+	c.advance(2 * spoolDelay)
+	extents, err := c.nodes[5].server.ListExtents()
+	require.NoError(t, err)
+	reported := extents[len(extents)-1]
+	require.Equal(t, SpoolCopy, reported.Kind)
+
+	c.crashNode(c.nodes[5])
+	c.startNode(c.nodes[5])
+	require.Equal(t, reported.LastSequence, c.nodes[5].server.findSpool(reported.Stream).file.tail.Sequence)
+}
