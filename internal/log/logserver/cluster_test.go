@@ -44,6 +44,8 @@ type testNode struct {
 	isCutFromRegion bool
 	// dropsRaftMessages stalls the node's replicas but not its executor.
 	dropsRaftMessages bool
+	// dropsAllMessages applies to those that the node would receive.
+	dropsAllMessages bool
 	// subscribers and checkpoint are parallel to testCluster.streams. The checkpoint survives crashes.
 	subscribers        []*feed.Subscriber
 	checkpoint         []StreamSequence
@@ -265,7 +267,7 @@ func (c *testCluster) send(from *testNode, m message.Message) {
 func (c *testCluster) deliver(node *testNode, m message.Message) {
 	var err error
 	switch {
-	case node.server == nil || (node.dropsRaftMessages && m.Kind == message.Raft):
+	case node.server == nil || node.dropsAllMessages || (node.dropsRaftMessages && m.Kind == message.Raft):
 	case m.Kind.IsForLogServer():
 		err = node.server.Step(c.getClock(node), m)
 		c.scheduleWakeup(node, c.now)

@@ -134,7 +134,7 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 		group.RegionVoters = slices.DeleteFunc(slices.Clone(r.voters), func(voter txn.NodeID) bool { return config.Topology.GetLocation(voter).Region != location.Region })
 	}
 	if !r.isCrossRegion {
-		group.GetCampaignDelay = newRegionalCampaignDelay(config.Topology, config.Self)
+		group.GetCampaignDelay, group.QuorumTimeout = newRegionalCampaignDelay(config.Topology, config.Self), regionalQuorumTimeout
 		group.Witnesses = listWitnesses(config.Topology, config.Self)
 		r.checkpoints = newCheckpointTracker(config.Topology, config.Topology.GetLocation(config.Self).Region, config.Retention)
 		r.checkpoints.zoneExecutors = listRetainedExecutors(config.Topology, config.Self)

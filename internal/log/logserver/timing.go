@@ -19,6 +19,8 @@ var fencingTiming = raftlog.Timing{
 
 const (
 	fencingQuorumTimeout = 600 * time.Millisecond
+	// regionalQuorumTimeout leaves time for an election before the gateways refuse the home.
+	regionalQuorumTimeout = 800 * time.Millisecond
 	// regionCampaignStagger separates the regions' campaigns by more than those of all zones plus a one-way delay.
 	// A split vote would double the wait.
 	regionCampaignStagger = 400 * time.Millisecond

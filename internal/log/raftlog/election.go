@@ -53,7 +53,7 @@ func (g *Group) startElectionTimer(now txn.Time) {
 // measureExcessRoundTrip returns the part of the round trip to a quorum that the timeouts of a cross-region group do not
 // allow for. Without it a candidate would time out before its votes arrive, and a voter before the winner's first entry.
 func (g *Group) measureExcessRoundTrip() time.Duration {
-	if g.config.QuorumTimeout == 0 {
+	if g.config.QuorumTimeout == 0 || g.config.RegionVoters == nil {
 		return 0
 	}
 	return max(min(g.measureQuorumRoundTrip(), 2*g.config.MaxElectionTimeout)-g.config.MinElectionTimeout/2, 0)
