@@ -7,6 +7,17 @@ The leader's pass was always busy: it decoded, validated, encoded, replicated an
 
 The reserved cores share their caches and their disk with other work, at a load average of 40 to 90. The benchmark's 33 processes wait there four times as long as they run, so only the idle machine shows a ceiling.
 
+## Result
+
+These are alternating runs on the idle machine, with 2.02 million records offered at 250,000 a second. They precede verdicts and the validation worker.
+
+| Build | Dropped records | Busiest pass |
+|---|---|---|
+| `5d7cef4` | 932,329; 580,811; 527,777 | 100% |
+| `4b478c9` | 139,231; 0; 0 | 100, 92, 87% |
+
+The first pair also generated the input, and the host withheld CPU time from it.
+
 ## Changes
 
 | Change | Its own figure |
