@@ -19,9 +19,9 @@ const (
 	// maxQueueDelay is the wait of a ready task, or the run time of a task, from which the Loop adds a worker.
 	maxQueueDelay = time.Millisecond
 	// maxDrainTime is the expected time until the queue is empty from which the Loop adds one.
-	maxDrainTime = 500 * time.Microsecond
+	maxDrainTime = 250 * time.Microsecond
 	// maxPollInterval is the time after which a busy worker polls between two tasks.
-	maxPollInterval = 200 * time.Microsecond
+	maxPollInterval = 100 * time.Microsecond
 	// runTimeWeight is the number of tasks over which Loop.runTime is averaged.
 	runTimeWeight = 32
 	// maxIdleWorkerCount bounds the workers that are kept for the sake of their grown stacks.

@@ -110,6 +110,8 @@ func (r *deliveryReader) Read(buffer []byte) (int, error) {
 	length, err := r.connection.stream.Read(buffer)
 	r.connection.wasUsed.Store(true)
 	r.readBytes += length
+	// The direct replies precede the callbacks that these messages will wake.
+	r.transport.urgentFlush.Wake()
 	return length, err
 }
 
@@ -117,7 +119,6 @@ func (r *deliveryReader) finishDeliveries() {
 	if r.hasDelivered {
 		r.hasDelivered = false
 		r.transport.afterDelivery.Wake()
-		r.transport.urgentFlush.Wake()
 	}
 }
 

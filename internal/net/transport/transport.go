@@ -92,9 +92,12 @@ func New(config Config) (*Transport, error) {
 	t := &Transport{config: config, peers: make([]*peer, nodeCount+1)}
 	loop := config.Poller.Loop
 	t.urgentFlush, t.normalFlush = eventloop.NewCallback(loop, eventloop.Urgent, t.Flush), eventloop.NewCallback(loop, eventloop.Normal, t.Flush)
-	if config.AfterDelivery != nil {
-		t.afterDelivery = eventloop.NewCallback(loop, eventloop.Urgent, config.AfterDelivery)
-	}
+	t.afterDelivery = eventloop.NewCallback(loop, eventloop.Urgent, func() {
+		if config.AfterDelivery != nil {
+			config.AfterDelivery()
+		}
+		t.Flush()
+	})
 	region := config.Topology.GetLocation(config.Self).Region
 	for index := 1; index <= nodeCount; index++ {
 		node := txn.NodeID(index)
@@ -125,6 +128,10 @@ func (t *Transport) Send(m message.Message) {
 	case p == nil:
 	case isSentAlone(m.Kind) && !t.config.Poller.Loop.IsRunning():
 		p.flushQueue()
+	case m.Kind == message.ReadIndexRequest || m.Kind == message.DelegatedIndexRequest:
+		// The round trip then overlaps the rest of the pass, whose requests all wait for it.
+		t.unflushed.addPeer(p)
+		t.urgentFlush.Wake()
 	default:
 		t.unflushed.addPeer(p)
 		t.normalFlush.Wake()
