@@ -87,13 +87,17 @@ func (g *gate) update(now txn.Time, state LocalState) {
 // IsPurgingAfterAbsence reports whether the node has yet to purge after a long absence.
 func (t *Tracker) IsPurgingAfterAbsence() bool { return t.gate.isClosed.Load() }
 
+// IsPurgeDue is IsPurgingAfterAbsence, but does not wait for the next Tick, before which a process that was paused can catch up.
+func (t *Tracker) IsPurgeDue(now txn.Time) bool {
+	return t.gate.wasAbsent(now) || t.gate.isClosed.Load()
+}
+
 // MustPurgeFirst reports whether the node has to refuse clients, because it has returned from a long
 // absence and may still store values that were erased meanwhile. While it remains isolated it cannot
 // know of any, and may serve what needs no other node.
 func (t *Tracker) MustPurgeFirst(readClock func() txn.Time) bool {
-	// A process that was paused can catch up before its next Tick closes the gate.
 	now, g := readClock(), &t.gate
-	if g.wasAbsent(now) || g.isClosed.Load() {
+	if t.IsPurgeDue(now) {
 		return !g.isLongAgo(now, t.config.ReadFrontier().Time)
 	}
 	// Otherwise a node that returns just in time would become ready, and then refuse clients before its first checkpoint.

@@ -44,7 +44,14 @@ func (n *node) checkHomes(homes txn.HomeSet) error {
 			return fmt.Errorf("the log of %s is not current", n.topology.GetHomeName(home))
 		}
 	}
-	return n.gateway.CheckClockSkew(homes.Without(txn.Global))
+	if err := n.gateway.CheckClockSkew(homes.Without(txn.Global)); err != nil {
+		return err
+	}
+	// While the backlog of its log arrives, a returning node still counts as isolated. It will refuse clients once it has caught up.
+	if n.purge.IsPurgeDue(executor.ReadClock()) {
+		return errors.New("this node has been away, and purges before it serves")
+	}
+	return nil
 }
 
 func (n *node) measureState() (status.State, string) {
