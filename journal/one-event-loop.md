@@ -17,7 +17,7 @@ A kernel profile of nine nodes at 6,000 transactions a second, on 12 cores of a 
 
 ## Design
 
-- **The worker that polls runs the tasks.** Polling is a role that any worker takes when no task is ready, or after 200 µs. Peers' readers are urgent tasks, so TLS needed no second path.
+- **The worker that polls runs the tasks.** Polling is a role that any worker takes when no task is ready, or after 100 µs. Peers' readers are urgent tasks, so TLS needed no second path.
 - **The watchdog has its own thread.** A goroutine that Go's poller has woken leaves no thread in that poller, and raw system calls leave the runtime's monitor asleep. So a runtime timer would not
   fire while that goroutine computes. Setting and stopping a timerfd in each pass takes 0.7% of the CPU time.
 - **Staged reads are steps of the connection's task.** They need no lock against its coroutine, and the gateway wakes them as before. They consume input only once the read is served, so any other
@@ -25,6 +25,25 @@ A kernel profile of nine nodes at 6,000 transactions a second, on 12 cores of a 
 - **The executor's short turns** run in the pass that received their message.
 
 The cost is that a task which blocks now also delays peers' messages, by at most 2 ms.
+
+## Gain
+
+The parent of `743ad6c5` and `1aaafa89` ran side by side four times, as nine nodes at 1,800 a second on six cores each, which they swapped. The invariants held. The parts were not measured apart.
+
+| Build | Server µs for a transaction |
+|---|---|
+| Before | 2,008, 1,910, 1,895, 1,862 |
+| After | 1,769, 1,799, 1,730, 1,760 |
+
+That is 5 to 12%. **The targets of 570 µs on nine nodes and 1,650 µs on 36 are missed.** With the other changes of that time, an idle 32-core machine needed 808 to 829 µs and 2,974 to 2,999 µs.
+On 36 nodes, system calls are 33% of the profile, the scheduler 10%, the executor 18% and the log's passes 13%. Such a node has two or three requests in a batch, so each pays for much of a read index round.
+
+### Latency
+
+A median read takes 6 ms on nine nodes. By the stages' metrics and the intervals, about 0.6 ms of that is the generator, 1 ms the wait for the batch, 2.2 ms the read index (of which the link has 1 ms) and 1.5 ms the owner.
+The first version sent a read index request only at the end of its pass. It now goes first, the loop polls every 100 µs instead of 200, and it adds a worker from a backlog of 250 µs instead of 500.
+
+That costs 2 to 3% of the CPU time, in four runs side by side. **Its gain is not established.** Those runs show none. On the idle machine its one run without stolen CPU time had a p50 and p99 of 5.0 and 10.1 ms, against 6.1 and 11.5 before.
 
 ## Variants that were not kept
 
@@ -39,7 +58,8 @@ Commit `16c257ef` has their switches. Each ran three times on an idle 32-core ma
 | A blocking `epoll_wait` outside Go's poller, at most every 0.5 ms | 885, 916, 813; 7.1, 13.0 | 3,212, 3,180, 3,156; 8.2, 27 |
 
 None gains more CPU time than the noise, and most add latency. Two clusters side by side, at 1,800 a second on six cores each, also differed by at most 3% with `GOMAXPROCS=2`, with `GOGC=800`, and
-without the executor's short turns. Those are single runs.
+without the executor's short turns. Those are single runs, as are these of `3e1406fc`: a timer slack of 0.1 ms, no `SCHED_BATCH`, a yield after the urgent tasks, all executor turns on the loop, and
+parked statements on the loop. Each cost 2 to 4%, and that machine was too busy to compare their latencies.
 
 ## Wrong guesses
 

@@ -23,6 +23,10 @@ Pings and clock probes now stay with one node of each zone while it answers. Dig
 
 ## Starting 288 nodes
 
+**The goal of comparing 18 and 288 idle nodes is missed.** All 288 processes now start on a 32-core machine, but they saturate it, and `dev up` timed out before the last zone served.
+In single runs on a busy machine, a node sent 993 messages a second among 18, 886 among 36, and 735 among 72. It used 82, 65 and 60 ms of CPU time a second, since fewer nodes hold logs.
+At 60 ms, 288 nodes need 17 cores without the proxy. `scripts/measure-idle` repeats the measurement, and a test of the routers alone compares the counts of 18 and 288 nodes.
+
 The descriptors were only one of the obstacles:
 
 | Obstacle | Change |

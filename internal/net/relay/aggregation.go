@@ -14,7 +14,7 @@ import (
 
 // In a large region, a node sends its periodic reports to one aggregator in each zone, and each of those sends what it has collected to
 // every node. So two aggregators can fail without any effect. An aggregator neither reads nor repeats a report, and a node delivers each
-// at most once, in order and while it is recent. To their protocols that is only a link with some delay (journal/report-aggregation.md).
+// at most once, while it is recent. To their protocols that is only a second path with a bounded delay (journal/report-aggregation.md).
 
 const (
 	// minAggregatedZoneSize is the number of nodes in a zone from which aggregation saves most of the messages.
