@@ -9,6 +9,8 @@
 package eventloop
 
 import (
+	"cmp"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -19,9 +21,7 @@ const (
 	// maxQueueDelay is the wait of a ready task, or the run time of a task, from which the Loop adds a worker.
 	maxQueueDelay = time.Millisecond
 	// maxDrainTime is the expected time until the queue is empty from which the Loop adds one.
-	maxDrainTime = 500 * time.Microsecond
 	// maxPollInterval is the time after which a busy worker polls between two tasks.
-	maxPollInterval = 200 * time.Microsecond
 	// runTimeWeight is the number of tasks over which Loop.runTime is averaged.
 	runTimeWeight = 32
 	// maxIdleWorkerCount bounds the workers that are kept for the sake of their grown stacks.
@@ -271,3 +271,6 @@ func (q *taskQueue) pop() *Task {
 	}
 	return t
 }
+
+var maxDrainTime, _ = time.ParseDuration(cmp.Or(os.Getenv("X_DRAIN"), "500us"))
+var maxPollInterval, _ = time.ParseDuration(cmp.Or(os.Getenv("X_POLL"), "200us"))

@@ -25,7 +25,9 @@ const (
 
 // Poller watches sockets for its Loop. Apart from those of eventloop.Source, its methods are goroutine-safe.
 type Poller struct {
-	Loop *eventloop.Loop
+	Loop   *eventloop.Loop
+	xWoke  time.Time
+	xTimer int
 	// Meter measures DispatchEvents.
 	Meter  stagetime.Meter
 	config Config
@@ -133,6 +135,7 @@ func (p *Poller) Close() error {
 		_ = s.Close()
 	}
 	err := p.file.SetReadDeadline(time.Now())
+	p.startInterval()
 	p.Loop.Close()
 	return errors.Join(err, p.closeDescriptors())
 }
@@ -145,6 +148,24 @@ func (p *Poller) closeDescriptors() error {
 func (p *Poller) FetchEvents(mayWait bool) bool {
 	if !mayWait {
 		return p.tryFetch(0)
+	}
+	if xDirect {
+		if rest := xHold - time.Since(p.xWoke); rest > 0 {
+			if p.xTimer == 0 {
+				p.xTimer, _ = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
+			}
+			setTimer(p.xTimer, &unix.ItimerSpec{Value: unix.NsecToTimespec(rest.Nanoseconds())})
+			var b [8]byte
+			unix.Read(p.xTimer, b[:])
+		}
+		for {
+			n, _ := unix.EpollWait(p.immediateSet, p.immediateEvents[:], -1)
+			if n > 0 {
+				p.xWoke = time.Now()
+				p.fetched = p.immediateEvents[:n]
+				return true
+			}
+		}
 	}
 	// Read waits for the set whenever the function returns false, and fails after Close.
 	return p.raw.Read(p.tryFetch) == nil
@@ -180,8 +201,14 @@ func (p *Poller) DispatchEvents() {
 }
 
 func (p *Poller) startInterval() {
-	setTimer(p.timer, &unix.ItimerSpec{Value: unix.NsecToTimespec(p.config.Interval.Nanoseconds())})
+	delay := p.config.Interval.Nanoseconds()
+	if xGrid {
+		delay -= time.Now().UnixNano() % delay
+	}
+	setTimer(p.timer, &unix.ItimerSpec{Value: unix.NsecToTimespec(delay)})
 }
+
+var xGrid = os.Getenv("X_GRID") != ""
 
 func (p *Poller) collectDelayedInput() (eventCount int) {
 	// A socket has one event at a time, so this bound is reached only under continuous input.
@@ -217,3 +244,6 @@ func (p *Poller) removeSocket(descriptor int) {
 	defer p.mutex.Unlock()
 	delete(p.sockets, int32(descriptor))
 }
+
+var xDirect = os.Getenv("X_DIRECT") != ""
+var xHold, _ = time.ParseDuration(os.Getenv("X_HOLD"))

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -92,6 +93,9 @@ func New(config Config) (*Transport, error) {
 	t := &Transport{config: config, peers: make([]*peer, nodeCount+1)}
 	loop := config.Poller.Loop
 	t.urgentFlush, t.normalFlush = eventloop.NewCallback(loop, eventloop.Urgent, t.Flush), eventloop.NewCallback(loop, eventloop.Normal, t.Flush)
+	if os.Getenv("X_ONEFLUSH") != "" {
+		t.urgentFlush = t.normalFlush
+	}
 	if config.AfterDelivery != nil {
 		t.afterDelivery = eventloop.NewCallback(loop, eventloop.Urgent, config.AfterDelivery)
 	}
