@@ -25,10 +25,6 @@ const (
 	// A peer is called again until it has the same ID. A peer that starts or changes its ID calls at once.
 	minRetryDelay = 50 * time.Millisecond
 	maxRetryDelay = 2 * time.Second
-	// All nodes call each other at a first start. They share clusterCallSlotCount, which limits only clusters of more than 45.
-	// A call frees its slot after maxCallSlotTime, so that silent peers do not delay the others by callTimeout.
-	clusterCallSlotCount, minCallSlotCount = 2048, 8
-	maxCallSlotTime                        = time.Second
 	// regionalQuorumDelay is how long after its start an empty disk waits for a majority of all nodes.
 	regionalQuorumDelay = 500 * time.Millisecond
 	// problemLogInterval outlasts the differences between IDs at a first start.
@@ -64,7 +60,7 @@ type Config struct {
 
 // Agent keeps the ID of one process. Its methods are goroutine-safe.
 type Agent struct {
-	callSlots chan struct{}
+	callSlots callSlots
 	config    Config
 	// wakeups has a channel for each peer, which ends the wait before its next call.
 	wakeups map[membership.MemberKey]chan struct{}
@@ -102,7 +98,7 @@ func Open(config Config) (*Agent, error) {
 	}
 	a.survey.generations, a.survey.hasData = own.GenerationState, config.HasData
 	a.publishIDs()
-	a.callSlots = make(chan struct{}, max(minCallSlotCount, clusterCallSlotCount/(len(config.Peers)+1)))
+	a.callSlots = newCallSlots(config.Peers)
 	a.closeShared = sync.OnceFunc(func() { close(a.Shared) })
 	for _, peer := range config.Peers {
 		a.wakeups[peer.GetKey()] = make(chan struct{}, 1)
@@ -143,7 +139,7 @@ func (a *Agent) runTimers(ctx context.Context) (err error) {
 
 func (a *Agent) pollPeer(ctx context.Context, peer Peer) error {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		releaseSlot := a.acquireCallSlot()
+		releaseSlot := a.callSlots.acquire(peer)
 		callerID, received, callErr := a.callPeer(ctx, peer)
 		releaseSlot()
 		var retry <-chan time.Time
@@ -162,16 +158,6 @@ func (a *Agent) pollPeer(ctx context.Context, peer Peer) error {
 			return nil
 		case <-a.wakeups[peer.GetKey()]:
 		case <-retry:
-		}
-	}
-}
-
-func (a *Agent) acquireCallSlot() (release func()) {
-	a.callSlots <- struct{}{}
-	expiry := time.AfterFunc(maxCallSlotTime, func() { <-a.callSlots })
-	return func() {
-		if expiry.Stop() {
-			<-a.callSlots
 		}
 	}
 }
