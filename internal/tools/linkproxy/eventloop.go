@@ -214,6 +214,7 @@ func (l *eventLoop) closeConnectionLocked(s *stream) {
 		delete(l.streams, each.id)
 	}
 	s.closeSockets()
+	<-s.connectionSlots
 }
 
 // wakeByLocked makes run handle events no later than due.

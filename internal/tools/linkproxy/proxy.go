@@ -20,15 +20,14 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/transport"
 )
 
 const (
-	maxHandshakeCount = 1024
-	acceptRetryDelay  = 100 * time.Millisecond
-	handshakeTimeout  = 5 * time.Second
+	// descriptorsPerConnection leaves a third of the descriptors to listeners, parked connections and temporary duplicates.
+	descriptorsPerConnection = 3
+	handshakeTimeout         = 5 * time.Second
 	// The event loop count was chosen by measurement: see journal/link-proxy.md.
 	coresPerEventLoop = 8
 	maxEventLoopCount = 8
@@ -65,8 +64,9 @@ type Proxy struct {
 	// nodes is Config.Nodes and those of AddNode, which signals nodeAdded.
 	nodes     atomic.Pointer[[]Node]
 	nodeAdded chan struct{}
-	// handshakeSlots leaves further connections in the kernel's queues, where they need no descriptor.
-	handshakeSlots chan struct{}
+	// connectionSlots leaves further connections in the kernel's queues, where they need no descriptor. The nodes of a
+	// large cluster all call each other when they start, and those connections soon end.
+	connectionSlots chan struct{}
 
 	mutex  sync.Mutex // acquired before any eventLoop.mutex
 	faults []Fault
@@ -76,12 +76,16 @@ type Proxy struct {
 
 // New returns a proxy that forwards once Run is called. Run releases its resources.
 func New(config Config) (*Proxy, error) {
+	var descriptorLimit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit); err != nil {
+		return nil, err
+	}
 	captures, err := openCaptureFiles(config.CaptureDirectory, config.Nodes)
 	if err != nil {
 		return nil, err
 	}
 	p := &Proxy{config: config, captures: captures, parked: map[link]net.Conn{}, nodeAdded: make(chan struct{}, 1)}
-	p.handshakeSlots = make(chan struct{}, maxHandshakeCount)
+	p.connectionSlots = make(chan struct{}, descriptorLimit.Cur/descriptorsPerConnection)
 	p.nodes.Store(&config.Nodes)
 	totalQueuedBytes := new(atomic.Int64)
 	for range min(1+(runtime.GOMAXPROCS(0)-1)/coresPerEventLoop, maxEventLoopCount) {
@@ -141,20 +145,21 @@ func (p *Proxy) closeParkedLocked() {
 func (p *Proxy) acceptConnections(ctx context.Context, group *errgroup.Group, destination txn.NodeID) error {
 	for {
 		connection, err := p.listNodes()[destination-1].Listener.Accept()
-		// The nodes of a large cluster all call each other when they start. Those connections soon end.
-		if errors.Is(err, unix.EMFILE) && clock.SleepUnlessDone(ctx, acceptRetryDelay) {
-			continue
-		} else if err != nil {
+		if err != nil {
 			if ctx.Err() != nil {
 				return nil
 			}
 			return fmt.Errorf("accept for node %d: %w", destination, err)
 		}
-		p.handshakeSlots <- struct{}{}
+		select {
+		case p.connectionSlots <- struct{}{}:
+		case <-ctx.Done():
+			return connection.Close()
+		}
 		group.Go(func() error {
-			defer func() { <-p.handshakeSlots }()
 			if err := p.openStream(ctx, connection, destination); err != nil {
 				_ = connection.Close()
+				<-p.connectionSlots
 				// A refused connection is the normal state of a stopped node.
 				if !errors.Is(err, unix.ECONNREFUSED) && ctx.Err() == nil {
 					p.config.Logger.Warn("dropped a connection", "destination", destination, "error", err)
@@ -179,6 +184,7 @@ func (p *Proxy) openStream(ctx context.Context, source net.Conn, destination txn
 		return fmt.Errorf("preamble has source %d and destination %d", preamble.Source, preamble.Destination)
 	}
 	if p.parkIfCut(preamble, source) {
+		<-p.connectionSlots
 		return nil
 	}
 
@@ -191,6 +197,7 @@ func (p *Proxy) openStream(ctx context.Context, source net.Conn, destination txn
 	if err != nil {
 		return err
 	}
+	s.connectionSlots, s.reverse.connectionSlots = p.connectionSlots, p.connectionSlots
 	s.capture, s.reverse.capture = p.captures[regionPair{from.Region, to.Region}], p.captures[regionPair{to.Region, from.Region}]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

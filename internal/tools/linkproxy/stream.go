@@ -50,6 +50,8 @@ type stream struct {
 	capture *os.File // nil if the link is not captured
 	overlap captureOverlap
 	conditions
+	// connectionSlots is that of the Proxy, in which the connection holds one.
+	connectionSlots <-chan struct{}
 
 	queue       []chunk
 	queuedBytes int64
