@@ -2,6 +2,7 @@ package executor
 
 import (
 	"context"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,7 +34,7 @@ func (r *Runner) SetEventLoop(tryWake func() bool) { r.turns.tryWakeLoop = tryWa
 
 // requestTurn follows the queueing of a message of messageBytes.
 func (r *Runner) requestTurn(messageBytes int) {
-	isShort := messageBytes < maxShortTurnBytes && r.turns.averageTime.Load() < int64(maxShortTurnTime)
+	isShort := xAll || messageBytes < maxShortTurnBytes && r.turns.averageTime.Load() < int64(maxShortTurnTime)
 	if !isShort || r.turns.tryWakeLoop == nil || !r.turns.tryWakeLoop() {
 		signalWakeup(r.runWakeup)
 	}
@@ -90,3 +91,5 @@ func (r *Runner) runTurnLocked(ctx context.Context, handleEvent func(x *Executor
 	}
 	return r.failure
 }
+
+var xAll = os.Getenv("X_ALLTURNS") != ""

@@ -9,6 +9,7 @@
 package eventloop
 
 import (
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -44,9 +45,9 @@ type Source interface {
 // worker is a goroutine of a Loop.
 type worker struct {
 	// progressAt is when it last took a task, polled or was woken. isStarting is set from then until it runs.
-	progressAt time.Duration
-	isStarting bool
-	wakeup     chan struct{}
+	progressAt            time.Duration
+	isStarting, wasUrgent bool
+	wakeup                chan struct{}
 }
 
 // Loop is the ready tasks and the workers that run them. Its methods are goroutine-safe.
@@ -233,7 +234,8 @@ func (l *Loop) runTaskLocked(w *worker, now time.Duration) time.Duration {
 	}
 	l.activateLocked(w, now)
 	l.addWorkerIfNeededLocked(now)
-	hasStartingWorker := l.hasStartingWorkerLocked()
+	hasStartingWorker := l.hasStartingWorkerLocked() || xYield && w.wasUrgent && t.priority == Normal && l.normal.length > 2
+	w.wasUrgent = t.priority == Urgent
 	l.mutex.Unlock()
 	if hasStartingWorker {
 		// The runtime reserves a woken goroutine for the thread that woke it, and any other sleeps for the timer
@@ -271,3 +273,5 @@ func (q *taskQueue) pop() *Task {
 	}
 	return t
 }
+
+var xYield = os.Getenv("X_YIELD") != ""

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"os"
+
 	"github.com/domicile-db/domicile/internal/net/eventloop"
 	"github.com/domicile-db/domicile/internal/net/netbatch"
 )
@@ -21,4 +23,11 @@ func (n *node) runShortTurnsOnLoop() {
 		}
 		return isRunning
 	})
+}
+
+func (n *node) newJobScheduler() func(func()) {
+	if os.Getenv("X_JOBS") == "" {
+		return n.statementWorkers.Schedule
+	}
+	return func(job func()) { eventloop.NewCallback(n.poller.Loop, eventloop.Urgent, job).Wake() }
 }

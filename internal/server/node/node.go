@@ -337,7 +337,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		Submitter: n.executor, IdempotencyKeyLifetime: cmp.Or(time.Duration(n.cluster.IdempotencyKeyLifetimeS)*time.Second, gateway.DefaultIdempotencyKeyLifetime),
 	})
 	n.statementWorkers = forwarding.NewWorkers()
-	n.forwarded = n.gateway.NewForwardingServer(n.transport.Send, n.statementWorkers.Schedule)
+	n.forwarded = n.gateway.NewForwardingServer(n.transport.Send, n.newJobScheduler())
 	n.repairs = repair.NewPool(repair.Config{
 		GetGlobalSnapshot: n.executor.GetGlobalSnapshot, Evaluate: newSQLEvaluator(engine), EstimateStepCount: sql.EstimateStepCount,
 	}, repair.BatchBudget)

@@ -161,7 +161,10 @@ const timerSlack = time.Millisecond
 // so a kernel that refuses them is no error.
 func reduceWakeups(isNode bool) {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
-	if !isNode {
+	if os.Getenv("X_SLACK") != "" {
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 100000, 0, 0, 0)
+	}
+	if !isNode || os.Getenv("X_NOBATCH") != "" {
 		return
 	}
 	if attributes, err := unix.SchedGetAttr(0, 0); err == nil {
