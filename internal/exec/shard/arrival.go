@@ -72,30 +72,30 @@ func (e *Engine) routeRecord(home txn.Home, next *arrival) (isForHome bool, _ er
 	if txn.IsResolvedRecord(next.encoded) {
 		return !e.links[home].released.Covers(next.position), nil
 	}
-	header, err := txn.PeekHeader(next.encoded)
+	decoded, err := e.decodeTransaction(next.encoded)
 	if err != nil {
 		return false, err
 	}
-	if header.IsCrossBorder() {
-		next.position = header.Position
+	if decoded.record.IsCrossBorder() {
+		next.position = decoded.record.Position
 	}
-	t := e.transactions[next.position]
-	if t == nil && !e.isPassed(header.Homes, next.position) {
-		if t, err = e.decodeTransaction(next.encoded); err != nil {
-			return false, err
-		}
-		t.position = next.position
-		if selected := e.planRoute(t); selected != routeDistributed {
-			e.reuse(t)
-			return selected == routeHome, nil
-		}
+	decoded.position = next.position
+	t, selected := e.transactions[next.position], routeNone
+	if t == nil && !e.isPassed(decoded.record.Homes, decoded.position) {
+		selected = e.planRoute(decoded)
+	}
+	if selected == routeDistributed {
+		t = decoded
 		e.trackDistributed(t)
+	} else {
+		e.reuse(decoded)
 	}
 	if t == nil || t.isConcluded || t.accepted.Contains(home) {
-		return false, nil
+		return selected == routeHome, nil
 	}
 	e.notePacedRecord(home, t.record.Homes)
-	return e.acceptFragment(t, home, next), nil
+	t.addPart(home, next)
+	return true, nil
 }
 
 // isPassed reports whether one of homes has been released through position. A record there that is not pending is then

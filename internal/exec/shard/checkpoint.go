@@ -124,11 +124,6 @@ func (e *homeEngine) takeChanges() versionlog.Changes {
 func (e *Engine) capturePending(snapshot *Snapshot) {
 	for t := range e.iteratePending {
 		var installed txn.HomeSet
-		for home := range (t.accepted &^ t.unfinished).All() {
-			if e.homes[home].frontier.Covers(t.position) {
-				installed = installed.With(home)
-			}
-		}
 		for _, p := range t.parts {
 			if p.local != nil && p.local.isInstalled {
 				installed = installed.With(p.home)
@@ -349,8 +344,8 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 		e.trackDistributed(t)
 	}
 	for home := range accepted.All() {
-		if selected == routeDistributed && !e.acceptFragment(t, home, &next) {
-			continue
+		if selected == routeDistributed {
+			t.addPart(home, &next)
 		}
 		hasPart := false
 		if selected != routeNone {

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -93,10 +92,6 @@ func (e *Engine) markReleased(t *transaction, home txn.Home) {
 // markConcluded sets t.isConcluded, and has the next Run remove t from each homeLink.uncertified.
 func (e *Engine) markConcluded(t *transaction) {
 	t.isConcluded = true
-	if len(t.parts) == 0 {
-		// A transaction finishes when its last part does. This one has no arrival.
-		t.addPart(txn.Home(bits.TrailingZeros64(uint64(t.accepted))), &arrival{})
-	}
 	for home := range t.uncertified.All() {
 		e.links[home].hasConcludedUncertified = true
 	}

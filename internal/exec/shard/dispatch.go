@@ -16,8 +16,6 @@ type homeLink struct {
 	eraEnds []txn.Seal
 	// held is the distributed transactions that name the home and lie above released.
 	held transactionHeap
-	// uncovered is the transactions that awaitFrontiers has suspended for the home.
-	uncovered transactionHeap
 	// uncertified is the released cross-border transactions that await the home's certificate.
 	uncertified []uncertifiedTransaction
 	// hasConcludedUncertified is set if uncertified may hold a concluded transaction.

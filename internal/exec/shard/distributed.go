@@ -9,8 +9,7 @@ import (
 )
 
 // A distributed transaction is cross-border, or spans several nodes of the zone. The Engine decides it, exchanges its inputs
-// and evaluates it, without touching a home's state. Each home that has accepted it, and of whose rows
-// the node has some, has a part, which installs
+// and evaluates it, without touching a home's state. Each home that has accepted it has a part, which installs
 // the placeholders, gathers the inputs and applies the writes of that home. The transaction outlasts its parts.
 
 // distributedState is what a transaction needs only in the Engine.
@@ -37,61 +36,6 @@ func (e *Engine) trackDistributed(t *transaction) {
 	e.claimEarlyInputs(t)
 	for home := range (t.record.Homes &^ t.released).All() {
 		e.links[home].held.push(t)
-	}
-}
-
-// acceptFragment notes that the log of home has accepted t. It reports whether t needs a part there, of which next is then the arrival.
-func (e *Engine) acceptFragment(t *transaction, home txn.Home, next *arrival) bool {
-	if e.ownsRowsIn(t, home) {
-		t.addPart(home, next)
-		return true
-	}
-	if len(next.section) > 0 {
-		t.section = next.section
-	}
-	t.accepted, t.gathered = t.accepted.With(home), t.gathered.With(home)
-	return false
-}
-
-// ownsRowsIn reports whether t declares any of this node's keys in home.
-func (e *Engine) ownsRowsIn(t *transaction, home txn.Home) bool {
-	for i := range t.keys {
-		if t.keys[i].owner == e.Self && t.record.Footprint.Keys[i].Key.GetHome() == home {
-			return true
-		}
-	}
-	return slices.ContainsFunc(t.record.Footprint.Spans, func(access txn.SpanAccess) bool {
-		return access.Start.GetHome() == home && e.ownsPartOf(access.Span)
-	})
-}
-
-// awaitFrontiers reports whether it has suspended t until the frontier of a home without a part covers it. So, as in a
-// checkpoint, a transaction has executed only if it lies below the frontiers of all its homes.
-func (e *Engine) awaitFrontiers(t *transaction) bool {
-	for home := range (t.record.Homes &^ t.unfinished).All() {
-		if !e.GetFrontier(home).Covers(t.position) {
-			t.isSuspended = true
-			if e.links[home].uncovered.push(t); e.isResponder(t) {
-				e.sendCommand(home, 0, (*homeEngine).requestRun)
-			}
-			return true
-		}
-	}
-	return false
-}
-
-// requestRun is the command that has a Run follow the turn.
-func (e *homeEngine) requestRun() error {
-	e.output.isUrgent = true
-	return nil
-}
-
-// resumeCovered ends the waits of awaitFrontiers that the frontiers now allow.
-func (e *Engine) resumeCovered() {
-	for home := range e.localHomes.All() {
-		for uncovered := &e.links[home].uncovered; len(*uncovered) > 0 && e.GetFrontier(home).Covers((*uncovered)[0].position); {
-			e.resume(uncovered.pop())
-		}
 	}
 }
 
@@ -134,7 +78,7 @@ func (e *Engine) mergeLocalInputs(t *transaction) {
 }
 
 func (e *Engine) gatherAndExecute(t *transaction) error {
-	if t.gathered != t.record.Homes || e.awaitFrontiers(t) || e.postponeIfCheckpointOverdue(t) {
+	if t.gathered != t.record.Homes || e.postponeIfCheckpointOverdue(t) {
 		return nil
 	}
 	if t.isValidated {

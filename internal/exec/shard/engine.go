@@ -166,7 +166,6 @@ func (e *Engine) run(now txn.Time, mayStartHomes bool) error {
 		link.needsTurn, link.hasRemainingWork = link.needsTurn || link.hasRemainingWork, false
 	}
 	for hasRunTurns := true; hasRunTurns && e.failure == nil; {
-		e.resumeCovered()
 		e.prefetchReady()
 		if err := e.runReady(); err != nil {
 			return err
