@@ -39,6 +39,7 @@ The entries describe their own time. The [manual](../README.md#documentation) de
 - [Inputs and outcomes from another zone](input-failover.md)
 - [The version log](version-log.md)
 - [The cost of installing and checkpointing](installation-cost.md)
+- [Applying the logs at the full rate](apply-path.md)
 - [The cost of replaying a program](replay-cost.md)
 - [The work budget](work-budget.md)
 - [Large inputs and memory bounds](memory-bounds.md)
