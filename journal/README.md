@@ -30,6 +30,7 @@ The entries describe their own time. The [manual](../README.md#documentation) de
 - [Footprints from a dry run](reconnaissance.md)
 - [Keys that concurrent transactions move](moving-keys.md)
 - [Hot rows](hot-rows.md)
+- [Tails: ranges whose cost does not grow with their writers](tails.md)
 - [Reservations for starving transactions](reservations.md)
 - [The tails of two new applications](application-tails.md)
 - [Deciding a bounded add from two rows](bounded-add-decision.md)

@@ -2,8 +2,8 @@
 
 - **Symptom:** The [ledger workloads](../ledger-workload.md) have over 2% stale attempts and reach reservations. On real processes, clients then time out.
 - **Cause:** A guess that declines declares only its guard. Its retry can also make the gateway discard the statement's window.
-- **Why it is open:** Only the second cause is [fixed](#keeping-the-window).
-- **Test:** `TestKnownIssueF500` in `internal/test/sim` is the expected failure. `TestLedgerMeetsTargets` asserts the targets at rates that meet them.
+- **Outcome:** Fixed by [tails and a run without guards](../tails.md). The sections below describe the state before that.
+- **Test:** `TestLedgerMeetsTargets` in `internal/test/sim` asserts the targets at rates and seeds that missed them.
 
 ## Counts
 
