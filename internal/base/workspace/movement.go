@@ -50,8 +50,8 @@ type counter struct {
 // the zero value describes no dependence.
 type Movement struct {
 	counters map[accessGroup]counter
-	// BranchKeyCount is the size of the largest guess that had more keys than its predecessor. A smaller one may lack a branch.
-	BranchKeyCount int
+	// ShortGuessKeyCount is the size of the largest stale guess whose retry had more keys. A guess up to that size may lack a branch.
+	ShortGuessKeyCount int
 	// HasSufficed is set once counters and branches alone have explained a stale guess.
 	HasSufficed bool
 	// scatteredCountdown falls from scatteredGuessCount.
@@ -70,7 +70,7 @@ func (m Movement) Learn(earlier, latest *Accesses, scan ScanFunc) (_ Movement, i
 	if max(earlier.CountKeys()+len(earlier.spans), latest.CountKeys()+len(latest.spans)) > maxComparedKeyCount {
 		return m, false
 	}
-	next := Movement{counters: map[accessGroup]counter{}, BranchKeyCount: m.BranchKeyCount, scatteredCountdown: m.scatteredCountdown}
+	next := Movement{counters: map[accessGroup]counter{}, ShortGuessKeyCount: m.ShortGuessKeyCount, scatteredCountdown: m.scatteredCountdown}
 	maps.Copy(next.counters, m.counters)
 	removed, added := earlier.groupKeysMissingFrom(latest), latest.groupKeysMissingFrom(earlier)
 	if isExplained = len(added) > 0; isExplained {
@@ -102,7 +102,7 @@ func (m Movement) Learn(earlier, latest *Accesses, scan ScanFunc) (_ Movement, i
 		}
 	}
 	if latest.CountKeys() > earlier.CountKeys() {
-		next.BranchKeyCount = max(m.BranchKeyCount, latest.CountKeys())
+		next.ShortGuessKeyCount = max(m.ShortGuessKeyCount, earlier.CountKeys())
 	}
 	isExplained = isExplained && !hasOtherBounds(earlier, latest)
 	next.HasSufficed = m.HasSufficed || isExplained

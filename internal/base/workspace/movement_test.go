@@ -176,7 +176,7 @@ func recordEntries(t *testing.T, entryCount int64, accounts ...int64) *workspace
 func TestAdditionalAccountOfARetryIsNoMoveOfThePartition(t *testing.T) {
 	movement, _ := workspace.Movement{}.Learn(recordEntries(t, 20, 5), recordEntries(t, 22, 3, 5, 9), mapSource{}.Scan)
 	require.False(t, movement.IsScattered())
-	require.Equal(t, 3, movement.BranchKeyCount)
+	require.Equal(t, 1, movement.ShortGuessKeyCount)
 	for _, guessedCount := range []int64{0, 7} {
 		record := buildWithTails(recordEntries(t, guessedCount, 4, 4, 5), movement)
 		require.True(t, len(record.Footprint.Spans) == 2 && record.Footprint.Spans[0].IsTail && record.Footprint.Spans[1].IsTail)

@@ -61,7 +61,7 @@ func (w *writeCoordinator) declareFootprint(t *transaction, f *footprintState, g
 	}
 	isRowPending := guess.rows.hasPendingWrite || guess.rows.hasPendingAdd
 	mayLackBranch := !movement.IsScattered() && hint != nil && !isPassStep && !guess.erases && !t.skipsUntakenBranches &&
-		(f.staleCount > 0 || (isContended || isRowPending) && latest.CountKeys() < movement.BranchKeyCount)
+		(f.staleCount > 0 || (isContended || isRowPending) && latest.CountKeys() <= movement.ShortGuessKeyCount)
 	isScattered := isContended && movement.IsScattered()
 	if f.staleCount == 0 && !movement.HasCounters() && !mayLackBranch && !isScattered {
 		return g.buildFootprint(*latest, latest.CollectTakenHomes(), movement)
