@@ -130,15 +130,15 @@ func (c *connection) startUtility(s *statement) {
 
 // commitInteractive commits the open transaction, and counts that as the statement COMMIT.
 func (c *connection) commitInteractive() error {
-	s := &c.sessionStatistics
-	s.RequestStart, s.RetryCount = requeststats.ReadClock(), 0
+	s, start := &c.sessionStatistics, requeststats.ReadClock()
+	s.RequestStart, s.RetryCount = s.activity.GetTransactionStart(), 0 // any write since then can conflict
 	err := c.session.Commit()
 	class := requeststats.Commit
 	if err == nil && !c.transaction.hasWrite {
 		class = requeststats.ReadOnlyCommit
 	}
-	s.requestEnd = c.recordRequest(class, 1, s.RequestStart, err)
-	execution := statementstats.Execution{Duration: s.requestEnd - s.RequestStart, RetryCount: s.RetryCount, HasFailed: err != nil}
+	s.requestEnd = c.recordRequest(class, 1, start, err)
+	execution := statementstats.Execution{Duration: s.requestEnd - start, RetryCount: s.RetryCount, HasFailed: err != nil}
 	c.server.Statements.Table.Record(c.resolveText("COMMIT"), c.cancelKey.ProcessID, execution)
 	return err
 }

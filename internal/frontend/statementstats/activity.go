@@ -60,6 +60,9 @@ func (a *Activity) AwaitClient(state State, applicationName string, now time.Dur
 	a.mutex.Unlock()
 }
 
+// GetTransactionStart returns when the first statement of the open transaction started. Only the session may call it.
+func (a *Activity) GetTransactionStart() time.Duration { return a.transactionStart }
+
 // Describe returns the fields of a row that change during a session.
 func (a *Activity) Describe() pgcatalog.SessionActivity {
 	const maxNameLength = 63

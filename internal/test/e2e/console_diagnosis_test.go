@@ -34,6 +34,13 @@ func TestConsoleNamesSlowStatementsContentionAndCuts(t *testing.T) {
 	repeatUntilShown("statements", `\(total\)\s+SELECT pg_sleep\(\$1\), \$2\s+eu\s+[0.]*[1-9]`, runSlowRead)
 	repeatUntilShown("throughput", `reads [0.]*[1-9]\S*\s+writes 0\s`, runSlowRead)
 
+	// The two commits do not overlap, but their transactions do.
+	c.query("CREATE TABLE seats (id int PRIMARY KEY, n int)")
+	c.query("BEGIN; INSERT INTO seats VALUES (1, 0) ON CONFLICT DO NOTHING")
+	connect(t, cluster, "eu-a").query("INSERT INTO seats VALUES (1, 1)")
+	c.requireCode("40001", "COMMIT")
+	page.WaitForText("#contention", `public\.seats`)
+
 	// Each client has its own gateway, so none sees both sides of a conflict.
 	runConflicts := func() {
 		for range 5 {
