@@ -139,6 +139,9 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 		r.checkpoints = newCheckpointTracker(config.Topology, config.Topology.GetLocation(config.Self).Region, config.Retention)
 		r.checkpoints.zoneExecutors = listRetainedExecutors(config.Topology, config.Self)
 	}
+	if r.stream.Home == config.Topology.GetLocation(config.Self).Region {
+		group.SteadyTimeoutReduction = steadyTimeoutReduction
+	}
 	log, err := batchlog.Start(now, store, group, r.createWriter(config))
 	if err != nil {
 		return err

@@ -21,6 +21,8 @@ const (
 	fencingQuorumTimeout = 600 * time.Millisecond
 	// regionalQuorumTimeout leaves time for an election before the gateways refuse the home.
 	regionalQuorumTimeout = 800 * time.Millisecond
+	// steadyTimeoutReduction halves the writes that wait for a home log's election. They commit in one burst, which delays reads too.
+	steadyTimeoutReduction = 150 * time.Millisecond
 	// regionCampaignStagger separates the regions' campaigns by more than those of all zones plus a one-way delay.
 	// A split vote would double the wait.
 	regionCampaignStagger = 400 * time.Millisecond

@@ -27,6 +27,9 @@ type electionTimer struct {
 	// silence is the time without a leader. Time during which this process was stalled does not
 	// count, since the leader's messages may still be in the socket buffers.
 	silence, timeout time.Duration
+	// steadyMessageCount is the number of the leader's messages since its last gap. reduction is what that takes from the timeouts.
+	steadyMessageCount int
+	reduction          time.Duration
 	// announcedStall is what remains of the time that the leader has exempted from silence.
 	announcedStall time.Duration
 	// isEager is set on the preferred leader from its start, and on a leader from the end of its term,
@@ -60,13 +63,29 @@ func (g *Group) measureExcessRoundTrip() time.Duration {
 }
 
 func (g *Group) resetElectionTimer() {
-	g.timer.silence, g.timer.timeout = 0, g.config.MinElectionTimeout+g.measureExcessRoundTrip()
+	g.timer.silence, g.timer.reduction, g.timer.timeout = 0, 0, g.config.MinElectionTimeout+g.measureExcessRoundTrip()
 	if g.config.GetCampaignDelay != nil {
 		g.timer.timeout += g.config.GetCampaignDelay(cmp.Or(g.timer.lastLeader, g.config.PreferredLeader))
 	}
 	// Two candidates that disagree on the last leader may have equal delays, and must not split every vote.
 	if g.config.GetCampaignDelay == nil || g.role != raft.StateFollower {
 		g.timer.timeout += time.Duration(g.config.Rand.Int64N(int64(g.config.MaxElectionTimeout-g.config.MinElectionTimeout) + 1))
+	}
+}
+
+// observeLeaderMessage restarts the timer. It is shorter after a long run of messages that were each far less than a heartbeat
+// interval apart, which neither an idle log nor an overloaded machine produces.
+func (g *Group) observeLeaderMessage(now txn.Time) {
+	const minSteadyMessageCount = 100
+	timer := &g.timer
+	g.measureSilence(now)
+	if timer.steadyMessageCount++; timer.silence >= g.config.HeartbeatInterval*4/5 {
+		timer.steadyMessageCount = 0
+	}
+	g.resetElectionTimer()
+	if timer.steadyMessageCount >= minSteadyMessageCount {
+		timer.reduction = g.config.SteadyTimeoutReduction
+		timer.timeout -= timer.reduction
 	}
 }
 
@@ -113,7 +132,7 @@ func (g *Group) tickElectionTimer(now txn.Time) error {
 			return g.node.ForgetLeader()
 		}
 		return g.node.Campaign()
-	case timer.silence >= g.config.MinElectionTimeout && g.leader != 0:
+	case timer.silence >= g.config.MinElectionTimeout-timer.reduction && g.leader != 0:
 		g.hasWork = true
 		return g.node.ForgetLeader()
 	}
@@ -140,7 +159,7 @@ func (g *Group) getElectionDeadline() txn.Time {
 	}
 	limit := timer.timeout
 	if g.leader != 0 {
-		limit = g.config.MinElectionTimeout
+		limit = g.config.MinElectionTimeout - timer.reduction
 	}
 	// The extra microsecond rounds the remaining time up to the clock's resolution.
 	return min(timer.tickedAt.Add(limit-timer.silence+time.Microsecond), timer.tickedAt.GetNextMultiple(g.config.HeartbeatInterval))

@@ -52,6 +52,8 @@ type GroupConfig struct {
 	// GetCampaignDelay, unless nil, replaces a follower's jitter. It postpones this replica's campaigns, but not its votes for others.
 	// lastLeader is the preferred leader until the replica has known another.
 	GetCampaignDelay func(lastLeader txn.NodeID) time.Duration
+	// SteadyTimeoutReduction shortens the election timeouts of a follower whose leader has been sending without gaps.
+	SteadyTimeoutReduction time.Duration
 	// QuorumTimeout, unless 0, is how long a leader keeps sending without hearing a quorum.
 	QuorumTimeout time.Duration
 	// RegionVoters lists the voters in this replica's region, if the group spans regions.
@@ -203,8 +205,7 @@ func (g *Group) Step(now txn.Time, m message.Message) error {
 		g.observePreVoteResponse(decoded)
 	}
 	if isFromLeader && decoded.GetTerm() >= g.log.state.term {
-		g.measureSilence(now)
-		g.resetElectionTimer()
+		g.observeLeaderMessage(now)
 	}
 	if kind == raftpb.MsgHeartbeat {
 		g.lastAcknowledgement = acknowledgement{}

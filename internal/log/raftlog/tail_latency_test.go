@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // advanceWithStalls appends an entry every 5 ms, and stops the replicas that isStalled selects without losing their messages.
@@ -68,4 +69,19 @@ func TestLeadershipDoesNotCycleIfLeadingCausesTheStalls(t *testing.T) {
 	require.EqualValues(t, 2, c.advanceWithStalls(handoverInterval, func(index int, elapsed time.Duration) bool {
 		return c.replicas[index].group.GetStatus().IsLeader && elapsed%stallPeriod < 80*time.Millisecond
 	}))
+}
+
+func TestOnlyALeaderWithoutGapsIsReplacedEarly(t *testing.T) {
+	for gap, expectsElection := range map[time.Duration]bool{0: true, 45 * time.Millisecond: false} {
+		c := newTestCluster(t)
+		for _, r := range c.replicas {
+			r.group.config.SteadyTimeoutReduction = 150 * time.Millisecond
+			r.group.config.GetCampaignDelay = func(txn.NodeID) time.Duration { return time.Duration(r.group.self) * 20 * time.Millisecond }
+		}
+		c.electPreferredLeader()
+		changeCount := c.advanceWithStalls(1250*time.Millisecond, func(index int, elapsed time.Duration) bool {
+			return index == 0 && (elapsed >= time.Second || elapsed%(2*stallPeriod) < gap)
+		})
+		require.Equal(t, expectsElection, changeCount == 1, "gap %v", gap)
+	}
 }
