@@ -20,6 +20,7 @@ The entries describe their own time. The [manual](../README.md#documentation) de
 - [Running on the median of the zones' clocks](median-clock.md)
 - [Logging write sets when nothing conflicts](resolver.md)
 - [Replacing a slow leader](slow-leader.md)
+- [Bypassing a slow machine](slow-machines.md)
 - [Work between other regions while the global leader's region is slow](slow-region.md)
 - [Region phases and the append interval under load](region-phases.md)
 - [Peer transport](peer-transport.md)
