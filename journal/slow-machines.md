@@ -53,13 +53,15 @@ so the followers exchange their acknowledgements instead. Two details are needed
 - A one-way notice could arrive after its sender had lost its disk and rejoined without the entry. So only the sender of a query commits. This case is reasoned, and has no test.
 
 Real runs then still missed the target. A timeline in steps of 20 ms showed a second hump of read latency *after* the election, when 1,700 waiting writes committed at once.
-A shorter timeout halves that burst. It applies only after a run of messages without gaps, so that an overloaded machine has no more elections than before.
+A shorter timeout halves that burst. It applies only after a run of messages without gaps, which an overloaded machine rarely sends.
 
 | Leader killed or paused at 5,000 a second | Worst second: read p99, ms | Write p99, ms |
 |---|---|---|
 | Timeout of 300 ms | 42, 75, 58, 59, 35 | 374 to 413 |
 | 150 ms, always (one run) | 28 | 207 |
+| 150 ms without gaps (chosen) | 53, 38, 289, 33, 35, 56 | 228 to 284 |
 
+So writes gain, but the gain of reads is within the noise, and their target of 50 ms was met in only three runs of six. The run with 289 had a healthy p99 of 92.
 Four further runs with 300 ms had 74 to 382 ms, but their healthy p99 was already 57 to 678.
 
 ## Admission
