@@ -31,7 +31,7 @@ The next table has two regions, alternating runs of 3 to 4 s, and builds that di
 | `tpcc --size 1` at 800, all local | 4,491; 4,194; 4,048 | 4,234; 4,447; 4,174 |
 | `fulfillment` at 2,000 | 2,663; 2,713; 2,332 | 2,752; 2,546; 2,909 |
 | `fulfillment` again, keeping its windows during a lookahead | 2,428; 2,472; 2,517 | 2,559; 2,806; 2,471 |
-| `fulfillment` again, with fewer runs without guards, on a busier VM | 2,585; 2,938; 3,072 | 2,660; 2,872 |
+| `fulfillment` again, with fewer runs without guards, on a busier VM | 2,585; 2,938; 3,072 | 2,660; 2,872; my time limit ended the third |
 
 On an idle 32-core VM, six regions with one node a zone completed all 10,000 a second in three runs of `b5f1124`: 0.02% stale, 1,383 to 1,509 µs, and a local p99 of 195 ms.
 On the 12 cores, `ledger-upsert` completed 7,991 of 9,000 offered, and `ledger-declines` 9,875 of 24,000, with 5,031 unknown outcomes.
