@@ -58,3 +58,12 @@ On the 12 cores, `ledger-upsert` completed 7,991 of 9,000 offered, and `ledger-d
   only 4,333 for 1,888 µs in another. At that cost, six regions need more than 32 cores for 10,000 a second.
 - A program that reads more than the last row below a counter still reads all rows of the writers queued before it.
 - A counter that falls gets no window any more, only the lookahead.
+
+## Six regions on an idle machine
+
+`ledger` ran at 10,000 a second with Zipf(1.1) and 20% cross-border, three times in each layout, on 32 cores. The invariants held, nothing timed out, and 0.02 to 0.03% of the attempts were stale.
+
+| Nodes a zone; build | Completed a second | Server µs | Local p99, ms |
+|---|---|---|---|
+| 1; `b5f1124` | 10,002; 10,001; 9,999 | 1,477; 1,509; 1,383 | 195; 195; 197 |
+| 2; `a2cb8a9` | 7,560; 9,366; 10,018 | 2,909; 2,462; 2,257 | 4,112; 1,625; 261 |
