@@ -126,7 +126,7 @@ func checkRepairs(t *testing.T, cluster *devtest.Cluster) {
 func checkVerdicts(t *testing.T, cluster *devtest.Cluster) {
 	c, abroad := connect(t, cluster, "eu-a-1"), connect(t, cluster, "us-b-1")
 	countValidated := func() float64 { return readMetric(t, cluster.GetNode("eu-a-1"), "domicile_validated_commits_total") }
-	abroad.query("INSERT INTO owners VALUES ('us', 1, 1, 1000000, 'Dan')")
+	abroad.query("INSERT INTO owners VALUES ('us', 1, 1, 1000000, 'Dan'), ('us', 2, -2, 0, 'Eli')")
 	id := 5000
 	for _, format := range []string{
 		"UPDATE owners SET code = %d WHERE home = 'us' AND id = 1 RETURNING code",
@@ -145,6 +145,13 @@ func checkVerdicts(t *testing.T, cluster *devtest.Cluster) {
 	c.query("INSERT INTO cards SELECT home, id, 1, name FROM owners WHERE home = 'us' AND id = 1")
 	c.requireRows("Bob", "UPDATE owners SET code = 2 WHERE home = 'us' AND id = 1; UPDATE owners SET code = 0 WHERE home = 'eu' AND id = 2 RETURNING name")
 	require.Equal(t, validatedCount, countValidated(), "these transactions need a replay")
+	// The home of these two rows measures their personal values before its log gets the record.
+	waitUntil(t, "the logs have the verdicts of a record with measured values", func() bool {
+		id++
+		c.query(fmt.Sprintf("UPDATE owners SET code = 10 * %d + id WHERE home = 'us' AND id IN (1, 2)", id))
+		return countValidated() > validatedCount
+	})
 	abroad.continueSession(c)
+	abroad.requireRows("Eli", "SELECT name FROM owners WHERE home = 'us' AND id = 2")
 	abroad.requireRows("Dan", "SELECT name FROM cards WHERE home = 'us' AND owner_id = 1")
 }
