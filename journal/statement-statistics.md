@@ -25,3 +25,16 @@ A missed purge deadline is remembered only in memory; `domicile.erasures` has th
 
 ## Cost
 
+Commit 055517e8 was compared with a build whose hooks return at once, on three regions of three nodes, with
+`domicile bench --riders 30000 --duration 22s --max-connections 1500`. Every run passed its invariants. The machine's other cores were heavily loaded.
+
+| Server CPU for each transaction, in us | With statistics | Without | Difference |
+|---|---|---|---|
+| Alternating on 12 reserved cores, minutes apart, `--rate 2500` | 1,898, 1,910, 1,937 | 1,799, 1,783, 1,743 | +5.5%, +7.1%, +11.1% |
+| Both at once on shared cores, `--rate 2000` | 1,489, 1,609, 1,882, 1,724 | 1,488, 1,627, 1,893, 1,715 | +0.1%, -1.1%, -0.6%, +0.5% |
+
+The two methods disagree. In the CPU profiles of the alternating runs the hooks have 0.36% of the samples, and all of `pgwire`, which calls them, has 43.5 s with
+them and 43.9 s without. Of the 10.7 s of difference, 8.7 s is in system calls, of which the hooks make none. That suggests the load of the machine, but the
+sign was the same three times and the cause was not found. The limit of 2% still needs alternating runs on an idle machine.
+
+Reading `pg_stat_statements` took 32 ms for 2,035 statements (a single run).
