@@ -8,6 +8,12 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
+// CrossBorderWriteSetsVariable names the environment variable that, if it is 1, makes a gateway offer the write sets of its
+// cross-border records. Two thirds of them then need no replay, which saves 5 to 10% of a zone's cost. It is off by default
+// because a verdict compares versions, not values: a wrong copy of a foreign row would replace the correct one in its home, and
+// no digest would differ. Turn it on once the homes compare the rows that were read. See journal/repair-and-verdicts.md.
+const CrossBorderWriteSetsVariable = "DOMICILE_CROSS_BORDER_WRITE_SETS"
+
 // txn.Verdict.Writes is a sequence of effects. Each is the index of a key in the record's footprint, and then its row or
 // its deltas, according to the key's mode. So the Writes of several homes can be concatenated.
 

@@ -43,6 +43,16 @@ func (c client) requireDivergenceError(text string) {
 
 func TestTwoDivergedRegionsStopServingEachOthersHomes(t *testing.T) {
 	t.Parallel()
+	for _, writingGateway := range []string{"eu-a", "us-a"} {
+		t.Run(writingGateway, func(t *testing.T) {
+			t.Parallel()
+			checkDivergedRegions(t, writingGateway)
+		})
+	}
+}
+
+// checkDivergedRegions changes the stored rows of us, and then updates them through writingGateway.
+func checkDivergedRegions(t *testing.T, writingGateway string) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, NodesPerZone: 2, CheckpointInterval: time.Second}})
 	listNodes := func(region string) []devcluster.Node {
 		nodes, err := cluster.ReadManifest().SelectNodes(region)
@@ -64,8 +74,7 @@ func TestTwoDivergedRegionsStopServingEachOthersHomes(t *testing.T) {
 	require.Equal(t, 6, replacedCount)
 	restartAllNodes(t, cluster)
 	connect(t, cluster, "us-a").requireRows("modified;modified", `SELECT body FROM notes WHERE home <> 'world'`)
-	// The log of world gives no verdicts, so each region replays this on its own rows. A write set would make them equal again.
-	connect(t, cluster, "eu-a").query(`UPDATE notes SET body = body || '!' WHERE home IN ('eu', 'us') AND id = (SELECT id FROM notes WHERE home = 'world')`)
+	connect(t, cluster, writingGateway).query(`UPDATE notes SET body = body || '!' WHERE home IN ('eu', 'us') AND id = 1`)
 
 	requireRefusals := func(region, foreignHome string) {
 		for _, node := range listNodes(region) {
@@ -90,6 +99,7 @@ func TestTwoDivergedRegionsStopServingEachOthersHomes(t *testing.T) {
 		}
 		requireRefusals(region, foreignHome)
 	}
+	connect(t, cluster, "eu-a").requireRows("original!", `SELECT body FROM notes WHERE home = 'eu'`)
 
 	// Without eu, no comparison can find the difference again.
 	waitForCheckpoints(t, cluster, 2)

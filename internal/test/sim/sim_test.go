@@ -54,7 +54,7 @@ func requireFailingSeed(t *testing.T, expected string, deriveOptions func(seed u
 func TestClusterMatchesSerialExecution(t *testing.T) {
 	deriveOptions := func(seed uint64) sim.Options {
 		options := sim.DeriveOptions(seed)
-		options.HasClientTimeouts = *hasClientTimeouts
+		options.HasClientTimeouts, options.ReplaysCrossBorderRecords = *hasClientTimeouts, (seed+1)%4 < 2
 		return options
 	}
 	runSeeds(t, *seedCount, deriveOptions, func(t *testing.T, summary sim.Summary) {

@@ -68,7 +68,7 @@ func bindProgram(encoded []byte) workspace.Evaluator {
 
 // speculate returns the write set that a gateway would offer with record, or nil.
 func (g *guessSource) speculate(record *txn.Record) *workspace.Speculation {
-	if homes := record.Footprint.CollectHomes(); homes == 0 {
+	if homes := record.Footprint.CollectHomes(); homes == 0 || g.simulation.options.ReplaysCrossBorderRecords && homes != txn.NewHomeSet(g.node.region) {
 		return nil
 	}
 	defect := g.simulation.options.Defect

@@ -49,8 +49,9 @@ type attempt struct {
 
 // dryRunner turns calls into submissions, with the steps of a gateway. It is not goroutine-safe.
 type dryRunner struct {
-	database *referenceDatabase
-	prepared map[string]*sql.Prepared
+	database    *referenceDatabase
+	prepared    map[string]*sql.Prepared
+	hasVerdicts bool
 }
 
 func convertArguments(arguments []any) []value.Value {
@@ -152,7 +153,7 @@ func (r *dryRunner) completeAttempt(a *attempt, frontier txn.Seal, mode sql.RunM
 	case isLocal:
 		resolved := record.BuildResolved(&speculation.Writes, shard.SelectExecutingBucket(&record.Footprint))
 		a.Resolution = txn.Resolution{Record: resolved.Encode(), ReadSet: speculation.ReadSet.Encode(), Inputs: speculation.Inputs}
-	default:
+	case r.hasVerdicts:
 		a.homeResolutions = speculation.BuildHomeResolutions(record)
 	}
 	a.Record, a.result = record.Encode(), encodeResult(result)
