@@ -27,6 +27,8 @@ The repetition replaces the undo log of the savepoints. A saved state from befor
 
 `TestRowLocks` runs 40 contended blocks in each of eight forms through four gateways, and none gets 40001.
 
+The tester found that a waiter returned a value that was erased during its wait, if the holder rolled back. A statement that uses personal values now runs again after any wait.
+
 ## Timing
 
 These are single 3 s runs of `pgbench`, on one region of nine nodes with 12 cores to itself. Each block locks one row, and updates or deletes it. None failed.

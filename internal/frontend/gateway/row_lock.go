@@ -46,7 +46,7 @@ func (c *lockCollector) ObserveLock(key txn.Key, clause txn.LockClause) {
 func (c *lockCollector) ObserveSkip(row txn.RowHash) { c.isSkipped[row] = true }
 
 // runLockingCall runs bound as the next call of t, and then acquires the locks that it has selected. It runs bound again
-// if it must skip a row, or if a previous holder has committed above the snapshot.
+// if it must skip a row, if a previous holder has committed above the snapshot, or if a value may have been erased during a wait.
 func (s *session) runLockingCall(t *interactiveTransaction, bound *sql.Call) (_ *sql.Result, callError error) {
 	held, earlierCallCount := &s.rowLocks, len(s.listFunctionCalls())
 	defer func() {
@@ -71,7 +71,9 @@ func (s *session) runLockingCall(t *interactiveTransaction, bound *sql.Call) (_ 
 				return nil, err
 			}
 		}
-		if answer.Status != rowlock.Skipped && position == t.source.snapshot.position {
+		if answer.HasWaited && bound.Prepared.UsesPersonal {
+			t.source.expireValues()
+		} else if answer.Status != rowlock.Skipped && position == t.source.snapshot.position {
 			held.keepLocks(collector.locks, t.sql.CountSavepoints())
 			bound.RowLocks.SkippedRows = slices.Sorted(maps.Keys(collector.isSkipped))
 			return result, failure

@@ -213,7 +213,7 @@ func (t *table) acquireLocks(o *ownerState) {
 			o.result.Status = Deadlocked
 			return
 		default:
-			r.waiters, o.awaited = append(r.waiters, c), r
+			r.waiters, o.awaited, o.result.HasWaited = append(r.waiters, c), r, true
 			return
 		}
 	}

@@ -29,7 +29,7 @@ func TestWaitersAreServedInOrderWithTheLastCommit(t *testing.T) {
 	release := request{sequence: 2, commit: txn.Position{Time: 9}}
 	locks.handleRequest(now, release)
 	locks.handleRequest(now, newUpdateRequest(0, 1, 7))
-	require.Equal(t, Result{Status: Granted, LastCommit: release.commit}, locks.getResult(1))
+	require.Equal(t, Result{Status: Granted, HasWaited: true, LastCommit: release.commit}, locks.getResult(1))
 	require.Len(t, locks.relations[0][7].waiters, 1, "the delayed request is ignored")
 
 	locks.handleRequest(now.Add(leaseDuration-repeatInterval), newUpdateRequest(2, 1, 7))

@@ -70,6 +70,8 @@ const (
 // Result is the answer to a request.
 type Result struct {
 	Status Status
+	// HasWaited is set once the request has been in a queue.
+	HasWaited bool
 	// LastCommit covers the commits of the earlier holders of the rows.
 	LastCommit txn.Position
 	// BusyRows is set with Skipped. It has the rows with a conflict, and others of their relations that would have one.
@@ -86,6 +88,7 @@ func (p *reply) encode() (w codec.Writer) {
 	p.owner.Encode(&w)
 	w.PutUint(p.sequence)
 	w.PutByte(byte(p.Status))
+	w.PutBool(p.HasWaited)
 	p.LastCommit.Encode(&w)
 	codec.PutList(&w, p.BusyRows, txn.RowHash.Encode)
 	return w
@@ -94,6 +97,6 @@ func (p *reply) encode() (w codec.Writer) {
 func decodeReply(encoded []byte) (reply, error) {
 	r := codec.NewReader(encoded)
 	p := reply{owner: txn.DecodeID(&r), sequence: r.GetUint()}
-	p.Result = Result{Status: Status(r.GetByte()), LastCommit: txn.DecodePosition(&r), BusyRows: codec.GetList(&r, txn.DecodeRowHash)}
+	p.Result = Result{Status: Status(r.GetByte()), HasWaited: r.GetBool(), LastCommit: txn.DecodePosition(&r), BusyRows: codec.GetList(&r, txn.DecodeRowHash)}
 	return p, r.Finish()
 }

@@ -128,6 +128,26 @@ func TestRowLocks(t *testing.T) {
 		b.requireRows("0", "ROLLBACK TO attempt; SELECT balance"+first)
 	})
 
+	run("a value that is erased during the wait is not returned", func(t *testing.T, a, b client) {
+		a.query("BEGIN; SELECT" + first + "FOR SHARE")
+		var waiter errgroup.Group
+		var owner string
+		waiter.Go(func() (err error) {
+			owner, err = b.tryQuery("BEGIN; SELECT owner" + first + "FOR UPDATE")
+			return err
+		})
+		eraser := connect(t, cluster, "eu-c-1")
+		waitUntil(t, "the waiter is queued", func() bool {
+			_, err := eraser.tryQuery("BEGIN; SELECT" + first + "FOR SHARE NOWAIT")
+			eraser.query("ROLLBACK")
+			return getCode(err) == "55P03"
+		})
+		eraser.query("CALL domicile.erase('wallets', 'eu', 1)")
+		a.query("ROLLBACK")
+		require.Equal(t, "40001", getCode(waiter.Wait()), "the snapshot precedes the erasure")
+		require.NotContains(t, owner, "canary")
+	})
+
 	run("deadlock", func(t *testing.T, a, b client) {
 		a.query("BEGIN; SELECT" + first + "FOR UPDATE")
 		b.query("BEGIN; SELECT" + second + "FOR UPDATE")
