@@ -38,6 +38,15 @@ func TestRestartedResolversMatchSerialExecution(t *testing.T) {
 	runSeeds(t, max(*seedCount/3, 1), deriveOptions, func(t *testing.T, summary sim.Summary) { require.Positive(t, summary.ResolvedCount) })
 }
 
+func TestFragmentsOfOneTimeMatchSerialExecution(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, 2, func(seed uint64) sim.Options {
+		options := deriveResolverOptions(seed)
+		options.HasTiedFragments = true
+		return options
+	}, func(t *testing.T, summary sim.Summary) { require.Positive(t, summary.ValidatedCount) })
+}
+
 func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 	t.Parallel()
 	// A stale read may change the writes of a record, or only its results.
@@ -77,6 +86,7 @@ func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 			requireFailingSeed(t, test.expected, func(seed uint64) sim.Options {
 				options := deriveResolverOptions(seed)
 				options.Defect, options.RestartsResolvers = test.defect, test.defect == sim.IgnoreFloor || test.defect == sim.ValidateWithoutHistory
+				options.HasTiedFragments = test.defect == sim.IgnoreTieBreak
 				return options
 			})
 		})

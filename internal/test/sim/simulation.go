@@ -103,6 +103,8 @@ type Options struct {
 	HasClientTimeouts bool
 	// HasResolverLoad adds inserts, locking reads, interactive transactions, slow gateways and early fragments.
 	HasResolverLoad bool
+	// HasTiedFragments adds conflicting cross-border transactions with one time to that load.
+	HasTiedFragments bool
 	// HasBlindErasures makes erasures frequent and blind, and gives each a further operation in its home.
 	HasBlindErasures bool
 	// In the scenario SlowRegion, AddedRoundTrip slows the region that is SlowRegionOffset after that of the

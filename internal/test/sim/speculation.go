@@ -124,6 +124,10 @@ func (s *simulation) startResolverTransaction(t *clientTransaction) {
 		s.startRepairBurst(n)
 	case 5, 6:
 		s.startVerdictBurst()
+	case 7:
+		if s.options.HasTiedFragments {
+			s.startTiedFragments()
+		}
 	}
 	s.submit(t)
 }

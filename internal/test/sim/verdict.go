@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -96,7 +98,7 @@ func buildValidatedWriteSet(record *txn.Record, encoded []byte) (*txn.WriteSet, 
 // startVerdictBurst submits cross-border transactions on rows that little else writes, so that many get their verdicts. They
 // come from any gateways, and may all reserve one time.
 func (s *simulation) startVerdictBurst() {
-	const firstID, rowCount, commonTimeInterval = -100, 12, 400_000
+	const firstID, rowCount = -100, 12
 	id, hasCommonTime := firstID-s.random.Int64N(rowCount), s.random.IntN(3) == 0
 	for range 1 + s.random.IntN(2) {
 		s.nextReferenceSerial++
@@ -113,8 +115,28 @@ func (s *simulation) startVerdictBurst() {
 			t.program.Operations = append(t.program.Operations, o)
 		}
 		if hasCommonTime {
-			t.positionLead = ((s.now/commonTimeInterval + 2) * commonTimeInterval).Sub(n.readClock(s.now))
+			t.positionLead = s.computeLeadToCommonTime(n)
 		}
+		s.submit(t)
+	}
+}
+
+func (s *simulation) computeLeadToCommonTime(n *node) time.Duration {
+	const interval = 400_000
+	return ((s.now/interval + 2) * interval).Sub(n.readClock(s.now))
+}
+
+// startTiedFragments submits two transactions that read and write the same new rows, and that only their tie-breaks order.
+func (s *simulation) startTiedFragments() {
+	id := -1000 - int64(s.nextReferenceSerial)
+	for amount := range int64(2) {
+		s.nextReferenceSerial++
+		t := &clientTransaction{node: s.pickNode()}
+		for home := range s.topology.GetRegions().All() {
+			key := txn.NewKey(home, accounts).AppendInt(id)
+			t.program.Operations = append(t.program.Operations, operation{Kind: readValue, Key: key}, operation{Kind: writeValue, Key: key, Amount: amount})
+		}
+		t.positionLead = s.computeLeadToCommonTime(t.node)
 		s.submit(t)
 	}
 }
