@@ -166,7 +166,7 @@ SELECT '{}'::jsonb - ARRAY['a']
 ? SELECT 'a' ~<~ 'b'
 ? SELECT max(ARRAY[v]) FROM cells
 SELECT var_pop(1) OVER ()
-? SELECT corr(v, id) FILTER (WHERE true) FROM cells
+SELECT corr(v, id ORDER BY id) FILTER (WHERE true) FROM cells
 ? SELECT rank(1) WITHIN GROUP (ORDER BY v) FROM cells
 SELECT * FROM jsonb_each('{}')
 ? SELECT 1 OPERATOR(public.+) 1

@@ -12,7 +12,7 @@ SELECT city FROM rides GROUP BY city HAVING percentile_disc(0.5) WITHIN GROUP (O
 ! SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY id, lat) FROM rides
 ! SELECT mode(1) WITHIN GROUP (ORDER BY id) FROM rides
 ! SELECT id FROM rides WHERE mode() WITHIN GROUP (ORDER BY id) = 1
-SELECT city, corr(fare, id), covar_samp(fare, lat), regr_slope(fare, id), regr_intercept(fare, id), regr_count(fare, id) FROM rides GROUP BY city ORDER BY 1
+SELECT city, corr(fare, id ORDER BY id), covar_samp(fare, lat ORDER BY id), regr_slope(fare, id ORDER BY id), regr_intercept(fare, id ORDER BY id), regr_count(fare, id) FROM rides GROUP BY city ORDER BY 1
 SELECT id, regr_r2(fare, id) OVER (ORDER BY id ROWS 3 PRECEDING) FROM rides ORDER BY id
 SELECT id, round((2 * 6371 * asin(sqrt(sin(radians(lat - 48.85) / 2) ^ 2 + cos(radians(lat)) * cosd(48.85) * sin(radians(lon - 2.35) / 2) ^ 2)))::numeric, 6) km FROM rides ORDER BY km LIMIT 5
 SELECT to_char(fare, 'FM$9,990.00'), to_char(-fare, '999G999D99PR'), to_char(id, '000th'), age('2025-03-01', to_date(day, 'DD/MM/YYYY')), log(2, id), log(fare + 1) FROM rides ORDER BY id
