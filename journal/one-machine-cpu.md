@@ -37,3 +37,14 @@ Pinning gained no more than `SCHED_BATCH`, and would waste the cores of the smal
 - Fewer batches would lower the CPU for a transaction. Near saturation they did not, because a busy node batches by
   itself: the time saved went into smaller batches of reads.
 - Garbage collection was a large cost. Tripling the heap changed nothing.
+
+## After the redesign of the request and apply paths
+
+Nine nodes at 15,000 a second cost 0.74 times as much as `74db538` at `b5f1124` (808 to 829 µs), but 0.85 times at `b72778c` (898 to 920). Both are medians of three alternating runs.
+Between them the log began to seal every 5 ms, which cost 11 to 111 µs by itself, and read index messages began to go first, which cost 2 to 3%. Both trade CPU for latency, and the
+write limit now holds in two of three runs. The rest was not attributed. `hot-account` and `transfers` cost 26% and 17% more than in the release, by their medians, and 1% and 4% more in the quietest pair.
+They run above 5,000 records a second, so the cadence is the first suspect.
+
+With 36 nodes at 5,000 a second, system calls take 33% of the profile, executors' turns 18%, log passes 13% and Go's scheduler 10%. Those shares overlap.
+
+One `domicile check` run with seed 520, on 24 nodes of an overloaded machine, had a 40003 outside any fault. Its history was not kept, and it was not explained.

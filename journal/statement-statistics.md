@@ -38,3 +38,5 @@ them and 43.9 s without. Of the 10.7 s of difference, 8.7 s is in system calls, 
 sign was the same three times and the cause was not found. The limit of 2% still needs alternating runs on an idle machine.
 
 Reading `pg_stat_statements` took 32 ms for 2,035 statements (a single run).
+
+Commit `ab23eac0` has the build without hooks.
