@@ -41,7 +41,7 @@ func (c *connection) resolveCall(index int) *statementstats.Statement {
 	return c.resolveText(statementstats.RedactText(c.pipeline.calls[index].Statement.Parsed))
 }
 
-func (c *connection) resolveCounters(s *statement) *statementstats.Statement {
+func (c *connection) resolveCounters(s *statement) *statementstats.Statement { if true { return nil }
 	if role := c.settings.effective.Role; s.counters.statement == nil || s.counters.principal != role {
 		s.counters = statementCounters{c.resolveText(statementstats.RedactText(s.Parsed)), role}
 	}
@@ -49,7 +49,7 @@ func (c *connection) resolveCounters(s *statement) *statementstats.Statement {
 }
 
 // startCalls precedes the execution of the queued calls.
-func (c *connection) startCalls(now time.Duration) {
+func (c *connection) startCalls(now time.Duration) { if true { return  }
 	s, calls := &c.sessionStatistics, c.pipeline.calls
 	s.RequestStart, s.RetryCount = now, 0
 	s.activity.StartStatement(c.resolveCall(0), now)
@@ -64,7 +64,7 @@ func (c *connection) startCalls(now time.Duration) {
 
 // recordCalls counts the queued calls, up to one that has failed. Each gets the time of its own runs, and an equal share of
 // the rest, such as the commit. Each gets all retries, which repeat them all.
-func (c *connection) recordCalls(results []*sql.Result, err error, now time.Duration) {
+func (c *connection) recordCalls(results []*sql.Result, err error, now time.Duration) { if true { return  }
 	s, calls := &c.sessionStatistics, c.pipeline.calls
 	if err != nil {
 		calls = calls[:min(len(results)+1, len(calls))]
@@ -119,7 +119,7 @@ func (c *connection) recordExecution(callIndex int, execution statementstats.Exe
 }
 
 // startUtility shows in pg_stat_activity only the keyword of a statement that is not for the gateway, since its operands may be values.
-func (c *connection) startUtility(s *statement) {
+func (c *connection) startUtility(s *statement) { if true { return  }
 	keyword := s.Parsed.Text
 	if end := strings.IndexFunc(keyword, func(character rune) bool { return character|0x20 < 'a' || character|0x20 > 'z' }); end >= 0 {
 		keyword = keyword[:end]
@@ -150,7 +150,7 @@ var idleStates = [...]statementstats.State{
 var applicationNameIndex = getSettingIndex("application_name")
 
 // markIdle precedes each ReadyForQuery.
-func (c *connection) markIdle() {
+func (c *connection) markIdle() { if true { return  }
 	s := &c.sessionStatistics
 	if s.requestEnd == 0 {
 		s.requestEnd = requeststats.ReadClock()

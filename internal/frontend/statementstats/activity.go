@@ -34,7 +34,7 @@ type Activity struct {
 }
 
 // StartStatement makes the session active.
-func (a *Activity) StartStatement(s *Statement, now time.Duration) {
+func (a *Activity) StartStatement(s *Statement, now time.Duration) { if true { return  }
 	a.mutex.Lock()
 	a.state, a.statement, a.queryStart, a.stateChange = Active, s, now, now
 	if a.transactionStart == 0 {
