@@ -35,7 +35,10 @@ func newDevCommand() *cobra.Command {
 		newClusterCommand("status --dir D", "Show the nodes and the active faults", 0, 0, runStatus),
 		newClusterCommand("cut --dir D A [B]", "Cut A from everything else, or from B", 1, 2, runCut),
 		newClusterCommand("delay --dir D A DURATION", "Add one-way delay to A's links", 2, 2, runDelay),
-		newClusterCommand("heal --dir D", "Remove all cuts and delays", 0, 0, runHeal),
+		newClusterCommand("lossy --dir D A PERCENT", "Lose PERCENT of the packets on A's links", 2, 2, runLossy),
+		newClusterCommand("slow --dir D A [PERCENT]", "Stop A's nodes for PERCENT ms of every 100 (default 80)", 1, 2, runSlow),
+		newClusterCommand("slow-disk --dir D A DURATION", "Add DURATION to each sync of A's nodes", 2, 2, runSlowDisk),
+		newClusterCommand("heal --dir D", "Undo cut, delay, lossy, slow and slow-disk", 0, 0, runHeal),
 		newProcessCommand("stop", "Send SIGTERM to A's nodes, and wait until they have drained", "stopped", (*devcluster.Cluster).Stop),
 		newProcessCommand("kill", "Send SIGKILL to A's nodes", "killed", (*devcluster.Cluster).Kill),
 		newProcessCommand("power-off", "Kill A's nodes and delete their marks, as a reboot does", "powered off", (*devcluster.Cluster).PowerOff),
@@ -107,11 +110,53 @@ func runCut(command *cobra.Command, cluster *devcluster.Cluster, arguments []str
 }
 
 func runDelay(command *cobra.Command, cluster *devcluster.Cluster, arguments []string) error {
-	delay, err := time.ParseDuration(arguments[1])
+	delay, err := parseDurationArgument(arguments[1])
 	if err != nil {
-		return fmt.Errorf("invalid DURATION %q: expected a number with a unit, such as 800ms", arguments[1])
+		return err
 	}
 	return cluster.Delay(command.Context(), arguments[0], delay)
+}
+
+func runSlowDisk(command *cobra.Command, cluster *devcluster.Cluster, arguments []string) error {
+	delay, err := parseDurationArgument(arguments[1])
+	if err != nil {
+		return err
+	}
+	return cluster.DelaySyncs(command.Context(), arguments[0], delay)
+}
+
+func runSlow(command *cobra.Command, cluster *devcluster.Cluster, arguments []string) (err error) {
+	pausePercent := float64(devcluster.DefaultPausePercent)
+	if len(arguments) == 2 {
+		if pausePercent, err = parsePercentArgument(arguments[1]); err != nil {
+			return err
+		}
+	}
+	return cluster.Throttle(command.Context(), arguments[0], pausePercent)
+}
+
+func runLossy(command *cobra.Command, cluster *devcluster.Cluster, arguments []string) error {
+	lossPercent, err := parsePercentArgument(arguments[1])
+	if err != nil {
+		return err
+	}
+	return cluster.LosePackets(command.Context(), arguments[0], lossPercent)
+}
+
+func parseDurationArgument(text string) (time.Duration, error) {
+	duration, err := time.ParseDuration(text)
+	if err != nil {
+		return 0, fmt.Errorf("invalid DURATION %q: expected a number with a unit, such as 800ms", text)
+	}
+	return duration, nil
+}
+
+func parsePercentArgument(text string) (float64, error) {
+	percent, err := strconv.ParseFloat(strings.TrimSuffix(text, "%"), 64)
+	if err == nil && percent > 0 && percent <= 100 {
+		return percent, nil
+	}
+	return 0, fmt.Errorf("invalid PERCENT %q: expected a number above 0 and at most 100", text)
 }
 
 func runHeal(command *cobra.Command, cluster *devcluster.Cluster, _ []string) error {

@@ -43,6 +43,7 @@ import (
 	"github.com/domicile-db/domicile/internal/server/status"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/storage/slowdisk"
 )
 
 const (
@@ -153,7 +154,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	}
 	// The store's lock keeps a second process out of the data directory, so it is opened first.
 	n.store, err = storage.OpenReplaceable(storage.Options{
-		Directory: n.directory, DisableCompression: n.cluster.DisableCompression, Cipher: n.cipher,
+		FS: slowdisk.NewFS(own.Name), Directory: n.directory, DisableCompression: n.cluster.DisableCompression, Cipher: n.cipher,
 		CacheBytes: n.memory.getShare(storageCachePercent), Logger: n.logger, ClaimSubdirectory: n.host.clusterID.ClaimSubdirectory,
 	})
 	if err != nil {
@@ -327,7 +328,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.statementWorkers = forwarding.NewWorkers()
 	n.forwarded = n.gateway.NewForwardingServer(n.transport.Send, n.statementWorkers.Schedule)
 	n.logs, err = logserver.NewRunner(logserver.Config{
-		Self: n.self, Topology: n.topology, FS: vfs.Default, Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote,
+		Self: n.self, Topology: n.topology, FS: slowdisk.NewFS(n.own.Name), Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote,
 		Send: n.queueLogMessage, Flush: n.transport.Flush,
 		IsBusy:     n.gateway.IsBusy,
 		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/server/config"
+	"github.com/domicile-db/domicile/internal/storage/slowdisk"
 )
 
 const (
@@ -215,7 +216,7 @@ func (c *Cluster) buildLaunchSpecs(nodes []config.Node) []launchSpec {
 		specs = append(specs, launchSpec{
 			name:        node.Name,
 			arguments:   []string{"node", "--config", filepath.Join(c.directory, configFileName), "--name", node.Name},
-			environment: []string{"GOMAXPROCS=" + strconv.Itoa(maxProcs)},
+			environment: []string{"GOMAXPROCS=" + strconv.Itoa(maxProcs), slowdisk.PathVariable + "=" + filepath.Join(c.directory, syncDelaysFileName)},
 			addresses:   []string{node.SQLAddress, node.HTTPAddress, node.PeerListenAddress},
 		})
 	}

@@ -41,9 +41,18 @@ func (c *Cluster) Delay(ctx context.Context, selector string, delay time.Duratio
 	return c.addFault(ctx, selector, "", linkproxy.Fault{Description: fmt.Sprintf("delay %s by %s", selector, delay), Delay: delay})
 }
 
-// Heal removes all cuts and delays.
+// LosePackets loses lossPercent of the packets between the nodes of selector and every other node, until Heal.
+func (c *Cluster) LosePackets(ctx context.Context, selector string, lossPercent float64) error {
+	return c.addFault(ctx, selector, "", linkproxy.Fault{Description: fmt.Sprintf("lose %v%% of the packets of %s", lossPercent, selector), LossPercent: lossPercent})
+}
+
+// Heal removes all faults of links, and those of Throttle and DelaySyncs.
 func (c *Cluster) Heal(ctx context.Context) error {
-	return c.callProxy(ctx, func(client linkproxy.Client) error { return client.Heal(ctx) })
+	if err := c.callProxy(ctx, func(client linkproxy.Client) error { return client.Heal(ctx) }); err != nil {
+		return err
+	}
+	// The directory's lock is free only once the last pause of a throttled node has ended.
+	return c.refreshManifest()
 }
 
 func (c *Cluster) listFaults(ctx context.Context) (faults []linkproxy.Fault, err error) {

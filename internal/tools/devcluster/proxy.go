@@ -57,8 +57,9 @@ func (c *Cluster) RunProxy(ctx context.Context, logger *slog.Logger) error {
 	logger.Info("link proxy started", "nodes", len(proxyConfig.Nodes), "rtt", c.settings.RTT, "capture", c.settings.Capture)
 
 	group, ctx := errgroup.WithContext(ctx)
-	// Nothing waits for this goroutine: it may be blocked on the lock that Down holds until this process exits.
+	// Nothing waits for these goroutines: they may be blocked on the lock that Down holds until this process exits.
 	go c.refreshManifestUntilDone(ctx, logger)
+	go c.applyMachineFaultsUntilDone(ctx, proxy, logger)
 	server := &http.Server{Handler: linkproxy.NewControlHandler(proxy), ReadHeaderTimeout: probeTimeout}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	group.Go(func() error { return proxy.Run(ctx) })

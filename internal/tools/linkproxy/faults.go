@@ -12,6 +12,8 @@ const (
 	// MaxDelay bounds Fault.Delay.
 	MaxDelay      = time.Hour
 	maxFaultCount = 1024
+	// retransmissionTimeout is the minimum of Linux's TCP.
+	retransmissionTimeout = 200 * time.Millisecond
 )
 
 // Fault changes every link between a node of SideA and a node of SideB, in both directions
@@ -27,6 +29,18 @@ type Fault struct {
 	IsOneWay bool `json:"one_way,omitempty"`
 	// Delay is added to the one-way delay, on top of other faults.
 	Delay time.Duration `json:"delay_ns,omitempty"`
+	// LossPercent of the writes arrive retransmissionTimeout late, and delay the rest of their connection.
+	// The highest value of a link's faults applies.
+	LossPercent float64 `json:"loss_percent,omitempty"`
+	// Machine applies to the nodes of SideA.
+	Machine MachineFault `json:"machine,omitzero"`
+}
+
+// MachineFault slows a node itself. A Proxy only lists it until Heal; the process that runs the Proxy applies it.
+type MachineFault struct {
+	// Pause is how long the node's process is stopped in each period.
+	Pause     time.Duration `json:"pause_ns,omitempty"`
+	SyncDelay time.Duration `json:"sync_delay_ns,omitempty"`
 }
 
 func (f *Fault) appliesTo(l link) bool {
@@ -36,14 +50,18 @@ func (f *Fault) appliesTo(l link) bool {
 
 // conditions is the combined effect of the base delay and all faults on one link.
 type conditions struct {
-	delay time.Duration
-	isCut bool
+	delay       time.Duration
+	isCut       bool
+	lossPercent float64
 }
 
 // AddFault applies fault until Heal. Once it returns, no further byte crosses a link that it cuts.
 func (p *Proxy) AddFault(fault Fault) error {
 	if fault.Delay < 0 || fault.Delay > MaxDelay {
 		return fmt.Errorf("delay is %s, expected 0 to %s", fault.Delay, MaxDelay)
+	}
+	if fault.LossPercent < 0 || fault.LossPercent > 100 {
+		return fmt.Errorf("loss is %v%%, expected 0 to 100", fault.LossPercent)
 	}
 	for _, node := range slices.Concat(fault.SideA, fault.SideB) {
 		if !p.hasNode(node) {
@@ -88,6 +106,7 @@ func (p *Proxy) getConditionsLocked(l link) conditions {
 	for i := range p.faults {
 		if fault := &p.faults[i]; fault.appliesTo(l) {
 			result.delay += fault.Delay
+			result.lossPercent = max(result.lossPercent, fault.LossPercent)
 			result.isCut = result.isCut || fault.IsCut
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"syscall"
@@ -111,6 +112,9 @@ func (s *stream) enqueue(data []byte, arrivedAt time.Duration) error {
 		if _, err := s.capture.Write(s.overlap.extendChunk(data)); err != nil {
 			return fmt.Errorf("capture: %w", err)
 		}
+	}
+	if s.lossPercent > 0 && 100*rand.Float64() < s.lossPercent {
+		arrivedAt += retransmissionTimeout
 	}
 	s.queue = append(s.queue, chunk{data: bytes.Clone(data), arrivedAt: arrivedAt})
 	s.queuedBytes += int64(len(data)) + chunkOverheadBytes
