@@ -91,3 +91,14 @@ slicing, which now has a worker for each home. Zones of six or more nodes spread
   At 1.1 s the mirror still changes its source about ten times, and needs 10 s before it gains on the log.
 - That a mirror should wait longer for its preferred source to answer. It then succeeded in moving there, and the pause between its own voter and the distant leader failed `TestCrossRegionLogsServeOverSlowLinks` on 15 of 20 seeds. It now keeps the old source until the new one answers.
 - That cache misses were most of validation. Prefetching gained 9%, and the rest is flat.
+
+## On an idle machine
+
+Each row has three runs of 8 s at 250,000 records a second, on 32 cores. Neither holds the rate.
+
+| Build | Committed a second | At the slowest mirror |
+|---|---|---|
+| `a2cb8a9`, with verdicts | 215,000; 231,000; 243,000 | 178,000; 106,000; 229,000 |
+| `0372338`, without | 250,000 in each | 112,000; 113,000; 118,000 |
+
+In the run that mirrored 106,000, `log_compression` was 99% busy. A guess is that the batches of a leader that keeps up are too small to be compressed in parallel. The second row's stages were not recorded.
