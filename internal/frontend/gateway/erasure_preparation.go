@@ -80,7 +80,7 @@ func (w *writeCoordinator) prepareErasures(t *transaction, recorder *workspace.R
 }
 
 // maxHolderCheckDuration bounds the wait of checkErasedHolders for a repository that does not answer.
-const maxHolderCheckDuration = 3 * time.Second
+const maxHolderCheckDuration = 10 * time.Second
 
 // checkErasedHolders returns the repository's refusal of the erasures in recorder, the dry run of t. If the repository cannot be
 // reached, they commit unchecked, and recordErasures finds the undecided holders.
@@ -97,6 +97,7 @@ func (w *writeCoordinator) checkErasedHolders(t *transaction, recorder *workspac
 	if err := w.awaitHomes(txn.NewHomeSet(erasures.Home)); err != nil {
 		return err
 	}
+	// An unreachable repository must leave the erasure time to commit.
 	timeout := maxHolderCheckDuration
 	if !w.deadline.IsZero() {
 		timeout = min(timeout, w.getRemainingTime()/2)

@@ -35,13 +35,37 @@ type declarationCapture struct {
 	declarations []catalog.Declaration
 	rows         map[string]row.Row
 	byteCount    int
+	// isEvictable means that the capture is kept only in case a withdrawn subject key is declared again. The mutex of
+	// declarationCapturer guards it.
+	isEvictable bool
+}
+
+// hasDeclaration reports whether the history of c has declared.
+func hasDeclaration(c *catalog.Catalog, declared catalog.Declaration) bool {
+	return slices.ContainsFunc(c.GetHistory(), func(event catalog.HistoryEvent) bool {
+		return event.Kind == catalog.LinkAdded && event.Link == declared.DroppedLink && event.Time == declared.DeclaredAt
+	})
+}
+
+// sharesOwnerColumn reports whether first and second differ at most in their parent.
+func sharesOwnerColumn(first, second catalog.DroppedLink) bool {
+	return first.Child == second.Child && first.OwnerField == second.OwnerField
+}
+
+// listWithdrawn returns the declarations of c whose table has no subject key on that column in live.
+func (c *declarationCapture) listWithdrawn(live *catalog.Catalog) []catalog.Declaration {
+	followed := live.ListFollowedLinks()
+	return slices.DeleteFunc(slices.Clone(c.declarations), func(declared catalog.Declaration) bool {
+		return live.FindTableByIdentity(declared.Child) == nil ||
+			slices.ContainsFunc(followed, func(link catalog.FollowedLink) bool { return sharesOwnerColumn(link.DroppedLink, declared.DroppedLink) })
+	})
 }
 
 func (c *declarationCapture) getRow(key txn.Key) (row.Row, error) { return c.rows[string(key)], nil }
 
 // newDeclarationCapture returns a capture without rows, of the declarations that c has and previous lacks. It returns nil if there is none.
 func newDeclarationCapture(previous, c *catalog.Catalog) *declarationCapture {
-	capture := &declarationCapture{catalog: c, rows: map[string]row.Row{}}
+	capture := &declarationCapture{catalog: c}
 	for _, event := range c.GetHistory()[min(len(previous.GetHistory()), len(c.GetHistory())):] {
 		if event.Kind == catalog.LinkAdded && c.FindTableByIdentity(event.Link.Child) != nil {
 			capture.declarations = append(capture.declarations, catalog.Declaration{DroppedLink: event.Link, DeclaredAt: event.Time})
@@ -77,6 +101,7 @@ func (c *declarationCapture) listTables() (valueTables, ancestors []*catalog.Tab
 func (c *declarationCapture) copyRows(ctx context.Context, region txn.Home, maxBytes int, scan func(context.Context, txn.Span, func(txn.Key, row.Row)) error) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	c.rows, c.byteCount = map[string]row.Row{}, 0
 	copyRelation := func(relation txn.RelationID, isNeeded func(txn.Key) bool) {
 		err = cmp.Or(err, scan(ctx, txn.NewPrefixSpan(txn.NewKey(region, relation)), func(key txn.Key, stored row.Row) {
 			if isNeeded(key) {
@@ -123,7 +148,10 @@ func (d *declarationCapturer) run(ctx context.Context) {
 			continue
 		}
 		_, newest, err := d.Gateway.LoadEra(era)
-		if err == nil && checked != nil && len(newest.GetHistory()) > len(checked.GetHistory()) {
+		if err != nil {
+			continue
+		}
+		if checked != nil && len(newest.GetHistory()) > len(checked.GetHistory()) {
 			if err := d.captureEras(ctx, checked, era); err != nil && ctx.Err() == nil {
 				d.Logger.Warn("cannot read the owners of rows as of the declaration of their subject key, so earlier backups may have to be deleted", "error", err)
 			}
@@ -134,7 +162,7 @@ func (d *declarationCapturer) run(ctx context.Context) {
 }
 
 // captureEras captures the declarations of the eras after checkedEra, whose catalog is checked, through last.
-func (d *declarationCapturer) captureEras(ctx context.Context, checked *catalog.Catalog, last txn.Era) error {
+func (d *declarationCapturer) captureEras(ctx context.Context, checked *catalog.Catalog, last txn.Era) (failure error) {
 	defer d.Gateway.HoldSnapshot(executor.ReadClock().Add(-shard.MaxSnapshotAge))()
 	for era := txn.Era(d.checkedEra.Load()) + 1; era <= last; era++ {
 		global, c, err := d.Gateway.LoadEra(era)
@@ -143,13 +171,14 @@ func (d *declarationCapturer) captureEras(ctx context.Context, checked *catalog.
 		}
 		if capture := newDeclarationCapture(checked, c); capture != nil && len(listRegistrations(global)) > 0 && checked.RestoreID == "" {
 			capture.era = era
-			if err := d.addCapture(ctx, capture); err != nil {
-				return err
+			if err = d.addCapture(ctx, capture); errors.Is(err, errCaptureTooLarge) && d.evictCaptures() {
+				err = d.addCapture(ctx, capture)
 			}
+			failure = cmp.Or(failure, err)
 		}
 		checked = c
 	}
-	return nil
+	return failure
 }
 
 func (d *declarationCapturer) addCapture(ctx context.Context, capture *declarationCapture) error {
@@ -180,10 +209,24 @@ func (d *declarationCapturer) awaitCaptures(ctx context.Context) []*declarationC
 	return d.listCaptures()
 }
 
-func (d *declarationCapturer) dropCaptures(through txn.Era) {
+// dropCaptures follows the rewrite of all backups for live, the catalog of the era through. No rewrite has used the capture of a
+// key that was withdrawn first, so that stays while isLacked holds for its declaration.
+func (d *declarationCapturer) dropCaptures(through txn.Era, live *catalog.Catalog, isLacked func(catalog.Declaration) bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.captures = slices.DeleteFunc(d.captures, func(capture *declarationCapture) bool { return capture.era <= through })
+	d.captures = slices.DeleteFunc(d.captures, func(capture *declarationCapture) bool {
+		capture.isEvictable = capture.era <= through
+		return capture.isEvictable && !slices.ContainsFunc(capture.listWithdrawn(live), isLacked)
+	})
+}
+
+// evictCaptures reports whether it has dropped a capture.
+func (d *declarationCapturer) evictCaptures() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	captureCount := len(d.captures)
+	d.captures = slices.DeleteFunc(d.captures, func(capture *declarationCapture) bool { return capture.isEvictable })
+	return len(d.captures) < captureCount
 }
 
 // useLiveRows implements ownerSource.

@@ -93,8 +93,8 @@ func writeRepository[T any](a *Agent, view repositoryView, write func() (T, erro
 	}
 }
 
-// prepareOwnErasures is PrepareErasures for this node's home.
-func (a *Agent) prepareOwnErasures(tentative gateway.TentativeErasures) error {
+// prepareOwnErasures is PrepareErasures for this node's home. linkTimeout bounds awaitLateLinks.
+func (a *Agent) prepareOwnErasures(tentative gateway.TentativeErasures, linkTimeout time.Duration) error {
 	index, err := a.Gateway.FetchReadIndex(txn.NewHomeSet(a.region))
 	if err != nil {
 		return err
@@ -107,7 +107,7 @@ func (a *Agent) prepareOwnErasures(tentative gateway.TentativeErasures) error {
 	for _, stored := range tentative.Rows {
 		requests = append(requests, erasure.DecodeRow(stored).Requests...)
 	}
-	a.awaitLateLinks(view, requests)
+	a.awaitLateLinks(view, requests, linkTimeout)
 	if isPreview(tentative) {
 		return view.previewErasures(requests)
 	} else if !view.recordsErasures() || len(view.own) == 0 {

@@ -23,8 +23,6 @@ const (
 	recordRetryInterval = 750 * time.Millisecond
 	// maxRecordRequestCount bounds the requests that a node serves at once. Further ones are dropped.
 	maxRecordRequestCount = 256
-	// maxPreviewDuration bounds the check that precedes the commit of an erasure.
-	maxPreviewDuration = 5 * time.Second
 )
 
 // PrepareErasures implements gateway.Config.PrepareErasures.
@@ -32,13 +30,7 @@ func (a *Agent) PrepareErasures(ctx context.Context, erasures gateway.TentativeE
 	if !isPreview(erasures) {
 		return a.prepareErasures(ctx, erasures)
 	}
-	// An unreachable repository must leave the erasure time to commit. RecordErasures then raises the question.
-	timeout := maxPreviewDuration
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = min(timeout, time.Until(deadline)/2)
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+	// After any other error the erasure commits, and RecordErasures raises the question.
 	if _, err := callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.prepareErasures(ctx, erasures) }); isQuestion(err) {
 		return err
 	}
@@ -50,8 +42,9 @@ func (a *Agent) prepareErasures(ctx context.Context, erasures gateway.TentativeE
 	if len(view.own) == 0 && (len(view.readOnly) == 0 || !isPreview(erasures)) {
 		return err
 	}
+	linkTimeout := computeLateLinkTimeout(ctx)
 	if erasures.Home == a.region {
-		_, err := callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.prepareOwnErasures(erasures) })
+		_, err := callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.prepareOwnErasures(erasures, linkTimeout) })
 		return err
 	}
 	var request codec.Writer
@@ -59,6 +52,7 @@ func (a *Agent) prepareErasures(ctx context.Context, erasures gateway.TentativeE
 	request.PutInt(int64(erasures.AttemptNumber))
 	request.PutInt(int64(erasures.CommitDeadline))
 	codec.PutList(&request, erasures.Rows, func(stored row.Row, w *codec.Writer) { w.PutBytes(stored) })
+	request.PutInt(int64(linkTimeout))
 	return a.askHome(ctx, erasures.Home, message.ErasurePrepareRequest, request)
 }
 
@@ -121,7 +115,8 @@ func (a *Agent) Receive(m message.Message) error {
 	case message.ErasurePrepareRequest:
 		erasures := gateway.TentativeErasures{Transaction: txn.DecodeID(&r), AttemptNumber: int(r.GetInt()), CommitDeadline: txn.Time(r.GetInt())}
 		erasures.Rows = codec.GetList(&r, func(r *codec.Reader) row.Row { return r.GetBytes() })
-		serve, repliesAfterError = func() error { return a.prepareOwnErasures(erasures) }, isPreview(erasures)
+		linkTimeout := min(time.Duration(r.GetInt()), maxLateLinkTimeout)
+		serve, repliesAfterError = func() error { return a.prepareOwnErasures(erasures, linkTimeout) }, isPreview(erasures)
 	default:
 		span, position := txn.DecodeSpan(&r), txn.DecodePosition(&r)
 		if pending := erasure.NewPendingSpan(a.region); !pending.Contains(span.Start) || bytes.Compare(span.End, pending.End) > 0 {

@@ -89,6 +89,18 @@ func (c *lateLinkCache) retainBackups(own []registration) {
 	})
 }
 
+// lacksDeclaration reports whether a backup precedes declared, and has not been rewritten for it.
+func (c *lateLinkCache) lacksDeclaration(declared catalog.Declaration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, links := range c.backups {
+		if !hasDeclaration(links.backupCatalog, declared) && !slices.Contains(links.added, declared) {
+			return true
+		}
+	}
+	return false
+}
+
 // loadLateLinks reads the backup's catalog only once.
 func (a *Agent) loadLateLinks(name, id string, live *catalog.Catalog) (lateLinks, error) {
 	links, isCached := a.lateLinks.updateLinks(id, live, func(*lateLinks) {})
@@ -128,14 +140,21 @@ func (a *Agent) listBackupsLackingLinks(view repositoryView, request holder.Requ
 	return names
 }
 
-// lateLinkTimeout bounds awaitLateLinks. It is below the time for which a gateway waits for PrepareErasures.
-const lateLinkTimeout = 2 * time.Second
+const maxLateLinkTimeout = 2 * time.Second
+
+// computeLateLinkTimeout returns a timeout for awaitLateLinks that leaves half of the time of ctx to the check that follows it.
+func computeLateLinkTimeout(ctx context.Context) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return min(maxLateLinkTimeout, time.Until(deadline)/2)
+	}
+	return maxLateLinkTimeout
+}
 
 // awaitLateLinks delays the commit of requests until the backups have their links. Only then can a question about
 // their owners be asked before the commit, which also clears the live values that a re-encryption without a capture needs.
-func (a *Agent) awaitLateLinks(view repositoryView, requests []holder.Request) {
+func (a *Agent) awaitLateLinks(view repositoryView, requests []holder.Request, timeout time.Duration) {
 	isLacking := func(request holder.Request) bool { return a.listBackupsLackingLinks(view, request) != nil }
-	for startedAt := time.Now(); view.recordsErasures() && slices.ContainsFunc(requests, isLacking) && time.Since(startedAt) < lateLinkTimeout; {
+	for startedAt := time.Now(); view.recordsErasures() && slices.ContainsFunc(requests, isLacking) && time.Since(startedAt) < timeout; {
 		time.Sleep(pollInterval)
 	}
 }

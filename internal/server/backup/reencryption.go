@@ -129,8 +129,18 @@ func (r *reencryption) markDescendants(identity catalog.TableIdentity, isVisited
 	}
 }
 
+// isRelevant reports whether declared follows the backup, and is on the column of a link that the backup lacks.
+func (r *reencryption) isRelevant(declared catalog.Declaration) bool {
+	return !hasDeclaration(r.graph.catalog, declared) &&
+		slices.ContainsFunc(r.missing, func(link catalog.MissingLink) bool { return sharesOwnerColumn(link.DroppedLink, declared.DroppedLink) })
+}
+
 func (r *reencryption) run(ctx context.Context) error {
-	r.captures = r.source.awaitCaptures(ctx)
+	for _, capture := range r.source.awaitCaptures(ctx) {
+		if slices.ContainsFunc(capture.declarations, r.isRelevant) {
+			r.captures = append(r.captures, capture)
+		}
+	}
 	var replaced []archive.Segment
 	for _, segment := range r.current.Segments {
 		isReplaced := false

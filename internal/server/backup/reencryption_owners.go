@@ -15,14 +15,14 @@ import (
 func (r *reencryption) addOwners(found *archive.Row, previous []holder.Target, live liveRows) ([]holder.Target, error) {
 	var evidence ownerEvidence
 	for _, capture := range r.captures {
-		if err := r.addEvidence(&evidence, found, capture.catalog, capture.getRow); err != nil {
+		if err := r.addEvidence(&evidence, found, capture.catalog, capture.declarations, capture.getRow); err != nil {
 			return nil, err
 		}
 	}
 	targets, err := r.joinTargets(found, previous, evidence.targets, live.catalog)
 	if declaredAt := r.findUncapturedDeclaration(targets); err == nil && (declaredAt != 0 || !r.isDecided(previous, targets, evidence)) {
 		var liveEvidence ownerEvidence
-		if err := r.addEvidence(&liveEvidence, found, live.catalog, live.getRow); err != nil {
+		if err := r.addEvidence(&liveEvidence, found, live.catalog, nil, live.getRow); err != nil {
 			return nil, err
 		}
 		if declaredAt != 0 && liveEvidence.targets == nil {
@@ -46,11 +46,19 @@ type ownerEvidence struct {
 	links []catalog.DroppedLink
 }
 
-func (r *reencryption) addEvidence(evidence *ownerEvidence, found *archive.Row, c *catalog.Catalog, getRow func(txn.Key) (row.Row, error)) error {
+// addEvidence adds what the rows of getRow, which have the catalog c and are as of declarations, say about found. A declaration also
+// decides the later ones on its column, as it would if the backup had been rewritten in between.
+func (r *reencryption) addEvidence(evidence *ownerEvidence, found *archive.Row, c *catalog.Catalog, declarations []catalog.Declaration,
+	getRow func(txn.Key) (row.Row, error),
+) error {
 	targets, err := r.readLiveTargets(found, c, getRow)
 	evidence.targets = append(evidence.targets, targets...)
 	for _, link := range r.missing {
-		if parent := c.FindTableByIdentity(link.Parent); parent != nil && containsTable(targets, link.Child) && slices.Contains(c.ListChildLinks(parent), link.DroppedLink) {
+		parent := c.FindTableByIdentity(link.Parent)
+		isApplied := parent != nil && slices.Contains(c.ListChildLinks(parent), link.DroppedLink) || slices.ContainsFunc(declarations, func(declared catalog.Declaration) bool {
+			return sharesOwnerColumn(declared.DroppedLink, link.DroppedLink) && !hasDeclaration(c, link.GetDeclaration()) && link.GetDeclaration().DeclaredAt != 0
+		})
+		if isApplied && containsTable(targets, link.Child) {
 			evidence.links = append(evidence.links, link.DroppedLink)
 		}
 	}
@@ -125,9 +133,7 @@ func (r *reencryption) joinTargets(found *archive.Row, previous, liveTargets []h
 // isDecided reports whether each late link from targets, which extend previous, leads to an owner or is known to name none.
 func (r *reencryption) isDecided(previous, targets []holder.Target, evidence ownerEvidence) bool {
 	for _, link := range r.missing {
-		wasAdded := slices.ContainsFunc(r.current.AddedLinks, func(added catalog.Declaration) bool {
-			return added.Child == link.Child && added.OwnerField == link.OwnerField
-		})
+		wasAdded := slices.ContainsFunc(r.current.AddedLinks, func(added catalog.Declaration) bool { return sharesOwnerColumn(added.DroppedLink, link.DroppedLink) })
 		wasDecided := link.IsResumed || wasAdded && containsTable(previous, link.Child)
 		if containsTable(targets, link.Child) && !containsTable(targets, link.Parent) && !wasDecided && !slices.Contains(evidence.links, link.DroppedLink) {
 			return false

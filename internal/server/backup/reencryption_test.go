@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
 const declareCardOwner = "ALTER TABLE cards RENAME CONSTRAINT cards_not_data_subject TO cards_data_subject"
@@ -150,4 +152,37 @@ func TestErasureAsksAboutAnOwnerWhoseHolderTheBackupDidNotRecord(t *testing.T) {
 	require.Len(t, b.recordErasure(d, "riders", 1).Undecided, 1)
 	b.eraseSubject(d, "riders", 2)
 	b.requireRestored("cards-11")
+}
+
+// A node that is slow rewrites a backup only after some of the schema changes. The result must not depend on which.
+func TestReencryptionFindsTheOwnerOfAReplacedSubjectKeyInEverySchedule(t *testing.T) {
+	t.Parallel()
+	const declareOwner = "ALTER TABLE cards ADD CONSTRAINT cards_data_subject FOREIGN KEY (home, rider_id) REFERENCES "
+	scripts := []string{declareOwner + "riders", "DELETE FROM cards", "ALTER TABLE cards RENAME CONSTRAINT cards_data_subject TO cards_not_data_subject", declareOwner + "users"}
+	for skippedMask := range 1 << (len(scripts) - 1) {
+		const columns = " (home region, id bigint, name personal.text, PRIMARY KEY (home, id))"
+		d := newTestDatabase(t, "CREATE TABLE riders"+columns, "CREATE TABLE cards"+columns,
+			"INSERT INTO riders VALUES ('eu', 1, 'a'), ('eu', 2, 'a'); INSERT INTO cards VALUES ('eu', 11, 'a'), ('eu', 12, 'a')")
+		b := d.writeBackup()
+		d.executeScripts("CREATE TABLE users"+columns, "ALTER TABLE cards ADD rider_id bigint", "UPDATE cards SET rider_id = id - 10")
+		for i, script := range scripts {
+			if strings.HasPrefix(script, declareOwner) {
+				require.NoError(t, d.captureDeclaration(script, maxCapturedBytes))
+			} else {
+				d.executeScripts(script)
+			}
+			if skippedMask&(1<<i) != 0 {
+				continue
+			}
+			require.NoError(t, b.addLateLinks(t.Context(), d, b.openRepository()), "skippedMask %b", skippedMask)
+			manifest, err := b.ReadManifest()
+			require.NoError(t, err)
+			capturer := declarationCapturer{captures: d.captures}
+			capturer.dropCaptures(0, d.loadCatalog(), func(declared catalog.Declaration) bool { return !slices.Contains(manifest.AddedLinks, declared) })
+			d.captures = capturer.captures
+		}
+		require.Empty(t, d.captures)
+		b.eraseSubject(d, "riders", 1)
+		b.requireRestored("riders-2", "cards-12")
+	}
 }

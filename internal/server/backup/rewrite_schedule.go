@@ -76,7 +76,7 @@ func (a *Agent) runRewrites(ctx context.Context) {
 			isCurrent = isCurrent && (entry.isDeleted || state.isCurrent)
 		}
 		if isCurrent {
-			capturer.dropCaptures(era)
+			capturer.dropCaptures(era, view.catalog, a.lateLinks.lacksDeclaration)
 		}
 	}
 }
