@@ -8,6 +8,14 @@ import (
 // ListPendingHeaders is shard.Engine.ListPendingHeaders.
 func (x *Executor) ListPendingHeaders() []txn.Header { return x.shards.ListPendingHeaders() }
 
+// ProbeDiscardedInputs is shard.Engine.ProbeDiscardedInputs.
+func (x *Executor) ProbeDiscardedInputs() []txn.NodeID { return x.shards.ProbeDiscardedInputs() }
+
+// IsSnapshotPending reports whether the node will need a snapshot once a leader has verified its checkpoint.
+func (x *Executor) IsSnapshotPending() bool {
+	return x.recovery.verification.snapshotCause != nil || x.shards.HasLostInputs()
+}
+
 // CollectDigestsWithGlobal returns the result of digestcheck.AppendGlobalDigest.
 func (x *Executor) CollectDigestsWithGlobal() []shard.Digest { return x.collectComparedDigests() }
 

@@ -46,6 +46,8 @@ type exchange struct {
 	// counts the request rounds since then in which no other replica supplied them.
 	discardedBy         txn.NodeID
 	discardedRoundCount int
+	// discardingNodes has every node of any zone that has reported that, even if another has supplied the inputs.
+	discardingNodes []txn.NodeID
 }
 
 // sharedInputs is one node's part of a transaction's inputs.
@@ -400,7 +402,7 @@ func (e *exchanger) Step(m message.Message) error {
 	case message.InputsRequest:
 		return decodePositions(m, func(position txn.Position, homes txn.HomeSet) { e.answerInputsRequest(m.From, position, homes) })
 	case message.InputsDiscarded:
-		return decodePositions(m, func(position txn.Position, _ txn.HomeSet) { e.noteDiscardedInputs(reader, position) })
+		return decodePositions(m, func(position txn.Position, _ txn.HomeSet) { e.noteDiscardedInputs(m.From, position) })
 	case message.InputsSubscription:
 		e.getPeer(m.From).subscribedRoundCount = subscriptionRoundCount
 		return nil

@@ -89,11 +89,15 @@ func (e *exchanger) ListAwaitedReaders() (readers []txn.NodeID) {
 	return readers
 }
 
-func (e *exchanger) requestInputs(t *transaction, reader *peerState) {
+func (e *exchanger) addInputsRequests(t *transaction, reader *peerState) {
 	reader.requests.addPosition(t.position, t.record.Homes)
 	for _, replica := range reader.replicas {
 		e.getPeer(replica).requests.addPosition(t.position, t.record.Homes)
 	}
+}
+
+func (e *exchanger) requestInputs(t *transaction, reader *peerState) {
+	e.addInputsRequests(t, reader)
 	if t.exchange.discardedBy == reader.node {
 		t.exchange.discardedRoundCount++
 		e.hasLostInputs = e.hasLostInputs || t.exchange.discardedRoundCount > maxDiscardedRoundCount
@@ -144,8 +148,15 @@ func (e *exchanger) isInstalledIn(homes txn.HomeSet, position txn.Position) bool
 	return true
 }
 
-func (e *exchanger) noteDiscardedInputs(reader txn.NodeID, position txn.Position) {
-	if t := e.transactions[position]; t != nil && t.exchange != nil && findInputs(t.exchange.received, reader) < 0 {
+func (e *exchanger) noteDiscardedInputs(sender txn.NodeID, position txn.Position) {
+	t := e.transactions[position]
+	if t == nil || t.exchange == nil {
+		return
+	}
+	if !slices.Contains(t.exchange.discardingNodes, sender) {
+		t.exchange.discardingNodes = append(t.exchange.discardingNodes, sender)
+	}
+	if reader := e.findLocalReplica(sender); findInputs(t.exchange.received, reader) < 0 {
 		t.exchange.discardedBy = reader
 	}
 }

@@ -1,6 +1,10 @@
 package shard
 
-import "github.com/domicile-db/domicile/internal/base/txn"
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
 
 // ListPendingHeaders returns the headers of the unfinished cross-border records, without their Buckets.
 func (e *Engine) ListPendingHeaders() (headers []txn.Header) {
@@ -23,6 +27,25 @@ func (e *exchanger) DiscardReceivedInputs() {
 			x.received, x.downloads = nil, nil
 		}
 	}
+}
+
+// ProbeDiscardedInputs returns the nodes that are known to have discarded inputs of a waiting transaction. It also requests the
+// received inputs again, so that the next call covers those that DiscardReceivedInputs would drop.
+func (e *exchanger) ProbeDiscardedInputs() (discardingNodes []txn.NodeID) {
+	for t := range e.sampleAwaiting() {
+		if x := t.exchange; x.wasWaiting && !x.hasUsedInputs {
+			for i := range x.received {
+				e.addInputsRequests(t, e.getPeer(x.received[i].from))
+			}
+		}
+	}
+	for t := range e.iteratePending {
+		if e.needsInputs(t) && !t.exchange.hasUsedInputs {
+			discardingNodes = append(discardingNodes, t.exchange.discardingNodes...)
+		}
+	}
+	slices.Sort(discardingNodes)
+	return slices.Compact(discardingNodes)
 }
 
 // markInputsUsed precedes each execution of t.

@@ -97,15 +97,15 @@ func (p *Plan) addConflicts(isConflict func(*damagedLog, ExecutorReport) bool) {
 		})
 	}
 	usableExecutors := append(filterSlice(p.executors, func(e ExecutorReport) bool { return !e.NeedsSnapshot }), p.valueLosses...)
+	survivors := selectExecutorsWithInputs(filterSlice(usableExecutors, func(e ExecutorReport) bool { return findConflict(e) < 0 }))
 	var conflicts []executorConflict
 	for _, e := range usableExecutors {
 		index := findConflict(e)
 		if index < 0 {
 			continue
 		}
-		canReplace := func(other ExecutorReport) bool {
-			return e.Replicas[other.VirtualNode] != "" && findConflict(other) < 0 && !slices.ContainsFunc(other.Streams, func(s StreamReport) bool { return s.Sequence == 0 })
-		}
+		replicas := filterSlice(survivors, func(other ExecutorReport) bool { return e.Replicas[other.VirtualNode] != "" })
+		canReplace := func(replica ExecutorReport) bool { return p.hasTakenCheckpointedBatches(replica, e) }
 		canRebuild := func(other ExecutorReport) bool {
 			return other.IsReady && len(other.ZoneNodes) == len(e.ZoneNodes) && other.Region != e.Region && !slices.Contains(p.resumedRegions, other.Region)
 		}
@@ -115,7 +115,7 @@ func (p *Plan) addConflicts(isConflict func(*damagedLog, ExecutorReport) bool) {
 		}
 		conflict, logName := executorConflict{region: e.Region, hasRemedy: true}, p.damagedLogs[index].longest.formatLogName()
 		switch {
-		case slices.ContainsFunc(usableExecutors, canReplace):
+		case slices.ContainsFunc(replicas, canReplace):
 			conflict.obstacle = fmt.Sprintf("The checkpoint of %s has commits that no log has. Stop it, move rows/ and personal/ out of %s, and start it.", e.Node, e.Directory)
 		case !slices.ContainsFunc(p.damagedLogs, isBehindCheckpoint):
 			conflict.obstacle = fmt.Sprintf("%s has executed batches of %s that no log has, but has not checkpointed them yet. Kill it with SIGKILL at once, and start it.",
@@ -127,10 +127,40 @@ func (p *Plan) addConflicts(isConflict func(*damagedLog, ExecutorReport) bool) {
 			conflict.hasRemedy = false
 			conflict.obstacle = fmt.Sprintf("%s has executed batches of %s that no log has, and no other zone has its rows without them. Keep its files. "+
 				"Start a node that has those batches, %s", e.Node, logName, lastResortAdvice)
+			if len(replicas) > 0 {
+				conflict.obstacle += fmt.Sprintf(" First repeat the command, because %s may still be replaying the logs.", replicas[0].Node)
+			}
 		}
 		conflicts = append(conflicts, conflict)
 	}
 	p.addConflictObstacles(conflicts)
+}
+
+// selectExecutorsWithInputs returns the largest subset of executors whose members can get all their inputs from one another.
+// The others cannot finish their replay, and so will send no snapshot.
+func selectExecutorsWithInputs(executors []ExecutorReport) []ExecutorReport {
+	selected := filterSlice(executors, func(e ExecutorReport) bool {
+		lacksSupplier := func(discardingNode txn.NodeID) bool {
+			return !slices.ContainsFunc(executors, func(supplier ExecutorReport) bool {
+				return supplier.Replicas[discardingNode] != "" && !slices.Contains(e.DiscardingNodes, supplier.VirtualNode)
+			})
+		}
+		return !e.IsSnapshotPending && !slices.ContainsFunc(e.DiscardingNodes, lacksSupplier)
+	})
+	if len(selected) == len(executors) {
+		return selected
+	}
+	return selectExecutorsWithInputs(selected)
+}
+
+// hasTakenCheckpointedBatches reports whether replica has started each log, and taken the batches in the checkpoint of e that their region
+// still has. Their inputs may have been discarded, which replica can report only for the batches that it has taken.
+func (p *Plan) hasTakenCheckpointedBatches(replica, e ExecutorReport) bool {
+	return !slices.ContainsFunc(replica.Streams, func(progress StreamReport) bool {
+		g := p.findGroup(groupID{stream: progress.Stream, region: e.Region})
+		hasNextBatch := g != nil && slices.ContainsFunc(g.members, func(r ReplicaReport) bool { return r.CommittedSequence > progress.Sequence })
+		return progress.Sequence == 0 || hasNextBatch && progress.Sequence < e.getProgress(progress.Stream).CheckpointedSequence
+	})
 }
 
 // executorConflict is an executor whose rows do not fit a damaged log.

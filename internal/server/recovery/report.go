@@ -84,6 +84,10 @@ type ExecutorReport struct {
 	Replicas      map[txn.NodeID]string `json:"replicas"`
 	NeedsSnapshot bool                  `json:"needs_snapshot"`
 	Streams       []StreamReport        `json:"streams"`
+	// IsSnapshotPending is set if NeedsSnapshot will be set once the logs have leaders.
+	IsSnapshotPending bool `json:"snapshot_pending"`
+	// DiscardingNodes is the virtual nodes that have discarded inputs of its waiting transactions.
+	DiscardingNodes []txn.NodeID `json:"discarding_nodes"`
 	// ZoneNodes is the virtual nodes of its zone, in the order of their buckets.
 	ZoneNodes    []txn.NodeID `json:"zone_nodes"`
 	IsReady      bool         `json:"ready"`

@@ -60,6 +60,7 @@ func (v VirtualNode) BuildExecutorReport(x *executor.Executor) ExecutorReport {
 	}
 	if !report.NeedsSnapshot {
 		report.PendingHeaders, report.Digests = x.ListPendingHeaders(), x.CollectDigestsWithGlobal()
+		report.IsSnapshotPending, report.DiscardingNodes = x.IsSnapshotPending(), x.ProbeDiscardedInputs()
 	}
 	return report
 }

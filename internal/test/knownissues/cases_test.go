@@ -22,7 +22,6 @@ var testCases = []testCase{
 	{"F011", eraseAfterCopyAndSwap, oneRegion, deterministic, `^55000.*belonged to another subject`},
 
 	// Memory and availability.
-	newPackageCase("F530"),
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},

@@ -71,3 +71,24 @@ func TestPlantedDefectsOfARecoveryAreCaught(t *testing.T) {
 		})
 	}
 }
+
+// With three nodes a zone, the only replica without lost batches may need discarded inputs. The command must then refuse
+// instead of advising the removal of the other checkpoints (F530).
+func TestRecoveryTrustsOnlyReplicasThatCanFinishTheirReplay(t *testing.T) {
+	t.Parallel()
+	const firstSeed, seedCount = 113, 8
+	var refusalCount atomic.Int64
+	t.Run("seeds", func(t *testing.T) {
+		for seed := uint64(firstSeed); seed < firstSeed+seedCount; seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				summary, err := sim.RunRecovery(sim.Options{Seed: seed, RegionCount: 2, NodesPerZone: 3, PartitionCount: 1}, sim.LostInputs)
+				require.NoError(t, err)
+				if summary.Obstacles != nil {
+					refusalCount.Add(1)
+				}
+			})
+		}
+	})
+	require.Less(t, refusalCount.Load(), int64(seedCount), "no recovery has completed")
+}
