@@ -133,26 +133,3 @@ func TestStatementsFollowOtherSessionsDDL(t *testing.T) {
 		require.Equal(t, "1|NULL", rows)
 	})
 }
-
-// barrierCalls suspends the first attempt of a query of queryAcrossWrite. The first lock shows that it has arrived.
-const (
-	barrierCalls     = "pg_advisory_xact_lock(-2), pg_advisory_xact_lock(-1)"
-	barrierStatement = "SELECT " + barrierCalls
-)
-
-// queryAcrossWrite is tryQuery for a text that evaluates barrierCalls. Another session commits write while text waits there.
-func (c client) queryAcrossWrite(cluster *devtest.Cluster, text, write string) (rows string, err error) {
-	c.t.Helper()
-	competitor := connect(c.t, cluster, "eu-a-1")
-	competitor.query("SELECT pg_advisory_lock(-1)")
-	finished := make(chan struct{})
-	go func() {
-		defer close(finished)
-		rows, err = c.queryAvailable(text)
-	}()
-	waitUntil(c.t, "the query has reached its barrier", func() bool { return competitor.query("SELECT pg_try_advisory_xact_lock(-2)") == "f" })
-	competitor.query(write)
-	competitor.query("SELECT pg_advisory_unlock(-1)")
-	<-finished
-	return rows, err
-}

@@ -67,7 +67,7 @@ func TestValidRequestsGetNoSpuriousError(t *testing.T) {
 		batch.ExecParams(barrierStatement, nil, nil, nil, nil)
 		batch.ExecParams("UPDATE jobs SET id = id WHERE id = $1 RETURNING *", [][]byte{[]byte("1")}, nil, nil, nil)
 		reader := session.PgConn().ExecBatch(t.Context(), &batch)
-		waitUntil(t, "the batch has reached its barrier", func() bool { return migrator.query("SELECT pg_try_advisory_xact_lock(-2)") == "f" })
+		migrator.awaitBarrierArrival()
 		migrator.query("ALTER TABLE jobs ADD COLUMN priority int DEFAULT 7")
 		migrator.query("SELECT pg_advisory_unlock(-1)")
 		results, err := reader.ReadAll()
