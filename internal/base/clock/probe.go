@@ -120,7 +120,7 @@ func (c *Clock) selectProbeTargetsLocked(monotonic txn.Time) []txn.NodeID {
 
 // Step handles a message whose Kind.IsForClock. An error means that it was invalid and is ignored.
 func (c *Clock) Step(m message.Message) error {
-	if !c.config.Topology.HasNode(m.From) {
+	if !c.config.Topology.IsActive(m.From) {
 		return fmt.Errorf("clock message from unknown node %d", m.From)
 	}
 	r := codec.NewReader(m.Public)

@@ -1,10 +1,11 @@
-// Package placement says which node stores which log and which bucket. All of it is a pure function
-// of the cluster's node list, so every node computes the same answers.
+// Package placement says which node stores which log and which bucket. The locations of nodes and logs are a pure
+// function of the cluster's initial node list, so every node computes the same answers.
 package placement
 
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -19,12 +20,15 @@ type Location struct {
 	Index  int
 }
 
-// Topology is the immutable layout of a cluster. Callers must not modify the slices it returns.
+// Topology is the layout of a cluster. Only SetZoneSize changes it. Callers must not modify the slices it returns.
 type Topology struct {
 	regionNames    []string
 	partitionCount int
-	locations      []Location // by NodeID-1
+	// locations, which is indexed by NodeID-1, and zones include the nodes of addedSetLimit added replica sets in each region.
+	locations      []Location
 	zones          [][ZonesPerRegion][]txn.NodeID
+	addedSetLimit  int
+	addedSetCounts []atomic.Int32 // by region
 }
 
 // NewTopology returns the layout in which node i+1 is in the Region and Zone of nodes[i], and each
@@ -32,20 +36,25 @@ type Topology struct {
 func NewTopology(regionNames []string, partitionCount int, nodes []Location) (*Topology, error) {
 	t := &Topology{
 		regionNames: regionNames, partitionCount: partitionCount,
-		zones: make([][ZonesPerRegion][]txn.NodeID, len(regionNames)),
+		zones: make([][ZonesPerRegion][]txn.NodeID, len(regionNames)), addedSetCounts: make([]atomic.Int32, len(regionNames)),
 	}
-	for i, location := range nodes {
-		zone := &t.zones[location.Region][location.Zone]
-		location.Index = len(*zone)
-		*zone = append(*zone, txn.NodeID(i+1))
-		t.locations = append(t.locations, location)
+	for _, location := range nodes {
+		t.appendNode(location)
 	}
 	for region, zones := range t.zones {
 		if slices.ContainsFunc(zones[:], func(zone []txn.NodeID) bool { return len(zone) == 0 }) {
 			return nil, fmt.Errorf("region %q needs nodes in %d zones", regionNames[region], ZonesPerRegion)
 		}
 	}
+	t.reserveAddedNodes()
 	return t, nil
+}
+
+func (t *Topology) appendNode(location Location) {
+	zone := &t.zones[location.Region][location.Zone]
+	location.Index = len(*zone)
+	t.locations = append(t.locations, location)
+	*zone = append(*zone, txn.NodeID(len(t.locations)))
 }
 
 // NewUniformTopology returns a layout with nodesPerZone >= 1 nodes in every zone, numbered by
@@ -93,23 +102,26 @@ func (t *Topology) GetHomeName(home txn.Home) string {
 	}
 }
 
-// GetNodeCount returns the highest NodeID.
-func (t *Topology) GetNodeCount() int { return len(t.locations) }
-
-// HasNode reports whether node, which may come from a message, is a valid argument of the other methods.
+// HasNode reports whether node, which may come from a message, is a valid argument of the other methods. It need not be active.
 func (t *Topology) HasNode(node txn.NodeID) bool { return node != 0 && int(node) <= len(t.locations) }
 
 // GetLocation returns where node is.
 func (t *Topology) GetLocation(node txn.NodeID) Location { return t.locations[node-1] }
 
-// ListZoneNodes returns the nodes of a zone, by Location.Index.
+// ListZoneNodes returns the current nodes of a zone, by Location.Index.
 func (t *Topology) ListZoneNodes(region txn.Home, zone int) []txn.NodeID {
-	return t.zones[region][zone]
+	nodes := t.zones[region][zone]
+	count := len(nodes) - t.addedSetLimit + int(t.addedSetCounts[region].Load())
+	return nodes[:count:count]
 }
 
-// ListRegionNodes returns the nodes of a region.
+// ListRegionNodes returns the current nodes of a region, by zone.
 func (t *Topology) ListRegionNodes(region txn.Home) []txn.NodeID {
-	return slices.Concat(t.zones[region][:]...)
+	zones, unusedCount := t.zones[region], t.addedSetLimit-int(t.addedSetCounts[region].Load())
+	for zone, nodes := range zones {
+		zones[zone] = nodes[:len(nodes)-unusedCount]
+	}
+	return slices.Concat(zones[:]...)
 }
 
 // MayHoldPersonal reports whether node may store or receive the personal values of home.
@@ -120,7 +132,7 @@ func (t *Topology) MayHoldPersonal(node txn.NodeID, home txn.Home) bool {
 // GetBucketOwner returns the node that stores bucket, for every home, in the zone of node.
 func (t *Topology) GetBucketOwner(node txn.NodeID, bucket txn.Bucket) txn.NodeID {
 	location := t.GetLocation(node)
-	zone := t.zones[location.Region][location.Zone]
+	zone := t.ListInitialZoneNodes(location.Region, location.Zone)
 	return zone[int(bucket)%len(zone)]
 }
 
@@ -141,7 +153,7 @@ func (t *Topology) ListBucketReplicas(node txn.NodeID) []txn.NodeID {
 // ListSpanOwners returns the nodes that store part of span in the zone of node.
 func (t *Topology) ListSpanOwners(node txn.NodeID, span txn.Span) []txn.NodeID {
 	location := t.GetLocation(node)
-	zone := t.zones[location.Region][location.Zone]
+	zone := t.ListInitialZoneNodes(location.Region, location.Zone)
 	if bucket, isSingle := span.GetBucket(); isSingle {
 		return zone[int(bucket)%len(zone):][:1]
 	}
@@ -184,7 +196,8 @@ func (t *Topology) ListReplicas(region txn.Home, stream txn.Stream) []txn.NodeID
 		index++
 	}
 	replicas := make([]txn.NodeID, ZonesPerRegion)
-	for zone, nodes := range t.zones[region] {
+	for zone := range replicas {
+		nodes := t.ListInitialZoneNodes(region, zone)
 		replicas[zone] = nodes[index%len(nodes)]
 	}
 	return replicas

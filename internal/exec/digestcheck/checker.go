@@ -100,8 +100,8 @@ func (c *Checker) startRound(now txn.Time) {
 	w.PutUint(uint64(c.verdict.disputed))
 	w.PutUint(uint64(c.verdict.confirmed))
 	codec.PutList(&w, c.round.limits, txn.Seal.Encode)
-	for index := range c.config.Topology.GetNodeCount() {
-		c.config.Send(message.Message{To: txn.NodeID(index + 1), Kind: message.DigestRequest, Public: w})
+	for _, node := range c.config.Topology.ListNodes() {
+		c.config.Send(message.Message{To: node, Kind: message.DigestRequest, Public: w})
 	}
 }
 

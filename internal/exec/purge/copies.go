@@ -111,10 +111,10 @@ func (t *Tracker) findCopyFloor() txn.Seal {
 	floor := t.config.FindOldestCopy()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	purgedThrough := t.statuses[slices.Index(t.nodes, t.config.Self)].Point.Through
-	for _, status := range t.statuses {
-		if !status.isKeyless {
-			purgedThrough = txn.MinSeal(purgedThrough, status.Point.Through)
+	purgedThrough := t.statuses[t.config.Self].Point.Through
+	for _, node := range t.listNodes() {
+		if !t.isKeylessLocked(node) {
+			purgedThrough = txn.MinSeal(purgedThrough, t.statuses[node].Point.Through)
 		}
 	}
 	remaining := t.copies.copies[:0]

@@ -6,13 +6,12 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// isKeylessLocked reports whether both replicas of the node at index have reported the destruction of its key. The node
+// isKeylessLocked reports whether both replicas of node have reported the destruction of its key, which exempts it from the purge. It
 // gets new values only through one of them, which withdraws its report first.
-func (t *Tracker) isKeylessLocked(index int) bool {
-	node := t.nodes[index]
+func (t *Tracker) isKeylessLocked(node txn.NodeID) bool {
 	replicas := t.config.Topology.ListBucketReplicas(node)
 	return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(replica txn.NodeID) bool {
-		return !slices.Contains(t.statuses[slices.Index(t.nodes, replica)].keylessReplicas, node)
+		return !slices.Contains(t.statuses[replica].keylessReplicas, node)
 	})
 }
 
@@ -23,5 +22,5 @@ func (t *Tracker) IsKeyless(now txn.Time, node txn.NodeID) bool {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.statuses[slices.Index(t.nodes, node)].isKeyless
+	return t.isKeylessLocked(node)
 }

@@ -71,20 +71,19 @@ type NodeStatus struct {
 	ReportedAt txn.Time
 
 	keylessReplicas []txn.NodeID
-	// isKeyless exempts the node from the purge.
-	isKeyless bool
 }
 
 // Tracker follows the purge on every node of a region. Its methods are safe for concurrent use.
 type Tracker struct {
 	config Config
-	nodes  []txn.NodeID
+	region txn.Home
 	gate   gate
 
 	mutex sync.Mutex
-	// statuses and hasReported are parallel to nodes. A round ends when every node has reported or is keyless.
-	statuses    []NodeStatus
-	hasReported []bool
+	// statuses has the nodes that have reported. A round ends when every current node of the region has reported or is keyless.
+	// A node that sends rows to an added one knows of it, and so does each recipient of its later reports.
+	statuses    map[txn.NodeID]NodeStatus
+	hasReported map[txn.NodeID]bool
 	// lastRound is what the reports of the last round cover, and confirmed what those of the last two do.
 	// One round is too few: after reporting, a node can lose its disk and copy a peer that has not purged yet.
 	lastRound, confirmed Point
@@ -96,13 +95,13 @@ type Tracker struct {
 
 // NewTracker returns a Tracker. The node's checkpoint and logs must be recovered, and not running yet.
 func NewTracker(now txn.Time, config Config) *Tracker {
-	t := &Tracker{config: config, nodes: config.Topology.ListRegionNodes(config.Topology.GetLocation(config.Self).Region)}
-	t.hasReported = make([]bool, len(t.nodes))
-	t.statuses = make([]NodeStatus, len(t.nodes))
+	t := &Tracker{config: config, region: config.Topology.GetLocation(config.Self).Region, statuses: map[txn.NodeID]NodeStatus{}, hasReported: map[txn.NodeID]bool{}}
 	t.gate.config = &t.config
 	t.gate.start(now, config.ReadLocalState())
 	return t
 }
+
+func (t *Tracker) listNodes() []txn.NodeID { return t.config.Topology.ListRegionNodes(t.region) }
 
 // AddHolder puts other files with personal values, such as backups, under the purge. This node reports no
 // erasure that the result of getPoint does not cover, so none gets its purged_at before it has left them.
@@ -137,15 +136,14 @@ func (t *Tracker) Tick(now txn.Time) {
 		keylessReplicas = t.config.ListKeylessReplicas()
 	}
 	encoded := encodeReport(point, copyFloor, keylessReplicas...)
-	for _, node := range t.nodes {
+	for _, node := range t.listNodes() {
 		t.config.Send(message.Message{To: node, Kind: message.PurgeReport, Public: encoded})
 	}
 }
 
 // Receive handles a message of Kind PurgeReport. An error means that it was invalid and is ignored.
 func (t *Tracker) Receive(now txn.Time, m message.Message) error {
-	index := slices.Index(t.nodes, m.From)
-	if index < 0 {
+	if topology := t.config.Topology; !topology.IsActive(m.From) || topology.GetLocation(m.From).Region != t.region {
 		return fmt.Errorf("node %d is not in the region of node %d", m.From, t.config.Self)
 	}
 	point, copyFloor, keylessReplicas, err := decodeReport(m.Public)
@@ -154,26 +152,20 @@ func (t *Tracker) Receive(now txn.Time, m message.Message) error {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.statuses[index].Point, t.statuses[index].ReportedAt, t.hasReported[index] = point, now, true
-	t.statuses[index].CopyFloor, t.statuses[index].keylessReplicas = copyFloor, keylessReplicas
-	for _, replica := range t.config.Topology.ListBucketReplicas(m.From) {
-		replicaIndex := slices.Index(t.nodes, replica)
-		t.statuses[replicaIndex].isKeyless = t.isKeylessLocked(replicaIndex)
-	}
+	t.statuses[m.From], t.hasReported[m.From] = NodeStatus{Point: point, CopyFloor: copyFloor, ReportedAt: now, keylessReplicas: keylessReplicas}, true
 	t.completeRoundLocked(point)
 	return nil
 }
 
 // completeRoundLocked ends the round if the report of point was the last that it needed.
 func (t *Tracker) completeRoundLocked(point Point) {
-	for i, status := range t.statuses {
-		if !t.hasReported[i] && !status.isKeyless {
-			return
-		}
+	nodes := t.listNodes()
+	if slices.ContainsFunc(nodes, func(node txn.NodeID) bool { return !t.hasReported[node] && !t.isKeylessLocked(node) }) {
+		return
 	}
 	var lastRecordAt txn.Time
-	for _, status := range t.statuses {
-		if status.isKeyless {
+	for _, node := range nodes {
+		if status := t.statuses[node]; t.isKeylessLocked(node) {
 			lastRecordAt = max(lastRecordAt, status.ReportedAt.Add(txn.MaxRecordLifetime))
 		} else if point = point.Intersect(status.Point); status.CopyFloor != (txn.Seal{}) {
 			point.Through = txn.MinSeal(point.Through, status.CopyFloor)
@@ -200,18 +192,20 @@ func (t *Tracker) GetConfirmedPoint() Point {
 func (t *Tracker) ListNodeStatuses() []NodeStatus {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	statuses := slices.Clone(t.statuses)
-	for i, node := range t.nodes {
-		statuses[i].Name = t.config.GetNodeName(node)
+	var statuses []NodeStatus
+	for _, node := range slices.DeleteFunc(t.listNodes(), t.isKeylessLocked) {
+		status := t.statuses[node]
+		status.Name = t.config.GetNodeName(node)
+		statuses = append(statuses, status)
 	}
-	return slices.DeleteFunc(statuses, func(status NodeStatus) bool { return status.isKeyless })
+	return statuses
 }
 
 // IsSilent reports whether node, which is in this region, has not reported recently.
 func (t *Tracker) IsSilent(now txn.Time, node txn.NodeID) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return now.Sub(t.statuses[slices.Index(t.nodes, node)].ReportedAt) >= silenceTimeout
+	return now.Sub(t.statuses[node].ReportedAt) >= silenceTimeout
 }
 
 // ListPendingNodes returns the names of the nodes that the purge of an erasure may be waiting for.

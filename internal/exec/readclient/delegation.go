@@ -34,6 +34,9 @@ type delegation struct {
 func selectDelegate(topology *placement.Topology, self txn.NodeID) txn.NodeID {
 	location := topology.GetLocation(self)
 	zone := topology.ListZoneNodes(location.Region, location.Zone)
+	if location.Index >= len(zone) {
+		return 0
+	}
 	groupCount := (len(zone) + maxGroupSize - 1) / maxGroupSize
 	if delegate := zone[len(zone)-1-(len(zone)-1-location.Index)%groupCount]; len(zone) > maxDirectNodeCount && delegate != self {
 		return delegate

@@ -118,7 +118,7 @@ func New(config Config) *Gateway {
 	g.internalWriters = map[*session]struct{}{}
 	g.schemaChanges, g.executions = g.newSchemaCoordinator(), g.newExecutionPool()
 	g.sequences = sequence.NewAllocator(config.Topology, g.region)
-	g.Reservations = reservation.Table{Self: g.Self, NodeCount: g.Topology.GetNodeCount(), Send: g.Send, Now: g.Now,
+	g.Reservations = reservation.Table{Self: g.Self, ListNodes: g.Topology.ListNodes, Send: g.Send, Now: g.Now,
 		RunAfter: func(delay time.Duration, run func()) { g.AfterFunc(delay, run) }}
 	g.RowLocks = rowlock.Service{Send: g.Send, GetLeader: g.Executor.GetHomeLeader, Now: g.Now, RunAfter: g.Reservations.RunAfter}
 	g.unusedReservations = make(chan *unusedReservation, maxUnusedReservationCount)

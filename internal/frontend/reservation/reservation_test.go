@@ -27,7 +27,7 @@ func TestReservationDelaysYoungerWritersUntilItEnds(t *testing.T) {
 		var isCut, isWoken atomic.Bool
 		remote := &Table{Now: time.Now}
 		holder := &Holder{Priority: Priority{StartedAt: 5}, Table: &Table{
-			Self: 1, NodeCount: 2, Now: time.Now, RunAfter: func(delay time.Duration, run func()) { time.AfterFunc(delay, run) },
+			Self: 1, ListNodes: func() []txn.NodeID { return []txn.NodeID{1, 2} }, Now: time.Now, RunAfter: func(delay time.Duration, run func()) { time.AfterFunc(delay, run) },
 			Send: func(m message.Message) {
 				if !isCut.Load() {
 					require.NoError(t, remote.Receive(m))

@@ -48,7 +48,7 @@ type waiter struct {
 // Table holds the reservations that one gateway knows of. It is goroutine-safe.
 type Table struct {
 	Self      txn.NodeID
-	NodeCount int
+	ListNodes func() []txn.NodeID
 	Send      message.Sender
 	Now       func() time.Time
 	RunAfter  func(delay time.Duration, run func())
@@ -64,7 +64,7 @@ func (t *Table) broadcastEntry(holder Priority, spans []txn.Span) {
 	w.PutInt(int64(holder.StartedAt))
 	holder.ID.Encode(&w)
 	codec.PutList(&w, spans, txn.Span.Encode)
-	for node := txn.NodeID(1); int(node) <= t.NodeCount; node++ {
+	for _, node := range t.ListNodes() {
 		if node != t.Self {
 			t.Send(message.Message{To: node, Kind: message.Reservation, Public: w})
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 )
@@ -39,22 +40,22 @@ const idLength = 8
 
 // Region passes requests for statistics to the gateways of a region, and answers theirs. It is safe for concurrent use.
 type Region struct {
-	self     txn.NodeID
-	nodes    []txn.NodeID
+	location placement.Location
+	topology *placement.Topology
 	send     message.Sender
 	requests chan envelope
 	// replies maps the ID of each request in progress to a chan envelope.
 	replies sync.Map
 }
 
-// NewRegion returns the Region of self, which is one of nodes.
-func NewRegion(self txn.NodeID, nodes []txn.NodeID, send message.Sender) *Region {
-	return &Region{self: self, nodes: nodes, send: send, requests: make(chan envelope, maxWaitingRequestCount)}
+// NewRegion returns the Region of self.
+func NewRegion(self txn.NodeID, topology *placement.Topology, send message.Sender) *Region {
+	return &Region{location: topology.GetLocation(self), topology: topology, send: send, requests: make(chan envelope, maxWaitingRequestCount)}
 }
 
 // GetProcessIDBase returns the start of this node's range of process IDs.
 func (r *Region) GetProcessIDBase() uint32 {
-	return uint32(slices.Index(r.nodes, r.self)) * ProcessIDsPerNode
+	return uint32(r.location.GetRank()) * ProcessIDsPerNode
 }
 
 // Run replies to requests with the results of answer, until ctx ends. It passes a request with an effect to answer only once.
@@ -107,9 +108,9 @@ func (r *Region) Receive(m message.Message) error {
 
 // Ask returns the merged replies of the nodes that request concerns.
 func (r *Region) Ask(request pgcatalog.StatisticsRequest) (merged pgcatalog.StatisticsReply) {
-	awaited := slices.Clone(r.nodes)
-	if index := int(request.ProcessID / ProcessIDsPerNode); request.ProcessID != 0 {
-		awaited = awaited[min(index, len(awaited)):min(index+1, len(awaited))]
+	awaited := r.topology.ListRegionNodes(r.location.Region)
+	if rank := int(request.ProcessID / ProcessIDsPerNode); request.ProcessID != 0 {
+		awaited = slices.DeleteFunc(awaited, func(node txn.NodeID) bool { return r.topology.GetLocation(node).GetRank() != rank })
 	}
 	id, replies := rand.Uint64(), make(chan envelope, len(awaited))
 	r.replies.Store(id, replies)

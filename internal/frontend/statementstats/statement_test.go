@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
@@ -71,7 +72,7 @@ func TestOnlyOverlappingWritesOfOneKeyConflict(t *testing.T) {
 func TestResentSignalIsAppliedOnce(t *testing.T) {
 	var region *Region
 	var replyCount, signalCount atomic.Int32
-	region = NewRegion(1, []txn.NodeID{1}, func(m message.Message) {
+	region = NewRegion(1, placement.NewUniformTopology([]string{"eu"}, 1, 1), func(m message.Message) {
 		if m.From = 1; m.Kind == message.StatisticsRequest || replyCount.Add(1) > 1 {
 			_ = region.Receive(m)
 		}

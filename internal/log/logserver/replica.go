@@ -98,7 +98,7 @@ func listReplicas(topology *placement.Topology, self txn.NodeID) []*replica {
 func selectLeaderZone(topology *placement.Topology, region txn.Home, stream txn.Stream) int {
 	const minSpreadZoneSize = 6
 	zone := int(region) + int(stream.Partition)
-	if !topology.IsCrossRegion(stream.Home) && len(topology.ListZoneNodes(region, 0)) >= minSpreadZoneSize {
+	if !topology.IsCrossRegion(stream.Home) && topology.GetInitialZoneSize(region) >= minSpreadZoneSize {
 		zone = int(stream.Home) + int(stream.Partition)
 	}
 	return zone % placement.ZonesPerRegion
@@ -162,16 +162,17 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 
 func (r *replica) createWriter(config Config) batchlog.Writer {
 	if r.isCrossRegion || r.stream.Home == config.Topology.GetLocation(config.Self).Region {
-		noticeRecipients := config.Topology.ListRegionNodes(config.Topology.GetLocation(config.Self).Region)
-		if len(noticeRecipients) > maxNoticeRecipientCount {
-			noticeRecipients = nil
-		}
+		region := config.Topology.GetLocation(config.Self).Region
 		r.sequencer = sequencer.New(sequencer.Config{
 			Self: config.Self, Topology: config.Topology, Stream: r.stream, GetEraLead: config.GetEraLead, Repairer: config.Repairer,
 			AnnounceCertificate: func(certificate txn.Certificate) {
+				recipients := config.Topology.ListRegionNodes(region)
+				if len(recipients) > maxNoticeRecipientCount {
+					return
+				}
 				notice := NewCertify(0, r.stream, certificate)
 				notice.Kind = message.CertificateNotice
-				for _, notice.To = range noticeRecipients {
+				for _, notice.To = range recipients {
 					config.Send(notice)
 				}
 			},

@@ -43,6 +43,7 @@ type checkpointSample struct {
 type checkpointTracker struct {
 	limits   Retention
 	topology *placement.Topology
+	region   txn.Home
 	// sequences has the last batch that each executor has reported durable since this node started, or 0.
 	sequences map[txn.NodeID]uint64
 	// samples is in order of time. Each is within the limits, so it has at most one for each call of
@@ -59,7 +60,7 @@ type checkpointTracker struct {
 
 func newCheckpointTracker(topology *placement.Topology, region txn.Home, limits Retention) *checkpointTracker {
 	limits.MaxAge, limits.MaxBytes = cmp.Or(limits.MaxAge, 2*time.Minute), cmp.Or(limits.MaxBytes, defaultRetentionBytes)
-	t := &checkpointTracker{limits: limits, topology: topology, sequences: map[txn.NodeID]uint64{}}
+	t := &checkpointTracker{limits: limits, topology: topology, region: region, sequences: map[txn.NodeID]uint64{}}
 	for _, executor := range topology.ListRegionNodes(region) {
 		t.sequences[executor] = 0
 	}
@@ -91,7 +92,7 @@ func listRetainedExecutors(topology *placement.Topology, self txn.NodeID) []txn.
 	if findSpoolNode(topology, self) == 0 || slices.ContainsFunc(listReplicas(topology, self), func(r *replica) bool { return r.holdsPersonal(location.Region) }) {
 		return nil
 	}
-	return topology.ListZoneNodes(location.Region, location.Zone)
+	return topology.ListInitialZoneNodes(location.Region, location.Zone)
 }
 
 // limitToZoneCheckpoints lowers sequence to the checkpoints of zoneExecutors, within the bounds of a spool. A spool is
@@ -123,8 +124,8 @@ func (r *replica) getReleasedSequence() uint64 {
 // which every executor can do without the log.
 func (t *checkpointTracker) findCheckpointedSequences() (lowest, recoverable uint64) {
 	lowest, recoverable = math.MaxUint64, math.MaxUint64
-	for executor, sequence := range t.sequences {
-		lowest, recoverable = min(lowest, sequence), min(recoverable, t.findRecoverableSequence(executor))
+	for _, executor := range t.topology.ListRegionNodes(t.region) {
+		lowest, recoverable = min(lowest, t.sequences[executor]), min(recoverable, t.findRecoverableSequence(executor))
 	}
 	return lowest, recoverable
 }

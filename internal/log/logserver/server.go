@@ -118,7 +118,7 @@ func (s *Server) Close() error {
 // Step handles a message whose Kind.IsForLogServer. An error means that the message was refused; the
 // server remains usable.
 func (s *Server) Step(now txn.Time, m message.Message) error {
-	if !s.config.Topology.HasNode(m.From) {
+	if !s.config.Topology.IsActive(m.From) {
 		return fmt.Errorf("message of kind %d from unknown node %d", m.Kind, m.From)
 	}
 	s.announceStall(m)

@@ -43,7 +43,7 @@ type spool struct {
 // findSpoolNode returns the node that spools the streams that replica sequences, or 0.
 func findSpoolNode(topology *placement.Topology, replica txn.NodeID) txn.NodeID {
 	location := topology.GetLocation(replica)
-	nodes := topology.ListZoneNodes(location.Region, location.Zone)
+	nodes := topology.ListInitialZoneNodes(location.Region, location.Zone)
 	if topology.GetRegions().Count() > 1 || len(nodes) == 1 {
 		return 0
 	}

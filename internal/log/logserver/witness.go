@@ -23,7 +23,7 @@ func listWitnesses(topology *placement.Topology, node txn.NodeID) []txn.NodeID {
 	location := topology.GetLocation(node)
 	var witnesses []txn.NodeID
 	for region := range topology.GetRegions().Without(location.Region).All() {
-		nodes := topology.ListZoneNodes(region, location.Zone)
+		nodes := topology.ListInitialZoneNodes(region, location.Zone)
 		witnesses = append(witnesses, nodes[location.Index%len(nodes)])
 	}
 	return witnesses

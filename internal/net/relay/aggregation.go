@@ -40,49 +40,49 @@ type aggregatorChoice struct {
 type reportAggregation struct {
 	self     txn.NodeID
 	topology *placement.Topology
-	nodes    []txn.NodeID
-	// indexes is the inverse of nodes.
-	indexes map[txn.NodeID]int
+	region   txn.Home
 
 	mutex       sync.Mutex
 	tickCount   int
 	own         reportBundle
 	aggregators [placement.ZonesPerRegion]aggregatorChoice
-	// These are parallel to nodes. collected holds the bundles to pass on, deliveredAt the last delivered reportBundle.sentAt,
+	// These are indexed by rank. collected holds the bundles to pass on, deliveredAt the last delivered reportBundle.sentAt,
 	// and directUntil the last tick in which reports go directly.
 	collected   []reportBundle
 	deliveredAt []txn.Time
 	directUntil []int
 }
 
-// newReportAggregation returns nil in a region with small zones.
 func newReportAggregation(self txn.NodeID, topology *placement.Topology) *reportAggregation {
-	nodes := topology.ListRegionNodes(topology.GetLocation(self).Region)
-	if len(nodes) < placement.ZonesPerRegion*minAggregatedZoneSize {
-		return nil
+	region := topology.GetLocation(self).Region
+	rankCount := placement.ZonesPerRegion * topology.GetMaxZoneSize(region)
+	return &reportAggregation{
+		self: self, topology: topology, region: region, tickCount: 1,
+		collected: make([]reportBundle, rankCount), deliveredAt: make([]txn.Time, rankCount), directUntil: make([]int, rankCount),
 	}
-	a := &reportAggregation{
-		self: self, topology: topology, nodes: nodes, indexes: map[txn.NodeID]int{}, tickCount: 1,
-		collected: make([]reportBundle, len(nodes)), deliveredAt: make([]txn.Time, len(nodes)), directUntil: make([]int, len(nodes)),
+}
+
+// findRank returns placement.Location.GetRank for node, which may come from a message.
+func (a *reportAggregation) findRank(node txn.NodeID) (rank int, isInRegion bool) {
+	if !a.topology.HasNode(node) {
+		return 0, false
 	}
-	for index, node := range nodes {
-		a.indexes[node] = index
-	}
-	return a
+	location := a.topology.GetLocation(node)
+	return location.GetRank(), location.Region == a.region
 }
 
 // tryBundle reports whether m leaves with the next tick. Otherwise the caller sends it directly.
 func (a *reportAggregation) tryBundle(m message.Message) bool {
-	if a == nil || !isReportKind(m.Kind) || m.To == a.self || len(m.Personal) > 0 {
+	if !isReportKind(m.Kind) || m.To == a.self || len(m.Personal) > 0 || a.topology.GetZoneSize(a.region) < minAggregatedZoneSize {
 		return false
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	index, isInRegion := a.indexes[m.To]
-	if !isInRegion || a.directUntil[index] >= a.tickCount || a.haveAllFailedLocked() {
+	rank, isInRegion := a.findRank(m.To)
+	if !isInRegion || a.directUntil[rank] >= a.tickCount || a.haveAllFailedLocked() {
 		return false
 	}
-	a.own.addMessage(m, index, len(a.nodes))
+	a.own.addMessage(m, rank)
 	return true
 }
 
@@ -91,9 +91,6 @@ func (a *reportAggregation) haveAllFailedLocked() bool {
 }
 
 func (a *reportAggregation) tick(now txn.Time) []message.Message {
-	if a == nil {
-		return nil
-	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.tickCount++
@@ -101,13 +98,14 @@ func (a *reportAggregation) tick(now txn.Time) []message.Message {
 }
 
 func (a *reportAggregation) takeAggregateLocked() (messages []message.Message) {
-	bundles := slices.DeleteFunc(slices.Clone(a.collected), func(b reportBundle) bool { return b.origin == 0 })
-	if clear(a.collected); len(bundles) == 0 {
+	bundles := slices.DeleteFunc(a.collected, func(b reportBundle) bool { return b.origin == 0 })
+	defer clear(bundles)
+	if len(bundles) == 0 {
 		return nil
 	}
 	var w codec.Writer
 	codec.PutList(&w, bundles, reportBundle.encode)
-	for _, node := range a.nodes {
+	for _, node := range a.topology.ListRegionNodes(a.region) {
 		messages = append(messages, message.Message{To: node, Kind: message.ReportAggregate, Public: w})
 	}
 	return messages
@@ -121,7 +119,7 @@ func (a *reportAggregation) takeOwnBundleLocked(now txn.Time) (messages []messag
 	a.own.reports = nil
 	for zone := range a.aggregators {
 		choice, nodes := &a.aggregators[zone], a.topology.ListZoneNodes(a.topology.GetLocation(a.self).Region, zone)
-		if choice.unechoedSince != 0 && a.tickCount-choice.unechoedSince >= maxUnechoedTickCount {
+		if choice.index >= len(nodes) || choice.unechoedSince != 0 && a.tickCount-choice.unechoedSince >= maxUnechoedTickCount {
 			*choice = aggregatorChoice{index: (choice.index + 1) % len(nodes), hasFailed: true}
 		}
 		if isDue {
@@ -136,7 +134,8 @@ func (a *reportAggregation) takeOwnBundleLocked(now txn.Time) (messages []messag
 
 // receive returns the reports to deliver, and the replies to send.
 func (a *reportAggregation) receive(now txn.Time, m message.Message) (reports, replies []message.Message, _ error) {
-	if a == nil || !slices.Contains(a.nodes, m.From) {
+	rank, isInRegion := a.findRank(m.From)
+	if !isInRegion {
 		return nil, nil, fmt.Errorf("node %d does not aggregate reports with this one", m.From)
 	}
 	a.mutex.Lock()
@@ -144,12 +143,12 @@ func (a *reportAggregation) receive(now txn.Time, m message.Message) (reports, r
 	r := codec.NewReader(m.Public)
 	switch m.Kind {
 	case message.ReportRefusal:
-		a.directUntil[a.indexes[m.From]] = a.tickCount + directTickCount
+		a.directUntil[rank] = a.tickCount + directTickCount
 	case message.ReportBundle:
 		if bundle := decodeBundle(&r); bundle.origin != m.From {
 			r.Fail()
 		} else if r.Finish() == nil {
-			a.collected[a.indexes[m.From]] = bundle
+			a.collected[rank] = bundle
 		}
 	default:
 		if bundles := codec.GetList(&r, decodeBundle); r.Finish() == nil {
@@ -161,17 +160,17 @@ func (a *reportAggregation) receive(now txn.Time, m message.Message) (reports, r
 
 func (a *reportAggregation) receiveAggregateLocked(now txn.Time, aggregator txn.NodeID, bundles []reportBundle) (reports, replies []message.Message) {
 	a.noteAggregatorLocked(aggregator, slices.ContainsFunc(bundles, func(b reportBundle) bool { return b.origin == a.self }))
-	ownIndex := a.indexes[a.self]
+	ownRank := a.topology.GetLocation(a.self).GetRank()
 	for _, b := range bundles {
-		switch index, isInRegion := a.indexes[b.origin]; {
+		switch rank, isInRegion := a.findRank(b.origin); {
 		case !isInRegion:
-		case b.sentAt <= a.deliveredAt[index] && a.deliveredAt[index].Sub(now).Abs() <= maxBundleAge:
+		case b.sentAt <= a.deliveredAt[rank] && a.deliveredAt[rank].Sub(now).Abs() <= maxBundleAge:
 		case now.Sub(b.sentAt).Abs() > maxBundleAge:
 			replies = append(replies, message.Message{To: b.origin, Kind: message.ReportRefusal})
 		default:
-			a.deliveredAt[index] = b.sentAt
+			a.deliveredAt[rank] = b.sentAt
 			for _, r := range b.reports {
-				if r.hasRecipient(ownIndex) {
+				if r.hasRecipient(ownRank) {
 					reports = append(reports, message.Message{From: b.origin, To: a.self, Kind: r.kind, Public: r.payload})
 				}
 			}

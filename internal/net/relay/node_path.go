@@ -58,8 +58,8 @@ func (r *Router) appendDirectPingLocked(routes []pingRoute, node txn.NodeID) []p
 
 // appendNodePingsLocked appends the pings of the nodes that are in use to routes.
 func (r *Router) appendNodePingsLocked(routes []pingRoute) []pingRoute {
-	for index := range r.nodePaths {
-		node, path := txn.NodeID(index), &r.nodePaths[index]
+	for _, node := range r.topology.ListNodes() {
+		path := &r.nodePaths[node]
 		if path.usedUntil < r.tickCount || node == r.self {
 			continue
 		}

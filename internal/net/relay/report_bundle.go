@@ -18,12 +18,12 @@ func isReportKind(kind message.Kind) bool {
 type report struct {
 	kind    message.Kind
 	payload []byte
-	// recipients has a bit for each node of the region, by its index in Topology.ListRegionNodes.
+	// recipients has a bit for each node of the region, by placement.Location.GetRank.
 	recipients []byte
 }
 
-func (r *report) hasRecipient(index int) bool {
-	return index/8 < len(r.recipients) && r.recipients[index/8]&(1<<(index%8)) != 0
+func (r *report) hasRecipient(rank int) bool {
+	return rank/8 < len(r.recipients) && r.recipients[rank/8]&(1<<(rank%8)) != 0
 }
 
 // reportBundle holds the reports that origin has sent between two ticks.
@@ -33,19 +33,21 @@ type reportBundle struct {
 	reports []report
 }
 
-// addMessage replaces any earlier message of the same kind to the node at recipientIndex among nodeCount.
-func (b *reportBundle) addMessage(m message.Message, recipientIndex, nodeCount int) {
-	offset, bit := recipientIndex/8, byte(1)<<(recipientIndex%8)
+// addMessage replaces any earlier message of the same kind to the node with recipientRank.
+func (b *reportBundle) addMessage(m message.Message, recipientRank int) {
+	offset, bit := recipientRank/8, byte(1)<<(recipientRank%8)
 	for _, earlier := range b.reports {
-		if earlier.kind == m.Kind {
+		if earlier.kind == m.Kind && earlier.hasRecipient(recipientRank) {
 			earlier.recipients[offset] &^= bit
 		}
 	}
 	index := slices.IndexFunc(b.reports, func(r report) bool { return r.kind == m.Kind && bytes.Equal(r.payload, m.Public) })
 	if index < 0 {
-		index, b.reports = len(b.reports), append(b.reports, report{m.Kind, m.Public, make([]byte, (nodeCount+7)/8)})
+		index, b.reports = len(b.reports), append(b.reports, report{kind: m.Kind, payload: m.Public})
 	}
-	b.reports[index].recipients[offset] |= bit
+	r := &b.reports[index]
+	r.recipients = append(r.recipients, make([]byte, max(offset+1-len(r.recipients), 0))...)
+	r.recipients[offset] |= bit
 }
 
 func (b reportBundle) encode(w *codec.Writer) {

@@ -58,7 +58,7 @@ type Router struct {
 func NewRouter(self txn.NodeID, topology *placement.Topology, send message.Sender) *Router {
 	return &Router{
 		self: self, location: topology.GetLocation(self), topology: topology, send: send, reports: newReportAggregation(self, topology),
-		links: make([]link, topology.GetRegions().Count()), nodePaths: make([]nodePath, topology.GetNodeCount()+1),
+		links: make([]link, topology.GetRegions().Count()), nodePaths: make([]nodePath, topology.GetMaxNodeID()+1),
 	}
 }
 
@@ -296,12 +296,13 @@ func (r *Router) receivePong(now txn.Time, m message.Message) error {
 func (r *Router) receiveDetour(m message.Message, deliver func(message.Message)) error {
 	reader := codec.NewReader(m.Public)
 	origin, destination, kind := reader.GetUint(), reader.GetUint(), message.Kind(reader.GetByte())
-	nodeCount := uint64(r.topology.GetNodeCount())
+	maxID := uint64(r.topology.GetMaxNodeID())
 	isRelayedKind := canDetour(kind) || isDigestKind(kind) || isMirrorKind(kind) || kind == message.LinkPing || kind == message.LinkPong
 	switch {
 	case reader.Err() != nil:
 		return reader.Err()
-	case min(origin, destination) == 0 || max(origin, destination) > nodeCount || !r.mayCarry(m, r.topology.GetLocation(txn.NodeID(destination))),
+	case max(origin, destination) > maxID || !r.topology.IsActive(txn.NodeID(origin)) || !r.topology.IsActive(txn.NodeID(destination)),
+		!r.mayCarry(m, r.topology.GetLocation(txn.NodeID(destination))),
 		!isRelayedKind && !r.canDetourInRegion(kind, txn.NodeID(origin), txn.NodeID(destination)):
 		return fmt.Errorf("a message of kind %d from node %d to node %d cannot take a detour", kind, origin, destination)
 	case txn.NodeID(destination) == r.self && r.isInRegion(txn.NodeID(origin)) && !r.isInRegion(m.From):

@@ -57,7 +57,7 @@ func (p *peer) newConnection(tcp net.Conn, endpoint Endpoint, connectionID Clust
 func (p *peer) dialConnection() (*connection, error) {
 	t := p.transport
 	routes := t.config.Directory.GetRoutes()
-	route := routes.ByVirtualNode[p.node-1]
+	route := routes.GetRoute(p.node)
 	if !p.isCurrent(routes, route.Endpoint) {
 		return nil, ErrSuperseded
 	}

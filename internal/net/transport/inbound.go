@@ -128,12 +128,12 @@ func (t *Transport) identifyPeer(preamble Preamble) (*peer, error) {
 	case preamble.Destination != t.config.Endpoint.Host || preamble.DestinationVirtualNode != t.config.Self:
 		return nil, fmt.Errorf("%w: destination is virtual node %d of node %d, expected %d of %d", errProtocol,
 			preamble.DestinationVirtualNode, preamble.Destination, t.config.Self, t.config.Endpoint.Host)
-	case int(from) >= len(t.peers) || t.peers[from] == nil:
+	case !t.config.Topology.HasNode(from) || from == t.config.Self:
 		return nil, fmt.Errorf("%w: source %d is not a peer", errProtocol, from)
 	case preamble.DestinationIncarnation != t.config.Endpoint.Incarnation ||
-		!t.peers[from].isCurrent(t.config.Directory.GetRoutes(), preamble.getSourceEndpoint()):
+		!t.getPeer(from).isCurrent(t.config.Directory.GetRoutes(), preamble.getSourceEndpoint()):
 		// Whichever end has the older placement learns the newer one from another node.
 		return nil, ErrSuperseded
 	}
-	return t.peers[from], nil
+	return t.getPeer(from), nil
 }

@@ -31,11 +31,19 @@ type Route struct {
 type Routes struct {
 	// ConnectionID is the Preamble.ClusterID of every open connection. Unlike ClusterID, it changes with each recovery.
 	ClusterID, ConnectionID ClusterID
-	// ByVirtualNode is indexed by NodeID-1.
+	// ByVirtualNode is indexed by NodeID-1. It may omit the virtual nodes that no placement has, or have the zero Route for them.
 	ByVirtualNode []Route
 	// Placements is the argument of Directory.Merge that gives another process this view. It is empty
 	// until the first change.
 	Placements []byte
+}
+
+// GetRoute returns the zero Route if no placement has virtualNode.
+func (r *Routes) GetRoute(virtualNode txn.NodeID) Route {
+	if int(virtualNode) > len(r.ByVirtualNode) {
+		return Route{}
+	}
+	return r.ByVirtualNode[virtualNode-1]
 }
 
 // Directory holds the newest Routes of a process. Its methods are goroutine-safe.
@@ -50,5 +58,5 @@ type Directory interface {
 // isCurrent reports whether routes has this Transport's incarnation, and endpoint for p.
 func (p *peer) isCurrent(routes *Routes, endpoint Endpoint) bool {
 	config := &p.transport.config
-	return routes.ByVirtualNode[p.node-1].Endpoint == endpoint && routes.ByVirtualNode[config.Self-1].Endpoint == config.Endpoint
+	return endpoint.Host != 0 && routes.GetRoute(p.node).Endpoint == endpoint && routes.GetRoute(config.Self).Endpoint == config.Endpoint
 }

@@ -111,7 +111,7 @@ func TestTLSEncryptsABatchIntoOneWrite(t *testing.T) {
 	socket, err := net.Dial("tcp", cluster.addresses[2])
 	require.NoError(t, err)
 	log := &writeLog{Conn: socket}
-	connection, err := sender.peers[2].dialTLS(log, newPreamble(1, 2))
+	connection, err := sender.getPeer(2).dialTLS(log, newPreamble(1, 2))
 	require.NoError(t, err)
 	log.writes = nil
 	m := message.Message{Personal: bytes.Repeat([]byte("canary"), 30_000)}

@@ -63,12 +63,15 @@ type Counters struct {
 
 // Transport is one node's end of all its links. Its methods are goroutine-safe.
 type Transport struct {
-	config     Config
-	peers      []*peer // by NodeID; nil at 0 and at Self
-	lifetime   context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	unflushed  unflushedPeers
+	config Config
+	// peers is indexed by NodeID. An element is nil until its first use.
+	peers []atomic.Pointer[peer]
+	// creationMutex serializes the creation of peers with Close.
+	creationMutex sync.Mutex
+	lifetime      context.Context
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
+	unflushed     unflushedPeers
 	// These callbacks run Config.AfterDelivery, Flush behind the peers' tasks, and Flush behind the sessions' tasks.
 	afterDelivery, urgentFlush, normalFlush *eventloop.Task
 
@@ -85,11 +88,11 @@ func New(config Config) (*Transport, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	nodeCount := config.Topology.GetNodeCount()
-	if config.Self == 0 || int(config.Self) > nodeCount {
-		return nil, fmt.Errorf("transport: Self is %d, expected 1 to %d", config.Self, nodeCount)
+	maxID := config.Topology.GetMaxNodeID()
+	if config.Self == 0 || int(config.Self) > maxID {
+		return nil, fmt.Errorf("transport: Self is %d, expected 1 to %d", config.Self, maxID)
 	}
-	t := &Transport{config: config, peers: make([]*peer, nodeCount+1)}
+	t := &Transport{config: config, peers: make([]atomic.Pointer[peer], maxID+1)}
 	loop := config.Poller.Loop
 	t.urgentFlush, t.normalFlush = eventloop.NewCallback(loop, eventloop.Urgent, t.Flush), eventloop.NewCallback(loop, eventloop.Normal, t.Flush)
 	t.afterDelivery = eventloop.NewCallback(loop, eventloop.Urgent, func() {
@@ -98,25 +101,23 @@ func New(config Config) (*Transport, error) {
 		}
 		t.Flush()
 	})
-	region := config.Topology.GetLocation(config.Self).Region
-	for index := 1; index <= nodeCount; index++ {
-		node := txn.NodeID(index)
-		if node == config.Self {
-			continue
-		}
-		t.peers[node] = &peer{
-			transport: t, node: node,
-			isWideArea: !config.Topology.MayHoldPersonal(node, region),
-			wakeup:     make(chan struct{}, 1),
-		}
-	}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
-	for _, p := range t.peers {
-		if p != nil {
-			t.goroutines.Go(p.runWriter)
-		}
-	}
 	return t, nil
+}
+
+// getPeer starts the writer goroutine of node, which is not Self, on its first call.
+func (t *Transport) getPeer(node txn.NodeID) *peer {
+	if p := t.peers[node].Load(); p != nil {
+		return p
+	}
+	topology := t.config.Topology
+	p := &peer{transport: t, node: node, isWideArea: !topology.MayHoldPersonal(node, topology.GetLocation(t.config.Self).Region), wakeup: make(chan struct{}, 1)}
+	t.creationMutex.Lock()
+	defer t.creationMutex.Unlock()
+	if t.peers[node].CompareAndSwap(nil, p) && t.lifetime.Err() == nil {
+		t.goroutines.Go(p.runWriter)
+	}
+	return t.peers[node].Load()
 }
 
 // Send is a message.Sender. It never blocks, and drops m if the queue of m.To is full. It panics if
@@ -148,7 +149,7 @@ func (t *Transport) routeMessage(m message.Message) *peer {
 	if m.To == 0 || int(m.To) >= len(t.peers) {
 		panic(fmt.Sprintf("transport: message of kind %d is addressed to unknown node %d", m.Kind, m.To))
 	}
-	p := t.peers[m.To]
+	p := t.getPeer(m.To)
 	if p.isWideArea && len(m.Personal) > 0 {
 		panic(fmt.Sprintf("transport: message of kind %d has a personal part, but node %d is in another region", m.Kind, m.To))
 	}
@@ -184,7 +185,9 @@ func (t *Transport) CountSentMessages() map[message.Kind]uint64 {
 // Close closes all connections, and waits for the calls of Deliver that they are
 // making. Queued messages, and those sent to other nodes afterwards, are lost.
 func (t *Transport) Close() {
+	t.creationMutex.Lock()
 	t.cancel()
+	t.creationMutex.Unlock()
 	t.goroutines.Wait()
 	t.serving.Lock()
 	defer t.serving.Unlock()

@@ -168,7 +168,7 @@ func TestInvalidConnectionsAreRefused(t *testing.T) {
 		"checksum mismatch":         append(newPreamble(2, 1).Append(nil), corrupt...),
 		"oversized frame":           append(newPreamble(2, 1).Append(nil), oversized...),
 		"wrong destination":         newPreamble(2, 3).Append(nil),
-		"unknown source":            newPreamble(7, 1).Append(nil),
+		"unknown source":            newPreamble(60_000, 1).Append(nil),
 		"wrong version":             futureVersion,
 		"wrong magic":               []byte("GET / HTTP/1.1\r\nHost: example\r\n"),
 	} {

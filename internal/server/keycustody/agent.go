@@ -62,7 +62,7 @@ func Open(config Config) (*Agent, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	a := &Agent{
-		HasKey: make(chan struct{}), lock: lock, received: make(chan message.Message, maxQueuedCount), isBlocked: make([]atomic.Bool, config.Topology.GetNodeCount()+1),
+		HasKey: make(chan struct{}), lock: lock, received: make(chan message.Message, maxQueuedCount), isBlocked: make([]atomic.Bool, config.Topology.GetMaxNodeID()+1),
 		retained: make(chan Recovery), stopped: make(chan struct{}),
 		machine: newMachine(readBootTime(), &config, file, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 	}

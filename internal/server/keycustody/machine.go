@@ -59,12 +59,12 @@ type Config struct {
 	Logger               *slog.Logger
 }
 
-// listHolders returns the siblings of owner, and then its foreign holders.
+// listHolders returns the siblings of owner, and then its foreign holders. Those are initial nodes, so they stay the same while either region changes its size.
 func listHolders(topology *placement.Topology, owner txn.NodeID) []txn.NodeID {
 	location, holders := topology.GetLocation(owner), topology.ListBucketReplicas(owner)
 	nextRegion := (location.Region + 1) % txn.Home(topology.GetRegions().Count())
 	for zone := range placement.ZonesPerRegion {
-		nodes := topology.ListZoneNodes(nextRegion, zone)
+		nodes := topology.ListInitialZoneNodes(nextRegion, zone)
 		holders = append(holders, nodes[location.Index%len(nodes)])
 	}
 	return holders
@@ -85,17 +85,31 @@ type machine struct {
 	ownership
 	// custodies has one element for each node whose key this one holds.
 	custodies []*custody
+	// foreignNodeCount is the size of the previous region that custodies reflects.
+	foreignNodeCount int
 }
 
 func newMachine(now time.Duration, config *Config, file keyFile, random *rand.Rand) *machine {
 	m := &machine{Config: config, random: random, nonce: random.Uint64(), now: now, file: file, isDirty: true}
-	for id := txn.NodeID(1); config.Topology.HasNode(id); id++ {
-		if holders := listHolders(config.Topology, id); slices.Contains(holders, config.Self) {
+	m.updateCustodies()
+	m.startOwnership()
+	return m
+}
+
+// updateCustodies follows the replica sets that this region and the previous one add and drop.
+func (m *machine) updateCustodies() {
+	regionCount := txn.Home(m.Topology.GetRegions().Count())
+	foreignNodes := m.Topology.ListRegionNodes((m.Topology.GetLocation(m.Self).Region + regionCount - 1) % regionCount)
+	if len(foreignNodes) == m.foreignNodeCount {
+		return
+	}
+	m.foreignNodeCount = len(foreignNodes)
+	m.custodies = slices.DeleteFunc(m.custodies, func(c *custody) bool { return !c.isSibling && !slices.Contains(foreignNodes, c.owner) })
+	for _, id := range slices.Sorted(slices.Values(append(foreignNodes, m.Topology.ListBucketReplicas(m.Self)...))) {
+		if holders := listHolders(m.Topology, id); slices.Contains(holders, m.Self) && m.findCustody(id) == nil {
 			m.custodies = append(m.custodies, m.newCustody(id, holders))
 		}
 	}
-	m.startOwnership()
-	return m
 }
 
 // peer is what this node knows of one holder of one key.
@@ -153,6 +167,7 @@ func (m *machine) queueRequestIfDue(p *peer, r request) {
 // advanceTime takes the steps that are due at now.
 func (m *machine) advanceTime(now time.Duration, hasPlainFiles bool) {
 	m.now = now
+	m.updateCustodies()
 	m.advanceOwnership(hasPlainFiles)
 	for _, c := range m.custodies {
 		if c.isSibling {
@@ -166,6 +181,7 @@ func (m *machine) advanceTime(now time.Duration, hasPlainFiles bool) {
 // receiveMessage returns an error if received is invalid and was ignored.
 func (m *machine) receiveMessage(now time.Duration, received message.Message) error {
 	m.now = now
+	m.updateCustodies()
 	if received.Kind == message.KeyRequest {
 		var r request
 		if err := json.Unmarshal(received.Public, &r); err != nil {

@@ -53,7 +53,7 @@ type testCluster struct {
 
 func newTestCluster(seed uint64) *testCluster {
 	c, topology := &testCluster{random: rand.New(rand.NewPCG(seed, 0))}, placement.NewUniformTopology([]string{"eu", "us"}, 1, 1)
-	for id := txn.NodeID(1); topology.HasNode(id); id++ {
+	for id := txn.NodeID(1); topology.IsActive(id); id++ {
 		n := &testNode{cluster: c, clock: time.Hour}
 		n.config = Config{
 			Self: id, Topology: topology, Deadline: purge.Deadline(testDeadline), Replica: n, Logger: slog.New(slog.DiscardHandler),

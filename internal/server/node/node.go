@@ -368,7 +368,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.backups, engine.ListPendingNodes = n.newBackupAgent(), n.listPendingHolders
 	engine.FindUnrecordedErasures, engine.ListBucketOwners = n.backups.FindUnrecordedErasures, n.listBucketOwners
 	n.statuses = status.NewCollector(n.transport.Send)
-	n.statistics = statementstats.NewRegion(n.self, n.topology.ListRegionNodes(n.topology.GetLocation(n.self).Region), n.transport.Send)
+	n.statistics = statementstats.NewRegion(n.self, n.topology, n.transport.Send)
 	n.isAssembled.Store(true)
 	return nil
 }

@@ -69,8 +69,8 @@ type Resumption struct {
 // ApplyTo passes r to logs, the log server of node.
 func (r *Resumption) ApplyTo(node VirtualNode, logs *logserver.Server) {
 	var silentIDs []txn.NodeID
-	for index := range node.Topology.GetNodeCount() {
-		if id := txn.NodeID(index + 1); slices.Contains(r.SilentNodes, node.GetHostName(id)) {
+	for _, id := range node.Topology.ListNodes() {
+		if slices.Contains(r.SilentNodes, node.GetHostName(id)) {
 			silentIDs = append(silentIDs, id)
 		}
 	}
