@@ -13,7 +13,7 @@
 - **Cause:** A reservation with an unknown outcome was forgotten, and the removal ran under the expired timeout.
 - **Fix:** Each of the two writes gets at least a second. If its outcome is still unknown, or the removal fails, background work learns the outcome and removes the reservation once.
 - **Test:** `TestValidRequestsGetNoSpuriousError`. No test forces the background removal.
-- **Cost:** A keyed global write can outlast its `statement_timeout` by 2 s while its region stalls.
+- **Cost:** A keyed global write could outlast its `statement_timeout` by 2 s, until [F640](bug-f640-request-outlasts-timeout.md) left all of that time to the background work.
 
 ## A reservation outlived a global write that had aborted
 

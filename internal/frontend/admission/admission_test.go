@@ -58,12 +58,12 @@ func TestLimitFollowsCapacity(t *testing.T) {
 func TestLimiterQueuesBrieflyAndThenRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := admission.NewLimiter()
-		require.True(t, limiter.AcquireSlot())
-		require.True(t, limiter.AcquireSlot())
+		require.True(t, limiter.AcquireSlot(admission.MaxQueueTime))
+		require.True(t, limiter.AcquireSlot(admission.MaxQueueTime))
 		limiter.SetLimit(1)
 		admissions := make(chan bool)
 		startCall := func() {
-			go func() { admissions <- limiter.AcquireSlot() }()
+			go func() { admissions <- limiter.AcquireSlot(admission.MaxQueueTime) }()
 			synctest.Wait()
 		}
 		startCall()
@@ -82,7 +82,7 @@ func TestLimiterQueuesBrieflyAndThenRefuses(t *testing.T) {
 func TestLimiterAllocatesNothingBelowItsLimit(t *testing.T) {
 	limiter := admission.NewLimiter()
 	require.Zero(t, testing.AllocsPerRun(100, func() {
-		limiter.AcquireSlot()
+		limiter.AcquireSlot(admission.MaxQueueTime)
 		limiter.ReleaseSlot()
 	}))
 }

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// maxQueueTime is how long a call waits for a slot. The wait absorbs bursts.
-	maxQueueTime = 50 * time.Millisecond
+	// MaxQueueTime is how long a call should wait for a slot. The wait absorbs bursts.
+	MaxQueueTime = 50 * time.Millisecond
 	// At most limit/queueDivisor calls wait, rounded up. A longer queue only keeps clients from their refusal.
 	queueDivisor = 4
 	// cpuTimePerRefusal is the CPU time of the process that allows one refusal without backoff. A refusal costs
@@ -37,13 +37,13 @@ func NewLimiter() *Limiter {
 	return l
 }
 
-// AcquireSlot reports whether a call is admitted. If it is, the caller must call ReleaseSlot once.
-func (l *Limiter) AcquireSlot() bool {
+// AcquireSlot reports whether a call is admitted within timeout. If it is, the caller must call ReleaseSlot once.
+func (l *Limiter) AcquireSlot(timeout time.Duration) bool {
 	if l.TryAcquireSlot() {
 		return true
 	}
 	l.hasWaited.Store(true)
-	isAdmitted := l.waitingCount.Add(1) <= (l.limit.Load()+queueDivisor-1)/queueDivisor && l.waitForSlot()
+	isAdmitted := l.waitingCount.Add(1) <= (l.limit.Load()+queueDivisor-1)/queueDivisor && l.waitForSlot(timeout)
 	if l.waitingCount.Add(-1); !isAdmitted {
 		l.refusedCount.Add(1)
 	}
@@ -60,8 +60,8 @@ func (l *Limiter) TakeRefusalBudget() bool {
 	return l.refusalBudget.Load() >= int64(cpuTimePerRefusal) && l.refusalBudget.Add(-int64(cpuTimePerRefusal)) >= 0
 }
 
-func (l *Limiter) waitForSlot() bool {
-	timer := time.NewTimer(maxQueueTime)
+func (l *Limiter) waitForSlot(timeout time.Duration) bool {
+	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
 	case <-l.handoff:

@@ -17,11 +17,11 @@ func TestCallBehindAFullQueueIsRefusedAtOnce(t *testing.T) {
 		limiter.SetLimit(limit)
 		admissions := make(chan bool, limit+queueLength)
 		for range limit + queueLength {
-			go func() { admissions <- limiter.AcquireSlot() }()
+			go func() { admissions <- limiter.AcquireSlot(admission.MaxQueueTime) }()
 		}
 		synctest.Wait()
 		start := time.Now()
-		require.False(t, limiter.AcquireSlot())
+		require.False(t, limiter.AcquireSlot(admission.MaxQueueTime))
 		require.Zero(t, time.Since(start))
 		for range queueLength {
 			limiter.ReleaseSlot()

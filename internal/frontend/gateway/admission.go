@@ -80,7 +80,7 @@ func (s *session) acquireSlot() error {
 			return err
 		}
 	}
-	if s.hasSlot = s.gateway.limiter.AcquireSlot(); !s.hasSlot {
+	if s.hasSlot = s.gateway.limiter.TryAcquireSlot() || s.gateway.limiter.AcquireSlot(s.limitTimeout(admission.MaxQueueTime)); !s.hasSlot {
 		if !s.gateway.limiter.TakeRefusalBudget() {
 			s.backoffEnd = s.gateway.Now().Add(minBackoff + rand.N(2*minBackoff))
 		}

@@ -44,7 +44,7 @@ const (
 // The values of directRead.stage. The session's task owns the directRead in each but directReadWaiting.
 const (
 	directReadIdle uint32 = iota
-	// directReadWaiting means that it belongs to a readGroup, or awaits another node.
+	// directReadWaiting means that it belongs to a readGroup, or awaits another node. That may outlast the read's timeout.
 	directReadWaiting
 	// directReadLocal means that this node is to run request.
 	directReadLocal
@@ -107,7 +107,8 @@ func (s *directReader) BeginRead(read *DirectRead) bool {
 	}
 	d.statement, d.hasCompiled = statement, statement.Prepared == nil
 	if !s.encodeDirectRead(read) || !g.limiter.TryAcquireSlot() {
-		d.discardStatement()
+		d.discardPlan()
+		d.releaseReferences()
 		return false
 	}
 	mark := s.settings.ArrivalMark
@@ -125,7 +126,7 @@ func (s *directReader) mayReadDirectly(statement *Statement) bool {
 	switch {
 	case statement.Prepared != nil && !statement.Prepared.MayBeRemoteCall(), statement.Prepared == nil && !sql.MayCompileToRemoteCall(statement.Parsed):
 	case statement.RequiredColumns != nil && len(statement.RequiredColumns) != len(statement.Prepared.Columns), statement.ColumnQuery != nil:
-	case s.task == nil || s.interactive != nil || s.direct.stage.Load() != directReadIdle || !s.backoffEnd.IsZero():
+	case s.task == nil || s.interactive != nil || s.direct.stage.Load() == directReadWaiting || !s.backoffEnd.IsZero():
 	case statement.directSkipCount > 0:
 		statement.directSkipCount--
 	default:
@@ -171,12 +172,11 @@ func (s *directReader) encodeDirectRead(read *DirectRead) bool {
 	return isEncoded
 }
 
-// discardStatement ends a read that was not served. No read index has confirmed the catalog of a plan that it has compiled.
-func (d *directRead) discardStatement() {
+// discardPlan follows a read that was not served. No read index has confirmed the catalog of a plan that it has compiled.
+func (d *directRead) discardPlan() {
 	if d.hasCompiled {
 		d.statement.Prepared = nil
 	}
-	d.releaseReferences()
 }
 
 func (d *directRead) releaseReferences() {
@@ -196,30 +196,37 @@ func (s *directReader) PollRead(output []byte) (_ []byte, rowCount int, status R
 		g.executions.Release(execution)
 		return output, rowCount, status
 	case directReadWaiting:
-		if !g.hasStopped() {
+		if deadline := s.getCallbackDeadline(); !g.hasStopped() && (deadline.IsZero() || s.tryStartTimer(deadline)) {
 			return output, 0, ReadPending
 		}
+		s.declineDirectRead()
 	}
-	s.releaseSlot()
 	return output, 0, ReadDeclined
+}
+
+// declineDirectRead touches nothing that a readGroup uses.
+func (s *directReader) declineDirectRead() {
+	s.releaseSlot()
+	if !s.deadline.IsZero() && !s.isCanceled.Load() {
+		s.declinedReadTime = s.settings.StatementTimeout - s.getRemainingTime()
+	}
+	s.direct.discardPlan()
+	s.gateway.DirectReadCounts.Declined.Add(1)
 }
 
 func (s *directReader) finishDirectRead(result *readclient.StatementResult, output []byte) (_ []byte, rowCount int, status ReadStatus) {
 	d := &s.direct
 	d.stage.Store(directReadIdle)
-	s.releaseSlot()
 	dataRows, rowCount, isValid := sql.SplitRemoteResult(result.Rows)
 	if result.Status != readclient.StatementServed || !isValid {
 		if result.Status == readclient.StatementDeclined {
 			d.statement.directSkipCount = declinedSkipCount
 		}
-		if !s.deadline.IsZero() && !s.isCanceled.Load() {
-			s.declinedReadTime = s.settings.StatementTimeout - s.getRemainingTime()
-		}
-		d.discardStatement()
-		s.gateway.DirectReadCounts.Declined.Add(1)
+		s.declineDirectRead()
+		d.releaseReferences()
 		return output, 0, ReadDeclined
 	}
+	s.releaseSlot()
 	s.observe(txn.MaxPosition(result.Newest, d.definitionsAt))
 	if d.hasCompiled {
 		d.statement.isDescribed = true

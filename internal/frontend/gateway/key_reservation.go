@@ -28,9 +28,7 @@ func (w *writeCoordinator) reserveKey(t *transaction) error {
 	if t.globalClaim == nil || t.isKeyReserved {
 		return nil
 	}
-	// The write may outlast the statement's timeout, so that its outcome is known.
-	writer := newSession(w.gateway, &Settings{StatementTimeout: max(w.limitTimeout(internalTimeout), cancelGrace), Task: w.task})
-	_, token, err := writer.queryInternal(w.token, t.globalClaim.NewReservationChange(1))
+	_, token, err := w.newNestedSession(internalTimeout).queryInternal(w.token, t.globalClaim.NewReservationChange(1))
 	if t.isKeyReserved = err == nil; t.isKeyReserved || sql.IsDuplicateTransaction(err) {
 		w.observe(token)
 	} else if ticket := findTicket(err); ticket != nil {
@@ -46,10 +44,10 @@ func (w *writeCoordinator) tryRevokeReservations(claim sql.IdempotencyClaim) boo
 	return err == nil || sql.IsDuplicateTransaction(err)
 }
 
-// releaseKey undoes reserveKey after a definite failure of t, also if that is the statement's timeout.
+// releaseKey undoes reserveKey after a definite failure of t, in the background if the statement's timeout leaves no time.
 func (w *writeCoordinator) releaseKey(t *transaction) {
 	r := &unusedReservation{claim: t.globalClaim, token: w.token}
-	if !r.tryRemoval(newSession(w.gateway, &Settings{StatementTimeout: cancelGrace, Task: w.task})) {
+	if !r.tryRemoval(w.newNestedSession(cancelGrace)) {
 		w.gateway.enqueueReservation(r)
 	}
 }

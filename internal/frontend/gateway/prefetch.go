@@ -38,7 +38,7 @@ type speculativeRead struct {
 }
 
 // sendSpeculativeReads sets the pages of reads in one round trip. It waits for no pending version, and
-// retries nothing: the caller uses only the pages that were served.
+// retries nothing: the caller uses only the pages that were served. After an error, callbacks may still write to reads.
 func (r *snapshotReader) sendSpeculativeReads(reads []speculativeRead) error {
 	if len(reads) == 0 {
 		return nil
@@ -48,7 +48,7 @@ func (r *snapshotReader) sendSpeculativeReads(reads []speculativeRead) error {
 	}
 	var remainingCount atomic.Int64
 	remainingCount.Store(int64(len(reads)))
-	now, needsFlush := r.gateway.ReadClock(), false
+	now, needsFlush, onLastPage := r.gateway.ReadClock(), false, r.readResults.putZero
 	for i := range reads {
 		read := &reads[i]
 		if read.request.Mode == shard.ReadWaiting {
@@ -66,7 +66,7 @@ func (r *snapshotReader) sendSpeculativeReads(reads []speculativeRead) error {
 			}
 			read.page = page
 			if remainingCount.Add(-1) == 0 {
-				r.onReadWakeup()
+				onLastPage()
 			}
 		}) || needsFlush
 	}

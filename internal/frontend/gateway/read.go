@@ -25,18 +25,14 @@ type snapshotReader struct {
 	// readFlush is nil until the first scheduleReadFlush.
 	readFlush *eventloop.Task
 
-	readIndexes      mailbox[readclient.ReadIndex]
-	readResults      mailbox[shard.ReadResult]
-	statementResults mailbox[readclient.StatementResult]
-	onReadWakeup     func()
+	readIndexes mailbox[readclient.ReadIndex]
+	readResults mailbox[shard.ReadResult]
 }
 
 func (r *snapshotReader) initialize(s *session) {
 	r.session = s
-	r.readIndexes.initialize(&s.taskWaiter, stageReadIndex)
-	r.readResults.initialize(&s.taskWaiter, stageRowRead)
-	r.statementResults.initialize(&s.taskWaiter, stageRowRead)
-	r.onReadWakeup = func() { r.readResults.put(shard.ReadResult{}) }
+	r.readIndexes.initialize(&s.requestContext, stageReadIndex)
+	r.readResults.initialize(&s.requestContext, stageRowRead)
 }
 
 // read runs calls that do not write on one snapshot, without the log.

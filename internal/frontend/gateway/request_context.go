@@ -63,6 +63,14 @@ func (c *requestContext) limitTimeout(timeout time.Duration) time.Duration {
 	return min(cmp.Or(timeout, remaining), remaining)
 }
 
+// getWaitDeadline returns the end of a wait that starts now and lasts for duration, or c.deadline if that is earlier.
+func (c *requestContext) getWaitDeadline(duration time.Duration) time.Time {
+	if end := c.gateway.Now().Add(duration); c.deadline.IsZero() || end.Before(c.deadline) {
+		return end
+	}
+	return c.deadline
+}
+
 // getRemainingTime returns the time until c.deadline, which must be set.
 func (c *requestContext) getRemainingTime() time.Duration { return c.deadline.Sub(c.gateway.Now()) }
 
@@ -72,12 +80,16 @@ func (c *requestContext) checkDeadline() error {
 		return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to user request")
 	}
 	if !c.deadline.IsZero() && c.getRemainingTime() <= 0 {
-		return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to statement timeout")
+		return newTimeoutError()
 	}
 	if c.leasedLocks != nil {
 		return c.leasedLocks.CheckLease()
 	}
 	return nil
+}
+
+func newTimeoutError() error {
+	return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to statement timeout")
 }
 
 // pollInterrupt implements sql.Environment.Interrupt.

@@ -130,7 +130,7 @@ func (s *session) acquireRowLocks(locks []txn.RowLock) (rowlock.Result, error) {
 		if err := s.functions.checkLockTimeout(startedAt); err != nil {
 			return result, err
 		}
-		s.parkUntil(g.Now().Add(5 * pollInterval))
+		s.parkUntil(s.getWaitDeadline(5 * pollInterval))
 	}
 }
 

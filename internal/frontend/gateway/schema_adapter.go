@@ -109,7 +109,7 @@ func (s schemaSession) QueryDetached(timeout, grace time.Duration, call sql.Inte
 		err    error
 	}
 	var results mailbox[queryResult]
-	results.initialize(&s.taskWaiter, stageContention)
+	results.initialize(&s.requestContext, stageContention)
 	go func(token txn.Position) {
 		values, token, err := schemaGateway{s.gateway}.QueryInternal(token, timeout, call)
 		results.put(queryResult{values, token, err})

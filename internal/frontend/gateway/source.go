@@ -337,7 +337,6 @@ func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shar
 func (r *snapshotReader) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page shard.ReadResult, err error) {
 	g := r.gateway
 	if owner != g.Self {
-		// Nothing interrupts the wait for another node, so it must not start late.
 		if err := r.checkDeadline(); err != nil {
 			return page, err
 		}
@@ -346,7 +345,7 @@ func (r *snapshotReader) sendRead(owner txn.NodeID, request *shard.ReadRequest) 
 		}
 		return r.readResults.receive()
 	}
-	page, isFinal := g.Executor.TryReadOrPark(request, r.onReadWakeup)
+	page, isFinal := g.Executor.TryReadOrPark(request, r.readResults.putZero)
 	if !isFinal {
 		if _, err = r.readResults.receive(); err == nil {
 			page, _ = g.Executor.TryRead(request)

@@ -123,7 +123,7 @@ func (c *requestContext) runStatusRound(ticket *txnstatus.Ticket, region txn.Hom
 		default:
 		}
 	})()
-	deadline := c.gateway.Now().Add(statusRoundTimeout)
+	deadline := c.getWaitDeadline(statusRoundTimeout)
 	for count := 0; count < placement.ZonesPerRegion && !best.IsFinal(); {
 		select {
 		case answer := <-answers:

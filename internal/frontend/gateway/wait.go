@@ -19,31 +19,57 @@ type taskWaiter struct {
 	timer  Timer
 }
 
+// maxCallbackDelay bounds the time from a request for rows or for a read index to its callback, unless the node stops. So
+// only a call with less time left needs a timer for that wait.
+const maxCallbackDelay = time.Second
+
 // mailbox carries the result of one request at a time from a callback to a session.
 type mailbox[T any] struct {
-	result    T
-	hasResult atomic.Bool
-	stage     waitStage
-	waiter    *taskWaiter
-	// put is the callback. It never blocks.
-	put func(T)
+	// The slot is inlineSlot until a request is abandoned, whose late callback then fills a slot that nobody reads.
+	*mailboxSlot[T]
+	inlineSlot mailboxSlot[T]
+	stage      waitStage
+	context    *requestContext
 }
 
-func (m *mailbox[T]) initialize(waiter *taskWaiter, stage waitStage) {
-	m.waiter, m.stage = waiter, stage
-	m.put = func(result T) {
-		m.result = result
-		m.hasResult.Store(true)
-		waiter.wake()
+type mailboxSlot[T any] struct {
+	result    T
+	hasResult atomic.Bool
+	// put is the callback, and putZero is put with the zero value. They never block.
+	put     func(T)
+	putZero func()
+}
+
+func (m *mailbox[T]) initialize(context *requestContext, stage waitStage) {
+	m.context, m.stage = context, stage
+	m.setSlot(&m.inlineSlot)
+}
+
+func (m *mailbox[T]) setSlot(slot *mailboxSlot[T]) {
+	m.mailboxSlot = slot
+	slot.putZero = func() {
+		slot.hasResult.Store(true)
+		m.context.wake()
+	}
+	slot.put = func(result T) {
+		slot.result = result
+		slot.putZero()
 	}
 }
 
-// receive waits for the callback, which comes within a second unless the node stops.
-func (m *mailbox[T]) receive() (result T, err error) {
+// receive waits for the callback. If it fails, the callback may still run.
+func (m *mailbox[T]) receive() (T, error) { return m.receiveUntil(m.context.getCallbackDeadline()) }
+
+// receiveUntil is receive with the deadline of the call in progress, or with the zero time for none.
+func (m *mailbox[T]) receiveUntil(deadline time.Time) (result T, err error) {
 	for !m.isFull() {
-		if !m.waiter.park(m.stage) {
+		if m.context.parkInStage(m.stage, deadline) {
+			continue
+		}
+		if m.setSlot(&mailboxSlot[T]{}); m.context.gateway.hasStopped() {
 			return result, newShutdownError()
 		}
+		return result, newTimeoutError()
 	}
 	result, m.result = m.result, result
 	m.hasResult.Store(false)
@@ -51,6 +77,14 @@ func (m *mailbox[T]) receive() (result T, err error) {
 }
 
 func (m *mailbox[T]) isFull() bool { return m.hasResult.Load() }
+
+// getCallbackDeadline returns c.deadline if that may pass before a callback comes, and otherwise the zero time.
+func (c *requestContext) getCallbackDeadline() time.Time {
+	if c.deadline.IsZero() || c.getRemainingTime() > maxCallbackDelay {
+		return time.Time{}
+	}
+	return c.deadline
+}
 
 // park waits for the next wake, or returns false if the node has stopped. The protocol layer then cancels every
 // session, which wakes a parked task.
@@ -103,6 +137,15 @@ func (w *taskWaiter) parkInStage(stage waitStage, deadline time.Time) bool {
 	if deadline.IsZero() {
 		return w.park(stage)
 	}
+	if !w.tryStartTimer(deadline) {
+		return false
+	}
+	defer w.timer.Stop()
+	return w.park(stage)
+}
+
+// tryStartTimer arranges a wake at deadline, or returns false if that has passed.
+func (w *taskWaiter) tryStartTimer(deadline time.Time) bool {
 	remaining := deadline.Sub(w.gateway.Now())
 	if remaining <= 0 {
 		return false
@@ -112,16 +155,12 @@ func (w *taskWaiter) parkInStage(stage waitStage, deadline time.Time) bool {
 	} else {
 		w.timer.Reset(remaining)
 	}
-	defer w.timer.Stop()
-	return w.park(stage)
+	return true
 }
 
 // sleep waits for duration, or until the call in progress is canceled or times out. It fails only if the node has stopped.
 func (c *requestContext) sleep(duration time.Duration) error {
-	end := c.gateway.Now().Add(duration)
-	if !c.deadline.IsZero() && c.deadline.Before(end) {
-		end = c.deadline
-	}
+	end := c.getWaitDeadline(duration)
 	for isWaiting := true; isWaiting && !c.isCanceled.Load(); {
 		isWaiting = c.parkInStage(stageBackoff, end)
 	}

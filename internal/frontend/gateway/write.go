@@ -31,7 +31,7 @@ type writeCoordinator struct {
 
 func (w *writeCoordinator) initialize(s *session) {
 	w.session = s
-	w.outcomes.initialize(&s.taskWaiter, stageRowRead)
+	w.outcomes.initialize(&s.requestContext, stageRowRead)
 }
 
 // attemptHistory is what the earlier attempts of a transaction pass on to the next.
@@ -176,7 +176,7 @@ func (w *writeCoordinator) submit(request *executor.Submission, homes txn.HomeSe
 		// The executor decides between an outcome that has just arrived and none, and keeps the evidence.
 		g.Submitter.AbandonSubmission(request)
 	}
-	outcome, err := w.outcomes.receive()
+	outcome, err := w.outcomes.receiveUntil(time.Time{})
 	if err != nil {
 		outcome.Status = executor.StatusUnknown
 	}
@@ -234,7 +234,7 @@ func (w *writeCoordinator) awaitOutcome(homes txn.HomeSet, footprint *txn.Footpr
 	}
 	for !w.outcomes.isFull() {
 		if !isCanceled && w.isCanceled.Load() {
-			isCanceled, isExtensible, deadline = true, false, w.gateway.Now().Add(cancelGrace)
+			isCanceled, isExtensible, deadline = true, false, w.getWaitDeadline(cancelGrace)
 		}
 		if !w.parkInStage(stageCommit+waitStage(w.gateway.getPath(homes)), deadline) {
 			if !isExtensible || w.gateway.hasStopped() || w.gateway.isOutcomeHidden(homes, footprint, inDoubtTimeout) {

@@ -21,8 +21,8 @@ import (
 const (
 	// maxSessionCount is the size of the connection pool of one node's clients.
 	maxSessionCount = 64
-	// maxTimeoutExcess is how long a call may outlast its timeout: one request to another node, which cannot be interrupted.
-	maxTimeoutExcess = time.Second
+	// maxTimeoutExcess is how long a call may outlast its timeout: three results of drawDelay, for its task, the executor and its task again.
+	maxTimeoutExcess = 90 * time.Millisecond
 )
 
 // sqlRequest is what a client asks of a session.
