@@ -354,8 +354,9 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.logs, err = logserver.NewRunner(logserver.Config{
 		Self: n.self, Topology: n.topology, FS: slowdisk.NewFS(n.own.Name), Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote, Repairer: n.repairs,
 		Send: n.queueLogMessage, Flush: n.transport.Flush, CompressesBatches: !n.cluster.DisableCompression,
-		IsBusy:     n.gateway.IsBusy,
-		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
+		IsBusy:         n.gateway.IsBusy,
+		GetKnownOwners: n.executor.GetKnownOwners,
+		GetEraLead:     func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
 		Retention: logserver.Retention{
 			MaxAge: time.Duration(n.cluster.LogRetentionS) * time.Second, MaxBytes: uint64(n.cluster.LogRetentionMiB) << 20,
 			MaxRegionBytes: uint64(n.cluster.RegionRetentionMiB) << 20,
