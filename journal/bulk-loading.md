@@ -43,3 +43,14 @@ Loading 50,000 riders into two regions, with two clusters at the same time:
 
 The gateway takes 41% of a load, installing 18% and checkpoints 11%. About a quarter of all samples lie on the first write to new memory, while the heap grows to its share.
 The search for repeated values is still 8%, so its fast path gained little.
+
+## Profiles of the other bulk paths
+
+`scripts/measure-bulk --rows 300000 --rate 1000` ran once on `4cd5c8e7`, with three nodes on 12 cores of a shared machine. The profiles are from similar runs on shared cores.
+
+| Work | Rows a second | Where the time goes |
+|---|---|---|
+| `COPY` of trips in 12 sessions | 209,000 | Of one node: the dry run 30%, the search for repeated values 14%, and decoding each row twice 10%. The home's engine takes 21%, or 4 µs a row on one goroutine, since a record above 16 KiB gets placeholders |
+| `domicile import` | 61,000 | The client parses the file twice on one goroutine. The servers are idle during the first pass |
+| Restore | 102,000 | Its records are replayed, so a follower spends 44% of its time on reading absent keys from storage. Only four batches are in flight |
+| `CREATE INDEX` | 38,000 | Steps of 500 rows run one at a time, and scan their rows twice. I infer that any concurrent write to the table makes a step replayed, since it reads a range |
