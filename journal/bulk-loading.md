@@ -54,3 +54,12 @@ The search for repeated values is still 8%, so its fast path gained little.
 | `domicile import` | 61,000 | The client parses the file twice on one goroutine. The servers are idle during the first pass |
 | Restore | 102,000 | Its records are replayed, so a follower spends 44% of its time on reading absent keys from storage. Only four batches are in flight |
 | `CREATE INDEX` | 38,000 | Steps of 500 rows run one at a time, and scan their rows twice. I infer that any concurrent write to the table makes a step replayed, since it reads a range |
+
+These designs follow from the profiles. None is built or measured.
+
+| Path | Design |
+|---|---|
+| `CREATE INDEX` | List the table's keys on a snapshot in the stage's era, and complete them in concurrent steps that read by key and share no progress row. Writers index the later rows, so no step needs a range, and most would be resolved. Fills and personal indexes stay sequential |
+| Restore | Offer write sets, whose empty-range probe spares each zone its storage reads. `hasCopiedReference` must then accept the restored values. Convert segments in parallel, with one secret for each personal index |
+| `domicile import` | Split the file at chunk boundaries by quote parity, parse the parts in parallel, and visit them in order |
+| `COPY` | Let the install queue take records of a few thousand keys, and look up their personal values in order instead of hashing them. This holds the latch longer, so it needs a measurement of reads |
