@@ -230,7 +230,8 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 	}
 	if page.result.Status == ReadTooOld {
 		page.result.Position = e.frontier.GetLastPosition()
-	} else if page.result.Status == ReadServed {
+	}
+	if page.result.Status == ReadServed {
 		e.handoff.examineInheritedDeletion(request, &page.result)
 	}
 	return page.result, page.result.blocker == nil || request.Mode == ReadWithoutWaiting, true
