@@ -119,7 +119,6 @@ The entries describe their own time. The [manual](../README.md#documentation) de
 - [What the fixes since `bd2cc5f` cost](cost-of-fixes.md)
 - [Acceptance runs on separate machines](acceptance.md)
 - [Scaling out](scale-out.md)
-- [The bucket map](bucket-map.md)
 - [Many nodes on one machine](one-machine-cpu.md)
 - [Side by side with PostgreSQL](postgres-comparison.md)
 - [The load generator and its model](benchmark-generator.md)

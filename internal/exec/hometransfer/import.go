@@ -7,7 +7,6 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/log/batchlog"
 )
 
@@ -145,7 +144,7 @@ func (e *Endpoint) applyBegin(now txn.Time, round uint64, r *codec.Reader) error
 	e.detached = homes
 	e.Shards.PauseHomes(func() {
 		for home := range homes.All() {
-			e.Shards.SetReadableFrom(home, shard.DetachedSeal)
+			e.Shards.SetReadableFrom(home, detachedSeal)
 			e.Shards.DiscardTransactions(home, e.Shards.GetFrontier(home), e.noteDiscarded)
 		}
 	})
@@ -179,8 +178,7 @@ func (e *Endpoint) applyPage(now txn.Time, r *codec.Reader) error {
 	if !e.hasJoined {
 		return nil
 	}
-	owners := e.GetBucketMaps().GetZoneMap(source, request.seal.Era)
-	isCovered := func(bucket txn.Bucket) bool { return owners.GetOwner(bucket) == source }
+	isCovered := func(bucket txn.Bucket) bool { return e.Topology.GetBucketOwner(source, bucket) == source }
 	return e.Shards.ReplaceRows(txn.Span{Start: request.start, End: received.end}, isCovered, request.seal, received.rows)
 }
 
@@ -247,11 +245,11 @@ func (e *Endpoint) Restore(r *codec.Reader, stateVersion byte) {
 		detached: txn.HomeSet(r.GetUint()), importedSeals: getFixedList(r, e.homeCount, txn.DecodeSeal),
 	}
 	e.restoreMissed(r, stateVersion)
-	e.links = e.decodeLinksByHome(r)
+	e.links = getFixedList(r, e.homeCount, func(r *codec.Reader) links { return decodeLinks(r, e.homeCount) })
 	e.durableRound = e.GetJoinedRound()
 	for home := range e.Topology.GetHomes().All() {
 		if e.Shards.SetReadableFrom(home, e.importedSeals[home]); e.IsDetached(home) {
-			e.Shards.SetReadableFrom(home, shard.DetachedSeal)
+			e.Shards.SetReadableFrom(home, detachedSeal)
 		}
 	}
 }

@@ -101,17 +101,6 @@ func (e *Engine) captureState() *Snapshot {
 	return snapshot
 }
 
-// TakeEmptySnapshot returns the Snapshot of a node that has appended the same batches, and has never owned a bucket. Only
-// its Encode may be called.
-func (e *Engine) TakeEmptySnapshot() *Snapshot {
-	empty := NewEngine(Config{Self: e.Self, Topology: e.Topology})
-	empty.evidence = e.evidence
-	for _, home := range empty.homes {
-		home.setFrontier(e.GetFrontier(home.home))
-	}
-	return empty.TakeSnapshot()
-}
-
 // encodeJoinedList appends one list with the elements that encode appends and counts for each home.
 func (e *Engine) encodeJoinedList(w *codec.Writer, encode func(*homeEngine, *codec.Writer) (count int)) {
 	var elements codec.Writer
@@ -128,8 +117,6 @@ func (e *homeEngine) takeChanges() versionlog.Changes {
 	e.rows.latch.beginWrite()
 	defer e.rows.latch.endWrite()
 	e.rows.sealGeneration()
-	e.updateRecording()
-	e.rows.recorder.MarkCheckpoint()
 	return e.rows.log.TakeChanges()
 }
 
@@ -143,9 +130,6 @@ func (e *Engine) capturePending(snapshot *Snapshot) {
 			}
 		}
 		snapshot.addPending(pendingRecord{t.position, t.encoded, t.accepted, installed, t.verdicts}, t.section)
-	}
-	for _, record := range e.deferred.records {
-		snapshot.addPending(record.pendingRecord, record.section)
 	}
 	for _, d := range e.decodings {
 		snapshot.addArrival(d.home, &d.arrival)
@@ -226,7 +210,10 @@ func (e *homeEngine) encodeVersions(key txn.Key, pin txn.Position, copiers value
 	}
 	codec.PutList(public, adds, func(v pendingVersion, w *codec.Writer) {
 		v.position.Encode(w)
-		codec.PutList(w, v.deltas, row.Delta.Encode)
+		codec.PutList(w, v.deltas, func(delta row.Delta, w *codec.Writer) {
+			w.PutUint(uint64(delta.Field))
+			w.PutInt(delta.Amount)
+		})
 	})
 }
 
@@ -337,7 +324,7 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 	if err != nil {
 		return fmt.Errorf("pending record at %v in shard checkpoint: %w", position, err)
 	}
-	if t.record.Homes&^e.Topology.GetHomes() != 0 || !e.Topology.HasNode(t.record.ID.Origin) {
+	if origin := int(t.record.ID.Origin); t.record.Homes&^e.Topology.GetHomes() != 0 || origin < 1 || origin > e.Topology.GetNodeCount() {
 		return fmt.Errorf("pending record at %v in shard checkpoint names an unknown home or node: %w", position, codec.ErrCorrupt)
 	}
 	next := arrival{position: position, encoded: t.encoded, section: private.GetBytes()}
@@ -348,9 +335,6 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 	}
 	if t.position = position; e.Defect != ForgetVerdicts {
 		t.verdicts = verdicts
-	}
-	if position.Era > e.Eras.GetNewestEra() {
-		return e.deferRecord(pendingRecord{position: position, encoded: t.encoded, accepted: accepted, verdicts: t.verdicts}, next.section)
 	}
 	selected := e.planRoute(t)
 	if selected == routeDistributed {

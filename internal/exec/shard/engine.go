@@ -28,7 +28,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
-	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/storage"
 )
@@ -66,8 +65,6 @@ type Config struct {
 	EstimateStepCount func(program []byte) int
 	// ReportWrites, if set, receives the encoded purge.WriteReports of the region's home, in its turns.
 	ReportWrites func(report []byte)
-	// Changes receives the committed writes of the homes that it selects.
-	Changes changelog.Sink
 	// OnExecuted, if set, learns of every record that this node executes. record has only Reported and the Header
 	// without Buckets, and must not be retained.
 	OnExecuted func(record *txn.Record, position txn.Position, isCommitted bool)
@@ -84,9 +81,11 @@ type Driver struct {
 // nodeState is what the Engine and its homes share. Each field is immutable or goroutine-safe, unless noted.
 type nodeState struct {
 	Config
-	region    txn.Home
-	homes     []*homeEngine
-	ownership atomic.Pointer[ownership]
+	region txn.Home
+	peers  []txn.NodeID // the nodes of this zone
+	homes  []*homeEngine
+	// servedOrigins is the gateways to which this node may report outcomes.
+	servedOrigins map[txn.NodeID]bool
 
 	// barrier is held for reading during each turn of a home, and for writing by PauseHomes.
 	barrier sync.RWMutex
@@ -110,9 +109,6 @@ type Engine struct {
 	links     []homeLink
 	evidence  *commit.Evidence
 	decodings []*decoding
-	deferred  deferredRecords
-	// purgeLimit is the argument of SetPurgeLimit.
-	purgeLimit *txn.Seal
 	exchanger
 	memoryState
 	surveyState
@@ -130,8 +126,7 @@ type Engine struct {
 func NewEngine(config Config) *Engine {
 	config.Limits, config.WorkLimits = config.Limits.applyDefaults(), config.WorkLimits.applyDefaults()
 	location, homes := config.Topology.GetLocation(config.Self), config.Topology.GetHomes()
-	node := &nodeState{Config: config, region: location.Region}
-	node.storeOwnership(placement.NewBucketMaps(config.Topology))
+	node := &nodeState{Config: config, region: location.Region, peers: config.Topology.ListZoneNodes(location.Region, location.Zone)}
 	node.slots.homes = make([]homeSlots, homes.Count())
 	e := &Engine{evidence: commit.NewEvidence(config.Topology, location.Region)}
 	e.scheduler = scheduler{nodeState: node, owner: e, localHomes: homes, statistics: Statistics{Counters: config.InitialCounters}}
@@ -140,6 +135,7 @@ func NewEngine(config Config) *Engine {
 		node.homes = append(node.homes, newHomeEngine(node, home))
 		e.links = append(e.links, homeLink{seals: make([]txn.Seal, config.Topology.GetPartitionCount(home))})
 	}
+	node.servedOrigins = e.listServedOrigins()
 	e.minHorizons, e.cacheCapacityBytes = make([]txn.Time, len(e.homes)), config.CacheBytes
 	return e
 }

@@ -15,8 +15,6 @@ type homeEngine struct {
 	mailbox mailbox
 	// publishedFrontier is a copy of frontier for goroutines that hold neither mutex nor the latch.
 	publishedFrontier atomic.Pointer[txn.Seal]
-	// hasForeignRows is the argument of Engine.SetHasForeignRows.
-	hasForeignRows atomic.Bool
 	// parkedMutex guards newlyParkedReads, which are those since the last turn.
 	parkedMutex      sync.Mutex
 	newlyParkedReads []parkedRead
@@ -56,12 +54,10 @@ type homeEngine struct {
 	// cleanedBytes is the memory that has left the version log.
 	cleanedBytes int
 	transfer     transferState
-	handoff      handoffState
 	fetcher
 	prefetchBuffers
 	valueBuffer   personal.Values
 	writeReporter writeReporter
-	recording     recordingState
 
 	// output is what the current turn will put in the mailbox.
 	output homeOutput
@@ -117,12 +113,9 @@ func (e *homeEngine) runUnlessStopped(step func() error) {
 }
 
 func (e *homeEngine) run() error {
-	// The input may write below the frontier, and may release a later era.
-	e.updateRecording()
 	if err := e.receiveInput(); err != nil {
 		return err
 	}
-	e.updateRecording()
 	e.rows.applyFills()
 	if e.nextTick.isDue {
 		e.tick(e.nextTick)
@@ -140,7 +133,6 @@ func (e *homeEngine) run() error {
 		return err
 	}
 	e.reportWrites()
-	e.flushChanges()
 	e.retryParkedReads(e.now)
 	e.reuseFinished()
 	e.queue.reclaimRemoved()

@@ -14,12 +14,6 @@ func (e *Engine) ListPendingHeaders() (headers []txn.Header) {
 			headers = append(headers, header)
 		}
 	}
-	for _, record := range e.deferred.records {
-		if header := record.header; header.IsCrossBorder() {
-			header.Buckets = nil
-			headers = append(headers, header)
-		}
-	}
 	return headers
 }
 

@@ -61,7 +61,7 @@ const (
 	ReadBehind
 	// ReadBlocked means that the transaction at ReadResult.Position is pending on the next row.
 	ReadBlocked
-	// ReadTooOld means that a version that the position needs has been collected, or that its bucket has moved.
+	// ReadTooOld means that a version that the position needs has been collected.
 	// ReadResult.Position is then the home's frontier on this node.
 	ReadTooOld
 	// ReadFailed means that this node could not read its storage, or has not caught up.
@@ -182,7 +182,7 @@ func (e *homeEngine) setReadable(isReadable bool) {
 }
 
 func (e *homeEngine) isBehind(request *ReadRequest) bool {
-	return request.IsAhead(e.frontier) || e.handoff.isAwaited(request.Span, max(request.Position.Era, request.Barrier.Era))
+	return request.IsAhead(e.frontier)
 }
 
 // IsAhead reports whether a node whose log has reached frontier answers r with ReadBehind.
@@ -198,13 +198,9 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 	if result, isAnswered := e.checkImportedRead(request); isAnswered {
 		return result, result.Status == ReadTooOld, true
 	}
-	page := pageBuilder{request: *request, rows: e.rows, filter: e.buildRowFilter(request.Position.Era)}
+	page := pageBuilder{request: *request, rows: e.rows}
 	if e.isBehind(request) {
 		return ReadResult{Status: ReadBehind}, false, true
-	}
-	currency := e.classifyRows(request)
-	if currency == rowsGone {
-		return ReadResult{Status: ReadTooOld, Position: e.frontier.GetLastPosition()}, true, true
 	}
 	if request.Mode == ReadGuessing {
 		writer := e.findPartlyInstalledWriter(request)
@@ -215,9 +211,7 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 			page.markBlocked(writer)
 			return page.result, false, true
 		}
-		if page.result.Provenance = e.startProvenance(request.Span); currency == rowsFrozen {
-			page.result.Provenance = workspace.Provenance{HasPendingWrite: true}
-		}
+		page.result.Provenance = e.startProvenance(request.Span)
 	} else {
 		if writer := e.findSpanWriter(request.Span, txn.MaxPosition(request.Position, request.Barrier.GetLastPosition()), request.SkippedPositions...); writer != nil {
 			page.markBlocked(writer)
@@ -231,9 +225,6 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 	if page.result.Status == ReadTooOld {
 		page.result.Position = e.frontier.GetLastPosition()
 	}
-	if page.result.Status == ReadServed {
-		e.handoff.examineInheritedDeletion(request, &page.result)
-	}
 	return page.result, page.result.blocker == nil || request.Mode == ReadWithoutWaiting, true
 }
 
@@ -241,7 +232,6 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 type pageBuilder struct {
 	request             ReadRequest
 	rows                *versionStore
-	filter              rowFilter
 	result              ReadResult
 	keyCount, byteCount int
 	// storedResume is storedPage.resume.
@@ -317,9 +307,6 @@ func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bo
 		return false
 	}
 	switch {
-	case p.filter.isForeign(found.Key):
-		p.keyCount++
-		return true
 	case newest == nil:
 	case p.isPinned:
 		if p.rows.findChain(newest).isPendingAt(p.request.Position) {

@@ -35,13 +35,13 @@ func (e *scheduler) buildWriteSet(t *transaction, replay *workspace.Replay) (wri
 	// Growing a long list would be a copy that cannot be preempted, which holds up the garbage collector.
 	writeCount := 0
 	replay.VisitWrites(func(write workspace.Write) {
-		if e.ownsKey(t.position.Era, write.Key) {
+		if e.getOwner(write.Key) == e.Self {
 			writeCount++
 		}
 	})
 	writes.spanWrites = make([]workspace.Write, 0, writeCount)
 	replay.VisitWrites(func(write workspace.Write) {
-		if e.ownsKey(t.position.Era, write.Key) {
+		if e.getOwner(write.Key) == e.Self {
 			writes.spanWrites = append(writes.spanWrites, write)
 		}
 	})
@@ -250,7 +250,6 @@ func (e *homeEngine) writeRow(position txn.Position, key txn.Key, hash versionlo
 		}
 	}
 	e.digest.addWrite(position, key, value, nil)
-	e.rows.recordChange(superseded, &version)
 	if e.rows.write(key, hash, &version); cap(version.Personal) <= maxBufferBytes {
 		clear(version.Personal)
 		e.valueBuffer = version.Personal[:0]

@@ -48,7 +48,7 @@ func (w *writeCoordinator) probeSpan(span txn.Span) (*shard.ReadResult, error) {
 	request := shard.ReadRequest{Span: span, Position: w.getGuessPosition(span.Start.GetHome()), Mode: shard.ReadGuessing, Limit: 1}
 	var pages []*shard.ReadResult
 	var remoteReads []speculativeRead
-	for _, owner := range g.listOwners(&request) {
+	for _, owner := range g.Topology.ListSpanOwners(g.Self, span) {
 		if owner != g.Self {
 			remoteReads = append(remoteReads, speculativeRead{owner: owner, request: request})
 			continue

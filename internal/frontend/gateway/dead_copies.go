@@ -38,7 +38,11 @@ func (g *Gateway) FindDeadCopies(ctx context.Context, pending shard.CopyInDoubt)
 	}
 	s, p := g.startInternalSession(), &snapshot{floor: record.Position.GetPredecessor(), isFixed: true}
 	for i := 0; i < len(spans) && len(missing.Sources) > 0 && err == nil; i++ {
-		if span := spans[i]; span.Start.GetHome() == g.region {
+		switch span := spans[i]; {
+		case span.Start.GetHome() != g.region:
+		case span.End == nil:
+			err = s.reader.scanOwnerAtFloor(ctx, g.getOwner(span.Start), span, p, markFound)
+		default:
 			err = s.reader.scanAtFloor(ctx, span, p, markFound)
 		}
 	}

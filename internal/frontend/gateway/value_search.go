@@ -84,10 +84,9 @@ func (v *valueSearch) readFootprint(footprint *txn.Footprint) error {
 	}
 	err := v.readKeys(keys)
 	for _, access := range footprint.Spans {
-		request := v.newRequest(access.Span)
-		for _, owner := range g.listOwners(&request) {
+		for _, owner := range g.Topology.ListSpanOwners(g.Self, access.Span) {
 			if err == nil && access.Start.GetHome() == g.region {
-				err = v.readSpan(owner, request)
+				err = v.readSpan(owner, access.Span)
 			}
 		}
 	}
@@ -103,10 +102,9 @@ func (v *valueSearch) readKeys(keys []txn.Key) error {
 	for batch := range slices.Chunk(keys, maxSearchBatchKeyCount) {
 		var remoteReads []speculativeRead
 		for _, key := range batch {
-			request := v.newRequest(txn.Span{Start: key})
-			if owner := s.gateway.getOwner(&request); owner != s.gateway.Self {
-				remoteReads = append(remoteReads, speculativeRead{owner: owner, request: request, maxRowBytes: maxSearchBatchRowBytes})
-			} else if err := v.readSpan(owner, request); err != nil {
+			if owner := s.gateway.getOwner(key); owner != s.gateway.Self {
+				remoteReads = append(remoteReads, speculativeRead{owner: owner, request: v.newRequest(txn.Span{Start: key}), maxRowBytes: maxSearchBatchRowBytes})
+			} else if err := v.readSpan(owner, txn.Span{Start: key}); err != nil {
 				return err
 			}
 		}
@@ -118,7 +116,7 @@ func (v *valueSearch) readKeys(keys []txn.Key) error {
 			if read := &remoteReads[i]; read.page.Status == shard.ReadServed {
 				err = v.addRows(read.page.Rows)
 			} else {
-				err = v.readSpan(read.owner, read.request)
+				err = v.readSpan(read.owner, read.request.Span)
 			}
 		}
 		if err != nil {
@@ -128,9 +126,9 @@ func (v *valueSearch) readKeys(keys []txn.Key) error {
 	return nil
 }
 
-// readSpan reads owner's rows for request until no value is missing.
-func (v *valueSearch) readSpan(owner txn.NodeID, request shard.ReadRequest) error {
-	for request.Span.Start != nil && v.missingCount > 0 {
+// readSpan reads owner's rows in span until no value is missing. If span.End is nil, span is the single key span.Start.
+func (v *valueSearch) readSpan(owner txn.NodeID, span txn.Span) error {
+	for request := v.newRequest(span); request.Span.Start != nil && v.missingCount > 0; {
 		page, err := v.source.awaitPage(owner, &request)
 		if err == nil {
 			err = v.addRows(page.Rows)

@@ -46,8 +46,6 @@ type Config struct {
 	Flush func()
 	// GetEraLead returns sequencer.ComputeEraLead of the highest measured round trip to any region.
 	GetEraLead func() time.Duration
-	// GetKnownOwners is the argument of feed.Publisher.SetOwnerSource. It may be nil if the buckets never move.
-	GetKnownOwners func() (*placement.BucketMaps, txn.Era)
 	// Repairer is that of sequencer.Config.
 	Repairer sequencer.Repairer
 	// IsRemote is feed.Publisher.IsRemote for the logs of this node's region. It may be nil.

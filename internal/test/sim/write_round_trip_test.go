@@ -31,7 +31,7 @@ func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
 	s, client := startShardedRegion(t)
 	var remoteIDs []int64
 	for id := range int64(20) {
-		if client.executor.GetBucketMaps().GetZoneMap(client.id, 0).GetOwner(txn.NewKey(0, accounts).AppendInt(id).GetBucket()) != client.id {
+		if s.topology.GetBucketOwner(client.id, txn.NewKey(0, accounts).AppendInt(id).GetBucket()) != client.id {
 			remoteIDs = append(remoteIDs, id)
 		}
 	}
