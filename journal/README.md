@@ -104,6 +104,7 @@ The entries describe their own time. The [manual](../README.md#documentation) de
 - [Five wrong assumptions about Raft and Pebble](library-assumptions.md)
 - [A restart after a failed fsync](failed-fsync.md)
 - [Snapshot transfer](snapshot-transfer.md)
+- [Large nodes](large-nodes.md): profiles and unbuilt designs for rebuild, backup and the personal store.
 - [The path past log retention](home-transfer.md)
 - [Digests between regions](region-digests.md)
 - [One recovery plan for all logs](recovery-plan.md)
