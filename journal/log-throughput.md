@@ -102,3 +102,4 @@ Each row has three runs of 8 s at 250,000 records a second, on 32 cores. Neither
 | `0372338`, without | 250,000 in each | 112,000; 113,000; 118,000 |
 
 In the run that mirrored 106,000, `log_compression` was 99% busy. A guess is that the batches of a leader that keeps up are too small to be compressed in parallel. The second row's stages were not recorded.
+A second guess, also untested, is that the cache of 8 frames covers only 40 ms of seals, so that mirrors which are further apart each compress every batch again.
