@@ -44,6 +44,7 @@ type Coordinator struct {
 	Topology  *placement.Topology
 	Directory *Directory
 	Host      Host
+	Mover     Mover
 	// NewTLSConfig is nil without TLS. Its result must accept only the certificate of the Member, or any of its region if it has no Name.
 	NewTLSConfig func(Member) *tls.Config
 	// RebuildAfter is how long a node may be dead before its virtual nodes move. If negative, they never do.
@@ -76,7 +77,7 @@ func (c *Coordinator) ApplyChange(ctx context.Context, change Change) error {
 	}
 	reports := c.collectReports(ctx, probed, nil)
 	plan := func(base *Placement) (*Placement, error) {
-		return base.planChange(change, func(m Member) bool { return reports[m.ID] != nil })
+		return base.planChange(c.Topology, change, func(m Member) bool { return reports[m.ID] != nil })
 	}
 	next, err := plan(current)
 	if next == nil {
@@ -115,7 +116,7 @@ func (c *Coordinator) markKeylessMember(current, next *Placement, name string) {
 	}
 }
 
-// listAffectedMembers returns the processes of the zone that change concerns.
+// listAffectedMembers returns the processes that change may give a virtual node, or take one from.
 func (c *Coordinator) listAffectedMembers(current *Placement, change Change) ([]Member, error) {
 	subject := current.FindMemberByName(change.Leave)
 	if change.Join != nil {
@@ -126,6 +127,10 @@ func (c *Coordinator) listAffectedMembers(current *Placement, change Change) ([]
 	}
 	if subject == nil {
 		return nil, nil
+	}
+	if change.Leave == "" && !change.IsSpare {
+		// A new replica set has a node in every zone.
+		return append(slices.DeleteFunc(slices.Clone(current.Members), func(m Member) bool { return m.IsRemoved }), *subject), nil
 	}
 	return append(current.listZoneMembers(subject), *subject), nil
 }
