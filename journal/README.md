@@ -111,6 +111,7 @@ The entries describe their own time. The [manual](../README.md#documentation) de
 - [Exporting the rows of stopped nodes](salvage.md)
 - [Cluster ID](cluster-id.md)
 - [Changing the nodes online](membership.md)
+- [Adding and draining replica sets](growth.md)
 - [Draining a node without failing a transaction](graceful-drain.md)
 
 ## Measurement and testing
