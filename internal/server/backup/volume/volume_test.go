@@ -35,10 +35,11 @@ func TestBucket(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.ErrorContains(t, volume.Create(versioned), "may keep erased data")
+	// The client of each region caches its credentials.
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
-	require.ErrorContains(t, volume.Create(location), "SignatureDoesNotMatch")
+	require.ErrorContains(t, volume.Create(strings.Replace(location, "region=test", "region=second", 1)), "SignatureDoesNotMatch")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "")
-	require.ErrorContains(t, volume.Create(location), "lacks AWS_ACCESS_KEY_ID")
+	require.ErrorContains(t, volume.Create(strings.Replace(location, "region=test", "region=third", 1)), "lacks AWS_ACCESS_KEY_ID")
 }
 
 func TestInvalidBucketLocations(t *testing.T) {
