@@ -2,12 +2,14 @@
 package s3test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -28,7 +30,6 @@ const PortCount = 8
 // Server is a server on loopback that runs until the end of its test.
 type Server struct {
 	Client   *s3.Client
-	Process  *os.Process
 	t        *testing.T
 	endpoint string
 }
@@ -51,12 +52,24 @@ func Start(t *testing.T, basePort int) *Server {
 	}
 	command := exec.Command(filepath.Join(strings.TrimSpace(string(sourceDirectory)), "testdata", "seaweedfs", "bin", "weed"), arguments...)
 	command.Dir, command.SysProcAttr = directory, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	require.NoError(t, command.Start(), "run .ci/install-packages")
+	var output bytes.Buffer
+	command.Stdout, command.Stderr = &output, &output
+	results := make(chan error, 2)
+	go func() {
+		// Pdeathsig is sent when the starting thread exits.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		results <- command.Start()
+		results <- command.Wait()
+	}()
+	require.NoError(t, <-results, "run .ci/install-packages")
 	t.Cleanup(func() {
-		require.NoError(t, command.Process.Kill())
-		_ = command.Wait() // it reports the signal
+		assert.NoError(t, command.Process.Kill())
+		if err := <-results; t.Failed() {
+			t.Logf("the S3 server exited with %v:\n%s", err, &output)
+		}
 	})
-	s := &Server{Process: command.Process, t: t, endpoint: fmt.Sprint("http://127.0.0.1:", basePort)}
+	s := &Server{t: t, endpoint: fmt.Sprint("http://127.0.0.1:", basePort)}
 	s.Client = s3.New(s3.Options{Region: "test", BaseEndpoint: &s.endpoint, UsePathStyle: true, Retryer: aws.NopRetryer{}, Credentials: aws.CredentialsProviderFunc(
 		func(context.Context) (aws.Credentials, error) {
 			return aws.Credentials{AccessKeyID: AccessKeyID, SecretAccessKey: SecretAccessKey}, nil
