@@ -16,6 +16,7 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -33,6 +34,18 @@ func (c *connection) setReplicationMode(mode string) error {
 		return sqlerr.NewUnsupported("the replication protocol").WithHint("Logical replication needs replication=database.")
 	}
 	return nil
+}
+
+var searchPathIndex = getSettingIndex("search_path")
+
+// checkSearchPath refuses a statement that resolves names while search_path is empty, which the planner does not implement.
+// PostgreSQL's replication clients clear it, and then send only replication commands and SHOW.
+func (c *connection) checkSearchPath(parsed *parser.Statement) error {
+	if !c.isReplication || parsed == nil || c.settings.current[searchPathIndex] != "" ||
+		parsed.Kind == parser.Show || parsed.Kind == parser.Set || parsed.Kind == parser.Transaction {
+		return nil
+	}
+	return sqlerr.NewUnsupported("a query while search_path is empty")
 }
 
 func (c *connection) requireSuperuser(action string) error {

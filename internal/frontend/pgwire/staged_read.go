@@ -30,6 +30,9 @@ type stagedRead struct {
 
 // serveStagedReads returns once the next input, or the failure to read it, is for the coroutine.
 func (c *connection) serveStagedReads() error {
+	if c.isReplication {
+		return nil
+	}
 	if c.task == nil || !c.boundary.isReached || !c.input.isBackendEmpty() || c.resendableKey != nil || c.output.hasFailed {
 		return nil
 	}

@@ -207,6 +207,8 @@ func (c *connection) assignSetting(a assignment, isLocal bool) error {
 	}
 	normalized, err := settingDefinitions[index].normalizeValue(a.text)
 	switch {
+	case c.isReplication && index == searchPathIndex && a.text == "":
+		normalized = "" // see checkSearchPath
 	case err != nil:
 		return err
 	case index == roleIndex:
