@@ -116,6 +116,8 @@ The entries describe their own time. The [manual](../README.md#documentation) de
 
 ## Measurement and testing
 
+- [Unfinished work](unfinished-work.md): commits that are in the history, but not in the product.
+- [A profile of the request path](request-profile.md)
 - [The baseline](baseline.md)
 - [What the fixes since `bd2cc5f` cost](cost-of-fixes.md)
 - [Acceptance runs on separate machines](acceptance.md)
