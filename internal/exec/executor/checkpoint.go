@@ -99,6 +99,7 @@ func (cp *checkpointer) takeCheckpoint() *Checkpoint {
 	if snapshot == nil {
 		return nil
 	}
+	cp.globalRecorder.MarkCheckpoint()
 	c := &Checkpoint{
 		sequences: cp.listSequences(), encodeHistory: cp.history.Capture(), snapshot: snapshot,
 		encodeOutcomes: cp.outcomes.captureOutcomes(), droppedSpans: cp.dropped.spans, stored: cp.config.Storage,

@@ -10,6 +10,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/storage/snapshot"
 )
@@ -20,6 +21,7 @@ type checkpointWorker struct {
 	runner   *Runner
 	store    snapshot.Store
 	endpoint *snapshot.Endpoint
+	changes  *changelog.Store
 	interval time.Duration
 	dueAt    time.Time
 	// retry fires soon after a checkpoint that could not start, because large write sets wait for it.
@@ -32,7 +34,7 @@ type checkpointWorker struct {
 func (r *Runner) newCheckpointWorker(interval time.Duration, store snapshot.Store) *checkpointWorker {
 	config := &r.executor.config
 	return &checkpointWorker{
-		runner: r, store: store, interval: interval,
+		runner: r, store: store, changes: config.Changes, interval: interval,
 		dueAt: computeDueTime(config.Self, time.Now().Add(interval/2), interval),
 		endpoint: snapshot.NewEndpoint(snapshot.Config{
 			Self: config.Self, Topology: config.Topology, Store: store, Send: config.Send, Logger: config.Logger,
@@ -118,6 +120,7 @@ func (c *checkpointWorker) writeCheckpointIfDue() error {
 	c.dueAt = computeDueTime(r.executor.config.Self, time.Now(), c.interval)
 	built, err := checkpoint.Build()
 	if err == nil {
+		c.changes.Sync(built.State)
 		err = c.endpoint.WriteCheckpoint(built)
 	}
 	if err != nil {

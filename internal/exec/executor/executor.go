@@ -18,6 +18,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/exec/digestcheck"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
@@ -59,6 +60,8 @@ type Config struct {
 	EstimateStepCount func(program []byte) int
 	ReportWrites      func(report []byte)
 	Defect            shard.Defect
+	// Changes may be nil.
+	Changes *changelog.Store
 	// TransferPageKeyCount is hometransfer.Config.PageKeyCount.
 	TransferPageKeyCount int
 }
@@ -71,6 +74,8 @@ type nodeContext struct {
 	shards    *shard.Engine
 	followers followerSet
 	submitter *submitter
+	// globalRecorder is nil unless the region has a change feed or a continuous backup.
+	globalRecorder *changelog.Recorder
 	// published is shared with other goroutines.
 	published *atomic.Pointer[logStatus]
 	// role starts as snapshot.Idle, and becomes snapshot.Source once the node has caught up. Either can become
@@ -125,7 +130,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	x.history = globallog.NewHistory(commit.NewViews(config.Topology))
 	x.shards = shard.NewEngine(shard.Config{
 		Self: config.Self, Topology: config.Topology, Storage: config.Storage, Eras: eraSource{x.published}, Send: config.Send,
-		OnOutcome: x.submitter.complete, InitialCounters: x.inherited.shards,
+		OnOutcome: x.submitter.complete, InitialCounters: x.inherited.shards, Changes: config.Changes.Resume(config.State),
 		OnExecuted: func(record *txn.Record, position txn.Position, isCommitted bool) {
 			x.outcomes.recordOutcome(record, position, isCommitted)
 		},
@@ -150,6 +155,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 		}
 		x.config.State, x.config.PersonalState = nil, nil
 	}
+	x.logs.recordGlobalChanges()
 	x.recovery.requireVerification()
 	x.logs.subscribe()
 	return nil

@@ -145,6 +145,9 @@ func (s *logSubscriber) appendGlobalBatch(now txn.Time, batch *txn.Batch) error 
 	results, err := s.history.Append(batch, s.config.Evaluate, s.config.Self)
 	s.lateEra.observeEra(now, batch.Seal, s.IsCaughtUp() && views == s.history.GetViews())
 	s.tryEndPostponement(now)
+	if err == nil {
+		s.recordGlobalChanges()
+	}
 	s.publishHistory()
 	for _, result := range results {
 		if s.outcomes.recordOutcome(result.Record, result.Position, result.IsCommitted); result.Record.ID.Origin != s.config.Self {

@@ -143,7 +143,7 @@ func (c *checkpointWorker) endRebuild() {
 // convertForeignState returns the state of another region's checkpoint, whose rows are in config.Storage, as that of config.Self. It
 // fails unless the checkpoint has finished every record of this node's home, and has its log through minTime.
 func convertForeignState(now txn.Time, config Config, minTime txn.Time, state, personalState []byte) ([]byte, error) {
-	config.State, config.PersonalState, config.Send = nil, nil, func(message.Message) {}
+	config.State, config.PersonalState, config.Changes, config.Send = nil, nil, nil, func(message.Message) {}
 	x, err := New(now, config)
 	if err != nil {
 		return nil, err

@@ -117,6 +117,8 @@ func (e *homeEngine) takeChanges() versionlog.Changes {
 	e.rows.latch.beginWrite()
 	defer e.rows.latch.endWrite()
 	e.rows.sealGeneration()
+	e.updateRecording()
+	e.rows.recorder.MarkCheckpoint()
 	return e.rows.log.TakeChanges()
 }
 
@@ -210,10 +212,7 @@ func (e *homeEngine) encodeVersions(key txn.Key, pin txn.Position, copiers value
 	}
 	codec.PutList(public, adds, func(v pendingVersion, w *codec.Writer) {
 		v.position.Encode(w)
-		codec.PutList(w, v.deltas, func(delta row.Delta, w *codec.Writer) {
-			w.PutUint(uint64(delta.Field))
-			w.PutInt(delta.Amount)
-		})
+		codec.PutList(w, v.deltas, row.Delta.Encode)
 	})
 }
 

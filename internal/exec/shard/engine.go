@@ -28,6 +28,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/storage"
 )
@@ -65,6 +66,8 @@ type Config struct {
 	EstimateStepCount func(program []byte) int
 	// ReportWrites, if set, receives the encoded purge.WriteReports of the region's home, in its turns.
 	ReportWrites func(report []byte)
+	// Changes receives the committed writes of the homes that it selects.
+	Changes changelog.Sink
 	// OnExecuted, if set, learns of every record that this node executes. record has only Reported and the Header
 	// without Buckets, and must not be retained.
 	OnExecuted func(record *txn.Record, position txn.Position, isCommitted bool)

@@ -58,6 +58,7 @@ type homeEngine struct {
 	prefetchBuffers
 	valueBuffer   personal.Values
 	writeReporter writeReporter
+	recording     recordingState
 
 	// output is what the current turn will put in the mailbox.
 	output homeOutput
@@ -113,9 +114,12 @@ func (e *homeEngine) runUnlessStopped(step func() error) {
 }
 
 func (e *homeEngine) run() error {
+	// The input may write below the frontier, and may release a later era.
+	e.updateRecording()
 	if err := e.receiveInput(); err != nil {
 		return err
 	}
+	e.updateRecording()
 	e.rows.applyFills()
 	if e.nextTick.isDue {
 		e.tick(e.nextTick)
@@ -133,6 +137,7 @@ func (e *homeEngine) run() error {
 		return err
 	}
 	e.reportWrites()
+	e.flushChanges()
 	e.retryParkedReads(e.now)
 	e.reuseFinished()
 	e.queue.reclaimRemoved()

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
@@ -54,7 +55,13 @@ func (s *versionStore) resolveAdds(c *chain, addCount int) {
 			run = buildRun(c.versions[:addCount], readers)
 		}
 		last := run[len(run)-1]
-		s.writeSum(s.log.Find(c.key, c.hash), c.hash, last.position, last.deltas)
+		superseded := s.log.Find(c.key, c.hash)
+		version := s.writeSum(superseded, c.hash, last.position, last.deltas)
+		if len(run) > 1 || last.position.Time <= s.foldedTime {
+			s.recorder.RecordAddRun(superseded.GetPosition(), &changelog.Change{Position: last.position, Key: c.key, Row: version.Row})
+		} else {
+			s.recordChange(superseded, &version)
+		}
 		if len(run) > 1 {
 			s.impliedRuns[string(c.key)] = append(s.impliedRuns[string(c.key)], run)
 			s.foldedTime = max(s.foldedTime, last.position.Time)

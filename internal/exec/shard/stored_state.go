@@ -86,9 +86,7 @@ func decodePinnedKey(r *codec.Reader) PinnedKey {
 }
 
 func decodeStoredAdd(r *codec.Reader) StoredAdd {
-	return StoredAdd{Position: txn.DecodePosition(r), Deltas: codec.GetList(r, func(r *codec.Reader) row.Delta {
-		return row.Delta{Field: int(r.GetUint()), Amount: r.GetInt()}
-	})}
+	return StoredAdd{Position: txn.DecodePosition(r), Deltas: codec.GetList(r, row.DecodeDelta)}
 }
 
 // FindRetainedInputs returns what the node has read for a record that it has finished, if it still keeps that for

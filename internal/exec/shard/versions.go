@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/storage"
 )
@@ -33,6 +34,8 @@ type versionStore struct {
 	fills        fillQueue
 	deleted      deletedSpans
 	rowBuffer    row.Row
+	// recorder is nil unless the home has a change feed or a continuous backup.
+	recorder *changelog.Recorder
 }
 
 func newVersionStore(reader storage.Reader, limits Limits, listReaders func(txn.Key) []txn.Position) *versionStore {
@@ -112,18 +115,30 @@ func (s *versionStore) add(key txn.Key, hash versionlog.Hash, position txn.Posit
 	if c := s.findChain(newest); c.isPendingAt(position) {
 		c.insert(pendingVersion{position: position, deltas: slices.Clone(deltas)})
 		s.noteWriteTime(position.Time)
+		s.recorder.RecordPendingAdd(position, key, deltas)
 	} else {
-		s.writeSum(newest, hash, position, deltas)
+		version := s.writeSum(newest, hash, position, deltas)
+		s.recordChange(newest, &version)
 	}
 	return nil
 }
 
-func (s *versionStore) writeSum(newest *versionlog.Entry, hash versionlog.Hash, position txn.Position, deltas []row.Delta) {
+func (s *versionStore) writeSum(newest *versionlog.Entry, hash versionlog.Hash, position txn.Position, deltas []row.Delta) storage.Version {
 	version := addDeltas(newest.GetVersion(), position, deltas, s.rowBuffer)
 	if version.Row != nil && cap(version.Row) <= maxBufferBytes {
 		s.rowBuffer = version.Row[:0]
 	}
 	s.write(newest.GetKey(), hash, &version)
+	return version
+}
+
+// recordChange passes a transaction's write to the change log.
+func (s *versionStore) recordChange(superseded *versionlog.Entry, version *storage.Version) {
+	if s.recorder != nil {
+		s.recorder.RecordChange(&changelog.Change{
+			Position: version.Position, Key: superseded.GetKey(), Row: version.Row, Previous: superseded.GetSharedVersion().Row, Personal: version.Personal,
+		})
+	}
 }
 
 // addDeltas returns the version at position that follows from version by deltas. It appends the row to buffer.

@@ -250,6 +250,7 @@ func (e *homeEngine) writeRow(position txn.Position, key txn.Key, hash versionlo
 		}
 	}
 	e.digest.addWrite(position, key, value, nil)
+	e.rows.recordChange(superseded, &version)
 	if e.rows.write(key, hash, &version); cap(version.Personal) <= maxBufferBytes {
 		clear(version.Personal)
 		e.valueBuffer = version.Personal[:0]

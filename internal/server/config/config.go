@@ -33,6 +33,8 @@ type Cluster struct {
 	LogRetentionMiB int32 `json:"log_retention_mib,omitempty"`
 	// RegionRetentionMiB bounds what each log keeps for a region that is cut off or down. 0 means the default.
 	RegionRetentionMiB int32 `json:"region_retention_mib,omitempty"`
+	// ChangeRetentionMiB bounds what each node keeps for change feeds and continuous backups. 0 means the default.
+	ChangeRetentionMiB int32 `json:"change_retention_mib,omitempty"`
 	// ConnectionDrainS is how long a stopping node keeps serving its busy connections, so that their pools can
 	// retire them. 0 means the default.
 	ConnectionDrainS int32 `json:"connection_drain_s,omitempty"`

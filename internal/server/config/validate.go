@@ -51,6 +51,8 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("log_retention_mib is %d, expected a positive number", c.LogRetentionMiB)
 	case c.MemoryMiB != 0 && c.MemoryMiB < MinMemoryMiB:
 		return fmt.Errorf("memory_mib is %d, expected at least %d", c.MemoryMiB, MinMemoryMiB)
+	case c.ChangeRetentionMiB < 0:
+		return fmt.Errorf("change_retention_mib is %d, expected a positive number", c.ChangeRetentionMiB)
 	case c.RegionRetentionMiB < 0:
 		return fmt.Errorf("region_retention_mib is %d, expected a positive number", c.RegionRetentionMiB)
 	case len(c.Nodes) > MaxNodeCount:

@@ -25,6 +25,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/release"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
@@ -96,6 +97,9 @@ type node struct {
 	backups    *backup.Agent
 	statuses   *status.Collector
 	statistics *statementstats.Region
+	// changeClient reads the change logs of the region, of which changes is this node's.
+	changes      *changelog.Store
+	changeClient *changelog.Client
 	// forwarded serves the statements of other gateways.
 	forwarded        *forwarding.Server
 	statementWorkers forwarding.Workers
@@ -191,7 +195,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	checkpointInterval = min(checkpointInterval, n.getPurgeDeadline().GetMaxCheckpointInterval())
 	group.Go(func() error { return n.logs.Run(ctx) })
 	group.Go(func() error { return n.repairs.Run(ctx) })
-	group.Go(func() error { return n.executor.Run(ctx, checkpointInterval, n.store) })
+	group.Go(func() error { return n.runExecutor(ctx, checkpointInterval) })
 	group.Go(func() error {
 		n.gateway.RunBackgroundWork(ctx)
 		return nil
@@ -267,6 +271,8 @@ func (n *node) deliver(m message.Message) {
 		n.logMalformedMessage(m, n.purge.Receive(executor.ReadClock(), m))
 	case m.Kind == message.ErasurePrepareRequest || m.Kind == message.ErasureRecordRequest || m.Kind == message.ErasureRecordReply:
 		n.logMalformedMessage(m, n.backups.Receive(m))
+	case m.Kind == message.ChangesRequest || m.Kind == message.ChangesReply:
+		n.logMalformedMessage(m, n.changeClient.Receive(m))
 	case m.Kind == message.WriteReport:
 		n.logMalformedMessage(m, n.scrub.writes.Receive(m))
 	case m.Kind == message.ReferenceQuery || m.Kind == message.ReferenceReply:
@@ -319,11 +325,12 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	}
 	n.router = relay.NewRouter(n.self, n.topology, n.transport.Send)
 	n.initializeScrub()
+	n.openChangeLog()
 	engine := sql.NewEngine(n.topology.GetRegionNames())
 	n.reads = readclient.New(n.self, n.topology, n.router.Send, newRandom())
 	x, err := executor.New(executor.ReadClock(), executor.Config{
-		IsClockUsable: n.clock.Load().IsUsable,
-		Self:          n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
+		IsClockUsable: n.clock.Load().IsUsable, Changes: n.changes,
+		Self: n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
 		Evaluate: newSQLEvaluator(engine), EstimateStepCount: sql.EstimateStepCount, Send: n.router.Send, Random: newRandom(), Logger: n.logger,
 		FindOldestSnapshot: func() txn.Time { return n.gateway.FindOldestSnapshot() }, Reads: n.reads,
 		ListDroppedRelations: newDroppedRelationLister(engine), CacheBytes: int(n.memory.getShare(rowCachePercent)), ReportWrites: n.newWriteReportSender(),

@@ -30,7 +30,7 @@ func (s *simulation) checkHistory() error {
 	if err := s.checkTickets(serial); err != nil {
 		return err
 	}
-	return cmp.Or(s.checkAllZones(serial), s.checkSQLTransactions(serial))
+	return cmp.Or(s.checkAllZones(serial), s.checkSQLTransactions(serial), s.checkChangeLogs(serial))
 }
 
 func (s *simulation) checkAllZones(serial *serialState) error {

@@ -17,6 +17,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
@@ -43,6 +44,7 @@ type node struct {
 	// remainingWriteCount, unless 0, counts the operations on logFiles up to the first that finds it full.
 	remainingWriteCount int
 	storage             storagetest.Memory
+	changes             *changelog.Store
 	// stalledWrites holds the log and checkpoint writes that wait while isDiskStalled is set.
 	isDiskStalled bool
 	stalledWrites []func(now txn.Time)
@@ -139,7 +141,9 @@ func (n *node) start() {
 	n.router = relay.NewRouter(n.id, s.topology, n.sendDirectly)
 	n.reads = readclient.New(n.id, s.topology, n.send, newRandom())
 	n.startTransfers(newRandom())
+	n.openChangeLog()
 	x, err := executor.New(now, executor.Config{
+		Changes:       n.changes,
 		IsClockUsable: n.clock.IsUsable,
 		Self:          n.id, Topology: s.topology, Storage: n.transfers.storage, State: n.storage.State, PersonalState: n.storage.PersonalState,
 		Evaluate: n.evaluate, Send: n.send, Random: newRandom(), Logger: slog.New(slog.DiscardHandler),
@@ -306,6 +310,7 @@ func (n *node) startCheckpoint(txn.Time) {
 	n.scheduleDiskWrite(s.drawCheckpointDelay(300*time.Millisecond), func(txn.Time) {
 		built, err := checkpoint.Build()
 		n.check(err)
+		n.changes.Sync(built.State)
 		n.check(n.transfers.endpoint.WriteCheckpoint(built))
 		n.schedule(s.drawDelay(), func(txn.Time) {
 			n.executor.FinishCheckpoint(checkpoint)

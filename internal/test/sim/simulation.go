@@ -128,6 +128,8 @@ type Options struct {
 	UnsavedBytes, LargeInputBytes, PendingBytes int
 	// InputLimit is that of every record.
 	InputLimit txn.InputLimit
+	// ChangeLogDirectory, if set, holds a change log for each node.
+	ChangeLogDirectory string
 }
 
 // DeriveOptions returns the cluster shape and duration that a seed is run on.
@@ -168,6 +170,8 @@ type Summary struct {
 	SnapshotCount int
 	// HomeTransferCount is the number of times that a node completed a copy of other homes' rows.
 	HomeTransferCount int
+	// ChangeCount is the number of changes that were compared, and CompleteChangeLogCount that of the logs with all changes of their home.
+	ChangeCount, CompleteChangeLogCount int
 	// FullDiskCount is the number of times that a node stopped because a log write failed.
 	FullDiskCount int
 	// UnansweredCount is the number of records whose node is still waiting for their outcome.
@@ -210,6 +214,7 @@ type simulation struct {
 	// hosts holds the gateway of every boot.
 	hosts           []*gatewayHost
 	sqlTransactions []*sqlTransaction
+	changeLogStops  []func()
 	// lastToken is the token of the session that committed last.
 	lastToken txn.Position
 
@@ -250,6 +255,9 @@ func newSimulation(options Options) (*simulation, error) {
 func (s *simulation) stopSessions() {
 	for _, h := range s.hosts {
 		h.stopSessions()
+	}
+	for _, stop := range s.changeLogStops {
+		stop()
 	}
 }
 

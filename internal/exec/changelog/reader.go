@@ -1,0 +1,184 @@
+package changelog
+
+import (
+	"context"
+	"errors"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+const (
+	pollInterval               = 20 * time.Millisecond
+	probeTimeout, fetchTimeout = 500 * time.Millisecond, 2 * time.Second
+	// stallTimeout is the time without progress after which a Reader looks for replicas that are ahead.
+	stallTimeout = time.Second
+	// maxIncompletePlanCount is the number of consecutive failures of planSources after which Next returns ErrUnavailable.
+	maxIncompletePlanCount = 60
+)
+
+var (
+	// ErrNotRetained means that no node of the region has the next changes of some bucket, or ever will.
+	ErrNotRetained = errors.New("no node of the region retains the next changes")
+	// ErrUnavailable means that only nodes that are unreachable or behind may have them.
+	ErrUnavailable = errors.New("no reachable node of the region has the next changes")
+)
+
+// source is the part of a Reader's buckets that one node supplies.
+type source struct {
+	node    txn.NodeID
+	buckets placement.BucketSet
+	// changes is those above the Reader's cursor, up to through.
+	changes []Change
+	through Cursor
+	// hasFailed means that the node has not answered, or does not cover the buckets above through.
+	hasFailed bool
+}
+
+// Reader merges the changes that the nodes of a region have. It is not goroutine-safe, and needs no closing.
+type Reader struct {
+	client *Client
+	// request.After is the end of the last Page.
+	request Request
+	sources []*source
+}
+
+// OpenReader returns a Reader of the changes that request selects.
+func (c *Client) OpenReader(request Request) *Reader { return &Reader{client: c, request: request} }
+
+// Next waits until the stream has advanced, and returns the Page that follows the last one, which may have no Changes. It
+// replaces nodes that fail, lag or lose their buckets. After an error it may be called again.
+func (r *Reader) Next(ctx context.Context) (Page, error) {
+	plannedAt, incompleteCount := time.Now(), 0
+	for ctx.Err() == nil {
+		delay := pollInterval
+		if r.sources == nil {
+			err := r.planSources(ctx)
+			if plannedAt = time.Now(); err == nil {
+				incompleteCount = 0
+			} else if incompleteCount++; errors.Is(err, ErrNotRetained) || incompleteCount == maxIncompletePlanCount {
+				return Page{}, err
+			}
+		}
+		if r.sources == nil {
+			delay = min(time.Duration(incompleteCount)*pollInterval, probeTimeout)
+		} else if through, isBlocked := r.fetchChanges(ctx); r.request.After.Less(through) {
+			return r.takePage(through), nil
+		} else if isBlocked || time.Since(plannedAt) > stallTimeout {
+			r.sources = nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
+	}
+	return Page{}, ctx.Err()
+}
+
+// planSources assigns each bucket to the first node that has advanced beyond the cursor, or else to the first that may.
+func (r *Reader) planSources(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	nodes, probe := r.client.listNodes(), r.request
+	probe.isProbe = true
+	replies := make([]Page, len(nodes))
+	var group sync.WaitGroup
+	for i, node := range nodes {
+		group.Go(func() {
+			if reply, err := r.client.fetchPage(ctx, node, probe); err == nil {
+				replies[i] = reply
+			}
+		})
+	}
+	group.Wait()
+	var sources []*source
+	unassigned, isFinal := r.request.Buckets, true
+	for _, needsProgress := range []bool{true, false} {
+		for i, reply := range replies {
+			isFinal = isFinal && reply.IsFinal
+			if buckets := unassigned.Intersect(reply.Buckets); !buckets.IsEmpty() && (!needsProgress || probe.After.Less(reply.Through)) {
+				sources, unassigned = append(sources, &source{node: nodes[i], buckets: buckets, through: probe.After}), unassigned.Subtract(buckets)
+			}
+		}
+	}
+	switch {
+	case unassigned.IsEmpty():
+		r.sources = sources
+		return nil
+	case isFinal:
+		return ErrNotRetained
+	}
+	return ErrUnavailable
+}
+
+// fetchChanges asks the sources that have few changes left for more. It returns the cursor that all have reached, and whether
+// one at that cursor has failed.
+func (r *Reader) fetchChanges(ctx context.Context) (through Cursor, isBlocked bool) {
+	const maxBufferedCount = 1024
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, s := range r.sources {
+		if s.hasFailed || len(s.changes) > maxBufferedCount || measureChanges(s.changes) > pageBytes {
+			continue
+		}
+		group.Go(func() {
+			request := r.request
+			request.After, request.Buckets = s.through, s.buckets
+			page, err := r.client.fetchPage(ctx, s.node, request)
+			if s.hasFailed = err != nil || page.Buckets != s.buckets; s.hasFailed {
+				return
+			}
+			if s.through = page.Through; len(s.changes) == 0 {
+				s.changes = page.Changes
+			} else {
+				s.changes = append(s.changes, page.Changes...)
+			}
+		})
+	}
+	group.Wait()
+	lowest := r.sources[0]
+	for _, s := range r.sources {
+		if order := s.through.Compare(lowest.through); order < 0 || order == 0 && s.hasFailed {
+			lowest = s
+		}
+	}
+	return lowest.through, lowest.hasFailed
+}
+
+func measureChanges(changes []Change) (byteCount int) {
+	const maxOverheadBytes = 32
+	for i := range changes {
+		byteCount += maxOverheadBytes + len(changes[i].Key) + len(changes[i].Row) + len(changes[i].Previous)
+	}
+	return byteCount
+}
+
+func (r *Reader) takePage(through Cursor) Page {
+	lists := make([][]Change, len(r.sources))
+	for i, s := range r.sources {
+		count := sort.Search(len(s.changes), func(index int) bool { return through.Less(s.changes[index].GetCursor()) })
+		lists[i], s.changes = s.changes[:count:count], s.changes[count:]
+	}
+	r.request.After = through
+	return Page{Buckets: r.request.Buckets, Through: through, Changes: mergeChanges(lists)}
+}
+
+// mergeChanges merges one or more sorted lists.
+func mergeChanges(lists [][]Change) []Change {
+	if len(lists) == 1 {
+		return lists[0]
+	}
+	left, right := mergeChanges(lists[:len(lists)/2]), mergeChanges(lists[len(lists)/2:])
+	merged := make([]Change, 0, len(left)+len(right))
+	for len(left) > 0 && len(right) > 0 {
+		if right[0].GetCursor().Less(left[0].GetCursor()) {
+			left, right = right, left
+		}
+		merged, left = append(merged, left[0]), left[1:]
+	}
+	return append(append(merged, left...), right...)
+}
