@@ -22,6 +22,8 @@ type streamStatus struct {
 	// seal and leader are those of the newest batch.
 	seal   txn.Seal
 	leader txn.NodeID
+	// leaderLearnedAt is when the first batch of that leader since the node's start arrived.
+	leaderLearnedAt txn.Time
 	// heardAt is when that batch arrived, or when the node started, plus the node's stalls since then.
 	heardAt  txn.Time
 	isHeard  bool

@@ -89,7 +89,8 @@ func (h *Handle) Submit(request *Submission) { h.submitter.submit(h.readClock(),
 // request.Done has been called.
 func (h *Handle) AbandonSubmission(request *Submission) { h.submitter.abandon(request.Record.ID) }
 
-// GetHomeLeader returns the leader of the first partition of this region's log, or 0 if none is known.
-func (h *Handle) GetHomeLeader() txn.NodeID {
-	return h.published.Load().homes[h.submitter.region].streams[0].leader
+// GetHomeLeader returns the leader of the first partition of this region's log, or 0 if none is known, and when this node learned of it.
+func (h *Handle) GetHomeLeader() (leader txn.NodeID, learnedAt txn.Time) {
+	stream := &h.published.Load().homes[h.submitter.region].streams[0]
+	return stream.leader, stream.leaderLearnedAt
 }

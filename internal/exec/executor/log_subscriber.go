@@ -88,6 +88,9 @@ func (s *logSubscriber) appendDelivery(now txn.Time, f *follower, delivery *feed
 		f.emptyBatchCount = 0
 	}
 	s.shards.Dependencies.ObserveBatch(stream, batch.Seal, batch.HasRecords())
+	if batch.Leader != f.leader || !f.isHeard {
+		f.leaderLearnedAt = now
+	}
 	// A submission goes to the newest leader, and needs a position above the seal. The rest can wait for a tick.
 	affectsSubmissions := batch.Leader != f.leader || batch.Seal.Time > now
 	f.sequence, f.seal, f.leader, f.heardAt, f.isHeard = batch.Sequence, batch.Seal, batch.Leader, now, true

@@ -116,13 +116,13 @@ func (s *session) acquireRowLocks(locks []txn.RowLock) (rowlock.Result, error) {
 		if err := s.checkDeadline(); err != nil {
 			return rowlock.Result{}, err
 		}
-		result, answeredAt := s.rowLocks.owner.GetResult()
+		result, isLeaderSilent := s.rowLocks.owner.GetResult()
 		switch {
 		case result.Status == rowlock.Refused:
 			return result, sqlerr.New(sqlerr.LockNotAvailable, "could not obtain lock on row")
 		case result.Status == rowlock.Deadlocked:
 			return result, sqlerr.New(sqlerr.DeadlockDetected, "deadlock detected")
-		case result.Status != rowlock.Waiting || g.measureSince(answeredAt) >= unavailableAfter:
+		case result.Status != rowlock.Waiting || isLeaderSilent:
 			return result, nil
 		case g.hasStopped():
 			return result, newShutdownError()

@@ -22,8 +22,12 @@ type table struct {
 	relations   map[txn.RelationID]map[txn.RowHash]*lockedRow
 	rowCount    int
 	lastCommits []txn.Position
+	// commitFloor covers the commits of holders whose rows this table has never known.
+	commitFloor txn.Position
 	sweptAt     time.Time
 	replies     []reply
+	// recovery is nil once the table grants locks.
+	recovery *recoveryState
 }
 
 type ownerState struct {
@@ -85,7 +89,11 @@ func (r *lockedRow) isBlocked(c claim) bool {
 
 func (t *table) handleRequest(now time.Time, q request) {
 	t.expireOwners(now)
+	t.tryFinishRecovery(now)
 	o := t.owners[q.owner]
+	if o == nil || t.recovery != nil {
+		t.commitFloor = txn.MaxPosition(t.commitFloor, q.commit)
+	}
 	if o == nil {
 		o = &ownerState{}
 		t.owners[q.owner], t.expiryOrder = o, append(t.expiryOrder, o)
@@ -198,6 +206,9 @@ func (t *table) openRow(lock txn.RowLock) *lockedRow {
 // acquireLocks continues the request of o, in its order, and answers it.
 func (t *table) acquireLocks(o *ownerState) {
 	defer t.addReply(o)
+	if t.recovery != nil {
+		return
+	}
 	for ; o.nextIndex < len(o.locks); o.nextIndex++ {
 		lock := o.locks[o.nextIndex]
 		switch r, c := t.openRow(lock), (claim{o, lock.Strength}); {
@@ -217,7 +228,7 @@ func (t *table) acquireLocks(o *ownerState) {
 			return
 		}
 	}
-	o.result.Status = Granted
+	o.result.Status, o.result.LastCommit = Granted, t.commitFloor
 	for _, lock := range o.locks {
 		o.result.LastCommit = txn.MaxPosition(o.result.LastCommit, t.lastCommits[lock.Row%commitSlotCount])
 	}

@@ -1,8 +1,8 @@
 // Package rowlock orders the transaction blocks of one region that select the same rows FOR UPDATE. The leader of the
 // region's log keeps the locks in memory. A commit never relies on them, so a lost lock costs at most a serialization failure.
 //
-// Each request has all locks of its transaction, and is repeated. That makes up for lost messages, renews the lease, and
-// restores the locks at a new leader.
+// Each request has all locks of its transaction, and is repeated. That makes up for lost messages, and renews the lease.
+// A new leader recalls the requests from all nodes of the region, and restores the held locks before it grants any other.
 package rowlock
 
 import (
@@ -14,6 +14,8 @@ import (
 
 const (
 	repeatInterval = 250 * time.Millisecond
+	// maxUnansweredCount is the number of repetitions after which a transaction continues without its locks.
+	maxUnansweredCount = 6
 	// leaseDuration is how long the locks of a failed or unreachable gateway last.
 	leaseDuration = 3 * time.Second
 	// MaxLockCount bounds the locks of one transaction.
@@ -27,6 +29,8 @@ type request struct {
 	// commit is the position of owner, in the request that follows its commit.
 	commit txn.Position
 	locks  []txn.RowLock
+	// heldCount is the length of the prefix of locks that a leader has already granted.
+	heldCount int
 }
 
 func (q *request) encode() (w codec.Writer) {
@@ -39,6 +43,7 @@ func (q *request) encode() (w codec.Writer) {
 		w.PutByte(byte(lock.Strength))
 		w.PutByte(byte(lock.Policy))
 	})
+	w.PutUint(uint64(q.heldCount))
 	return w
 }
 
@@ -51,7 +56,19 @@ func decodeRequest(encoded []byte) (request, error) {
 			LockClause: txn.LockClause{Strength: txn.LockStrength(r.GetByte()), Policy: txn.LockWaitPolicy(r.GetByte())},
 		}
 	})
+	q.heldCount = int(min(r.GetUint(), uint64(len(q.locks))))
 	return q, r.Finish()
+}
+
+func encodeRecallReply(lastCommit txn.Position) (w codec.Writer) {
+	lastCommit.Encode(&w)
+	return w
+}
+
+func decodeRecallReply(encoded []byte) (lastCommit txn.Position, err error) {
+	r := codec.NewReader(encoded)
+	lastCommit = txn.DecodePosition(&r)
+	return lastCommit, r.Finish()
 }
 
 // Status is the state of a request.

@@ -261,7 +261,7 @@ func (n *node) deliver(m message.Message) {
 	case !n.isAssembled.Load() || n.isBlocked(m.From):
 	case relay.IsRouterKind(m.Kind):
 		n.logMalformedMessage(m, n.router.Receive(executor.ReadClock(), m, n.deliver))
-	case m.Kind == message.RowLockRequest || m.Kind == message.RowLockReply:
+	case m.Kind.IsForRowLocks():
 		n.logMalformedMessage(m, n.gateway.RowLocks.Receive(m))
 	case m.Kind == message.Reservation:
 		n.logMalformedMessage(m, n.gateway.Reservations.Receive(m))

@@ -227,7 +227,7 @@ func (n *node) receive(m message.Message) {
 	case m.Kind.IsForLogServer():
 		n.check(n.logs.Step(now, m))
 		n.driveLogs(now)
-	case m.Kind == message.RowLockRequest || m.Kind == message.RowLockReply:
+	case m.Kind.IsForRowLocks():
 		n.check(n.host.gateway.RowLocks.Receive(m))
 	case m.Kind == message.Reservation:
 		n.check(n.host.gateway.Reservations.Receive(m))
