@@ -57,6 +57,7 @@ The entries describe their own time. The [manual](../README.md#documentation) de
 - [Reads: batched sockets and read index rounds](batched-sockets.md)
 - [Reading the rows of other nodes](remote-reads.md)
 - [Forwarding statements to their owner](statement-forwarding.md)
+- [change-feed.md](change-feed.md): the stream of committed row versions, and replication slots
 - [Direct reads](direct-reads.md)
 - [Fresh reads of other homes](fresh-foreign-reads.md)
 - [Closed-loop index scans](closed-loop-scans.md)

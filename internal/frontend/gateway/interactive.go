@@ -24,6 +24,8 @@ type interactiveTransaction struct {
 	source    *source
 	recorder  *workspace.Recorder
 	startedAt time.Time
+	// importedPosition is that of SET TRANSACTION SNAPSHOT, or zero.
+	importedPosition txn.Position
 	// readMode is the one that chose the snapshot.
 	readMode ReadMode
 	writes   bool
@@ -98,7 +100,9 @@ func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 		return err
 	}
 	p.position = p.findHighestPosition(g.ReadClock(), g.region, homes)
-	if s.settings.ReadMode != ReadStale {
+	if t.importedPosition != (txn.Position{}) {
+		p.position = t.importedPosition
+	} else if s.settings.ReadMode != ReadStale {
 		p.position = txn.MaxPosition(p.position, s.token)
 	} else {
 		// A trial run finds the position at which the first calls wait for nothing. The real run reports errors.

@@ -63,6 +63,8 @@ type connection struct {
 	cancelKey pgproto3.BackendKeyData
 	// isCancelRequested stops a request outside calls of session: while it is parsed, or receives the rows of a COPY.
 	isCancelRequested atomic.Bool
+	// isReplication admits the commands of the replication protocol.
+	isReplication bool
 	// isTerminated is set by pg_terminate_backend.
 	isTerminated atomic.Bool
 	// isAwaitingRequest is set while all messages have been answered. A cancel then has no effect.
@@ -404,6 +406,11 @@ func (c *connection) sendNotice(notice *sqlerr.Error) {
 func (c *connection) handleQuery(text string) error {
 	c.setStatement("", nil)
 	delete(c.portals, "")
+	if c.isReplication {
+		if isCommand, err := c.runReplicationCommand(text); isCommand {
+			return err
+		}
+	}
 	parsed, err := c.parseQuery(text)
 	if err != nil {
 		c.transaction.endsIdempotencyKey = true

@@ -20,6 +20,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/memory"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/changefeed"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/requeststats"
 	"github.com/domicile-db/domicile/internal/frontend/statementstats"
@@ -45,6 +46,8 @@ const (
 
 // Server accepts client connections. Its methods are goroutine-safe.
 type Server struct {
+	// Feeds serves the connections for logical replication, which are refused if it is nil.
+	Feeds *changefeed.Service
 	// MaxSessionCount bounds the open sessions; further clients get 53300. Set it before Serve.
 	MaxSessionCount int
 	// CheckReady, if it is set before Serve, returns the error with which a new connection is refused.

@@ -42,6 +42,7 @@ var settingDefinitions = append([]settingDefinition{
 	{name: "client_encoding", defaultValue: "UTF8", normalize: normalizeEncoding, isReported: true},
 	{name: "client_min_messages", defaultValue: "notice", normalize: normalizeKeyword(
 		"debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning", "error")},
+	{name: "data_directory_mode", defaultValue: "0700"},
 	{name: "DateStyle", defaultValue: "ISO, MDY", normalize: normalizeDateStyle, isReported: true, isList: true},
 	{name: "default_table_access_method", defaultValue: "heap", normalize: restrictValues(keepValue, "heap")},
 	{name: "default_tablespace", normalize: restrictValues(keepValue, "")},
@@ -81,6 +82,7 @@ var settingDefinitions = append([]settingDefinition{
 	{name: "transaction_isolation", defaultValue: "serializable", normalize: normalizeIsolation},
 	// The empty value stands for default_transaction_read_only as of the start of the transaction.
 	{name: "transaction_read_only", normalize: normalizeBool},
+	{name: "wal_level", defaultValue: "logical"},
 }, listTuningSettings()...)
 
 // Indexes in settingDefinitions of the settings that have an effect.

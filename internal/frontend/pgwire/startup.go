@@ -81,7 +81,9 @@ func (c *connection) openSession(startup *pgproto3.StartupMessage) error {
 		switch {
 		case name == "user" || name == "database" || name == "options":
 		case name == "replication":
-			return sqlerr.NewUnsupported("the replication protocol")
+			if err := c.setReplicationMode(startup.Parameters[name]); err != nil {
+				return err
+			}
 		case strings.HasPrefix(name, protocolOptionPrefix):
 			unknownOptions = append(unknownOptions, name)
 		default:

@@ -139,7 +139,7 @@ func (c *connection) abortTransaction() {
 // checkNotFailed returns 25P02 in a failed block, unless s is empty or ends the block.
 func (c *connection) checkNotFailed(s *statement) error {
 	if c.transaction.status != statusFailed || s.Parsed == nil || isCommitOrRollback(s.Parsed) {
-		return nil
+		return c.checkSearchPath(s.Parsed)
 	}
 	return sqlerr.New(sqlerr.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
 }

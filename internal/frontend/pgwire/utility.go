@@ -124,6 +124,8 @@ func (c *connection) runSet(node *pg_query.VariableSetStmt) (string, error) {
 		return "SET", c.setTransactionModes(node.Args, "", true)
 	case kind == pg_query.VariableSetKind_VAR_SET_MULTI && node.Name == "SESSION CHARACTERISTICS":
 		return "SET", c.setTransactionModes(node.Args, "default_", node.IsLocal)
+	case kind == pg_query.VariableSetKind_VAR_SET_MULTI && node.Name == "TRANSACTION SNAPSHOT":
+		return "SET", c.importSnapshot(node.Args[0].GetAConst().GetSval().GetSval())
 	case kind == pg_query.VariableSetKind_VAR_SET_VALUE:
 		text, err := formatSetArguments(node)
 		if err != nil {
@@ -205,6 +207,8 @@ func (c *connection) assignSetting(a assignment, isLocal bool) error {
 	}
 	normalized, err := settingDefinitions[index].normalizeValue(a.text)
 	switch {
+	case c.isReplication && index == searchPathIndex && a.text == "":
+		normalized = "" // see checkSearchPath
 	case err != nil:
 		return err
 	case index == roleIndex:

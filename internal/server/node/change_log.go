@@ -11,6 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/frontend/changefeed"
 )
 
 const (
@@ -32,8 +33,12 @@ func (n *node) openChangeLog() {
 // selectRecording is changelog.Config.Select.
 func (n *node) selectRecording(source workspace.Source) (selection changelog.Selection) {
 	// The era of a home that is being imported may have been dropped.
-	if global := source.(*globallog.Snapshot); global == nil {
+	global := source.(*globallog.Snapshot)
+	if global == nil {
 		return selection
+	}
+	if region := n.topology.GetLocation(n.self).Region; changefeed.CountSlots(global, region) > 0 {
+		selection.Homes = selection.Homes.With(region)
 	}
 	return selection
 }

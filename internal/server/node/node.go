@@ -30,6 +30,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/repair"
+	"github.com/domicile-db/domicile/internal/frontend/changefeed"
 	"github.com/domicile-db/domicile/internal/frontend/forwarding"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/pgwire"
@@ -100,6 +101,7 @@ type node struct {
 	// changeClient reads the change logs of the region, of which changes is this node's.
 	changes      *changelog.Store
 	changeClient *changelog.Client
+	feeds        *changefeed.Service
 	// forwarded serves the statements of other gateways.
 	forwarded        *forwarding.Server
 	statementWorkers forwarding.Workers
@@ -187,7 +189,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	sqlServer := pgwire.NewServer(n.gateway, n.logger)
 	sqlServer.CheckReady, sqlServer.Poller = n.gateway.CheckCaughtUp, n.poller
 	sqlServer.AskRegion, sqlServer.ProcessIDBase = n.statistics.Ask, n.statistics.GetProcessIDBase()
-	n.sqlServer = sqlServer
+	n.sqlServer, sqlServer.Feeds = sqlServer, n.feeds
 	n.registerStatusMetrics(metrics.registry)
 	metrics.registry.MustRegister(stageCollector{n, n.poller})
 	httpServer := n.host.newHTTPServer(n.newHTTPHandler(metrics))
@@ -213,6 +215,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	group.Go(func() error { return n.statistics.Run(ctx, sqlServer.AnswerStatisticsRequest) })
 	group.Go(func() error { return tickUntilDone(ctx, statementstats.SampleInterval, n.sampleStatistics) })
 	group.Go(func() error { return n.backups.Run(ctx) })
+	group.Go(func() error { return n.refreshFeedRetention(ctx) })
 	group.Go(func() error { return n.scrubOverdueLogs(ctx) })
 	group.Go(func() error { return n.saveWriteReports(ctx) })
 	group.Go(func() error { return n.scrub.queries.AnswerQueries(ctx) })
@@ -372,6 +375,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	}
 	n.purge = n.newPurgeTracker(metrics.registry)
 	n.gateway.Purge = n.purge
+	n.openChangeFeeds()
 	n.backups, engine.ListPendingNodes = n.newBackupAgent(), n.listPendingHolders
 	engine.FindUnrecordedErasures, engine.ListBucketOwners = n.backups.FindUnrecordedErasures, n.listBucketOwners
 	n.statuses = status.NewCollector(n.transport.Send)

@@ -34,6 +34,8 @@ type Object struct {
 	// Labels lists the values of an enum type, in order.
 	Labels []EnumLabel `json:",omitempty"`
 	View   *View       `json:",omitempty"`
+	// Publication is set for a PublicationObject.
+	Publication *Publication `json:",omitempty"`
 }
 
 // EnumLabel is a value of an enum type. Rows store both members, so neither can change.

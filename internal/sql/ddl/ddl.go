@@ -72,6 +72,10 @@ func Execute(ctx *eval.Context, request Request) (*Result, error) {
 		e.result.Tag, err = "CREATE SCHEMA", e.createSchema(statement.CreateSchemaStmt)
 	case *pg_query.Node_CreateExtensionStmt:
 		e.result.Tag, err = "CREATE EXTENSION", e.createExtension(statement.CreateExtensionStmt)
+	case *pg_query.Node_CreatePublicationStmt:
+		e.result.Tag, err = "CREATE PUBLICATION", e.createPublication(statement.CreatePublicationStmt)
+	case *pg_query.Node_AlterPublicationStmt:
+		e.result.Tag, err = "ALTER PUBLICATION", e.alterPublication(statement.AlterPublicationStmt)
 	case *pg_query.Node_CreateEnumStmt:
 		e.result.Tag, err = "CREATE TYPE", e.createEnum(statement.CreateEnumStmt)
 	case *pg_query.Node_AlterEnumStmt:

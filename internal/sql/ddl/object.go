@@ -24,6 +24,7 @@ var (
 	objectKinds   = map[pg_query.ObjectType]catalog.ObjectKind{
 		pg_query.ObjectType_OBJECT_SCHEMA: catalog.SchemaObject, pg_query.ObjectType_OBJECT_EXTENSION: catalog.ExtensionObject,
 		pg_query.ObjectType_OBJECT_TYPE: catalog.EnumObject, pg_query.ObjectType_OBJECT_VIEW: catalog.ViewObject,
+		pg_query.ObjectType_OBJECT_PUBLICATION: catalog.PublicationObject,
 	}
 )
 

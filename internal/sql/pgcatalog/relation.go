@@ -59,7 +59,7 @@ func init() {
 		}
 		version3Relations = append(version3Relations, &earlier)
 	}
-	relations = slices.Concat(relations, defineVersion4Relations(), defineStatisticsViews())
+	relations = slices.Concat(relations, defineVersion4Relations(), defineStatisticsViews(), defineReplicationViews())
 }
 
 func listRelations(version builtin.ProgramVersion) []*Relation {

@@ -156,7 +156,7 @@ func newSnapshot(c *catalog.Catalog, version builtin.ProgramVersion) *snapshot {
 
 // GetTableOID returns the OID of table, which only TRUNCATE changes.
 func GetTableOID(table *catalog.Table) uint32 {
-	return cmp.Or(table.OID, GetRelationOID(cmp.Or(table.KeylessID, table.ID)))
+	return table.GetClassOID()
 }
 
 // GetRelationOID returns the OID of an index or a sequence.

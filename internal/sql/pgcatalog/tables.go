@@ -79,9 +79,9 @@ func defineFeatureTables() []*Relation {
 		defineRelation("pg_rewrite", 2618, nil, `oid:oid rulename:name ev_class:oid ev_type,ev_enabled:char is_instead:bool ev_qual,ev_action:text`),
 		defineRelation("pg_statistic_ext", 3381, nil, `oid,stxrelid:oid stxname:name stxnamespace,stxowner:oid stxstattarget:int4 stxkeys:int2vector
 			stxkind:_char stxexprs:text`),
-		defineRelation("pg_publication", 6104, nil, `oid:oid pubname:name pubowner:oid puballtables,pubinsert,pubupdate,pubdelete,pubtruncate,pubviaroot:bool`),
+		defineRelation("pg_publication", 6104, listPublicationRows, `oid:oid pubname:name pubowner:oid puballtables,pubinsert,pubupdate,pubdelete,pubtruncate,pubviaroot:bool`),
 		defineRelation("pg_publication_namespace", 6237, nil, `oid,pnpubid,pnnspid:oid`),
-		defineRelation("pg_publication_rel", 6106, nil, `oid,prpubid,prrelid:oid prqual:text prattrs:int2vector`),
+		defineRelation("pg_publication_rel", 6106, listPublicationMemberRows, `oid,prpubid,prrelid:oid prqual:text prattrs:int2vector`),
 		defineRelation("pg_extension", 3079, listExtensionRows, `oid:oid extname:name extowner,extnamespace:oid extrelocatable:bool extversion:text extconfig:_oid
 			extcondition:_text`),
 		defineRelation("pg_foreign_table", 3118, nil, `ftrelid,ftserver:oid ftoptions:_text`),

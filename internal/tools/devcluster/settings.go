@@ -54,6 +54,8 @@ type Settings struct {
 	LogRetention time.Duration `json:"log_retention_ns"`
 	// RegionRetentionMiB is config.Cluster.RegionRetentionMiB.
 	RegionRetentionMiB int32 `json:"region_retention_mib,omitempty"`
+	// ChangeRetentionMiB is config.Cluster.ChangeRetentionMiB.
+	ChangeRetentionMiB int32 `json:"change_retention_mib,omitempty"`
 	// MemoryMiB is config.Cluster.MemoryMiB.
 	MemoryMiB int `json:"memory_mib,omitempty"`
 	// VirtualNodesPerZone is config.Cluster.VirtualNodesPerZone.
@@ -182,11 +184,11 @@ func (s Settings) buildConfig(directory string) *config.Cluster {
 	cluster := &config.Cluster{
 		Version: config.FormatVersion, Regions: s.Regions, PartitionsPerHome: s.Partitions,
 		DisableCompression: s.Capture, DisableEncryption: s.Capture && !s.KeepsEncryption, CheckpointIntervalMS: int(s.CheckpointInterval.Milliseconds()),
-		LogRetentionS:           int32(s.LogRetention / time.Second),
-		PurgeDeadlineS:          int32(s.PurgeDeadline / time.Second),
-		VirtualNodesPerZone:     s.VirtualNodesPerZone,
-		RebuildAfterS:           int32(s.RebuildAfter / time.Second),
-		RegionRetentionMiB:      s.RegionRetentionMiB,
+		LogRetentionS:       int32(s.LogRetention / time.Second),
+		PurgeDeadlineS:      int32(s.PurgeDeadline / time.Second),
+		VirtualNodesPerZone: s.VirtualNodesPerZone,
+		RebuildAfterS:       int32(s.RebuildAfter / time.Second),
+		RegionRetentionMiB:  s.RegionRetentionMiB, ChangeRetentionMiB: s.ChangeRetentionMiB,
 		MemoryMiB:               s.MemoryMiB,
 		IdempotencyKeyLifetimeS: s.IdempotencyKeyLifetimeS,
 	}

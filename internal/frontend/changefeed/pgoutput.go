@@ -1,0 +1,207 @@
+package changefeed
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// postgresEpoch is 2000-01-01, from which the protocol counts microseconds.
+const postgresEpoch txn.Time = 946_684_800_000_000
+
+// relation is a published table.
+type relation struct {
+	*catalog.Table
+	operations []string
+	// isDescribed is set once the client has its Relation message.
+	isDescribed bool
+}
+
+// encoder builds CopyData messages, each with one XLogData that holds a message of pgoutput's protocol version 1.
+type encoder struct {
+	regionNames []string
+	isBinary    bool
+	buffer      []byte
+	// lengthOffset locates the length of the open CopyData.
+	lengthOffset int
+	// commitTime is that of the current transaction.
+	commitTime txn.Time
+	fields     []row.Field
+}
+
+func (e *encoder) putByte(v byte)     { e.buffer = append(e.buffer, v) }
+func (e *encoder) putUint16(v int)    { e.buffer = binary.BigEndian.AppendUint16(e.buffer, uint16(v)) }
+func (e *encoder) putUint32(v uint32) { e.buffer = binary.BigEndian.AppendUint32(e.buffer, v) }
+func (e *encoder) putLSN(v catalog.LSN) {
+	e.buffer = binary.BigEndian.AppendUint64(e.buffer, uint64(v))
+}
+func (e *encoder) putString(v string) { e.buffer = append(append(e.buffer, v...), 0) }
+
+func (e *encoder) putTime(v txn.Time) {
+	e.buffer = binary.BigEndian.AppendUint64(e.buffer, uint64(v-postgresEpoch))
+}
+
+func (e *encoder) putChoice(condition bool, ifTrue, ifFalse byte) {
+	if condition {
+		e.putByte(ifTrue)
+	} else {
+		e.putByte(ifFalse)
+	}
+}
+
+func (e *encoder) beginCopyData(messageType byte) {
+	e.lengthOffset = len(e.buffer) + 1
+	e.buffer = append(e.buffer, 'd', 0, 0, 0, 0, messageType)
+}
+
+func (e *encoder) beginMessage(lsn catalog.LSN, messageType byte) {
+	e.beginCopyData('w')
+	e.putLSN(lsn)
+	e.putLSN(lsn)
+	e.putTime(e.commitTime)
+	e.putByte(messageType)
+}
+
+func (e *encoder) endMessage() {
+	binary.BigEndian.PutUint32(e.buffer[e.lengthOffset:], uint32(len(e.buffer)-e.lengthOffset))
+}
+
+// appendKeepalive asks for a status update, and says that all transactions that commit below lsn have been sent.
+func (e *encoder) appendKeepalive(lsn catalog.LSN, now txn.Time) {
+	e.beginCopyData('k')
+	e.putLSN(lsn)
+	e.putTime(now)
+	e.putByte(1)
+	e.endMessage()
+}
+
+func (e *encoder) appendBegin(beginLSN, commitLSN catalog.LSN) {
+	// PostgreSQL reserves the transaction IDs below firstID.
+	const firstID, idCount = 3, 1<<32 - 3
+	e.beginMessage(beginLSN, 'B')
+	e.putLSN(commitLSN)
+	e.putTime(e.commitTime)
+	e.putUint32(uint32(firstID + commitLSN%idCount))
+	e.endMessage()
+}
+
+func (e *encoder) appendCommit(commitLSN catalog.LSN) {
+	e.beginMessage(commitLSN+1, 'C')
+	e.putByte(0)
+	e.putLSN(commitLSN)
+	e.putLSN(commitLSN + 1)
+	e.putTime(e.commitTime)
+	e.endMessage()
+}
+
+// describeRelation appends the Type and Relation messages of r, unless the client has them.
+func (e *encoder) describeRelation(c *catalog.Catalog, r *relation) {
+	if r.isDescribed {
+		return
+	}
+	r.isDescribed = true
+	columns := r.GetVisibleColumns()
+	for _, column := range columns {
+		if enum := c.FindEnum(column.Type); enum != nil {
+			e.beginMessage(0, 'Y')
+			e.putUint32(column.Type.OID())
+			if e.putString(enum.Schema); column.Type.Kind != value.Enum {
+				e.putByte('_')
+			}
+			e.putString(enum.Name)
+			e.endMessage()
+		}
+	}
+	e.beginMessage(0, 'R')
+	e.putUint32(r.GetClassOID())
+	e.putString(r.Schema)
+	e.putString(r.Name)
+	e.putChoice(r.HasPrimaryKey(), 'd', 'f')
+	e.putUint16(len(columns))
+	for ordinal, column := range columns {
+		e.putChoice(r.isInIdentity(ordinal), 1, 0)
+		e.putString(column.Name)
+		e.putUint32(column.Type.OID())
+		e.putUint32(uint32(column.Type.GetTypmod()))
+	}
+	e.endMessage()
+}
+
+// isInIdentity reports whether a column is part of the replica identity, which is the primary key or else the whole row.
+func (r *relation) isInIdentity(ordinal int) bool {
+	return !r.HasPrimaryKey() || slices.Contains(r.PrimaryKey, ordinal)
+}
+
+func classifyChange(change *changelog.Change) (operation string, messageType byte) {
+	switch {
+	case change.Previous == nil:
+		return catalog.InsertOperation, 'I'
+	case change.Row == nil:
+		return catalog.DeleteOperation, 'D'
+	}
+	return catalog.UpdateOperation, 'U'
+}
+
+func (e *encoder) appendChange(lsn catalog.LSN, r *relation, change *changelog.Change) {
+	_, messageType := classifyChange(change)
+	e.beginMessage(lsn, messageType)
+	e.putUint32(r.GetClassOID())
+	if change.Row == nil || change.Previous != nil && !r.HasPrimaryKey() {
+		e.putChoice(r.HasPrimaryKey(), 'K', 'O')
+		e.putTuple(r, change.Key, change.Previous, true)
+	}
+	if change.Row != nil {
+		e.putByte('N')
+		e.putTuple(r, change.Key, change.Row, false)
+	}
+	e.endMessage()
+}
+
+func (e *encoder) putTuple(r *relation, key txn.Key, stored row.Row, isIdentityOnly bool) {
+	for e.fields = e.fields[:0]; len(stored) > 0; {
+		e.fields = append(e.fields, row.Field{})
+		stored = stored.DecodeNext(&e.fields[len(e.fields)-1])
+	}
+	columns, homeOrdinal := r.GetVisibleColumns(), r.GetHomeColumn()
+	e.putUint16(len(columns))
+	for ordinal := range columns {
+		column, field, datum := &columns[ordinal], row.Field{}, value.Null
+		if column.Field < len(e.fields) {
+			field = e.fields[column.Field]
+		} else {
+			row.Row(column.MissingField).DecodeNext(&field)
+		}
+		switch {
+		case isIdentityOnly && !r.isInIdentity(ordinal):
+		case ordinal == homeOrdinal:
+			datum = value.NewText(e.regionNames[key.GetHome()])
+		case field.Tag != row.TagReference:
+			datum = value.ConvertField(column.Type, &field)
+		case column.Type.Kind == value.Text:
+			datum = value.NewText(eval.FormatReference(e.regionNames, value.Reference{Reference: field.Reference, Key: key}))
+		}
+		if datum.IsNull() {
+			e.putByte('n')
+			continue
+		}
+		e.putChoice(e.isBinary, 'b', 't')
+		e.buffer = datum.AppendWireField(e.buffer, column.Type, e.isBinary, time.UTC)
+	}
+}
+
+func (e *encoder) appendTruncate(lsn catalog.LSN, relations []*relation) {
+	e.beginMessage(lsn, 'T')
+	e.putUint32(uint32(len(relations)))
+	e.putByte(0)
+	for _, r := range relations {
+		e.putUint32(r.GetClassOID())
+	}
+	e.endMessage()
+}

@@ -1,0 +1,205 @@
+// Package changefeed implements logical replication slots on package changelog, with the messages of PostgreSQL's pgoutput.
+package changefeed
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"regexp"
+	"sync/atomic"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+const (
+	// RefreshInterval is how often RefreshRetention must be called.
+	RefreshInterval = 2 * time.Second
+	maxSlotCount    = 256
+	eraPollInterval = 50 * time.Millisecond
+	creationTimeout = 30 * time.Second
+
+	invalidName sqlerr.Code = "42602"
+)
+
+var slotNamePattern = regexp.MustCompile(`^[a-z0-9_]{1,63}$`)
+
+// Service manages the slots of one home at one of its gateways. Its methods are goroutine-safe.
+type Service struct {
+	Gateway *gateway.Gateway
+	Changes *changelog.Client
+	Home    txn.Home
+	// RegionNames is indexed by home.
+	RegionNames []string
+
+	consumed atomic.Pointer[txn.Seal]
+}
+
+// CountSlots returns the number of slots that home has in global.
+func CountSlots(global *globallog.Snapshot, home txn.Home) (count int) {
+	// A Snapshot fails only for a span of another home.
+	_ = global.Scan(txn.NewPrefixSpan(catalog.BuildSlotRegistrationPrefix(home)), 0, func(txn.Key, row.Row) (bool, error) {
+		count++
+		return true, nil
+	})
+	return count
+}
+
+// slotListing is the slots at seal. states lacks those whose creation has not finished.
+type slotListing struct {
+	seal   txn.Seal
+	global *globallog.Snapshot
+	states map[string]catalog.SlotState
+	// storedRows also has the states that an interrupted drop has left.
+	storedRows map[string]row.Row
+}
+
+func (s *Service) listSlots(ctx context.Context) (slotListing, error) {
+	index, err := s.Gateway.FetchReadIndex(txn.NewHomeSet(s.Home))
+	if err != nil {
+		return slotListing{}, err
+	}
+	listing := slotListing{seal: index[s.Home], states: map[string]catalog.SlotState{}, storedRows: map[string]row.Row{}}
+	if listing.global, _, err = s.Gateway.LoadEra(listing.seal.Era); err != nil {
+		return listing, err
+	}
+	var decodeErr error
+	err = s.Gateway.ScanSpans(ctx, []txn.Span{txn.NewPrefixSpan(catalog.BuildSlotStatePrefix(s.Home))}, listing.seal, func(page []shard.KeyVersion) {
+		for _, stored := range page {
+			if len(stored.Row) == 0 {
+				continue
+			}
+			state, err := catalog.DecodeSlotState(stored.Row)
+			decodeErr, listing.storedRows[state.Name] = errors.Join(decodeErr, err), bytes.Clone(stored.Row)
+			if registration, _ := listing.global.Get(s.buildRegistrationKey(state.Name), 0); bytes.Equal(registration, state.EncodeRegistration()) {
+				listing.states[state.Name] = state
+			}
+		}
+	})
+	if err == nil {
+		err = decodeErr
+	}
+	return listing, err
+}
+
+func (s *Service) buildRegistrationKey(name string) txn.Key {
+	return catalog.BuildSlotRegistrationPrefix(s.Home).AppendString(name)
+}
+
+func (s *Service) buildStateKey(name string) txn.Key {
+	return catalog.BuildSlotStatePrefix(s.Home).AppendString(name)
+}
+
+// swapRow stores next at key if that has expected, and otherwise returns conflict.
+func (s *Service) swapRow(key txn.Key, expected, next row.Row, conflict error) error {
+	previous, _, err := s.Gateway.WriteWithValues(txn.Position{}, sql.NewRowSwap(key, expected, next), nil)
+	if err == nil && !bytes.Equal(previous.GetBytes(), expected) {
+		return conflict
+	}
+	return err
+}
+
+func newActiveError(name string) error {
+	return sqlerr.New(sqlerr.ObjectInUse, `replication slot "%s" is active for another connection`, name)
+}
+
+func newMissingError(name string) error {
+	return sqlerr.New(sqlerr.UndefinedObject, `replication slot "%s" does not exist`, name).WithHint("A slot exists only in the region that created it.")
+}
+
+// CreateSlot returns the point above which the new slot has every change. The snapshot at its position stays readable for
+// shard.MaxSnapshotAge. It completes a creation that was interrupted.
+func (s *Service) CreateSlot(ctx context.Context, name string) (catalog.RestartPoint, error) {
+	if !slotNamePattern.MatchString(name) {
+		return catalog.RestartPoint{}, sqlerr.New(invalidName, "a replication slot name must have 1 to 63 lower case letters, digits and underscores")
+	}
+	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
+	defer cancel()
+	duplicate := sqlerr.New(sqlerr.DuplicateObject, `replication slot "%s" already exists`, name)
+	listing, id, err := s.registerSlot(ctx, name, duplicate)
+	if err != nil {
+		return catalog.RestartPoint{}, err
+	} else if _, exists := listing.states[name]; exists {
+		return catalog.RestartPoint{}, duplicate
+	}
+	time.AfterFunc(shard.MaxSnapshotAge, s.Gateway.HoldSnapshot(listing.seal.Time))
+	start := catalog.RestartPoint{Position: listing.seal.GetLastPosition(), LSN: ConvertToLSN(listing.seal.Time)}
+	state := catalog.SlotState{Name: name, ID: id, Restart: start, ConfirmedLSN: start.LSN}
+	return start, s.swapRow(s.buildStateKey(name), listing.storedRows[name], state.Encode(), duplicate)
+}
+
+// registerSlot writes the global row of a slot unless that exists, and returns a listing that has it.
+func (s *Service) registerSlot(ctx context.Context, name string, duplicate error) (listing slotListing, id int64, err error) {
+	for isWritten := false; err == nil; isWritten = true {
+		if listing, err = s.listSlots(ctx); err != nil {
+			break
+		}
+		switch registration, _ := listing.global.Get(s.buildRegistrationKey(name), 0); {
+		case registration != nil:
+			var field row.Field
+			registration.DecodeNext(&field)
+			return listing, field.Int, nil
+		case isWritten:
+			time.Sleep(eraPollInterval)
+			err = ctx.Err()
+		case CountSlots(listing.global, s.Home) >= maxSlotCount:
+			err = sqlerr.New(sqlerr.ProgramLimitExceeded, "a home has at most %d replication slots", maxSlotCount)
+		default:
+			state := catalog.SlotState{ID: rand.Int64()}
+			err = s.swapRow(s.buildRegistrationKey(name), nil, state.EncodeRegistration(), duplicate)
+		}
+	}
+	return listing, 0, err
+}
+
+// DropSlot fails with 55006 while a connection streams the slot.
+func (s *Service) DropSlot(ctx context.Context, name string) error {
+	listing, err := s.listSlots(ctx)
+	if err != nil {
+		return err
+	}
+	registration, _ := listing.global.Get(s.buildRegistrationKey(name), 0)
+	if registration == nil {
+		return newMissingError(name)
+	} else if listing.states[name].LeaseExpiry > s.Gateway.ReadClock() {
+		return newActiveError(name)
+	}
+	if err := s.swapRow(s.buildRegistrationKey(name), registration, nil, newMissingError(name)); err != nil {
+		return err
+	}
+	return s.swapRow(s.buildStateKey(name), listing.storedRows[name], nil, nil)
+}
+
+// RefreshRetention updates the result of FindConsumed. Without slots it reads only memory.
+func (s *Service) RefreshRetention(ctx context.Context) {
+	consumed := s.Gateway.Executor.GetFrontier(s.Home)
+	if global := s.Gateway.Executor.GetGlobalSnapshot(consumed.Era); global == nil || CountSlots(global, s.Home) > 0 {
+		listing, err := s.listSlots(ctx)
+		if err != nil || len(listing.states) < CountSlots(listing.global, s.Home) {
+			return
+		}
+		for _, state := range listing.states {
+			if !state.IsLost {
+				consumed = txn.MinSeal(consumed, changelog.Cursor{Position: state.Restart.Position}.GetCompleteSeal())
+			}
+		}
+	}
+	s.consumed.Store(&consumed)
+}
+
+// FindConsumed is a changelog.Consumer.
+func (s *Service) FindConsumed(home txn.Home) (consumed txn.Seal, isNeeded bool) {
+	if refreshed := s.consumed.Load(); refreshed != nil {
+		consumed = *refreshed
+	}
+	return consumed, home == s.Home || home == txn.Global
+}

@@ -1,0 +1,183 @@
+package pgwire
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/changefeed"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+const (
+	keepaliveInterval  = time.Second
+	statusPollInterval = 50 * time.Millisecond
+)
+
+// setReplicationMode handles the startup parameter "replication".
+func (c *connection) setReplicationMode(mode string) error {
+	if normalized, err := normalizeBool(mode); err == nil && normalized == "off" {
+		return nil
+	}
+	if c.isReplication = strings.EqualFold(mode, "database") && c.server.Feeds != nil; !c.isReplication {
+		return sqlerr.NewUnsupported("the replication protocol").WithHint("Logical replication needs replication=database.")
+	}
+	return nil
+}
+
+var searchPathIndex = getSettingIndex("search_path")
+
+// checkSearchPath refuses a statement that resolves names while search_path is empty, which the planner does not implement.
+// PostgreSQL's replication clients clear it, and then send only replication commands and SHOW.
+func (c *connection) checkSearchPath(parsed *parser.Statement) error {
+	if !c.isReplication || parsed == nil || c.settings.current[searchPathIndex] != "" ||
+		parsed.Kind == parser.Show || parsed.Kind == parser.Set || parsed.Kind == parser.Transaction {
+		return nil
+	}
+	return sqlerr.NewUnsupported("a query while search_path is empty")
+}
+
+func (c *connection) requireSuperuser(action string) error {
+	if c.settings.getValue(isSuperuserIndex) != "on" {
+		return sqlerr.New(sqlerr.InsufficientPrivilege, "must be a superuser to %s", action)
+	}
+	return nil
+}
+
+// runReplicationCommand returns false if text is SQL.
+func (c *connection) runReplicationCommand(text string) (isCommand bool, _ error) {
+	command, err := changefeed.ParseCommand(text)
+	if command.Name == "" || err != nil {
+		return err != nil, err
+	}
+	if err := c.requireSuperuser("use replication slots"); err != nil {
+		return true, err
+	}
+	if c.transaction.status != statusIdle || c.transaction.isInteractive || len(c.pipeline.entries) > 0 {
+		return true, sqlerr.New(sqlerr.ActiveSQLTransaction, "%s cannot run inside a transaction", command.Name)
+	}
+	switch ctx, feeds := context.Background(), c.server.Feeds; command.Name {
+	case changefeed.IdentifySystem:
+		c.appendTextResult([]string{"systemid", "timeline", "xlogpos", "dbname"},
+			strconv.Itoa(int(feeds.Home)+1), "1", changefeed.ConvertToLSN(feeds.Gateway.ReadClock()).String(), "domicile")
+	case changefeed.CreateSlot:
+		var start catalog.RestartPoint
+		if start, err = feeds.CreateSlot(ctx, command.SlotName); err == nil {
+			c.appendTextResult([]string{"slot_name", "consistent_point", "snapshot_name", "output_plugin"},
+				command.SlotName, start.LSN.String(), start.Position.String(), changefeed.PluginName)
+		}
+	case changefeed.DropSlot:
+		err = feeds.DropSlot(ctx, command.SlotName)
+	default:
+		err = c.streamChanges(ctx, command.Options)
+	}
+	if err == nil {
+		c.output.appendCommandComplete(command.Name)
+	}
+	return true, err
+}
+
+// appendTextResult appends a result of one row.
+func (c *connection) appendTextResult(names []string, texts ...string) {
+	var columns []sql.Column
+	var fields []value.Value
+	for i, name := range names {
+		columns, fields = append(columns, sql.Column{Name: name, Type: value.NewType(value.Text)}), append(fields, value.NewText(texts[i]))
+	}
+	c.output.appendRowDescription(columns, nil)
+	c.output.appendRow(typeDataRow, fields, columns, nil, time.UTC)
+}
+
+func (c *connection) streamChanges(ctx context.Context, options changefeed.Options) error {
+	stream, err := c.server.Feeds.OpenStream(ctx, options)
+	if err != nil {
+		return err
+	}
+	c.output.appendMessage(&pgproto3.CopyBothResponse{})
+	err = c.relayStream(stream)
+	if closeErr := stream.Close(ctx); err == nil {
+		err = closeErr
+	}
+	if err == nil {
+		c.output.appendEmptyMessage(typeCopyDone)
+		c.output.appendCommandComplete("COPY 0")
+	}
+	return err
+}
+
+// relayStream returns nil once stream has failed, or the client has sent CopyDone.
+func (c *connection) relayStream(stream *changefeed.Stream) error {
+	ticker := time.NewTicker(statusPollInterval)
+	defer ticker.Stop()
+	for keepaliveAt := time.Now(); ; {
+		if time.Since(keepaliveAt) >= keepaliveInterval {
+			c.output.buffer, keepaliveAt = append(c.output.buffer, stream.BuildKeepalive()...), time.Now()
+		}
+		c.output.flushBuffer()
+		if isDone, err := c.receiveStatusUpdates(stream); isDone || err != nil {
+			return err
+		}
+		select {
+		case messages, isOpen := <-stream.Output:
+			if !isOpen {
+				return nil
+			}
+			c.output.buffer = messages
+		case <-ticker.C:
+		}
+	}
+}
+
+// receiveStatusUpdates handles the messages that have arrived, without waiting for more.
+func (c *connection) receiveStatusUpdates(stream *changefeed.Stream) (isDone bool, _ error) {
+	const statusUpdateLength, flushedLSNOffset = 34, 9
+	c.input.isFlushPending = true
+	defer func() { c.input.isFlushPending = false }()
+	for !c.isCancelRequested.Load() {
+		message, err := c.receiveMessage()
+		if errors.Is(err, errFlushDue) {
+			return false, nil
+		}
+		if _, isDone = message.(*pgproto3.CopyDone); isDone || err != nil {
+			return true, err
+		}
+		update, isCopyData := message.(*pgproto3.CopyData)
+		if !isCopyData || len(update.Data) != statusUpdateLength || update.Data[0] != 'r' {
+			return true, newFatalError(sqlerr.ProtocolViolation, "expected a standby status update or CopyDone during replication")
+		}
+		stream.Confirm(catalog.LSN(binary.BigEndian.Uint64(update.Data[flushedLSNOffset:])))
+	}
+	return true, sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to user request")
+}
+
+// importSnapshot implements SET TRANSACTION SNAPSHOT. A snapshot's name is its position.
+func (c *connection) importSnapshot(name string) error {
+	position, isToken := txn.ParseToken(name)
+	importer, canImport := c.session.(gateway.SnapshotImporter)
+	switch {
+	case !canImport || !isToken:
+		return sqlerr.NewUnsupported("importing a snapshot other than that of %s", changefeed.CreateSlot)
+	case !c.transaction.isBlock() || c.transaction.isInteractive || len(c.pipeline.calls) > 0:
+		return sqlerr.New(sqlerr.ActiveSQLTransaction, "SET TRANSACTION SNAPSHOT must be called in a transaction block, before any query")
+	}
+	if err := c.requireSuperuser("import a snapshot"); err != nil {
+		return err
+	}
+	if err := c.session.AdvanceToken(position); err != nil {
+		return err
+	}
+	c.beginInteractive()
+	importer.ImportSnapshot(position)
+	return nil
+}

@@ -1,0 +1,37 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+)
+
+// PublicationObject is the kind of an Object with a Publication. Its Schema is PublicSchema.
+const PublicationObject ObjectKind = "publication"
+
+// The elements of Publication.Operations.
+const (
+	InsertOperation   = "insert"
+	UpdateOperation   = "update"
+	DeleteOperation   = "delete"
+	TruncateOperation = "truncate"
+)
+
+// Publication selects the changes that a replication slot sends.
+type Publication struct {
+	HasAllTables bool `json:",omitempty"`
+	// Tables may include dropped ones.
+	Tables     []TableIdentity `json:",omitempty"`
+	Operations []string
+	// The publication has the buckets whose remainder by SliceCount is SliceIndex.
+	SliceIndex, SliceCount int
+}
+
+// HasTable reports whether p publishes t. A global table has no home, so no slot follows it.
+func (p *Publication) HasTable(t *Table) bool {
+	return t.Kind != Global && (p.HasAllTables || slices.Contains(p.Tables, t.GetIdentity()))
+}
+
+// GetClassOID returns the OID of t in pg_class.
+func (t *Table) GetClassOID() uint32 {
+	return cmp.Or(t.OID, FirstRelationOID+uint32(cmp.Or(t.KeylessID, t.ID)))
+}
