@@ -57,7 +57,12 @@ func (c *client) connect(ctx context.Context) (err error) {
 	return nil
 }
 
-func (c *client) runCommand(ctx context.Context, command backup.Command, request backup.Request) (response backup.Response, err error) {
+// runCommand repeats tryCommand while the node refuses it temporarily.
+func (c *client) runCommand(ctx context.Context, command backup.Command, request backup.Request) (backup.Response, error) {
+	return retryRefusals(ctx, func() (backup.Response, error) { return c.tryCommand(ctx, command, request) })
+}
+
+func (c *client) tryCommand(ctx context.Context, command backup.Command, request backup.Request) (response backup.Response, err error) {
 	if err := c.connect(ctx); err != nil {
 		return response, err
 	}
@@ -148,7 +153,7 @@ func (c *Cluster) pollJobs(ctx context.Context, s clientSet, request backup.Requ
 // connectToRegions returns the result of connect for the nodes of each region.
 func (c *Cluster) connectToRegions(ctx context.Context, connect func(context.Context, []Node) (clientSet, error)) (groups []clientSet, err error) {
 	for _, nodes := range groupNodes(c.Nodes, func(node Node) string { return node.Region }) {
-		group, err := connect(ctx, nodes)
+		group, err := retryRefusals(ctx, func() (clientSet, error) { return connect(ctx, nodes) })
 		if err != nil {
 			slices.Concat(groups...).close()
 			return nil, fmt.Errorf("region %q: %w", nodes[0].Region, err)
@@ -159,15 +164,17 @@ func (c *Cluster) connectToRegions(ctx context.Context, connect func(context.Con
 }
 
 // connectToNode returns the first of nodes that accepts a connection and reaches its region.
-func connectToNode(ctx context.Context, nodes []Node) (_ clientSet, err error) {
+func connectToNode(ctx context.Context, nodes []Node) (_ clientSet, failure error) {
 	for _, node := range nodes {
 		c := &client{Node: node}
-		if _, err = c.runCommand(ctx, backup.CheckRegion, backup.Request{}); err == nil {
+		_, err := c.tryCommand(ctx, backup.CheckRegion, backup.Request{})
+		if err == nil {
 			return clientSet{c}, nil
 		}
 		clientSet{c}.close()
+		failure = selectFailure(err, failure)
 	}
-	return nil, err
+	return nil, failure
 }
 
 // connectToZone returns the nodes of the first zone whose reachable nodes have all of its rows. Those that it
@@ -178,14 +185,14 @@ func connectToZone(ctx context.Context, nodes []Node) (clientSet, error) {
 		var reached clientSet
 		for i := range zone {
 			connected, err := connectToNode(ctx, zone[i:i+1])
-			reached, failure = append(reached, connected...), cmp.Or(failure, err)
+			reached, failure = append(reached, connected...), selectFailure(failure, err)
 		}
 		responses, err := reached.runCommand(ctx, backup.ListParts, backup.Request{})
 		if err == nil && hasAllParts(responses) {
 			return reached, nil
 		}
 		reached.close()
-		failure = cmp.Or(err, failure)
+		failure = selectFailure(err, failure)
 	}
 	return nil, errors.Join(errors.New("found no zone whose nodes all answer"), failure)
 }
