@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options that were tried, and what failed. [bugs/](bugs) has the history of single bugs.
-The entries describe their own time. The [manual](../README.md#documentation) describes the product as it is.
+The entries describe their own time, and many end with the exact rules and corner cases as built. The [manual](../README.md#documentation) describes the product as it is.
 
 ## Ordering and logs
 

@@ -1,6 +1,6 @@
 # Acceptance runs on separate machines
 
-[docs/fault-measurements.md](../docs/fault-measurements.md) has the method and the final figures. This file has what failed.
+[The last section](#the-final-runs) has the method and the final figures. The others have what failed.
 
 ## Catch-up after a 15-minute cut
 
@@ -66,3 +66,98 @@ A second reader checked the changes that this review led to:
 | `1f20483` waits for all purges together | As strict. Every home must meet the same condition within the same timeout |
 | `0ba2e18` checks every phase of the grid | Stricter. The best phase keeps the old bound, and the others now have one |
 | `81b2f3a` undoes unnoticed corruption before the search | As strict. It restores only a file that is unchanged since the fault, and skips none. A file that was renamed or appended to can still fail the search, but cannot pass it wrongly |
+
+## The final runs
+
+These runs tested the promises under the reference load on separate machines. All invariants held after each fault.
+
+### Method
+
+Six regions with one node in each zone, on 18 AMD EPYC VMs of 2 cores and 8 GiB, with `memory_mib` 4096. The round trips are
+those of `--rtt zalenta`, and at least 3 ms between zones. The generator is on another machine, 3 ms from every node.
+
+```sh
+domicile bench --gateway eu=URL ... --riders 100000 --rate 2500 --duration 330s --timeline timeline.jsonl
+```
+
+The cluster sustains about 5,000 transactions a second. The runs offer 2,000 or 2,500 unless a row says otherwise.
+The VMs share hosts, their speed varies by up to a factor of 2, and a user-space tunnel takes about a third of their CPU time.
+Without a fault, local p99 is 50 to 130 ms and varies by 20% or more between windows, so **a change of 10% cannot be resolved**. That is the target
+for the effect of another region's failure, or of erasures, on local p99.
+Each figure is one run.
+
+### Zones and power loss
+
+| Fault | Result |
+|---|---|
+| A zone loses power, or is killed | Local transactions wait at most 0.75 s. The only errors are the lost connections to that zone |
+| A zone is paused | They wait at most 0.9 s |
+| A zone is killed at 70% of the peak | In that region, p99.9 of the first 3 s is 0.11 to 0.40 s, and p99 is 0.10 to 0.18 s in the next 3. While the zone catches up, p99 reaches 0.4 s, and up to 1.3% of the transactions get 53000. In a local run, only the restarted gateway refused them. It now waits for its lag to end, which these machines have not measured |
+| `eu` loses two zones | Its writes and reads get 55R01 within 1.7 s, and then in 0.03 s and 0.4 s. Writes in flight get 40003 at their timeout, and cross-border ones from other regions get 55R01 within 3.7 s. Local p99 elsewhere is 66 to 71 ms, against 75 ms. `eu` commits 3 s after one zone starts |
+| All nodes lose power, which drops unsynced writes | Commits resume within 5 s of the start |
+| `domicile check --external`: five power losses of all nodes, others of one and two zones, and a cut | 132,338 operations and no violation |
+
+### One region fails
+
+The p99 in ms of work that does not involve `us`, in 30 to 45 s of each fault. The second half has 400,000 riders.
+
+| `us` is | Global log's leader | Local transactions | Local reads | Cross-border |
+|---|---|---|---|---|
+| Healthy | Elsewhere | 85 | 77 | 691 |
+| 800 ms slower | Elsewhere | 81 | 61 | 719 |
+| Paused | Elsewhere | 72 | 49 | 705 |
+| Cut off | Elsewhere | 66 | 43 | 705 |
+| Healthy | In `us` | 92 to 131 | 71 to 83 | 691 to 794 |
+| 800 ms slower | In `us` | 94 | 74 | **1,134** |
+| Paused | In `us` | 105 | 107 | 794 |
+| Cut off | In `us` | 81 | 103 | 748 |
+
+The 1,134 ms come from one stall of 3.5 s, 9 s into the fault, **which no other run has reproduced**. The run predates a faster adaptation of the
+era lead. With that, the simulation (`go test ./internal/test/sim -run SlowRegion -cut-seeds 16 -v`: the same round trips, transactions without conflicts,
+12 s of the fault and 3 s after it) gives these figures, the worse of two builds whose schedules differ:
+
+| Slow region | Added round trip | Seeds | Rise of cross-border p99 | Longest latency |
+|---|---|---|---|---|
+| Has the global log's leader | 800 ms | 4 | At most 5% | 0.64 s |
+| Has the global log's leader | 1,600 ms | 2 | At most **15%** | 0.84 s |
+| `us`, the nearest witness of `eu` and `br` | 1,600 ms | 2 | At most **12%** | 0.40 s |
+
+On the separate machines, the majority's last 55P03 came 3 s after a cut, and 5 s after a pause.
+The cut-off region committed 99.98% of its local transactions with 400,000 riders, and **99.8%** with 100,000, since the same number
+of rows in doubt is then a larger share. Each of 100 calls that were deferred during a cut ran once after the heal.
+
+### A 15-minute cut
+
+`us`, which had the global log's leader, was cut off for 906 s. All nodes of `us` and of `in` restarted meanwhile.
+
+| Measure | Result |
+|---|---|
+| From the heal to the readmission | 222 s |
+| Local p99 in `us` meanwhile | **199 ms**, against 66 ms before the cut. No transaction failed |
+| p99 of its local reads | **1,068 ms**, against 42 ms |
+| Local p99 elsewhere | 103 ms, against 72 ms |
+| Pending transactions on a node of `us` | At most 1,782 |
+| Memory of a node | At most 1.9 GiB in `us`, and 3.4 GiB in `eu` |
+| Digests | Equal on all 18 nodes |
+
+That run replayed at a fixed five times the log's rate. The pace now adapts, **which these machines have not measured**.
+On one shared machine, with two regions, a core for each node and a cut of 25 s, catching up took 8 to 9 s instead of 7 s. Local p99 meanwhile was 64 and 75 ms
+in two runs, against 67 and 60 ms before the cut. The fixed pace did as well there.
+
+With `region_retention_mib` 4 and a cut of 130 s, both sides copied rows instead. The region was readmitted after about 45 s, and its
+local p99 meanwhile was 116 to 267 ms, against 57 ms.
+
+### Erasures
+
+1,000,000 riders on VMs of 3 cores and 12 GiB, with `--erasure-rate 100` for 15 minutes.
+
+| Measure | Result |
+|---|---|
+| From acknowledgement to `purged_at`, over 90,288 erasures | At most 35.1 s |
+| `domicile audit scan` of all 18 nodes, 3 minutes after the run | 0 of 980,496 canaries |
+| Local p99 | 142 ms, against 123 ms before and 75 ms after without erasures |
+| Local p99 in three alternating pairs of 70 s, with and without | 67 and 50 ms, 8,049 and 72 ms, 93 and 753 ms |
+
+The bound of 10% on local p99 is **not shown**: the undisturbed runs with erasures are 15% to 32% above the run next to them.
+
+Overload has the figures for three times the capacity.

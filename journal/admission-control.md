@@ -50,3 +50,50 @@ a quiet 8-core VM, whose speed still varied by 20%. Goodput is thousands of tran
 
 A budget by finished calls is right for six regions, where a call is expensive, and loses 40% or more in one region. CPU time
 is the quantity that both compete for, and it needs no knowledge of the host's cores. A target delay of 20 ms changed nothing.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Admission control
+
+Each gateway limits the calls that it runs at once. Nothing is configured, and a healthy node has no limit.
+
+| Step | Rule |
+|---|---|
+| Signal | Every 20 ms, the higher of the node's scheduling delay and the lag of its executor behind the newest read index of its home. So a slow leader or a slow disk elsewhere is no congestion. The lag is ignored while the home is silent, as in an election |
+| Congestion | The mean over 200 ms exceeds 50 ms, or the node has paused its own home's log at a bound on its memory |
+| Limit | Set after five congested windows in a row. It falls by an eighth in each congested window, and rises by an eighth in any other in which a call waited. It is never below 64 |
+| Refusal | A call above the limit waits up to 50 ms for a slot, then gets 53000. It gets that at once if a quarter as many calls as the limit are waiting |
+| Backoff | A node may refuse one call for every 250 µs of CPU time that it uses. After any further refusal, that connection's next call starts 250 to 750 ms later at the earliest, while there is a limit |
+| Recovery | The limit is removed after 2 s with no congestion and no waiting call |
+
+A gateway with at most 64 concurrent calls therefore refuses none, however slow the machine or large the
+transaction. A transaction opened with `BEGIN` can be refused only at its first statement. The gateway's own
+work, such as deferred calls, is never refused. No signal measures another region, and a call gives up its
+slot before it waits for one.
+
+Slow compactions reach admission control in the same way. A checkpoint waits for them once 40 earlier checkpoints overlap
+in `rows/`. The changed rows then accumulate in memory, until the node pauses its logs.
+
+### Limits
+
+- A refusal costs about 35 µs, so a node cannot answer an unlimited excess and keep its goodput. What exceeds its budget of
+  refusals queues in the clients' pools.
+- A cluster that is short of CPU time refuses nothing while each node queues work for less than 50 ms. The excess then waits in the clients' pools.
+- A gateway refuses nothing because of another node, which it bypasses instead. If all replicas of a row or the log are slow, the calls that wait for
+  them are bounded by the 32,768 sessions of a node and by `statement_timeout`.
+- Replaying another region's backlog after a heal uses this node's CPU, and can make it congested.
+- A local write that was sequenced behind a pending cross-border transaction keeps its slot while it waits.
+
+### Measurements
+
+`domicile bench --riders 20000 --rate N --duration 12s --warmup 6s` against `domicile dev up` on an 8-core EPYC VM, with the nodes
+and the generator confined to separate cores. Goodput is transactions and reads a second, for each run.
+
+| Cluster | Capacity, transactions/s | Goodput at 2,000 offered | Offered | Goodput | Unserved calls that got 53000 | Peak memory of a node |
+|---|---|---|---|---|---|---|
+| Six regions on 4 cores | About 1,200 | 12,099 | 3,600 | 14,587; 9,747; 10,896 | 100%; 60%; 87% | 498 MiB |
+| One region on 2 cores | About 1,850 | 16,216; 16,853 | 5,500 | 18,460; 13,756; 13,899 | 93%; 47%; 47% | 312 MiB |
+
+The generator dropped the other unserved calls. Its pool for reads stays full, so those that succeed wait up to 10 s in it.

@@ -78,3 +78,69 @@ A backup rewrites 4,096 shards twice, with six syncs for each. Registering 20,00
 Sharing the syncs was expected to win, and did not. The export also reads holder rows and shards ahead, and the restore decrypts three segments ahead. Those were not timed separately.
 Before all of these changes, 500,000 riders took 43 to 47 s to back up and 27 s to restore, against 8 to 9 s and 17 s. The remaining cost of a backup is the second scan, and the rewriting of
 shards whose only change is one more backup number.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Later subject keys
+
+When a subject key is declared after a backup, the nodes encrypt that table's rows in the backup again, under the secrets of their owners too. The owners of a row are the one in the backup's
+column, and that of the row which still had one of its values at the declaration. So fill the column before you declare the key. Until the nodes have finished, erasures that follow the key get 40003 and stay pending on `backup:NAME`.
+
+If the owner of a backed-up row is unknown, the nodes log `cannot rewrite a backup`, and you must delete that backup. That happens in two cases:
+
+- The backup lacks the column or has NULL there, and the row was deleted or its values were overwritten before the declaration.
+- No node has a copy of the table as of the declaration, and the row has been deleted since the backup, or has other values and was written after the declaration. One node of each zone
+  keeps that copy in at most 256 MiB of memory, which is about a million rows, and loses it when it stops. There is none for a declaration before an upgrade or a restore.
+
+### The repository
+
+A cluster and those that are restored from its backups share one repository in each region. Its two copies are the directories `_repository-LINEAGE` and `_mirror-LINEAGE`.
+
+| Files | Contents |
+|---|---|
+| `ledger/NUMBER` | Consecutive batches of erasures, steps of backups and take-overs. They hold table names and keys, and no personal value |
+| `keys/*/SHARD.VERSION` | The key store: for each holder and table, a random secret, its last erasure and the backups that have it. There are 4,096 shards |
+
+Files are checksummed and never modified. A write counts once both copies have it, and a read needs one. To move the backups, stop the cluster, move both directories whole, and destroy the originals.
+
+### Damage
+
+| Damage | Effect | Repair |
+|---|---|---|
+| A file is corrupt or missing in one copy | None | The nodes repair it at their next write of that file or after their next start |
+| One copy's directory is absent | Restores work. Backups fail, and erasures get 40003 | Mount it. If it is lost, create it empty: the nodes fill it again |
+| A shard is corrupt or missing in both copies | No backup with one of its holders can be restored. A corrupt one also fails backups, and erasures of its keys | Remove the corrupt files, take a new backup, and delete the earlier ones |
+| A batch of the ledger is corrupt or missing in both copies | No backup can be restored. Backups fail, since each reads up to 4,096 batches again, in turn. After a restart, erasures get 40003 | Delete all backups with `--force`, remove their directories and both copies, and take a new backup |
+
+### Backups of earlier releases
+
+Backups of format versions 1 to 3 hold plaintext. Their owner converts each at its first start: the nodes apply its erasures, encrypt it, verify the result and delete the plaintext.
+That needs free space for one more copy of the backup. Meanwhile erasures get 40003 and are acknowledged in `domicile.erasures` afterwards. A drill reads the earlier formats as they are.
+
+If the earlier release has recorded that a key was reused, erasures of it ask as for a reused key. Otherwise the key counts as one holder.
+If a cluster of an earlier release erases a subject between a restore and its take-over, the take-over repeats that erasure.
+The erasures that a drill has made before its upgrade reach the backups only if they are still pending at its take-over.
+A backup that an earlier release has left incomplete loses its rows. A corrupt one keeps erasures at 40003 until you repair or delete it.
+An erasure that a drill made under an earlier release, and that has its `purged_at`, does not reach the backups with a take-over. Repeat it afterwards.
+
+### How it works
+
+A node opens a snapshot (`server/backup/export.go`) of its checkpoint, and the nodes then agree on a position above all of those. Once it has checkpointed
+that position, a node reads the rows that changed in between. That takes seconds, and afterwards it needs no old version in memory, however long it writes.
+The snapshot keeps replaced shared rows on the node's disk until then.
+
+Each node then *registers* the holders of its snapshot in the key store, without the rate limit, and waits for the others before it encrypts any row. An erasure waits for that registration
+only if its subject is newer than the backup, or its table has a related one, but `purged_at` always does. The packages repository (`server/backup/repository/repository.go`) and
+archive (`server/backup/archive/frame.go`) describe the files.
+
+### Limits
+
+- A copy of the repository, or a snapshot of its volume, is not purged.
+- A restore may undo an erasure that has committed, but has no acknowledgement, no status `committed` and no `acknowledged_at`. So it may if both copies lose the last batches of the ledger before the purge.
+- The ledger and the entries of erased holders are never trimmed. After its start, a node reads the whole ledger and its share of the key store, and it keeps the ledger in memory.
+- Each backup rewrites every shard that has one of its holders. A node that writes or restores a backup keeps the secrets that it has read in memory.
+- The catalog keeps an entry for every rename and drop of a table or subject key. A drill keeps the row of each of its erasures for good.
+- A backup fails if more than 2 million rows of one node change in its first seconds, or if its clients replace 256 MiB of personal values during the registration.
+- A restore needs the directories of all regions. It fails if the owner completes a conversion or re-encryption of that backup meanwhile.

@@ -63,3 +63,20 @@ These designs follow from the profiles. None is built or measured.
 | Restore | Offer write sets, whose empty-range probe spares each zone its storage reads. `hasCopiedReference` must then accept the restored values. Convert segments in parallel, with one secret for each personal index |
 | `domicile import` | Split the file at chunk boundaries by quote parity, parse the parts in parallel, and visit them in order |
 | `COPY` | Let the install queue take records of a few thousand keys, and look up their personal values in order instead of hashing them. This holds the latch longer, so it needs a measurement of reads |
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### COPY
+
+`COPY FROM STDIN` and `COPY TO STDOUT` are each one transaction, and exempt from `statement_timeout`. The DETAIL of an
+error in a value or a constraint names the row. The `COMMIT` of a block has its timeout plus ten times the time that
+its `COPY` took to run. A transaction with a `COPY` that is sent whole commits without a timeout. If it has other queries and no DDL, it gets 40003 once a cut has hidden its outcome for `statement_timeout`. A `COPY FROM` that is the first query of its transaction may take any time to arrive.
+
+If DDL changes the columns of a `COPY FROM` while its rows arrive, an interactive transaction gets 40001. Any other uses the new names and types, and gets 22P04 if a field would reach another column.
+That one gets 42501 if a personal field would go to a shared column, and 22P04 if a binary field changes its type.
+
+| Supported | Refused with 0A000 |
+|---|---|
+| `FORMAT` `text`, `csv` and `binary`; `DELIMITER`, `NULL`, `QUOTE`, `ESCAPE`, `HEADER [MATCH]`, `FORCE_QUOTE`, `FORCE_NOT_NULL`, `FORCE_NULL`; `ENCODING` `UTF8`, and for input `LATIN1` and `WIN1250` to `WIN1252`; `FREEZE`, which has no effect | A file or program on the server, `WHERE`, other encodings |

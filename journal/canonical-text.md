@@ -38,4 +38,4 @@ finds the canonical text without cgo is the next step for simple-protocol client
 
 **A leak in the first version.** The type of a numeric literal was public, so other regions could tell whether
 a personal literal was a 32-bit integer, a 64-bit integer or a decimal. A program now declares the type that the
-context converts it to (`sql/public_form.go`). [docs/sql.md](../docs/sql.md#personal-values) lists what remains visible.
+context converts it to (`sql/public_form.go`). [The manual](../docs/personal-data.md#what-other-regions-learn) lists what remains visible.

@@ -54,3 +54,14 @@ measured: the machine was shared, and its noise exceeded the limits.
 
 Commit `ca03b2b` starts the writeback of tables and slot files every 512 KiB, so that a log's sync queues behind less. It was dropped. In
 `BenchmarkSyncDuringCheckpoint`, on the same busy machine, the p99 of a sync was 16, 16, 28, 11 and 12 ms without it, and 11, 20, 32, 13 and 9 with it.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Dropped tables and indexes
+
+Each node deletes the rows and personal values of a dropped table or index in its first checkpoint after no open
+snapshot and no pending transaction can read them. That is 3 s after the home has applied the DDL, or about 60 s with an open
+transaction or a home that lags. A checkpoint deletes at most 100,000 such rows, and the next starts at once if more remain. As with any
+deleted row, the bytes stay in the files until a compaction.

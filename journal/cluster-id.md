@@ -50,3 +50,23 @@ cluster of that release was then refused. One run.
 - A node that was down past the retention before the upgrade, and whose sampled rows have all changed since, is refused until it is wiped.
   It needed a snapshot anyway.
 - A foreign `log/` is [detected by its stamp](bugs/bug-f096-foreign-subdirectory.md), but not if it was copied in before the upgrade that added stamps.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### The disk of another cluster
+
+Each cluster has its own ID, even if it shares a cluster file with an earlier one. A node keeps the ID in `cluster-id` and
+`cluster-id.copy` in its data directory, and refuses peer connections that carry another. Copy or delete a data directory only as a whole.
+
+| The data directory | The node |
+|---|---|
+| Is empty, as on all other nodes | Gets a new ID from the first node of the cluster file |
+| Is empty | Adopts the ID of a majority of the nodes, or that of two zones of its region if no node answers with another. If fewer disks remain, `domicile recover` gives it theirs |
+| Has another ID than a majority of the nodes | Exits with `the data directory belongs to another cluster`. Start it on its own directory, or on an empty one |
+| Has a `log/`, `personal-log/`, `rows/` or `personal/` whose file `CLUSTER-ID` is missing or has another ID | Exits with the same error, before it reads that subdirectory. The first start after an upgrade writes the missing files |
+| Was written by a release without cluster IDs | Gets one ID with all nodes that have a log batch or a row version in common with it. If there is none, it counts as another cluster's |
+
+A node without an ID, or with one that no peer has, serves no client, and `/healthz` says why. Every 10 s each node logs the peers
+whose IDs differ from its own.

@@ -58,3 +58,20 @@ majority of the former voters has lost its data. `TestAddedVotersLoseACommitIfDi
 
 `TestUpgradeGivesEveryZoneAVoter` opens the files of five released regions. By hand, six released regions were killed under global and `world` writes, and one former
 voter was wiped. The new build served after 12 s with every acknowledged write, and went on committing without the zones of all six former voters.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Logs
+
+Every log is a Raft group. A region's own log and its mirrors of the other logs each have one replica in
+each of its three zones. The groups of the global log and of home `world` span the regions. All replicas on a node share one
+write-ahead log in the data directory: `log/` holds the public sections, and `personal-log/` the
+personal ones.
+
+Those two groups have a voter in every zone, so a commit is on disk in a majority of the regions. They keep committing without one zone of
+every region or, from three regions up, without one region and one more zone. Their leader sends each batch to every other region four times:
+to three voters and a mirror.
+
+This page covers what the logs do about lost disks, slow nodes, wrong clocks, nodes that stay down and large records, how they reach a high rate, and when they hold write sets.

@@ -42,3 +42,46 @@ at a load average of 60 to 120 on 32 cores, three alternating runs each:
 
 Dropping any empty last field would misread `4,Smith, Jr,` as a row of three values. So the header, or the first two rows together, set the number of padding fields, and every row must have it.
 A blank row that the table accepts stays a row, because `COPY` writes a row of NULLs so, and `74db538` imported it. Of 74 variants of one sample file, none was misread.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### The file
+
+The format is RFC 4180, and values are written as for `COPY`. Omitted columns get their defaults.
+
+| Input | Result |
+|---|---|
+| A byte-order mark, of UTF-8 or UTF-16 | It selects the encoding |
+| CRLF or a mixture of CR and other line endings | The same rows as with LF: such an ending inside quotes becomes LF too. In a row that ends with LF it is kept |
+| `""` | The empty string, not NULL |
+| An empty line | Skipped. Between the rows of a file with one column it is an error, unless `--null` is given |
+| A line of only spaces and delimiters | Skipped, unless it is a valid row, as when every column of the file may be NULL |
+| A delimiter at the end of the header, or of every row | Ignored |
+| Spaces around a field | Part of the value. In the header they are ignored |
+| A date that does not start with its year, such as `01/02/2024` or `010224` | An error |
+| A timestamp without an offset | UTC, unless the URL has `timezone=` |
+| A stray quote, a wrong number of fields, an invalid or too long value, bytes that the encoding does not define, or CR line endings | An error |
+
+Each of these errors names the line and the cause, and quotes no field. A violated constraint is found only when
+its chunk is sent. That error names the line too, and may quote shared values.
+
+### Resuming
+
+After any interruption, repeat the command, at any later time. No row is imported twice or omitted, in a table
+without a primary key too, and even if two runs overlap.
+
+Each chunk's transaction inserts a row into the table `domicile_imports`, or for a global table into
+`global.domicile_imports`. It holds the table's OID, the import's name, the chunk's first line and a digest of its
+shared values. Every region stores it, so the name must not be personal.
+
+| Case | What happens, or what to do |
+|---|---|
+| A chunk that has committed differs from the file | An error. For a new file with an old name, give a new `--name` |
+| A stored personal value of a committed chunk differs from the file | The other chunks are imported. An error then names the line, since either the file or the row has changed. Erased values and deleted rows do not count. The comparison needs `SELECT` on the table |
+| The file has personal columns, but not the primary key | It needs `--name`. Its rows are matched by value with a scan of the home's rows. A deleted row counts as a difference if the table also has personal values that the file lacks |
+| To import a file again | Give a new `--name`, or delete its rows from `domicile_imports` |
+| `TRUNCATE` | The table gets a new OID, so a running import fails, and the next starts again |
+| The role is not a superuser | A superuser creates `domicile_imports` and grants `SELECT` and `INSERT` on it. The error has the statements |
+| A region is cut off | The import cannot start, since it reads the progress of every home. One that is running needs only its rows' homes |

@@ -48,3 +48,65 @@ A foreign gateway has no value to put in the record, so a copy across the link g
 | Stage the value in the target's bucket first | A second transaction, and a row that erasures must find |
 | Forward the transaction to the home | A lost reply would leave no ID for 40003, and the gateway's own values cannot go there |
 | **The node that receives the fragment adds the values** | Chosen. It reads the footprint, and drops the fragment if a source is gone, which the gateway retries like a late one |
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Declaring the subject
+
+The declaration is a constraint name, so any migration tool can write it, and PostgreSQL accepts it.
+
+```sql
+CREATE TABLE cards (
+    home region, id bigint, rider_id bigint, added_by bigint, token personal.text,
+    PRIMARY KEY (home, id),
+    CONSTRAINT cards_data_subject FOREIGN KEY (home, rider_id) REFERENCES riders,
+    CONSTRAINT cards_added_by_not_data_subject FOREIGN KEY (home, added_by) REFERENCES riders
+);
+```
+
+`ALTER TABLE cards RENAME CONSTRAINT cards_home_rider_id_fkey TO cards_data_subject` declares an existing key.
+Erasures that ran before a declaration are not repeated.
+
+Erasing a rider then clears the rider's cards, and the rows that belong to those, in one transaction. The
+`domicile.erase` of the PostgreSQL shim follows only key prefixes.
+
+A key that is declared as the subject must meet these conditions (42P16):
+
+- The table's primary key starts with its columns, or has one column besides the home.
+
+In the last case an erasure finds the rows through an index. Unless one starts with the key's column, after the
+home, the declaration creates `<table>_data_subject_idx`.
+
+### Ambiguous keys
+
+A table's subject is settled if its keys lead to a declared key, or through key prefixes to a table with
+personal columns. In any other table, each further foreign key might name the subject. That matters if the
+table, or one that belongs to it, has personal columns. A key to the table itself, or to one that belongs to it, is
+never ambiguous.
+
+| The undeclared key leads to | Result |
+|---|---|
+| A table whose erasure reaches personal columns, such as `riders` | The statement that causes this gets 42P16 |
+| Any other table, such as `cities` | Accepted. Erasing a row of that table gets 55000 |
+
+End the key's name with `_not_data_subject` if it does not name the subject. An ambiguous table that an
+earlier release created keeps working, but an erasure that might miss it gets 55000 until its key is declared.
+If the key had its name before names were declarations, rename it to the same name.
+
+A statement that takes personal columns away from their subject gets 2BP01, whether it drops a foreign key, a
+column, a table in between or the last suitable index. Add the replacement first, or rename the key to
+`..._not_data_subject`.
+
+### Writes
+
+A value never moves to another subject, and a subject's own key cannot change (0A000), because backups know it by that key.
+These rules apply to a declared key outside the primary key:
+
+| Write | Result |
+|---|---|
+| Changing `rider_id`, also from or to NULL | 42501, unless each personal column of the row is NULL or gets a new value, and the rows that belong to it hold no value |
+| Copying a value between the rider and a card, or changing the `id` of a card that has one | Allowed at every gateway. The copy has a new reference. Once the cluster has had a backup or a restore, changing the `id` gets 0A000 |
+| Deleting a card, or changing its `id` or `rider_id` | Its earlier values are dropped at once. An older snapshot that reads them gets 40001 |
+| Storing, later in that transaction, a value from that card or its rows | 42501, unless the row still holds that very value |

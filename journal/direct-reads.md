@@ -86,3 +86,37 @@ With `domicile bench --route-reads`, the reference workload forwarded no stateme
 
 Local reads in six regions have a p99.9 of about 150 ms, the longest one-way delay. I infer that they [wait for a pending cross-border row](batched-sockets.md). Reading below
 that row would return no outdated value, but an acknowledged write may follow it through a read-write dependency. That is the anomaly of [fresh foreign reads](fresh-foreign-reads.md).
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Routing
+
+A client that connects to the partition's owner saves a round trip between nodes. The Go package pgxroute (`pgxroute/router.go`) does so with a `pgxpool.Pool` for each node:
+
+```go
+router, err := pgxroute.New(ctx, poolConfig)
+defer router.Close()
+err = router.SelectPool("eu", riderID).
+	QueryRow(ctx, "SELECT name FROM riders WHERE home = $1 AND id = $2", "eu", riderID).Scan(&name)
+```
+
+It prefers the zone of the first host in `poolConfig` that answers. It checks the nodes every second, and replaces one that fails by its replica in another
+zone; until then, statements on that node fail as they would without routing. It reads the map again every ten seconds. Every node serves every statement,
+so an outdated map costs only time. Clients must be able to reach each node's `sql_address`, or else everything goes to the hosts in `poolConfig`.
+Connections do not share a session token, so keep the read mode `fresh` or pass the token on.
+
+Other clients can use two views, which every role may read:
+
+| View | Rows |
+|---|---|
+| `domicile.homes (home, bucket_offset)` | One for each home |
+| `domicile.bucket_map (version, zone, is_local_zone, node, sql_address, buckets)` | One for each node of this region that stores rows. Each zone has every bucket once. `version` grows when buckets move. `sql_address` is NULL if the cluster file of the answering node lacks that node. A transaction that writes gets 0A000 |
+
+A partition's bucket is `(XXH64(element) + bucket_offset) % 4096`, with seed 0. The element encodes the partition value:
+
+| Type | Element |
+|---|---|
+| An integer `v` | Let `n` be the number of bytes that `v` needs, or `-v - 1` if `v` is negative; 0 needs none. The byte `0x20 + n`, or `0x1F - n` if `v` is negative, and then the low `n` bytes of `v`, highest first |
+| `text`, `varchar`, `bytea`, `uuid` | The byte `0x40`, the value's bytes with `00 FF` for each zero byte, and `00 01` |

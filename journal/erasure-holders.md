@@ -77,3 +77,37 @@ An independent test on real processes found all but the last two of these. The m
   no surviving byte tells whether it committed. Either default is wrong in one of the two cases. The entry now destroys no secret, the restore lists it, and `--ignore-tentative-erasures` returns the values.
 - **F147.** After a recovery has lost a sequence's reservations, only the backups know them. A node that cannot read those can draw such a key again. The new row is a new holder, so its erasure asks, and the backup keeps the other subject's values.
 - **Both copies of a shard are destroyed.** Those secrets exist nowhere else, by design. The restore refuses before it changes anything, and names the file.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### A drill or a successor
+
+| The restored cluster | Its erasures |
+|---|---|
+| Has not, and the earlier cluster still runs | Get `purged_at`, and reach the backups only if it takes over later |
+| Has not, and the earlier cluster does not run | Stay pending on `backup:NAME`, and reach the backups with the take-over. `domicile backup delete NAME --force` makes a drill forget a backup, and leaves its files |
+
+A take-over has three steps. If it is interrupted, run it again: the cluster takes no backup until it has completed.
+
+1. It makes this cluster the owner. From then on, the earlier cluster cannot take or delete backups, and its erasures commit but get 40003. If the take-over was a mistake, run the command on that cluster.
+2. It repeats the erasures that the earlier cluster has made since the restore. The same holder is erased whole, including its newer values.
+3. It applies this cluster's own erasures to the backups, for the holders that they named.
+
+The command lists each erasure for whose key it finds another holder, here or in a backup. That erasure stays pending, on `take-over` or `backup:NAME`, until you say whom it means.
+It also lists each erasure that followed a subject key which this cluster lacks. Declare that key, and erase the subject again. To do without the key, erase those rows yourself and answer `'holders:'`.
+
+### Reused keys
+
+**`domicile.erase` means the key's last holder in this cluster. If a backup has another unerased holder of the key, in that table or a related one, the call gets 55000 and changes nothing.**
+If the cluster knows no holder, the call means the only one that backups have in that table. The error lists each holder with its ID, table and backups. Say whom you mean:
+
+| `CALL domicile.erase_reused_key('riders', 'eu', 42, holder)` | Erases |
+|---|---|
+| `'former'` | The other holder, in the backups. It gets 55000 if there are several |
+| `'holders:ID,ID'` | Exactly those holders, in the cluster and in the backups. The list may be empty |
+| `'backups:monday,tuesday'` | The holders that those backups have, in every backup, and not in the cluster. The list may be empty |
+
+If the repository is unreachable before the commit, or a running backup adds a holder meanwhile, the call erases the last holder and gets 40003. Its erasure then stays pending on `backup:NAME`,
+without `acknowledged_at` and `purged_at`, until you call `domicile.erase_reused_key` for that key or delete those backups. One answer ends all open questions about the key.

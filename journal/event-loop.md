@@ -84,3 +84,23 @@ reads, and the read index rounds and the scheduler take about two fifths of the 
 - Replies submitted together through `io_uring`.
 - Read index requests that travel with the logs' own messages.
 - Fewer, busier processes. At 6,000 reads a second each, no node's code or data stays in a core's cache.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Receiving and parsing
+
+A thread wake-up for each request would cost more than a point read. So a busy node reads all its client sockets (`net/netbatch/config.go`)
+together, every 2 ms. The delay does not apply to a client that sends its next request at once, as one inside a transaction does.
+Sessions are coroutines, which an event loop (`net/eventloop/loop.go`) runs one after another, on the thread that has polled. If one blocks or computes
+for more than 1 to 2 ms, or many are ready, the loop adds a worker. A session that resumes prefetches (`net/eventloop/task.go`) its stack and state.
+
+Between two transactions, a connection is a state machine (`frontend/pgwire/staged_read.go`) on the worker's stack. One pass parses and begins the prepared reads of
+all ready connections, and a later one writes their responses, without allocating. The coroutine resumes for any other request, and for one above 512 bytes.
+
+pgwire (`frontend/pgwire/pipeline.go`) queues statements until their results are needed, so a whole
+transaction usually reaches the gateway at once. The parser lifts literals (`sql/parser/lift.go`)
+into arguments, since a literal may be personal. A query that differs from an earlier one only in plain literals
+skips the parser (`sql/parser/shape.go`). The canonical text compiles to Go closures, once for each
+version of the tables that it uses. Plans do not depend on data, so every replica builds the same one.

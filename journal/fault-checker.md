@@ -79,3 +79,96 @@ Each sweep of 10,000 new seeds followed the previous one's fix. None found a wro
 
 Nine runs of the end-to-end tests on 8-core VMs found two faults of the purge gate, once each. A node with corrupt logs and no checkpoint served while they held erased
 values. A node that returned just within the absence limit became ready, and then refused clients.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### What is checked
+
+| Line | Promise | Check |
+|---|---|---|
+| `saved` | An acknowledged write survives | Every acknowledged append, transfer, personal value and DDL statement is in the final state |
+| `serializable` | Transactions have one serial order | Each read of a list is a prefix of its final value, and the write-write, write-read and read-write dependencies have no cycle |
+| `bank` | The same, for bounded adds | Every read of all accounts has the opening total and no overdraft. The final balances equal the ledger. Replayed in token order, each transfer is declined exactly if its source is too low |
+| `indexes-and-ddl` | An index agrees with its table, and DDL is ordered | A query returns the same rows with and without an index. After DDL, the session sees it on another gateway |
+| `sessions` | A session never goes back, in any region | Session edges add no cycle. Tokens never decrease, and sort in the order of the writes. A read sees every write at or below its token, and every write below one that it sees |
+| `fresh-reads` | A `fresh` read sees what its region acknowledged | It has every append that any gateway of the region acknowledged before it began |
+| `atomicity` | The "Applied?" column of each error | A refused write leaves no trace. After 40003 or a lost connection, all or none of it is present. `domicile.transaction_status` agrees, and never changes a final answer. A deferred call runs if and only if its transaction commits. Nothing is applied twice |
+| `errors` | Only documented errors occur | 40001 only after `BEGIN`, 40003 only with an ID, 57P01 only from a node that a fault stops, 57P03 only from one that a fault has hit since the cluster last recovered, no other unlisted SQLSTATE, and an answer to every statement |
+| `refusals` | Work fails only because of a fault | 55R01, 55P03, 53000, 57014, 40003 and lost connections occur only between a fault and the readiness of all nodes. A 55R01 that names a region needs a fault of the gateway's zone, of two zones of one of the two regions, or of their link. An overloaded machine can fail this line |
+| `residency` | A personal value stays in its home | A foreign gateway returns references and refuses values. No canary is in an error, a log, a foreign data directory or the captured traffic between regions. The search must find each home's own canaries, and a shared marker on every node and in the capture |
+| `erasure` | No read returns an erased value | No read that starts after an erasure's acknowledgement has an earlier value: in any mode, in an older transaction, from a suspended portal, from the transaction's own write, or through `domicile.resolve` |
+| `purge` | Dead values leave the files | Once `domicile.erasures` reports every erasure purged, the audit scan finds no erased, overwritten or aborted value on any node, and finds the live ones. During each fault, no node has the value of a probe whose erasure is reported purged |
+| `restore` | After a backup, values are overwritten, deleted and erased, and each region is killed at the acknowledgement. A new cluster restores every value but the erased ones |
+| `availability` | Everything else keeps committing | A fault stays in force until each region with two intact zones has committed, read and erased a personal value, and the majority has committed across borders, in home `world` and to a global table |
+| `recovery` | The cluster recovers by itself | No node exits. After the repair, every gateway commits to every home, and no transaction stays `pending` |
+| `replicas` | All copies agree | Every zone has the same digest of every home |
+
+### Workloads
+
+| Workload | Transactions |
+|---|---|
+| Lists | Appends of unique numbers, and reads by key, key range, index and page. Sent as one statement, a routine whose last key depends on its first read, a pipeline, or between `BEGIN` and `COMMIT`. Local, cross-border, in home `world` and in a global table. One client of each region resends its appends with an idempotency key until they commit, on a connection that also has failing and keyless writes, and one defers appends |
+| Bank | Guarded transfers among one hot and four small accounts in each home, and reads of all of them |
+| Items | Inserts, updates and deletes of indexed columns |
+| Sequences | A contended routine that draws values, and `currval` after it |
+| Secrets | Writes, copies, erasures and reads of personal values, at home and abroad |
+| DDL | `CREATE` and `DROP` of indexes and tables, `ALTER TABLE` on a table under load, migrations with DDL and rows, a cascading foreign key that fails its validation, and `CREATE OR REPLACE` of the routines that the other clients call |
+
+Reads use all three read modes. Clients move between gateways with their token, and some between regions.
+
+### Faults
+
+Faults run one after another, for a random time each. The next starts 0.2 to 3 s after the repair, without a
+wait for recovery, except after a disk fault and before `lose-region`.
+
+| Kind | Effect |
+|---|---|
+| `kill-node`, `kill-zone`, `kill-two-zones`, `kill-region`, `kill-all` | SIGKILL, and a restart |
+| `cut-zone`, `cut-region` | Silently drops all its traffic with other nodes |
+| `lose-region` | Cuts, kills or pauses one region of a fully recovered cluster, until the majority has read and written the rows that were in doubt |
+| `cut-link` | Cuts two zones, or two regions, from each other only |
+| `cut-zone-from-region` | Cuts a zone from the rest of its own region, or from one other region |
+| `cut-one-way` | Drops what a node, zone or region sends, or what it receives |
+| `cut-two-regions` | Cuts a second region up to 2 s after the first |
+| `cut-and-kill` | Restarts a node, zone or region on either side of a region cut |
+| `delay` | Adds 20 to 900 ms each way to the links of a node, zone or region |
+| `slow-disk` | Adds 20 to 500 ms to each sync of a node |
+| `lossy-link` | Loses 0.1, 1 or 10% of a node's packets, as `dev lossy` does |
+| `clock-skew` | Restarts a node with a wall clock that is 3 s or an hour wrong, from the start or after a step |
+| `wipe` | Restarts a node with an empty disk |
+| `restore-disk` | Restarts a node with the disk that it had up to 4 s earlier |
+| `old-disk` | In a cut-off region, one zone misses some commits, a second is killed, and the third restarts or reboots on disks from before those commits |
+| `reboot` | Kills a node, zone or region and deletes its marks |
+| `corrupt-file` | Inverts one byte of one of a node's files |
+| `full-disk` | Fails the writes of a node, zone or region beyond a random file size below 200 KiB, with `RLIMIT_FSIZE` |
+| `add-node` | Adds a node and removes it again. Data moves only if the zone has more virtual nodes than nodes. In half of the cases a zone restarts during each change |
+| `replace-node` | Moves everything from a running, killed, paused or isolated node to a new one, and back, with the same restarts |
+| `past-retention` | Cuts off or kills a region for 30 s more than planned. That exceeds `--region-retention-mib`, which is 1 here |
+
+### Testing the checker
+
+`go test ./internal/tools/check/...` runs two short schedules, and shows that the checks can fail:
+
+- Each check rejects a falsified history, a planted canary or a diverged digest.
+- On stock PostgreSQL the list workload passes under `SERIALIZABLE`, and fails under `REPEATABLE READ` and
+  `READ COMMITTED`.
+- A cluster whose gateways do not get the sessions' tokens fails `sessions`.
+
+`go test ./internal/test/sim -run Planted` catches defects in the logs, among them acknowledging before the sync,
+skipping certification and voting with an empty disk.
+
+### Behavior that the checks accept
+
+- Inside `BEGIN`, mode `stale` picks a snapshot at which the first request waits for nothing. A later read
+  of another home may wait for that home's log, and fail with 55R01.
+- A node that restarts keeps only the newest row versions. A transaction that is open on another gateway of
+  its zone may then get 72000 early, and a `stale` read of several homes waits as in mode `session`.
+- A schema change that a fault interrupts may lock its tables until the heal.
+
+### Limits
+
+- It checks no latency, and only logs a probe that takes 3 s or more during a fault. Each wait for progress has a timeout of 90 s.
+- It searches the files at the end of each fault and of the run, and does not check the purge's deadline.
+- It slows a disk's syncs, but never stalls them. The simulation does.

@@ -50,3 +50,16 @@ The tables, rows, keys, sequences and view loaded. These statements failed:
 | `ALTER ... OWNER TO`; `ALTER TABLE` that names a sequence | Owners. `pg_dump --no-owner` omits these |
 
 Row triggers are not built either.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Foreign keys
+
+| Subject | Behavior |
+|---|---|
+| `ON DELETE`, `ON UPDATE` | `NO ACTION`, `RESTRICT`, `CASCADE` and `SET NULL`. `SET DEFAULT` is refused. If the key includes the row's home column, name the others: `ON DELETE SET NULL (rider_id)` |
+| `DEFERRABLE` | With `SET CONSTRAINTS` and `ALTER CONSTRAINT`. Other constraints cannot be deferred. A transaction that is sent whole reports a violation for its last statement, not for `COMMIT`. Altering a table with a pending violation gets 23503, not 55006 |
+| `ALTER TABLE ... DISABLE TRIGGER ALL` | Suspends the table's checks and actions until `ENABLE TRIGGER ALL`, which validates nothing |
+| A key that names the data subject of personal columns | Erasure follows it, so `SET NULL`, `ON UPDATE CASCADE`, `DEFERRABLE` and `DISABLE TRIGGER` are refused. So is an action that would change a key on which personal values depend |

@@ -16,3 +16,20 @@ They were compared by reasoning, and only the last was built.
 | **Start at the own home's read index, and acknowledge a write to only other homes once the own log has passed it** | Chosen. Such a write is at least half a round trip old when its outcome is known, so it waits only during an election |
 
 The read then waits for one one-way delay and a seal, within the limit of a round trip plus 40 ms. Mode `session` keeps the old position.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Read modes
+
+- No mode includes what another region has just acknowledged. That takes a session token.
+- In mode `session` it waits, and can get 55R01, only if the snapshot is newer than the local copy: just after the session
+  wrote, or if the statement reads its own home too. Use this mode for frequent reads of another home.
+- In mode `stale` a statement reads at the position of its most delayed home, and does not wait for another
+  region. It gets 72000 if the versions at that position are gone and it is over 60 s old. It waits and fails as in the
+  other modes if it needs a value that was erased since that position, if every replica of its rows has restarted since, if a routine as it was defined there writes, or if it was prepared with columns that later DDL has given it.
+- **An interactive transaction can wait in every mode, `stale` included.** Its first request fixes the
+  snapshot. In mode `stale` that request waits for nothing, but a later read of another home may wait for its
+  log, and get 55R01 in a cut. Read the most delayed home first, or send all the reads at once.
+- A transaction that has written, read a row or the catalog, used a definition that has changed since, or rolled back an error of the schema keeps its snapshot. A later read in a stronger mode gets 25001.

@@ -62,3 +62,41 @@ the two builds draw different faults from a seed.
 
 In a profile of seeds 3 and 4 with the final workload, the gateway, the SQL engine and their checks take 10% of the samples.
 All nodes share one `sql.Engine`, so that each statement compiles once. A fault that needs two engines with different caches cannot show.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Tests
+
+| Command | Covers |
+|---|---|
+| `go test ./internal/log/raftlog -seeds 600` | Wipes, old disks, reboots, exclusions and delayed messages in groups of three and five |
+| `go test ./internal/log/logserver -run Agree -seeds 40` | All logs of three regions under crashes, cuts and wipes |
+| `go test ./internal/test/sim -seeds 150` | The cluster against serial execution, with wiped and old logs, wrong clocks and short retention |
+| `go test ./internal/test/sim -run 'PastRetention\|FullDisk\|StalledDisk' -long-cut-seeds 60 -full-disk-seeds 30 -stalled-disk-seeds 30` | Cuts past `region_retention_mib` with restarts on both sides, and writes that fail or stall |
+| `go test ./internal/test/sim -run Resolve -seeds 150` | Write sets against serial execution, and planted defects of the resolver |
+| `go run ./models/resolver -seeds 2000` | A model of write sets, repairs and verdicts in two homes. `-mut` removes one rule |
+| `go test ./internal/test/sim -run OldDisks -old-disk-seeds 24` | Old disks in a cut-off region, and reboots while a zone is down |
+| `go test ./internal/test/sim -run Recovery -disaster-seeds 120` | `domicile recover` after the loss of two zones in random regions, with interruptions and planted defects |
+| `go test ./internal/test/sim -run SlowLeader -cut-seeds 48` | Links of a leader delayed by up to 900 ms |
+| `go test ./internal/test/sim -run SlowRegion -cut-seeds 16` | The latency of other regions' work while one region is slow |
+| `go test ./internal/test/e2e -run 'Rejoin\|OldDisk\|Recover\|Clock\|WhileANodeIsDown'` | The same faults on real processes |
+
+### SQL sessions in the simulation
+
+Each simulated node has a real gateway. Its sessions (`test/sim/sql_workload.go`) run queries in all read modes, writes, interactive
+transactions, erasures and resends, with short timeouts and cancellations. Key-value programs write the same rows without a gateway, so the logs
+also get the records that a gateway would hold back. The checker (`test/sim/sql_check.go`) runs each transaction's statements alone on the serial state:
+
+| Promise | Check |
+|---|---|
+| Serializability | A write's results and rows equal those at its position |
+| Session order | A read's results equal those at the session's token after it |
+| Fresh reads | They also equal those at the highest position that the region had acknowledged, if that is above the token |
+| Erasure | No call that begins after an erasure was acknowledged returns one of its values |
+| Exactly once | At most one attempt commits, and at most one transaction with an idempotency key. Errors and `domicile.transaction_status` agree with that |
+| Timeouts | No call outlasts `statement_timeout` by more than the simulated scheduling delays, 90 ms |
+
+The ledger tests (`test/sim/ledger_test.go`) run the ledger workloads of `domicile bench` without faults. At 1,200 to 2,400 payments a second they require no timeout, no reservation
+and fewer than 2% stale attempts. `-run LedgerMeetsTargets -ledger-rate 1200 -v` prints the counts of every variant at that rate.

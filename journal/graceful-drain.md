@@ -36,3 +36,18 @@ The handover is that of [slow-leader.md](slow-leader.md), but the successor is t
 would lose the vote. It comes after the clients have left: if another zone is down, a replica that refuses to lead could leave
 their transactions without a leader. When a whole cluster stops at once, a successor may be gone before it wins, and the
 leader waits out its 2 s.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Stopping a node
+
+| Step | At most |
+|---|---|
+| `/healthz` and `/readyz` fail. The SQL port refuses connections, and so cancel requests too. A connection is closed once it has been idle for 1.2 s, after which pools test it before use | `connection_drain_s` (default 5) |
+| Every connection is closed as soon as it has no open transaction | 10 s |
+| Transactions that are still open are rolled back. A commit that still awaits its outcome gets 40003 | 3 s |
+| The logs that the node leads get new leaders | 2 s |
+| The region turns to the node's replicas, and other regions to the new leaders | 1 s |
+| A checkpoint is written, so that the next start replays little | 10 s |

@@ -49,3 +49,47 @@ Matching only the live cards would miss the deleted ones silently, so such an er
 
 `internal/sql/erasure/legacy` has the inference, for logged programs and for the conversion of backups. `TestVersion3KeepsItsRecordsOfSubjects` hashes the results, rows and footprints of
 4,800 random steps, against a digest from the released code.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Holders
+
+A key may be inserted again after its row is gone. The statements are the same whether the new row is the same person or another, and a
+backup may still have the earlier one. So the cluster tells the two apart: a *holder* is one insertion of a key.
+
+| The key | Its holder |
+|---|---|
+| Is inserted after a `DELETE` or `TRUNCATE`, or after a restore has lost it | Is new |
+| Is updated, or is deleted and inserted in one transaction | Stays |
+| Is deleted, or its table is truncated or dropped | Stays the last holder until the next insertion |
+| Is a `uuid` | Never changes |
+| Is in a table that gains or loses the foreign key of its key prefix | Is new, for every key of that table |
+
+Rows under a subject's key prefix, such as trips, have the holder of that subject. A row with a declared key outside its primary key, such as a card, is a holder itself, and
+a backup loses its values with the erasure of either the card or its rider.
+
+`domicile.erase` means the key's last holder in this cluster. If the cluster knows none, it means the only one that the backups have in that table. If a backup has
+any other holder that is not erased, in that table or a related one, the call gets 55000, and you say whom you mean.
+
+### Related tables
+
+Two tables are *related* if one may have replaced the other since a backup. That shows neither that they have the same subjects nor that they do not, so
+a name only raises the question, and never selects a holder.
+
+| Since the backup | Result |
+|---|---|
+| The table was renamed | It is the same table. Erase by its new name |
+| The table was dropped | Erase by its last name, or by its name in the backup. If several have had that name, add the `#` suffix that the error shows |
+| Another table has had one of its names before it, as in a copy and swap | They are related, unless the other still has the name that it has in the backup |
+| Its key prefix referenced a table that is now dropped | They are related |
+| A table under its key prefix has replaced one that belonged to no subject, and their key columns have the same name | The replaced table is related to the subject's |
+| Any other table that belongs to it has replaced one that belonged to no subject | Nothing says whose rows those are. Until you delete the backup, `domicile.erase` and `'both'` get 55000. Erase those rows by their own keys, and pass `'current'` |
+
+### Cost
+
+Inserting a subject or a card writes one more row of about 30 bytes, on the same node, and reads nothing more. That adds 17 bytes to the transaction's
+log record and about 0.6 µs to its replay (`go test ./internal/sql -run '^$' -bench SubjectInsertion`, on a 2.8 GHz Xeon). A sorted `COPY` into a narrow table
+without indexes, the worst case measured, takes about twice as long. Updates, deletions, rows under a key prefix and tables
+whose erasure reaches no personal column cost nothing. The nodes delete that row within about 12 hours once neither the table nor a backup has the key.

@@ -122,3 +122,47 @@ installing records, and a third is receiving batches. Homes in parallel need a v
   that executed above such a placeholder. The simulation found it.
 - A program's step limit looked like a cost hint, but its floor of 2^16 steps hid programs of 15 ms. The program now carries the reconnaissance's own
   exponent, and replay applies the floor.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Scheduling
+
+A row hashes by its home and partition column into one of 4,096 buckets, and each zone
+spreads all buckets (`base/placement/topology.go`) over its nodes. A node's
+engine (`exec/shard/engine.go`) follows the logs and needs no consensus of its own.
+
+When a home's frontier passes a record, the engine executes it at once if it can. Otherwise it installs a placeholder in the
+chain (`exec/shard/chain.go`) of each key that the record may write. A transaction executes once
+the versions just below its position are known. So it waits only for earlier writers of its own keys, and
+never for a reader or for the rest of the log. A resolved record (`exec/shard/resolved.go`) runs no SQL. Its writes are
+installed straight from the batch (`exec/shard/install_queue.go`), and it takes the steps of a transaction only if it exceeds 16 KiB or must wait for an earlier writer.
+
+Rows that are not in memory are fetched (`exec/shard/fetch.go`) when their record arrives. While a fetch waits for the disk, that
+home's frontier stays below the record, and other homes and reads continue.
+
+Each home has its own engine (`exec/shard/home_engine.go`), goroutine, version log and latch. The log consumer runs their short turns itself, and
+coordinates the transactions that span homes or nodes (`exec/shard/distributed.go`). Long steps (`exec/shard/work.go`) run on neither. Their transaction is suspended behind its placeholders meanwhile.
+
+| Work | Runs |
+|---|---|
+| A long range read or program; decoding a large single-home record | As a *job* on another goroutine |
+| Programs that span homes or nodes, beyond 16 in one turn of the log consumer | In shared jobs (`exec/shard/evaluation_group.go`) |
+| A batch of the global log above 16 KiB | As a job (`exec/executor/global_job.go`). The node learns of its era when that ends |
+| A long list of keys or writes | In *slices*, between which other transactions execute. Slots (`exec/shard/slots.go`) bound the jobs and slices of each home |
+| An erasure that is too large to hold | As a sweep (`exec/shard/sweep.go`) after its commit. Checkpoints may fall between its slices, and its rows stay pending until the last |
+| Snapshot reads | On the reader's goroutine, under a latch (`exec/shard/latch.go`) that the engine takes for one write at a time |
+
+If a home's unfinished transactions exceed a memory limit, the node pauses its log (`exec/shard/backpressure.go`), but only while one of them can advance without another batch.
+Well before that limit, received batches wait in their encoding (`exec/executor/delivery_queue.go`), so that homes which share transactions advance together (`exec/shard/pacing.go`).
+Each periodic scan of the pending transactions runs less often (`exec/shard/survey.go`) the longer it is, so a backlog does not slow its own replay.
+
+A program can be short in reconnaissance and long at its position. So replay has a step limit (`sql/eval/budget.go`) of two to four times the
+steps of the reconnaissance, and at least 65,536. Beyond it, the attempt aborts as a stale guess.
+
+A hot account would still queue behind each cross-border payment. A *bounded add* (`sql/plan/add.go`)
+avoids that: for `SET balance = balance - 5 WHERE ... AND balance >= 5` the footprint declares bounds on the
+change. If all pending versions are such adds, the engine computes the interval of possible balances. If the
+guard, the `CHECK`s and the overflow test give one answer over that interval, the add executes at once.
+Otherwise it waits. Executed adds that no read can tell apart are merged (`exec/shard/fold.go`).

@@ -152,5 +152,53 @@ A truncation that opens a gap now starts a segment at once, and 4 of 4 such runs
 
 ## Not done
 
-[docs/recovery.md](../docs/recovery.md#limits-of-the-copy) has the limits. A copy does not resume after its source or its coordinator has changed.
+[The last section](#limits-of-the-copy) has the limits. A copy does not resume after its source or its coordinator has changed.
 Pages could name their buckets, so that each node gets only its own.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### A region past the logs' retention
+
+After a cut or an outage, a region normally replays what it missed. Its own log has priority meanwhile: at most about 200 KiB of each
+other log's backlog waits ahead of it in a node's queue. It pauses another log that runs
+more than 10 s beyond a transaction whose other home is still far behind, so the backlog waits on disk and not in memory.
+A log is sent at 1.5 to 32 times its own rate, and at 256 KiB/s or more. The rate rises while the node that leads the mirror has CPU time to
+spare, and falls once its work queues for 3 ms or its executor lags. So a region that stays busy takes twice the cut's length to catch up,
+if its nodes can replay that fast. Until then the region's cross-border transactions get 55R01.
+
+If a log has outgrown `region_retention_mib`, the regions that lack it copy that home's rows instead. This
+can happen on both sides of a cut at once, needs no operator, and works between regions with different numbers of nodes.
+
+1. The region replays the first 10 s that it lacks of each log. That settles the transactions that were in flight at the cut.
+2. It reads the rows of those homes at one position, from one zone of another region. Homes with common transactions are copied
+   together. Only shared columns and references cross the border.
+3. It replays their logs from that position, and is readmitted once no region awaits its own rows.
+
+The region keeps its own rows, personal values and commits, and goes on committing to them. Statements that need a home that is
+being copied get 55R01. The copy starts again if its source or the leader of the region's log restarts.
+
+| Where | What it shows |
+|---|---|
+| `domicile_log_gap_seconds` | Above 0 once a log has dropped batches that some region will have to do without. A restart can shorten the gap, but does not close it |
+| `domicile_awaited_homes`, `domicile_home_transfers_total` | Homes that the node waits for, and copies that it has installed |
+| `domicile_home_transfer_blocked`, and an error in the log every 30 s | A pending transaction of the region's own home has prevented the copy for a minute |
+| Log: `copying the rows of homes`, `installed the rows of a home`, `cannot copy their rows yet` | Progress |
+
+### Limits of the copy
+
+- A copy moves at most 8 pages of 4,096 rows or 1 MiB in each round trip, and one for each home and source node. It has no time limit.
+  The source keeps one checkpoint on disk until the end, so its rows can take up to twice their usual space.
+- The first 10 s come only from the log's own region, over a direct link. If that region is still unreachable, the returning one waits for it.
+- Two regions that would each copy `world` from the other first wait for its replay. After 20 s exactly one of them proceeds, unless a transaction of its own home
+  is waiting for `world`.
+- If a region has committed a cross-border transaction that depends on batches that it can no longer get, it never starts the copy, and that
+  transaction stays pending there. To prevent this, its log drops fragments whose other homes it has not replayed to within 4 s, so clocks that
+  differ by more between regions stop their common transactions. It also drops them while such a home's log has had no progress report from the region for 9 s. And a region that is over 8 s behind `world` or a member of the view, as when its
+  mirror has no quorum, commits only with regions that confirm that they are far behind that home too.
+- A confirmation lasts 4 s. So a region that catches up with a home waits up to 4 s before it commits with it, while another member is still far behind.
+- These rules assume that a region's executors follow its mirrors. They can fail if all of them stall while a mirror skips a gap, or if only a stalled
+  node's confirmation arrives. `domicile_home_transfer_blocked` then stays at 1, and no command repairs it.
+- The global log is kept whole. It retains log files of up to 64 times its own size, or 256 MiB. Once it exceeds 16 MiB, about 30,000 global writes in one cut, it retains every file that holds one of its entries.
+- Bounded adds to a row that an in-doubt transaction adds to are merged once they are about 80 s old.

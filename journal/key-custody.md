@@ -1,6 +1,6 @@
 # Destroying the key of an absent node
 
-This is the protocol of `internal/server/keycustody`, for [F102](bugs/bug-f102-dead-node-keeps-plain-text.md). [The manual](../docs/encryption.md) has its behavior.
+This is the protocol of `internal/server/keycustody`, for [F102](bugs/bug-f102-dead-node-keeps-plain-text.md). [The manual](../docs/security.md#encryption-of-personal-files) has its behavior.
 
 A node, the *owner*, encrypts its personal files with one random key. Its *holders* store the key: its two *siblings* in the other zones, and three
 nodes of the next region. The public log and the Raft state stay plain, so an owner that loses its key forgets no vote.
@@ -51,3 +51,55 @@ with progress, and checks the rules above with clocks that stop.
   other sibling lacks. The model exempts that case of two disk faults.
 - An owner without a log replica is fenced only by its siblings. If it reached the log's nodes and no holder, even by a detour through them, they would count its later checkpoints.
 - The model has one value, one foreign holder and one key, and the owner's disk is never restored.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Where a key is
+
+| Place | Stores it |
+|---|---|
+| The node's memory | While some holder has answered within 1/2 of the purge deadline, or its home's log is reaching it |
+| Its five *holders*: its replicas in the other two zones, and one node in each zone of the next region in `regions` | In `personal-keys` and `personal-keys.copy` in their data directories |
+| Its own `personal-keys` | After a first start or an upgrade, until every holder has the key and no plain file is left |
+
+A key is not a personal value, and the files that it decrypts never leave their home. Copy or restore a data directory only as a whole.
+
+### A start
+
+A node needs one holder to start. Until one answers, it gives clients 57P03, and `/healthz` and its log say:
+
+```
+this node waits for the key of its personal files: eu-b-1 does not answer, eu-c-1 does not have it, ...
+```
+
+A holder answers before it has its own key, so all nodes may start together. A running node gives its key to any holder that has lost it,
+and a foreign holder that was wiped or moved also copies it from the others.
+
+### An absence
+
+| After | Default | Step |
+|---|---|---|
+| 1/5 of the deadline | 60 s | If all holders answer, both replicas read all their rows from disk. If just one finds corruption, it stops serving until the other has repaired it. The destruction waits for that |
+| 3/5 of the deadline | 180 s | Both replicas stop replicating with it, and verify that they have checkpointed every value that it may have. Then all holders destroy the key, and log `destroyed the key of an absent node` |
+| Its return | | It deletes its personal files, makes a new key, and takes a snapshot. It keeps its votes, so one other zone suffices |
+
+A node that reaches only its foreign holders counts as absent. One that returns before the destruction keeps its files. Once a replica has started to verify, it
+replicates with the node again only after a second holder has confirmed the key.
+
+In a local cluster of six regions, one zone was killed, one paused and one isolated, in three regions, under
+`domicile bench --rate 200 --duration 16m --erasure-rate 10`. Each of their 5,769 erasures got `purged_at` within 207 s, and a
+scan of all disks with all their keys found no erased value.
+
+### Limits
+
+- If both replicas lose their disks while the node is down, and all three foreign holders lose theirs together, it cannot start. Start it on an empty directory, or restore a backup if it was the last zone.
+- If both replicas lose their disks after the destruction, `domicile recover` gets only shared data from the node, and its personal values give XX001.
+  Start the replicas on empty disks first. Past the logs' retention, the command refuses.
+  If half of the cluster's disks or more are empty, they lack the cluster ID, and the node cannot start. `--accept-data-loss` then waits a minute, gives them the ID, states the loss and stops. Repeat the command.
+  If that happens in every region, they continue from those nodes' rows.
+- A node that returns during the destruction may have its key on only two holders, until it reaches the others. If both lose their disks then, it cannot read the values that it alone has.
+- A node that failed within milliseconds of a replica's start, and lost its key, needs all five holders to start again.
+- The memory of a paused process keeps the key until it resumes. A volume snapshot of a holder keeps it for good.
+- The holders keep the keys of a node's earlier disks, in case one returns, until their own disks are replaced. Destroy a disk that you take out.

@@ -29,3 +29,26 @@ Regions eu, us and br with one node a zone, 2,400 calls a second, Zipf(1.05), 15
 | | `ledger-max` | 2,397 | 0 | 1.5% | 274 | 498 |
 
 The first run of `74db538` also refused about 1,360 calls with 53000. Equal runs either stay near 1.4% stale attempts or collapse, so one good run of a variant proves nothing.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Ledgers
+
+A payment debits the payer if its balance suffices, credits the payee, and appends an entry to each. So the keys that it
+inserts depend on the two hot rows. Amounts are 1 to 1,000 cents. Declines and duplicates are correct answers, so they count as completed, and the
+report lists them under *Payments*. Each variant has its own tables.
+
+| Workload | Difference |
+|---|---|
+| `ledger` | The account's row holds the counter. Accounts open with 5,000 cents |
+| `ledger-declines` | Accounts open with 1,000 cents, so about a third of the payments are declined |
+| `ledger-fee` | Each payment also appends an entry to a home's one fee account. For a cross-border payment that is a third home |
+| `ledger-resends` | A tenth of the calls repeat one of the last 200 requests. `INSERT ... ON CONFLICT DO NOTHING` detects them |
+| `ledger-counter` | The counter is in a separate table |
+| `ledger-upsert` | The same, but `INSERT ... ON CONFLICT DO UPDATE` creates and increments it |
+| `ledger-max` | There is no counter: the number is `max(number) + 1` |
+
+Money must be conserved, each account's numbers must have no gap, and its balance and counter must match its entries. `entries_exactly_once` reads every entry
+of the run. An acknowledged payment must have each of its entries once, with the number that it returned. One with an unknown outcome has all or none, and any other has none.

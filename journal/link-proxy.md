@@ -60,3 +60,45 @@ exercise message loss.
 Under load, Go's monitor thread took 11% of the proxy's time, the collector 4% and growing the queues 3%. Timer slack, which a timerfd ignores,
 `GOGC=1000` and reusing an emptied queue were measured together, on 18 idle nodes, side by side on an overloaded VM:
 0.52, 0.57 and 0.59 cores before, and 0.42, 0.46 and 0.48 after.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Round trips
+
+`--rtt zalenta` adds nothing within a zone, 1 ms between zones, and these round trips in ms, half in
+each direction:
+
+| | us | in | br | jp | au |
+|---|---|---|---|---|---|
+| in | | | 300 | 150 | 170 |
+| br | | | | 270 | 300 |
+| jp | | | | | 150 |
+
+The proxy queues at most 64 MiB for a link, and 1 GiB in all plus 256 KiB for each link. Past that, it
+stops reading from the sender. [Its journal entry](link-proxy.md) has its own delay and CPU cost.
+
+### The directory
+
+| Path | Content |
+|---|---|
+| `config.json` | The nodes' configuration. Regenerated by `up` and `start` |
+| `settings.json`, `nodes.json`, `processes.json` | The saved flags, the added and removed nodes, and the identity of each process |
+| `sync-delays.json` | The delays of `slow-disk`. The nodes find it through `DOMICILE_SYNC_DELAYS_FILE` |
+| `data/NAME/`, `logs/NAME.log` | A node's data and its output. The proxy writes `logs/proxy.log` |
+| `capture/`, `security/`, `backups/` | See `--capture`, `--secure` and `--backup-dir` |
+
+`cluster.json` is replaced atomically whenever a process starts or exits. `pid` is 0 for a stopped node.
+
+```json
+{"nodes": [{
+  "name": "eu-a-1", "region": "eu", "zone": "eu-a",
+  "sql_url": "postgres://domicile@127.0.0.1:6400/domicile?sslmode=disable",
+  "http_url": "http://127.0.0.1:6409",
+  "data_dir": "/tmp/rides/data/eu-a-1", "log_file": "/tmp/rides/logs/eu-a-1.log", "pid": 4242
+}]}
+```
+
+Go programs get the same commands from `internal/tools/devcluster`, and tests from
+`internal/tools/devcluster/devtest`.

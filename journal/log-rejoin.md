@@ -132,3 +132,69 @@ an acknowledged write. With the mechanism, 600 seeds of the former and 40 of `lo
 The proofs' planted defect restores the mark together with the disk, and both `raftlog` and `sim` catch it. Without it, 900 seeds of random old disks passed, 900 more
 with exclusions, and 26 seeds of `sim`. A build that took every disk as proven failed `domicile check --faults old-disk` at its first fault: seven reads returned an erased value.
 The cost of the mark's write has not been measured.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Empty, old and corrupt disks
+
+Start the node on whatever disk it has, and wait for `/healthz`. A log replica votes, and answers read index requests, only
+once it has a proof that it has forgotten no vote or acknowledgement. No timeout replaces a proof.
+
+| Proof | Covers |
+|---|---|
+| The log files match the node's *mark* | A restart of the process, even while another zone is down |
+| Every peer has replied, and the replica has caught up with them | Reboots, of one zone after another or of all at once |
+| A quorum of its peers has elected a leader without it | A reboot of a voter of a cross-region log during a cut |
+| The peer that is down was *excluded*, and the replica has caught up with the other | A reboot while another zone has been down for 30 s |
+
+The mark is a small file in `/dev/shm/domicile-*` that holds the end of the newest log write. It outlives the process but not a reboot,
+so restoring a disk does not restore it. Deleting it is always safe. Never copy or restore it. In a container, mount a `/dev/shm` that outlives the
+container, or else every restart counts as a reboot.
+
+A replica excludes a peer that has been silent for 30 s, and logs `has excluded a silent peer`. It then commits only together with
+its other peer. That peer and a *witness*, a node of another region, hold the exclusion in their marks. When the excluded peer
+returns, either of them releases the exclusion within one round trip.
+
+Each replica also tells its peers and its witnesses the newest vote and acknowledgement that it has synced. If such a record or
+the mark shows that the disk is old, that overrides every proof, and all logs on the disk rejoin.
+
+| Phase | The replica | Ends when |
+|---|---|---|
+| verifying | Takes no part in Raft | It has the replies that a proof needs. It waits up to 1 s more for the other peers and one witness |
+| trailing | May have acknowledged more than it has. Follows a leader, and votes only for a log that has all of that | It has caught up |
+| fencing | Has lost data. Takes no part in Raft | Both other zones have replied with their data intact; in the global log, enough voters to meet every quorum |
+| catching up | Has lost data. Follows a leader, and does not vote | It has synced an entry of a leader that was elected without it, or no peer has a longer log |
+| active | Votes, and answers read index requests | |
+
+A rejoin ends the current term of each affected group. The same leader is then elected again without
+waiting for a timeout.
+
+| Situation | Result |
+|---|---|
+| Two zones are down, and the process of one returns with its disk | The region resumes 1 to 2 s later, or up to 3 s if the third zone drops packets |
+| While one zone is down, another reboots: within 30 s, during a cut from its witness, or together with the third zone or that witness | The region waits for the zone that is down, because the disks may be old |
+| An excluded zone returns while a second zone is down, and no witness holds the exclusion or that witness is unreachable | The region waits for the second zone or the witness. A cluster of one region has no witness |
+| Log files fail their checksums at the start | They are renamed to `log.corrupt-<time>` and `personal-log.corrupt-<time>`, an error is logged, and the node rejoins. It deletes the personal directory once it has caught up. The other is yours to delete. A mount point cannot be renamed, so the node then exits until you have emptied both |
+| A corrupt entry is read while the node runs | The node stops with an error. Its next start sets the files aside |
+
+`/healthz` answers 503 until the node's regional replicas are active, and `/readyz` until all are. Both, and the node's log, give the reason:
+
+```
+4 log replicas are rejoining: 4 have not verified that the disk is current and wait for eu-a-1
+```
+
+Two faults defeat the proofs, and are detected only if a node with a later record replies:
+
+- A mark is as old as the disk. That takes a virtual machine that is restored with its memory, or a node that has run under another
+  user, peer address or machine, and then returns to its earlier disk on a machine that has not rebooted.
+
+### Forks
+
+A log *forks* if it continues without a batch that some node still holds. `domicile recover` never lets it, but the two faults above can. No command repairs a fork.
+
+| Who holds the batch | What happens |
+|---|---|
+| A zone of the log's region | Its node stops with "the log has forked" when it returns, however late. Keep its data directory: it may be the only copy |
+| A region that has mirrored it | It refuses the new batches, logs an error, and sets `domicile_forked_mirrors`. The home stays unavailable there |

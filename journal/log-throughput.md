@@ -102,3 +102,35 @@ Each row has three runs of 8 s at 250,000 records a second, on 32 cores. Neither
 | `0372338`, without | 250,000 in each | 112,000; 113,000; 118,000 |
 
 In the run that mirrored 106,000, `log_compression` was 99% busy. A guess is that the batches of a leader that keeps up are too small to be compressed in parallel. The second row's stages were not recorded.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Throughput
+
+One goroutine at a time runs the Raft groups of a node, in a *pass*. The work for each record is done elsewhere, in stages that run in parallel:
+
+| Work | Runs on |
+|---|---|
+| Decoding a submission's header, decompressing batches, and answering a read index | The goroutine that received the message |
+| Validating and encoding a batch | One worker of the leader, for which at most one more sealed batch waits |
+| Slicing a batch, once for all subscribers | One worker for each home, on every replica. Each replica feeds its own zone |
+| Compressing a batch, once for all mirrors | One worker for each home, on up to four cores |
+
+A batch under 32 KiB stays in the pass, because waking a worker would cost more. A batch holds at most 1 MiB, and a full one is followed by the next within 5 ms.
+A log seals every 5 ms while it has records. Between about 800 and 5,000 records a second it seals every 10 ms, which halves its syncs and adds about 3 ms to a write.
+In zones of six or more nodes, the mirrors' leaders start in different zones.
+
+| Between regions | Rule |
+|---|---|
+| Compression | Batches of 16 KiB to 2 MiB travel as Zstandard frames, which are 2.3 times smaller for the reference workload. `disable_compression` turns that off |
+| Window | A mirror may have twice its link's measured bandwidth-delay product in flight: at least 8 MiB and at most 64 MiB, before compression |
+
+For executors that are behind another home's log, a replica holds the slices of up to 32 MiB of batches each, so that it reads each batch only once.
+
+### Large records
+
+A node's logs share one event loop, and copying a large record delays its heartbeats. On receiving a
+message of 4 MiB or more, a leader tells its followers to allow 40 ms of silence for each MiB. If it
+fails during that time, it is replaced up to 3 s later than usual.

@@ -45,3 +45,39 @@ measures no delay before its clock is usable, and a step discards the earlier de
 The first check for a log that is held back was wrong: it took batches committed just before a crash of
 the region for new ones. It now compares only with a check at which the commit index was known.
 Nodes that use their own clock were caught in 10 of 10 seeds.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Clocks
+
+Clocks never affect which results are correct. Every node runs on the median of its region's three zone
+clocks: seals, era start times, cross-border positions, expiries and `now()` all come from it. One zone's
+clocks may be wrong by any amount, ahead or behind, and may step at any time.
+
+| Clocks that a node hears | It uses |
+|---|---|
+| All three zones | The median |
+| Fewer, while it runs | Its monotonic clock from the last median on, kept between the two clocks if it hears two |
+| Two that agree within 100 ms, at its start | Its own |
+| One, or two that disagree, at its start | The corrected clock of any running node, in any region |
+| Two that disagree, and no such node for 1 s | The earlier one, until a third replies |
+| Only its own, since its start | Its own. It seals nothing, and answers no client |
+
+Corrections of up to 100 ms are made gradually, at a tenth of the elapsed time. Larger ones are steps.
+`domicile_clock_error_seconds` is how far the machine's clock is ahead of the median, and the node logs
+a warning each minute from 250 ms on.
+
+If a region's median is over 1 s from a time on which a majority of the regions agree, its nodes use that time instead, and keep it during a cut.
+A region whose nodes all start waits up to 2 s for the others' clocks. A running node waits as long before it follows a step of its median by over 1 s.
+
+Without such a majority, as in a cluster of two regions, two zones whose clocks are ahead move the logs that their region leads into the future. Those seals then advance
+by a microsecond a batch until the time has caught up. While two homes are over 3.5 s apart, their common writes get 55R01, and `domicile status` names them.
+
+To test with wrong clocks, set `DOMICILE_CLOCK_OFFSETS` for the nodes. `@30s` applies an offset from 30 s
+after the node's start.
+
+```sh
+DOMICILE_CLOCK_OFFSETS='eu-a-1=1h,us-b-1=-5s@30s' domicile dev up --dir /tmp/skewed --regions eu,us
+```

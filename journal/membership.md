@@ -96,3 +96,51 @@ average of 60 to 140, as p99 in ms. No operation failed.
 | `replace` | 4.4 to 4.9 s | 47, 38, 51 | 23, 19, 25 | 289, 295, 332 |
 
 Other load on the machine causes much of that variation. Adding a node that took 2.1 million rows lasted 14 s there, without client load.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Erasure
+
+Personal values move only within their region. A node deletes the files of a virtual node as soon as it learns of the move. Until it has reported
+that, no erasure of the region gets its `purged_at`, and `pending_nodes` in `domicile.erasures` names the node. If it will never
+return, destroy its disk and run `domicile member remove OLD --disk-destroyed`.
+
+Erasures do not wait for a dead node whose keys were destroyed before the move, as they normally are before a rebuild. Its disk still has other
+nodes' keys. So until it returns or is declared destroyed, no key that its region holds can be destroyed.
+
+### How it works
+
+A region's placement (`server/membership/placement.go`) lists its members, and the host and *incarnation* of each virtual node. It is one row
+in the region's own log, changed by compare-and-swap. Rows, positions and results do not depend on it. Each node keeps the newest placement of every
+region in the file `membership`, and asks the other zones if that is corrupt.
+
+To the logs and shards a move is a lost disk. The one difference is that the old incarnation may still run.
+Each connection carries the sender's placements (`net/transport/routes.go`) ahead of later messages, so a node that has heard anything of the
+new incarnation, even indirectly, neither sends to the old one nor accepts its messages. A region accepts its own placement only from its own nodes.
+
+A starting node first asks the other zones and another region for their placements, for at most 1 s. If only the other region knows of a move, the node logs a
+warning, and opens no HTTP or SQL port until a node of its own region has sent it that placement.
+
+### Limits
+
+- Virtual nodes cannot be split or merged, and regions and zones cannot be added or removed.
+- A move copies from another zone, not from the old node, and all virtual nodes of one change move at once. The copy has no rate limit.
+  Latency during the copy of millions of rows has not been measured.
+- A node divides `memory_mib` among its virtual nodes as each starts. After gaining one it can exceed the setting, and after losing one it uses less, until its restart.
+- `/metrics` and `/healthz` describe a node's oldest virtual node, which runs its gateway. `/readyz`, `/digests` and the
+  metrics of erasures, log replicas, retention and damaged data cover all. The console lists the
+  others as `NODE/ID`, and omits spares.
+- A node with an old disk may have forgotten a move. Its log replicas wait for a proof, and so form no quorum with
+  the superseded incarnation.
+
+### Tests
+
+| Command | Covers |
+|---|---|
+| `go test ./internal/test/e2e -run 'AddingReplacing\|RebuildsADead'` | Changes under load; a rebuild in a cut-off region, with its purge |
+| `go test ./internal/server/membership` | Simultaneous changes in five regions; a start with an old placement |
+| `domicile check --faults add-node,replace-node --virtual-nodes-per-zone 2` | Every promise, with restarts during the changes |
+| `go test ./internal/test/sim -run Move -move-seeds 40` | Moves while the old incarnation serves clients. The fencing is a model of the transport's |
+| `scripts/measure-membership bin/domicile` | Latency during each change. [The journal](membership.md#latency-during-changes) has runs on an overloaded machine |

@@ -88,3 +88,70 @@ Above the frontier, decoded and large records were bounded only by a count of 20
 | **Or the lowest distributed one is committed, not quarantined, and below every undecided one** | Chosen. The zone's lowest unfinished transaction then needs no paused batch |
 
 One transaction counts for at most an eighth of the limit, or a single bulk write would stop its home.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Memory
+
+| Use | Bound | At the bound |
+|---|---|---|
+| Sorts, hash tables, results, cursors, arguments and uncommitted writes of all sessions | 50%, at least 512 MiB. The last sixteenth is only for small statements | The statement that asks for more gets 53200. One that holds less than 64 KiB never does |
+| Prepared statements | The same budget, by an estimate. A plan that connections share counts once | `Parse` gets 53200, except for a connection's first 64 KiB of statements |
+| Parsing a long query string, and the statements above 4 KiB of an open block | The same budget. Parsing takes 400 bytes for each token, so 512 MiB suffice for about 1,200,000 | 53200 |
+| Compiling the logged statements that need over 8 MiB | 128 MiB outside `memory_mib`, or one larger statement | Their replay waits |
+| Deferred calls, and the steps of a backfill | The same budget | The work waits for memory. If it needs over half of the budget by itself, it fails with 53200 |
+| Row cache | 40%, less what sessions and large inputs hold, down to 10%. The homes divide it by their recent insertions | Rows are evicted |
+| Superseded rows of `global` tables and the catalog, plus 4 KiB for each global write, and up to 2.5 KiB for each of its rows and index entries that is not adjacent to the previous one | A quarter of the row cache, at least 64 MiB | From half of it, snapshots of earlier eras may get 72000. While a region is cut off none can be dropped, so at the bound DDL and global writes get 53200 |
+| Writes since the last checkpoint | A third of the row cache, at least 32 MiB | A checkpoint starts at three quarters. At the bound the node executes nothing until it has started |
+| Inputs above 1 MiB that are exchanged in a zone | 64 MiB, plus one transaction. Those that only one lagging replica needs count apart, up to 256 MiB | Later transactions with such inputs wait, as do the readers of their writes |
+| Unfinished transactions of a home whose batches are 250 ms ahead of a backlog that they need, or 1 s ahead of their execution | An eighth of the next bound, or 1/128 of it if the batches are over 500 ms old | Further batches wait in memory, and beyond 2 MiB on disk. If nothing finishes for 250 ms, the bound rises by 2 MiB |
+| Sequenced transactions of one home that wait for a long one, or for another node | A sixteenth of the row cache, at least 64 MiB or eight transactions. As much again for those above the home's frontier | The node pauses that home's log, and the backlog waits on disk. Waits for another region pause nothing: the quarantine bounds those |
+
+### What a write may read
+
+Every zone replays a write, so the rows in its footprint are limited. A row that is scanned and also written counts twice.
+
+| Transaction | Rows in scanned ranges | Data | Of that, read or written by key |
+|---|---|---|---|
+| Within one partition, or in a cluster with one virtual node in every zone | 1,000,000 | 1 GiB | 256 MiB |
+| Any other | 1,000,000 | 128 MiB | 128 MiB |
+| An erasure, apart from swept rows | 1,000,000 | No limit | No limit |
+
+The rows that an erasure rewrites do not count toward the 64 MiB that a transaction may write. They may take a third of the sessions' memory (53200).
+Above either limit, the erasure commits without rewriting them, and each node then *sweeps* its rows in the background. Reads and writes of those rows wait for the sweep, as does `purged_at`.
+
+These rows are not swept. If they exceed a limit, first set the personal columns of some of them to NULL:
+
+- those of an erasure in an `EXCEPTION` block, or after a savepoint, even a released one
+
+An interactive transaction also needs the memory for one copy of all rows before its `COMMIT`, so send a large erasure as a transaction of its own.
+
+The gateway returns 54000 before it sequences a transaction above a limit. If the rows grow past it afterwards, every replica
+aborts the transaction, and the client gets the same error. A node streams the ranges that it stores, and pulls those of other nodes in chunks of 1 MiB.
+
+### Personal values of a write
+
+A home stores a personal value once for each row that holds it, and again with each version of the row. So the rows that a transaction writes may
+hold 64 MiB of personal values in each home (54000), whether or not it changes them. Branches that a cross-border transaction or a retry does not take count too.
+Stored values are not counted if only one written row has any. Among up to four such rows, neither are those of the only one in another home.
+
+Only the home knows the sizes, so it measures a record from abroad before its log gets it. Such a record may write 200,000 personal values (54000).
+
+### Limits
+
+- Personal values do not count toward what a write may read, since other regions do not know their sizes.
+- A long global transaction, or a record of about a million keys, can delay all homes on a node by a second or more.
+- A node with less memory than the gateway of a transaction must still replay it.
+
+### Measurements
+
+`go test ./internal/test/e2e -run TestHeavyStatements -v -heavy-mib 1024 -heavy-count 15 -heavy-seed N` runs four sessions of wide rows, long ranges, loops and costly
+functions on two regions with `memory_mib` 1,024. On a shared 32-core machine, of 60 transactions:
+
+| Nodes in a zone | Seed | Committed | 54000 | 53200 | 55R01 | Highest resident size of a node |
+|---|---|---|---|---|---|---|
+| 1 | 1 | 51 | 5 | 3 | 1 | 1,337 MiB |
+| 1 | 2 | 45 | 8 | 5 | 2 | 1,324 MiB |
+| 3 | 1 | 47 | 10 | 3 | 0 | 1,277 MiB |

@@ -28,3 +28,49 @@ already keeps one. So the plots start empty.
 
 A wrong first design: the table of regions counted `ready` nodes, which is 0 of 3 everywhere as soon as any region is cut off. It now counts
 those that serve their own region.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### The console
+
+The node asks all others over the peer links, so the browser needs to reach only that one. A node that gives no answer in
+2 s is `unreachable`. During a cut, open a node on each side to see both.
+
+Each cell of *Links* is the worst among the nodes of the row's region. The plots start when the page is opened, and keep
+5 minutes. They show the requests that succeeded. The statements of an open transaction count as reads, and its `COMMIT` as a write if it wrote.
+A dotted line lacks the requests of some node. A table stops updating while you have text selected in it.
+
+*Top statements* sums the 16 that each gateway reports, so a figure may be too low for a statement that is not among them everywhere.
+Finding slow statements explains the texts and *Contended tables*. Any node shows those of all regions.
+
+A *warning* does not make the cluster unhealthy:
+
+| Warning | Shown |
+|---|---|
+| A link is cut | While two regions reach each other only through a third |
+| Erasures cannot be counted | While no node of their region answers |
+| An erasure missed the purge deadline | For 24 hours, unless the nodes that saw it restart. `domicile.erasures` keeps the times |
+| Transactions fail | Only in the console, while one SQLSTATE ends 20% of a region's transactions, and at least two a second |
+
+### Stages
+
+| Serial `stage` | Work |
+|---|---|
+| `client_poller` | Polling all sockets, and reading those of clients |
+| `log_pass` | Sealing and replicating batches, for all logs and mirrors of the node, and all other work on batches under 32 KiB |
+| `log_validation`, `log_slicing`, `log_compression` | That work on larger batches. Each is the home that has been the busiest since the start |
+| `log_write` | Writing and syncing the write-ahead log. A busy one groups more into each sync, so it raises latency before it limits throughput |
+| `log_consumer` | Routing slices, running the transactions that span homes or nodes, and the engines' short turns |
+| `home_engine` | The other turns of one home |
+| `checkpoint` | Building and writing checkpoints |
+| `peer_send`, `peer_receive` | Writing to one peer, and handling its messages. Each is the link that has been the busiest since the start |
+
+| Request `stage` | Waits for |
+|---|---|
+| `read_index` | A round to the log replicas |
+| `row_read` | Another node's rows or results, or the execution of earlier writes |
+| `local_commit`, `cross_border_commit`, `global_commit` | The outcome of a submitted record |
+| `contention` | Another transaction, such as one that has reserved the rows |
+| `backoff` | The end of a pause: for admission, a lagging home or `pg_sleep` |

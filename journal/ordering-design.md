@@ -34,3 +34,25 @@ The model hides replay's price, since its CPU is free: all 18 zones execute ever
 | What do shards exchange for a bounded add? | The row with its lowest and highest possible value. Each writer then decides alike | Exchanging the guard's outcome needs the owner to evaluate part of a program that it may lack the inputs for |
 | What does a checkpoint wait for? | Nothing. Pending transactions and unacknowledged inputs are part of it | A checkpoint at a position below everything pending would stop for as long as a cut lasts |
 | How are messages encoded? | A small codec that decodes in place | Protocol buffers allocate for each field of a record, which is decoded 18 times. This was reasoned and not measured |
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Positions and eras
+
+A position (`base/txn/position.go`) is `(era, time, tie-break)`, compared in that order. It is the one
+global order, and a session token is a position.
+
+A region's log has one or more partitions, each a Raft group over the three zones. The leader gathers records
+into a batch and *seals* (`log/sequencer/schedule.go`) it with its clock: no later batch will hold a
+record at or below that seal. It seals every 5 to 10 ms when busy, and every 10 to 50 ms when idle, because an empty batch
+tells the other regions that nothing happened. A home's *frontier* is the lowest seal of its partitions.
+The log of home `world` works the same way, in one group that spans the regions.
+That group and the global log have a voter in every zone, so they survive the loss of one zone in each region.
+
+Each batch of the global log (`exec/globallog/history.go`) opens an *era*. The catalog and the `global`
+tables are constant within an era and every node holds them, so reading them needs no coordination. An era is
+scheduled far enough ahead for all regions to enter it together. A cut-off region stays in its old era, so
+its transactions sort before the global writes that it has not seen. Start times ascend with the eras, so a node ignores
+a higher era with an earlier start than its newest: a recovery has given that era up.

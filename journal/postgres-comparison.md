@@ -25,3 +25,38 @@ then fill with its waiters. Halving the delay and lowering the rate did not end 
 on a loaded machine, where `READ COMMITTED` took 4,205 µs against 3,195 with 4,000.
 
 Domicile's CPU rose only from 12.1 to 13.4 cores between the two rates, so most of it is a fixed cost at these rates.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### PostgreSQL
+
+`--postgres` loads `postgres_shim.sql` (`tools/workload/postgres_shim.sql`) first and fits the pools to
+`max_connections`. All gateways must be one database; for one primary per region, run one bench per region.
+`--postmaster-pid` measures those processes and their children, so list the standbys too.
+
+```sh
+domicile bench --postgres --gateway eu=postgres://postgres@127.0.0.1:5432/rides \
+    --isolation read-committed --postmaster-pid "$(head -1 "$PGDATA/postmaster.pid")" --rate 5000
+```
+
+### Side by side
+
+```sh
+scripts/compare-postgres --rate 5000 --riders 100000 --duration 60
+```
+
+This runs the reference workload without cross-border transactions on Domicile, and then on PostgreSQL as `SERIALIZABLE` and as
+`READ COMMITTED`. It prints the server CPU time for a transaction and its reads, and the ratio to the faster level. It fails if an
+invariant does, and marks a row whose copies fall behind. A row below the offered rate still pays for nearly all reads, so its figure is
+too high: lower `--rate`. `--postgres-bin` is the directory of `initdb`, by default Debian's newest.
+
+| Subject | PostgreSQL's side |
+|---|---|
+| Copies | Each region has a primary and 17 standbys, 108 servers in all, with every process counted. A commit waits for the primary and one of two standbys. `--regions` with fewer regions gives both systems three copies for each |
+| Durability | `fsync` and `synchronous_commit` are on |
+| Group commit | `commit_delay` is 4,000 µs, close to Domicile's interval between batches. `--commit-delay` changes it |
+| Reads | Go to the primary, since Domicile's are fresh |
+| In its favor | Its links have no delay, its data fits in `shared_buffers`, and no checkpoint falls into the run. Domicile takes one every 10 s |
+| Space | About 0.1 GB of disk for each 1,000 riders, and 8 GB besides |

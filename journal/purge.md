@@ -95,3 +95,70 @@ buckets it owns. An erasure that it has not checkpointed stays, because the node
 That last sentence was a wrong guess. Each log write stores the commit index, so the node does replay its tail, and a test of an erasure after the checkpoint passed unchanged.
 What failed was the condition that execution has stopped: one transaction that waited for a certificate or for another node's rows disabled the whole scrub. The checkpoint
 already lists the values that its pending transactions may store, so the scrub now keeps those, and runs at any checkpoint.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### The deadline
+
+Set `purge_deadline_s` in the cluster file (default 300, at least 10), or `--purge-deadline` of `domicile dev up`. It bounds these intervals:
+
+| Interval | Share of the deadline | Default |
+|---|---|---|
+| Between checkpoints, whatever `checkpoint_interval_ms` says | At most 1/10 | 10 s |
+| Between log segments | 1/20, at most 10 s | 10 s |
+| For which logs keep personal sections for a node that is down, whatever `log_retention_s` says | 2/5 | 2 minutes |
+| After which an absent node's key is destroyed | 3/5 | 3 minutes |
+
+### Where values are, and how they leave
+
+| Location | Removal |
+|---|---|
+| `personal/` | The values of one row are in one slot of a file (`storage/personal/slotfile.go`), and are never copied. The checkpoint that replaces the row overwrites the slot with zeros. A start zeroes every unused slot, which completes an interrupted purge |
+| `personal-log/` | A file is deleted once its entries are checkpointed (`log/logserver/purge.go`). One that must stay longer is rewritten (`exec/purge/scrub.go`) without its dead values. The public sections stay for as long as another region needs them |
+| `personal-log.corrupt-*` | Deleted once the node has the home's log again |
+| A snapshot in transit | It has no files of its own. The receiver writes chunks as checkpoints, and the source sends changed rows again |
+| Memory | Old versions, open transactions and portals last 60 s. The row cache then zeroes (`exec/shard/versionlog/scrub.go`) their values. Log caches drop an entry with its personal section |
+
+An erasure writes 512 bytes for a subject with five rows, in at most one 4 KiB page for each row, with 100,000 subjects as with
+1,000,000. Its rows are also rewritten like any update. To measure it: `go test ./internal/storage -run '^$' -bench Purge`.
+
+### During faults
+
+| Fault | Purge |
+|---|---|
+| A node or zone is down | The other nodes purge after 2 minutes, and destroy its key after 3. Until then `pending_nodes` names it, and `purged_at` stays NULL |
+| Two zones, or two replicas of some rows, are down | The logs keep the live values, as their second copy. The running nodes remove the others after about 3 minutes |
+| It returns after more than 2 minutes | It refuses clients with 57P03, and fails `/healthz`, until it has caught up, checkpointed, and deleted or rewritten its old personal log files |
+| A node is isolated, or restarts without a quorum | It is treated like one that is down. While it has its key, it replays the part of its log that it knows to be committed, and removes the values that are erased there. For the rows of a node that it cannot reach, it relies on that node's earlier reports (`exec/purge/write_history.go`) |
+| The region is cut off | Unaffected |
+| A cross-border transaction is in doubt | Unaffected, except for the values that it may still store: its own, and those that it reads from a subject that it writes. An erasure of that subject gets 55P03, or 40003 in about the first second. It then runs at the heal, and is not listed before |
+| A transaction or portal is open | Unaffected. It gets 40001 if it reads an erased value, or at `COMMIT` if it has returned one and stores personal values |
+| A running write has read the value | `purged_at` waits until the write has ended and its record is purged, since that may hold a copy. While such a record is in doubt, the nodes remove what it has derived from erased values. If it has returned one to its client, it cannot commit, and they remove all of its values. If it has other values, no erasure between its first read and its position is reported as purged |
+
+### Limits
+
+- A node that never returns keeps `purged_at` NULL unless its key is destroyed. Destroy its disk, and start it with an empty one or remove it.
+- While two replicas of some rows are down, each node with a log replica scans the home's personal tables every 30 s. If a transaction is in doubt on them, their owners scan their checkpoints of the home instead.
+- A node with a log replica keeps its zone's reports in at most 2% of its memory, and in `log/write-reports`. They start after the last lost report or restart of their sender. In the buckets of a transaction in doubt, they end at the oldest such transaction. For other records, its log keeps the erased values of rows of which it reaches no replica.
+- Reads, copies and backups take a value that a zone has lost from another zone, until the zone has copied it. If no zone has it, its use and every backup fail with XX001, which names the row or the index, and `domicile.resolve(domicile.ref(column))` is NULL.
+- A value that a client read earlier and sends in a later transaction is new data.
+- A write that copies a value from a node more than 500 ms behind its log may not delay `purged_at`. Its record aborts, and is purged within the deadline from then.
+
+### Erasure
+
+```sql
+CALL domicile.erase('riders', 'eu', 1);
+```
+
+Once it returns, no statement that starts later returns an erased value, in any read mode. An older
+interactive transaction that reads or compares one, or a value that it derived from one, gets 40001. The bytes are then purged from the files.
+
+| Case | Result |
+|---|---|
+| The transaction touches a row of another home | 0A000. An interactive transaction gets it only at `COMMIT` |
+| The subject has a row with a `NOT NULL` personal column | It is set to NULL as well, unlike in PostgreSQL. `CREATE TABLE` warns of such a column |
+| A table was dropped or truncated, or lost a personal column, before the erasure | An older transaction that reads its personal values gets 40001 |
+| A concurrent write transaction returns an erased value, and one of its later statements fails | Its client may get that error in place of the first statement's result |
+| A value was passed to `domicile.disclose` | A copy in a shared column, or in the result of an open cursor, stays |

@@ -95,3 +95,94 @@ batches on which the first plan had relied. A node now syncs its spools when it 
 - A dry run takes 1.5 s, because the plan waits for the quorums to be stable. The command returns only when every node has caught up.
 - A checkpoint has one more seal.
 - Log format 4, for the end time in a freeze entry. A repair has two message kinds of its own, because a subscription serves only committed batches.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### What the command does
+
+A log or mirror is *intact* if every quorum has a replica that answers and votes. Otherwise it is *damaged*, and so is its region. The
+command decides once for all of them, before any resumes. Intact regions keep committing throughout.
+
+| Step | Effect |
+|---|---|
+| Plan | It reads the nodes' reports and the headers of recent records, but no keys or rows. Any refusal comes here |
+| Exclude | Each damaged region gets a new generation. Its silent nodes are *abandoned*: on their old disks they exit, and keep their files. The command then plans again, and stops if that plan loses more |
+| Extend | Each damaged log takes back the later batches of any mirror or spool. Empty batches stand in for lost ones that a surviving node has counted, and for lost eras of the global log |
+| Restore promises | Each damaged mirror stores the end of its log and the newest freeze. It reports to no fence before it has reached that end again |
+| Resume | The damaged logs and mirrors elect leaders. A region without a usable checkpoint then copies the rows of another |
+| Verify | It waits for `/readyz` of every node that answers, and compares their digests beyond the ends of all logs. It fails after a minute in which no node copies or replays anything |
+
+If nothing is damaged, the command only verifies.
+
+An abandoned node learns of the new generation from any node that has it. Two abandoned zones that start on their old disks, and reach no such node, still form a
+quorum. They then answer clients from the old rows, and their commits are lost.
+
+### Refusals
+
+No flag overrides these. Start the missing nodes. If their disks are lost, restore a backup into a new cluster, or export the surviving rows with `domicile salvage`.
+
+| The plan says | Reason |
+|---|---|
+| A region does not answer with two intact zones | It may hold later batches. If it has lost its disks too, name it in the same command |
+| A node of another region may have later batches | It is silent, and has a replica of a damaged cross-region log, or its region's mirror is still behind after an earlier recovery. Naming its region abandons it |
+| A replica still has a leader, or has a quorum but no leader | Its log may still change. The command waits 15 s for that to end |
+| A node has executed batches that no log has | Its rows match no position of the logs. That includes a node that executed a transaction on inputs from such a node, so stop all listed nodes before you start one. If another zone or an intact region can replace them, the plan says which files to move away. A replica that is still replaying, or needs inputs that the remaining nodes have discarded, replaces nothing. If no checkpoint has those batches yet, it says to kill the node |
+| No running node has a usable checkpoint | No other region can send the rows |
+| A region lacks batches that a log has dropped | The lost zones had the only checkpoints with those batches |
+| A log has rows that were written after a lost global transaction | That may have changed the schema. The rows would then appear in the next table or column that is created |
+| A schema change may drop rows or columns whose copies are lost | The global log publishes it, as with `ADD PRIMARY KEY`, but a log with its work ends earlier. Resuming would delete the originals |
+| The global log has lost a change of the view | A surviving record or mirror depends on that view, so the regions could not settle their transactions |
+
+If a node of a region that the command does not name is still starting after a minute, as when it waits for its key, it counts as one that does not answer.
+The command also refuses while nodes with different cluster IDs answer.
+
+### After lost commits
+
+With one damaged region among several, no other region has read a lost commit, and no cross-border transaction is in doubt. Otherwise a log and a mirror of it can lose the same batches.
+A surviving transaction is then *in doubt* if it is cross-border and lies beyond that log's end, or if the global log has lost its era or may have lost its fence.
+The replay aborts it or runs it again, alike in all regions, so its result may change. A transaction that a surviving seal or fence has aborted is not in doubt.
+
+A later write set is installed without running its statements, so it keeps whatever it derived from the earlier result, such as one half of a transfer.
+The plan lists each transaction to which that may apply, with its ID, homes and time, and the command then needs `--accept-fork`:
+
+```
+These transactions may remain partly applied, alike in all regions. After a recovery, check their rows and the later commits that read them:
+  0007a81f3c5e90d2b644 in eu, us at 2027-01-08 04:23:02.410332 UTC: commits in us may keep its earlier result
+```
+
+Write sets do not record what they read, so any later write set of a damaged region counts, whatever its rows. So does a cross-border transaction with all its verdicts, in any home. A restored backup has no such
+transactions, but loses the commits of all regions since it was taken.
+
+The plan also lists a schema change that the global log publishes after the end of a log with its work. That can happen with one damaged region
+too. Its index may then lack rows, its new column may lack values, and its constraint may not hold. After `--accept-fork`, drop what it has added and run it again, before the application uses those tables.
+
+### Spools
+
+A cluster of one region has no mirror of its own log. There, once a log replica has been silent for 1 s, or a node of its zone follows another replica, the next node of that zone keeps the batches that it misses in `log/*.spool`, up to `log_retention_mib` or a million batches.
+They come back like those of a mirror.
+
+### A region without a usable checkpoint
+
+If all three replicas of some buckets have a damaged `rows/`, or lose their checkpoints after the logs were truncated, they keep their files and wait.
+So does a node of the last zone that was down until its log had purged personal values that it needs.
+`domicile recover --accept-data-loss` then gives every node of the region the checkpoint of one in another region, without its personal values.
+
+- All nodes of the region must run, and so must one zone of a connected region with as many virtual nodes. Otherwise the command refuses: restore a backup, or export the surviving rows.
+- If logs wait for lost disks, the command resumes them first, and then waits up to a minute for that zone to catch up.
+- The region serves nothing for about 20 s plus the copy, which moves 2 MiB to each node in a round trip. Repeat the command if it is interrupted.
+- Until it has a checkpoint again, other regions can read its rows, but their writes to them time out.
+- Each node takes its personal values from its own `personal/` and all replicas of the region's log, and logs a `lost_value_count`. It copies those from the other zones. Values that no zone has are treated as those of batches from a mirror.
+- With `disable_encryption`, a value needs the files of two zones if its row was already unreadable at the upgrade to format 4, and has changed its key since the last checkpoint. Earlier releases' checksums need the former key.
+- `domicile.transaction_status` no longer knows the earlier transactions.
+
+### Rows without a key
+
+A node whose key was destroyed still has its shared rows. If no region can become the source of a copy, the command continues from those rows, and their personal
+values give XX001. Its plan names each such node.
+Likewise, a node that lacks only purged personal values replays the later commits without them, as in a cluster of one region.
+
+- Every other region must report another number of virtual nodes, or be named in the command and lack a checkpoint in all three zones. A region that is silent or only behind counts as a possible source.
+- Both replicas of the node must run, and hold no personal values.
+- If a log has dropped batches that no region's rows have, the command refuses.

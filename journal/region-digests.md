@@ -18,3 +18,23 @@ because stopping cannot be undone and takes its personal values offline. Without
 
 A sum of writes would have needed a new field in the checkpoint, and upgraded nodes would have started theirs in different eras. Every node holds these rows in memory,
 so their digest is a sum over the rows of an era, which loading a checkpoint recomputes. Both comparisons take it as one more home, and one node stands for its zone.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Diverged replicas
+
+Nodes compare digests of their writes to each home, and of the catalog and the `global` tables. A difference means a bug or faulty hardware. Keep the data directories for analysis.
+
+| The digest of | Differs from | Result |
+|---|---|---|
+| Two zones of a region | A majority of the regions | Within about 10 s the region's nodes exit with `this region has diverged`. No command repairs it: restore a backup |
+| Two zones of a region | Any other region | Nodes and `domicile status` report `the regions have made different writes`, and nodes set `domicile_diverged_homes` |
+
+If no majority of the regions decides a difference, as in a cluster of two, only a home's own region keeps serving it. Within about 10 s, the other regions
+refuse its reads and writes with 55R01, in every read mode. No region serves a differing `world` or differing `global` tables. A node's next checkpoint stores the refusal, and it ends only if a
+majority confirms the region's digest. Nothing can tell which of two regions is wrong, so restore a backup.
+
+The digests cover writes, not stored rows. A write set that a gateway has computed from a wrong row is installed alike in every zone, so no digest shows it. One zone's wrong row of its own home can thus
+replace the correct copies. A wrong copy of a foreign row cannot, unless `DOMICILE_CROSS_BORDER_WRITE_SETS` is set.

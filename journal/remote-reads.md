@@ -97,3 +97,33 @@ With one node a zone the reads are local, so an earlier dry run would only be st
 - The existing end-to-end test of a lagging gateway still passed with the restart removed, so `TestWriteOfALaggingGatewayIsNotSubmittedInItsProvisionalEra` was added.
 - The tester found that the discarded run consumed the idempotency key. If the function no longer wrote in the later era, the next write had no key, and its resend committed twice. The restart now returns the key.
 - The round trip for keys that a write assumed absent stays. Previews already fetch those that follow from the arguments, and the others, such as index entries, depend on the rows.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### A read
+
+A position that is higher than necessary would wait for another region's log. So the
+first home that is read sets it (`frontend/gateway/snapshot.go`), and a later home may force a restart. The
+session's token advances only to the newest version examined and the last DDL below the position, so reading old rows delays no later read.
+
+In mode `fresh` the position is at least the *read index* (`exec/readclient/read_index.go`): a seal that
+covers everything that the region has acknowledged, whichever homes are read. It takes one round trip to the log replicas of two
+zones, which all requests of one batch of sockets share.
+In a zone of more than six nodes, groups of up to eight gateways share the rounds of one delegate (`exec/readclient/delegation.go`).
+Rounds and reads bypass a node that is much slower than its replicas, and a late read is hedged to another zone.
+
+A brief `SELECT` on one partition that is a whole transaction is a *direct read* (`frontend/gateway/direct_read.go`). The gateway encodes
+its arguments, and adds it to the group (`frontend/gateway/read_group.go`) that waits for the same read index. The group then sends one
+message to each owner. The owner (`frontend/forwarding/server.go`) waits until its log has reached the snapshot, runs the statement once, and
+returns `DataRow` messages, which the gateway copies to its client. After an error, at a pending version, or beyond 1,024 steps or 64 KiB, the read is
+declined, and the gateway runs it as a transaction.
+
+A transaction's reads of other nodes' rows share round trips:
+
+| Mechanism | Effect |
+|---|---|
+| Batches (`exec/readclient/batch.go`) | The sessions of one pass of the event loop send one message to each owner |
+| Prefetch (`frontend/gateway/prefetch.go`) | A scan asks all nodes of the zone at once, and an index scan fetches the rows of 64 entries together, or 1,024 in a long scan of a write |
+| Previews (`frontend/gateway/preview.go`) | A fork of the transaction takes unfetched rows to be absent, and lists the reads that follow, which are then fetched together. A wrong preview costs only time |

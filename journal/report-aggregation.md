@@ -41,3 +41,16 @@ The descriptors were only one of the obstacles:
 
 - That one bound on a node's calls would do. Its slots had to expire after a second, or a cut would delay the calls inside the region, and then 56,000 connections queued at the proxy.
 - That the all-to-all messages were the idle cost of a small cluster. Of the 993 messages a second of each of 18 nodes, they are 8. Raft has 374, and its distance probes 223.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Links between nodes
+
+Two nodes share one connection (`net/transport/peer.go`), which is dialed for the first message and closed after 15 to 30 s without any. Its reader is a task of the
+same event loop, and runs before the sessions. So do brief passes of the log server and short turns (`exec/executor/loop_turns.go`) of the executor. The messages that they
+queue for one peer share a write, as do those of the sessions. A message can take a detour (`net/relay/router.go`) around a cut link.
+
+Twice a second, each node reports its oldest snapshot, its checkpoint and its purge to all nodes of its region. From four nodes a zone, those reports go through one
+aggregator (`net/relay/aggregation.go`) in each of the three zones. Any one of them suffices, and the next node replaces one that fails. Each report is delivered at most once, and only within 1.5 s.

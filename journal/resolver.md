@@ -114,3 +114,38 @@ Gateway CPU on 8 cores of a shared machine, with the same commit built without a
 **The reference workload gains nothing measurable, so the budget of 80 µs is not shown.** I expected the second execution to be half of the path. It was 12%, because the first one takes the cache
 misses and the reads. The rest is flat: the dry run 46% (reads 14), the rest of the speculation 13%, submitting 15%, the search for repeated personal values 4%, and the footprint 3%.
 Allocation is 13% across those. A first attempt also no longer copies its accesses, which was not measured alone. What could close the gap is one reused set of buffers for each session.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Write sets
+
+A gateway runs each transaction before it submits it, and also submits the rows that it wrote and what it read. The log's leader checks
+whether anything has written those keys and ranges since. If the logs then hold the transaction's write set, every zone installs that without running SQL.
+Otherwise every zone replays the program. A conflict aborts nothing.
+
+| The record is | If | The log holds | The gateway answers |
+|---|---|---|---|
+| Resolved | It touches only the gateway's home, and no read is stale | The write set | Once the log commits |
+| Repaired | Recent write sets have the newer row of each stale read. The leader runs the program again with those | The new write set and its results | Once the log commits, with those results |
+| Validated (off by default) | It is cross-border, and each of its homes finds no stale read at its position | The program. The batch whose seal passes the position adds a *verdict*, with that home's writes | After the commit rule |
+
+Concurrent bounded adds to one row do not conflict while their sum cannot change a guard or a `CHECK`. Any write to a table conflicts with a
+concurrent scan of several of its partition values. A leader takes a replayed or cross-border record to write all that it declares, with unknown rows.
+It accepts no read from before its leadership or from an earlier era.
+
+Repairs run on four workers, and go at the end of their batch. A batch waits at most 2 ms for them, and has at most 512. The leader validates each one again at its position.
+It repairs no record that has scanned a range, has read over 4 KiB, takes over 2,048 steps, or has a stale row above 1 KiB.
+
+Cross-border transactions are replayed unless their gateway runs with `DOMICILE_CROSS_BORDER_WRITE_SETS=1`. That saves 5 to 10% of a zone's cost, but a region whose copy of a foreign row is
+wrong can then overwrite the correct row in its home, undetected.
+
+These are always replayed:
+
+- Erasures, transactions that fail, and those that touch home `world`.
+- Transactions that read or write more than about 16 MiB (32 KiB of keys and written rows if cross-border), or whose rows take more than 8 times their statements and keys.
+- All transactions of a cluster with more than one log partition for each home.
+
+`domicile bench` reports the share that is not replayed, as `resolved_share` in JSON. With `DOMICILE_VERIFY_WRITE_SETS=1`, a gateway also replays each of
+those records at its position, and stops the node if the outcome differs. `domicile check` sets it.

@@ -41,3 +41,19 @@ These are single 3 s runs of `pgbench`, on one region of nine nodes with 12 core
 
 Selecting 20,000 rows `FOR UPDATE` took 38 ms, and a block of 3,000 locking statements 4.7 s. `SKIP LOCKED` does not scale, probably because all workers that lost one row then ask for the same next one.
 A request with several candidates, of which the table grants the first free ones, is untried.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Row locks
+
+| Subject | Behavior |
+|---|---|
+| Scope | Only rows of the gateway's home are locked. Plain writes and transactions that are sent whole neither take locks nor wait, so they can still give a holder 40001. A transaction that can no longer write, as after a sort on a personal value, takes none either |
+| Cost | One round trip within the region, after the statement has run. A statement that had to wait runs again, as do the earlier ones |
+| Waiting | Waiters are served in order, until `lock_timeout` or `statement_timeout`. The one that would close a cycle gets 40P01. A cycle through an advisory lock ends only at a timeout |
+| `NOWAIT`, `SKIP LOCKED` | 55P03; the locked rows are omitted |
+| Faults | The leader of the region's log holds the locks in memory. When it changes, or is silent for 1.5 s, two transactions may hold one lock. One of them can then get 40001, as without locks |
+| The snapshot stays | In mode `stale`, after any session's DDL, and once the transaction has used a cursor, erased a subject or written a `global` table. A conflict then gives 40001 |
+| Limit | A transaction locks its first 4,096 rows, and selects further ones without a lock |

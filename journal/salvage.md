@@ -37,3 +37,48 @@ that it has finished and another has not. `TestSalvageReplaysTheLogsFromCheckpoi
 ## Cost
 
 On a busy machine, three directories with 400,000 rows of two personal values each took 8 s to export, and 9 s to load. That is one run.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### The files
+
+| File | Contents |
+|---|---|
+| `schema.sql` | Schemas, enums, tables, sequences, and the foreign keys by which rows belong to a data subject through their key prefix |
+| `HOME/load.sql`, `HOME/*.csv` | The rows of one home, in files of up to 50,000 rows or about 4 MiB. Each file is one transaction. `domicile import` reads them too, and can resume |
+| `HOME/*.shared.*.csv`, `HOME/*.personal.sql` | The rows in which a shared value repeats a personal one, which no single transaction may load. `load.sql` sets their personal values afterwards |
+| `HOME/*.import.*.csv` | The rows that `psql` cannot read, such as one with the line `\.` in a text. Load them with `domicile import` |
+| `post-data.sql` | Sequence values, defaults, indexes, the other constraints, routines, views, comments, roles and grants. It continues after an error, which means that outdated rows violate that constraint |
+| `rows.csv` | The key of each row that may be outdated, is an orphan, or lacks a personal value. Such a value is exported as NULL |
+| `transactions.csv` | The logged transactions that are not wholly applied, and the cross-border ones whose outcome the files do not prove |
+
+A column loses `NOT NULL` if it has an erased or missing value. Idempotency keys, `domicile.erasures` and the list of backups are not exported,
+so the new cluster's erasures do not reach the old cluster's backups.
+
+### What it recovers
+
+The command replays the logs of all directories, including their uncommitted ends, from each checkpoint. It skips damaged blocks and log frames, and takes each
+row from any checkpoint that has its current version. If a checkpoint cannot be opened, it reads the single table files.
+
+A row is *outdated* if it may have missed a write, because no file has that batch or that block. It is exported in its last known version, even if it was deleted since.
+A later write set, also that of a cross-border transaction with all its verdicts, makes the row current again. A program or a bounded add that needs an outdated row is not applied, so a transaction may be only partly in the export.
+
+A cross-border transaction that was in doubt at the end of the logs counts as committed if all its logs hold it, and otherwise as aborted.
+
+A schema change may have dropped a table or a column whose copy the files lack, as `ADD PRIMARY KEY` or a copy and swap does. The command then writes two exports, and says so.
+If a home's log ends before that change, the main one has the schema from before it, and `later-schema/` has the newest. If only an outdated checkpoint has missed it, the second one is `earlier-schema/`.
+
+### Several regions
+
+Each export has the shared columns of all homes. To keep the personal values of several regions, run the command in each one, and run each `HOME/load.sql` there,
+through a gateway of that region. Take the other scripts from one export, and run `post-data.sql` last.
+
+`rows/`, `log/` and `membership` hold no personal value, so you may copy those of another region's nodes, and pass them as further data directories. They supply the
+shared data that this region has lost. Exports that have read the same logs agree on every cross-border transaction. Otherwise those of the last moments may be in only one.
+
+### Limits
+
+- The logs from the oldest checkpoint on, and the rows that they write, must fit in memory.
+- The output directory also needs temporary space for an index of the personal values, and for a copy of the rows if some bucket has no intact checkpoint.

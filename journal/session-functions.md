@@ -44,3 +44,36 @@ insert failed, so the seat is taken" must hold at the commit. They stay, with a 
 
 An overlay of buffered writes would turn bounded adds into writes and hide a probe's writes from the
 footprint. An undo log over the existing store has neither fault, and needs no change in the shards.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Settings
+
+`SHOW ALL` lists the settings. A value whose behavior is not implemented, such as `DateStyle = German` or another
+`search_path`, gets 0A000. So do PostgreSQL's other settings and custom ones, such as `app.user_id`. `work_mem`, the planner's costs and
+its common `enable_*` settings are accepted, and have no effect. `IntervalStyle` may be `postgres` or `iso_8601`.
+
+| Statement or function | Behavior |
+|---|---|
+| `SET [LOCAL]`, `RESET [ALL]`, `DEALLOCATE [ALL]`, `CLOSE ALL`, `UNLISTEN` | As in PostgreSQL |
+| `set_config` | Not for `role`, `transaction_read_only` and the `domicile` settings. A new time zone or timeout applies from the client's next request on. An `EXCEPTION` handler does not undo it |
+| `LISTEN`, `NOTIFY`, SQL's `PREPARE` and `EXECUTE`, `LOCK` | 0A000. Prepared statements of the protocol work. As in PostgreSQL, they get 0A000 if DDL changes their result, but the unnamed one omits columns that are added before its first result |
+
+### Advisory locks
+
+`pg_advisory_lock`, `pg_advisory_xact_lock`, their `try` and `shared` forms, `pg_advisory_unlock` and
+`pg_advisory_unlock_all` exclude the sessions of all regions. A session that takes a lock reads everything that
+the previous holder wrote, unless its transaction has already read a row. If that includes DDL, a transaction that has written or set a savepoint gets 40001.
+One whose earlier query of the catalog would now have another result, or whose earlier statement used a changed definition, gets it at its next read.
+
+| Subject | Behavior |
+|---|---|
+| Waiting | Ends at `lock_timeout` or `statement_timeout`. Waiters are not queued. After about 1 s, one session of a deadlock gets 40P01 |
+| Unlocking | Takes effect when the request ends, so after the commit of statements that were sent together. Before a wait it takes effect at once, unless the lock is from an earlier request and the transaction is not interactive and has read a row |
+| Unlocking after `setval` | The next holder sees the `setval`. So a transaction that is sent whole and has read a row keeps the lock during `pg_sleep`, and starts again after a wait for another lock, which skips the values that it has drawn. One with DDL may keep the lock until it ends |
+| The connection closes | Its locks are released at once |
+| A write gets 40003 | The session's locks pass to no other session until its outcome is known, or they expire |
+| `ROLLBACK TO` | Keeps a transaction's locks until it ends |
+| Limit | 1,024 locks a session (54000) |

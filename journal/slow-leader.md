@@ -119,3 +119,23 @@ showed a rise, so the estimate never recovered. A sample of a follower now count
 | 500026 | Two regions learned an era 92 ms apart, one of them by the probe of its own voter, which runs every 50 ms | The homes still wait 270 ms, and the gateways 150 ms instead of 200 |
 
 An era that arrives less than a one-way delay *before* its start is not postponed, and by the code can still cost a retry.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Slow nodes
+
+Each replica measures its round trip to a quorum every 200 ms, or every 400 ms in a cross-region group (its followers every 1.2 s, from four regions up). A leader
+hands over to a peer if for five measurements in a row it takes more than twice as long as that peer, plus 25 ms
+(50 ms across regions). A measurement whose replies are overdue counts. So a node, zone or region with slow links delays the others for 1 to 4 s, and then only its own
+clients. A replica hands over at most once in 20 s. With two regions, the global log's intervals are twice as long.
+A successor whose log is too short to win names the replica with the longest one.
+
+A leader of three replicas also hands over if it often stalls.
+Any leader hands over once one write to its disk has taken 2 s, plus 40 ms for each MiB, if the disks of a majority are working.
+A regional leader that hears no quorum for 800 ms stops sending, so one that only sends is replaced within 1.3 s.
+A leader of a cross-region log hands over once neither other zone of its region has answered for 2 s.
+
+A leader of the global log appends nothing from the first such measurement on, or while most replies are overdue, because it would schedule eras by its own round trip.
+Global writes and view changes wait for the handover. Each era that was opened just before, and so commits after its start, begins 270 ms after it arrives.

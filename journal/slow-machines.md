@@ -88,3 +88,75 @@ Between 0.5 and 1.5% of the messages were hedged.
 - Asking all three zones for the read index while any replica is avoided. Two followers then often answer first, and their bound waits for the next commit.
 - That probes or hedges doubled the healthy read p99, as four of those five pairs suggested. One run that switched both on and off every 2 s had a median p99 of 13 ms
   in each state, over 28 seconds each.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Finding the slow node
+
+A long wait does not show that a node is slow, because a read may wait for a pending row, or all machines may be busy. So a wait only
+starts a round of *probes*: one empty read for the awaited node, and one for each of its two replicas. A node answers once it has executed its
+home's log to within 20 ms of the newest read index. A probe therefore measures the process, its links and its executor's lag.
+
+| Step | Rule |
+|---|---|
+| Suspicion | A read or a read index takes 10 ms, a busy log is silent for 30 ms, or the inputs of a replayed transaction are overdue |
+| Verdict | A node is late if its probe takes more than twice as long as the last eight of its replicas, plus 10 ms. A load that slows all three makes none late |
+| Avoidance | Each late probe adds 100 to 500 ms for which the node is avoided, up to 10 s. It is probed every 30 ms meanwhile. Only the slowest of three replicas is avoided |
+| Failure | A node that leaves a read unanswered for 500 ms is avoided until it answers a probe, whatever its replicas do |
+
+Each node decides for itself, and reports its count as `domicile_avoided_peers`.
+
+| Work | While a node is avoided |
+|---|---|
+| Forwarded statements, row fetches and reconnaissance | They go to the replica with the lower recent latency. Unanswered requests are resent there |
+| Read indexes | A round asks the leader and the other follower, and bypasses a slow delegate. It asks all three zones while one has been silent for 10 ms |
+| Log subscriptions | The executor follows another zone's replica |
+| Replay inputs | Both replicas send them, and the first to arrive is used |
+
+### Hedged reads
+
+A message of reads that is unanswered after 1.5 times the recent p95, and at least 3 ms, is sent again to a replica in another zone. The first answer wins.
+The bytes are the same and stay in the region, so the snapshot, the erasure barrier and residency are unchanged.
+At most one message in 32 is hedged. A node hedges nothing while its own scheduling delay exceeds 3 ms, its median message takes over 10 ms, or it is congested.
+
+### Slow and dead leaders
+
+Each follower of a regional log or mirror compares the tail of its round trips to the leader with that to the other follower. The tail is the third
+highest of 16 samples, which are 200 ms apart. If both followers find the leader's more than twice as long plus 10 ms, it hands over.
+A replica that has handed over does not take over in this way for 20 s, so leadership does not cycle if leading is what makes a node slow.
+Logs has the other reasons for a handover.
+
+When a leader dies, writes wait about 180 ms for an election. That is 330 ms if its last 100 messages had a gap of 40 ms, as on an idle or overloaded machine. Reads usually do not wait: after 10 ms of silence, the two followers commit the batches that both have synced.
+
+### Limits
+
+- If the leader dies after only one follower has got its last batch, `fresh` reads wait for the election too.
+- The writes that waited for an election commit in one burst. At two thirds of the peak, that second's read p99 was 33 to 56 ms in five runs of six, on 12 shared cores.
+- The clients of the slow node itself are slow or refused. Their load balancer has to move them.
+- A node whose disk reads are slow passes its probes, so only hedging helps the reads that miss its cache.
+- A leader that is far shorter of CPU time than its followers hands over too. Its successor replays the first transactions instead of logging their write sets.
+
+### Measuring
+
+`scripts/measure-slow-node` loads one region of nine nodes, and injects each fault into the log's leader, a follower and a node without a log. It prints
+the p99 and the errors of the other eight gateways. `go test ./internal/test/sim -run SetsThePace -v` does the same in simulated time.
+
+```sh
+scripts/measure-slow-node ./domicile --rate 15000 --healthy-seconds 4 --fault-seconds 9 --faults slow kill --roles leader
+```
+
+These are three alternating runs of that command on a 32-core EPYC VM. A slow node is stopped for 80 ms of every 100.
+
+| The leader is | Figure | `74db538` | `d461fa0` |
+|---|---|---|---|
+| Healthy | Read p99, ms | 43; 15; 94 | 12; 15; 13 |
+| | Write p99, ms | 83; 35; 131 | 24; 30; 26 |
+| Slow, from 5 s on | Read p99, ms | 5,313; 4,812; 5,751 | 13; 14; 20 |
+| | Write p99, ms | 2,179; 2,095; 2,313 | 27; 29; 37 |
+| Slow | Refused calls | 357,000; 330,000; 387,000 | None |
+| Killed, in the worst second | Read p99, ms | 421; 339; 367 | 24; 72; 27 |
+| | Write p99, ms | 705; 733; 748 | 211; 224; 211 |
+
+The host withheld over 50 CPU seconds in the first and third runs of `74db538`, and in the second of `d461fa0`.

@@ -34,3 +34,41 @@ The zone does not degrade gradually. At 400,000, `Executor.Tick` is 38% of the p
 
 All these runs lacked CPU, and the leader changed in at least one. So they show neither the log's ceiling nor that of the mirror window. In the first, the leader's pass was 43% of its profile
 (receiving submissions 12%, resolving 10%, slicing 9%), and reading peers' frames 27%.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Stages
+
+Two benchmarks predict a large cluster on one machine. Each node is a process with the production code of its stage, real files and TCP, but without TLS or
+file encryption. Both report each serial stage and the bottleneck, and exit 1 if their result is wrong.
+
+```sh
+bin/domicile bench zone --rate 400000   # one zone of six nodes applies the logs of all six homes
+bin/domicile bench log --rate 250000    # one log with five mirrors, 300 ms away
+```
+
+| Flag | Default | Meaning |
+|---|---|---|
+| `--duration` | 10s | The measured window. A phase that takes over 10 minutes fails |
+| `--riders` | 2,000,000 | Of all regions. They have no finished trips. With too few, conflicts rise and trips lack drivers |
+| `--nodes-per-zone`, `--memory-mib` | 6, 8192 | The measured region's nodes, and each one's memory |
+| `--cross-border-write-sets` | off | Generates the input with validated records |
+| `--input-dir D` | | Keeps the generated input, for later runs with the same options. Delete it when the sequencer or a format changes |
+| `--data-dir D` | the system's | Holds the nodes' temporary files |
+| `--profile-dir D`, `--json` | | Each node's CPU profile of the window; the report as JSON |
+
+The input is the `full` mix without erasures and global writes. A simulation (`tools/stagebench/simulation.go`) generates it first: it dry-runs each transaction
+on rows that are 10 to 20 ms old, and the production sequencer decides which are resolved, repaired or validated. It does not model reads of pending writes, which would add a few replays.
+The defaults take minutes to generate, and about 16 GiB of memory.
+
+| | `zone` | `log` |
+|---|---|---|
+| Runs | The executors and storage of one zone of `in`, and the slicing of batches. Each home's batches arrive after its wide-area delay | The log servers of `in`, and of three nodes in each other region. The other 12 nodes of `in` submit records, and every node subscribes |
+| Omits | Raft, the write-ahead log, reads, and the other zones, so no replica supplies late inputs | Execution, slicing at the mirrors, and the other homes' records. A dropped record is not sent again |
+| Measures | The rate and CPU for each copy while batches arrive in real time, and then for an equal backlog. A second figure adds the checkpoint of the rows that are unsaved at the end | The committed and mirrored rates, commit latency, and the leader's CPU for a record |
+| The rate is held if | The zone finishes at most 250 ms late | 99% of the offered rate commits, and no mirror ends over 250 ms behind its link's delay |
+| Checks | Every stored row equals that of serial execution | Every mirror replica has exactly the records that their gateways saw commit, at the same positions |
+
+All 18 replicas of `log` write to one disk, which is over 1 GB a second at the default rate. With `--data-dir /dev/shm` the run shows the other limits.

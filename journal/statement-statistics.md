@@ -40,3 +40,66 @@ sign was the same three times and the cause was not found. The limit of 2% still
 Reading `pg_stat_statements` took 32 ms for 2,035 statements (a single run).
 
 Commit `ab23eac0` has the build without hooks.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Statement texts
+
+No view, and no page of the console, holds a literal, a parameter or a comment. Identifiers are shown, so do not build them from personal values.
+
+| Statement | Text |
+|---|---|
+| A query | Each literal is replaced by `$n`. Texts that differ in letter case or in the length of a list are different statements |
+| DDL, `DO` | It ends with `...` before its first literal |
+| `COPY`, a cursor | The `SELECT` or `INSERT` that implements it. A large `COPY FROM` may count as several calls |
+| One that fails before it has compiled | `<not compiled>`, since its identifiers may be values in the wrong quotes |
+| `SET`, `BEGIN` and the like | Only the keyword, and only in `pg_stat_activity` |
+
+### `pg_stat_statements`
+
+It has a row for each role and text, with PostgreSQL's columns `userid`, `dbid`, `toplevel`, `queryid`, `query`, `calls`, `rows` and the five `..._exec_time`.
+
+| Subject | Difference from PostgreSQL |
+|---|---|
+| `retries` | An added column: the attempts that the gateway has repeated because a concurrent write changed their keys, or because they reached the log late |
+| Time | It includes the waits for other nodes and for the commit. The `COMMIT` of an interactive transaction is a row of its own, which gets the errors 40001 |
+| Several statements in one request | Each gets the time of its own runs at the gateway, an equal share of the rest, and all retries |
+| Routines | Their statements count toward the call. Deferred calls are not counted |
+| Retention | A gateway keeps 2,048 statements, with 2,048 bytes of text each, in memory until it restarts. It evicts those that have recently taken the least time. The view has the region's top 5,000 |
+
+`pg_stat_statements_reset([userid [, dbid [, queryid]]])` needs a superuser.
+
+### `pg_stat_activity`
+
+It has PostgreSQL 15's columns. A `pid` is unique in its region, and `pg_backend_pid()` returns the session's own. `wait_event` is `ClientRead` or NULL, and
+`leader_pid`, `client_hostname`, `backend_xid` and `backend_xmin` are NULL.
+
+`pg_cancel_backend(pid)` ends a session's statement with 57014, and `pg_terminate_backend(pid [, timeout])` ends the session with 57P01. A write that is already
+sequenced still commits. Both get 55R01 if the session's node does not answer. Like `pg_stat_statements_reset`, they get 0A000 in a transaction that writes.
+
+| To | A role needs |
+|---|---|
+| See the statements and the state of another role | Membership of that role, of `pg_read_all_stats` or of `pg_monitor` |
+| Cancel or terminate its sessions | Membership of that role or of `pg_signal_backend`. Only a superuser can signal a superuser |
+
+### `EXPLAIN ANALYZE`
+
+It runs the statement, writes included, and adds times, rows and loops to the plan. The options `TIMING` and `SUMMARY` work. `BUFFERS` and formats other than text get 0A000.
+
+```
+=> EXPLAIN (ANALYZE, TIMING off, SUMMARY off) DELETE FROM trips WHERE fare > 3;
+ Delete on trips (actual rows=0 loops=1)
+   ->  Index Scan using trips_pkey on trips in every home (actual rows=7 loops=1)
+ ...
+```
+
+A scan's `rows` are those that pass its conditions. The times are those of the gateway, which fetches the rows itself even if it would otherwise forward the statement.
+For a write they are those of the reconnaissance, without the commit. The lookup of a one-row `UPDATE` or `DELETE` has no figures of its own.
+
+### Contended tables
+
+The console counts an attempt to write against a table if another session of the same gateway wrote one of its rows or index entries meanwhile, or if two
+consecutive writers of that row at one gateway both met a conflict within a second. It is an estimate: it checks the first 64 keys of a transaction, and misses
+a row that one gateway only reads while another writes it. Bounded adds count too, although they do not wait for each other.

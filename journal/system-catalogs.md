@@ -33,3 +33,40 @@ lockstep. Whatever is added can also run in a write, which every replica replays
 
 For one schema, SQLAlchemy 1.4 and 2 and asyncpg print the same as on PostgreSQL 15. JDBC differs in OIDs and
 page counts, and psql in sizes, roles and databases.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### System catalogs
+
+`pg_catalog` and `information_schema` are read-only relations that any query can read, filter and join. They
+show the schema as of the statement's snapshot, and need no wait for another region. psql's `\d` commands,
+SQLAlchemy's reflection, JDBC's `DatabaseMetaData` and asyncpg's type lookup work on them.
+
+```sql
+SELECT column_name, data_type FROM information_schema.columns WHERE table_name = 'riders';
+SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'trips'::regclass;
+```
+
+| Group | Contents |
+|---|---|
+| Tables | `pg_class`, `pg_attribute`, `pg_attrdef`, `pg_index`, `pg_constraint`, `pg_sequence`, `pg_proc`, `pg_type`, `pg_enum`, `pg_description`, `pg_extension`, `pg_namespace`, `pg_database`, `pg_auth_members`, `pg_am`, `pg_opclass`, `pg_collation`, `pg_language`, `pg_tablespace`; `pg_depend` for owned sequences |
+| Views | `pg_tables`, `pg_views`, `pg_available_extensions`, `pg_indexes`, `pg_sequences`, `pg_roles`, `pg_user`, `pg_settings` |
+| `information_schema` | `schemata`, `tables`, `columns`, `table_constraints`, `key_column_usage`, `constraint_column_usage`, `referential_constraints`, `check_constraints`, `sequences`, `routines`, `parameters`, with their common columns |
+| Always empty | Those of missing features, such as `pg_trigger`, `pg_inherits` and `pg_policy`. `\dS` lists all relations |
+| Types | `oid`, `name`, `"char"`, `int2vector`, `oidvector`, `regclass`, `regtype`, `regproc`, `regprocedure`, `regnamespace`, `regrole`. A column cannot have a `reg` type |
+| Functions | `format_type`, `pg_typeof`, `pg_get_indexdef`, `pg_get_constraintdef`, `pg_get_expr`, `pg_get_viewdef`, `obj_description`, `col_description`, `pg_get_functiondef`, `pg_get_function_arguments`, `pg_get_function_result`, `pg_get_userbyid`, `pg_table_is_visible`, `to_regclass`, `has_table_privilege`, `current_schemas`, `current_setting` |
+
+### Differences from PostgreSQL
+
+- The type `region` appears as `text`, and `personal.T` as T. A schema that a tool generates from the catalog
+  therefore has no homes and no personal columns. `pg_get_functiondef` returns the original statement, with its
+  personal types, and `EXPLAIN` names the personal columns that a statement uses.
+- Every role sees every object, in `information_schema` too. The role `domicile` owns all of them.
+- Defaults, checks, index expressions and views are shown as written, without PostgreSQL's added casts and parentheses.
+- `pg_proc` lists your routines and only some built-in functions, and `pg_type` has no row types. `pg_attribute` has no rows for system or
+  dropped columns. As in PostgreSQL, a column keeps its number, and that of a dropped one is not reused.
+- The OID of a table is a hash, so it does not show the order of creation. `TRUNCATE` changes it, and renaming a constraint changes its own.
+- `information_schema` has no constraint rows for `NOT NULL`, and its columns have base types instead of domains.
+- `pg_settings` lists only the settings that are the same in every session. `current_setting` knows the others too.

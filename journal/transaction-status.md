@@ -58,3 +58,44 @@ it still followed. A copy then replaced br's rows in us, so no node of us execut
 Refusing such records while a copy is due would only narrow the window. A region never copies its own home, so the regions that the record names now keep its
 outcome too, and the gateway asks them when the origin's region has none. A flag in the ID says so: for an ID of an earlier release, a missing entry there would read as `aborted`.
 A record that names only `world` has no such region, and can still get 55000.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Transaction status
+
+Error 40003 means that the gateway stopped waiting for a transaction that it had already submitted,
+because of a timeout, a cancel or a shutdown. Its DETAIL is an ID:
+
+```sql
+SELECT domicile.transaction_status('0101...');   -- the DETAIL
+```
+
+| Result | Meaning |
+|---|---|
+| `committed` | The transaction took effect. The session's later reads include it, and so do the region's `fresh` reads. A `BEGIN` block that has already read a row on an older snapshot gets 40001 at its next read |
+| `pending` | It may still commit, this region cannot read it yet, its `setval` is not in the global log, or a backup has not recorded its erasure. Ask again later |
+| 55R01 | No node that keeps the outcome answered. Or the transaction may have erased, a backup exists, and a home that has not confirmed the erasure to this gateway is unreachable |
+| 22023 | The argument is not such an ID. IDs have a checksum |
+| 0A000 | The call is in a transaction that writes |
+
+Any gateway can answer while it reaches one zone of the region that submitted the transaction. The
+submitting node is not needed, and outcomes survive the restart of every node.
+
+| A transaction that | Is `pending` until |
+|---|---|
+| Reached all its logs | It executes or a fence aborts it. In a cut-off region that is after the heal |
+| Never reached its one home's log | That log has passed its expiry, 3 s after it was sent |
+| Never reached one of several homes | That home's log has passed its position |
+| Is global and never reached the global log | About 70 s after it was sent |
+
+An outcome is kept for 24 hours. A node that holds 500,000 outcomes drops the older half sooner, which
+gives 55000 and never a wrong answer. `domicile_kept_outcomes` gives a node's count.
+An aborted write to `world` alone can also get 55000 if every region has copied that home in place of records from within 10 s of it.
+Outcomes that a gateway has reported to its client are not kept.
+
+A schema change is `pending` until it is published. One that makes a shared column or parameter personal
+is also `pending` until no region uses the old definition.
+
+A lost connection gives no ID. Use an idempotency key for that case.

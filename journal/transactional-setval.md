@@ -55,3 +55,21 @@ F490's first fix gave 40003 to every resend in a region with a `setval` in doubt
 - `pg_sleep` after a read, and a wait in a transaction with DDL, still keep a lock that was unlocked after a `setval`. So does the count of 1,024 locks.
 - A new column that draws from a sequence after a `setval` in the same query string is filled inside the transaction, within its limits.
 - The old routines stay, since logged programs of version 3 call them.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Sequences
+
+`serial`, `bigserial`, `smallserial` and identity columns draw from a sequence, as do `nextval`, `currval` and
+`lastval`. A draw waits for no other region, and works in a cut-off one.
+
+| Subject | Behavior |
+|---|---|
+| Capacity | A region gets 2200H once it has drawn its share: about a sixth of the values with six regions |
+| Gaps and order | A gateway that draws rapidly reserves up to 4,096 values at once, as with PostgreSQL's `CACHE`. Values from different gateways are then out of order, and a restart skips some |
+| `setval` | The caller's region continues with the first of its own values after the given one. Other regions skip to theirs, and repeat values only if it is not past the sequence's last restart, as in `setval(s, 1, false)`. To skip values, call `setval(s, nextval(s) + n)` in one statement: a value from an earlier draw can rewind the caller's region |
+| When `setval` takes effect | The session's own draws follow it at once. Other sessions see it when its request ends, and never see a call of an attempt that the gateway has retried. In a transaction that is sent whole it commits together with the rows. As in PostgreSQL, neither `ROLLBACK` nor a later error such as a unique violation undoes it. A timeout or a refusal of the request may discard it |
+| Cost of `setval` | It is a write to the global log, so a cut-off region gets 55R01. A draw in another region follows it once that region's copy of the rows has its transaction, and is sure to with the session token of its answer, its status or its resend |
+| `setval` and faults | After 40003 it may take effect until the status is final, even if that is `aborted`. If the gateway fails or is cut off just after the commit, its region writes the call to the global log as soon as it can. Until then its status is `pending` and a resend gets 40003. A draw waits too, or gets 55R01, if the call rewinds its region or moves the sequence by a fraction of its increment |

@@ -95,3 +95,19 @@ So half of the throughput is not shown, and the smallest setting is exceeded by 
 - A reused buffer for written rows, about 0.5 us. Values alias rows, and a built-in function's cache may retain a value.
 - A filter in memory for absent keys. Every insert asks Pebble first, which is most of the 2.6 us of fetches above.
 - Ranges in a write's footprint are read from storage on the executor's goroutine.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### The version log
+
+A home's append-only log of versions (`exec/shard/versionlog/log.go`) in memory, with a hash index, is the row cache, the history that snapshots
+read and the write-back buffer. A write appends an entry that links to the previous version. A cleaner drops the oldest segment, after it has
+appended again what is still needed. Scans merge storage with the keys written recently (`exec/shard/relations.go`).
+
+Below it, the range cache (`storage/rangecache/cache.go`) holds pages of all stored rows in a span, so one lookup answers a point read,
+an absent key or a short scan. Checkpoints write through it.
+
+The homes' version logs divide 40% of `memory_mib` by their recent insertions, and shrink to 10% as sessions and large inputs take memory. The range cache and Pebble's block cache share 20%.
+The node paces the garbage collector (`server/node/memory.go`) to keep the Go heap at 75%. Memory has each bound.

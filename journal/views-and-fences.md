@@ -60,3 +60,60 @@ after the correction, and gave its records an expiry an hour ahead. A step of th
   records in flight at the cut and the global log delayed after the heal, 5 of 8 seeds catch it.
 - With six regions the random clients used one given pair so seldom that the check for commits across a
   cut link failed in one seed. The check now submits its own writes.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### Limits
+
+| Case | Effect |
+|---|---|
+| The cluster has two regions, or the view is down to two | No region can be removed. Transactions in flight stay in doubt on both sides until the heal, or until one side readmits a third region |
+| A region is over 8 s behind `world` or a member of the view | It commits nothing with the regions that keep up with that home, until it has caught up |
+| A second region is cut before the fence closes | A transaction that the remaining reports do not certify stays in doubt until one of the two returns |
+| The round trip to a majority of the regions exceeds 2 s | With three regions or more, the global log may fail to elect a leader, which stops global writes and view changes. So may the log of home `world`, from two regions up |
+
+### Views and fences
+
+| Step | What happens |
+|---|---|
+| Report | Each region reports how far its frozen mirrors reach, and again if they advance while the fence is open |
+
+The removed region's single-home transactions never depend on a view. A node drops a view with the last
+era that could hold one of its records.
+
+### Paths around a cut link
+
+| Traffic | Path |
+|---|---|
+| Batches | After 250 ms without a batch, a mirror probes the home and every other region's mirror, and fetches from the first that has more. It returns to the home when that answers again |
+| Fragments, global records, certificates, clock probes, mirror progress, failure observations, replay frontiers, requests for a transaction's status or to record an erasure in backups | After four unanswered pings, 200 ms apart, one hop through the nearest region that reaches both |
+| The same messages, Raft's and those of the purge, between two zones of a region | After four unanswered pings, one hop through the third zone |
+| The same messages, and batches, to a single node that does not answer | After about 1 s, one hop through another zone of either region that reaches both. So a zone that loses its wide-area links uses those of its region |
+| Personal sections | Never leave their region. They take only the detours inside it |
+
+### Measured
+
+| Setup | Longest time in doubt on the connected side |
+|---|---|
+| Simulation, region cuts: seeds 400 to 519, 119 checked cuts, round trips up to 300 ms, up to 1.5% message loss | 4.4 s |
+| Simulation, one cut link: seeds 400 to 459 | 1.6 s |
+
+The commands are under Testing. Measured fault behavior has figures from real machines.
+
+### Testing
+
+```sh
+go run ./models/commit_rule -n 4                        # every state of the rule, for one transaction; over 12 GB
+go run ./models/commit_rule -mut nofreeze               # a trace in which two regions disagree
+go test ./internal/test/sim -run 'Majority|OneCut' -first-seed 400 -cut-seeds 120 -timeout 0
+go test ./internal/test/sim -run 'CrossRegionLogs|SlowGlobal' -cut-seeds 16  # lost zones; a slow global leader
+go test ./internal/test/sim -run 'Mirror|LostProgress' -long-cut-seeds 12    # a stalled or unreported mirror, past retention
+go test ./internal/test/e2e -run 'Fence|OneCutLink|World' -v # real processes
+```
+
+The simulation cuts regions in both directions and in one, cuts a second region, restarts nodes and wipes
+logs during freezes, and cuts single links, with round trips of up to 300 ms. It evaluates the fences
+independently from the logs, and requires the majority to settle within 5 s of simulated time whenever the
+cut is the only fault. Planted defects (no certification, no freeze, no reports, no detour) must be caught.

@@ -38,3 +38,29 @@ with a fixed snapshot cannot wait for. That was not built.
 - In a cluster of one region, a write over all homes became cross-border, and no other region exists to
   certify the region's log. Such a log now counts as certified, which is safe because no view can remove it.
 - A lookup in a personal index over all homes would have failed on `world` with 42501. It skips that home.
+
+## The rules as built
+
+These are the details at `25b616ad`, which the manual summarizes.
+
+### The home `world`
+
+A row whose home is `'world'` belongs to a majority of the regions, so the majority side of any cut can
+write it. Use it for shared rows that must outlast the loss of a region and are written too often for a
+`global` table, or together with homed rows.
+
+```sql
+INSERT INTO riders (home, id, balance) VALUES ('world', 1, 500);
+```
+
+| Topic | Rule |
+|---|---|
+| Log | One partition, in a Raft group that spans the regions like the global log's. Every region mirrors it |
+| Writes | Cross-border from every gateway: the way to the log's leader, its round trip to a majority, and the way back |
+| Commit rule | Its committed batches count as certified, as do those of a cluster's only region. It is in every view, and is never fenced |
+| Personal columns | Must be null: a value gets 42501 |
+| Reads | From the region's own copy. A read whose snapshot lies above that copy, as every `fresh` one does, waits until the next seal has committed and arrived. An idle log seals every 100 ms, or every 10 ms with one region |
+| Statements without a condition on the home | Include it, in name order, even if it has no rows. They then wait for its log, and fail with it |
+| Eras | Its leader enters an era once any region has mirrored it, so it does not depend on its own region's quorum |
+| Loss of its leader | Statements wait for the election, up to 5 s |
+| Cut-off region, or a cut in a cluster of two regions | Writes get 55R01, as do reads that need a newer copy. Mode `stale` reads the old copy |

@@ -1,5 +1,5 @@
 // Command resolver checks write sets, repairs and verdicts against serial execution, on seeded random histories of two
-// homes. docs/logs.md has the rules.
+// homes. docs/architecture.md and journal/resolver.md have the rules.
 //
 // The histories have few keys and a coarse clock, so conflicts and equal times are frequent. They include bounded adds,
 // range writes, eras, changes of leader and aborts by the commit rule. Personal values and lost batches are omitted.

@@ -45,7 +45,7 @@ type job struct {
 	closers          []func() error
 }
 
-// Export writes the files that docs/salvage.md describes, and returns the text of the report, which it writes last.
+// Export writes the files that docs/recovery.md describes, and returns the text of the report, which it writes last.
 func Export(ctx context.Context, options Options) (reportText string, err error) {
 	j := &job{Options: options, scratchDirectory: filepath.Join(options.OutputDirectory, ".scratch")}
 	regionIndex := slices.Index(options.Cluster.Regions, options.Region)

@@ -1,5 +1,5 @@
 // Package check is the fault test. It runs clients against a real cluster under a seeded schedule of
-// faults, and checks what they saw against the database's promises. docs/fault-testing.md describes it.
+// faults, and checks what they saw against the database's promises. docs/testing.md describes it.
 package check
 
 import (

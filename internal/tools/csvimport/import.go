@@ -1,5 +1,5 @@
 // Package csvimport loads a CSV file of any size into a table, in chunks that each commit exactly once
-// however often the import is interrupted and repeated. docs/import.md describes its behavior.
+// however often the import is interrupted and repeated. docs/clients.md describes its behavior.
 package csvimport
 
 import (

@@ -14,7 +14,7 @@ import (
 // Promise names one line of a Report.
 type Promise string
 
-// The promises. docs/fault-testing.md defines each.
+// The promises. docs/testing.md defines each.
 const (
 	Saved        Promise = "saved"
 	Serializable Promise = "serializable"
