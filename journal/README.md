@@ -92,6 +92,8 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Purging personal values by a deadline](purge.md)
 - [Destroying the key of an absent node](key-custody.md)
 - [Backups](backup.md)
+- [Backups in S3 buckets](backup-volumes.md)
+- [Point-in-time restore](point-in-time-restore.md)
 - [The identity of tables across backups](erasure-identity.md)
 - [Holders and one key store](erasure-holders.md)
 - [Holder rows](holder-rows.md)

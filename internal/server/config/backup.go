@@ -6,6 +6,8 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+
+	"github.com/domicile-db/domicile/internal/server/backup/volume"
 )
 
 func (c *Cluster) validateBackupDirectories() error {
@@ -17,8 +19,12 @@ func (c *Cluster) validateRegionDirectories(fieldName string, paths map[string]s
 		if !slices.Contains(c.Regions, region) {
 			return fmt.Errorf("%s: %q is not in regions", fieldName, region)
 		}
-		if path := paths[region]; !filepath.IsAbs(path) {
-			return fmt.Errorf("%s: the directory of %q is %q, expected an absolute path", fieldName, region, path)
+		if path := paths[region]; volume.IsBucket(path) {
+			if _, err := volume.ParseBucketLocation(path); err != nil {
+				return fmt.Errorf("%s: the URL of %q is invalid: %w", fieldName, region, err)
+			}
+		} else if !filepath.IsAbs(path) {
+			return fmt.Errorf("%s: the directory of %q is %q, expected an absolute path or an S3 URL", fieldName, region, path)
 		}
 	}
 	return nil

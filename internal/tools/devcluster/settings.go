@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/server/backup/volume"
 	"github.com/domicile-db/domicile/internal/server/config"
 )
 
@@ -127,8 +128,8 @@ func (s Settings) Validate() error {
 		return fmt.Errorf("--virtual-nodes-per-zone is %d, expected %d to %d", s.VirtualNodesPerZone, s.NodesPerZone, config.MaxVirtualNodesPerZone)
 	case s.RebuildAfter != 0 && s.RebuildAfter < time.Second:
 		return fmt.Errorf("--rebuild-after is %s, expected at least 1s", s.RebuildAfter)
-	case s.BackupDirectory != "" && !filepath.IsAbs(s.BackupDirectory):
-		return fmt.Errorf("--backup-dir is %q, expected an absolute path", s.BackupDirectory)
+	case s.BackupDirectory != "" && !filepath.IsAbs(s.BackupDirectory) && !volume.IsBucket(s.BackupDirectory):
+		return fmt.Errorf("--backup-dir is %q, expected an absolute path or an S3 URL", s.BackupDirectory)
 	case s.MemoryMiB != 0 && s.MemoryMiB < config.MinMemoryMiB:
 		return fmt.Errorf("--memory-mib is %d, expected at least %d", s.MemoryMiB, config.MinMemoryMiB)
 	case s.RegionRetentionMiB < 0:
@@ -194,7 +195,7 @@ func (s Settings) buildConfig(directory string) *config.Cluster {
 	}
 	cluster.BackupDirectories = map[string]string{}
 	for _, region := range s.Regions {
-		cluster.BackupDirectories[region] = filepath.Join(cmp.Or(s.BackupDirectory, filepath.Join(directory, "backups")), region)
+		cluster.BackupDirectories[region] = volume.JoinLocation(cmp.Or(s.BackupDirectory, filepath.Join(directory, "backups")), region)
 	}
 	if s.Secure {
 		cluster.SecurityDirectory = filepath.Join(directory, securityDirectoryName)

@@ -4,14 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/volume"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
@@ -79,30 +77,26 @@ type Segment struct {
 // Backup is one region's part of a backup.
 type Backup struct {
 	Header
-	root *os.Root
+	root volume.Directory
 }
 
 // Close releases b.
 func (b *Backup) Close() { _ = b.root.Close() } // it has no buffered writes
 
 // useFile calls use with the named file, and adds its path to an error.
-func (b *Backup) useFile(name string, flag int, use func(*os.File, *fileReader) error) error {
-	file, err := b.root.OpenFile(name, flag, 0o600)
+func (b *Backup) useFile(name string, use func(*fileReader) error) error {
+	file, size, err := b.root.OpenFile(name)
 	if err == nil {
-		var info fs.FileInfo
-		if info, err = file.Stat(); err == nil {
-			err = use(file, &fileReader{file: file, size: info.Size()})
-		}
-		err = errors.Join(err, file.Close())
+		err = errors.Join(use(&fileReader{file: file, size: size}), file.Close())
 	}
 	if err != nil {
-		return fmt.Errorf("%s: %w", filepath.Join(b.root.Name(), name), err)
+		return fmt.Errorf("%s: %w", volume.JoinLocation(b.root.GetLocation(), name), err)
 	}
 	return nil
 }
 
 func (b *Backup) readDescription(name string, description any) error {
-	return b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) error { return r.readDescription(description) })
+	return b.useFile(name, func(r *fileReader) error { return r.readDescription(description) })
 }
 
 // ReadManifest returns the manifest of the highest generation, or ErrIncomplete if b has none.
@@ -111,7 +105,7 @@ func (b *Backup) ReadManifest() (manifest Manifest, err error) {
 	if err != nil {
 		return Manifest{}, err
 	}
-	err = b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) error {
+	err = b.useFile(name, func(r *fileReader) error {
 		err := r.readDescription(&manifest)
 		// No checksum covers the format version.
 		if manifest.IsPlaintext = r.isPlaintext; err == nil && r.isPlaintext != (!b.IsEncrypted && name == manifestFileName) {
@@ -122,7 +116,7 @@ func (b *Backup) ReadManifest() (manifest Manifest, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return Manifest{}, ErrIncomplete
 	} else if err == nil && (manifest.BackupID != b.ID || manifest.Region != b.Region) {
-		return Manifest{}, fmt.Errorf("the manifest in %s belongs to another backup or region", b.root.Name())
+		return Manifest{}, fmt.Errorf("the manifest in %s belongs to another backup or region", b.root.GetLocation())
 	}
 	return manifest, err
 }
@@ -130,28 +124,28 @@ func (b *Backup) ReadManifest() (manifest Manifest, err error) {
 // Complete writes the manifest. It fails unless b has every segment, also those that other nodes wrote.
 func (b *Backup) Complete(seal txn.Seal, segments []Segment) error {
 	if _, err := b.ReadManifest(); !errors.Is(err, ErrIncomplete) {
-		return errors.Join(fmt.Errorf("%s already has a manifest", b.root.Name()), err)
+		return errors.Join(fmt.Errorf("%s already has a manifest", b.root.GetLocation()), err)
 	}
 	for _, segment := range segments {
-		if info, err := b.root.Stat(segment.Name); err != nil || info.Size() != segment.ByteCount {
-			return fmt.Errorf("%s lacks %q: all nodes of a region must share its backup directory", b.root.Name(), segment.Name)
+		if info, err := b.root.ReadInfo(segment.Name); err != nil || info.Size != segment.ByteCount {
+			return fmt.Errorf("%s lacks %q: all nodes of a region must share its backup directory", b.root.GetLocation(), segment.Name)
 		}
 	}
 	manifest := Manifest{BackupID: b.ID, Region: b.Region, Seal: seal, Segments: segments}
 	if err := b.deleteMatchingFiles(func(name string) bool { return strings.HasPrefix(name, subjectPrefix) }); err != nil {
 		return err
 	}
-	return filesync.ReplaceFileInRoot(b.root, manifestFileName+".new", manifestFileName, newFileBuilder(manifest).data, 0o600)
+	return b.root.ReplaceFile(manifestFileName+".new", manifestFileName, newFileBuilder(manifest).data)
 }
 
 // MarkOwned shows other nodes and clusters that a running one writes or purges b. It changes only the time of b's directory.
-func (b *Backup) MarkOwned() error { return b.root.Chtimes(".", time.Time{}, time.Now()) }
+func (b *Backup) MarkOwned() error { return b.root.UpdateTime() }
 
 // ReadOwnerMark returns a time that changes with each MarkOwned.
 func (b *Backup) ReadOwnerMark() (time.Time, error) {
-	info, err := b.root.Stat(".")
+	info, err := b.root.ReadInfo(".")
 	if err != nil {
 		return time.Time{}, err
 	}
-	return info.ModTime(), nil
+	return info.ModifiedAt, nil
 }

@@ -3,7 +3,6 @@ package archive
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -19,7 +18,7 @@ func (b *Backup) NewCatalog(seal txn.Seal) *SegmentBuilder {
 func (b *Backup) ReadCatalog(relation txn.RelationID) (rows []Row, seal txn.Seal, err error) {
 	seal, err = b.readSeal(catalogFileName)
 	if err == nil {
-		err = b.useFile(catalogFileName, os.O_RDONLY, func(_ *os.File, r *fileReader) error {
+		err = b.useFile(catalogFileName, func(r *fileReader) error {
 			return b.visitBlocks(r, catalogFileName, func(_ int64, next *block) error {
 				rows = append(rows, next.rows...)
 				return nil

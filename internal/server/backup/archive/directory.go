@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 
-	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/volume"
 )
 
 const regionFileName = ".region"
@@ -36,11 +34,11 @@ func ValidateName(name string) error {
 type Directory struct{ Path, Region string }
 
 // open fails unless d exists and belongs to its region. An empty mount point thus does not pass for d.
-func (d Directory) open() (*os.Root, error) {
+func (d Directory) open() (volume.Directory, error) {
 	if d.Path == "" {
 		return nil, fmt.Errorf("backup_dirs in the cluster file has no entry for region %q", d.Region)
 	}
-	root, err := os.OpenRoot(d.Path)
+	root, err := volume.Open(d.Path)
 	if err != nil {
 		return nil, err
 	}
@@ -56,42 +54,38 @@ func (d Directory) open() (*os.Root, error) {
 	return root, nil
 }
 
-// initialize creates d unless it exists.
-func (d Directory) initialize() error {
-	if err := os.MkdirAll(d.Path, 0o700); err != nil {
+// writeRootFile creates d unless it exists, and writes a file in it.
+func (d Directory) writeRootFile(temporaryName, name string, data []byte) error {
+	if err := volume.Create(d.Path); err != nil {
 		return err
 	}
-	root, err := os.OpenRoot(d.Path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(filesync.ReplaceFileInRoot(root, temporaryPrefix+d.Region, regionFileName, []byte(d.Region+"\n"), 0o600), root.Close())
+	return volume.UseDirectory(d.Path, func(root volume.Directory) error { return root.ReplaceFile(temporaryName, name, data) })
 }
 
-func (d Directory) getMarkerPath(node txn.NodeID) string {
-	return filepath.Join(d.Path, fmt.Sprintf(".node-%d", node))
+func (d Directory) checkRootFile(name string) error {
+	return volume.UseDirectory(d.Path, func(root volume.Directory) error {
+		_, err := root.ReadInfo(name)
+		return err
+	})
 }
+
+func formatMarkerName(node txn.NodeID) string { return fmt.Sprintf(".node-%d", node) }
 
 // WriteNodeMarker creates the path of d, without initializing it, and an empty file for node in it, unless d has had a backup.
 func (d Directory) WriteNodeMarker(node txn.NodeID) error {
 	if !d.isUninitialized() {
 		return nil
 	}
-	if err := os.MkdirAll(d.Path, 0o700); err != nil {
-		return err
-	}
-	return filesync.ReplaceFile(d.getMarkerPath(node), nil, 0o600)
+	return d.writeRootFile(formatMarkerName(node)+".tmp", formatMarkerName(node), nil)
 }
 
 // IsUnused reports whether d has the marker of node, and has never had a backup.
 func (d Directory) IsUnused(node txn.NodeID) bool {
-	_, markerErr := os.Lstat(d.getMarkerPath(node))
-	return markerErr == nil && d.isUninitialized()
+	return d.checkRootFile(formatMarkerName(node)) == nil && d.isUninitialized()
 }
 
 func (d Directory) isUninitialized() bool {
-	_, err := os.Lstat(filepath.Join(d.Path, regionFileName))
-	return errors.Is(err, fs.ErrNotExist)
+	return errors.Is(d.checkRootFile(regionFileName), fs.ErrNotExist)
 }
 
 // Create starts the backup that header describes. It fails if one has that name.
@@ -101,7 +95,7 @@ func (d Directory) Create(header Header) error {
 	}
 	root, err := d.open()
 	if errors.Is(err, fs.ErrNotExist) {
-		if err = d.initialize(); err == nil {
+		if err = d.writeRootFile(temporaryPrefix+d.Region, regionFileName, []byte(d.Region+"\n")); err == nil {
 			root, err = d.open()
 		}
 	}
@@ -109,21 +103,21 @@ func (d Directory) Create(header Header) error {
 		return err
 	}
 	defer root.Close() //nolint:errcheck // it has no buffered writes
-	if err := root.Mkdir(header.Name, 0o700); errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s already exists", filepath.Join(d.Path, header.Name))
+	if err := root.CreateDirectory(header.Name); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s already exists", volume.JoinLocation(d.Path, header.Name))
 	} else if err != nil {
 		return err
 	}
 	header.Region, header.HasCatalogFile, header.IsEncrypted = d.Region, true, true
-	created, err := root.OpenRoot(header.Name)
+	created, err := root.OpenDirectory(header.Name)
 	if err == nil {
-		err = errors.Join(filesync.ReplaceFileInRoot(created, headerFileName+".new", headerFileName, newFileBuilder(header).data, 0o600), created.Close())
+		err = errors.Join(created.ReplaceFile(headerFileName+".new", headerFileName, newFileBuilder(header).data), created.Close())
 	}
 	if err != nil {
 		// Without a header, no later command could tell whose directory this is.
 		return errors.Join(err, root.RemoveAll(header.Name))
 	}
-	return filesync.SyncRoot(root)
+	return root.SyncDirectory(".")
 }
 
 // Open returns the backup with name, which may be incomplete. Unless id is "", the backup must have that ID.
@@ -138,7 +132,7 @@ func (d Directory) Open(name, id string) (*Backup, error) {
 	}
 	defer root.Close() //nolint:errcheck // it has no buffered writes
 	b := &Backup{}
-	if b.root, err = root.OpenRoot(name); errors.Is(err, fs.ErrNotExist) {
+	if b.root, err = root.OpenDirectory(name); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w %q in %s: %w", ErrNoBackup, name, d.Path, err)
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot open backup %q in %s: %w", name, d.Path, err)
@@ -146,9 +140,9 @@ func (d Directory) Open(name, id string) (*Backup, error) {
 	switch err = b.readDescription(headerFileName, &b.Header); {
 	case err != nil:
 	case b.Region != d.Region:
-		err = fmt.Errorf("%s holds personal values of region %q, which a node of region %q must not use", b.root.Name(), b.Region, d.Region)
+		err = fmt.Errorf("%s holds personal values of region %q, which a node of region %q must not use", b.root.GetLocation(), b.Region, d.Region)
 	case b.Name != name || id != "" && b.ID != id:
-		err = fmt.Errorf("%s holds another backup, with the name %q and the ID %s", b.root.Name(), b.Name, b.ID)
+		err = fmt.Errorf("%s holds another backup, with the name %q and the ID %s", b.root.GetLocation(), b.Name, b.ID)
 	}
 	if err != nil {
 		return nil, errors.Join(err, b.root.Close())
@@ -162,13 +156,8 @@ func (d Directory) ListNames() (names []string, err error) {
 	if err != nil {
 		return nil, err
 	}
-	entries, err := fs.ReadDir(root.FS(), ".")
-	for _, entry := range entries {
-		if entry.IsDir() && ValidateName(entry.Name()) == nil {
-			names = append(names, entry.Name())
-		}
-	}
-	return names, errors.Join(err, root.Close())
+	names, err = root.ListSubdirectories()
+	return slices.DeleteFunc(names, func(name string) bool { return ValidateName(name) != nil }), errors.Join(err, root.Close())
 }
 
 // deletionMarkerPrefix precedes the ID in the name of an empty file, which tells a deleted backup from an absent one.
@@ -180,7 +169,7 @@ func (d Directory) HasDeletionMarker(id string) bool {
 	if err != nil {
 		return false
 	}
-	_, err = root.Stat(deletionMarkerPrefix + id)
+	_, err = root.ReadInfo(deletionMarkerPrefix + id)
 	return errors.Join(err, root.Close()) == nil
 }
 
@@ -195,11 +184,11 @@ func (d Directory) Delete(name string) error {
 func (d Directory) DeleteByID(name, id string) error {
 	err := d.deleteIf(name, func(b *Backup) (bool, error) {
 		// The listing precedes the read, so that no file of a new backup with that name can seem to lack its header.
-		fileNames, _ := fs.Glob(b.root.FS(), "*") // the pattern is valid
+		fileNames, _ := b.root.ListNames(".") // the read meets the same error
 		err := b.readDescription(headerFileName, &b.Header)
 		if errors.Is(err, fs.ErrNotExist) {
 			// The header is the first file to be written, and the last to be deleted.
-			if segmentNames, _ := fs.Glob(b.root.FS(), segmentPrefix+"*"); !slices.ContainsFunc(segmentNames, filePattern.MatchString) {
+			if segmentNames, _ := b.listFileNames(func(name string) bool { return strings.HasPrefix(name, segmentPrefix) }); len(segmentNames) == 0 {
 				// A writer may have added a file after an earlier deletion had listed them.
 				return slices.ContainsFunc(fileNames, func(fileName string) bool {
 					return filePattern.MatchString(fileName) && !strings.HasPrefix(fileName, headerFileName)
@@ -224,7 +213,7 @@ func (d Directory) deleteIf(name string, isSelected func(*Backup) (bool, error))
 	}
 	defer root.Close() //nolint:errcheck // it has no buffered writes
 	b := &Backup{}
-	if b.root, err = root.OpenRoot(name); err != nil {
+	if b.root, err = root.OpenDirectory(name); err != nil {
 		return ignoreAbsence(err)
 	}
 	defer b.Close()
@@ -233,17 +222,17 @@ func (d Directory) deleteIf(name string, isSelected func(*Backup) (bool, error))
 	}
 	if b.readDescription(headerFileName, &b.Header) == nil {
 		// A full volume must not prevent a deletion. Without the marker, a take-over asks the operator.
-		_ = root.WriteFile(deletionMarkerPrefix+b.ID, nil, 0o600)
+		_ = root.WriteMarker(deletionMarkerPrefix + b.ID)
 	}
 	if err := b.deleteFiles(); err != nil {
 		return err
 	}
-	return errors.Join(ignoreAbsence(root.Remove(name)), filesync.SyncRoot(root))
+	return errors.Join(ignoreAbsence(root.RemoveDirectory(name)), root.SyncDirectory("."))
 }
 
 // FindForeignFile returns the name of a file in the directory of b that no backup has. It returns "" if it can list none.
 func (b *Backup) FindForeignFile() string {
-	names, _ := fs.Glob(b.root.FS(), "*") // the pattern is valid
+	names, _ := b.root.ListNames(".")
 	for _, name := range names {
 		if !filePattern.MatchString(name) {
 			return name
@@ -253,15 +242,15 @@ func (b *Backup) FindForeignFile() string {
 }
 
 func (b *Backup) deleteFiles() error {
-	entries, err := fs.ReadDir(b.root.FS(), ".")
+	fileNames, err := b.root.ListNames(".")
 	// Without its manifest, what an interruption leaves cannot pass for a complete backup.
 	names := []string{manifestFileName}
 	var foreignFileErr error
-	for _, entry := range entries {
-		if !filePattern.MatchString(entry.Name()) {
-			foreignFileErr = fmt.Errorf("deleted the backup's files, but %s holds %q, which is %w: remove it and repeat the command", b.root.Name(), entry.Name(), errForeignFile)
-		} else if entry.Name() != headerFileName {
-			names = append(names, entry.Name())
+	for _, fileName := range fileNames {
+		if !filePattern.MatchString(fileName) {
+			foreignFileErr = fmt.Errorf("deleted the backup's files, but %s holds %q, which is %w: remove it and repeat the command", b.root.GetLocation(), fileName, errForeignFile)
+		} else if fileName != headerFileName {
+			names = append(names, fileName)
 		}
 	}
 	names = append(names, headerFileName)
@@ -269,7 +258,7 @@ func (b *Backup) deleteFiles() error {
 		err = b.root.RemoveAll(names[i])
 	}
 	if err == nil && foreignFileErr != nil {
-		return cmp.Or(filesync.SyncRoot(b.root), foreignFileErr)
+		return cmp.Or(b.root.SyncDirectory("."), foreignFileErr)
 	}
 	return ignoreAbsence(err)
 }

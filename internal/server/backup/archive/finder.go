@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"os"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -61,7 +60,7 @@ func (f *RowFinder) loadSegment(index int) (*segmentBlocks, error) {
 		return s, nil
 	}
 	s, b, name := &segmentBlocks{}, f.backup, f.segments[index].Name
-	err := b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) error {
+	err := b.useFile(name, func(r *fileReader) error {
 		return b.visitBlocks(r, name, func(offset int64, next *block) error {
 			s.ranges = append(s.ranges, blockRange{bytes.Clone(next.rows[0].Key), bytes.Clone(next.rows[len(next.rows)-1].Key), offset})
 			s.isPlaintext = r.isPlaintext
@@ -78,7 +77,7 @@ func (s *segmentBlocks) loadBlock(b *Backup, name string, offset int64) error {
 	if s.cachedOffset == offset {
 		return nil
 	}
-	return b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) error {
+	return b.useFile(name, func(r *fileReader) error {
 		r.offset, r.isPlaintext = offset, s.isPlaintext
 		next, err := r.readBlock()
 		if err == nil {

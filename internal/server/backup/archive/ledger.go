@@ -6,9 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"io/fs"
 	"maps"
-	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -61,19 +59,19 @@ type LedgerOffsets map[string]int64
 
 // ReadLedger returns the entries after offsets, and advances those. After an error the caller must discard offsets.
 func (b *Backup) ReadLedger(offsets LedgerOffsets) (erasures []Erasure, err error) {
-	entries, err := fs.ReadDir(b.root.FS(), ".")
+	fileNames, err := b.root.ListNames(".")
 	syncedLengths := map[string]int64{}
-	for _, entry := range entries {
-		if match := lengthPattern.FindStringSubmatch(entry.Name()); match != nil {
+	for _, fileName := range fileNames {
+		if match := lengthPattern.FindStringSubmatch(fileName); match != nil {
 			syncedLengths[match[1]], _ = strconv.ParseInt(match[2], 10, 64) // an overflow gives the highest length
-		} else if _, isListed := syncedLengths[entry.Name()]; !isListed && strings.HasPrefix(entry.Name(), ledgerPrefix) {
-			syncedLengths[entry.Name()] = 0
+		} else if _, isListed := syncedLengths[fileName]; !isListed && strings.HasPrefix(fileName, ledgerPrefix) {
+			syncedLengths[fileName] = 0
 		}
 	}
 	names := slices.Sorted(maps.Keys(syncedLengths))
 	for i := 0; i < len(names) && err == nil; i++ {
 		name := names[i]
-		err = b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) error {
+		err = b.useFile(name, func(r *fileReader) error {
 			if r.size < syncedLengths[name] {
 				return ErrCorrupt
 			}

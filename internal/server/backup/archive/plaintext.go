@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
-	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -73,7 +72,7 @@ func (b *Backup) IsLegacy() bool {
 
 // DeleteIncompleteSegments deletes the segments of b, which a release before format version 4 has left without a manifest.
 func (b *Backup) DeleteIncompleteSegments() error {
-	if err := errors.Join(b.root.WriteFile(abandonedFileName, nil, 0o600), filesync.SyncRoot(b.root)); err != nil {
+	if err := errors.Join(b.root.WriteMarker(abandonedFileName), b.root.SyncDirectory(".")); err != nil {
 		return err
 	}
 	if _, err := b.ReadManifest(); !errors.Is(err, ErrIncomplete) {

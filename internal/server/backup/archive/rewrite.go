@@ -4,16 +4,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -47,7 +44,7 @@ func (b *Backup) NewRewrite(current Manifest) *Rewrite {
 
 // Start must precede the first segment of r. It creates the file that Commit links, and without which Commit fails.
 func (r *Rewrite) Start() error {
-	return r.backup.root.WriteFile(r.namePrefix+manifestFileName, nil, 0o600)
+	return r.backup.root.WriteMarker(r.namePrefix + manifestFileName)
 }
 
 // NewSegment starts a further segment. The caller adds it to r.Segments once it is written.
@@ -60,15 +57,8 @@ func (r *Rewrite) NewSegment() *SegmentBuilder {
 
 // Commit publishes r.Manifest. It fails if another Rewrite of the generation has committed.
 func (r *Rewrite) Commit() error {
-	root, name := r.backup.root, r.namePrefix+manifestFileName
-	if err := r.backup.useFile(name, os.O_WRONLY, func(file *os.File, _ *fileReader) error {
-		_, err := file.Write(newFileBuilder(r.Manifest).data)
-		return errors.Join(err, file.Sync())
-	}); err != nil {
-		return err
-	}
 	// No manifest is deleted before its backup, so a delayed Commit cannot take the name of an earlier generation.
-	return errors.Join(root.Link(name, fmt.Sprintf("%s.%d", manifestFileName, r.Generation)), filesync.SyncRoot(root))
+	return r.backup.root.PublishFile(r.namePrefix+manifestFileName, fmt.Sprintf("%s.%d", manifestFileName, r.Generation), newFileBuilder(r.Manifest).data)
 }
 
 // Discard deletes the files of r, which must not have called Commit.
@@ -98,14 +88,9 @@ func parseGeneration(pattern *regexp.Regexp, name string) (generation int) {
 	return generation
 }
 
-func (b *Backup) listFileNames(isSelected func(name string) bool) (names []string, err error) {
-	entries, err := fs.ReadDir(b.root.FS(), ".")
-	for _, entry := range entries {
-		if isSelected(entry.Name()) && filePattern.MatchString(entry.Name()) {
-			names = append(names, entry.Name())
-		}
-	}
-	return names, err
+func (b *Backup) listFileNames(isSelected func(name string) bool) ([]string, error) {
+	names, err := b.root.ListNames(".")
+	return slices.DeleteFunc(names, func(name string) bool { return !isSelected(name) || !filePattern.MatchString(name) }), err
 }
 
 func (b *Backup) deleteMatchingFiles(isSelected func(name string) bool) error {
@@ -114,7 +99,7 @@ func (b *Backup) deleteMatchingFiles(isSelected func(name string) bool) error {
 		err = errors.Join(err, b.root.RemoveAll(name))
 	}
 	// An earlier call may have been interrupted before its sync.
-	return errors.Join(err, filesync.SyncRoot(b.root))
+	return errors.Join(err, b.root.SyncDirectory("."))
 }
 
 func (b *Backup) findManifestName() (string, error) {
@@ -127,7 +112,7 @@ func (b *Backup) findManifestName() (string, error) {
 // DeleteReplacedSegments deletes the segments that current, a committed manifest, does not list, apart from those of later generations.
 func (b *Backup) DeleteReplacedSegments(current Manifest) error {
 	// The node that committed current may have stopped before its sync.
-	if err := filesync.SyncRoot(b.root); err != nil {
+	if err := b.root.SyncDirectory("."); err != nil {
 		return err
 	}
 	isListed := map[string]bool{}
@@ -145,7 +130,7 @@ func isSegmentFile(name string) bool {
 
 // RenewRewriteLease sets the result of ReadRewriteLease to now. The lease only avoids duplicate work.
 func (b *Backup) RenewRewriteLease() error {
-	return errors.Join(b.root.WriteFile(leaseFileName, nil, 0o600), b.root.Chtimes(leaseFileName, time.Time{}, time.Now()))
+	return b.root.WriteMarker(leaseFileName)
 }
 
 // ReleaseRewriteLease undoes RenewRewriteLease.
@@ -153,9 +138,9 @@ func (b *Backup) ReleaseRewriteLease() error { return b.root.RemoveAll(leaseFile
 
 // ReadRewriteLease returns the time of the last RenewRewriteLease, or the zero time.
 func (b *Backup) ReadRewriteLease() (time.Time, error) {
-	info, err := b.root.Stat(leaseFileName)
+	info, err := b.root.ReadInfo(leaseFileName)
 	if err != nil {
 		return time.Time{}, ignoreAbsence(err)
 	}
-	return info.ModTime(), nil
+	return info.ModifiedAt, nil
 }

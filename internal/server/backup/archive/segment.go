@@ -5,10 +5,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
-	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/storage/personal"
@@ -111,7 +109,7 @@ func (s *SegmentBuilder) Write(writer txn.NodeID) (Segment, error) {
 	s.finishBlock()
 	s.file.appendFrame(nil)
 	s.segment.ByteCount, s.segment.Checksum = int64(len(s.file.data)), s.file.checksum
-	return s.segment, filesync.ReplaceFileInRoot(s.backup.root, cmp.Or(s.temporaryName, fmt.Sprint(temporaryPrefix, writer)), s.segment.Name, s.file.data, 0o600)
+	return s.segment, s.backup.root.ReplaceFile(cmp.Or(s.temporaryName, fmt.Sprint(temporaryPrefix, writer)), s.segment.Name, s.file.data)
 }
 
 // block has no rows at the end of a segment. Its rows have no Values.
@@ -159,7 +157,7 @@ func (b *Backup) readSegmentStart(r *fileReader, name string) (txn.Seal, error) 
 
 // readSeal returns the position of the rows in the segment name.
 func (b *Backup) readSeal(name string) (seal txn.Seal, err error) {
-	err = b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) (err error) {
+	err = b.useFile(name, func(r *fileReader) (err error) {
 		seal, err = b.readSegmentStart(r, name)
 		return err
 	})
@@ -188,7 +186,7 @@ func (r *fileReader) visitBlocks(visit func(offset int64, next *block) error) (e
 
 // ReadSegment returns the rows of segment, after checking every byte that is not purged.
 func (b *Backup) ReadSegment(segment Segment) (rows []Row, err error) {
-	err = b.useFile(segment.Name, os.O_RDONLY, func(_ *os.File, r *fileReader) error {
+	err = b.useFile(segment.Name, func(r *fileReader) error {
 		err := b.visitBlocks(r, segment.Name, func(_ int64, next *block) error {
 			err := next.loadValues()
 			rows = append(rows, next.rows...)

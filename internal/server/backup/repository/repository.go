@@ -22,6 +22,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/volume"
 )
 
 // The prefixes precede a lineage in the names of the two copies. No backup's name starts with an underscore.
@@ -88,11 +89,11 @@ func New(first, second Store, clusterID string) *Repository {
 // if that is "". Open touches no file. A reader may pass "" as clusterID.
 func Open(path, mirrorPath, lineage, clusterID string) *Repository {
 	lineage = filepath.Base(lineage)
-	var second Store = Directory(filepath.Join(path, secondCopyPrefix+lineage))
+	var second Store = Directory(volume.JoinLocation(path, secondCopyPrefix+lineage))
 	if mirrorPath != "" {
-		second = movedDirectory{Directory(filepath.Join(mirrorPath, secondCopyPrefix+lineage)), filepath.Join(path, secondCopyPrefix+lineage)}
+		second = movedDirectory{Directory(volume.JoinLocation(mirrorPath, secondCopyPrefix+lineage)), volume.JoinLocation(path, secondCopyPrefix+lineage)}
 	}
-	return New(Directory(filepath.Join(path, firstCopyPrefix+lineage)), second, clusterID)
+	return New(Directory(volume.JoinLocation(path, firstCopyPrefix+lineage)), second, clusterID)
 }
 
 // movedDirectory is a copy that may once have been at defaultPath.
@@ -103,7 +104,8 @@ type movedDirectory struct {
 
 // Get treats the copy as absent while another remains at defaultPath, whose secrets no purge would reach. Every write reads both copies.
 func (d movedDirectory) Get(name string) ([]byte, error) {
-	if former, err := os.Stat(d.defaultPath); err == nil {
+	if volume.UseDirectory(d.defaultPath, func(volume.Directory) error { return nil }) == nil {
+		former, _ := os.Stat(d.defaultPath) // a bucket is the same as no path
 		if current, err := os.Stat(string(d.Directory)); err != nil || !os.SameFile(former, current) {
 			return nil, fmt.Errorf("%w: move %s to %s, where backup_mirror_dirs expects it", ErrAbsent, d.defaultPath, d.Directory)
 		}
@@ -113,9 +115,13 @@ func (d movedDirectory) Get(name string) ([]byte, error) {
 
 // ListLineages returns the lineages that have a repository in the backup directory at path.
 func ListLineages(path string) (lineages []string, err error) {
-	entries, err := os.ReadDir(path)
-	for _, entry := range entries {
-		if lineage, isRepository := strings.CutPrefix(entry.Name(), firstCopyPrefix); isRepository {
+	var names []string
+	err = volume.UseDirectory(path, func(root volume.Directory) error {
+		names, err = root.ListNames(".")
+		return err
+	})
+	for _, name := range names {
+		if lineage, isRepository := strings.CutPrefix(name, firstCopyPrefix); isRepository {
 			lineages = append(lineages, lineage)
 		}
 	}

@@ -1,18 +1,16 @@
 package repository
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path"
 
-	"github.com/domicile-db/domicile/internal/base/filesync"
+	"github.com/domicile-db/domicile/internal/server/backup/volume"
 )
 
 // temporarySeparator follows the name of an object in the name of what an interrupted Store.Create leaves.
-const temporarySeparator = "~"
+const temporarySeparator = volume.TemporarySeparator
 
 // ErrAbsent means that the location of a Store does not exist. It may be on a volume that is not mounted.
 var ErrAbsent = errors.New("found no repository")
@@ -34,16 +32,21 @@ type Store interface {
 	Delete(directory string, elements []string) error
 }
 
-// Directory is a Store in the directory at that path. No name or symbolic link leads out of it.
+// Directory is a Store in the directory at that location of package volume.
 type Directory string
 
-// Initialize implements Store. The parent of d must exist.
+// Initialize implements Store. In a file system, the parent of d must exist.
 func (d Directory) Initialize() error {
-	return Directory(path.Dir(string(d))).useRoot(func(parent *os.Root) error { return createDirectory(parent, path.Base(string(d))) })
+	if volume.IsBucket(string(d)) {
+		return volume.Create(string(d))
+	}
+	return Directory(path.Dir(string(d))).useRoot(func(parent volume.Directory) error {
+		return errors.Join(ignoreError(parent.CreateDirectory(path.Base(string(d))), fs.ErrExist), parent.SyncDirectory("."))
+	})
 }
 
-func (d Directory) useRoot(use func(*os.Root) error) error {
-	root, err := os.OpenRoot(string(d))
+func (d Directory) useRoot(use func(volume.Directory) error) error {
+	root, err := volume.Open(string(d))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: the directory %s does not exist", ErrAbsent, d)
 	} else if err != nil {
@@ -57,7 +60,7 @@ func (d Directory) useRoot(use func(*os.Root) error) error {
 
 // Get implements Store.
 func (d Directory) Get(name string) (data []byte, err error) {
-	err = d.useRoot(func(root *os.Root) error {
+	err = d.useRoot(func(root volume.Directory) error {
 		data, err = root.ReadFile(name)
 		return err
 	})
@@ -66,70 +69,28 @@ func (d Directory) Get(name string) (data []byte, err error) {
 
 // List implements Store.
 func (d Directory) List(directory string) (elements []string, err error) {
-	err = d.useRoot(func(root *os.Root) error {
-		file, err := root.Open(directory)
-		if err != nil {
-			return ignoreError(err, fs.ErrNotExist)
-		}
-		elements, err = file.Readdirnames(0)
-		return errors.Join(err, file.Close())
+	err = d.useRoot(func(root volume.Directory) error {
+		elements, err = root.ListNames(directory)
+		return ignoreError(err, fs.ErrNotExist)
 	})
 	return elements, err
 }
 
-// Create implements Store with link(2), which is atomic on NFS too.
+// Create implements Store.
 func (d Directory) Create(name string, data []byte) error {
-	return d.useRoot(func(root *os.Root) error {
-		temporaryName := name + temporarySeparator + rand.Text()
-		if _, err := root.Stat(path.Dir(name)); err != nil {
-			if err := createDirectory(root, path.Dir(name)); err != nil {
-				return err
-			}
-		}
-		file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
-			return err
-		}
-		_, err = file.Write(data)
-		if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-			err = root.Link(temporaryName, name)
-		}
-		// After a collision the caller relies on the other writer's object, so that must be durable too.
-		if cleanupErr := errors.Join(ignoreError(root.Remove(temporaryName), fs.ErrNotExist), syncDirectory(root, path.Dir(name))); cleanupErr != nil {
-			return cleanupErr
-		}
-		return err
-	})
+	return d.useRoot(func(root volume.Directory) error { return root.CreateFile(name, data) })
 }
 
 // Delete implements Store.
 func (d Directory) Delete(directory string, elements []string) error {
-	return d.useRoot(func(root *os.Root) error {
+	return d.useRoot(func(root volume.Directory) error {
 		for _, element := range elements {
-			if err := ignoreError(root.Remove(path.Join(directory, element)), fs.ErrNotExist); err != nil {
+			if err := root.RemoveFile(path.Join(directory, element)); err != nil {
 				return err
 			}
 		}
-		return ignoreError(syncDirectory(root, directory), fs.ErrNotExist)
+		return ignoreError(root.SyncDirectory(directory), fs.ErrNotExist)
 	})
-}
-
-// createDirectory durably creates directory and its parents.
-func createDirectory(root *os.Root, directory string) error {
-	err := root.MkdirAll(directory, 0o700)
-	for directory != "." && err == nil {
-		directory = path.Dir(directory)
-		err = syncDirectory(root, directory)
-	}
-	return err
-}
-
-func syncDirectory(root *os.Root, directory string) error {
-	opened, err := root.OpenRoot(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(filesync.SyncRoot(opened), opened.Close())
 }
 
 func ignoreError(err, ignored error) error {

@@ -1,0 +1,84 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+const (
+	requestTimeout = 30 * time.Second
+	// maxIdleConnectionCount exceeds the number of shards that a repository changes at once.
+	maxIdleConnectionCount = 128
+)
+
+// BucketLocation is a parsed S3 URL.
+type BucketLocation struct {
+	Server
+	// Prefix has no leading or trailing slash.
+	Bucket, Prefix string
+}
+
+// Server selects an S3 service. Endpoint is "" for Amazon's.
+type Server struct{ Region, Endpoint string }
+
+// ParseBucketLocation parses a location that satisfies IsBucket.
+func ParseBucketLocation(location string) (BucketLocation, error) {
+	parsed, err := url.Parse(location)
+	if err != nil || parsed.User != nil {
+		// The location may hold a secret.
+		return BucketLocation{}, errors.New("expected s3://BUCKET/PREFIX?region=REGION[&endpoint=URL], without credentials")
+	}
+	query := parsed.Query()
+	l := BucketLocation{Server{query.Get("region"), query.Get("endpoint")}, parsed.Host, strings.Trim(path.Clean("/"+parsed.Path), "/")}
+	query.Del("region")
+	query.Del("endpoint")
+	if l.Bucket == "" || l.Region == "" || len(query) > 0 || l.Endpoint != "" && !strings.HasPrefix(l.Endpoint, "http://") && !strings.HasPrefix(l.Endpoint, "https://") {
+		return BucketLocation{}, errors.New("expected s3://BUCKET/PREFIX?region=REGION[&endpoint=URL]")
+	}
+	return l, nil
+}
+
+// clients holds the *s3.Client of each Server.
+var clients sync.Map
+
+func (s Server) getClient() *s3.Client {
+	if client, exists := clients.Load(s); exists {
+		return client.(*s3.Client)
+	}
+	options := s3.Options{
+		Region: s.Region, Credentials: aws.CredentialsProviderFunc(readCredentials),
+		HTTPClient: awshttp.NewBuildableClient().WithTimeout(requestTimeout).WithTransportOptions(func(transport *http.Transport) {
+			transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
+		}),
+		// A conditional write gets that code while the outcome of another is open.
+		Retryer: retry.AddWithErrorCodes(retry.NewStandard(func(o *retry.StandardOptions) { o.RateLimiter = ratelimit.None }), "ConditionalRequestConflict"),
+	}
+	if s.Endpoint != "" {
+		options.BaseEndpoint, options.UsePathStyle = &s.Endpoint, true
+	}
+	client, _ := clients.LoadOrStore(s, s3.New(options))
+	return client.(*s3.Client)
+}
+
+func readCredentials(context.Context) (aws.Credentials, error) {
+	const idVariable, secretVariable = "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"
+	credentials := aws.Credentials{AccessKeyID: os.Getenv(idVariable), SecretAccessKey: os.Getenv(secretVariable), SessionToken: os.Getenv("AWS_SESSION_TOKEN")}
+	if !credentials.HasKeys() {
+		return credentials, fmt.Errorf("the node's environment lacks %s or %s", idVariable, secretVariable)
+	}
+	return credentials, nil
+}
