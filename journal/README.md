@@ -20,6 +20,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Running on the median of the zones' clocks](median-clock.md)
 - [Logging write sets when nothing conflicts](resolver.md)
 - [Repairs and verdicts](repair-and-verdicts.md)
+- [Confirming the rows behind a write set](read-confirmation.md)
 - [Replacing a slow leader](slow-leader.md)
 - [Bypassing a slow machine](slow-machines.md)
 - [Work between other regions while the global leader's region is slow](slow-region.md)

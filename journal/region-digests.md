@@ -36,5 +36,4 @@ If no majority of the regions decides a difference, as in a cluster of two, only
 refuse its reads and writes with 55R01, in every read mode. No region serves a differing `world` or differing `global` tables. A node's next checkpoint stores the refusal, and it ends only if a
 majority confirms the region's digest. Nothing can tell which of two regions is wrong, so restore a backup.
 
-The digests cover writes, not stored rows. A write set that a gateway has computed from a wrong row is installed alike in every zone, so no digest shows it. One zone's wrong row of its own home can thus
-replace the correct copies. A wrong copy of a foreign row cannot, unless `DOMICILE_CROSS_BORDER_WRITE_SETS` is set.
+The digests cover writes, not stored rows. A second replica [confirms](read-confirmation.md) the rows behind a write set.

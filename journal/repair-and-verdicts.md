@@ -55,11 +55,11 @@ Contended workloads, in one region of six nodes, in server µs for a transaction
 
 These vary too much to show a gain or to exclude a loss. Only 4% of the transfers are repaired, probably because a hot row stays unknown once one of its writers is replayed.
 
-## Why verdicts are off by default
+## Why verdicts were off by default
 
 A verdict compares versions, not values. So a region whose copy of a foreign row is wrong, despite its checksums, could write that into the row's home, and no digest differs. A replay kept the home's row, and showed
 the difference. Single-home write sets have always had that flaw within their region. The home would have to compare a hash of each row that was read, which its leader does not have.
-Until then cross-border write sets need `DOMICILE_CROSS_BORDER_WRITE_SETS=1`. Repairs are always on, so the default is the second row of the zone's table. The other figures above are with both.
+So cross-border write sets were behind a switch, until [the homes confirmed the rows](read-confirmation.md). The figures above are with both repairs and verdicts.
 
 ## Not built
 

@@ -129,7 +129,7 @@ Otherwise every zone replays the program. A conflict aborts nothing.
 |---|---|---|---|
 | Resolved | It touches only the gateway's home, and no read is stale | The write set | Once the log commits |
 | Repaired | Recent write sets have the newer row of each stale read. The leader runs the program again with those | The new write set and its results | Once the log commits, with those results |
-| Validated (off by default) | It is cross-border, and each of its homes finds no stale read at its position | The program. The batch whose seal passes the position adds a *verdict*, with that home's writes | After the commit rule |
+| Validated | It is cross-border, and each of its homes finds no stale read at its position | The program. The batch whose seal passes the position adds a *verdict*, with that home's writes | After the commit rule |
 
 Concurrent bounded adds to one row do not conflict while their sum cannot change a guard or a `CHECK`. Any write to a table conflicts with a
 concurrent scan of several of its partition values. A leader takes a replayed or cross-border record to write all that it declares, with unknown rows.
@@ -138,8 +138,7 @@ It accepts no read from before its leadership or from an earlier era.
 Repairs run on four workers, and go at the end of their batch. A batch waits at most 2 ms for them, and has at most 512. The leader validates each one again at its position.
 It repairs no record that has scanned a range, has read over 4 KiB, takes over 2,048 steps, or has a stale row above 1 KiB.
 
-Cross-border transactions are replayed unless their gateway runs with `DOMICILE_CROSS_BORDER_WRITE_SETS=1`. That saves 5 to 10% of a zone's cost, but a region whose copy of a foreign row is
-wrong can then overwrite the correct row in its home, undetected.
+A write set is logged only after a second replica has [confirmed](read-confirmation.md) the rows that it read. A cross-border transaction that scans several partition values of another home is replayed.
 
 These are always replayed:
 

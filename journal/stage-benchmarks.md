@@ -54,7 +54,6 @@ bin/domicile bench log --rate 250000    # one log with five mirrors, 300 ms away
 | `--duration` | 10s | The measured window. A phase that takes over 10 minutes fails |
 | `--riders` | 2,000,000 | Of all regions. They have no finished trips. With too few, conflicts rise and trips lack drivers |
 | `--nodes-per-zone`, `--memory-mib` | 6, 8192 | The measured region's nodes, and each one's memory |
-| `--cross-border-write-sets` | off | Generates the input with validated records |
 | `--input-dir D` | | Keeps the generated input, for later runs with the same options. Delete it when the sequencer or a format changes |
 | `--data-dir D` | the system's | Holds the nodes' temporary files |
 | `--profile-dir D`, `--json` | | Each node's CPU profile of the window; the report as JSON |

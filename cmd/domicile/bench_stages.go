@@ -34,7 +34,6 @@ func bindStageBenchmark(command *cobra.Command, options *stagebench.Options, run
 	flags.Int64Var(&options.RiderCount, "riders", 2_000_000, "riders of all regions")
 	flags.IntVar(&options.NodesPerZone, "nodes-per-zone", 6, "nodes in each zone of the measured region")
 	flags.Int64Var(&options.MemoryMiB, "memory-mib", 8192, "the memory that each node aims to use")
-	flags.BoolVar(&options.HasVerdicts, "cross-border-write-sets", false, "give cross-border records write sets, which servers omit by default")
 	flags.StringVar(&options.InputDirectory, "input-dir", "", "directory that keeps the generated input for later runs with the same options")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "existing directory for the nodes' temporary files (default: the system's)")
 	flags.StringVar(&options.ProfileDirectory, "profile-dir", "", "directory that receives each node's CPU profile")

@@ -67,8 +67,9 @@ func DecodeAssignment(r *codec.Reader) (a Assignment) {
 
 // ReadSet is the condition under which a WriteSet equals the execution of its program.
 type ReadSet struct {
-	// Era is that of the catalog and the global tables that the program saw.
-	Era Era
+	// Era is that of the catalog and the global tables that the program saw, and GlobalDigest is the digest of their rows.
+	Era          Era
+	GlobalDigest uint64
 	// Frontier is the lowest frontier at which an owner answered one of Reads.
 	Frontier Seal
 	// Reads must have no write above Frontier. A key with mode Add tolerates adds whose sums stay within its
@@ -78,8 +79,9 @@ type ReadSet struct {
 
 // Encode returns the encoding of s.
 func (s *ReadSet) Encode() []byte {
-	w := make(codec.Writer, 0, 32+24*len(s.Reads.Keys))
+	w := make(codec.Writer, 0, 40+24*len(s.Reads.Keys))
 	w.PutUint(uint64(s.Era))
+	w.PutFixed64(s.GlobalDigest)
 	s.Frontier.Encode(&w)
 	s.Reads.Encode(&w)
 	return w
@@ -88,7 +90,7 @@ func (s *ReadSet) Encode() []byte {
 // DecodeReadSet decodes a ReadSet, which aliases data and is valid until the next call on d.
 func (d *RecordDecoder) DecodeReadSet(data []byte) (ReadSet, error) {
 	r := codec.NewReader(data)
-	s := ReadSet{Era: Era(r.GetUint()), Frontier: DecodeSeal(&r), Reads: d.decodeFootprint(&r)}
+	s := ReadSet{Era: Era(r.GetUint()), GlobalDigest: r.GetFixed64(), Frontier: DecodeSeal(&r), Reads: d.decodeFootprint(&r)}
 	return s, r.Finish()
 }
 
@@ -97,7 +99,8 @@ func (d *RecordDecoder) DecodeReadSet(data []byte) (ReadSet, error) {
 type Resolution struct {
 	// Record is an encoded resolved Record, and ReadSet an encoded ReadSet.
 	Record, ReadSet []byte
-	// Inputs is empty unless the leader may repair the record.
+	// Inputs is the rows with which the leader may repair a single-home record, or the checksums that it must confirm for a
+	// cross-border one. It may be empty.
 	Inputs []byte
 }
 

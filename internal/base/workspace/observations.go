@@ -31,6 +31,8 @@ type Provenance struct {
 	Interval KeyInput
 	// PendingPrograms is those of the newest pending writers of the row, if the read has asked for them.
 	PendingPrograms [][]byte
+	// Checksum is the zero value if another page covers the rows.
+	Checksum PageChecksum
 }
 
 // Observations is the rows that a reconnaissance has read from their owners. The zero value is empty.
@@ -39,6 +41,7 @@ type Observations struct {
 	Memory *memory.Account
 	// Two reads of one row can differ only by a write above its home's frontier, so it does not matter which of them is used.
 	frontiers homeFrontiers
+	checksums []PageChecksum
 	keys      []observedKey
 	// spanRows is the rows in the spans of scanned, in any order and possibly repeated.
 	scanned   Accesses
@@ -81,14 +84,15 @@ func (o *Observations) AddPointRead(key txn.Key, value row.Row, provenance *Prov
 		}
 	}
 	if o.reserveRow(len(key) + len(input.Row) + len(input.High)) {
-		o.frontiers.lowerFrontier(key.GetHome(), provenance.Frontier)
+		provenance.Checksum.Span = txn.Span{Start: key}
+		o.addPage(key.GetHome(), provenance)
 		o.keys = append(slices.Grow(o.keys, 4), observedKey{key: key, input: input, version: provenance.Version})
 	}
 }
 
 // AddScanPage must be called for each page that the scan of an ObserveScan uses.
 func (o *Observations) AddScanPage(home txn.Home, provenance *Provenance) {
-	o.frontiers.lowerFrontier(home, provenance.Frontier)
+	o.addPage(home, provenance)
 	if provenance.HasPendingWrite {
 		o.Discard()
 	}

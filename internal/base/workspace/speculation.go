@@ -21,7 +21,9 @@ type Speculation struct {
 	// Inputs encodes the rows of ReadSet for RestoreObservations. It is empty if they are large or include a span.
 	Inputs []byte
 	// Results stays at the gateway.
-	Results   []byte
+	Results []byte
+	// Checksums covers the rows of ReadSet.
+	Checksums []PageChecksum
 	frontiers homeFrontiers
 }
 
@@ -79,7 +81,7 @@ func (o *Observations) Speculate(record *txn.Record, era txn.Era, global Source,
 	}
 	return &Speculation{
 		ReadSet: txn.ReadSet{Era: era, Frontier: o.frontiers.getFrontier(record.PersonalHome), Reads: store.listReads()}, Results: results, frontiers: o.frontiers,
-		Writes: store.buildWriteSet(store.buildAssignment), Inputs: store.encodeInputs(),
+		Writes: store.buildWriteSet(store.buildAssignment), Inputs: store.encodeInputs(), Checksums: o.checksums,
 	}
 }
 

@@ -8,12 +8,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// CrossBorderWriteSetsVariable names the environment variable that, if it is 1, makes a gateway offer the write sets of its
-// cross-border records. Two thirds of them then need no replay, which saves 5 to 10% of a zone's cost. It is off by default
-// because a verdict compares versions, not values: a wrong copy of a foreign row would replace the correct one in its home, and
-// no digest would differ. Turn it on once the homes compare the rows that were read. See journal/repair-and-verdicts.md.
-const CrossBorderWriteSetsVariable = "DOMICILE_CROSS_BORDER_WRITE_SETS"
-
 // txn.Verdict.Writes is a sequence of effects. Each is the index of a key in the record's footprint, and then its row or
 // its deltas, according to the key's mode. So the Writes of several homes can be concatenated.
 
@@ -47,13 +41,19 @@ func (f *homeFrontiers) lowerFrontier(home txn.Home, frontier txn.Seal) {
 }
 
 // BuildHomeResolutions returns the part of s that each home of a cross-border record needs for its verdict. The Record of
-// each is the Writes of that verdict. It returns nil if some home could give none.
+// each is the Writes of that verdict, and the Inputs of a foreign home are the checksums of its pages.
+// It returns nil if some home could give none.
 func (s *Speculation) BuildHomeResolutions(record *txn.Record) map[txn.Home]txn.Resolution {
 	resolutions := map[txn.Home]txn.Resolution{}
 	for home := range record.Homes.All() {
-		if resolutions[home] = s.buildHomeResolution(&record.Footprint, home); resolutions[home].ReadSet == nil {
+		resolution, isComplete := s.buildHomeResolution(&record.Footprint, home), true
+		if home != record.PersonalHome {
+			resolution.Inputs, isComplete = encodeHomeChecksums(s.Checksums, home)
+		}
+		if resolution.ReadSet == nil || !isComplete {
 			return nil
 		}
+		resolutions[home] = resolution
 	}
 	return resolutions
 }
@@ -83,7 +83,7 @@ func (s *Speculation) buildHomeResolution(footprint *txn.Footprint, home txn.Hom
 			w.PutInt(bound.Min + bound.Max)
 		})
 	}
-	readSet := txn.ReadSet{Era: s.ReadSet.Era, Frontier: s.frontiers.getFrontier(home), Reads: txn.Footprint{
+	readSet := txn.ReadSet{Era: s.ReadSet.Era, GlobalDigest: s.ReadSet.GlobalDigest, Frontier: s.frontiers.getFrontier(home), Reads: txn.Footprint{
 		Keys:  slices.DeleteFunc(slices.Clone(s.ReadSet.Reads.Keys), func(access txn.KeyAccess) bool { return access.Key.GetHome() != home }),
 		Spans: slices.DeleteFunc(slices.Clone(s.ReadSet.Reads.Spans), func(access txn.SpanAccess) bool { return access.Start.GetHome() != home }),
 	}}

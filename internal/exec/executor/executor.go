@@ -192,6 +192,13 @@ func (s eraSource) GetSource(era txn.Era) workspace.Source {
 	return s.published.Load().history.GetSnapshot(era)
 }
 
+func (s eraSource) GetDigest(era txn.Era) (uint64, bool) {
+	if snapshot := s.published.Load().history.GetSnapshot(era); snapshot != nil {
+		return snapshot.GetDigest(), true
+	}
+	return 0, false
+}
+
 // Step handles one message. The caller calls Run after one or more of them.
 func (x *Executor) Step(now txn.Time, m message.Message) error {
 	if x.isAwaitingSnapshot() && m.Kind != message.ReadRequest {

@@ -29,6 +29,7 @@ const (
 type singleEra struct{}
 
 func (singleEra) GetNewestEra() txn.Era              { return 0 }
+func (singleEra) GetDigest(txn.Era) (uint64, bool)   { return 0, true }
 func (singleEra) GetSource(txn.Era) workspace.Source { return nil }
 
 // testSource is a node that executes writes to home 0, and exports that home to node 4.

@@ -19,8 +19,9 @@ const (
 type readBatch struct {
 	node txn.NodeID
 	kind message.Kind
-	// isDirect keeps the replicas of node from answering.
+	// isDirect keeps the replicas of node from answering, and excludedNode one of them.
 	isDirect         bool
+	excludedNode     txn.NodeID
 	public, personal codec.Writer
 	queuedAt         txn.Time
 	// pendingCount is the number of unanswered requests, and hasAnswer is set once it has decreased.
@@ -40,7 +41,7 @@ func (c *Client) QueueRead(now txn.Time, owner txn.NodeID, request *shard.ReadRe
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	needsFlush = len(c.batches) == 0
-	c.queueReadLocked(now, c.selectReplicaLocked(owner), false, request, done)
+	c.queueReadLocked(now, pendingRead{node: c.selectReplicaLocked(owner), done: done}, request)
 	return needsFlush
 }
 
@@ -53,23 +54,25 @@ func (c *Client) QueueDirectRead(now txn.Time, node txn.NodeID, request *shard.R
 		return false
 	}
 	needsFlush = len(c.batches) == 0
-	c.queueReadLocked(now, node, true, request, done)
+	c.queueReadLocked(now, pendingRead{node: node, isDirect: true, done: done}, request)
 	return needsFlush
 }
 
-func (c *Client) queueReadLocked(now txn.Time, node txn.NodeID, isDirect bool, request *shard.ReadRequest, done func(shard.ReadResult)) {
-	batch := c.addPendingReadLocked(now, message.ReadRequest, pendingRead{node: node, isDirect: isDirect, done: done})
+func (c *Client) queueReadLocked(now txn.Time, read pendingRead, request *shard.ReadRequest) {
+	batch := c.addPendingReadLocked(now, message.ReadRequest, read)
 	shard.AppendReadRequest(&batch.public, c.lastReadID, request)
 }
 
 // addPendingReadLocked gives read the ID lastReadID, and returns the batch for its request.
 func (c *Client) addPendingReadLocked(now txn.Time, kind message.Kind, read pendingRead) *readBatch {
 	index := slices.IndexFunc(c.batches, func(batch *readBatch) bool {
-		return batch.node == read.node && batch.kind == kind && batch.isDirect == read.isDirect && len(batch.public) < maxBatchBytes
+		return batch.node == read.node && batch.kind == kind && batch.isDirect == read.isDirect && batch.excludedNode == read.excludedNode && len(batch.public) < maxBatchBytes
 	})
 	if index < 0 {
 		index = len(c.batches)
-		c.batches = append(c.batches, &readBatch{node: read.node, kind: kind, isDirect: read.isDirect, public: make(codec.Writer, 0, initialBatchBytes), queuedAt: now})
+		c.batches = append(c.batches, &readBatch{
+			node: read.node, kind: kind, isDirect: read.isDirect, excludedNode: read.excludedNode, public: make(codec.Writer, 0, initialBatchBytes), queuedAt: now,
+		})
 	}
 	read.batch = c.batches[index]
 	read.batch.pendingCount++

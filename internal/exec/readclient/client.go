@@ -33,9 +33,9 @@ type Client struct {
 	send     message.Sender
 
 	// lastRound is the number of the newest read index round. It is raised under mutex.
-	lastRound                              atomic.Uint64
-	sentBatchCount, hedgeCount, probeCount atomic.Uint64
-	isOverloaded                           atomic.Bool
+	lastRound                                             atomic.Uint64
+	sentBatchCount, hedgeCount, probeCount, mismatchCount atomic.Uint64
+	isOverloaded                                          atomic.Bool
 
 	mutex sync.Mutex
 	// outgoing is sent once mutex is released, because a message to this node may be answered inside send.
@@ -66,9 +66,10 @@ type Client struct {
 }
 
 type pendingRead struct {
-	node     txn.NodeID
-	isDirect bool
-	batch    *readBatch
+	node         txn.NodeID
+	isDirect     bool
+	excludedNode txn.NodeID
+	batch        *readBatch
 	// One of these is set.
 	done          func(shard.ReadResult)
 	statementDone func(StatementResult)

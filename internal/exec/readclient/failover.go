@@ -60,10 +60,13 @@ func (p *peer) isAvoided() bool { return p.hasFailed || p.set.outlier == p }
 
 func (p *peer) getTailLatency() time.Duration { return p.probeLatencies.GetPercentile(99) }
 
-// selectAlternative returns the fastest other replica that is not avoided, or nil.
-func (p *peer) selectAlternative() (fastest *peer) {
-	for _, member := range p.set.members {
-		if member != p && !member.isAvoided() && (fastest == nil || member.getTailLatency() < fastest.getTailLatency()) {
+// selectAlternative returns the fastest other replica that is neither avoided nor excludedNode, or nil. Among equals it
+// takes that of the next zone, so that each zone serves one other.
+func (p *peer) selectAlternative(excludedNode txn.NodeID) (fastest *peer) {
+	members := p.set.members
+	for offset, index := 1, slices.Index(members, p); offset < len(members); offset++ {
+		member := members[(index+offset)%len(members)]
+		if member.node != excludedNode && !member.isAvoided() && (fastest == nil || member.getTailLatency() < fastest.getTailLatency()) {
 			fastest = member
 		}
 	}
@@ -74,7 +77,7 @@ func (p *peer) selectAlternative() (fastest *peer) {
 // has already had no answer in its own, so only a failure overrides that choice.
 func (c *Client) selectReplicaLocked(owner txn.NodeID) txn.NodeID {
 	if p := c.peers[owner]; p.hasFailed || p.isAvoided() && c.topology.GetLocation(owner).Zone == c.location.Zone {
-		if alternative := p.selectAlternative(); alternative != nil {
+		if alternative := p.selectAlternative(0); alternative != nil {
 			return alternative.node
 		}
 	}

@@ -66,7 +66,7 @@ func (c *Client) resendOverdueBatchesLocked(now txn.Time) {
 }
 
 func (c *Client) tryResendLocked(batch *readBatch) bool {
-	alternative := c.peers[batch.node].selectAlternative()
+	alternative := c.peers[batch.node].selectAlternative(batch.excludedNode)
 	if alternative != nil {
 		c.outgoing = append(c.outgoing, batch.buildMessage(alternative.node))
 		c.hedgeCount.Add(1)

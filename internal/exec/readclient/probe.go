@@ -99,7 +99,7 @@ func (c *Client) startProbeRoundLocked(now txn.Time, set *replicaSet) {
 }
 
 func (c *Client) sendProbeLocked(now txn.Time, node txn.NodeID, probe *shard.ReadRequest, done func(shard.ReadResult)) {
-	c.queueReadLocked(now, node, true, probe, done)
+	c.queueReadLocked(now, pendingRead{node: node, isDirect: true, done: done}, probe)
 	// The batches of sessions stay for the Flush that their caller has arranged.
 	c.flushSelectedLocked(func(batch *readBatch) bool { return batch.isDirect })
 	c.probeCount.Add(1)

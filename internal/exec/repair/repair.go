@@ -42,6 +42,10 @@ func (c *Config) RunRepair(request *sequencer.RepairRequest) *sequencer.Repair {
 	if errors.Join(recordError, readSetError, inputsError) != nil || global == nil || c.EstimateStepCount(record.Program) > maxStepCount {
 		return nil
 	}
+	// A second replica has confirmed the home Global of the gateway, but not that of this node.
+	if global.GetDigest() != readSet.GlobalDigest {
+		return nil
+	}
 	for _, newer := range request.NewerRows {
 		observations.ReplaceRow(workspace.Write(newer))
 	}

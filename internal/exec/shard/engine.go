@@ -39,6 +39,8 @@ type Eras interface {
 	GetNewestEra() txn.Era
 	// GetSource returns the Global home in an era from Engine.FindOldestEra to GetNewestEra.
 	GetSource(era txn.Era) workspace.Source
+	// GetDigest returns the digest of the Global home in any era that is still known. Any goroutine may call it.
+	GetDigest(era txn.Era) (_ uint64, isKnown bool)
 }
 
 // Evaluator runs a record's program. It must be a pure function of program and of what it reads

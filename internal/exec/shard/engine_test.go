@@ -70,6 +70,7 @@ func evaluateStep(_ workspace.Source, store kv.Store, program []byte, _ bool) ([
 type singleEra struct{}
 
 func (singleEra) GetNewestEra() txn.Era              { return 0 }
+func (singleEra) GetDigest(txn.Era) (uint64, bool)   { return 0, true }
 func (singleEra) GetSource(txn.Era) workspace.Source { return nil }
 
 // harness is one node in eu, with logs that the test writes.

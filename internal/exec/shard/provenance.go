@@ -13,7 +13,9 @@ import (
 // startProvenance returns the provenance of a guessing read of span. It must precede the reading of the rows: a
 // frontier that is too low only costs a replay, but one that is too high loses an update.
 func (e *homeEngine) startProvenance(span txn.Span) workspace.Provenance {
-	return workspace.Provenance{Frontier: e.frontier, HasPendingWrite: e.findSpanWriter(span, txn.Position{Era: math.MaxUint32}) != nil}
+	return workspace.Provenance{
+		Frontier: e.frontier, HasPendingWrite: e.findSpanWriter(span, txn.Position{Era: math.MaxUint32}) != nil, Checksum: workspace.PageChecksum{Server: e.Self},
+	}
 }
 
 // guessRow is chain.guessRow, and notes in the provenance what the guess ignores.
@@ -50,6 +52,7 @@ func (c *chain) listPendingPrograms() (programs [][]byte) {
 
 func encodeProvenance(w *codec.Writer, provenance *workspace.Provenance) {
 	provenance.Frontier.Encode(w)
+	encodeChecksum(w, &provenance.Checksum)
 	w.PutBool(provenance.HasPendingWrite)
 	if provenance.HasPendingWrite {
 		w.PutBytes(provenance.Interval.Row)
@@ -59,7 +62,7 @@ func encodeProvenance(w *codec.Writer, provenance *workspace.Provenance) {
 }
 
 func decodeProvenance(r *codec.Reader) workspace.Provenance {
-	provenance := workspace.Provenance{Frontier: txn.DecodeSeal(r), HasPendingWrite: r.GetBool()}
+	provenance := workspace.Provenance{Frontier: txn.DecodeSeal(r), Checksum: decodeChecksum(r), HasPendingWrite: r.GetBool()}
 	if provenance.HasPendingWrite {
 		provenance.Interval = workspace.KeyInput{Row: r.GetBytes(), High: r.GetBytes()}
 		provenance.PendingPrograms = codec.GetList(r, (*codec.Reader).GetBytes)

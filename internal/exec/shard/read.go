@@ -29,6 +29,9 @@ const (
 	ReadWithoutWaiting
 	// ReadGuessing ignores it: it returns the newest executed versions, once the frontier has reached Position.
 	ReadGuessing
+	// ReadChecksum waits for it, but for the frontier only up to Barrier, and then reads at the lower of the frontier and Position.
+	// It returns no rows, but their checksum plus the digest of home Global in the era of Barrier.
+	ReadChecksum
 )
 
 // ReadRequest asks for this node's rows in a span at a snapshot position.
@@ -76,7 +79,7 @@ type ReadResult struct {
 	Resume txn.Key
 	// Position is the newest version examined, absent rows included, if Status is ReadServed.
 	Position txn.Position
-	// Provenance is set in mode ReadGuessing.
+	// Provenance is set in modes ReadGuessing and ReadChecksum.
 	Provenance workspace.Provenance
 	// ValueBytes is the size of the personal values of the row of a guessing point read, even without WithPersonal.
 	ValueBytes int
@@ -187,7 +190,7 @@ func (e *homeEngine) isBehind(request *ReadRequest) bool {
 
 // IsAhead reports whether a node whose log has reached frontier answers r with ReadBehind.
 func (r *ReadRequest) IsAhead(frontier txn.Seal) bool {
-	return !frontier.Covers(r.Position) || frontier.Less(r.Barrier)
+	return !frontier.Covers(r.Position) && r.Mode != ReadChecksum || frontier.Less(r.Barrier)
 }
 
 // buildResult is TryRead under the latch. isDone is false if it needs stored, which is nil.
@@ -213,7 +216,10 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 		}
 		page.result.Provenance = e.startProvenance(request.Span)
 	} else {
-		if writer := e.findSpanWriter(request.Span, txn.MaxPosition(request.Position, request.Barrier.GetLastPosition()), request.SkippedPositions...); writer != nil {
+		if request.Mode == ReadChecksum && !e.startChecksum(&page) {
+			return ReadResult{Status: ReadTooOld, Position: e.frontier.GetLastPosition()}, true, true
+		}
+		if writer := e.findSpanWriter(request.Span, txn.MaxPosition(page.request.Position, request.Barrier.GetLastPosition()), request.SkippedPositions...); writer != nil {
 			page.markBlocked(writer)
 			// Going below a writer that lies above Position would not get past the barrier.
 			return page.result, request.Mode == ReadWithoutWaiting && !request.Position.Less(writer.position), true
@@ -224,6 +230,8 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 	}
 	if page.result.Status == ReadTooOld {
 		page.result.Position = e.frontier.GetLastPosition()
+	} else if page.result.Status == ReadServed && request.Mode == ReadGuessing {
+		page.finishChecksum()
 	}
 	return page.result, page.result.blocker == nil || request.Mode == ReadWithoutWaiting, true
 }
@@ -306,6 +314,7 @@ func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bo
 		p.result.Resume = found.Key
 		return false
 	}
+	var ignored *chain
 	switch {
 	case newest == nil:
 	case p.isPinned:
@@ -315,8 +324,7 @@ func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bo
 		}
 		found.Version = p.rows.readResolved(newest, p.request.Position)
 	case p.request.Mode == ReadGuessing && (!p.isGuessExact || !p.rows.findChain(newest).isPendingAt(p.request.Position)):
-		found.Version = newest.GetVersion()
-		found.Row = p.guessRow(p.rows.findChain(newest), found.Row)
+		found.Version, ignored = newest.GetVersion(), p.rows.findChain(newest)
 	default:
 		if blocker := p.rows.findChain(newest).findBlocker(p.request.Position); blocker != nil && !slices.Contains(p.request.SkippedPositions, blocker.position) {
 			// The reader may need only the rows so far.
@@ -340,7 +348,11 @@ func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bo
 		return false
 	}
 	p.keyCount++
-	if found.Row != nil {
+	if p.request.Mode == ReadGuessing || p.request.Mode == ReadChecksum {
+		p.addToChecksum(&found, ignored)
+		found.Row = p.guessRow(ignored, found.Row)
+	}
+	if found.Row != nil && p.request.Mode != ReadChecksum {
 		if p.result.ValueBytes += len(found.Personal); !p.request.WithPersonal {
 			found.Personal = nil
 		}

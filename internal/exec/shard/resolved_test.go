@@ -26,8 +26,10 @@ func (h *harness) buildResolved(s step) *txn.Record {
 	return record.BuildResolved(&writes, s.Key.GetBucket())
 }
 
+// readProvenance omits the checksum.
 func (h *harness) readProvenance(span txn.Span) workspace.Provenance {
 	result, _ := h.engine.TryRead(&shard.ReadRequest{Span: span, Mode: shard.ReadGuessing, Limit: 10})
+	result.Provenance.Checksum = workspace.PageChecksum{}
 	return result.Provenance
 }
 

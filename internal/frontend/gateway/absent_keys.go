@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
@@ -26,7 +27,7 @@ func (w *writeCoordinator) observeEmptySpans(keys []txn.Key, rows *guessedRows) 
 		var emptyPage *shard.ReadResult
 		if len(run) >= minProbedKeyCount {
 			var err error
-			emptyPage, err = w.probeSpan(txn.Span{Start: run[0], End: run[len(run)-1].GetSuccessor()})
+			emptyPage, err = w.probeSpan(txn.Span{Start: run[0], End: run[len(run)-1].GetSuccessor()}, rows)
 			if err != nil {
 				return nil, err
 			}
@@ -43,7 +44,7 @@ func (w *writeCoordinator) observeEmptySpans(keys []txn.Key, rows *guessedRows) 
 }
 
 // probeSpan returns the owners' answer with the lowest frontier if span has neither a row nor a pending write, and otherwise nil.
-func (w *writeCoordinator) probeSpan(span txn.Span) (*shard.ReadResult, error) {
+func (w *writeCoordinator) probeSpan(span txn.Span, rows *guessedRows) (*shard.ReadResult, error) {
 	g := w.gateway
 	request := shard.ReadRequest{Span: span, Position: w.getGuessPosition(span.Start.GetHome()), Mode: shard.ReadGuessing, Limit: 1}
 	var pages []*shard.ReadResult
@@ -65,7 +66,14 @@ func (w *writeCoordinator) probeSpan(span txn.Span) (*shard.ReadResult, error) {
 	for i := range remoteReads {
 		pages = append(pages, &remoteReads[i].page)
 	}
-	return selectEmptyPage(pages), nil
+	emptyPage := selectEmptyPage(pages)
+	if emptyPage != nil {
+		for _, page := range pages {
+			rows.observations.AddScanPage(span.Start.GetHome(), &page.Provenance)
+		}
+		emptyPage.Provenance.Checksum = workspace.PageChecksum{}
+	}
+	return emptyPage, nil
 }
 
 // selectEmptyPage returns the page with the lowest frontier if all of pages prove that their span is empty, and otherwise nil.

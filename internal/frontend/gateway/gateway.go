@@ -73,8 +73,6 @@ type Config struct {
 	ExpiredRows            prometheus.Counter
 	IdempotencyKeyLifetime time.Duration
 	Logger                 *slog.Logger
-	// OffersCrossBorderWriteSets is the switch that workspace.CrossBorderWriteSetsVariable describes.
-	OffersCrossBorderWriteSets bool
 }
 
 // Gateway runs the transactions of one node's clients.

@@ -63,8 +63,6 @@ func (src *source) newRequest(span txn.Span, flags kv.Flags) (shard.ReadRequest,
 		if isOwnHome {
 			// The session's last write may have been acknowledged before its owners installed it.
 			request.Position = src.session.token
-		} else if !src.session.gateway.OffersCrossBorderWriteSets {
-			src.guesses.stopObserving()
 		}
 		if src.session.writer.staleGuessHomes.Contains(span.Start.GetHome()) {
 			request.Position = txn.MaxPosition(request.Position, src.session.writer.staleGuessPosition)

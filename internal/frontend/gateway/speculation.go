@@ -31,7 +31,7 @@ func (g *Gateway) mayResolve(t *transaction) bool {
 // mayOfferWriteSet reports whether the leaders of homes could log the write set of request. That of World has no
 // resolver, and only a replay stores the values that another home copies. Those that it only measures change nothing.
 func (g *Gateway) mayOfferWriteSet(request *executor.Submission, homes txn.HomeSet) bool {
-	return homes == txn.NewHomeSet(g.region) || g.OffersCrossBorderWriteSets && homes != 0 && homes&^g.Topology.GetRegions() == 0 && !request.IsHomeSequenced &&
+	return homes == txn.NewHomeSet(g.region) || homes != 0 && homes&^g.Topology.GetRegions() == 0 && !request.IsHomeSequenced &&
 		!slices.ContainsFunc(request.Copies, txn.ValueCopy.HasTarget)
 }
 
@@ -89,7 +89,12 @@ func (w *writeCoordinator) attachSpeculation(t *transaction, request *executor.S
 	}
 	speculation := observations.Speculate(record, latest.era.number, latest.era.global, evaluate)
 	if speculation != nil && len(speculation.Writes.Assignments) <= min(smallWriteSetBytes+maxWriteSetFactor*recordBytes, maxBytes-recordBytes) {
-		request.Speculation = speculation
+		speculation.ReadSet.GlobalDigest = latest.era.global.GetDigest()
+		if isConfirmed, err := w.confirmReads(speculation); err != nil {
+			return err
+		} else if isConfirmed {
+			request.Speculation = speculation
+		}
 	}
 	return w.checkDeadline()
 }

@@ -46,8 +46,9 @@ type Config struct {
 	Flush func()
 	// GetEraLead returns sequencer.ComputeEraLead of the highest measured round trip to any region.
 	GetEraLead func() time.Duration
-	// Repairer is that of sequencer.Config.
-	Repairer sequencer.Repairer
+	// Repairer and ConfirmReads are those of sequencer.Config.
+	Repairer     sequencer.Repairer
+	ConfirmReads sequencer.ReadConfirmer
 	// IsRemote is feed.Publisher.IsRemote for the logs of this node's region. It may be nil.
 	IsRemote func(txn.NodeID) bool
 	// CompressesBatches applies to the batches that go to the mirrors of other regions.

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"container/heap"
+	"sync/atomic"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -15,6 +16,8 @@ type Fragment struct {
 	Verdict txn.Verdict
 	// These are an encoded txn.Record, and an encoded txn.ReadSet with its reads in this home.
 	Record, ReadSet []byte
+	// IsConfirmed is nil unless another region has read those rows. Verdict then also requires that this one has found them equal.
+	IsConfirmed *atomic.Bool
 }
 
 func (f *Fragment) measureBytes() int { return len(f.Record) + len(f.ReadSet) + len(f.Verdict.Writes) }
@@ -51,7 +54,8 @@ func (r *Resolver) passFragments(limit txn.Position) {
 		fragment := heap.Pop(&r.fragments).(*Fragment)
 		r.fragmentBytes -= fragment.measureBytes()
 		r.enterEra(fragment.Verdict.Position.Era)
-		if newerRows, areKnown := r.FindNewerRows(fragment.ReadSet); areKnown && newerRows == nil {
+		isConfirmed := fragment.IsConfirmed == nil || fragment.IsConfirmed.Load()
+		if newerRows, areKnown := r.FindNewerRows(fragment.ReadSet); areKnown && newerRows == nil && isConfirmed {
 			r.verdicts = append(r.verdicts, fragment.Verdict)
 		}
 		r.RecordWrites(fragment.Record)

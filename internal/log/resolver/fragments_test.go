@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -64,4 +65,15 @@ func TestFragmentIsValidatedInItsOwnEra(t *testing.T) {
 	r.AddFragment(newFragment(txn.Seal{Time: 60}, 2, encodeRecord(), encodeReads(txn.Seal{Era: 2})))
 	r.AddFragment(newFragment(txn.Seal{Era: 1, Time: 15}, 3, encodeRecord(), encodeReads(txn.Seal{})))
 	require.Equal(t, []txn.Verdict{valid.Verdict}, r.sealEmptyBatch(txn.Seal{Era: 2, Time: 20}))
+}
+
+func TestFragmentWithForeignReadsGetsAVerdictOnlyIfTheyAreConfirmed(t *testing.T) {
+	for isConfirmed, expectedCount := range map[bool]int{false: 0, true: 1} {
+		r, fragment := New(testFrontier, txn.Seal{}, DefaultHistoryBytes), newUpdateFragment(txn.Seal{Time: 25}, 1)
+		fragment.IsConfirmed = new(atomic.Bool)
+		r.AddFragment(fragment)
+		require.Empty(t, r.sealEmptyBatch(txn.Seal{Time: 20}))
+		fragment.IsConfirmed.Store(isConfirmed)
+		require.Len(t, r.sealEmptyBatch(txn.Seal{Time: 30}), expectedCount)
+	}
 }

@@ -69,7 +69,7 @@ func (s *Sequencer) resolveRecords(r Resolver, seal txn.Seal, accepted []*submis
 	for _, item := range accepted {
 		if item.header.IsCrossBorder() {
 			verdict := txn.Verdict{Position: item.header.Position, Buckets: item.header.Buckets, Writes: item.resolution.Record}
-			r.AddFragment(&resolver.Fragment{Verdict: verdict, Record: item.record, ReadSet: item.resolution.ReadSet})
+			r.AddFragment(&resolver.Fragment{Verdict: verdict, Record: item.record, ReadSet: item.resolution.ReadSet, IsConfirmed: item.isConfirmed})
 		}
 	}
 	r.StartBatch(seal)

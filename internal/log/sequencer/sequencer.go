@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -42,6 +43,8 @@ type Config struct {
 	GetReleasedSequence func() uint64
 	// Repairer may be nil. Every stale record is then replayed.
 	Repairer Repairer
+	// ConfirmReads gets the cross-border records of other regions that have read this home.
+	ConfirmReads ReadConfirmer
 }
 
 // submission is a record that waits for a batch.
@@ -49,6 +52,8 @@ type submission struct {
 	header           txn.Header
 	record, personal []byte
 	resolution       txn.Resolution
+	// isConfirmed is that of resolver.Fragment.
+	isConfirmed *atomic.Bool
 }
 
 func (item *submission) computeCost() int {
@@ -187,6 +192,7 @@ func (s *Sequencer) PrepareRecord(from txn.NodeID, record, personal []byte, reso
 	if err := s.checkSubmission(from, item); err != nil {
 		return PreparedRecord{}, err
 	}
+	s.startConfirmation(item)
 	return PreparedRecord{Sequencer: s, item: item}, nil
 }
 

@@ -44,6 +44,7 @@ func newMetrics(n *node) *metrics {
 	addCounter("domicile_forwarded_statements_served_total", "Statements of other gateways that this node has run.", func() uint64 { return n.forwarded.ServedCount.Load() })
 	addCounter("domicile_forwarded_statements_returned_total", "Statements of other gateways that this node has left to them.", func() uint64 { return n.forwarded.ReturnedCount.Load() })
 	addCounter("domicile_read_messages_total", "Messages that asked other nodes for rows or results.", func() uint64 { return n.reads.GetSentBatchCount() })
+	addCounter("domicile_read_mismatches_total", "Reads of write sets for which a second replica had other rows.", func() uint64 { return n.reads.GetMismatchCount() })
 	addCounter("domicile_read_hedges_total", "Messages that repeated reads to a second replica.", func() uint64 { return n.reads.GetHedgeCount() })
 	addCounter("domicile_peer_probes_total", "Empty reads that tested whether a node of the region is slow or down.", func() uint64 { return n.reads.GetProbeCount() })
 	addGauge("domicile_avoided_peers", "Nodes of the region that this node bypasses because they are slow or down.", nil,

@@ -25,12 +25,7 @@ const (
 // a checkpoint. The first node of each zone has the region's own log, and the second has its mirrors and the cross-region logs.
 func startTransferCluster(t *testing.T, regions []string, stoppedNodes ...string) (*devtest.Cluster, client) {
 	t.Helper()
-	return startTransferClusterWithEnvironment(t, nil, regions, stoppedNodes...)
-}
-
-func startTransferClusterWithEnvironment(t *testing.T, environment, regions []string, stoppedNodes ...string) (*devtest.Cluster, client) {
-	t.Helper()
-	cluster := devtest.Start(t, devtest.Options{Environment: environment, Settings: devcluster.Settings{
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
 		Regions: regions, NodesPerZone: 2, CheckpointInterval: 10 * time.Minute, PurgeDeadline: 24 * time.Hour,
 	}})
 	eu := connect(t, cluster, "eu-a")
@@ -135,9 +130,9 @@ func TestRecoverAbortsALostTransferWithoutLaterCommits(t *testing.T) {
 }
 
 // transferAfterLostPrices transfers a price that neither last zone has. Its personal result makes the transfer a replayed record.
-func transferAfterLostPrices(t *testing.T, environment ...string) (*devtest.Cluster, client) {
+func transferAfterLostPrices(t *testing.T) (*devtest.Cluster, client) {
 	t.Helper()
-	cluster, us := startTransferClusterWithEnvironment(t, environment, []string{"eu", "us"}, "eu-c-2", "us-c-2")
+	cluster, us := startTransferCluster(t, []string{"eu", "us"}, "eu-c-2", "us-c-2")
 	// The new leader of the global log opens only one era by itself.
 	for _, amount := range []string{"30", "40", "50"} {
 		us.query("UPDATE global.prices SET amount = " + amount)
@@ -161,7 +156,7 @@ func TestRecoverRefusesAWriteSetAfterALostGlobalWrite(t *testing.T) {
 	for name, update := range map[string]string{"resolved": updateCreditedRow, "validated": transferPriceToUS} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster, us := transferAfterLostPrices(t, verdictsEnvironment...)
+			cluster, us := transferAfterLostPrices(t)
 			runAsWriteSet(t, cluster, us, update)
 			applyFaultToAll(t, cluster.Kill, "us", "eu")
 			startWithOnlyZoneCIntact(t, cluster)

@@ -12,16 +12,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
-var verdictsEnvironment = []string{workspace.CrossBorderWriteSetsVariable + "=1"}
-
 func TestResolvedRecords(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, NodesPerZone: 2}, Environment: verdictsEnvironment})
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, NodesPerZone: 2}})
 	gateway, c, other := cluster.GetNode("eu-a-1"), connect(t, cluster, "eu-a-1"), connect(t, cluster, "eu-b-2")
 	countResolved := func() float64 { return readMetric(t, gateway, "domicile_resolved_commits_total") }
 	c.query(`CREATE TABLE owners (home region, id bigint, code bigint, balance bigint CHECK (balance >= 0), name personal.text, PRIMARY KEY (home, id), UNIQUE (home, code));

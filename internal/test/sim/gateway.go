@@ -46,8 +46,7 @@ func (n *node) startGateway(now txn.Time, random *rand.Rand) {
 	h.gateway = gateway.New(gateway.Config{
 		Runtime: h, Self: n.id, Topology: s.topology, Engine: s.engine, Executor: n.executor.NewHandle(h.ReadClock), Submitter: h, Reads: n.reads,
 		Send: n.send, Stopped: h.stopped, IdempotencyKeyLifetime: gateway.DefaultIdempotencyKeyLifetime, Logger: slog.New(slog.DiscardHandler),
-		Attempts:                   prometheus.NewCounterVec(prometheus.CounterOpts{Name: "attempts_total"}, []string{"path", "outcome"}),
-		OffersCrossBorderWriteSets: !s.options.ReplaysCrossBorderRecords,
+		Attempts: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "attempts_total"}, []string{"path", "outcome"}),
 		// The simulation has neither backups nor a purge of files.
 		PrepareErasures: func(context.Context, gateway.TentativeErasures) error { return nil },
 		RecordErasures:  func(context.Context, txn.Span, txn.Position) error { return nil },

@@ -155,6 +155,9 @@ func (n *node) start() {
 	n.check(err)
 	n.logs, err = logserver.New(now, logserver.Config{
 		Self: n.id, Topology: s.topology, FS: n.openLogFiles(), Directory: "data", Rand: newRandom(), Send: n.send, IsRemote: n.router.IsRemote, Repairer: &repairer{node: n},
+		ConfirmReads: func(resolution txn.Resolution, confirm func()) {
+			n.reads.ConfirmForeignReads(n.readClock(s.now), resolution, confirm)
+		},
 		Storage: raftlog.Options{
 			SegmentBytes: 16 << 10, SegmentAge: 2 * time.Second, PreallocationBytes: 1 << 10, CacheBytes: s.getLogCacheBytes(),
 			UnsafeTrustDisk: s.options.Defect == VoteWithEmptyDisk, MarkFS: n.memoryFiles, MarkPath: markPath, ExclusionDelay: s.getExclusionDelay(),

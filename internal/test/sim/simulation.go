@@ -88,7 +88,7 @@ type Options struct {
 	RestartsResolvers bool
 	// ReplaysLocalRecords leaves only the write sets of cross-border records.
 	ReplaysLocalRecords bool
-	// ReplaysCrossBorderRecords leaves only the others, as a server does by default.
+	// ReplaysCrossBorderRecords leaves only the others, except in SQL sessions.
 	ReplaysCrossBorderRecords bool
 	Defect                    Defect
 	// OutageNode, if it is not 0, is down from the start of the faults until the end of the load. No other

@@ -74,6 +74,7 @@ func (g *guessSource) speculate(record *txn.Record) *workspace.Speculation {
 	defect := g.simulation.options.Defect
 	speculation := g.observations.Speculate(plantRecordDefect(defect, record, g), g.era, g.global, plantEvaluatorDefect(defect, record.Program))
 	if speculation != nil {
+		speculation.ReadSet.GlobalDigest = g.global.GetDigest()
 		plantSpeculationDefect(defect, speculation)
 	}
 	return speculation

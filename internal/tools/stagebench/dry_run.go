@@ -49,9 +49,8 @@ type attempt struct {
 
 // dryRunner turns calls into submissions, with the steps of a gateway. It is not goroutine-safe.
 type dryRunner struct {
-	database    *referenceDatabase
-	prepared    map[string]*sql.Prepared
-	hasVerdicts bool
+	database *referenceDatabase
+	prepared map[string]*sql.Prepared
 }
 
 func convertArguments(arguments []any) []value.Value {
@@ -153,7 +152,7 @@ func (r *dryRunner) completeAttempt(a *attempt, frontier txn.Seal, mode sql.RunM
 	case isLocal:
 		resolved := record.BuildResolved(&speculation.Writes, shard.SelectExecutingBucket(&record.Footprint))
 		a.Resolution = txn.Resolution{Record: resolved.Encode(), ReadSet: speculation.ReadSet.Encode(), Inputs: speculation.Inputs}
-	case r.hasVerdicts:
+	default:
 		a.homeResolutions = speculation.BuildHomeResolutions(record)
 	}
 	a.Record, a.result = record.Encode(), encodeResult(result)
@@ -189,7 +188,11 @@ func (r *dryRunner) speculate(record *txn.Record, frontier txn.Seal) *workspace.
 		// After an error, Speculate returns nil.
 		_ = observations.ObserveScan(d.Scan, access.Span, 0, func(txn.Key, row.Row) (bool, error) { return true, nil })
 	}
-	return observations.Speculate(record, frontier.Era, d.global, func(store kv.Store) ([]byte, bool, error) {
+	speculation := observations.Speculate(record, frontier.Era, d.global, func(store kv.Store) ([]byte, bool, error) {
 		return d.engine.Replay(d.catalog, store, record.Program, false)
 	})
+	if speculation != nil {
+		speculation.ReadSet.GlobalDigest = d.global.GetDigest()
+	}
+	return speculation
 }

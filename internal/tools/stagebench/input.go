@@ -29,8 +29,7 @@ type inputSettings struct {
 	PhaseCount    int
 	PhaseDuration time.Duration
 	// HasSamples also saves the submissions of that traffic to the log of measuredRegion.
-	HasSamples  bool
-	HasVerdicts bool
+	HasSamples bool
 }
 
 // phase is a period with records. All logs are idle for phaseTimeout after it.

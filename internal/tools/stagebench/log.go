@@ -74,7 +74,7 @@ func RunLog(ctx context.Context, options Options, roundTrip time.Duration) (_ *L
 		return nil, err
 	}
 	if _, err := prepareInput(ctx, &options, c.inputDirectory, inputSettings{Rate: min(options.Rate/regionShares[measuredRegion], maxSampleRate),
-		RiderCount: options.RiderCount, NodesPerZone: 1, PhaseCount: 1, PhaseDuration: sampleDuration, HasSamples: true, HasVerdicts: options.HasVerdicts}); err != nil {
+		RiderCount: options.RiderCount, NodesPerZone: 1, PhaseCount: 1, PhaseDuration: sampleDuration, HasSamples: true}); err != nil {
 		return nil, err
 	}
 	proxyContext, stopProxy := context.WithCancel(ctx)

@@ -142,7 +142,7 @@ func (s *simulation) createSchema(directory string) (err error) {
 func countClients(region int) int { return int(math.Ceil(clientCount * regionShares[region])) }
 
 func (s *simulation) addClient(generateCall func() (workload.Call, bool), rate float64) *simulatedClient {
-	c := &simulatedClient{simulation: s, runner: dryRunner{s.database, map[string]*sql.Prepared{}, s.Settings.HasVerdicts}, generateCall: generateCall, rate: rate}
+	c := &simulatedClient{simulation: s, runner: dryRunner{s.database, map[string]*sql.Prepared{}}, generateCall: generateCall, rate: rate}
 	s.clients = append(s.clients, c)
 	return c
 }

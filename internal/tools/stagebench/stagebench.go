@@ -34,8 +34,6 @@ type Options struct {
 	Duration     time.Duration
 	RiderCount   int64
 	NodesPerZone int
-	// HasVerdicts generates the input as if workspace.CrossBorderWriteSetsVariable were set.
-	HasVerdicts bool
 	// MemoryMiB is the memory that each node aims to use.
 	MemoryMiB int64
 	// InputDirectory, if set, keeps the generated input for later runs.

@@ -26,7 +26,7 @@ func TestMain(m *testing.M) {
 }
 
 func newTestOptions(t *testing.T) Options {
-	return Options{Rate: 1000, Duration: time.Second, RiderCount: 20_000, NodesPerZone: 3, MemoryMiB: 512, HasVerdicts: true,
+	return Options{Rate: 1000, Duration: time.Second, RiderCount: 20_000, NodesPerZone: 3, MemoryMiB: 512,
 		InputDirectory: t.TempDir(), DataDirectory: t.TempDir(), NodeCommand: []string{os.Args[0], nodeArgument}, Progress: io.Discard}
 }
 

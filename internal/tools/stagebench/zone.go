@@ -63,7 +63,7 @@ func RunZone(ctx context.Context, options Options) (_ *ZoneReport, err error) {
 		return nil, err
 	}
 	input, err := prepareInput(ctx, &options, c.inputDirectory,
-		inputSettings{Rate: options.Rate, RiderCount: options.RiderCount, NodesPerZone: options.NodesPerZone, PhaseCount: 2, PhaseDuration: options.Duration, HasVerdicts: options.HasVerdicts})
+		inputSettings{Rate: options.Rate, RiderCount: options.RiderCount, NodesPerZone: options.NodesPerZone, PhaseCount: 2, PhaseDuration: options.Duration})
 	if err != nil {
 		return nil, err
 	}
