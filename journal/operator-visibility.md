@@ -53,24 +53,3 @@ A *warning* does not make the cluster unhealthy:
 | Erasures cannot be counted | While no node of their region answers |
 | An erasure missed the purge deadline | For 24 hours, unless the nodes that saw it restart. `domicile.erasures` keeps the times |
 | Transactions fail | Only in the console, while one SQLSTATE ends 20% of a region's transactions, and at least two a second |
-
-### Stages
-
-| Serial `stage` | Work |
-|---|---|
-| `client_poller` | Polling all sockets, and reading those of clients |
-| `log_pass` | Sealing and replicating batches, for all logs and mirrors of the node, and all other work on batches under 32 KiB |
-| `log_validation`, `log_slicing`, `log_compression` | That work on larger batches. Each is the home that has been the busiest since the start |
-| `log_write` | Writing and syncing the write-ahead log. A busy one groups more into each sync, so it raises latency before it limits throughput |
-| `log_consumer` | Routing slices, running the transactions that span homes or nodes, and the engines' short turns |
-| `home_engine` | The other turns of one home |
-| `checkpoint` | Building and writing checkpoints |
-| `peer_send`, `peer_receive` | Writing to one peer, and handling its messages. Each is the link that has been the busiest since the start |
-
-| Request `stage` | Waits for |
-|---|---|
-| `read_index` | A round to the log replicas |
-| `row_read` | Another node's rows or results, or the execution of earlier writes |
-| `local_commit`, `cross_border_commit`, `global_commit` | The outcome of a submitted record |
-| `contention` | Another transaction, such as one that has reserved the rows |
-| `backoff` | The end of a pause: for admission, a lagging home or `pg_sleep` |
