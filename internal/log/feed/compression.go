@@ -2,11 +2,13 @@ package feed
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -21,8 +23,8 @@ const (
 	maxCompressedBytes = 2 << 20
 	// A batch is compressed in independent chunks of chunkBytes, on up to maxEncoderCount cores.
 	chunkBytes, maxEncoderCount = 128 << 10, 4
-	// cachedFrameCount exceeds the batches of remoteSendInterval, so that the mirrors that have caught up share each frame.
-	cachedFrameCount = 8
+	// maxCachedFrameBytes covers over a second of a log at 250,000 records a second. Only a mirror that lags further needs frames of its own.
+	maxCachedFrameBytes = 32 << 20
 )
 
 // The options are constant and valid. The transport and the hash chain make a frame's checksum redundant.
@@ -40,11 +42,16 @@ var (
 
 // compressor compresses each batch once for all mirrors.
 type compressor struct {
-	// frames is in the order of insertion.
-	frames []cachedFrame
+	// frames is in ascending order of sequence, and has byteCount bytes.
+	frames    []cachedFrame
+	byteCount int
 }
 
-type cachedFrame struct{ public, frame []byte }
+type cachedFrame struct {
+	// hash is that of the batch, which a recovery may replace.
+	sequence, hash uint64
+	frame          []byte
+}
 
 // addFrames sets outgoing.frames, if it compresses any of the batches.
 func (c *compressor) addFrames(outgoing *response) {
@@ -56,18 +63,27 @@ func (c *compressor) addFrames(outgoing *response) {
 		if outgoing.frames == nil {
 			outgoing.frames = make([][]byte, len(outgoing.batches))
 		}
-		outgoing.frames[i] = c.compressBatch(batch.Public)
+		outgoing.frames[i] = c.compressBatch(outgoing.startSequence+uint64(i), batch.Public)
 	}
 }
 
-func (c *compressor) compressBatch(public []byte) []byte {
-	// Different batches differ in their first bytes, and a batch from the log's cache is equal by its address.
-	if index := slices.IndexFunc(c.frames, func(cached cachedFrame) bool { return string(cached.public) == string(public) }); index >= 0 {
+func (c *compressor) compressBatch(sequence uint64, public []byte) []byte {
+	hash := xxhash.Sum64(public)
+	index, isCached := slices.BinarySearchFunc(c.frames, sequence, func(cached cachedFrame, sequence uint64) int { return cmp.Compare(cached.sequence, sequence) })
+	if isCached && c.frames[index].hash == hash {
 		return c.frames[index].frame
 	}
 	frame := compressChunks(public)
-	c.frames = append(slices.Delete(c.frames, 0, max(len(c.frames)+1-cachedFrameCount, 0)), cachedFrame{public, frame})
+	c.frames, c.byteCount = slices.Insert(c.frames, index, cachedFrame{sequence, hash, frame}), c.byteCount+len(frame)
 	return frame
+}
+
+// dropFrames drops the frames below neededSequence, and then the oldest ones beyond maxCachedFrameBytes.
+func (c *compressor) dropFrames(neededSequence uint64) {
+	for len(c.frames) > 0 && (c.frames[0].sequence < neededSequence || c.byteCount > maxCachedFrameBytes) {
+		c.byteCount -= len(c.frames[0].frame)
+		c.frames[0], c.frames = cachedFrame{}, c.frames[1:]
+	}
 }
 
 // compressChunks returns one frame for each chunk of data. A decoder reads their concatenation like a single frame.

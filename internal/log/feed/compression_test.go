@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -36,21 +37,38 @@ func TestMirrorReceivesCompressedBatchesUnchanged(t *testing.T) {
 }
 
 func TestMirrorsShareOneFrameOfEachBatch(t *testing.T) {
+	const batchCount = 200
 	var c compressor
-	var previous, previousFrame []byte
-	for i := range 3 * cachedFrameCount {
-		public := slices.Repeat([]byte{byte(i)}, minCompressedBytes)
-		frame := c.compressBatch(public)
-		if require.NotEqual(t, previousFrame, frame); previous != nil {
-			require.Same(t, &previousFrame[0], &c.compressBatch(slices.Clone(previous))[0])
-		}
-		previous, previousFrame = public, frame
+	buildBatch := func(sequence uint64) []byte { return slices.Repeat([]byte{byte(sequence)}, minCompressedBytes) }
+	var frames [][]byte
+	for sequence := range uint64(batchCount) {
+		frames = append(frames, c.compressBatch(sequence, buildBatch(sequence)))
+		c.dropFrames(0)
 	}
-	require.Len(t, c.frames, cachedFrameCount)
+	require.NotEqual(t, frames[7], c.compressBatch(7, buildBatch(8)), "a replaced batch needs a new frame")
+	c.dropFrames(8)
+	for sequence := uint64(8); sequence < batchCount; sequence++ {
+		require.Same(t, &frames[sequence][0], &c.compressBatch(sequence, buildBatch(sequence))[0])
+		c.dropFrames(sequence + 1)
+		require.Len(t, c.frames, int(batchCount-1-sequence))
+	}
+	require.Zero(t, c.byteCount)
+}
+
+func TestFramesForALaggingMirrorAreBounded(t *testing.T) {
+	var c compressor
+	public := make([]byte, maxCompressedBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(public)
+	for sequence := range uint64(maxCachedFrameBytes/maxCompressedBytes + 2) {
+		c.compressBatch(sequence, public)
+		c.dropFrames(0)
+		require.LessOrEqual(t, c.byteCount, maxCachedFrameBytes)
+		require.Equal(t, sequence, c.frames[len(c.frames)-1].sequence)
+	}
 }
 
 func TestFrameOfAnotherLengthIsRefused(t *testing.T) {
-	frame := new(compressor).compressBatch(make([]byte, 1<<20))
+	frame := new(compressor).compressBatch(1, make([]byte, 1<<20))
 	for _, declaredBytes := range []int{1, 1<<20 - 1, 1<<20 + 1} {
 		p := response{batches: []EncodedBatch{{Public: make([]byte, declaredBytes)}}, frames: [][]byte{frame}}
 		_, err := Decompress(p.encode(1, false))

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"math"
+
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -21,18 +23,36 @@ type outgoingResponse struct {
 
 // scheduleResponses takes responses of one kind of subscription. Those with the same batches should be adjacent.
 func (p *Publisher) scheduleResponses(responses []outgoingResponse, isSliced bool) error {
-	worker := p.MirrorWorker
-	if isSliced {
-		worker = p.SliceWorker
+	if len(responses) == 0 {
+		return nil
 	}
-	if worker == nil || len(responses) == 0 {
-		return p.sendResponses(responses, isSliced)
+	worker, task := p.SliceWorker, func() error { return p.sendResponses(responses, true) }
+	if !isSliced {
+		neededSequence := p.findLowestMirrorSequence()
+		worker, task = p.MirrorWorker, func() error {
+			defer p.compressor.dropFrames(neededSequence)
+			return p.sendResponses(responses, false)
+		}
+	}
+	if worker == nil {
+		return task()
 	}
 	byteCount := 0
 	for i := range responses {
 		byteCount = max(byteCount, responses[i].computeCost())
 	}
-	return worker.ScheduleTask(byteCount, func() error { return p.sendResponses(responses, isSliced) })
+	return worker.ScheduleTask(byteCount, task)
+}
+
+// findLowestMirrorSequence returns the lowest sequence that some mirror has not been sent.
+func (p *Publisher) findLowestMirrorSequence() uint64 {
+	sequence := uint64(math.MaxUint64)
+	for _, s := range p.subscriptions {
+		if !s.isSliced {
+			sequence = min(sequence, s.nextSequence)
+		}
+	}
+	return sequence
 }
 
 // sendResponses uses no mutable field of p but slicer, if isSliced is set, or else compressor.
