@@ -271,3 +271,28 @@ func TestReaderFollowsMovesAndFailures(t *testing.T) {
 	_, err := clients[1].OpenReader(Request{Buckets: allBuckets}).Next(ctx)
 	require.ErrorIs(t, err, ErrNotRetained)
 }
+
+func TestReaderPrefersANodeThatHasTheValues(t *testing.T) {
+	expected, clients := buildChanges(3, 10), map[txn.NodeID]*Client{}
+	expected[1].Personal = []byte("value")
+	for id := txn.NodeID(1); id <= 3; id++ {
+		n := startNode(t, 1<<30, placement.GetAllBuckets())
+		n.recorder.HasValues = true
+		switch n.recordChanges(expected, txn.Seal{Time: 3}); id {
+		case 1:
+			n.writeCheckpoint("state")
+			n.restart("state", 3)
+			n.recordChanges(nil, txn.Seal{Time: 3})
+		case 2:
+			n.runOnWriter(n.logs[0].Load().dropAllValues)
+		}
+		clients[id] = NewClient(id, n.Store, func() []txn.NodeID { return []txn.NodeID{1, 2, 3} }, func(m message.Message) {
+			if m.From = id; clients[m.To].Receive(m) != nil {
+				panic(fmt.Sprint("malformed message of kind ", m.Kind))
+			}
+		})
+	}
+	page, err := clients[1].OpenReader(Request{After: NewSealCursor(txn.Seal{}), Buckets: placement.GetAllBuckets(), HasValues: true}).Next(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, expected, page.Changes)
+}

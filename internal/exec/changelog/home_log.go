@@ -56,6 +56,8 @@ type homeLog struct {
 	ownerships []ownership
 	// The log has all changes of its buckets above floor, through the seal through.
 	floor, through txn.Seal
+	// valueFloor covers the changes whose personal values have been dropped, or lost with a restart.
+	valueFloor txn.Seal
 }
 
 func (l *homeLog) appendBatch(batch *Batch) error {
@@ -177,7 +179,8 @@ func (l *homeLog) dropValues(limit time.Time) {
 			l.valueBytes -= len(value.data)
 		}
 		if number := l.values[0].blockNumber; number >= l.blocks[0].number {
-			l.blocks[number-l.blocks[0].number].values = nil
+			b := &l.blocks[number-l.blocks[0].number]
+			b.values, l.valueFloor = nil, txn.MaxSeal(l.valueFloor, b.getMaxSeal())
 		}
 		l.values = slices.Delete(l.values, 0, 1)
 	}

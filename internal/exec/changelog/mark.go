@@ -110,6 +110,7 @@ func (l *homeLog) restoreMark(m *mark) error {
 		}
 	}
 	l.floor, l.maxSeal = txn.MaxSeal(l.floor, l.blocks[0].earlierMax), l.blocks[len(l.blocks)-1].getMaxSeal()
+	l.valueFloor = l.maxSeal
 	l.firstUnsyncedNumber, l.markedSegmentNumber, l.newestMarkedNumber = m.end.number, m.end.number, m.end.number
 	return nil
 }

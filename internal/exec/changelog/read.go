@@ -36,6 +36,8 @@ type Page struct {
 	Changes []Change
 	// IsFinal means that the node will never cover the other buckets of the Request.
 	IsFinal bool
+	// lacksValues means that the Request has HasValues, and that the node may no longer have those of its next changes.
+	lacksValues bool
 }
 
 // Read returns the next changes that this node has. It does not wait for any.
@@ -73,6 +75,7 @@ func (l *homeLog) planPage(request *Request) (page Page, blocks []block, hasOthe
 		page.IsFinal = true
 		return page, nil, false
 	}
+	page.lacksValues = request.HasValues && request.After.Less(NewSealCursor(l.valueFloor))
 	index := l.findOwnership(request.After)
 	if index+1 < len(l.ownerships) {
 		limit = selectLower(limit, NewSealCursor(l.ownerships[index+1].after))

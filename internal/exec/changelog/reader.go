@@ -79,6 +79,7 @@ func (r *Reader) Next(ctx context.Context) (Page, error) {
 }
 
 // planSources assigns each bucket to the first node that has advanced beyond the cursor, or else to the first that may.
+// Among the former, it prefers one that has the personal values.
 func (r *Reader) planSources(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -96,10 +97,11 @@ func (r *Reader) planSources(ctx context.Context) error {
 	group.Wait()
 	var sources []*source
 	unassigned, isFinal := r.request.Buckets, true
-	for _, needsProgress := range []bool{true, false} {
+	for _, needs := range []struct{ progress, values bool }{{true, true}, {true, false}, {false, false}} {
 		for i, reply := range replies {
 			isFinal = isFinal && reply.IsFinal
-			if buckets := unassigned.Intersect(reply.Buckets); !buckets.IsEmpty() && (!needsProgress || probe.After.Less(reply.Through)) {
+			isEligible := (!needs.progress || probe.After.Less(reply.Through)) && (!needs.values || !reply.lacksValues)
+			if buckets := unassigned.Intersect(reply.Buckets); !buckets.IsEmpty() && isEligible {
 				sources, unassigned = append(sources, &source{node: nodes[i], buckets: buckets, through: probe.After}), unassigned.Subtract(buckets)
 			}
 		}

@@ -107,6 +107,7 @@ func encodePage(id uint64, page Page) (public, private codec.Writer) {
 	page.Buckets.Encode(&public)
 	page.Through.Encode(&public)
 	public.PutBool(page.IsFinal)
+	public.PutBool(page.lacksValues)
 	public.PutCount(len(page.Changes))
 	for i := range page.Changes {
 		change := &page.Changes[i]
@@ -120,7 +121,7 @@ func encodePage(id uint64, page Page) (public, private codec.Writer) {
 
 func decodePage(public, private []byte) (Page, error) {
 	r, values := codec.NewReader(public), codec.NewReader(private)
-	page := Page{Buckets: placement.DecodeBucketSet(&r), Through: DecodeCursor(&r), IsFinal: r.GetBool(), Changes: codec.GetList(&r, decodeChange)}
+	page := Page{Buckets: placement.DecodeBucketSet(&r), Through: DecodeCursor(&r), IsFinal: r.GetBool(), lacksValues: r.GetBool(), Changes: codec.GetList(&r, decodeChange)}
 	for len(values.GetRemaining()) > 0 && values.Err() == nil {
 		if index := values.GetUint(); index < uint64(len(page.Changes)) {
 			page.Changes[index].Personal = values.GetBytes()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
+	"github.com/domicile-db/domicile/internal/frontend/cataloghistory"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
@@ -26,7 +27,7 @@ func ConvertToLSN(time txn.Time) catalog.LSN { return catalog.LSN(time) * lsnsPe
 type decoder struct {
 	encoder
 	home    txn.Home
-	history *catalogHistory
+	history *cataloghistory.History
 	// publications is those of the stream's start. Each also applies to the catalogs that lack its name.
 	publications []*catalog.Object
 	definitions  *catalog.Catalog
@@ -73,7 +74,7 @@ func (d *decoder) decodePage(ctx context.Context, page *changelog.Page) error {
 func (d *decoder) advancePosition(ctx context.Context, position txn.Position) error {
 	d.finishTransaction()
 	for position.Era != d.position.Era {
-		hasAdvanced, err := d.history.tryAdvance(ctx, position.Era)
+		hasAdvanced, err := d.history.TryAdvance(ctx, position.Era)
 		if hasAdvanced {
 			err = d.loadRelations(ctx)
 		}
@@ -127,7 +128,7 @@ func (d *decoder) finishTransaction() {
 
 // loadRelations follows each move of the history. A table that has a new ID has lost all its rows, which is a Truncate.
 func (d *decoder) loadRelations(ctx context.Context) error {
-	next, err := d.history.loadDefinitions(ctx)
+	next, err := d.history.LoadDefinitions(ctx)
 	if err != nil {
 		return err
 	}
@@ -155,7 +156,7 @@ func (d *decoder) loadRelations(ctx context.Context) error {
 	if truncated == nil {
 		return nil
 	}
-	if d.beginTransaction(d.history.versions[0].start.Time, 1) {
+	if d.beginTransaction(d.history.GetStart().Time, 1) {
 		for _, r := range truncated {
 			d.describeRelation(next, r)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
+	"github.com/domicile-db/domicile/internal/frontend/cataloghistory"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
@@ -124,7 +125,7 @@ func (s *Service) resolvePublications(era txn.Era, names []string) (objects []*c
 }
 
 func (s *Stream) produceOutput(ctx context.Context, listing *slotListing, buckets placement.BucketSet, d *decoder) (err error) {
-	if d.history, err = s.service.openCatalogHistory(ctx, listing, d.position.Era); err != nil {
+	if d.history, err = cataloghistory.Open(ctx, s.service.Changes, listing.global, listing.seal.Era, d.position.Era); err != nil {
 		return err
 	}
 	if err := d.loadRelations(ctx); err != nil {

@@ -1,4 +1,5 @@
-package changefeed
+// Package cataloghistory gives the consumers of the change log the catalog of each era that they read.
+package cataloghistory
 
 import (
 	"context"
@@ -17,9 +18,9 @@ type catalogVersion struct {
 	catalog *catalog.Catalog
 }
 
-// catalogHistory yields the catalogs from a slot's era on. The node may have dropped those eras, so it starts from a current
+// History yields the catalogs from one era on. The node may have dropped those eras, so it starts from a current
 // catalog and undoes the recorded changes.
-type catalogHistory struct {
+type History struct {
 	reader *changelog.Reader
 	// store has the last of versions, and changes is the later ones up to through.
 	store   *workspace.Buffer
@@ -29,13 +30,13 @@ type catalogHistory struct {
 	versions []catalogVersion
 }
 
-// openCatalogHistory starts at era, which is not above that of listing.
-func (s *Service) openCatalogHistory(ctx context.Context, listing *slotListing, era txn.Era) (*catalogHistory, error) {
-	h := &catalogHistory{store: workspace.NewBuffer(listing.global), through: changelog.NewSealCursor(changelog.GetEraEnd(era))}
-	h.reader = s.Changes.OpenReader(changelog.Request{
+// Open starts at era, which is not above globalEra, that of global.
+func Open(ctx context.Context, client *changelog.Client, global workspace.Source, globalEra, era txn.Era) (*History, error) {
+	h := &History{store: workspace.NewBuffer(global), through: changelog.NewSealCursor(changelog.GetEraEnd(era))}
+	h.reader = client.OpenReader(changelog.Request{
 		Home: txn.Global, After: h.through, Buckets: placement.GetAllBuckets(), Relations: []txn.RelationID{catalog.RelationID},
 	})
-	if err := h.readThrough(ctx, listing.seal.Era); err != nil {
+	if err := h.readThrough(ctx, globalEra); err != nil {
 		return nil, err
 	}
 	for _, change := range slices.Backward(h.changes) {
@@ -46,7 +47,7 @@ func (s *Service) openCatalogHistory(ctx context.Context, listing *slotListing, 
 	return h, h.appendVersion(txn.Seal{Era: era})
 }
 
-func (h *catalogHistory) readThrough(ctx context.Context, era txn.Era) error {
+func (h *History) readThrough(ctx context.Context, era txn.Era) error {
 	for h.through.GetCompleteSeal().Less(changelog.GetEraEnd(era)) {
 		page, err := h.reader.Next(ctx)
 		if err != nil {
@@ -57,14 +58,14 @@ func (h *catalogHistory) readThrough(ctx context.Context, era txn.Era) error {
 	return nil
 }
 
-func (h *catalogHistory) appendVersion(start txn.Seal) error {
+func (h *History) appendVersion(start txn.Seal) error {
 	loaded, err := catalog.Load(h.store)
 	h.versions = append(h.versions, catalogVersion{start, loaded})
 	return err
 }
 
 // loadNextVersion waits for the next era that changes the catalog.
-func (h *catalogHistory) loadNextVersion(ctx context.Context) error {
+func (h *History) loadNextVersion(ctx context.Context) error {
 	for len(h.changes) == 0 {
 		if err := h.readThrough(ctx, h.through.Position.Era+1); err != nil {
 			return err
@@ -82,8 +83,14 @@ func (h *catalogHistory) loadNextVersion(ctx context.Context) error {
 	return h.appendVersion(start)
 }
 
-// tryAdvance moves to the next version, unless that starts after era.
-func (h *catalogHistory) tryAdvance(ctx context.Context, era txn.Era) (hasAdvanced bool, err error) {
+// GetCatalog returns the version in use.
+func (h *History) GetCatalog() *catalog.Catalog { return h.versions[0].catalog }
+
+// GetStart returns the start of the era that has introduced the version in use.
+func (h *History) GetStart() txn.Seal { return h.versions[0].start }
+
+// TryAdvance moves to the next version, unless that starts after era.
+func (h *History) TryAdvance(ctx context.Context, era txn.Era) (hasAdvanced bool, err error) {
 	if err = h.readThrough(ctx, era); err == nil && len(h.versions) == 1 && len(h.changes) > 0 {
 		err = h.loadNextVersion(ctx)
 	}
@@ -93,9 +100,9 @@ func (h *catalogHistory) tryAdvance(ctx context.Context, era txn.Era) (hasAdvanc
 	return hasAdvanced, err
 }
 
-// loadDefinitions returns the catalog that describes the rows which are written under the version in use. A staged change
+// LoadDefinitions returns the catalog that describes the rows which are written under the version in use. A staged change
 // that locks tables writes their rows before its definitions take effect, so this waits for its outcome.
-func (h *catalogHistory) loadDefinitions(ctx context.Context) (*catalog.Catalog, error) {
+func (h *History) LoadDefinitions(ctx context.Context) (*catalog.Catalog, error) {
 	current := h.versions[0].catalog
 	if current.Stage == nil || !current.Stage.HasHomedRecord && !slices.ContainsFunc(current.ListTables(), func(t *catalog.Table) bool { return t.IsLocked }) {
 		return current, nil
