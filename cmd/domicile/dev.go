@@ -46,6 +46,7 @@ func newDevCommand() *cobra.Command {
 		newProcessCommand("resume", "Send SIGCONT to A's nodes", "resumed", (*devcluster.Cluster).Resume),
 		newProcessCommand("wipe", "Kill A's nodes and delete their data", "wiped", (*devcluster.Cluster).Wipe),
 		newProcessCommand("start", "Launch A's stopped nodes, without waiting for a quorum", "started", (*devcluster.Cluster).Start),
+		newRestartCommand(),
 	)
 	dev.AddCommand(newDevMemberCommands()...)
 	return dev
@@ -92,6 +93,21 @@ func newProcessCommand(verb, summary, participle string, action func(*devcluster
 				fmt.Fprintf(command.OutOrStdout(), "no node of %s to %s\n", arguments[0], verb)
 			}
 			return err
+		})
+}
+
+func newRestartCommand() *cobra.Command {
+	return newClusterCommand("restart --dir D [A]", "Restart all nodes, or A's, one at a time, with this executable", 0, 1,
+		func(command *cobra.Command, cluster *devcluster.Cluster, selectors []string) error {
+			if len(selectors) == 0 {
+				selectors = cluster.GetSettings().Regions
+			}
+			for _, selector := range selectors {
+				if err := cluster.Restart(command.Context(), selector); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 }
 

@@ -32,7 +32,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.SetFlagErrorFunc(addUsageHint)
 	root.AddCommand(newDemoCommand(), newNodeCommand(), newMemberCommand(), newStatusCommand(), newVersionCommand(), newCertCommand(), newDevCommand(), newBenchCommand(), newCheckCommand(), newAuditCommand(), newImportCommand())
-	root.AddCommand(newBackupCommand(), newRestoreCommand(), newRecoverCommand(), newSalvageCommand())
+	root.AddCommand(newBackupCommand(), newRestoreCommand(), newRecoverCommand(), newSalvageCommand(), newUpgradeCommand())
 	return root
 }
 

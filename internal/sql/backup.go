@@ -191,7 +191,11 @@ func applyRestoreWrites(c *eval.Context, arguments []value.Value, write func(*ev
 func applyWrites(c *eval.Context, encoded value.Value, write func(*eval.Context, txn.Key, row.Row) error) error {
 	r := codec.NewReader([]byte(encoded.GetText()))
 	for range r.GetCount() {
-		if err := write(c, txn.DecodeKey(&r), r.GetBytes()); err != nil {
+		key, stored := txn.DecodeKey(&r), r.GetBytes()
+		if bytes.Equal(key, catalog.ClusterVersionKey) {
+			continue // a restored cluster keeps its own, which may be higher
+		}
+		if err := write(c, key, stored); err != nil {
 			return err
 		}
 	}

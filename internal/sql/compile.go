@@ -84,7 +84,7 @@ func (e *Engine) compileStatement(c *catalog.Catalog, source descriptor) (s *com
 	}
 	s = &compiledStatement{}
 	linker, err := plpgsql.Link(c, systemRoutines, func(l *plpgsql.Linker) (err error) {
-		l.ProgramVersion = e.version
+		l.ProgramVersion = e.version.WithClusterVersion(c.ClusterVersion)
 		scope := l.NewScope()
 		scope.Parameters, scope.DeclaredParameters, scope.LiteralCount = slices.Clone(declaredTypes), declaredTypes, literalCount
 		s.code, err = compileNode(l, scope, node, text)
@@ -118,6 +118,7 @@ func (e *Engine) compileStatement(c *catalog.Catalog, source descriptor) (s *com
 	s.dependencies.tables, s.dependencies.routines = linker.Tables, linker.Routines
 	s.dependencies.missingRoutines, s.dependencies.objects = linker.MissingRoutines, linker.Objects
 	s.dependencies.isWholeCatalog, s.dependencies.compiledVersion = linker.HasDeferredError, c.Version
+	s.dependencies.clusterVersion = c.ClusterVersion
 	s.dependencies.verifiedVersion.Store(uint64(c.Version))
 	s.descriptor = source.withFingerprint(s.dependencies.computeFingerprint())
 	return s, nil

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/plpgsql"
@@ -13,6 +14,8 @@ import (
 // dependencies is the part of the catalog that a compiled statement depends on. Compiling its text
 // against any catalog in which areCurrent holds gives the same code and the same fingerprint.
 type dependencies struct {
+	clusterVersion clusterversion.Version
+
 	tables   []*catalog.Table
 	routines []*catalog.Routine
 	objects  []*catalog.Object
@@ -22,11 +25,15 @@ type dependencies struct {
 	// isWholeCatalog means that any change to the catalog of compiledVersion outdates the statement.
 	isWholeCatalog  bool
 	compiledVersion catalog.Version
-	// verifiedVersion is the catalog version that areCurrent last accepted.
+	// verifiedVersion is the catalog version that areDefinitionsCurrent last accepted.
 	verifiedVersion atomic.Uint64
 }
 
 func (d *dependencies) areCurrent(c *catalog.Catalog) bool {
+	return d.clusterVersion == c.ClusterVersion && d.areDefinitionsCurrent(c)
+}
+
+func (d *dependencies) areDefinitionsCurrent(c *catalog.Catalog) bool {
 	if d.verifiedVersion.Load() == uint64(c.Version) {
 		return true
 	}
@@ -78,6 +85,9 @@ func (d *dependencies) computeFingerprint() uint64 {
 	}
 	if d.isWholeCatalog {
 		addObject("", "", d.compiledVersion)
+	}
+	if d.clusterVersion > clusterversion.First {
+		addObject("", "cluster version", catalog.Version(d.clusterVersion))
 	}
 	return sum | 1
 }

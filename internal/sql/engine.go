@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -40,6 +41,8 @@ type Engine struct {
 	ListBucketOwners func() []eval.BucketOwner
 	// FindUnrecordedErasures is eval.Context.FindUnrecordedErasures.
 	FindUnrecordedErasures func() (map[string]bool, error)
+	// AdoptClusterVersion, unless nil, receives the version of each catalog before LoadCatalog reads it.
+	AdoptClusterVersion func(clusterversion.Version)
 
 	regionNames []string
 	catalogs    *cache.Cache[*catalog.Catalog]
@@ -73,13 +76,19 @@ func NewEngine(regionNames []string) *Engine {
 }
 
 // LoadCatalog returns the catalog in global, a snapshot of home txn.Global that holds only committed
-// rows. It costs one Get if that version is cached. For uncommitted DDL see Transaction.Catalog.
+// rows. It costs two Gets if that version is cached. For uncommitted DDL see Transaction.Catalog.
 func (e *Engine) LoadCatalog(global kv.Store) (*catalog.Catalog, error) {
 	version, err := catalog.ReadVersion(global)
 	if err != nil {
 		return nil, err
 	}
-	var key [8]byte
+	clusterVersion, err := catalog.ReadClusterVersion(global)
+	if err != nil {
+		return nil, err
+	} else if e.AdoptClusterVersion != nil {
+		e.AdoptClusterVersion(clusterVersion)
+	}
+	key := [9]byte{8: byte(clusterVersion)}
 	binary.BigEndian.PutUint64(key[:], uint64(version))
 	if cached, isCached := e.catalogs.GetBytes(key[:]); isCached {
 		return cached, nil

@@ -136,7 +136,7 @@ func (e *Engine) findOrCompile(c *catalog.Catalog, key descriptor) (*compiledSta
 func (p *Prepared) IsCurrent(c *catalog.Catalog) bool { return p.compiled.dependencies.areCurrent(c) }
 
 // HasDependencies reports whether p's plan depends on any table or routine of the catalog. If it does
-// not, IsCurrent holds for every catalog.
+// not, IsCurrent holds for every catalog of its cluster version.
 func (p *Prepared) HasDependencies() bool {
 	d := &p.compiled.dependencies
 	return len(d.tables) > 0 || len(d.routines) > 0 || len(d.objects) > 0 || len(d.missingRoutines) > 0 || d.isWholeCatalog

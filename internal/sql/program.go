@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -17,7 +18,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// programVersion starts a program. The rest is:
+// A program starts with its version, which from 4 on is the cluster version of its catalog. The rest is:
 //
 //	the reconnaissance's eval.Budget.GetStepExponent (not in version 1)
 //	now, seed, home, time zone ("" for UTC), the encoded principal.Principal
@@ -32,7 +33,6 @@ import (
 //	    one value for each parameter
 //
 // The version also selects the evaluator: see builtin.ProgramVersion.
-const programVersion = 4
 
 // The flags in the header of a call.
 const (
@@ -46,7 +46,11 @@ const (
 func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 	environment := &t.environment
 	w := make(codec.Writer, 0, 256)
-	w.PutByte(programVersion)
+	version := clusterversion.First
+	if len(calls) > 0 {
+		version = calls[0].Prepared.compiled.dependencies.clusterVersion
+	}
+	w.PutByte(byte(version))
 	w.PutByte(t.attempt.budget.GetStepExponent())
 	w.PutInt(int64(environment.Now))
 	w.PutFixed64(environment.Seed)
@@ -114,7 +118,7 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 // EstimateStepCount returns the steps of the reconnaissance of program, rounded up to a power of two, or 0 if unknown.
 func EstimateStepCount(program []byte) int {
 	const maxExponent = 30
-	if len(program) < 2 || program[0] < 2 || program[0] > programVersion {
+	if len(program) < 2 || program[0] < 2 || program[0] > byte(clusterversion.Max) {
 		return 0
 	}
 	return 1 << min(program[1], maxExponent) / 2
@@ -172,6 +176,8 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 	r := codec.NewReader(program)
 	if err := x.decodeEnvironment(&r); err != nil {
 		return err
+	} else if !x.IsBeforeVersion4 && r.Err() == nil && x.ClusterVersion != x.Catalog.ClusterVersion {
+		return kv.ErrStaleGuess // an upgrade was finalized after the dry run
 	}
 	switch x.ProgramVersion {
 	case builtin.ProgramVersion1:
@@ -247,9 +253,7 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 }
 
 func (x *execution) decodeEnvironment(r *codec.Reader) (err error) {
-	switch r.GetByte() {
-	case programVersion:
-		x.LimitReplay(r.GetByte())
+	switch version := clusterversion.Version(r.GetByte()); version {
 	case 3:
 		x.ProgramVersion = builtin.ProgramVersion3
 		x.LimitReplay(r.GetByte())
@@ -259,7 +263,11 @@ func (x *execution) decodeEnvironment(r *codec.Reader) (err error) {
 	case 1:
 		x.ProgramVersion = builtin.ProgramVersion1
 	default:
-		r.Fail()
+		if version == 0 || version > clusterversion.Max {
+			r.Fail()
+		}
+		x.ClusterVersion = version
+		x.LimitReplay(r.GetByte())
 	}
 	x.Now = txn.Time(r.GetInt())
 	x.SetSeed(r.GetFixed64())

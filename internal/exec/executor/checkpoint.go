@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/digestcheck"
@@ -17,8 +18,8 @@ import (
 )
 
 const (
-	// stateVersion is the format version of Checkpoint.State and Checkpoint.PersonalState.
-	stateVersion = 4
+	// maxStateVersion is the highest format version of Checkpoint.State and Checkpoint.PersonalState. New ones have the active cluster version.
+	maxStateVersion = byte(clusterversion.Max)
 	// progressInterval is the time between reports of the durable checkpoint to the logs.
 	progressInterval = time.Second
 	// A checkpoint starts ahead of time at minEarlyRowCount changed rows, or one for each cacheBytesPerDirtyRow of the row cache if
@@ -104,7 +105,7 @@ func (cp *checkpointer) takeCheckpoint() *Checkpoint {
 		sequences: cp.listSequences(), encodeHistory: cp.history.Capture(), snapshot: snapshot,
 		encodeOutcomes: cp.outcomes.captureOutcomes(), droppedSpans: cp.dropped.spans, stored: cp.config.Storage,
 	}
-	c.header.PutByte(stateVersion)
+	c.header.PutByte(byte(clusterversion.GetActive()))
 	c.header.PutString(cp.describeLayout())
 	for _, f := range cp.followers.all {
 		c.header.PutUint(f.sequence)
@@ -177,8 +178,8 @@ func (x *Executor) restore() error {
 // restoreProgress consumes the part of the state that precedes that of the shards.
 func (cp *checkpointer) restoreProgress(r *codec.Reader) error {
 	version := r.GetByte()
-	if version < 1 || version > stateVersion {
-		return fmt.Errorf("checkpoint has format version %d, and this release reads versions 1 to %d", version, stateVersion)
+	if version < 1 || version > maxStateVersion {
+		return fmt.Errorf("checkpoint has format version %d, and this release reads versions 1 to %d", version, maxStateVersion)
 	}
 	if stored, configured := r.GetString(), cp.describeLayout(); stored != configured {
 		return fmt.Errorf("the data was written for %s, but the configuration gives %s", stored, configured)

@@ -214,6 +214,8 @@ func (w *writeCoordinator) classifyFailure(t *transaction, failure error) error 
 func (w *writeCoordinator) bindCall(t *transaction, era *eraState, index int) error {
 	if bound := t.bound[index]; bound != nil && bound.Prepared.IsCurrent(t.getCatalog(era)) {
 		return nil
+	} else if bound != nil && t.isInteractive && bound.Prepared.IsOutdatedByUpgrade(t.getCatalog(era)) {
+		return w.rebindAfterUpgrade(t, era, index)
 	} else if bound != nil && t.isInteractive {
 		return newConflictError()
 	}

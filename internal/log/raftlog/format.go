@@ -24,6 +24,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -35,8 +36,9 @@ const (
 )
 
 const (
-	fileMagic        = "DMCLOG"
-	formatVersion    = 4
+	fileMagic = "DMCLOG"
+	// A new file has the active cluster version.
+	maxFormatVersion = byte(clusterversion.Max)
 	minFormatVersion = 2
 	fileHeaderBytes  = 8
 	// A frame header is the payload's length, the payload's checksum and the header's checksum.
@@ -58,7 +60,8 @@ func parseSegmentName(name string) (number uint32, isSegment bool) {
 }
 
 func appendFileHeader(buffer []byte) []byte {
-	return append(append(buffer, fileMagic...), formatVersion, formatVersion)
+	version := byte(clusterversion.GetActive())
+	return append(append(buffer, fileMagic...), version, version)
 }
 
 // checkFileVersion refuses a file of an unsupported format version. A torn header passes, and so does one in which
@@ -67,9 +70,9 @@ func checkFileVersion(data []byte) error {
 	if len(data) < fileHeaderBytes || string(data[:len(fileMagic)]) != fileMagic {
 		return nil
 	}
-	isSupported := func(version byte) bool { return minFormatVersion <= version && version <= formatVersion }
+	isSupported := func(version byte) bool { return minFormatVersion <= version && version <= maxFormatVersion }
 	if version := data[len(fileMagic)]; !isSupported(version) && !isSupported(data[len(fileMagic)+1]) {
-		return fmt.Errorf("log format version %d, expected %d to %d", version, minFormatVersion, formatVersion)
+		return fmt.Errorf("log format version %d, expected %d to %d", version, minFormatVersion, maxFormatVersion)
 	}
 	return nil
 }

@@ -67,6 +67,9 @@ func (a *Acceptor) serveConnection(connection net.Conn) {
 		return
 	}
 	preamble, err := ReadPreamble(connection)
+	if err == nil {
+		err = checkWireVersion(preamble.WireVersion)
+	}
 	_, isNetworkError := errors.AsType[net.Error](err)
 	switch {
 	case isNetworkError || errors.Is(err, io.EOF):

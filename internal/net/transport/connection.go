@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/net/netbatch"
 )
@@ -39,6 +40,8 @@ type connection struct {
 	buffer []byte
 	// sentRoutes is the view whose placements the peer has been sent.
 	sentRoutes *Routes
+	// sentVersion is the last cluster version that the peer has been sent, or 0.
+	sentVersion clusterversion.Version
 }
 
 // newConnection closes tcp, and uses a duplicate of it.

@@ -74,6 +74,10 @@ func (c *connection) receiveMessages(task *eventloop.Task) error {
 			return fmt.Errorf("node %d: %w", source.node, err)
 		case !c.isCurrent(t.config.Directory.GetRoutes()):
 			return ErrSuperseded
+		case m.Kind == message.ClusterVersion:
+			if err := c.receiveVersion(m); err != nil {
+				return err
+			}
 		case m.Kind != message.Placements:
 			m.From, m.To = source.node, t.config.Self
 			t.config.Deliver(m)

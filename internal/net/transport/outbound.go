@@ -67,7 +67,7 @@ func (c *connection) writeAndRecycle(batch []message.Message) error {
 	return err
 }
 
-// writeBatch reads the routes after batch was taken, so they are as new as those that its senders knew.
+// writeBatch reads the routes and the cluster version after batch was taken, so they are as new as those that its senders knew.
 func (c *connection) writeBatch(batch []message.Message) error {
 	if routes := c.peer.transport.config.Directory.GetRoutes(); routes != c.sentRoutes {
 		if !c.isCurrent(routes) {
@@ -77,7 +77,7 @@ func (c *connection) writeBatch(batch []message.Message) error {
 			batch = append([]message.Message{{Kind: message.Placements, Public: routes.Placements}}, batch...)
 		}
 	}
-	for _, m := range batch {
+	for _, m := range c.announceVersion(batch) {
 		c.peer.transport.sentCounts[m.Kind].Add(1)
 		if err := c.writeMessage(m); err != nil {
 			return err

@@ -1,26 +1,29 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 const (
 	// PreambleSize is the encoded size of a Preamble in bytes.
 	PreambleSize = 40
-	// WireVersion is the version of the preamble, the framing and the message payloads.
-	WireVersion = 4
 
 	preambleMagic = "DMCL"
 	// clusterIDCallFlag is the only defined bit of the flags field.
 	clusterIDCallFlag = 1
 )
 
-// Preamble is the first thing that the dialer writes on a peer connection.
+// Preamble is the first thing that the dialer writes on a peer connection. Every release must keep its layout.
 type Preamble struct {
+	// WireVersion is the version of the framing and the message payloads. For 0, Append writes clusterversion.GetActive.
+	WireVersion clusterversion.Version
 	// Source and Destination are processes.
 	Source, Destination txn.NodeID
 	// ClusterID is that of Source. Destination closes the connection if it has another, unless
@@ -40,7 +43,7 @@ func (p Preamble) getSourceEndpoint() Endpoint {
 // Append appends the PreambleSize bytes of p to buffer.
 func (p Preamble) Append(buffer []byte) []byte {
 	buffer = append(buffer, preambleMagic...)
-	buffer = binary.BigEndian.AppendUint16(buffer, WireVersion)
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(cmp.Or(p.WireVersion, clusterversion.GetActive())))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.Source))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.Destination))
 	var flags uint16
@@ -55,7 +58,7 @@ func (p Preamble) Append(buffer []byte) []byte {
 	return append(buffer, p.ClusterID[:]...)
 }
 
-// ReadPreamble reads exactly PreambleSize bytes from reader and validates them.
+// ReadPreamble reads exactly PreambleSize bytes from reader and validates all but WireVersion, so that a proxy can forward any.
 func ReadPreamble(reader io.Reader) (Preamble, error) {
 	var data [PreambleSize]byte
 	if _, err := io.ReadFull(reader, data[:]); err != nil {
@@ -64,14 +67,16 @@ func ReadPreamble(reader io.Reader) (Preamble, error) {
 	if string(data[:4]) != preambleMagic {
 		return Preamble{}, fmt.Errorf("preamble does not start with %q", preambleMagic)
 	}
-	if version := binary.BigEndian.Uint16(data[4:]); version != WireVersion {
-		return Preamble{}, fmt.Errorf("preamble has wire version %d, expected %d", version, WireVersion)
+	version := binary.BigEndian.Uint16(data[4:])
+	if version == 0 || version > math.MaxUint8 {
+		return Preamble{}, fmt.Errorf("preamble has wire version %d, expected 1 to %d", version, math.MaxUint8)
 	}
 	flags := binary.BigEndian.Uint16(data[10:])
 	if flags&^clusterIDCallFlag != 0 {
 		return Preamble{}, fmt.Errorf("preamble has flags %#x, expected 0 or %#x", flags, clusterIDCallFlag)
 	}
 	return Preamble{
+		WireVersion: clusterversion.Version(version),
 		Source:      txn.NodeID(binary.BigEndian.Uint16(data[6:])),
 		Destination: txn.NodeID(binary.BigEndian.Uint16(data[8:])),
 

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -37,6 +38,8 @@ type Config struct {
 	Deliver func(message.Message)
 	// AfterDelivery, unless nil, is called in a task of its own once the ready connections have delivered their messages.
 	AfterDelivery func()
+	// AdoptClusterVersion, unless nil, receives the version of a peer. The messages of that version are delivered once it has returned.
+	AdoptClusterVersion func(clusterversion.Version)
 	// NewTLSConfig, if set, makes every connection use TLS. Its result must accept only the certificate
 	// of the process host in the region of virtualNode, as a client and as a server.
 	NewTLSConfig func(host, virtualNode txn.NodeID) *tls.Config

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -71,7 +72,7 @@ func (c *testCluster) newDirectory() *testDirectory {
 }
 
 func newPreamble(source, destination txn.NodeID) Preamble {
-	return Preamble{Source: source, SourceVirtualNode: source, Destination: destination, DestinationVirtualNode: destination}
+	return Preamble{WireVersion: clusterversion.Min, Source: source, SourceVirtualNode: source, Destination: destination, DestinationVirtualNode: destination}
 }
 
 func (c *testCluster) startNode(node txn.NodeID) (*Transport, chan message.Message) {

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -117,8 +118,8 @@ func (a *Agent) Run(ctx context.Context) error {
 // RunCommand implements domicile.backup_command.
 func (a *Agent) RunCommand(encoded string) (string, error) {
 	var request Request
-	if json.Unmarshal([]byte(encoded), &request) != nil || request.Version != ProtocolVersion {
-		return "", sqlerr.New(sqlerr.InvalidParameterValue, "the request is not one of version %d of 'domicile backup'", ProtocolVersion)
+	if json.Unmarshal([]byte(encoded), &request) != nil || !clusterversion.GetSupported().Contains(request.Version) {
+		return "", sqlerr.New(sqlerr.InvalidParameterValue, "the request is not one of version %v of 'domicile backup'", clusterversion.GetSupported())
 	}
 	response, err := a.dispatchCommand(&request)
 	if _, isSQLError := errors.AsType[*sqlerr.Error](err); isSQLError {

@@ -3,12 +3,13 @@ package backup
 import (
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 )
 
-// ProtocolVersion is the version of Request and Response.
-const ProtocolVersion = 4
+// ProtocolVersion is the version of the Request that a command sends. A node takes each cluster version that it supports.
+const ProtocolVersion = clusterversion.Min
 
 // Command names one step of a backup or a restore.
 type Command string
@@ -76,7 +77,7 @@ const (
 
 // Request is the argument of domicile.backup_command, as JSON.
 type Request struct {
-	Version int
+	Version clusterversion.Version
 	Command Command
 	// Name and ID are those of the backup.
 	Name, ID  string

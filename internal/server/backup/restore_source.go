@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -54,6 +55,8 @@ func (a *Agent) openRestoreSource(ctx context.Context, b *archive.Backup, ignore
 	s := &restoreSource{backup: b, segments: manifest.Segments}
 	if s.catalog, _, err = loadCatalog(b); err != nil {
 		return nil, err
+	} else if version := clusterversion.GetActive(); s.catalog.ClusterVersion > version {
+		return nil, fmt.Errorf("the backup has cluster version %d, and this cluster has %d: run 'domicile upgrade finalize' first", s.catalog.ClusterVersion, version)
 	} else if manifest.IsPlaintext {
 		return s, s.applyOwnLedger(manifest, ignoresTentative)
 	}

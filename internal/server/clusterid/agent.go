@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/transport"
 	"github.com/domicile-db/domicile/internal/server/membership"
@@ -284,6 +285,13 @@ func (a *Agent) FormatID() string {
 		return ""
 	}
 	return a.survey.own.ID.String()
+}
+
+// GetInitialVersion returns the cluster version with which the cluster was created, or 0 if that is unknown.
+func (a *Agent) GetInitialVersion() clusterversion.Version {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.survey.own.InitialVersion
 }
 
 // CheckAccepted returns an error if the process has no ID yet, or if peers answer only with other IDs.

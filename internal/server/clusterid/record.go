@@ -19,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/net/transport"
 	"github.com/domicile-db/domicile/internal/server/membership"
@@ -38,6 +39,8 @@ type record struct {
 	IsProvisional bool `json:"provisional,omitempty"`
 	// InitialDisks lists the provisional IDs of the disks for which ID was created.
 	InitialDisks []transport.ClusterID `json:"initial_disks,omitempty"`
+	// InitialVersion is clusterversion.Max of the release that created ID for a new cluster, or 0.
+	InitialVersion clusterversion.Version `json:"initial_version,omitempty"`
 	// Fingerprints holds sorted hashes of batches and rows that were written before the cluster had an ID.
 	Fingerprints []uint64 `json:"fingerprints,omitempty"`
 }

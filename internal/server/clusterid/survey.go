@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/transport"
 	"github.com/domicile-db/domicile/internal/server/membership"
@@ -126,7 +127,7 @@ func (s *survey) chooseFirstRecord() record {
 		return s.own
 	}
 	created := newRecord(nil)
-	created.IsProvisional = false
+	created.IsProvisional, created.InitialVersion = false, clusterversion.Max
 	for _, a := range s.answers {
 		created.InitialDisks = append(created.InitialDisks, a.ID)
 	}

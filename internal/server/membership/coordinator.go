@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -46,6 +47,8 @@ type Coordinator struct {
 	Host      Host
 	// NewTLSConfig is nil without TLS. Its result must accept only the certificate of the Member, or any of its region if it has no Name.
 	NewTLSConfig func(Member) *tls.Config
+	// AdoptClusterVersion, unless nil, receives the version of each other process, and that of a finalized upgrade.
+	AdoptClusterVersion func(clusterversion.Version)
 	// RebuildAfter is how long a node may be dead before its virtual nodes move. If negative, they never do.
 	RebuildAfter time.Duration
 	Logger       *slog.Logger

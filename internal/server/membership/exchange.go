@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/transport"
 )
@@ -22,7 +23,8 @@ const exchangeTimeout = 3 * time.Second
 
 // Report describes one process.
 type Report struct {
-	Name string `json:"name"`
+	Name  string `json:"name"`
+	Build Build  `json:"build"`
 	// AppliedVersion is the newest Placement of its region for which it has deleted the files of the
 	// virtual nodes that have left.
 	AppliedVersion uint32 `json:"applied_version"`
@@ -55,7 +57,9 @@ func (r *Report) findProblem(a Assignment) string {
 const problemNotRunning = "it is not running"
 
 type exchangeRequest struct {
-	Placements json.RawMessage `json:"placements,omitempty"`
+	// ClusterVersion and that of the reply's Report reach the processes that have no other connection.
+	ClusterVersion clusterversion.Version `json:"cluster_version"`
+	Placements     json.RawMessage        `json:"placements,omitempty"`
 	// Moves is the virtual nodes that Step is for.
 	Moves []Assignment `json:"moves,omitempty"`
 	Step  moveStep     `json:"step,omitempty"`
@@ -75,12 +79,13 @@ func (c *Coordinator) exchange(ctx context.Context, member Member, request excha
 		member = known
 	}
 	var reply exchangeReply
-	request.Placements = c.Directory.GetRoutes().Placements
+	request.Placements, request.ClusterVersion = c.Directory.GetRoutes().Placements, clusterversion.GetActive()
 	err := c.callMember(ctx, member, request, &reply)
 	if err == nil && reply.Report.Name != member.Name {
 		err = fmt.Errorf("node %q answered", reply.Report.Name)
 	}
 	if err == nil {
+		c.adoptClusterVersion(reply.Report.Build.ClusterVersion)
 		err = c.Directory.Merge(reply.Placements, c.isForeign(member))
 	}
 	if err != nil {
@@ -127,6 +132,7 @@ func (c *Coordinator) ServeExchange(connection net.Conn, preamble transport.Prea
 }
 
 func (c *Coordinator) answerExchange(source Member, request exchangeRequest) *exchangeReply {
+	c.adoptClusterVersion(request.ClusterVersion)
 	if err := c.Directory.Merge(request.Placements, c.isForeign(source)); err != nil {
 		if !errors.Is(err, transport.ErrSuperseded) {
 			c.Logger.Error("cannot adopt the placements of another node", "node", source.Name, "error", err)

@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/security"
@@ -45,6 +46,7 @@ type host struct {
 	coordinator *membership.Coordinator
 	clusterID   *clusterid.Agent
 	acceptor    *transport.Acceptor
+	versionFile *clusterversion.File
 	// restartProcess is the argument of Run.
 	restartProcess func()
 
@@ -101,6 +103,7 @@ func Run(ctx context.Context, cluster *config.Cluster, name string, restartProce
 	group, ctx := errgroup.WithContext(ctx)
 	goroutines.Go(func() { h.acceptor.Run(services) })
 	goroutines.Go(func() { h.coordinator.Run(ctx) })
+	goroutines.Go(func() { h.commitInitialVersion(ctx) })
 	goroutines.Go(func() { _ = h.memory.paceCollector(services) })
 	goroutines.Go(func() { _ = h.memory.trimAllocator(services) })
 	group.Go(func() error { return h.clusterID.Run(ctx) })
@@ -116,6 +119,9 @@ func (h *host) assemble(listener net.Listener) (err error) {
 	if h.topology, err = h.cluster.BuildTopology(); err != nil {
 		return err
 	}
+	if h.versionFile, err = clusterversion.OpenFile(h.own.DataDirectory, h.hasData()); err != nil {
+		return err
+	}
 	if h.directory, err = membership.OpenDirectory(h.cluster, h.own); err != nil {
 		return err
 	}
@@ -123,7 +129,7 @@ func (h *host) assemble(listener net.Listener) (err error) {
 	h.memory = findMemoryBudget(h.cluster, h.own)
 	h.coordinator = &membership.Coordinator{
 		Self: self, Region: region, Topology: h.topology, Directory: h.directory, Host: h, NewTLSConfig: h.getMemberTLS(), Logger: h.logger,
-		RebuildAfter: cmp.Or(time.Duration(h.cluster.RebuildAfterS)*time.Second, membership.DefaultRebuildAfter),
+		RebuildAfter: cmp.Or(time.Duration(h.cluster.RebuildAfterS)*time.Second, membership.DefaultRebuildAfter), AdoptClusterVersion: h.adoptClusterVersion,
 	}
 	h.acceptor = &transport.Acceptor{
 		Listener: listener, Serve: h.serveConnection, Logger: h.logger,

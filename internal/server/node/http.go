@@ -18,6 +18,8 @@ func (n *node) newHTTPHandler(metrics *metrics) http.Handler {
 	mux.HandleFunc("GET /status", n.serveStatus)
 	console.Register(mux)
 	n.host.coordinator.RegisterHandlers(mux)
+	n.host.coordinator.RegisterUpgradeHandlers(mux, n.gateway.RaiseClusterVersion)
+	registerVersionMetrics(metrics.registry)
 	membership.RegisterRecoveryHandlers(mux, n.host)
 	membership.RegisterGenerationHandler(mux, n.host.clusterID.MergeGenerations)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics.registry, promhttp.HandlerOpts{}))

@@ -17,7 +17,7 @@ var errStarting = errors.New("it is starting")
 
 // BuildReport describes the process to another one.
 func (h *host) BuildReport() membership.Report {
-	report := membership.Report{Name: h.own.Name, AppliedVersion: h.appliedVersion.Load()}
+	report := membership.Report{Name: h.own.Name, Build: describeBuild(), AppliedVersion: h.appliedVersion.Load()}
 	for _, n := range h.listNodes() {
 		running := membership.VirtualNodeReport{Assignment: n.assignment}
 		if err := n.checkComplete(); err != nil {
@@ -52,7 +52,7 @@ func (h *host) checkReady() error {
 			return err
 		}
 	}
-	return nil
+	return h.checkInitialVersion()
 }
 
 // Suspend makes reconcile stop the virtual nodes that are about to move, and start them again after duration.

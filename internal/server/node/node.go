@@ -250,6 +250,7 @@ func (n *node) startTransport() (*transport.Transport, error) {
 	return transport.New(transport.Config{
 		Self: n.self, Topology: n.topology, Directory: n.host.directory, Poller: n.poller, Deliver: n.deliver, AfterDelivery: n.processDeliveries, Logger: n.logger,
 		Endpoint: transport.Endpoint{Host: n.assignment.Host, Incarnation: n.assignment.Incarnation}, NewTLSConfig: n.host.getPeerTLS(),
+		AdoptClusterVersion: n.host.adoptClusterVersion,
 	})
 }
 
@@ -328,6 +329,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.initializeScrub()
 	n.openChangeLog()
 	engine := sql.NewEngine(n.topology.GetRegionNames())
+	engine.AdoptClusterVersion = n.host.adoptClusterVersion
 	n.reads = readclient.New(n.self, n.topology, n.router.Send, newRandom())
 	x, err := executor.New(executor.ReadClock(), executor.Config{
 		IsClockUsable: n.clock.Load().IsUsable, Changes: n.changes,

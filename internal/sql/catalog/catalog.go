@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -45,6 +46,8 @@ type Catalog struct {
 	Stage *Stage
 	// RestoreID names the restore in progress, or is "".
 	RestoreID string
+	// ClusterVersion is the version of every program that is compiled against the catalog.
+	ClusterVersion clusterversion.Version
 
 	nextID    txn.RelationID
 	tables    map[txn.RelationID]*Table
@@ -76,7 +79,7 @@ type Catalog struct {
 
 // NewEmpty returns the catalog of a new database.
 func NewEmpty() *Catalog {
-	return &Catalog{nextID: FirstRelationID, roles: newPredefinedRoles(), objects: map[string]*Object{}, sequences: map[qualifiedName]*Sequence{}, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}
+	return &Catalog{ClusterVersion: clusterversion.First, nextID: FirstRelationID, roles: newPredefinedRoles(), objects: map[string]*Object{}, sequences: map[qualifiedName]*Sequence{}, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}
 }
 
 // buildLookupMaps derives the members of c from those of base, whose tables it has with the same names and keys. changed

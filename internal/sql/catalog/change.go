@@ -134,6 +134,7 @@ func (ch *Change) build() (*Catalog, []definitionWrite) {
 		sequences: applyEdits(ch.base.sequences, ch.sequences, func(*Sequence) {}),
 		routines:  applyEdits(ch.base.routines, ch.routines, func(routine *Routine) { routine.Version = version }),
 	}
+	next.ClusterVersion = ch.base.ClusterVersion
 	next.validations = append(slices.Clip(ch.base.validations), ch.validations...)
 	var changed []*Table
 	for _, id := range slices.Sorted(maps.Keys(ch.tables)) {

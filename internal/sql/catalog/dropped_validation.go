@@ -27,7 +27,7 @@ func (c *Catalog) ListDroppedValidations() []*DroppedValidation { return c.valid
 
 // BuildValidationCatalog returns c with only the tables of validation.
 func (c *Catalog) BuildValidationCatalog(validation *DroppedValidation) *Catalog {
-	result := &Catalog{Version: c.Version, nextID: c.nextID, roles: c.roles, objects: c.objects, tables: map[txn.RelationID]*Table{validation.Table.ID: validation.Table}}
+	result := &Catalog{Version: c.Version, ClusterVersion: c.ClusterVersion, nextID: c.nextID, roles: c.roles, objects: c.objects, tables: map[txn.RelationID]*Table{validation.Table.ID: validation.Table}}
 	for _, parent := range validation.Parents {
 		result.tables[parent.ID] = parent
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// RelationID is the reserved relation of home txn.Global that holds the catalog. Every row has the
-// fields (formatVersion, Version, JSON), under one of these keys:
+// RelationID is the reserved relation of home txn.Global that holds the catalog. Every row but that of
+// ClusterVersionKey has the fields (formatVersion, Version, JSON), under one of these keys:
 //
 //	(headerElement)                the catalog's version and next relation ID
 //	(tableElement, ID)             a Table
@@ -94,7 +94,10 @@ func ReadVersion(store kv.Store) (Version, error) { return readHeader(store, nil
 func Load(store kv.Store) (*Catalog, error) {
 	c := NewEmpty()
 	state := header{NextID: c.nextID}
-	var err error
+	err := c.loadClusterVersion(store)
+	if err != nil {
+		return nil, err
+	}
 	if c.Version, err = readHeader(store, &state); err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ func (c *Cluster) GetStatus(ctx context.Context) (*Status, error) {
 	}
 	var probes sync.WaitGroup
 	for i, node := range nodes {
-		probes.Go(func() { status.Nodes[i] = probeNode(ctx, client, node, processes[node.Name].getState()) })
+		probes.Go(func() { status.Nodes[i] = probeNode(ctx, client, node, processes[node.Name].getState(), "/readyz") })
 	}
 	probes.Wait()
 	if status.Proxy == StateRunning {
@@ -70,15 +70,15 @@ func (c *Cluster) GetStatus(ctx context.Context) (*Status, error) {
 	return status, nil
 }
 
-func probeNode(ctx context.Context, client *http.Client, node Node, state State) NodeStatus {
+func probeNode(ctx context.Context, client *http.Client, node Node, state State, path string) NodeStatus {
 	status := NodeStatus{Node: node, State: state, Reason: string(state)}
 	if state != StateRunning {
 		return status
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	status.Reason = "/readyz does not respond"
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.HTTPURL+"/readyz", nil)
+	status.Reason = path + " does not respond"
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.HTTPURL+path, nil)
 	if err != nil {
 		return status
 	}
@@ -90,7 +90,7 @@ func probeNode(ctx context.Context, client *http.Client, node Node, state State)
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxProbeBodyBytes))
 	status.IsReady, status.Reason = response.StatusCode == http.StatusOK, ""
 	if status.IsSpare = strings.HasPrefix(string(body), membership.ErrSpare.Error()); !status.IsReady {
-		status.Reason = fmt.Sprintf("/readyz returned %d: %s", response.StatusCode, strings.Join(strings.Fields(string(body)), " "))
+		status.Reason = fmt.Sprintf("%s returned %d: %s", path, response.StatusCode, strings.Join(strings.Fields(string(body)), " "))
 	}
 	return status
 }

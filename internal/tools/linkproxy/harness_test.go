@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/transport"
 )
@@ -94,7 +95,7 @@ func (n *network) openLink(source, destination txn.NodeID) (sender, receiver net
 	sender, receiver = n.dialNode(source, destination), n.acceptAtNode(destination)
 	preamble, err := transport.ReadPreamble(receiver)
 	require.NoError(n.t, err)
-	require.Equal(n.t, link{Source: source, Destination: destination}, preamble)
+	require.Equal(n.t, link{WireVersion: clusterversion.Min, Source: source, Destination: destination}, preamble)
 	return sender, receiver
 }
 

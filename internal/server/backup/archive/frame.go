@@ -22,13 +22,15 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 )
 
 const (
 	fileMagic = "domicile backup\n"
-	// formatVersion also covers the encodings of keys, rows and personal values. Version 1 has no catalog file,
+	// A new file has the active cluster version. That also covers the encodings of keys, rows and personal values. Version 1 has no catalog file,
 	// and its release ignores the ledger. Version 2 has no Header.WriterID.
-	formatVersion = 4
+	maxFormatVersion = uint32(clusterversion.Max)
 	// firstEncryptedVersion is the first format version with EncryptedValues.
 	firstEncryptedVersion = 4
 	frameHeaderLength     = 8
@@ -52,7 +54,7 @@ func newFileBuilder(description any) *fileBuilder {
 	if err != nil {
 		panic(fmt.Sprintf("archive: encode %T: %v", description, err))
 	}
-	b := &fileBuilder{data: binary.BigEndian.AppendUint32([]byte(fileMagic), formatVersion)}
+	b := &fileBuilder{data: binary.BigEndian.AppendUint32([]byte(fileMagic), uint32(clusterversion.GetActive()))}
 	b.appendFrame(payload)
 	return b
 }
@@ -111,8 +113,8 @@ func (r *fileReader) readDescription(description any) error {
 		return errors.New("the file is not part of a Domicile backup")
 	}
 	version := binary.BigEndian.Uint32(start[len(fileMagic):])
-	if r.isPlaintext = version < firstEncryptedVersion; version < 1 || version > formatVersion {
-		return fmt.Errorf("the file has format version %d, and this release reads versions 1 to %d", version, formatVersion)
+	if r.isPlaintext = version < firstEncryptedVersion; version < 1 || version > maxFormatVersion {
+		return fmt.Errorf("the file has format version %d, and this release reads versions 1 to %d", version, maxFormatVersion)
 	}
 	payload, err := r.readFrame()
 	if err == nil && json.Unmarshal(payload, description) != nil {

@@ -31,12 +31,28 @@ func BuildRaceExecutable(t testing.TB) string {
 	return path
 }
 
+// BuildNextExecutable is BuildExecutable for the stand-in of the next release: see package nextrelease.
+func BuildNextExecutable(t testing.TB) string {
+	t.Helper()
+	path, err := buildNextExecutableOnce()
+	require.NoError(t, err)
+	return path
+}
+
 var (
+	buildNextExecutableOnce = sync.OnceValues(func() (string, error) {
+		return runBuild("domicile-next", []string{"run", "./internal/test/nextrelease"})
+	})
 	buildExecutableOnce     = sync.OnceValues(func() (string, error) { return buildExecutable("domicile") })
 	buildRaceExecutableOnce = sync.OnceValues(func() (string, error) { return buildExecutable("domicile-race", "-race") })
 )
 
 func buildExecutable(name string, flags ...string) (string, error) {
+	return runBuild(name, append([]string{"build"}, flags...), "./cmd/domicile")
+}
+
+// runBuild runs the go command with verb, the flags that write the executable name, and packages.
+func runBuild(name string, verb []string, packages ...string) (string, error) {
 	directory, err := createProcessDirectoryOnce()
 	if err != nil {
 		return "", err
@@ -48,10 +64,10 @@ func buildExecutable(name string, flags ...string) (string, error) {
 	moduleRoot := filepath.Dir(strings.TrimSpace(string(moduleFile)))
 	declareSourceDependencies(moduleRoot)
 	path := filepath.Join(directory, name)
-	command := exec.Command("go", slices.Concat([]string{"build", "-buildvcs=false", "-o", path}, flags, []string{"./cmd/domicile"})...)
+	command := exec.Command("go", slices.Concat(verb, []string{"-buildvcs=false", "-o", path}, packages)...)
 	command.Dir = moduleRoot
 	if output, err := command.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("go build ./cmd/domicile: %w\n%s", err, output)
+		return "", fmt.Errorf("%v: %w\n%s", command, err, output)
 	}
 	return path, nil
 }

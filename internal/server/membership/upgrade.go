@@ -1,0 +1,136 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
+)
+
+// UpgradePath is where the HTTP port of a node serves the UpgradeStatus, and takes a Finalization.
+const UpgradePath = "/upgrade"
+
+// Build is what a process says of its release.
+type Build struct {
+	Release string `json:"release"`
+	// ClusterVersion is the one that the process has stored, and writes.
+	ClusterVersion    clusterversion.Version `json:"cluster_version"`
+	SupportedVersions clusterversion.Range   `json:"supported_versions"`
+}
+
+// MemberBuild is a member with its Build, which is nil if it does not answer.
+type MemberBuild struct {
+	Name  string `json:"name"`
+	Build *Build `json:"build"`
+}
+
+// UpgradeStatus lists the members of all regions, spares included.
+type UpgradeStatus struct {
+	Members []MemberBuild `json:"members"`
+}
+
+// Finalization asks for the highest of MinVersion and the versions that any member supports.
+type Finalization struct {
+	MinVersion clusterversion.Version `json:"min_version"`
+}
+
+// FindVersions returns the cluster's version, and the highest one that any member supports.
+func (s *UpgradeStatus) FindVersions() (current, highest clusterversion.Version) {
+	for _, member := range s.Members {
+		if build := member.Build; build != nil {
+			current, highest = max(current, build.ClusterVersion), max(highest, build.SupportedVersions.Max)
+		}
+	}
+	return current, highest
+}
+
+// CheckSupport fails unless every member has shown that it supports version.
+func (s *UpgradeStatus) CheckSupport(version clusterversion.Version) error {
+	var silent, outdated, obstacles []string
+	for _, member := range s.Members {
+		if member.Build == nil {
+			silent = append(silent, member.Name)
+		} else if !member.Build.SupportedVersions.Contains(version) {
+			outdated = append(outdated, member.Name)
+		}
+	}
+	if outdated != nil {
+		obstacles = append(obstacles, "an earlier release runs on "+strings.Join(outdated, ", "))
+	}
+	if silent != nil {
+		obstacles = append(obstacles, "no answer from "+strings.Join(silent, ", "))
+	}
+	if obstacles != nil {
+		return fmt.Errorf("cluster version %d needs every member: %s", version, strings.Join(obstacles, "; "))
+	}
+	return nil
+}
+
+// RegisterUpgradeHandlers adds UpgradePath to mux. raiseVersion commits a version in the global log.
+func (c *Coordinator) RegisterUpgradeHandlers(mux *http.ServeMux, raiseVersion func(clusterversion.Version) error) {
+	// After a Finalization, the exchanges of serveStatus also bring the version to every member.
+	serveStatus := func(w http.ResponseWriter, r *http.Request) { serveJSON(w, c.collectBuilds(r.Context())) }
+	mux.HandleFunc("GET "+UpgradePath, serveStatus)
+	mux.HandleFunc("POST "+UpgradePath, newPostHandler(func(ctx context.Context, request Finalization) error {
+		return c.FinalizeUpgrade(ctx, request, raiseVersion)
+	}, serveStatus))
+}
+
+// FinalizeUpgrade raises the cluster version if every member supports the new one. It can be repeated after any error.
+//
+// A member may go back, or join, between its answer and the commit. It then stops when it learns of the version, which precedes
+// all data of that: see package transport.
+func (c *Coordinator) FinalizeUpgrade(ctx context.Context, request Finalization, raiseVersion func(clusterversion.Version) error) error {
+	status := c.collectBuilds(ctx)
+	current, highest := status.FindVersions()
+	version := max(highest, request.MinVersion)
+	if err := status.CheckSupport(version); err != nil && version > current {
+		return err
+	} else if version == clusterversion.First {
+		return nil
+	}
+	// Even if the members have version, a recovery may have lost its row.
+	if err := raiseVersion(version); err != nil {
+		return fmt.Errorf("commit cluster version %d: %w", version, err)
+	}
+	c.adoptClusterVersion(version)
+	return nil
+}
+
+// collectBuilds exchanges with every member, including those that it learns of from the replies.
+func (c *Coordinator) collectBuilds(ctx context.Context) *UpgradeStatus {
+	for {
+		members := c.listClusterMembers()
+		status := &UpgradeStatus{Members: make([]MemberBuild, len(members))}
+		var calls sync.WaitGroup
+		for index, member := range members {
+			status.Members[index].Name = member.Name
+			calls.Go(func() {
+				if reply := c.exchange(ctx, member, exchangeRequest{}); reply != nil {
+					status.Members[index].Build = &reply.Report.Build
+				}
+			})
+		}
+		calls.Wait()
+		if slices.EqualFunc(members, c.listClusterMembers(), func(a, b Member) bool { return a.GetKey() == b.GetKey() }) {
+			return status
+		}
+	}
+}
+
+func (c *Coordinator) listClusterMembers() (members []Member) {
+	for _, p := range c.Directory.current.Load().placements {
+		members = append(members, p.Members...)
+	}
+	return slices.DeleteFunc(members, func(m Member) bool { return m.IsRemoved })
+}
+
+func (c *Coordinator) adoptClusterVersion(version clusterversion.Version) {
+	if c.AdoptClusterVersion != nil {
+		c.AdoptClusterVersion(version)
+	}
+}

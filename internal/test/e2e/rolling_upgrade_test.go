@@ -1,0 +1,209 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+// testBuild runs the commands of one executable against a cluster.
+type testBuild struct {
+	t          *testing.T
+	cluster    *devtest.Cluster
+	executable string
+}
+
+func (b testBuild) tryCommand(arguments ...string) (string, error) {
+	output, err := exec.CommandContext(b.t.Context(), b.executable, append(arguments, "--dir", b.cluster.GetDirectory())...).CombinedOutput()
+	return string(output), err
+}
+
+func (b testBuild) runCommand(arguments ...string) string {
+	b.t.Helper()
+	output, err := b.tryCommand(arguments...)
+	require.NoError(b.t, err, output)
+	return output
+}
+
+// restartNodes does not use 'dev restart', whose processes would outlive a test that dies.
+func (b testBuild) restartNodes(selector string) error {
+	return b.cluster.WithExecutable(b.executable).Restart(b.t.Context(), selector)
+}
+
+// requireRefusedFinalization repeats the command while more members than expected miss its timeout, as on a starved machine.
+func (b testBuild) requireRefusedFinalization(expected string) {
+	b.t.Helper()
+	waitUntil(b.t, "the finalization is refused with "+expected, func() bool {
+		output, err := b.tryCommand("upgrade", "finalize")
+		require.Error(b.t, err, output)
+		return strings.HasSuffix(output, "cluster version 5 needs every member: "+expected+"\n")
+	})
+}
+
+func (b testBuild) finalizeUpgrade() {
+	b.t.Helper()
+	waitUntil(b.t, "every member has answered the finalization", func() bool {
+		output, err := b.tryCommand("upgrade", "finalize")
+		if strings.Contains(output, "no answer") {
+			return false
+		}
+		require.NoError(b.t, err, output)
+		require.Contains(b.t, output, "The cluster version is 5.")
+		return true
+	})
+}
+
+// requireRefusedStart starts the stopped node with the given name, and expects it to exit because of the cluster version.
+func (b testBuild) requireRefusedStart(name string) {
+	b.t.Helper()
+	applyFault(b.t, b.cluster.WithExecutable(b.executable).Start, name)
+	waitUntil(b.t, name+" has exited", func() bool {
+		_, err := b.cluster.GetStatus(b.t.Context())
+		return err == nil && b.cluster.GetNode(name).PID == 0
+	})
+	require.Regexp(b.t, `has cluster version 5, and this release supports 4: the upgrade has been finalized, so start the later release\n$`,
+		readText(b.t, b.cluster.GetNode(name).LogFile))
+}
+
+// hashFiles returns the hash of each file below root, by path.
+func hashFiles(t *testing.T, root string) map[string][sha256.Size]byte {
+	hashes := map[string][sha256.Size]byte{}
+	require.NoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			hashes[path] = sha256.Sum256([]byte(readText(t, path)))
+		}
+		return err
+	}))
+	return hashes
+}
+
+// readNewestLogVersion returns the format version of the last log segment of a stopped node.
+func readNewestLogVersion(t *testing.T, node devcluster.Node) byte {
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "log", "*.log"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(paths[len(paths)-1])
+	require.NoError(t, err)
+	return content[len("DMCLOG")]
+}
+
+// The next release computes another result and writes other formats from cluster version 5 on. It replaces this one node by
+// node, under load and while br is cut off.
+func TestRollingUpgrade(t *testing.T) {
+	t.Parallel()
+	nextExecutable := devtest.BuildNextExecutable(t)
+	cluster := devtest.Start(t, devtest.Options{})
+	earlier, next := testBuild{t, cluster, devtest.BuildExecutable(t)}, testBuild{t, cluster, nextExecutable}
+	load := startUpgradeLoad(t, cluster)
+	load.waitForProgress()
+	require.NoError(t, cluster.Cut(t.Context(), "br", ""))
+	load.waitForProgress()
+
+	var restarts errgroup.Group
+	restarts.Go(func() error { return next.restartNodes("br") })
+	require.NoError(t, next.restartNodes("eu"))
+	load.waitForProgress()
+	// The drain takes a checkpoint, so the earlier release reads one of the next, beside its log segments.
+	require.NoError(t, earlier.restartNodes("eu-a-1"))
+	require.NoError(t, next.restartNodes("us"))
+	require.NoError(t, restarts.Wait())
+	load.waitForProgress()
+	next.requireRefusedFinalization("an earlier release runs on eu-a-1; no answer from br-a-1, br-b-1, br-c-1")
+
+	require.NoError(t, cluster.Heal(t.Context()))
+	require.NoError(t, cluster.WaitUntilReady(t.Context()))
+	next.requireRefusedFinalization("an earlier release runs on eu-a-1")
+	applyFault(t, cluster.Stop, "eu-a-1")
+	next.requireRefusedFinalization("no answer from eu-a-1")
+	require.NoError(t, next.restartNodes("eu-a-1"))
+	require.NoError(t, cluster.WaitUntilReady(t.Context()))
+	load.waitForProgress()
+
+	// A transaction that spans the finalization fails only if the client has seen a result that changes.
+	unaffected, affected := connect(t, cluster, "eu-b"), connect(t, cluster, "us-b")
+	unaffected.query("BEGIN; INSERT INTO workers VALUES ('eu', 100)")
+	affected.requireRows(version4Tag, "BEGIN; INSERT INTO workers VALUES ('us', 171) RETURNING to_hex(id)")
+	load.mayBeFinalized.Store(true)
+	next.finalizeUpgrade()
+	for _, node := range cluster.ReadManifest().Nodes {
+		require.Equal(t, 5.0, readMetric(t, node, "domicile_cluster_version"), node.Name)
+		reader := connect(t, cluster, node.Name)
+		waitUntil(t, node.Name+" has entered the new era", func() bool { return reader.query("SELECT to_hex(171)") == version5Tag })
+		require.NoError(t, reader.Close(t.Context()))
+	}
+	load.isFinalized.Store(true)
+	unaffected.query("COMMIT")
+	affected.requireCode("40001", "COMMIT")
+	load.waitForProgress()
+	load.stop()
+
+	// Every node reads its checkpoint and its log segments of both versions. br-c-1 loses its disk, and with that the version.
+	waitForCheckpoints(t, cluster, 1)
+	killAllNodes(t, cluster)
+	before := hashFiles(t, cluster.GetNode("us-c-1").DataDirectory)
+	earlier.requireRefusedStart("us-c-1")
+	require.Equal(t, before, hashFiles(t, cluster.GetNode("us-c-1").DataDirectory))
+	require.NoError(t, cluster.WithExecutable(nextExecutable).Up(t.Context()))
+	applyFault(t, cluster.Wipe, "br-c-1")
+	earlier.requireRefusedStart("br-c-1")
+	require.NoError(t, cluster.WithExecutable(nextExecutable).Up(t.Context()))
+	for _, node := range cluster.ReadManifest().Nodes {
+		load.requireSteps(cluster, node.Name)
+	}
+	requireEqualDigests(t, cluster)
+	killAllNodes(t, cluster)
+	require.EqualValues(t, 5, readNewestLogVersion(t, cluster.GetNode("eu-a-1")))
+}
+
+// A backup has the cluster's version, whichever release writes it. A new cluster starts with the newest version of its release.
+func TestBackupsAcrossAnUpgrade(t *testing.T) {
+	t.Parallel()
+	nextExecutable, settings := devtest.BuildNextExecutable(t), devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
+	cluster := devtest.Start(t, devtest.Options{Settings: settings})
+	earlier, next := testBuild{t, cluster, devtest.BuildExecutable(t)}, testBuild{t, cluster, nextExecutable}
+	require.Contains(t, earlier.runCommand("upgrade", "finalize"), "The cluster version is 4.")
+	connect(t, cluster, "eu").query("CREATE TABLE people (home region, id int, name personal.text, PRIMARY KEY (home, id)); INSERT INTO people VALUES ('eu', 1, 'first')")
+	startNewCluster := func(build testBuild) {
+		applyFault(t, cluster.Wipe, "eu")
+		require.NoError(t, cluster.WithExecutable(build.executable).Up(t.Context()))
+	}
+	killAllNodes(t, cluster)
+	require.NoError(t, cluster.WithExecutable(nextExecutable).Up(t.Context()))
+	earlier.runCommand("backup", "--name", "before")
+
+	startNewCluster(next)
+	require.Contains(t, next.runCommand("upgrade", "status"), "The cluster version is 5.")
+	next.runCommand("restore", "before")
+	connect(t, cluster, "eu").requireRows("first|"+version5Tag, "SELECT name, to_hex(171) FROM people")
+
+	startNewCluster(earlier)
+	earlier.runCommand("restore", "before")
+	earlier.runCommand("backup", "take-over")
+	killAllNodes(t, cluster)
+	require.NoError(t, cluster.WithExecutable(nextExecutable).Up(t.Context()))
+	next.finalizeUpgrade()
+	connect(t, cluster, "eu").query("INSERT INTO people VALUES ('eu', 2, 'second')")
+	next.runCommand("backup", "--name", "after")
+
+	startNewCluster(earlier)
+	output, err := earlier.tryCommand("restore", "after")
+	require.Error(t, err, output)
+	require.Contains(t, output, "format version 5")
+	killAllNodes(t, cluster)
+	require.NoError(t, cluster.WithExecutable(nextExecutable).Up(t.Context()))
+	output, err = next.tryCommand("restore", "after")
+	require.Error(t, err, output)
+	require.Contains(t, output, "run 'domicile upgrade finalize' first")
+	next.finalizeUpgrade()
+	next.runCommand("restore", "after")
+	connect(t, cluster, "eu").requireRows("first;second", "SELECT name FROM people ORDER BY id")
+}

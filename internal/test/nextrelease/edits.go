@@ -1,0 +1,65 @@
+package main
+
+// edit replaces the one occurrence of anchor. In replacement, $0 stands for anchor.
+type edit struct{ anchor, replacement string }
+
+// edits adds cluster version 5, by file below internal/. Each change is gated as docs/upgrades.md describes. A build without it
+// would misread the new data, or compute another result.
+var edits = map[string][]edit{
+	"base/clusterversion/clusterversion.go": {{"Max Version = 4", "Max Version = 5"}},
+
+	// Programs: to_hex returns upper case.
+	"sql/builtin/format.go": {{`defineUnary("to_hex", kind, text, func(_ *Environment, a value.Value) (value.Value, error) {`,
+		`defineUnary("to_hex", kind, text, func(env *Environment, a value.Value) (value.Value, error) {
+			if env.ClusterVersion >= 5 {
+				return value.NewText(strings.ToUpper(strconv.FormatUint(uint64(a.GetInt())&mask, 16))), nil
+			}`}},
+
+	// Connections: a byte precedes the payload of each message.
+	"net/transport/connection.go": {{"sentVersion clusterversion.Version", "receivedVersion, $0"}},
+	"net/transport/version.go":    {{"	if adopt :=", "c.receivedVersion = clusterversion.Version(m.Public[0])\n$0"}},
+	"net/transport/outbound.go": {{"range c.announceVersion(batch) {", `$0
+		if c.sentVersion >= 5 && m.Kind != message.ClusterVersion {
+			m.Public = append([]byte{0xff}, m.Public...)
+		}`}},
+	"net/transport/inbound.go": {{"m, err := readMessage(reader, !source.isWideArea)", `$0
+		if err == nil && c.receivedVersion >= 5 && m.Kind != message.ClusterVersion {
+			m.Public = m.Public[1:]
+		}`}},
+
+	// Checkpoints: a string follows the version.
+	"exec/executor/checkpoint.go": {
+		{"c.header.PutByte(byte(clusterversion.GetActive()))", `$0
+			if c.header[0] >= 5 {
+				c.header.PutString("a field of version 5")
+			}`},
+		{"	if version < 1 || version > maxStateVersion {", `if version >= 5 {
+				r.GetString()
+			}
+			$0`},
+	},
+
+	// Log segments: the first frame starts with two markers. No node has the ID 0.
+	"log/raftlog/format.go": {
+		{"w.PutUint(version3Marker)", `$0
+			if clusterversion.GetActive() >= 5 {
+				$0
+			}`},
+		{"node, discardedSegment, decodeItem = r.GetUint(), r.GetUint(), decodeGroupSnapshot", `if node = r.GetUint(); node == version3Marker {
+				node = r.GetUint()
+			}
+			discardedSegment, decodeItem = r.GetUint(), decodeGroupSnapshot`},
+	},
+
+	// Backup files: four bytes follow the version.
+	"server/backup/archive/frame.go": {
+		{"uint32(clusterversion.GetActive()))}", `$0
+			if binary.BigEndian.Uint32(b.data[len(fileMagic):]) >= 5 {
+				b.data = append(b.data, "next"...)
+			}`},
+		{"version := binary.BigEndian.Uint32(start[len(fileMagic):])", `$0
+			if version >= 5 {
+				r.offset += 4
+			}`},
+	},
+}
