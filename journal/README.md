@@ -135,4 +135,5 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Request metrics and the cluster's status](operator-visibility.md)
 - [Statement statistics, activity and `EXPLAIN ANALYZE`](statement-statistics.md)
 - [The fault test's checker](fault-checker.md)
+- [How many clusters the tests run at once](test-load.md)
 - [The gateway in the simulation](gateway-simulation.md)

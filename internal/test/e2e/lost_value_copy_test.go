@@ -12,6 +12,7 @@ import (
 
 // Cards 1 to 3 each have their token in one zone, so the test does not depend on the zone that serves a copy or a backup.
 func TestCopiesAndBackupsTakeLostPersonalValuesFromAnotherZone(t *testing.T) {
+	t.Parallel()
 	const expectedTokens = "only-eu-a;only-eu-b;only-eu-c"
 	const lostTokenError = `personal column "token" of table "cards" has lost its value in row (id)=(4)`
 	settings := devcluster.Settings{Regions: []string{"eu", "us"}, CheckpointInterval: 200 * time.Millisecond, BackupDirectory: t.TempDir()}

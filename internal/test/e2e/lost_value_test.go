@@ -59,6 +59,7 @@ func replaceStoredValues(t *testing.T, node devcluster.Node, isScanned bool, rep
 }
 
 func TestLostPersonalValueComesFromAnotherZoneOrNamesItsRow(t *testing.T) {
+	t.Parallel()
 	const keyedHashLength = 32
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, CheckpointInterval: 200 * time.Millisecond}})
 	c := connect(t, cluster, "eu-a")
@@ -92,6 +93,7 @@ func TestLostPersonalValueComesFromAnotherZoneOrNamesItsRow(t *testing.T) {
 }
 
 func TestHintOfLostIndexKeyRepairsTheIndex(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, CheckpointInterval: 200 * time.Millisecond}})
 	c := connect(t, cluster, "eu-a")
 	c.query("CREATE TABLE riders (id int PRIMARY KEY, phone personal.text CONSTRAINT phones UNIQUE)")

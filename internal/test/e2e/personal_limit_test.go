@@ -10,6 +10,7 @@ import (
 )
 
 func TestLimitsOfPersonalValues(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "br"}, NodesPerZone: 2, MemoryMiB: 1024}})
 	setup := connect(t, cluster, "eu")
 	setup.query(`CREATE TABLE riders (id int PRIMARY KEY, name personal.text, picture personal.text);

@@ -58,6 +58,7 @@ var remoteReadTemplates = []string{
 
 // TestRemoteReads compares a zone of two nodes with a zone of one, whose gateway reads only its own rows.
 func TestRemoteReads(t *testing.T) {
+	t.Parallel()
 	const rowCount = 3000
 	start := func(nodesPerZone int) *devtest.Cluster {
 		return devtest.Start(t, devtest.Options{

@@ -42,6 +42,7 @@ func listFilesWith(t *testing.T, path, text string) []string {
 // An EU rider takes a trip with a Brazilian driver, and pays by a card whose token is copied by a
 // transaction that Brazil's gateway submits. Afterwards only EU files hold the rider's values.
 func TestCrossBorderTripKeepsPersonalValuesAtHome(t *testing.T) {
+	t.Parallel()
 	if _, err := exec.LookPath("psql"); err != nil && os.Getenv("CI") == "" {
 		t.Skip("psql is not installed")
 	}

@@ -55,6 +55,7 @@ func requireLoginCode(t *testing.T, expected string, node devcluster.Node, user,
 }
 
 func TestSecureCluster(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, Secure: true}})
 	const appPassword = "pässword canary-secret"
 	connect(t, cluster, "eu").query(`

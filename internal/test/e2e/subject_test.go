@@ -94,6 +94,7 @@ func testWrittenReferences(t *testing.T, open func(*testing.T, string) client) {
 }
 
 func TestPurgeFollowsDeclaredForeignKeys(t *testing.T) {
+	t.Parallel()
 	const id, canary = 1, "canary-card"
 	c := startPurgeCluster(t, "eu")
 	c.writer.query(createCards + "; ALTER TABLE cards ADD CONSTRAINT cards_data_subject FOREIGN KEY (home, person_id) REFERENCES people")

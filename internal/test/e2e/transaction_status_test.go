@@ -42,6 +42,7 @@ func (c client) awaitFinalStatus(ticket string) (status string) {
 // Short timeouts and faults leave local, cross-border and global inserts in doubt. A status, asked at
 // once or after every node has restarted, must say whether the row exists.
 func TestTransactionStatusMatchesTheRowsUnderFaults(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
 		Regions: []string{"eu", "br"}, NodesPerZone: 2, Partitions: 2, RTT: devcluster.RTTZalenta, CheckpointInterval: time.Second,
 	}})

@@ -30,6 +30,7 @@ const schema = `
 
 // TestTransactions runs on two nodes a zone and two log partitions, so that transactions span both.
 func TestTransactions(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "br"}, NodesPerZone: 2, Partitions: 2}})
 	setup := connect(t, cluster, "eu")
 	setup.query(schema)

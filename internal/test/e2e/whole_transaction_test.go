@@ -12,6 +12,7 @@ import (
 )
 
 func TestSessionStatementsInAWholeTransaction(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
 	connect(t, cluster, "eu-a").query("CREATE TABLE entries (author text); CREATE ROLE clerk; GRANT INSERT ON entries TO clerk")
 	const insert, showToken = "INSERT INTO entries VALUES (current_user)", "SHOW domicile.session_token"

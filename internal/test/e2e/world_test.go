@@ -56,6 +56,7 @@ func TestWorldCommitsOnTheMajoritySideOfEveryCut(t *testing.T) {
 
 // With one region no other can certify a log, and a statement over all homes is still cross-border.
 func TestWorldIsAnOrdinaryHomeWithoutPersonalValues(t *testing.T) {
+	t.Parallel()
 	for _, regions := range [][]string{{"za"}, {"za", "eu"}} {
 		t.Run(fmt.Sprintf("%d regions", len(regions)), func(t *testing.T) {
 			cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: regions}})

@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -150,17 +149,10 @@ func (c *cluster) containsText(root, text string) (isFound bool) {
 	return isFound
 }
 
-// newCommand returns a domicile command that is killed when ctx or the test process ends.
-func (c *cluster) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, c.GetOptions().Executable, arguments...)
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	return command
-}
-
 func (c *cluster) tryCommand(arguments ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), setupTimeout)
 	defer cancel()
-	output, err := c.newCommand(ctx, arguments...).CombinedOutput()
+	output, err := exec.CommandContext(ctx, c.GetOptions().Executable, arguments...).CombinedOutput()
 	c.t.Logf("domicile %s: error %v, output %s", strings.Join(arguments, " "), err, output)
 	return string(output), err
 }

@@ -1,0 +1,46 @@
+# How many clusters the tests run at once
+
+## The problem
+
+CI passed on 20 cores of a virtual machine, and failed on all 32: 14 end-to-end tests failed within 30 s of each other, with
+quorum round trips of 400 ms, 53000, 55R01 and 57P03.
+
+`go test` runs the serial tests of a package first, and then starts one parallel test for each core. So ten minutes with one
+cluster were followed by 32 clusters at once. The failures began about 12 s into that phase.
+
+## Evidence
+
+The parallel tests were run on 20 cores, beside other work, while `/proc/stat`, `/proc/pressure` and the disk's counters were sampled.
+
+| | `-parallel 32` | `-parallel 10`, beside the serial tests |
+|---|---|---|
+| Processes | 200 to 300 | 84 on average, 132 at most |
+| Writes a second | 50,000 to 65,000, with the disk 80 to 95% busy | About 30,000 |
+| Failed tests | 10 of the first 42 | 0 of 248 |
+| `TestSetvalCommitsWithItsTransaction` | 61 s | 13 s |
+
+With 32, anonymous memory grew from 3 to 13 GB in 15 s. Then the hypervisor withheld 17 of the 20 cores for 16 s (steal time),
+which left two cores for 240 processes. The purge tests have a deadline of 10 s, so a stall of 4 s counts as an absence, and the node
+refuses clients with 57P03.
+
+One thread that only touched new memory was followed by the same steal in two of two runs, each time near the guest's previous peak of memory use. Touching
+the same amount again was not. Shorter periods of steal also came without that probe. The host's reason is unknown. The run with 10 met several
+such periods, of up to 17 cores, and passed.
+
+The disk was the first guess, but flushes took 0.1 to 0.4 ms outside the steal. It was near saturation, and not the trigger.
+
+## Decision
+
+- `devtest.RunTests` limits the end-to-end package to one test for two cores, and ten at most. Machines of 20 and 32 cores now run the same schedule.
+- `.ci/test` runs at most eight packages at once, the longest first, since nine other packages start clusters too.
+- Twelve serial tests that depend on no timing became parallel, and the race detector's build overlaps the linter.
+- `domicile backup` retries temporary refusals ([F720](bugs/bug-f720-backup-fails-on-a-temporary-refusal.md)).
+
+No test's limits, timing, workload or seed changed. The 248 parallel tests sum to 3,400 s, so ten at a time take about six minutes.
+
+## Rejected
+
+- **A semaphore weighted by nodes.** A test that holds a cluster and waits for parallel subtests deadlocks with the tests that occupy
+  every `-parallel` slot while they wait for nodes.
+- **Clusters on tmpfs.** It would remove the writes, but raise memory use, and no test would meet a real fsync.
+- **Making every test parallel.** The tests of overload, starvation and rolling restarts assert that nothing is refused, which needs spare cores.
