@@ -94,6 +94,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&bench.options.IsTimelineByGateway, "timeline-by-gateway", false, "separate the rows of --timeline by gateway too")
 	flags.Uint64Var(&bench.options.Seed, "seed", 1, "seed of the operations and their keys")
 	flags.IntVar(&bench.options.MaxConnections, "max-connections", 0, "limit of all connection pools together (default: the limit of open files)")
+	flags.DurationVar(&bench.options.NetworkAllowance, "network-allowance", 0, "add this to every latency limit, and size the pools for it, if the network within a region is slow")
 	flags.BoolVar(&bench.options.RoutesReads, "route-reads", false, "send each local read to an owner of its partition, unlike a stock client")
 	flags.StringSliceVar(&bench.phases, "phases", nil, "any of load,open,run,report,verify (default: load,run,verify; load,run with several drivers; run with --region)")
 	flags.StringArrayVar(&bench.historyPaths, "history", nil, "file that the open or run phase writes; report and verify read those of all drivers, which may also be arguments")

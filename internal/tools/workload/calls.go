@@ -45,7 +45,7 @@ func IterateLoadCalls(region int, riderCount int64) iter.Seq[Call] {
 		home := newDataset(newOfflineTarget(), riderCount, 1)[region]
 		insertions := home.listSharedInsertions()
 		for block := range home.countBlocks() {
-			for _, next := range append(insertions, home.listBlockInsertions(block, 0)...) {
+			for _, next := range append(insertions, home.listBlockInsertions(block, 0, maxRidersPerInsert)...) {
 				if len(next.rows) == 0 {
 					continue
 				}

@@ -60,6 +60,7 @@ func newEventLoop(r *runner, index, connectionLimit int) (_ *eventLoop, err erro
 	l := &eventLoop{runner: r, clients: map[int32]*client{}, nextSlots: slices.Repeat([]int{index}, len(r.traffic.sources)), schedulingDelays: newDelaySeries()}
 	for c := range l.statistics {
 		l.statistics[c] = newStatistics()
+		l.statistics[c].networkAllowance = r.options.NetworkAllowance
 	}
 	l.createPools(connectionLimit)
 	maxClientCount := 0

@@ -101,7 +101,7 @@ func selectMockStatement(number int64) *statement {
 }
 
 // driveMockGateway sends the numbers from 1 to operationCount within 100 ms, and checks each reply.
-func driveMockGateway(t *testing.T, g *mockGateway, operationCount, maxConnections int) *Measurements {
+func driveMockGateway(t *testing.T, g *mockGateway, operationCount int, options RunOptions) *Measurements {
 	t.Helper()
 	target, err := Target{Regions: []Region{{Name: "eu", GatewayURLs: []string{g.url}}}}.normalize()
 	require.NoError(t, err)
@@ -114,7 +114,8 @@ func driveMockGateway(t *testing.T, g *mockGateway, operationCount, maxConnectio
 				return reply.affectedRows == 7 && (s == updateStatement || len(reply.rows) == 1 && reply.rows[0].getInt(0) == number)
 			}}
 		}}}}
-	results, err := driveTraffic(t.Context(), target, RunOptions{Duration: 100 * time.Millisecond, MaxConnections: maxConnections}, offered)
+	options.Duration = 100 * time.Millisecond
+	results, err := driveTraffic(t.Context(), target, options, offered)
 	require.NoError(t, err)
 	m := results.summarize(1)
 	require.Equal(t, Counts{Completed: int64(operationCount)}, m.Transactions)
@@ -125,7 +126,7 @@ func TestEventLoopSendsTheBytesOfPgx(t *testing.T) {
 	const operationCount = 10
 	for _, sslMode := range []string{"disable", "require"} {
 		actual, expected := startMockGateway(t, sslMode, nil), startMockGateway(t, sslMode, nil)
-		driveMockGateway(t, actual, operationCount, 0)
+		driveMockGateway(t, actual, operationCount, RunOptions{})
 		stock, err := openConnection(t.Context(), expected.url, nil)
 		require.NoError(t, err)
 		for number := int64(1); number <= operationCount; number++ {
@@ -156,8 +157,16 @@ func TestPoolGrowsToItsLimit(t *testing.T) {
 		<-hasReceivedAll
 		time.Sleep(20 * time.Millisecond)
 	})
-	require.GreaterOrEqual(t, driveMockGateway(t, g, operationCount, 0).AddedConnectionCount, operationCount-minPoolSize)
-	require.LessOrEqual(t, driveMockGateway(t, g, 3*operationCount, 5).ConnectionCount, 5)
+	require.GreaterOrEqual(t, driveMockGateway(t, g, operationCount, RunOptions{}).AddedConnectionCount, operationCount-minPoolSize)
+	require.LessOrEqual(t, driveMockGateway(t, g, 3*operationCount, RunOptions{MaxConnections: 5}).ConnectionCount, 5)
+}
+
+func TestNetworkAllowanceRaisesTheLatencyLimit(t *testing.T) {
+	g := startMockGateway(t, "disable", func() { time.Sleep(2 * classLocal.getLatencyLimit(0)) })
+	require.False(t, driveMockGateway(t, g, 2, RunOptions{}).LatencyLimitsMet)
+	m := driveMockGateway(t, g, 2, RunOptions{NetworkAllowance: time.Minute})
+	require.True(t, m.LatencyLimitsMet)
+	require.InDelta(t, 60_000, m.NetworkAllowanceMS, 0)
 }
 
 func TestMergedPercentilesAreThoseOfAllOperations(t *testing.T) {

@@ -19,15 +19,13 @@ const (
 	// ridersPerBlock riders, with their accounts, drivers and trips, are the unit of work of one session.
 	ridersPerBlock = 250
 	rowsPerInsert  = 250
-	// Concurrent inserts into a personal unique index conflict when they share one of its coarse buckets,
-	// so riders are inserted in small transactions. All drivers together run about totalRiderInsertCount at a time.
-	ridersPerInsert       = 25
-	totalRiderInsertCount = 16
-	minRiderInsertCount   = 4
-	loadSessionsPerRegion = 24
-	// ridersPerRound bounds how far the foreign copies fall behind: a region never applies backpressure to
-	// another, so the loader waits for all regions between rounds.
-	ridersPerRound = 50_000
+	// Concurrent inserts into a personal unique index conflict when they share one of its coarse buckets. The chance
+	// grows with the rows of a transaction times the rows in flight, so several drivers use smaller transactions.
+	maxRidersPerInsert, minRidersPerInsert = 25, 5
+	loadSessionsPerRegion                  = 24
+	// The size of a round bounds how far the foreign copies fall behind: a region never applies backpressure to
+	// another, so the loader waits for all regions between rounds. A cluster with more drivers gets larger rounds.
+	minRidersPerRound, ridersPerRoundAndDriver = 50_000, 6_000
 )
 
 // Load creates the schema and inserts about riderCount riders with their accounts, drivers and trips. It resumes an
@@ -142,24 +140,25 @@ func formatInsert(table string, rows [][]any) (string, []any) {
 
 func loadHomes(ctx context.Context, target *Target, data dataset, token string) error {
 	start, total := time.Now(), data.countRiders()
+	ridersPerRound := max(minRidersPerRound, ridersPerRoundAndDriver*int64(target.DriverCount))
+	ridersPerInsert := max(minRidersPerInsert, maxRidersPerInsert/target.DriverCount)
 	roundCount := (total + ridersPerRound - 1) / ridersPerRound
 	target.printProgress("load: inserting %d riders and %d trips", total, total*loadedTripsPerRider)
 	for round := range roundCount {
 		group, groupContext := errgroup.WithContext(ctx)
 		for _, home := range data {
-			riderInserts := make(chan struct{}, max(totalRiderInsertCount/target.DriverCount, minRiderInsertCount))
 			var tasks []sessionTask
 			if round == 0 {
 				// Every driver inserts these, because waitForReplay needs the cities.
 				tasks = append(tasks, func(ctx context.Context, s *session) error {
-					return runInsertions(ctx, s, riderInserts, home.listSharedInsertions())
+					return runInsertions(ctx, s, home.listSharedInsertions())
 				})
 			}
 			blockCount := home.countBlocks()
 			for block := blockCount * round / roundCount; block < blockCount*(round+1)/roundCount; block++ {
 				if int(block)%target.DriverCount == target.DriverIndex {
 					tasks = append(tasks, func(ctx context.Context, s *session) error {
-						return runInsertions(ctx, s, riderInserts, home.listBlockInsertions(block, loadedTripsPerRider))
+						return runInsertions(ctx, s, home.listBlockInsertions(block, loadedTripsPerRider, ridersPerInsert))
 					})
 				}
 			}
@@ -187,19 +186,9 @@ type insertion struct {
 	rows  [][]any
 }
 
-const riderColumns = "riders (home, id, name, phone, card_token, account_id)"
-
-// runInsertions holds the semaphore riderInserts for each insertion of riders.
-func runInsertions(ctx context.Context, s *session, riderInserts chan struct{}, insertions []insertion) error {
+func runInsertions(ctx context.Context, s *session, insertions []insertion) error {
 	for _, next := range insertions {
-		if next.table == riderColumns {
-			riderInserts <- struct{}{}
-		}
-		err := insertRows(ctx, s, next.table, next.rows)
-		if next.table == riderColumns {
-			<-riderInserts
-		}
-		if err != nil {
+		if err := insertRows(ctx, s, next.table, next.rows); err != nil {
 			return err
 		}
 	}
@@ -225,7 +214,7 @@ func (h homeDataset) buildAccountInsertion(firstID, lastID int64) insertion {
 	return insertion{"accounts", accounts}
 }
 
-func (h homeDataset) listBlockInsertions(block int64, tripsPerRider int) []insertion {
+func (h homeDataset) listBlockInsertions(block int64, tripsPerRider, ridersPerInsert int) []insertion {
 	firstID, lastID := block*ridersPerBlock+1, min((block+1)*ridersPerBlock, h.riderCount)
 	canaries := canarySource(rand.Uint64())
 	requestedAt := time.Now().Add(-24 * time.Hour)
@@ -249,7 +238,7 @@ func (h homeDataset) listBlockInsertions(block int64, tripsPerRider int) []inser
 
 	insertions := []insertion{h.buildAccountInsertion(firstID, lastID), {"drivers", drivers}}
 	for rows := range slices.Chunk(riders, ridersPerInsert) {
-		insertions = append(insertions, insertion{riderColumns, rows})
+		insertions = append(insertions, insertion{"riders (home, id, name, phone, card_token, account_id)", rows})
 	}
 	for rows := range slices.Chunk(trips, rowsPerInsert) {
 		insertions = append(insertions, insertion{"trips", rows})

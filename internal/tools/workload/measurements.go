@@ -17,6 +17,7 @@ type Measurements struct {
 	OfferedRate        float64 `json:"offered_transactions_per_second"`
 	WarmupSeconds      float64 `json:"warmup_seconds"`
 	DurationSeconds    float64 `json:"duration_seconds"`
+	NetworkAllowanceMS float64 `json:"network_allowance_ms,omitempty"`
 	ConnectionCount    int     `json:"connections"`
 	// AddedConnectionCount is the part of ConnectionCount that the pools opened during the run.
 	AddedConnectionCount int `json:"added_connections"`

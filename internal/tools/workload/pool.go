@@ -38,9 +38,11 @@ type pool struct {
 	// size includes the connections that are being opened. It grows to maxSize.
 	size, maxSize             int
 	connectedCount, busyCount int
+	// regularCount is the part of the first size that is used in turn. The rest starts as spares.
+	regularCount int
 	// idle is in the order of the last use, so all gateways get equal shares while they are equally fast.
 	idle []*client
-	// spares is a stack of the idle connections that grow has added. They are used last, so that a stall leaves the server no more connections to cycle through.
+	// spares is a stack of the idle connections beyond regularCount. They are used last, so that a stall leaves the server no more connections to cycle through.
 	spares []*client
 	queue  []*operation
 	// descriptions holds the statements that every connection prepares under the same names.
@@ -91,6 +93,9 @@ func (p *pool) openInitialClients(ctx context.Context) ([]*client, error) {
 		group.Go(func() error {
 			if clients[i], failures[i] = p.openClient(ctx, i%len(p.growthCounts)); classifyError(failures[i]) == statusFailed {
 				return failures[i]
+			}
+			if clients[i] != nil {
+				clients[i].isSpare = i >= p.regularCount
 			}
 			return nil
 		})

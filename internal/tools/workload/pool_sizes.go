@@ -78,6 +78,8 @@ func (l *eventLoop) createPools(connectionLimit int) {
 			p.size = max(p.size, len(gatewayIndexes))
 		}
 		p.size += int(math.Ceil(rate * latencies[c].Seconds() / float64(l.loopCount)))
+		p.regularCount = p.size
+		p.size += int(math.Ceil(rate * 3 * l.options.NetworkAllowance.Seconds() / float64(l.loopCount)))
 		totalSize, usedCount = totalSize+p.size, usedCount+1
 		return p
 	}

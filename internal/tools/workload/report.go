@@ -106,6 +106,9 @@ func (m *Measurements) writeLatencies(w io.Writer) {
 	if m.GeneratorLimit != "" {
 		fmt.Fprintf(w, "The generator was a limit: %s\n", generatorLimitAdvice[m.GeneratorLimit])
 	}
+	if m.NetworkAllowanceMS > 0 {
+		fmt.Fprintf(w, "Each limit includes a network allowance of %g ms\n", m.NetworkAllowanceMS)
+	}
 	fmt.Fprintf(w, "Latency limits: %s\n\n", formatVerdict(m.LatencyLimitsMet))
 }
 

@@ -68,6 +68,7 @@ func MergeMeasurements(histories ...*History) (*Measurements, error) {
 				history.describeDriver(), drivers[0].describeDriver())
 		}
 		totals.OfferedRate += own.OfferedRate
+		totals.NetworkAllowanceMS = max(totals.NetworkAllowanceMS, own.NetworkAllowanceMS)
 		totals.ConnectionCount += own.ConnectionCount
 		totals.AddedConnectionCount += own.AddedConnectionCount
 		totals.SkippedTripSteps += own.SkippedTripSteps

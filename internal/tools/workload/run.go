@@ -43,6 +43,8 @@ type RunOptions struct {
 	Seed uint64
 	// MaxConnections bounds the sum of the connection pools. 0 means the limit of open files, or max_connections for PostgreSQL.
 	MaxConnections int
+	// NetworkAllowance is added to every latency limit, for a slow network within the regions. The pools open spares for it before the run.
+	NetworkAllowance time.Duration
 	// RoutesReads sends each local read to an owner of its partition, as package pgxroute would.
 	RoutesReads bool
 	// StartAt, if set, delays the first operation, so that several drivers measure the same window.
@@ -78,6 +80,8 @@ func (o RunOptions) Validate() error {
 		return fmt.Errorf("erasure rate %v must be between 0 and %d", o.getErasureRate(), maxErasureRate)
 	case o.MaxConnections < 0:
 		return fmt.Errorf("connection limit %d must not be negative", o.MaxConnections)
+	case o.NetworkAllowance < 0:
+		return fmt.Errorf("network allowance %v must not be negative", o.NetworkAllowance)
 	case o.Mix == "":
 		return nil
 	}
@@ -209,7 +213,8 @@ func (r *runner) run(ctx context.Context) *runResults {
 	results := newRunResults()
 	totals := &results.Totals
 	*totals = Measurements{Regions: r.target.joinRegionNames(), Mix: r.options.Mix, CrossBorderPercent: r.options.CrossBorderPercent,
-		OfferedRate: r.options.Rate, WarmupSeconds: r.options.Warmup.Seconds(), DurationSeconds: r.options.Duration.Seconds(), DriverCount: 1}
+		OfferedRate: r.options.Rate, WarmupSeconds: r.options.Warmup.Seconds(), DurationSeconds: r.options.Duration.Seconds(), DriverCount: 1,
+		NetworkAllowanceMS: r.options.NetworkAllowance.Seconds() * 1000}
 	var group sync.WaitGroup
 	for _, l := range r.loops {
 		totals.AddedConnectionCount -= l.countConnections()

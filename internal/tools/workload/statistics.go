@@ -163,6 +163,9 @@ func (w window) contains(instant time.Time) bool {
 
 // statistics accumulates the operations of one class. Its exported fields are part of a history file.
 type statistics struct {
+	// networkAllowance is RunOptions.NetworkAllowance.
+	networkAllowance time.Duration
+
 	mutex sync.Mutex
 	// total covers the whole run, for the progress line.
 	total Counts
@@ -203,7 +206,7 @@ func (s *statistics) recordOperation(op *operation, counts Counts, endedAt time.
 		}
 		s.SendDelays.record(op.sendDelay, 0, counts)
 		series := s.getSeries(seriesKey{op.statement.name, op.roundTrip, op.isCorporate})
-		series.record(op.computeLatency(endedAt), op.class.getLatencyLimit(op.roundTrip), counts)
+		series.record(op.computeLatency(endedAt), op.class.getLatencyLimit(op.roundTrip)+s.networkAllowance, counts)
 	}
 }
 
