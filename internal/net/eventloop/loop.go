@@ -22,10 +22,15 @@ const (
 	maxDrainTime = 250 * time.Microsecond
 	// maxPollInterval is the time after which a busy worker polls between two tasks.
 	maxPollInterval = 100 * time.Microsecond
-	// runTimeWeight is the number of tasks over which Loop.runTime is averaged.
-	runTimeWeight = 32
+	// averageWeight is the number of samples over which Loop.runTime and Loop.waitTime are averaged.
+	averageWeight = 32
 	// maxIdleWorkerCount bounds the workers that are kept for the sake of their grown stacks.
 	maxIdleWorkerCount = 16
+	// activeWorkersPerProcessor bounds the workers of an overloaded Loop. The spare ones overlap short disk reads.
+	activeWorkersPerProcessor = 4
+	// maxShortWait is the mean wait for events below which the watchdog runs on during it. Its rare expiry then costs less than
+	// two system calls for each pass.
+	maxShortWait = maxQueueDelay / 3
 )
 
 // clockOrigin lets time.Since read only the monotonic clock.
@@ -51,12 +56,13 @@ type worker struct {
 
 // Loop is the ready tasks and the workers that run them. Its methods are goroutine-safe.
 type Loop struct {
-	source Source
+	source         Source
+	maxActiveCount int
 
 	mutex          sync.Mutex
 	urgent, normal taskQueue
-	// runTime is a moving average of the duration of Task.Run.
-	runTime time.Duration
+	// runTime is a moving average of the duration of Task.Run, and waitTime one of the waits for events.
+	runTime, waitTime time.Duration
 	// active holds the workers that the Loop relies on: those that neither wait nor have been in one task for long.
 	active, idle []*worker
 	// addedAt is when a worker last became active.
@@ -68,7 +74,7 @@ type Loop struct {
 
 // NewLoop starts a Loop.
 func NewLoop(source Source) (*Loop, error) {
-	l := &Loop{source: source}
+	l := &Loop{source: source, maxActiveCount: activeWorkersPerProcessor * runtime.GOMAXPROCS(0)}
 	l.pollEnded.L = &l.mutex
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -130,7 +136,7 @@ func (l *Loop) needsWorkerLocked(now time.Duration) bool {
 	switch {
 	case len(l.active) == 0:
 		return readyCount > 0 || !l.isPolling && !l.isClosed
-	case l.hasStartingWorkerLocked():
+	case len(l.active) >= l.maxActiveCount || l.hasStartingWorkerLocked():
 		return false
 	default:
 		return time.Duration(readyCount)*l.runTime > time.Duration(len(l.active))*maxDrainTime ||
@@ -172,13 +178,15 @@ func (l *Loop) runWorker(w *worker) {
 	}
 }
 
-// runPassesLocked returns once no task is ready, and another worker polls.
+// runPassesLocked returns once no task is ready and another worker polls, or once enough others have replaced w.
 func (l *Loop) runPassesLocked(w *worker) {
 	for now := readClock(); ; {
 		isEmpty, mayPoll := l.urgent.length+l.normal.length == 0, !l.isPolling && !l.isClosed
 		switch {
+		case len(l.active) >= l.maxActiveCount && !slices.Contains(l.active, w):
+			return
 		case mayPoll && (isEmpty || now-l.polledAt > maxPollInterval):
-			now = l.pollLocked(w, isEmpty)
+			now = l.pollLocked(w, isEmpty, now)
 		case isEmpty:
 			l.deactivateLocked(w)
 			return
@@ -200,21 +208,24 @@ func (l *Loop) activateLocked(w *worker, now time.Duration) {
 
 func (l *Loop) deactivateLocked(w *worker) {
 	w.isStarting = false
-	if l.active = slices.DeleteFunc(l.active, func(other *worker) bool { return other == w }); len(l.active) == 0 {
+	if l.active = slices.DeleteFunc(l.active, func(other *worker) bool { return other == w }); len(l.active) == 0 && l.waitTime >= maxShortWait {
 		l.watchdog.stop()
 	}
 }
 
 // pollLocked releases the mutex meanwhile, and returns the time of its end.
-func (l *Loop) pollLocked(w *worker, mayWait bool) time.Duration {
+func (l *Loop) pollLocked(w *worker, mayWait bool, startedAt time.Duration) time.Duration {
 	if l.isPolling = true; mayWait {
 		l.deactivateLocked(w)
 	}
 	l.mutex.Unlock()
 	hasEvents := l.source.FetchEvents(mayWait)
 	if hasEvents {
+		fetchedAt := readClock()
 		l.mutex.Lock()
-		l.activateLocked(w, readClock())
+		if l.activateLocked(w, fetchedAt); mayWait {
+			l.waitTime += (min(fetchedAt-startedAt, watchdogTimeout) - l.waitTime) / averageWeight
+		}
 		l.mutex.Unlock()
 		l.source.DispatchEvents()
 	}
@@ -244,7 +255,7 @@ func (l *Loop) runTaskLocked(w *worker, now time.Duration) time.Duration {
 	t.Run()
 	finishedAt := readClock()
 	l.mutex.Lock()
-	l.runTime += (min(finishedAt-now, maxQueueDelay) - l.runTime) / runTimeWeight
+	l.runTime += (min(finishedAt-now, maxQueueDelay) - l.runTime) / averageWeight
 	return finishedAt
 }
 

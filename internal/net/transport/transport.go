@@ -40,6 +40,8 @@ type Config struct {
 	AfterDelivery func()
 	// AdoptClusterVersion, unless nil, receives the version of a peer. The messages of that version are delivered once it has returned.
 	AdoptClusterVersion func(clusterversion.Version)
+	// BeforeFlush, unless nil, precedes the writes that follow the sessions' tasks. What it sends shares those writes.
+	BeforeFlush func()
 	// NewTLSConfig, if set, makes every connection use TLS. Its result must accept only the certificate
 	// of the process host in the region of virtualNode, as a client and as a server.
 	NewTLSConfig func(host, virtualNode txn.NodeID) *tls.Config
@@ -97,15 +99,18 @@ func New(config Config) (*Transport, error) {
 	}
 	t := &Transport{config: config, peers: make([]atomic.Pointer[peer], maxID+1)}
 	loop := config.Poller.Loop
-	t.urgentFlush, t.normalFlush = eventloop.NewCallback(loop, eventloop.Urgent, t.Flush), eventloop.NewCallback(loop, eventloop.Normal, t.Flush)
-	t.afterDelivery = eventloop.NewCallback(loop, eventloop.Urgent, func() {
-		if config.AfterDelivery != nil {
-			config.AfterDelivery()
-		}
-		t.Flush()
-	})
+	t.urgentFlush = eventloop.NewCallback(loop, eventloop.Urgent, t.Flush)
+	t.normalFlush = eventloop.NewCallback(loop, eventloop.Normal, func() { t.flushAfter(config.BeforeFlush) })
+	t.afterDelivery = eventloop.NewCallback(loop, eventloop.Urgent, func() { t.flushAfter(config.AfterDelivery) })
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	return t, nil
+}
+
+func (t *Transport) flushAfter(callback func()) {
+	if callback != nil {
+		callback()
+	}
+	t.Flush()
 }
 
 // getPeer starts the writer goroutine of node, which is not Self, on its first call.

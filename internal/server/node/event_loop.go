@@ -10,6 +10,13 @@ func (n *node) newPoller() (*netbatch.Poller, error) {
 	return netbatch.NewPoller(netbatch.Config{Interval: requestBatchInterval, TakeMark: func() uint64 { return n.reads.TakeMark() }})
 }
 
+// flushReads lets the row reads of a pass share their writes with its other messages.
+func (n *node) flushReads() {
+	if n.isAssembled.Load() {
+		n.reads.Flush()
+	}
+}
+
 // runShortTurnsOnLoop lets the executor handle a message in the pass that has received it.
 func (n *node) runShortTurnsOnLoop() {
 	loop := n.poller.Loop
