@@ -12,8 +12,8 @@ import (
 )
 
 // Between two transactions, a connection is a state machine on the stack of the event loop's worker. So one pass parses and
-// begins the requests of all ready connections, and a later one writes their responses. That serves the reads of named
-// statements which the gateway can answer directly. The coroutine resumes for any other input, and gets all of its bytes.
+// begins the requests of all ready connections, and a later one writes their responses. That serves the reads
+// which the gateway can answer directly. The coroutine resumes for any other input, and gets all of its bytes.
 
 // stagedRead is the state of that machine.
 type stagedRead struct {
@@ -87,8 +87,8 @@ func (c *connection) tryBeginStagedRead() bool {
 	if !request.parse(c.input.unparsed) || c.server.isDraining.Load() || c.convertReceiveError(nil) != nil {
 		return false
 	}
-	s := c.statements[string(request.statementName)]
-	if s == nil || !request.isValidRead(s) || !c.tryLeaveBoundary() {
+	s := c.findStagedStatement()
+	if s == nil || !c.tryLeaveBoundary() {
 		return false
 	}
 	c.isAwaitingRequest = false
@@ -101,16 +101,49 @@ func (c *connection) tryBeginStagedRead() bool {
 	}
 	c.staged.statement, c.staged.startedAt = s, requeststats.ReadClock()
 	c.sessionStatistics.activity.StartStatement(c.resolveCounters(s), c.staged.startedAt)
-	if c.output.appendEmptyMessage(typeBindComplete); request.hasDescribe {
+	if request.form == formUnnamed {
+		c.output.appendEmptyMessage(typeParseComplete)
+	}
+	if request.form != formSimple {
+		c.output.appendEmptyMessage(typeBindComplete)
+	}
+	if request.hasDescribe {
 		c.sendColumns(s, request.ResultFormats)
 	}
 	return true
+}
+
+// findStagedStatement returns nil unless the statement of the request may be a direct read. If that is new, BeginRead compiles
+// it and checks its parameters. Its owner then refuses a plan from an outdated catalog, so nothing waits for the era beforehand.
+func (c *connection) findStagedStatement() *statement {
+	request := &c.staged.request
+	if request.form != formNamed && !c.isReplication {
+		return request.buildStatement()
+	}
+	if s := c.statements[string(request.statementName)]; s != nil && request.form == formNamed && request.isValidRead(s) {
+		return s
+	}
+	return nil
+}
+
+// replaceUnnamedStatement follows a served read of s, which the request has defined.
+func (c *connection) replaceUnnamedStatement(s *statement) {
+	if request := &c.staged.request; request.form == formSimple {
+		s = nil
+	} else if !request.hasDescribe || len(request.ResultFormats) > 1 {
+		s.RequiredColumns = s.Prepared.Columns // as in postponeDescription
+	}
+	c.setStatement("", s)
+	c.releaseClosedStatements()
 }
 
 // finishStagedRead leaves the connection as finishExchange does.
 func (c *connection) finishStagedRead(rowCount int) {
 	s, o := c.staged.statement, &c.output
 	s.bindCount, s.hasRun, c.staged.statement, c.isArrivalMarkUsed, c.isAwaitingRequest = s.bindCount+1, true, nil, true, true
+	if c.staged.request.form != formNamed {
+		c.replaceUnnamedStatement(s)
+	}
 	c.input.unparsed = c.input.unparsed[c.staged.request.length:]
 	c.sessionStatistics.requestEnd = c.recordRequest(requeststats.Read, 1, c.staged.startedAt, nil)
 	execution := statementstats.Execution{Duration: c.sessionStatistics.requestEnd - c.staged.startedAt, RowCount: uint64(rowCount)}

@@ -16,6 +16,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/net/netbatch"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // directGateway is a fakeGateway that begins the reads of serveStagedReads. Each poll gets the result of chooseStatus.
@@ -37,7 +38,10 @@ func (g *directGateway) OpenSession(settings *gateway.Settings) gateway.Session 
 }
 
 func (s *directSession) BeginRead(read *gateway.DirectRead) bool {
-	if read.Parameters == nil {
+	if read.Parameters == nil || read.Statement.Prepared == nil && s.Describe(read.Statement) != nil {
+		return false
+	}
+	if p := read.Statement.Prepared; !p.ReturnsRows || len(read.Parameters) != len(p.ParameterTypes) || !value.Formats(read.ResultFormats).IsValid(len(p.Columns)) {
 		return false
 	}
 	for _, parameter := range read.Parameters {
@@ -108,13 +112,13 @@ func exchangeInPieces(t *testing.T, url string, input []byte, seed uint64) []byt
 	return responses
 }
 
-// exchangeInTurn writes each of requests, which end with Sync, after the responses to the previous one.
+// exchangeInTurn writes each of requests, which end with Sync or Query, after the responses to the previous one.
 func exchangeInTurn(t *testing.T, url string, requests [][]byte) (responses []byte) {
 	raw := connectRaw(t, url)
 	for _, request := range requests {
 		_, err := raw.Conn.Write(request)
 		require.NoError(t, err)
-		for syncCount := bytes.Count(request, encodeScript(t, "Sync")); syncCount > 0; {
+		for syncCount := max(bytes.Count(request, encodeScript(t, "Sync")), 1); syncCount > 0; {
 			response, err := raw.Frontend.Receive()
 			require.NoError(t, err)
 			if _, isReady := response.(*pgproto3.ReadyForQuery); isReady {
@@ -129,12 +133,17 @@ func exchangeInTurn(t *testing.T, url string, requests [][]byte) (responses []by
 
 func TestStagedReadsAnswerLikeTheCoroutine(t *testing.T) {
 	const read, runUnnamed = "Bind - read 1|Execute -|Sync", "|Bind - -|Execute -|Sync"
+	const parseRead = "Parse - SELECT * FROM t WHERE id = $1"
 	var choices [][]byte
 	for _, script := range []string{
 		read, read, read + "|" + read + "|" + read, "Bind - read 1|Describe P -|Execute -|Sync", read + "|Bind - insert 1|Execute -|Sync|" + read,
 		"Bind - read x|Execute -|Sync", "Bind - read|Execute -|Sync", "Bind - read 1|Execute - 1|Sync", "Bind - read 1|Execute -|" + read,
 		"Bind - read " + strings.Repeat("0", maxStagedInputSize) + "|Execute -|Sync|" + read, read + "|Execute -|Sync", "Bind - unknown|Execute -|" + read,
 		"Bind - insert 13|Execute -|Sync", "Parse - BEGIN" + runUnnamed, "Parse - COMMIT" + runUnnamed, "Parse - ROLLBACK" + runUnnamed,
+		"Parse - SELECT * FROM t" + runUnnamed, "Parse - SELECT * FROM missing" + runUnnamed, "Parse - SELEC" + runUnnamed, "Parse - " + runUnnamed, runUnnamed[1:],
+		parseRead + "|Bind - - 1|Describe P -|Execute -|Sync", parseRead + "|Bind - - x|Execute -|Sync", parseRead + runUnnamed, parseRead + "|" + read,
+		"Bind - - 1|Describe P -|Execute -|Sync", "Parse read SELECT * FROM t" + runUnnamed, "Parse - INSERT INTO t VALUES ($1)|Bind - - 1|Execute -|Sync",
+		"Query SELECT * FROM t", "Query SELECT * FROM t WHERE id = $1", "Query SELECT * FROM t; SELECT * FROM t", "Query SELECT * FROM missing", "Query ",
 	} {
 		choices = append(choices, encodeScript(t, script))
 	}
@@ -146,7 +155,7 @@ func TestStagedReadsAnswerLikeTheCoroutine(t *testing.T) {
 	for seed := range uint64(8) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		requests := [][]byte{encodeScript(t, "Parse read SELECT * FROM t WHERE id = $1|Parse insert INSERT INTO t VALUES ($1)|Sync")}
-		for range 200 {
+		for range 400 {
 			requests = append(requests, choices[random.IntN(len(choices))])
 		}
 		expected := exchangeInTurn(t, startTestServer(t).url, requests)
@@ -157,6 +166,14 @@ func TestStagedReadsAnswerLikeTheCoroutine(t *testing.T) {
 		_, server = startDirectServer(t, serveRead)
 		require.Equal(t, expected, exchangeInPieces(t, server.url, bytes.Join(requests, nil), seed), seed)
 	}
+}
+
+func TestReadsThatDefineTheirStatementsAreStaged(t *testing.T) {
+	g, server := startDirectServer(t, serveRead)
+	exchangeInTurn(t, server.url, [][]byte{
+		encodeScript(t, "Query SELECT * FROM t"), encodeScript(t, "Parse - SELECT * FROM t WHERE id = $1|Bind - - 1|Describe P -|Execute -|Sync"),
+	})
+	require.EqualValues(t, 2, g.servedCount.Load())
 }
 
 func TestStagedReadAllocatesNothing(t *testing.T) {
@@ -201,5 +218,5 @@ func TestPanicInAStagedReadEndsOnlyItsConnection(t *testing.T) {
 	_, server := startDirectServer(t, func() gateway.ReadStatus { panic("canary") })
 	_, err := connectClient(t, server.url).Exec(t.Context(), "SELECT * FROM t WHERE id = $1", nil)
 	require.Equal(t, "FATAL", requireCode(t, sqlerr.InternalError, err).Severity)
-	require.NoError(t, executeStatement(t, connectClient(t, server.url), "SELECT * FROM t"))
+	require.NoError(t, executeStatement(t, connectClient(t, server.url), "INSERT INTO t VALUES (1)"))
 }
