@@ -124,12 +124,15 @@ func (l *latch) awaitRead() {
 	}
 }
 
+// spinForRead gives up once another reader or the writer has parked, since the holder is then slow or not running.
 func (l *latch) spinForRead() (isAcquired bool) {
 	l.spinningCount.Add(1)
 	defer l.spinningCount.Add(-1)
 	for range latchSpinCount {
 		if l.tryBeginRead() {
 			return true
+		} else if l.readers.hasWaiter.Load() || l.writer.hasWaiter.Load() {
+			break
 		}
 	}
 	return false
