@@ -5,6 +5,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 )
 
 // ErrCorrupt reports input that is truncated or malformed.
@@ -112,6 +113,11 @@ func (r *Reader) GetUint() uint64 {
 		r.data = data[1:]
 		return uint64(data[0])
 	}
+	if len(r.data) >= 8 {
+		if word := binary.LittleEndian.Uint64(r.data); ^word&continuationBits != 0 {
+			return r.consumeShortVarint(word)
+		}
+	}
 	v, length := binary.Uvarint(r.data)
 	if length <= 0 {
 		r.Fail()
@@ -119,6 +125,18 @@ func (r *Reader) GetUint() uint64 {
 	}
 	r.data = r.data[length:]
 	return v
+}
+
+const continuationBits = 0x8080808080808080
+
+// consumeShortVarint decodes, without a branch, a varint that ends within word, the next eight bytes. Every time is one of those.
+func (r *Reader) consumeShortVarint(word uint64) uint64 {
+	endBits := ^word & continuationBits
+	r.data = r.data[bits.TrailingZeros64(endBits)/8+1:]
+	v := word & (endBits ^ (endBits - 1)) &^ continuationBits
+	v = v&0x007F007F007F007F | v&0x7F007F007F007F00>>1
+	v = v&0x00003FFF00003FFF | v&0x3FFF00003FFF0000>>2
+	return v&0x000000000FFFFFFF | v&0x0FFFFFFF00000000>>4
 }
 
 // GetInt consumes a zigzag varint.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -14,6 +15,9 @@ import (
 // then self-delimiting elements whose bytewise order is their value order. The first element is the
 // partition value. A Key is immutable once it has been passed to another package.
 type Key []byte
+
+// ViewString returns k as a string that shares its memory.
+func (k Key) ViewString() string { return unsafe.String(unsafe.SliceData(k), len(k)) }
 
 // RelationID identifies a table or an index. IDs are never reused, and 0 belongs to no relation.
 type RelationID uint32

@@ -2,6 +2,7 @@ package workspace
 
 import (
 	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/smallmap"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -18,7 +19,7 @@ type HeldValues struct {
 	// RowCount is the number of rows that hold an element of Stored.
 	RowCount int
 
-	indexes map[txn.Reference]int
+	indexes smallmap.Map[txn.Reference, int]
 }
 
 // GetHeldValues returns the values of the writes so far, those in a Probe included.
@@ -31,17 +32,18 @@ func (r *Recorder) countHeldValues(key txn.Key, previous, next row.Row) error {
 		if previous.RefersTo(reference) {
 			continue
 		}
-		if value, isDefined := r.defined[reference]; isDefined {
+		if value, isDefined := r.defined.Get(reference); isDefined {
 			held.NewBytes += len(value)
 			continue
 		}
-		index, exists := held.indexes[reference]
+		index, exists := held.indexes.Get(reference)
 		if !exists {
-			if held.indexes == nil {
-				held.indexes = map[txn.Reference]int{}
+			if held.Stored == nil {
+				const typicalValueCount = 3
+				held.Stored = make([]txn.ValueCopy, 0, typicalValueCount)
 			}
 			index, held.Stored = len(held.Stored), append(held.Stored, txn.ValueCopy{Key: key, Source: reference})
-			held.indexes[reference] = index
+			held.indexes.Put(reference, index)
 		}
 		held.Stored[index].HolderCount++
 		hasStoredValue = true

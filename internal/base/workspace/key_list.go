@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"runtime"
 	"slices"
-	"unsafe"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -49,8 +48,7 @@ func (l *keyList) updateIndexes() {
 		l.indexes = make(map[string]int, 2*len(l.accesses))
 	}
 	for index := len(l.indexes); index < len(l.accesses); index++ {
-		key := l.accesses[index].Key // immutable, so the string may alias it
-		l.indexes[unsafe.String(unsafe.SliceData(key), len(key))] = index
+		l.indexes[l.accesses[index].Key.ViewString()] = index
 	}
 }
 

@@ -86,7 +86,7 @@ func (o *Observations) AddPointRead(key txn.Key, value row.Row, provenance *Prov
 	if o.reserveRow(len(key) + len(input.Row) + len(input.High)) {
 		provenance.Checksum.Span = txn.Span{Start: key}
 		o.addPage(key.GetHome(), provenance)
-		o.keys = append(slices.Grow(o.keys, 4), observedKey{key: key, input: input, version: provenance.Version})
+		o.keys = append(slices.Grow(o.keys, max(4-len(o.keys), 0)), observedKey{key: key, input: input, version: provenance.Version})
 	}
 }
 

@@ -2,12 +2,12 @@ package workspace
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/memory"
 	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/smallmap"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -25,7 +25,7 @@ type Resolver struct {
 	Memory         *memory.Account
 	statementBytes int
 	personalSource PersonalSource
-	defined        map[txn.Reference][]byte
+	defined        smallmap.Map[txn.Reference, []byte]
 }
 
 // NewResolver returns a Resolver with no writes and no values of its own.
@@ -35,7 +35,7 @@ func NewResolver(source PersonalSource) *Resolver {
 
 // Resolve implements kv.Store.
 func (r *Resolver) Resolve(reference txn.Reference) ([]byte, bool) {
-	if value, isDefined := r.defined[reference]; isDefined {
+	if value, isDefined := r.defined.Get(reference); isDefined {
 		return value, true
 	}
 	return r.personalSource.Resolve(reference)
@@ -76,10 +76,7 @@ func (r *Resolver) AnnounceLookups(lookups kv.Lookups) {
 
 // Define implements kv.Store.
 func (r *Resolver) Define(reference txn.Reference, value []byte) {
-	if r.defined == nil {
-		r.defined = map[txn.Reference][]byte{}
-	}
-	r.defined[reference] = value
+	r.defined.Put(reference, value)
 }
 
 // Recorder is the kv.Store of reconnaissance. It records the footprint of what runs on it, and which
@@ -90,7 +87,7 @@ type Recorder struct {
 	referenceOwner txn.ID
 	accesses       Accesses
 	trace          trace
-	stored         map[txn.Reference]struct{}
+	stored         smallmap.Map[txn.Reference, struct{}]
 	// chargedAccessCount is the number of keys and spans in accesses that Memory has been charged for.
 	chargedAccessCount int
 	longScans          []longScan
@@ -186,10 +183,7 @@ func (r *Recorder) Put(key txn.Key, value row.Row) error {
 			return sqlerr.New(sqlerr.InsufficientPrivilege, "cannot write a personal value to a row of another home").
 				WithHint("Send personal values to a gateway in the home region of the row.")
 		}
-		if r.stored == nil {
-			r.stored = map[txn.Reference]struct{}{}
-		}
-		r.stored[reference] = struct{}{}
+		r.stored.Put(reference, struct{}{})
 	}
 	role := roleInsert
 	if value == nil {
@@ -220,7 +214,7 @@ func (r *Recorder) Add(key txn.Key, deltas []row.Delta, decide func(low, high ro
 
 // Define implements kv.Store.
 func (r *Recorder) Define(reference txn.Reference, value []byte) {
-	if _, isDefined := r.defined[reference]; !isDefined {
+	if _, isDefined := r.defined.Get(reference); !isDefined {
 		r.unchargedValueBytes += len(value)
 	}
 	r.Resolver.Define(reference, value)
@@ -255,12 +249,11 @@ func (r *Recorder) Probe(run func() error) error {
 // IterateStoredValues yields the transaction's own values that it stored, in slot order. Only these enter a
 // log: a value that was merely compared or returned stays at the gateway.
 func (r *Recorder) IterateStoredValues(yield func(txn.Reference, []byte) bool) {
-	if r.stored == nil {
-		return
-	}
-	bySlot := func(a, b txn.Reference) int { return cmp.Compare(a.Slot, b.Slot) }
-	for _, reference := range slices.SortedFunc(maps.Keys(r.stored), bySlot) {
-		if value, isDefined := r.defined[reference]; isDefined && !yield(reference, value) {
+	const typicalValueCount = 8 // a constant capacity keeps references off the heap
+	references := r.stored.AppendKeys(make([]txn.Reference, 0, typicalValueCount))
+	slices.SortFunc(references, func(a, b txn.Reference) int { return cmp.Compare(a.Slot, b.Slot) })
+	for _, reference := range references {
+		if value, isDefined := r.defined.Get(reference); isDefined && !yield(reference, value) {
 			return
 		}
 	}

@@ -134,7 +134,7 @@ func (e *homeEngine) gatherSpans(t *transaction) (blocker *transaction, err erro
 		}
 	}
 	if t.spanCursor != nil {
-		if writer := e.rows.chains[viewString(t.spanCursor)].findBlocker(position); writer != nil {
+		if writer := e.rows.chains[t.spanCursor.ViewString()].findBlocker(position); writer != nil {
 			return writer, nil
 		}
 	}

@@ -90,7 +90,7 @@ func buildRun(adds []pendingVersion, readers []txn.Position) impliedRun {
 
 // applyImpliedAdds returns the version of key at position, given logged, the newest one in the log at or below it.
 func (s *versionStore) applyImpliedAdds(key txn.Key, logged storage.Version, position txn.Position) storage.Version {
-	runs := s.impliedRuns[viewString(key)]
+	runs := s.impliedRuns[key.ViewString()]
 	runIndex := sort.Search(len(runs), func(i int) bool { return position.Less(runs[i].getEnd()) })
 	if runIndex == len(runs) {
 		return logged

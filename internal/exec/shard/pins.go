@@ -20,8 +20,8 @@ func (e *homeEngine) findPins(isSelected func(*transaction) bool, large *[]*tran
 				if pins == nil {
 					pins = map[string]txn.Position{}
 				}
-				if pin, isPinned := pins[viewString(newest.GetKey())]; !isPinned || position.Less(pin) {
-					pins[viewString(newest.GetKey())] = position
+				if pin, isPinned := pins[newest.GetKey().ViewString()]; !isPinned || position.Less(pin) {
+					pins[newest.GetKey().ViewString()] = position
 				}
 			}
 			keyCount++

@@ -54,7 +54,7 @@ func getPartitionKey(span txn.Span) string {
 	if len(prefix) == txn.KeyPrefixLength || span.End != nil && !bytes.HasPrefix(span.End, prefix) {
 		return ""
 	}
-	return viewString(prefix)
+	return prefix.ViewString()
 }
 
 func (s spanWriters) addWriter(added spanWriter) {

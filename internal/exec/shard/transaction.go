@@ -153,7 +153,7 @@ func (e *homeEngine) addPlaceholders(t *transaction) error {
 			continue
 		}
 		// A checkpoint may hold adds that have executed above a placeholder of t, which must then be restored.
-		if e.hasManyKeys(t) && (access.Mode != txn.Add || e.rows.chains[viewString(access.Key)] == nil) {
+		if e.hasManyKeys(t) && (access.Mode != txn.Add || e.rows.chains[access.Key.ViewString()] == nil) {
 			continue
 		}
 		newest := e.rows.log.Find(access.Key, t.keys[i].hash)

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"slices"
-	"unsafe"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -45,9 +44,6 @@ func newVersionStore(reader storage.Reader, limits Limits, listReaders func(txn.
 		impliedVersions: impliedVersions{impliedRuns: map[string][]impliedRun{}, maxCopiedBytes: limits.UnsavedBytes / resolvedAddsDivisor, listReaders: listReaders},
 	}
 }
-
-// viewString returns key as a string without copying it. Keys are immutable.
-func viewString(key txn.Key) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
 
 // load returns the newest resolved version of key, from storage if the log has none.
 func (s *versionStore) load(key txn.Key, hash versionlog.Hash) (*versionlog.Entry, error) {
@@ -157,7 +153,7 @@ func (s *versionStore) findChain(newest *versionlog.Entry) *chain {
 	if !newest.IsPending() {
 		return nil
 	}
-	return s.chains[viewString(newest.GetKey())]
+	return s.chains[newest.GetKey().ViewString()]
 }
 
 // openChain is findChain, but creates the chain if there is none.
@@ -168,7 +164,7 @@ func (s *versionStore) openChain(key txn.Key, hash versionlog.Hash, newest *vers
 	s.deleted.removeKey(key)
 	c := takeFree(&s.freeChains)
 	c.key, c.hash, c.versions = key, hash, c.inline[:0]
-	s.chains[viewString(key)] = c
+	s.chains[key.ViewString()] = c
 	if newest.SetPending(true); !s.log.IsDirty(key, hash) {
 		s.listKey(key)
 	}
@@ -205,7 +201,7 @@ func (s *versionStore) resolveChain(c *chain) {
 		return
 	}
 	s.log.Find(c.key, c.hash).SetPending(false)
-	delete(s.chains, viewString(c.key))
+	delete(s.chains, c.key.ViewString())
 	c.sums.reset()
 	c.key, c.versions, c.inline = nil, nil, [2]pendingVersion{}
 	putFree(&s.freeChains, c)

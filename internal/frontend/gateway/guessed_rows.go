@@ -5,6 +5,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/smallmap"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -15,7 +16,7 @@ import (
 // A nil *guessedRows knows nothing.
 type guessedRows struct {
 	mayAssumeAbsence bool
-	rows             map[string]guessedRow
+	rows             smallmap.Map[string, guessedRow]
 	byteCount        int
 	// readSize counts every row that was read from a shard, as often as it was read.
 	readSize txn.InputSize
@@ -43,7 +44,7 @@ func (g *guessedRows) find(request *shard.ReadRequest, flags kv.Flags) (shard.Ke
 	if g == nil {
 		return shard.KeyVersion{}, false
 	}
-	if guessed, exists := g.rows[string(request.Span.Start)]; exists {
+	if guessed, exists := g.rows.Get(request.Span.Start.ViewString()); exists {
 		return guessed.KeyVersion, guessed.withPersonal || !request.WithPersonal
 	}
 	isAssumed := g.mayAssumeAbsence && flags&kv.ExpectAbsent != 0
@@ -57,7 +58,7 @@ func (g *guessedRows) find(request *shard.ReadRequest, flags kv.Flags) (shard.Ke
 // has guessed at span.Start. Replay checks that row in place of an untracked scan, and the caller cannot compare the two
 // if its transaction has overwritten the row.
 func (g *guessedRows) scanFromGuessedRow(scan workspace.ScanFunc, span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
-	guessed, isGuessed := g.rows[string(span.Start)]
+	guessed, isGuessed := g.rows.Get(span.Start.ViewString())
 	var scanned row.Row
 	err := scan(span, flags, func(key txn.Key, value row.Row) (bool, error) {
 		if bytes.Equal(key, span.Start) {
@@ -131,12 +132,9 @@ func (g *guessedRows) add(request *shard.ReadRequest, found shard.KeyVersion) (b
 	byteCount = entryOverheadBytes + len(request.Span.Start) + len(found.Row) + len(found.Personal)
 	if g.byteCount > maxGuessedBytes {
 		// The newest rows are the likeliest to be read again.
-		g.rows, byteCount = nil, byteCount-g.byteCount
+		g.rows, byteCount = smallmap.Map[string, guessedRow]{}, byteCount-g.byteCount
 	}
 	g.byteCount += byteCount
-	if g.rows == nil {
-		g.rows = map[string]guessedRow{}
-	}
-	g.rows[string(request.Span.Start)] = guessedRow{KeyVersion: found, withPersonal: request.WithPersonal}
+	g.rows.Put(request.Span.Start.ViewString(), guessedRow{KeyVersion: found, withPersonal: request.WithPersonal})
 	return byteCount
 }

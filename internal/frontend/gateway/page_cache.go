@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/domicile-db/domicile/internal/base/memory"
+	"github.com/domicile-db/domicile/internal/base/smallmap"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
@@ -17,7 +18,7 @@ const (
 // pageCache holds the first pages that other nodes have served during one execution of a client's request. So no
 // personal value outlasts its request here. The zero value is empty.
 type pageCache struct {
-	reads     map[pageKey]*speculativeRead
+	reads     smallmap.Map[pageKey, *speculativeRead]
 	byteCount int
 }
 
@@ -29,12 +30,12 @@ type pageKey struct {
 }
 
 func getPageKey(owner txn.NodeID, request *shard.ReadRequest) pageKey {
-	return pageKey{owner: owner, start: string(request.Span.Start), isScan: request.Span.End != nil}
+	return pageKey{owner: owner, start: request.Span.Start.ViewString(), isScan: request.Span.End != nil}
 }
 
 // find returns owner's answer to request, or nil. It may have personal values that request does not ask for.
 func (c *pageCache) find(owner txn.NodeID, request *shard.ReadRequest) *shard.ReadResult {
-	read := c.reads[getPageKey(owner, request)]
+	read, _ := c.reads.Get(getPageKey(owner, request))
 	if read == nil {
 		return nil
 	}
@@ -65,10 +66,7 @@ func (c *pageCache) add(account *memory.Account, read *speculativeRead) bool {
 	if c.byteCount+byteCount > maxCachedPageBytes || !account.TryGrowOptional(byteCount) {
 		return false
 	}
-	if c.reads == nil {
-		c.reads = map[pageKey]*speculativeRead{}
-	}
-	c.reads[getPageKey(read.owner, &read.request)] = read
+	c.reads.Put(getPageKey(read.owner, &read.request), read)
 	c.byteCount += byteCount
 	return true
 }

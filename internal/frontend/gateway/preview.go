@@ -6,6 +6,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/memory"
 	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/smallmap"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -32,18 +33,24 @@ type preview struct {
 	memory   memory.Account
 	// trigger is the read that the original execution waits for.
 	trigger pageKey
-	// missing is the reads after trigger that original has no page for. isMissing has those and, once reached, trigger.
-	missing         []speculativeRead
-	isMissing       map[pageKey]bool
-	maxMissingCount int
-	cost, maxCost   int
+	// missing is the reads after trigger that original has no page for, and missingKeys their keys.
+	missing           []missingRead
+	missingKeys       smallmap.Map[pageKey, struct{}]
+	hasReachedTrigger bool
+	maxMissingCount   int
+	cost, maxCost     int
 	// drawCounts holds the calls of nextval by CounterID.
 	drawCounts map[int64]int64
 }
 
+type missingRead struct {
+	owner   txn.NodeID
+	request shard.ReadRequest
+}
+
 // runPreview returns at most maxCount reads that are likely to follow trigger, and the cost of finding them.
-func (src *source) runPreview(trigger pageKey, maxCount, maxCost int) (reads []speculativeRead, cost int) {
-	p := &preview{original: src, trigger: trigger, isMissing: map[pageKey]bool{}, maxMissingCount: maxCount, maxCost: maxCost}
+func (src *source) runPreview(trigger pageKey, maxCount, maxCost int) (reads []missingRead, cost int) {
+	p := &preview{original: src, trigger: trigger, maxMissingCount: maxCount, maxCost: maxCost}
 	p.source = source{session: src.session, era: src.era, preview: p}
 	if src.snapshot != nil {
 		p.snapshot = *src.snapshot
@@ -61,7 +68,7 @@ func (src *source) runPreview(trigger pageKey, maxCount, maxCost int) (reads []s
 
 func (p *preview) runCalls(running *runningCalls) {
 	fork := running.transaction.Fork(func() error { return p.addCost(roundTripCost) }, p.predictFunction)
-	for i := 0; i < len(running.calls) && p.addCost(1) == nil && (i == 0 || p.isMissing[p.trigger]); i++ {
+	for i := 0; i < len(running.calls) && p.addCost(1) == nil && (i == 0 || p.hasReachedTrigger); i++ {
 		call := running.bindCopy(fork, i)
 		if call == nil || call.Prepared.Statement.Kind != parser.Query || call.Prepared.Statement.IsInternal {
 			return
@@ -186,13 +193,14 @@ func (p *preview) findRemotePage(owner txn.NodeID, request *shard.ReadRequest) (
 	}
 	key := getPageKey(owner, request)
 	guessed, isKnown := p.original.guesses.find(request, 0)
-	switch {
+	switch _, isListed := p.missingKeys.Get(key); {
 	case isKnown && !key.isScan:
 		page.Rows = append(page.Rows, guessed)
 	case key == p.trigger:
-		p.isMissing[key] = true
-	case p.isMissing[p.trigger] && !p.isMissing[key]:
-		p.missing, p.isMissing[key] = append(p.missing, speculativeRead{owner: owner, request: *request}), true
+		p.hasReachedTrigger = true
+	case p.hasReachedTrigger && !isListed:
+		p.missing = append(p.missing, missingRead{owner, *request})
+		p.missingKeys.Put(key, struct{}{})
 		if !p.memory.TryGrowOptional(pageOverheadBytes) {
 			p.maxCost = 0
 		}

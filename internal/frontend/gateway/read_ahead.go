@@ -84,20 +84,23 @@ func (src *source) readAhead(owner txn.NodeID, request *shard.ReadRequest) error
 	s := src.session
 	// The preview first repeats the steps so far, such as the insertions that precede the checks of foreign keys.
 	window, stepCount := max(minWindow, windowFactor*src.remoteReadCount), s.pollCount*eval.InterruptInterval
-	reads, cost := src.runPreview(getPageKey(owner, request), min(window+stepCount, maxWindow), window*roundTripCost+windowFactor*stepCount)
+	missing, cost := src.runPreview(getPageKey(owner, request), min(window+stepCount, maxWindow), window*roundTripCost+windowFactor*stepCount)
 	// Previews take no longer than the reads between them would one by one, and their number is logarithmic.
-	src.nextPreviewAt = src.remoteReadCount + max(1<<src.previewCount, (cost+len(reads))/roundTripCost)
+	src.nextPreviewAt = src.remoteReadCount + max(1<<src.previewCount, (cost+len(missing))/roundTripCost)
 	src.previewCount++
-	if len(reads) == 0 {
+	if len(missing) == 0 {
 		src.nextPreviewAt += minMissCount
 		return nil
 	}
-	reads = slices.Insert(reads, 0, speculativeRead{owner: owner, request: *request})
+	reads := append(make([]speculativeRead, 0, 1+len(missing)), speculativeRead{owner: owner, request: *request})
+	for i := range missing {
+		reads = append(reads, speculativeRead{owner: missing[i].owner, request: missing[i].request})
+	}
 	if src.pages.byteCount > maxCachedPageBytes/2 {
 		src.pages.release(&s.callMemory)
 	}
 	for len(reads) > 0 {
-		count := min(len(reads), maxRoundReadCount, max(minWindow, maxRoundBytes*len(src.pages.reads)/max(src.pages.byteCount, 1)))
+		count := min(len(reads), maxRoundReadCount, max(minWindow, maxRoundBytes*src.pages.reads.CountKeys()/max(src.pages.byteCount, 1)))
 		if err := src.sendSpeculativeReads(reads[:count]); err != nil {
 			return err
 		}

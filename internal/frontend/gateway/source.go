@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/smallmap"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -38,7 +39,7 @@ type source struct {
 	missingValues map[txn.Reference]error
 	// origins maps references to the keys that they were read from while recordOrigins was set. It is
 	// set while a statement writes, because a later read may get such a reference from the write buffer.
-	origins       map[txn.Reference]txn.Key
+	origins       smallmap.Map[txn.Reference, txn.Key]
 	recordOrigins bool
 	// samples is nil outside an interactive transaction.
 	samples *valueSamples
@@ -390,10 +391,7 @@ func (src *source) retainValues(found *shard.KeyVersion, flags kv.Flags) error {
 	}
 	if src.recordOrigins {
 		for reference := range found.Personal.All() {
-			if src.origins == nil {
-				src.origins = map[txn.Reference]txn.Key{}
-			}
-			src.origins[reference] = found.Key
+			src.origins.Put(reference, found.Key)
 			byteCount += entryOverheadBytes
 		}
 	}
@@ -403,7 +401,7 @@ func (src *source) retainValues(found *shard.KeyVersion, flags kv.Flags) error {
 // Resolve implements workspace.PersonalSource.
 func (src *source) Resolve(reference txn.Reference) ([]byte, bool) {
 	value, isFound := src.values.Find(reference)
-	if key, isKnown := src.origins[reference]; !isFound && isKnown {
+	if key, isKnown := src.origins.Get(reference); !isFound && isKnown {
 		// Reading it again is what shows that the value has not been erased since.
 		if _, err := src.Get(key, kv.WithPersonal); err == nil {
 			value, isFound = src.values.Find(reference)

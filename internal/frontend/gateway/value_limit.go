@@ -48,22 +48,22 @@ func (w *writeCoordinator) limitHeldValues(t *transaction, request *executor.Sub
 	if hasFewRows && held.RowCount <= 1 {
 		return nil
 	}
-	var local []txn.ValueCopy
-	measuredHomes := findHomesWithSeveralHolders(held.Stored)
+	localCount, measuredHomes := 0, findHomesWithSeveralHolders(held.Stored)
 	for _, stored := range held.Stored {
 		if stored.Key.GetHome() == w.gateway.region {
-			local = append(local, stored)
+			localCount++
 		} else if !hasFewRows || measuredHomes.Contains(stored.Key.GetHome()) {
 			request.Copies = append(request.Copies, stored)
 		}
 	}
-	if len(held.Stored)-len(local) > maxForeignValueCount {
+	if len(held.Stored)-localCount > maxForeignValueCount {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the rows that the transaction writes in other homes hold more than %d personal values", maxForeignValueCount).
 			WithHint("Run it at a gateway of their home, or divide the rows among several transactions.")
 	}
 	if hasFewRows && latest.rows.areValuesWithin((maxHeldValueBytes-held.NewBytes)/maxUnmeasuredHolderCount) {
 		return nil
 	}
+	local := slices.DeleteFunc(slices.Clone(held.Stored), func(c txn.ValueCopy) bool { return c.Key.GetHome() != w.gateway.region })
 	_, err := w.loadValues(&request.Record.Footprint, local, maxHeldValueBytes-held.NewBytes)
 	if errors.Is(err, ErrValuesTooLarge) {
 		return newValueLimitError()

@@ -1,7 +1,7 @@
 // Package requeststats counts the requests of a node's clients. A request is what a connection passes to
 // the gateway at once: one statement, a pipeline of statements, or a commit.
 //
-// Recording allocates nothing, looks up no label and takes no lock: each connection adds to one of many
+// Recording allocates nothing, looks up no label and takes no lock: each connection adds to one of a few
 // stripes, which are summed only when they are read.
 package requeststats
 
@@ -46,7 +46,7 @@ const (
 	// bucketsPerDoubling limits the error of a quantile to an eighth. Prometheus gets only the limits that double.
 	bucketsPerDoubling = 8
 	firstBucketLimit   = 125 * time.Microsecond
-	stripeCount        = 64
+	stripeCount        = 8
 	// maxErrorSeriesCount bounds the label values, since RAISE can produce any SQLSTATE.
 	maxErrorSeriesCount = 256
 )
