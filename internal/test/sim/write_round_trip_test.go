@@ -27,16 +27,22 @@ func startShardedRegion(t *testing.T) (*ledgerRun, *node) {
 	return r, s.nodes[1]
 }
 
-func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
-	s, client := startShardedRegion(t)
-	var remoteIDs []int64
+// listRemoteAccounts returns the IDs of the accounts of startShardedRegion that client does not store.
+func (r *ledgerRun) listRemoteAccounts(client *node) (ids []int64) {
 	for id := range int64(20) {
-		if s.topology.GetBucketOwner(client.id, txn.NewKey(0, accounts).AppendInt(id).GetBucket()) != client.id {
-			remoteIDs = append(remoteIDs, id)
+		if r.topology.GetBucketOwner(client.id, txn.NewKey(0, accounts).AppendInt(id).GetBucket()) != client.id {
+			ids = append(ids, id)
 		}
 	}
+	return ids
+}
+
+func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
+	s, client := startShardedRegion(t)
+	remoteIDs := s.listRemoteAccounts(client)
 
 	sentCounts, dropsReadIndexes := map[message.Kind]int{}, true
+	var secondReadNode txn.NodeID
 	// The overdue read index causes probes, which are read requests too.
 	earlierProbeCount := client.reads.GetProbeCount()
 	countRowRequests := func() int {
@@ -45,7 +51,9 @@ func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
 	s.network.blocksLoopback = true
 	s.network.isBlocked = func(m message.Message) bool {
 		if m.From == client.id {
-			sentCounts[m.Kind]++
+			if sentCounts[m.Kind]++; m.Kind == message.ReadRequest && countRowRequests() == 2 && secondReadNode == 0 && !dropsReadIndexes {
+				secondReadNode = m.To
+			}
 		}
 		return dropsReadIndexes && m.Kind == message.ReadIndexReply
 	}
@@ -60,6 +68,7 @@ func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
 	s.runUntil(func() bool { return transfer.isFinished })
 	require.NoError(t, transfer.err)
 	require.Equal(t, 2, countRowRequests(), "one more request confirms both rows")
+	require.NotEqual(t, s.topology.GetLocation(client.id).Zone, s.topology.GetLocation(secondReadNode).Zone)
 	require.Equal(t, 1, sentCounts[message.Submit])
 }
 
