@@ -16,6 +16,9 @@ groups:
         # Only NaN differs from itself.
         expr: domicile_unpurged_erasures != domicile_unpurged_erasures
         for: 2m
+      - alert: DomicileBackupArchiveLags
+        expr: domicile_backup_archive_lag_seconds > 10
+        for: 30s
       - alert: DomicileRefusesStatements
         expr: sum by (sqlstate) (rate(domicile_errors_total{sqlstate=~"53000|55R01|55P03|40003|XX000"}[5m])) > 0.1
         for: 5m

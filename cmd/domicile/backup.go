@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/domicile-db/domicile/internal/server/backup"
 	"github.com/domicile-db/domicile/internal/server/backup/coordinator"
 	"github.com/domicile-db/domicile/internal/server/config"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
@@ -78,10 +79,11 @@ func newBackupCommand() *cobra.Command {
 	var flags clusterFlags
 	var name string
 	var maxRowsPerSecond uint32
-	var isForced bool
+	var isForced, isContinuous bool
 	command := flags.newSubcommand("backup [--name NAME]", "Back up a running cluster at one position, each region to its own directory", 0, 0,
 		func(command *cobra.Command, cluster *coordinator.Cluster, _ string) error {
-			created, err := cluster.CreateBackup(command.Context(), cmp.Or(name, time.Now().UTC().Format("20060102-150405")), int(maxRowsPerSecond))
+			options := coordinator.BackupOptions{MaxRowsPerSecond: int(maxRowsPerSecond), IsContinuous: isContinuous}
+			created, err := cluster.CreateBackup(command.Context(), cmp.Or(name, time.Now().UTC().Format("20060102-150405")), options)
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "created backup %s: %d rows, %d bytes\n", created.Name, created.RowCount, created.ByteCount)
 			}
@@ -90,6 +92,7 @@ func newBackupCommand() *cobra.Command {
 	flags.register(command)
 	command.Flags().StringVar(&name, "name", "", "the `NAME` of the backup (default: the time in UTC)")
 	command.Flags().Uint32Var(&maxRowsPerSecond, "max-rows-per-second", 0, "limit the rate at which each node reads (default: no limit)")
+	command.Flags().BoolVar(&isContinuous, "continuous", false, "keep adding committed changes to the backup until it is deleted, for 'restore --until'")
 	deletion := flags.newSubcommand("delete NAME", "Delete a backup in every region", 1, 1,
 		func(command *cobra.Command, cluster *coordinator.Cluster, name string) error {
 			areFilesDeleted, err := cluster.DeleteBackup(command.Context(), name, isForced)
@@ -131,7 +134,11 @@ func printBackups(output io.Writer, backups []coordinator.Backup) error {
 		if found.IsRegistered {
 			purger = "this cluster"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\n", found.Name, createdAt, found.RowCount, found.ByteCount, purger, cmp.Or(found.Error, "complete"))
+		status := cmp.Or(found.Error, "complete")
+		if found.Error == "" && found.End != nil {
+			status += ", " + found.DescribeRange()
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\n", found.Name, createdAt, found.RowCount, found.ByteCount, purger, status)
 	}
 	return table.Flush()
 }
@@ -147,12 +154,16 @@ func newRestoreCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "restored backup %s: %d rows\n", restored.Name, restored.RowCount)
+			if restored.End != nil && options.Until.IsZero() {
+				fmt.Fprintf(command.OutOrStdout(), "the cluster has every commit through %s\n", backup.FormatTime(restored.NewestTime))
+			}
 			if !options.TakesOver {
 				fmt.Fprintln(command.ErrOrStderr(), "This cluster takes no backups, and its erasures do not reach the existing ones. If it replaces their cluster, run 'domicile backup take-over'.")
 			}
 			return reportMissingValues(command.ErrOrStderr(), restored)
 		})
 	flags.register(command)
+	command.Flags().TimeVar(&options.Until, "until", time.Time{}, []string{time.RFC3339}, "restore a continuous backup to this RFC 3339 `TIME` (default: the newest that it has)")
 	command.Flags().BoolVar(&options.TakesOver, "take-over", false, "this cluster replaces the backup's, so its erasures reach all backups of that one")
 	command.Flags().BoolVar(&options.IgnoresTentativeErasures, "ignore-tentative-erasures", false, "also restore the values of deferred erasures whose outcome is unknown")
 	command.Flags().BoolVar(&options.TakesOver, "purge-newer", false, "")
@@ -177,7 +188,7 @@ func reportMissingValues(output io.Writer, restored coordinator.Backup) (err err
 				column += " (NOT NULL)"
 			}
 			if missing.LostCount > 0 {
-				fmt.Fprintf(output, "warning: %d values of %s in %s give XX001 until they are overwritten: the zone that wrote the backup had lost them\n",
+				fmt.Fprintf(output, "warning: %d values of %s in %s give XX001 until they are overwritten: the nodes no longer had them when they wrote the backup\n",
 					missing.LostCount, column, region)
 			}
 			if missing.Count == 0 {

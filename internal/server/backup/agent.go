@@ -4,7 +4,8 @@
 // The nodes of one zone of each region write that region's rows at one position (export.go). A restore writes
 // them to a new cluster as transactions (import.go), so it does not depend on the number of nodes. The cluster
 // lists its backups in home Global (registry.go). An erasure enters the ledger of package repository before it is
-// acknowledged (erasure_record.go), and the nodes then destroy the secrets of its holders (purger.go).
+// acknowledged (erasure_record.go), and the nodes then destroy the secrets of its holders (purger.go). The nodes append
+// the later changes to a continuous backup (archiver.go), and a restore merges those with its rows (change_merge.go).
 package backup
 
 import (
@@ -27,6 +28,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
@@ -51,6 +53,8 @@ type Config struct {
 	ListLocalAgents func() []*Agent
 	// GetClusterID returns an ID that survives the loss of commits, and that a restore does not copy.
 	GetClusterID func() string
+	// GetHistoryID returns an ID that changes before the logs of any region resume after a recovery.
+	GetHistoryID func() string
 	// DataDirectory is that of the virtual node.
 	DataDirectory string
 	// Path is the backup directory of the node's region, or "".
@@ -61,6 +65,7 @@ type Config struct {
 	Store      *storage.ReplaceableStore
 	Runner     *executor.Runner
 	Gateway    *gateway.Gateway
+	Changes    *changelog.Client
 	Send       message.Sender
 	Logger     *slog.Logger
 }
@@ -88,6 +93,8 @@ type Agent struct {
 	// awaitedReplies maps the ID of each unanswered ErasureRecordRequest to a channel for its question or nil.
 	awaitedReplies sync.Map
 	recovery       recoveryChecks
+	// archivers is replaced by runArchivers.
+	archivers atomic.Pointer[map[chainID]*archiver]
 }
 
 // NewAgent returns an Agent. The caller must call Run.
@@ -105,6 +112,10 @@ func NewAgent(config Config) *Agent {
 func (a *Agent) Run(ctx context.Context) error {
 	var repairer sync.WaitGroup
 	defer repairer.Wait()
+	if err := a.deleteMergeDirectory(); err != nil {
+		a.Logger.Warn("cannot delete the temporary files of an interrupted restore", "error", err)
+	}
+	repairer.Go(func() { a.runArchivers(ctx) })
 	repairer.Go(func() { a.runRewrites(ctx) })
 	repairer.Go(func() { a.runRegistryRepairs(ctx) })
 	repairer.Go(func() { a.runRecoveryChecks(ctx) })
@@ -138,7 +149,7 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 	case Create:
 		err = changeVolume(func() error { return a.createBackup(request) })
 	case Register:
-		response.Token, err = a.registerBackup(request.Name, request.ID)
+		response.Token, err = a.registerBackup(registration{name: request.Name, id: request.ID, isContinuous: request.IsContinuous})
 	case TakeOver:
 		response.Token, err = a.takeOverBackups(request.Inherited)
 	case Unregister:
@@ -169,6 +180,8 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 		return a.startExport(request)
 	case ListParts:
 		response.Parts = listParts(a.ListLocalAgents())
+	case FindBoundary:
+		response.Boundary, err = callWithTimeout(changeTimeout, func() (*Boundary, error) { return a.findBoundary(request) })
 	case Verify:
 		err = a.startJob(request, a.verifyBackup)
 	case Import:
@@ -265,7 +278,12 @@ func (a *Agent) readSummaries() (summaries []Summary, err error) {
 	names, err := a.directory.ListNames()
 	for _, name := range names {
 		summary := Summary{Header: archive.Header{Name: name}}
-		if err := a.useBackup(&Request{Name: name}, func(b *archive.Backup) error { return summary.load(b, a.openRepository(b.Lineage)) }); err != nil {
+		if err := a.useBackup(&Request{Name: name}, func(b *archive.Backup) (err error) {
+			if err = summary.load(b, a.openRepository(b.Lineage)); err == nil && b.IsContinuous {
+				summary.End, err = a.readArchiveEnd(b)
+			}
+			return err
+		}); err != nil {
 			summary.Error = err.Error()
 		}
 		summaries = append(summaries, summary)

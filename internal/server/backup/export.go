@@ -180,10 +180,7 @@ func runExports(ctx context.Context, j *job, b *archive.Backup, exports []*expor
 }
 
 func (a *Agent) newExport() *export {
-	e := &export{Agent: a, homes: txn.NewHomeSet(a.region), part: a.Topology.GetLocation(a.Self).Index, writtenKeys: map[string]bool{}, writtenThrough: map[string]txn.Key{}}
-	if a.region == 0 {
-		e.homes = e.homes.With(a.Topology.GetWorld())
-	}
+	e := &export{Agent: a, homes: a.listOwnHomes(), part: a.Topology.GetLocation(a.Self).Index, writtenKeys: map[string]bool{}, writtenThrough: map[string]txn.Key{}}
 	// A seal of a later era can have a slightly lower time.
 	e.releaseSnapshot = a.Gateway.HoldSnapshot(executor.ReadClock().Add(-time.Second))
 	return e

@@ -87,7 +87,7 @@ func (e *export) loadBatchLocked(rows []archive.Row, maxBytes int) (batch []arch
 		}
 		batch, maxBytes = append(batch, next), maxBytes-len(next.Key)-len(next.Row)-len(next.Values)
 	}
-	if err := e.recoverValuesLocked(recoveries); err != nil {
+	if err := e.recoverValues(recoveries); err != nil {
 		return nil, err
 	}
 	for i, r := range recoveries {
@@ -105,11 +105,11 @@ func (e *export) loadBatchLocked(rows []archive.Row, maxBytes int) (batch []arch
 	return batch, nil
 }
 
-// recoverValuesLocked asks the other zones for values that this node has lost, until no status is gateway.ValuePending.
-func (e *export) recoverValuesLocked(recoveries []gateway.ValueRecovery) error {
+// recoverValues asks the other zones for values that this node has lost, until no status is gateway.ValuePending.
+func (a *Agent) recoverValues(recoveries []gateway.ValueRecovery) error {
 	isPending := func(r gateway.ValueRecovery) bool { return r.Status == gateway.ValuePending }
 	for startedAt := time.Now(); len(recoveries) > 0; time.Sleep(pollInterval) {
-		if err := e.Gateway.RecoverValues(recoveries); err != nil || !slices.ContainsFunc(recoveries, isPending) {
+		if err := a.Gateway.RecoverValues(recoveries); err != nil || !slices.ContainsFunc(recoveries, isPending) {
 			return err
 		}
 		if time.Since(startedAt) > pendingWriteTimeout {

@@ -148,7 +148,7 @@ func (b testBackup) newConversion(history legacyHistory) conversion {
 // tryRestore returns the values that a restore of b writes, sorted.
 func (b testBackup) tryRestore() (values []string, _ error) {
 	a := &Agent{Config: Config{Path: b.directoryPath, GetClusterID: func() string { return "drill" }}}
-	source, err := a.openRestoreSource(b.t.Context(), b.Backup, false)
+	source, err := a.openRestoreSource(b.t.Context(), b.Backup, &Request{})
 	if err != nil {
 		return nil, err
 	}

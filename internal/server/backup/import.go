@@ -174,10 +174,11 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 			return err
 		}
 	}
-	source, err := a.openRestoreSource(ctx, b, j.request.IgnoresTentativeErasures)
+	source, err := a.openRestoreSource(ctx, b, j.request)
 	if err != nil {
 		return err
 	}
+	defer source.merge.close()
 	j.tentativeErasures = source.tentativeErasures
 	m, ctx := a.newImporter(ctx, j)
 	restorer, counters := table.NewRestorer(source.catalog), map[string]row.Row{}
@@ -195,20 +196,20 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 		return m.attachValues(ctx, found.Values)
 	})
 	if err == nil {
-		err = m.importCounters(ctx, b, counters)
+		err = m.importCounters(ctx, source.restorePoint, counters)
 	}
 	return m.finishBatches(ctx, err)
 }
 
 // importGlobalRows ends a restore whose other rows are all at or below Request.Token.
 func (a *Agent) importGlobalRows(ctx context.Context, j *job, b *archive.Backup) error {
-	c, seal, err := loadCatalog(b)
+	p, err := a.loadRestorePoint(ctx, b, j.request, nil)
 	if err != nil {
 		return err
 	}
-	finalWrites := a.buildRestoreRows(j.request, c, seal)
+	finalWrites := a.buildRestoreRows(j.request, p.catalog, p.seal)
 	m, batchCtx := a.newImporter(ctx, j)
-	err = m.finishBatches(batchCtx, visitRows(batchCtx, b, isGlobal, func(found *archive.Row) error {
+	err = m.finishBatches(batchCtx, p.visitRows(batchCtx, isGlobal, func(found *archive.Row) error {
 		err := m.prepareBatch(batchCtx, txn.Global)
 		if found.Key.GetRelation() == catalog.RelationID {
 			finalWrites = append(finalWrites, workspace.Write{Key: found.Key, Row: found.Row})

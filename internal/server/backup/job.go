@@ -36,6 +36,7 @@ type job struct {
 	err                                  error
 	token                                txn.Position
 	segments                             []archive.Segment
+	isStageCommitted                     bool
 	missingValues                        []MissingValues
 	legacyOffsets                        archive.LedgerOffsets
 	sequenceBounds                       []SequenceBound
@@ -125,7 +126,7 @@ func (r *jobRunner) controlJob(request *Request) (Response, error) {
 		return Response{}, j.err
 	}
 	return Response{
-		IsDone: true, RowCount: j.rowCount.Load(), Token: j.token, Segments: j.segments, LegacyOffsets: j.legacyOffsets,
+		IsDone: true, RowCount: j.rowCount.Load(), Token: j.token, Segments: j.segments, LegacyOffsets: j.legacyOffsets, IsStageCommitted: j.isStageCommitted,
 		MissingValues: j.missingValues, SequenceBounds: j.sequenceBounds, TentativeErasures: j.tentativeErasures, UndecidedErasures: j.undecidedErasures,
 	}, nil
 }

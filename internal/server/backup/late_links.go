@@ -43,23 +43,61 @@ type lateLinks struct {
 func (l *lateLinks) compareCatalogs(live *catalog.Catalog) {
 	l.liveVersion, l.missing = live.Version, live.ListMissingLinks(l.backupCatalog, live.IsDescendantOf(l.backupCatalog, l.backupTime))
 	l.isAwaited = map[catalog.TableIdentity]bool{}
-	var markAncestors func(catalog.TableIdentity)
-	markAncestors = func(identity catalog.TableIdentity) {
-		if l.isAwaited[identity] {
-			return
-		}
-		l.isAwaited[identity] = true
-		for _, link := range slices.Concat(live.ListFollowedLinks(), l.backupCatalog.ListFollowedLinks()) {
-			if link.Child == identity {
-				markAncestors(link.Parent)
-			}
-		}
-	}
+	links := slices.Concat(live.ListFollowedLinks(), l.backupCatalog.ListFollowedLinks())
 	for _, link := range l.missing {
 		if !slices.Contains(l.added, link.GetDeclaration()) {
-			markAncestors(link.Parent)
+			markAncestors(l.isAwaited, links, link.Parent)
 		}
 	}
+}
+
+// markAncestors adds identity to isMarked, with the tables that links lead to from it.
+func markAncestors(isMarked map[catalog.TableIdentity]bool, links []catalog.FollowedLink, identity catalog.TableIdentity) {
+	if isMarked[identity] {
+		return
+	}
+	isMarked[identity] = true
+	for _, link := range links {
+		if link.Child == identity {
+			markAncestors(isMarked, links, link.Parent)
+		}
+	}
+}
+
+// markUnboundOwners adds to isAwaited the tables whose erasures follow a link that changes of the continuous backup of entry
+// may lack. Nothing encrypts those again. base is the backup's catalog.
+func (a *Agent) markUnboundOwners(isAwaited map[catalog.TableIdentity]bool, entry registration, base, live *catalog.Catalog) error {
+	if !slices.ContainsFunc(live.GetHistory(), func(event catalog.HistoryEvent) bool {
+		return event.Kind == catalog.LinkAdded && event.Time > base.FindDeclarationTime(event.Link.Child)
+	}) {
+		return nil
+	}
+	last, err := a.findLastIncrement(entry)
+	// The changes that the chain has yet to get may be of any table.
+	mayGrow, links := entry.isContinuous && last.EndReason == "", live.ListFollowedLinks()
+	for _, link := range links {
+		var bound archive.ChainTable
+		if index := slices.IndexFunc(last.Tables, func(t archive.ChainTable) bool { return t.TableIdentity == link.Child }); index >= 0 {
+			bound = last.Tables[index]
+		}
+		if (mayGrow || bound.HasValues) && live.FindDeclarationTime(link.Child) > max(bound.DeclaredAt, base.FindDeclarationTime(link.Child)) {
+			markAncestors(isAwaited, links, link.Parent)
+		}
+	}
+	return err
+}
+
+// findLastIncrement returns the end of the chain of the region's home, which may be outdated while that grows.
+func (a *Agent) findLastIncrement(entry registration) (last archive.Increment, _ error) {
+	archivers, _ := a.listArchivers()
+	if c := archivers[chainID{entry.id, a.region}]; c != nil && c.last.Load() != nil {
+		return *c.last.Load(), nil
+	}
+	err := a.useBackup(&Request{Name: entry.name, ID: entry.id}, func(b *archive.Backup) (err error) {
+		last, err = b.OpenChain(a.region, txn.Seal{}).ReadLast()
+		return err
+	})
+	return last, err
 }
 
 // updateLinks returns the entry of the backup id after update, for the cluster's catalog live. It returns false if update
@@ -125,6 +163,12 @@ func (a *Agent) listBackupsLackingLinks(view repositoryView, request holder.Requ
 			continue
 		}
 		links, err := a.loadLateLinks(entry.name, entry.id, view.catalog)
+		if err == nil && b.IsContinuous {
+			isAwaited := map[catalog.TableIdentity]bool{}
+			err = a.markUnboundOwners(isAwaited, entry, links.backupCatalog, view.catalog)
+			maps.Copy(isAwaited, links.isAwaited)
+			links.isAwaited = isAwaited
+		}
 		isLacking := len(links.isAwaited) > 0 && slices.ContainsFunc(erasure.ListRelatedSubjects(view.catalog, request, nil), func(subject holder.Subject) bool {
 			return links.isAwaited[catalog.TableIdentity(subject.Table)]
 		})

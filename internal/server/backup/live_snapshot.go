@@ -22,16 +22,23 @@ type liveSnapshot struct {
 	catalog *catalog.Catalog
 }
 
-// useLiveSnapshot calls use with a snapshot that has every write that this region has acknowledged.
-func (a *Agent) useLiveSnapshot(use func(liveSnapshot) error) error {
+// openLiveSnapshot returns a snapshot that has every write that this region has acknowledged. The caller must call release,
+// also after an error.
+func (a *Agent) openLiveSnapshot() (s liveSnapshot, release func(), _ error) {
 	// A seal of a later era can have a slightly lower time.
-	defer a.Gateway.HoldSnapshot(executor.ReadClock().Add(-time.Second))()
+	release = a.Gateway.HoldSnapshot(executor.ReadClock().Add(-time.Second))
 	index, err := a.Gateway.FetchReadIndex(txn.NewHomeSet(a.region))
-	if err != nil {
-		return err
+	if err == nil {
+		s = liveSnapshot{gateway: a.Gateway, seal: index[a.region]}
+		s.global, s.catalog, err = a.Gateway.LoadEra(s.seal.Era)
 	}
-	s := liveSnapshot{gateway: a.Gateway, seal: index[a.region]}
-	if s.global, s.catalog, err = a.Gateway.LoadEra(s.seal.Era); err != nil {
+	return s, release, err
+}
+
+func (a *Agent) useLiveSnapshot(use func(liveSnapshot) error) error {
+	s, release, err := a.openLiveSnapshot()
+	defer release()
+	if err != nil {
 		return err
 	}
 	return use(s)

@@ -32,14 +32,26 @@ func (a *Agent) newSequenceState(c *catalog.Catalog) *sequenceState {
 	return &sequenceState{region: a.region, regionCount: a.Topology.GetRegions().Count(), catalog: c, counters: map[string]row.Row{}}
 }
 
-// readBackupSequences reads the counters of the homes that satisfy isSelected.
-func (a *Agent) readBackupSequences(ctx context.Context, b *archive.Backup, isSelected func(txn.Home) bool) (*sequenceState, error) {
-	c, _, err := loadCatalog(b)
+// readBackupSequences is readSequences for b at request.Seal, or at its end if that is zero.
+func (a *Agent) readBackupSequences(ctx context.Context, b *archive.Backup, request Request, isSelected func(txn.Home) bool) (*sequenceState, error) {
+	if b.IsContinuous && request.Seal == (txn.Seal{}) {
+		end, err := a.readArchiveEnd(b)
+		if err != nil {
+			return nil, err
+		}
+		request.Seal = end.Seal
+	}
+	p, err := a.loadRestorePoint(ctx, b, &request, nil)
 	if err != nil {
 		return nil, err
 	}
-	s := a.newSequenceState(c)
-	return s, visitRows(ctx, b, isSelected, func(found *archive.Row) error {
+	return a.readSequences(ctx, p, isSelected)
+}
+
+// readSequences reads the counters of the homes that satisfy isSelected.
+func (a *Agent) readSequences(ctx context.Context, p *restorePoint, isSelected func(txn.Home) bool) (*sequenceState, error) {
+	s := a.newSequenceState(p.catalog)
+	return s, p.visitRows(ctx, isSelected, func(found *archive.Row) error {
 		if sql.IsCounterRow(found.Key) {
 			s.counters[string(found.Key)] = slices.Clone(found.Row)
 		}
@@ -153,7 +165,7 @@ func (a *Agent) findSequenceBounds(ctx context.Context, j *job) (err error) {
 		target, err = a.readClusterSequences()
 	} else {
 		err = a.useBackup(j.request, func(b *archive.Backup) (err error) {
-			target, err = a.readBackupSequences(ctx, b, isGlobal)
+			target, err = a.readBackupSequences(ctx, b, *j.request, isGlobal)
 			return err
 		})
 	}
@@ -162,7 +174,7 @@ func (a *Agent) findSequenceBounds(ctx context.Context, j *job) (err error) {
 	}
 	for name, id := range j.request.Newer {
 		err := a.useBackup(&Request{Name: name, ID: id}, func(b *archive.Backup) error {
-			newer, err := a.readBackupSequences(ctx, b, func(home txn.Home) bool { return home == a.region || isGlobal(home) })
+			newer, err := a.readBackupSequences(ctx, b, Request{}, func(home txn.Home) bool { return home == a.region || isGlobal(home) })
 			if newer != nil {
 				j.sequenceBounds = append(j.sequenceBounds, target.listBounds(newer)...)
 			}
@@ -175,9 +187,9 @@ func (a *Agent) findSequenceBounds(ctx context.Context, j *job) (err error) {
 	return context.Cause(ctx)
 }
 
-// importCounters writes counters, the homed rows of the sequences of b, advanced past the bounds of the request.
-func (m *importer) importCounters(ctx context.Context, b *archive.Backup, counters map[string]row.Row) error {
-	s, err := m.readBackupSequences(ctx, b, isGlobal)
+// importCounters writes counters, the homed rows of the sequences of p, advanced past the bounds of the request.
+func (m *importer) importCounters(ctx context.Context, p *restorePoint, counters map[string]row.Row) error {
+	s, err := m.readSequences(ctx, p, isGlobal)
 	if err != nil {
 		return err
 	}
@@ -187,7 +199,7 @@ func (m *importer) importCounters(ctx context.Context, b *archive.Backup, counte
 			counters[key] = reset.EncodeCounter(m.region, count)
 		}
 		if slices.ContainsFunc(m.job.request.SequenceBounds, func(bound SequenceBound) bool { return bound.CounterID == sequence.CounterID }) {
-			// A setval that b has queued is published after the restore, and must not rewind past the bounds.
+			// A setval that p has queued is published after the restore, and must not rewind past the bounds.
 			queueKey := string(sql.BuildCounterBacklogKey(m.region, sequence.CounterID))
 			if counters[queueKey], err = sql.RemoveQueuedRewinds(counters[queueKey]); err != nil {
 				return err

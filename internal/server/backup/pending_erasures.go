@@ -108,6 +108,11 @@ func (a *Agent) recordPendingErasures(view repositoryView, erasures []pendingEra
 			lackingBackups[i], commits[i].EarlierID = nil, commits[i].ID+provisionalSuffix
 		}
 	}
+	for i := 0; i < len(commits) && view.HasContinuousBackup(); i++ {
+		if !view.HasErasure(commits[i].ID) {
+			a.tryLowerInsertedBy(&commits[i])
+		}
+	}
 	outcomes, err := view.RecordErasures(view, commits)
 	if a.findInsertionPositions(commits, outcomes) {
 		outcomes, err = view.RecordErasures(view, commits)
@@ -152,13 +157,20 @@ func (a *Agent) listUnconvertedBackups(view repositoryView) (unlisted, unconvert
 // findInsertionPositions lowers InsertedBy of the commits that await a backup, and reports whether it has changed one.
 func (a *Agent) findInsertionPositions(commits []repository.Commit, outcomes []repository.Outcome) (isChanged bool) {
 	for i := range commits {
-		if commit := &commits[i]; outcomes[i].AwaitedBackup != "" && commit.Last != (holder.Target{}) {
-			if position, isKnown := a.readInsertionPosition(commit.Last.Holder, commit.Position); isKnown {
-				commit.InsertedBy, isChanged = position, true
-			}
-		}
+		isChanged = outcomes[i].AwaitedBackup != "" && a.tryLowerInsertedBy(&commits[i]) || isChanged
 	}
 	return isChanged
+}
+
+func (a *Agent) tryLowerInsertedBy(commit *repository.Commit) bool {
+	if commit.Last == (holder.Target{}) {
+		return false
+	}
+	position, isKnown := a.readInsertionPosition(commit.Last.Holder, commit.Position)
+	if isKnown {
+		commit.InsertedBy = position
+	}
+	return isKnown
 }
 
 // readInsertionPosition returns a position by which id, the last holder of its key at erasedAt, had been inserted.

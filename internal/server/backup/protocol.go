@@ -20,6 +20,8 @@ const (
 	List Command = "list"
 	// ListParts returns Response.Parts.
 	ListParts Command = "list_parts"
+	// FindBoundary returns Response.Boundary: the region's first change of a continuous backup after Until or above Seal.
+	FindBoundary Command = "find_boundary"
 	// Create makes the region's directory for Name, ID and CreatedAt.
 	Create Command = "create"
 	// Register puts Name and ID under the cluster's purge, and returns Response.Token.
@@ -84,9 +86,14 @@ type Request struct {
 	JobID     string
 	CreatedAt time.Time
 	// Token is a position that the command follows.
-	Token    txn.Position
-	Seal     txn.Seal
-	Segments []archive.Segment
+	Token txn.Position
+	// Seal is the position of a backup, or that to which a continuous one is restored.
+	Seal         txn.Seal
+	Segments     []archive.Segment
+	IsContinuous bool
+	Until        txn.Time
+	// IsStageCommitted is that of the first region's Response to Verify.
+	IsStageCommitted bool
 	// MaxRowsPerSecond limits Export, unless it is 0.
 	MaxRowsPerSecond int
 	// Inherited maps the names of the earlier cluster's backups to their IDs.
@@ -108,6 +115,8 @@ type Response struct {
 	Token txn.Position
 	Seal  txn.Seal
 	Parts []Part
+	// Boundary is nil if there is no such change.
+	Boundary *Boundary
 
 	IsDone   bool
 	RowCount int64
@@ -123,6 +132,8 @@ type Response struct {
 	UndecidedErasures []string
 	// MissingValues is set once a Verify is done.
 	MissingValues []MissingValues
+	// IsStageCommitted is set by a Verify in the first region if a schema change has committed its rows, but is not published yet.
+	IsStageCommitted bool
 	// SequenceBounds is set once a FindSequenceBounds is done.
 	SequenceBounds []SequenceBound
 
@@ -166,6 +177,8 @@ type Summary struct {
 	archive.Header
 	Seal                txn.Seal
 	RowCount, ByteCount int64
+	// End is nil unless the backup is continuous and complete.
+	End *ArchiveEnd `json:",omitempty"`
 	// Error says why it cannot be restored, as far as its header and manifest show, or is "".
 	Error string
 	// LedgerNumber is that of the last batch in the ledger of its repository.

@@ -28,12 +28,15 @@ type registration struct {
 	isReadOnly bool
 	// isDeleted means that the nodes delete the backup's files instead of purging them. The row stays until every region has.
 	isDeleted bool
+	// isContinuous means that the nodes append the cluster's changes to the backup.
+	isContinuous bool
 }
 
-// The values of the field that holds registration.isReadOnly and registration.isDeleted.
+// The values of the field that holds the flags of a registration.
 const (
 	readOnlyState = 1 + iota
 	deletedState
+	continuousState
 )
 
 func (r registration) isInherited() bool { return r.restoredAt != txn.Seal{} }
@@ -49,6 +52,8 @@ func (r registration) encode() row.Row {
 		state = readOnlyState
 	} else if r.isDeleted {
 		state = deletedState
+	} else if r.isContinuous {
+		state = continuousState
 	}
 	return row.Row{}.AppendString(r.name).AppendString(r.id).AppendInt(int64(r.restoredAt.Era)).AppendInt(int64(r.restoredAt.Time)).AppendInt(state)
 }
@@ -74,7 +79,7 @@ func decodeRegistration(stored row.Row) registration {
 	}
 	return registration{
 		name: string(fields[0].Bytes), id: string(fields[1].Bytes), restoredAt: txn.Seal{Era: txn.Era(fields[2].Int), Time: txn.Time(fields[3].Int)},
-		isReadOnly: fields[4].Int == readOnlyState, isDeleted: fields[4].Int == deletedState,
+		isReadOnly: fields[4].Int == readOnlyState, isDeleted: fields[4].Int == deletedState, isContinuous: fields[4].Int == continuousState,
 	}
 }
 
@@ -107,17 +112,17 @@ func (a *Agent) insertGlobalRow(key txn.Key, stored row.Row) (row.Row, txn.Posit
 	return result.GetBytes(), position, nil
 }
 
-func (a *Agent) registerBackup(name, id string) (txn.Position, error) {
-	if err := archive.ValidateName(name); err != nil {
+func (a *Agent) registerBackup(entry registration) (txn.Position, error) {
+	if err := archive.ValidateName(entry.name); err != nil {
 		return txn.Position{}, err
 	}
 	_, c, err := a.loadFreshEra()
 	if err != nil {
 		return txn.Position{}, err
 	}
-	stored, position, err := a.insertGlobalRow(buildRegistrationKey(name), catalog.AppendBackupSummary(registration{name: name, id: id}.encode(), executor.ReadClock(), c.ListBackupTables()))
-	if err == nil && decodeRegistration(stored).id != id {
-		err = fmt.Errorf("the cluster already has a backup %q", name)
+	stored, position, err := a.insertGlobalRow(buildRegistrationKey(entry.name), catalog.AppendBackupSummary(entry.encode(), executor.ReadClock(), c.ListBackupTables()))
+	if err == nil && decodeRegistration(stored).id != entry.id {
+		err = fmt.Errorf("the cluster already has a backup %q", entry.name)
 	}
 	return position, err
 }

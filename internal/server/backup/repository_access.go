@@ -116,9 +116,11 @@ func (a *Agent) createBackup(request *Request) error {
 			return fmt.Errorf("%s lacks the repository of backup %q: put it back, or delete that backup", a.Path, entry.name)
 		}
 	}
-	if err := a.directory.Create(archive.Header{
-		Name: request.Name, ID: request.ID, Lineage: lineage, WriterID: a.GetClusterID(), CreatedAt: request.CreatedAt, Regions: a.Topology.GetRegionNames(),
-	}); err != nil {
+	header := archive.Header{Name: request.Name, ID: request.ID, Lineage: lineage, WriterID: a.GetClusterID(), CreatedAt: request.CreatedAt, Regions: a.Topology.GetRegionNames()}
+	if request.IsContinuous {
+		header.IsContinuous, header.HistoryID = true, a.GetHistoryID()
+	}
+	if err := a.directory.Create(header); err != nil {
 		return err
 	}
 	if err := r.Claim(); err != nil {
@@ -127,7 +129,10 @@ func (a *Agent) createBackup(request *Request) error {
 	if err := awaitRecoveryStep(&a.recovery.mayLackErasures); err != nil {
 		return err
 	}
-	return r.CreateBackup(request.Name, request.ID)
+	if err := r.CreateBackup(request.Name, request.ID); err != nil || !request.IsContinuous {
+		return err
+	}
+	return r.MakeContinuous(request.ID)
 }
 
 // isLegacyBackup reports whether the backup of entry is known to have files of a format before 4.

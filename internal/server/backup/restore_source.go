@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,20 +11,20 @@ import (
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/base/workspace"
-	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/server/backup/rowcipher"
+	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure/legacy"
 )
 
 // restoreSource is a complete backup of any format version, as a restore sees it.
 type restoreSource struct {
-	backup   *archive.Backup
-	catalog  *catalog.Catalog
+	*restorePoint
 	segments []archive.Segment
+	// merge is nil unless the backup is continuous.
+	merge *changeMerge
 	// loadValues sets the Values of rows, which are those of one segment, to those that a restore may return. isErased says for
 	// each whether an erasure has left none. It is safe for concurrent use.
 	loadValues func(rows []archive.Row) (isErased []bool, _ error)
@@ -34,33 +35,40 @@ type restoreSource struct {
 // loadCatalog returns the catalog and the position of b.
 func loadCatalog(b *archive.Backup) (*catalog.Catalog, txn.Seal, error) {
 	rows, seal, err := b.ReadCatalog(catalog.RelationID)
-	store := workspace.NewBuffer(globallog.NewEmptySnapshot())
-	for _, found := range rows {
-		err = errors.Join(err, store.Put(found.Key, found.Row))
-	}
 	if err != nil {
 		return nil, seal, err
 	}
-	c, err := catalog.Load(store)
+	c, err := catalog.Load(newCatalogStore(rows))
 	return c, seal, err
 }
 
 // openRestoreSource applies every erasure that is acknowledged at the call. A tentative erasure may have been visible in its
-// cluster, so it counts as committed unless ignoresTentative is set.
-func (a *Agent) openRestoreSource(ctx context.Context, b *archive.Backup, ignoresTentative bool) (*restoreSource, error) {
+// cluster, so it counts as committed unless request.IgnoresTentativeErasures is set. The caller must close the result's merge.
+func (a *Agent) openRestoreSource(ctx context.Context, b *archive.Backup, request *Request) (_ *restoreSource, err error) {
 	manifest, err := b.ReadManifest()
 	if err != nil {
 		return nil, err
 	}
-	s := &restoreSource{backup: b, segments: manifest.Segments}
-	if s.catalog, _, err = loadCatalog(b); err != nil {
-		return nil, err
-	} else if version := clusterversion.GetActive(); s.catalog.ClusterVersion > version {
-		return nil, fmt.Errorf("the backup has cluster version %d, and this cluster has %d: run 'domicile upgrade finalize' first", s.catalog.ClusterVersion, version)
-	} else if manifest.IsPlaintext {
-		return s, s.applyOwnLedger(manifest, ignoresTentative)
+	s := &restoreSource{segments: manifest.Segments}
+	if b.IsContinuous {
+		if s.merge, err = a.openChangeMerge(); err != nil {
+			return nil, err
+		}
 	}
-	return s, s.applyRepository(ctx, a.openRepository(b.Lineage), ignoresTentative)
+	switch s.restorePoint, err = a.loadRestorePoint(ctx, b, request, s.merge); {
+	case err != nil:
+	case s.catalog.ClusterVersion > clusterversion.GetActive():
+		err = fmt.Errorf("the backup has cluster version %d, and this cluster has %d: run 'domicile upgrade finalize' first", s.catalog.ClusterVersion, clusterversion.GetActive())
+	case manifest.IsPlaintext:
+		err = s.applyOwnLedger(manifest, request.IgnoresTentativeErasures)
+	default:
+		err = s.applyRepository(ctx, a.openRepository(b.Lineage), request.IgnoresTentativeErasures)
+	}
+	if err != nil {
+		s.merge.close()
+		return nil, err
+	}
+	return s, nil
 }
 
 func (s *restoreSource) applyRepository(ctx context.Context, r *repository.Repository, ignoresTentative bool) error {
@@ -68,11 +76,21 @@ func (s *restoreSource) applyRepository(ctx context.Context, r *repository.Repos
 	if err != nil {
 		return err
 	}
+	if s.merge != nil {
+		if s.merge.keyring, err = r.LoadChangeKeyring(r.FindBackup(s.backup.ID)); err != nil {
+			return err
+		}
+	}
 	isOmitted := map[holder.Target]bool{}
 	for _, e := range tentative {
 		for _, target := range e.Selected {
 			isOmitted[target] = !ignoresTentative
+		}
+		if len(e.Selected) > 0 || s.merge != nil && len(e.Ranges) > 0 {
 			s.addTentativeErasure(e.TableName, e.KeyText)
+		}
+		if s.merge != nil && !ignoresTentative {
+			s.merge.keyring.ApplyErasures([]repository.Erasure{e.Erasure})
 		}
 	}
 	keyring := r.NewKeyring(r.FindBackup(s.backup.ID))
@@ -128,8 +146,37 @@ func (s *restoreSource) addTentativeErasure(tableName, keyText string) {
 // readAheadSegmentCount is the number of segments that a restore reads and decrypts while it uses the rows of another.
 const readAheadSegmentCount = 3
 
-// visitRows calls visit with each row whose home satisfies isSelected, in order, and with the results of loadValues.
-func (s *restoreSource) visitRows(ctx context.Context, isSelected func(txn.Home) bool, visit func(found *archive.Row, isErased bool) error) error {
+// rowVisitor gets a row with its Values. isErased means that an erasure has left none.
+type rowVisitor func(found *archive.Row, isErased bool) error
+
+// visitRows calls visit with each row to restore whose home satisfies isSelected. It may be called once.
+func (s *restoreSource) visitRows(ctx context.Context, isSelected func(txn.Home) bool, visit rowVisitor) error {
+	if s.merge == nil {
+		return s.visitSegments(ctx, isSelected, visit)
+	} else if err := s.merge.flushBatch(); err != nil {
+		return err
+	}
+	if err := s.visitSegments(ctx, isSelected, func(found *archive.Row, isErased bool) error {
+		if !s.isUnchanged(found) {
+			return nil
+		}
+		return s.merge.mergeRow(found, isErased, visit)
+	}); err != nil {
+		return err
+	}
+	isRestored := func(key txn.Key) bool {
+		return isSelected(key.GetHome()) && sql.IsBackedUp(s.catalog, key.GetRelation())
+	}
+	if err := s.merge.visitInsertedRows(isRestored, func(found *archive.Row, isErased bool) error {
+		return cmp.Or(context.Cause(ctx), visit(found, isErased))
+	}); err != nil {
+		return err
+	}
+	return s.visitChangedRows(isSelected, func(found *archive.Row) error { return visit(found, false) })
+}
+
+// visitSegments is visitRows for the backup's own position. It keeps their order.
+func (s *restoreSource) visitSegments(ctx context.Context, isSelected func(txn.Home) bool, visit rowVisitor) error {
 	type loadedSegment struct {
 		rows     []archive.Row
 		isErased []bool

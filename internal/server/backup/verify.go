@@ -8,15 +8,17 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 // verifyBackup reads and decrypts every file of b, and counts the values that it lacks although no erasure explains that.
 func (a *Agent) verifyBackup(ctx context.Context, j *job, b *archive.Backup) error {
-	source, err := a.openRestoreSource(ctx, b, j.request.IgnoresTentativeErasures)
+	source, err := a.openRestoreSource(ctx, b, j.request)
 	if err != nil {
 		return err
 	}
-	j.tentativeErasures = source.tentativeErasures
+	defer source.merge.close()
+	j.tentativeErasures, j.isStageCommitted = source.tentativeErasures, source.isStageCommitted
 	return source.visitRows(ctx, func(txn.Home) bool { return true }, func(found *archive.Row, isErased bool) error {
 		j.rowCount.Add(1)
 		if t := source.catalog.GetTable(found.Key.GetRelation()); t != nil && !isErased && found.Row.HasReference() {
@@ -35,7 +37,7 @@ func (j *job) countMissingValues(t *catalog.Table, found *archive.Row) {
 		}
 		ordinal := slices.IndexFunc(t.Columns, func(column catalog.Column) bool { return column.Field == number })
 		data, isFound := found.Values.Find(field.Reference)
-		if len(data) > 0 || ordinal < 0 {
+		if !personal.IsLost(data) || ordinal < 0 {
 			continue
 		}
 		name := t.Name + "." + t.Columns[ordinal].Name

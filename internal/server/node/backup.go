@@ -1,19 +1,29 @@
 package node
 
 import (
+	"math"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/server/backup"
 )
 
-// newBackupAgent needs the gateway and the purge tracker, and connects the agent to both.
-func (n *node) newBackupAgent() *backup.Agent {
+// newBackupAgent needs the gateway, the change log and the purge tracker, and connects the agent to them.
+func (n *node) newBackupAgent(registry *prometheus.Registry) *backup.Agent {
 	agent := backup.NewAgent(backup.Config{
 		Self: n.self, Topology: n.topology, Path: n.cluster.BackupDirectories[n.own.Region], ListLocalAgents: n.host.listBackupAgents,
 		Deadline: n.getPurgeDeadline(), Store: n.store, Runner: n.executor, Gateway: n.gateway, Send: n.router.Send, Logger: n.logger,
 		MirrorPath: n.cluster.BackupMirrorDirectories[n.own.Region], DataDirectory: n.directory,
 		GetClusterID: func() string { return n.host.directory.GetRoutes().ClusterID.String() },
+		GetHistoryID: func() string { return n.host.directory.GetRoutes().ConnectionID.String() }, Changes: n.changeClient,
 	})
+	n.changes.AddConsumer(agent.FindArchivedSeal)
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "domicile_backup_archive_lag_seconds", Help: "Age of the newest changes that all continuous backups have of this region, or 0 if there is none.",
+	}, n.host.combineOverNodes(math.Max, func(n *node) float64 { return n.backups.MeasureArchiveLag().Seconds() }))
 	n.gateway.RunBackupCommand, n.gateway.PrepareErasures, n.gateway.RecordErasures = agent.RunCommand, agent.PrepareErasures, agent.RecordErasures
 	n.gateway.IsAdvancingSequences = agent.IsAdvancingSequences
 	n.purge.AddHolder(agent.GetPurgePoint)

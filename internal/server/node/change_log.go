@@ -12,6 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/frontend/changefeed"
+	"github.com/domicile-db/domicile/internal/server/backup"
 )
 
 const (
@@ -37,7 +38,9 @@ func (n *node) selectRecording(source workspace.Source) (selection changelog.Sel
 	if global == nil {
 		return selection
 	}
-	if region := n.topology.GetLocation(n.self).Region; changefeed.CountSlots(global, region) > 0 {
+	region := n.topology.GetLocation(n.self).Region
+	selection.Homes = backup.ListArchivedHomes(global, region, n.topology.GetWorld())
+	if selection.HasValues = selection.Homes != 0; changefeed.CountSlots(global, region) > 0 {
 		selection.Homes = selection.Homes.With(region)
 	}
 	return selection

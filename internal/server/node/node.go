@@ -378,7 +378,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.purge = n.newPurgeTracker(metrics.registry)
 	n.gateway.Purge = n.purge
 	n.openChangeFeeds()
-	n.backups, engine.ListPendingNodes = n.newBackupAgent(), n.listPendingHolders
+	n.backups, engine.ListPendingNodes = n.newBackupAgent(metrics.registry), n.listPendingHolders
 	engine.FindUnrecordedErasures, engine.ListBucketOwners = n.backups.FindUnrecordedErasures, n.listBucketOwners
 	n.statuses = status.NewCollector(n.transport.Send)
 	n.statistics = statementstats.NewRegion(n.self, n.topology, n.transport.Send)

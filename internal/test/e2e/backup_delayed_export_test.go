@@ -56,7 +56,7 @@ func (c backupCluster) createBackupWithDelayedExport(name string, beforeExport f
 	proxied := coordinator.Cluster{Nodes: []coordinator.Node{{Name: node.Name, Region: node.Region, Zone: node.Zone, ConnectionString: nodeURL.String()}}}
 	results := make(chan error, 1)
 	go func() {
-		_, err := proxied.CreateBackup(c.t.Context(), name, 0)
+		_, err := proxied.CreateBackup(c.t.Context(), name, coordinator.BackupOptions{})
 		results <- err
 	}()
 	select {

@@ -103,7 +103,7 @@ func TestRestoreTakesOverAlthoughItChangesThePassword(t *testing.T) {
 		node := earlier.GetNode(zone)
 		nodes = append(nodes, coordinator.Node{Name: node.Name, Region: node.Region, Zone: node.Zone, ConnectionString: formatLoginURL(t, node, "domicile", "rotated")})
 	}
-	_, err := (&coordinator.Cluster{Nodes: nodes}).CreateBackup(t.Context(), "nightly", 0)
+	_, err := (&coordinator.Cluster{Nodes: nodes}).CreateBackup(t.Context(), "nightly", coordinator.BackupOptions{})
 	require.NoError(t, err)
 	earlier.destroy()
 	startBackupCluster(t, settings).runCommand("restore", "nightly", "--take-over")

@@ -18,8 +18,7 @@ type backupDecrypter struct {
 	inspectors map[[2]string]*repository.Inspector
 }
 
-func (d *backupDecrypter) loadInspector(segmentPath, lineage string) *repository.Inspector {
-	directory := filepath.Join(filepath.Dir(segmentPath), "..")
+func (d *backupDecrypter) loadInspector(directory, lineage string) *repository.Inspector {
 	key := [2]string{directory, lineage}
 	if d.inspectors[key] == nil {
 		paths := slices.Clone(d.copyPaths)
@@ -42,18 +41,10 @@ func (d *backupDecrypter) loadInspector(segmentPath, lineage string) *repository
 func (s *scanner) searchSegment(d *backupDecrypter, path string) error {
 	var hasPlaintext, hasDestroyedKey, hasMissingKey, isBackupRemoved bool
 	err := archive.VisitEncryptedRows(path, func(lineage, backupID string, found archive.Row) error {
-		binding, err := rowcipher.DecodeBinding(found.Encrypted.Binding)
+		inspector := d.loadInspector(filepath.Join(archive.FindBackupPath(path, found), ".."), lineage)
+		candidates, isDestroyed, err := rowcipher.InspectSecrets(inspector, backupID, found)
 		if err != nil {
 			return err
-		}
-		inspector, isDestroyed := d.loadInspector(path, lineage), false
-		var candidates [][]repository.Secret
-		for _, target := range binding.ListSecretTargets(backupID) {
-			secrets, isTargetDestroyed, err := inspector.ListSecrets(target)
-			if err != nil {
-				return err
-			}
-			candidates, isDestroyed = append(candidates, secrets), isDestroyed || isTargetDestroyed
 		}
 		switch plaintext, isDecrypted := tryDecryption(found, nil, candidates); {
 		case isDecrypted:

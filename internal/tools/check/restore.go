@@ -35,7 +35,7 @@ func (r *run) backUpEraseAndKill(ctx context.Context) (expected map[string]strin
 	})
 	if err == nil {
 		err = useBackups(ctx, r.cluster, func(ctx context.Context, backups *coordinator.Cluster) (coordinator.Backup, error) {
-			return backups.CreateBackup(ctx, backupName, 0)
+			return backups.CreateBackup(ctx, backupName, coordinator.BackupOptions{})
 		})
 	}
 	if !r.report.CheckNoError(verify.Restore, "take a backup", err) {

@@ -31,7 +31,7 @@ func writeTestSegment(t testing.TB, rowCount int) testSegment {
 	s, builder := testSegment{Backup: b}, b.NewSegment(0, 0, txn.Seal{Era: 1})
 	for i := range rowCount {
 		reference := txn.Reference{Slot: uint32(i)}
-		s.rows = append(s.rows, Row{txn.NewKey(0, 1024).AppendInt(int64(i)), row.Row{}.AppendReference(reference), nil, EncryptedValues{[]byte{byte(i / 2)}, formatValue(i)}})
+		s.rows = append(s.rows, Row{Key: txn.NewKey(0, 1024).AppendInt(int64(i)), Row: row.Row{}.AppendReference(reference), Encrypted: EncryptedValues{[]byte{byte(i / 2)}, formatValue(i)}})
 		builder.Add(s.rows[i])
 	}
 	s.segment, err = builder.Write(1)

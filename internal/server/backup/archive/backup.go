@@ -26,7 +26,7 @@ const (
 )
 
 // filePattern matches the files that a backup's directory can have. NFS renames a deleted file that is open to .nfs*.
-var filePattern = regexp.MustCompile(`^((header|manifest)(\.new)?|catalog|abandoned|erasures-\w+|synced-erasures-\w+\.\d+|(rows|subjects)-\d+-\d+|manifest\.\d+|rewrite-\d+-\w+-\w+|rewrite-lease|\.writing-.+|\.nfs.+)$`)
+var filePattern = regexp.MustCompile(`^((header|manifest)(\.new)?|catalog|abandoned|erasures-\w+|synced-erasures-\w+\.\d+|(rows|subjects)-\d+-\d+|manifest\.\d+|rewrite-\d+-\w+-\w+|rewrite-lease|changes-\d+|\.writing-.+|\.nfs.+)$`)
 
 // ErrIncomplete marks a backup without a manifest.
 var ErrIncomplete = errors.New("the backup is incomplete: it is still running, or was interrupted")
@@ -47,6 +47,9 @@ type Header struct {
 	HasCatalogFile bool
 	// IsEncrypted is unset if the backup was taken before format version 4, even once a Rewrite has converted it.
 	IsEncrypted bool
+	// IsContinuous means that the nodes append the later changes to its chains, for as long as the cluster has HistoryID.
+	IsContinuous bool   `json:",omitempty"`
+	HistoryID    string `json:",omitempty"`
 }
 
 // Manifest lists a region's segments. It has no node names: a restore does not depend on who wrote them.

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/volume"
@@ -203,7 +204,18 @@ func (d Directory) DeleteByID(name, id string) error {
 	return err
 }
 
+// maxDeletionCount bounds the attempts of a deletion during which the writers of a continuous backup add files.
+const maxDeletionCount = 5
+
 func (d Directory) deleteIf(name string, isSelected func(*Backup) (bool, error)) error {
+	for count := 1; ; count++ {
+		if err := d.tryDeletion(name, isSelected); !errors.Is(err, syscall.ENOTEMPTY) || count == maxDeletionCount {
+			return err
+		}
+	}
+}
+
+func (d Directory) tryDeletion(name string, isSelected func(*Backup) (bool, error)) error {
 	if err := ValidateName(name); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@
 //	NAME/manifest              a Manifest, written last
 //	NAME/rewrite-GENERATION-*  the segments of a Rewrite
 //	NAME/manifest.GENERATION   the Manifest of a Rewrite; the highest generation is valid
+//	NAME/changes-HOME/*/NUMBER an Increment of a continuous backup, beside its segment NUMBER-*
 //
 // A header, segment or manifest starts with fileMagic and its format version, followed by frames: a length, a
 // CRC-32C of the length and the payload, and the payload. No file changes once it has its name.
@@ -76,6 +77,8 @@ type fileReader struct {
 	checksum     uint32
 	// isPlaintext is set by readDescription for a version below firstEncryptedVersion.
 	isPlaintext bool
+	// hasChanges means that the file is a segment of a Chain.
+	hasChanges bool
 }
 
 func (r *fileReader) readBytes(length int64) ([]byte, error) {

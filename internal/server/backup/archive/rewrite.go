@@ -18,7 +18,7 @@ import (
 const leaseFileName = "rewrite-lease"
 
 var (
-	temporaryPattern = regexp.MustCompile(`^(\.writing-.+|rewrite-\d+-\w+-(new|manifest))$`)
+	temporaryPattern = regexp.MustCompile(`^(\.writing-.+|rewrite-\d+-\w+-(new|manifest)|\d+(-\w+)?~\w+)$`)
 	manifestPattern  = regexp.MustCompile(`^manifest\.(\d+)$`)
 	rewritePattern   = regexp.MustCompile(`^rewrite-(\d+)-\w+-\w+$`)
 )

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -14,7 +15,8 @@ import (
 
 // After its description a segment has blocks, and then an empty frame. A block is a frame with rows: the key, the
 // shared row and the ciphertext. A nonempty ciphertext is followed by its binding, which is empty if it equals the
-// previous one of the block.
+// previous one of the block. In the segments of a Chain, each row is followed by a flag and its position if that is new in the
+// block, and then by its binding and its ciphertext, either of which may be empty.
 const (
 	// targetBlockBytes and targetSubjectBlockBytes are what a RowFinder reads for one row.
 	targetBlockBytes        = 32 << 10
@@ -42,6 +44,8 @@ type Row struct {
 	// Values is never written. A segment before format version 4 yields those that were not purged.
 	Values    personal.Values
 	Encrypted EncryptedValues
+	// Position is zero unless the row is a change of a Chain.
+	Position txn.Position
 }
 
 // SegmentBuilder collects the rows of one segment in memory.
@@ -52,9 +56,10 @@ type SegmentBuilder struct {
 	blockBytes int
 	// temporaryName overrides the name that Write derives from its argument.
 	temporaryName string
-	// rows and lastBinding belong to the current block.
-	rows        codec.Writer
-	lastBinding []byte
+	// The remaining fields belong to the current block.
+	rows         codec.Writer
+	lastBinding  []byte
+	lastPosition txn.Position
 }
 
 // NewSegment starts segment number of a part, which is what one node writes.
@@ -81,23 +86,42 @@ func (s *SegmentBuilder) Add(added Row) {
 	s.segment.RowCount++
 	s.rows.PutBytes(added.Key)
 	s.rows.PutBytes(added.Row)
-	switch s.rows.PutBytes(added.Encrypted.Ciphertext); {
-	case len(added.Encrypted.Ciphertext) == 0:
-	case bytes.Equal(added.Encrypted.Binding, s.lastBinding):
-		s.rows.PutBytes(nil)
-	default:
-		s.rows.PutBytes(added.Encrypted.Binding)
-		s.lastBinding = added.Encrypted.Binding
+	if isChainFile(s.segment.Name) {
+		s.appendChangeFields(&added)
+	} else {
+		s.appendValues(added.Encrypted)
 	}
 	if len(s.rows) >= s.blockBytes {
 		s.finishBlock()
 	}
 }
 
+func isChainFile(name string) bool { return strings.HasPrefix(name, chainPrefix) }
+
+func (s *SegmentBuilder) appendChangeFields(added *Row) {
+	if s.rows.PutBool(added.Position != s.lastPosition); added.Position != s.lastPosition {
+		added.Position.Encode(&s.rows)
+		s.lastPosition = added.Position
+	}
+	s.rows.PutBytes(added.Encrypted.Binding)
+	s.rows.PutBytes(added.Encrypted.Ciphertext)
+}
+
+func (s *SegmentBuilder) appendValues(encrypted EncryptedValues) {
+	switch s.rows.PutBytes(encrypted.Ciphertext); {
+	case len(encrypted.Ciphertext) == 0:
+	case bytes.Equal(encrypted.Binding, s.lastBinding):
+		s.rows.PutBytes(nil)
+	default:
+		s.rows.PutBytes(encrypted.Binding)
+		s.lastBinding = encrypted.Binding
+	}
+}
+
 func (s *SegmentBuilder) finishBlock() {
 	if len(s.rows) > 0 {
 		s.file.appendFrame(s.rows)
-		s.rows, s.lastBinding = s.rows[:0], nil
+		s.rows, s.lastBinding, s.lastPosition = s.rows[:0], nil, txn.Position{}
 	}
 }
 
@@ -106,10 +130,15 @@ func (s *SegmentBuilder) CountBytes() int { return len(s.file.data) + len(s.rows
 
 // Write stores the segment durably. writer is this node.
 func (s *SegmentBuilder) Write(writer txn.NodeID) (Segment, error) {
+	segment := s.finishSegment()
+	return segment, s.backup.root.ReplaceFile(cmp.Or(s.temporaryName, fmt.Sprint(temporaryPrefix, writer)), segment.Name, s.file.data)
+}
+
+func (s *SegmentBuilder) finishSegment() Segment {
 	s.finishBlock()
 	s.file.appendFrame(nil)
 	s.segment.ByteCount, s.segment.Checksum = int64(len(s.file.data)), s.file.checksum
-	return s.segment, s.backup.root.ReplaceFile(cmp.Or(s.temporaryName, fmt.Sprint(temporaryPrefix, writer)), s.segment.Name, s.file.data)
+	return s.segment
 }
 
 // block has no rows at the end of a segment. Its rows have no Values.
@@ -127,9 +156,15 @@ func (r *fileReader) readBlock() (b block, err error) {
 	}
 	decoder := codec.NewReader(payload)
 	var lastBinding []byte
+	var lastPosition txn.Position
 	for len(decoder.GetRemaining()) > 0 {
 		next := Row{Key: txn.DecodeKey(&decoder), Row: decoder.GetBytes()}
-		if ciphertext := decoder.GetBytes(); len(ciphertext) > 0 {
+		if r.hasChanges {
+			if decoder.GetBool() {
+				lastPosition = txn.DecodePosition(&decoder)
+			}
+			next.Position, next.Encrypted = lastPosition, EncryptedValues{decoder.GetBytes(), decoder.GetBytes()}
+		} else if ciphertext := decoder.GetBytes(); len(ciphertext) > 0 {
 			if binding := decoder.GetBytes(); len(binding) > 0 {
 				lastBinding = binding
 			}
@@ -152,6 +187,7 @@ func (b *Backup) readSegmentStart(r *fileReader, name string) (txn.Seal, error) 
 	if description != (segmentDescription{b.ID, b.Region, name, description.Seal, description.Lineage}) {
 		return txn.Seal{}, errors.New("the file belongs to another backup or region, or was renamed")
 	}
+	r.hasChanges = isChainFile(name)
 	return description.Seal, nil
 }
 

@@ -13,9 +13,16 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 )
 
-// CreateBackup takes the backup name with one zone of each region. maxRowsPerSecond limits each node, unless
-// it is 0. After an error it deletes what it has written, as far as it can.
-func (c *Cluster) CreateBackup(ctx context.Context, name string, maxRowsPerSecond int) (Backup, error) {
+// BackupOptions are the choices of a backup.
+type BackupOptions struct {
+	// MaxRowsPerSecond limits each node, unless it is 0.
+	MaxRowsPerSecond int
+	// IsContinuous makes the nodes add the later changes to the backup, until it is deleted.
+	IsContinuous bool
+}
+
+// CreateBackup takes the backup name with one zone of each region. After an error it deletes what it has written, as far as it can.
+func (c *Cluster) CreateBackup(ctx context.Context, name string, options BackupOptions) (Backup, error) {
 	if err := archive.ValidateName(name); err != nil {
 		return Backup{}, err
 	}
@@ -40,7 +47,7 @@ func (c *Cluster) CreateBackup(ctx context.Context, name string, maxRowsPerSecon
 			return Backup{}, fmt.Errorf("region %s cannot reach the earlier backups: %s", region.Region, region.DirectoryError)
 		}
 	}
-	request := backup.Request{Name: name, ID: rand.Text(), JobID: rand.Text(), CreatedAt: time.Now().UTC(), MaxRowsPerSecond: maxRowsPerSecond}
+	request := backup.Request{Name: name, ID: rand.Text(), JobID: rand.Text(), CreatedAt: time.Now().UTC(), MaxRowsPerSecond: options.MaxRowsPerSecond, IsContinuous: options.IsContinuous}
 	if err := existing.unregisterDeleted(ctx, leaders); err != nil {
 		return Backup{}, err
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup"
 )
 
@@ -15,6 +16,8 @@ type Backup struct {
 	backup.Summary
 	// IsRegistered means that the cluster purges it.
 	IsRegistered bool
+	// NewestTime is the last to which it can be restored. ListBackups and Restore set it.
+	NewestTime txn.Time
 	// MissingValues is set by Restore, and is by region.
 	MissingValues map[string][]backup.MissingValues
 }
@@ -80,6 +83,9 @@ func (l listing) findBackup(name string) (Backup, error) {
 			} else if problem == "" && (part.ID != found.ID || firstError == "" && part.Seal != found.Seal) {
 				problem = "the files belong to another backup of that name"
 			}
+			if part.End != nil {
+				found.End = found.End.Merge(*part.End)
+			}
 			rowCount, byteCount = rowCount+part.RowCount, byteCount+part.ByteCount
 		}
 		if problem != "" {
@@ -117,8 +123,13 @@ func (l listing) listAll() (backups []Backup) {
 
 // ListBackups returns the backups that are in the backup directories or registered, oldest first.
 func (c *Cluster) ListBackups(ctx context.Context) (backups []Backup, err error) {
-	err = c.useRegions(ctx, func(_ clientSet, existing listing) error {
+	err = c.useRegions(ctx, func(regions clientSet, existing listing) error {
 		backups = existing.listAll()
+		for i := range backups {
+			if err := regions.setNewestTime(ctx, &backups[i]); err != nil {
+				backups[i].Error = err.Error()
+			}
+		}
 		return nil
 	})
 	return backups, err

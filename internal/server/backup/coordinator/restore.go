@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup"
@@ -14,6 +15,8 @@ import (
 
 // RestoreOptions are the choices of a restore.
 type RestoreOptions struct {
+	// Until is the time to which a continuous backup is restored, or zero for the newest.
+	Until time.Time
 	// TakesOver makes the cluster the owner of every backup of the same lineage. Otherwise it never changes them.
 	TakesOver bool
 	// IgnoresTentativeErasures is backup.Request.IgnoresTentativeErasures.
@@ -49,18 +52,22 @@ func (c *Cluster) Restore(ctx context.Context, name string, options RestoreOptio
 		if request.Inherited, err = existing.planRestore(restored); err != nil {
 			return err
 		}
+		if request.Seal, err = regions.selectRestoreSeal(ctx, &restored, options.Until); err != nil {
+			return err
+		}
 		verified, err := c.runJobs(ctx, regions, backup.Verify, &request, "verifying")
 		if err != nil {
 			return fmt.Errorf("backup %q cannot be restored: %w", name, err)
 		}
 		isReported := map[string]bool{}
 		options.reportTentativeErasures(verified, isReported)
-		restored.MissingValues = map[string][]backup.MissingValues{}
+		restored.MissingValues, restored.RowCount = map[string][]backup.MissingValues{}, 0
 		for i, response := range verified {
-			restored.MissingValues[regions[i].Region] = response.MissingValues
+			restored.MissingValues[regions[i].Region], restored.RowCount = response.MissingValues, restored.RowCount+response.RowCount
+			request.IsStageCommitted = request.IsStageCommitted || response.IsStageCommitted
 		}
 		request.Newer = existing.selectBackups(func(other Backup) bool {
-			return other.Lineage == restored.Lineage && other.CreatedAt.After(restored.CreatedAt)
+			return other.Lineage == restored.Lineage && (other.CreatedAt.After(restored.CreatedAt) || other.End != nil && request.Seal.Less(other.End.Seal))
 		})
 		if err := c.findSequenceBounds(ctx, regions, &request); err != nil {
 			return err

@@ -71,7 +71,8 @@ func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet) error 
 	})}
 	// A backup that was running during the restore may have drawn further values.
 	request.Newer = existing.selectBackups(func(other Backup) bool {
-		return other.ID != "" && other.Error == "" && (other.ID == request.Inherited[other.Name] || slices.Contains(registry.ReadOnly, other.Name) && registry.RestoredTime < other.Seal.Time)
+		return other.ID != "" && other.Error == "" && (other.ID == request.Inherited[other.Name] || slices.Contains(registry.ReadOnly, other.Name) &&
+			(registry.RestoredTime < other.Seal.Time || other.End != nil && registry.RestoredTime < other.End.Time))
 	})
 	if err := c.findSequenceBounds(ctx, regions, &request); err != nil {
 		return err

@@ -36,6 +36,8 @@ type Backup struct {
 	Name, ID string
 	Phase    Phase
 	Stamp    Stamp
+	// IsContinuous means that the key store has the secrets for its changes.
+	IsContinuous bool `json:",omitempty"`
 	// Tables must not be modified.
 	Tables []catalog.BackupTable `json:",omitempty"`
 }
@@ -150,4 +152,11 @@ func (r *Repository) removeBackup(id string, maxPhase, phase Phase) error {
 		b.Phase, b.Tables = phase, nil
 		return &batch{Backup: &b}, nil
 	})
+}
+
+// HasContinuousBackup reports whether erasures must reach the changes of a backup.
+func (r *Repository) HasContinuousBackup() bool { return readState(r, (*state).hasContinuousBackup) }
+
+func (s *state) hasContinuousBackup() bool {
+	return slices.ContainsFunc(s.backups, func(b Backup) bool { return b.IsContinuous && !b.IsRemoved() })
 }

@@ -18,6 +18,8 @@ type Erasure struct {
 	Stamp  Stamp
 	holder.Request
 	Decision
+	// Ranges is what it erases in the changes of continuous backups. It is nil if there are none.
+	Ranges []ErasedRange
 }
 
 func (e Erasure) encode(w *codec.Writer) {
@@ -30,6 +32,7 @@ func (e Erasure) encode(w *codec.Writer) {
 		c.Encode(w)
 		codec.PutList(w, c.BackupNumbers, func(number uint64, w *codec.Writer) { w.PutUint(number) })
 	})
+	codec.PutList(w, e.Ranges, ErasedRange.encode)
 }
 
 func decodeErasure(r *codec.Reader) Erasure {
@@ -38,7 +41,7 @@ func decodeErasure(r *codec.Reader) Erasure {
 		Undecided: codec.GetList(r, func(r *codec.Reader) Candidate {
 			return Candidate{Target: holder.DecodeTarget(r), BackupNumbers: codec.GetList(r, (*codec.Reader).GetUint)}
 		}),
-	}}
+	}, Ranges: codec.GetList(r, decodeErasedRange)}
 }
 
 // Cluster answers what the rule needs to know of the erasing cluster. Its methods must not call the Repository.
@@ -52,7 +55,7 @@ type Commit struct {
 	ID       string
 	Position txn.Position
 	holder.Request
-	// InsertedBy is a position by which Request.Last had been inserted. Position always is one.
+	// InsertedBy is a position by which Request.Last had been inserted. Position always is one, and any other is exact.
 	InsertedBy txn.Position
 	// LaterBackupID is that of a backup which is known to follow the erasure, although it has no position yet, or "".
 	LaterBackupID string
@@ -82,9 +85,11 @@ func (r *Repository) newDecider(s *state, cluster Cluster) *decider {
 	return &decider{s, r.copies, cluster, s.listBackups(), map[ShardNumber]*shard{}}
 }
 
-func (d *decider) decideErasure(request holder.Request, stamp Stamp, isSuperseded bool) (Erasure, error) {
+// decideErasure takes Commit.InsertedBy as insertedBy.
+func (d *decider) decideErasure(request holder.Request, stamp Stamp, insertedBy txn.Position, isSuperseded bool) (Erasure, error) {
 	var candidates []Candidate
-	for _, subject := range d.cluster.ListRelatedSubjects(request, d.retained) {
+	related := d.cluster.ListRelatedSubjects(request, d.retained)
+	for _, subject := range related {
 		number := GetShardNumber(subject.Key)
 		if d.shards[number] == nil {
 			s, err := d.copies.readShard(number)
@@ -100,7 +105,11 @@ func (d *decider) decideErasure(request holder.Request, stamp Stamp, isSupersede
 		}
 	}
 	decision := decideHolders(request, candidates, isSuperseded, func(number uint64) string { return d.getBackup(number).ID })
-	return Erasure{Stamp: stamp, Request: request, Decision: decision}, nil
+	decided := Erasure{Stamp: stamp, Request: request, Decision: decision}
+	if d.hasContinuousBackup() {
+		decided.Ranges = listErasedRanges(decided, related, insertedBy)
+	}
+	return decided, nil
 }
 
 // selectUnerasedBackups returns those of numbers that are retained, precede stamp, and follow every erasure of target.
@@ -137,7 +146,7 @@ func (d *decider) decideUncommitted(requests []holder.Request) ([]Erasure, error
 	erasures := make([]Erasure, len(requests))
 	for i, request := range requests {
 		var err error
-		if erasures[i], err = d.decideErasure(request, Stamp{Epoch: d.epoch + 1}, false); err != nil {
+		if erasures[i], err = d.decideErasure(request, Stamp{Epoch: d.epoch + 1}, txn.Position{}, false); err != nil {
 			return nil, err
 		}
 	}
@@ -195,7 +204,7 @@ func (d *decider) decideCommits(commits []Commit, isAdded map[string]bool, outco
 		if index, exists := d.erasureIndexes[commit.EarlierID]; exists {
 			stamp, isSuperseded = d.erasures[index].Stamp, isSuperseded || len(d.erasures[index].Undecided) > 0
 		}
-		erasure, err := d.decideErasure(commit.Request, stamp, isSuperseded)
+		erasure, err := d.decideErasure(commit.Request, stamp, txn.MinPosition(commit.InsertedBy, stamp.Position), isSuperseded)
 		if failure = cmp.Or(failure, err); err == nil {
 			erasure.ID, isAdded[commit.ID] = commit.ID, true
 			erasures = append(erasures, erasure)

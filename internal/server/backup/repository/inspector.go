@@ -9,6 +9,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // Inspector reads the secrets that the files of a repository still have, for an audit. Unlike a Keyring it ignores unpurged
@@ -33,20 +34,38 @@ func NewInspector(stores []Store) *Inspector {
 }
 
 // ListSecrets returns the distinct secrets that any file has for target. isDestroyed means that a file records the destruction of one.
-func (n *Inspector) ListSecrets(target holder.Target) (secrets []Secret, isDestroyed bool, err error) {
-	number := GetShardNumber(target.Holder.Key)
-	for i := 0; n.entries[number] == nil; i++ {
-		// A writer may replace a file between the listing and the read.
-		if n.entries[number], err = n.readShardFiles(number); err != nil && (!errors.Is(err, fs.ErrNotExist) || i == maxCollisionCount) {
-			return nil, false, err
-		}
-	}
-	for _, e := range n.entries[number][target] {
+func (n *Inspector) ListSecrets(target holder.Target) (secrets []Secret, isDestroyed bool, _ error) {
+	entries, err := n.loadEntries(target)
+	for _, e := range entries {
 		if isDestroyed = isDestroyed || e.erasedThrough != (Stamp{}); e.secret != (Secret{}) && !slices.Contains(secrets, e.secret) {
 			secrets = append(secrets, e.secret)
 		}
 	}
-	return secrets, isDestroyed, nil
+	return secrets, isDestroyed, err
+}
+
+// ListChangeSecrets is ListSecrets for the change of subject at position in the continuous backup with backupID.
+func (n *Inspector) ListChangeSecrets(backupID string, subject holder.Subject, position txn.Position) (secrets []Secret, isDestroyed bool, _ error) {
+	treeIndex, path := locateChangeSecret(subject, position)
+	entries, err := n.loadEntries(newTreeTarget(backupID, treeIndex))
+	for _, e := range entries {
+		secret, exists := deriveChangeSecret(e.tree, path)
+		if isDestroyed = isDestroyed || !exists; exists && !slices.Contains(secrets, secret) {
+			secrets = append(secrets, secret)
+		}
+	}
+	return secrets, isDestroyed, err
+}
+
+func (n *Inspector) loadEntries(target holder.Target) (_ []entry, err error) {
+	number := GetShardNumber(target.Holder.Key)
+	for i := 0; n.entries[number] == nil; i++ {
+		// A writer may replace a file between the listing and the read.
+		if n.entries[number], err = n.readShardFiles(number); err != nil && (!errors.Is(err, fs.ErrNotExist) || i == maxCollisionCount) {
+			return nil, err
+		}
+	}
+	return n.entries[number][target], nil
 }
 
 func (n *Inspector) readShardFiles(number ShardNumber) (map[holder.Target][]entry, error) {

@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/holder"
@@ -37,19 +38,25 @@ func (r *Repository) Purge(share Share) error {
 	defer r.purgeMutex.Unlock()
 	var next purgeProgress
 	var targets []holder.Target
+	treeRanges := map[holder.Target][]pathRange{}
 	if err := r.appendAsOwner(func(s *state) (*batch, error) {
 		if next = (purgeProgress{s, share, len(s.erasures), s.removedCount, 0}); r.purged.state != s || r.purged.share != share {
 			r.purged = purgeProgress{}
 		} else if r.purged.removedCount == s.removedCount {
 			next.scrubbedCount = r.purged.scrubbedCount
 		}
+		backups := s.listBackups()
 		for _, e := range s.erasures[r.purged.erasureCount:] {
 			targets = append(targets, e.Selected...)
+			for _, b := range backups {
+				appendPathRanges(treeRanges, b, e)
+			}
 		}
 		return nil, nil
 	}); err != nil {
 		return err
 	}
+	targets = slices.AppendSeq(targets, maps.Keys(treeRanges))
 	groups := groupByShard(slices.DeleteFunc(targets, func(target holder.Target) bool { return !share.contains(GetShardNumber(target.Holder.Key)) }))
 	var scrubCount int
 	for first := ShardNumber(0); first < txn.BucketCount; first += shardsPerDirectory {
@@ -73,13 +80,16 @@ func (r *Repository) Purge(share Share) error {
 	if scrubCount < maxScrubCount {
 		next.scrubbedCount = txn.BucketCount
 	}
-	err := updateShards(r.copies, groups, func(s *shard, targets []holder.Target) bool {
+	err := updateShards(r.copies, groups, func(s *shard, targets []holder.Target) (isChanged bool) {
 		for _, target := range targets {
-			s.getOrAddEntry(target)
+			e := s.getOrAddEntry(target)
+			if remaining, hadKeys := destroyRanges(e.tree, treeRanges[target]); hadKeys {
+				e.tree, isChanged = remaining, true
+			}
 		}
 		r.stateMutex.RLock()
 		defer r.stateMutex.RUnlock()
-		return next.state.purgeShard(s)
+		return next.state.purgeShard(s) || isChanged
 	})
 	if err == nil {
 		r.purged = next

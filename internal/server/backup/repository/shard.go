@@ -15,6 +15,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/keytree"
 )
 
 // The key store has one shard for each bucket of keys, whatever their table, so one shard lists every holder of a key. The
@@ -64,6 +65,8 @@ type entry struct {
 	erasedThrough Stamp
 	// backupNumbers holds the Backup.Number of each backup that has the target.
 	backupNumbers []uint64
+	// tree replaces secret in the entries of change_keys.go.
+	tree keytree.Tree
 }
 
 func (e entry) encode(w *codec.Writer) {
@@ -71,12 +74,13 @@ func (e entry) encode(w *codec.Writer) {
 	*w = append(*w, e.secret[:]...)
 	e.erasedThrough.encode(w)
 	codec.PutList(w, e.backupNumbers, func(number uint64, w *codec.Writer) { w.PutUint(number) })
+	w.PutBytes(e.tree)
 }
 
 func decodeEntry(r *codec.Reader) entry {
 	e := entry{target: holder.DecodeTarget(r)}
 	copy(e.secret[:], r.GetRaw(len(e.secret)))
-	e.erasedThrough, e.backupNumbers = decodeStamp(r), codec.GetList(r, (*codec.Reader).GetUint)
+	e.erasedThrough, e.backupNumbers, e.tree = decodeStamp(r), codec.GetList(r, (*codec.Reader).GetUint), r.GetBytes()
 	return e
 }
 

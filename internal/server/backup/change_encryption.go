@@ -1,0 +1,196 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
+	"github.com/domicile-db/domicile/internal/frontend/cataloghistory"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/server/backup/repository"
+	"github.com/domicile-db/domicile/internal/server/backup/rowcipher"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/storage/personal"
+)
+
+// changeEncrypter turns the pages of one home, in order, into the rows of increments. A row gets only the values that its
+// previous version lacks, bound to the subjects that it had at its position.
+type changeEncrypter struct {
+	*Agent
+	keyring *repository.ChangeKeyring
+	history *cataloghistory.History
+	// era is that of history. graph has its catalog, and stagedGraph that with its staged change, if there is one.
+	era                txn.Era
+	graph, stagedGraph linkGraph
+}
+
+func (a *Agent) newChangeEncrypter(ctx context.Context, r *repository.Repository, b repository.Backup, era txn.Era) (x *changeEncrypter, err error) {
+	x = &changeEncrypter{Agent: a}
+	if x.keyring, err = r.LoadChangeKeyring(b); err != nil {
+		return nil, err
+	}
+	newestEra := max(era, a.Runner.GetHomeEra())
+	global, _, err := a.Gateway.LoadEra(newestEra)
+	if err != nil {
+		return nil, err
+	}
+	x.history, err = cataloghistory.Open(ctx, a.Changes, global, newestEra, era)
+	return x, err
+}
+
+// enterEra loads the catalog of era, and adds its declarations to tables.
+func (x *changeEncrypter) enterEra(ctx context.Context, era txn.Era, tables *[]archive.ChainTable) (err error) {
+	for hasAdvanced := era > x.era; hasAdvanced; {
+		if hasAdvanced, err = x.history.TryAdvance(ctx, era); err != nil {
+			return err
+		}
+	}
+	c := x.history.GetCatalog()
+	if x.era = era; c == x.graph.catalog {
+		return nil
+	}
+	if x.graph = newLinkGraph(c); c.Stage != nil {
+		x.stagedGraph = newLinkGraph(c.Stage.Next)
+	}
+	for _, t := range c.ListTables() {
+		if declaredAt := c.FindDeclarationTime(t.GetIdentity()); declaredAt != 0 {
+			if entry := getOrAddTable(tables, t.GetIdentity()); !entry.HasValues {
+				entry.DeclaredAt = declaredAt
+			}
+		}
+	}
+	return nil
+}
+
+func getOrAddTable(tables *[]archive.ChainTable, identity catalog.TableIdentity) *archive.ChainTable {
+	index := slices.IndexFunc(*tables, func(t archive.ChainTable) bool { return t.TableIdentity == identity })
+	if index < 0 {
+		index, *tables = len(*tables), append(*tables, archive.ChainTable{TableIdentity: identity})
+	}
+	return &(*tables)[index]
+}
+
+// selectGraph returns the graph that describes a write to relation. Only a staged change writes its new and its locked tables.
+func (x *changeEncrypter) selectGraph(relation txn.RelationID) linkGraph {
+	if c := x.graph.catalog; c.Stage != nil {
+		t := c.GetTable(relation)
+		if _, index := c.Stage.Next.GetIndex(relation); index != nil || (t == nil || t.IsLocked) && c.Stage.Next.GetTable(relation) != nil {
+			return x.stagedGraph
+		}
+	}
+	return x.graph
+}
+
+// encryptPage updates tables, which is archive.Increment.Tables.
+func (x *changeEncrypter) encryptPage(ctx context.Context, page *changelog.Page, tables *[]archive.ChainTable) ([]archive.Row, error) {
+	rows := make([]archive.Row, 0, len(page.Changes))
+	owners := &pastRowReader{Agent: x.Agent, page: page}
+	defer owners.close()
+	var valueRows []valueRow
+	for i := range page.Changes {
+		change := &page.Changes[i]
+		if err := x.enterEra(ctx, change.Position.Era, tables); err != nil {
+			return nil, err
+		}
+		graph := x.selectGraph(change.Key.GetRelation())
+		if !sql.IsBackedUp(graph.catalog, change.Key.GetRelation()) {
+			continue
+		}
+		rows = append(rows, archive.Row{Key: change.Key, Row: change.Row, Position: change.Position})
+		added := valueRow{Row: &rows[len(rows)-1]}
+		if added.selectNewValues(change); added.Fields == nil {
+			continue
+		}
+		if err := added.bindSubjects(ctx, graph, owners, tables); err != nil {
+			return nil, err
+		}
+		valueRows = append(valueRows, added)
+	}
+	if err := x.recoverMissingValues(valueRows); err != nil {
+		return nil, err
+	}
+	for _, added := range valueRows {
+		rowcipher.EncryptChange(x.keyring, added.Row, added.ChangeBinding)
+	}
+	return rows, x.enterEra(ctx, page.Through.Position.Era, tables)
+}
+
+// valueRow is a change with new personal values.
+type valueRow struct {
+	*archive.Row
+	rowcipher.ChangeBinding
+	// missing holds the new references that Values lacks.
+	missing []txn.Reference
+}
+
+func (r *valueRow) selectNewValues(change *changelog.Change) {
+	if !change.Row.HasReference() {
+		return
+	}
+	var field, previousField row.Field
+	for number, rest, previousRest := 0, change.Row, change.Previous; len(rest) > 0; number++ {
+		if rest, previousField = rest.DecodeNext(&field), (row.Field{}); len(previousRest) > 0 {
+			previousRest = previousRest.DecodeNext(&previousField)
+		}
+		if field.Tag != row.TagReference || previousField.Tag == row.TagReference && previousField.Reference == field.Reference {
+			continue
+		}
+		r.Fields = append(r.Fields, number)
+		if data, _ := change.Personal.Find(field.Reference); personal.IsLost(data) {
+			r.missing = append(r.missing, field.Reference)
+		} else {
+			r.Values = r.Values.Append(field.Reference, data)
+		}
+	}
+}
+
+func (r *valueRow) bindSubjects(ctx context.Context, graph linkGraph, owners *pastRowReader, tables *[]archive.ChainTable) error {
+	keys, err := graph.followLinks(r.Key, prependRow(r.Row, func(key txn.Key) (row.Row, error) { return owners.readRow(ctx, key, r.Position) }))
+	if errors.Is(err, errOwnerDropped) {
+		// No erasure of the unknown owner could reach the values.
+		r.Values, r.missing = personal.Values{}.MarkMissing(r.Row.Row), nil
+	} else if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		identity := graph.catalog.GetTable(key.GetRelation()).GetIdentity()
+		getOrAddTable(tables, identity).HasValues = true
+		r.Subjects = append(r.Subjects, holder.Subject{Table: holder.Table(identity), Key: string(key.PartitionValue())})
+	}
+	if r.Subjects == nil {
+		r.Subjects = []holder.Subject{{}}
+	}
+	return nil
+}
+
+// recoverMissingValues reads the values that have left the memory of the change log from their rows. One that has been replaced
+// meanwhile becomes txn.LostValue, which a restore reports.
+func (x *changeEncrypter) recoverMissingValues(rows []valueRow) error {
+	var recoveries []gateway.ValueRecovery
+	var targets []*archive.Row
+	for _, r := range rows {
+		for _, reference := range r.missing {
+			recoveries, targets = append(recoveries, gateway.ValueRecovery{Key: r.Key, Reference: reference}), append(targets, r.Row)
+		}
+	}
+	for chunk := range slices.Chunk(recoveries, gateway.MaxRecoveryCount) {
+		if err := x.recoverValues(chunk); err != nil {
+			return err
+		}
+	}
+	for i, r := range recoveries {
+		if r.Status == gateway.ValueUnreachable {
+			return errors.New("a personal value is missing on the reachable nodes")
+		} else if r.Status != gateway.ValueFound {
+			r.Data = []byte(txn.LostValue)
+		}
+		targets[i].Values = targets[i].Values.Append(r.Reference, r.Data)
+	}
+	return nil
+}

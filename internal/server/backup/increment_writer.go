@@ -1,0 +1,158 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/server/backup/repository"
+)
+
+const (
+	// incrementInterval separates two increments, unless the first has reached maxIncrementBytes.
+	incrementInterval = 2 * time.Second
+	maxIncrementBytes = 32 << 20
+	// maxReadLag is the distance from the clock at which a writer has read enough.
+	maxReadLag = 200 * time.Millisecond
+	// streamTimeout bounds the work on one increment, which may wait for other nodes.
+	streamTimeout = time.Minute
+)
+
+// incrementWriter appends to one chain.
+type incrementWriter struct {
+	*archiver
+	backup     *archive.Backup
+	chain      archive.Chain
+	repository *repository.Repository
+
+	// reader is at the end of the last increment, or of next.
+	reader    *changelog.Reader
+	encrypter *changeEncrypter
+	next      *archive.IncrementBuilder
+}
+
+var errRecovered = errors.New("'domicile recover' has run, which may have lost or replaced commits")
+
+// run returns nil once the chain has ended, or its home has made no progress for incrementInterval.
+func (w *incrementWriter) run(ctx context.Context) error {
+	for w.last.Load().EndReason == "" {
+		startedAt := time.Now()
+		w.next = w.chain.NewIncrement(*w.last.Load())
+		err := w.fillIncrement(ctx)
+		// The changes may be those of another history, or be unavailable because of it.
+		if historyErr := w.checkHistory(); historyErr != nil {
+			err = historyErr
+		}
+		if errors.Is(err, errRecovered) || errors.Is(err, changelog.ErrNotRetained) {
+			w.next = w.chain.NewIncrement(*w.last.Load())
+			w.next.EndReason = err.Error()
+		} else if err != nil || w.next.Through.Compare(w.next.After) == 0 || ctx.Err() != nil {
+			return err
+		}
+		if err := w.next.Commit(); err != nil {
+			return err
+		}
+		if w.noteIncrement(w.next.Increment); w.next.CountBytes() < maxIncrementBytes && !clock.SleepUnlessDone(ctx, incrementInterval-time.Since(startedAt)) {
+			break
+		}
+	}
+	return nil
+}
+
+// checkHistory fails unless the cluster still continues the backup's history.
+func (w *incrementWriter) checkHistory() error {
+	if err := w.repository.Refresh(); err != nil {
+		return err
+	}
+	switch {
+	case !w.repository.GetOwnership().IsOwner:
+		return errors.New("another cluster has taken over the backups")
+	case w.repository.FindBackup(w.backupID).IsRemoved():
+		return errors.New("the backup was deleted or abandoned")
+	case w.GetHistoryID() != w.backup.HistoryID:
+		return errRecovered
+	}
+	return nil
+}
+
+func (w *incrementWriter) openStreams(ctx context.Context) (err error) {
+	if err := w.checkHistory(); err != nil {
+		return err
+	}
+	w.reader = w.Changes.OpenReader(changelog.Request{Home: w.home, After: w.next.After, Buckets: placement.GetAllBuckets(), HasValues: w.home == w.region})
+	w.encrypter, err = w.newChangeEncrypter(ctx, w.repository, w.repository.FindBackup(w.backupID), w.next.After.Position.Era)
+	return err
+}
+
+// fillIncrement adds the changes that the home has by now to next.
+func (w *incrementWriter) fillIncrement(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
+	defer cancel()
+	if w.reader == nil {
+		if err := w.openStreams(ctx); err != nil {
+			return err
+		}
+	}
+	w.encrypter.keyring.ApplyLedger()
+	readCtx, cancelRead := context.WithTimeout(ctx, incrementInterval)
+	defer cancelRead()
+	for target := executor.ReadClock().Add(-maxReadLag); w.next.CountBytes() < maxIncrementBytes; {
+		page, err := w.reader.Next(readCtx)
+		if err != nil && readCtx.Err() != nil {
+			break
+		} else if err != nil {
+			return fmt.Errorf("cannot read the changes of home %q after %s: %w", w.Topology.GetHomeName(w.home), FormatTime(w.next.Time), err)
+		} else if err := w.addPage(ctx, &page); err != nil {
+			return err
+		} else if w.next.Time >= target {
+			break
+		}
+	}
+	return w.addGlobalChanges(ctx)
+}
+
+func (w *incrementWriter) addPage(ctx context.Context, page *changelog.Page) error {
+	rows, err := w.encrypter.encryptPage(ctx, page, &w.next.Tables)
+	for i := range rows {
+		w.next.AddChange(rows[i])
+	}
+	w.next.Through = page.Through.Clone()
+	if seal := page.Through.GetCompleteSeal(); seal.Time != txn.NoDeadline {
+		w.next.Time = seal.Time
+	}
+	return err
+}
+
+// addGlobalChanges adds those of the eras that next enters.
+func (w *incrementWriter) addGlobalChanges(ctx context.Context) error {
+	after, through := w.next.After.Position.Era, w.next.Through.Position.Era
+	if w.home != w.region || after == through {
+		return nil
+	}
+	request := changelog.Request{Home: txn.Global, After: changelog.NewSealCursor(changelog.GetEraEnd(after)), Buckets: placement.GetAllBuckets()}
+	return w.visitChanges(ctx, request, changelog.GetEraEnd(through), func(change *changelog.Change) {
+		w.next.AddChange(archive.Row{Key: change.Key, Row: change.Row, Position: change.Position})
+	})
+}
+
+// visitChanges calls visit with each change of request that through covers.
+func (a *Agent) visitChanges(ctx context.Context, request changelog.Request, through txn.Seal, visit func(*changelog.Change)) error {
+	for reader, cursor := a.Changes.OpenReader(request), request.After; cursor.GetCompleteSeal().Less(through); {
+		page, err := reader.Next(ctx)
+		if err != nil {
+			return err
+		}
+		for i := 0; i < len(page.Changes) && through.Covers(page.Changes[i].Position); i++ {
+			visit(&page.Changes[i])
+		}
+		cursor = page.Through
+	}
+	return nil
+}

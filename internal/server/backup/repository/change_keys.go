@@ -1,0 +1,218 @@
+package repository
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/keytree"
+)
+
+// The changes of a continuous backup register no holder, since each registration rewrites a shard. The backup has keyTreeCount
+// entries with a keytree.Tree instead, which yield a secret for every subject and position. An erasure destroys those of its
+// subject below its own position. So it also reaches the changes that are not archived yet, and never waits for the archive.
+
+const (
+	keyTreeCount = 64
+	// subjectHashLength is the part of a keytree.Path that precedes the position.
+	subjectHashLength = 10
+)
+
+var maxPosition = txn.Position{Era: math.MaxUint32, Time: math.MaxInt64, TieBreak: math.MaxUint64}
+
+// locateChangeSecret returns the tree and the leaf of the secret of subject at position.
+func locateChangeSecret(subject holder.Subject, position txn.Position) (treeIndex int, _ keytree.Path) {
+	var w codec.Writer
+	subject.Encode(&w)
+	hash := sha256.Sum256(w)
+	path := binary.BigEndian.AppendUint32(hash[1:1+subjectHashLength], uint32(position.Era))
+	return int(hash[0]) % keyTreeCount, keytree.Path(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(path, uint64(position.Time)), position.TieBreak))
+}
+
+func newTreeTarget(backupID string, treeIndex int) holder.Target {
+	return NewSegmentTarget(fmt.Sprint(backupID, "/", treeIndex), holder.Table{}, 0)
+}
+
+func deriveChangeSecret(tree keytree.Tree, path keytree.Path) (secret Secret, exists bool) {
+	key, exists := tree.DeriveKey(path)
+	copy(secret[:], key[:])
+	return secret, exists
+}
+
+// ErasedRange selects the changes of Subject from Start up to but excluding End, which are positions in the epoch of their Erasure.
+type ErasedRange struct {
+	Subject    holder.Subject
+	Start, End txn.Position
+}
+
+func (e ErasedRange) encode(w *codec.Writer) {
+	e.Subject.Encode(w)
+	e.Start.Encode(w)
+	e.End.Encode(w)
+}
+
+func decodeErasedRange(r *codec.Reader) ErasedRange {
+	return ErasedRange{holder.DecodeSubject(r), txn.DecodePosition(r), txn.DecodePosition(r)}
+}
+
+// listErasedRanges returns Erasure.Ranges. related is the result of Cluster.ListRelatedSubjects, and insertedAt the position of
+// the insertion of e.Last, or that of e if it is unknown.
+//
+// The holders that only changes have are not listed anywhere, so no question can name them. They are erased unless the caller has
+// answered otherwise, or is still being asked.
+func listErasedRanges(e Erasure, related []holder.Subject, insertedAt txn.Position) (ranges []ErasedRange) {
+	if e.IsRepetition() {
+		return nil
+	}
+	end := e.Stamp.Position
+	addRange := func(subject holder.Subject, start, end txn.Position) {
+		if added := (ErasedRange{subject, start, end}); !slices.Contains(ranges, added) {
+			ranges = append(ranges, added)
+		}
+	}
+	hasLast := e.Last != holder.Target{}
+	erasesAll := e.Answer == holder.Both || e.Answer == holder.NoAnswer && e.Undecided == nil
+	for _, subject := range related {
+		if erasesAll || subject == e.Subject && !hasLast && e.Answer == holder.Current {
+			addRange(subject, txn.Position{}, end)
+		}
+	}
+	for _, target := range e.Selected {
+		switch subject := target.GetSubject(); {
+		case hasLast && target.Holder == e.Last.Holder && !erasesAll && insertedAt != end:
+			addRange(subject, insertedAt, end)
+		case hasLast && target.Holder != e.Last.Holder && !erasesAll && subject == e.Subject:
+			addRange(subject, txn.Position{}, insertedAt)
+		default:
+			addRange(subject, txn.Position{}, end)
+		}
+	}
+	return ranges
+}
+
+// pathRange is the argument of keytree.Tree.DestroyRange.
+type pathRange struct{ start, end keytree.Path }
+
+// appendPathRanges adds to ranges, which is keyed by the targets of the trees of b, what e destroys in those.
+func appendPathRanges(ranges map[holder.Target][]pathRange, b Backup, e Erasure) {
+	if !b.IsContinuous || !b.Stamp.Less(e.Stamp) {
+		return
+	}
+	for _, erased := range e.Ranges {
+		if b.Stamp.Epoch < e.Stamp.Epoch {
+			erased.Start, erased.End = txn.Position{}, maxPosition
+		}
+		treeIndex, start := locateChangeSecret(erased.Subject, erased.Start)
+		_, end := locateChangeSecret(erased.Subject, erased.End)
+		target := newTreeTarget(b.ID, treeIndex)
+		ranges[target] = append(ranges[target], pathRange{start, end})
+	}
+}
+
+func destroyRanges(tree keytree.Tree, ranges []pathRange) (_ keytree.Tree, isChanged bool) {
+	for _, destroyed := range ranges {
+		if remaining, hadKeys := tree.DestroyRange(destroyed.start, destroyed.end); hadKeys {
+			tree, isChanged = remaining, true
+		}
+	}
+	return tree, isChanged
+}
+
+func listTreeTargets(backupID string) []holder.Target {
+	targets := make([]holder.Target, keyTreeCount)
+	for i := range targets {
+		targets[i] = newTreeTarget(backupID, i)
+	}
+	return targets
+}
+
+// MakeContinuous gives the backup id the secrets for its changes. It follows CreateBackup, and precedes the choice of the position.
+func (r *Repository) MakeContinuous(id string) error {
+	b := r.FindBackup(id)
+	if err := b.checkPhase(Created); err != nil || b.IsContinuous {
+		return err
+	}
+	if err := updateShards(r.copies, groupByShard(listTreeTargets(id)), func(s *shard, targets []holder.Target) (isChanged bool) {
+		for _, target := range targets {
+			if e := s.getOrAddEntry(target); e.backupNumbers == nil {
+				e.tree, e.backupNumbers, isChanged = keytree.New(), []uint64{b.Number}, true
+			}
+		}
+		return isChanged
+	}); err != nil {
+		return err
+	}
+	return r.appendAsOwner(func(s *state) (*batch, error) {
+		b := s.findBackup(id)
+		b.IsContinuous = true
+		return &batch{Backup: &b}, b.checkPhase(Created)
+	})
+}
+
+// ChangeKeyring has the secrets of the changes of one continuous backup. It is not safe for concurrent use.
+type ChangeKeyring struct {
+	repository *Repository
+	backup     Backup
+	trees      [keyTreeCount]keytree.Tree
+	// appliedCount is the number of the erasures of state that trees reflects.
+	state        *state
+	appliedCount int
+}
+
+// LoadChangeKeyring reads the secrets of b, and calls ApplyLedger.
+func (r *Repository) LoadChangeKeyring(b Backup) (*ChangeKeyring, error) {
+	k, keyring, targets := &ChangeKeyring{repository: r, backup: b}, r.NewKeyring(b), listTreeTargets(b.ID)
+	keys := make([]string, len(targets))
+	for i, target := range targets {
+		keys[i] = target.Holder.Key
+	}
+	keyring.PrefetchShards(slices.Values(keys))
+	for i, key := range keys {
+		number := GetShardNumber(key)
+		s, err := keyring.loadShard(number)
+		if err != nil {
+			return nil, err
+		}
+		entries := s.listEntries(key)
+		if len(entries) == 0 {
+			return nil, fmt.Errorf("%w: a key tree of its changes is not in the file %s/%04d.*", ErrSecretMissing, number.getDirectory(), number)
+		}
+		k.trees[i] = slices.Clone(entries[0].tree)
+	}
+	k.ApplyLedger()
+	return k, nil
+}
+
+// ApplyLedger drops from k the secrets of the erasures that the ledger had at its last Refresh, whether or not they are purged.
+func (k *ChangeKeyring) ApplyLedger() {
+	unapplied := readState(k.repository, func(s *state) []Erasure {
+		if k.state != s {
+			k.state, k.appliedCount = s, 0
+		}
+		return s.erasures[k.appliedCount:]
+	})
+	k.appliedCount += len(unapplied)
+	k.ApplyErasures(unapplied)
+}
+
+// ApplyErasures drops the secrets of erasures from k.
+func (k *ChangeKeyring) ApplyErasures(erasures []Erasure) {
+	ranges := map[holder.Target][]pathRange{}
+	for _, e := range erasures {
+		appendPathRanges(ranges, k.backup, e)
+	}
+	for i := 0; i < len(k.trees) && len(ranges) > 0; i++ {
+		k.trees[i], _ = destroyRanges(k.trees[i], ranges[newTreeTarget(k.backup.ID, i)])
+	}
+}
+
+// DeriveSecret returns false if an erasure has destroyed the secret of subject at position.
+func (k *ChangeKeyring) DeriveSecret(subject holder.Subject, position txn.Position) (_ Secret, exists bool) {
+	treeIndex, path := locateChangeSecret(subject, position)
+	return deriveChangeSecret(k.trees[treeIndex], path)
+}

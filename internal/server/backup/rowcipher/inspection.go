@@ -1,0 +1,29 @@
+package rowcipher
+
+import (
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/server/backup/repository"
+)
+
+// InspectSecrets returns, for each secret that DeriveCipher needs for r, the candidates that inspector finds. isDestroyed means
+// that a file records the destruction of one.
+func InspectSecrets(inspector *repository.Inspector, backupID string, r archive.Row) (candidates [][]repository.Secret, isDestroyed bool, err error) {
+	addSecrets := func(secrets []repository.Secret, isSecretDestroyed bool, readErr error) {
+		candidates, isDestroyed, err = append(candidates, secrets), isDestroyed || isSecretDestroyed, readErr
+	}
+	if r.Position != (txn.Position{}) {
+		var binding ChangeBinding
+		binding, err = DecodeChangeBinding(r.Encrypted.Binding)
+		for i := 0; i < len(binding.Subjects) && err == nil; i++ {
+			addSecrets(inspector.ListChangeSecrets(backupID, binding.Subjects[i], r.Position))
+		}
+		return candidates, isDestroyed, err
+	}
+	binding, err := DecodeBinding(r.Encrypted.Binding)
+	targets := binding.ListSecretTargets(backupID)
+	for i := 0; i < len(targets) && err == nil; i++ {
+		addSecrets(inspector.ListSecrets(targets[i]))
+	}
+	return candidates, isDestroyed, err
+}

@@ -1,0 +1,192 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+// startContinuousCluster has a purge deadline under which the change log keeps its values for a minute.
+func startContinuousCluster(t *testing.T, settings devcluster.Settings) backupCluster {
+	settings.PurgeDeadline = 150 * time.Second
+	cluster := devtest.Start(t, devtest.Options{Settings: settings})
+	return backupCluster{purgeCluster{Cluster: cluster, t: t, writer: connect(t, cluster, "eu-a")}}
+}
+
+// readCommitTime returns the time of the position of the last commit of c, which must be homed.
+func (c client) readCommitTime() string {
+	position, isValid := txn.ParseToken(c.query("SHOW domicile.session_token"))
+	require.True(c.t, isValid && position.Time > 0)
+	return backup.FormatTime(position.Time)
+}
+
+var restorableRangePattern = regexp.MustCompile(`restorable from \S+ to ([^\s,]+)`)
+
+func (c backupCluster) waitUntilRestorable(expected string) {
+	c.t.Helper()
+	waitUntil(c.t, "the backup has the time "+expected, func() bool {
+		output, _ := c.tryCommand("backup", "list") // a region may be electing a leader
+		match := restorableRangePattern.FindStringSubmatch(output)
+		return match != nil && !parseTime(c.t, match[1]).Before(parseTime(c.t, expected))
+	})
+}
+
+func parseTime(t *testing.T, text string) time.Time {
+	parsed, err := time.Parse(time.RFC3339, text)
+	require.NoError(t, err)
+	return parsed
+}
+
+const transferSchema = `
+	CREATE TABLE wallets (home region, id bigint, balance bigint, memo personal.text, PRIMARY KEY (home, id));
+	CREATE TABLE transfers (home region, id bigint, PRIMARY KEY (home, id));
+	CREATE TABLE global.rates (name text PRIMARY KEY, percent int);
+	CREATE TABLE tickets (id serial PRIMARY KEY);
+	CREATE PROCEDURE move_unit(p_id bigint, p_memo personal.text) LANGUAGE plpgsql AS $$
+	BEGIN
+		INSERT INTO transfers VALUES ('eu', p_id), ('us', p_id);
+		UPDATE wallets SET balance = balance - 1, memo = p_memo WHERE home = 'eu' AND id = 1;
+		UPDATE wallets SET balance = balance + 1 WHERE home = 'us' AND id = 1;
+	END $$`
+
+// Transfer n moves one unit from eu to us and sets the memo, so a consistent state is a function of one number.
+func TestContinuousBackupRestoresOneTimeAfterTheLossOfZones(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu", "us"}, BackupDirectory: t.TempDir()}
+	c := startContinuousCluster(t, settings)
+	c.writer.query(transferSchema)
+	c.writer.query("INSERT INTO wallets VALUES ('eu', 1, 0, 'canary-0'), ('us', 1, 0, NULL)")
+	c.runCommand("backup", "--name", "main", "--continuous")
+	var transferCount int
+	transfer := func() {
+		transferCount++
+		waitUntil(t, "the transfer has committed", func() bool {
+			_, err := c.writer.tryQuery(fmt.Sprintf("CALL move_unit(%d, 'canary-%[1]d')", transferCount))
+			return err == nil || getCode(err) == "23505"
+		})
+	}
+
+	// Whichever node writes the increments, it is lost once.
+	for i, zone := range euZones {
+		c.writer = connect(t, c.Cluster, euZones[(i+1)%len(euZones)])
+		transfer()
+		applyFault(t, c.Kill, zone)
+		transfer()
+		c.waitUntilRestorable(c.writer.readCommitTime())
+		applyFault(t, c.Start, zone)
+		waitUntilHealthy(t, c.GetNode(zone))
+	}
+	c.writer.query("INSERT INTO global.rates VALUES ('tax', 19)")
+	c.writer.query("CREATE INDEX ON transfers (home, id DESC)")
+	c.writer.query("INSERT INTO tickets DEFAULT VALUES")
+	transfer()
+	expectedCount, expectedTime := transferCount, c.writer.readCommitTime()
+	transfer()
+	c.writer.query("INSERT INTO tickets SELECT FROM generate_series(1, 2000)")
+	lastTicket := c.writer.query("SELECT max(id) FROM tickets")
+	c.writer.query("DROP TABLE global.rates")
+	c.writer.query("DELETE FROM transfers")
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath("eu"), "canary-3"))
+	require.Empty(t, scanForCanaries(t, c.getBackupPath("us"), "canary-"))
+	c.destroy()
+
+	c = startContinuousCluster(t, settings)
+	c.requireRefusal("it is restorable from", "restore", "main", "--until", "2020-01-01T00:00:00Z")
+	c.requireRefusal("it is restorable from", "restore", "main", "--until", time.Now().Format(time.RFC3339Nano))
+	require.NotContains(t, c.runCommand("restore", "main", "--until", expectedTime), "warning")
+	c.writer.requireRows(fmt.Sprintf("%d|%[1]d", expectedCount), "SELECT count(*), max(id) FROM transfers WHERE home = 'us'")
+	c.writer.requireRows(fmt.Sprintf("%d|%[1]d", expectedCount), "SELECT count(*), max(id) FROM transfers WHERE home = 'eu'")
+	c.writer.requireRows(fmt.Sprintf("-%d;%[1]d", expectedCount), "SELECT balance FROM wallets ORDER BY balance")
+	c.writer.requireRows(fmt.Sprint("canary-", expectedCount), "SELECT memo FROM wallets WHERE home = 'eu'")
+	c.writer.requireRows("19|1", "SELECT percent, (SELECT count(*) FROM tickets) FROM global.rates")
+	c.writer.requireRows("t", "INSERT INTO tickets DEFAULT VALUES RETURNING id > "+lastTicket)
+}
+
+const ownerSchema = `
+	CREATE TABLE people (home region, id bigint, name personal.text, phone personal.text, score bigint, PRIMARY KEY (home, id), UNIQUE (home, phone));
+	CREATE TABLE notes (home region, person_id bigint, id bigint, body personal.text,
+		PRIMARY KEY (home, person_id, id), FOREIGN KEY (home, person_id) REFERENCES people);
+	CREATE TABLE cards (home region, id bigint, person_id bigint, PRIMARY KEY (home, id),
+		CONSTRAINT cards_data_subject FOREIGN KEY (home, person_id) REFERENCES people);
+	CREATE TABLE payments (home region, card_id bigint, id bigint, shop personal.text,
+		PRIMARY KEY (home, card_id, id), FOREIGN KEY (home, card_id) REFERENCES cards);
+	CREATE TABLE devices (home region, id bigint, person_id bigint, label personal.text, PRIMARY KEY (home, id))`
+
+func TestContinuousBackupLosesOnlyErasedValues(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
+	c := startContinuousCluster(t, settings)
+	c.writer.query(ownerSchema)
+	c.writer.query("INSERT INTO people VALUES ('eu', 0, '" + liveCanary + "', NULL, 0), ('eu', 4, 'former-4', NULL, 0), ('eu', 5, 'former-5', NULL, 0)")
+	erased := c.insertPerson(1)
+	c.runCommand("backup", "--name", "main", "--continuous")
+
+	// Commits continue while the directory is away, and their changes follow once it is back.
+	require.NoError(t, os.Rename(c.getBackupPath("eu"), c.getBackupPath("unmounted")))
+	erased = append(erased, c.insertPerson(2)...)
+	c.insertPerson(3)
+	c.writer.query("UPDATE people SET name = 'erased-update' WHERE home = 'eu' AND id = 1")
+	c.writer.query("INSERT INTO cards VALUES ('eu', 1, 2), ('eu', 2, 3); INSERT INTO payments VALUES ('eu', 1, 1, 'erased-shop'), ('eu', 2, 1, 'kept-shop')")
+	c.writer.query("INSERT INTO notes VALUES ('eu', 4, 1, 'kept-former'), ('eu', 5, 1, 'erased-former')")
+	c.writer.query("BEGIN; CREATE TABLE staged (home region, id bigint, name personal.text, PRIMARY KEY (home, id), UNIQUE (home, name));" +
+		"INSERT INTO staged VALUES ('eu', 1, 'erased-staged'), ('eu', 2, 'kept-staged'); COMMIT")
+	c.writer.query("UPDATE people SET score = 7 WHERE home = 'eu'")
+	expectedTime := c.writer.readCommitTime()
+	c.writer.query("DELETE FROM payments; DELETE FROM cards; DELETE FROM notes WHERE person_id > 3; DELETE FROM people WHERE id > 3")
+	c.writer.query("INSERT INTO people VALUES ('eu', 4, 'erased-current', NULL, 0), ('eu', 5, 'kept-current', NULL, 0), ('eu', 6, 'erased-deleted', NULL, 0)")
+	c.writer.query("DELETE FROM people WHERE id = 6")
+	waitUntil(t, "the metric shows the lag", func() bool { return readMetric(t, c.GetNode("eu-b"), "domicile_backup_archive_lag_seconds") > 5 })
+	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu")))
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	erased = append(erased, "erased-update", "erased-shop", "erased-former", "erased-staged", "erased-current", "erased-deleted")
+	for _, canary := range erased {
+		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
+	}
+
+	c.writer.query("UPDATE people SET phone = 'erased-unarchived' WHERE home = 'eu' AND id = 1")
+	c.writer.query("CALL domicile.erase('people', 'eu', 1); UPDATE people SET name = 'kept-later' WHERE home = 'eu' AND id = 1")
+	c.erase(2)
+	c.erase(6)
+	c.writer.query("CALL domicile.erase('staged', 'eu', 1)")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 4, 'current')")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 5, 'former')")
+	c.writer.query("INSERT INTO devices VALUES ('eu', 1, 3, 'unbound')")
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	waitUntil(t, "the backup is purged", func() bool { return len(scanForCanaries(t, c.getBackupPath(), append(erased, "erased-")...)) == 0 })
+	for _, canary := range []string{"kept-shop", "kept-former", "kept-staged", "kept-current", "kept-later"} {
+		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
+	}
+
+	drill := startContinuousCluster(t, settings)
+	require.NotContains(t, drill.runCommand("restore", "main", "--until", expectedTime), "warning")
+	drill.writer.requireRows(liveCanary+"|NULL|7;NULL|NULL|7;NULL|NULL|7;canary-3-name|canary-3-phone|7;former-4|NULL|7;NULL|NULL|7",
+		"SELECT name, phone, score FROM people WHERE home = 'eu' ORDER BY id")
+	drill.writer.requireRows("NULL;NULL;canary-3-note;kept-former;NULL", "SELECT body FROM notes WHERE home = 'eu' ORDER BY person_id")
+	drill.writer.requireRows("NULL;kept-shop", "SELECT shop FROM payments WHERE home = 'eu' ORDER BY card_id")
+	drill.writer.requireRows("NULL;kept-staged", "SELECT name FROM staged WHERE home = 'eu' ORDER BY id")
+	drill.writer.requireCode("23505", "INSERT INTO people VALUES ('eu', 9, NULL, 'canary-3-phone', 0)")
+	drill.writer.requireCode("23505", "INSERT INTO staged VALUES ('eu', 9, 'kept-staged')")
+
+	// The archived value of the device is not bound to this owner, so the erasure waits for the deletion of the backup.
+	c.writer.query("ALTER TABLE devices ADD CONSTRAINT devices_data_subject FOREIGN KEY (home, person_id) REFERENCES people")
+	c.writer.query("UPDATE people SET score = 8 WHERE home = 'eu'")
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	c.writer.query("SET statement_timeout = '5s'")
+	c.writer.requireCode("40003", "CALL domicile.erase('people', 'eu', 3)")
+	c.runCommand("backup", "delete", "main")
+	waitUntil(t, "the erasure is acknowledged", func() bool {
+		return c.writer.query("SELECT acknowledged_at IS NOT NULL FROM domicile.erasures WHERE home = 'eu' AND subject_id = '3'") == "t"
+	})
+	require.NoDirExists(t, c.getBackupPath("eu", "main"))
+	waitUntil(t, "the metric is reset", func() bool { return readMetric(t, c.GetNode("eu-b"), "domicile_backup_archive_lag_seconds") == 0 })
+}
