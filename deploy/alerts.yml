@@ -37,3 +37,6 @@ groups:
         expr: domicile_home_transfer_blocked > 0
       - alert: DomicileDataIsDamaged
         expr: domicile_forked_mirrors > 0 or domicile_diverged_homes > 0 or domicile_missing_personal_values_total > 0
+      - alert: DomicileReplicationSlotLags
+        expr: domicile_replication_lag_seconds > 300 or domicile_lost_replication_slots > 0
+        for: 5m

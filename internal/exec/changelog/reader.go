@@ -49,6 +49,16 @@ type Reader struct {
 // OpenReader returns a Reader of the changes that request selects.
 func (c *Client) OpenReader(request Request) *Reader { return &Reader{client: c, request: request} }
 
+// IsNotRetained reports whether a Reader of request would fail with ErrNotRetained. It asks other nodes only if this one lacks
+// the changes of its own buckets.
+func (c *Client) IsNotRetained(ctx context.Context, request Request) bool {
+	request.isProbe = true
+	if own := c.store.Read(request); !own.IsFinal || !own.Buckets.IsEmpty() {
+		return false
+	}
+	return errors.Is(c.OpenReader(request).planSources(ctx), ErrNotRetained)
+}
+
 // Next waits until the stream has advanced, and returns the Page that follows the last one, which may have no Changes. It
 // replaces nodes that fail, lag or lose their buckets. After an error it may be called again.
 func (r *Reader) Next(ctx context.Context) (Page, error) {

@@ -1,13 +1,12 @@
 package changefeed
 
 import (
-	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
-	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // The values of Command.Name.
@@ -31,6 +30,8 @@ type Command struct {
 	// Name is "" for a statement of SQL.
 	Name string
 	Options
+	// IsTemporary is for CreateSlot, and Waits for DropSlot.
+	IsTemporary, Waits bool
 }
 
 // splitTokens returns the words, identifiers and strings of text, without punctuation. Unquoted ones are in lower case.
@@ -57,11 +58,9 @@ func ParseCommand(text string) (command Command, err error) {
 	switch tokens := splitTokens(text)[1:]; {
 	case command.Name == IdentifySystem && len(tokens) == 0:
 	case command.Name == DropSlot && (len(tokens) == 1 || len(tokens) == 2 && tokens[1] == "wait"):
-		command.SlotName = tokens[0]
-	case command.Name == CreateSlot && len(tokens) > 1 && (tokens[1] == "temporary" || tokens[1] == "physical"):
-		err = sqlerr.NewUnsupported("a %s replication slot", tokens[1])
-	case command.Name == CreateSlot && len(tokens) > 2 && tokens[1] == "logical":
-		command.SlotName, err = tokens[0], checkSlotOptions(tokens[2], tokens[3:])
+		command.SlotName, command.Waits = tokens[0], len(tokens) == 2
+	case command.Name == CreateSlot && len(tokens) > 1:
+		command.SlotName, err = tokens[0], command.parseCreation(tokens[1:])
 	case command.Name == StartReplication && len(tokens) > 3 && tokens[0] == "slot" && tokens[2] == "logical":
 		command.SlotName = tokens[1]
 		err = command.parseStart(tokens[3], tokens[4:])
@@ -73,11 +72,27 @@ func ParseCommand(text string) (command Command, err error) {
 	return command, err
 }
 
-func checkSlotOptions(plugin string, tokens []string) error {
-	if plugin != PluginName {
-		return sqlerr.NewUnsupported(`the output plugin "%s"`, plugin).WithHint("Use pgoutput.")
+// CheckPlugin returns 0A000 unless name is PluginName.
+func CheckPlugin(name string) error {
+	if name != PluginName {
+		return sqlerr.NewUnsupported(`the output plugin "%s"`, name).WithHint("Use pgoutput.")
 	}
-	for _, token := range tokens {
+	return nil
+}
+
+// parseCreation parses the tokens that follow the slot's name.
+func (c *Command) parseCreation(tokens []string) error {
+	if c.IsTemporary = tokens[0] == "temporary"; c.IsTemporary {
+		tokens = tokens[1:]
+	}
+	if len(tokens) > 0 && tokens[0] == "physical" {
+		return sqlerr.NewUnsupported("a physical replication slot")
+	} else if len(tokens) < 2 || tokens[0] != "logical" {
+		return sqlerr.New(sqlerr.SyntaxError, "syntax error in %s", CreateSlot)
+	} else if err := CheckPlugin(tokens[1]); err != nil {
+		return err
+	}
+	for _, token := range tokens[2:] {
 		if !slices.Contains([]string{"export_snapshot", "noexport_snapshot", "snapshot", "export", "nothing"}, token) {
 			return sqlerr.NewUnsupported(`the option "%s" of %s`, token, CreateSlot)
 		}
@@ -85,12 +100,10 @@ func checkSlotOptions(plugin string, tokens []string) error {
 	return nil
 }
 
-func (o *Options) parseStart(lsnText string, tokens []string) error {
-	var high, low uint32
-	if _, err := fmt.Sscanf(lsnText+";", "%x/%x;", &high, &low); err != nil || len(tokens)%2 != 0 {
+func (o *Options) parseStart(lsnText string, tokens []string) (err error) {
+	if o.StartLSN, err = value.ParseLSN(lsnText); err != nil || len(tokens)%2 != 0 {
 		return sqlerr.New(sqlerr.SyntaxError, "%s needs an LSN, and a value for each option", StartReplication)
 	}
-	o.StartLSN = catalog.LSN(high)<<32 | catalog.LSN(low)
 	for option := range slices.Chunk(tokens, 2) {
 		name, text := option[0], option[1]
 		isTrue, isFalse := slices.Contains([]string{"true", "on", "1"}, text), slices.Contains([]string{"false", "off", "0"}, text)

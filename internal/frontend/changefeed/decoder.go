@@ -9,40 +9,52 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/frontend/cataloghistory"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// A position has 160 bits, and an LSN 64. So a slot numbers its messages from its restart point, and skips ahead to the LSN of
-// each transaction's time. Every gateway assigns the same numbers, and omits the transactions below the confirmed one.
+// A position has 160 bits, and an LSN 64. So a slot numbers the changes of all tables, published or not, from its restart point, and
+// skips ahead to the LSN of each transaction's time. Every gateway assigns the same numbers, and omits the transactions below the
+// confirmed one.
 const (
-	lsnsPerMicrosecond = 1 << 10
 	// A Begin has the LSN of its Commit. A transaction that exceeds either bound is not buffered, and takes reservedLSNCount numbers.
 	maxBufferedCount, maxBufferedBytes = 1 << 14, 16 << 20
-	reservedLSNCount                   = 1 << 24
+	reservedLSNCount                   = 1 << 22
+	// fragmentBytes is the size at which a Fragment ends.
+	fragmentBytes = 64 << 10
 )
 
-// ConvertToLSN returns the lowest LSN of a transaction at time.
-func ConvertToLSN(time txn.Time) catalog.LSN { return catalog.LSN(time) * lsnsPerMicrosecond }
-
-// decoder turns the pages of a home into the transactions of its publications.
+// decoder turns the pages of a home into the transactions of its publications. It belongs to the goroutine that produces the output.
 type decoder struct {
 	encoder
-	home    txn.Home
+	stream  *Stream
 	history *cataloghistory.History
 	// publications is those of the stream's start. Each also applies to the catalogs that lack its name.
 	publications []*catalog.Object
 	definitions  *catalog.Catalog
 	relations    map[txn.RelationID]*relation
 	// startLSN is the lowest commit LSN to send.
-	startLSN catalog.LSN
-	// nextLSN is the lowest number that no finished transaction has, and restart follows such a transaction.
-	nextLSN catalog.LSN
-	restart catalog.RestartPoint
+	startLSN value.LSN
+	// point follows the last finished transaction, and publishedLSN the last that had a published change.
+	point        catalog.RestartPoint
+	publishedLSN value.LSN
+	// steps is the stored ones above point. copiedRows, unless it is nil, is the rows of the only one.
+	steps      []catalog.SlotStep
+	copiedRows []changelog.Change
+	// idlePosition is that of the last step without rows that has advanced the LSN.
+	idlePosition txn.Position
 
-	// These describe the open transaction. commitLSN is 0 until it has begun.
-	position             txn.Position
-	buffered             []*changelog.Change
-	bufferedBytes        int
-	changeLSN, commitLSN catalog.LSN
+	transaction openTransaction
+	// position is that of transaction, if it has changes, and otherwise that of point.
+	position txn.Position
+	buffered []*changelog.Change
+}
+
+type openTransaction struct {
+	// changeCount and changeBytes cover the changes of all tables since the last flushChanges.
+	changeCount, changeBytes int
+	// commitLSN is 0 until the transaction has its numbers.
+	changeLSN, commitLSN value.LSN
+	isPublished          bool
 }
 
 func (d *decoder) decodePage(ctx context.Context, page *changelog.Page) error {
@@ -54,25 +66,42 @@ func (d *decoder) decodePage(ctx context.Context, page *changelog.Page) error {
 			}
 		}
 		r := d.relations[change.Key.GetRelation()]
-		if operation, _ := classifyChange(change); r == nil || !slices.Contains(r.operations, operation) {
+		if r == nil {
 			continue
 		}
-		d.buffered, d.bufferedBytes = append(d.buffered, change), d.bufferedBytes+len(change.Row)+len(change.Previous)
-		if len(d.buffered) > maxBufferedCount || d.bufferedBytes > maxBufferedBytes {
-			d.flushChanges(reservedLSNCount)
+		if operation, _ := classifyChange(change); slices.Contains(r.operations, operation) && d.point.HasCopied(change.Key) {
+			d.buffered = append(d.buffered, change)
+		}
+		t := &d.transaction
+		t.changeCount, t.changeBytes = t.changeCount+1, t.changeBytes+len(change.Row)+len(change.Previous)
+		if t.changeCount > maxBufferedCount || t.changeBytes > maxBufferedBytes {
+			d.flushChanges(ctx, reservedLSNCount)
 		}
 	}
 	if page.Through.Key != nil {
 		return nil
 	}
 	err := d.advancePosition(ctx, page.Through.Position)
-	d.finishTransaction()
+	d.finishTransaction(ctx)
 	return err
 }
 
-// advancePosition ends the open transaction, and applies the schema changes up to position.
+// advancePosition ends the open transaction, and applies the steps and schema changes up to position. No change has the position
+// of a step.
 func (d *decoder) advancePosition(ctx context.Context, position txn.Position) error {
-	d.finishTransaction()
+	d.finishTransaction(ctx)
+	for ; len(d.steps) > 0 && !position.Less(d.steps[0].Position); d.steps = d.steps[1:] {
+		if err := d.advanceEra(ctx, d.steps[0].Position); err != nil {
+			return err
+		}
+		if err := d.applyStep(ctx, d.steps[0]); err != nil {
+			return err
+		}
+	}
+	return d.advanceEra(ctx, position)
+}
+
+func (d *decoder) advanceEra(ctx context.Context, position txn.Position) error {
 	for position.Era != d.position.Era {
 		hasAdvanced, err := d.history.TryAdvance(ctx, position.Era)
 		if hasAdvanced {
@@ -88,42 +117,64 @@ func (d *decoder) advancePosition(ctx context.Context, position txn.Position) er
 	return nil
 }
 
-// beginTransaction reports whether the client needs the transaction.
-func (d *decoder) beginTransaction(time txn.Time, lsnCount int) (isSent bool) {
-	if d.commitLSN == 0 {
-		d.commitTime, d.changeLSN = time, max(d.nextLSN+1, ConvertToLSN(time))
-		if d.commitLSN = d.changeLSN + catalog.LSN(lsnCount) + 1; d.commitLSN >= d.startLSN {
-			d.appendBegin(d.changeLSN, d.commitLSN)
-		}
+// assignLSNs numbers the open transaction, unless it has its numbers.
+func (d *decoder) assignLSNs(time txn.Time, lsnCount int) {
+	if t := &d.transaction; t.commitLSN == 0 {
+		d.commitTime, t.changeLSN = time, max(d.point.LSN+1, value.ConvertToLSN(time))
+		t.commitLSN = t.changeLSN + value.LSN(lsnCount) + 1
 	}
-	return d.commitLSN >= d.startLSN
 }
 
-func (d *decoder) flushChanges(lsnCount int) {
-	if len(d.buffered) > 0 && d.beginTransaction(d.position.Time, lsnCount) {
+// publishTransaction follows assignLSNs. It reports whether the client needs the transaction, and then appends its Begin once.
+func (d *decoder) publishTransaction() (isSent bool) {
+	t := &d.transaction
+	if isSent = t.commitLSN >= d.startLSN; isSent && !t.isPublished {
+		d.appendBegin(t.changeLSN, t.commitLSN)
+	}
+	t.isPublished = true
+	return isSent
+}
+
+func (d *decoder) sendChange(ctx context.Context, r *relation, change *changelog.Change) {
+	t := &d.transaction
+	t.changeLSN = min(t.changeLSN+1, t.commitLSN-1)
+	d.describeRelation(d.definitions, r)
+	if d.appendChange(t.changeLSN, r, change); len(d.buffer) >= fragmentBytes {
+		d.sendFragment(ctx)
+	}
+}
+
+func (d *decoder) flushChanges(ctx context.Context, lsnCount int) {
+	if d.transaction.changeCount > 0 {
+		d.assignLSNs(d.position.Time, lsnCount)
+	}
+	if len(d.buffered) > 0 && d.publishTransaction() {
 		for _, change := range d.buffered {
-			r := d.relations[change.Key.GetRelation()]
-			d.changeLSN = min(d.changeLSN+1, d.commitLSN-1)
-			d.describeRelation(d.definitions, r)
-			d.appendChange(d.changeLSN, r, change)
+			d.sendChange(ctx, d.relations[change.Key.GetRelation()], change)
 		}
 	}
 	clear(d.buffered)
-	d.buffered, d.bufferedBytes = d.buffered[:0], 0
+	d.buffered, d.transaction.changeCount, d.transaction.changeBytes = d.buffered[:0], 0, 0
 }
 
-func (d *decoder) commitTransaction() {
-	if d.commitLSN >= d.startLSN {
-		d.appendCommit(d.commitLSN)
+func (d *decoder) finishTransaction(ctx context.Context) {
+	d.flushChanges(ctx, d.transaction.changeCount)
+	if t := d.transaction; t.commitLSN != 0 {
+		if d.point.LSN, d.transaction = t.commitLSN+1, (openTransaction{}); t.isPublished {
+			d.publishedLSN = d.point.LSN
+		}
+		if t.isPublished && t.commitLSN >= d.startLSN {
+			d.appendCommit(t.commitLSN)
+		}
 	}
-	d.nextLSN, d.commitLSN = d.commitLSN+1, 0
+	d.point.Position = d.position
 }
 
-func (d *decoder) finishTransaction() {
-	if d.flushChanges(len(d.buffered)); d.commitLSN != 0 {
-		d.commitTransaction()
-	}
-	d.restart = catalog.RestartPoint{Position: d.position, LSN: d.nextLSN}
+// sendFragment passes the buffer to the connection, and makes point a candidate for the slot's restart point. It fails only if ctx ends,
+// which the next read then reports.
+func (d *decoder) sendFragment(ctx context.Context) {
+	d.buffer = d.stream.sendFragment(ctx, Fragment{Messages: d.buffer, NextLSN: d.point.LSN})
+	d.stream.progress.addRestartPoint(d.point, d.publishedLSN)
 }
 
 // loadRelations follows each move of the history. A table that has a new ID has lost all its rows, which is a Truncate.
@@ -146,22 +197,35 @@ func (d *decoder) loadRelations(ctx context.Context) error {
 				r.operations = append(r.operations, publication.Operations...)
 			}
 		}
-		if t.MayHaveRowsIn(d.home) {
+		if t.MayHaveRowsIn(d.stream.service.Home) {
 			d.relations[t.ID] = r
 		}
-		if id := previousIDs[t.GetIdentity()]; id != t.ID && previous[id] != nil && slices.Contains(r.operations, catalog.TruncateOperation) {
+		if id := previousIDs[t.GetIdentity()]; id != t.ID && previous[id] != nil {
 			truncated = append(truncated, r)
 		}
 	}
 	if truncated == nil {
 		return nil
 	}
-	if d.beginTransaction(d.history.GetStart().Time, 1) {
-		for _, r := range truncated {
-			d.describeRelation(next, r)
-		}
-		d.appendTruncate(d.changeLSN+1, truncated)
+	return d.sendTruncation(ctx, d.history.GetStart(), truncated)
+}
+
+func (d *decoder) sendTruncation(ctx context.Context, eraStart txn.Seal, truncated []*relation) error {
+	d.position = txn.Position{Era: eraStart.Era}
+	d.assignLSNs(eraStart.Time, 1)
+	truncated = slices.DeleteFunc(truncated, func(r *relation) bool { return !slices.Contains(r.operations, catalog.TruncateOperation) })
+	if len(truncated) == 0 {
+		d.finishTransaction(ctx)
+		return nil
 	}
-	d.commitTransaction()
-	return nil
+	if d.publishTransaction() {
+		for _, r := range truncated {
+			d.describeRelation(d.definitions, r)
+		}
+		d.appendTruncate(d.transaction.changeLSN+1, truncated)
+	}
+	d.finishTransaction(ctx)
+	d.point.TruncationEra = eraStart.Era
+	d.sendFragment(ctx)
+	return d.stream.awaitOtherSlices(ctx, eraStart.Era)
 }

@@ -39,7 +39,7 @@ type encoder struct {
 func (e *encoder) putByte(v byte)     { e.buffer = append(e.buffer, v) }
 func (e *encoder) putUint16(v int)    { e.buffer = binary.BigEndian.AppendUint16(e.buffer, uint16(v)) }
 func (e *encoder) putUint32(v uint32) { e.buffer = binary.BigEndian.AppendUint32(e.buffer, v) }
-func (e *encoder) putLSN(v catalog.LSN) {
+func (e *encoder) putLSN(v value.LSN) {
 	e.buffer = binary.BigEndian.AppendUint64(e.buffer, uint64(v))
 }
 func (e *encoder) putString(v string) { e.buffer = append(append(e.buffer, v...), 0) }
@@ -61,7 +61,7 @@ func (e *encoder) beginCopyData(messageType byte) {
 	e.buffer = append(e.buffer, 'd', 0, 0, 0, 0, messageType)
 }
 
-func (e *encoder) beginMessage(lsn catalog.LSN, messageType byte) {
+func (e *encoder) beginMessage(lsn value.LSN, messageType byte) {
 	e.beginCopyData('w')
 	e.putLSN(lsn)
 	e.putLSN(lsn)
@@ -74,7 +74,7 @@ func (e *encoder) endMessage() {
 }
 
 // appendKeepalive asks for a status update, and says that all transactions that commit below lsn have been sent.
-func (e *encoder) appendKeepalive(lsn catalog.LSN, now txn.Time) {
+func (e *encoder) appendKeepalive(lsn value.LSN, now txn.Time) {
 	e.beginCopyData('k')
 	e.putLSN(lsn)
 	e.putTime(now)
@@ -82,7 +82,7 @@ func (e *encoder) appendKeepalive(lsn catalog.LSN, now txn.Time) {
 	e.endMessage()
 }
 
-func (e *encoder) appendBegin(beginLSN, commitLSN catalog.LSN) {
+func (e *encoder) appendBegin(beginLSN, commitLSN value.LSN) {
 	// PostgreSQL reserves the transaction IDs below firstID.
 	const firstID, idCount = 3, 1<<32 - 3
 	e.beginMessage(beginLSN, 'B')
@@ -92,7 +92,7 @@ func (e *encoder) appendBegin(beginLSN, commitLSN catalog.LSN) {
 	e.endMessage()
 }
 
-func (e *encoder) appendCommit(commitLSN catalog.LSN) {
+func (e *encoder) appendCommit(commitLSN value.LSN) {
 	e.beginMessage(commitLSN+1, 'C')
 	e.putByte(0)
 	e.putLSN(commitLSN)
@@ -149,7 +149,7 @@ func classifyChange(change *changelog.Change) (operation string, messageType byt
 	return catalog.UpdateOperation, 'U'
 }
 
-func (e *encoder) appendChange(lsn catalog.LSN, r *relation, change *changelog.Change) {
+func (e *encoder) appendChange(lsn value.LSN, r *relation, change *changelog.Change) {
 	_, messageType := classifyChange(change)
 	e.beginMessage(lsn, messageType)
 	e.putUint32(r.GetClassOID())
@@ -196,7 +196,7 @@ func (e *encoder) putTuple(r *relation, key txn.Key, stored row.Row, isIdentityO
 	}
 }
 
-func (e *encoder) appendTruncate(lsn catalog.LSN, relations []*relation) {
+func (e *encoder) appendTruncate(lsn value.LSN, relations []*relation) {
 	e.beginMessage(lsn, 'T')
 	e.putUint32(uint32(len(relations)))
 	e.putByte(0)

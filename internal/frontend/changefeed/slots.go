@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"regexp"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,16 +20,18 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 const (
-	// RefreshInterval is how often RefreshRetention must be called.
-	RefreshInterval = 2 * time.Second
 	maxSlotCount    = 256
 	eraPollInterval = 50 * time.Millisecond
 	creationTimeout = 30 * time.Second
 
 	invalidName sqlerr.Code = "42602"
+
+	notRetainedDetail = "No node retains the changes that follow its restart point."
+	recoveredDetail   = "A recovery of its region may have given up transactions that it has sent."
 )
 
 var slotNamePattern = regexp.MustCompile(`^[a-z0-9_]{1,63}$`)
@@ -40,8 +43,13 @@ type Service struct {
 	Home    txn.Home
 	// RegionNames is indexed by home.
 	RegionNames []string
+	// GetGeneration returns the membership.Generation of the home's region.
+	GetGeneration func() int64
 
-	consumed atomic.Pointer[txn.Seal]
+	summary   atomic.Pointer[slotSummary]
+	sentBytes atomic.Int64
+	// sessions has the keys from RegisterSession.
+	sessions sync.Map
 }
 
 // CountSlots returns the number of slots that home has in global.
@@ -56,9 +64,12 @@ func CountSlots(global *globallog.Snapshot, home txn.Home) (count int) {
 
 // slotListing is the slots at seal. states lacks those whose creation has not finished.
 type slotListing struct {
-	seal   txn.Seal
-	global *globallog.Snapshot
-	states map[string]catalog.SlotState
+	seal    txn.Seal
+	global  *globallog.Snapshot
+	catalog *catalog.Catalog
+	// generation is that of the region at seal or later.
+	generation int64
+	states     map[string]catalog.SlotState
 	// storedRows also has the states that an interrupted drop has left.
 	storedRows map[string]row.Row
 }
@@ -68,8 +79,8 @@ func (s *Service) listSlots(ctx context.Context) (slotListing, error) {
 	if err != nil {
 		return slotListing{}, err
 	}
-	listing := slotListing{seal: index[s.Home], states: map[string]catalog.SlotState{}, storedRows: map[string]row.Row{}}
-	if listing.global, _, err = s.Gateway.LoadEra(listing.seal.Era); err != nil {
+	listing := slotListing{seal: index[s.Home], generation: s.GetGeneration(), states: map[string]catalog.SlotState{}, storedRows: map[string]row.Row{}}
+	if listing.global, listing.catalog, err = s.Gateway.LoadEra(listing.seal.Era); err != nil {
 		return listing, err
 	}
 	var decodeErr error
@@ -89,6 +100,29 @@ func (s *Service) listSlots(ctx context.Context) (slotListing, error) {
 		err = decodeErr
 	}
 	return listing, err
+}
+
+// findUsableSlot fails unless the slot exists and can be streamed.
+func (l *slotListing) findUsableSlot(name string) (catalog.SlotState, error) {
+	switch state, exists := l.states[name]; {
+	case !exists:
+		return state, newMissingError(name)
+	case state.Generation != l.generation:
+		return state, newLostError(name, recoveredDetail)
+	case state.IsLost:
+		return state, newLostError(name, notRetainedDetail)
+	default:
+		return state, nil
+	}
+}
+
+func (s *Service) isActive(state *catalog.SlotState) bool {
+	return state.LeaseExpiry > s.Gateway.ReadClock()
+}
+
+// storeState fails with 55006 if the slot has changed since listing.
+func (s *Service) storeState(listing *slotListing, state *catalog.SlotState) error {
+	return s.swapRow(s.buildStateKey(state.Name), listing.storedRows[state.Name], state.Encode(), newActiveError(state.Name))
 }
 
 func (s *Service) buildRegistrationKey(name string) txn.Key {
@@ -116,49 +150,53 @@ func newMissingError(name string) error {
 	return sqlerr.New(sqlerr.UndefinedObject, `replication slot "%s" does not exist`, name).WithHint("A slot exists only in the region that created it.")
 }
 
+func newLostError(name, detail string) error {
+	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `can no longer get changes from replication slot "%s"`, name).
+		WithDetail("%s", detail).WithHint("Drop the slot, create it again, and repeat the initial copy.")
+}
+
 // CreateSlot returns the point above which the new slot has every change. The snapshot at its position stays readable for
-// shard.MaxSnapshotAge. It completes a creation that was interrupted.
-func (s *Service) CreateSlot(ctx context.Context, name string) (catalog.RestartPoint, error) {
+// shard.MaxSnapshotAge. It completes a creation that was interrupted. The slot is temporary unless session is 0.
+func (s *Service) CreateSlot(ctx context.Context, name string, session SessionID) (catalog.RestartPoint, error) {
 	if !slotNamePattern.MatchString(name) {
 		return catalog.RestartPoint{}, sqlerr.New(invalidName, "a replication slot name must have 1 to 63 lower case letters, digits and underscores")
 	}
 	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
 	defer cancel()
 	duplicate := sqlerr.New(sqlerr.DuplicateObject, `replication slot "%s" already exists`, name)
-	listing, id, err := s.registerSlot(ctx, name, duplicate)
+	listing, registration, err := s.registerSlot(ctx, name, duplicate)
 	if err != nil {
 		return catalog.RestartPoint{}, err
 	} else if _, exists := listing.states[name]; exists {
 		return catalog.RestartPoint{}, duplicate
 	}
 	time.AfterFunc(shard.MaxSnapshotAge, s.Gateway.HoldSnapshot(listing.seal.Time))
-	start := catalog.RestartPoint{Position: listing.seal.GetLastPosition(), LSN: ConvertToLSN(listing.seal.Time)}
-	state := catalog.SlotState{Name: name, ID: id, Restart: start, ConfirmedLSN: start.LSN}
+	start := catalog.RestartPoint{Position: listing.seal.GetLastPosition(), LSN: value.ConvertToLSN(listing.seal.Time)}
+	state := catalog.SlotState{
+		SlotRegistration: registration, Generation: listing.generation, SessionID: uint64(session), SessionNode: s.Gateway.Self, Restart: start, ConfirmedLSN: start.LSN,
+	}
 	return start, s.swapRow(s.buildStateKey(name), listing.storedRows[name], state.Encode(), duplicate)
 }
 
 // registerSlot writes the global row of a slot unless that exists, and returns a listing that has it.
-func (s *Service) registerSlot(ctx context.Context, name string, duplicate error) (listing slotListing, id int64, err error) {
+func (s *Service) registerSlot(ctx context.Context, name string, duplicate error) (listing slotListing, _ catalog.SlotRegistration, err error) {
 	for isWritten := false; err == nil; isWritten = true {
 		if listing, err = s.listSlots(ctx); err != nil {
 			break
 		}
 		switch registration, _ := listing.global.Get(s.buildRegistrationKey(name), 0); {
 		case registration != nil:
-			var field row.Field
-			registration.DecodeNext(&field)
-			return listing, field.Int, nil
+			return listing, catalog.DecodeSlotRegistration(registration), nil
 		case isWritten:
 			time.Sleep(eraPollInterval)
 			err = ctx.Err()
 		case CountSlots(listing.global, s.Home) >= maxSlotCount:
 			err = sqlerr.New(sqlerr.ProgramLimitExceeded, "a home has at most %d replication slots", maxSlotCount)
 		default:
-			state := catalog.SlotState{ID: rand.Int64()}
-			err = s.swapRow(s.buildRegistrationKey(name), nil, state.EncodeRegistration(), duplicate)
+			err = s.swapRow(s.buildRegistrationKey(name), nil, catalog.SlotRegistration{ID: rand.Int64(), Name: name}.EncodeRegistration(), duplicate)
 		}
 	}
-	return listing, 0, err
+	return listing, catalog.SlotRegistration{}, err
 }
 
 // DropSlot fails with 55006 while a connection streams the slot.
@@ -166,12 +204,16 @@ func (s *Service) DropSlot(ctx context.Context, name string) error {
 	listing, err := s.listSlots(ctx)
 	if err != nil {
 		return err
+	} else if state := listing.states[name]; s.isActive(&state) {
+		return newActiveError(name)
 	}
+	return s.deleteSlot(&listing, name)
+}
+
+func (s *Service) deleteSlot(listing *slotListing, name string) error {
 	registration, _ := listing.global.Get(s.buildRegistrationKey(name), 0)
 	if registration == nil {
 		return newMissingError(name)
-	} else if listing.states[name].LeaseExpiry > s.Gateway.ReadClock() {
-		return newActiveError(name)
 	}
 	if err := s.swapRow(s.buildRegistrationKey(name), registration, nil, newMissingError(name)); err != nil {
 		return err
@@ -179,27 +221,15 @@ func (s *Service) DropSlot(ctx context.Context, name string) error {
 	return s.swapRow(s.buildStateKey(name), listing.storedRows[name], nil, nil)
 }
 
-// RefreshRetention updates the result of FindConsumed. Without slots it reads only memory.
-func (s *Service) RefreshRetention(ctx context.Context) {
-	consumed := s.Gateway.Executor.GetFrontier(s.Home)
-	if global := s.Gateway.Executor.GetGlobalSnapshot(consumed.Era); global == nil || CountSlots(global, s.Home) > 0 {
-		listing, err := s.listSlots(ctx)
-		if err != nil || len(listing.states) < CountSlots(listing.global, s.Home) {
-			return
-		}
-		for _, state := range listing.states {
-			if !state.IsLost {
-				consumed = txn.MinSeal(consumed, changelog.Cursor{Position: state.Restart.Position}.GetCompleteSeal())
-			}
-		}
+// Authorize returns 42501 unless an encoded principal.Principal may use slots.
+func (s *Service) Authorize(encodedPrincipal string) error {
+	index, err := s.Gateway.FetchReadIndex(txn.NewHomeSet(s.Home))
+	if err != nil {
+		return err
 	}
-	s.consumed.Store(&consumed)
-}
-
-// FindConsumed is a changelog.Consumer.
-func (s *Service) FindConsumed(home txn.Home) (consumed txn.Seal, isNeeded bool) {
-	if refreshed := s.consumed.Load(); refreshed != nil {
-		consumed = *refreshed
+	_, current, err := s.Gateway.LoadEra(index[s.Home].Era)
+	if err != nil {
+		return err
 	}
-	return consumed, home == s.Home || home == txn.Global
+	return current.AuthorizeReplication(encodedPrincipal)
 }

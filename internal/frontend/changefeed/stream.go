@@ -5,133 +5,140 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/frontend/cataloghistory"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 const (
-	// A Stream stores its progress every saveInterval, which keeps other connections out for leaseDuration.
-	saveInterval, leaseDuration = time.Second, 5 * time.Second
-	// clientTimeout is PostgreSQL's default wal_sender_timeout.
-	clientTimeout        = time.Minute
-	maxRestartPointCount = 1 << 14
+	// maxQueuedCount bounds the Fragments that the connection has not taken.
+	maxQueuedCount    = 16
+	slicePollInterval = 200 * time.Millisecond
 )
 
 // Options is the arguments of START_REPLICATION.
 type Options struct {
 	SlotName         string
-	StartLSN         catalog.LSN
+	StartLSN         value.LSN
 	PublicationNames []string
 	IsBinary         bool
 }
 
-// Stream sends the changes of one slot to one client. It reads at most two pages ahead of that client.
-type Stream struct {
-	// Output has whole CopyData messages. It is closed when the Stream fails, and Close then returns the error.
-	Output  chan []byte
-	service *Service
-	cancel  context.CancelFunc
-	group   *errgroup.Group
-
-	mutex sync.Mutex
-	// state is what the next save stores.
-	state catalog.SlotState
-	// restartPoints is those that the client has not confirmed, in order.
-	restartPoints []catalog.RestartPoint
-	// sentLSN follows the last transaction that has been taken from Output.
-	sentLSN     catalog.LSN
-	confirmedAt time.Time
+// Fragment is a part of a Stream's output.
+type Fragment struct {
+	// Messages has whole CopyData messages, or none.
+	Messages []byte
+	// All transactions that commit below NextLSN are in this Fragment or an earlier one.
+	NextLSN value.LSN
 }
 
-// OpenStream acquires a slot. The caller must call Close.
-func (s *Service) OpenStream(ctx context.Context, options Options) (*Stream, error) {
+// Stream sends the changes of one slot to one client. It reads at most two pages ahead of that client.
+type Stream struct {
+	// Output is closed when the Stream fails, and Close then returns the error.
+	Output  chan Fragment
+	service *Service
+	name    string
+	buckets placement.BucketSet
+	// notify follows each change of Output.
+	notify func()
+	// freeBuffers has the Messages that the connection has written.
+	freeBuffers chan []byte
+	progress    progress
+	cancel      context.CancelFunc
+	group       *errgroup.Group
+}
+
+// OpenStream acquires a slot. The caller must call Close. notify is called after each change of Stream.Output, and must not block.
+func (s *Service) OpenStream(ctx context.Context, options Options, notify func()) (*Stream, error) {
 	listing, err := s.listSlots(ctx)
-	state, exists := listing.states[options.SlotName]
-	switch {
-	case err != nil:
-		return nil, err
-	case !exists:
-		return nil, newMissingError(options.SlotName)
-	case state.IsLost:
-		return nil, newLostError(state.Name)
-	case state.LeaseExpiry > s.Gateway.ReadClock():
-		return nil, newActiveError(state.Name)
-	}
-	names := slices.Compact(slices.Sorted(slices.Values(options.PublicationNames)))
-	publications, buckets, err := s.resolvePublications(listing.seal.Era, names)
 	if err != nil {
 		return nil, err
 	}
-	if state.Publications != nil && !slices.Equal(state.Publications, names) {
-		// Other publications give other numbers, so no LSN above the restart point tells what the client has.
-		state.ConfirmedLSN, options.StartLSN = state.Restart.LSN, 0
+	state, err := listing.findUsableSlot(options.SlotName)
+	if err != nil {
+		return nil, err
+	} else if s.isActive(&state) {
+		return nil, newActiveError(state.Name)
 	}
-	state.Publications, state.Owner, state.LeaseExpiry = names, rand.Uint64(), s.Gateway.ReadClock().Add(leaseDuration)
-	if err := s.swapRow(s.buildStateKey(state.Name), listing.storedRows[state.Name], state.Encode(), newActiveError(state.Name)); err != nil {
+	publications, err := resolvePublications(listing.catalog, options.PublicationNames)
+	if err != nil {
 		return nil, err
 	}
-	d := &decoder{
-		encoder: encoder{regionNames: s.RegionNames, isBinary: options.IsBinary}, home: s.Home, publications: publications,
-		startLSN: max(options.StartLSN, state.ConfirmedLSN), nextLSN: state.Restart.LSN, restart: state.Restart, position: state.Restart.Position,
+	switch slice := publications[0].Publication.Slice; {
+	case state.HasStarted() && state.Slice != slice:
+		return nil, sqlerr.New(sqlerr.InvalidParameterValue, `replication slot "%s" has started with slice %v, and publication "%s" has slice %v`,
+			state.Name, state.Slice, publications[0].Name, slice)
+	case !state.HasStarted() && slices.ContainsFunc(publications, func(o *catalog.Object) bool { return o.Publication.CopiesData }):
+		state.Restart.UncopiedFrom = txn.NewKey(s.Home, 0)
 	}
-	stream := &Stream{Output: make(chan []byte), service: s, state: state, sentLSN: state.Restart.LSN, confirmedAt: time.Now()}
+	state.Slice, state.Owner, state.LeaseExpiry = publications[0].Publication.Slice, rand.Uint64(), s.Gateway.ReadClock().Add(leaseDuration)
+	if err := s.storeState(&listing, &state); err != nil {
+		return nil, err
+	}
+	stream := &Stream{
+		Output: make(chan Fragment, maxQueuedCount), freeBuffers: make(chan []byte, maxQueuedCount), service: s, name: state.Name, buckets: listBuckets(state.Slice),
+		notify: notify, progress: progress{service: s, state: state, respondedAt: time.Now()},
+	}
+	d := &decoder{
+		encoder: encoder{regionNames: s.RegionNames, isBinary: options.IsBinary}, stream: stream, publications: publications,
+		startLSN: max(options.StartLSN, state.ConfirmedLSN), point: state.Restart, position: state.Restart.Position, steps: slices.Clone(state.Steps),
+	}
 	ctx, stream.cancel = context.WithCancel(ctx)
 	stream.group, ctx = errgroup.WithContext(ctx)
-	stream.group.Go(func() error { return stream.saveRepeatedly(ctx) })
-	stream.group.Go(func() error { return stream.produceOutput(ctx, &listing, buckets, d) })
+	stream.group.Go(func() error { return stream.progress.saveRepeatedly(ctx) })
+	stream.group.Go(func() error { return stream.produceOutput(ctx, &listing, d) })
 	go func() {
 		_ = stream.group.Wait() // Close returns the error
 		close(stream.Output)
+		notify()
 	}()
 	return stream, nil
 }
 
-func newLostError(name string) error {
-	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `can no longer get changes from replication slot "%s"`, name).
-		WithDetail("No node retains the changes that follow its restart point.").
-		WithHint("Drop the slot, create it again, and copy the tables from its snapshot.")
-}
-
-func (s *Service) resolvePublications(era txn.Era, names []string) (objects []*catalog.Object, buckets placement.BucketSet, _ error) {
-	_, current, err := s.Gateway.LoadEra(era)
-	if err != nil {
-		return nil, buckets, err
-	} else if len(names) == 0 {
-		return nil, buckets, sqlerr.New(sqlerr.InvalidParameterValue, "publication_names parameter missing")
+// resolvePublications returns at least one object. All have the same slice.
+func resolvePublications(current *catalog.Catalog, names []string) (objects []*catalog.Object, _ error) {
+	if len(names) == 0 {
+		return nil, sqlerr.New(sqlerr.InvalidParameterValue, "publication_names parameter missing")
 	}
 	for _, name := range names {
 		object := current.FindObject(catalog.PublicationObject, "", name)
 		if object == nil {
-			return nil, buckets, sqlerr.New(sqlerr.UndefinedObject, `publication "%s" does not exist`, name)
+			return nil, sqlerr.New(sqlerr.UndefinedObject, `publication "%s" does not exist`, name)
 		}
-		objects = append(objects, object)
-		if first := objects[0].Publication; first.SliceIndex != object.Publication.SliceIndex || first.SliceCount != object.Publication.SliceCount {
-			return nil, buckets, sqlerr.New(sqlerr.InvalidParameterValue, `publications "%s" and "%s" have different slices`, names[0], name)
+		if objects = append(objects, object); object.Publication.Slice != objects[0].Publication.Slice {
+			return nil, sqlerr.New(sqlerr.InvalidParameterValue, `publications "%s" and "%s" have different slices`, names[0], name)
 		}
 	}
-	for bucket := objects[0].Publication.SliceIndex; bucket < txn.BucketCount; bucket += objects[0].Publication.SliceCount {
-		buckets.Add(txn.Bucket(bucket))
-	}
-	return objects, buckets, nil
+	return objects, nil
 }
 
-func (s *Stream) produceOutput(ctx context.Context, listing *slotListing, buckets placement.BucketSet, d *decoder) (err error) {
+func listBuckets(slice catalog.Slice) (buckets placement.BucketSet) {
+	for bucket := slice.Index; bucket < txn.BucketCount; bucket += slice.Count {
+		buckets.Add(txn.Bucket(bucket))
+	}
+	return buckets
+}
+
+func (s *Stream) produceOutput(ctx context.Context, listing *slotListing, d *decoder) (err error) {
 	if d.history, err = cataloghistory.Open(ctx, s.service.Changes, listing.global, listing.seal.Era, d.position.Era); err != nil {
 		return err
 	}
 	if err := d.loadRelations(ctx); err != nil {
 		return err
 	}
-	reader := s.service.Changes.OpenReader(changelog.Request{Home: d.home, After: changelog.Cursor{Position: d.position}, Buckets: buckets})
+	if err := s.awaitOtherSlices(ctx, d.point.TruncationEra); err != nil {
+		return err
+	}
+	reader := s.service.Changes.OpenReader(changelog.Request{Home: s.service.Home, After: changelog.Cursor{Position: d.position}, Buckets: s.buckets})
 	for {
 		page, err := reader.Next(ctx)
 		if err == nil {
@@ -140,91 +147,83 @@ func (s *Stream) produceOutput(ctx context.Context, listing *slotListing, bucket
 		if err != nil {
 			return err
 		}
-		if len(d.buffer) > 0 {
-			select {
-			case s.Output <- d.buffer:
-				d.buffer = make([]byte, 0, len(d.buffer))
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+		if d.sendFragment(ctx); page.Through.Key != nil {
+			continue
 		}
-		s.addRestartPoint(d.restart)
-	}
-}
-
-func (s *Stream) addRestartPoint(point catalog.RestartPoint) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if count := len(s.restartPoints); count == maxRestartPointCount || count > 0 && s.restartPoints[count-1].LSN == point.LSN {
-		s.restartPoints = s.restartPoints[:count-1]
-	}
-	s.restartPoints, s.sentLSN = append(s.restartPoints, point), point.LSN
-}
-
-// Confirm handles a status update, which says that the client has stored the transactions that commit below flushedLSN.
-func (s *Stream) Confirm(flushedLSN catalog.LSN) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.state.ConfirmedLSN, s.confirmedAt = max(s.state.ConfirmedLSN, flushedLSN), time.Now()
-}
-
-// BuildKeepalive returns a CopyData message, which must follow all that has been taken from Output.
-func (s *Stream) BuildKeepalive() []byte {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var e encoder
-	e.appendKeepalive(s.sentLSN, s.service.Gateway.ReadClock())
-	return e.buffer
-}
-
-func (s *Stream) saveRepeatedly(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(saveInterval):
-		}
-		s.mutex.Lock()
-		silence := time.Since(s.confirmedAt)
-		s.mutex.Unlock()
-		if silence > clientTimeout {
-			return sqlerr.New(sqlerr.QueryCanceled, "the replication client has sent no status update for %v", clientTimeout)
-		}
-		if err := s.saveState(ctx, s.service.Gateway.ReadClock().Add(leaseDuration)); err != nil {
+		if err := d.planStep(ctx); err != nil {
 			return err
 		}
 	}
 }
 
-// saveState fails if the slot has been dropped, or another connection has acquired it.
-func (s *Stream) saveState(ctx context.Context, leaseExpiry txn.Time) error {
-	s.mutex.Lock()
-	for len(s.restartPoints) > 0 && s.restartPoints[0].LSN <= s.state.ConfirmedLSN {
-		s.state.Restart, s.restartPoints = s.restartPoints[0], s.restartPoints[1:]
+// sendFragment waits while Output is full, and returns the buffer for the next Messages.
+func (s *Stream) sendFragment(ctx context.Context, fragment Fragment) (buffer []byte) {
+	// After one Fragment has been dropped, no later one may be sent.
+	if ctx.Err() != nil {
+		return fragment.Messages[:0]
 	}
-	state := s.state
-	s.mutex.Unlock()
-	state.LeaseExpiry = leaseExpiry
-	listing, err := s.service.listSlots(ctx)
-	switch stored, exists := listing.states[state.Name]; {
-	case err != nil:
-		return err
-	case !exists:
-		return newMissingError(state.Name)
-	case stored.Owner != state.Owner:
-		return newActiveError(state.Name)
+	select {
+	case s.Output <- fragment:
+		s.notify()
+	case <-ctx.Done():
 	}
-	return s.service.swapRow(s.service.buildStateKey(state.Name), listing.storedRows[state.Name], state.Encode(), newActiveError(state.Name))
+	select {
+	case buffer = <-s.freeBuffers:
+	default:
+	}
+	return buffer
+}
+
+// awaitOtherSlices returns once each slot that may have another slice of the same tables has a restart point in era or later. Each
+// sends a truncation, which must not remove the rows that another has inserted after its own.
+func (s *Stream) awaitOtherSlices(ctx context.Context, era txn.Era) error {
+	for slice := s.progress.advanceState().Slice; slice.Count > 1 && era > 0; {
+		listing, err := s.service.listSlots(ctx)
+		if err != nil {
+			return err
+		}
+		isBlocked := false
+		for _, other := range listing.states {
+			isSibling := !other.HasStarted() || other.Slice.Count == slice.Count && other.Slice.Index != slice.Index
+			isBlocked = isBlocked || isSibling && !other.IsLost && other.Restart.Position.Era < era
+		}
+		if !isBlocked || !clock.SleepUnlessDone(ctx, slicePollInterval) {
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+// ReleaseFragment follows the write of fragment to the client, and takes its Messages.
+func (s *Stream) ReleaseFragment(fragment Fragment) {
+	if len(fragment.Messages) > 0 {
+		s.service.sentBytes.Add(int64(len(fragment.Messages)))
+		s.progress.confirmLSN(0)
+	}
+	select {
+	case s.freeBuffers <- fragment.Messages[:0]:
+	default:
+	}
+}
+
+// ConfirmLSN handles a status update, which says that the client has stored the transactions that commit below flushedLSN.
+func (s *Stream) ConfirmLSN(flushedLSN value.LSN) { s.progress.confirmLSN(flushedLSN) }
+
+// BuildKeepalive returns a CopyData message that may follow a Fragment with nextLSN.
+func (s *Stream) BuildKeepalive(nextLSN value.LSN) []byte {
+	var e encoder
+	e.appendKeepalive(nextLSN, s.service.Gateway.ReadClock())
+	return e.buffer
 }
 
 // Close stores the progress and releases the slot. It returns the error that has ended the Stream, if any.
 func (s *Stream) Close(ctx context.Context) error {
 	s.cancel()
 	err := s.group.Wait()
-	s.state.IsLost = errors.Is(err, changelog.ErrNotRetained)
-	switch saveErr := s.saveState(ctx, 0); {
-	case s.state.IsLost:
-		return newLostError(s.state.Name)
+	s.progress.state.IsLost = errors.Is(err, changelog.ErrNotRetained)
+	switch saveErr := s.progress.saveState(ctx, false); {
+	case s.progress.state.IsLost:
+		return newLostError(s.name, notRetainedDetail)
 	case errors.Is(err, changelog.ErrUnavailable):
 		return sqlerr.New(sqlerr.HomeUnavailable, `no reachable node of home "%s" has the next changes of the slot`, s.service.RegionNames[s.service.Home])
 	case errors.Is(err, context.Canceled):

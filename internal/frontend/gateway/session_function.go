@@ -41,7 +41,8 @@ func newFunctionCall(call *eval.GatewayCall) functionCall {
 		logged.kind = drawQueryFunction
 	case "current_setting":
 		logged.kind = settingQueryFunction
-	case "pg_sleep", sql.BackupFunction, pgcatalog.StatisticsFunction, pgcatalog.ProcessIDFunction, eval.MeasurementFunction:
+	case "pg_sleep", sql.BackupFunction, pgcatalog.StatisticsFunction, pgcatalog.ProcessIDFunction, pgcatalog.CreateSlotFunction,
+		pgcatalog.DropSlotFunction, eval.MeasurementFunction:
 		logged.kind = unrepeatedFunction
 	}
 	return logged
@@ -174,8 +175,9 @@ func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functi
 	if rows := f.source.guesses; rows != nil && rows.bounds.assumedAbsenceCount > 0 {
 		return value.Null, errAssumedAbsence
 	}
-	if call.Function == pgcatalog.StatisticsFunction || call.Function == pgcatalog.ProcessIDFunction {
-		return f.runStatisticsFunction(call)
+	switch call.Function {
+	case pgcatalog.StatisticsFunction, pgcatalog.ProcessIDFunction, pgcatalog.CreateSlotFunction, pgcatalog.DropSlotFunction:
+		return f.runServerFunction(call)
 	}
 	if call.Function == "pg_sleep" {
 		const maxSeconds = 1e9

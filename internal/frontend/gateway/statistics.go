@@ -13,8 +13,8 @@ import (
 type StatisticsAccess interface {
 	// RecordAttempt is called with the outcome of each record that the session submits for the client.
 	RecordAttempt(attempt statementstats.Attempt)
-	// RunStatisticsFunction runs pgcatalog.StatisticsFunction or pgcatalog.ProcessIDFunction. It may block for a second.
-	RunStatisticsFunction(call *eval.GatewayCall) (value.Value, error)
+	// RunServerFunction runs pgcatalog.StatisticsFunction, ProcessIDFunction, CreateSlotFunction or DropSlotFunction. It may block for seconds.
+	RunServerFunction(call *eval.GatewayCall) (value.Value, error)
 }
 
 // GetCachedCatalog returns the catalog that the gateway has used last, or nil. It never waits.
@@ -37,12 +37,12 @@ func (w *writeCoordinator) recordAttempt(attempt *writeAttempt, outcome *shard.O
 	})
 }
 
-func (f *functionRunner) runStatisticsFunction(call *eval.GatewayCall) (value.Value, error) {
+func (f *functionRunner) runServerFunction(call *eval.GatewayCall) (value.Value, error) {
 	if f.settings.Statistics == nil {
 		return value.Null, sqlerr.NewUnsupported("%s outside a client's session", call.Function)
 	}
 	f.releaseSlot()
-	result, err := f.settings.Statistics.RunStatisticsFunction(call)
+	result, err := f.settings.Statistics.RunServerFunction(call)
 	if err == nil {
 		err = f.checkDeadline() // the session may have signaled itself
 	}

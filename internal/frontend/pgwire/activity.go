@@ -19,10 +19,13 @@ func (c *connection) RecordAttempt(attempt statementstats.Attempt) {
 	c.sessionStatistics.RecordAttempt(attempt)
 }
 
-// RunStatisticsFunction implements gateway.StatisticsAccess.
-func (c *connection) RunStatisticsFunction(call *eval.GatewayCall) (value.Value, error) {
-	if call.Function == pgcatalog.ProcessIDFunction {
+// RunServerFunction implements gateway.StatisticsAccess.
+func (c *connection) RunServerFunction(call *eval.GatewayCall) (value.Value, error) {
+	switch call.Function {
+	case pgcatalog.ProcessIDFunction:
 		return value.NewInt(int64(c.cancelKey.ProcessID)), nil
+	case pgcatalog.CreateSlotFunction, pgcatalog.DropSlotFunction:
+		return c.runSlotFunction(call)
 	}
 	var request pgcatalog.StatisticsRequest
 	if err := json.Unmarshal([]byte(call.Arguments[0].GetText()), &request); err != nil {

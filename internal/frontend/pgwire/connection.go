@@ -13,6 +13,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/changefeed"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/requeststats"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
@@ -65,6 +66,8 @@ type connection struct {
 	isCancelRequested atomic.Bool
 	// isReplication admits the commands of the replication protocol.
 	isReplication bool
+	// slotSession is 0 until the connection creates a temporary replication slot.
+	slotSession changefeed.SessionID
 	// isTerminated is set by pg_terminate_backend.
 	isTerminated atomic.Bool
 	// isAwaitingRequest is set while all messages have been answered. A cancel then has no effect.
@@ -143,6 +146,7 @@ func (c *connection) serveClient() {
 		c.releaseAllStatements()
 		_ = c.callRecovering(func() error {
 			defer c.session.Close()
+			c.dropTemporarySlots()
 			c.rollBackTransaction()
 			return nil
 		})

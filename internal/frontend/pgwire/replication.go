@@ -16,7 +16,9 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -30,7 +32,7 @@ func (c *connection) setReplicationMode(mode string) error {
 	if normalized, err := normalizeBool(mode); err == nil && normalized == "off" {
 		return nil
 	}
-	if c.isReplication = strings.EqualFold(mode, "database") && c.server.Feeds != nil; !c.isReplication {
+	if c.isReplication = strings.EqualFold(mode, "database") && c.server.Feeds != nil && c.task != nil; !c.isReplication {
 		return sqlerr.NewUnsupported("the replication protocol").WithHint("Logical replication needs replication=database.")
 	}
 	return nil
@@ -48,20 +50,13 @@ func (c *connection) checkSearchPath(parsed *parser.Statement) error {
 	return sqlerr.NewUnsupported("a query while search_path is empty")
 }
 
-func (c *connection) requireSuperuser(action string) error {
-	if c.settings.getValue(isSuperuserIndex) != "on" {
-		return sqlerr.New(sqlerr.InsufficientPrivilege, "must be a superuser to %s", action)
-	}
-	return nil
-}
-
 // runReplicationCommand returns false if text is SQL.
 func (c *connection) runReplicationCommand(text string) (isCommand bool, _ error) {
 	command, err := changefeed.ParseCommand(text)
 	if command.Name == "" || err != nil {
 		return err != nil, err
 	}
-	if err := c.requireSuperuser("use replication slots"); err != nil {
+	if err := c.server.Feeds.Authorize(c.settings.effective.Role); err != nil {
 		return true, err
 	}
 	if c.transaction.status != statusIdle || c.transaction.isInteractive || len(c.pipeline.entries) > 0 {
@@ -70,15 +65,19 @@ func (c *connection) runReplicationCommand(text string) (isCommand bool, _ error
 	switch ctx, feeds := context.Background(), c.server.Feeds; command.Name {
 	case changefeed.IdentifySystem:
 		c.appendTextResult([]string{"systemid", "timeline", "xlogpos", "dbname"},
-			strconv.Itoa(int(feeds.Home)+1), "1", changefeed.ConvertToLSN(feeds.Gateway.ReadClock()).String(), "domicile")
+			strconv.Itoa(int(feeds.Home)+1), "1", value.ConvertToLSN(feeds.Gateway.ReadClock()).String(), "domicile")
 	case changefeed.CreateSlot:
 		var start catalog.RestartPoint
-		if start, err = feeds.CreateSlot(ctx, command.SlotName); err == nil {
+		if start, err = c.createSlot(command.SlotName, command.IsTemporary); err == nil {
 			c.appendTextResult([]string{"slot_name", "consistent_point", "snapshot_name", "output_plugin"},
 				command.SlotName, start.LSN.String(), start.Position.String(), changefeed.PluginName)
 		}
 	case changefeed.DropSlot:
-		err = feeds.DropSlot(ctx, command.SlotName)
+		for err = feeds.DropSlot(ctx, command.SlotName); command.Waits && sqlerr.HasCode(err, sqlerr.ObjectInUse); err = feeds.DropSlot(ctx, command.SlotName) {
+			if c.parkUntilWake(statusPollInterval); c.isCancelRequested.Load() {
+				return true, newCanceledError()
+			}
+		}
 	default:
 		err = c.streamChanges(ctx, command.Options)
 	}
@@ -86,6 +85,39 @@ func (c *connection) runReplicationCommand(text string) (isCommand bool, _ error
 		c.output.appendCommandComplete(command.Name)
 	}
 	return true, err
+}
+
+func newCanceledError() error {
+	return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to user request")
+}
+
+func (c *connection) createSlot(name string, isTemporary bool) (catalog.RestartPoint, error) {
+	if !isTemporary {
+		return c.server.Feeds.CreateSlot(context.Background(), name, 0)
+	} else if c.slotSession == 0 {
+		c.slotSession = c.server.Feeds.RegisterSession()
+	}
+	return c.server.Feeds.CreateSlot(context.Background(), name, c.slotSession)
+}
+
+func (c *connection) dropTemporarySlots() {
+	if c.slotSession != 0 {
+		c.server.Feeds.EndSession(context.Background(), c.slotSession)
+	}
+}
+
+// runSlotFunction runs pgcatalog.CreateSlotFunction or pgcatalog.DropSlotFunction, whose caller has checked the privilege.
+func (c *connection) runSlotFunction(call *eval.GatewayCall) (value.Value, error) {
+	name := call.Arguments[0].GetText()
+	if c.server.Feeds == nil {
+		return value.Null, sqlerr.NewUnsupported("%s on this server", call.Function)
+	} else if call.Function == pgcatalog.DropSlotFunction {
+		return value.NewVoid(), c.server.Feeds.DropSlot(context.Background(), name)
+	} else if err := changefeed.CheckPlugin(call.Arguments[1].GetText()); err != nil {
+		return value.Null, err
+	}
+	start, err := c.createSlot(name, len(call.Arguments) > 2 && call.Arguments[2].GetBool())
+	return value.NewUnsigned(value.PgLSN, uint64(start.LSN)), err
 }
 
 // appendTextResult appends a result of one row.
@@ -100,7 +132,7 @@ func (c *connection) appendTextResult(names []string, texts ...string) {
 }
 
 func (c *connection) streamChanges(ctx context.Context, options changefeed.Options) error {
-	stream, err := c.server.Feeds.OpenStream(ctx, options)
+	stream, err := c.server.Feeds.OpenStream(ctx, options, c.task.Wake)
 	if err != nil {
 		return err
 	}
@@ -118,25 +150,34 @@ func (c *connection) streamChanges(ctx context.Context, options changefeed.Optio
 
 // relayStream returns nil once stream has failed, or the client has sent CopyDone.
 func (c *connection) relayStream(stream *changefeed.Stream) error {
-	ticker := time.NewTicker(statusPollInterval)
-	defer ticker.Stop()
-	for keepaliveAt := time.Now(); ; {
+	var nextLSN value.LSN
+	for keepaliveAt := time.Now(); !c.output.hasFailed; {
 		if time.Since(keepaliveAt) >= keepaliveInterval {
-			c.output.buffer, keepaliveAt = append(c.output.buffer, stream.BuildKeepalive()...), time.Now()
+			c.output.buffer, keepaliveAt = append(c.output.buffer, stream.BuildKeepalive(nextLSN)...), time.Now()
 		}
 		c.output.flushBuffer()
 		if isDone, err := c.receiveStatusUpdates(stream); isDone || err != nil {
 			return err
 		}
 		select {
-		case messages, isOpen := <-stream.Output:
+		case fragment, isOpen := <-stream.Output:
 			if !isOpen {
 				return nil
 			}
-			c.output.buffer = messages
-		case <-ticker.C:
+			c.output.buffer, nextLSN = append(c.output.buffer, fragment.Messages...), fragment.NextLSN
+			stream.ReleaseFragment(fragment)
+			c.task.Yield()
+		default:
+			c.parkUntilWake(statusPollInterval)
 		}
 	}
+	return nil
+}
+
+// parkUntilWake suspends the connection's task for at most timeout.
+func (c *connection) parkUntilWake(timeout time.Duration) {
+	defer time.AfterFunc(timeout, c.task.Wake).Stop()
+	c.task.Park()
 }
 
 // receiveStatusUpdates handles the messages that have arrived, without waiting for more.
@@ -156,9 +197,9 @@ func (c *connection) receiveStatusUpdates(stream *changefeed.Stream) (isDone boo
 		if !isCopyData || len(update.Data) != statusUpdateLength || update.Data[0] != 'r' {
 			return true, newFatalError(sqlerr.ProtocolViolation, "expected a standby status update or CopyDone during replication")
 		}
-		stream.Confirm(catalog.LSN(binary.BigEndian.Uint64(update.Data[flushedLSNOffset:])))
+		stream.ConfirmLSN(value.LSN(binary.BigEndian.Uint64(update.Data[flushedLSNOffset:])))
 	}
-	return true, sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to user request")
+	return true, newCanceledError()
 }
 
 // importSnapshot implements SET TRANSACTION SNAPSHOT. A snapshot's name is its position.
@@ -166,12 +207,12 @@ func (c *connection) importSnapshot(name string) error {
 	position, isToken := txn.ParseToken(name)
 	importer, canImport := c.session.(gateway.SnapshotImporter)
 	switch {
-	case !canImport || !isToken:
+	case !canImport || !isToken || c.server.Feeds == nil:
 		return sqlerr.NewUnsupported("importing a snapshot other than that of %s", changefeed.CreateSlot)
 	case !c.transaction.isBlock() || c.transaction.isInteractive || len(c.pipeline.calls) > 0:
 		return sqlerr.New(sqlerr.ActiveSQLTransaction, "SET TRANSACTION SNAPSHOT must be called in a transaction block, before any query")
 	}
-	if err := c.requireSuperuser("import a snapshot"); err != nil {
+	if err := c.server.Feeds.Authorize(c.settings.effective.Role); err != nil {
 		return err
 	}
 	if err := c.session.AdvanceToken(position); err != nil {

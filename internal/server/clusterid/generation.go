@@ -54,3 +54,10 @@ func (a *Agent) checkAbandoned() error {
 		"keep it for 'domicile salvage', and start this node on an empty data directory",
 		ErrAbandonedDisk, a.config.Self.Region, a.config.DataDirectory, a.survey.abandoningGeneration)
 }
+
+// GetGeneration returns the newest generation of the process's region.
+func (a *Agent) GetGeneration() membership.Generation {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.survey.generations.Current[a.survey.self.Region]
+}

@@ -213,7 +213,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	group.Go(func() error { return n.statistics.Run(ctx, sqlServer.AnswerStatisticsRequest) })
 	group.Go(func() error { return tickUntilDone(ctx, statementstats.SampleInterval, n.sampleStatistics) })
 	group.Go(func() error { return n.backups.Run(ctx) })
-	group.Go(func() error { return n.refreshFeedRetention(ctx) })
+	group.Go(func() error { return n.maintainSlots(ctx) })
 	group.Go(func() error { return n.scrubOverdueLogs(ctx) })
 	group.Go(func() error { return n.saveWriteReports(ctx) })
 	group.Go(func() error { return n.scrub.queries.AnswerQueries(ctx) })

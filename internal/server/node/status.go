@@ -161,6 +161,7 @@ func (n *node) serveStatus(w http.ResponseWriter, _ *http.Request) {
 // registerStatusMetrics exports what a status.Report holds and no other metric does. It needs the SQL server.
 func (n *node) registerStatusMetrics(registry *prometheus.Registry) {
 	registry.MustRegister(&n.sqlServer.Statistics)
+	n.registerFeedMetrics(registry)
 	addGauge := func(name, help string, labels prometheus.Labels, read func() float64) {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, read)
 	}

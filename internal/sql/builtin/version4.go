@@ -12,7 +12,7 @@ import (
 // otherwise make ambiguous. A user's routine of the same name, which an earlier release may have stored, precedes them.
 var version4Functions = indexFunctions(slices.Concat(
 	listTimeFunctions(), listNetworkFunctions(), listExtensionFunctions(), listJSONBuilders(), listJSONAccessors(), listJSONBEditors(), listJSONPathQueries(),
-	listTrigonometricFunctions(), listLogarithms(), listCalendarFunctions(),
+	listTrigonometricFunctions(), listLogarithms(), listCalendarFunctions(), listReplicationFunctions(),
 ))
 
 // IsVersion4Function reports whether program version 4 has added name, a scalar, aggregate or set-returning function.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 )
 
@@ -22,9 +23,16 @@ type Publication struct {
 	// Tables may include dropped ones.
 	Tables     []TableIdentity `json:",omitempty"`
 	Operations []string
-	// The publication has the buckets whose remainder by SliceCount is SliceIndex.
-	SliceIndex, SliceCount int
+	Slice      Slice
+	// CopiesData makes a slot that is first started with the publication send the existing rows.
+	CopiesData bool `json:",omitempty"`
 }
+
+// Slice is the buckets whose remainder by Count is Index.
+type Slice struct{ Index, Count int }
+
+// String returns the value of the option slice.
+func (s Slice) String() string { return fmt.Sprintf("%d/%d", s.Index+1, s.Count) }
 
 // HasTable reports whether p publishes t. A global table has no home, so no slot follows it.
 func (p *Publication) HasTable(t *Table) bool {

@@ -1,47 +1,85 @@
 package catalog
 
 import (
+	"bytes"
 	"encoding/json"
-	"fmt"
 
 	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // SlotRelation has two rows for each replication slot. That in home txn.Global makes the nodes record the slot's home from
 // its era on. That in the slot's home advances without any other region.
 //
-//	Global  (home, name)   (ID)
+//	Global  (home, name)   (ID, name)
 //	home    (0, name)      (SlotState as JSON)
 const SlotRelation txn.RelationID = 48
 
-// LSN is a log sequence number of the replication protocol.
-type LSN uint64
+// SlotRegistration is the global row of a slot. ID distinguishes it from dropped slots of the same name.
+type SlotRegistration struct {
+	ID   int64
+	Name string
+}
 
-// String returns PostgreSQL's text format.
-func (l LSN) String() string { return fmt.Sprintf("%X/%X", uint32(l>>32), uint32(l)) }
-
-// RestartPoint says that the transactions above Position get the LSNs from LSN on.
+// RestartPoint is the state of a slot's stream after the transactions through Position.
 type RestartPoint struct {
 	Position txn.Position
-	LSN      LSN
+	// LSN is the lowest number that no such transaction has.
+	LSN value.LSN
+	// UncopiedFrom is the first key that the initial copy has not reached. It is nil if there is no copy, or that has ended.
+	UncopiedFrom txn.Key `json:",omitempty"`
+	// TruncationEra is that of the last truncation that the slot has sent.
+	TruncationEra txn.Era `json:",omitempty"`
+}
+
+// HasCopied reports whether the client has the row at key, if that exists.
+func (p *RestartPoint) HasCopied(key txn.Key) bool {
+	return p.UncopiedFrom == nil || bytes.Compare(key, p.UncopiedFrom) < 0
+}
+
+// SlotStep is an event that a gateway has inserted into a slot's stream. The LSNs skip ahead to the time of Position.
+type SlotStep struct {
+	Position txn.Position
+	// During the initial copy, the step sends the rows from RestartPoint.UncopiedFrom up to CopyEnd, as of Position.
+	CopyEnd txn.Key `json:",omitempty"`
 }
 
 // SlotState is the progress of a replication slot.
 type SlotState struct {
-	Name string
-	// ID equals that of the slot's global row, unless the slot has been dropped.
-	ID int64
+	// SlotRegistration equals the slot's global row, unless the slot has been dropped.
+	SlotRegistration
+	// Generation is the membership.Generation of the home's region at the creation. A recovery may give up commits that were sent.
+	Generation int64 `json:",omitempty"`
+	// SessionID, unless it is 0, makes the slot temporary. It identifies a connection to SessionNode.
+	SessionID   uint64     `json:",omitempty"`
+	SessionNode txn.NodeID `json:",omitempty"`
+	// Slice is that of the publications with which the slot was first started.
+	Slice Slice
 	// Restart is at or below ConfirmedLSN.
 	Restart      RestartPoint
-	ConfirmedLSN LSN
-	// Publications is the sorted names with which the LSNs above Restart have been assigned.
-	Publications []string
+	ConfirmedLSN value.LSN
+	// Steps is those above Restart, in order.
+	Steps []SlotStep `json:",omitempty"`
 	// Owner identifies the connection that streams the slot until LeaseExpiry.
 	Owner       uint64
 	LeaseExpiry txn.Time
-	// IsLost means that a connection has found the changes above Restart to be no longer retained.
+	// IsLost means that the changes above Restart can no longer be sent.
 	IsLost bool
+}
+
+// HasStarted reports whether a connection has ever streamed the slot.
+func (s *SlotState) HasStarted() bool { return s.Slice.Count > 0 }
+
+// AuthorizeReplication returns 42501 unless an encoded principal.Principal may use replication slots.
+func (c *Catalog) AuthorizeReplication(encodedPrincipal string) error {
+	role, err := c.ResolvePrincipal(encodedPrincipal)
+	if err == nil && !role.IsSuperuser && !role.CanReplicate {
+		return sqlerr.New(sqlerr.InsufficientPrivilege, "must be superuser or replication role to use replication slots").
+			WithHint(`A superuser can run ALTER ROLE "%s" REPLICATION.`, role.Name)
+	}
+	return err
 }
 
 // BuildSlotRegistrationPrefix returns the key to which the global rows of the slots of home append their names.
@@ -52,8 +90,17 @@ func BuildSlotRegistrationPrefix(home txn.Home) txn.Key {
 // BuildSlotStatePrefix returns the key to which the states of the slots of home append their names.
 func BuildSlotStatePrefix(home txn.Home) txn.Key { return txn.NewKey(home, SlotRelation).AppendInt(0) }
 
-// EncodeRegistration returns the global row of the slot.
-func (s *SlotState) EncodeRegistration() row.Row { return row.Row(nil).AppendInt(s.ID) }
+// EncodeRegistration returns the row of r.
+func (r SlotRegistration) EncodeRegistration() row.Row {
+	return row.Row(nil).AppendInt(r.ID).AppendString(r.Name)
+}
+
+// DecodeSlotRegistration is the inverse of EncodeRegistration.
+func DecodeSlotRegistration(stored row.Row) SlotRegistration {
+	var id, name row.Field
+	stored.DecodeNext(&id).DecodeNext(&name)
+	return SlotRegistration{ID: id.Int, Name: string(name.Bytes)}
+}
 
 // Encode returns the row of s.
 func (s *SlotState) Encode() row.Row { return row.Row(nil).AppendString(string(encodeDefinition(s))) }

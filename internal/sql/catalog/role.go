@@ -45,6 +45,8 @@ type Role struct {
 	ID          string `json:",omitzero"`
 	IsSuperuser bool   `json:",omitzero"`
 	CanLogin    bool   `json:",omitzero"`
+	// CanReplicate is REPLICATION: the role may use replication slots.
+	CanReplicate bool `json:",omitzero"`
 	// IgnoresMemberships is NOINHERIT: the role gets the privileges of MemberOf only through SET ROLE.
 	IgnoresMemberships bool `json:",omitzero"`
 	// Verifier checks the password, or is "". No view may show it.

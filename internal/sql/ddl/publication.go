@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 var allOperations = []string{catalog.InsertOperation, catalog.UpdateOperation, catalog.DeleteOperation, catalog.TruncateOperation}
@@ -18,7 +19,7 @@ func (e *execution) createPublication(statement *pg_query.CreatePublicationStmt)
 	if e.Catalog.FindObject(catalog.PublicationObject, "", statement.Pubname) != nil {
 		return sqlerr.New(sqlerr.DuplicateObject, `publication "%s" already exists`, statement.Pubname)
 	}
-	publication := &catalog.Publication{HasAllTables: statement.ForAllTables, Operations: allOperations, SliceCount: 1}
+	publication := &catalog.Publication{HasAllTables: statement.ForAllTables, Operations: allOperations, Slice: catalog.Slice{Count: 1}}
 	if err := e.changePublishedTables(publication, pg_query.AlterPublicationAction_AP_SetObjects, statement.Pubobjects); err != nil {
 		return err
 	}
@@ -42,7 +43,7 @@ func (e *execution) alterPublication(statement *pg_query.AlterPublicationStmt) e
 	default:
 		err = e.changePublishedTables(object.Publication, statement.Action, statement.Pubobjects)
 	}
-	if err == nil && (object.Publication.SliceIndex != previous.SliceIndex || object.Publication.SliceCount != previous.SliceCount) {
+	if err == nil && object.Publication.Slice != previous.Slice {
 		err = sqlerr.NewUnsupported("changing the slice of a publication")
 	}
 	return err
@@ -54,7 +55,8 @@ func (e *execution) changePublishedTables(publication *catalog.Publication, acti
 	}
 	for _, node := range nodes {
 		listed := node.GetPublicationObjSpec().GetPubtable()
-		err := refuseClauses(clause{listed == nil, "TABLES IN SCHEMA"}, clause{listed.GetWhereClause() != nil, "a row filter in a publication"},
+		err := refuseClauses(clause{node.GetPublicationObjSpec().Pubobjtype != pg_query.PublicationObjSpecType_PUBLICATIONOBJ_TABLE, "TABLES IN SCHEMA"},
+			clause{listed.GetWhereClause() != nil, "a row filter in a publication"},
 			clause{len(listed.GetColumns()) > 0, "a column list in a publication"})
 		if err != nil {
 			return err
@@ -96,7 +98,12 @@ func applyPublicationOptions(publication *catalog.Publication, options []*pg_que
 			if err != nil || text != fmt.Sprintf("%d/%d", number, count) || number < 1 || number > count || count > txn.BucketCount {
 				return sqlerr.New(sqlerr.InvalidParameterValue, `slice is "%s", expected 'number/count' with 1 <= number <= count <= %d`, text, txn.BucketCount)
 			}
-			publication.SliceIndex, publication.SliceCount = number-1, count
+			publication.Slice = catalog.Slice{Index: number - 1, Count: count}
+		case "copy_data":
+			flag, err := value.ParseText(value.NewType(value.Bool), text, nil)
+			if publication.CopiesData = node.GetDefElem().Arg == nil || err == nil && flag.GetBool(); err != nil && !publication.CopiesData {
+				return sqlerr.New(sqlerr.SyntaxError, "copy_data requires a Boolean value")
+			}
 		case "publish_via_partition_root": // no table has partitions
 		default:
 			return sqlerr.New(sqlerr.SyntaxError, `unrecognized publication parameter: "%s"`, name)

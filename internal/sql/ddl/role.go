@@ -118,6 +118,8 @@ func (e *execution) defineRole(role *catalog.Role, options []*pg_query.Node, add
 		default:
 			if err := applyRoleAttribute(role, option); err != nil {
 				return err
+			} else if role.CanReplicate && e.ctx.IsBeforeVersion4 {
+				return sqlerr.NewUnsupported("the role option REPLICATION")
 			}
 		}
 	}
@@ -136,7 +138,7 @@ func (e *execution) defineRole(role *catalog.Role, options []*pg_query.Node, add
 
 // unsupportedRoleOptions maps the parser's name of an option to its keywords.
 var unsupportedRoleOptions = map[string]string{
-	"createrole": "CREATEROLE", "createdb": "CREATEDB", "isreplication": "REPLICATION", "bypassrls": "BYPASSRLS",
+	"createrole": "CREATEROLE", "createdb": "CREATEDB", "bypassrls": "BYPASSRLS",
 	"connectionlimit": "CONNECTION LIMIT", "validUntil": "VALID UNTIL", "adminmembers": "ADMIN", "sysid": "SYSID",
 }
 
@@ -146,6 +148,8 @@ func applyRoleAttribute(role *catalog.Role, option *pg_query.DefElem) error {
 		role.IsSuperuser = flag.GetBoolval()
 	case "canlogin":
 		role.CanLogin = flag.GetBoolval()
+	case "isreplication":
+		role.CanReplicate = flag.GetBoolval()
 	case "inherit":
 		role.IgnoresMemberships = !flag.GetBoolval()
 	case "password":

@@ -22,7 +22,7 @@ const treePackage = "github.com/pganalyze/pg_query_go/v6"
 // unreadFields lists the fields of parse tree nodes that no code needs to read, by the reason.
 var unreadFields = map[string]string{
 	"no syntax sets it": `
-		AlterSeqStmt.ForIdentity AlterTableCmd.Recurse CallStmt.Funcexpr CallStmt.Outargs CaseExpr.Casecollid CaseExpr.Casetype
+		AlterPublicationStmt.ForAllTables AlterSeqStmt.ForIdentity AlterTableCmd.Recurse CallStmt.Funcexpr CallStmt.Outargs CaseExpr.Casecollid CaseExpr.Casetype
 		CoalesceExpr.Coalescecollid CoalesceExpr.Coalescetype ColumnDef.CollOid ColumnDef.CookedDefault ColumnDef.Generated
 		ColumnDef.Identity ColumnDef.IdentitySequence ColumnDef.Inhcount ColumnDef.IsFromType ColumnDef.IsLocal ColumnDef.IsNotNull
 		ColumnDef.Storage CommonTableExpr.Ctecolcollations CommonTableExpr.Ctecolnames CommonTableExpr.Ctecoltypes
@@ -36,7 +36,7 @@ var unreadFields = map[string]string{
 		SubLink.SubLinkId TypeName.TypeOid TypeName.Typemod VacuumRelation.Oid`,
 	"set only with another field that is refused": `
 		AlterTableCmd.Newowner AlterTableCmd.Num Constraint.AccessMethod Constraint.Exclusions
-		Constraint.WhereClause CopyStmt.IsProgram DefElem.Defaction GroupingSet.Content TransactionStmt.Gid`,
+		Constraint.WhereClause CopyStmt.IsProgram DefElem.Defaction GroupingSet.Content PublicationObjSpec.Name TransactionStmt.Gid`,
 	"redundant, or not part of the statement": `
 		Constraint.InitiallyValid DeallocateStmt.Isall DefElem.ArgLocation ObjectWithArgs.Objfuncargs ParseResult.Version
 		RangeFunction.IsRowsfrom RangeFunction.Lateral ScanResult.Version`,

@@ -1,19 +1,20 @@
 package pgcatalog
 
 import (
-	"bytes"
-	"slices"
+	"maps"
 
 	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 func defineReplicationViews() []*Relation {
 	slots := defineView(CatalogSchema, "pg_replication_slots", nil, `slot_name:name plugin:name=pgoutput slot_type:text=logical datoid:oid database:name
-		temporary,active:bool active_pid:int4=null xmin,catalog_xmin:int8=null restart_lsn,confirmed_flush_lsn:text wal_status:text=reserved
-		safe_wal_size:int8=null two_phase:bool`)
+		temporary,active:bool active_pid:int4=null xmin,catalog_xmin:int8=null restart_lsn,confirmed_flush_lsn:pg_lsn wal_status:text
+		safe_wal_size:int8=null two_phase,copy_pending:bool`)
 	slots.fetchRows = fetchSlotRows
 	return []*Relation{slots, defineView(CatalogSchema, "pg_publication_tables", listPublishedTableRows, `pubname,schemaname,tablename:name attnames:_name rowfilter:text`)}
 }
@@ -59,33 +60,59 @@ func listPublishedTableRows(s *snapshot) (rows []fields) {
 	return rows
 }
 
-// fetchSlotRows lists the slots of the gateway's home.
+// fetchSlotRows lists the slots of the gateway's home. One whose creation has not finished has no LSNs.
 func fetchSlotRows(c *eval.Context, _ *snapshot) (rows []fields, _ error) {
-	var storedRows []row.Row
-	err := c.Store.Scan(txn.NewPrefixSpan(catalog.BuildSlotStatePrefix(c.Home)), 0, func(_ txn.Key, stored row.Row) (bool, error) {
-		storedRows = append(storedRows, slices.Clone(stored))
+	var registrations []catalog.SlotRegistration
+	err := c.Store.Scan(txn.NewPrefixSpan(catalog.BuildSlotRegistrationPrefix(c.Home)), 0, func(_ txn.Key, stored row.Row) (bool, error) {
+		registrations = append(registrations, catalog.DecodeSlotRegistration(stored))
 		return true, nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	for _, stored := range storedRows {
-		state, err := catalog.DecodeSlotState(stored)
+	for _, registration := range registrations {
+		slot := fields{"slot_name": registration.Name, "datoid": databaseOID, "database": databaseName}
+		rows = append(rows, slot)
+		var state catalog.SlotState
+		stored, err := c.Store.Get(catalog.BuildSlotStatePrefix(c.Home).AppendString(registration.Name), 0)
+		if stored != nil {
+			state, err = catalog.DecodeSlotState(stored)
+		}
 		if err != nil {
 			return nil, err
-		}
-		if registration, err := c.Store.Get(catalog.BuildSlotRegistrationPrefix(c.Home).AppendString(state.Name), 0); err != nil {
-			return nil, err
-		} else if !bytes.Equal(registration, state.EncodeRegistration()) {
+		} else if state.SlotRegistration != registration {
 			continue
 		}
-		slot := fields{
-			"slot_name": state.Name, "datoid": databaseOID, "database": databaseName, "active": state.LeaseExpiry > c.Now,
-			"restart_lsn": state.Restart.LSN, "confirmed_flush_lsn": state.ConfirmedLSN,
-		}
-		if rows = append(rows, slot); state.IsLost {
+		maps.Copy(slot, fields{
+			"active": state.LeaseExpiry > c.Now, "temporary": state.SessionID != 0, "restart_lsn": state.Restart.LSN, "confirmed_flush_lsn": state.ConfirmedLSN,
+			"wal_status": "reserved", "copy_pending": state.Restart.UncopiedFrom != nil,
+		})
+		if state.IsLost {
 			slot["wal_status"] = "lost"
 		}
 	}
 	return rows, nil
+}
+
+// The names of the eval.GatewayCalls that change slots. Both take the slot's name. CreateSlotFunction also takes the plugin and
+// whether the slot is temporary, and returns its first LSN.
+const (
+	CreateSlotFunction = "pg_create_logical_replication_slot"
+	DropSlotFunction   = "pg_drop_replication_slot"
+)
+
+// CallSlotFunction implements CreateSlotFunction and DropSlotFunction.
+func CallSlotFunction(c *eval.Context, name string, arguments []value.Value) (value.Value, error) {
+	if _, err := catalog.ReadVersion(c.Store); err != nil {
+		return value.Null, err
+	} else if err := c.Catalog.AuthorizeReplication(c.Role); err != nil {
+		return value.Null, err
+	} else if len(arguments) == 4 && arguments[3].GetBool() {
+		return value.Null, sqlerr.NewUnsupported("a two-phase replication slot")
+	}
+	result, err := c.CallGateway(eval.GatewayCall{Function: name, Arguments: arguments})
+	if name == CreateSlotFunction {
+		result = value.NewRecord([]value.Value{arguments[0], result})
+	}
+	return result, err
 }

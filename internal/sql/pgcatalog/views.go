@@ -33,7 +33,7 @@ func listRoleRows(s *snapshot) (rows []fields) {
 	for _, role := range s.catalog.ListVisibleRoles(s.version.IsBeforeVersion4) {
 		rows = append(rows, fields{
 			"rolname": role.Name, "rolsuper": role.IsSuperuser, "rolinherit": !role.IgnoresMemberships, "rolcreaterole": role.IsSuperuser,
-			"rolcanlogin": role.CanLogin, "oid": s.roleOIDs[role.Name],
+			"rolcanlogin": role.CanLogin, "rolreplication": role.CanReplicate || role.Name == catalog.AdminRole && !s.version.IsBeforeVersion4, "oid": s.roleOIDs[role.Name],
 		})
 	}
 	return rows

@@ -54,6 +54,18 @@ var statisticsFunctions = map[string][]sessionFunction{
 		{value.Bool, []value.Kind{value.Int4}, pgcatalog.SignalBackend},
 		{value.Bool, []value.Kind{value.Int4, value.Int8}, pgcatalog.SignalBackend},
 	},
+	pgcatalog.CreateSlotFunction: {
+		{value.Record, []value.Kind{value.Name, value.Name}, pgcatalog.CallSlotFunction},
+		{value.Record, []value.Kind{value.Name, value.Name, value.Bool}, pgcatalog.CallSlotFunction},
+		{value.Record, []value.Kind{value.Name, value.Name, value.Bool, value.Bool}, pgcatalog.CallSlotFunction},
+	},
+	pgcatalog.DropSlotFunction: {{value.Void, []value.Kind{value.Name}, pgcatalog.CallSlotFunction}},
+	"pg_has_role": {
+		{value.Bool, []value.Kind{value.Name, value.Text}, pgcatalog.HasRole},
+		{value.Bool, []value.Kind{value.OID, value.Text}, pgcatalog.HasRole},
+		{value.Bool, []value.Kind{value.Name, value.Name, value.Text}, pgcatalog.HasRole},
+		{value.Bool, []value.Kind{value.Name, value.OID, value.Text}, pgcatalog.HasRole},
+	},
 	"pg_stat_statements_reset": {
 		{value.Void, nil, pgcatalog.ResetStatementStatistics},
 		{value.Void, []value.Kind{value.OID}, pgcatalog.ResetStatementStatistics},

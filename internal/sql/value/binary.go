@@ -26,6 +26,8 @@ func (v Value) AppendBinary(buffer []byte, t Type) []byte {
 		return v.appendBinaryNetwork(buffer)
 	case Int8, Float8, Timestamp, Timestamptz, Time:
 		return binary.BigEndian.AppendUint64(buffer, uint64(v.number))
+	case PgLSN, XID8:
+		return binary.BigEndian.AppendUint64(buffer, v.GetUnsigned())
 	case Float4:
 		return binary.BigEndian.AppendUint32(buffer, math.Float32bits(float32(v.GetFloat())))
 	case Numeric:
@@ -100,6 +102,8 @@ func parseUnmodifiedBinary(t Type, data []byte) (Value, error) {
 		return NewInt(int64(getInt32(0))), nil
 	case Int8:
 		return NewInt(getInt64()), nil
+	case PgLSN, XID8:
+		return NewUnsigned(t.Kind, uint64(getInt64())), nil
 	case Float4:
 		return NewFloat4(math.Float32frombits(uint32(getInt32(0)))), nil
 	case Float8:

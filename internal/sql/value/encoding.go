@@ -25,7 +25,7 @@ func getLayout(kind Kind) layout {
 	switch kind {
 	case Unknown, Void:
 		return layoutEmpty
-	case Bool, Int8, Float4, Float8, Date, Timestamp, Timestamptz, Time:
+	case Bool, Int8, Float4, Float8, Date, Timestamp, Timestamptz, Time, PgLSN, XID8:
 		return layoutNumber
 	case Text, Char, Bytea, UUID, JSONB, JSON, Inet, CIDR:
 		return layoutData

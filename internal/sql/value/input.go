@@ -161,6 +161,12 @@ func parseUnmodified(t Type, text string, zone *time.Location) (Value, error) {
 		return NewTime(timeOfDay), err
 	case Inet, CIDR:
 		return parseNetwork(t.Kind, text)
+	case PgLSN:
+		lsn, err := ParseLSN(text)
+		return NewUnsigned(PgLSN, uint64(lsn)), err
+	case XID8:
+		number, err := strconv.ParseUint(trimSpace(text), 10, 64)
+		return NewUnsigned(XID8, number), convertNumberError(err, XID8, text)
 	case Enum:
 		return Null, sqlerr.NewUnsupported("this conversion to an enum type")
 	case Record:

@@ -36,6 +36,10 @@ func (v Value) AppendText(buffer []byte, zone *time.Location) []byte {
 		return v.GetTimestamp().AppendText(buffer, datetime.StyleISO, zone, true)
 	case Time:
 		return v.GetTime().AppendText(buffer)
+	case PgLSN:
+		return append(buffer, LSN(v.GetUnsigned()).String()...)
+	case XID8:
+		return strconv.AppendUint(buffer, v.GetUnsigned(), 10)
 	case Inet, CIDR:
 		return v.appendNetwork(buffer)
 	case Interval:

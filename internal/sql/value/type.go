@@ -55,6 +55,8 @@ const (
 	CIDR
 	// Enum is the kind of all enum types, whose Modifier is their OID.
 	Enum
+	PgLSN
+	XID8
 
 	// Array plus a kind is the kind of its arrays. Array itself is the representation of all of them.
 	Array Kind = 0x40
@@ -108,6 +110,8 @@ var kindTable = addArrayKinds([KindCount]kindDescription{
 	Inet:         {"inet", "inet", 869, 1041, -1, false},
 	CIDR:         {"cidr", "cidr", 650, 651, -1, false},
 	Enum:         {"anyenum", "enum", 3500, 2277, 4, false},
+	PgLSN:        {"pg_lsn", "pg_lsn", 3220, 3221, 8, false},
+	XID8:         {"xid8", "xid8", 5069, 271, 8, false},
 })
 
 func addArrayKinds(table [KindCount]kindDescription) *[KindCount]kindDescription {

@@ -138,6 +138,7 @@ func (r *run) runClients(ctx context.Context, injectFaults func(context.Context)
 		r.report.CheckNoError(verify.Recovery, "wait for deferred calls", callWithTimeout(ctx, r.workload.WaitForDeferredCalls))
 		r.report.CheckNoError(verify.Replicas, "compare digests", callWithTimeout(ctx, func(ctx context.Context) error { return CompareDigests(ctx, r.manifest) }))
 		r.report.CheckNoError(verify.Recovery, "read the final state", callWithTimeout(ctx, r.workload.ReadFinalState))
+		r.report.CheckNoError(verify.ChangeFeed, "compare the consumers' replicas", callWithTimeout(ctx, r.workload.CompareFeeds))
 		r.report.CheckNoError(verify.Purge, "wait for the purge", callWithTimeout(ctx, func(ctx context.Context) (err error) {
 			evidence, err = r.workload.WaitForPurge(ctx)
 			return err

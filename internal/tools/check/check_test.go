@@ -38,7 +38,7 @@ func TestFixedSchedulesKeepEveryPromise(t *testing.T) {
 			require.NoError(t, err)
 			report.Print(t.Output())
 			require.Empty(t, report.ListViolated())
-			for _, promise := range []verify.Promise{verify.Saved, verify.Serializable, verify.Residency, verify.Purge, verify.Restore, verify.Availability, verify.Replicas} {
+			for _, promise := range []verify.Promise{verify.Saved, verify.Serializable, verify.Residency, verify.Purge, verify.Restore, verify.Availability, verify.Replicas, verify.ChangeFeed} {
 				require.Positive(t, report[promise].CheckCount, promise)
 			}
 			require.FileExists(t, filepath.Join(cluster.GetDirectory(), HistoryFileName))

@@ -74,14 +74,17 @@ func (w *Workload) Setup(ctx context.Context) error {
 			return err
 		}
 	}
+	if w.isPostgres() {
+		return nil
+	}
+	if err := w.createSlots(ctx); err != nil {
+		return err
+	}
 	return w.waitUntilSetupIsVisible(ctx)
 }
 
 // waitUntilSetupIsVisible returns once mode stale, which ignores tokens, reads the opening state on every gateway.
 func (w *Workload) waitUntilSetupIsVisible(ctx context.Context) error {
-	if w.isPostgres() {
-		return nil
-	}
 	for _, gateway := range w.config.Gateways {
 		if err := w.retryAfterAnyError(ctx, gateway, func(c *connection) error {
 			var count string
@@ -112,12 +115,17 @@ func (w *Workload) retryAfterAnyError(ctx context.Context, gateway Gateway, atte
 	return w.retryUntilDone(ctx, gateway, w.setupToken, func(error) bool { return true }, attempt)
 }
 
-// ReadFinalState adds the final state to the history. The clients must have stopped.
-func (w *Workload) ReadFinalState(ctx context.Context) error {
+func (w *Workload) findFinalToken() string {
 	token := max(w.setupToken, w.finalToken)
 	for _, o := range w.history.Operations {
 		token = max(token, o.Token)
 	}
+	return token
+}
+
+// ReadFinalState adds the final state to the history. The clients must have stopped.
+func (w *Workload) ReadFinalState(ctx context.Context) error {
+	token := w.findFinalToken()
 	var final history.FinalState
 	err := w.retryUntilDone(ctx, w.config.Gateways[0], token, isUnavailable, func(c *connection) error {
 		final = history.FinalState{

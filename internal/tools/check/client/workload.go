@@ -55,6 +55,7 @@ type Workload struct {
 	setupToken string
 	// finalToken covers the deferred calls, once they have all run.
 	finalToken string
+	feeds      []*feed
 	isStopping atomic.Bool
 	clients    sync.WaitGroup
 
@@ -133,6 +134,11 @@ func (w *Workload) Start(ctx context.Context) {
 	}
 	if !w.isPostgres() {
 		start(client{region: w.regions[0], foreignPercent: 50, changesRegion: true}, (*client).runDDL)
+	}
+	for i, f := range w.feeds {
+		go func() {
+			f.result <- w.consumeFeed(ctx, f, rand.New(rand.NewPCG(w.config.Seed, clientCount+1+uint64(i))))
+		}()
 	}
 }
 

@@ -32,11 +32,12 @@ const (
 	Availability Promise = "availability"
 	Recovery     Promise = "recovery"
 	Replicas     Promise = "replicas"
+	ChangeFeed   Promise = "change-feed"
 )
 
 // Promises lists the promises in the order of a Report.
 var Promises = []Promise{
-	Saved, Serializable, Bank, Indexes, Sessions, FreshReads, Atomicity, Errors, Refusals, Residency, Erasure, Purge, Restore, Availability, Recovery, Replicas,
+	Saved, Serializable, Bank, Indexes, Sessions, FreshReads, Atomicity, Errors, Refusals, Residency, Erasure, Purge, Restore, Availability, Recovery, Replicas, ChangeFeed,
 }
 
 // maxExampleCount bounds the violations of one promise that a Report describes.

@@ -1,0 +1,197 @@
+package changefeed
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// The initial copy needs no long snapshot. A slot reads the next range of keys at a current position, sends its rows when the stream
+// passes that position, and omits the changes of the keys that follow. So the client always has the rows below
+// RestartPoint.UncopiedFrom as of the stream's position. Each such catalog.SlotStep is stored before it is applied, so that another
+// gateway repeats it.
+const (
+	// A step's range ends once it has maxStepRowCount rows or maxStepBytes.
+	maxStepRowCount, maxStepBytes = 1 << 15, 8 << 20
+	// maxStepCount bounds the steps that the client has not confirmed.
+	maxStepCount = 32
+	// idleStepInterval is the age of the last LSN at which a step without rows advances it.
+	idleStepInterval = time.Second
+)
+
+// planStep stores the next step, if one is due. It must follow a page that ends a transaction.
+func (d *decoder) planStep(ctx context.Context) error {
+	gateway, storedCount := d.stream.service.Gateway, d.stream.progress.countSteps()
+	isCopying := d.point.UncopiedFrom != nil
+	isIdle := d.point.LSN < value.ConvertToLSN(d.position.Time.Add(-idleStepInterval))
+	if len(d.steps) > 0 || storedCount >= maxStepCount || !isCopying && !isIdle {
+		return nil
+	}
+	seal, err := d.fetchSealAbove(d.position)
+	if err != nil {
+		return err
+	}
+	step := catalog.SlotStep{Position: seal.GetLastPosition()}
+	if isCopying {
+		defer gateway.HoldSnapshot(seal.Time)()
+		if d.copiedRows, step.CopyEnd, err = d.scanRows(ctx, seal, d.findKeyspaceEnd(), true); err != nil {
+			return err
+		}
+	}
+	d.steps = append(d.steps, step)
+	return d.stream.progress.addStep(ctx, step)
+}
+
+// fetchSealAbove returns a seal that is above position, and above all that an earlier connection has sent.
+func (d *decoder) fetchSealAbove(position txn.Position) (txn.Seal, error) {
+	home := d.stream.service.Home
+	index, err := d.stream.service.Gateway.FetchReadIndex(txn.NewHomeSet(home))
+	if err != nil {
+		return txn.Seal{}, err
+	}
+	return txn.MaxSeal(index[home], txn.Seal{Era: position.Era, Time: position.Time + 1}), nil
+}
+
+// applyStep follows the transactions below step.
+func (d *decoder) applyStep(ctx context.Context, step catalog.SlotStep) (err error) {
+	if d.point.UncopiedFrom == nil {
+		if lsn := value.ConvertToLSN(step.Position.Time); lsn > d.point.LSN {
+			// An earlier step that no transaction has followed no longer affects any LSN.
+			if d.point.LSN == value.ConvertToLSN(d.idlePosition.Time) {
+				d.stream.progress.removeStep(d.idlePosition)
+			}
+			d.point.LSN, d.idlePosition = lsn, step.Position
+		}
+		d.finishTransaction(ctx)
+		return nil
+	}
+	d.assignLSNs(step.Position.Time, reservedLSNCount)
+	rows := d.copiedRows
+	if d.copiedRows = nil; d.transaction.commitLSN < d.startLSN {
+		rows, d.transaction.isPublished = nil, true
+	} else if rows == nil {
+		if rows, err = d.reconstructRows(ctx, step); err != nil {
+			return err
+		}
+	}
+	for i := range rows {
+		if r := d.relations[rows[i].Key.GetRelation()]; r.isCopied() && d.publishTransaction() {
+			d.sendChange(ctx, r, &rows[i])
+		}
+	}
+	d.finishTransaction(ctx)
+	// The tables that were created after the step was planned lie beyond CopyEnd.
+	if d.point.UncopiedFrom = step.CopyEnd; bytes.Compare(step.CopyEnd, d.findKeyspaceEnd()) >= 0 {
+		d.point.UncopiedFrom = nil
+	}
+	d.sendFragment(ctx)
+	return nil
+}
+
+// findKeyspaceEnd returns a key that is above those of all present tables, and below those of later ones.
+func (d *decoder) findKeyspaceEnd() txn.Key {
+	var highestID txn.RelationID
+	for id := range d.relations {
+		highestID = max(highestID, id)
+	}
+	return txn.NewKey(d.stream.service.Home, highestID+1)
+}
+
+// isCopied is false if r is nil.
+func (r *relation) isCopied() bool {
+	return r != nil && slices.Contains(r.operations, catalog.InsertOperation)
+}
+
+// listCopiedSpans returns the keys of the published tables from UncopiedFrom on, and below end.
+func (d *decoder) listCopiedSpans(end txn.Key) (spans []txn.Span) {
+	for _, id := range slices.Sorted(maps.Keys(d.relations)) {
+		span := txn.NewPrefixSpan(txn.NewKey(d.stream.service.Home, id))
+		if bytes.Compare(span.Start, d.point.UncopiedFrom) < 0 {
+			span.Start = d.point.UncopiedFrom
+		}
+		if bytes.Compare(end, span.End) < 0 {
+			span.End = end
+		}
+		if d.relations[id].isCopied() && bytes.Compare(span.Start, span.End) < 0 {
+			spans = append(spans, span)
+		}
+	}
+	return spans
+}
+
+// scanRows returns the slot's rows in listCopiedSpans(end) at seal, as insertions in key order. It stops before the key resume, which is
+// end unless isLimited is set.
+func (d *decoder) scanRows(ctx context.Context, seal txn.Seal, end txn.Key, isLimited bool) (rows []changelog.Change, resume txn.Key, _ error) {
+	rows = []changelog.Change{}
+	scannedCount, scannedBytes := 0, 0
+	for _, span := range d.listCopiedSpans(end) {
+		for span.Start != nil {
+			if isLimited && (scannedCount >= maxStepRowCount || scannedBytes >= maxStepBytes) {
+				return rows, span.Start, nil
+			}
+			page, next, err := d.stream.service.Gateway.ReadOrderedPage(ctx, span, seal)
+			if err != nil {
+				return nil, nil, err
+			}
+			for _, stored := range page {
+				scannedCount, scannedBytes = scannedCount+1, scannedBytes+len(stored.Row)
+				if len(stored.Row) > 0 && d.stream.buckets.Contains(stored.Key.GetBucket()) {
+					rows = append(rows, changelog.Change{Key: bytes.Clone(stored.Key), Row: bytes.Clone(stored.Row)})
+				}
+			}
+			span.Start = next
+		}
+	}
+	return rows, end, nil
+}
+
+// reconstructRows returns the rows of a step that an earlier connection has stored. Its snapshot may have expired, so it reads the current
+// rows, and undoes the later changes.
+func (d *decoder) reconstructRows(ctx context.Context, step catalog.SlotStep) ([]changelog.Change, error) {
+	service, spans := d.stream.service, d.listCopiedSpans(step.CopyEnd)
+	seal, err := d.fetchSealAbove(step.Position)
+	if err != nil || len(spans) == 0 {
+		return nil, err
+	}
+	release := service.Gateway.HoldSnapshot(seal.Time)
+	rows, _, err := d.scanRows(ctx, seal, step.CopyEnd, false)
+	if release(); err != nil {
+		return nil, err
+	}
+	request := changelog.Request{Home: service.Home, After: changelog.Cursor{Position: step.Position}, Buckets: d.stream.buckets}
+	for _, span := range spans {
+		request.Relations = append(request.Relations, span.Start.GetRelation())
+	}
+	copied, earlierRows := txn.Span{Start: spans[0].Start, End: spans[len(spans)-1].End}, map[string]row.Row{}
+	for reader := service.Changes.OpenReader(request); request.After.Less(changelog.NewSealCursor(seal)); {
+		page, err := reader.Next(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, change := range page.Changes {
+			if _, isKnown := earlierRows[string(change.Key)]; !isKnown && copied.Contains(change.Key) {
+				earlierRows[string(change.Key)] = bytes.Clone(change.Previous)
+			}
+		}
+		request.After = page.Through
+	}
+	rows = slices.DeleteFunc(rows, func(current changelog.Change) bool {
+		_, isChanged := earlierRows[string(current.Key)]
+		return isChanged
+	})
+	for key, earlier := range earlierRows {
+		if earlier != nil {
+			rows = append(rows, changelog.Change{Key: txn.Key(key), Row: earlier})
+		}
+	}
+	slices.SortFunc(rows, func(a, b changelog.Change) int { return bytes.Compare(a.Key, b.Key) })
+	return rows, nil
+}

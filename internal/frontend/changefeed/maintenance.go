@@ -1,0 +1,106 @@
+package changefeed
+
+import (
+	"context"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+const (
+	// MaintenanceInterval is how often MaintainSlots must be called.
+	MaintenanceInterval = 2 * time.Second
+	// maxCreationAge is how long a slot without a state holds back the deletion of changes.
+	maxCreationAge = 4 * creationTimeout
+)
+
+// slotSummary is the result of one MaintainSlots.
+type slotSummary struct {
+	// No slot needs the changes at or below consumed.
+	consumed txn.Seal
+	// lowestLSN is the lowest restart LSN of the slots that are not lost, or 0.
+	lowestLSN value.LSN
+	lostCount int
+	// incompleteSince is when a slot without a state was first seen, or 0.
+	incompleteSince txn.Time
+}
+
+// MaintainSlots updates the results of FindConsumed and GetStatistics, marks the lost slots, and drops the temporary ones whose
+// connections to this node have ended. Without slots it reads only memory. A later call repeats whatever fails.
+func (s *Service) MaintainSlots(ctx context.Context) {
+	summary, now := slotSummary{consumed: s.Gateway.Executor.GetFrontier(s.Home)}, s.Gateway.ReadClock()
+	if global := s.Gateway.Executor.GetGlobalSnapshot(summary.consumed.Era); global != nil && CountSlots(global, s.Home) == 0 {
+		s.summary.Store(&summary)
+		return
+	}
+	listing, err := s.listSlots(ctx)
+	if err != nil {
+		return
+	}
+	if previous := s.loadSummary(); len(listing.states) < CountSlots(listing.global, s.Home) {
+		if summary.incompleteSince = previous.incompleteSince; summary.incompleteSince == 0 {
+			summary.incompleteSince = now
+		}
+		if !now.HasElapsed(summary.incompleteSince, maxCreationAge) {
+			summary.consumed = previous.consumed
+		}
+	}
+	for _, state := range listing.states {
+		if !state.IsLost && !s.isActive(&state) && (state.Generation != listing.generation || s.lacksChanges(ctx, &state)) {
+			state.IsLost = true
+			state.IsLost = s.storeState(&listing, &state) == nil
+		}
+		if state.IsLost {
+			summary.lostCount++
+			continue
+		}
+		summary.consumed = txn.MinSeal(summary.consumed, changelog.Cursor{Position: state.Restart.Position}.GetCompleteSeal())
+		if summary.lowestLSN == 0 || state.Restart.LSN < summary.lowestLSN {
+			summary.lowestLSN = state.Restart.LSN
+		}
+	}
+	s.summary.Store(&summary)
+	s.dropAbandonedSlots(ctx, &listing)
+}
+
+func (s *Service) lacksChanges(ctx context.Context, state *catalog.SlotState) bool {
+	slice := catalog.Slice{Count: 1}
+	if state.HasStarted() {
+		slice = state.Slice
+	}
+	return s.Changes.IsNotRetained(ctx, changelog.Request{Home: s.Home, After: changelog.Cursor{Position: state.Restart.Position}, Buckets: listBuckets(slice)})
+}
+
+func (s *Service) loadSummary() slotSummary {
+	if summary := s.summary.Load(); summary != nil {
+		return *summary
+	}
+	return slotSummary{}
+}
+
+// FindConsumed is a changelog.Consumer.
+func (s *Service) FindConsumed(home txn.Home) (consumed txn.Seal, isNeeded bool) {
+	return s.loadSummary().consumed, home == s.Home || home == txn.Global
+}
+
+// Statistics describes the slots of a home as of the last MaintainSlots.
+type Statistics struct {
+	// MaxLag is the age of the oldest restart point of a slot that is not lost, or 0.
+	MaxLag    time.Duration
+	LostCount int
+	// SentBytes counts what this gateway has sent.
+	SentBytes int64
+}
+
+// GetStatistics does not block.
+func (s *Service) GetStatistics() Statistics {
+	summary := s.loadSummary()
+	statistics := Statistics{LostCount: summary.lostCount, SentBytes: s.sentBytes.Load()}
+	if summary.lowestLSN != 0 {
+		statistics.MaxLag = max(s.Gateway.ReadClock().Sub(summary.lowestLSN.GetTime()), 0)
+	}
+	return statistics
+}

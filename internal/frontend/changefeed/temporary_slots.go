@@ -1,0 +1,32 @@
+package changefeed
+
+import (
+	"context"
+	"math/rand/v2"
+)
+
+// SessionID identifies a connection that has temporary slots. It is never 0.
+type SessionID uint64
+
+// RegisterSession returns the ID with which a connection creates temporary slots. The caller must call EndSession.
+func (s *Service) RegisterSession() SessionID {
+	id := SessionID(rand.Uint64() | 1)
+	s.sessions.Store(id, nil)
+	return id
+}
+
+// EndSession drops the temporary slots of id. If that fails, or the process ends first, MaintainSlots does.
+func (s *Service) EndSession(ctx context.Context, id SessionID) {
+	s.sessions.Delete(id)
+	if listing, err := s.listSlots(ctx); err == nil {
+		s.dropAbandonedSlots(ctx, &listing)
+	}
+}
+
+func (s *Service) dropAbandonedSlots(ctx context.Context, listing *slotListing) {
+	for _, state := range listing.states {
+		if _, isOpen := s.sessions.Load(SessionID(state.SessionID)); state.SessionID != 0 && state.SessionNode == s.Gateway.Self && !isOpen && ctx.Err() == nil {
+			_ = s.deleteSlot(listing, state.Name) // MaintainSlots repeats it
+		}
+	}
+}
