@@ -106,8 +106,8 @@ func (b *compiler) isVoidParameter(node *pg_query.Node) bool {
 // resolveCall returns either a call of a built-in scalar function or a routine.
 func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 	b.summary.Merge(Effects{ChangesSettings: isBuiltinSchema(call.schema) && call.name == "set_config"})
-	if e := b.bindSessionFunction(call); e != nil {
-		return e, nil
+	if e, routine := b.bindSessionFunction(call); e != nil || routine != nil {
+		return e, routine
 	}
 	if e, routine := b.resolveCatalogCall(call); e != nil || routine != nil {
 		return e, routine

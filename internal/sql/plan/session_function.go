@@ -74,10 +74,13 @@ var statisticsFunctions = map[string][]sessionFunction{
 	},
 }
 
-// bindSessionFunction returns nil unless call matches one of sessionFunctions.
-func (b *compiler) bindSessionFunction(call *functionCall) *expr {
+// resultColumns has the fields of each session function that returns a record.
+var resultColumns = map[string][]Column{pgcatalog.CreateSlotFunction: {{"slot_name", value.NewType(value.Name)}, {"lsn", value.NewType(value.PgLSN)}}}
+
+// bindSessionFunction is resolveCall for sessionFunctions. It returns nil for both results if call matches none.
+func (b *compiler) bindSessionFunction(call *functionCall) (*expr, *Routine) {
 	if !isBuiltinSchema(call.schema) || call.hasNamedArgument() {
-		return nil
+		return nil, nil
 	}
 	overloads := sessionFunctions[call.name]
 	if added := statisticsFunctions[call.name]; added != nil && b.mayUseVersion4Name(call.schema, call.name) {
@@ -106,9 +109,20 @@ func (b *compiler) bindSessionFunction(call *functionCall) *expr {
 			}
 			return function.run(c, name, arguments)
 		}
-		return b.newVolatileCall(name, routine, call.args)
+		if routine.Columns = resultColumns[name]; routine.Columns == nil {
+			return b.newVolatileCall(name, routine, call.args), nil
+		}
+		routine.IsDeclaredVolatile = true
+		routine.Rows = func(c *eval.Context, arguments []value.Value) ([][]value.Value, error) {
+			record, err := routine.Call(c, arguments)
+			if err != nil || record.IsNull() {
+				return [][]value.Value{make([]value.Value, len(routine.Columns))}, err
+			}
+			return [][]value.Value{record.GetFields()}, nil
+		}
+		return nil, routine
 	}
-	return nil
+	return nil, nil
 }
 
 func (b *compiler) newVolatileCall(name string, routine *Routine, args []*expr) *expr {

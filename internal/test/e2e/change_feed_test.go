@@ -49,7 +49,7 @@ func (c *feedCluster) openReplication(urlSuffix string) *pgconn.PgConn {
 }
 
 func (c *feedCluster) createSlot(name string) {
-	c.query(`SELECT pg_create_logical_replication_slot('` + name + `', 'pgoutput')`)
+	c.requireRows(name+"|t", `SELECT slot_name, lsn > '0/0' FROM pg_create_logical_replication_slot('`+name+`', 'pgoutput')`)
 }
 
 func newFeedConsumer(replica *feedreplica.Replica, slot, publication string) *feedreplica.Consumer {

@@ -71,7 +71,7 @@ SELECT '{int,int8,NULL}'::regtype[], 23::oid = ANY ('{int,int2}'::regtype[]), AR
 ! SELECT '{int,missing}'::regtype[]
 
 -- pg_lsn and xid8
-SELECT l, l::text, l > '1/0', l - '0/10', pg_wal_lsn_diff('0/10', l) FROM unnest('{0/0, 16/b374d848, FFFFFFFF/FFFFFFFF, 80000000/0}'::pg_lsn[]) l ORDER BY l
+SELECT l, l::text AS t, l > '1/0', l - '0/10', pg_wal_lsn_diff('0/10', l) FROM unnest('{0/0, 16/b374d848, FFFFFFFF/FFFFFFFF, 80000000/0}'::pg_lsn[]) l ORDER BY l
 SELECT x, x < '9223372036854775808' FROM unnest('{0, 18446744073709551615, 7}'::xid8[]) x ORDER BY x
 SELECT pg_current_wal_lsn() > '0/0', pg_last_wal_receive_lsn(), pg_typeof(CASE pg_is_in_recovery() WHEN 't' THEN '0'::xid8 ELSE pg_current_xact_id() END)
 ! SELECT '1'::pg_lsn
