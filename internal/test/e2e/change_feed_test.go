@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/test/pgtest"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 	"github.com/domicile-db/domicile/internal/tools/feedreplica"
@@ -263,11 +265,23 @@ func TestChangeFeedCommands(t *testing.T) {
 	require.NoError(t, administrator.Close(t.Context()))
 	waitUntil(t, "the temporary slot is dropped", func() bool { return c.query(`SELECT slot_name FROM pg_replication_slots`) == "abandoned" })
 
+	// A PostgreSQL server subscribes, and gets the existing rows from the slot.
+	subscriber, err := pgx.Connect(t.Context(), pgtest.Start(t).CreateEmptyDatabase())
+	require.NoError(t, err)
+	postgres := client{t: t, Conn: subscriber}
+	c.query(`CREATE PUBLICATION copied FOR TABLE notes WITH (copy_data)`)
+	postgres.query(`CREATE TABLE notes (id int, body text)`)
+	postgres.query(`CREATE SUBSCRIPTION subscriber CONNECTION '` + c.GetNode(c.zone).SQLURL + `' PUBLICATION copied WITH (copy_data = false)`)
+	c.query(`UPDATE notes SET body = 'changed' WHERE id = 2`)
+	waitUntil(t, "PostgreSQL has the rows", func() bool { return postgres.query(`SELECT * FROM notes ORDER BY id`) == "1|before-end;2|changed" })
+	postgres.query(`DROP SUBSCRIPTION subscriber`)
+	require.NoError(t, subscriber.Close(t.Context()))
+
 	// The slot that is never read outgrows its retention.
 	c.query(`INSERT INTO notes SELECT id, repeat('x', 4000) FROM generate_series(1000, 2500) id`)
 	for _, node := range c.ReadManifest().Nodes {
 		waitUntil(t, node.Name+" counts the lost slot", func() bool { return readMetric(t, node, "domicile_lost_replication_slots") == 1 })
-		require.LessOrEqual(t, readMetric(t, node, "domicile_change_log_bytes"), float64(2<<20))
+		waitUntil(t, node.Name+" keeps at most 2 MiB", func() bool { return readMetric(t, node, "domicile_change_log_bytes") <= 2<<20 })
 	}
 	c.requireRows("lost", `SELECT wal_status FROM pg_replication_slots`)
 	require.Equal(t, "55000", getCode(c.consumeThrough(newFeedConsumer(&feedreplica.Replica{}, "abandoned", "everything"), endLSN)))
