@@ -81,6 +81,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Staged schema changes](staged-schema-changes.md)
 - [System catalogs, arrays and windows](system-catalogs.md)
 - [Frameworks](frameworks.md)
+- [Row triggers](triggers.md)
 - [Bulk loading](bulk-loading.md)
 - [Resuming a CSV import exactly](csv-import.md)
 - [Access control and TLS](access-control.md)

@@ -11,12 +11,13 @@ cluster were followed by 32 clusters at once. The failures began about 12 s into
 ## Evidence
 
 The parallel tests were run on 20 cores, beside other work, while `/proc/stat`, `/proc/pressure` and the disk's counters were sampled.
+The run with 32 set `GOMAXPROCS=32`, which its nodes inherited, so it overstates their CPU use.
 
 | | `-parallel 32` | `-parallel 10`, beside the serial tests |
 |---|---|---|
 | Processes | 200 to 300 | 84 on average, 132 at most |
-| Writes a second | 50,000 to 65,000, with the disk 80 to 95% busy | About 30,000 |
-| Failed tests | 10 of the first 42 | 0 of 248 |
+| Writes a second | 50,000 to 65,000, with the disk 80 to 95% busy | 22,000 on average |
+| Failed tests | 10 of the first 42 | 0 of 298 |
 | `TestSetvalCommitsWithItsTransaction` | 61 s | 13 s |
 
 With 32, anonymous memory grew from 3 to 13 GB in 15 s. Then the hypervisor withheld 17 of the 20 cores for 16 s (steal time),

@@ -18,7 +18,8 @@ type definitionResult struct {
 func compileDefinition(text string) code {
 	return code{effects: plan.Effects{WritesGlobal: true}, run: func(x *execution) (int64, error) {
 		result, err := ddl.Execute(&x.Context, ddl.Request{
-			Text: text, Catalog: x.Catalog, Committed: x.committedCatalog, ValidateRoutine: x.validateRoutine, DescribeView: x.describeView,
+			Text: text, Catalog: x.Catalog, Committed: x.committedCatalog,
+			ValidateRoutine: x.validateRoutine, ValidateTrigger: x.validateTrigger, DescribeView: x.describeView,
 		})
 		if err != nil {
 			return 0, err
@@ -32,6 +33,11 @@ func (c *code) isDefinition() bool { return c.command == "" }
 
 func (x *execution) validateRoutine(c *catalog.Catalog, definition *catalog.Routine) error {
 	return plpgsql.Validate(c, systemRoutines, definition, x.ProgramVersion)
+}
+
+func (x *execution) validateTrigger(c *catalog.Catalog, table *catalog.Table, definition *catalog.Trigger) error {
+	_, err := plpgsql.InferTriggerEffects(c, systemRoutines, table, definition, x.ProgramVersion)
+	return err
 }
 
 func (x *execution) describeView(c *catalog.Catalog, view *catalog.View) (described *catalog.View, err error) {

@@ -127,12 +127,13 @@ func (c *connection) copyIntoTable(node *pg_query.CopyStmt, format *copyFormat) 
 		}
 		switch {
 		case errors.Is(err, io.EOF):
-			if rowCount > 0 { // only admitCopyRow runs the queued rows, and a row follows it
-				c.pipeline.calls[len(c.pipeline.calls)-1].Statement = target.lastInsert
-			}
 			// The data may have an end marker before the CopyDone.
-			_, err = decoder.input.WriteTo(io.Discard)
-			return &sql.Result{Tag: "COPY " + strconv.Itoa(rowCount)}, err
+			if _, err = decoder.input.WriteTo(io.Discard); rowCount == 0 {
+				return &sql.Result{Tag: "COPY 0"}, err
+			}
+			last := len(c.pipeline.calls) - 1 // only admitCopyRow runs the queued rows, and a row follows it
+			c.pipeline.calls[last].Statement, c.pipeline.entries[last].isLastCopyRow = target.lastInsert, err == nil
+			return nil, err
 		case isConnectionError(err):
 			return nil, err
 		case err != nil:
@@ -143,6 +144,20 @@ func (c *connection) copyIntoTable(node *pg_query.CopyStmt, format *copyFormat) 
 		}
 		c.enqueueCall(gateway.Call{Statement: target.insert, EncodedArguments: row}, nil, 0)
 		c.pipeline.entries[len(c.pipeline.entries)-1].copyRowNumber, c.pipeline.copyTarget = rowCount+1, target
+	}
+}
+
+// countCopyRow counts the result of a row of COPY FROM, and completes the command after its last row.
+func (c *connection) countCopyRow(entry pipelineEntry, result *sql.Result) {
+	t := &c.transaction
+	if entry.copyRowNumber == 1 {
+		t.skippedCopyRowCount = 0
+	}
+	if result.Tag == "INSERT 0 0" {
+		t.skippedCopyRowCount++
+	}
+	if entry.isLastCopyRow {
+		c.output.appendCommandComplete("COPY " + strconv.Itoa(entry.copyRowNumber-t.skippedCopyRowCount))
 	}
 }
 

@@ -41,13 +41,14 @@ type pipeline struct {
 }
 
 type pipelineEntry struct {
-	// portal receives the result. It is nil for a row of COPY FROM, which has no response.
+	// portal receives the result. It is nil for a row of COPY FROM, of which only the last has a response.
 	portal   *portal
 	rowLimit uint32
 	// outputOffset is where the response belongs in the output buffer.
 	outputOffset int
 	// copyRowNumber counts from 1 for a row of COPY FROM.
 	copyRowNumber int
+	isLastCopyRow bool
 }
 
 // statementChange can undo a change of connection.statements.
@@ -245,6 +246,7 @@ func (c *connection) sendResult(entry pipelineEntry, result *sql.Result) {
 		c.sendNotice(notice)
 	}
 	if entry.portal == nil {
+		c.countCopyRow(entry, result)
 		return
 	}
 	switch entry.portal.statement.removeAddedColumns(result); {

@@ -35,6 +35,8 @@ type transaction struct {
 	hasWrite bool
 	// copyDuration is the time for which the gateway has run requests with a COPY.
 	copyDuration time.Duration
+	// skippedCopyRowCount counts the rows of the last COPY FROM that a trigger has skipped.
+	skippedCopyRowCount int
 	// hasCopyFrom, hasNonCopyCall and hasDDL describe the calls that have left the pipeline.
 	hasCopyFrom, hasNonCopyCall, hasDDL bool
 	// endsIdempotencyKey is set by a write that may not reach the gateway. hasFailedAsWritable is set while a

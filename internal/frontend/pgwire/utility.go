@@ -17,7 +17,7 @@ import (
 )
 
 // runUtility runs a statement that is not for the gateway. Without an error, the result is nil only
-// for COPY TO, which responds through the pipeline.
+// for COPY, which responds through the pipeline.
 func (c *connection) runUtility(p *portal) (*sql.Result, error) {
 	parsed := p.statement.Parsed
 	node := parsed.Node

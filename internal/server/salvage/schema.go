@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 )
 
 // script is input for psql.
@@ -223,11 +224,17 @@ func (e *exporter) formatPostData() (_ string, err error) {
 		}
 	}
 	e.addRoutinesAndViews(&s)
+	e.addTriggers(&s)
 	e.addPrivileges(&s)
 	e.addComments(&s)
 	for _, t := range e.catalog.ListTables() {
 		if t.SkipsForeignKeys {
-			validations.addStatement("ALTER TABLE %s DISABLE TRIGGER ALL", formatTableName(t))
+			validations.addStatement("ALTER TABLE %s DISABLE TRIGGER ALL, ENABLE TRIGGER USER", formatTableName(t))
+		}
+		for _, trigger := range t.Triggers {
+			if trigger.IsDisabled {
+				validations.addStatement("ALTER TABLE %s DISABLE TRIGGER %s", formatTableName(t), quoteIdentifier(trigger.Name))
+			}
 		}
 	}
 	return s.String() + validations.String(), err
@@ -273,6 +280,8 @@ func (e *exporter) addRoutinesAndViews(s *script) {
 		switch {
 		case r.IsProcedure:
 			keyword, result = "PROCEDURE", ""
+		case r.IsTrigger:
+			result = " RETURNS trigger"
 		case tableColumns != nil:
 			result = " RETURNS TABLE (" + strings.Join(tableColumns, ", ") + ")"
 		case r.ReturnsSet:
@@ -286,6 +295,17 @@ func (e *exporter) addRoutinesAndViews(s *script) {
 	}
 	for _, r := range e.catalog.ListRoutines() {
 		s.addStatement("%s", r.FormatReplacement())
+	}
+}
+
+func (e *exporter) addTriggers(s *script) {
+	for _, t := range e.catalog.ListTables() {
+		for _, trigger := range t.Triggers {
+			s.addInTimeZone(trigger.TimeZone, "%s", pgcatalog.FormatTrigger(&trigger, formatTableName(t), formatQualifiedName(trigger.FunctionSchema, trigger.FunctionName)))
+			if trigger.Comment != "" {
+				s.addStatement("COMMENT ON TRIGGER %s ON %s IS %s", quoteIdentifier(trigger.Name), formatTableName(t), parser.QuoteString(trigger.Comment))
+			}
+		}
 	}
 }
 

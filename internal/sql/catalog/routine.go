@@ -50,6 +50,8 @@ type Routine struct {
 	ReturnsSet bool
 	IsStrict   bool
 	Language   string
+	// IsTrigger means RETURNS trigger. ReturnType is then Void.
+	IsTrigger bool `json:",omitzero"`
 	// IsSecurityDefiner makes the body run as AdminRole.
 	IsSecurityDefiner bool `json:",omitzero"`
 	// RequiresExactTypes makes RETURN QUERY refuse a column of another type. Routines of earlier releases lack it, and convert.

@@ -43,6 +43,8 @@ type Table struct {
 	// Checks is sorted by name, the order in which PostgreSQL evaluates them.
 	Checks      []Check
 	ForeignKeys []ForeignKey
+	// Triggers is sorted by name, the order in which they fire.
+	Triggers []Trigger `json:",omitempty"`
 	// Subject is the table at the end of this table's subject links, or ID itself. It holds the data subjects
 	// of this table's rows, unless it has an owner link.
 	Subject txn.RelationID
@@ -274,5 +276,6 @@ func (t *Table) Clone() *Table {
 	clone.Columns, clone.Indexes = slices.Clone(t.Columns), slices.Clone(t.Indexes)
 	clone.Checks, clone.ForeignKeys = slices.Clone(t.Checks), slices.Clone(t.ForeignKeys)
 	clone.DroppedLinks, clone.DroppedAttributeNumbers = slices.Clone(t.DroppedLinks), slices.Clone(t.DroppedAttributeNumbers)
+	clone.Triggers = slices.Clone(t.Triggers)
 	return &clone
 }

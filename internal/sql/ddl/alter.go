@@ -50,6 +50,12 @@ func (e *execution) alterTable(statement *pg_query.AlterTableStmt) error {
 			return err
 		}
 	}
+	if altered := e.Catalog.FindTable(statement.Relation.Schemaname, statement.Relation.Relname); altered != nil && len(altered.Triggers) > 0 {
+		// A new personal column changes what the functions may do with NEW and OLD.
+		if err := e.validateTriggers(func(t *catalog.Table, trigger *catalog.Trigger) bool { return t == altered && !trigger.IsDisabled }); err != nil {
+			return err
+		}
+	}
 	return e.checkSubjects()
 }
 
@@ -148,7 +154,11 @@ func (b *tableBuilder) applyCommand(command *pg_query.AlterTableCmd, start int32
 		return b.validateConstraint(command.Name)
 	case pg_query.AlterTableType_AT_DisableTrigAll, pg_query.AlterTableType_AT_EnableTrigAll:
 		b.table.SkipsForeignKeys = command.Subtype == pg_query.AlterTableType_AT_DisableTrigAll
-		return nil
+		return b.setTriggersDisabled("", b.table.SkipsForeignKeys)
+	case pg_query.AlterTableType_AT_DisableTrig, pg_query.AlterTableType_AT_DisableTrigUser:
+		return b.setTriggersDisabled(command.Name, true)
+	case pg_query.AlterTableType_AT_EnableTrig, pg_query.AlterTableType_AT_EnableTrigUser:
+		return b.setTriggersDisabled(command.Name, false)
 	case pg_query.AlterTableType_AT_AlterConstraint:
 		return b.alterForeignKey(command.Def.GetConstraint())
 	case pg_query.AlterTableType_AT_SetRelOptions, pg_query.AlterTableType_AT_ResetRelOptions:

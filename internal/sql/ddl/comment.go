@@ -23,7 +23,7 @@ func (e *execution) setComment(statement *pg_query.CommentStmt) error {
 	member := ""
 	switch statement.Objtype {
 	case pg_query.ObjectType_OBJECT_TABLE, pg_query.ObjectType_OBJECT_INDEX:
-	case pg_query.ObjectType_OBJECT_COLUMN, pg_query.ObjectType_OBJECT_TABCONSTRAINT:
+	case pg_query.ObjectType_OBJECT_COLUMN, pg_query.ObjectType_OBJECT_TABCONSTRAINT, pg_query.ObjectType_OBJECT_TRIGGER:
 		if len(parts) == 1 {
 			return sqlerr.New(sqlerr.SyntaxError, "column name must be qualified")
 		}
@@ -53,7 +53,7 @@ func (e *execution) setComment(statement *pg_query.CommentStmt) error {
 	return err
 }
 
-// findComment returns the comment of t, which the caller owns, or of its column, constraint or index with that name.
+// findComment returns the comment of t, which the caller owns, or of its column, constraint, trigger or index with that name.
 func findComment(t *catalog.Table, objectType pg_query.ObjectType, name string) (*string, error) {
 	switch objectType {
 	case pg_query.ObjectType_OBJECT_TABLE:
@@ -61,6 +61,12 @@ func findComment(t *catalog.Table, objectType pg_query.ObjectType, name string) 
 	case pg_query.ObjectType_OBJECT_COLUMN:
 		ordinal, err := t.ResolveColumn(name)
 		return &t.Columns[ordinal].Comment, err
+	case pg_query.ObjectType_OBJECT_TRIGGER:
+		index, err := resolveTrigger(t, name)
+		if err != nil {
+			return nil, err
+		}
+		return &t.Triggers[index].Comment, nil
 	}
 	if i := slices.Index(t.Indexes, findIndexByName(t, name)); i >= 0 && objectType == pg_query.ObjectType_OBJECT_INDEX {
 		t.Indexes[i] = new(*t.Indexes[i])

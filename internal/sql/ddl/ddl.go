@@ -28,6 +28,8 @@ type Request struct {
 	Catalog, Committed *catalog.Catalog
 	// ValidateRoutine compiles a new routine against a catalog that holds it, and may refuse it.
 	ValidateRoutine func(*catalog.Catalog, *catalog.Routine) error
+	// ValidateTrigger compiles a trigger of a table of the catalog, and may refuse it.
+	ValidateTrigger func(*catalog.Catalog, *catalog.Table, *catalog.Trigger) error
 	// DescribeView is plan.DescribeView in a catalog.
 	DescribeView func(*catalog.Catalog, *catalog.View) (*catalog.View, error)
 }
@@ -84,6 +86,8 @@ func Execute(ctx *eval.Context, request Request) (*Result, error) {
 		e.result.Tag, err = "CREATE VIEW", e.createView(statement.ViewStmt)
 	case *pg_query.Node_CreateStmt:
 		e.result.Tag, err = "CREATE TABLE", e.createTable(statement.CreateStmt)
+	case *pg_query.Node_CreateTrigStmt:
+		e.result.Tag, err = "CREATE TRIGGER", e.createTrigger(statement.CreateTrigStmt)
 	case *pg_query.Node_IndexStmt:
 		e.result.Tag, err = "CREATE INDEX", e.createIndex(statement.IndexStmt)
 	case *pg_query.Node_AlterTableStmt:

@@ -20,6 +20,8 @@ func (e *execution) dropObjects(statement *pg_query.DropStmt) error {
 		return e.dropTables(statement)
 	case pg_query.ObjectType_OBJECT_SEQUENCE:
 		return e.dropSequences(statement)
+	case pg_query.ObjectType_OBJECT_TRIGGER:
+		return e.dropTrigger(statement)
 	case pg_query.ObjectType_OBJECT_INDEX:
 		return e.dropIndexes(statement)
 	case pg_query.ObjectType_OBJECT_FUNCTION, pg_query.ObjectType_OBJECT_PROCEDURE, pg_query.ObjectType_OBJECT_ROUTINE:

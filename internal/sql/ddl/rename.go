@@ -27,6 +27,8 @@ func (e *execution) renameObject(statement *pg_query.RenameStmt) error {
 		return e.renameRelation(statement)
 	case pg_query.ObjectType_OBJECT_COLUMN, pg_query.ObjectType_OBJECT_TABCONSTRAINT:
 		e.result.Tag = "ALTER TABLE"
+	case pg_query.ObjectType_OBJECT_TRIGGER:
+		e.result.Tag = "ALTER TRIGGER"
 	default:
 		return sqlerr.NewUnsupported("renaming a %s", strings.ToLower(formatObjectType(statement.RenameType)))
 	}
@@ -36,8 +38,11 @@ func (e *execution) renameObject(statement *pg_query.RenameStmt) error {
 	}
 	b := &tableBuilder{execution: e, table: t.Clone()}
 	e.change.PutTable(b.table)
-	if statement.RenameType == pg_query.ObjectType_OBJECT_COLUMN {
+	switch statement.RenameType {
+	case pg_query.ObjectType_OBJECT_COLUMN:
 		return b.renameColumn(statement.Subname, statement.Newname)
+	case pg_query.ObjectType_OBJECT_TRIGGER:
+		return b.renameTrigger(statement.Subname, statement.Newname)
 	}
 	return b.renameConstraint(statement.Subname, statement.Newname)
 }
@@ -99,6 +104,7 @@ func (b *tableBuilder) renameColumn(name, newName string) error {
 		return sqlerr.New(sqlerr.DuplicateColumn, `column "%s" of relation "%s" already exists`, newName, t.Name)
 	}
 	t.Columns[ordinal].Name = newName
+	renameTriggerColumn(t, name, newName)
 	return b.rewriteChecks(name, newName)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -73,7 +74,13 @@ func (e *execution) createRoutine(statement *pg_query.CreateFunctionStmt) error 
 	}
 	e.change.PutRoutine(routine)
 	preview := e.change.Preview()
-	return e.ValidateRoutine(preview, preview.FindRoutine(routine.Schema, routine.Name))
+	if err := e.ValidateRoutine(preview, preview.FindRoutine(routine.Schema, routine.Name)); err != nil || !routine.IsTrigger {
+		return err
+	}
+	if err := e.saveChange(); err != nil {
+		return err
+	}
+	return e.validateTriggers(func(_ *catalog.Table, trigger *catalog.Trigger) bool { return trigger.IsCalling(routine) })
 }
 
 // overloadsBuiltin reports whether a built-in function would get the calls that PostgreSQL gives to routine, as the better match.
@@ -185,6 +192,9 @@ func (e *execution) setReturnType(routine *catalog.Routine, typeName *pg_query.T
 		}
 		return nil
 	}
+	if schema, name, _ := splitName(typeName.Names); name == "trigger" && (schema == "" || schema == pgcatalog.CatalogSchema) && !e.ctx.IsBeforeVersion4 {
+		return declareTriggerFunction(routine, typeName)
+	}
 	declared, err := e.lookupRoutineType(typeName)
 	if err != nil {
 		if schema, name, _ := splitName(typeName.Names); e.Catalog.FindTable(schema, name) != nil {
@@ -200,6 +210,17 @@ func (e *execution) setReturnType(routine *catalog.Routine, typeName *pg_query.T
 	}
 	routine.ReturnType, routine.ReturnsSet = declared, typeName.Setof
 	return nil
+}
+
+func declareTriggerFunction(routine *catalog.Routine, typeName *pg_query.TypeName) error {
+	switch routine.IsTrigger = true; {
+	case routine.Language == catalog.LanguageSQL:
+		return newDefinitionError("SQL functions cannot return type trigger")
+	case len(routine.Parameters) > 0:
+		return newDefinitionError("trigger functions cannot have declared arguments").
+			WithHint("The arguments of the trigger can be accessed through TG_NARGS and TG_ARGV instead.")
+	}
+	return refuseClauses(clause{typeName.Setof || len(typeName.ArrayBounds) > 0, "a set or an array of type trigger"})
 }
 
 func listTypes(parameters []catalog.Parameter) []value.Type {
@@ -231,7 +252,7 @@ func checkReplacement(existing, routine *catalog.Routine, replaces bool) error {
 		return sqlerr.New(sqlerr.DuplicateFunction, `function "%s" already exists with same argument types`, routine.Name)
 	case existing.IsProcedure != routine.IsProcedure:
 		return sqlerr.New(sqlerr.WrongObjectType, "cannot change routine kind").WithDetail(`"%s" is a %s.`, existing.Name, getRoutineNoun(existing.IsProcedure))
-	case existing.ReturnType != routine.ReturnType || existing.ReturnsSet != routine.ReturnsSet || !hasSameColumns:
+	case existing.ReturnType != routine.ReturnType || existing.ReturnsSet != routine.ReturnsSet || existing.IsTrigger != routine.IsTrigger || !hasSameColumns:
 		return newDefinitionError("cannot change return type of existing function").WithHint("%s", hint)
 	}
 	for i, parameter := range oldInputs {
@@ -242,7 +263,7 @@ func checkReplacement(existing, routine *catalog.Routine, replaces bool) error {
 	return nil
 }
 
-// dropRoutines checks no dependency: as in PostgreSQL, a caller's body fails when it next runs.
+// dropRoutines checks only for triggers: as in PostgreSQL, a caller's body fails when it next runs.
 func (e *execution) dropRoutines(statement *pg_query.DropStmt) error {
 	for _, object := range statement.Objects {
 		if err := e.dropRoutine(statement, object.GetObjectWithArgs()); err != nil {
@@ -263,6 +284,9 @@ func (e *execution) dropRoutine(statement *pg_query.DropStmt, object *pg_query.O
 	}
 	if statement.RemoveType != pg_query.ObjectType_OBJECT_ROUTINE && noun != getRoutineNoun(routine.IsProcedure) {
 		return sqlerr.New(sqlerr.WrongObjectType, "%s is not a %s", formatSignature(routine.Name, listTypes(routine.ListInputs())), noun)
+	}
+	if err := e.dropCallingTriggers(routine, isCascading(statement)); err != nil {
+		return err
 	}
 	e.change.DropRoutine(routine.Schema, routine.Name)
 	return nil

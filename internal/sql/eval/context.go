@@ -91,6 +91,8 @@ type Context struct {
 	// DetachedPartitions holds the partitions that the transaction may have taken from their data subject.
 	DetachedPartitions PartitionSet
 	Copy               Copy
+	// TriggerDepth counts the trigger functions and foreign key actions that are running.
+	TriggerDepth int
 	// ListPendingNodes implements domicile.erasures.pending_nodes. Only mode ReadOnly may call it.
 	ListPendingNodes func(startedAt txn.Time) []string
 	// ListBucketOwners implements domicile.bucket_map. Only mode ReadOnly may call it.

@@ -36,7 +36,8 @@ var unreadFields = map[string]string{
 		SubLink.SubLinkId TypeName.TypeOid TypeName.Typemod VacuumRelation.Oid`,
 	"set only with another field that is refused": `
 		AlterTableCmd.Newowner AlterTableCmd.Num Constraint.AccessMethod Constraint.Exclusions
-		Constraint.WhereClause CopyStmt.IsProgram DefElem.Defaction GroupingSet.Content PublicationObjSpec.Name TransactionStmt.Gid`,
+		Constraint.WhereClause CopyStmt.IsProgram CreateTrigStmt.Constrrel CreateTrigStmt.Deferrable CreateTrigStmt.Initdeferred
+		DefElem.Defaction GroupingSet.Content PublicationObjSpec.Name TransactionStmt.Gid`,
 	"redundant, or not part of the statement": `
 		Constraint.InitiallyValid DeallocateStmt.Isall DefElem.ArgLocation ObjectWithArgs.Objfuncargs ParseResult.Version
 		RangeFunction.IsRowsfrom RangeFunction.Lateral ScanResult.Version`,

@@ -214,6 +214,8 @@ func (r *routine) formatResult() any {
 	switch columns := r.formatParameters(true); {
 	case r.IsProcedure:
 		return nil
+	case r.IsTrigger:
+		return "trigger"
 	case columns != "":
 		return "TABLE(" + columns + ")"
 	case r.ReturnsSet:

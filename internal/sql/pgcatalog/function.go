@@ -135,9 +135,10 @@ func indexFunctions() map[string][]*Function {
 	define("obj_description", text, findDescription, "oid", "oid name")
 	define("col_description", text, findDescription, "oid int4")
 	define("pg_get_viewdef", text, describeObject(func(_ *call, relation *class) any { return formatView(relation.view) }), "oid", "oid bool")
-	// Domicile has no comments on shared objects, triggers, rules or extended statistics, and keeps no sizes.
+	define("pg_get_triggerdef", text, describeObject(describeTrigger), "oid", "oid bool")
+	// Domicile has no comments on shared objects, rules or extended statistics, and keeps no sizes.
 	define("shobj_description", text, returnField(nil), "oid", "oid name")
-	define("pg_get_triggerdef pg_get_ruledef", text, returnField(nil), "oid", "oid bool")
+	define("pg_get_ruledef", text, returnField(nil), "oid", "oid bool")
 	define("pg_get_function_sqlbody pg_get_statisticsobjdef_columns pg_get_partkeydef pg_tablespace_location", text, returnField(nil), "oid")
 	define("pg_table_size pg_relation_size pg_indexes_size pg_total_relation_size", value.Int8, returnField(nil), "regclass")
 	define("pg_database_size", value.Int8, returnField(nil), "name", "oid")
@@ -150,6 +151,8 @@ func formatTypeOID(c *call) (any, error) {
 	switch modifier := c.arguments[1]; {
 	case c.arguments[0].GetInt() == 0:
 		return "-", nil
+	case c.arguments[0].GetInt() == triggerTypeOID && !c.version.IsBeforeVersion4:
+		return "trigger", nil
 	case !isKnown:
 		return "???", nil
 	case typ.Kind.HasEnum():

@@ -91,10 +91,11 @@ type snapshot struct {
 	classes      []*class
 	constraints  []*constraint
 	routines     []*routine
+	triggers     []*trigger
 	roleOIDs     map[string]uint32
 	schemaOIDs   map[string]uint32
 	descriptions []description
-	// objects maps an OID to a *class, a *constraint, a *routine or a *catalog.Role.
+	// objects maps an OID to a *class, a *constraint, a *routine, a *trigger or a *catalog.Role.
 	objects map[uint32]any
 	rows    map[*Relation]func() [][]value.Value
 }
@@ -209,6 +210,7 @@ func (s *snapshot) addTable(table *catalog.Table) {
 		oid: GetTableOID(table), schema: table.Schema, name: table.Name, kind: tableKind, columns: table.GetVisibleColumns(), table: table,
 	})
 	s.addDescription(description{classCatalogOID, owner.oid, 0, table.Comment})
+	s.addTriggers(owner)
 	for ordinal, column := range owner.columns {
 		s.addDescription(description{classCatalogOID, owner.oid, table.GetAttributeNumber(ordinal), column.Comment})
 	}

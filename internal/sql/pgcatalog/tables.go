@@ -73,7 +73,7 @@ func defineFeatureTables() []*Relation {
 		defineRelation("pg_partitioned_table", 3350, nil, `partrelid:oid partstrat:char partnatts:int2 partdefid:oid partattrs:int2vector
 			partclass,partcollation:oidvector partexprs:text`),
 		defineRelation("pg_policy", 3256, nil, `oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid polqual,polwithcheck:text`),
-		defineRelation("pg_trigger", 2620, nil, `oid,tgrelid,tgparentid:oid tgname:name tgfoid:oid tgtype:int2 tgenabled:char tgisinternal:bool
+		defineRelation("pg_trigger", triggerCatalogOID, listTriggerRows, `oid,tgrelid,tgparentid:oid tgname:name tgfoid:oid tgtype:int2 tgenabled:char tgisinternal:bool
 			tgconstrrelid,tgconstrindid,tgconstraint:oid tgdeferrable,tginitdeferred:bool tgnargs:int2 tgattr:int2vector tgargs:bytea tgqual:text
 			tgoldtable,tgnewtable:name`),
 		defineRelation("pg_rewrite", 2618, nil, `oid:oid rulename:name ev_class:oid ev_type,ev_enabled:char is_instead:bool ev_qual,ev_action:text`),
@@ -121,7 +121,7 @@ func listClassRows(s *snapshot) (rows []fields) {
 		}
 		if t := c.table; t != nil {
 			// psql lists foreign keys only for a table with triggers, which is how PostgreSQL enforces them.
-			row["relhastriggers"] = len(t.ForeignKeys) > 0 || len(s.catalog.ListChildren(t.ID)) > 0
+			row["relhastriggers"] = len(t.Triggers)+len(t.ForeignKeys) > 0 || len(s.catalog.ListChildren(t.ID)) > 0
 			row["relhasindex"], row["relreplident"], row["relacl"] = c.hasIndex(), "d", formatGrants(t.Grants)
 			row["relnatts"] = len(c.columns) + len(t.DroppedAttributeNumbers)
 		} else if c.kind == indexKind {
@@ -282,6 +282,9 @@ func listRoutineRows(s *snapshot) (rows []fields) {
 		}
 		if !s.version.IsVersion1 {
 			row["provolatile"], row["prosecdef"] = parser.ParseVolatility(r.Source), r.IsSecurityDefiner
+		}
+		if r.IsTrigger {
+			row["prorettype"] = triggerTypeOID
 		}
 		if r.Language == catalog.LanguagePLpgSQL {
 			row["prolang"] = plpgsqlLanguageOID

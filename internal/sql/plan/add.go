@@ -66,7 +66,7 @@ type threshold struct {
 
 // generateBoundedAdd returns nil unless m, which reads one key through path, qualifies.
 func (b *compiler) generateBoundedAdd(m *modification, path *accessPath, scan *tableScan, ordinary func(*eval.Context, Emit) (int64, error)) *boundedAdd {
-	if m.update == nil || m.returning != nil || path.index != nil {
+	if m.update == nil || m.returning != nil || path.index != nil || m.target.table.HasTriggers() {
 		return nil
 	}
 	if b.volatileCount > 0 && !b.scope.IsBeforeVersion3 {

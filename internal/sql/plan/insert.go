@@ -45,6 +45,7 @@ func (b *compiler) bindInsert(statement *pg_query.InsertStmt, into []Column) fun
 	n := &insertion{target: b.bindWriteTarget(statement.Relation, catalog.Insert)}
 	definition := n.target.table.Definition
 	n.proposed = b.newTableRelation("excluded", definition)
+	b.bindTriggers(n.target, catalog.InsertEvent)
 
 	source := statement.SelectStmt.GetSelectStmt()
 	switch {
@@ -141,6 +142,7 @@ func (b *compiler) bindConflict(n *insertion, clause *pg_query.OnConflictClause)
 	}
 	b.names.nameList = mergeNames(n.target.names, nameRelation(n.proposed, &pg_query.Alias{Aliasname: "excluded"}))
 	b.recordTableUse(n.target.row, catalog.Select|catalog.Update)
+	b.bindTriggers(n.target, catalog.UpdateEvent)
 	conflict.update = b.bindRowUpdate(n.target, clause.TargetList)
 	conflict.where = b.bindCondition("WHERE", clause.WhereClause)
 	return conflict
@@ -220,6 +222,9 @@ func (b *compiler) buildInsert(n *insertion) *Plan {
 }
 
 func (w *rowWriter) insertRow(c *eval.Context, proposed *relation) error {
+	if proceeds, err := w.FireBeforeInsert(proposed.getValues(c)); !proceeds {
+		return err
+	}
 	stored, err := w.Insert(proposed.getValues(c))
 	if err != nil {
 		return err
@@ -258,6 +263,9 @@ func (b *compiler) generateUpsert(n *insertion) *upsert {
 
 // upsertRow writes the proposed row. written holds the keys that DO UPDATE must not change again.
 func (u *upsert) upsertRow(c *eval.Context, w *rowWriter, written *keyTable) error {
+	if proceeds, err := w.FireBeforeInsert(u.proposed.getValues(c)); !proceeds {
+		return err
+	}
 	stored, err := w.FindConflict(u.proposed.getValues(c), u.checksPrimaryKey, u.indexes, u.flags)
 	if u.listComputedIndexes != nil && err == nil && !stored.Exists() {
 		var indexes []*catalog.Index

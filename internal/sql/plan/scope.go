@@ -67,6 +67,8 @@ type Scope struct {
 	// ResolveView returns a system view as a Routine without parameters, or nil. It sees the names
 	// in FROM that are not tables.
 	ResolveView func(schema, name string) (*Routine, error)
+	// ResolveTrigger compiles a trigger of a table. If it is nil, no trigger fires.
+	ResolveTrigger func(*catalog.Table, *catalog.Trigger) (*Trigger, error)
 
 	// explanation is set by Explain.
 	explanation *Explanation

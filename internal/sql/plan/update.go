@@ -37,11 +37,12 @@ type modification struct {
 
 func (b *compiler) bindModification(command string, with *pg_query.WithClause, name *pg_query.RangeVar, from []*pg_query.Node, where *pg_query.Node) *modification {
 	b.bindWith(with)
-	privilege := catalog.Update
+	privilege, event := catalog.Update, catalog.UpdateEvent
 	if command == "DELETE" {
-		privilege = catalog.Delete
+		privilege, event = catalog.Delete, catalog.DeleteEvent
 	}
 	m := &modification{command: command, target: b.bindWriteTarget(name, privilege), checks: &checkSet{}}
+	b.bindTriggers(m.target, event)
 	item := &fromItem{relation: m.target.row, table: m.target.table, stored: b.newStoredRelation()}
 	item.stored.markAllUsed()
 	b.scanned = append(b.scanned, m.target.table.Definition)
@@ -77,7 +78,7 @@ func (b *compiler) bindUpdate(statement *pg_query.UpdateStmt, into []Column) fun
 	if home := definition.GetHomeColumn(); slices.Contains(m.update.ordinals, home) {
 		abortUnsupported(`updating the home column "%s"`, definition.Columns[home].Name)
 	}
-	m.checks = b.bindChecks(definition, m.update.ordinals)
+	m.checks = b.bindChecks(definition, m.target.listCheckedOrdinals(m.update.ordinals))
 	var required []int
 	m.assignment, required = m.target.table.NewAssignment(m.update.ordinals)
 	if m.checks.row != nil {
@@ -153,16 +154,20 @@ func (b *compiler) bindRowSubquery(node *pg_query.Node) []*expr {
 	return fields
 }
 
-// keepPersonalValues makes the personal values of the old row available if the update needs them to
-// move an entry of a personal index, or to copy them to another partition.
-func (b *compiler) keepPersonalValues(target *writeTarget, update *rowUpdate) {
-	definition := target.table.Definition
-	isAssigned := func(ordinal int) bool { return slices.Contains(update.ordinals, ordinal) }
+// movesPersonalValues reports whether an update of ordinals needs the personal values of the old row, to
+// move an entry of a personal index or to copy them to another partition.
+func (b *compiler) movesPersonalValues(definition *catalog.Table, ordinals []int) bool {
+	isAssigned := func(ordinal int) bool { return slices.Contains(ordinals, ordinal) }
 	movesEntry := slices.ContainsFunc(definition.Indexes, func(index *catalog.Index) bool {
 		return index.IsPersonal && slices.ContainsFunc(slices.Concat(index.Columns, definition.PrimaryKey), isAssigned)
 	})
 	keyColumns := definition.GetKeyColumns()
-	if movesEntry || len(keyColumns) > 0 && isAssigned(keyColumns[0]) && !b.scope.IsBeforeVersion3 {
+	return movesEntry || len(keyColumns) > 0 && isAssigned(keyColumns[0]) && !b.scope.IsBeforeVersion3
+}
+
+// keepPersonalValues makes the personal values of the old row available if the update needs them.
+func (b *compiler) keepPersonalValues(target *writeTarget, update *rowUpdate) {
+	if b.movesPersonalValues(target.table.Definition, update.ordinals) {
 		for _, register := range target.row.columns {
 			register.valueUseCount++
 			register.indexUseCount++
@@ -260,9 +265,9 @@ func (f *modifier) modifyPoint(c *eval.Context, scan *tableScan, emit Emit) (int
 
 // writeRow deletes old, or replaces it by the row in f.updated.
 func (f *modifier) writeRow(c *eval.Context, w *rowWriter, old table.Stored) (err error) {
-	reported := old
+	var reported table.Stored
 	if f.updated == nil {
-		err = w.Delete(old)
+		reported, err = w.Delete(old)
 	} else {
 		reported, err = w.UpdateColumns(old, f.updated.getValues(c), f.assignment)
 	}

@@ -110,9 +110,12 @@ type rowWriter struct {
 	rowCount int64
 }
 
-// reportRow counts a changed row, and evaluates RETURNING on stored. It decodes the stored row, in
+// reportRow counts a changed row, and evaluates RETURNING on stored, unless a trigger has skipped the row. It decodes the stored row, in
 // which each reference has the row's data subject.
 func (w *rowWriter) reportRow(c *eval.Context, stored table.Stored) error {
+	if !stored.Exists() {
+		return nil
+	}
 	w.rowCount++
 	r := w.result
 	if r.reader == nil {

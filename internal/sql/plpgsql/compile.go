@@ -58,6 +58,9 @@ func compileBody(l *Linker, r *routine) (plan.Effects, error) {
 		r.isStable = r.declaration.Volatility != builtin.Volatile
 	}
 	b.declareParameters()
+	if definition.IsTrigger {
+		b.declareTriggerVariables()
+	}
 	b.found = b.allocateVariable("found", value.NewType(value.Bool))
 	b.rowCount = b.allocateVariable("row_count", value.NewType(value.Int8))
 
@@ -74,7 +77,7 @@ func compileBody(l *Linker, r *routine) (plan.Effects, error) {
 	}
 
 	foundSlot, rowCountSlot := b.found.Slot, b.rowCount.Slot
-	needsReturn, returnsVoid := r.returnsValue(), r.resultSlot >= 0 && definition.ReturnType.Kind == value.Void
+	needsReturn, returnsVoid := r.returnsValue() || definition.IsTrigger, r.resultSlot >= 0 && definition.ReturnType.Kind == value.Void
 	r.body = func(c *eval.Context) (flow, error) {
 		c.Slots[foundSlot], c.Slots[rowCountSlot] = value.NewBool(false), value.NewInt(0)
 		if returnsVoid {

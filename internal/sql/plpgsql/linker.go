@@ -65,8 +65,10 @@ type Linker struct {
 	compiled map[*catalog.Routine]*routine
 	// knownEffects holds the effects that earlier passes of Link found.
 	knownEffects map[*catalog.Routine]plan.Effects
-	needsPass    bool
-	depth        int
+	// triggerFunctions holds a copy of the function of each trigger, which is its key in the other maps. All passes share it.
+	triggerFunctions map[triggerKey]*catalog.Routine
+	needsPass        bool
+	depth            int
 	// newDefinition is the routine that is being created, or the DO block. It is nil for other statements.
 	newDefinition *catalog.Routine
 	// current is the routine being compiled, or nil for the statement itself. It is the key of requirements.
@@ -77,9 +79,9 @@ type Linker struct {
 // Link calls compile with a new Linker for c, and returns that Linker. A recursive call is compiled
 // before the effects of its callee are known, so Link repeats compile until they stop growing.
 func Link(c *catalog.Catalog, system []SystemRoutine, compile func(*Linker) error) (*Linker, error) {
-	knownEffects := map[*catalog.Routine]plan.Effects{}
+	knownEffects, triggerFunctions := map[*catalog.Routine]plan.Effects{}, map[triggerKey]*catalog.Routine{}
 	for {
-		l := &Linker{catalog: c, system: system, compiled: map[*catalog.Routine]*routine{}, knownEffects: knownEffects}
+		l := &Linker{catalog: c, system: system, compiled: map[*catalog.Routine]*routine{}, knownEffects: knownEffects, triggerFunctions: triggerFunctions}
 		if err := compile(l); err != nil || !l.needsPass {
 			return l, err
 		}
@@ -97,6 +99,9 @@ func Validate(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Ro
 		if err != nil {
 			return err
 		}
+		if definition.IsTrigger {
+			return l.InternalCallError // its literals are checked against the table of each trigger
+		}
 		return cmp.Or(l.InternalCallError, l.refuseUncheckedLiterals(r))
 	})
 	return err
@@ -104,7 +109,10 @@ func Validate(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Ro
 
 // NewScope returns a scope whose function calls l resolves.
 func (l *Linker) NewScope() *plan.Scope {
-	return &plan.Scope{Catalog: l.catalog, ProgramVersion: l.ProgramVersion, ResolveRoutine: l.resolveFunction, ResolveView: l.resolveView, Require: l.addRequirement, UseObject: l.addObject}
+	return &plan.Scope{
+		Catalog: l.catalog, ProgramVersion: l.ProgramVersion, ResolveRoutine: l.resolveFunction, ResolveView: l.resolveView, ResolveTrigger: l.resolveTrigger,
+		Require: l.addRequirement, UseObject: l.addObject,
+	}
 }
 
 func (l *Linker) addObject(object *catalog.Object) {
@@ -119,6 +127,11 @@ func (l *Linker) AddTables(tables ...*catalog.Table) {
 }
 
 func (l *Linker) compileRoutine(definition *catalog.Routine) (*routine, error) {
+	return l.compileVariant(definition, nil)
+}
+
+// compileVariant compiles definition once, for t unless that is nil.
+func (l *Linker) compileVariant(definition *catalog.Routine, t *trigger) (*routine, error) {
 	if r := l.compiled[definition]; r != nil {
 		r.isRecursive = r.isRecursive || r.body == nil
 		return r, r.failure
@@ -127,7 +140,7 @@ func (l *Linker) compileRoutine(definition *catalog.Routine) (*routine, error) {
 		return nil, newCallDepthError()
 	}
 	r := newRoutine(definition)
-	r.effects = l.knownEffects[definition]
+	r.effects, r.trigger = l.knownEffects[definition], t
 	l.compiled[definition] = r
 	l.Routines = append(l.Routines, definition)
 
@@ -161,6 +174,9 @@ func (l *Linker) findRoutine(schema, name string) (*routine, error) {
 			l.MissingRoutines = append(l.MissingRoutines, missing)
 		}
 		return nil, nil
+	}
+	if definition.IsTrigger {
+		return nil, sqlerr.New(sqlerr.FeatureNotSupported, "trigger functions can only be called as triggers")
 	}
 	l.addRequirement(catalog.Requirement{Routine: definition})
 	return l.compileRoutine(definition)

@@ -35,6 +35,9 @@ func (b *bodyCompiler) compileResult(command string, result *pg_query.Node, isEx
 }
 
 func (b *bodyCompiler) compileReturn(syntax *returnSyntax) statement {
+	if b.routine.definition.IsTrigger {
+		return b.compileTriggerReturn(syntax.result)
+	}
 	store := b.compileResult("RETURN", syntax.result, b.routine.returnsValue())
 	return func(c *eval.Context) (flow, error) {
 		_, err := store(c)

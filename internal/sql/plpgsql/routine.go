@@ -30,6 +30,8 @@ type routine struct {
 	definition *catalog.Routine
 	// system is nil for a routine of the catalog.
 	system *SystemRoutine
+	// trigger is set if the routine is compiled for one.
+	trigger *trigger
 	// columns describes a result row, which is in outputSlots when the body returns. A procedure
 	// without output parameters has no column.
 	columns     []plan.Column

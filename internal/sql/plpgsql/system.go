@@ -53,7 +53,8 @@ func (scan ViewFunc) collectRows(c *eval.Context, _ []value.Value) (rows [][]val
 	return rows, err
 }
 
-// InferEffects returns what definition, a routine of c, may do, in the routines that it calls too.
+// InferEffects returns what definition, a routine of c, may do, in the routines that it calls too. For a trigger
+// function, that covers each of its triggers.
 func InferEffects(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Routine, version builtin.ProgramVersion) (effects plan.Effects, err error) {
 	_, err = Link(c, system, func(l *Linker) error {
 		l.ProgramVersion = version
@@ -63,5 +64,14 @@ func InferEffects(c *catalog.Catalog, system []SystemRoutine, definition *catalo
 		}
 		return err
 	})
+	for _, table := range c.ListTables() {
+		for i := range table.Triggers {
+			if table.Triggers[i].IsCalling(definition) {
+				// A trigger that does not compile cannot run, and so has no effects.
+				triggerEffects, _ := InferTriggerEffects(c, system, table, &table.Triggers[i], version)
+				effects.Merge(triggerEffects)
+			}
+		}
+	}
 	return effects, err
 }

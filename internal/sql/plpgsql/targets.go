@@ -40,6 +40,7 @@ func (b *bodyCompiler) findAssignable(name qualifiedName) (*variable, bool) {
 	case found.isConstant:
 		b.fail(sqlerr.New(errorInAssignment, `variable "%s" is declared CONSTANT`, found.Name))
 	default:
+		b.routine.trigger.recordAssignment(found.Variable, rest)
 		return found, len(rest) == 0
 	}
 	return nil, false
@@ -53,7 +54,7 @@ func (b *bodyCompiler) resolveTarget(name qualifiedName) (target, error) {
 	if isWhole {
 		return target{Variable: found.Variable, isNotNull: found.isNotNull}, nil
 	}
-	field, err := b.resolveVariable(name)
+	field, err := b.resolveField(b.findVariable(name))
 	if err != nil {
 		return target{}, err
 	}

@@ -73,6 +73,14 @@ func (b *bodyCompiler) findVariable(name qualifiedName) (*variable, qualifiedNam
 // resolveVariable implements plan.Scope.ResolveVariable.
 func (b *bodyCompiler) resolveVariable(name []string) (*plan.Variable, error) {
 	found, rest := b.findVariable(name)
+	if found != nil && !b.scope.IsNullTest {
+		b.routine.trigger.recordRead(found, rest)
+	}
+	return b.resolveField(found, rest)
+}
+
+// resolveField returns found, or its field if rest names one. found may be nil.
+func (b *bodyCompiler) resolveField(found *variable, rest qualifiedName) (*plan.Variable, error) {
 	if found == nil || len(rest) > 1 || len(rest) == 1 && found.Type.Kind != value.Record {
 		return nil, nil
 	}
@@ -230,12 +238,16 @@ func (b *bodyCompiler) buildRowVariable(name string, tableName qualifiedName) (*
 	if err != nil {
 		return nil, err
 	}
+	return b.allocateRow(name, table), nil
+}
+
+func (b *bodyCompiler) allocateRow(name string, table *catalog.Table) *variable {
 	declared := &variable{Variable: b.allocateVariable(name, value.NewType(value.Record))}
-	declared.IsNullable = !b.linker.IsBeforeVersion3
+	declared.IsNullable = !b.linker.IsBeforeVersion3 || b.routine.trigger != nil
 	for _, column := range table.GetVisibleColumns() {
 		declared.Fields = append(declared.Fields, b.allocateVariable(column.Name, column.Type))
 	}
-	return declared, nil
+	return declared
 }
 
 // resolveTypeOf resolves name%TYPE.

@@ -204,7 +204,7 @@ func changeRows(name string, key []any, assignments map[string]any) func(*transa
 				}
 			}
 			if assignments == nil {
-				err = writer.Delete(stored)
+				_, err = writer.Delete(stored)
 			} else {
 				_, err = writer.Update(stored, values)
 			}

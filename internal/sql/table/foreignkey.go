@@ -112,6 +112,9 @@ func (f *foreignKey) isReferencing(childValues, keyValues []value.Value) bool {
 
 // pendingCheck is work that a write leaves for the end of its statement.
 type pendingCheck struct {
+	// fireTriggers is set instead of all other fields for the AFTER triggers of a row.
+	fireTriggers func(*eval.Context) error
+
 	key       *foreignKey
 	keyValues []value.Value
 	// childKey is the row that now references keyValues. It is nil if a parent row lost them, and
@@ -161,7 +164,7 @@ func changesRepresentation(old, next image, ordinals []int) bool {
 	})
 }
 
-// Finish ends the statement: it checks foreign keys and performs their actions.
+// Finish ends the statement: it checks foreign keys, performs their actions and fires the AFTER triggers.
 func (w *Writer) Finish() error {
 	// A cascade appends to pending.
 	for len(w.pending) > 0 {
@@ -169,13 +172,19 @@ func (w *Writer) Finish() error {
 		w.pending = w.pending[1:]
 		var err error
 		switch {
+		case check.fireTriggers != nil:
+			if err := check.fireOrPostpone(w.ctx); err != nil {
+				return err
+			}
 		case check.action == catalog.NoAction && check.IsDeferred(w.ctx):
 			check.childKey = bytes.Clone(check.childKey)
 			w.ctx.AddDeferredCheck(check)
 		case check.childKey != nil:
 			err = check.requireParentOrPostpone(w.ctx)
 		case (check.action == catalog.Cascade || check.action == catalog.SetNull) && !isStaged(w.ctx, check.key.IsValidating):
+			w.ctx.TriggerDepth++ // PostgreSQL performs the action in a trigger
 			err = w.applyAction(check)
+			w.ctx.TriggerDepth--
 		default:
 			err = check.requireNoChildren(w.ctx)
 		}
@@ -242,7 +251,7 @@ func (w *Writer) applyAction(check pendingCheck) error {
 		return w.updateChildren(check, children)
 	}
 	for _, child := range children {
-		if _, err := w.applyChange(check.key.child, image{Stored: child}, image{}, allColumnsSet); err != nil {
+		if _, err := w.deleteRow(check.key.child, child, check.key.child.HasTriggers()); err != nil {
 			return err
 		}
 	}

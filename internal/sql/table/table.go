@@ -50,6 +50,9 @@ type Table struct {
 	allColumns, constrainedColumns decoder
 	// recordsHolders is the result of catalog.Catalog.RecordsHolders.
 	recordsHolders bool
+	// triggers holds the triggers of each of attachedEvents. It is nil if there is none.
+	triggers       map[catalog.TriggerEvents][]Trigger
+	attachedEvents catalog.TriggerEvents
 }
 
 // Stored is a row as the Store holds it. The zero Stored means no row.

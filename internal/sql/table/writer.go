@@ -23,7 +23,7 @@ type Writer struct {
 	table *Table
 	ctx   *eval.Context
 	check Check
-	// pending holds the foreign key work that waits for the end of the statement.
+	// pending holds the foreign key work and the AFTER triggers that wait for the end of the statement.
 	pending []pendingCheck
 	// observer may be nil.
 	observer eval.RowObserver
@@ -60,12 +60,23 @@ func (w *Writer) Insert(values []value.Value) (Stored, error) {
 		return Stored{}, err
 	}
 	encoded, _ := w.table.encodeRow(values, nil, allColumnsSet)
-	return w.applyChange(w.table, image{}, image{Stored{key, encoded}, values}, allColumnsSet)
+	stored, err := w.applyChange(w.table, image{}, image{Stored{key, encoded}, values}, allColumnsSet)
+	if err == nil {
+		err = w.queueTriggers(w.table, catalog.InsertEvent, Assignment{}, Stored{}, stored)
+	}
+	return stored, err
 }
 
 // UpdateColumns replaces old, which was read with kv.ForWrite, by values, which hold the columns that assignment
-// requires. It returns the new row.
+// requires. It returns the new row, or no row if a trigger skips the update.
 func (w *Writer) UpdateColumns(old Stored, values []value.Value, assignment Assignment) (Stored, error) {
+	if w.table.triggers != nil {
+		return w.updateWithTriggers(old, values, assignment)
+	}
+	return w.updateRow(old, values, assignment)
+}
+
+func (w *Writer) updateRow(old Stored, values []value.Value, assignment Assignment) (Stored, error) {
 	t, assigned := w.table, assignment.columns
 	if err := w.checkColumns(old, values, assignment); err != nil {
 		return Stored{}, err
@@ -104,13 +115,23 @@ func (w *Writer) UpdateColumns(old Stored, values []value.Value, assignment Assi
 	return w.applyChange(t, image{Stored: old}, image{Stored{key, encoded}, values}, changed)
 }
 
-// Delete removes old, which was read with kv.ForWrite.
-func (w *Writer) Delete(old Stored) error {
-	if err := w.checkUnmodified(old, "deleted"); err != nil {
-		return err
+// Delete removes old, which was read with kv.ForWrite. It returns old, or no row if a trigger skips the deletion.
+func (w *Writer) Delete(old Stored) (Stored, error) { return w.deleteRow(w.table, old, true) }
+
+// deleteRow is Delete for a row of t. mayBeModified is false if no function has run since old was read.
+func (w *Writer) deleteRow(t *Table, old Stored, mayBeModified bool) (Stored, error) {
+	if proceeds, err := w.fireBeforeDelete(t, old); !proceeds {
+		return Stored{}, err
 	}
-	_, err := w.applyChange(w.table, image{Stored: old}, image{}, allColumnsSet)
-	return err
+	if mayBeModified {
+		if err := w.checkUnmodified(old, "deleted"); err != nil {
+			return Stored{}, err
+		}
+	}
+	if _, err := w.applyChange(t, image{Stored: old}, image{}, allColumnsSet); err != nil {
+		return Stored{}, err
+	}
+	return old, w.queueTriggers(t, catalog.DeleteEvent, Assignment{}, old, Stored{})
 }
 
 // FindConflict returns the row that the insertion of values would collide with, for ON CONFLICT, or

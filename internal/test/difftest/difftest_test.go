@@ -37,6 +37,7 @@ var suites = map[string]func(*comparison){
 	"json":           newScriptSuite("json.sql"),
 	"reports":        newScriptSuite("reports.sql"),
 	"objects":        newScriptSuite("objects.sql"),
+	"triggers":       newScriptSuite("triggers.sql"),
 	"validation":     newScriptSuite("validation.sql"),
 	"unicode":        newScriptSuite("unicode.sql"),
 }
@@ -50,7 +51,7 @@ func TestDomicileMatchesPostgres(t *testing.T) {
 		referenceURL := postgres.CreateDatabase()
 		t.Run(name, func(t *testing.T) {
 			// A block with both DDL and rows conflicts with all other DDL, so those suites run alone.
-			if name != "migrations" && name != "schema changes" && name != "objects" {
+			if name != "migrations" && name != "schema changes" && name != "objects" && name != "triggers" {
 				t.Parallel()
 			}
 			runSuite(newComparison(t, referenceURL, func(region string) string { return cluster.GetNode(region).SQLURL }, true))

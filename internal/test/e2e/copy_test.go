@@ -47,6 +47,21 @@ func TestCopyMatchesItsStatement(t *testing.T) {
 		c.requireRows("01:30:00|{00:02:00}", "SELECT * FROM calls")
 	})
 
+	t.Run("AFTER triggers follow the last row, and the tag omits the rows that a trigger skips", func(t *testing.T) {
+		c := connect(t, cluster, "eu")
+		c.query(`CREATE TABLE items (id int PRIMARY KEY); CREATE TABLE firings (id serial PRIMARY KEY, entry text);
+			CREATE FUNCTION record_firing() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+				INSERT INTO firings (entry) SELECT concat_ws(' ', TG_WHEN, NEW.id, count(*)) FROM items;
+				RETURN CASE WHEN NEW.id <> 2 THEN NEW END;
+			END $$;
+			CREATE TRIGGER first BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION record_firing();
+			CREATE TRIGGER second AFTER INSERT ON items FOR EACH ROW EXECUTE FUNCTION record_firing()`)
+		tag, err := c.PgConn().CopyFrom(t.Context(), strings.NewReader("1\n2\n3\n"), "COPY items FROM STDIN")
+		require.NoError(t, err)
+		require.Equal(t, "COPY 2", tag.String())
+		c.requireRows("BEFORE 1 0;BEFORE 2 1;BEFORE 3 1;AFTER 1 2;AFTER 3 2", "SELECT entry FROM firings ORDER BY id")
+	})
+
 	for _, opening := range []string{"", "BEGIN; SAVEPOINT s"} {
 		t.Run("a foreign key is checked after the last row", func(t *testing.T) {
 			c := connect(t, cluster, "eu")
