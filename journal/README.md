@@ -21,6 +21,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Logging write sets when nothing conflicts](resolver.md)
 - [Repairs and verdicts](repair-and-verdicts.md)
 - [Confirming the rows behind a write set](read-confirmation.md)
+- [Deferring the writers of a hot row](deferred-writers.md)
 - [Replacing a slow leader](slow-leader.md)
 - [Bypassing a slow machine](slow-machines.md)
 - [Work between other regions while the global leader's region is slow](slow-region.md)

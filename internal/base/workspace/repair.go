@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -48,6 +49,17 @@ func RestoreObservations(home txn.Home, readSet *txn.ReadSet, inputs []byte) (*O
 		}
 	}
 	return o, r.Finish()
+}
+
+// FindInputRow returns the row that the single-home record of resolution has read for key, unless it depends only on an interval of it.
+func FindInputRow(resolution txn.Resolution, key txn.Key) (_ row.Row, isFound bool) {
+	readSet, readSetError := new(txn.RecordDecoder).DecodeReadSet(resolution.ReadSet)
+	o, inputsError := RestoreObservations(key.GetHome(), &readSet, resolution.Inputs)
+	index, isRead := readSet.Reads.FindKey(key)
+	if readSetError != nil || inputsError != nil || !isRead || readSet.Reads.Keys[index].Mode != txn.Read {
+		return nil, false
+	}
+	return o.keys[index].input.Row, true
 }
 
 // ReplaceRow sets the row of an observed key to a later one, whose position is unknown.

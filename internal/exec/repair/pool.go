@@ -76,6 +76,9 @@ func (p *Pool) ResetBudget() {
 	p.isBudgetExhausted = false
 }
 
+// IsBudgetExhausted implements sequencer.Repairer.
+func (p *Pool) IsBudgetExhausted() bool { return p.isBudgetExhausted }
+
 // RunRepairs implements sequencer.Repairer.
 func (p *Pool) RunRepairs(requests []sequencer.RepairRequest) []*sequencer.Repair {
 	repairs := make([]*sequencer.Repair, len(requests))

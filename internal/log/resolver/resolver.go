@@ -70,7 +70,7 @@ type Resolver struct {
 func New(tail, highestFragment txn.Seal, historyBytes int) *Resolver {
 	return &Resolver{
 		floor: txn.MaxSeal(tail, highestFragment), seals: []txn.Seal{tail}, era: tail.Era,
-		marks: newMarkTable(historyBytes), rows: newRowCache(historyBytes), relations: map[txn.RelationID]*relationMarks{},
+		marks: newMarkTable(historyBytes), rows: rowCache{historyBytes: historyBytes}, relations: map[txn.RelationID]*relationMarks{},
 	}
 }
 
@@ -78,7 +78,7 @@ func New(tail, highestFragment txn.Seal, historyBytes int) *Resolver {
 func (r *Resolver) StartBatch(seal txn.Seal) {
 	if r.current == math.MaxUint32 {
 		r.marks.clearMarks()
-		clear(r.rows.slots)
+		clear(r.rows.sets)
 		clear(r.relations)
 		r.current, r.adds, r.seals = 0, addHistory{}, nil
 	}
@@ -174,15 +174,39 @@ func hashPartition(key txn.Key) uint64 { return xxhash.Sum64(key.PartitionPrefix
 // FindNewerRows checks an encoded txn.ReadSet against the writes recorded so far. It returns the current row of each stale
 // key, or fails if it lacks one. So the read set holds if it succeeds with no row.
 func (r *Resolver) FindNewerRows(encoded []byte) (newerRows []NewerRow, areKnown bool) {
+	result := r.checkReadSet(encoded)
+	return result.newerRows, result.areKnown
+}
+
+// FindUnknownRow returns the key whose missing row makes FindNewerRows fail, or nil, and the number of batches that the reads are behind.
+func (r *Resolver) FindUnknownRow(encoded []byte) (_ txn.Key, staleBatchCount int) {
+	result := r.checkReadSet(encoded)
+	return result.unknownKey, result.staleBatchCount
+}
+
+// RecordCurrentRow takes the row of key at the next position, from a record whose read of it FindNewerRows has just accepted.
+func (r *Resolver) RecordCurrentRow(key txn.Key, value row.Row) {
+	r.rows.putRow(xxhash.Sum64(key), key, value, r.current)
+}
+
+// validationResult holds the results of FindNewerRows and FindUnknownRow.
+type validationResult struct {
+	newerRows       []NewerRow
+	areKnown        bool
+	unknownKey      txn.Key
+	staleBatchCount int
+}
+
+func (r *Resolver) checkReadSet(encoded []byte) (result validationResult) {
 	defer r.releaseLargeFootprint(encoded)
 	readSet, err := r.decoder.DecodeReadSet(encoded)
 	if err != nil || readSet.Era != r.era {
-		return nil, false
+		return validationResult{}
 	}
 	reads := &readSet.Reads
 	seen, isKnown := r.findLastBatch(readSet.Frontier)
 	if !isKnown {
-		return nil, len(reads.Keys)+len(reads.Spans) == 0
+		return validationResult{areKnown: len(reads.Keys)+len(reads.Spans) == 0}
 	}
 	r.marks.prefetchKeys(reads.Keys)
 	for i := range reads.Keys {
@@ -191,18 +215,20 @@ func (r *Resolver) FindNewerRows(encoded []byte) (newerRows []NewerRow, areKnown
 		if relation == nil || relation.anyWrite <= seen {
 			continue
 		}
-		if len(reads.Keys) > maxExactKeyCount || r.hasSpanWrite(relation, access.Key, seen) {
-			return nil, false
+		if len(reads.Keys) > maxExactKeyCount || r.hasSpanWrite(relation, access.Key, seen) || len(result.newerRows) > maxNewerRowCount {
+			return validationResult{}
 		}
 		if hash := xxhash.Sum64(access.Key); !r.isKeyCurrent(access, hash, seen) {
 			newer, isFound := r.rows.findRow(hash, access.Key, seen)
-			if !isFound || len(newerRows) == maxNewerRowCount {
-				return nil, false
+			if !isFound {
+				return validationResult{unknownKey: access.Key, staleBatchCount: int(r.current - seen)}
 			}
-			newerRows = append(newerRows, NewerRow{access.Key, newer})
+			result.newerRows = append(result.newerRows, NewerRow{access.Key, newer})
 		}
 	}
-	return newerRows, !slices.ContainsFunc(reads.Spans, func(access txn.SpanAccess) bool { return !r.isSpanCurrent(access.Span, seen) })
+	result.areKnown = len(result.newerRows) <= maxNewerRowCount &&
+		!slices.ContainsFunc(reads.Spans, func(access txn.SpanAccess) bool { return !r.isSpanCurrent(access.Span, seen) })
+	return result
 }
 
 // findLastBatch returns the last batch that frontier covers. It fails if the writes after that are not all known, or if

@@ -17,10 +17,11 @@ const maxSealedCount = 2
 
 // sealedBatch is a batch that is not appended yet. buildBatch owns its other fields until it sets isBuilt.
 type sealedBatch struct {
-	isBuilt  atomic.Bool
-	batch    txn.Batch
-	accepted []*submission
-	encoded  feed.EncodedBatch
+	isBuilt atomic.Bool
+	batch   txn.Batch
+	// buildBatch moves some records from accepted to deferred.
+	accepted, deferred []*submission
+	encoded            feed.EncodedBatch
 }
 
 // SetWorker makes worker build the batches, and so use the Resolver and the Repairer. The owner must call Tick after each of its tasks.
@@ -76,8 +77,10 @@ func (s *Sequencer) sealBatch(now txn.Time, seal txn.Seal, accepted []*submissio
 
 // buildBatch uses no mutable field of s, and of leader only resolver and builtHash. It may outlast that leadership.
 func (s *Sequencer) buildBatch(leader *leaderState, sealed *sealedBatch) {
+	if leader.resolver != nil {
+		s.resolveRecords(leader.resolver, sealed)
+	}
 	batch, sections := &sealed.batch, make([][]byte, len(sealed.accepted))
-	batch.Verdicts, batch.RepairedResults = s.resolveRecords(leader.resolver, batch.Seal, sealed.accepted)
 	batch.PreviousHash, batch.Entries = leader.builtHash, make([]txn.Entry, len(sealed.accepted))
 	for i, item := range sealed.accepted {
 		batch.Entries[i], sections[i] = txn.Entry{Index: uint32(i), Record: item.record}, item.personal
@@ -94,6 +97,7 @@ func (leader *leaderState) hasBuiltBatch() bool {
 func (leader *leaderState) appendBuiltBatches() (err error) {
 	for err == nil && leader.hasBuiltBatch() {
 		err = leader.log.Append([]feed.EncodedBatch{leader.sealed[0].encoded})
+		leader.requeueRecords(leader.sealed[0].deferred)
 		leader.sealed = slices.Delete(leader.sealed, 0, 1)
 	}
 	return err

@@ -8,7 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/log/resolver"
 )
 
-// maxRepairCount bounds the repairs of one batch.
+// maxRepairCount bounds the writers of one repairPlan, and also its readers.
 const maxRepairCount = 512
 
 // RepairRequest asks for the outcome of an encoded record on the inputs of Resolution with NewerRows in place of the stale ones.
@@ -32,67 +32,83 @@ type Repairer interface {
 	// RunRepairs returns a list parallel to requests, which it may retain. An element is nil if its record does not
 	// commit on those rows, or if the budget has ended.
 	RunRepairs(requests []RepairRequest) []*Repair
+	// IsBudgetExhausted reports whether the budget has ended during a call of RunRepairs.
+	IsBudgetExhausted() bool
 }
 
 // repairPlan divides the stale records of a batch into rounds. The repairs of one round run in parallel, so a record is
 // in a later round than those that are expected to write its stale rows. A wrong expectation costs only a replay.
 type repairPlan struct {
-	rounds      [][]*submission
-	recordCount int
+	// writerRounds has the records that write one of their stale rows. They get the budget first, since each replay of one
+	// would cause more. readers has the others, and is the last round.
+	writerRounds [][]*submission
+	writerCount  int
+	readers      []*submission
 	// firstRounds holds, by key, the first round that follows its planned writers.
 	firstRounds map[string]int
-	decoder     txn.RecordDecoder
 }
 
-// tryAdd plans the repair of item, whose stale reads have newerRows.
-func (p *repairPlan) tryAdd(item *submission, newerRows []resolver.NewerRow) bool {
-	var resolved txn.Record
-	if p.recordCount == maxRepairCount || len(item.resolution.Inputs) == 0 || p.decoder.Decode(item.resolution.Record, &resolved) != nil {
+// tryPlanRepair plans the repair of item, whose stale reads have newerRows.
+func (b *batchResolution) tryPlanRepair(item *submission, newerRows []resolver.NewerRow) bool {
+	p, writes, round := &b.plan, b.decodeWrites(item), 0
+	var writtenKeys []txn.Key
+	for _, newer := range newerRows {
+		if round = max(round, p.firstRounds[string(newer.Key)]); findWriteMode(writes, newer.Key) == txn.Read {
+			*b.getStaleReaderCount(newer.Key)++
+		} else {
+			writtenKeys = append(writtenKeys, newer.Key)
+		}
+	}
+	if writtenKeys == nil && len(p.readers) < maxRepairCount {
+		p.readers = append(p.readers, item)
+		return true
+	}
+	if writtenKeys == nil || p.writerCount == maxRepairCount {
 		return false
 	}
 	if p.firstRounds == nil {
 		p.firstRounds = map[string]int{}
 	}
-	round := 0
-	for _, newer := range newerRows {
-		round = max(round, p.firstRounds[string(newer.Key)])
+	for _, key := range writtenKeys {
+		p.firstRounds[string(key)] = round + 1
 	}
-	for _, newer := range newerRows {
-		if _, isWritten := resolved.Footprint.FindKey(newer.Key); isWritten {
-			p.firstRounds[string(newer.Key)] = round + 1
-		}
+	if round == len(p.writerRounds) {
+		p.writerRounds = append(p.writerRounds, nil)
 	}
-	if round == len(p.rounds) {
-		p.rounds = append(p.rounds, nil)
-	}
-	p.rounds[round], p.recordCount = append(p.rounds[round], item), p.recordCount+1
+	p.writerRounds[round], p.writerCount = append(p.writerRounds[round], item), p.writerCount+1
 	return true
 }
 
-// repairRound appends items to the batch, as write sets if their repairs succeed.
-func (b *batchResolution) repairRound(repairer Repairer, items []*submission) {
+func (b *batchResolution) runRepairs() {
+	if b.plan.writerCount+len(b.plan.readers) == 0 {
+		return
+	}
+	b.repairer.ResetBudget()
+	for _, items := range append(b.plan.writerRounds, b.plan.readers) {
+		b.repairRound(items)
+	}
+}
+
+// repairRound appends those items to the batch whose repairs succeed.
+func (b *batchResolution) repairRound(items []*submission) {
 	var requests []RepairRequest
-	var requested, replayed []*submission
+	var requested []*submission
 	for _, item := range items {
 		if newerRows, areKnown := b.resolver.FindNewerRows(item.resolution.ReadSet); areKnown {
 			requests, requested = append(requests, RepairRequest{item.record, item.resolution, newerRows}), append(requested, item)
 		} else {
-			replayed = append(replayed, item)
+			b.unrepaired = append(b.unrepaired, item)
 		}
 	}
-	for i, repair := range repairer.RunRepairs(requests) {
-		item := requested[i]
-		if repair == nil || !b.isRepairCurrent(repair, requests[i].NewerRows) {
-			replayed = append(replayed, item)
-			continue
+	for i, repair := range b.repairer.RunRepairs(requests) {
+		switch item, newerRows := requested[i], requests[i].NewerRows; {
+		case repair != nil && b.isRepairCurrent(repair, newerRows):
+			item.record = repair.Resolution.Record
+			b.repairedResults = append(b.repairedResults, txn.RepairedResult{ID: item.header.ID, Results: repair.Results})
+			b.appendRecord(item)
+		case repair != nil || !b.repairer.IsBudgetExhausted() || !b.tryDeferStarved(item, newerRows):
+			b.unrepaired = append(b.unrepaired, item)
 		}
-		item.record = repair.Resolution.Record
-		b.repairedResults = append(b.repairedResults, txn.RepairedResult{ID: item.header.ID, Results: repair.Results})
-		b.appendRecord(item)
-	}
-	// These come last, because they make the rows that they declare unknown.
-	for _, item := range replayed {
-		b.appendRecord(item)
 	}
 }
 

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"github.com/domicile-db/domicile/internal/base/prefetch"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/resolver"
 )
@@ -11,6 +12,8 @@ type Resolver interface {
 	AddFragment(*resolver.Fragment)
 	StartBatch(seal txn.Seal)
 	FindNewerRows(readSet []byte) (_ []resolver.NewerRow, areKnown bool)
+	FindUnknownRow(readSet []byte) (_ txn.Key, staleBatchCount int)
+	RecordCurrentRow(txn.Key, row.Row)
 	RecordWrites(record []byte)
 	FinishBatch() []txn.Verdict
 }
@@ -34,9 +37,33 @@ func (s *Sequencer) createResolver(tail txn.Seal) Resolver {
 
 // batchResolution orders the records of one batch.
 type batchResolution struct {
-	resolver        Resolver
-	ordered         []*submission
+	resolver Resolver
+	// repairer may be nil.
+	repairer Repairer
+	ordered  []*submission
+	plan     repairPlan
+	deferralState
+	// unrepaired follows all repairs, because a program makes the rows that it declares unknown.
+	unrepaired      []*submission
 	repairedResults []txn.RepairedResult
+	decoder         txn.RecordDecoder
+}
+
+// decodeWrites returns the keys of the write set of item. They are valid until the next call.
+func (b *batchResolution) decodeWrites(item *submission) txn.Footprint {
+	var resolved txn.Record
+	if b.decoder.Decode(item.resolution.Record, &resolved) != nil {
+		return txn.Footprint{}
+	}
+	return resolved.Footprint
+}
+
+// findWriteMode returns txn.Read unless writes has key.
+func findWriteMode(writes txn.Footprint, key txn.Key) txn.Mode {
+	if index, isWritten := writes.FindKey(key); isWritten {
+		return writes.Keys[index].Mode
+	}
+	return txn.Read
 }
 
 // appendRecord gives item the next index, and so its position if it has one home.
@@ -59,39 +86,54 @@ func prefetchAhead(items []*submission) {
 	}
 }
 
-// resolveRecords replaces each record of the batch with seal by its write set, if nothing that it read has changed. It
-// moves the records that it tries to repair to the end of accepted.
-func (s *Sequencer) resolveRecords(r Resolver, seal txn.Seal, accepted []*submission) ([]txn.Verdict, []txn.RepairedResult) {
-	if r == nil {
-		return nil, nil
-	}
+// resolveRecords replaces each record of sealed by its write set, if nothing that it read has changed. It
+// moves the records that it tries to repair to the end of the batch, or defers them.
+func (s *Sequencer) resolveRecords(r Resolver, sealed *sealedBatch) {
 	// A fragment may precede the single-home records of the batch that accepts it.
-	for _, item := range accepted {
+	for _, item := range sealed.accepted {
 		if item.header.IsCrossBorder() {
 			verdict := txn.Verdict{Position: item.header.Position, Buckets: item.header.Buckets, Writes: item.resolution.Record}
 			r.AddFragment(&resolver.Fragment{Verdict: verdict, Record: item.record, ReadSet: item.resolution.ReadSet, IsConfirmed: item.isConfirmed})
 		}
 	}
-	r.StartBatch(seal)
-	var plan repairPlan
-	batch := batchResolution{resolver: r, ordered: accepted[:0]}
-	for i, item := range accepted {
-		prefetchAhead(accepted[i:])
-		if !item.header.IsCrossBorder() && txn.IsResolvedRecord(item.resolution.Record) {
-			switch newerRows, areKnown := r.FindNewerRows(item.resolution.ReadSet); {
-			case areKnown && newerRows == nil:
-				item.record = item.resolution.Record
-			case areKnown && s.config.Repairer != nil && plan.tryAdd(item, newerRows):
-				continue
-			}
+	r.StartBatch(sealed.batch.Seal)
+	b := batchResolution{resolver: r, repairer: s.config.Repairer, ordered: sealed.accepted[:0]}
+	for i, item := range sealed.accepted {
+		prefetchAhead(sealed.accepted[i:])
+		if item.header.IsCrossBorder() || !txn.IsResolvedRecord(item.resolution.Record) || !b.tryResolve(item) {
+			b.appendRecord(item)
 		}
-		batch.appendRecord(item)
 	}
-	if plan.recordCount > 0 {
-		s.config.Repairer.ResetBudget()
+	for _, writer := range b.blockedWriters {
+		newerRows, areKnown := r.FindNewerRows(writer.item.resolution.ReadSet)
+		if !(areKnown && b.tryPlanRepair(writer.item, newerRows)) && !b.tryDefer(writer.item, writer.key, writer.staleBatchCount) {
+			b.unrepaired = append(b.unrepaired, writer.item)
+		}
 	}
-	for _, items := range plan.rounds {
-		batch.repairRound(s.config.Repairer, items)
+	b.runRepairs()
+	for _, item := range b.unrepaired {
+		b.appendRecord(item)
 	}
-	return r.FinishBatch(), batch.repairedResults
+	sealed.accepted, sealed.deferred = b.ordered, b.deferred
+	sealed.batch.Verdicts, sealed.batch.RepairedResults = r.FinishBatch(), b.repairedResults
+}
+
+// tryResolve appends the write set of item, or keeps item for a repair. Otherwise item must be logged as a program.
+func (b *batchResolution) tryResolve(item *submission) bool {
+	newerRows, areKnown := b.resolver.FindNewerRows(item.resolution.ReadSet)
+	if areKnown && len(b.neededKeys) > 0 {
+		b.supplyNeededRows(item, newerRows)
+	}
+	switch {
+	case areKnown && newerRows == nil:
+		item.record = item.resolution.Record
+		b.appendRecord(item)
+		return true
+	case b.repairer == nil || len(item.resolution.Inputs) == 0:
+		return false
+	case areKnown:
+		return b.tryPlanRepair(item, newerRows)
+	default:
+		return b.tryBlockWriter(item)
+	}
 }

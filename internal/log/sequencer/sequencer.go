@@ -54,6 +54,8 @@ type submission struct {
 	resolution       txn.Resolution
 	// isConfirmed is that of resolver.Fragment.
 	isConfirmed *atomic.Bool
+	// deferralCount is the number of batches that have returned it to the queue. deferralLimit is set by the first.
+	deferralCount, deferralLimit int
 }
 
 func (item *submission) computeCost() int {

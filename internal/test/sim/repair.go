@@ -30,6 +30,8 @@ type repairer struct {
 
 func (r *repairer) ResetBudget() { r.remainingCount = r.node.simulation.random.IntN(16) }
 
+func (r *repairer) IsBudgetExhausted() bool { return r.remainingCount == 0 }
+
 func (r *repairer) RunRepairs(requests []sequencer.RepairRequest) []*sequencer.Repair {
 	n, repairs := r.node, make([]*sequencer.Repair, len(requests))
 	config := repair.Config{GetGlobalSnapshot: n.executor.GetGlobalSnapshot, Evaluate: n.evaluate, EstimateStepCount: func([]byte) int { return 0 }}

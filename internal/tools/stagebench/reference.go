@@ -74,6 +74,9 @@ func (d *referenceDatabase) setGlobal(global *globallog.Snapshot) (err error) {
 // ResetBudget implements sequencer.Repairer, without a limit on time.
 func (*referenceDatabase) ResetBudget() {}
 
+// IsBudgetExhausted implements sequencer.Repairer.
+func (*referenceDatabase) IsBudgetExhausted() bool { return false }
+
 // RunRepairs implements sequencer.Repairer.
 func (d *referenceDatabase) RunRepairs(requests []sequencer.RepairRequest) (repairs []*sequencer.Repair) {
 	config := d.buildRepairConfig()
