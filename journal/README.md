@@ -119,6 +119,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Cluster ID](cluster-id.md)
 - [Changing the nodes online](membership.md)
 - [Draining a node without failing a transaction](graceful-drain.md)
+- [Rolling upgrades](rolling-upgrades.md)
 
 ## Measurement and testing
 
