@@ -8,7 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
-// A dry run reads only within the region, so it may start in an era that is not confirmed yet. The confirmation must
+// A dry run and the confirmation of its rows stay within the region, so they may run in an era that is not confirmed yet. The confirmation must
 // end before a submission, a reply or a side effect.
 
 // eraPolicy says for which statements prepareCurrent confirms the era.
@@ -22,11 +22,10 @@ const (
 	overlapDryRun
 )
 
-// tryStartEraConfirmation requests the read index without waiting for it, if the dry run of prepared has no side effect
-// and may wait for another node. An earlier dry run on local rows would only be staler at its submission.
+// tryStartEraConfirmation requests the read index without waiting for it, if the dry run of prepared has no side effect.
 func (s *session) tryStartEraConfirmation(prepared *sql.Prepared, era txn.Era) bool {
 	g := s.gateway
-	if s.isEraConfirmed || !s.isClient || s.settings.IsReadOnly || !g.isZoneSharded() ||
+	if s.isEraConfirmed || !s.isClient || s.settings.IsReadOnly ||
 		!prepared.WritesHomed || prepared.WritesGlobal || prepared.Erases || prepared.CallsSessionFunction() {
 		return false
 	}

@@ -33,7 +33,7 @@ type guess struct {
 // same local rows.
 const maxImmediateRestartCount = 8
 
-// reconnoiterUntilConsistent repeats reconnoiter while it returns errRestart.
+// reconnoiterUntilConsistent repeats reconnoiter while it returns errRestart. After a success, the era may still be provisional.
 func (w *writeCoordinator) reconnoiterUntilConsistent(t *transaction, isRetry bool) (guess, error) {
 	for restartCount := 0; ; restartCount++ {
 		if restartCount > maxImmediateRestartCount {
@@ -45,6 +45,9 @@ func (w *writeCoordinator) reconnoiterUntilConsistent(t *transaction, isRetry bo
 			return guess{}, err
 		}
 		latest, err := w.reconnoiter(t, isRetry)
+		if err == nil {
+			return latest, nil
+		}
 		if err := w.finishEraConfirmation(); err != nil {
 			return guess{}, err
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -96,13 +97,8 @@ func (w *writeCoordinator) runAttempt(t *transaction, history *attemptHistory) (
 		}
 		return nil, err
 	}
-	if err := w.buildSubmission(t, history, &attempt); err != nil {
-		return nil, err
-	}
-	if err := w.awaitConflicts(t, history, &attempt); err != nil {
-		return nil, err
-	}
-	if err := w.attachSpeculation(t, attempt.request, &attempt.guess, attempt.homes); err != nil {
+	err = w.prepareSubmission(t, history, &attempt)
+	if err := cmp.Or(w.finishEraConfirmation(), err); err != nil {
 		return nil, err
 	}
 	if err := w.awaitPreconditions(t, &attempt); err != nil {
@@ -130,6 +126,17 @@ func (w *writeCoordinator) runAttempt(t *transaction, history *attemptHistory) (
 	}
 	t.isCommitRecorded = outcome.Status == shard.StatusCommitted
 	return w.finishWrite(t, attempt.recordCalls, outcome, attempt.guess.recorder)
+}
+
+// prepareSubmission runs the steps after the dry run that may overlap the confirmation of the era.
+func (w *writeCoordinator) prepareSubmission(t *transaction, history *attemptHistory, attempt *writeAttempt) error {
+	if err := w.buildSubmission(t, history, attempt); err != nil {
+		return err
+	}
+	if err := w.awaitConflicts(t, history, attempt); err != nil {
+		return err
+	}
+	return w.attachSpeculation(t, attempt.request, &attempt.guess, attempt.homes)
 }
 
 // classifyOutcome returns nil if outcome has the results of t. Otherwise it returns a retryReason, having updated history,

@@ -42,7 +42,7 @@ func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
 	remoteIDs := s.listRemoteAccounts(client)
 
 	sentCounts, dropsReadIndexes := map[message.Kind]int{}, true
-	var secondReadNode txn.NodeID
+	var readZones []int
 	// The overdue read index causes probes, which are read requests too.
 	earlierProbeCount := client.reads.GetProbeCount()
 	countRowRequests := func() int {
@@ -51,8 +51,8 @@ func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
 	s.network.blocksLoopback = true
 	s.network.isBlocked = func(m message.Message) bool {
 		if m.From == client.id {
-			if sentCounts[m.Kind]++; m.Kind == message.ReadRequest && countRowRequests() == 2 && secondReadNode == 0 && !dropsReadIndexes {
-				secondReadNode = m.To
+			if sentCounts[m.Kind]++; m.Kind == message.ReadRequest {
+				readZones = append(readZones, s.topology.GetLocation(m.To).Zone)
 			}
 		}
 		return dropsReadIndexes && m.Kind == message.ReadIndexReply
@@ -61,14 +61,16 @@ func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
 	transfer := &sqlTransaction{sqlRequest: sqlRequest{calls: calls, mode: gateway.ReadFresh, timeout: statementTimeout}}
 	client.startSQLTransaction(transfer)
 	s.runFor(50 * time.Millisecond)
-	require.Equal(t, 1, countRowRequests(), "the dry run does not wait for the read index")
+	require.Equal(t, 2, countRowRequests(), "neither the dry run nor the confirmation of its rows waits for the read index")
+	ownZone := s.topology.GetLocation(client.id).Zone
+	require.Equal(t, ownZone, readZones[0])
+	require.NotEqual(t, ownZone, readZones[1])
 	require.Zero(t, sentCounts[message.Submit], "the submission waits for the read index")
 
 	dropsReadIndexes = false
 	s.runUntil(func() bool { return transfer.isFinished })
 	require.NoError(t, transfer.err)
-	require.Equal(t, 2, countRowRequests(), "one more request confirms both rows")
-	require.NotEqual(t, s.topology.GetLocation(client.id).Zone, s.topology.GetLocation(secondReadNode).Zone)
+	require.Equal(t, 2, countRowRequests())
 	require.Equal(t, 1, sentCounts[message.Submit])
 }
 
