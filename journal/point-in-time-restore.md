@@ -1,15 +1,44 @@
 # Point-in-time restore
 
-This design is not built, and none of it has been tested.
+## Problem
 
-| Problem | Plan |
+A full backup loses everything since it was taken. The archive of later changes must be at most 10 s behind, survive the loss of a zone, and return no erased value. The logs cannot serve: they hold programs, and their
+personal sections name no subject. So the nodes archive the [change log](change-feed.md).
+
+## Keys
+
+The first plan gave each change the secrets of its holders, as a full backup does. It was dropped on paper, before any of it was built:
+
+- Each new holder needs an entry in the key store, and each entry rewrites a shard in two copies. A few thousand insertions in an increment touch most of the 4,096 shards, which are estimated at 1 MB each.
+- The writer must read the holder row as of each change, and must keep the whole key store in memory.
+- An erasure within the lag finds no secret to destroy. It must either wait for the archive, which a transaction in doubt holds back, or the writer must decide later erasures itself.
+
+| Option | Result |
 |---|---|
-| Writers | Each home has chains of increments, one for each class `bucket % N`. Any node reads a class with `changelog.Reader` and creates the next number exclusively, so zones take over without a gap. Class 0 also holds home `Global` |
-| Cost | Encrypt only the references that `Change.Previous` lacks. A restore takes the others from earlier versions of the key |
-| Secrets | Use each version's position as its stamp, and record the erasures below an increment before encrypting it |
-| Holders | `Keyring.FindKey` assumes one holder of a key in each backup, so increments need a backup number of their own. A holder row as of a position comes from the stream if the live one is newer |
-| Erasures within the lag | They must not wait for the archive, which a transaction in doubt holds back. The writer registers its targets, reads the later erasures, and omits the values that those may mean |
-| Repeated erasures | `selectUnerasedBackups` must count a secret that was issued after the last erasure |
-| Later subject keys | The ledger records the links under which each table was encrypted. Erasures that follow another stay pending on the backup |
-| The restored position | It precedes the first change in the global order whose time exceeds the limit. A staged change without a homed record is discarded |
-| The merge | A temporary `lsm.Store` holds the last version of each changed key, as ciphertext |
+| Register holders for each increment | Rejected, as above |
+| A temporary key for each increment, and a compaction within the purge deadline | Rejected: two formats, and the same rewrites every 5 minutes |
+| A puncturable function of the subject, with a new generation after each erasure | Rejected: the writer must know every earlier erasure, so an erasure that waits would stall the archive |
+| A puncturable function of the subject and the position | Chosen |
+
+Package `keytree` is a GGM tree over 80 bits of the subject's hash and the 160 bits of the position. An erasure destroys a range of leaves. The writer and the erasure need no coordination: a value that is
+encrypted under a destroyed key is unreadable, whichever came first. The position must include its tie-break, because a busy subject is written again in the batch of its erasure.
+A tree is kept in its encoding, which a lookup walks directly. Nodes with pointers were estimated at 15 KB for each erasure, against 3 KB.
+
+The price is that the key store does not list the holders that only changes have. An erasure cannot ask about those, and erases them. An answer still spares a holder, because the position of the last insertion
+divides the key's changes. Positions of another epoch are not comparable, so there an erasure destroys the whole subject.
+
+## Other decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Writers | One for each home. Any node creates the next number exclusively, and a timeout only decides who tries | A lease needs a clock and a fence. Several chains for each home were planned, but one writer suffices at the measured rates |
+| Files | A small description beside each segment | With one file, each follower would download every increment from S3 |
+| Home `Global` | In the chain of each region's home, through the era that it has entered | A chain of its own could lag, and hide an era that precedes the requested time |
+| Values | Only the fields whose reference is new | Every update of a trip would encrypt its pickup again |
+| A value that has left memory | Read from the current row, or else marked as lost | Refusing such times could refuse the newest one in a disaster |
+| Owners of owners | The live row, corrected by the change log | A snapshot at the change's position expires after 60 s |
+| A later subject key | Erasures stay pending until the backup is deleted | Encrypting all increments again is unbounded, and destroying the table's keys loses values silently |
+| `recover` | Ends the chains of all regions, by the connection ID that each recovery changes | The ledger's epoch rises only in the recovered region, and only after its logs resume |
+| A staged schema change at the restored time | Its decision row in home `world` publishes or discards it | Restoring the stage would leave its personal indexes unbuilt |
+| The merge | A temporary LSM store with blind writes: the last row, and the last change of each field's value | Replaying the changes as transactions cannot rebuild personal indexes. A map is unbounded |
+

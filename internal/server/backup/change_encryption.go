@@ -104,7 +104,8 @@ func (x *changeEncrypter) encryptPage(ctx context.Context, page *changelog.Page,
 		}
 		rows = append(rows, archive.Row{Key: change.Key, Row: change.Row, Position: change.Position})
 		added := valueRow{Row: &rows[len(rows)-1]}
-		if added.selectNewValues(change); added.Fields == nil {
+		// No erasure could reach the values of a relation that a transaction has created and dropped.
+		if added.selectNewValues(change); added.Fields == nil || graph.catalog.GetTable(change.Key.GetRelation()) == nil {
 			continue
 		}
 		if err := added.bindSubjects(ctx, graph, owners, tables); err != nil {
@@ -162,9 +163,6 @@ func (r *valueRow) bindSubjects(ctx context.Context, graph linkGraph, owners *pa
 		identity := graph.catalog.GetTable(key.GetRelation()).GetIdentity()
 		getOrAddTable(tables, identity).HasValues = true
 		r.Subjects = append(r.Subjects, holder.Subject{Table: holder.Table(identity), Key: string(key.PartitionValue())})
-	}
-	if r.Subjects == nil {
-		r.Subjects = []holder.Subject{{}}
 	}
 	return nil
 }

@@ -25,6 +25,11 @@ func (a *Agent) skipBackedUpValues(ctx context.Context, listing Response) error 
 	}
 	newest := slices.MaxFunc(own, func(first, second Summary) int { return cmp.Compare(first.Seal.Time, second.Seal.Time) })
 	j := &job{request: &Request{Newer: map[string]string{newest.Name: newest.ID}}}
+	for _, b := range own {
+		if b.End != nil && b.End.Time > newest.Seal.Time {
+			j.request.Newer[b.Name] = b.ID
+		}
+	}
 	if err := a.findSequenceBounds(ctx, j); err != nil {
 		return err
 	}

@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
@@ -112,6 +116,23 @@ func TestContinuousBackupRestoresOneTimeAfterTheLossOfZones(t *testing.T) {
 	c.writer.requireRows("t", "INSERT INTO tickets DEFAULT VALUES RETURNING id > "+lastTicket)
 }
 
+// findLastTableWrite returns the time of a change that has values of the newest table in the backup name.
+func (c backupCluster) findLastTableWrite(name string) txn.Time {
+	paths, err := filepath.Glob(c.getBackupPath("eu", name, "changes-0", "*", "*[0-9]-"+strings.Repeat("?", len(rand.Text()))))
+	require.NoError(c.t, err)
+	var last archive.Row
+	for _, path := range paths {
+		err := archive.VisitEncryptedRows(path, func(_, _ string, found archive.Row) error {
+			if last.Key == nil || found.Key.GetRelation() > last.Key.GetRelation() {
+				last = found
+			}
+			return nil
+		})
+		require.True(c.t, err == nil || os.IsNotExist(err), err) // a writer deletes its segment after a collision
+	}
+	return last.Position.Time
+}
+
 const ownerSchema = `
 	CREATE TABLE people (home region, id bigint, name personal.text, phone personal.text, score bigint, PRIMARY KEY (home, id), UNIQUE (home, phone));
 	CREATE TABLE notes (home region, person_id bigint, id bigint, body personal.text,
@@ -136,12 +157,11 @@ func TestContinuousBackupLosesOnlyErasedValues(t *testing.T) {
 	erased = append(erased, c.insertPerson(2)...)
 	c.insertPerson(3)
 	c.writer.query("UPDATE people SET name = 'erased-update' WHERE home = 'eu' AND id = 1")
+	c.writer.query("UPDATE people SET score = 7 WHERE home = 'eu'")
 	c.writer.query("INSERT INTO cards VALUES ('eu', 1, 2), ('eu', 2, 3); INSERT INTO payments VALUES ('eu', 1, 1, 'erased-shop'), ('eu', 2, 1, 'kept-shop')")
 	c.writer.query("INSERT INTO notes VALUES ('eu', 4, 1, 'kept-former'), ('eu', 5, 1, 'erased-former')")
 	c.writer.query("BEGIN; CREATE TABLE staged (home region, id bigint, name personal.text, PRIMARY KEY (home, id), UNIQUE (home, name));" +
 		"INSERT INTO staged VALUES ('eu', 1, 'erased-staged'), ('eu', 2, 'kept-staged'); COMMIT")
-	c.writer.query("UPDATE people SET score = 7 WHERE home = 'eu'")
-	expectedTime := c.writer.readCommitTime()
 	c.writer.query("DELETE FROM payments; DELETE FROM cards; DELETE FROM notes WHERE person_id > 3; DELETE FROM people WHERE id > 3")
 	c.writer.query("INSERT INTO people VALUES ('eu', 4, 'erased-current', NULL, 0), ('eu', 5, 'kept-current', NULL, 0), ('eu', 6, 'erased-deleted', NULL, 0)")
 	c.writer.query("DELETE FROM people WHERE id = 6")
@@ -167,8 +187,14 @@ func TestContinuousBackupLosesOnlyErasedValues(t *testing.T) {
 		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
 	}
 
-	drill := startContinuousCluster(t, settings)
-	require.NotContains(t, drill.runCommand("restore", "main", "--until", expectedTime), "warning")
+	// The rows of the schema change have committed at stagedAt, and its definitions take effect later.
+	stagedAt, drill := c.findLastTableWrite("main"), startContinuousCluster(t, settings)
+	drill.runCommand("restore", "main", "--until", backup.FormatTime(stagedAt-1))
+	drill.writer.query("CREATE TABLE staged (id int PRIMARY KEY)")
+	drill.writer.requireRows("0", "SELECT count(*) FROM staged")
+	drill.destroy()
+	drill = startContinuousCluster(t, settings)
+	require.NotContains(t, drill.runCommand("restore", "main", "--until", backup.FormatTime(stagedAt)), "warning")
 	drill.writer.requireRows(liveCanary+"|NULL|7;NULL|NULL|7;NULL|NULL|7;canary-3-name|canary-3-phone|7;former-4|NULL|7;NULL|NULL|7",
 		"SELECT name, phone, score FROM people WHERE home = 'eu' ORDER BY id")
 	drill.writer.requireRows("NULL;NULL;canary-3-note;kept-former;NULL", "SELECT body FROM notes WHERE home = 'eu' ORDER BY person_id")
@@ -189,4 +215,40 @@ func TestContinuousBackupLosesOnlyErasedValues(t *testing.T) {
 	})
 	require.NoDirExists(t, c.getBackupPath("eu", "main"))
 	waitUntil(t, "the metric is reset", func() bool { return readMetric(t, c.GetNode("eu-b"), "domicile_backup_archive_lag_seconds") == 0 })
+}
+
+// The recovery loses a commit that the archive has, so no later change may follow it.
+func TestContinuousBackupEndsWithARecovery(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir(), CheckpointInterval: time.Second}
+	c := startContinuousCluster(t, settings)
+	c.writer.query("CREATE TABLE events (home region, id bigint, name personal.text, PRIMARY KEY (home, id))")
+	c.runCommand("backup", "--name", "main", "--continuous")
+	connect(t, c.Cluster, "eu-c").query("INSERT INTO events VALUES ('eu', 1, 'kept')")
+	waitForCheckpoints(t, c.Cluster, 2)
+	applyFault(t, c.Kill, "eu-c")
+	insertEvents := func(session client, rows string) {
+		waitUntil(t, "the logs have leaders", func() bool {
+			_, err := session.tryQuery("INSERT INTO events VALUES " + rows + " ON CONFLICT DO NOTHING")
+			return err == nil
+		})
+	}
+	insertEvents(c.writer, "('eu', 2, 'lost'), ('eu', 3, 'erased')")
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	applyFault(t, c.Kill, "eu")
+	applyFaultToAll(t, c.Wipe, "eu-a", "eu-b")
+	applyFault(t, c.Start, "eu")
+	recoverOnceReady(t, c.Cluster, "The longest copy of partition 0 of eu is on eu-c-1")
+	c.writer = connect(t, c.Cluster, "eu-c")
+	insertEvents(c.writer, "('eu', 4, 'later')")
+	waitUntil(t, "the backup has ended", func() bool {
+		output, _ := c.tryCommand("backup", "list")
+		return strings.Contains(output, "has ended: 'domicile recover' has run")
+	})
+	c.writer.query("CALL domicile.erase('events', 'eu', 3)")
+	c.destroy()
+
+	c = startContinuousCluster(t, settings)
+	c.runCommand("restore", "main")
+	c.writer.requireRows("1|kept;2|lost;3|NULL", "SELECT id, name FROM events WHERE home = 'eu' ORDER BY id")
 }

@@ -14,7 +14,7 @@ import (
 type ChangeBinding struct {
 	// Fields numbers the fields whose values the change has. The row's other values are those of its previous version.
 	Fields []int
-	// Subjects is never empty. It has the zero Subject for a row that belongs to no table.
+	// Subjects starts with that of the row's own table.
 	Subjects []holder.Subject
 }
 
