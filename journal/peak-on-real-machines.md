@@ -29,3 +29,27 @@ So: which rate does one region hold on 18 machines of 8 cores, and what is its b
 By those costs the peak needs over 850 of the 1,024 permitted cores with perfect balance, and India's step is missed, so a full-size run would only repeat that answer.
 What one machine cannot show is six regions above about 15,000 a second: whether mirrors, verdicts and each zone's copies keep up at several times that, and what a zone's power loss,
 a slow region and a cut of 60 s then do to uninvolved work. The smallest layout with sharded zones in all regions, sized by their traffic, has 48 machines.
+
+**Answer**, on `9bc6481`, with TLS, 1,500,000 riders and single runs. Zones had 3, 3, 4, 2, 2 and 2 machines in eu, us, in, br, jp and au. The cluster cost 115 core-hours.
+**The invariants were not checked.** One driver missed a start time, which made the first histories incomplete, and the last check read across the delayed links and hit my timeout.
+
+| Offered a second | Completed | Reads | Server µs | Stolen cores | Local p50 / p99, ms | Read p50 / p99, ms | Cross-border p50 / p99, ms |
+|---|---|---|---|---|---|---|---|
+| 40,000 | 40,028 | 300,000 | 2,123 | 65 | 30 / 243 | 11 / 143 | 306 / 1,241 |
+| 80,000, with growing lag | 77,910 | 583,000 | 1,574 | 58 | 50 / 939 | 18 / 366 | 346 / 1,535 |
+
+The hosts withheld a sixth of all cores, and up to 63% of one machine. Each run's bottleneck was the machine with the most stolen time, while the median machine was 36 to 45% idle.
+An added transaction cost about 1,000 µs, and the rest is fixed. A run of 270 s at 40,000 then had the faults. Latencies are those of work that does not involve the faulty region.
+
+| Fault | Local p99, ms | Read p99, ms | The region itself |
+|---|---|---|---|
+| None | 262 | 139 | |
+| Zone eu-c loses power for 25 s | 198 to 283 | 119 to 153 | 267 lost connections, and no other error |
+| br is 800 ms slower for 30 s | 131 | 81 | Its lag rose to 5.9 s, and 58% of its cross-border writes got 55R01 or 40003 |
+| jp is cut for 60 s | 114 to 142 | 64 to 77 | It kept committing local work, and had caught up 30 s after the heal |
+
+Every running node had purged through a time at most 30 s old, or 67 s in the region that lacked a zone.
+Leaders handed over 210 times in 15 minutes, mostly because they "often stall".
+
+The slow region's lag is not the mirror's window, which grows to 64 MiB. A guess is the kernel: a socket's send buffer stops at 4 MiB, and BBR keeps its old round trip for 10 s.
+The same buffer would cap India's log on its way to Brazil near 13 MB/s, and the peak needs 20. The local link proxy cannot show either, because it ends each TCP connection on the loopback.
