@@ -146,15 +146,19 @@ func printBackups(output io.Writer, backups []coordinator.Backup) error {
 func newRestoreCommand() *cobra.Command {
 	var flags clusterFlags
 	var options coordinator.RestoreOptions
+	var until time.Time
 	command := flags.newSubcommand("restore NAME", "Load a backup into a new, running cluster with the same regions", 1, 1,
 		func(command *cobra.Command, cluster *coordinator.Cluster, name string) error {
 			options.ReportTentativeErasure = func(description string) { reportTentativeErasure(command.ErrOrStderr(), description, options) }
+			if command.Flags().Changed("until") {
+				options.Until = &until
+			}
 			restored, err := cluster.Restore(command.Context(), name, options)
 			if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "restored backup %s: %d rows\n", restored.Name, restored.RowCount)
-			if restored.End != nil && options.Until.IsZero() {
+			if restored.End != nil && options.Until == nil {
 				fmt.Fprintf(command.OutOrStdout(), "the cluster has every commit through %s\n", backup.FormatTime(restored.NewestTime))
 			}
 			if !options.TakesOver {
@@ -163,7 +167,7 @@ func newRestoreCommand() *cobra.Command {
 			return reportMissingValues(command.ErrOrStderr(), restored)
 		})
 	flags.register(command)
-	command.Flags().TimeVar(&options.Until, "until", time.Time{}, []string{time.RFC3339}, "restore a continuous backup to this RFC 3339 `TIME` (default: the newest that it has)")
+	command.Flags().TimeVar(&until, "until", time.Time{}, []string{time.RFC3339}, "restore a continuous backup to this RFC 3339 `TIME` (default: the newest that it has)")
 	command.Flags().BoolVar(&options.TakesOver, "take-over", false, "this cluster replaces the backup's, so its erasures reach all backups of that one")
 	command.Flags().BoolVar(&options.IgnoresTentativeErasures, "ignore-tentative-erasures", false, "also restore the values of deferred erasures whose outcome is unknown")
 	command.Flags().BoolVar(&options.TakesOver, "purge-newer", false, "")

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,7 +19,7 @@ type ArchiveEnd struct {
 	// Seal is the lowest through which a chain is complete, and Time the earliest. They may be of different chains.
 	Seal txn.Seal
 	Time txn.Time
-	// Reason is an archive.Increment.EndReason.
+	// Reason says why the backup gets no further changes, or is "".
 	Reason string `json:",omitempty"`
 }
 
@@ -84,7 +85,7 @@ func (a *Agent) readArchiveEnd(b *archive.Backup) (end *ArchiveEnd, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		end = end.Merge(ArchiveEnd{last.Through.GetCompleteSeal(), last.Time, last.EndReason})
+		end = end.Merge(ArchiveEnd{last.Through.GetCompleteSeal(), last.Time, cmp.Or(last.EndReason, findLedgerEndReason(a.openRepository(b.Lineage), b.ID))})
 	}
 	return end, nil
 }

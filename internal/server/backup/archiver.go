@@ -168,8 +168,14 @@ func (c *archiver) advanceChain(ctx context.Context, b *archive.Backup) error {
 		}
 	}
 	chain := b.OpenChain(c.home, r.FindBackup(b.ID).Stamp.Position.GetSeal())
-	if err := c.followChain(chain); err != nil || time.Now().Before(c.writeAt) || !c.Runner.IsCaughtUp() {
+	if err := c.followChain(chain); err != nil {
 		return err
+	} else if last := *c.last.Load(); last.EndReason == "" && findLedgerEndReason(r, b.ID) != "" {
+		last.EndReason = findLedgerEndReason(r, b.ID)
+		c.noteIncrement(last)
+	}
+	if time.Now().Before(c.writeAt) || !c.Runner.IsCaughtUp() {
+		return nil
 	}
 	err := (&incrementWriter{archiver: c, backup: b, chain: chain, repository: r}).run(ctx)
 	if errors.Is(err, fs.ErrExist) {

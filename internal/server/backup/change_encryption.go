@@ -28,6 +28,8 @@ type changeEncrypter struct {
 	// era is that of history. graph has its catalog, and stagedGraph that with its staged change, if there is one.
 	era                txn.Era
 	graph, stagedGraph linkGraph
+	// newTables holds the tables whose archive.ChainTable.HasValues it has set, until its user takes them.
+	newTables []catalog.BackupTable
 }
 
 func (a *Agent) newChangeEncrypter(ctx context.Context, r *repository.Repository, b repository.Backup, era txn.Era) (x *changeEncrypter, err error) {
@@ -108,7 +110,7 @@ func (x *changeEncrypter) encryptPage(ctx context.Context, page *changelog.Page,
 		if added.selectNewValues(change); added.Fields == nil || graph.catalog.GetTable(change.Key.GetRelation()) == nil {
 			continue
 		}
-		if err := added.bindSubjects(ctx, graph, owners, tables); err != nil {
+		if err := x.bindSubjects(ctx, &added, graph, owners, tables); err != nil {
 			return nil, err
 		}
 		valueRows = append(valueRows, added)
@@ -151,7 +153,7 @@ func (r *valueRow) selectNewValues(change *changelog.Change) {
 	}
 }
 
-func (r *valueRow) bindSubjects(ctx context.Context, graph linkGraph, owners *pastRowReader, tables *[]archive.ChainTable) error {
+func (x *changeEncrypter) bindSubjects(ctx context.Context, r *valueRow, graph linkGraph, owners *pastRowReader, tables *[]archive.ChainTable) error {
 	keys, err := graph.followLinks(r.Key, prependRow(r.Row, func(key txn.Key) (row.Row, error) { return owners.readRow(ctx, key, r.Position) }))
 	if errors.Is(err, errOwnerDropped) {
 		// No erasure of the unknown owner could reach the values.
@@ -161,7 +163,10 @@ func (r *valueRow) bindSubjects(ctx context.Context, graph linkGraph, owners *pa
 	}
 	for _, key := range keys {
 		identity := graph.catalog.GetTable(key.GetRelation()).GetIdentity()
-		getOrAddTable(tables, identity).HasValues = true
+		if entry := getOrAddTable(tables, identity); !entry.HasValues {
+			entry.HasValues = true
+			x.newTables = append(x.newTables, slices.DeleteFunc(graph.catalog.ListBackupTables(), func(t catalog.BackupTable) bool { return t.TableIdentity != identity })...)
+		}
 		r.Subjects = append(r.Subjects, holder.Subject{Table: holder.Table(identity), Key: string(key.PartitionValue())})
 	}
 	return nil

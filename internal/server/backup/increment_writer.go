@@ -38,7 +38,7 @@ type incrementWriter struct {
 	next      *archive.IncrementBuilder
 }
 
-var errRecovered = errors.New("'domicile recover' has run, which may have lost or replaced commits")
+var errRecovered = errors.New("'domicile recover' has run")
 
 // run returns nil once the chain has ended, or its home has made no progress for incrementInterval.
 func (w *incrementWriter) run(ctx context.Context) error {
@@ -71,15 +71,23 @@ func (w *incrementWriter) checkHistory() error {
 	if err := w.repository.Refresh(); err != nil {
 		return err
 	}
-	switch {
-	case !w.repository.GetOwnership().IsOwner:
-		return errors.New("another cluster has taken over the backups")
-	case w.repository.FindBackup(w.backupID).IsRemoved():
-		return errors.New("the backup was deleted or abandoned")
-	case w.GetHistoryID() != w.backup.HistoryID:
+	if reason := findLedgerEndReason(w.repository, w.backupID); reason != "" {
+		return errors.New(reason)
+	} else if w.GetHistoryID() != w.backup.HistoryID {
 		return errRecovered
 	}
 	return nil
+}
+
+// findLedgerEndReason returns why the ledger of r allows no further increment of the backup id, or "". The erasures of a later
+// epoch destroy the keys of all its positions.
+func findLedgerEndReason(r *repository.Repository, id string) string {
+	if b := r.FindBackup(id); b.IsRemoved() {
+		return "it was abandoned or deleted"
+	} else if !r.IsInCurrentEpoch(b) {
+		return "a take-over or 'domicile recover' has run"
+	}
+	return ""
 }
 
 func (w *incrementWriter) openStreams(ctx context.Context) (err error) {
@@ -114,6 +122,13 @@ func (w *incrementWriter) fillIncrement(ctx context.Context) error {
 		} else if w.next.Time >= target {
 			break
 		}
+	}
+	if w.encrypter.newTables != nil {
+		// An erasure finds the tables that its own may have replaced in that list.
+		if err := w.repository.AddTables(w.backupID, w.encrypter.newTables); err != nil {
+			return err
+		}
+		w.encrypter.newTables = nil
 	}
 	return w.addGlobalChanges(ctx)
 }

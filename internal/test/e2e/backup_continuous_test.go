@@ -105,7 +105,7 @@ func TestContinuousBackupRestoresOneTimeAfterTheLossOfZones(t *testing.T) {
 	c.destroy()
 
 	c = startContinuousCluster(t, settings)
-	c.requireRefusal("it is restorable from", "restore", "main", "--until", "2020-01-01T00:00:00Z")
+	c.requireRefusal("it is restorable from", "restore", "main", "--until", "0001-01-01T00:00:00Z")
 	c.requireRefusal("it is restorable from", "restore", "main", "--until", time.Now().Format(time.RFC3339Nano))
 	require.NotContains(t, c.runCommand("restore", "main", "--until", expectedTime), "warning")
 	c.writer.requireRows(fmt.Sprintf("%d|%[1]d", expectedCount), "SELECT count(*), max(id) FROM transfers WHERE home = 'us'")
@@ -160,15 +160,18 @@ func TestContinuousBackupLosesOnlyErasedValues(t *testing.T) {
 	c.writer.query("UPDATE people SET score = 7 WHERE home = 'eu'")
 	c.writer.query("INSERT INTO cards VALUES ('eu', 1, 2), ('eu', 2, 3); INSERT INTO payments VALUES ('eu', 1, 1, 'erased-shop'), ('eu', 2, 1, 'kept-shop')")
 	c.writer.query("INSERT INTO notes VALUES ('eu', 4, 1, 'kept-former'), ('eu', 5, 1, 'erased-former')")
+	c.writer.query("CREATE TABLE guests (home region, id bigint, name personal.text, PRIMARY KEY (home, id))")
+	c.writer.query("INSERT INTO guests VALUES ('eu', 1, 'erased-replaced')")
 	c.writer.query("BEGIN; CREATE TABLE staged (home region, id bigint, name personal.text, PRIMARY KEY (home, id), UNIQUE (home, name));" +
 		"INSERT INTO staged VALUES ('eu', 1, 'erased-staged'), ('eu', 2, 'kept-staged'); COMMIT")
 	c.writer.query("DELETE FROM payments; DELETE FROM cards; DELETE FROM notes WHERE person_id > 3; DELETE FROM people WHERE id > 3")
 	c.writer.query("INSERT INTO people VALUES ('eu', 4, 'erased-current', NULL, 0), ('eu', 5, 'kept-current', NULL, 0), ('eu', 6, 'erased-deleted', NULL, 0)")
+	c.writer.query("ALTER TABLE guests RENAME TO old_guests; CREATE TABLE guests (home region, id bigint, name personal.text, PRIMARY KEY (home, id))")
 	c.writer.query("DELETE FROM people WHERE id = 6")
 	waitUntil(t, "the metric shows the lag", func() bool { return readMetric(t, c.GetNode("eu-b"), "domicile_backup_archive_lag_seconds") > 5 })
 	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu")))
 	c.waitUntilRestorable(c.writer.readCommitTime())
-	erased = append(erased, "erased-update", "erased-shop", "erased-former", "erased-staged", "erased-current", "erased-deleted")
+	erased = append(erased, "erased-update", "erased-shop", "erased-former", "erased-staged", "erased-current", "erased-deleted", "erased-replaced")
 	for _, canary := range erased {
 		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
 	}
@@ -178,6 +181,7 @@ func TestContinuousBackupLosesOnlyErasedValues(t *testing.T) {
 	c.erase(2)
 	c.erase(6)
 	c.writer.query("CALL domicile.erase('staged', 'eu', 1)")
+	c.writer.query("CALL domicile.erase('guests', 'eu', 1)")
 	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 4, 'current')")
 	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 5, 'former')")
 	c.writer.query("INSERT INTO devices VALUES ('eu', 1, 3, 'unbound')")
@@ -243,7 +247,7 @@ func TestContinuousBackupEndsWithARecovery(t *testing.T) {
 	insertEvents(c.writer, "('eu', 4, 'later')")
 	waitUntil(t, "the backup has ended", func() bool {
 		output, _ := c.tryCommand("backup", "list")
-		return strings.Contains(output, "has ended: 'domicile recover' has run")
+		return strings.Contains(output, "'domicile recover' has run")
 	})
 	c.writer.query("CALL domicile.erase('events', 'eu', 3)")
 	c.destroy()

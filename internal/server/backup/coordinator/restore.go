@@ -15,8 +15,8 @@ import (
 
 // RestoreOptions are the choices of a restore.
 type RestoreOptions struct {
-	// Until is the time to which a continuous backup is restored, or zero for the newest.
-	Until time.Time
+	// Until is the time to which a continuous backup is restored, or nil for the newest.
+	Until *time.Time
 	// TakesOver makes the cluster the owner of every backup of the same lineage. Otherwise it never changes them.
 	TakesOver bool
 	// IgnoresTentativeErasures is backup.Request.IgnoresTentativeErasures.

@@ -31,21 +31,22 @@ func (s clientSet) setNewestTime(ctx context.Context, found *Backup) error {
 	return err
 }
 
-// selectRestoreSeal returns the end of the longest prefix of the global order that has no change after until. If until is zero,
+// selectRestoreSeal returns the end of the longest prefix of the global order that has no change after until. If until is nil,
 // it returns the newest position that all homes have reached.
-func (s clientSet) selectRestoreSeal(ctx context.Context, found *Backup, until time.Time) (txn.Seal, error) {
+func (s clientSet) selectRestoreSeal(ctx context.Context, found *Backup, until *time.Time) (txn.Seal, error) {
 	if err := s.setNewestTime(ctx, found); err != nil {
 		return txn.Seal{}, err
 	}
-	limit := txn.ConvertTime(until)
 	switch {
-	case found.End == nil && !until.IsZero():
+	case found.End == nil && until != nil:
 		return txn.Seal{}, fmt.Errorf("backup %q is not continuous, and has only the time %s; omit --until", found.Name, backup.FormatTime(found.Seal.Time))
 	case found.End == nil:
 		return found.Seal, nil
-	case until.IsZero():
+	case until == nil:
 		return found.End.Seal, nil
-	case limit < found.Seal.Time || limit > found.NewestTime:
+	}
+	limit := txn.ConvertTime(*until)
+	if limit < found.Seal.Time || limit > found.NewestTime {
 		return txn.Seal{}, fmt.Errorf("backup %q does not have the time %s: it is %s", found.Name, backup.FormatTime(limit), found.DescribeRange())
 	}
 	first, err := s.findBoundary(ctx, found, limit)

@@ -126,6 +126,29 @@ func (r *Repository) advanceBackup(id string, phase Phase, update func(*Backup))
 	})
 }
 
+// AddTables lists tables in the continuous backup id, whose changes are about to have their values. It keeps the entry of a table
+// that could have values already.
+func (r *Repository) AddTables(id string, tables []catalog.BackupTable) error {
+	return r.appendAsOwner(func(s *state) (added *batch, _ error) {
+		b := s.findBackup(id)
+		b.Tables = slices.Clone(b.Tables)
+		for _, t := range tables {
+			index := slices.IndexFunc(b.Tables, func(other catalog.BackupTable) bool { return other.TableIdentity == t.TableIdentity })
+			if index < 0 {
+				b.Tables, added = append(b.Tables, t), &batch{Backup: &b}
+			} else if known := b.Tables[index]; !known.HasPersonalColumn && !known.HasSubjects && (t.HasPersonalColumn || t.HasSubjects) {
+				b.Tables[index], added = t, &batch{Backup: &b}
+			}
+		}
+		return added, b.checkPhase(Started)
+	})
+}
+
+// IsInCurrentEpoch reports whether neither a take-over nor a recovery has followed b.
+func (r *Repository) IsInCurrentEpoch(b Backup) bool {
+	return readState(r, func(s *state) bool { return s.epoch == b.Stamp.Epoch })
+}
+
 // AbandonBackup has no effect on a complete backup.
 func (r *Repository) AbandonBackup(id string) error { return r.removeBackup(id, Registered, Abandoned) }
 
