@@ -83,6 +83,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [System catalogs, arrays and windows](system-catalogs.md)
 - [Frameworks](frameworks.md)
 - [Row triggers](triggers.md)
+- [pg_dump in both directions](pg-dump.md)
 - [Bulk loading](bulk-loading.md)
 - [Resuming a CSV import exactly](csv-import.md)
 - [Access control and TLS](access-control.md)

@@ -37,7 +37,7 @@ A new kind of definition must also be added to `server/salvage/schema.go` and, i
 - **New syntax is not refused in programs before version 4.** No release logs DDL that fails, or a statement that does not compile
   (`classifyFailure` in the gateway). Only what such a program could reach keeps its old result: names in stored routines, errors at run time, and the catalogs.
 
-## `pg_dump`: not built
+## `pg_dump`: not built at first
 
 A plain dump from PostgreSQL 15 was loaded with `psql`. It had four tables, serial and identity columns, an enum, a view, a function, and partial and expression indexes.
 The tables, rows, keys, sequences and view loaded. These statements failed:
@@ -49,7 +49,7 @@ The tables, rows, keys, sequences and view loaded. These statements failed:
 | `SET xmloption = content` | A setting with one value |
 | `ALTER ... OWNER TO`; `ALTER TABLE` that names a sequence | Owners. `pg_dump --no-owner` omits these |
 
-Row triggers are not built either.
+[pg_dump](pg-dump.md) and [row triggers](triggers.md) were built later.
 
 ## The rules as built
 

@@ -2,11 +2,14 @@ package sql
 
 import (
 	"cmp"
+	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/ddl"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/plpgsql"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // definitionResult is the part of a Result that only DDL has.
@@ -32,7 +35,19 @@ func compileDefinition(text string) code {
 func (c *code) isDefinition() bool { return c.command == "" }
 
 func (x *execution) validateRoutine(c *catalog.Catalog, definition *catalog.Routine) error {
-	return plpgsql.Validate(c, systemRoutines, definition, x.ProgramVersion)
+	err := plpgsql.Validate(c, systemRoutines, definition, x.ProgramVersion)
+	missingNameCodes := []sqlerr.Code{sqlerr.UndefinedTable, sqlerr.UndefinedColumn, sqlerr.UndefinedFunction, sqlerr.UndefinedObject}
+	if err == nil || x.IsBeforeVersion4 || !slices.Contains(missingNameCodes, sqlerr.Convert(err).Code) {
+		return err
+	}
+	// A dump creates routines before their tables. Each call still applies the personal type check.
+	setting, settingErr := x.ReadSetting([]value.Value{value.NewText("check_function_bodies")})
+	if settingErr != nil && !sqlerr.HasCode(settingErr, sqlerr.FeatureNotSupported) {
+		return settingErr
+	} else if setting.GetText() == "off" {
+		return nil
+	}
+	return err
 }
 
 func (x *execution) validateTrigger(c *catalog.Catalog, table *catalog.Table, definition *catalog.Trigger) error {

@@ -190,7 +190,12 @@ func (x *execution) checkReferences(row []value.Value) error {
 		if !v.IsReference() {
 			continue
 		}
-		if column, key := x.statement.columns[i], v.GetReference().Key; key != nil && key.GetHome() != x.Home && !column.Type.Kind.IsText() {
+		switch column, key := x.statement.columns[i], v.GetReference().Key; {
+		case key == nil || key.GetHome() == x.Home:
+		case x.IsDump:
+			return sqlerr.New(sqlerr.InsufficientPrivilege, `column "%s" holds a personal value of home %q, which cannot be dumped in region %q`,
+				column.Name, x.GetHomeName(key.GetHome()), x.GetHomeName(x.Home)).WithHint("Use 'domicile backup', or give pg_dump --schema-only or --exclude-table-data.")
+		case !column.Type.Kind.IsText():
 			return sqlerr.New(sqlerr.InsufficientPrivilege, `column "%s" holds a personal value of home %q, which cannot be read in region %q`,
 				column.Name, x.GetHomeName(key.GetHome()), x.GetHomeName(x.Home)).WithHint("Select domicile.ref(%s) to get its reference.", column.Name)
 		}

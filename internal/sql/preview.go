@@ -10,7 +10,7 @@ import (
 // Its use has no effect on t or on the session: interrupt and runAtGateway replace those of the Environment. It has no
 // savepoints, so it must not run internal statements.
 func (t *Transaction) Fork(interrupt func() error, runAtGateway func(*eval.GatewayCall) (value.Value, error)) *Transaction {
-	fork := &Transaction{engine: t.engine, environment: t.environment, oracle: t.oracle.Fork(), attempt: t.attempt}
+	fork := &Transaction{engine: t.engine, environment: t.environment, oracle: t.oracle.Fork(), attempt: t.attempt, isDump: t.isDump}
 	fork.environment.Interrupt, fork.environment.RunAtGateway, fork.environment.FetchTransactionStatus = interrupt, runAtGateway, nil
 	fork.attempt.store, fork.attempt.savepoints, fork.attempt.detachedPartitions = nil, nil, nil
 	fork.attempt.copy = eval.Copy{}

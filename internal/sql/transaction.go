@@ -64,6 +64,7 @@ type Transaction struct {
 	// to the client if isInteractive is set.
 	personalValues []value.Value
 	isInteractive  bool
+	isDump         bool
 	// hasRestarted is false while the calls run on a snapshot. Restart precedes each dry run on guessed rows.
 	hasRestarted   bool
 	idempotencyKey string
@@ -115,6 +116,9 @@ func (t *Transaction) SetRole(role string) { t.environment.Role = role }
 
 // SetTimeZone replaces Environment.TimeZone for the calls that are bound afterwards.
 func (t *Transaction) SetTimeZone(zone *time.Location) { t.environment.TimeZone = zone }
+
+// SetDump sets eval.Context.IsDump for the later calls that run in mode ReadOnlyTransaction.
+func (t *Transaction) SetDump(isDump bool) { t.isDump = isDump }
 
 // Bind returns the call of p with arguments, which are plain values of p.ParameterTypes. Personal
 // arguments and literals become references.
@@ -221,6 +225,7 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	x.IgnoresGuards = mode == ReconnaissanceWithoutGuards
 	x.interpreter.ProbesBranches = mode == ReconnaissanceAllBranches || x.IgnoresGuards
 	x.RefusesWrites, x.AbortsOnWrite, x.ReadsSnapshot = refusesWrites, mode == ReadUntilWrite, !t.hasRestarted
+	x.IsDump, x.ReadLastValue = t.isDump && mode == ReadOnlyTransaction, readLastValue
 	t.oracle.DefineBound(store)
 	modificationCount := x.Modifications.CountEntries()
 	tagCount, err := x.runStatement(s, collectRows)

@@ -38,6 +38,8 @@ type Settings struct {
 	Role        string
 	// IsReadOnly makes statements that write or lock rows fail with 25006.
 	IsReadOnly bool
+	// IsDump is eval.Context.IsDump. It applies only in an interactive transaction.
+	IsDump bool
 	// IdempotencyKey is the key of the next write transaction, or "".
 	IdempotencyKey string
 	// ArrivalMark, unless it is 0, is a readclient.Client.TakeMark from after the next call had arrived and

@@ -137,6 +137,7 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 	t := s.interactive
 	t.sql.SetRole(s.settings.Role)
 	t.sql.SetTimeZone(s.settings.TimeZone)
+	t.sql.SetDump(s.settings.IsDump)
 	if t.source == nil {
 		if err := s.openSnapshot(t, calls); err != nil {
 			return nil, err
@@ -205,7 +206,7 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 		return nil, sqlerr.New(sqlerr.ActiveSQLTransaction, "the snapshot of this transaction was taken in a weaker domicile.read_mode").
 			WithHint("Set the mode before any query of the transaction.")
 	}
-	if s.settings.IsReadOnly && (writes || prepared.LocksRows) {
+	if s.settings.IsReadOnly && (writes || prepared.LocksRows || s.settings.IsDump && !prepared.Statement.IsInternal) {
 		return s.runWithoutWrites(t, c, prepared, call)
 	}
 	if writes {
@@ -281,7 +282,7 @@ func (t *interactiveTransaction) noteSavepointChange(isRollback bool) {
 	}
 }
 
-// runWithoutWrites runs a call that may write or lock rows while t is READ ONLY. A replay would not refuse its
+// runWithoutWrites runs a call that may write or lock rows, or is part of a dump, while t is READ ONLY. A replay would not refuse its
 // writes, so t cannot be sequenced afterwards.
 func (s *session) runWithoutWrites(t *interactiveTransaction, c *catalog.Catalog, prepared *sql.Prepared, call Call) (*sql.Result, error) {
 	bound, err := s.bindArguments(t.sql, c, prepared, call, t.pipeline)

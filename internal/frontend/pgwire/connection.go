@@ -434,12 +434,19 @@ func (c *connection) handleQuery(text string) error {
 }
 
 func (c *connection) runSimpleStatement(parsed *parser.Statement) error {
-	if parsed.ParameterCount > 0 && parsed.Kind != parser.DDL {
+	if parsed.ParameterCount > 0 && parsed.Kind != parser.DDL && parsed.Node.GetPrepareStmt() == nil {
 		return sqlerr.New(sqlerr.UndefinedParameter, "there is no parameter $%d", parsed.ParameterCount)
 	}
 	// This may flush, so it does not follow the last statement, whose completion awaits the commit.
 	if err := c.enforcePipelineBounds(); err != nil {
 		return err
+	}
+	if execute := parsed.Node.GetExecuteStmt(); execute != nil {
+		p, err := c.bindExecute(execute)
+		if err != nil {
+			return err
+		}
+		return c.executePortal(p, 0)
 	}
 	s := newStatement(parsed, nil)
 	if len(parsed.Text) > maxUntrackedQueryLength {

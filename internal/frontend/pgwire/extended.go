@@ -100,23 +100,31 @@ func (c *connection) findPortal(name string) (*portal, error) {
 }
 
 func (c *connection) handleParse(m *pgproto3.Parse) error {
+	err := c.defineStatement(m.Name, m.Query, m.ParameterOIDs)
+	if err == nil {
+		c.output.appendEmptyMessage(typeParseComplete)
+	}
+	return err
+}
+
+func (c *connection) defineStatement(name, query string, parameterOIDs []uint32) error {
 	switch {
-	case m.Name == "":
+	case name == "":
 		c.setStatement("", nil)
-	case c.statements[m.Name] != nil:
-		return sqlerr.New(sqlerr.DuplicatePreparedStatement, "prepared statement %q already exists", m.Name)
+	case c.statements[name] != nil:
+		return sqlerr.New(sqlerr.DuplicatePreparedStatement, "prepared statement %q already exists", name)
 	case len(c.statements) >= maxStatementCount:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "a session can have at most %d prepared statements", maxStatementCount)
 	}
 	defer c.releaseParseMemory()
-	parsed, err := c.parseQuery(m.Query)
+	parsed, err := c.parseQuery(query)
 	if err != nil {
 		return err
 	}
 	if len(parsed) > 1 {
 		return sqlerr.New(sqlerr.SyntaxError, "cannot insert multiple commands into a prepared statement")
 	}
-	s := newStatement(nil, append([]uint32(nil), m.ParameterOIDs...))
+	s := newStatement(nil, append([]uint32(nil), parameterOIDs...))
 	if len(parsed) == 1 {
 		s.Parsed = parsed[0]
 		c.transaction.hasParsedScopeEnd = c.transaction.hasParsedScopeEnd || mayEndKeyScope(s.Parsed)
@@ -127,13 +135,12 @@ func (c *connection) handleParse(m *pgproto3.Parse) error {
 		err = c.prepareCursorStatement(s)
 	}
 	if c.releaseParseMemory(); err == nil {
-		err = c.chargeStatement(s, m.Name, len(m.Query))
+		err = c.chargeStatement(s, name, len(query))
 	}
 	if err != nil {
 		return err
 	}
-	c.setStatement(m.Name, s)
-	c.output.appendEmptyMessage(typeParseComplete)
+	c.setStatement(name, s)
 	return nil
 }
 

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
-	pg_query "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -19,7 +17,6 @@ import (
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -38,34 +35,6 @@ func (c *connection) setReplicationMode(mode string) error {
 		return sqlerr.NewUnsupported("the replication protocol").WithHint("Logical replication needs replication=database.")
 	}
 	return nil
-}
-
-var searchPathIndex = getSettingIndex("search_path")
-
-// checkSearchPath refuses a statement that may depend on search_path while that is empty, which the planner does not implement.
-// PostgreSQL's replication clients clear it, and then qualify every name.
-func (c *connection) checkSearchPath(parsed *parser.Statement) error {
-	if !c.isReplication || parsed == nil || c.settings.current[searchPathIndex] != "" ||
-		parsed.Kind == parser.Show || parsed.Kind == parser.Set || parsed.Kind == parser.Transaction || parsed.Kind == parser.Query && isQualified(parsed.Text) {
-		return nil
-	}
-	return sqlerr.NewUnsupported("an unqualified name while search_path is empty")
-}
-
-// isQualified reports whether every relation and function in text has a schema.
-func isQualified(text string) bool {
-	tree, err := pg_query.Parse(text)
-	if err != nil {
-		return false
-	}
-	hasUnqualified := false
-	parser.Walk(tree, func(message proto.Message) bool {
-		relation, isRelation := message.(*pg_query.RangeVar)
-		call, isCall := message.(*pg_query.FuncCall)
-		hasUnqualified = hasUnqualified || isRelation && relation.Schemaname == "" || isCall && len(call.Funcname) == 1
-		return true
-	})
-	return !hasUnqualified
 }
 
 // runReplicationCommand returns false if text is SQL.

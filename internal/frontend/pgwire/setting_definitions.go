@@ -38,7 +38,7 @@ var readModes = map[string]gateway.ReadMode{"fresh": gateway.ReadFresh, "session
 var settingDefinitions = append([]settingDefinition{
 	{name: "application_name", normalize: normalizeApplicationName, isReported: true},
 	{name: "bytea_output", defaultValue: "hex", normalize: restrictValues(normalizeKeyword("hex", "escape"), "hex")},
-	{name: "check_function_bodies", defaultValue: "on", normalize: restrictValues(normalizeBool, "on")},
+	{name: "check_function_bodies", defaultValue: "on", normalize: normalizeBool},
 	{name: "client_encoding", defaultValue: "UTF8", normalize: normalizeEncoding, isReported: true},
 	{name: "client_min_messages", defaultValue: "notice", normalize: normalizeKeyword(
 		"debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice", "warning", "error")},
@@ -76,6 +76,7 @@ var settingDefinitions = append([]settingDefinition{
 	{name: "session_authorization", normalize: refuseValue, isReported: true},
 	{name: "standard_conforming_strings", defaultValue: "on", normalize: restrictValues(normalizeBool, "on"), isReported: true},
 	{name: "statement_timeout", defaultValue: "10s", normalize: normalizeDuration},
+	{name: "synchronize_seqscans", defaultValue: "on", normalize: normalizeBool},
 	{name: "synchronous_commit", defaultValue: "on", normalize: restrictValues(normalizeBool, "on")},
 	{name: "TimeZone", defaultValue: "UTC", normalize: normalizeTimeZone, isReported: true},
 	{name: "transaction_deferrable", defaultValue: "off", normalize: normalizeBool},
@@ -83,6 +84,7 @@ var settingDefinitions = append([]settingDefinition{
 	// The empty value stands for default_transaction_read_only as of the start of the transaction.
 	{name: "transaction_read_only", normalize: normalizeBool},
 	{name: "wal_level", defaultValue: "logical"},
+	{name: "xmloption", defaultValue: "content", normalize: restrictValues(normalizeKeyword("content", "document"), "content")},
 }, listTuningSettings()...)
 
 // Indexes in settingDefinitions of the settings that have an effect.
@@ -224,11 +226,11 @@ func normalizeDateStyle(text string) (string, error) {
 	return "ISO, MDY", nil
 }
 
-// normalizeSearchPath accepts the paths that resolve every name as the default one does.
+// normalizeSearchPath accepts the paths that resolve every name as the default one does, and the empty one.
 func normalizeSearchPath(text string) (string, error) {
 	schemas := splitList(strings.ReplaceAll(text, `"`, ""))
 	isUnknown := func(schema string) bool { return schema != "public" && schema != "$user" && schema != "pg_catalog" }
-	if !slices.Contains(schemas, "public") || slices.ContainsFunc(schemas, isUnknown) {
+	if len(schemas) > 0 && !slices.Contains(schemas, "public") || slices.ContainsFunc(schemas, isUnknown) {
 		return "", errUnsupportedValue
 	}
 	return strings.ReplaceAll(strings.Join(schemas, ", "), "$user", `"$user"`), nil

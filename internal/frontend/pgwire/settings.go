@@ -149,6 +149,7 @@ func (s *settingStore) deriveEffectiveSettings() {
 		TimeZone:         zone,
 		Role:             s.encodePrincipal(),
 		IsReadOnly:       s.getValue(readOnlyIndex) == "on",
+		IsDump:           s.isDump(),
 		IdempotencyKey:   s.current[idempotencyKeyIndex],
 	}
 	s.isChangedSinceReport = true

@@ -64,6 +64,12 @@ func (c *connection) runOtherStatement(p *portal) (_ *sql.Result, err error) {
 		tag, err = c.closeCursor(node.GetClosePortalStmt().Portalname)
 	case node.GetVacuumStmt() != nil:
 		tag, err = c.runVacuum(node.GetVacuumStmt())
+	case node.GetLockStmt() != nil:
+		tag, err = c.runLock(node.GetLockStmt())
+	case node.GetPrepareStmt() != nil:
+		tag, err = c.runPrepare(parsed)
+	case node.GetExecuteStmt() != nil:
+		err = sqlerr.NewUnsupported("EXECUTE in the extended query protocol")
 	case node.GetUnlistenStmt() != nil:
 		tag = "UNLISTEN" // pools send it, and no session listens
 	default:
@@ -207,8 +213,6 @@ func (c *connection) assignSetting(a assignment, isLocal bool) error {
 	}
 	normalized, err := settingDefinitions[index].normalizeValue(a.text)
 	switch {
-	case c.isReplication && index == searchPathIndex && a.text == "":
-		normalized = "" // see checkSearchPath
 	case err != nil:
 		return err
 	case index == roleIndex:

@@ -19,7 +19,7 @@ func formatObjectName(object *catalog.Object) string {
 func (e *exporter) formatType(typ value.Type) string {
 	switch enum := e.catalog.FindEnum(typ); {
 	case enum == nil:
-		return typ.String()
+		return typ.FormatDeclaration()
 	case typ.Kind.IsArray():
 		return formatObjectName(enum) + "[]"
 	default:
@@ -72,6 +72,9 @@ func (e *exporter) addComments(s *script) {
 		for _, object := range e.catalog.ListObjects(kind) {
 			addComment(object.Comment, strings.ToUpper(string(kind))+" "+formatObjectName(object))
 		}
+	}
+	for _, r := range e.catalog.ListRoutines() {
+		addComment(r.Comment, "ROUTINE "+formatQualifiedName(r.Schema, r.Name))
 	}
 	for _, t := range e.catalog.ListTables() {
 		name := formatTableName(t)

@@ -1,10 +1,7 @@
 package salvage
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -18,7 +15,7 @@ func formatSequenceOptions(s *catalog.Sequence) string {
 }
 
 // addSequenceValue continues sequence past every value that a region has reserved, or that its column holds.
-func (e *exporter) addSequenceValue(s *script, sequence *catalog.Sequence) (err error) {
+func (e *exporter) addSequenceValue(s *script, sequence *catalog.Sequence) error {
 	name := formatQualifiedName(sequence.Schema, sequence.Name)
 	isUncertain := false
 	readRow := func(key txn.Key) (stored row.Row, err error) {
@@ -29,24 +26,7 @@ func (e *exporter) addSequenceValue(s *script, sequence *catalog.Sequence) (err 
 		})
 		return stored, err
 	}
-	regions := e.topology.GetRegions()
-	reservation, err := sql.ReadCommittedReservation(sequence.CounterID, regions, readRow)
-	base, limit := reservation.GetBase(sequence), map[bool]int64{true: sequence.Max, false: sequence.Min}[sequence.Increment > 0]
 	var used []int64
-	for region := range regions.All() {
-		if count := max(reservation.SkippedCount, reservation.GetFloor(region)); count > 0 {
-			used = append(used, base+(count-1)*sequence.Increment)
-		}
-		counter, readErr := readRow(sql.BuildCounterKey(region, sequence.CounterID))
-		err = errors.Join(err, readErr)
-		if count := reservation.CountReservedValues(region, counter); count > 0 {
-			last, isInRange := sequence.FindValue(region, regions.Count(), base, reservation.SkippedCount, count-1)
-			used = append(used, map[bool]int64{true: last, false: limit}[isInRange])
-		}
-	}
-	if isUncertain {
-		e.report.addProblem("The counter of sequence %s may be outdated, so it may repeat values that its own column does not hold.", name)
-	}
 	if t := e.catalog.GetTable(sequence.OwnerTable); t != nil {
 		for i := range t.Columns {
 			if summary := e.getSummary(&t.Columns[i]); t.Columns[i].Field == sequence.OwnerField && summary.hasInteger {
@@ -54,12 +34,14 @@ func (e *exporter) addSequenceValue(s *script, sequence *catalog.Sequence) (err 
 			}
 		}
 	}
-	compareValues := func(a, b int64) int { return cmp.Compare(a, b) * cmp.Compare(sequence.Increment, 0) }
-	used = slices.DeleteFunc(used, func(v int64) bool { return compareValues(v, base) < 0 || compareValues(v, limit) > 0 })
-	if len(used) > 0 {
-		s.addStatement("SELECT setval(%s, %d)", parser.QuoteString(name), slices.MaxFunc(used, compareValues))
-	} else if base != sequence.Start {
-		s.addStatement("SELECT setval(%s, %d, false)", parser.QuoteString(name), base)
+	lastValue, isCalled, err := sql.FindLastValue(sequence, e.topology.GetRegions(), readRow, used...)
+	if isUncertain {
+		e.report.addProblem("The counter of sequence %s may be outdated, so it may repeat values that its own column does not hold.", name)
+	}
+	if isCalled {
+		s.addStatement("SELECT setval(%s, %d)", parser.QuoteString(name), lastValue)
+	} else if lastValue != sequence.Start {
+		s.addStatement("SELECT setval(%s, %d, false)", parser.QuoteString(name), lastValue)
 	}
 	return err
 }

@@ -20,6 +20,9 @@ const (
 	ViewObject      ObjectKind = "view"
 )
 
+// DumpExtension is an extension that every database has. Only the output of pg_dump names it.
+const DumpExtension = "domicile"
+
 // FirstRelationOID plus a relation ID is the OID of an Object, an index, a sequence, or a table without a Table.OID.
 const FirstRelationOID = 16384
 
@@ -53,6 +56,8 @@ type View struct {
 	FieldCounts map[string]int
 	// Inputs describes the columns that Query uses. No DDL may change it.
 	Inputs []string
+	// HasAliases means that CREATE VIEW has listed the names of Columns.
+	HasAliases bool `json:",omitempty"`
 	// InputViewOIDs lists the views that Query names.
 	InputViewOIDs []uint32 `json:",omitempty"`
 }

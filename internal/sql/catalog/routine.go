@@ -57,8 +57,9 @@ type Routine struct {
 	// RequiresExactTypes makes RETURN QUERY refuse a column of another type. Routines of earlier releases lack it, and convert.
 	RequiresExactTypes bool `json:",omitzero"`
 	// Body is the text between the quotes of AS, and Source is the whole CREATE statement.
-	Body   string
-	Source string
+	Body    string
+	Source  string
+	Comment string `json:",omitzero"`
 	// Grants is nil until a GRANT or REVOKE changes it. Read it with GetGrants.
 	Grants Grants `json:",omitzero"`
 }

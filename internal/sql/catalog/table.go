@@ -19,6 +19,9 @@ const (
 	Global
 )
 
+// HomeOption is the option of CREATE TABLE that sets Table.Home.
+const HomeOption = "home"
+
 // Table defines a table. Columns are identified by ordinal: their index in Columns.
 type Table struct {
 	ID     txn.RelationID

@@ -13,6 +13,9 @@ import (
 )
 
 func (e *execution) alterTable(statement *pg_query.AlterTableStmt) error {
+	if len(statement.Cmds) == 1 && statement.Cmds[0].GetAlterTableCmd().Subtype == pg_query.AlterTableType_AT_ChangeOwner {
+		return e.alterRelationOwner(statement)
+	}
 	if statement.Objtype != pg_query.ObjectType_OBJECT_TABLE {
 		return sqlerr.NewUnsupported("ALTER %s", formatObjectType(statement.Objtype))
 	}

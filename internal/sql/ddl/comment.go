@@ -11,6 +11,14 @@ import (
 )
 
 func (e *execution) setComment(statement *pg_query.CommentStmt) error {
+	if isRoutineType(statement.Objtype) {
+		routine, err := e.resolveRoutine(statement.Object.GetObjectWithArgs())
+		if err == nil {
+			routine.Comment = statement.Comment
+			e.change.PutRoutine(routine)
+		}
+		return err
+	}
 	parts := listNameParts(statement.Object)
 	if kind := objectKinds[statement.Objtype]; kind != "" {
 		object, err := e.resolveObject(kind, parts, false)

@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -28,6 +29,8 @@ type tableBuilder struct {
 	// constraints holds the column and table constraints, by type, in the order of the statement.
 	constraints map[pg_query.ConstrType][]constraint
 	sequences   []queuedSequence
+	// home is the region that the option catalog.HomeOption names, or nil.
+	home *txn.Home
 }
 
 // constraint is a table constraint, or a column constraint in the same form.
@@ -51,7 +54,8 @@ func (e *execution) createTable(statement *pg_query.CreateStmt) error {
 		clause{statement.Tablespacename != "", "TABLESPACE"},
 		clause{statement.AccessMethod != "", "a table access method"},
 	)
-	if err = cmp.Or(err, checkStorageParameters(statement.Options)); err != nil {
+	home, homeErr := e.findHomeOption(statement.Options)
+	if err = cmp.Or(err, homeErr, checkStorageParameters(slices.DeleteFunc(slices.Clone(statement.Options), isHomeOption))); err != nil {
 		return err
 	}
 	schema, err := e.resolveSchema(relation.Schemaname)
@@ -68,6 +72,7 @@ func (e *execution) createTable(statement *pg_query.CreateStmt) error {
 	b := &tableBuilder{
 		execution:   e,
 		table:       &catalog.Table{Schema: schema, Name: relation.Relname},
+		home:        home,
 		constraints: map[pg_query.ConstrType][]constraint{},
 	}
 	if b.tokens, err = parser.ScanTokens(e.Text); err != nil {
@@ -89,13 +94,40 @@ func (e *execution) createTable(statement *pg_query.CreateStmt) error {
 	if !e.ctx.IsVersion1 {
 		b.table.CreatedAt = e.ctx.Now
 	}
-	for _, step := range []func() error{b.addPrimaryKey, b.addChecks, b.addSequences, b.addUniqueConstraints, b.addForeignKeys, b.checkRegionColumns, b.assignSubject} {
+	for _, step := range []func() error{b.addPrimaryKey, b.applyHomeOption, b.addChecks, b.addSequences, b.addUniqueConstraints, b.addForeignKeys, b.checkRegionColumns, b.assignSubject} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
 	e.assignOID(b.table)
 	e.change.PutTable(b.table.Publish())
+	return nil
+}
+
+func isHomeOption(option *pg_query.Node) bool {
+	return option.GetDefElem().GetDefname() == catalog.HomeOption
+}
+
+func (e *execution) findHomeOption(options []*pg_query.Node) (*txn.Home, error) {
+	index := slices.IndexFunc(options, isHomeOption)
+	if index < 0 {
+		return nil, nil
+	}
+	argument := options[index].GetDefElem().Arg
+	name := cmp.Or(argument.GetString_().GetSval(), strings.Join(getStrings(argument.GetTypeName().GetNames()), "."))
+	if region := slices.Index(e.ctx.RegionNames, name); region >= 0 && !slices.ContainsFunc(options[index+1:], isHomeOption) {
+		return new(txn.Home(region)), nil
+	}
+	return nil, sqlerr.New(sqlerr.InvalidParameterValue, `option "%s" is "%s", expected one of the regions %s, once`, catalog.HomeOption, name, strings.Join(e.ctx.RegionNames, ", "))
+}
+
+func (b *tableBuilder) applyHomeOption() error {
+	if b.home == nil {
+		return nil
+	} else if b.table.Kind != catalog.HomedInRegion {
+		return sqlerr.New(sqlerr.InvalidTableDefinition, `option "%s" needs a table that is not global and has no home column`, catalog.HomeOption)
+	}
+	b.table.Home = *b.home
 	return nil
 }
 

@@ -91,7 +91,9 @@ func Execute(ctx *eval.Context, request Request) (*Result, error) {
 	case *pg_query.Node_IndexStmt:
 		e.result.Tag, err = "CREATE INDEX", e.createIndex(statement.IndexStmt)
 	case *pg_query.Node_AlterTableStmt:
-		e.result.Tag, err = "ALTER TABLE", e.alterTable(statement.AlterTableStmt)
+		e.result.Tag, err = "ALTER "+formatObjectType(statement.AlterTableStmt.Objtype), e.alterTable(statement.AlterTableStmt)
+	case *pg_query.Node_AlterOwnerStmt:
+		e.result.Tag, err = "ALTER "+formatObjectType(statement.AlterOwnerStmt.ObjectType), e.alterOwner(statement.AlterOwnerStmt)
 	case *pg_query.Node_RenameStmt:
 		err = e.renameObject(statement.RenameStmt)
 	case *pg_query.Node_TruncateStmt:

@@ -106,6 +106,9 @@ func listExpressions(t *catalog.Table) (texts []*string) {
 	for i := range t.Checks {
 		texts = append(texts, &t.Checks[i].Expression)
 	}
+	for i := range t.Triggers {
+		texts = append(texts, &t.Triggers[i].Condition)
+	}
 	return append(texts, listIndexExpressions(t)...)
 }
 

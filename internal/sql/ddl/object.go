@@ -43,7 +43,7 @@ func (e *execution) resolveSchema(name string) (string, error) {
 
 // isPredefined reports whether every database has the object, which then has no catalog.Object.
 func isPredefined(kind catalog.ObjectKind, name string) bool {
-	return kind == catalog.ExtensionObject && name == catalog.LanguagePLpgSQL ||
+	return kind == catalog.ExtensionObject && (name == catalog.LanguagePLpgSQL || name == catalog.DumpExtension) ||
 		kind == catalog.SchemaObject && (name == catalog.PublicSchema || name == catalog.GlobalSchema || slices.Contains(systemSchemas, name))
 }
 
@@ -72,7 +72,7 @@ func (e *execution) createSchema(statement *pg_query.CreateSchemaStmt) error {
 
 func (e *execution) createExtension(statement *pg_query.CreateExtensionStmt) error {
 	version := builtin.ExtensionVersions[statement.Extname]
-	if version == "" {
+	if version == "" && statement.Extname != catalog.DumpExtension {
 		return sqlerr.NewUnsupported(`extension "%s"`, statement.Extname)
 	}
 	for _, node := range statement.Options {

@@ -66,7 +66,7 @@ func (e *execution) createRoutine(statement *pg_query.CreateFunctionStmt) error 
 		if err := checkReplacement(existing, routine, statement.Replace); err != nil {
 			return err
 		}
-		routine.Grants = existing.Grants
+		routine.Grants, routine.Comment = existing.Grants, existing.Comment
 		if routine.IsSecurityDefiner && !existing.IsSecurityDefiner && existing.Grants != nil && !e.ctx.IsBeforeVersion3 {
 			// The first GRANT has also stored the default one to PUBLIC.
 			routine.Grants = existing.Grants.Apply([]string{catalog.PublicGrantee}, catalog.Execute, false)
@@ -122,6 +122,10 @@ func applyRoutineOptions(routine *catalog.Routine, options []*pg_query.Node) err
 				return newDefinitionError("invalid attribute in procedure definition")
 			}
 			routine.IsStrict = routine.IsStrict || option.Defname == "strict" && option.Arg.GetBoolean().GetBoolval()
+		case "set":
+			if !isDefaultSearchPath(option.Arg.GetVariableSetStmt()) {
+				return sqlerr.NewUnsupported("routine option SET")
+			}
 		default:
 			return sqlerr.NewUnsupported("routine option %s", strings.ToUpper(option.Defname))
 		}
@@ -138,6 +142,32 @@ func applyRoutineOptions(routine *catalog.Routine, options []*pg_query.Node) err
 	}
 	routine.Body = bodies[0]
 	return nil
+}
+
+// isDefaultSearchPath reports whether setting gives search_path the value that it has in every routine.
+func isDefaultSearchPath(setting *pg_query.VariableSetStmt) bool {
+	var schemas []string
+	for _, argument := range setting.Args {
+		if schema := argument.GetAConst().GetSval().GetSval(); schema != pgcatalog.CatalogSchema && schema != "pg_temp" && schema != "$user" {
+			schemas = append(schemas, schema)
+		}
+	}
+	return setting.Name == "search_path" && slices.Equal(schemas, []string{catalog.PublicSchema})
+}
+
+func isRoutineType(objectType pg_query.ObjectType) bool {
+	return objectType == pg_query.ObjectType_OBJECT_FUNCTION || objectType == pg_query.ObjectType_OBJECT_PROCEDURE || objectType == pg_query.ObjectType_OBJECT_ROUTINE
+}
+
+// resolveRoutine returns a copy of the routine that object names.
+func (e *execution) resolveRoutine(object *pg_query.ObjectWithArgs) (*catalog.Routine, error) {
+	routine, signature, err := e.findRoutine(object)
+	if err != nil {
+		return nil, err
+	} else if routine == nil {
+		return nil, sqlerr.New(sqlerr.UndefinedFunction, "function %s does not exist", signature)
+	}
+	return new(*routine), nil
 }
 
 // lookupRoutineType returns a parameter or result type, from which PostgreSQL discards the modifier.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
@@ -176,14 +175,9 @@ func listDefaultSequences(column *catalog.Column) []string {
 
 // listSequenceNames returns the constant names that node passes to nextval and the like.
 func listSequenceNames(node *pg_query.Node) (names []string) {
-	parser.Walk(node, func(message proto.Message) bool {
-		if call, isCall := message.(*pg_query.FuncCall); isCall {
-			if name := parser.FindSequenceArgument(call).GetAConst().GetSval(); name != nil {
-				names = append(names, name.Sval)
-			}
-		}
-		return true
-	})
+	for _, argument := range parser.ListSequenceArguments(node) {
+		names = append(names, argument.GetSval().Sval)
+	}
 	return names
 }
 

@@ -62,6 +62,7 @@ func nameViewColumns(view *catalog.View, names []string) error {
 	if len(names) > len(view.Columns) {
 		return sqlerr.New(sqlerr.SyntaxError, "CREATE VIEW specifies more column names than columns")
 	}
+	view.HasAliases = len(names) > 0
 	for _, column := range view.Columns[len(names):] {
 		names = append(names, column.Name)
 	}

@@ -91,6 +91,10 @@ type Context struct {
 	// DetachedPartitions holds the partitions that the transaction may have taken from their data subject.
 	DetachedPartitions PartitionSet
 	Copy               Copy
+	// IsDump marks the transaction of pg_dump. The system catalogs then show homes and personal types, and no result has a reference.
+	IsDump bool
+	// ReadLastValue returns the state of a sequence for pg_dump. It is set with IsDump.
+	ReadLastValue func(*Context, *catalog.Sequence) (lastValue int64, isCalled bool, err error)
 	// TriggerDepth counts the trigger functions and foreign key actions that are running.
 	TriggerDepth int
 	// ListPendingNodes implements domicile.erasures.pending_nodes. Only mode ReadOnly may call it.

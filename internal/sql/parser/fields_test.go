@@ -22,7 +22,7 @@ const treePackage = "github.com/pganalyze/pg_query_go/v6"
 // unreadFields lists the fields of parse tree nodes that no code needs to read, by the reason.
 var unreadFields = map[string]string{
 	"no syntax sets it": `
-		AlterPublicationStmt.ForAllTables AlterSeqStmt.ForIdentity AlterTableCmd.Recurse CallStmt.Funcexpr CallStmt.Outargs CaseExpr.Casecollid CaseExpr.Casetype
+		AlterPublicationStmt.ForAllTables AlterOwnerStmt.Relation AlterSeqStmt.ForIdentity AlterTableCmd.Recurse CallStmt.Funcexpr CallStmt.Outargs CaseExpr.Casecollid CaseExpr.Casetype
 		CoalesceExpr.Coalescecollid CoalesceExpr.Coalescetype ColumnDef.CollOid ColumnDef.CookedDefault ColumnDef.Generated
 		ColumnDef.Identity ColumnDef.IdentitySequence ColumnDef.Inhcount ColumnDef.IsFromType ColumnDef.IsLocal ColumnDef.IsNotNull
 		ColumnDef.Storage CommonTableExpr.Ctecolcollations CommonTableExpr.Ctecolnames CommonTableExpr.Ctecoltypes
@@ -35,7 +35,7 @@ var unreadFields = map[string]string{
 		NamedArgExpr.Argnumber NullTest.Argisrow RenameStmt.Behavior RowExpr.Colnames RowExpr.RowTypeid SQLValueFunction.Type
 		SubLink.SubLinkId TypeName.TypeOid TypeName.Typemod VacuumRelation.Oid`,
 	"set only with another field that is refused": `
-		AlterTableCmd.Newowner AlterTableCmd.Num Constraint.AccessMethod Constraint.Exclusions
+		AlterTableCmd.Num Constraint.AccessMethod Constraint.Exclusions
 		Constraint.WhereClause CopyStmt.IsProgram CreateTrigStmt.Constrrel CreateTrigStmt.Deferrable CreateTrigStmt.Initdeferred
 		DefElem.Defaction GroupingSet.Content PublicationObjSpec.Name TransactionStmt.Gid`,
 	"redundant, or not part of the statement": `
@@ -44,9 +44,9 @@ var unreadFields = map[string]string{
 	"no effect without inheritance, grant options or grouping sets": `
 		Constraint.IsNoInherit RangeVar.Inh GrantRoleStmt.Behavior GrantStmt.Behavior SelectStmt.GroupDistinct`,
 	"selects only among PostgreSQL's locks": `
-		DropStmt.Concurrent IndexStmt.Concurrent`,
+		DropStmt.Concurrent IndexStmt.Concurrent LockStmt.Nowait`,
 	"read from the statement's tokens": `
-		AlterEnumStmt.OldVal DeclareCursorStmt.Query IndexStmt.WhereClause ViewStmt.Query`,
+		AlterEnumStmt.OldVal DeclareCursorStmt.Query IndexStmt.WhereClause PrepareStmt.Query ViewStmt.Query`,
 	"tunes only PostgreSQL's storage": `
 		DefElem.Defnamespace VacuumStmt.Options`,
 }

@@ -45,7 +45,7 @@ func ClassifyNode(node *pg_query.Node) Kind {
 		*pg_query.Node_RenameStmt, *pg_query.Node_CreateFunctionStmt, *pg_query.Node_AlterFunctionStmt,
 		*pg_query.Node_CreateSchemaStmt, *pg_query.Node_CommentStmt, *pg_query.Node_CreateRoleStmt,
 		*pg_query.Node_CreateExtensionStmt, *pg_query.Node_CreateEnumStmt, *pg_query.Node_AlterEnumStmt, *pg_query.Node_ViewStmt,
-		*pg_query.Node_CreateTrigStmt, *pg_query.Node_CreatePublicationStmt, *pg_query.Node_AlterPublicationStmt,
+		*pg_query.Node_AlterOwnerStmt, *pg_query.Node_CreateTrigStmt, *pg_query.Node_CreatePublicationStmt, *pg_query.Node_AlterPublicationStmt,
 		*pg_query.Node_AlterRoleStmt, *pg_query.Node_DropRoleStmt, *pg_query.Node_GrantStmt, *pg_query.Node_GrantRoleStmt:
 		return DDL
 	case *pg_query.Node_TransactionStmt:

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 )
 
 // SplitQualifiedName splits text into a schema, or "", and a name, by the rules of SQL identifiers.
@@ -29,6 +30,19 @@ func FormatName(name string) string {
 		return name
 	}
 	return QuoteIdentifier(name)
+}
+
+// ListSequenceArguments returns the string constants that node passes to nextval and the like.
+func ListSequenceArguments(node *pg_query.Node) (arguments []*pg_query.A_Const) {
+	Walk(node, func(message proto.Message) bool {
+		if call, isCall := message.(*pg_query.FuncCall); isCall {
+			if constant := FindSequenceArgument(call).GetAConst(); constant.GetSval() != nil {
+				arguments = append(arguments, constant)
+			}
+		}
+		return true
+	})
+	return arguments
 }
 
 // FindSequenceArgument returns the first argument of call without a cast to regclass, if call is of a

@@ -42,13 +42,13 @@ func (s *snapshot) formatAlias(kind value.Kind, oid uint32) string {
 	c, r, role := getObject[class](s, oid), getObject[routine](s, oid), getObject[catalog.Role](s, oid)
 	switch typ, isType := s.lookupOID(oid); {
 	case kind == value.RegClass && c != nil:
-		return formatName(c.schema, c.name)
+		return s.formatName(c.schema, c.name)
 	case kind == value.RegType && isType:
-		return formatType(s.catalog, typ)
+		return s.formatType(typ)
 	case kind == value.RegProc && oid == arrayInputOID:
 		return arrayInputName
 	case kind == value.RegProc && r != nil:
-		return formatName(r.Schema, r.Name)
+		return s.formatName(r.Schema, r.Name)
 	case kind == value.RegProcedure && r != nil:
 		return r.formatSignature()
 	case kind == value.RegRole && role != nil:

@@ -105,11 +105,13 @@ func parenthesize(text string) string {
 	return "(" + text + ")"
 }
 
-func (k *constraint) formatDefinition(isPretty bool) string {
+func (k *constraint) formatDefinition(s *snapshot, isPretty bool) string {
 	text := constraintKeywords[k.kind] + " "
 	switch {
 	case k.kind != checkKind:
 		text += k.owner.formatColumnList(k.keyNumbers)
+	case s.dump != nil:
+		text += "(" + parenthesize(k.expression) + ")"
 	case isPretty:
 		text += "(" + k.expression + ")"
 	default:
@@ -117,7 +119,7 @@ func (k *constraint) formatDefinition(isPretty bool) string {
 	}
 	if key := k.foreignKey; key != nil {
 		parent := k.index.owner
-		text += " REFERENCES " + formatName(parent.schema, parent.name) + parent.formatColumnList(listAttributeNumbers(parent.table, key.ParentColumns))
+		text += " REFERENCES " + s.formatName(parent.schema, parent.name) + parent.formatColumnList(listAttributeNumbers(parent.table, key.ParentColumns))
 		if action := getUpdateAction(key); action != catalog.NoAction {
 			text += " ON UPDATE " + referentialActions[action].keyword
 		}
@@ -134,7 +136,7 @@ func (k *constraint) formatDefinition(isPretty bool) string {
 			text += " INITIALLY DEFERRED"
 		}
 	}
-	if k.isNotValid {
+	if k.isNotValid && !k.isInline {
 		text += " NOT VALID"
 	}
 	return text
@@ -157,7 +159,7 @@ func (s *snapshot) formatDefault(column catalog.Column) string {
 	switch {
 	case expression.GetAConst().GetBoolval() != nil && !s.version.IsBeforeVersion4:
 		return strconv.FormatBool(expression.GetAConst().GetBoolval().Boolval)
-	case literal == nil:
+	case literal == nil || s.dump != nil:
 		return column.Default
 	case typ.Kind.IsNumber() || typ.Kind == value.Bool:
 		constant, err := value.ParseText(typ, literal.Sval, nil)
@@ -168,7 +170,7 @@ func (s *snapshot) formatDefault(column catalog.Column) string {
 	case typ.Kind == value.Char:
 		return column.Default + "::bpchar"
 	}
-	return column.Default + "::" + formatType(s.catalog, typ)
+	return column.Default + "::" + s.formatType(typ)
 }
 
 // formatConstant returns v, a number or a boolean, as a literal of typ. It is quoted if it would otherwise have another type.
@@ -197,7 +199,7 @@ func (r *routine) formatParameters(selectsTableColumns bool) string {
 		if (parameter.Mode == catalog.TableColumn) != selectsTableColumns {
 			continue
 		}
-		part := formatType(r.snapshot.catalog, parameter.Type)
+		part := r.snapshot.formatType(parameter.Type)
 		if parameter.Name != "" {
 			part = builtin.QuoteIdentifier(parameter.Name) + " " + part
 		}
@@ -219,9 +221,9 @@ func (r *routine) formatResult() any {
 	case columns != "":
 		return "TABLE(" + columns + ")"
 	case r.ReturnsSet:
-		return "SETOF " + formatType(r.snapshot.catalog, r.ReturnType)
+		return "SETOF " + r.snapshot.formatType(r.ReturnType)
 	}
-	return formatType(r.snapshot.catalog, r.ReturnType)
+	return r.snapshot.formatType(r.ReturnType)
 }
 
 // formatDefinition returns the statement that created r, in a form that replaces it. Unlike
@@ -232,7 +234,7 @@ func (r *routine) formatDefinition() string { return r.FormatReplacement() + "\n
 func (r *routine) formatSignature() string {
 	var types []string
 	for _, parameter := range r.ListInputs() {
-		types = append(types, formatType(r.snapshot.catalog, parameter.Type))
+		types = append(types, r.snapshot.formatType(parameter.Type))
 	}
 	return formatName(r.Schema, r.Name) + "(" + strings.Join(types, ",") + ")"
 }

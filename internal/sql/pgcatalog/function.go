@@ -103,11 +103,12 @@ func indexFunctions() map[string][]*Function {
 	define("format_type", text, formatTypeOID, "oid int4")
 	define("pg_get_expr", text, func(c *call) (any, error) { return c.arguments[0], nil }, "text oid", "text oid bool")
 	define("pg_get_indexdef", text, describeObject(describeIndex), "oid", "oid int4 bool")
-	define("pg_get_constraintdef", text, describeObject(func(c *call, k *constraint) any { return k.formatDefinition(c.getArgument(1).GetBool()) }), "oid", "oid bool")
+	define("pg_get_constraintdef", text, describeObject(func(c *call, k *constraint) any { return k.formatDefinition(c.snapshot, c.getArgument(1).GetBool()) }), "oid", "oid bool")
 	define("pg_get_function_result", text, describeObject(func(_ *call, r *routine) any { return r.formatResult() }), "oid")
 	define("pg_get_function_arguments pg_get_function_identity_arguments", text,
 		describeObject(func(_ *call, r *routine) any { return r.formatParameters(false) }), "oid")
 	define("pg_get_functiondef", text, describeObject(func(_ *call, r *routine) any { return r.formatDefinition() }), "oid")
+	define("acldefault", value.Array+text, func(c *call) (any, error) { return formatDefaultACL(c.arguments[0].FormatText(nil)), nil }, "char oid")
 	define("pg_get_userbyid", value.Name, getRoleName, "oid")
 	define("pg_table_is_visible", value.Bool, describeObject(func(c *call, relation *class) any {
 		return isVisible(relation.schema) && (relation.schema == CatalogSchema || FindRelation("", relation.name, c.version) == nil)
@@ -147,6 +148,9 @@ func indexFunctions() map[string][]*Function {
 }
 
 func formatTypeOID(c *call) (any, error) {
+	if exact, isExact := c.findExactType(c.arguments[1]); isExact {
+		return c.formatType(exact), nil
+	}
 	typ, isKnown := c.lookupOID(uint32(c.arguments[0].GetInt()))
 	switch modifier := c.arguments[1]; {
 	case c.arguments[0].GetInt() == 0:
@@ -161,7 +165,7 @@ func formatTypeOID(c *call) (any, error) {
 	case !modifier.IsNull() && typ.Kind == value.Char:
 		return "bpchar", nil // character would mean character(1)
 	}
-	return formatType(c.catalog, typ), nil
+	return c.formatType(typ), nil
 }
 
 func describeIndex(c *call, index *class) any {

@@ -17,13 +17,13 @@ const (
 )
 
 var objectCatalogOIDs = map[catalog.ObjectKind]uint32{
-	catalog.SchemaObject: 2615, catalog.ExtensionObject: 3079, catalog.EnumObject: 1247, catalog.ViewObject: classCatalogOID,
+	catalog.SchemaObject: schemaCatalogOID, catalog.ExtensionObject: extensionCatalogOID, catalog.EnumObject: 1247, catalog.ViewObject: classCatalogOID,
 }
 
 // defineVersion4Relations returns the relations that earlier programs do not see. The statistics views have no counters.
 func defineVersion4Relations() []*Relation {
 	return []*Relation{
-		defineRelation("pg_cast", 2605, listCastRows, `castsource,casttarget:oid castcontext:char`),
+		defineRelation("pg_cast", 2605, listCastRows, `oid,castsource,casttarget,castfunc:oid castcontext:char castmethod:char=i`),
 		defineView(CatalogSchema, "pg_available_extensions", listAvailableExtensionRows, `name:name default_version,installed_version,comment:text`),
 		defineView(CatalogSchema, "pg_policies", nil, `schemaname,tablename,policyname:name permissive:text roles:_name cmd,qual,with_check:text`),
 		defineView(CatalogSchema, "pg_stat_user_indexes", listIndexStatisticsRows, `relid,indexrelid:oid schemaname,relname,indexrelname:name`),
@@ -156,7 +156,10 @@ func (s *snapshot) addObjects() {
 			case catalog.SchemaObject:
 				s.schemaOIDs[object.Name] = object.OID
 			case catalog.ViewObject:
-				s.addClass(&class{oid: object.OID, schema: object.Schema, name: object.Name, kind: viewKind, columns: object.View.Columns, view: object.View})
+				view := s.addClass(&class{oid: object.OID, schema: object.Schema, name: object.Name, kind: viewKind, columns: object.View.Columns, view: object.View})
+				if s.dump != nil {
+					view.view = s.prepareView(object)
+				}
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -29,9 +30,11 @@ type Relation struct {
 
 	name string
 	// oid is PostgreSQL's OID for the relation, or 0 if clients do not rely on one.
-	oid      uint32
-	isView   bool
-	defaults []value.Value
+	oid    uint32
+	isView bool
+	// isOnlyForDump hides the relation from pg_class, and refuses it outside a dump.
+	isOnlyForDump bool
+	defaults      []value.Value
 	// version4Columns names the columns that earlier programs do not see.
 	version4Columns []string
 	// listRows is nil for a relation that describes a feature which Domicile does not have.
@@ -59,7 +62,7 @@ func init() {
 		}
 		version3Relations = append(version3Relations, &earlier)
 	}
-	relations = slices.Concat(relations, defineVersion4Relations(), defineStatisticsViews(), defineReplicationViews())
+	relations = slices.Concat(relations, defineVersion4Relations(), defineStatisticsViews(), defineReplicationViews(), defineDumpRelations())
 }
 
 func listRelations(version builtin.ProgramVersion) []*Relation {
@@ -156,6 +159,9 @@ func FindRelation(schema, name string, version builtin.ProgramVersion) *Relation
 
 // ListRows returns the rows of r in the catalog of c. The caller must not modify them.
 func (r *Relation) ListRows(c *eval.Context) ([][]value.Value, error) {
+	if r.isOnlyForDump && !c.IsDump {
+		return nil, sqlerr.NewUnsupported(`the system relation "%s"`, r.name)
+	}
 	s, err := loadSnapshot(c)
 	if err != nil {
 		return nil, err
@@ -171,7 +177,19 @@ func (r *Relation) buildRows(s *snapshot) [][]value.Value {
 	if r.listRows == nil {
 		return nil
 	}
-	return r.convertRows(s, r.listRows(s))
+	rows := r.listRows(s)
+	if adapt := dumpAdaptations[r.name]; s.dump != nil && adapt != nil {
+		rows = adapt(s, rows)
+	}
+	return r.convertRows(s, rows)
+}
+
+// GetOID returns the value of the column tableoid of r, or NULL if it has none.
+func (r *Relation) GetOID() value.Value {
+	if r.oid == 0 {
+		return value.Null
+	}
+	return value.NewInt(int64(r.oid))
 }
 
 func (r *Relation) convertRows(s *snapshot, namedRows []fields) (rows [][]value.Value) {

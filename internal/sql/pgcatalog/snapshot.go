@@ -62,6 +62,8 @@ type class struct {
 	owner               *class
 	keyNumbers          []int
 	isUnique, isPrimary bool
+	// isInline is set for the index of an inline constraint.
+	isInline bool
 }
 
 type constraint struct {
@@ -74,7 +76,9 @@ type constraint struct {
 	foreignKey *catalog.ForeignKey
 	expression string
 	isNotValid bool
-	comment    string
+	// isInline is set by markInlineConstraints.
+	isInline bool
+	comment  string
 }
 
 type routine struct {
@@ -86,6 +90,8 @@ type routine struct {
 // snapshot is one catalog with OIDs. It is immutable and goroutine-safe.
 type snapshot struct {
 	catalog *catalog.Catalog
+	// dump is nil outside a dump.
+	dump *dump
 	// version selects the rows that a program of that version sees.
 	version      builtin.ProgramVersion
 	classes      []*class
@@ -109,17 +115,30 @@ func loadSnapshot(c *eval.Context) (*snapshot, error) {
 		return nil, err
 	}
 	key := fmt.Sprintf("%p %v", c.Catalog, c.ProgramVersion)
+	if c.IsDump {
+		key += fmt.Sprint(" dump ", c.RegionNames)
+	}
 	s, isCached := snapshots.Get(key)
 	if !isCached {
-		s = newSnapshot(c.Catalog, c.ProgramVersion)
+		s = newSnapshot(c)
 		snapshots.Put(key, s, 1)
+	}
+	if s.dump != nil {
+		return s, s.dump.err
 	}
 	return s, nil
 }
 
-func newSnapshot(c *catalog.Catalog, version builtin.ProgramVersion) *snapshot {
+func newSnapshot(context *eval.Context) *snapshot {
+	c, version := context.Catalog, context.ProgramVersion
 	s := &snapshot{catalog: c, version: version, roleOIDs: map[string]uint32{}, objects: map[uint32]any{}, rows: map[*Relation]func() [][]value.Value{}}
+	if context.IsDump {
+		s.dump = newDump(context)
+	}
 	for i, r := range listRelations(version) {
+		if r.isOnlyForDump && s.dump == nil {
+			continue
+		}
 		s.rows[r] = sync.OnceValue(func() [][]value.Value { return r.buildRows(s) })
 		system := &class{oid: cmp.Or(r.oid, firstSystemViewOID+uint32(i)), schema: r.Schema, name: r.name, kind: tableKind, columns: r.Columns}
 		if s.addClass(system); r.isView {
@@ -132,11 +151,17 @@ func newSnapshot(c *catalog.Catalog, version builtin.ProgramVersion) *snapshot {
 		if c.Stage == nil && table.HasPendingWork() && !version.IsBeforeVersion3 {
 			table = table.Publish() // without a staged change, that work is the transaction's own
 		}
+		if s.dump != nil {
+			table = s.prepareTable(table)
+		}
 		s.addTable(table)
 		tables = append(tables, table)
 	}
 	for _, table := range tables {
 		s.addForeignKeys(table)
+	}
+	if s.dump != nil {
+		s.markInlineConstraints()
 	}
 	for _, sequence := range c.ListSequences() {
 		s.addClass(&class{oid: GetRelationOID(sequence.ID), schema: sequence.Schema, name: sequence.Name, kind: sequenceKind, sequence: sequence})
@@ -144,6 +169,7 @@ func newSnapshot(c *catalog.Catalog, version builtin.ProgramVersion) *snapshot {
 	for _, definition := range c.ListRoutines() {
 		r := &routine{s.allocateOID("routine", definition.Schema, definition.Name), definition, s}
 		s.routines, s.objects[r.oid] = append(s.routines, r), r
+		s.addDescription(description{routineCatalogOID, r.oid, 0, r.Comment})
 	}
 	for _, role := range c.ListVisibleRoles(s.version.IsBeforeVersion4) {
 		oid := s.allocateOID("role", role.Name)

@@ -18,11 +18,11 @@ func defineTables() []*Relation {
 		defineRelation("pg_class", 1259, listClassRows, `oid:oid relname:name relnamespace,reltype,reloftype:oid relowner:oid=10
 			relam,relfilenode,reltablespace:oid relpages:int4 reltuples:float4=-1 relallvisible:int4 reltoastrelid:oid relhasindex,relisshared:bool
 			relpersistence:char=p relkind:char relnatts,relchecks:int2 relhasrules,relhastriggers,relhassubclass,relrowsecurity,relforcerowsecurity:bool
-			relispopulated:bool=t relreplident:char=n relispartition:bool relrewrite:oid relacl,reloptions:_text relpartbound:text`),
+			relispopulated:bool=t relreplident:char=n relispartition:bool relrewrite:oid +relfrozenxid,relminmxid:oid relacl,reloptions:_text relpartbound:text`),
 		defineRelation("pg_attribute", 1249, listAttributeRows, `attrelid:oid attname:name atttypid:oid attstattarget:int4=-1 attlen,attnum:int2
 			attndims:int4 attcacheoff:int4=-1 atttypmod:int4 attbyval:bool attalign:char=i attstorage,attcompression:char
 			attnotnull,atthasdef,atthasmissing:bool attidentity,attgenerated:char attisdropped:bool attislocal:bool=t attinhcount:int4
-			attcollation:oid attacl,attoptions,attfdwoptions:_text`),
+			attcollation:oid attacl,attoptions,attfdwoptions:_text +attmissingval:text`),
 		defineRelation("pg_attrdef", 2604, listDefaultRows, `oid,adrelid:oid adnum:int2 adbin:text`),
 		defineRelation("pg_index", 2610, listIndexRows, `indexrelid,indrelid:oid indnatts,indnkeyatts:int2
 			indisunique,indnullsnotdistinct,indisprimary,indisexclusion:bool indimmediate:bool=t indisclustered:bool indisvalid:bool=t indcheckxmin:bool
@@ -46,7 +46,7 @@ func defineTables() []*Relation {
 			proargdefaults:text protrftypes:_oid prosrc,probin,prosqlbody:text proconfig,proacl:_text`),
 		defineRelation("pg_auth_members", 1261, listMembershipRows, `roleid,member:oid grantor:oid=10 admin_option:bool`),
 		defineRelation("pg_database", 1262, listDatabaseRows, `oid:oid datname:name datdba:oid=10
-			encoding:int4=6 datlocprovider:char=c datistemplate:bool datallowconn:bool=t datconnlimit:int4=-1 dattablespace:oid=1663
+			encoding:int4=6 datlocprovider:char=c datistemplate:bool datallowconn:bool=t datconnlimit:int4=-1 +datfrozenxid,datminmxid:oid dattablespace:oid=1663
 			datcollate,datctype:text=C daticulocale,datcollversion:text datacl:_text`),
 		defineRelation("pg_tablespace", 1213, listFixedRows(fields{"oid": defaultSpaceOID, "spcname": "pg_default"}),
 			`oid:oid spcname:name spcowner:oid=10 spcacl,spcoptions:_text`),

@@ -59,7 +59,7 @@ func describeTrigger(c *call, t *trigger) any {
 	if c.getArgument(1).GetBool() {
 		return FormatTrigger(t.Trigger, formatName(table.Schema, table.Name), formatName(t.FunctionSchema, t.FunctionName))
 	}
-	return FormatTrigger(t.Trigger, formatQualifiedName(table.Schema, table.Name), formatName(t.FunctionSchema, t.FunctionName))
+	return FormatTrigger(t.Trigger, formatQualifiedName(table.Schema, table.Name), c.formatName(t.FunctionSchema, t.FunctionName))
 }
 
 // FormatTrigger returns the statement that creates t. tableName and functionName are quoted.

@@ -151,7 +151,8 @@ func (b *compiler) bindIndirection(node *pg_query.A_Indirection) *expr {
 }
 
 func (b *compiler) bindSubscript(array *expr, indices *pg_query.A_Indices) *expr {
-	if !array.typ.Kind.IsArray() {
+	isName := array.typ.Kind == value.Name && !indices.IsSlice && !b.scope.IsBeforeVersion4
+	if !array.typ.Kind.IsArray() && !isName {
 		abort(sqlerr.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", array.typ.Kind)
 	}
 	bindIndex := func(node *pg_query.Node, missing int64) *expr {
@@ -161,11 +162,24 @@ func (b *compiler) bindSubscript(array *expr, indices *pg_query.A_Indices) *expr
 		return b.coerceForClause(b.bindExpr(node), int4Type, "an array subscript")
 	}
 	const unbounded = 1 << 40
+	if isName {
+		return b.newCall("[]", &builtin.Function{Result: value.NewType(value.InternalChar), IsStrict: true, Binary: getNameByte}, array, bindIndex(indices.Uidx, 0))
+	}
 	if !indices.IsSlice {
 		return b.newCall("[]", &builtin.Function{Result: array.typ.GetElement(), IsStrict: true, Binary: getElement}, array, bindIndex(indices.Uidx, 0))
 	}
 	function := &builtin.Function{Result: abortOnError(value.NewArrayType(array.typ.GetElement())), IsStrict: true, Variadic: getSlice}
 	return b.newCall("[:]", function, array, bindIndex(indices.Lidx, -unbounded), bindIndex(indices.Uidx, unbounded))
+}
+
+// getNameByte subscripts a name, which PostgreSQL stores as an array of 64 "char" from index 0.
+func getNameByte(_ *builtin.Environment, name, subscript value.Value) (value.Value, error) {
+	const nameLength = 64
+	text, index := name.GetText(), subscript.GetInt()
+	if index < 0 || index >= nameLength {
+		return value.Null, nil
+	}
+	return value.ParseText(value.NewType(value.InternalChar), text[min(int(index), len(text)):], nil)
 }
 
 func getElement(_ *builtin.Environment, array, subscript value.Value) (value.Value, error) {

@@ -160,6 +160,8 @@ type relation struct {
 	columns []*column
 	// definition is set if the registers hold a row of that table.
 	definition *catalog.Table
+	// hasTableOID means that the last column is tableOIDColumn.
+	hasTableOID bool
 	// isInternal marks the registers of aggregates and intermediate values, which no name refers to.
 	isInternal bool
 	// isQueryResult means that each column has the value of its only origin.

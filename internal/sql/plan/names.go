@@ -28,6 +28,8 @@ type rangeEntry struct {
 	// schema is set for a table without an alias.
 	schema, name string
 	columns      []namedExpr
+	// systemColumns are not part of * or of the whole row.
+	systemColumns []namedExpr
 	// isScalar is set for a function with one column, whose name stands for that column and not for a row.
 	isScalar bool
 	// isNullable is set on the side of an outer join that may have no row, and isJoin for the alias of a join.
@@ -100,6 +102,9 @@ func nameRelation(r *relation, alias *pg_query.Alias) nameList {
 		if register.Name != catalog.RowIDColumn {
 			entry.columns = append(entry.columns, namedExpr{register.Name, register.newRead()})
 		}
+	}
+	if last := len(entry.columns) - 1; r.hasTableOID {
+		entry.columns, entry.systemColumns = entry.columns[:last:last], entry.columns[last:]
 	}
 	if alias != nil {
 		r.name = alias.Aliasname
@@ -185,12 +190,16 @@ func (b *compiler) findColumn(path []string) *expr {
 	qualifier, name := path[:len(path)-1], path[len(path)-1]
 	if len(qualifier) > 0 {
 		if entry := b.findEntry(qualifier); entry != nil {
-			return findNamed(entry.columns, name)
+			return cmp.Or(findNamed(entry.columns, name), findNamed(entry.systemColumns, name))
 		}
 		return nil
 	}
 	for names := b.names; names != nil; names = names.parent {
-		if found := findNamed(names.columns, name); found != nil {
+		var systemColumns []namedExpr
+		for _, entry := range names.entries {
+			systemColumns = append(systemColumns, entry.systemColumns...)
+		}
+		if found := cmp.Or(findNamed(names.columns, name), findNamed(systemColumns, name)); found != nil {
 			return found
 		}
 	}

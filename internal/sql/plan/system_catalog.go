@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
@@ -22,11 +23,16 @@ func (b *compiler) findSystemRelation(name *pg_query.RangeVar) *fromItem {
 	if system == nil {
 		return nil
 	}
-	columns := make([]Column, len(system.Columns))
-	for i, definition := range system.Columns {
-		columns[i] = Column{definition.Name, definition.Type}
+	columns := make([]Column, 0, len(system.Columns)+1)
+	for _, definition := range system.Columns {
+		columns = append(columns, Column{definition.Name, definition.Type})
+	}
+	tableOID := system.GetOID()
+	if !tableOID.IsNull() && !b.scope.IsBeforeVersion4 {
+		columns = append(columns, Column{tableOIDColumn, value.NewType(value.OID)})
 	}
 	r := b.newRelation(name.Relname, columns)
+	r.hasTableOID = len(columns) > len(system.Columns)
 	r.schema, b.systemRelations = system.Schema, append(b.systemRelations, name)
 	item := &fromItem{relation: r, build: func() *operator {
 		base, ordinals := r.base, r.listUsedOrdinals()
@@ -34,7 +40,9 @@ func (b *compiler) findSystemRelation(name *pg_query.RangeVar) *fromItem {
 			rows, err := system.ListRows(c)
 			for i := 0; err == nil && i < len(rows); i++ {
 				for _, ordinal := range ordinals {
-					c.Row[base+ordinal] = rows[i][ordinal]
+					if c.Row[base+ordinal] = tableOID; ordinal < len(rows[i]) {
+						c.Row[base+ordinal] = rows[i][ordinal]
+					}
 				}
 				err = produceRow(c, next)
 			}
@@ -63,6 +71,9 @@ func (b *compiler) resolveCatalogCall(call *functionCall) (*expr, *Routine) {
 		relation := []Column{{"relid", value.NewType(value.RegClass)}}
 		listNoRows := func(*eval.Context, []value.Value) ([][]value.Value, error) { return nil, nil }
 		return nil, &Routine{Parameters: relation, Columns: relation, ReturnsSet: true, Rows: listNoRows}
+	case call.name == optionsFunction && len(call.args) == 1 && b.mayUseVersion4Name(call.schema, call.name):
+		parameters := []Column{{"options_array", value.NewType(value.Array + value.Text)}}
+		return nil, &Routine{Parameters: parameters, Columns: []Column{{"option_name", textType}, {"option_value", textType}}, ReturnsSet: true, Rows: splitOptions}
 	}
 	function := abortOnError(pgcatalog.ResolveFunction(call.name, listTypes(call.args)))
 	if function == nil {
@@ -73,6 +84,19 @@ func (b *compiler) resolveCatalogCall(call *functionCall) (*expr, *Routine) {
 		routine.Parameters = append(routine.Parameters, Column{call.name, typ})
 	}
 	return b.newCatalogCall(call.name, call.args, routine), nil
+}
+
+const optionsFunction = "pg_options_to_table"
+
+// splitOptions implements optionsFunction.
+func splitOptions(_ *eval.Context, arguments []value.Value) (rows [][]value.Value, _ error) {
+	for _, option := range arguments[0].ListElements() {
+		name, text, hasValue := strings.Cut(option.GetText(), "=")
+		if rows = append(rows, []value.Value{value.NewText(name), value.Null}); hasValue {
+			rows[len(rows)-1][1] = value.NewText(text)
+		}
+	}
+	return rows, nil
 }
 
 func (b *compiler) newCatalogCall(name string, args []*expr, routine *Routine) *expr {
@@ -142,10 +166,15 @@ func (b *compiler) refuseMissingRelation(name *pg_query.RangeVar) {
 	switch c := b.scope.Catalog; {
 	case !b.refusesMissingBuiltins() || c.FindTable(name.Schemaname, name.Relname) != nil:
 	case c.FindSequence(name.Schemaname, name.Relname) != nil:
-		abortWith(sqlerr.NewUnsupported(`using the sequence "%s" as a table`, name.Relname).WithDetail("Each region has its own counter."))
+		abortWith(NewSequenceReadError(name.Relname))
 	case pgcatalog.IsPostgresRelation(name.Schemaname, name.Relname):
 		abortUnsupported(`the system relation "%s"`, name.Relname)
 	}
+}
+
+// NewSequenceReadError returns the error for a sequence in FROM.
+func NewSequenceReadError(name string) error {
+	return sqlerr.NewUnsupported(`using the sequence "%s" as a table`, name).WithDetail("Each region has its own counter.")
 }
 
 // refuseMissingColumn fails with 0A000 if a system relation of the statement has the column name only in PostgreSQL.

@@ -6,6 +6,9 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 )
 
+// tableOIDColumn is the system column that the tables of pg_catalog have.
+const tableOIDColumn = "tableoid"
+
 var systemColumnNames = []string{"tableoid", "ctid", "xmin", "cmin", "xmax", "cmax"}
 
 // refuseSystemColumn fails with 0A000 if name, which no relation has, is that of a system column of PostgreSQL.

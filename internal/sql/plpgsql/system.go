@@ -35,7 +35,23 @@ func (l *Linker) resolveView(schema, name string) (*plan.Routine, error) {
 			return &plan.Routine{Columns: newRoutine(system.Definition).columns, ReturnsSet: true, Rows: system.ScanView.collectRows}, nil
 		}
 	}
+	if sequence := l.catalog.FindSequence(schema, name); sequence != nil && l.newDefinition == nil && !l.IsBeforeVersion4 {
+		l.HasDeferredError = true // no narrower dependency covers a sequence
+		return newSequenceView(sequence), nil
+	}
 	return nil, nil
+}
+
+// newSequenceView returns the one row of sequence, which only pg_dump may read.
+func newSequenceView(sequence *catalog.Sequence) *plan.Routine {
+	columns := []plan.Column{{Name: "last_value", Type: value.NewType(value.Int8)}, {Name: "is_called", Type: value.NewType(value.Bool)}}
+	return &plan.Routine{Columns: columns, ReturnsSet: true, Rows: func(c *eval.Context, _ []value.Value) ([][]value.Value, error) {
+		if !c.IsDump {
+			return nil, plan.NewSequenceReadError(sequence.Name)
+		}
+		lastValue, isCalled, err := c.ReadLastValue(c, sequence)
+		return [][]value.Value{{value.NewInt(lastValue), value.NewBool(isCalled)}}, err
+	}}
 }
 
 func (scan ViewFunc) collectRows(c *eval.Context, _ []value.Value) (rows [][]value.Value, err error) {

@@ -1,6 +1,7 @@
 package value
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -65,6 +66,29 @@ func (t Type) GetPrecisionAndScale() (precision, scale int32) {
 
 func (t Type) getIntervalFields() datetime.Fields {
 	return datetime.Fields(t.GetTypmod()>>16) & datetime.AllFields
+}
+
+// formatIntervalQualifier returns what follows the name of t, an interval type or an array of one: " day to second(3)".
+func (t Type) formatIntervalQualifier() (qualifier string) {
+	if t.Modifier == 0 {
+		return ""
+	}
+	var names []string
+	for i, field := range [...]datetime.Fields{datetime.FieldYear, datetime.FieldMonth, datetime.FieldDay, datetime.FieldHour, datetime.FieldMinute, datetime.FieldSecond} {
+		if fields := t.getIntervalFields(); fields != datetime.AllFields && fields&field != 0 {
+			names = append(names, [...]string{"year", "month", "day", "hour", "minute", "second"}[i])
+		}
+	}
+	if len(names) > 0 {
+		qualifier = " " + names[0]
+	}
+	if len(names) > 1 {
+		qualifier += " to " + names[len(names)-1]
+	}
+	if precision := t.GetTypmod() & anyTimePrecision; precision != anyTimePrecision {
+		qualifier += "(" + strconv.Itoa(int(precision)) + ")"
+	}
+	return qualifier
 }
 
 // ApplyModifier coerces v, a plain value of t's kind or NULL, to the length, scale or precision of

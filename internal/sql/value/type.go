@@ -223,6 +223,14 @@ func (t Type) String() string {
 	return t.Kind.String()
 }
 
+// FormatDeclaration is String with the fields and the precision of an interval, which a column definition needs.
+func (t Type) FormatDeclaration() string {
+	if rest, isInterval := strings.CutPrefix(t.String(), "interval"); isInterval {
+		return "interval" + t.formatIntervalQualifier() + rest
+	}
+	return t.String()
+}
+
 // Encode appends t.
 func (t Type) Encode(w *codec.Writer) {
 	w.PutByte(byte(t.Kind))

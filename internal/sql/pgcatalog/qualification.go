@@ -1,0 +1,86 @@
+package pgcatalog
+
+import (
+	"cmp"
+	"slices"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+)
+
+// unqualifiedName is a name that only the schema public on the search path resolves.
+type unqualifiedName struct {
+	// offset is that of the name in its text.
+	offset int32
+	name   string
+	// noun and code describe the error for it.
+	noun string
+	code sqlerr.Code
+}
+
+// listUnqualifiedNames returns the names of relations, routines and enums in tree that lack their schema, in the order of the text.
+func listUnqualifiedNames(c *catalog.Catalog, tree *pg_query.Node) (names []unqualifiedName) {
+	isCommonTable := map[string]bool{}
+	parser.Walk(tree, func(message proto.Message) bool {
+		if common, isCommon := message.(*pg_query.CommonTableExpr); isCommon {
+			isCommonTable[common.Ctename] = true
+		}
+		return true
+	})
+	parser.Walk(tree, func(message proto.Message) bool {
+		switch node := message.(type) {
+		case *pg_query.LockingClause:
+			return false // it names aliases
+		case *pg_query.RangeVar:
+			if node.Schemaname == "" && !isCommonTable[node.Relname] && !IsPostgresRelation("", node.Relname) {
+				names = append(names, unqualifiedName{node.Location, node.Relname, "relation", sqlerr.UndefinedTable})
+			}
+		case *pg_query.FuncCall:
+			if name := node.Funcname[0].GetString_().GetSval(); len(node.Funcname) == 1 && c.FindRoutine("", name) != nil {
+				names = append(names, unqualifiedName{node.Location, name, "function", sqlerr.UndefinedFunction})
+			}
+		case *pg_query.TypeName:
+			if len(node.Names) == 1 && c.FindObject(catalog.EnumObject, "", node.Names[0].GetString_().GetSval()) != nil {
+				names = append(names, unqualifiedName{node.Location, node.Names[0].GetString_().Sval, "type", sqlerr.UndefinedObject})
+			}
+		}
+		return true
+	})
+	slices.SortFunc(names, func(a, b unqualifiedName) int { return cmp.Compare(a.offset, b.offset) })
+	return names
+}
+
+// CheckQualified returns PostgreSQL's error for the first name in tree that an empty search_path does not resolve.
+func CheckQualified(c *catalog.Catalog, tree *pg_query.Node) error {
+	for _, unqualified := range listUnqualifiedNames(c, tree) {
+		return sqlerr.New(unqualified.code, `%s "%s" does not exist`, unqualified.noun, unqualified.name).WithHint("search_path is empty, so qualify the name.")
+	}
+	return nil
+}
+
+// qualifyQuery returns query, a stored SELECT, in a form that has the same meaning with an empty search_path.
+func qualifyQuery(c *catalog.Catalog, query string) string {
+	type replacement struct {
+		start, end int32
+		text       string
+	}
+	var replacements []replacement
+	tree, tokens := getResult(parser.ParseTree(query)), getResult(parser.ScanTokens(query))
+	for _, unqualified := range listUnqualifiedNames(c, tree) {
+		replacements = append(replacements, replacement{unqualified.offset, unqualified.offset, catalog.PublicSchema + "."})
+	}
+	for _, argument := range parser.ListSequenceArguments(tree) {
+		schema, name := parser.SplitQualifiedName(argument.GetSval().Sval)
+		token := tokens[slices.IndexFunc(tokens, func(token parser.Token) bool { return token.Start == argument.Location })]
+		replacements = append(replacements, replacement{token.Start, token.End, parser.QuoteString(formatQualifiedName(cmp.Or(schema, catalog.PublicSchema), name))})
+	}
+	slices.SortFunc(replacements, func(a, b replacement) int { return cmp.Compare(b.start, a.start) })
+	for _, r := range replacements {
+		query = query[:r.start] + r.text + query[r.end:]
+	}
+	return query
+}

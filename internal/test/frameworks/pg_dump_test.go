@@ -1,0 +1,132 @@
+package frameworks
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/test/pgtest"
+	"github.com/domicile-db/domicile/internal/tools/audit"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+// restrictionPattern matches the lines of a dump that hold a random key.
+var restrictionPattern = regexp.MustCompile(`(?m)^\\(un)?restrict .*$`)
+
+// tryProgram returns the standard output and the standard error of a client of PostgreSQL, interleaved.
+func tryProgram(t *testing.T, input, program string, arguments ...string) (string, error) {
+	command := exec.CommandContext(t.Context(), program, arguments...)
+	command.Stdin, command.Env = strings.NewReader(input), append(command.Environ(), "PGCLIENTENCODING=UTF8")
+	output, err := command.CombinedOutput()
+	return restrictionPattern.ReplaceAllString(string(output), ""), err
+}
+
+func runProgram(t *testing.T, input, program string, arguments ...string) string {
+	t.Helper()
+	output, err := tryProgram(t, input, program, arguments...)
+	require.NoError(t, err, output)
+	return output
+}
+
+func listScriptArguments(databaseURL string) []string {
+	return []string{"--no-psqlrc", "--quiet", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=on", databaseURL}
+}
+
+func runScript(t *testing.T, databaseURL, script string) string {
+	t.Helper()
+	return runProgram(t, script, "psql", listScriptArguments(databaseURL)...)
+}
+
+func readScript(t *testing.T, name string) string {
+	script, err := os.ReadFile(filepath.Join("testdata", "pg_dump", name))
+	require.NoError(t, err)
+	return string(script)
+}
+
+func startRegions(t *testing.T, regions ...string) *devtest.Cluster {
+	return devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: regions, Capture: true}})
+}
+
+func TestDumpOfPostgresLoadsAndReturnsToPostgres(t *testing.T) {
+	t.Parallel()
+	postgres, domicileURL := pgtest.Start(t), startRegions(t, "eu").GetNode("eu").SQLURL
+	originalURL, returnedURL := postgres.CreateEmptyDatabase(), postgres.CreateEmptyDatabase()
+	runScript(t, originalURL, "CREATE ROLE clerk; CREATE ROLE domicile SUPERUSER;"+readScript(t, "shop.sql"))
+
+	runScript(t, domicileURL, "CREATE ROLE clerk; CREATE ROLE postgres SUPERUSER;"+runProgram(t, "", "pg_dump", originalURL))
+	runScript(t, returnedURL, runProgram(t, "", "pg_dump", domicileURL))
+
+	queries := readScript(t, "shop_queries.sql")
+	expected := runScript(t, originalURL, queries)
+	require.Equal(t, expected, runScript(t, domicileURL, queries))
+	require.Equal(t, expected, runScript(t, returnedURL, queries))
+
+	output, err := tryProgram(t, "ALTER TABLE users OWNER TO clerk", "psql", listScriptArguments(domicileURL)...)
+	require.Error(t, err)
+	require.Contains(t, output, "--no-owner")
+}
+
+func TestDumpKeepsHomesAndPersonalTypes(t *testing.T) {
+	t.Parallel()
+	original, restored := startRegions(t, "eu", "us"), startRegions(t, "us", "eu")
+	originalURL, restoredURL := original.GetNode("eu").SQLURL, restored.GetNode("eu").SQLURL
+	runScript(t, originalURL, readScript(t, "rides.sql"))
+	archivePath := filepath.Join(t.TempDir(), "rides.dump")
+	runProgram(t, "", "pg_dump", "--format=custom", "--file", archivePath, originalURL)
+	runProgram(t, "", "pg_restore", "--exit-on-error", "--dbname", restoredURL, archivePath)
+
+	const queries = `SELECT * FROM domicile.columns ORDER BY 1, 2, 4; SELECT * FROM domicile.export_subject('riders', 'eu', 1);
+		SELECT * FROM all_journeys ORDER BY 1; SELECT rider, label FROM active_names ORDER BY 1; TABLE staff; TABLE us_ledger; TABLE global.fare_rules;
+		SELECT pubname, tablename FROM pg_publication_tables; SELECT proname, proacl FROM pg_proc WHERE proname = 'rename_rider';
+		INSERT INTO riders (home, pause) VALUES ('eu', '90') RETURNING id, pause, level; SELECT rename_rider('eu', 2, 'canary-new');
+		CREATE ROLE guest; SET ROLE guest;
+		\set ON_ERROR_STOP off
+		SELECT count_riders();
+		RESET ROLE; CALL domicile.erase('riders', 'eu', 1); SELECT latitude, details FROM addresses; SELECT number FROM cards;`
+	expected := runScript(t, originalURL, queries)
+	require.Contains(t, expected, "canary-card")
+	require.Contains(t, expected, "public|us_ledger|us|cents")
+	require.Equal(t, expected, runScript(t, restoredURL, queries))
+	require.NotContains(t, runProgram(t, "", "pg_dump", "--schema-only", originalURL), "COPY")
+
+	// A gateway abroad has only references, and neither dumps nor stores one as a value.
+	foreignURL := original.GetNode("us").SQLURL
+	runScript(t, foreignURL, "SET domicile.session_token = '"+strings.TrimSpace(runScript(t, originalURL, "SELECT FROM riders; SHOW domicile.session_token"))+"'; SELECT FROM riders")
+	for _, option := range []string{"--table=staff", "--inserts"} {
+		output, err := tryProgram(t, "", "pg_dump", option, foreignURL)
+		require.Error(t, err)
+		require.Contains(t, output, `of home "eu", which cannot be dumped in region "us"`)
+		require.NotContains(t, output, "ref:")
+	}
+	references := runScript(t, foreignURL, "COPY (SELECT 2, name FROM staff) TO STDOUT")
+	output, err := tryProgram(t, "COPY staff FROM STDIN;\n"+references, "psql", listScriptArguments(restoredURL)...)
+	require.Error(t, err)
+	require.Contains(t, output, "a reference cannot be stored as the value")
+
+	require.NoError(t, restored.Down())
+	for directory, isHome := range map[string]bool{restored.GetNode("eu").DataDirectory: true, restored.GetNode("us").DataDirectory: false, restored.CaptureDirectory(): false} {
+		paths, err := audit.ListFilesWith(directory, "canary")
+		require.NoError(t, err)
+		require.Equal(t, isHome, len(paths) > 0, "%s: %v", directory, paths)
+	}
+}
+
+func TestDumpRefusesWhatItCannotReproduce(t *testing.T) {
+	t.Parallel()
+	databaseURL := startRegions(t, "eu").GetNode("eu").SQLURL
+	for expectedError, definitions := range map[string]string{
+		"in the time zone Asia/Tokyo": "SET TIME ZONE 'Asia/Tokyo'; CREATE TABLE events (at timestamptz CHECK (at > '2024-01-01'))",
+		"whose * predates a column":   "CREATE TABLE events (id int); CREATE VIEW kinds AS SELECT DISTINCT * FROM events; ALTER TABLE events ADD note text",
+	} {
+		runScript(t, databaseURL, "DROP TABLE IF EXISTS events CASCADE;"+definitions)
+		output, err := tryProgram(t, "", "pg_dump", databaseURL)
+		require.Error(t, err)
+		require.Contains(t, output, expectedError)
+	}
+}
