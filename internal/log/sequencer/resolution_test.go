@@ -72,6 +72,30 @@ func TestFragmentConflictsWithReadsBelowItsPosition(t *testing.T) {
 	}
 }
 
+func TestSealWaitsBrieflyForTheConfirmationOfAFragment(t *testing.T) {
+	for confirmationDelay, expectedVerdictCount := range map[time.Duration]int{maxSealLag - time.Millisecond: 1, maxSealLag + txn.BusyAppendInterval: 0} {
+		l := newTestLog(t, 0, 1)
+		var confirm func()
+		l.config.ConfirmReads = func(_ txn.Resolution, done func()) { confirm = done }
+		fragment := l.newFragment(1, l.now.Add(time.Millisecond))
+		readSet := txn.ReadSet{Frontier: l.tail.Seal, Reads: accountWrite}
+		require.NoError(t, l.SubmitResolvable(foreignNode, fragment.Encode(), nil, txn.Resolution{ReadSet: readSet.Encode(), Inputs: []byte{1}}))
+		local := l.newRecord(2)
+		l.submit(local)
+		l.advance(txn.BusyAppendInterval)
+		require.Len(t, l.findSeals(local), 1, "a single-home record does not wait")
+		l.advance(confirmationDelay - txn.BusyAppendInterval)
+		confirm()
+		l.advance(2 * idleSealInterval)
+		require.True(t, l.tail.Seal.Covers(fragment.Position))
+		verdictCount := 0
+		for _, batch := range l.committed {
+			verdictCount += len(batch.Verdicts)
+		}
+		require.Equal(t, expectedVerdictCount, verdictCount, "confirmationDelay %v", confirmationDelay)
+	}
+}
+
 // discardingLog commits each batch at once.
 type discardingLog struct{ sequencer *Sequencer }
 

@@ -180,6 +180,8 @@ func (s *Sequencer) computeSeal(now txn.Time) txn.Seal {
 	}
 	if s.usesGrid() {
 		now = s.findNextMultiple(now, gridInterval).Add(-gridInterval)
+	} else {
+		now = s.leader.selectSealTime(now)
 	}
 	sealTime := max(previous.Time+1, now)
 	return txn.Seal{Era: max(previous.Era, s.eras.findEra(sealTime)), Time: sealTime}

@@ -93,6 +93,7 @@ type leaderState struct {
 	// certificates is ordered by witness. It is replaced on change, because batches share it.
 	certificates []txn.Certificate
 	fragments    fragmentTracker
+	unconfirmed  []unconfirmedFragment
 	// resolver is nil if the stream logs only programs.
 	resolver Resolver
 }
@@ -204,6 +205,9 @@ func (p PreparedRecord) Enqueue() {
 	if leader != nil && leader.queueBytes < maxQueueBytes && !p.Sequencer.committedIDs.contains(id) && leader.uncommittedIDs.tryAdd(id) {
 		leader.ready = append(leader.ready, p.item)
 		leader.queueBytes += p.item.computeCost()
+		if p.item.isConfirmed != nil && leader.resolver != nil && len(leader.unconfirmed) < maxTrackedFragments {
+			leader.unconfirmed = append(leader.unconfirmed, unconfirmedFragment{p.item.header.Position.Time, p.item.isConfirmed})
+		}
 	}
 }
 
