@@ -20,6 +20,8 @@ const (
 	maxUsableRoundTrip = 2 * time.Second
 	// minRoundTripRise is how far a sample must exceed twice the fastest one to count as a rise.
 	minRoundTripRise = 50 * time.Millisecond
+	// maxJitterAllowance bounds what the spread of the samples adds to a position. A change of the delay looks like a wide spread.
+	maxJitterAllowance = 30 * time.Millisecond
 )
 
 // delaySample is one probe of a home's leader.
@@ -39,7 +41,8 @@ type delayEstimate struct {
 // delaySummary is the part of a delayEstimate that logStatus copies.
 type delaySummary struct {
 	sampleCount int
-	// arrival is the upper quartile of the samples: one stall does not move it, and lasting load does.
+	// arrival is the upper quartile of the samples plus twice its distance to the second highest:
+	// one stall does not move it, and lasting load or jitter does.
 	// A rise that the newest round trip does not explain is a shift of a clock, and counts at once.
 	arrival time.Duration
 	// roundTrip and clockOffset come from the fastest sample.
@@ -77,7 +80,9 @@ func (e *delayEstimate) addSample(sample delaySample) {
 		}
 	}
 	slices.Sort(arrivals)
-	e.arrival = max(arrivals[len(arrivals)*3/4], sample.arrival-(sample.roundTrip-fastest.roundTrip))
+	upperQuartile := arrivals[len(arrivals)*3/4]
+	jitter := max(arrivals[max(len(arrivals)-2, 0)]-upperQuartile, 0)
+	e.arrival = max(upperQuartile+min(2*jitter, maxJitterAllowance), sample.arrival-(sample.roundTrip-fastest.roundTrip))
 	e.roundTrip, e.clockOffset = fastest.roundTrip, fastest.arrival-fastest.roundTrip/2
 }
 

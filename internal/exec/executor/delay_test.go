@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -83,4 +84,20 @@ func TestArrivalInHomeWorldAllowsForItsLeadersClock(t *testing.T) {
 		}
 		require.Equal(t, fastRoundTrip/2+clockOffsets[leader], x.delays.summarizeDelay(world).arrival, "leader %d", leader)
 	}
+}
+
+// The upper quartile alone makes 15% of these records late.
+func TestArrivalAllowsForJitter(t *testing.T) {
+	const meanJitter, recordCount = 10 * time.Millisecond, 10_000
+	random, lateCount := rand.New(rand.NewPCG(1, 0)), 0
+	drawDelay := func() time.Duration { return fastRoundTrip/2 + time.Duration(random.ExpFloat64()*float64(meanJitter)) }
+	var estimate delayEstimate
+	for range recordCount {
+		arrival := drawDelay()
+		estimate.addSample(delaySample{arrival: arrival, roundTrip: arrival + drawDelay()})
+		if drawDelay() > estimate.arrival+positionMargin {
+			lateCount++
+		}
+	}
+	require.Less(t, lateCount, recordCount*8/100)
 }
