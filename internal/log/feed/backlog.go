@@ -16,6 +16,9 @@ const (
 	// backlogWindowBytes and backlogReadBytes then replace windowBytes and readBytes.
 	backlogWindowBytes = 128 << 10
 	backlogReadBytes   = 64 << 10
+	// The window also admits minWindowBatchCount batches, up to windowBytes. With fewer, a round trip between loaded nodes
+	// would carry less than a busy log appends meanwhile.
+	minWindowBatchCount = 16
 )
 
 // A mirror that is far behind gets a multiple of the log's own rate, which falls while the mirror reports that
@@ -100,6 +103,9 @@ func (s *subscription) selectLimits(state SourceState) (maxInFlightCost, maxRead
 		unacknowledged = s.window.messages[0].lastSequence
 	}
 	if s.isForeignSlice && hasBacklog(state, unacknowledged) {
+		if s.nextSequence-unacknowledged < minWindowBatchCount {
+			return windowBytes, backlogReadBytes
+		}
 		return backlogWindowBytes, backlogReadBytes
 	}
 	if s.isSliced {

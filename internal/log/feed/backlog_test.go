@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -76,4 +77,17 @@ func TestPublisherNoticesALaggingExecutor(t *testing.T) {
 	n.subscriber.SetPaused(n.now, false)
 	n.advance(time.Second)
 	require.False(t, n.sources[1].publisher.HasLaggingExecutor())
+}
+
+// These are a node's slices of a log with 120,000 records a second, in a zone of four loaded nodes.
+func TestExecutorCatchesUpWithALogOfLargeBatches(t *testing.T) {
+	const batchBytes, oneWayDelayMS, minSpeedup = 60 << 10, 8, 3
+	const batchesPerSecond = int(time.Second / txn.BusyAppendInterval)
+	n := newTestNetwork(t, 7, true)
+	n.delayLine = make([][]message.Message, oneWayDelayMS)
+	for range 8 * batchesPerSecond {
+		n.appendBatch(batchBytes, 0)
+	}
+	n.advance(time.Second)
+	require.Greater(t, len(n.delivered), minSpeedup*batchesPerSecond)
 }
