@@ -10,7 +10,7 @@ To find a failure that a tool hides, log the driver's errors, or run the project
 | GORM 1.31 | Passes | None known |
 | Knex 3.3 | Passes | Materialized views |
 | Rails 6.1 | Passes | `db:create`; `structure.sql` needs `pg_dump`. Rails 7 and 8 are untested, since Debian has 6.1 |
-| Sequelize 6.37 | Passes with `findCreateFind` | `findOrCreate` creates, calls and drops a `pg_temp` function whose body holds the row's values. That text would reach every region, so it has to run as a statement with parameters |
+| Sequelize 6.37 | Passed with `findCreateFind`, and [later](#sequelizes-findorcreate) with `findOrCreate` | `findOrCreate` creates, calls and drops a `pg_temp` function whose body holds the row's values. That text would reach every region, so it has to run as a statement with parameters |
 | SQLAlchemy 2.1, Alembic 1.18 | Passes | Ranges, `timetz` |
 | TypeORM 1.1 | Passes | None known |
 | Prisma, Hibernate, Flyway, Liquibase, Entity Framework | None | Untested |
@@ -63,3 +63,10 @@ These are the details at `25b616ad`, which the manual summarizes.
 | `DEFERRABLE` | With `SET CONSTRAINTS` and `ALTER CONSTRAINT`. Other constraints cannot be deferred. A transaction that is sent whole reports a violation for its last statement, not for `COMMIT`. Altering a table with a pending violation gets 23503, not 55006 |
 | `ALTER TABLE ... DISABLE TRIGGER ALL` | Suspends the table's checks and actions until `ENABLE TRIGGER ALL`, which validates nothing |
 | A key that names the data subject of personal columns | Erasure follows it, so `SET NULL`, `ON UPDATE CASCADE`, `DEFERRABLE` and `DISABLE TRIGGER` are refused. So is an action that would change a key on which personal values depend |
+
+## Sequelize's `findOrCreate`
+
+It creates a function in `pg_temp` that has the row's values as literals and catches a unique violation, calls it, and drops it. Temporary
+functions would not have helped: a replay needs the body, so every region would store those values. The protocol layer instead recognizes
+the query, and runs one `INSERT` whose literals are lifted as usual and whose violation the engine catches. A later Sequelize that changes
+the text gets 0A000 again.

@@ -171,6 +171,9 @@ func compileNode(l *plpgsql.Linker, scope *plan.Scope, node *pg_query.Node, text
 	if scope.IsBeforeVersion3 {
 		return wrapPlan(query), nil
 	}
+	if !scope.IsBeforeVersion4 && isCaughtInsert(node, query) {
+		return wrapCaughtInsert(query), nil
+	}
 	return wrapCopyRow(node, wrapPlan(query)), nil
 }
 

@@ -408,6 +408,9 @@ func (c *connection) sendNotice(notice *sqlerr.Error) {
 
 // handleQuery runs or queues the statements of a simple query.
 func (c *connection) handleQuery(text string) error {
+	if insert := rewriteCaughtInsert(text); insert != "" {
+		return c.runCaughtInsert(insert)
+	}
 	c.setStatement("", nil)
 	delete(c.portals, "")
 	if c.isReplication {

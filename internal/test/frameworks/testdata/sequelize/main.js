@@ -31,6 +31,17 @@ async function main() {
 
   const [customer, isCreated] = await Customer.findCreateFind({ where: { email: "joão@example.com" }, defaults: { profile: { tier: 2 }, callTime: "09:30" } });
   assert.ok(isCreated);
+  const options = { where: { email: "o'neil@example.com" }, defaults: { profile: { note: "$1 RETURNING * INTO response; --" } } };
+  const [created, isNew] = await Customer.findOrCreate(options);
+  const [found, isNewAgain] = await Customer.findOrCreate(options);
+  assert.deepEqual([isNew, isNewAgain, found.id, created.profile], [true, false, created.id, options.defaults.profile]);
+  await sequelize.transaction(async (transaction) => {
+    // The violation is caught in the server, so the transaction continues.
+    const duplicate = Customer.findOrCreate({ where: { callTime: "10:00" }, defaults: { email: created.email }, transaction });
+    await assert.rejects(duplicate, (error) => error instanceof UniqueConstraintError && error.fields.email === created.email);
+    await created.destroy({ transaction });
+  });
+  assert.equal(await Customer.count(), 1);
   const order = await sequelize.transaction((transaction) => customer.createOrder({ total: 1.5 }, { transaction }));
   await order.createTag({ name: "gift" });
   await assert.rejects(customer.createOrder({}), UniqueConstraintError);
