@@ -9,7 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// CaughtInsertAlias, as the alias of its table, marks an INSERT of one row that catches a unique violation, as an EXCEPTION
+// CaughtInsertAlias is the table alias that marks an INSERT of one row that catches a unique violation, as an EXCEPTION
 // block would. It always returns one row. After a violation its last column, of type text, has the error's detail, and the others are NULL.
 const CaughtInsertAlias = "domicile.caught_insert"
 

@@ -106,7 +106,7 @@ func (s *Sequencer) resolveRecords(r Resolver, sealed *sealedBatch) {
 	}
 	for _, writer := range b.blockedWriters {
 		newerRows, areKnown := r.FindNewerRows(writer.item.resolution.ReadSet)
-		if !(areKnown && b.tryPlanRepair(writer.item, newerRows)) && !b.tryDefer(writer.item, writer.key, writer.staleBatchCount) {
+		if (!areKnown || !b.tryPlanRepair(writer.item, newerRows)) && !b.tryDefer(writer.item, writer.key, writer.staleBatchCount) {
 			b.unrepaired = append(b.unrepaired, writer.item)
 		}
 	}
