@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -118,10 +119,22 @@ func (x *changeEncrypter) encryptPage(ctx context.Context, page *changelog.Page,
 	if err := x.recoverMissingValues(valueRows); err != nil {
 		return nil, err
 	}
-	for _, added := range valueRows {
-		rowcipher.EncryptChange(x.keyring, added.Row, added.ChangeBinding)
-	}
+	visitConcurrently(valueRows, func(added *valueRow) { rowcipher.EncryptChange(x.keyring, added.Row, added.ChangeBinding) })
 	return rows, x.enterEra(ctx, page.Through.Position.Era, tables)
+}
+
+// visitConcurrently calls visit with each of rows, on up to maxWorkerCount goroutines. The key of a change takes about 10 µs.
+func visitConcurrently[T any](rows []T, visit func(*T)) {
+	const maxWorkerCount, minChunkLength = 8, 256
+	var group sync.WaitGroup
+	for chunk := range slices.Chunk(rows, max(minChunkLength, len(rows)/maxWorkerCount+1)) {
+		group.Go(func() {
+			for i := range chunk {
+				visit(&chunk[i])
+			}
+		})
+	}
+	group.Wait()
 }
 
 // valueRow is a change with new personal values.

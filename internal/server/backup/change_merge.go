@@ -2,13 +2,17 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -23,6 +27,7 @@ const (
 	mergeDirectoryName = "restore-merge"
 	mergeFormatVersion = 1
 	maxMergeBatchBytes = 64 << 20
+	filterWordCount    = 1 << 22
 )
 
 // An entry of a changeMerge has the key of a row, followed by one of these, or by firstFieldSuffix plus the number of a field.
@@ -44,6 +49,13 @@ type changeMerge struct {
 	// batch holds the entries that the store lacks.
 	batch      map[string][]byte
 	batchBytes int
+	// committer writes one batch while the next is filled.
+	committer errgroup.Group
+	// filter has a bit set for each changed key, which spares most other rows a lookup.
+	filter []uint64
+	// queue holds the rows that await their decryption.
+	queue       []mergedRow
+	queuedBytes int
 }
 
 func (a *Agent) deleteMergeDirectory() error {
@@ -51,7 +63,7 @@ func (a *Agent) deleteMergeDirectory() error {
 }
 
 func (a *Agent) openChangeMerge() (_ *changeMerge, err error) {
-	m, parent := &changeMerge{batch: map[string][]byte{}}, filepath.Join(a.DataDirectory, mergeDirectoryName)
+	m, parent := &changeMerge{batch: map[string][]byte{}, filter: make([]uint64, filterWordCount)}, filepath.Join(a.DataDirectory, mergeDirectoryName)
 	if err := os.MkdirAll(parent, 0o700); err != nil {
 		return nil, err
 	} else if m.directory, err = os.MkdirTemp(parent, ""); err != nil {
@@ -64,7 +76,7 @@ func (a *Agent) openChangeMerge() (_ *changeMerge, err error) {
 // close does nothing if m is nil.
 func (m *changeMerge) close() {
 	if m != nil {
-		_ = errors.Join(m.store.Close(), os.RemoveAll(m.directory)) // the next start deletes the rest
+		_ = errors.Join(m.committer.Wait(), m.store.Close(), os.RemoveAll(m.directory)) // the next start deletes the rest
 	}
 }
 
@@ -85,21 +97,37 @@ func (m *changeMerge) putEntry(key txn.Key, suffix uint32, entry []byte) error {
 	if m.batchBytes += overheadBytes + len(key) + len(entry); m.batchBytes < maxMergeBatchBytes {
 		return nil
 	}
-	return m.flushBatch()
+	return m.startCommit()
 }
 
-func (m *changeMerge) flushBatch() error {
-	batch := lsm.NewBatch(len(m.batch), m.batchBytes)
-	for key, entry := range m.batch {
-		batch.Set([]byte(key), entry)
+func (m *changeMerge) startCommit() error {
+	if err := m.committer.Wait(); err != nil {
+		return err
 	}
-	clear(m.batch)
-	m.batchBytes = 0
-	return m.store.Commit(&batch)
+	entries, byteCount := m.batch, m.batchBytes
+	m.batch, m.batchBytes = map[string][]byte{}, 0
+	m.committer.Go(func() error {
+		batch := lsm.NewBatch(len(entries), byteCount)
+		for key, entry := range entries {
+			batch.Set([]byte(key), entry)
+		}
+		return m.store.Commit(&batch)
+	})
+	return nil
 }
 
-// addChange takes the changes of each row in order. flushBatch must follow the last.
+// commitEntries returns once the store has all entries.
+func (m *changeMerge) commitEntries() error { return cmp.Or(m.startCommit(), m.committer.Wait()) }
+
+func (m *changeMerge) locateFilterBit(key txn.Key) (word *uint64, mask uint64) {
+	hash := xxhash.Sum64(key)
+	return &m.filter[hash/64%filterWordCount], 1 << (hash % 64)
+}
+
+// addChange takes the changes of each row in order. commitEntries must follow the last.
 func (m *changeMerge) addChange(change *archive.Row) error {
+	word, mask := m.locateFilterBit(change.Key)
+	*word |= mask
 	if len(change.Encrypted.Binding) > 0 {
 		binding, err := rowcipher.DecodeChangeBinding(change.Encrypted.Binding)
 		var w codec.Writer
@@ -120,7 +148,8 @@ func (m *changeMerge) addChange(change *archive.Row) error {
 // mergedRow is the entries of one row.
 type mergedRow struct {
 	archive.Row
-	isVisited bool
+	isVisited, isErased bool
+	err                 error
 	// valueChanges holds the distinct entries of its fields.
 	valueChanges [][]byte
 }
@@ -148,30 +177,52 @@ func (m *changeMerge) scanRows(start, end []byte, visit func(*mergedRow) error) 
 	return visit(current)
 }
 
-// finishRow adds the values of the changes of merged to its Values, and passes it to visit unless it is deleted.
-func (m *changeMerge) finishRow(merged *mergedRow, isErased bool, visit rowVisitor) error {
-	if len(merged.Row.Row) == 0 {
-		return nil
+// decryptValues adds the values of valueChanges to Values, and updates isErased.
+func (r *mergedRow) decryptValues(keyring *repository.ChangeKeyring) {
+	for _, entry := range r.valueChanges {
+		decoder := codec.NewReader(entry)
+		change := archive.Row{Key: r.Key, Position: txn.DecodePosition(&decoder), Encrypted: archive.EncryptedValues{Binding: decoder.GetBytes(), Ciphertext: decoder.GetBytes()}}
+		isErased, err := rowcipher.DecryptChange(keyring, &change)
+		r.Values, r.isErased, r.err = append(r.Values, change.Values...), r.isErased || isErased, cmp.Or(r.err, err)
 	}
-	for _, entry := range merged.valueChanges {
-		r := codec.NewReader(entry)
-		change := archive.Row{Key: merged.Key, Position: txn.DecodePosition(&r), Encrypted: archive.EncryptedValues{Binding: r.GetBytes(), Ciphertext: r.GetBytes()}}
-		isChangeErased, err := rowcipher.DecryptChange(m.keyring, &change)
-		if err != nil {
-			return err
-		}
-		merged.Values, isErased = append(merged.Values, change.Values...), isErased || isChangeErased
+	if r.Values = r.Values.SelectReferenced(r.Row.Row); !r.isErased {
+		r.Values = r.Values.MarkMissing(r.Row.Row)
 	}
-	if merged.Values = merged.Values.SelectReferenced(merged.Row.Row); !isErased {
-		merged.Values = merged.Values.MarkMissing(merged.Row.Row)
-	}
-	return visit(&merged.Row, isErased && len(merged.Values) == 0)
+	r.isErased = r.isErased && len(r.Values) == 0
 }
 
-// mergeRow passes the last version of found, a row of the backup's own segments, to visit.
+// queueRow passes merged to visit with a later call, unless it is deleted.
+func (m *changeMerge) queueRow(merged *mergedRow, visit rowVisitor) error {
+	if len(merged.Row.Row) > 0 {
+		m.queue, m.queuedBytes = append(m.queue, *merged), m.queuedBytes+len(merged.Key)+len(merged.Row.Row)+len(merged.Values)
+		for _, entry := range merged.valueChanges {
+			m.queuedBytes += len(entry)
+		}
+	}
+	if m.queuedBytes < targetSegmentBytes {
+		return nil
+	}
+	return m.flushQueue(visit)
+}
+
+func (m *changeMerge) flushQueue(visit rowVisitor) (err error) {
+	visitConcurrently(m.queue, func(merged *mergedRow) { merged.decryptValues(m.keyring) })
+	for i := 0; i < len(m.queue) && err == nil; i++ {
+		if err = m.queue[i].err; err == nil {
+			err = visit(&m.queue[i].Row, m.queue[i].isErased)
+		}
+	}
+	m.queue, m.queuedBytes = m.queue[:0], 0
+	return err
+}
+
+// mergeRow passes the last version of found, a row of the backup's own segments, to visit, possibly with a later call.
 func (m *changeMerge) mergeRow(found *archive.Row, isErased bool, visit rowVisitor) error {
+	if word, mask := m.locateFilterBit(found.Key); *word&mask == 0 {
+		return visit(found, isErased)
+	}
 	var merged *mergedRow
-	if err := m.scanRows(buildEntryKey(found.Key, rowSuffix), buildEntryKey(found.Key, 1<<32-1), func(r *mergedRow) error {
+	if err := m.scanRows(buildEntryKey(found.Key, rowSuffix), buildEntryKey(found.Key, math.MaxUint32), func(r *mergedRow) error {
 		merged = r
 		return nil
 	}); err != nil {
@@ -181,19 +232,22 @@ func (m *changeMerge) mergeRow(found *archive.Row, isErased bool, visit rowVisit
 	} else if err := m.putEntry(found.Key, visitedSuffix, []byte{0}); err != nil {
 		return err
 	}
-	merged.Values = slices.Clone(found.Values)
-	return m.finishRow(merged, isErased && found.Row.HasReference(), visit)
+	merged.Values, merged.isErased = slices.Clip(found.Values), isErased && found.Row.HasReference()
+	return m.queueRow(merged, visit)
 }
 
-// visitInsertedRows follows all calls of mergeRow, and passes the other rows whose key satisfies isSelected to visit.
-func (m *changeMerge) visitInsertedRows(isSelected func(txn.Key) bool, visit rowVisitor) error {
-	if err := m.flushBatch(); err != nil {
+// visitRemainingRows follows all calls of mergeRow. It passes their queued rows to visit, and the others whose key satisfies isSelected.
+func (m *changeMerge) visitRemainingRows(isSelected func(txn.Key) bool, visit rowVisitor) error {
+	if err := m.commitEntries(); err != nil {
 		return err
 	}
-	return m.scanRows([]byte{0}, []byte{byte(txn.Global)}, func(merged *mergedRow) error {
+	if err := m.scanRows([]byte{0}, []byte{byte(txn.Global)}, func(merged *mergedRow) error {
 		if merged.isVisited || !isSelected(merged.Key) {
 			return nil
 		}
-		return m.finishRow(merged, false, visit)
-	})
+		return m.queueRow(merged, visit)
+	}); err != nil {
+		return err
+	}
+	return m.flushQueue(visit)
 }

@@ -153,7 +153,7 @@ type rowVisitor func(found *archive.Row, isErased bool) error
 func (s *restoreSource) visitRows(ctx context.Context, isSelected func(txn.Home) bool, visit rowVisitor) error {
 	if s.merge == nil {
 		return s.visitSegments(ctx, isSelected, visit)
-	} else if err := s.merge.flushBatch(); err != nil {
+	} else if err := s.merge.commitEntries(); err != nil {
 		return err
 	}
 	if err := s.visitSegments(ctx, isSelected, func(found *archive.Row, isErased bool) error {
@@ -167,7 +167,7 @@ func (s *restoreSource) visitRows(ctx context.Context, isSelected func(txn.Home)
 	isRestored := func(key txn.Key) bool {
 		return isSelected(key.GetHome()) && sql.IsBackedUp(s.catalog, key.GetRelation())
 	}
-	if err := s.merge.visitInsertedRows(isRestored, func(found *archive.Row, isErased bool) error {
+	if err := s.merge.visitRemainingRows(isRestored, func(found *archive.Row, isErased bool) error {
 		return cmp.Or(context.Cause(ctx), visit(found, isErased))
 	}); err != nil {
 		return err

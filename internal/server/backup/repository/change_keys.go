@@ -154,7 +154,7 @@ func (r *Repository) MakeContinuous(id string) error {
 	})
 }
 
-// ChangeKeyring has the secrets of the changes of one continuous backup. It is not safe for concurrent use.
+// ChangeKeyring has the secrets of the changes of one continuous backup. Only calls of DeriveSecret may be concurrent.
 type ChangeKeyring struct {
 	repository *Repository
 	backup     Backup
