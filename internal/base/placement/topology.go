@@ -150,23 +150,6 @@ func (t *Topology) ListBucketReplicas(node txn.NodeID) []txn.NodeID {
 	return replicas
 }
 
-// ListSpanOwners returns the nodes that store part of span in the zone of node.
-func (t *Topology) ListSpanOwners(node txn.NodeID, span txn.Span) []txn.NodeID {
-	location := t.GetLocation(node)
-	zone := t.ListInitialZoneNodes(location.Region, location.Zone)
-	if bucket, isSingle := span.GetBucket(); isSingle {
-		return zone[int(bucket)%len(zone):][:1]
-	}
-	return zone
-}
-
-// IsInSlice reports whether node's slice of a batch includes the record: node owns one of its
-// buckets, submitted it, or the record is global.
-func (t *Topology) IsInSlice(node txn.NodeID, header *txn.Header) bool {
-	return header.Buckets == nil || header.ID.Origin == node ||
-		slices.ContainsFunc(header.Buckets, func(bucket txn.Bucket) bool { return t.GetBucketOwner(node, bucket) == node })
-}
-
 // GetPartitionCount returns the number of log partitions of home.
 func (t *Topology) GetPartitionCount(home txn.Home) int {
 	if t.IsCrossRegion(home) {

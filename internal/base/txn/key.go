@@ -196,6 +196,14 @@ func (s Span) GetBucket() (Bucket, bool) {
 	return s.Start.GetBucket(), len(prefix) > KeyPrefixLength && bytes.HasPrefix(s.End, prefix)
 }
 
+// GetSingleBucket is GetBucket, except that s is the single key s.Start if s.End is nil.
+func (s Span) GetSingleBucket() (_ Bucket, isSingle bool) {
+	if s.End == nil {
+		return s.Start.GetBucket(), true
+	}
+	return s.GetBucket()
+}
+
 // Encode appends s.
 func (s Span) Encode(w *codec.Writer) {
 	w.PutBytes(s.Start)

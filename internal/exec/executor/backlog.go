@@ -36,7 +36,8 @@ func newBacklogMonitor(node *nodeContext, quarantines *quarantineExchange) *back
 	return &backlogMonitor{
 		nodeContext: node, quarantines: quarantines, exchange: frontiersExchange{nodeContext: node},
 		transfers: hometransfer.NewEndpoint(hometransfer.Config{
-			Self: config.Self, Topology: config.Topology, Shards: node.shards, Send: config.Send, Random: config.Random,
+			GetBucketMaps: node.GetBucketMaps,
+			Self:          config.Self, Topology: config.Topology, Shards: node.shards, Send: config.Send, Random: config.Random,
 			Logger: config.Logger, PageKeyCount: config.TransferPageKeyCount,
 		}),
 	}

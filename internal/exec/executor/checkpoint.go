@@ -49,7 +49,7 @@ type checkpointer struct {
 
 // Checkpoint is the state of an Executor on its way to storage.
 type Checkpoint struct {
-	header         codec.Writer
+	header, moves  codec.Writer
 	sequences      []logserver.StreamSequence
 	dependencies   []shard.Dependency
 	encodeHistory  func(*codec.Writer)
@@ -59,6 +59,7 @@ type Checkpoint struct {
 	droppedSpans []txn.Span
 	stored       storage.Reader
 	joinedRound  uint64
+	mapVersion   uint64
 }
 
 // IsCheckpointUrgent reports whether so many rows have changed, or await deletion, that a checkpoint
@@ -68,7 +69,11 @@ func (x *Executor) IsCheckpointUrgent() bool {
 }
 
 func (cp *checkpointer) isCheckpointUrgent() bool {
-	return cp.shards.GetStatistics().DirtyCount >= cp.getEarlyRowCount() || cp.shards.IsCheckpointUrgent() || len(cp.dropped.spans) > 0 || cp.backlog.transfers.IsCheckpointAwaited()
+	return cp.hasManyChanges() || len(cp.dropped.spans) > 0 || cp.backlog.transfers.IsCheckpointAwaited() || cp.moves.IsCheckpointAwaited()
+}
+
+func (cp *checkpointer) hasManyChanges() bool {
+	return cp.shards.GetStatistics().DirtyCount >= cp.getEarlyRowCount() || cp.shards.IsCheckpointUrgent()
 }
 
 func (cp *checkpointer) getEarlyRowCount() int {
@@ -79,34 +84,43 @@ func (cp *checkpointer) isCheckpointOverdue() bool {
 	return cp.shards.CountUnslicedChanges() >= cp.getEarlyRowCount()+maxEarlyRowCount || cp.shards.IsCheckpointOverdue()
 }
 
-// describeLayout returns the facts of the topology that this node's stored data depends on. They are
+// describeLayout returns the facts of the topology that the stored data of the replica set at setIndex depends on. They are
 // the same on every replica of its buckets, so a checkpoint can be copied between them.
-func (x *nodeContext) describeLayout() string {
+func (x *nodeContext) describeLayout(setIndex int) string {
 	topology := x.config.Topology
 	return fmt.Sprintf("regions %s, %d partitions a home, node %d of %d in a zone of region %d",
-		strings.Join(topology.GetRegionNames(), ","), topology.GetPartitionCount(0), x.location.Index+1,
-		len(topology.ListZoneNodes(x.location.Region, x.location.Zone)), x.location.Region)
+		strings.Join(topology.GetRegionNames(), ","), topology.GetPartitionCount(0), setIndex+1,
+		len(topology.ListInitialZoneNodes(x.location.Region, x.location.Zone)), x.location.Region)
 }
 
 // TakeCheckpoint captures the state. The caller stores the result of
 // Build and then calls FinishCheckpoint, before it takes another. If the result is nil, the caller must try again soon.
 func (x *Executor) TakeCheckpoint() *Checkpoint {
+	if x.bootstrap != nil {
+		return nil
+	}
 	return x.checkpoints.takeCheckpoint()
 }
 
 func (cp *checkpointer) takeCheckpoint() *Checkpoint {
 	cp.queueDroppedRelations()
+	cp.shards.SetPurgeLimit(cp.moves.FindPurgeLimit())
 	snapshot := cp.shards.TakeSnapshot()
 	if snapshot == nil {
 		return nil
 	}
 	cp.globalRecorder.MarkCheckpoint()
-	c := &Checkpoint{
-		sequences: cp.listSequences(), encodeHistory: cp.history.Capture(), snapshot: snapshot,
-		encodeOutcomes: cp.outcomes.captureOutcomes(), droppedSpans: cp.dropped.spans, stored: cp.config.Storage,
-	}
+	c := cp.captureProgress(cp.location.Index)
+	c.snapshot, c.droppedSpans, c.stored, c.mapVersion = snapshot, cp.dropped.spans, cp.config.Storage, cp.moves.GetFinishedVersion()
+	cp.moves.Encode(&c.moves)
+	return c
+}
+
+// captureProgress returns the part of a checkpoint that depends on no bucket, for the replica set at setIndex.
+func (cp *checkpointer) captureProgress(setIndex int) *Checkpoint {
+	c := &Checkpoint{sequences: cp.listSequences(), encodeHistory: cp.history.Capture(), encodeOutcomes: cp.outcomes.captureOutcomes(setIndex)}
 	c.header.PutByte(byte(clusterversion.GetActive()))
-	c.header.PutString(cp.describeLayout())
+	c.header.PutString(cp.describeLayout(setIndex))
 	for _, f := range cp.followers.all {
 		c.header.PutUint(f.sequence)
 		f.seal.Encode(&c.header)
@@ -132,13 +146,18 @@ func (x *nodeContext) listSequences() []logserver.StreamSequence {
 
 // Build encodes the checkpoint. It does not touch the Executor, so it may run on another goroutine.
 func (c *Checkpoint) Build() (built storage.Checkpoint, err error) {
+	built.State, built.PersonalState = c.encodeState()
+	built.Rows, c.droppedSpans, err = deleteDroppedRows(c.stored, c.snapshot.ListRows(), c.droppedSpans)
+	return built, err
+}
+
+func (c *Checkpoint) encodeState() (_, personalState []byte) {
 	state := slices.Clone(c.header)
 	c.encodeOutcomes(&state)
 	c.encodeHistory(&state)
-	built.PersonalState = c.snapshot.Encode(&state)
-	built.State = state
-	built.Rows, c.droppedSpans, err = deleteDroppedRows(c.stored, c.snapshot.ListRows(), c.droppedSpans)
-	return built, err
+	state.PutBytes(c.moves)
+	personalState = c.snapshot.Encode(&state)
+	return state, personalState
 }
 
 // FinishCheckpoint records that c is durable, which lets logs and versions before it be dropped.
@@ -150,6 +169,7 @@ func (cp *checkpointer) finishCheckpoint(c *Checkpoint) {
 	if !cp.isAwaitingSnapshot() {
 		cp.shards.FinishCheckpoint(c.snapshot)
 		cp.backlog.transfers.FinishCheckpoint(c.joinedRound)
+		cp.moves.FinishCheckpoint(c.mapVersion)
 		cp.durable, cp.durableDependencies, cp.dropped.spans = c.sequences, c.dependencies, c.droppedSpans
 	}
 }
@@ -167,6 +187,7 @@ func (x *Executor) restore() error {
 	if err := x.checkpoints.restoreProgress(&r); err != nil {
 		return err
 	}
+	x.publishHistory()
 	if err := x.shards.Restore(&r, x.config.PersonalState); errors.Is(err, storage.ErrCorrupt) {
 		return x.RequireSnapshot(err)
 	} else if err != nil {
@@ -181,7 +202,7 @@ func (cp *checkpointer) restoreProgress(r *codec.Reader) error {
 	if version < 1 || version > maxStateVersion {
 		return fmt.Errorf("checkpoint has format version %d, and this release reads versions 1 to %d", version, maxStateVersion)
 	}
-	if stored, configured := r.GetString(), cp.describeLayout(); stored != configured {
+	if stored, configured := r.GetString(), cp.describeLayout(cp.location.Index); stored != configured {
 		return fmt.Errorf("the data was written for %s, but the configuration gives %s", stored, configured)
 	}
 	for _, f := range cp.followers.all {
@@ -196,8 +217,14 @@ func (cp *checkpointer) restoreProgress(r *codec.Reader) error {
 		cp.durableDependencies = cp.shards.Dependencies.ListInherited()
 	}
 	cp.outcomes.restoreOutcomes(r)
-	cp.history = globallog.DecodeHistory(r)
-	return nil
+	cp.history = globallog.DecodeHistory(r, cp.config.Topology)
+	var moves codec.Reader
+	if version >= 4 {
+		moves = codec.NewReader(r.GetBytes())
+	}
+	cp.moves.Restore(&moves, cp.getMapState())
+	cp.shards.SetPurgeLimit(cp.moves.FindPurgeLimit())
+	return errors.Join(moves.Finish(), cp.shards.SetBucketMaps(cp.GetBucketMaps()))
 }
 
 // reportProgress tells every log replica in the region what the durable checkpoint covers.

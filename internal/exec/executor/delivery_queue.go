@@ -54,7 +54,7 @@ func (s *logSubscriber) appendQueued(now txn.Time) error {
 		if f == nil {
 			break
 		}
-		if s.shards.IsAheadOfExecution(now, f.stream.Home, f.queue.deliveries[0].Batch.Seal.Time, backlogged) {
+		if s.awaitsOwners(&f.queue.deliveries[0].Batch) || s.shards.IsAheadOfExecution(now, f.stream.Home, f.queue.deliveries[0].Batch.Seal.Time, backlogged) {
 			delayed = delayed.With(f.stream.Home)
 			continue
 		}

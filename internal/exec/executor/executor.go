@@ -18,13 +18,13 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/bucketmove"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/exec/digestcheck"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/exec/txnstatus"
-	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/log/logserver"
 	"github.com/domicile-db/domicile/internal/log/sequencer"
 	"github.com/domicile-db/domicile/internal/storage"
@@ -64,6 +64,10 @@ type Config struct {
 	Changes *changelog.Store
 	// TransferPageKeyCount is hometransfer.Config.PageKeyCount.
 	TransferPageKeyCount int
+	// MovePageKeyCount is bucketmove.Config.PageKeyCount.
+	MovePageKeyCount int
+	// MoveAbsenceTimeout is how long a move of buckets waits for a silent node. 0 means defaultMoveAbsenceTimeout.
+	MoveAbsenceTimeout time.Duration
 }
 
 // nodeContext is what the parts of an Executor share.
@@ -72,6 +76,7 @@ type nodeContext struct {
 	location  placement.Location
 	history   *globallog.History
 	shards    *shard.Engine
+	moves     *bucketmove.Mover
 	followers followerSet
 	submitter *submitter
 	// globalRecorder is nil unless the region has a change feed or a continuous backup.
@@ -105,6 +110,11 @@ type Executor struct {
 	departure   departureState
 	slowPeers   slowPeerMonitor
 	inherited   inheritedCounters
+	// bootstrap is nil unless the node belongs to an added replica set, and has no checkpoint yet.
+	bootstrap *bootstrapState
+	// proposedVersion is the version of the bucket map that this node last proposed, at proposedAt.
+	proposedVersion uint64
+	proposedAt      txn.Time
 }
 
 // inheritedCounters is the counts from before the last Reload. They are metrics, which must not decrease within a process.
@@ -127,7 +137,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	node := nodeContext{config: config, location: config.Topology.GetLocation(config.Self), published: x.published, submitter: x.submitter}
 	*x = Executor{nodeContext: node, driver: x.driver, inherited: x.inherited}
 	defer x.publishHistory()
-	x.history = globallog.NewHistory(commit.NewViews(config.Topology))
+	x.history = globallog.NewHistory(config.Topology)
 	x.shards = shard.NewEngine(shard.Config{
 		Self: config.Self, Topology: config.Topology, Storage: config.Storage, Eras: eraSource{x.published}, Send: config.Send,
 		OnOutcome: x.submitter.complete, InitialCounters: x.inherited.shards, Changes: config.Changes.Resume(config.State),
@@ -149,6 +159,9 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	if string(config.State) == storage.IncompleteState {
 		return x.RequireSnapshot(errIncompleteCheckpoint)
 	}
+	if config.State == nil && x.location.Index >= len(config.Topology.ListInitialZoneNodes(x.location.Region, x.location.Zone)) {
+		x.bootstrap = &bootstrapState{}
+	}
 	if config.State != nil {
 		if err := x.restore(); err != nil {
 			return err
@@ -164,6 +177,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 // initializeParts creates each part after those that it uses.
 func (x *Executor) initializeParts() {
 	node, config := &x.nodeContext, &x.config
+	x.moves = x.newMover()
 	x.delays = newDelayEstimator(node)
 	x.quarantines = quarantineExchange{nodeContext: node, publishStatus: x.publishStatus}
 	x.slowPeers = slowPeerMonitor{nodeContext: &x.nodeContext}
@@ -204,6 +218,9 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 	if x.isAwaitingSnapshot() && m.Kind != message.ReadRequest {
 		return nil
 	}
+	if x.bootstrap != nil && m.Kind != message.ReadRequest {
+		return x.receiveBootstrapReply(now, m)
+	}
 	var err error
 	switch m.Kind {
 	case message.SliceBatches:
@@ -228,6 +245,13 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 		err = x.quarantines.receiveQuarantine(now, m)
 	case message.HomeSurveyRequest, message.HomeSurveyReply, message.HomePageRequest, message.HomePageReply:
 		err = x.backlog.stepTransfer(now, m)
+	case message.BucketPageRequest, message.BucketPageReply:
+		if x.IsCaughtUp() || m.Kind == message.BucketPageReply {
+			err = x.moves.Step(now, m)
+		}
+	case message.BootstrapRequest:
+		x.serveBootstrapRequest(m.From)
+	case message.BootstrapReply:
 	case message.FrontiersRequest:
 		if x.IsCaughtUp() {
 			x.backlog.exchange.serveFrontiersRequest(now, m.From)
@@ -291,6 +315,10 @@ func (x *Executor) Run(now txn.Time) error {
 // Tick does the work that depends on time, and then calls Run.
 func (x *Executor) Tick(now txn.Time) error {
 	x.followers.exemptStall(now)
+	if x.bootstrap != nil && !x.isAwaitingSnapshot() {
+		x.requestBootstrap(now)
+		return nil
+	}
 	if err := x.recovery.tickRecovery(now); err != nil {
 		return err
 	}
@@ -311,6 +339,9 @@ func (x *Executor) Tick(now txn.Time) error {
 	}
 	x.backlog.tickBacklog(now)
 	if err := x.logs.replayGlobalBatches(now); err != nil {
+		return err
+	}
+	if err := x.tickMoves(now); err != nil || x.isAwaitingSnapshot() {
 		return err
 	}
 	x.logs.tickFollowers(now)

@@ -152,6 +152,7 @@ func (s *logSubscriber) appendGlobalBatch(now txn.Time, batch *txn.Batch) error 
 		s.recordGlobalChanges()
 	}
 	s.publishHistory()
+	err = errors.Join(err, s.applyBucketMaps())
 	for _, result := range results {
 		if s.outcomes.recordOutcome(result.Record, result.Position, result.IsCommitted); result.Record.ID.Origin != s.config.Self {
 			continue

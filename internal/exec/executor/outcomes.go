@@ -78,10 +78,12 @@ func (x *Executor) GetTransactionStatus(ticket *txnstatus.Ticket) (txnstatus.Ans
 func (o *outcomeTracker) getTransactionStatus(ticket *txnstatus.Ticket) (txnstatus.Answer, error) {
 	topology := o.config.Topology
 	hasValidHomes := ticket.Homes == txn.NewHomeSet(txn.Global) || ticket.Homes != 0 && ticket.Homes&^topology.GetHomes() == 0
-	if !hasValidHomes || !o.keepsOutcome(&ticket.Header) || topology.GetBucketOwner(o.config.Self, ticket.GetBucket()) != o.config.Self {
+	if !hasValidHomes || !o.keepsOutcome(&ticket.Header) || o.GetBucketMaps().GetZoneMap(o.config.Self, o.history.GetNewestEra()).GetOwner(ticket.GetBucket()) != o.config.Self {
 		return txnstatus.Answer{}, fmt.Errorf("node %d does not keep the outcome of record %v", o.config.Self, ticket.ID)
 	}
-	answer := o.journal.Find(ticket, func() bool { return o.isAwaitingSnapshot() || o.mayExecute(&ticket.Header) })
+	answer := o.journal.Find(ticket, func() bool {
+		return o.isAwaitingSnapshot() || o.moves.IsAwaitingHandoff(ticket.Homes, ticket.GetBucket()) || o.mayExecute(&ticket.Header)
+	})
 	if answer.State == txnstatus.Aborted && o.backlog.transfers.MayHaveMissed(&ticket.Header) {
 		answer.State = txnstatus.Forgotten
 	}
@@ -104,10 +106,34 @@ func (o *outcomeTracker) mayExecute(header *txn.Header) bool {
 			return seal.Time.Add(-sequencer.GlobalExpirySlack) <= header.Expiry
 		case header.IsCrossBorder() && seal.Covers(header.Position), !header.IsCrossBorder() && seal.Time > header.Expiry:
 			// This home has delivered the record if it ever accepts it.
-			return o.shards.IsPending(header)
+			return o.shards.IsPending(header) || o.mayHaveOtherOwner(header, home, seal)
 		}
 	}
 	return true
+}
+
+// mayHaveOtherOwner reports whether a record that home has delivered by seal may lie in an unknown era. This node's slice lacks it if
+// its bucket has moved by then.
+func (o *outcomeTracker) mayHaveOtherOwner(header *txn.Header, home txn.Home, seal txn.Seal) bool {
+	if header.IsCrossBorder() {
+		return header.Position.Era > o.history.GetNewestEra()
+	}
+	return seal.Era > o.history.GetNewestEra() && o.shards.GetFrontier(home).Time <= header.Expiry
+}
+
+// inheritOutcomes takes the result of txnstatus.Journal.Export at an earlier owner of this node's buckets. If that is nil or
+// malformed, it gives up the missing outcomes of all records so far.
+func (o *outcomeTracker) inheritOutcomes(exported []byte) {
+	r := codec.NewReader(exported)
+	if o.journal.Restore(&r); r.Finish() != nil {
+		o.forgetMissingOutcomes()
+	}
+}
+
+func (o *outcomeTracker) forgetMissingOutcomes() {
+	for _, f := range o.followers.all {
+		o.journal.Forget(f.seal.Time.Add(txn.MaxRecordLifetime))
+	}
 }
 
 func (o *outcomeTracker) serveStatusRequest(m message.Message) error {
@@ -126,15 +152,15 @@ func (o *outcomeTracker) forgetOldOutcomes() {
 	o.journal.Forget(o.shards.GetFrontier(o.location.Region).Time.Add(-txnstatus.Retention))
 }
 
-// describeJournalScope identifies the set of records that this node's journal covers.
-func (o *outcomeTracker) describeJournalScope() string {
-	zoneSize := len(o.config.Topology.ListZoneNodes(o.location.Region, o.location.Zone))
-	return fmt.Sprintf("%d/%d/%d", o.location.Region, o.location.Index, zoneSize)
+// describeJournalScope identifies the set of records that the journal of the replica set at setIndex covers.
+func (o *outcomeTracker) describeJournalScope(setIndex int) string {
+	zoneSize := len(o.config.Topology.ListInitialZoneNodes(o.location.Region, o.location.Zone))
+	return fmt.Sprintf("%d/%d/%d", o.location.Region, setIndex, zoneSize)
 }
 
 // captureOutcomes returns a function that appends the journal, and may run on another goroutine.
-func (o *outcomeTracker) captureOutcomes() func(*codec.Writer) {
-	scope, encodeJournal := o.describeJournalScope(), o.journal.Capture()
+func (o *outcomeTracker) captureOutcomes(setIndex int) func(*codec.Writer) {
+	scope, encodeJournal := o.describeJournalScope(setIndex), o.journal.Capture()
 	return func(w *codec.Writer) {
 		w.PutString(scope)
 		encodeJournal(w)
@@ -146,9 +172,7 @@ func (o *outcomeTracker) captureOutcomes() func(*codec.Writer) {
 func (o *outcomeTracker) restoreOutcomes(r *codec.Reader) {
 	scope := r.GetString()
 	o.journal = txnstatus.NewJournal(txnstatus.MaxEntryCount)
-	if o.journal.Restore(r); scope != o.describeJournalScope() {
-		for _, f := range o.followers.all {
-			o.journal.Forget(f.seal.Time.Add(txn.MaxRecordLifetime))
-		}
+	if o.journal.Restore(r); scope != o.describeJournalScope(o.location.Index) {
+		o.forgetMissingOutcomes()
 	}
 }

@@ -106,7 +106,7 @@ func (c *checkpointWorker) tickRebuild(now txn.Time) (err error) {
 		c.endpoint.StartRebuild(snapshot.Rebuild{Source: p.source, LoggedValues: &p.values, ConvertState: func(state, personalState []byte) ([]byte, error) {
 			var config Config
 			c.runner.View(func(x *Executor) { config = x.config })
-			return convertForeignState(ReadClock(), config, p.endTime.Add(rebuildStartSkew), state, personalState)
+			return convertForeignState(ReadClock(), config, p.source, p.endTime.Add(rebuildStartSkew), state, personalState)
 		}})
 	}
 	return err
@@ -142,7 +142,7 @@ func (c *checkpointWorker) endRebuild() {
 
 // convertForeignState returns the state of another region's checkpoint, whose rows are in config.Storage, as that of config.Self. It
 // fails unless the checkpoint has finished every record of this node's home, and has its log through minTime.
-func convertForeignState(now txn.Time, config Config, minTime txn.Time, state, personalState []byte) ([]byte, error) {
+func convertForeignState(now txn.Time, config Config, source txn.NodeID, minTime txn.Time, state, personalState []byte) ([]byte, error) {
 	config.State, config.PersonalState, config.Changes, config.Send = nil, nil, nil, func(message.Message) {}
 	x, err := New(now, config)
 	if err != nil {
@@ -151,7 +151,7 @@ func convertForeignState(now txn.Time, config Config, minTime txn.Time, state, p
 	r := codec.NewReader(state)
 	converted := codec.Writer{r.GetByte()}
 	r.GetString()
-	converted.PutString(x.describeLayout())
+	converted.PutString(x.describeLayout(x.location.Index))
 	converted = append(converted, r.GetRemaining()...)
 	if err := x.Reload(now, converted, personalState); err != nil {
 		return nil, err
@@ -159,6 +159,9 @@ func convertForeignState(now txn.Time, config Config, minTime txn.Time, state, p
 	home := x.location.Region
 	if slices.ContainsFunc(x.followers.byHome[home], func(f *follower) bool { return f.seal.Time < minTime }) {
 		return nil, fmt.Errorf("it has not reached seal time %d of this region's log", minTime)
+	}
+	if !x.hasSameBuckets(source) {
+		return nil, errors.New("it does not store the same buckets as this node, or one of the two regions is moving buckets")
 	}
 	if x.GetAwaitedHomes() != 0 || x.shards.IsImporting(home) {
 		return nil, errors.New("its region is copying the rows of other homes")

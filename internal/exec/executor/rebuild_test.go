@@ -27,7 +27,7 @@ func TestRebuildNeedsACheckpointThatHasFinishedTheRecordsOfTheHome(t *testing.T)
 		built, err := checkpoint.Build()
 		require.NoError(t, err)
 		source.FinishCheckpoint(checkpoint)
-		_, err = convertForeignState(source.now, config, minTime, built.State, built.PersonalState)
+		_, err = convertForeignState(source.now, config, 4, minTime, built.State, built.PersonalState)
 		return err
 	}
 	source.appendTransaction()

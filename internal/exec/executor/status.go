@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,6 +27,8 @@ var ErrDiverged = errors.New("this replica has diverged")
 type peerStatus struct {
 	receivedAt     txn.Time
 	oldestSnapshot txn.Time
+	// completedVersion is its bucketmove.Mover.GetCompletedVersion.
+	completedVersion uint64
 	// digests holds, by home, the sum of the peer's writes below a window. It is empty unless the peer
 	// stores the same buckets.
 	digests []shard.DigestWindow
@@ -40,7 +43,9 @@ type peerStatus struct {
 type statusExchange struct {
 	*nodeContext
 	timer periodicTimer
-	peers map[txn.NodeID]*peerStatus
+	// startedAt is the time of the first exchange.
+	startedAt txn.Time
+	peers     map[txn.NodeID]*peerStatus
 	// oldestSnapshot is the time of the oldest snapshot open in this region, or 0.
 	oldestSnapshot txn.Time
 }
@@ -49,11 +54,13 @@ func (x *statusExchange) exchangeStatus(now txn.Time) error {
 	if !x.timer.fire(now, statusInterval) {
 		return nil
 	}
-	ownSnapshot := x.config.FindOldestSnapshot()
+	x.startedAt = cmp.Or(x.startedAt, now)
+	ownSnapshot, completedVersion := x.config.FindOldestSnapshot(), x.moves.GetCompletedVersion()
 	send := func(to txn.NodeID, digests []shard.DigestWindow) {
 		var w codec.Writer
 		w.PutInt(int64(ownSnapshot))
 		codec.PutList(&w, digests, shard.DigestWindow.Encode)
+		w.PutUint(completedVersion)
 		x.config.Send(message.Message{To: to, Kind: message.ShardStatus, Public: w})
 	}
 
@@ -115,7 +122,7 @@ func (x *statusExchange) compareDigests(node txn.NodeID, own []shard.Digest) txn
 
 func (x *statusExchange) receiveStatus(now txn.Time, m message.Message) error {
 	r := codec.NewReader(m.Public)
-	oldestSnapshot, digests := txn.Time(r.GetInt()), codec.GetList(&r, shard.DecodeDigestWindow)
+	oldestSnapshot, digests, completedVersion := txn.Time(r.GetInt()), codec.GetList(&r, shard.DecodeDigestWindow), r.GetUint()
 	if err := r.Finish(); err != nil {
 		return err
 	}
@@ -124,6 +131,6 @@ func (x *statusExchange) receiveStatus(now txn.Time, m message.Message) error {
 		peer = &peerStatus{}
 		x.peers[m.From] = peer
 	}
-	peer.receivedAt, peer.oldestSnapshot, peer.digests = now, oldestSnapshot, digests
+	peer.receivedAt, peer.oldestSnapshot, peer.digests, peer.completedVersion = now, oldestSnapshot, digests, completedVersion
 	return nil
 }

@@ -21,6 +21,8 @@ type StoredCheckpoint struct {
 	History *globallog.History
 	// PartlyCopied is the homes whose rows an unfinished copy from another region was replacing.
 	PartlyCopied txn.HomeSet
+	// PartlyMoved holds, by home, the buckets whose rows the node was still receiving from another replica set.
+	PartlyMoved []placement.BucketSet
 }
 
 // DecodeCheckpoint decodes the state of virtual node self. A nil state is that of an empty database.
@@ -40,6 +42,7 @@ func DecodeCheckpoint(topology *placement.Topology, self txn.NodeID, state []byt
 		}
 	}
 	for home := range topology.GetHomes().All() {
+		c.PartlyMoved = append(c.PartlyMoved, x.moves.ListAwaitedBuckets(home))
 		if c.Frontiers[home] = txn.MaxSeal(c.Frontiers[home], x.GetImportedSeal(home)); x.backlog.transfers.IsDetached(home) {
 			c.PartlyCopied = c.PartlyCopied.With(home)
 		}

@@ -121,6 +121,10 @@ func (x *viewChanger) sendProposal(now txn.Time, proposal commit.Proposal) {
 		return
 	}
 	x.proposals[subject] = sentProposal{view: proposal.View, sentTo: leader, sentAt: now}
-	expiry := now.Add(x.delays.homes[x.config.Topology.GetLocation(leader).Region].arrival + proposalLifetime)
+	expiry := x.computeProposalExpiry(now, leader)
 	x.config.Send(logserver.NewSubmit(leader, txn.GlobalStream, proposal.BuildRecord(x.submitter.allocateID(), expiry).Encode(), nil))
+}
+
+func (x *viewChanger) computeProposalExpiry(now txn.Time, leader txn.NodeID) txn.Time {
+	return now.Add(x.delays.homes[x.config.Topology.GetLocation(leader).Region].arrival + proposalLifetime)
 }

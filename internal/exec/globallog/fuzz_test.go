@@ -3,11 +3,15 @@ package globallog
 import (
 	"testing"
 
+	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/codec/codectest"
+	"github.com/domicile-db/domicile/internal/base/placement"
 )
 
 func FuzzHistory(f *testing.F) {
 	codectest.Fuzz(f, nil,
-		codectest.AdaptReader(DecodeHistory),
+		codectest.AdaptReader(func(r *codec.Reader) *History {
+			return DecodeHistory(r, placement.NewUniformTopology([]string{"eu"}, 1, 1))
+		}),
 	)
 }

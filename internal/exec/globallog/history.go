@@ -11,6 +11,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -36,6 +37,7 @@ type History struct {
 	eras    []era
 	builder snapshotBuilder
 	views   *commit.Views
+	maps    *placement.BucketMaps
 	// droppedBytes is the memory of the dropped eras that the array under eras may still refer to.
 	droppedBytes int
 	// execution is set from StartExecution to Append. Only it changes builder and views meanwhile.
@@ -43,14 +45,16 @@ type History struct {
 }
 
 // NewHistory returns the history of an empty database, which is era 0.
-func NewHistory(views *commit.Views) *History {
-	h := &History{views: views}
+func NewHistory(topology *placement.Topology) *History {
+	h := &History{views: commit.NewViews(topology), maps: placement.NewBucketMaps(topology)}
 	h.eras = []era{{snapshot: h.builder.apply(nil)}}
 	return h
 }
 
 // CopyReadOnly returns a History that later changes of h do not affect. Only its Get, List and Measure methods may be called.
-func (h *History) CopyReadOnly() *History { return &History{eras: h.eras, views: h.views} }
+func (h *History) CopyReadOnly() *History {
+	return &History{eras: h.eras, views: h.views, maps: h.maps}
+}
 
 // GetNewestEra returns the highest era that has been opened, though its start may lie in the future.
 func (h *History) GetNewestEra() txn.Era { return h.eras[len(h.eras)-1].start.Era }
@@ -102,7 +106,7 @@ type Execution struct {
 
 // StartExecution returns the Execution for the next call of Append, which must have these arguments and follow its Run.
 func (h *History) StartExecution(batch *txn.Batch, evaluate Evaluator, origin txn.NodeID) *Execution {
-	e := &Execution{fork: History{eras: []era{h.eras[len(h.eras)-1]}, builder: h.builder, views: h.views}}
+	e := &Execution{fork: History{eras: []era{h.eras[len(h.eras)-1]}, builder: h.builder, views: h.views, maps: h.maps}}
 	e.Run = func() { e.results, e.err = e.fork.executeBatch(batch, evaluate, origin) }
 	h.execution = e
 	return e
@@ -124,7 +128,7 @@ func (h *History) Append(batch *txn.Batch, evaluate Evaluator, origin txn.NodeID
 	if e == nil {
 		return h.executeBatch(batch, evaluate, origin)
 	}
-	h.execution, h.eras, h.builder, h.views = nil, append(h.eras, e.fork.eras[1:]...), e.fork.builder, e.fork.views
+	h.execution, h.eras, h.builder, h.views, h.maps = nil, append(h.eras, e.fork.eras[1:]...), e.fork.builder, e.fork.views, e.fork.maps
 	return e.results, e.err
 }
 
@@ -144,6 +148,7 @@ func (h *History) executeBatch(batch *txn.Batch, evaluate Evaluator, origin txn.
 			if proposal, err := commit.DecodeProposal(&record); err == nil {
 				h.views = h.views.Apply(batch.Seal.Era, proposal)
 			}
+			h.applyMapStep(batch.Seal.Era, &record)
 			continue
 		}
 		result := Result{Record: &record, Position: txn.Position{Era: batch.Seal.Era, TieBreak: uint64(entry.Index) + 1}}
@@ -202,7 +207,7 @@ func (h *History) MeasureSupersededBytes() int {
 
 // Capture returns a function that appends the current history, and may run on another goroutine.
 func (h *History) Capture() func(*codec.Writer) {
-	eras, views := h.eras, h.views
+	eras, views, bucketMaps := h.eras, h.views, h.maps
 	return func(w *codec.Writer) {
 		views.Encode(w)
 		// The oldest era is stored as the changes that lead to it from nothing.
@@ -218,6 +223,7 @@ func (h *History) Capture() func(*codec.Writer) {
 			oldest.changes = append(oldest.changes, change{Write: write, position: modifiedAt[write.Key.GetRelation()]})
 			return true
 		})
+		oldest.changes = appendBucketMaps(oldest.changes, bucketMaps)
 		codec.PutList(w, append([]era{oldest}, eras[1:]...), func(e era, w *codec.Writer) {
 			e.start.Encode(w)
 			codec.PutList(w, e.changes, func(c change, w *codec.Writer) {
@@ -230,19 +236,20 @@ func (h *History) Capture() func(*codec.Writer) {
 }
 
 // DecodeHistory consumes what Capture's function appended.
-func DecodeHistory(r *codec.Reader) *History {
-	h := &History{views: commit.DecodeViews(r)}
+func DecodeHistory(r *codec.Reader, topology *placement.Topology) *History {
+	h := &History{views: commit.DecodeViews(r), maps: placement.NewBucketMaps(topology)}
 	h.eras = codec.GetList(r, func(r *codec.Reader) era {
 		e := era{start: txn.DecodeSeal(r), changes: codec.GetList(r, func(r *codec.Reader) change {
 			write := workspace.Write{Key: slices.Clone(txn.DecodeKey(r)), Row: slices.Clone(r.GetBytes())}
 			return change{Write: write, position: txn.DecodePosition(r)}
 		})}
+		e.changes = h.removeBucketMaps(e.changes, r, topology)
 		e.snapshot = h.builder.apply(e.changes)
 		return e
 	})
 	if h.eras == nil {
 		r.Fail()
-		return NewHistory(h.views)
+		return NewHistory(topology)
 	}
 	return h
 }

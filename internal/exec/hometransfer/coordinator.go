@@ -77,8 +77,8 @@ func (e *Endpoint) tickCoordinator(now txn.Time) {
 		putTime(now, &w)
 		w.PutUint(uint64(e.GetAwaitedHomes()))
 		w.PutBool(c.round != nil && c.round.claim.announcedAt != 0)
-		for node := range e.Topology.GetNodeCount() {
-			e.Send(message.Message{To: txn.NodeID(node + 1), Kind: message.HomeSurveyRequest, Public: w})
+		for _, node := range e.Topology.ListNodes() {
+			e.Send(message.Message{To: node, Kind: message.HomeSurveyRequest, Public: w})
 		}
 		e.recordContention(now)
 		if c.round == nil && now.HasElapsed(c.startedAt, startDelay) {
@@ -169,7 +169,7 @@ func (e *Endpoint) tryOpenCursors(now txn.Time, r *round) {
 	}
 	seals := selectSeals(r.homes, source, e.Topology.GetLocation(r.source[0]).Region)
 	for home := range r.homes.All() {
-		if seals[home].Less(own.homes[home].frontier) {
+		if seals[home].Less(own.homes[home].frontier) || !e.areOwnersKnown(r.source, seals[home].Era) {
 			return
 		}
 	}
@@ -180,6 +180,15 @@ func (e *Endpoint) tryOpenCursors(now txn.Time, r *round) {
 			r.cursors = append(r.cursors, &cursor{source: node, request: pageRequest{round: r.number, home: home, seal: seals[home]}})
 		}
 	}
+}
+
+// areOwnersKnown reports whether source has all rows of era, and every node that applies a later command will know the owners of that era
+// in both regions. Such a node knows the era of the command's batch.
+func (e *Endpoint) areOwnersKnown(source []txn.NodeID, era txn.Era) bool {
+	maps, ownEra := e.GetBucketMaps(), e.Shards.GetFrontier(e.region).Era
+	sourceOwners := maps.GetZoneMap(source[0], era)
+	return era <= e.Shards.Eras.GetNewestEra() && max(sourceOwners.FirstEra, maps.GetZoneMap(e.Self, era).FirstEra) <= ownEra &&
+		!slices.ContainsFunc(sourceOwners.Members, func(member txn.NodeID) bool { return !slices.Contains(source, member) })
 }
 
 func (e *Endpoint) requestPages(now txn.Time, r *round) {

@@ -16,7 +16,6 @@ package hometransfer
 import (
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -30,17 +29,16 @@ import (
 // awaitedLifetime is how long a survey shows that another region awaits this region's rows.
 const awaitedLifetime = 4 * surveyInterval
 
-// detachedSeal is above every frontier.
-var detachedSeal = txn.Seal{Era: math.MaxUint32}
-
 // Config is what an Endpoint needs from its executor.
 type Config struct {
 	Self     txn.NodeID
 	Topology *placement.Topology
 	Shards   *shard.Engine
-	Send     message.Sender
-	Random   *rand.Rand
-	Logger   *slog.Logger
+	// GetBucketMaps returns the maps of the newest era that Shards knows.
+	GetBucketMaps func() *placement.BucketMaps
+	Send          message.Sender
+	Random        *rand.Rand
+	Logger        *slog.Logger
 	// PageKeyCount bounds the keys of a page. 0 means defaultPageKeyCount.
 	PageKeyCount int
 }

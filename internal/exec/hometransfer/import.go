@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/log/batchlog"
 )
 
@@ -144,7 +145,7 @@ func (e *Endpoint) applyBegin(now txn.Time, round uint64, r *codec.Reader) error
 	e.detached = homes
 	e.Shards.PauseHomes(func() {
 		for home := range homes.All() {
-			e.Shards.SetReadableFrom(home, detachedSeal)
+			e.Shards.SetReadableFrom(home, shard.DetachedSeal)
 			e.Shards.DiscardTransactions(home, e.Shards.GetFrontier(home), e.noteDiscarded)
 		}
 	})
@@ -178,7 +179,8 @@ func (e *Endpoint) applyPage(now txn.Time, r *codec.Reader) error {
 	if !e.hasJoined {
 		return nil
 	}
-	isCovered := func(bucket txn.Bucket) bool { return e.Topology.GetBucketOwner(source, bucket) == source }
+	owners := e.GetBucketMaps().GetZoneMap(source, request.seal.Era)
+	isCovered := func(bucket txn.Bucket) bool { return owners.GetOwner(bucket) == source }
 	return e.Shards.ReplaceRows(txn.Span{Start: request.start, End: received.end}, isCovered, request.seal, received.rows)
 }
 
@@ -249,7 +251,7 @@ func (e *Endpoint) Restore(r *codec.Reader, stateVersion byte) {
 	e.durableRound = e.GetJoinedRound()
 	for home := range e.Topology.GetHomes().All() {
 		if e.Shards.SetReadableFrom(home, e.importedSeals[home]); e.IsDetached(home) {
-			e.Shards.SetReadableFrom(home, detachedSeal)
+			e.Shards.SetReadableFrom(home, shard.DetachedSeal)
 		}
 	}
 }

@@ -37,7 +37,7 @@ type plan struct {
 
 // mergeSurveys returns nil unless each of nodes has a recent survey.
 func (e *Endpoint) mergeSurveys(now txn.Time, nodes []txn.NodeID) *groupSurvey {
-	merged := &groupSurvey{lowestFrontiers: slices.Repeat([]txn.Seal{detachedSeal}, e.homeCount)}
+	merged := &groupSurvey{lowestFrontiers: slices.Repeat([]txn.Seal{shard.DetachedSeal}, e.homeCount)}
 	for range e.homeCount {
 		merged.homes = append(merged.homes, homeSurvey{links: newLinks(e.homeCount)})
 	}

@@ -140,16 +140,11 @@ type summary struct {
 func (s *summary) encode(w *codec.Writer) {
 	w.PutFixed64(s.digest)
 	s.links.encode(w)
-	codec.PutList(w, s.deletions, func(deletion shard.RelationDeletion, w *codec.Writer) {
-		w.PutUint(uint64(deletion.Relation))
-		deletion.Position.Encode(w)
-	})
+	codec.PutList(w, s.deletions, shard.RelationDeletion.Encode)
 }
 
 func decodeSummary(r *codec.Reader, homeCount int) summary {
-	return summary{digest: r.GetFixed64(), links: decodeLinks(r, homeCount), deletions: codec.GetList(r, func(r *codec.Reader) shard.RelationDeletion {
-		return shard.RelationDeletion{Relation: txn.RelationID(r.GetUint()), Position: txn.DecodePosition(r)}
-	})}
+	return summary{digest: r.GetFixed64(), links: decodeLinks(r, homeCount), deletions: codec.GetList(r, shard.DecodeRelationDeletion)}
 }
 
 // A HomePageReply is the request, one of these, and then a summary or a page.

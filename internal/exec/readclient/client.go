@@ -159,6 +159,9 @@ func (c *Client) Tick(now txn.Time) {
 	c.now = now
 	c.checkDeadlinesLocked(now)
 	c.tickProbesLocked(now)
+	if delegate := selectDelegate(c.topology, c.self); delegate != c.delegation.node {
+		c.delegation = delegation{node: delegate}
+	}
 	for i := range c.rounds {
 		c.tickIndexLocked(now, &c.rounds[i])
 	}

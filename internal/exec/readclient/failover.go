@@ -40,11 +40,12 @@ type replicaSet struct {
 	probedAt txn.Time
 }
 
-// newPeers returns the nodes of region by ID.
+// newPeers returns the nodes that region can ever have, by ID.
 func newPeers(topology *placement.Topology, region txn.Home) []*peer {
-	peers := make([]*peer, topology.GetNodeCount()+1)
-	for _, first := range topology.ListRegionNodes(region) {
-		if peers[first] != nil {
+	peers := make([]*peer, topology.GetMaxNodeID()+1)
+	for index := range topology.GetMaxNodeID() {
+		first := txn.NodeID(index + 1)
+		if peers[first] != nil || topology.GetLocation(first).Region != region {
 			continue
 		}
 		set := &replicaSet{}

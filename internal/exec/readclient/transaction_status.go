@@ -9,14 +9,14 @@ import (
 
 // RequestStatus asks the node that keeps the outcome of ticket in each zone of region, which
 // may be another than this node's. It passes each answer to receive, until the caller calls stop.
-func (c *Client) RequestStatus(ticket *txnstatus.Ticket, region txn.Home, receive func(txnstatus.Answer)) (stop func()) {
+func (c *Client) RequestStatus(ticket *txnstatus.Ticket, region txn.Home, maps *placement.BucketMaps, receive func(txnstatus.Answer)) (stop func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.lastStatusID++
 	id := c.lastStatusID
 	c.statusRequests[id] = receive
 	for zone := range placement.ZonesPerRegion {
-		owner := c.topology.GetBucketOwner(c.topology.ListZoneNodes(region, zone)[0], ticket.GetBucket())
+		owner := maps.GetZoneMap(c.topology.ListZoneNodes(region, zone)[0], maps.GetState(region).SwitchEra).GetOwner(ticket.GetBucket())
 		c.send(txnstatus.NewRequest(owner, id, ticket))
 	}
 	return func() {

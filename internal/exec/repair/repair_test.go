@@ -16,7 +16,6 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/repair"
 	"github.com/domicile-db/domicile/internal/log/batchlog"
-	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/log/feed"
 	"github.com/domicile-db/domicile/internal/log/sequencer"
 )
@@ -54,7 +53,7 @@ type loggedEntry struct{ index, written, result int64 }
 
 func sealPrograms(t *testing.T, evaluate globallog.Evaluator, budget time.Duration, programs ...string) (entries []loggedEntry) {
 	topology := placement.NewUniformTopology([]string{"eu"}, 1, 1)
-	history := globallog.NewHistory(commit.NewViews(topology))
+	history := globallog.NewHistory(topology)
 	pool := repair.NewPool(repair.Config{GetGlobalSnapshot: history.GetSnapshot, Evaluate: evaluate, EstimateStepCount: func([]byte) int { return 0 }}, budget)
 	go pool.Run(t.Context()) //nolint:errcheck // it returns only nil
 	const now = txn.Time(1_700_000_000_000_000)

@@ -41,12 +41,13 @@ const (
 // or parallel to batch.Entries. Run then executes what has become possible.
 func (e *Engine) Append(stream txn.Stream, batch *txn.Batch, sections [][]byte) error {
 	arrivals := arrivalBatch{floor: e.evidence.GetFrontier(stream.Home), records: make([]arrival, 0, len(batch.Entries))}
+	newestEra := e.Eras.GetNewestEra()
 	for i, entry := range batch.Entries {
 		next := arrival{position: txn.NewLocalPosition(batch.Seal, stream, entry.Index), encoded: entry.Record}
 		if sections != nil {
 			next.section = sections[i]
 		}
-		isForHome, err := e.routeRecord(stream.Home, &next)
+		isForHome, err := e.routeRecord(stream.Home, &next, newestEra)
 		if err != nil {
 			return fmt.Errorf("record %d of batch %d in stream %v: %w", entry.Index, batch.Sequence, stream, err)
 		}
@@ -65,7 +66,10 @@ func (e *Engine) Append(stream txn.Stream, batch *txn.Batch, sections [][]byte) 
 }
 
 // routeRecord completes next, which the log of home has accepted, and reports whether that home must be sent it now.
-func (e *Engine) routeRecord(home txn.Home, next *arrival) (isForHome bool, _ error) {
+func (e *Engine) routeRecord(home txn.Home, next *arrival, newestEra txn.Era) (isForHome bool, _ error) {
+	if next.position.Era > newestEra {
+		return false, e.deferArrival(home, next)
+	}
 	if e.tryStartDecoding(home, *next) {
 		return false, nil
 	}
@@ -79,7 +83,10 @@ func (e *Engine) routeRecord(home txn.Home, next *arrival) (isForHome bool, _ er
 	if decoded.record.IsCrossBorder() {
 		next.position = decoded.record.Position
 	}
-	decoded.position = next.position
+	if decoded.position = next.position; next.position.Era > newestEra {
+		e.reuse(decoded)
+		return false, e.deferArrival(home, next)
+	}
 	t, selected := e.transactions[next.position], routeNone
 	if t == nil && !e.isPassed(decoded.record.Homes, decoded.position) {
 		selected = e.planRoute(decoded)
@@ -109,13 +116,17 @@ func (e *Engine) isPassed(homes txn.HomeSet, position txn.Position) bool {
 	return false
 }
 
-// planRoute returns the route of t, whose record is decoded, and prepares t if it is distributed. A Job may call it.
+// planRoute returns the route of t, which has its record and position, and prepares t if it is distributed. A Job may call it.
 func (e *Engine) planRoute(t *transaction) route {
-	if t.record.IsResolved || len(e.peers) == 1 && !t.record.IsCrossBorder() {
+	members := e.getZoneMap(t.position.Era).Members
+	switch {
+	case len(members) == 1 && members[0] != e.Self:
+		return routeNone
+	case t.record.IsResolved || len(members) == 1 && !t.record.IsCrossBorder():
 		return routeHome
 	}
 	e.assignOwners(t)
-	if len(e.peers) > 1 {
+	if len(members) > 1 {
 		plan := e.planExchange(t)
 		switch {
 		case !slices.Contains(plan.readers, e.Self):
@@ -185,7 +196,7 @@ func (e *homeEngine) admit(next *arrival) (t *transaction, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("record at %v: %w", next.position, err)
 		}
-		if !e.planArrival(t) {
+		if t.position = next.position; !e.planArrival(t) {
 			e.reuse(t)
 			return nil, nil
 		}

@@ -101,6 +101,17 @@ func (e *Engine) captureState() *Snapshot {
 	return snapshot
 }
 
+// TakeEmptySnapshot returns the Snapshot of a node that has appended the same batches, and has never owned a bucket. Only
+// its Encode may be called.
+func (e *Engine) TakeEmptySnapshot() *Snapshot {
+	empty := NewEngine(Config{Self: e.Self, Topology: e.Topology})
+	empty.evidence = e.evidence
+	for _, home := range empty.homes {
+		home.setFrontier(e.GetFrontier(home.home))
+	}
+	return empty.TakeSnapshot()
+}
+
 // encodeJoinedList appends one list with the elements that encode appends and counts for each home.
 func (e *Engine) encodeJoinedList(w *codec.Writer, encode func(*homeEngine, *codec.Writer) (count int)) {
 	var elements codec.Writer
@@ -132,6 +143,9 @@ func (e *Engine) capturePending(snapshot *Snapshot) {
 			}
 		}
 		snapshot.addPending(pendingRecord{t.position, t.encoded, t.accepted, installed, t.verdicts}, t.section)
+	}
+	for _, record := range e.deferred.records {
+		snapshot.addPending(record.pendingRecord, record.section)
 	}
 	for _, d := range e.decodings {
 		snapshot.addArrival(d.home, &d.arrival)
@@ -323,7 +337,7 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 	if err != nil {
 		return fmt.Errorf("pending record at %v in shard checkpoint: %w", position, err)
 	}
-	if origin := int(t.record.ID.Origin); t.record.Homes&^e.Topology.GetHomes() != 0 || origin < 1 || origin > e.Topology.GetNodeCount() {
+	if t.record.Homes&^e.Topology.GetHomes() != 0 || !e.Topology.HasNode(t.record.ID.Origin) {
 		return fmt.Errorf("pending record at %v in shard checkpoint names an unknown home or node: %w", position, codec.ErrCorrupt)
 	}
 	next := arrival{position: position, encoded: t.encoded, section: private.GetBytes()}
@@ -334,6 +348,9 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 	}
 	if t.position = position; e.Defect != ForgetVerdicts {
 		t.verdicts = verdicts
+	}
+	if position.Era > e.Eras.GetNewestEra() {
+		return e.deferRecord(pendingRecord{position: position, encoded: t.encoded, accepted: accepted, verdicts: t.verdicts}, next.section)
 	}
 	selected := e.planRoute(t)
 	if selected == routeDistributed {

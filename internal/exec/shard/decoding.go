@@ -56,10 +56,12 @@ func (e *Engine) decodeAndPlan(d *decoding) (distributed, local *transaction, _ 
 	if err := local.decoder.Decode(d.encoded, &local.record); err != nil {
 		return nil, nil, fmt.Errorf("record at %v: %w", d.position, err)
 	}
+	local.position = d.position
 	selected := e.planRoute(local)
 	if selected == routeDistributed {
 		distributed, local = local, &transaction{}
 		local.shareRecord(distributed)
+		local.position = d.position
 	}
 	if selected == routeNone || !e.homes[d.home].planArrival(local) {
 		return nil, nil, nil
@@ -71,7 +73,7 @@ func (e *Engine) sendDecoded(d *decoding, distributed, local *transaction) {
 	d.planned = local
 	e.links[d.home].turnKeyCount += len(local.keys)
 	if distributed != nil {
-		distributed.position, distributed.encoded = d.position, d.encoded
+		distributed.encoded = d.encoded
 		e.trackDistributed(distributed)
 		distributed.addPart(d.home, &d.arrival)
 	}

@@ -75,6 +75,7 @@ func (e *Engine) ScanDeletions() {
 // scanRun examines at most about twice as many keys as run has deleted.
 func (e *Engine) scanRun(run deletionRun) {
 	request := ReadRequest{Span: txn.Span{Start: run.first, End: run.last.GetSuccessor()}, Mode: ReadGuessing, Limit: minRunKeyCount}
+	request.Position.Era = e.GetFrontier(run.first.GetHome()).Era
 	for keyCount := 0; keyCount < 2*run.keyCount && request.Span.Start != nil; keyCount += request.Limit {
 		page, _ := e.TryRead(&request)
 		request.Span.Start = page.Resume

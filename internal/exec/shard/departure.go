@@ -10,7 +10,7 @@ import (
 // AvoidPeer subscribes to the inputs of the replicas of node, if that is another node of this zone. It also
 // asks them for the inputs that are missing now.
 func (e *exchanger) AvoidPeer(node txn.NodeID) {
-	if node == e.Self || !slices.Contains(e.peers, node) {
+	if node == e.Self || e.findLocalReplica(node) != node {
 		return
 	}
 	peer := e.getPeer(node)

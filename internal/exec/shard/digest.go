@@ -71,7 +71,10 @@ func HashWrite(position txn.Position, key txn.Key, value row.Row, deltas []row.D
 }
 
 func (d *digestHistory) addWrite(position txn.Position, key txn.Key, value row.Row, deltas []row.Delta) {
-	start := getWindowStart(position.GetSeal())
+	d.openWindow(getWindowStart(position.GetSeal())).Sum += HashWrite(position, key, value, deltas)
+}
+
+func (d *digestHistory) openWindow(start txn.Seal) *DigestWindow {
 	index := len(d.Windows) - 1
 	if index < 0 || d.Windows[index].Start != start {
 		var exists bool
@@ -82,7 +85,7 @@ func (d *digestHistory) addWrite(position txn.Position, key txn.Key, value row.R
 			d.Windows = slices.Insert(d.Windows, index, DigestWindow{Start: start})
 		}
 	}
-	d.Windows[index].Sum += HashWrite(position, key, value, deltas)
+	return &d.Windows[index]
 }
 
 // CollectDigests returns the digest of each home. It does not wait for one that is in a turn, but returns an earlier
@@ -117,6 +120,9 @@ func (e *homeEngine) collectDigest() Digest {
 	}
 	digest := &e.digest
 	digest.FinalBelow = getWindowStart(e.findLowestInstalled().GetSeal())
+	if e.handoff.era != 0 {
+		digest.FinalBelow = txn.MinSeal(digest.FinalBelow, txn.Seal{Era: e.handoff.era})
+	}
 	for len(digest.Windows) > maxFinalWindowCount && digest.Windows[maxFinalWindowCount].Start.Less(digest.FinalBelow) {
 		digest.Base = DigestWindow{Start: digest.Windows[1].Start, Sum: digest.Base.Sum + digest.Windows[0].Sum}
 		digest.Windows = digest.Windows[1:]

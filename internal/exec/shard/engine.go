@@ -86,11 +86,9 @@ type Driver struct {
 // nodeState is what the Engine and its homes share. Each field is immutable or goroutine-safe, unless noted.
 type nodeState struct {
 	Config
-	region txn.Home
-	peers  []txn.NodeID // the nodes of this zone
-	homes  []*homeEngine
-	// servedOrigins is the gateways to which this node may report outcomes.
-	servedOrigins map[txn.NodeID]bool
+	region    txn.Home
+	homes     []*homeEngine
+	ownership atomic.Pointer[ownership]
 
 	// barrier is held for reading during each turn of a home, and for writing by PauseHomes.
 	barrier sync.RWMutex
@@ -114,6 +112,9 @@ type Engine struct {
 	links     []homeLink
 	evidence  *commit.Evidence
 	decodings []*decoding
+	deferred  deferredRecords
+	// purgeLimit is the argument of SetPurgeLimit.
+	purgeLimit *txn.Seal
 	exchanger
 	memoryState
 	surveyState
@@ -131,7 +132,8 @@ type Engine struct {
 func NewEngine(config Config) *Engine {
 	config.Limits, config.WorkLimits = config.Limits.applyDefaults(), config.WorkLimits.applyDefaults()
 	location, homes := config.Topology.GetLocation(config.Self), config.Topology.GetHomes()
-	node := &nodeState{Config: config, region: location.Region, peers: config.Topology.ListZoneNodes(location.Region, location.Zone)}
+	node := &nodeState{Config: config, region: location.Region}
+	node.storeOwnership(placement.NewBucketMaps(config.Topology))
 	node.slots.homes = make([]homeSlots, homes.Count())
 	e := &Engine{evidence: commit.NewEvidence(config.Topology, location.Region)}
 	e.scheduler = scheduler{nodeState: node, owner: e, localHomes: homes, statistics: Statistics{Counters: config.InitialCounters}}
@@ -140,7 +142,6 @@ func NewEngine(config Config) *Engine {
 		node.homes = append(node.homes, newHomeEngine(node, home))
 		e.links = append(e.links, homeLink{seals: make([]txn.Seal, config.Topology.GetPartitionCount(home))})
 	}
-	node.servedOrigins = e.listServedOrigins()
 	e.minHorizons, e.cacheCapacityBytes = make([]txn.Time, len(e.homes)), config.CacheBytes
 	return e
 }

@@ -121,18 +121,38 @@ type exchanger struct {
 }
 
 func newExchanger(distributed *scheduler, isPassed func(txn.HomeSet, txn.Position) bool) exchanger {
-	topology, self := distributed.Topology, distributed.Self
+	topology := distributed.Topology
 	x := exchanger{
 		scheduler: distributed, transactions: map[txn.Position]*transaction{}, isPassed: isPassed, Dependencies: newDependencyTracker(topology.ListStreams()),
 		earlyInputs: map[txn.Position][]sharedInputs{}, outboxState: outboxState{outboxValues: map[txn.Position]personal.Values{}},
 	}
-	for _, replica := range append(topology.ListBucketReplicas(self), self) {
-		location := topology.GetLocation(replica)
-		for _, node := range topology.ListZoneNodes(location.Region, location.Zone) {
-			x.peerStates[location.Zone] = append(x.peerStates[location.Zone], peerState{node: node, replicas: topology.ListBucketReplicas(node)})
+	for zone := range x.peerStates {
+		if x.sharesDivision(placement.Location{Region: x.region, Zone: zone}) {
+			// The capacity keeps the results of getPeer valid when the zone grows.
+			x.peerStates[zone] = make([]peerState, 0, topology.GetMaxZoneSize(x.region))
 		}
 	}
+	x.addPeers(x.getZoneSize())
 	return x
+}
+
+func (e *nodeState) getZoneSize() int {
+	return len(e.Topology.ListZoneNodes(e.region, e.Topology.GetLocation(e.Self).Zone))
+}
+
+// addPeers extends peerStates to setCount replica sets.
+func (e *exchanger) addPeers(setCount int) {
+	for zone, peers := range e.peerStates {
+		for index := len(peers); peers != nil && index < setCount; index++ {
+			node := e.Topology.GetNode(placement.Location{Region: e.region, Zone: zone, Index: index})
+			e.peerStates[zone] = append(e.peerStates[zone], peerState{node: node, replicas: e.Topology.ListBucketReplicas(node)})
+		}
+	}
+}
+
+// isDropped reports whether the replica set of peer has been drained and stopped.
+func (e *exchanger) isDropped(peer *peerState) bool {
+	return !e.Topology.IsActive(peer.node) && !slices.Contains(e.ownership.Load().newest.Members, e.findLocalReplica(peer.node))
 }
 
 func (e *exchanger) iteratePeers(yield func(*peerState) bool) {
@@ -148,6 +168,9 @@ func (e *exchanger) iteratePeers(yield func(*peerState) bool) {
 // getPeer returns the state of node, for which findLocalReplica is not 0.
 func (e *exchanger) getPeer(node txn.NodeID) *peerState {
 	location := e.Topology.GetLocation(node)
+	if location.Index >= len(e.peerStates[location.Zone]) {
+		e.addPeers(location.Index + 1)
+	}
 	return &e.peerStates[location.Zone][location.Index]
 }
 
@@ -158,7 +181,8 @@ func (e *exchanger) findLocalReplica(node txn.NodeID) txn.NodeID {
 	if location.Region != e.region || e.peerStates[location.Zone] == nil {
 		return 0
 	}
-	return e.peers[location.Index]
+	location.Zone = e.Topology.GetLocation(e.Self).Zone
+	return e.Topology.GetNode(location)
 }
 
 // planExchange assigns the roles of t. Every node of the zone computes the same ones.
@@ -180,7 +204,7 @@ func (e *exchanger) planExchange(t *transaction) *exchange {
 		assign(t.keys[i].owner, access.Mode)
 	}
 	for _, access := range t.record.Footprint.Spans {
-		for _, owner := range e.Topology.ListSpanOwners(e.Self, access.Span) {
+		for _, owner := range e.getZoneMap(t.position.Era).ListSpanOwners(access.Span) {
 			assign(owner, access.Mode)
 		}
 	}

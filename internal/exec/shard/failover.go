@@ -26,19 +26,21 @@ const (
 // replicas of the readers that are bypassed, so that later transactions need no request. It also repeats
 // the outcomes that are unacknowledged.
 func (e *exchanger) requestMissingInputs(now txn.Time) {
-	if !now.HasElapsed(e.requestedAt, inputsRequestInterval) || len(e.peers) == 1 {
+	if !now.HasElapsed(e.requestedAt, inputsRequestInterval) {
 		return
 	}
 	e.requestedAt = now
 	for peer := range e.iteratePeers {
 		e.retryOutcomes(peer)
-		if peer.subscribedRoundCount = max(peer.subscribedRoundCount-1, 0); peer.isBypassed {
+		if peer.subscribedRoundCount = max(peer.subscribedRoundCount-1, 0); peer.isBypassed && !e.isDropped(peer) {
 			for _, replica := range peer.replicas {
 				e.Send(message.Message{To: replica, Kind: message.InputsSubscription})
 			}
 		}
 	}
-	e.visitAwaiting()
+	if e.getZoneSize() > 1 {
+		e.visitAwaiting()
+	}
 }
 
 // requestOverdueInputs is the part of a request round for t.
@@ -73,7 +75,7 @@ func (e *exchanger) isOverdue(t *transaction) bool {
 
 // ListAwaitedReaders returns the nodes whose inputs are overdue.
 func (e *exchanger) ListAwaitedReaders() (readers []txn.NodeID) {
-	if len(e.peers) == 1 {
+	if e.getZoneSize() == 1 {
 		return nil
 	}
 	for t := range e.sampleAwaiting() {

@@ -102,7 +102,7 @@ func (e *homeEngine) iterateUnreadSpans(t *transaction) iter.Seq[txn.Span] {
 	return func(yield func(txn.Span) bool) {
 		for spans := t.record.Footprint.Spans; t.nextSpan < len(spans); t.nextSpan, t.spanCursor = t.nextSpan+1, nil {
 			span := spans[t.nextSpan].Span
-			if !e.ownsPartOf(span) {
+			if !e.ownsPartOf(t, span) {
 				continue
 			}
 			if t.spanCursor != nil && !t.isGatheringTail() {
@@ -127,7 +127,7 @@ func (e *homeEngine) needsValues(t *transaction, span txn.Span) bool {
 func (e *homeEngine) gatherSpans(t *transaction) (blocker *transaction, err error) {
 	position := t.position.GetPredecessor()
 	for spans := t.record.Footprint.Spans; t.checkedSpanCount < len(spans); t.checkedSpanCount++ {
-		if span := spans[t.checkedSpanCount].Span; e.ownsPartOf(span) {
+		if span := spans[t.checkedSpanCount].Span; e.ownsPartOf(t, span) {
 			if writer := e.findSpanWriter(span, position); writer != nil {
 				return writer, nil
 			}
@@ -138,12 +138,15 @@ func (e *homeEngine) gatherSpans(t *transaction) (blocker *transaction, err erro
 			return writer, nil
 		}
 	}
-	keyCount := 0
+	keyCount, filter := 0, e.buildRowFilter(position.Era)
 	for span := range e.iterateUnreadSpans(t) {
 		isLong := e.isStorageSlow.Load() || keyCount >= e.InlineScanKeyCount
 		if !isLong {
 			span, _ = e.rows.deleted.trimSpan(span, t.isGatheringTail(), position)
 			err = e.rows.scan(span, t.isGatheringTail(), e.needsValues(t, span), func(newest *versionlog.Entry, input storage.KeyVersion) bool {
+				if filter.isForeign(input.Key) {
+					newest, input.Row = nil, nil
+				}
 				if newest != nil {
 					blocker = e.rows.findChain(newest).findBlocker(position)
 				}

@@ -15,6 +15,8 @@ type homeEngine struct {
 	mailbox mailbox
 	// publishedFrontier is a copy of frontier for goroutines that hold neither mutex nor the latch.
 	publishedFrontier atomic.Pointer[txn.Seal]
+	// hasForeignRows is the argument of Engine.SetHasForeignRows.
+	hasForeignRows atomic.Bool
 	// parkedMutex guards newlyParkedReads, which are those since the last turn.
 	parkedMutex      sync.Mutex
 	newlyParkedReads []parkedRead
@@ -54,6 +56,7 @@ type homeEngine struct {
 	// cleanedBytes is the memory that has left the version log.
 	cleanedBytes int
 	transfer     transferState
+	handoff      handoffState
 	fetcher
 	prefetchBuffers
 	valueBuffer   personal.Values

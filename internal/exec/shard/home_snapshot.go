@@ -22,6 +22,7 @@ type HomeSnapshot struct {
 	node     *Engine
 	engine   *homeEngine
 	position txn.Position
+	filter   rowFilter
 	// epoch is the first checkpoint that has every write at or below position.
 	epoch uint64
 	// stored is nil until that checkpoint is durable.
@@ -35,7 +36,8 @@ type HomeSnapshot struct {
 // StartHomeSnapshot returns an incomplete snapshot at a seal for which HasFinishedThrough holds. The caller
 // keeps the versions at seal pinned until it is complete, and closes it.
 func (e *Engine) StartHomeSnapshot(home txn.Home, seal txn.Seal) *HomeSnapshot {
-	return &HomeSnapshot{node: e, engine: e.homes[home], position: seal.GetLastPosition(), epoch: e.snapshotCount + 1}
+	filter := rowFilter{owners: e.getZoneMap(seal.Era), self: e.Self}
+	return &HomeSnapshot{node: e, filter: filter, engine: e.homes[home], position: seal.GetLastPosition(), epoch: e.snapshotCount + 1}
 }
 
 // IsCheckpointAwaited reports whether s needs a checkpoint that has not started yet.
@@ -50,6 +52,9 @@ func (s *HomeSnapshot) Advance() (err error) {
 	defer s.engine.mutex.Unlock()
 	rows := s.engine.rows
 	if s.stored == nil && rows.durableEpoch >= s.epoch {
+		if o := s.node.ownership.Load(); s.filter.owners != o.newest && s.filter.owners != o.retained {
+			return errVersionsCollected
+		}
 		s.stored, err = rows.storage.OpenSnapshot()
 		if err != nil {
 			return err
@@ -90,7 +95,7 @@ func (s *HomeSnapshot) ReadPage(span txn.Span, maxRowCount int) (rows []storage.
 	byteCount := 0
 	addRow := func(next storage.KeyVersion) {
 		switch {
-		case end != nil || next.Row == nil:
+		case end != nil || next.Row == nil || s.filter.isForeign(next.Key):
 		case len(rows) == maxRowCount || byteCount >= maxPageBytes:
 			end = next.Key
 		default:

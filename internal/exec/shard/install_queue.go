@@ -96,7 +96,7 @@ func (e *homeEngine) tryEnqueue(next *arrival) (bool, error) {
 	if len(record.Footprint.Keys) > min(e.InlineKeyCount, e.SliceKeyCount) {
 		return false, nil
 	}
-	if !e.ownsAnyBucket(record.Buckets) {
+	if !e.ownsAnyBucket(next.position.Era, record.Buckets) {
 		return true, nil
 	}
 	firstWriteIndex, assignments := len(q.writes), codec.NewReader(record.Program)
@@ -107,7 +107,7 @@ func (e *homeEngine) tryEnqueue(next *arrival) (bool, error) {
 			write.assignment = txn.DecodeAssignment(&assignments)
 		}
 		// No gateway offers a key of another home. A transaction would skip it, and all replicas must agree.
-		isLocal := access.Key.GetHome() == e.home && (len(record.Buckets) == 1 || e.getOwner(access.Key) == e.Self)
+		isLocal := access.Key.GetHome() == e.home && (len(record.Buckets) == 1 || e.ownsKey(next.position.Era, access.Key))
 		if isLocal && (access.Mode == txn.Write || access.Bounds != nil) {
 			e.enqueueWrite(&write, access.Bounds, next.position)
 		}

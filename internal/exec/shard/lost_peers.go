@@ -14,6 +14,12 @@ func (e *Engine) ListPendingHeaders() (headers []txn.Header) {
 			headers = append(headers, header)
 		}
 	}
+	for _, record := range e.deferred.records {
+		if header := record.header; header.IsCrossBorder() {
+			header.Buckets = nil
+			headers = append(headers, header)
+		}
+	}
 	return headers
 }
 

@@ -76,6 +76,9 @@ func (e *exchanger) IsOutboxFull() bool {
 // buildNotice describes a checkpoint of the current state. The homes are paused.
 func (e *Engine) buildNotice() checkpointNotice {
 	notice := checkpointNotice{purgePoint: e.homes[e.region].buildPurgePoint()}
+	if e.purgeLimit != nil {
+		notice.purgePoint.Through = txn.MinSeal(notice.purgePoint.Through, *e.purgeLimit)
+	}
 	for home := range e.homes {
 		notice.frontiers = append(notice.frontiers, e.homes[home].frontier)
 	}
@@ -112,16 +115,17 @@ func (e *exchanger) receiveNotice(m message.Message) error {
 
 // maintainOutbox repeats this node's notice, and drops the entries that need not be retained.
 func (e *exchanger) maintainOutbox(now txn.Time) {
-	if !now.HasElapsed(e.sweptAt, noticeInterval) || len(e.peers) == 1 {
+	if !now.HasElapsed(e.sweptAt, noticeInterval) || e.getZoneSize() == 1 && e.outbox.entryCount == 0 {
 		return
 	}
 	e.sweptAt = now
+	e.addPeers(e.getZoneSize())
 	var w codec.Writer
 	own := &e.getPeer(e.Self).notice
 	codec.PutList(&w, own.frontiers, txn.Seal.Encode)
 	codec.PutList(&w, own.pending, txn.Position.Encode)
 	for peer := range e.iteratePeers {
-		if e.findLocalReplica(peer.node) != e.Self {
+		if e.findLocalReplica(peer.node) != e.Self && !e.isDropped(peer) {
 			peer.silentSweepCount++
 			e.Send(message.Message{To: peer.node, Kind: message.CheckpointNotice, Public: w})
 		}
@@ -150,10 +154,11 @@ func (e *exchanger) isRecoverable(entry *outboxEntry) bool {
 // findUnfinishedWriter returns a node at index in its zone that has not checkpointed the result of inputs, or nil, and
 // the number of those that have.
 func (e *exchanger) findUnfinishedWriter(index int, inputs *sharedInputs) (unfinished *peerState, finishedCount int) {
+	e.addPeers(index + 1)
 	for _, zone := range e.peerStates {
 		switch {
 		case zone == nil:
-		case zone[index].notice.hasFinished(inputs):
+		case zone[index].notice.hasFinished(inputs) || e.isDropped(&zone[index]):
 			finishedCount++
 		default:
 			unfinished = &zone[index]

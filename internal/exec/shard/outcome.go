@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
@@ -45,16 +46,18 @@ type Outcome struct {
 // does. Unless that is the gateway's own node, so do its replicas in the other zones: only a responder
 // encodes results, so they could not be requested once that writer has turned out to be down.
 func (e *nodeState) isResponder(t *transaction) bool {
-	return !t.record.IsResolved && (t.exchange == nil || t.exchange.responder == e.Self) && e.servedOrigins[t.record.ID.Origin]
+	return !t.record.IsResolved && (t.exchange == nil || t.exchange.responder == e.Self) && e.servesOrigin(t.record.ID.Origin)
 }
 
-func (e *exchanger) listServedOrigins() map[txn.NodeID]bool {
-	origins := map[txn.NodeID]bool{}
-	for origin := range e.iteratePeers {
-		localOrigin := e.findLocalReplica(origin.node)
-		origins[origin.node] = localOrigin == origin.node || localOrigin != e.Self
-	}
-	return origins
+func (e *nodeState) servesOrigin(origin txn.NodeID) bool {
+	location, own := e.Topology.GetLocation(origin), e.Topology.GetLocation(e.Self)
+	return origin == e.Self || e.sharesDivision(location) && location.Index != own.Index
+}
+
+// sharesDivision reports whether the zone of location divides the buckets as this node's does.
+func (e *nodeState) sharesDivision(location placement.Location) bool {
+	own := e.Topology.GetLocation(e.Self)
+	return location.Region == own.Region && len(e.Topology.ListInitialZoneNodes(own.Region, location.Zone)) == len(e.Topology.ListInitialZoneNodes(own.Region, own.Zone))
 }
 
 // execution is what remains of a transaction that this node has executed.

@@ -36,7 +36,7 @@ func SelectExecutingBucket(footprint *txn.Footprint) txn.Bucket {
 // IsPending reports whether the record with header has been appended and is unfinished on this node.
 func (e *Engine) IsPending(header *txn.Header) bool {
 	if header.IsCrossBorder() {
-		return e.transactions[header.Position] != nil
+		return e.transactions[header.Position] != nil || e.deferred.byPosition[header.Position] != nil
 	}
 	for home := range e.iterateLockedHomes(header.Homes) {
 		if home.hasRecord(header.ID) {
@@ -44,6 +44,7 @@ func (e *Engine) IsPending(header *txn.Header) bool {
 		}
 	}
 	return e.hasPending(func(t *transaction) bool { return t.record.ID == header.ID }) ||
+		slices.ContainsFunc(e.deferred.records, func(record *deferredRecord) bool { return record.header.ID == header.ID }) ||
 		slices.ContainsFunc(e.decodings, func(d *decoding) bool { return d.header.ID == header.ID })
 }
 

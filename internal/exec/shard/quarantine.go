@@ -126,7 +126,7 @@ func (e *homeEngine) appendPendingWrites(q *Quarantine, t *transaction) {
 	}
 	q.BulkWrites.Spans = append(append(q.BulkWrites.Spans, spans...), t.coveringSpans...)
 	for _, access := range t.record.Footprint.Spans {
-		if access.Mode == txn.Write && e.ownsPartOf(access.Span) {
+		if access.Mode == txn.Write && e.ownsPartOf(t, access.Span) {
 			q.Writes.Spans = append(q.Writes.Spans, access)
 		}
 	}

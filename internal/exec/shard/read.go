@@ -64,7 +64,7 @@ const (
 	ReadBehind
 	// ReadBlocked means that the transaction at ReadResult.Position is pending on the next row.
 	ReadBlocked
-	// ReadTooOld means that a version that the position needs has been collected.
+	// ReadTooOld means that a version that the position needs has been collected, or that its bucket has moved.
 	// ReadResult.Position is then the home's frontier on this node.
 	ReadTooOld
 	// ReadFailed means that this node could not read its storage, or has not caught up.
@@ -185,7 +185,7 @@ func (e *homeEngine) setReadable(isReadable bool) {
 }
 
 func (e *homeEngine) isBehind(request *ReadRequest) bool {
-	return request.IsAhead(e.frontier)
+	return request.IsAhead(e.frontier) || e.handoff.isAwaited(request.Span, max(request.Position.Era, request.Barrier.Era))
 }
 
 // IsAhead reports whether a node whose log has reached frontier answers r with ReadBehind.
@@ -201,9 +201,13 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 	if result, isAnswered := e.checkImportedRead(request); isAnswered {
 		return result, result.Status == ReadTooOld, true
 	}
-	page := pageBuilder{request: *request, rows: e.rows}
+	page := pageBuilder{request: *request, rows: e.rows, filter: e.buildRowFilter(request.Position.Era)}
 	if e.isBehind(request) {
 		return ReadResult{Status: ReadBehind}, false, true
+	}
+	currency := e.classifyRows(request)
+	if currency == rowsGone {
+		return ReadResult{Status: ReadTooOld, Position: e.frontier.GetLastPosition()}, true, true
 	}
 	if request.Mode == ReadGuessing {
 		writer := e.findPartlyInstalledWriter(request)
@@ -214,7 +218,9 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 			page.markBlocked(writer)
 			return page.result, false, true
 		}
-		page.result.Provenance = e.startProvenance(request.Span)
+		if page.result.Provenance = e.startProvenance(request.Span); currency == rowsFrozen {
+			page.result.Provenance = workspace.Provenance{HasPendingWrite: true}
+		}
 	} else {
 		if request.Mode == ReadChecksum && !e.startChecksum(&page) {
 			return ReadResult{Status: ReadTooOld, Position: e.frontier.GetLastPosition()}, true, true
@@ -230,8 +236,10 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 	}
 	if page.result.Status == ReadTooOld {
 		page.result.Position = e.frontier.GetLastPosition()
-	} else if page.result.Status == ReadServed && request.Mode == ReadGuessing {
-		page.finishChecksum()
+	} else if page.result.Status == ReadServed {
+		if e.handoff.examineInheritedDeletion(request, &page.result); request.Mode == ReadGuessing {
+			page.finishChecksum()
+		}
 	}
 	return page.result, page.result.blocker == nil || request.Mode == ReadWithoutWaiting, true
 }
@@ -240,6 +248,7 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 type pageBuilder struct {
 	request             ReadRequest
 	rows                *versionStore
+	filter              rowFilter
 	result              ReadResult
 	keyCount, byteCount int
 	// storedResume is storedPage.resume.
@@ -316,6 +325,9 @@ func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bo
 	}
 	var ignored *chain
 	switch {
+	case p.filter.isForeign(found.Key):
+		p.keyCount++
+		return true
 	case newest == nil:
 	case p.isPinned:
 		if p.rows.findChain(newest).isPendingAt(p.request.Position) {

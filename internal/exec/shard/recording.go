@@ -43,13 +43,8 @@ func (e *homeEngine) updateRecording() {
 }
 
 // listRecordedBuckets returns the buckets whose writes this node executes in era.
-func (e *homeEngine) listRecordedBuckets(txn.Era) (buckets placement.BucketSet) {
-	for bucket := range txn.Bucket(txn.BucketCount) {
-		if e.Topology.GetBucketOwner(e.Self, bucket) == e.Self {
-			buckets.Add(bucket)
-		}
-	}
-	return buckets
+func (e *homeEngine) listRecordedBuckets(era txn.Era) placement.BucketSet {
+	return e.getZoneMap(era).CollectBuckets(e.Self)
 }
 
 // flushChanges ends a turn, which is when every unfinished transaction below the frontier is installed.

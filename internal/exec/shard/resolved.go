@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -28,11 +27,7 @@ func (e *homeEngine) planResolved(t *transaction) bool {
 		assignment := txn.DecodeAssignment(&assignments)
 		t.keys[i].hasLoggedInput = e.describesSuperseded(&assignment)
 	}
-	return e.ownsAnyBucket(t.record.Buckets)
-}
-
-func (e *nodeState) ownsAnyBucket(buckets []txn.Bucket) bool {
-	return slices.ContainsFunc(buckets, func(bucket txn.Bucket) bool { return e.Topology.GetBucketOwner(e.Self, bucket) == e.Self })
+	return e.ownsAnyBucket(t.position.Era, t.record.Buckets)
 }
 
 // describesSuperseded reports whether assignment gives the whole version that it supersedes. At home, only storage has the

@@ -131,7 +131,7 @@ func (e *homeEngine) visitSpanWriters(t *transaction, visit func(spanWriters, sp
 	for listIndex, spans := range [...][]txn.SpanAccess{t.record.Footprint.Spans, t.coveringSpans} {
 		for length := 0; len(spans) > 0; spans = spans[length:] {
 			first := &spans[0]
-			if length = 1; first.Mode != txn.Write || !e.ownsPartOf(first.Span) {
+			if length = 1; first.Mode != txn.Write || !e.ownsPartOf(t, first.Span) {
 				continue
 			}
 			for length < len(spans) && spans[length].Mode == txn.Write && getRelationKey(spans[length].Start) == getRelationKey(first.Start) &&
@@ -158,8 +158,11 @@ func (e *homeEngine) removeSpanWriter(t *transaction) {
 
 // findSpanWriter returns the newest pending transaction at or below position that may write
 // anywhere in a span that overlaps span. If span.End is nil, span is the single key span.Start.
-// It ignores the transactions at skipped.
+// It ignores the transactions at skipped. For awaited rows it returns handoffState.blocker.
 func (e *homeEngine) findSpanWriter(span txn.Span, position txn.Position, skipped ...txn.Position) (newest *transaction) {
+	if e.handoff.isAwaited(span, position.Era) {
+		return &e.handoff.blocker
+	}
 	if len(e.spanWriters) == 0 {
 		return nil
 	}

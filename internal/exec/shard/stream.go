@@ -38,9 +38,9 @@ var errPendingInput = errors.New("a row that was gathered has become pending")
 // readPage is Engine.TryRead for versions that are pinned. The page ends before a pending key, with ReadBlocked.
 func (s streamedRows) readPage(request ReadRequest) (result ReadResult, err error) {
 	request.Position = s.position
-	rows := s.homes[request.Span.Start.GetHome()].rows
-	err = rows.readLatched(&request, func(stored *storedPage) bool {
-		page := pageBuilder{request: request, rows: rows, isPinned: true}
+	home := s.homes[request.Span.Start.GetHome()]
+	err = home.rows.readLatched(&request, func(stored *storedPage) bool {
+		page := pageBuilder{request: request, rows: home.rows, filter: home.buildRowFilter(s.position.Era), isPinned: true}
 		isDone := page.addRows(stored)
 		result = page.result
 		return isDone
@@ -118,7 +118,7 @@ func (e *scheduler) countSpanRows(t *transaction) (int, error) {
 // visitSpanRows reads the local rows of some spans of t again, after gatherSpans has finished.
 func (e *scheduler) visitSpanRows(t *transaction, spans []txn.SpanAccess, withPersonal bool, visit func(storage.KeyVersion)) error {
 	for _, access := range spans {
-		if access.IsBlind || !e.ownsPartOf(access.Span) {
+		if access.IsBlind || !e.ownsPartOf(t, access.Span) {
 			continue
 		}
 		err := e.openStream(t).scanVersions(access.Span, access.IsTail, withPersonal, func(found storage.KeyVersion) bool {

@@ -66,7 +66,7 @@ func (l *homeLink) countAboveFrontier() int { return l.countUndecoded() + l.summ
 func (e *Engine) GetStatistics() Statistics {
 	total := e.statistics
 	total.ScannedCount += e.scannedCount.Load()
-	total.PendingCount, total.OutboxCount = total.PendingCount+len(e.decodings), e.outbox.entryCount
+	total.PendingCount, total.OutboxCount = total.PendingCount+len(e.decodings)+len(e.deferred.records), e.outbox.entryCount
 	for i := range e.links {
 		home := &e.links[i].summary.statistics
 		total.AmbiguousAddCount += home.AmbiguousAddCount

@@ -23,7 +23,7 @@ func (t *transaction) isSweep() bool {
 func (e *homeEngine) startSweep(committed *transaction, spanIndexes []int) {
 	var footprint txn.Footprint
 	for _, index := range slices.Compact(slices.Sorted(slices.Values(spanIndexes))) {
-		if access := committed.record.Footprint.Spans[index]; e.ownsPartOf(access.Span) {
+		if access := committed.record.Footprint.Spans[index]; e.ownsPartOf(committed, access.Span) {
 			footprint.Spans = append(footprint.Spans, access)
 		}
 	}

@@ -103,14 +103,14 @@ type keyState struct {
 	assignmentOffset uint32
 }
 
-// assignOwners resets t.keys to the owners of the declared keys. A Job may call it.
+// assignOwners resets t.keys to the owners of the declared keys at t.position. A Job may call it.
 func (e *scheduler) assignOwners(t *transaction) {
-	declared := t.record.Footprint.Keys
+	declared, owners := t.record.Footprint.Keys, e.getZoneMap(t.position.Era)
 	t.keys = slices.Grow(t.keys[:0], len(declared))[:len(declared)]
 	clear(t.keys)
 	for i := range declared {
 		if e.localHomes.Contains(declared[i].Key.GetHome()) {
-			t.keys[i].owner = e.getOwner(declared[i].Key)
+			t.keys[i].owner = owners.GetKeyOwner(declared[i].Key)
 		}
 	}
 }
@@ -118,18 +118,6 @@ func (e *scheduler) assignOwners(t *transaction) {
 func (t *transaction) allocateInputs() {
 	t.keyInputs = slices.Grow(t.keyInputs[:0], len(t.keys))[:len(t.keys)]
 	t.inputs.Keys = t.keyInputs
-}
-
-func (e *nodeState) getOwner(key txn.Key) txn.NodeID {
-	if len(e.peers) == 1 {
-		return e.Self
-	}
-	return e.Topology.GetBucketOwner(e.Self, key.GetBucket())
-}
-
-// ownsPartOf reports whether any key of span belongs to this node and to localHomes.
-func (e *scheduler) ownsPartOf(span txn.Span) bool {
-	return e.localHomes.Contains(span.Start.GetHome()) && slices.Contains(e.Topology.ListSpanOwners(e.Self, span), e.Self)
 }
 
 // install adds t's placeholders. Later readers of those keys and spans wait for t.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/storage"
@@ -28,6 +29,30 @@ type transferState struct {
 type RelationDeletion struct {
 	Relation txn.RelationID
 	Position txn.Position
+}
+
+// Encode appends d.
+func (d RelationDeletion) Encode(w *codec.Writer) {
+	w.PutUint(uint64(d.Relation))
+	d.Position.Encode(w)
+}
+
+// DecodeRelationDeletion consumes a RelationDeletion.
+func DecodeRelationDeletion(r *codec.Reader) RelationDeletion {
+	return RelationDeletion{Relation: txn.RelationID(r.GetUint()), Position: txn.DecodePosition(r)}
+}
+
+// DetachedSeal is above every frontier.
+var DetachedSeal = txn.Seal{Era: math.MaxUint32}
+
+// IsDetached reports whether SetReadableFrom was last given DetachedSeal for home.
+func (e *Engine) IsDetached(home txn.Home) bool {
+	return e.homes[home].transfer.readableFrom == DetachedSeal
+}
+
+// IsReplacedFrom reports whether a finished copy has replaced the rows of home by those at a seal in era or later.
+func (e *Engine) IsReplacedFrom(home txn.Home, era txn.Era) bool {
+	return !e.IsDetached(home) && e.homes[home].transfer.readableFrom.Era >= era
 }
 
 // SetReadableFrom makes the reads of home wait, and withholds its digest, while its frontier is below seal.
@@ -109,6 +134,11 @@ func (e *Engine) DiscardTransactions(home txn.Home, seal txn.Seal, visit func(*t
 			}
 			return isDiscarded
 		})
+		for _, record := range e.takeDeferredRecords(func(record *deferredRecord) bool {
+			return record.header.Homes.Contains(home) && seal.Covers(record.position)
+		}) {
+			visit(&record.header)
+		}
 		engine := e.homes[home]
 		engine.runUnlessStopped(func() error { return engine.discardTransactions(seal, visit) })
 		for t := range e.iteratePending {
@@ -227,6 +257,8 @@ func (e *homeEngine) findFirstRelation(span txn.Span) (txn.Span, error) {
 		first = getRelationKey(stored.Key).buildPrefix()
 		return false
 	})
+	e.rows.latch.beginRead()
+	defer e.rows.latch.endRead()
 	for relation := range e.rows.relations {
 		if prefix := relation.buildPrefix(); bytes.Compare(prefix.GetPrefixEnd(), span.Start) > 0 && bytes.Compare(prefix, first) < 0 {
 			first = prefix
@@ -268,7 +300,7 @@ func (e *homeEngine) replaceRows(span txn.Span, isCovered func(txn.Bucket) bool,
 			current.Version = newest.GetVersion()
 		}
 		switch replacement, exists := replacements[string(current.Key)]; {
-		case !exists && current.Row != nil && isCovered(current.Key.GetBucket()):
+		case !exists && current.Row != nil && isCovered(current.Key.GetBucket()) && e.ownsKey(seal.Era, current.Key):
 			changes = append(changes, storage.KeyVersion{Key: current.Key, Version: storage.Version{Position: seal.GetLastPosition()}})
 		case exists && current.Position == replacement.Position && bytes.Equal(current.Row, replacement.Row):
 			delete(replacements, string(current.Key))
@@ -285,7 +317,7 @@ func (e *homeEngine) replaceRows(span txn.Span, isCovered func(txn.Bucket) bool,
 		}
 	}
 	for _, replacement := range rows {
-		if _, isChanged := replacements[string(replacement.Key)]; isChanged && e.getOwner(replacement.Key) == e.Self {
+		if _, isChanged := replacements[string(replacement.Key)]; isChanged && e.ownsKey(seal.Era, replacement.Key) {
 			changes = append(changes, replacement)
 		}
 	}

@@ -26,8 +26,11 @@ func (v *Verdicts) Merge(other Verdicts) {
 // addVerdicts follows the routing of the batch of home that has verdicts. Those of a finished record are ignored.
 func (e *Engine) addVerdicts(home txn.Home, verdicts []txn.Verdict) {
 	for i := range verdicts {
+		added := Verdicts{Homes: txn.NewHomeSet(home), Writes: verdicts[i].Writes}
 		if t := e.transactions[verdicts[i].Position]; t != nil {
-			t.verdicts.Merge(Verdicts{Homes: txn.NewHomeSet(home), Writes: verdicts[i].Writes})
+			t.verdicts.Merge(added)
+		} else if record := e.deferred.byPosition[verdicts[i].Position]; record != nil {
+			record.verdicts.Merge(added)
 		}
 	}
 }

@@ -34,7 +34,8 @@ type versionStore struct {
 	deleted      deletedSpans
 	rowBuffer    row.Row
 	// recorder is nil unless the home has a change feed or a continuous backup.
-	recorder *changelog.Recorder
+	recorder       *changelog.Recorder
+	changeTrackers []*ChangeTracker
 }
 
 func newVersionStore(reader storage.Reader, limits Limits, listReaders func(txn.Key) []txn.Position) *versionStore {
@@ -90,6 +91,9 @@ func (s *versionStore) write(key txn.Key, hash versionlog.Hash, version *storage
 	s.latch.beginWrite()
 	defer s.latch.endWrite()
 	s.deleted.removeKey(key)
+	for _, tracker := range s.changeTrackers {
+		tracker.addKey(key)
+	}
 	if s.log.Write(key, hash, version) {
 		s.listKey(key)
 	}

@@ -35,13 +35,13 @@ func (e *scheduler) buildWriteSet(t *transaction, replay *workspace.Replay) (wri
 	// Growing a long list would be a copy that cannot be preempted, which holds up the garbage collector.
 	writeCount := 0
 	replay.VisitWrites(func(write workspace.Write) {
-		if e.getOwner(write.Key) == e.Self {
+		if e.ownsKey(t.position.Era, write.Key) {
 			writeCount++
 		}
 	})
 	writes.spanWrites = make([]workspace.Write, 0, writeCount)
 	replay.VisitWrites(func(write workspace.Write) {
-		if e.getOwner(write.Key) == e.Self {
+		if e.ownsKey(t.position.Era, write.Key) {
 			writes.spanWrites = append(writes.spanWrites, write)
 		}
 	})

@@ -119,7 +119,7 @@ func (z *zone) findPartition(relation txn.RelationID, index int) txn.Key {
 }
 
 func (z *zone) findOwner(key txn.Key) (index int) {
-	return int(z.config.Topology.GetBucketOwner(1, key.GetBucket())) - 1
+	return int(placement.NewBucketMaps(z.config.Topology).GetZoneMap(1, 0).GetKeyOwner(key)) - 1
 }
 
 // storeRows puts rowCount rows of testRowBytes under prefix in storage.

@@ -1,6 +1,7 @@
 package txnstatus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -81,21 +82,36 @@ func (j *Journal) Find(ticket *Ticket, mayExecute func() bool) Answer {
 // Capture returns a function that appends the current state, and may run on another goroutine.
 func (j *Journal) Capture() func(*codec.Writer) {
 	entries, horizon := j.entries.listEntries(), j.horizon
-	return func(w *codec.Writer) {
-		w.PutInt(int64(horizon))
-		w.PutCount(len(entries))
-		for _, e := range entries {
-			e.id.Encode(w)
-			w.PutInt(int64(e.expiry))
-			e.position.Encode(w)
-			w.PutBool(e.isCommitted)
-		}
+	return func(w *codec.Writer) { encodeEntries(w, entries, horizon) }
+}
+
+// Export returns the state for another node's Restore. It forgets the oldest entries that exceed one message.
+func (j *Journal) Export() []byte {
+	const maxExportedCount = 100_000
+	entries, horizon := j.entries.listEntries(), j.horizon
+	if excessCount := len(entries) - maxExportedCount; excessCount > 0 {
+		slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.expiry, b.expiry) })
+		entries, horizon = entries[excessCount:], max(horizon, entries[excessCount-1].expiry)
+	}
+	var w codec.Writer
+	encodeEntries(&w, entries, horizon)
+	return w
+}
+
+func encodeEntries(w *codec.Writer, entries []entry, horizon txn.Time) {
+	w.PutInt(int64(horizon))
+	w.PutCount(len(entries))
+	for _, e := range entries {
+		e.id.Encode(w)
+		w.PutInt(int64(e.expiry))
+		e.position.Encode(w)
+		w.PutBool(e.isCommitted)
 	}
 }
 
-// Restore consumes what Capture's function appended. j is new.
+// Restore consumes what Capture's function appended, and adds it to j.
 func (j *Journal) Restore(r *codec.Reader) {
-	j.horizon = txn.Time(r.GetInt())
+	j.horizon = max(j.horizon, txn.Time(r.GetInt()))
 	for range r.GetCount() {
 		j.entries.put(entry{id: txn.DecodeID(r), expiry: txn.Time(r.GetInt()), position: txn.DecodePosition(r), isCommitted: r.GetBool()})
 	}

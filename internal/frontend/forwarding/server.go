@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -30,6 +31,7 @@ const (
 
 // Shards is this node's rows, as executor.Runner reads them.
 type Shards interface {
+	GetBucketMaps() *placement.BucketMaps
 	GetFrontier(home txn.Home) txn.Seal
 	TryReadOrPark(request *shard.ReadRequest, wake func()) (result shard.ReadResult, isFinal bool)
 }

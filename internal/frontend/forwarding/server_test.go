@@ -101,7 +101,7 @@ func newTestZone(t *testing.T) *testZone {
 }
 
 func (z *testZone) findOwner(partition int64) txn.NodeID {
-	return z.topology.GetBucketOwner(1, txn.NewKey(0, 0).AppendInt(partition).GetBucket())
+	return z.GetBucketMaps().GetZoneMap(1, 0).GetOwner(txn.NewKey(0, 0).AppendInt(partition).GetBucket())
 }
 
 func (z *testZone) loadCatalog() *catalog.Catalog {
@@ -119,6 +119,8 @@ func (z *testZone) prepare(text string) *sql.Prepared {
 }
 
 func (z *testZone) GetFrontier(txn.Home) txn.Seal { return z.frontier }
+
+func (z *testZone) GetBucketMaps() *placement.BucketMaps { return placement.NewBucketMaps(z.topology) }
 
 func (z *testZone) TryReadOrPark(request *shard.ReadRequest, wake func()) (shard.ReadResult, bool) {
 	if !z.frontier.Covers(request.Position) || z.frontier.Less(request.Barrier) {

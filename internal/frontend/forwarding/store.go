@@ -63,8 +63,9 @@ func (s *partitionStore) examineGlobal(key txn.Key) error {
 // isReadable reports whether this node has all rows of span at the snapshot. No answer relies on the gateway's analysis
 // of the statement.
 func (s *partitionStore) isReadable(span txn.Span) bool {
-	bucket, hasBucket := span.GetBucket()
-	return (hasBucket || span.End == nil) && span.Start.GetHome() == s.snapshot.Home && s.pool.Topology.GetBucketOwner(s.pool.Self, bucket) == s.pool.Self
+	bucket, isSingle := span.GetSingleBucket()
+	return isSingle && span.Start.GetHome() == s.snapshot.Home &&
+		s.pool.Shards.GetBucketMaps().GetZoneMap(s.pool.Self, s.snapshot.Position.Era).GetOwner(bucket) == s.pool.Self
 }
 
 func (s *partitionStore) readPage(span txn.Span, flags kv.Flags, limit int, rowBuffer []shard.KeyVersion) (shard.ReadResult, error) {

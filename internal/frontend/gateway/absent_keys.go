@@ -49,7 +49,7 @@ func (w *writeCoordinator) probeSpan(span txn.Span, rows *guessedRows) (*shard.R
 	request := shard.ReadRequest{Span: span, Position: w.getGuessPosition(span.Start.GetHome()), Mode: shard.ReadGuessing, Limit: 1}
 	var pages []*shard.ReadResult
 	var remoteReads []speculativeRead
-	for _, owner := range g.Topology.ListSpanOwners(g.Self, span) {
+	for _, owner := range g.listOwners(&request) {
 		if owner != g.Self {
 			remoteReads = append(remoteReads, speculativeRead{owner: owner, request: request})
 			continue

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,7 +39,7 @@ func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 func (g *Gateway) scanOwnBuckets(ctx context.Context, span txn.Span, visit func([]shard.KeyVersion) error) error {
 	s := newSession(g, &Settings{})
 	request := shard.ReadRequest{Span: span, Mode: shard.ReadGuessing, Limit: localPageRowCount}
-	for request.Span.Start != nil && ctx.Err() == nil {
+	for request.Span.Start != nil && ctx.Err() == nil && slices.Contains(g.listOwners(&request), g.Self) {
 		page, err := (&source{session: s}).readPage(g.Self, &request)
 		if err == nil {
 			err = visit(page.Rows)

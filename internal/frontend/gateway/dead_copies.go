@@ -38,11 +38,7 @@ func (g *Gateway) FindDeadCopies(ctx context.Context, pending shard.CopyInDoubt)
 	}
 	s, p := g.startInternalSession(), &snapshot{floor: record.Position.GetPredecessor(), isFixed: true}
 	for i := 0; i < len(spans) && len(missing.Sources) > 0 && err == nil; i++ {
-		switch span := spans[i]; {
-		case span.Start.GetHome() != g.region:
-		case span.End == nil:
-			err = s.reader.scanOwnerAtFloor(ctx, g.getOwner(span.Start), span, p, markFound)
-		default:
+		if span := spans[i]; span.Start.GetHome() == g.region {
 			err = s.reader.scanAtFloor(ctx, span, p, markFound)
 		}
 	}

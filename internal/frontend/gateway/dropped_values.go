@@ -23,7 +23,7 @@ func (g *Gateway) areDroppedColumnsPurged(confirmed purge.Point) bool {
 		}
 		key := sql.BuildClearingProgressKey(g.region, t.ID)
 		request := shard.ReadRequest{Span: txn.Span{Start: key}, Mode: shard.ReadGuessing, Limit: 1}
-		page, err := (&source{session: s}).readPage(g.getOwner(key), &request)
+		page, err := (&source{session: s}).readPage(g.getOwner(&request), &request)
 		if err != nil || len(page.Rows) == 0 || sql.DecodeProgress(page.Rows[0].Row, int64(t.DroppedPersonalCount)).State != sql.StageDone {
 			return false
 		}

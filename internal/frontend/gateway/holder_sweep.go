@@ -57,7 +57,8 @@ func (g *Gateway) appendOrphans(orphans []workspace.Write, rows []shard.KeyVersi
 	for _, found := range rows {
 		var subject shard.ReadResult
 		if key := era.catalog.FindHeldKey(found.Key); key != nil {
-			if subject, err = src.readPage(g.Self, &shard.ReadRequest{Span: txn.NewPrefixSpan(key), Mode: shard.ReadGuessing, Limit: 1}); err != nil {
+			request := shard.ReadRequest{Span: txn.NewPrefixSpan(key), Mode: shard.ReadGuessing, Limit: 1}
+			if subject, err = src.readPage(g.getOwner(&request), &request); err != nil {
 				return nil, err
 			}
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -8,10 +9,17 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
-// scanAtFloor calls visit with each page of span at p.floor, which rises if its versions are gone, unless p is fixed.
+// scanAtFloor calls visit with each page of span at p.floor, which rises if its versions are gone, unless p is fixed or the owners have changed.
 // Each page is a call of s, with its own timeout.
 func (r *snapshotReader) scanAtFloor(ctx context.Context, span txn.Span, p *snapshot, visit func([]shard.KeyVersion)) error {
-	for _, owner := range r.gateway.Topology.ListSpanOwners(r.gateway.Self, span) {
+	g := r.gateway
+	if !p.isFixed {
+		p.floor = txn.MaxPosition(p.floor, txn.Position{Era: g.getZoneMap(g.getFrontier(span.Start.GetHome()).Era).FirstEra})
+	}
+	if err := r.awaitEra(p.floor.Era); err != nil {
+		return err
+	}
+	for _, owner := range g.getZoneMap(p.floor.Era).ListSpanOwners(span) {
 		if err := r.scanOwnerAtFloor(ctx, owner, span, p, visit); err != nil {
 			return err
 		}
@@ -26,6 +34,9 @@ func (r *snapshotReader) scanOwnerAtFloor(ctx context.Context, owner txn.NodeID,
 		request.Position = p.floor
 		page, err := src.readPage(owner, &request)
 		if errors.Is(err, errRestart) && request.Position.Less(p.floor) {
+			if err := r.awaitEra(p.floor.Era); err != nil || r.gateway.getZoneMap(p.floor.Era).FirstEra > request.Position.Era {
+				return cmp.Or(err, newSnapshotTooOldError())
+			}
 			continue
 		} else if err != nil {
 			return err

@@ -14,7 +14,7 @@ import (
 
 func TestGlobalRecordFailsBehindTheFenceOfItsHold(t *testing.T) {
 	engine, era := sql.NewEngine([]string{"eu"}), &eraState{catalog: catalog.NewEmpty()}
-	store := workspace.NewBuffer(globallog.NewHistory(nil).GetSnapshot(0))
+	store := workspace.NewBuffer(globallog.NewEmptySnapshot())
 	replayUnderHolds := func(internal sql.InternalCall, tickets ...int64) (isCommitted bool) {
 		s := newSession(&Gateway{Config: Config{Engine: engine}}, &Settings{})
 		s.inheritedLockTickets = tickets

@@ -102,7 +102,8 @@ func (w *writeCoordinator) anticipateWriters(t *transaction, key txn.Key, latest
 	if r == nil || latest.CountKeys() > maxFirstKeyCount {
 		return
 	}
-	page, _ := w.reader.sendRead(w.gateway.getOwner(key), &shard.ReadRequest{Span: txn.Span{Start: key}, Mode: shard.ReadGuessing, WithPendingPrograms: true})
+	request := shard.ReadRequest{Span: txn.Span{Start: key}, Mode: shard.ReadGuessing, WithPendingPrograms: true}
+	page, _ := w.reader.sendRead(w.gateway.getOwner(&request), &request)
 	for _, program := range page.Provenance.PendingPrograms {
 		stepCount := sql.EstimateStepCount(program)
 		if stepCount == 0 || stepCount > maxAnticipatedStepCount {

@@ -16,7 +16,7 @@ func (g *Gateway) ReadPlacement() ([]byte, error) {
 	key, s := sql.BuildPlacementKey(g.region), newSession(g, &Settings{StatementTimeout: time.Second})
 	s.startCall()
 	request := shard.ReadRequest{Span: txn.Span{Start: key}, Mode: shard.ReadGuessing, Limit: 1}
-	page, err := (&source{session: s}).readPage(g.Topology.GetBucketOwner(g.Self, key.GetBucket()), &request)
+	page, err := (&source{session: s}).readPage(g.getOwner(&request), &request)
 	if err != nil || len(page.Rows) == 0 {
 		return nil, err
 	}

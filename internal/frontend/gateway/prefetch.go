@@ -128,11 +128,11 @@ func (src *source) prefetchRows(lookups kv.Lookups, entries []shard.KeyVersion) 
 		if key == nil {
 			continue
 		}
-		if owner := g.getOwner(key); owner != g.Self {
-			request, err := src.newRequest(txn.Span{Start: key}, lookups.Flags)
-			if err != nil {
-				return err
-			}
+		request, err := src.newRequest(txn.Span{Start: key}, lookups.Flags)
+		if err != nil {
+			return err
+		}
+		if owner := g.getOwner(&request); owner != g.Self {
 			reads = append(reads, speculativeRead{owner: owner, request: request, maxRowBytes: maxRowBytes})
 		}
 	}
@@ -158,10 +158,5 @@ func (src *source) readPoint(request *shard.ReadRequest) (shard.ReadResult, erro
 		src.newest = txn.MaxPosition(src.newest, read.page.Position)
 		return read.page, nil
 	}
-	return src.readPage(src.session.gateway.getOwner(key), request)
-}
-
-// getOwner returns the node of this zone that stores key.
-func (g *Gateway) getOwner(key txn.Key) txn.NodeID {
-	return g.Topology.GetBucketOwner(g.Self, key.GetBucket())
+	return src.readPage(src.session.gateway.getOwner(request), request)
 }

@@ -100,11 +100,7 @@ func (w *writeCoordinator) awaitBulkWrites(quarantine *executor.ZoneQuarantine, 
 // awaitPendingWrites returns once no transaction below the frontier may still write in span.
 func (w *writeCoordinator) awaitPendingWrites(span txn.Span) error {
 	g := w.gateway
-	owners := []txn.NodeID{g.getOwner(span.Start)}
-	if span.End != nil {
-		owners = g.Topology.ListSpanOwners(g.Self, span)
-	}
-	for _, owner := range owners {
+	for _, owner := range g.getZoneMap(g.getFrontier(span.Start.GetHome()).Era).ListSpanOwners(span) {
 		request := shard.ReadRequest{Span: span, Mode: shard.ReadWaiting, Limit: maxPageRowCount}
 		for request.Span.Start != nil {
 			request.Position = g.getFrontier(span.Start.GetHome()).GetLastPosition()

@@ -26,8 +26,8 @@ func (s functionSession) ReadQueuedResets(counterID int64) (queued []sql.Counter
 		} else if g.checkNotDiverged(txn.NewHomeSet(region)) != nil {
 			continue
 		}
-		read := speculativeRead{owner: g.getOwner(key), request: shard.ReadRequest{Span: txn.Span{Start: key}, Position: position, Mode: shard.ReadGuessing}}
-		if read.owner == g.Self {
+		read := speculativeRead{request: shard.ReadRequest{Span: txn.Span{Start: key}, Position: position, Mode: shard.ReadGuessing}}
+		if read.owner = g.getOwner(&read.request); read.owner == g.Self {
 			localReads = append(localReads, read)
 		} else {
 			remoteReads = append(remoteReads, read)

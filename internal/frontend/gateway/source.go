@@ -67,6 +67,8 @@ func (src *source) newRequest(span txn.Span, flags kv.Flags) (shard.ReadRequest,
 		}
 		if src.session.writer.staleGuessHomes.Contains(span.Start.GetHome()) {
 			request.Position = txn.MaxPosition(request.Position, src.session.writer.staleGuessPosition)
+			// The era selects the owners.
+			return request, src.session.awaitEra(request.Position.Era)
 		}
 		return request, nil
 	}
@@ -118,7 +120,7 @@ func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	if flags&kv.ForErasureCheck != 0 && (src.snapshot == nil || !request.Position.Less(request.Barrier.GetLastPosition())) {
 		return nil, nil
 	}
-	if flags&kv.ExpectAbsent != 0 && src.pages.isAbsent(src.session.gateway.getOwner(key), &request) {
+	if flags&kv.ExpectAbsent != 0 && src.pages.isAbsent(src.session.gateway.getOwner(&request), &request) {
 		// An observation is better than an assumption.
 		flags &^= kv.ExpectAbsent
 	}
@@ -193,7 +195,7 @@ func (src *source) scanOwners(span txn.Span, flags kv.Flags, visit workspace.Vis
 		return err
 	}
 	cursors := make([]scanCursor, 0, 1)
-	for _, owner := range src.session.gateway.Topology.ListSpanOwners(src.session.gateway.Self, span) {
+	for _, owner := range src.session.gateway.listOwners(&request) {
 		cursors = append(cursors, scanCursor{owner: owner, request: request})
 	}
 	if len(cursors) > 1 {
@@ -289,6 +291,11 @@ func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shar
 		if page.Status == shard.ReadTooOld && src.snapshot != nil && (request.Mode == shard.ReadWithoutWaiting || src.snapshot.isFixed) {
 			page = s.reader.readFromReplicas(owner, request, page)
 		}
+		if page.Status == shard.ReadTooOld && src.snapshot != nil && src.snapshot.isFixed {
+			if page, err = src.readAcrossSwitch(owner, *request, page); err != nil {
+				return page, err
+			}
+		}
 		switch page.Status {
 		case shard.ReadServed:
 			src.newest = txn.MaxPosition(src.newest, page.Position)
@@ -298,7 +305,7 @@ func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shar
 				return page, src.snapshot.replaceTooOld(page.Position)
 			}
 			// Without a snapshot, request.Position is only a lower bound, so the owner's frontier replaces it.
-			request.Position = txn.MaxPosition(request.Position, page.Position)
+			owner, err = src.raiseGuess(owner, request, page.Position)
 		case shard.ReadBehind:
 			if hadReachedRead {
 				owner = g.replaceLaggingOwner(owner, request)

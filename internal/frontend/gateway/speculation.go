@@ -106,7 +106,8 @@ func (w *writeCoordinator) readUnobservedKeys(keys []txn.Key, rows *guessedRows)
 	var remoteReads []speculativeRead
 	for _, key := range keys {
 		request := shard.ReadRequest{Span: txn.Span{Start: key}, Position: w.getGuessPosition(key.GetHome()), Mode: shard.ReadGuessing}
-		read := speculativeRead{owner: g.Topology.GetBucketOwner(g.Self, key.GetBucket()), request: request, maxRowBytes: maxUnobservedRowBytes}
+		owner := g.getOwner(&request)
+		read := speculativeRead{owner: owner, request: request, maxRowBytes: maxUnobservedRowBytes}
 		if read.owner != g.Self {
 			remoteReads = append(remoteReads, read)
 			continue

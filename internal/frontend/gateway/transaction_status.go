@@ -116,7 +116,7 @@ func (c *requestContext) fetchRegionAnswer(ticket *txnstatus.Ticket, region txn.
 // runStatusRound returns the zero Answer if no zone replies.
 func (c *requestContext) runStatusRound(ticket *txnstatus.Ticket, region txn.Home) (best txnstatus.Answer) {
 	answers := make(chan txnstatus.Answer, placement.ZonesPerRegion)
-	defer c.gateway.Reads.RequestStatus(ticket, region, func(answer txnstatus.Answer) {
+	defer c.gateway.Reads.RequestStatus(ticket, region, c.gateway.Executor.GetBucketMaps(), func(answer txnstatus.Answer) {
 		select {
 		case answers <- answer:
 			c.wake()

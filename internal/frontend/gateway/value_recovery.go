@@ -97,12 +97,13 @@ func (src *source) recoverValues(recoveries []ValueRecovery) error {
 		var reads []speculativeRead
 		var targets []*ValueRecovery
 		for i := range recoveries {
-			r, owner := &recoveries[i], g.getOwner(recoveries[i].Key)
+			r := &recoveries[i]
+			request := shard.ReadRequest{Span: txn.Span{Start: r.Key}, Barrier: barrier, Mode: shard.ReadGuessing, WithPersonal: true, Limit: 1}
+			owner := g.getOwner(&request)
 			replicas := slices.Concat([]txn.NodeID{owner}, g.Topology.ListBucketReplicas(owner))
 			if zoneIndex >= len(replicas) || r.Status != ValueLost && r.Status != ValueUnreachable {
 				continue
 			}
-			request := shard.ReadRequest{Span: txn.Span{Start: r.Key}, Barrier: barrier, Mode: shard.ReadGuessing, WithPersonal: true, Limit: 1}
 			if replica := replicas[zoneIndex]; replica != g.Self {
 				reads = append(reads, speculativeRead{owner: replica, request: request, maxRowBytes: maxSearchBatchRowBytes, isDirect: true})
 				targets = append(targets, r)

@@ -84,9 +84,10 @@ func (v *valueSearch) readFootprint(footprint *txn.Footprint) error {
 	}
 	err := v.readKeys(keys)
 	for _, access := range footprint.Spans {
-		for _, owner := range g.Topology.ListSpanOwners(g.Self, access.Span) {
+		request := v.newRequest(access.Span)
+		for _, owner := range g.listOwners(&request) {
 			if err == nil && access.Start.GetHome() == g.region {
-				err = v.readSpan(owner, access.Span)
+				err = v.readSpan(owner, request)
 			}
 		}
 	}
@@ -102,9 +103,10 @@ func (v *valueSearch) readKeys(keys []txn.Key) error {
 	for batch := range slices.Chunk(keys, maxSearchBatchKeyCount) {
 		var remoteReads []speculativeRead
 		for _, key := range batch {
-			if owner := s.gateway.getOwner(key); owner != s.gateway.Self {
-				remoteReads = append(remoteReads, speculativeRead{owner: owner, request: v.newRequest(txn.Span{Start: key}), maxRowBytes: maxSearchBatchRowBytes})
-			} else if err := v.readSpan(owner, txn.Span{Start: key}); err != nil {
+			request := v.newRequest(txn.Span{Start: key})
+			if owner := s.gateway.getOwner(&request); owner != s.gateway.Self {
+				remoteReads = append(remoteReads, speculativeRead{owner: owner, request: request, maxRowBytes: maxSearchBatchRowBytes})
+			} else if err := v.readSpan(owner, request); err != nil {
 				return err
 			}
 		}
@@ -116,7 +118,7 @@ func (v *valueSearch) readKeys(keys []txn.Key) error {
 			if read := &remoteReads[i]; read.page.Status == shard.ReadServed {
 				err = v.addRows(read.page.Rows)
 			} else {
-				err = v.readSpan(read.owner, read.request.Span)
+				err = v.readSpan(read.owner, read.request)
 			}
 		}
 		if err != nil {
@@ -126,9 +128,9 @@ func (v *valueSearch) readKeys(keys []txn.Key) error {
 	return nil
 }
 
-// readSpan reads owner's rows in span until no value is missing. If span.End is nil, span is the single key span.Start.
-func (v *valueSearch) readSpan(owner txn.NodeID, span txn.Span) error {
-	for request := v.newRequest(span); request.Span.Start != nil && v.missingCount > 0; {
+// readSpan reads owner's rows for request until no value is missing.
+func (v *valueSearch) readSpan(owner txn.NodeID, request shard.ReadRequest) error {
+	for request.Span.Start != nil && v.missingCount > 0 {
 		page, err := v.source.awaitPage(owner, &request)
 		if err == nil {
 			err = v.addRows(page.Rows)

@@ -99,7 +99,7 @@ type Publisher struct {
 
 // NewPublisher returns a publisher of the stream that source stores.
 func NewPublisher(topology *placement.Topology, stream txn.Stream, source Source, send message.Sender) *Publisher {
-	return &Publisher{topology: topology, stream: stream, source: source, send: send, slicer: slicer{topology: topology}}
+	return &Publisher{topology: topology, stream: stream, source: source, send: send, slicer: newSlicer(topology)}
 }
 
 // sourceStates is what a source offers to each kind of subscription.

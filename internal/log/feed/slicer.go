@@ -1,23 +1,47 @@
 package feed
 
 import (
+	"math"
 	"slices"
+	"sync"
 
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/raftlog"
 )
 
-// slicer divides batches among all their subscribers in one pass over the records, by the rule of placement.Topology.IsInSlice.
+// slicer divides batches among all their subscribers in one pass over the records. A slice has the records
+// that its node has submitted, and those with a bucket that it owns or is about to own. A batch of an unknown era is not divided.
 // Between calls it retains only indexes, so no personal value stays in memory.
 type slicer struct {
 	topology *placement.Topology
+	// getKnownOwners is the argument of Publisher.SetOwnerSource.
+	getKnownOwners func() (*placement.BucketMaps, txn.Era)
 	// recipientIndexes maps a node to 1 + its index in selections, or to 0.
 	recipientIndexes []int32
-	// zoneNodes has one node of each zone that has a recipient.
-	zoneNodes  []txn.NodeID
-	selections []selection
-	buckets    []txn.Bucket
+	zones            []slicedZone
+	selections       []selection
+	buckets          []txn.Bucket
+}
+
+// slicedZone is a zone that has a recipient.
+type slicedZone struct {
+	// location has Index 0.
+	location placement.Location
+	// These apply to the current batch. nextOwners is nil unless a move was copying.
+	owners     *placement.ZoneMap
+	nextOwners *placement.Owners
+}
+
+func newSlicer(topology *placement.Topology) slicer {
+	getInitialMaps := sync.OnceValue(func() *placement.BucketMaps { return placement.NewBucketMaps(topology) })
+	return slicer{topology: topology, getKnownOwners: func() (*placement.BucketMaps, txn.Era) { return getInitialMaps(), math.MaxUint32 }}
+}
+
+// SetOwnerSource makes p slice by the maps that getKnownOwners returns, with the last era that they cover. Any goroutine
+// may call that. Without it, the buckets must never move.
+func (p *Publisher) SetOwnerSource(getKnownOwners func() (*placement.BucketMaps, txn.Era)) {
+	p.slicer.getKnownOwners = getKnownOwners
 }
 
 // The lists of a batch that a slice has a subset of.
@@ -33,10 +57,12 @@ type selection [listCount][]int32
 
 // replaceBatches gives each of responses, which have the same batches, its recipient's slices of them.
 func (s *slicer) replaceBatches(responses []outgoingResponse) error {
-	if !slices.ContainsFunc(responses, s.isInShardedZone) {
+	maps, knownEra := s.getKnownOwners()
+	if !slices.ContainsFunc(responses, func(outgoing outgoingResponse) bool { return s.isInShardedZone(maps, outgoing.recipient) }) {
 		return nil
 	}
 	s.setRecipients(responses)
+	defer s.clearRecipients(responses)
 	batches := responses[0].batches
 	for i := range responses {
 		responses[i].batches = slices.Clone(batches)
@@ -48,10 +74,12 @@ func (s *slicer) replaceBatches(responses []outgoingResponse) error {
 			continue // The subscriber needs only the marker.
 		}
 		whole, err := encoded.decode(len(encoded.Personal) > 0)
-		if err == nil {
-			err = s.selectElements(&whole.Batch)
-		}
 		if err != nil {
+			return err
+		} else if whole.Batch.Seal.Era > knownEra {
+			continue
+		}
+		if err := s.selectElements(&whole.Batch, maps); err != nil {
 			return err
 		}
 		for i := 0; i < len(responses) && whole.Batch.HasRecords(); i++ {
@@ -69,26 +97,36 @@ func (s *slicer) replaceBatches(responses []outgoingResponse) error {
 	return nil
 }
 
-func (s *slicer) isInShardedZone(outgoing outgoingResponse) bool {
-	location := s.topology.GetLocation(outgoing.recipient)
-	return len(s.topology.ListZoneNodes(location.Region, location.Zone)) > 1
+func (s *slicer) isInShardedZone(maps *placement.BucketMaps, node txn.NodeID) bool {
+	members := maps.GetZoneMap(node, math.MaxUint32).Members
+	return len(members) > 1 || members[0] != node
 }
 
 func (s *slicer) setRecipients(responses []outgoingResponse) {
 	if s.recipientIndexes == nil {
-		s.recipientIndexes = make([]int32, s.topology.GetNodeCount()+1)
+		s.recipientIndexes = make([]int32, s.topology.GetMaxNodeID()+1)
 	}
-	clear(s.recipientIndexes)
-	s.zoneNodes, s.selections = s.zoneNodes[:0], slices.Grow(s.selections[:0], len(responses))[:len(responses)]
+	s.zones, s.selections = s.zones[:0], slices.Grow(s.selections[:0], len(responses))[:len(responses)]
 	for i := range responses {
 		s.recipientIndexes[responses[i].recipient] = int32(i + 1)
-		if zoneNode := s.topology.GetBucketOwner(responses[i].recipient, 0); !slices.Contains(s.zoneNodes, zoneNode) {
-			s.zoneNodes = append(s.zoneNodes, zoneNode)
+		location := s.topology.GetLocation(responses[i].recipient)
+		if location.Index = 0; !slices.ContainsFunc(s.zones, func(zone slicedZone) bool { return zone.location == location }) {
+			s.zones = append(s.zones, slicedZone{location: location})
 		}
 	}
 }
 
-func (s *slicer) selectElements(batch *txn.Batch) (err error) {
+func (s *slicer) clearRecipients(responses []outgoingResponse) {
+	for i := range responses {
+		s.recipientIndexes[responses[i].recipient] = 0
+	}
+}
+
+func (s *slicer) selectElements(batch *txn.Batch, maps *placement.BucketMaps) (err error) {
+	for i := range s.zones {
+		zone := &s.zones[i]
+		zone.owners, zone.nextOwners = maps.GetZoneMap(s.topology.GetNode(zone.location), batch.Seal.Era), maps.GetNextOwners(zone.location.Region, batch.Seal.Era)
+	}
 	for i := range s.selections {
 		for list, indexes := range s.selections[i] {
 			s.selections[i][list] = indexes[:0]
@@ -116,9 +154,13 @@ func (s *slicer) selectForOwners(list, index int, buckets []txn.Bucket) {
 	for i := 0; i < len(s.selections) && len(buckets) == 0; i++ {
 		s.selections[i].addIndex(list, index)
 	}
-	for _, zoneNode := range s.zoneNodes {
+	for _, zone := range s.zones {
 		for _, bucket := range buckets {
-			s.selectForNode(list, index, s.topology.GetBucketOwner(zoneNode, bucket))
+			s.selectForNode(list, index, zone.owners.GetOwner(bucket))
+			if zone.nextOwners != nil {
+				zone.location.Index = int(zone.nextOwners[bucket%txn.BucketCount])
+				s.selectForNode(list, index, s.topology.GetNode(zone.location))
+			}
 		}
 	}
 }

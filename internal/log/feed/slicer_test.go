@@ -42,6 +42,11 @@ func buildResponses(encoded EncodedBatch, nodeIndexes []int) (responses []outgoi
 	return responses
 }
 
+func isInSlice(maps *placement.BucketMaps, node txn.NodeID, header *txn.Header) bool {
+	return header.Buckets == nil || header.ID.Origin == node ||
+		slices.ContainsFunc(header.Buckets, func(bucket txn.Bucket) bool { return maps.GetZoneMap(node, 0).GetOwner(bucket) == node })
+}
+
 func TestSlicerAgreesWithTheTopology(t *testing.T) {
 	var locations []placement.Location
 	for zone, size := range []int{5, 2, 3} {
@@ -49,7 +54,7 @@ func TestSlicerAgreesWithTheTopology(t *testing.T) {
 	}
 	topology, err := placement.NewTopology([]string{"eu"}, 1, locations)
 	require.NoError(t, err)
-	random, s := rand.New(rand.NewPCG(1, 2)), slicer{topology: topology}
+	random, s, maps := rand.New(rand.NewPCG(1, 2)), newSlicer(topology), placement.NewBucketMaps(topology)
 	for range 200 {
 		batch, sections := generateBatch(random, len(locations), random.IntN(20))
 		responses := buildResponses(EncodeBatch(&batch, sections), random.Perm(len(locations))[random.IntN(len(locations)):])
@@ -59,12 +64,12 @@ func TestSlicerAgreesWithTheTopology(t *testing.T) {
 			var expectedSections [][]byte
 			for i, entry := range batch.Entries {
 				header, err := txn.DecodeHeader(entry.Record)
-				if require.NoError(t, err); topology.IsInSlice(outgoing.recipient, &header) {
+				if require.NoError(t, err); isInSlice(maps, outgoing.recipient, &header) {
 					expected.Entries, expectedSections = append(expected.Entries, entry), append(expectedSections, sections[i])
 				}
 			}
 			expected.Verdicts = slices.DeleteFunc(slices.Clone(batch.Verdicts), func(verdict txn.Verdict) bool {
-				return !topology.IsInSlice(outgoing.recipient, &txn.Header{Buckets: verdict.Buckets})
+				return !isInSlice(maps, outgoing.recipient, &txn.Header{Buckets: verdict.Buckets})
 			})
 			expected.RepairedResults = slices.DeleteFunc(slices.Clone(batch.RepairedResults), func(repaired txn.RepairedResult) bool { return repaired.ID.Origin != outgoing.recipient })
 			require.Equal(t, []EncodedBatch{EncodeBatch(&expected, expectedSections)}, outgoing.batches)
@@ -74,7 +79,7 @@ func TestSlicerAgreesWithTheTopology(t *testing.T) {
 
 func TestSlicerAllocatesNothingForARecord(t *testing.T) {
 	const zoneSize, recordCount = 6, 3000
-	random, s := rand.New(rand.NewPCG(1, 2)), slicer{topology: placement.NewUniformTopology([]string{"eu"}, 1, zoneSize)}
+	random, s := rand.New(rand.NewPCG(1, 2)), newSlicer(placement.NewUniformTopology([]string{"eu"}, 1, zoneSize))
 	batch, sections := generateBatch(random, zoneSize, recordCount)
 	encoded := EncodeBatch(&batch, sections)
 	require.Less(t, testing.AllocsPerRun(5, func() { require.NoError(t, s.replaceBatches(buildResponses(encoded, random.Perm(zoneSize)))) }), 20.0*zoneSize)

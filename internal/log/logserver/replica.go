@@ -150,6 +150,9 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 		log.KeepExcerpts()
 	}
 	r.log, r.publisher = log, feed.NewPublisher(config.Topology, r.stream, log, send)
+	if config.GetKnownOwners != nil {
+		r.publisher.SetOwnerSource(config.GetKnownOwners)
+	}
 	r.publisher.ShouldCompress = func(subscriber txn.NodeID) bool {
 		return config.CompressesBatches && config.Topology.GetLocation(subscriber).Region != config.Topology.GetLocation(config.Self).Region
 	}

@@ -356,7 +356,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.logs, err = logserver.NewRunner(logserver.Config{
 		Self: n.self, Topology: n.topology, FS: slowdisk.NewFS(n.own.Name), Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote, Repairer: n.repairs,
 		Send: n.queueLogMessage, Flush: n.transport.Flush, CompressesBatches: !n.cluster.DisableCompression,
-		IsBusy: n.gateway.IsBusy,
+		IsBusy: n.gateway.IsBusy, GetKnownOwners: n.executor.GetKnownOwners,
 		ConfirmReads: func(resolution txn.Resolution, confirm func()) {
 			n.reads.ConfirmForeignReads(executor.ReadClock(), resolution, confirm)
 		},

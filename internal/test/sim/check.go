@@ -18,6 +18,9 @@ func (s *simulation) checkHistory() error {
 	if err := s.checkFencedOutcomes(); err != nil {
 		return err
 	}
+	if err := s.dropReplicaSets(); err != nil {
+		return err
+	}
 	serial, err := s.executeSerially()
 	if err != nil {
 		return err

@@ -234,11 +234,11 @@ func (s *simulation) startRead(n *node) {
 func (s *simulation) readZone(n *node, request shard.ReadRequest, observePage func(*shard.ReadResult)) ([]storage.KeyVersion, error) {
 	var rows []storage.KeyVersion
 	request.Limit = 1 << 20
-	owners := []txn.NodeID{s.topology.GetBucketOwner(n.id, request.Span.Start.GetBucket())}
-	if request.Span.End != nil {
-		owners = s.topology.ListSpanOwners(n.id, request.Span)
+	maps := n.executor.GetBucketMaps()
+	if request.Mode == shard.ReadGuessing {
+		request.Position.Era = maps.GetZoneMap(n.id, n.executor.GetFrontier(request.Span.Start.GetHome()).Era).FirstEra
 	}
-	for _, owner := range owners {
+	for _, owner := range maps.GetZoneMap(n.id, request.Position.Era).ListSpanOwners(request.Span) {
 		if request.Mode == shard.ReadGuessing {
 			owner = s.selectGuessReplica(owner)
 		}

@@ -119,8 +119,10 @@ func (n *node) send(m message.Message) {
 }
 
 func (n *node) sendDirectly(m message.Message) {
-	m.From = n.id
-	n.simulation.network.send(m, n.route(m.To))
+	// A dropped replica set has no node.
+	if m.From = n.id; int(m.To) <= len(n.simulation.nodes) {
+		n.simulation.network.send(m, n.route(m.To))
+	}
 }
 
 // newCipher returns nil in half of the seeds. No event depends on the random nonces.
@@ -148,6 +150,7 @@ func (n *node) start() {
 		Self:          n.id, Topology: s.topology, Storage: n.transfers.storage, State: n.storage.State, PersonalState: n.storage.PersonalState,
 		Evaluate: n.evaluate, Send: n.send, Random: newRandom(), Logger: slog.New(slog.DiscardHandler),
 		FindOldestSnapshot: func() txn.Time { return n.host.gateway.FindOldestSnapshot() }, Reads: n.reads, OutboxBytes: s.getOutboxBytes(),
+		MovePageKeyCount: movePageKeyCount, MoveAbsenceTimeout: moveAbsenceTimeout,
 		TransferPageKeyCount: transferPageKeyCount, CacheBytes: n.getCacheBytes(),
 		WorkLimits: n.getWorkLimits(), EstimateStepCount: n.estimateStepCount, Defect: shardDefects[s.options.Defect],
 		UnsavedBytes: s.options.UnsavedBytes, LargeInputBytes: s.options.LargeInputBytes, PendingBytes: s.options.PendingBytes,
@@ -163,8 +166,9 @@ func (n *node) start() {
 			UnsafeTrustDisk: s.options.Defect == VoteWithEmptyDisk, MarkFS: n.memoryFiles, MarkPath: markPath, ExclusionDelay: s.getExclusionDelay(),
 			Cipher: n.newCipher(),
 		},
-		GetEraLead:    func() time.Duration { return sequencer.ComputeEraLead(x.GetMaxRoundTrip()) },
-		IsClockUsable: n.clock.IsUsable, Retention: logserver.Retention{MaxAge: s.options.LogRetention, MaxRegionBytes: s.options.RegionRetentionBytes},
+		GetKnownOwners: x.NewHandle(nil).GetKnownOwners,
+		GetEraLead:     func() time.Duration { return sequencer.ComputeEraLead(x.GetMaxRoundTrip()) },
+		IsClockUsable:  n.clock.IsUsable, Retention: logserver.Retention{MaxAge: s.options.LogRetention, MaxRegionBytes: s.options.RegionRetentionBytes},
 	})
 	if n.check(err); s.failure != nil {
 		return

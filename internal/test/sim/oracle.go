@@ -15,6 +15,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/hometransfer"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/log/commit"
@@ -122,6 +123,9 @@ func (o *logObserver) observeBatch(stream txn.Stream, batch *txn.Batch) error {
 		record, err := txn.DecodeRecord(entry.Record)
 		if err != nil {
 			return err
+		}
+		if commit.IsProposal(&record.Header) && globallog.IsMapStep(&record) {
+			continue
 		}
 		if commit.IsProposal(&record.Header) {
 			err = o.fences.observe(&record)

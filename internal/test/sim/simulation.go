@@ -84,6 +84,8 @@ type Options struct {
 	RegionRetentionBytes uint64
 	// HasUnequalRegions gives each zone of the first region one more node.
 	HasUnequalRegions bool
+	// AddedSetCount is the number of replica sets that each region adds. If it is not 0, buckets move throughout the load.
+	AddedSetCount int
 	// RestartsResolvers makes each resolver discard its history regularly, as at a change of leader.
 	RestartsResolvers bool
 	// ReplaysLocalRecords leaves only the write sets of cross-border records.
@@ -187,7 +189,9 @@ type Summary struct {
 	MaxSettleTime   time.Duration
 	ClockFaultCount int
 	MoveCount       int
-	Latencies       []LatencySample
+	// SwitchCount is the number of times that a region switched to other owners of its buckets during the load.
+	SwitchCount int
+	Latencies   []LatencySample
 	// MaxEraLead is the longest time until the start of the newest era at any check of the seals.
 	MaxEraLead time.Duration
 	SQL        SQLSummary
@@ -273,6 +277,9 @@ func Run(options Options) (Summary, error) {
 	s.schedule(time.Second, s.runClient)
 	if options.Scenario != SlowRegion {
 		s.schedule(0, s.createSchema)
+	}
+	if options.AddedSetCount > 0 {
+		s.schedule(time.Second, s.addReplicaSets)
 	}
 	switch options.Scenario {
 	case MixedFaults:
@@ -379,7 +386,7 @@ func (s *simulation) awaitQuiescence() {
 func (s *simulation) isQuiescent() bool {
 	for _, n := range s.nodes {
 		if !n.executor.IsCaughtUp() || n.executor.GetStatistics().PendingCount > 0 || n.executor.GetNewestEra() != s.finalSeal.Era ||
-			n.executor.GetNewestView().Members != s.topology.GetRegions() {
+			n.executor.GetNewestView().Members != s.topology.GetRegions() || !n.hasInitialOwners() {
 			return false
 		}
 		for home := range s.topology.GetHomes().All() {

@@ -50,7 +50,7 @@ func (s *simulation) collectAnswers(history *ticketHistory) (best txnstatus.Stat
 
 func (s *simulation) collectRegionAnswers(history *ticketHistory, region txn.Home) (best txnstatus.State) {
 	for _, id := range s.topology.ListRegionNodes(region) {
-		if x := s.nodes[id-1].executor; x != nil && s.topology.GetBucketOwner(id, history.ticket.GetBucket()) == id {
+		if x := s.nodes[id-1].executor; x != nil && x.GetBucketMaps().GetZoneMap(id, x.GetNewestEra()).GetOwner(history.ticket.GetBucket()) == id {
 			answer, err := x.GetTransactionStatus(&history.ticket)
 			s.check(err)
 			history.answers[answer], best = true, max(best, answer.State)

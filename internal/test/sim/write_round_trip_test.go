@@ -30,7 +30,7 @@ func startShardedRegion(t *testing.T) (*ledgerRun, *node) {
 // listRemoteAccounts returns the IDs of the accounts of startShardedRegion that client does not store.
 func (r *ledgerRun) listRemoteAccounts(client *node) (ids []int64) {
 	for id := range int64(20) {
-		if r.topology.GetBucketOwner(client.id, txn.NewKey(0, accounts).AppendInt(id).GetBucket()) != client.id {
+		if client.executor.GetBucketMaps().GetZoneMap(client.id, 0).GetOwner(txn.NewKey(0, accounts).AppendInt(id).GetBucket()) != client.id {
 			ids = append(ids, id)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/repair"
-	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/log/logserver"
 	"github.com/domicile-db/domicile/internal/log/sequencer"
 )
@@ -30,7 +29,7 @@ func newRepairPool(p *nodeProcess) (*repair.Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	d, history := newReferenceDatabase(), globallog.NewHistory(commit.NewViews(p.topology))
+	d, history := newReferenceDatabase(), globallog.NewHistory(p.topology)
 	err = d.setGlobal(history.GetSnapshot(0))
 	for _, encoded := range log.batches {
 		batch, decodeError := txn.DecodeBatch(encoded.Public)

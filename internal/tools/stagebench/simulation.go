@@ -19,7 +19,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/log/batchlog"
-	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/log/sequencer"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/tools/workload"
@@ -115,7 +114,7 @@ func (s *simulation) createSchema(directory string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.close()) }()
-	d, history := s.database, globallog.NewHistory(commit.NewViews(s.topology))
+	d, history := s.database, globallog.NewHistory(s.topology)
 	if err := d.setGlobal(history.GetSnapshot(0)); err != nil {
 		return err
 	}

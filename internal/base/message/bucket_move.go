@@ -1,0 +1,9 @@
+package message
+
+// Kinds with which an executor copies buckets from another replica set, and gets the first checkpoint of an added one.
+const (
+	BucketPageRequest Kind = 111
+	BucketPageReply   Kind = 112
+	BootstrapRequest  Kind = 113
+	BootstrapReply    Kind = 116
+)

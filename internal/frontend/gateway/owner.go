@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"bytes"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+)
+
+// getZoneMap returns the owners of the buckets in this zone during era.
+func (g *Gateway) getZoneMap(era txn.Era) *placement.ZoneMap {
+	return g.Executor.GetBucketMaps().GetZoneMap(g.Self, era)
+}
+
+// listOwners returns the nodes of this zone that serve request. The era of its position selects them, so it raises that of
+// a guess to the last switch that the home has passed.
+func (g *Gateway) listOwners(request *shard.ReadRequest) []txn.NodeID {
+	maps := g.Executor.GetBucketMaps()
+	if request.Mode == shard.ReadGuessing && request.Position.Era < maps.GetState(g.region).SwitchEra {
+		era := max(g.getFrontier(request.Span.Start.GetHome()).Era, request.Barrier.Era)
+		request.Position = txn.MaxPosition(request.Position, txn.Position{Era: maps.GetZoneMap(g.Self, era).FirstEra})
+	}
+	return maps.GetZoneMap(g.Self, request.Position.Era).ListSpanOwners(request.Span)
+}
+
+// getOwner is listOwners for a request within one bucket.
+func (g *Gateway) getOwner(request *shard.ReadRequest) txn.NodeID { return g.listOwners(request)[0] }
+
+// raiseGuess raises the position of request to frontier, after owner has found it too old, and returns the node to ask next.
+// It returns errRestart if a scan of several nodes would mix two divisions of the buckets.
+func (src *source) raiseGuess(owner txn.NodeID, request *shard.ReadRequest, frontier txn.Position) (txn.NodeID, error) {
+	g, previousEra := src.session.gateway, request.Position.Era
+	request.Position = txn.MaxPosition(request.Position, frontier)
+	if err := src.session.awaitEra(request.Position.Era); err != nil {
+		return owner, err
+	}
+	if _, isSingle := request.Span.GetSingleBucket(); isSingle {
+		return g.getOwner(request), nil
+	}
+	if g.getZoneMap(previousEra).FirstEra != g.getZoneMap(request.Position.Era).FirstEra {
+		return owner, errRestart
+	}
+	return owner, nil
+}
+
+// readAcrossSwitch answers a request whose snapshot lies below a switch of owners, and whose barrier above it. The earlier
+// owner has the snapshot, but executes no later erasure. So its page counts only if the current owners still have every
+// personal value in it. Otherwise the result is tooOld.
+func (src *source) readAcrossSwitch(owner txn.NodeID, request shard.ReadRequest, tooOld shard.ReadResult) (shard.ReadResult, error) {
+	g, barrier := src.session.gateway, request.Barrier
+	if err := src.session.awaitEra(barrier.Era); err != nil || g.getZoneMap(barrier.Era).FirstEra <= request.Position.Era {
+		return tooOld, err
+	}
+	request.Barrier = txn.Seal{}
+	page, err := src.awaitPage(owner, &request)
+	for i := 0; i < len(page.Rows) && err == nil; i++ {
+		if found := &page.Rows[i]; len(found.Personal) > 0 {
+			var newest shard.ReadResult
+			check := shard.ReadRequest{Span: txn.Span{Start: found.Key}, Position: barrier.GetLastPosition(), Barrier: barrier, WithPersonal: true}
+			newest, err = (&source{session: src.session}).awaitPage(g.getOwner(&check), &check)
+			if len(newest.Rows) == 0 || !bytes.Equal(newest.Rows[0].Personal, found.Personal) {
+				return tooOld, err
+			}
+		}
+	}
+	return page, err
+}
