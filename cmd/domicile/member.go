@@ -32,16 +32,16 @@ func newMemberCommand() *cobra.Command {
 	}
 	member.PersistentFlags().String("config", "", "the cluster `FILE` (required)")
 	var change membership.Change
-	add := newChangeCommand("add --config FILE NEW", "Give NEW its share of its zone's virtual nodes", &change, false, true)
+	add := newChangeCommand("add --config FILE NEW", "Give NEW its share of its zone's rows", &change, false, true)
 	add.Flags().BoolVar(&change.IsSpare, "spare", false, spareUsage)
-	replace := newChangeCommand("replace --config FILE OLD NEW", "Move OLD's virtual nodes to NEW, and remove OLD", &change, true, true)
-	remove := newChangeCommand("remove --config FILE OLD", "Move OLD's virtual nodes to the rest of its zone, and remove it", &change, true, false)
+	replace := newChangeCommand("replace --config FILE OLD NEW", "Move OLD's rows and logs to NEW, and remove OLD", &change, true, true)
+	remove := newChangeCommand("remove --config FILE OLD", "Move OLD's rows and logs to the rest of its zone, and remove it", &change, true, false)
 	for _, command := range []*cobra.Command{replace, remove} {
 		command.Flags().BoolVar(&change.IsDiskDestroyed, "disk-destroyed", false, diskDestroyedUsage)
 		command.Flags().BoolVar(&change.KeepsAsSpare, "keep", false, "keep OLD as a spare, to which 'add' can move virtual nodes again")
 	}
 	member.AddCommand(add, replace, remove, &cobra.Command{
-		Use: "list --config FILE", Short: "Show each node with its virtual nodes", Args: requireArguments(0, 0), RunE: runMemberList,
+		Use: "list --config FILE", Short: "Show each node with its virtual nodes and buckets", Args: requireArguments(0, 0), RunE: runMemberList,
 	})
 	return member
 }
@@ -115,7 +115,7 @@ func runMemberList(command *cobra.Command, _ []string) error {
 
 func printMembers(output io.Writer, statuses ...*membership.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tID\tZONE\tVIRTUAL NODES\tSTATE")
+	fmt.Fprintln(table, "NODE\tID\tZONE\tVIRTUAL NODES\tBUCKETS\tSTATE")
 	for _, status := range statuses {
 		for _, member := range status.Members {
 			var ids []string
@@ -125,7 +125,12 @@ func printMembers(output io.Writer, statuses ...*membership.Status) error {
 			if ids == nil {
 				ids = []string{"-"}
 			}
-			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", member.Name, member.ID, member.Zone, strings.Join(ids, ","), member.DescribeState())
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%d\t%s\n", member.Name, member.ID, member.Zone, strings.Join(ids, ","), member.BucketCount, member.DescribeState())
+		}
+	}
+	for _, status := range statuses {
+		if status.Move != "" {
+			fmt.Fprintf(table, "Region %s is %s.\n", status.Region, status.Move)
 		}
 	}
 	return table.Flush()
@@ -134,7 +139,7 @@ func printMembers(output io.Writer, statuses ...*membership.Status) error {
 // newDevMemberCommands returns the verbs of 'domicile dev' that change the nodes.
 func newDevMemberCommands() []*cobra.Command {
 	var isSpare bool
-	add := newClusterCommand("add --dir D ZONE", "Start a new node in ZONE, and give it its share of the virtual nodes", 1, 1,
+	add := newClusterCommand("add --dir D ZONE", "Start a new node in ZONE, and give it its share of the rows", 1, 1,
 		func(command *cobra.Command, cluster *devcluster.Cluster, arguments []string) error {
 			name, err := cluster.AddNode(command.Context(), arguments[0], isSpare)
 			if err != nil && name != "" {
@@ -150,7 +155,7 @@ func newDevMemberCommands() []*cobra.Command {
 				_, err := cluster.ReplaceNode(command.Context(), arguments[0])
 				return printDevMembers(command, cluster, arguments[0], err)
 			}),
-		newClusterCommand("remove --dir D NODE", "Move NODE's virtual nodes to the rest of its zone, and stop it", 1, 1,
+		newClusterCommand("remove --dir D NODE", "Move NODE's rows and logs to the rest of its zone, and stop it", 1, 1,
 			func(command *cobra.Command, cluster *devcluster.Cluster, arguments []string) error {
 				return printDevMembers(command, cluster, arguments[0], cluster.RemoveNode(command.Context(), arguments[0]))
 			}),

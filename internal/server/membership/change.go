@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/config"
 )
@@ -12,7 +13,7 @@ import (
 // Change is a request to alter the Placement of one region. Repeating it has no further effect.
 // With both Join and Leave, the joining node takes all virtual nodes of the leaving one.
 type Change struct {
-	// Join makes a running process a member, which takes its share of the zone's virtual nodes.
+	// Join makes a running process a member, which takes its share of the zone's virtual nodes. If that is none, the region adds a replica set.
 	Join *Member `json:"join,omitempty"`
 	// IsSpare makes Join take none.
 	IsSpare bool `json:"spare,omitempty"`
@@ -35,7 +36,7 @@ func (p *Placement) buildSuccessor() *Placement {
 
 // planChange returns the Placement after change, or nil if that equals p. Only members for which
 // isReachable is true are given virtual nodes.
-func (p *Placement) planChange(change Change, isReachable func(Member) bool) (*Placement, error) {
+func (p *Placement) planChange(topology *placement.Topology, change Change, isReachable func(Member) bool) (*Placement, error) {
 	next := p.buildSuccessor()
 	var err error
 	if change.Join != nil {
@@ -48,7 +49,9 @@ func (p *Placement) planChange(change Change, isReachable func(Member) bool) (*P
 	case change.Join == nil:
 		err = errors.New("the change names no node")
 	case !change.IsSpare:
-		next.fillMember(change.Join.ID)
+		if next.fillMember(change.Join.ID); !next.hasVirtualNodes(*change.Join) {
+			err = next.addReplicaSet(topology, func(m Member) bool { return m.ID == change.Join.ID || p.hasVirtualNodes(m) && isReachable(m) })
+		}
 	}
 	if err != nil || slices.Equal(next.Members, p.Members) && slices.Equal(next.Assignments, p.Assignments) {
 		return nil, err
@@ -80,6 +83,8 @@ func (p *Placement) admitMember(joining Member, isReachable func(Member) bool) e
 func (p *Placement) listZoneMembers(member *Member) []Member {
 	return slices.DeleteFunc(slices.Clone(p.Members), func(m Member) bool { return m.IsRemoved || m.Zone != member.Zone || m.ID == member.ID })
 }
+
+func (p *Placement) hasVirtualNodes(member Member) bool { return len(p.ListAssignments(member.ID)) > 0 }
 
 func (p *Placement) compareLoads(a, b Member) int {
 	return len(p.ListAssignments(a.ID)) - len(p.ListAssignments(b.ID))

@@ -108,7 +108,7 @@ func (c *Client) callPath(ctx context.Context, node config.Node, method, path st
 	}
 }
 
-// ApplyChange repeats change until it is committed or refused, and then waits until its zone has caught up.
+// ApplyChange repeats change until it is committed or refused, and then waits until its zone has caught up and the buckets have moved.
 func (c *Client) ApplyChange(ctx context.Context, change Change) (*Status, error) {
 	subject := change.Join
 	if change.Leave != "" || subject == nil {
@@ -130,9 +130,6 @@ func (c *Client) ApplyChange(ctx context.Context, change Change) (*Status, error
 		}
 		if err == nil {
 			err = status.checkSettled(subject.Zone, committedVersion, status.MovedVersions[cmp.Or(change.Leave, subject.Name)])
-		}
-		if err == nil && change.Join != nil && !change.IsSpare && status.isSpare(subject.Name) {
-			c.reportProgress(subject.Name + " is a spare and serves no client: no node of its zone has a second virtual node (see virtual_nodes_per_zone)")
 		}
 		if err == nil || errors.Is(err, errRefused) {
 			return status, err
@@ -156,11 +153,7 @@ func (c *Client) reportProgress(progress string) {
 	c.lastProgress = progress
 }
 
-func (s *Status) isSpare(name string) bool {
-	return slices.ContainsFunc(s.Members, func(member MemberStatus) bool { return member.Name == name && len(member.VirtualNodes) == 0 })
-}
-
-// checkSettled fails while a member of zone that answers is catching up or has retired files, and while one that does not
+// checkSettled fails while buckets move, a member that answers has retired files or is catching up in zone, or one of zone that does not
 // answer has a virtual node that has moved since movedVersion. That is the version of the change even if the command is repeated.
 func (s *Status) checkSettled(zone string, minVersion, movedVersion uint32) error {
 	if s.Version < minVersion {
@@ -168,20 +161,20 @@ func (s *Status) checkSettled(zone string, minVersion, movedVersion uint32) erro
 	}
 	var obstacles []string
 	for _, member := range s.Members {
-		if member.Zone != zone {
-			continue
-		}
 		if member.IsReachable && member.UnpurgedVersion != 0 {
 			obstacles = append(obstacles, member.Name+" to delete its old files")
 		}
 		for _, running := range member.VirtualNodes {
-			if running.Problem != "" && (member.IsReachable || movedVersion != 0 && running.Incarnation >= movedVersion) {
+			if member.Zone == zone && running.Problem != "" && (member.IsReachable || movedVersion != 0 && running.Incarnation >= movedVersion) {
 				obstacles = append(obstacles, fmt.Sprintf("virtual node %d on %s (%s)", running.VirtualNode, member.Name, running.Problem))
 			}
 		}
 	}
 	if obstacles != nil {
 		return errors.New("waiting for " + strings.Join(obstacles, ", and for "))
+	}
+	if s.Move != "" {
+		return errors.New(s.Move)
 	}
 	return nil
 }

@@ -129,7 +129,7 @@ func TestMoveKeepsTheCrossRegionQuorum(t *testing.T) {
 func TestForeignCopyWithoutAMoveIsNotRefused(t *testing.T) {
 	processes := startProcesses(t, "eu", "us")
 	own := processes["eu-c-1"]
-	withSpare, err := own.GetPlacement().planChange(Change{Join: &processes["eu-a-2"].Self, IsSpare: true}, reachAll)
+	withSpare, err := own.GetPlacement().planChange(own.Topology, Change{Join: &processes["eu-a-2"].Self, IsSpare: true}, reachAll)
 	require.NoError(t, err)
 	require.NoError(t, own.Directory.Merge(encodeJSON([]*Placement{withSpare}), true))
 	require.Zero(t, own.GetPlacement().Version)

@@ -45,6 +45,7 @@ type Coordinator struct {
 	Topology  *placement.Topology
 	Directory *Directory
 	Host      Host
+	Mover     Mover
 	// NewTLSConfig is nil without TLS. Its result must accept only the certificate of the Member, or any of its region if it has no Name.
 	NewTLSConfig func(Member) *tls.Config
 	// AdoptClusterVersion, unless nil, receives the version of each other process, and that of a finalized upgrade.
@@ -79,7 +80,7 @@ func (c *Coordinator) ApplyChange(ctx context.Context, change Change) error {
 	}
 	reports := c.collectReports(ctx, probed, nil)
 	plan := func(base *Placement) (*Placement, error) {
-		return base.planChange(change, func(m Member) bool { return reports[m.ID] != nil })
+		return base.planChange(c.Topology, change, func(m Member) bool { return reports[m.ID] != nil })
 	}
 	next, err := plan(current)
 	if next == nil {
@@ -118,7 +119,7 @@ func (c *Coordinator) markKeylessMember(current, next *Placement, name string) {
 	}
 }
 
-// listAffectedMembers returns the processes of the zone that change concerns.
+// listAffectedMembers returns the processes that change may give a virtual node, or take one from.
 func (c *Coordinator) listAffectedMembers(current *Placement, change Change) ([]Member, error) {
 	subject := current.FindMemberByName(change.Leave)
 	if change.Join != nil {
@@ -129,6 +130,10 @@ func (c *Coordinator) listAffectedMembers(current *Placement, change Change) ([]
 	}
 	if subject == nil {
 		return nil, nil
+	}
+	if change.Leave == "" && !change.IsSpare {
+		// A new replica set has a node in every zone.
+		return append(slices.DeleteFunc(slices.Clone(current.Members), func(m Member) bool { return m.IsRemoved }), *subject), nil
 	}
 	return append(current.listZoneMembers(subject), *subject), nil
 }

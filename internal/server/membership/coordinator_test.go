@@ -96,8 +96,6 @@ func startProcesses(t *testing.T, regions ...string) map[string]*testProcess {
 			}
 		}
 	}
-	topology, err := cluster.BuildTopology()
-	require.NoError(t, err)
 	processes, rows, logger := map[string]*testProcess{}, make([]placementRow, len(regions)), slog.New(slog.DiscardHandler)
 	var acceptors sync.WaitGroup
 	t.Cleanup(acceptors.Wait)
@@ -105,7 +103,7 @@ func startProcesses(t *testing.T, regions ...string) map[string]*testProcess {
 		directory, err := OpenDirectory(cluster, node)
 		require.NoError(t, err)
 		p := &testProcess{row: &rows[directory.region]}
-		p.Coordinator = &Coordinator{Self: convertEntry(cluster, i), Region: directory.region, Topology: topology, Directory: directory, Host: p, Logger: logger}
+		p.Coordinator = &Coordinator{Self: convertEntry(cluster, i), Region: directory.region, Topology: directory.Topology, Directory: directory, Host: p, Logger: logger}
 		acceptor := &transport.Acceptor{Listener: listeners[i], Logger: logger, MaxConnectionCount: 100, Serve: func(connection net.Conn, preamble transport.Preamble) {
 			if !p.isUnreachable.Load() {
 				p.ServeExchange(connection, preamble)
@@ -219,7 +217,7 @@ func TestPartitionedRegionMovesItsReplicas(t *testing.T) {
 func TestOldDiskDoesNotStartBesideASupersededIncarnation(t *testing.T) {
 	processes := startProcesses(t, "eu", "us")
 	old, informed := processes["eu-a-1"], processes["eu-b-1"]
-	moved, err := informed.GetPlacement().planChange(Change{Join: &processes["eu-c-2"].Self, Leave: "eu-c-1"}, reachAll)
+	moved, err := informed.GetPlacement().planChange(informed.Topology, Change{Join: &processes["eu-c-2"].Self, Leave: "eu-c-1"}, reachAll)
 	require.NoError(t, err)
 	for name, p := range processes {
 		if p.Self.Region == "us" || slices.Contains([]string{"eu-b-1", "eu-c-2"}, name) {

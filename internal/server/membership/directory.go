@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/domicile-db/domicile/internal/base/filesync"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/transport"
 	"github.com/domicile-db/domicile/internal/server/config"
@@ -38,14 +39,18 @@ type view struct {
 	placements []*Placement // by region
 	// members has the placements' members and the nodes of the cluster file, whose addresses take precedence.
 	members map[MemberKey]Member
-	// hosts is indexed like routes.ByVirtualNode.
-	hosts  []Member
+	// hosts is indexed by virtual node.
+	hosts  map[txn.NodeID]Member
 	routes transport.Routes
+	// bucketCounts is the result of computeBucketCounts for the own region.
+	bucketCounts []int
 }
 
 // Directory is the newest Placement of each region that one process knows. It implements
 // transport.Directory, and its methods are goroutine-safe.
 type Directory struct {
+	// Topology has the zone sizes of the placements.
+	Topology           *placement.Topology
 	cluster            *config.Cluster
 	initial            []*Placement
 	name, path, layout string
@@ -64,8 +69,12 @@ type Directory struct {
 
 // OpenDirectory reads or creates the file in the data directory of own.
 func OpenDirectory(cluster *config.Cluster, own config.Node) (*Directory, error) {
+	topology, err := cluster.BuildTopology()
+	if err != nil {
+		return nil, err
+	}
 	d := &Directory{
-		cluster: cluster, initial: buildInitialPlacements(cluster), region: txn.Home(slices.Index(cluster.Regions, own.Region)),
+		Topology: topology, cluster: cluster, initial: buildInitialPlacements(cluster), region: txn.Home(slices.Index(cluster.Regions, own.Region)),
 		name: own.Name, path: filepath.Join(own.DataDirectory, directoryFileName), Changed: make(chan struct{}, 1),
 	}
 	var layout []byte
@@ -104,7 +113,7 @@ func OpenDirectory(cluster *config.Cluster, own config.Node) (*Directory, error)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", d.path, err)
 	}
-	d.current.Store(d.buildView(placements))
+	d.publishPlacements(placements)
 	return d, d.CheckIdentity()
 }
 
@@ -157,15 +166,15 @@ func (d *Directory) FindMember(key MemberKey) (Member, bool) {
 
 // FindHost is FindMember for the ID host in the region of virtualNode. Both may come from a connection's preamble.
 func (d *Directory) FindHost(host, virtualNode txn.NodeID) (Member, bool) {
-	if virtualNode == 0 || int(virtualNode) > len(d.current.Load().hosts) {
+	if !d.Topology.HasNode(virtualNode) {
 		return Member{}, false
 	}
-	return d.FindMember(MemberKey{Region: d.GetHost(virtualNode).Region, ID: host})
+	return d.FindMember(MemberKey{Region: d.cluster.Regions[d.Topology.GetLocation(virtualNode).Region], ID: host})
 }
 
-// GetHost returns the member that runs virtualNode.
+// GetHost returns the member that runs virtualNode, or the zero Member if its region has no such replica set.
 func (d *Directory) GetHost(virtualNode txn.NodeID) Member {
-	return d.current.Load().hosts[virtualNode-1]
+	return d.current.Load().hosts[virtualNode]
 }
 
 // Merge implements transport.Directory. A placement makes nodes delete their files, so no region takes its
@@ -201,10 +210,12 @@ func (d *Directory) hasMissedMove() bool {
 	return shown != nil && shown.Version > own.Version && !slices.Equal(shown.Assignments, own.Assignments)
 }
 
-// SumIncarnations returns a number that grows whenever d learns of a move in any region.
+// SumIncarnations returns a number that grows whenever d learns of a move of an initial virtual node in any region. Only those have logs.
 func (d *Directory) SumIncarnations() (sum uint64) {
-	for _, route := range d.GetRoutes().ByVirtualNode {
-		sum += uint64(route.Incarnation)
+	for region, p := range d.current.Load().placements {
+		for _, a := range p.Assignments[:len(d.initial[region].Assignments)] {
+			sum += uint64(a.Incarnation)
+		}
 	}
 	return sum
 }
@@ -222,13 +233,27 @@ func (d *Directory) adoptPlacements(received ...*Placement) error {
 			return err
 		}
 	}
-	d.current.Store(d.buildView(placements))
+	d.publishPlacements(placements)
 	select {
 	case d.Changed <- struct{}{}:
 	default:
 	}
 	return nil
 }
+
+// publishPlacements keeps every virtual node of the routes active in d.Topology. A message that follows placements
+// may be delivered as soon as the routes have them.
+func (d *Directory) publishPlacements(placements []*Placement) {
+	for region := range d.Topology.GetRegions().All() {
+		d.Topology.SetZoneSize(region, max(d.Topology.GetZoneSize(region), placements[region].getZoneSize()))
+	}
+	d.current.Store(d.buildView(placements))
+	for region := range d.Topology.GetRegions().All() {
+		d.Topology.SetZoneSize(region, placements[region].getZoneSize())
+	}
+}
+
+func (d *Directory) getBucketCounts() []int { return d.current.Load().bucketCounts }
 
 func (d *Directory) selectNewer(received []*Placement) (placements []*Placement, isChanged bool, err error) {
 	placements = slices.Clone(d.current.Load().placements)
@@ -237,7 +262,7 @@ func (d *Directory) selectNewer(received []*Placement) (placements []*Placement,
 			return nil, false, fmt.Errorf("a placement is not of one of the regions %q", d.cluster.Regions)
 		}
 		if region := slices.Index(d.cluster.Regions, p.Region); p.Version > placements[region].Version {
-			if err := p.validate(d.initial[region]); err != nil {
+			if err := p.validate(d.Topology, d.initial[region]); err != nil {
 				return nil, false, err
 			}
 			placements[region], isChanged = p, true
@@ -256,9 +281,10 @@ func (d *Directory) buildView(placements []*Placement) *view {
 		member := convertEntry(d.cluster, index)
 		v.members[member.GetKey()] = member
 	}
-	virtualNodeCount := 0
+	v.bucketCounts = placements[d.region].computeBucketCounts(d.Topology, d.initial[d.region])
+	var maxID txn.NodeID
 	for _, p := range placements {
-		virtualNodeCount += len(p.Assignments)
+		maxID = max(maxID, p.Assignments[len(p.Assignments)-1].VirtualNode)
 		for _, member := range p.Members {
 			if listed := v.members[member.GetKey()]; listed.Name == member.Name {
 				member.PeerAddress = listed.PeerAddress
@@ -266,11 +292,11 @@ func (d *Directory) buildView(placements []*Placement) *view {
 			v.members[member.GetKey()] = member
 		}
 	}
-	v.routes.ByVirtualNode, v.hosts = make([]transport.Route, virtualNodeCount), make([]Member, virtualNodeCount)
+	v.routes.ByVirtualNode, v.hosts = make([]transport.Route, maxID), map[txn.NodeID]Member{}
 	for _, p := range placements {
 		for _, a := range p.Assignments {
 			host := v.members[MemberKey{Region: p.Region, ID: a.Host}]
-			v.hosts[a.VirtualNode-1] = host
+			v.hosts[a.VirtualNode] = host
 			v.routes.ByVirtualNode[a.VirtualNode-1] = transport.Route{
 				Endpoint: transport.Endpoint{Host: a.Host, Incarnation: a.Incarnation}, Address: host.PeerAddress,
 			}

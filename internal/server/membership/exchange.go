@@ -39,20 +39,24 @@ type VirtualNodeReport struct {
 	Assignment
 	// Problem is empty if it has caught up and all its log replicas vote.
 	Problem string `json:"problem,omitempty"`
+	BucketReport
 }
 
-// findProblem returns why a is not a complete replica, or "". r is nil for a process that did not answer.
-func (r *Report) findProblem(a Assignment) string {
+// describeVirtualNode returns what r says of a. r is nil for a process that did not answer.
+func (r *Report) describeVirtualNode(a Assignment) VirtualNodeReport {
 	if r == nil {
-		return "its node does not answer"
+		return VirtualNodeReport{Assignment: a, Problem: "its node does not answer"}
 	}
 	for _, running := range r.Running {
 		if running.Assignment == a {
-			return running.Problem
+			return running
 		}
 	}
-	return problemNotRunning
+	return VirtualNodeReport{Assignment: a, Problem: problemNotRunning}
 }
+
+// findProblem returns why a is not a complete replica, or "".
+func (r *Report) findProblem(a Assignment) string { return r.describeVirtualNode(a).Problem }
 
 const problemNotRunning = "it is not running"
 

@@ -25,6 +25,8 @@ type Status struct {
 	Members []MemberStatus `json:"members"`
 	// MovedVersions has Member.MovedVersion by name, also for the members that Members omits.
 	MovedVersions map[string]uint32 `json:"moved_versions"`
+	// Move describes the progress of the region's move of buckets, or is empty if none is due.
+	Move string `json:"move,omitempty"`
 }
 
 // MemberStatus is a Member with its virtual nodes.
@@ -32,6 +34,7 @@ type MemberStatus struct {
 	Member
 	IsReachable  bool                `json:"reachable"`
 	VirtualNodes []VirtualNodeReport `json:"virtual_nodes"`
+	BucketCount  int                 `json:"buckets"`
 }
 
 // DescribeState returns a phrase for an operator.
@@ -71,10 +74,11 @@ func (c *Coordinator) serveStatus(w http.ResponseWriter, r *http.Request) {
 	for _, member := range members {
 		described := MemberStatus{Member: member, IsReachable: reports[member.ID] != nil}
 		for _, a := range current.ListAssignments(member.ID) {
-			described.VirtualNodes = append(described.VirtualNodes, VirtualNodeReport{Assignment: a, Problem: reports[member.ID].findProblem(a)})
+			described.VirtualNodes = append(described.VirtualNodes, reports[member.ID].describeVirtualNode(a))
 		}
 		status.Members = append(status.Members, described)
 	}
+	c.describeMove(&status, current)
 	serveJSON(w, status)
 }
 

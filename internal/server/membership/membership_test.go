@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/transport"
 	"github.com/domicile-db/domicile/internal/server/config"
@@ -34,6 +35,14 @@ func buildCluster(t *testing.T, virtualNodesPerZone int) *config.Cluster {
 	return cluster
 }
 
+// buildRegion returns the topology of buildCluster, and version 0 of the placement of eu.
+func buildRegion(t *testing.T, virtualNodesPerZone int) (*placement.Topology, *Placement) {
+	cluster := buildCluster(t, virtualNodesPerZone)
+	topology, err := cluster.BuildTopology()
+	require.NoError(t, err)
+	return topology, buildInitialPlacements(cluster)[0]
+}
+
 func reachAll(Member) bool { return true }
 
 func TestUnequalZonesHaveReplicasOfEveryVirtualNode(t *testing.T) {
@@ -46,19 +55,19 @@ func TestUnequalZonesHaveReplicasOfEveryVirtualNode(t *testing.T) {
 }
 
 func TestRandomChangesKeepTheInvariants(t *testing.T) {
-	initial := buildInitialPlacements(buildCluster(t, 7))[0]
+	topology, initial := buildRegion(t, 7)
 	for seed := range uint64(50) {
 		random, current := rand.New(rand.NewPCG(seed, 0)), initial
 		for step := range 30 {
 			subject := current.Members[random.IntN(len(current.Members))]
 			joining := &Member{ID: txn.NodeID(100 + step), Name: fmt.Sprint("n", step), Region: "eu", Zone: subject.Zone}
 			change := []Change{{Join: joining}, {Join: joining, IsSpare: true}, {Join: joining, Leave: subject.Name}, {Leave: subject.Name}}[random.IntN(4)]
-			next, err := current.planChange(change, reachAll)
+			next, err := current.planChange(topology, change, reachAll)
 			if next == nil {
 				require.True(t, subject.IsRemoved || len(current.listZoneMembers(&subject)) == 0, "%+v: %v", change, err)
 				continue
 			}
-			require.NoError(t, next.validate(initial))
+			require.NoError(t, next.validate(topology, initial))
 			for _, moved := range current.listMoves(next) {
 				require.Equal(t, next.Version, next.getAssignment(moved.VirtualNode).Incarnation)
 				require.Equal(t, next.Version, next.FindMember(moved.Host).UnpurgedVersion)
@@ -71,7 +80,7 @@ func TestRandomChangesKeepTheInvariants(t *testing.T) {
 			if change.Leave == "" && !change.IsSpare {
 				require.LessOrEqual(t, next.compareLoads(slices.MaxFunc(next.listZoneMembers(joining), next.compareLoads), *joining), 1)
 			}
-			repeated, err := next.planChange(change, reachAll)
+			repeated, err := next.planChange(topology, change, reachAll)
 			require.NoError(t, err)
 			require.Nil(t, repeated)
 			current = next
@@ -80,7 +89,8 @@ func TestRandomChangesKeepTheInvariants(t *testing.T) {
 }
 
 func TestInvalidChangesAreRefused(t *testing.T) {
-	current, err := buildInitialPlacements(buildCluster(t, 0))[0].planChange(Change{Leave: "eu-a-2"}, reachAll)
+	topology, initial := buildRegion(t, 0)
+	current, err := initial.planChange(topology, Change{Leave: "eu-a-2"}, reachAll)
 	require.NoError(t, err)
 	for expected, change := range map[string]Change{
 		"names no node":           {},
@@ -92,7 +102,7 @@ func TestInvalidChangesAreRefused(t *testing.T) {
 		"eu-b-1 with id 3":        {Join: &Member{ID: 3, Name: "new", Region: "eu", Zone: "b"}},
 		"still answers":           {Leave: "eu-a-2", IsDiskDestroyed: true},
 	} {
-		_, err := current.planChange(change, reachAll)
+		_, err := current.planChange(topology, change, reachAll)
 		require.ErrorContains(t, err, expected)
 	}
 }
@@ -101,7 +111,7 @@ func TestDirectoryKeepsOnlyNewerValidPlacements(t *testing.T) {
 	cluster := buildCluster(t, 0)
 	directory, err := OpenDirectory(cluster, cluster.Nodes[0])
 	require.NoError(t, err)
-	first, err := directory.GetPlacement(0).planChange(Change{Leave: "eu-a-2"}, reachAll)
+	first, err := directory.GetPlacement(0).planChange(directory.Topology, Change{Leave: "eu-a-2"}, reachAll)
 	require.NoError(t, err)
 	require.ErrorIs(t, directory.Merge(encodeJSON([]*Placement{first}), true), transport.ErrSuperseded)
 	require.Zero(t, directory.GetPlacement(0).Version)

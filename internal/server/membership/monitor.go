@@ -22,7 +22,7 @@ const (
 )
 
 // Run exchanges placements with a few members of the region each second, until ctx ends. It records
-// who has deleted retired files, and rebuilds a member that stays silent.
+// who has deleted retired files, rebuilds a member that stays silent, and moves buckets.
 func (c *Coordinator) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
@@ -31,6 +31,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 			c.exchangeWithOtherRegion(ctx)
 		}
 	})
+	background.Go(func() { c.runMoves(ctx) })
 	rebuildAt := map[txn.NodeID]time.Time{}
 	for ctx.Err() == nil {
 		// The read fails while this process has no gateway. The exchanges then bring the placement.
@@ -67,7 +68,7 @@ func (c *Coordinator) exchangeWithOtherRegion(ctx context.Context) {
 // listWatchedMembers returns the hosts of the next zone's replicas of this process's virtual nodes.
 func (c *Coordinator) listWatchedMembers(current *Placement) (watched []Member) {
 	for _, a := range current.ListAssignments(c.Self.ID) {
-		if host := c.Directory.GetHost(c.Topology.ListBucketReplicas(a.VirtualNode)[0]); !slices.Contains(watched, host) {
+		if host := *current.FindMember(current.getAssignment(c.Topology.ListBucketReplicas(a.VirtualNode)[0]).Host); !slices.Contains(watched, host) {
 			watched = append(watched, host)
 		}
 	}

@@ -1,8 +1,8 @@
 // Package membership decides which process runs which virtual node, and changes that online.
 //
-// The virtual nodes of a cluster, with their buckets and log replicas, are fixed: they are the nodes of
-// package placement. A move starts one with an empty disk in another process of its zone, under a new
-// incarnation, so the rest of the system sees a lost disk and recovers from the other two zones.
+// The virtual nodes are the nodes of package placement. A move starts one with an empty disk in another process of its
+// zone, under a new incarnation, so the rest of the system sees a lost disk and recovers from the other two zones.
+// A region adds a replica set of three virtual nodes when a zone has more processes than sets, and drains one that has no process to itself.
 //
 // Each region changes its own Placement by a compare-and-swap in its log. Every process keeps the newest
 // Placement of each region that it has heard of in its Directory.
@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/config"
 )
@@ -56,10 +57,11 @@ type Assignment struct {
 
 // Placement is the immutable membership of one region. Version 0 follows from the cluster file.
 type Placement struct {
-	Format      int          `json:"format"`
-	Region      string       `json:"region"`
-	Version     uint32       `json:"version"`
-	Members     []Member     `json:"members"`
+	Format  int      `json:"format"`
+	Region  string   `json:"region"`
+	Version uint32   `json:"version"`
+	Members []Member `json:"members"`
+	// Assignments starts with the initial virtual nodes. Those of each added replica set follow, by zone.
 	Assignments []Assignment `json:"assignments"`
 }
 
@@ -110,9 +112,19 @@ func (p *Placement) selectMember(matches func(Member) bool) *Member {
 	return nil
 }
 
-// getAssignment returns the Assignment of a virtual node of the region.
+// getAssignment returns the Assignment of a virtual node of the region. If that has been dropped, it has no Host.
 func (p *Placement) getAssignment(virtualNode txn.NodeID) *Assignment {
-	return &p.Assignments[slices.IndexFunc(p.Assignments, func(a Assignment) bool { return a.VirtualNode == virtualNode })]
+	if index := slices.IndexFunc(p.Assignments, func(a Assignment) bool { return a.VirtualNode == virtualNode }); index >= 0 {
+		return &p.Assignments[index]
+	}
+	return &Assignment{VirtualNode: virtualNode}
+}
+
+func (p *Placement) listHosts(assignments []Assignment) (hosts []Member) {
+	for _, a := range assignments {
+		hosts = append(hosts, *p.FindMember(a.Host))
+	}
+	return hosts
 }
 
 // ListAssignments returns the virtual nodes of host, oldest first. The first one runs its gateway, and
@@ -146,19 +158,20 @@ func (p *Placement) ListUnpurgedNodes() (names []string) {
 	return names
 }
 
-// validate checks that p has the virtual nodes of initial, each on a member of the same region and zone.
+// validate checks that p has the virtual nodes of initial and of whole added replica sets, each on a member of the same region and zone.
 // That keeps personal values in their home, and the replicas of a log in three zones.
-func (p *Placement) validate(initial *Placement) error {
+func (p *Placement) validate(topology *placement.Topology, initial *Placement) error {
 	if p.Format != formatVersion {
 		return fmt.Errorf("the placement of region %q has format version %d, and this release reads version %d", p.Region, p.Format, formatVersion)
 	}
-	if len(p.Assignments) != len(initial.Assignments) {
+	if len(p.Assignments) < len(initial.Assignments) || len(p.Assignments)%placement.ZonesPerRegion != 0 || p.getZoneSize() > topology.GetMaxZoneSize(initial.getRegion(topology)) {
 		return fmt.Errorf("the placement of region %q has %d virtual nodes, and the cluster file gives %d", p.Region, len(p.Assignments), len(initial.Assignments))
 	}
 	for i, a := range p.Assignments {
-		host, first := p.FindMember(a.Host), initial.FindMember(initial.Assignments[i].Host)
-		if a.VirtualNode != initial.Assignments[i].VirtualNode || host == nil || host.IsRemoved || host.Region != first.Region || host.Zone != first.Zone {
-			return fmt.Errorf("the placement of region %q does not put virtual node %d on a member of zone %q", p.Region, initial.Assignments[i].VirtualNode, first.Zone)
+		expected := initial.getExpectedNode(topology, i)
+		host, zone := p.FindMember(a.Host), initial.getZoneName(topology, topology.GetLocation(expected).Zone)
+		if a.VirtualNode != expected || host == nil || host.IsRemoved || host.Region != initial.Region || host.Zone != zone {
+			return fmt.Errorf("the placement of region %q does not put virtual node %d on a member of zone %q", p.Region, expected, zone)
 		}
 	}
 	for i, member := range p.Members {

@@ -92,11 +92,7 @@ func (c *Coordinator) suspendVirtualNodes(ctx context.Context, assignments []Ass
 }
 
 func (c *Coordinator) sendMoveStep(ctx context.Context, step moveStep, assignments []Assignment) map[txn.NodeID]*Report {
-	var hosts []Member
-	for _, a := range assignments {
-		hosts = append(hosts, *c.GetPlacement().FindMember(a.Host))
-	}
-	return c.collectReports(ctx, hosts, &exchangeRequest{Moves: assignments, Step: step})
+	return c.collectReports(ctx, c.GetPlacement().listHosts(assignments), &exchangeRequest{Moves: assignments, Step: step})
 }
 
 func (c *Coordinator) applyMoveStep(step moveStep, assignments []Assignment) {

@@ -29,7 +29,7 @@ import (
 const (
 	// reconcileInterval is how late the end of a suspension may be noticed.
 	reconcileInterval = time.Second
-	// spareConnectionCount bounds the peer connections in excess of two for each pair of virtual nodes.
+	// spareConnectionCount bounds the peer connections in excess of two for each pair of virtual nodes, or for each virtual node that the cluster can add.
 	spareConnectionCount = 256
 )
 
@@ -116,9 +116,6 @@ func (h *host) assemble(listener net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
-	if h.topology, err = h.cluster.BuildTopology(); err != nil {
-		return err
-	}
 	if h.versionFile, err = clusterversion.OpenFile(h.own.DataDirectory, h.hasData()); err != nil {
 		return err
 	}
@@ -126,14 +123,14 @@ func (h *host) assemble(listener net.Listener) (err error) {
 		return err
 	}
 	region := txn.Home(slices.Index(h.cluster.Regions, self.Region))
-	h.memory = findMemoryBudget(h.cluster, h.own)
+	h.topology, h.memory = h.directory.Topology, findMemoryBudget(h.cluster, h.own)
 	h.coordinator = &membership.Coordinator{
-		Self: self, Region: region, Topology: h.topology, Directory: h.directory, Host: h, NewTLSConfig: h.getMemberTLS(), Logger: h.logger,
+		Self: self, Region: region, Topology: h.topology, Directory: h.directory, Host: h, Mover: h, NewTLSConfig: h.getMemberTLS(), Logger: h.logger,
 		RebuildAfter: cmp.Or(time.Duration(h.cluster.RebuildAfterS)*time.Second, membership.DefaultRebuildAfter), AdoptClusterVersion: h.adoptClusterVersion,
 	}
 	h.acceptor = &transport.Acceptor{
 		Listener: listener, Serve: h.serveConnection, Logger: h.logger,
-		MaxConnectionCount: 2*h.topology.GetNodeCount()*len(h.topology.ListZoneNodes(region, 0)) + spareConnectionCount,
+		MaxConnectionCount: 2*max(h.topology.GetNodeCount()*h.topology.GetZoneSize(region), h.topology.GetMaxNodeID()) + spareConnectionCount,
 	}
 	h.clusterID, err = h.openClusterID()
 	return err

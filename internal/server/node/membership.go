@@ -23,6 +23,7 @@ func (h *host) BuildReport() membership.Report {
 		if err := n.checkComplete(); err != nil {
 			running.Problem = err.Error()
 		}
+		running.BucketReport = n.buildBucketReport()
 		report.Running = append(report.Running, running)
 	}
 	return report
@@ -71,9 +72,17 @@ func (h *host) Suspend(assignments []membership.Assignment, duration time.Durati
 	}
 }
 
-func (h *host) getGateway() (*gateway.Gateway, error) {
+// findPrimary returns the virtual node that serves clients, or nil.
+func (h *host) findPrimary() *node {
 	if nodes := h.listNodes(); len(nodes) > 0 && nodes[0].isAssembled.Load() && !nodes[0].isDraining.Load() {
-		return nodes[0].gateway, nil
+		return nodes[0]
+	}
+	return nil
+}
+
+func (h *host) getGateway() (*gateway.Gateway, error) {
+	if n := h.findPrimary(); n != nil {
+		return n.gateway, nil
 	}
 	return nil, membership.ErrSpare
 }
@@ -104,7 +113,7 @@ func (h *host) SwapPlacement(expectedVersion uint32, next []byte) ([]byte, error
 
 // isSuperseded reports whether n has moved or is on an abandoned disk, so that no other node listens to it.
 func (n *node) isSuperseded() bool {
-	return n.host.directory.GetRoutes().ByVirtualNode[n.self-1].Incarnation != n.assignment.Incarnation || n.host.clusterID.IsAbandoned()
+	return n.host.directory.GetRoutes().GetRoute(n.self).Incarnation != n.assignment.Incarnation || n.host.clusterID.IsAbandoned()
 }
 
 // formatNodeName returns the name of the host of a virtual node, with the ID unless it is the primary.
