@@ -25,13 +25,23 @@ var (
 
 // isScrubbed reports whether a scrub at time 100 empties loggedReference in a record of buckets at time 10.
 func isScrubbed(t *testing.T, mark OwnerMarker, buckets ...txn.Bucket) bool {
+	return isScrubbedWithMap(t, newInitialMapGetter(twoNodeZones), 0, mark, buckets...)
+}
+
+func newInitialMapGetter(topology *placement.Topology) func() *placement.ZoneMap {
+	zone := placement.NewBucketMaps(topology).GetZoneMap(1, 0)
+	return func() *placement.ZoneMap { return zone }
+}
+
+// isScrubbedWithMap is isScrubbed for a scrub in era. The record is in era 0.
+func isScrubbedWithMap(t *testing.T, getZoneMap func() *placement.ZoneMap, era txn.Era, mark OwnerMarker, buckets ...txn.Bucket) bool {
 	header := txn.Header{ID: loggedReference.Owner, Position: txn.Position{Time: 10}, Buckets: buckets}
 	section := personal.Values{}.Append(loggedReference, []byte("value"))
-	scrubber := LogScrubber{Self: 1, Topology: twoNodeZones, ScrubSections: func(_ txn.Seal, scrub func(*txn.Header, []byte) []byte) error {
+	scrubber := LogScrubber{GetZoneMap: getZoneMap, ScrubSections: func(_ txn.Seal, scrub func(*txn.Header, []byte) []byte) error {
 		section = scrub(&header, section)
 		return nil
 	}}
-	_, err := scrubber.RemoveDeadValues(txn.Seal{Time: 100}, mark)
+	_, err := scrubber.RemoveDeadValues(txn.Seal{Era: era, Time: 100}, mark)
 	require.NoError(t, err)
 	value, _ := section.Find(loggedReference)
 	return len(value) == 0
@@ -75,17 +85,41 @@ func TestWriteHistoryProvesAValueDeadOnlyIfItIsComplete(t *testing.T) {
 		"owner without reports":     {reports: []WriteReport{insertion, erasure}, buckets: []txn.Bucket{0}},
 		"insertion over maxBytes":   {reports: []WriteReport{insertion, newReport(2, 2, nil)}, maxBytes: 2 * insertion.measureBytes()},
 	} {
-		history := NewWriteHistory([]txn.NodeID{1, 2}, cmp.Or(test.maxBytes, 1<<20))
+		history := NewWriteHistory(1, twoNodeZones, cmp.Or(test.maxBytes, 1<<20))
 		file := WriteHistoryFile{History: history, FS: vfs.NewMem(), Path: "reports"}
 		for _, report := range test.reports {
 			require.NoError(t, history.Receive(message.Message{From: 2, Public: report.Encode()}))
 			require.NoError(t, file.SaveReports())
 		}
-		file.History = NewWriteHistory([]txn.NodeID{1, 2}, cmp.Or(test.maxBytes, 1<<20))
+		file.History = NewWriteHistory(1, twoNodeZones, cmp.Or(test.maxBytes, 1<<20))
 		require.NoError(t, file.LoadReports())
 		require.Equal(t, test.isScrubbed, isScrubbed(t, file.History.MarkReferences, append(test.buckets, 1)...), "%s, after a restart", name)
 		require.Equal(t, test.isScrubbed, isScrubbed(t, history.MarkReferences, append(test.buckets, 1)...), name)
 	}
+}
+
+func TestEvidenceFromAnotherOwnershipProvesNoValueDead(t *testing.T) {
+	// Node 1 gets bucket 1 in era 2.
+	moved := placement.NewBucketMaps(twoNodeZones).ApplyStep(1, 1, placement.MapStep{Phase: placement.Copying, Target: placement.NewModuloOwners(1)}).
+		ApplyStep(1, 2, placement.MapStep{Version: 1, Phase: placement.Switched})
+	getZoneMap := func() *placement.ZoneMap { return moved.GetZoneMap(1, 2) }
+	newCheckpointMarker := func(era txn.Era) OwnerMarker {
+		return func(txn.NodeID, txn.Seal, ReferenceSet) SealRange {
+			return SealRange{Through: txn.Seal{Era: era, Time: 50}}
+		}
+	}
+	require.True(t, isScrubbedWithMap(t, getZoneMap, 2, newCheckpointMarker(2), 1))
+	require.False(t, isScrubbedWithMap(t, getZoneMap, 2, newCheckpointMarker(1), 1), "checkpoint before the switch")
+
+	history, report := NewWriteHistory(1, twoNodeZones, 1<<20), WriteReport{ExecutedThrough: txn.Seal{Era: 2, Time: 100}}
+	require.NoError(t, history.Receive(message.Message{From: 1, Public: report.Encode()}))
+	require.False(t, isScrubbedWithMap(t, getZoneMap, 2, history.MarkReferences, 1), "writes of the new owner")
+
+	var frontierEra txn.Era
+	require.False(t, isScrubbedWithMap(t, func() *placement.ZoneMap { return moved.GetZoneMap(1, frontierEra) }, 0, func(_ txn.NodeID, seal txn.Seal, _ ReferenceSet) SealRange {
+		frontierEra = 2
+		return SealRange{Through: seal}
+	}, 1), "switch during the scrub")
 }
 
 func TestCheckpointOfAnyReplicaProvesAValueDead(t *testing.T) {

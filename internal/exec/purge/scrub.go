@@ -17,6 +17,19 @@ type SealRange struct {
 	// Unless pendingBuckets is nil, the range extends to settledThrough in all other buckets.
 	settledThrough txn.Seal
 	pendingBuckets *BucketSet
+	// isFromWrites means that the evidence is the writes which the owner has executed, and not its rows.
+	isFromWrites bool
+}
+
+// limitToOwnership returns the part of r that holds for all buckets which the owner has had since firstEra.
+func (r SealRange) limitToOwnership(firstEra txn.Era) SealRange {
+	if r.Through.Era < firstEra {
+		return SealRange{}
+	}
+	if r.isFromWrites {
+		r.Above = txn.MaxSeal(r.Above, txn.Seal{Era: firstEra})
+	}
+	return r
 }
 
 func (r SealRange) getBucketEnd(bucket txn.Bucket) txn.Seal {
@@ -53,8 +66,8 @@ type OwnerMarker func(owner txn.NodeID, seal txn.Seal, dead ReferenceSet) SealRa
 // LogScrubber removes dead values from personal log files that cannot be deleted. While two replicas of some rows
 // are down, those files are the only copy of the rows' live values outside one zone.
 type LogScrubber struct {
-	Self     txn.NodeID
-	Topology *placement.Topology
+	// GetZoneMap returns the owners in this node's zone at its current frontier, or nil if it does not know them yet.
+	GetZoneMap func() *placement.ZoneMap
 	// ScrubSections is logserver.Runner.ScrubSections.
 	ScrubSections func(through txn.Seal, scrub func(header *txn.Header, section []byte) []byte) error
 }
@@ -64,11 +77,11 @@ type LogScrubber struct {
 func isTransaction(header *txn.Header) bool { return header.ID.Origin != 0 }
 
 // isMarked reports whether the ranges of all owners of a record's buckets contain it. A value never leaves its bucket.
-func (s LogScrubber) isMarked(header *txn.Header, ranges map[txn.NodeID]SealRange) bool {
+func isMarked(header *txn.Header, zone *placement.ZoneMap, ranges map[txn.NodeID]SealRange) bool {
 	for owner, marked := range ranges {
 		isUnmarked := func(end txn.Seal) bool { return !end.Covers(header.Position) || marked.Above.Covers(header.Position) }
 		if len(header.Buckets) == 0 && isUnmarked(marked.Through) || slices.ContainsFunc(header.Buckets, func(bucket txn.Bucket) bool {
-			return s.Topology.GetBucketOwner(s.Self, bucket) == owner && isUnmarked(marked.getBucketEnd(bucket))
+			return zone.GetOwner(bucket) == owner && isUnmarked(marked.getBucketEnd(bucket))
 		}) {
 			return false
 		}
@@ -94,18 +107,25 @@ func (s LogScrubber) RemoveDeadValues(seal txn.Seal, mark OwnerMarker) (scrubbed
 	if err != nil || len(dead) == 0 {
 		return seal, err
 	}
-	location, ranges, scrubbedThrough := s.Topology.GetLocation(s.Self), map[txn.NodeID]SealRange{}, seal
-	for _, owner := range s.Topology.ListZoneNodes(location.Region, location.Zone) {
-		ranges[owner] = mark(owner, seal, dead)
+	zone, ranges, scrubbedThrough := s.GetZoneMap(), map[txn.NodeID]SealRange{}, seal
+	if zone == nil || seal.Era < zone.FirstEra {
+		return txn.Seal{}, nil
+	}
+	for _, owner := range zone.Members {
+		ranges[owner] = mark(owner, seal, dead).limitToOwnership(zone.FirstEra)
 		if scrubbedThrough = txn.MinSeal(scrubbedThrough, ranges[owner].Through); ranges[owner].Above != (txn.Seal{}) {
 			scrubbedThrough = txn.Seal{}
 		}
+	}
+	if s.GetZoneMap() != zone {
+		// An owner may have deleted the rows that it has given away.
+		return txn.Seal{}, nil
 	}
 	if len(dead) == 0 {
 		return scrubbedThrough, nil
 	}
 	return scrubbedThrough, s.ScrubSections(seal, func(header *txn.Header, section []byte) []byte {
-		if !isTransaction(header) || !s.isMarked(header, ranges) {
+		if !isTransaction(header) || !isMarked(header, zone, ranges) {
 			return section
 		}
 		var scrubbed personal.Values

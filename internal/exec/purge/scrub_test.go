@@ -26,7 +26,7 @@ func TestScrubEmptiesOnlyDeadValuesOfTransactions(t *testing.T) {
 			}
 			return nil
 		},
-		Self: 1, Topology: placement.NewUniformTopology([]string{"eu"}, 1, 1),
+		GetZoneMap: newInitialMapGetter(placement.NewUniformTopology([]string{"eu"}, 1, 1)),
 	}
 	_, err := scrubber.RemoveDeadValues(txn.Seal{Time: 1}, func(_ txn.NodeID, seal txn.Seal, dead ReferenceSet) SealRange {
 		delete(dead, live)

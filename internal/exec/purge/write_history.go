@@ -2,11 +2,13 @@ package purge
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -79,7 +81,9 @@ type reportSeries struct {
 // WriteHistory retains the WriteReports of a zone for the records that are in this node's logs. Its methods are safe
 // for concurrent use.
 type WriteHistory struct {
-	maxSeriesBytes int
+	topology *placement.Topology
+	location placement.Location
+	maxBytes int
 
 	mutex         sync.Mutex
 	series        map[txn.NodeID]*reportSeries
@@ -87,12 +91,15 @@ type WriteHistory struct {
 }
 
 // NewWriteHistory returns a WriteHistory that drops its oldest reports above maxBytes.
-func NewWriteHistory(zoneNodes []txn.NodeID, maxBytes int) *WriteHistory {
-	h := &WriteHistory{maxSeriesBytes: maxBytes / len(zoneNodes), series: map[txn.NodeID]*reportSeries{}}
-	for _, node := range zoneNodes {
+func NewWriteHistory(self txn.NodeID, topology *placement.Topology, maxBytes int) *WriteHistory {
+	return &WriteHistory{topology: topology, location: topology.GetLocation(self), maxBytes: maxBytes, series: map[txn.NodeID]*reportSeries{}}
+}
+
+func (h *WriteHistory) getSeriesLocked(node txn.NodeID) *reportSeries {
+	if h.series[node] == nil {
 		h.series[node] = &reportSeries{}
 	}
-	return h
+	return h.series[node]
 }
 
 // SetPurgedThrough releases the reports of the records through seal, whose sections have left the logs.
@@ -100,6 +107,7 @@ func (h *WriteHistory) SetPurgedThrough(seal txn.Seal) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.purgedThrough = seal
+	maps.DeleteFunc(h.series, func(node txn.NodeID, _ *reportSeries) bool { return !h.topology.IsActive(node) })
 }
 
 // Receive handles a message of kind WriteReport. An error means that it was invalid and is ignored.
@@ -110,16 +118,16 @@ func (h *WriteHistory) Receive(m message.Message) error {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	s := h.series[m.From]
-	if s == nil {
+	if sender := h.topology.GetLocation(m.From); sender.Region != h.location.Region || sender.Zone != h.location.Zone {
 		return fmt.Errorf("write report from node %d, which is in another zone", m.From)
 	}
+	s := h.getSeriesLocked(m.From)
 	if last := len(s.reports) - 1; last >= 0 && (report.StartedAt != s.reports[last].StartedAt || report.Number != s.reports[last].Number+1) {
 		*s = reportSeries{}
 	}
 	s.reports, s.byteCount = append(s.reports, report), s.byteCount+report.measureBytes()
 	s.unsavedCount++
-	for s.byteCount > h.maxSeriesBytes || len(s.reports) > 1 && !h.purgedThrough.Less(s.reports[1].Floor) {
+	for s.byteCount > h.maxBytes/h.topology.GetZoneSize(h.location.Region) || len(s.reports) > 1 && !h.purgedThrough.Less(s.reports[1].Floor) {
 		s.byteCount -= s.reports[0].measureBytes()
 		s.reports[0] = WriteReport{}
 		s.reports = s.reports[1:]
@@ -155,7 +163,7 @@ func (h *WriteHistory) takeUnsavedReports(includesSaved bool) map[txn.NodeID][]W
 // the reports decide for the records above their floor.
 func (h *WriteHistory) MarkReferences(owner txn.NodeID, seal txn.Seal, dead ReferenceSet) SealRange {
 	h.mutex.Lock()
-	reports := slices.Clone(h.series[owner].reports)
+	reports := slices.Clone(h.getSeriesLocked(owner).reports)
 	h.mutex.Unlock()
 	if len(reports) == 0 {
 		return SealRange{}
@@ -167,7 +175,7 @@ func (h *WriteHistory) MarkReferences(owner txn.NodeID, seal txn.Seal, dead Refe
 	last, newest := &reports[len(reports)-1], map[string]version{}
 	covered := SealRange{
 		Above: reports[0].Floor, Through: txn.MinSeal(seal, last.ExecutedThrough),
-		settledThrough: txn.MinSeal(seal, last.Frontier), pendingBuckets: &last.PendingBuckets,
+		settledThrough: txn.MinSeal(seal, last.Frontier), pendingBuckets: &last.PendingBuckets, isFromWrites: true,
 	}
 	for _, report := range reports {
 		for r := codec.NewReader(report.writes); len(r.GetRemaining()) > 0; {

@@ -17,7 +17,10 @@ type writeReporter struct {
 	hasErasure bool
 }
 
-func (e *homeEngine) isReportingWrites() bool { return e.home == e.region && e.ReportWrites != nil }
+// isReportingWrites is false until the zone has several nodes. A series then continues without a gap.
+func (e *homeEngine) isReportingWrites() bool {
+	return e.home == e.region && e.ReportWrites != nil && (e.writeReporter.next.Number > 0 || e.Topology.GetZoneSize(e.region) > 1)
+}
 
 // reportWrites ends a turn, which is when the frontier covers every write.
 func (e *homeEngine) reportWrites() {

@@ -13,7 +13,8 @@ import (
 )
 
 func TestWriteReportsCoverOnlyTransactionsWhoseWritesTheyList(t *testing.T) {
-	z, history := newZone(t, 2, shard.Limits{}), purge.NewWriteHistory([]txn.NodeID{1}, 1<<20)
+	z := newZone(t, 2, shard.Limits{})
+	history := purge.NewWriteHistory(1, z.config.Topology, 1<<20)
 	z.config.ReportWrites = func(report []byte) { require.NoError(t, history.Receive(message.Message{From: 1, Public: report})) }
 	z.startNode(0)
 	z.runTicks(2)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -60,6 +61,8 @@ type export struct {
 	backup  *archive.Backup
 	global  *globallog.Snapshot
 	catalog *catalog.Catalog
+	// zone has the owners at the seal. During a move, the checkpoints also have rows of other owners.
+	zone *placement.ZoneMap
 	// repository and ledgerEntry are those of backup.
 	repository  *repository.Repository
 	ledgerEntry repository.Backup
@@ -289,6 +292,7 @@ func (e *export) captureChanges(ctx context.Context) (changed []archive.Row, err
 	if e.global, e.catalog, err = e.Gateway.LoadEra(e.seal.Era); err != nil {
 		return nil, err
 	}
+	e.zone = e.Runner.GetBucketMaps().GetZoneMap(e.Self, e.seal.Era)
 	switch request := e.job.request; {
 	case e.catalog.Stage != nil || e.catalog.RestoreID != "":
 		return nil, errors.New("a schema change or a restore is in progress; take the backup after it")
@@ -306,7 +310,7 @@ func (e *export) captureChanges(ctx context.Context) (changed []archive.Row, err
 	if err != nil {
 		return nil, err
 	}
-	keys = slices.DeleteFunc(keys, func(key txn.Key) bool { return !sql.IsBackedUp(e.catalog, key.GetRelation()) })
+	keys = slices.DeleteFunc(keys, func(key txn.Key) bool { return !e.ownsKey(key) || !sql.IsBackedUp(e.catalog, key.GetRelation()) })
 	for chunk := range slices.Chunk(keys, readsPerLock) {
 		e.Runner.View(func(x *executor.Executor) { changed, err = e.appendRowsAtSeal(changed, x, chunk) })
 		if err != nil {
@@ -354,7 +358,9 @@ func (e *export) writeCatalog() error {
 	return err
 }
 
-// scanSnapshot calls visit with each row of span in the snapshot.
+func (e *export) ownsKey(key txn.Key) bool { return e.zone.GetKeyOwner(key) == e.Self }
+
+// scanSnapshot calls visit with each own row of span in the snapshot.
 func (e *export) scanSnapshot(ctx context.Context, span txn.Span, visit func(archive.Row) error) error {
 	for {
 		page, err := e.watcher.ScanSnapshot(span, scanPageBytes)
@@ -362,7 +368,7 @@ func (e *export) scanSnapshot(ctx context.Context, span txn.Span, visit func(arc
 			return err
 		}
 		for _, stored := range page {
-			if stored.Row == nil {
+			if stored.Row == nil || !e.ownsKey(stored.Key) {
 				continue
 			}
 			if err := visit(archive.Row{Key: stored.Key, Row: stored.Row}); err != nil {

@@ -268,9 +268,10 @@ func (p *purger) purgeRepository(view repositoryView, erasures []pendingErasure,
 	return result, backupErr
 }
 
+// getShare returns an empty share for a node of an added replica set. So all nodes agree on the shares while the region changes its size.
 func (a *Agent) getShare() repository.Share {
 	location := a.Topology.GetLocation(a.Self)
-	return repository.Share{Index: location.Index, Count: len(a.Topology.ListZoneNodes(a.region, location.Zone))}
+	return repository.Share{Index: location.Index, Count: len(a.Topology.ListInitialZoneNodes(a.region, location.Zone))}
 }
 
 // visitOwnBackup fails if the files of a backup may have values that no secret protects.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -16,13 +17,17 @@ var errCheckpointChanged = errors.New("this node has replaced its checkpoint")
 
 // scanCheckpoint implements purge.QueryConfig.ScanCheckpoint.
 func (n *node) scanCheckpoint(ctx context.Context, requester txn.NodeID, maxSeal txn.Seal, visit func(txn.Reference)) txn.Seal {
-	seal := n.getCheckpointedSeal()
+	mapVersion, seal := n.getMapState().Version, n.getCheckpointedSeal()
 	isOwnHistory := requester == n.self
 	n.executor.View(func(x *executor.Executor) { isOwnHistory = isOwnHistory || x.IsCheckpointOfOwnHistory() })
 	if seal == (txn.Seal{}) || !isOwnHistory {
 		return txn.Seal{}
 	}
 	err := n.visitCheckpointedReferences(ctx, seal, maxSeal, visit)
+	// Around a switch, the checkpoint may have the rows of neither the old nor the new buckets.
+	if state := n.getMapState(); state.Phase == placement.Switched || seal.Era < state.SwitchEra || state.Version != mapVersion {
+		return txn.Seal{}
+	}
 	if err == nil {
 		return seal
 	}

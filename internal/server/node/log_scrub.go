@@ -12,6 +12,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
@@ -35,13 +36,17 @@ type logScrub struct {
 	scrubbedThrough atomic.Int64
 }
 
-func (n *node) listZoneNodes() []txn.NodeID {
-	location := n.topology.GetLocation(n.self)
-	return n.topology.ListZoneNodes(location.Region, location.Zone)
+// findFrontierZoneMap implements purge.LogScrubber.GetZoneMap.
+func (n *node) findFrontierZoneMap() *placement.ZoneMap {
+	era := n.readHomeFrontier().Era
+	if maps, newestEra := n.executor.GetKnownOwners(); era <= newestEra {
+		return maps.GetZoneMap(n.self, era)
+	}
+	return nil
 }
 
 func (n *node) initializeScrub() {
-	n.scrub.writes = purge.NewWriteHistory(n.listZoneNodes(), int(n.memory.getShare(writeHistoryPercent)))
+	n.scrub.writes = purge.NewWriteHistory(n.self, n.topology, int(n.memory.getShare(writeHistoryPercent)))
 	n.scrub.file = purge.WriteHistoryFile{History: n.scrub.writes, FS: vfs.Default, Path: filepath.Join(n.directory, raftlog.PublicDirectory, writeHistoryFileName)}
 	if err := n.scrub.file.LoadReports(); err != nil {
 		n.logger.Warn("failed to read the write reports", "error", err)
@@ -52,11 +57,8 @@ func (n *node) initializeScrub() {
 	})
 }
 
-// listWriteReportReceivers returns the nodes of this zone with a replica of the home's log. A zone of one node needs no reports.
+// listWriteReportReceivers returns the nodes of this zone with a replica of the home's log.
 func (n *node) listWriteReportReceivers() (logNodes []txn.NodeID) {
-	if len(n.listZoneNodes()) == 1 {
-		return nil
-	}
 	location := n.topology.GetLocation(n.self)
 	for _, stream := range n.topology.ListStreams() {
 		if replica := n.topology.ListReplicas(location.Region, stream)[location.Zone]; stream.Home == location.Region && !slices.Contains(logNodes, replica) {
@@ -69,9 +71,6 @@ func (n *node) listWriteReportReceivers() (logNodes []txn.NodeID) {
 // newWriteReportSender returns executor.Config.ReportWrites.
 func (n *node) newWriteReportSender() func([]byte) {
 	logNodes := n.listWriteReportReceivers()
-	if logNodes == nil {
-		return nil
-	}
 	return func(report []byte) {
 		for _, logNode := range logNodes {
 			n.transport.Send(message.Message{To: logNode, Kind: message.WriteReport, Public: report})
@@ -117,7 +116,7 @@ func (n *node) scrubOverdueLogs(ctx context.Context) error {
 // personal tables, a checkpoint of its buckets, or its earlier reports.
 func (n *node) scrubLogs(ctx context.Context) {
 	frontier := n.readHomeFrontier()
-	scrubber := purge.LogScrubber{Self: n.self, Topology: n.topology, ScrubSections: n.logs.ScrubSections}
+	scrubber := purge.LogScrubber{GetZoneMap: n.findFrontierZoneMap, ScrubSections: n.logs.ScrubSections}
 	mayRead := n.executor.IsCaughtUp()
 	releaseSnapshot := sync.OnceFunc(n.gateway.HoldSnapshot(frontier.Time))
 	defer releaseSnapshot()

@@ -107,7 +107,7 @@ func (p *Plan) addConflicts(isConflict func(*damagedLog, ExecutorReport) bool) {
 		replicas := filterSlice(survivors, func(other ExecutorReport) bool { return e.Replicas[other.VirtualNode] != "" })
 		canReplace := func(replica ExecutorReport) bool { return p.hasTakenCheckpointedBatches(replica, e) }
 		canRebuild := func(other ExecutorReport) bool {
-			return other.IsReady && len(other.ZoneNodes) == len(e.ZoneNodes) && other.Region != e.Region && !slices.Contains(p.resumedRegions, other.Region)
+			return other.IsReady && other.hasSameOwners(e) && other.Region != e.Region && !slices.Contains(p.resumedRegions, other.Region)
 		}
 		isBehindCheckpoint := func(log *damagedLog) bool {
 			progress := e.getProgress(log.stream)

@@ -32,6 +32,11 @@ type LogSuffix struct {
 	FirstSequence uint64     `json:"first_sequence"`
 }
 
+// hasSameOwners reports whether the zones of e and other divide the buckets equally.
+func (e *ExecutorReport) hasSameOwners(other ExecutorReport) bool {
+	return len(e.ZoneNodes) == len(other.ZoneNodes) && e.OwnersChecksum == other.OwnersChecksum
+}
+
 // tryAddRebuilds reports whether the region of lost can be rebuilt.
 func (p *Plan) tryAddRebuilds(lost ExecutorReport) bool {
 	var logs []ReplicaReport
@@ -58,7 +63,7 @@ func (p *Plan) tryAddRebuilds(lost ExecutorReport) bool {
 // before that, and one that is recovered too must not depend on the rebuild.
 func (p *Plan) tryDeferRebuild(lost ExecutorReport) bool {
 	needsLogs := func(e ExecutorReport) bool {
-		return e.Region != lost.Region && (len(e.ZoneNodes) == len(lost.ZoneNodes) || slices.Contains(p.namedRegions, e.Region))
+		return e.Region != lost.Region && (e.hasSameOwners(lost) || slices.Contains(p.namedRegions, e.Region))
 	}
 	if p.hasSilentNode(lost.Region) || !p.needsResumption() || !slices.ContainsFunc(p.executors, needsLogs) {
 		return false
@@ -95,7 +100,7 @@ func (p *Plan) findSourceZone(lost ExecutorReport, logs []ReplicaReport) []txn.N
 		isRebuilt := slices.ContainsFunc(p.executors, func(other ExecutorReport) bool {
 			return other.Region == e.Region && other.NeedsSnapshot && slices.Contains(p.namedRegions, e.Region)
 		})
-		if !isRebuilt && len(e.ZoneNodes) == len(lost.ZoneNodes) && !slices.ContainsFunc(e.ZoneNodes, isUnusable) {
+		if !isRebuilt && e.hasSameOwners(lost) && !slices.ContainsFunc(e.ZoneNodes, isUnusable) {
 			return e.ZoneNodes
 		}
 	}

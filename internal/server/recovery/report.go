@@ -88,6 +88,8 @@ type ExecutorReport struct {
 	IsSnapshotPending bool `json:"snapshot_pending"`
 	// DiscardingNodes is the virtual nodes that have discarded inputs of its waiting transactions.
 	DiscardingNodes []txn.NodeID `json:"discarding_nodes"`
+	// OwnersChecksum identifies the bucket map of its region. It is empty for the map that a new region of that size has.
+	OwnersChecksum string `json:"owners_checksum,omitempty"`
 	// ZoneNodes is the virtual nodes of its zone, in the order of their buckets.
 	ZoneNodes    []txn.NodeID `json:"zone_nodes"`
 	IsReady      bool         `json:"ready"`

@@ -64,11 +64,11 @@ func (p *Plan) hasSalvageableValues(lost ExecutorReport) bool {
 }
 
 // hasPossibleSource is false only if the reports of every other region show that it cannot become the source of a rebuild of
-// lost: it has another number of virtual nodes, or is recovered too and has lost a checkpoint. Silence shows neither.
+// lost: it divides the buckets differently, or is recovered too and has lost a checkpoint. Silence shows neither.
 func (p *Plan) hasPossibleSource(lost ExecutorReport) bool {
 	return slices.ContainsFunc(p.cluster.Regions, func(region string) bool {
 		return region != lost.Region && !slices.ContainsFunc(p.executors, func(e ExecutorReport) bool {
-			return e.Region == region && (len(e.ZoneNodes) != len(lost.ZoneNodes) || slices.Contains(p.namedRegions, region) && p.isLostInAllZones(e))
+			return e.Region == region && (!e.hasSameOwners(lost) || slices.Contains(p.namedRegions, region) && p.isLostInAllZones(e))
 		})
 	})
 }

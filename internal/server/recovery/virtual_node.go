@@ -1,7 +1,10 @@
 package recovery
 
 import (
+	"fmt"
+
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -49,6 +52,9 @@ func (v VirtualNode) BuildExecutorReport(x *executor.Executor) ExecutorReport {
 	}
 	for _, id := range v.Topology.ListBucketReplicas(v.ID) {
 		report.Replicas[id] = v.GetHostName(id)
+	}
+	if owners := x.GetBucketMaps().GetState(location.Region).Owners; *owners != *placement.NewModuloOwners(len(report.ZoneNodes)) {
+		report.OwnersChecksum = filesync.FormatChecksum(fmt.Append(nil, *owners))
 	}
 	x.GetViews().Encode((*codec.Writer)(&report.Views))
 	for _, progress := range x.ListStreamProgress() {

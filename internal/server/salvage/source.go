@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
@@ -60,10 +61,12 @@ func (j *job) openSources(ctx context.Context, nodes []storedNode) (sources sour
 		if s != nil {
 			sources, histories = append(sources, s), append(histories, s.History)
 		}
-		if s == nil || len(s.rows.Damaged) > 0 {
-			damagedNodes = append(damagedNodes, n)
-		} else {
+		isIntact := s != nil && len(s.rows.Damaged) == 0
+		if isIntact {
 			intactBuckets.add(&s.buckets)
+		}
+		if !isIntact || s.History.GetBucketMaps().GetState(j.topology.GetLocation(n.id).Region).Phase == placement.Switched {
+			damagedNodes = append(damagedNodes, n)
 		}
 	}
 	if intactBuckets.isFull() {
@@ -93,9 +96,19 @@ func (j *job) openSource(n storedNode) (*source, error) {
 	if len(rows.Damaged) > 0 {
 		j.report.addProblem("The checkpoint in %s is damaged in %d key ranges.", n.directory, len(rows.Damaged))
 	}
-	s := newSource(checkpoint, rows, func(bucket txn.Bucket) bool { return j.topology.GetBucketOwner(n.id, bucket) == n.id })
+	s := newSource(checkpoint, rows, func(bucket txn.Bucket) bool { return hasWholeBucket(checkpoint, j.topology.GetLocation(n.id), bucket) })
 	s.directory = n.directory
 	return s, nil
+}
+
+// hasWholeBucket reports whether the checkpoint of the node at location has the rows of bucket as of its frontiers.
+func hasWholeBucket(checkpoint *executor.StoredCheckpoint, location placement.Location, bucket txn.Bucket) bool {
+	state := checkpoint.History.GetBucketMaps().GetState(location.Region)
+	if int(state.Owners[bucket]) == location.Index {
+		return !slices.ContainsFunc(checkpoint.PartlyMoved, func(awaited placement.BucketSet) bool { return awaited.Contains(bucket) })
+	}
+	return state.Phase == placement.Switched && int(state.Origin[bucket]) == location.Index &&
+		!slices.ContainsFunc(checkpoint.Frontiers, func(frontier txn.Seal) bool { return frontier.Era >= state.SwitchEra })
 }
 
 // openFallbackSources returns two sources of all buckets, which replay the logs from their beginning. One starts empty, and

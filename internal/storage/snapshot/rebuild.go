@@ -35,8 +35,8 @@ type rebuildState struct {
 
 // listRebuildPeers returns the nodes of other regions that store the same buckets.
 func (c *Config) listRebuildPeers() (peers []txn.NodeID) {
-	for index := range c.Topology.GetNodeCount() {
-		if node := txn.NodeID(index + 1); IsRebuildPeer(c.Topology, c.Self, node) {
+	for _, node := range c.Topology.ListNodes() {
+		if IsRebuildPeer(c.Topology, c.Self, node) {
 			peers = append(peers, node)
 		}
 	}
