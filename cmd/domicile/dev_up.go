@@ -42,7 +42,7 @@ func bindSettingsFlags(command *cobra.Command, s *devcluster.Settings) {
 	flags := command.Flags()
 	flags.StringSliceVar(&s.Regions, "regions", s.Regions, "comma-separated region names")
 	flags.IntVar(&s.NodesPerZone, "nodes-per-zone", s.NodesPerZone, "nodes in each of a region's three zones")
-	flags.IntVar(&s.VirtualNodesPerZone, "virtual-nodes-per-zone", s.VirtualNodesPerZone, "the number of nodes to which a zone can grow (default: --nodes-per-zone)")
+	flags.IntVar(&s.VirtualNodesPerZone, "virtual-nodes-per-zone", s.VirtualNodesPerZone, "the initial virtual nodes in each zone (default: --nodes-per-zone)")
 	flags.DurationVar(&s.RebuildAfter, "rebuild-after", s.RebuildAfter, "how long a node may be dead before its zone takes over its data (default: the node's)")
 	flags.IntVar(&s.BasePort, "base-port", s.BasePort, "the first of at most 1,000 ports to use")
 	flags.StringVar((*string)(&s.RTT), "rtt", string(s.RTT), "round trips between nodes: zalenta or none")

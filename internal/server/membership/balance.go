@@ -7,12 +7,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-const (
-	// logCost is the number of buckets that cost a zone as much CPU as all its log replicas (journal/growth.md).
-	logCost = txn.BucketCount / 8
-	// minWeightedZoneSize is the initial size from which a region relieves its log replicas without a change of its nodes.
-	minWeightedZoneSize = 4
-)
+// logCost is the estimated number of buckets that cost a zone as much CPU as all its log replicas (journal/growth.md).
+const logCost = txn.BucketCount / 8
 
 // listGatewaySets returns, in ascending order, the indexes of the replica sets of which some node runs the gateway of its process.
 // The nodes of any other set only compete with those for their machines.
@@ -29,9 +25,10 @@ func (p *Placement) listGatewaySets(topology *placement.Topology) (indexes []int
 // computeBucketCounts returns the number of buckets that each replica set of p should own. initial is version 0 of p.
 func (p *Placement) computeBucketCounts(topology *placement.Topology, initial *Placement) []int {
 	sets, initialSize, loads := p.listGatewaySets(topology), initial.getZoneSize(), make([]int, p.getZoneSize())
-	// A region with virtual_nodes_per_zone is balanced by moving those, for as long as they suffice.
+	// A region of its initial size has the initial counts, so neither a first start nor an upgrade moves rows.
+	// One with virtual_nodes_per_zone is balanced by moving those, for as long as they suffice.
 	hasReserve := len(initial.listGatewaySets(topology)) < initialSize
-	if slices.Max(sets) < initialSize && (hasReserve || len(sets) == initialSize && initialSize < minWeightedZoneSize) {
+	if slices.Max(sets) < initialSize && (hasReserve || len(sets) == initialSize) {
 		return placement.NewModuloOwners(initialSize).CountBuckets(len(loads))
 	}
 	// The home's own log costs about as much as all mirrors and cross-region logs.

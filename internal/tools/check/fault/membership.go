@@ -50,7 +50,7 @@ func (f *Fault) addCrash(t targets) func(Action) Action {
 	return func(change Action) Action { return newInterruptedChange(change, selector, delay) }
 }
 
-// buildNodeAddition moves virtual nodes only if the zones have more of them than nodes.
+// buildNodeAddition moves buckets to a new replica set and back, or virtual nodes if the zones have more of them than nodes.
 func buildNodeAddition(t targets) Fault {
 	f := Fault{Description: "add a node to " + t.node.Zone, DamagesDisk: true, MustSettle: true}
 	interrupt := f.addCrash(t)
