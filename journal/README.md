@@ -119,6 +119,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Exporting the rows of stopped nodes](salvage.md)
 - [Cluster ID](cluster-id.md)
 - [Changing the nodes online](membership.md)
+- [Adding and draining replica sets](growth.md)
 - [Draining a node without failing a transaction](graceful-drain.md)
 - [Rolling upgrades](rolling-upgrades.md)
 

@@ -129,13 +129,6 @@ func (t *Topology) MayHoldPersonal(node txn.NodeID, home txn.Home) bool {
 	return t.GetLocation(node).Region == home
 }
 
-// GetBucketOwner returns the node that stores bucket, for every home, in the zone of node.
-func (t *Topology) GetBucketOwner(node txn.NodeID, bucket txn.Bucket) txn.NodeID {
-	location := t.GetLocation(node)
-	zone := t.ListInitialZoneNodes(location.Region, location.Zone)
-	return zone[int(bucket)%len(zone)]
-}
-
 // ListBucketReplicas returns the nodes in the other zones of node's region that store exactly its
 // buckets, starting with the next zone.
 func (t *Topology) ListBucketReplicas(node txn.NodeID) []txn.NodeID {

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/transport"
 	"github.com/domicile-db/domicile/internal/server/config"
@@ -79,6 +80,13 @@ func (p *testProcess) SwapPlacement(expectedVersion uint32, next []byte) ([]byte
 	return p.row.data, nil
 }
 
+// idleMover is the Mover of a region that has one replica set, and moves no bucket.
+type idleMover struct{ Mover }
+
+func (idleMover) GetMapState() (*placement.MapState, []txn.NodeID) {
+	return &placement.MapState{Owners: placement.NewModuloOwners(1)}, nil
+}
+
 // startProcesses returns, by name, two processes for each zone of regions. The second is an added one.
 func startProcesses(t *testing.T, regions ...string) map[string]*testProcess {
 	cluster := &config.Cluster{Version: config.FormatVersion, Regions: regions}
@@ -103,7 +111,7 @@ func startProcesses(t *testing.T, regions ...string) map[string]*testProcess {
 		directory, err := OpenDirectory(cluster, node)
 		require.NoError(t, err)
 		p := &testProcess{row: &rows[directory.region]}
-		p.Coordinator = &Coordinator{Self: convertEntry(cluster, i), Region: directory.region, Topology: directory.Topology, Directory: directory, Host: p, Logger: logger}
+		p.Coordinator = &Coordinator{Self: convertEntry(cluster, i), Region: directory.region, Topology: directory.Topology, Directory: directory, Host: p, Mover: idleMover{}, Logger: logger}
 		acceptor := &transport.Acceptor{Listener: listeners[i], Logger: logger, MaxConnectionCount: 100, Serve: func(connection net.Conn, preamble transport.Preamble) {
 			if !p.isUnreachable.Load() {
 				p.ServeExchange(connection, preamble)
