@@ -29,3 +29,13 @@ that follow the buckets. A region of its initial size keeps equal counts, becaus
 A log replica empties a value once the owner of its bucket shows that no row has it. After a switch, that evidence can be wrong in three ways: the new owner's
 checkpoint precedes the switch, its write reports lack the writes of the old owner, or the old owner has deleted the rows during the scrub. Each would
 empty a live value, and the scrub now disregards all three.
+
+## Open work
+
+- `executor.receiveQuarantine` indexes a slice that has an earlier zone size. It crashed one node during growth from one node a zone to eight, on data of `74db538`.
+  The invariants held. Other slices that are sized by the zone need a review.
+- `TestMemberVerbsChangeASecureCluster` does not expect the column `BUCKETS`.
+- Backups, salvage and recovery follow the bucket map, but no test runs them during a move, and none runs the last two after one.
+- Spools use only the initial nodes, so a single region that has grown from one node a zone has none.
+- The latency of other nodes' clients has not been measured on an idle machine.
+- `docs/architecture.md` must describe added replica sets.
