@@ -31,7 +31,9 @@ func (e *Engine) TrackChanges(home txn.Home, buckets *placement.BucketSet) *Chan
 	engine := e.lockHome(home)
 	defer engine.mutex.Unlock()
 	c := &ChangeTracker{engine: engine, buckets: buckets, isListed: map[string]bool{}}
-	engine.rows.changeTrackers = append(engine.rows.changeTrackers, c)
+	if e.Defect != SkipChangedRows {
+		engine.rows.changeTrackers = append(engine.rows.changeTrackers, c)
+	}
 	return c
 }
 

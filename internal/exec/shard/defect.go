@@ -20,3 +20,13 @@ const (
 	// ForgetVerdicts restores the pending records of a checkpoint without their verdicts.
 	ForgetVerdicts
 )
+
+// These apply to moves of buckets.
+const (
+	// ExecuteWithoutHandoff lets a new owner use its rows before the old one has sent their last versions.
+	ExecuteWithoutHandoff Defect = iota + 32
+	// SkipChangedRows makes a source track no write.
+	SkipChangedRows
+	// ScanForeignRows makes scans return the rows that a node stores and does not own.
+	ScanForeignRows
+)

@@ -59,6 +59,9 @@ func (e *Engine) SetAwaitedRows(home txn.Home, era txn.Era, awaited []RowSelecti
 	for _, waiter := range h.blocker.waiters {
 		engine.schedule(waiter)
 	}
+	if e.Defect == ExecuteWithoutHandoff {
+		awaited = nil
+	}
 	h.awaited, h.era, h.blocker.waiters, e.links[home].needsTurn = awaited, era, nil, true
 }
 

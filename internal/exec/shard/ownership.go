@@ -66,7 +66,7 @@ func (f rowFilter) isForeign(key txn.Key) bool {
 
 // SetHasForeignRows says whether this node may store rows of home that it does not own in some readable era.
 func (e *Engine) SetHasForeignRows(home txn.Home, hasForeignRows bool) {
-	e.homes[home].hasForeignRows.Store(hasForeignRows)
+	e.homes[home].hasForeignRows.Store(hasForeignRows && e.Defect != ScanForeignRows)
 }
 
 // buildRowFilter returns the filter of a scan in era. The caller holds the latch or takes a turn.

@@ -44,3 +44,19 @@ func TestBucketMovesSurviveCutPastRetention(t *testing.T) {
 		return options
 	}, requireHomeTransfer)
 }
+
+func TestBucketMoveDefectsAreCaught(t *testing.T) {
+	t.Parallel()
+	for name, defect := range map[string]sim.Defect{
+		"no handoff": sim.ExecuteWithoutHandoff, "no changed rows": sim.SkipChangedRows, "foreign rows": sim.ScanForeignRows,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			requireFailingSeed(t, "serial execution|diverged|digests", func(seed uint64) sim.Options {
+				options := deriveBucketMoveOptions(seed)
+				options.Defect, options.LoadDuration = defect, 8*time.Second
+				return options
+			})
+		})
+	}
+}

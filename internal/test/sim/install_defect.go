@@ -9,9 +9,13 @@ const (
 	InstallWithoutOutcome
 	AcceptOneVerdict
 	ForgetVerdicts
+	ExecuteWithoutHandoff
+	SkipChangedRows
+	ScanForeignRows
 )
 
 var shardDefects = map[Defect]shard.Defect{
 	InstallUnderPlaceholder: shard.InstallUnderPlaceholder, InstallUnderSpanWriter: shard.InstallUnderSpanWriter,
 	InstallWithoutOutcome: shard.InstallWithoutOutcome, AcceptOneVerdict: shard.AcceptOneVerdict, ForgetVerdicts: shard.ForgetVerdicts,
+	ExecuteWithoutHandoff: shard.ExecuteWithoutHandoff, SkipChangedRows: shard.SkipChangedRows, ScanForeignRows: shard.ScanForeignRows,
 }
