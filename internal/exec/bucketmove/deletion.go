@@ -30,6 +30,7 @@ func (m *Mover) advanceDeletion(home txn.Home, current **rowDeletion) {
 	remaining := d.remaining
 	d.isRunning = true
 	m.Shards.AddJob(func() { rows, remaining, err = m.Shards.ScanNewestRows(remaining, false, m.PageKeyCount) }, func() {
+		m.observeHomeTransfer(&m.homes[home])
 		if m.failure = cmp.Or(m.failure, err); err != nil || *current != d {
 			return
 		}

@@ -55,12 +55,11 @@ func (m *Mover) sendStatus(to txn.NodeID, header pageHeader, status byte) {
 
 func (m *Mover) serveRequest(now txn.Time, from txn.NodeID, header pageHeader, r *codec.Reader) error {
 	var spans []txn.Span
-	hasPassedSwitch := r.GetBool()
+	hasPassedSwitch, needsRows := r.GetBool(), r.GetBool()
 	if header.exportID == 0 {
 		spans = decodeSpans(r, header.home)
 	}
-	// After a copy from another region at a seal above the switch, this node lacks the rows as of the switch.
-	if err := r.Finish(); err != nil || m.Shards.IsImporting(header.home) || m.hasPassedSwitch(header.home) && m.Shards.IsReplacedFrom(header.home, m.state.SwitchEra) {
+	if err := r.Finish(); err != nil || m.Shards.IsImporting(header.home) || needsRows && m.isReplaced(header.home) {
 		return err
 	}
 	index := slices.IndexFunc(m.exports, func(x *bucketExport) bool { return x.header.importID == header.importID && x.destination == from })
@@ -158,7 +157,7 @@ func (m *Mover) startPage(x *bucketExport, isSwitched bool) {
 func (m *Mover) readRows(x *bucketExport, p *page) (err error) {
 	for byteCount := 0; len(x.unsentKeys) > 0; x.unsentKeys = x.unsentKeys[1:] {
 		if byteCount >= maxChangedBytes {
-			*p = page{rows: p.rows}
+			*p = page{rows: p.rows, stage: stageScanning}
 			return nil
 		}
 		row := storage.KeyVersion{Key: x.unsentKeys[0]}

@@ -56,8 +56,6 @@ func (m *Mover) hasPassedSwitch(home txn.Home) bool {
 func (m *Mover) advanceImport(now txn.Time, h *homeMove, i *bucketImport) {
 	s := &i.session
 	if m.Shards.IsDetached(h.home) {
-		// A copy from another region may be writing the awaited rows.
-		i.hasWrittenRows, *s = true, importSession{}
 		return
 	}
 	if s.header.importID == 0 && !m.tryStartSession(now, h.home, i) {
@@ -94,7 +92,8 @@ func (m *Mover) tryStartSession(now txn.Time, home txn.Home, i *bucketImport) bo
 func (m *Mover) sendRequest(now txn.Time, i *bucketImport, hasPassedSwitch bool) {
 	s := &i.session
 	w := s.header.encode()
-	if w.PutBool(hasPassedSwitch); s.header.exportID == 0 {
+	w.PutBool(hasPassedSwitch)
+	if w.PutBool(!m.isReplaced(s.header.home)); s.header.exportID == 0 {
 		codec.PutList(&w, i.awaited.Spans, txn.Span.Encode)
 	}
 	if s.isAnswered {
@@ -147,7 +146,9 @@ func (m *Mover) installPage(h *homeMove, i *bucketImport, p *page) {
 	m.Shards.InheritDeletions(h.home, p.deletions)
 	i.awaited.Spans = intersectSpans(i.awaited.Spans, p.pendingSpans)
 	if p.stage == stageComplete {
-		m.Shards.AdjustDigest(h.home, m.state.SwitchEra, p.digest)
+		if !m.isReplaced(h.home) {
+			m.Shards.AdjustDigest(h.home, m.state.SwitchEra, p.digest)
+		}
 		m.OnHandoff(p.outcomes)
 		h.imports = slices.DeleteFunc(h.imports, func(other *bucketImport) bool { return other == i })
 	}

@@ -165,15 +165,28 @@ func (m *Mover) updateShards(h *homeMove) {
 	m.Shards.SetHasForeignRows(h.home, m.state.Phase != placement.Stable || h.deletion != nil)
 }
 
+// isReplaced reports whether a copy from another region has taken home past the switch. A destination then has all its rows, and
+// a source lacks those as of the switch.
+func (m *Mover) isReplaced(home txn.Home) bool {
+	return m.state.Phase == placement.Switched && m.Shards.IsReplacedFrom(home, m.state.SwitchEra)
+}
+
+// observeHomeTransfer ends the sessions whose rows a copy from another region may have written. It must precede each of their writes.
+func (m *Mover) observeHomeTransfer(h *homeMove) {
+	for _, i := range h.imports {
+		if m.Shards.IsDetached(h.home) {
+			i.hasWrittenRows, i.session = true, importSession{}
+		} else if i.awaited.Spans != nil && m.isReplaced(h.home) {
+			i.awaited.Spans, i.session = nil, importSession{}
+			m.updateShards(h)
+		}
+	}
+}
+
 // trySettle ends the switch of h if nothing of it remains.
 func (m *Mover) trySettle(h *homeMove) {
 	era := m.state.SwitchEra
-	if h.isSwitching && m.Shards.IsReplacedFrom(h.home, era) && h.imports != nil {
-		// A copy from another region has brought this node all its rows.
-		h.imports = nil
-		m.OnHandoff(nil)
-		m.updateShards(h)
-	}
+	m.observeHomeTransfer(h)
 	if !h.isSwitching || len(h.imports) > 0 || !m.Shards.HasFinishedEras(h.home, era) {
 		return
 	}

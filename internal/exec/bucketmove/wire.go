@@ -34,7 +34,7 @@ func decodePageHeader(r *codec.Reader) pageHeader {
 	return pageHeader{copyEra: txn.Era(r.GetUint()), home: txn.Home(r.GetByte()), importID: r.GetFixed64(), exportID: r.GetFixed64(), sequence: r.GetUint()}
 }
 
-// A request continues with whether the destination's frontier has passed the switch, and in the first one with the
+// A request continues with whether the destination's frontier has passed the switch, whether it needs rows, and in the first one with the
 // spans to scan. A reply continues with one of these, and after replyPage with a page.
 const (
 	// replyUnknown means that the source has no such session.

@@ -149,7 +149,7 @@ func (x *Executor) newMover() *bucketmove.Mover {
 		Self: config.Self, Topology: config.Topology, Shards: x.shards, Send: config.Send, Random: config.Random, Logger: config.Logger,
 		PageKeyCount:       config.MovePageKeyCount,
 		IsCheckpointUrgent: func() bool { return x.checkpoints.hasManyChanges() },
-		ExportOutcomes:     func() []byte { return x.outcomes.journal.Export() },
+		ExportOutcomes:     func() []byte { return x.outcomes.exportOutcomes() },
 		OnHandoff: func(outcomes []byte) {
 			x.outcomes.inheritOutcomes(outcomes)
 			x.checkpoints.dropped.forgetListedRelations()

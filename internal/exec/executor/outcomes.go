@@ -121,11 +121,18 @@ func (o *outcomeTracker) mayHaveOtherOwner(header *txn.Header, home txn.Home, se
 	return seal.Era > o.history.GetNewestEra() && o.shards.GetFrontier(home).Time <= header.Expiry
 }
 
-// inheritOutcomes takes the result of txnstatus.Journal.Export at an earlier owner of this node's buckets. If that is nil or
+func (o *outcomeTracker) exportOutcomes() []byte {
+	w := codec.Writer(o.journal.Export())
+	o.backlog.transfers.ExportHistory(&w)
+	return w
+}
+
+// inheritOutcomes takes the result of exportOutcomes at an earlier owner of this node's buckets. If that is
 // malformed, it gives up the missing outcomes of all records so far.
 func (o *outcomeTracker) inheritOutcomes(exported []byte) {
 	r := codec.NewReader(exported)
-	if o.journal.Restore(&r); r.Finish() != nil {
+	o.journal.Restore(&r)
+	if o.backlog.transfers.InheritHistory(&r); r.Finish() != nil {
 		o.forgetMissingOutcomes()
 	}
 }

@@ -247,7 +247,7 @@ func (e *Endpoint) Restore(r *codec.Reader, stateVersion byte) {
 		detached: txn.HomeSet(r.GetUint()), importedSeals: getFixedList(r, e.homeCount, txn.DecodeSeal),
 	}
 	e.restoreMissed(r, stateVersion)
-	e.links = getFixedList(r, e.homeCount, func(r *codec.Reader) links { return decodeLinks(r, e.homeCount) })
+	e.links = e.decodeLinksByHome(r)
 	e.durableRound = e.GetJoinedRound()
 	for home := range e.Topology.GetHomes().All() {
 		if e.Shards.SetReadableFrom(home, e.importedSeals[home]); e.IsDetached(home) {

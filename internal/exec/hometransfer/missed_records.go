@@ -1,6 +1,7 @@
 package hometransfer
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -78,10 +79,39 @@ func (e *Endpoint) encodeMissed(w *codec.Writer) {
 // restoreMissed runs once e.importedSeals is restored.
 func (e *Endpoint) restoreMissed(r *codec.Reader, stateVersion byte) {
 	if stateVersion >= 3 {
-		e.missed = getFixedList(r, e.homeCount, func(r *codec.Reader) timeRanges { return codec.GetList(r, decodeTimeRange) })
+		e.missed = e.decodeMissed(r)
 		return
 	}
 	// Earlier versions kept no outcome of another region's write to home world, and no ticket of theirs asks for one.
 	e.missed = make([]timeRanges, e.homeCount)
 	e.missed[e.region] = timeRanges{decodeTimeRange(r)}
+}
+
+// ExportHistory appends what a later owner of this node's buckets must know of the records that this node has executed or missed.
+func (e *Endpoint) ExportHistory(w *codec.Writer) {
+	e.encodeMissed(w)
+	codec.PutList(w, e.links, links.encode)
+}
+
+// InheritHistory consumes what ExportHistory appended at another node of the region, and adds it to this node's.
+func (e *Endpoint) InheritHistory(r *codec.Reader) {
+	for origin, inherited := range e.decodeMissed(r) {
+		ranges := slices.Concat(e.missed[origin], inherited)
+		slices.SortFunc(ranges, func(a, b timeRange) int { return cmp.Compare(a.first, b.first) })
+		e.missed[origin] = nil
+		for _, added := range ranges {
+			e.missed[origin].addRange(added)
+		}
+	}
+	for home, inherited := range e.decodeLinksByHome(r) {
+		e.links[home].merge(inherited)
+	}
+}
+
+func (e *Endpoint) decodeMissed(r *codec.Reader) []timeRanges {
+	return getFixedList(r, e.homeCount, func(r *codec.Reader) timeRanges { return codec.GetList(r, decodeTimeRange) })
+}
+
+func (e *Endpoint) decodeLinksByHome(r *codec.Reader) []links {
+	return getFixedList(r, e.homeCount, func(r *codec.Reader) links { return decodeLinks(r, e.homeCount) })
 }

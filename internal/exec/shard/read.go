@@ -237,9 +237,10 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 	if page.result.Status == ReadTooOld {
 		page.result.Position = e.frontier.GetLastPosition()
 	} else if page.result.Status == ReadServed {
-		if e.handoff.examineInheritedDeletion(request, &page.result); request.Mode == ReadGuessing {
+		if request.Mode == ReadGuessing {
 			page.finishChecksum()
 		}
+		e.handoff.examineInheritedDeletion(request, &page.result)
 	}
 	return page.result, page.result.blocker == nil || request.Mode == ReadWithoutWaiting, true
 }
