@@ -41,7 +41,7 @@ of a cut if a transaction is in doubt, which breaks I6. The missing rows now loo
 | An old snapshot reads frozen rows, which miss later erasures | The old owner refuses a barrier above the switch. An interactive transaction then confirms each row's values with the new owner |
 | A missing outcome counts as an abort | The last page carries the source's outcomes. A node that has seen a batch of an unknown era answers `pending` |
 | Regions compare the sums of their nodes' digests | Copied rows change no digest, and a drained set passes its sum to one destination. Restarting the digests would have involved every region |
-| A token must cover the deletion of a row that was read as absent | The destination inherits the newest deletion. Making it a tombstone would have failed its older snapshots |
+| A token must cover the deletion of a row that was read as absent | The destination inherits the newest deletion. Making it a tombstone would have failed its older snapshots. The first version ignored one in the read's own era, although a source keeps deleting rows of its other buckets: 1 of 40 seeds found a token below a deletion that its read had seen |
 | A copy past retention may cross a switch | Its rows go to the new owners. The first version also gave up the outcomes, and 2 of 20 seeds with a long cut found no region that kept one. The handoff now continues without rows |
 | A node may miss a whole move | It takes a snapshot. So no node has two unfinished switches |
 

@@ -94,8 +94,8 @@ func (e *Engine) InheritDeletions(home txn.Home, deletions []RelationDeletion) {
 
 // examineInheritedDeletion makes a result that depends on the absence of a row cover that row's deletion.
 func (h *handoffState) examineInheritedDeletion(request *ReadRequest, result *ReadResult) {
-	if h.inheritedDeletion.Era < request.Position.Era && (request.Span.End != nil || len(result.Rows) == 0) {
-		result.Position = txn.MaxPosition(result.Position, h.inheritedDeletion)
+	if request.Span.End != nil || len(result.Rows) == 0 {
+		result.Position = txn.MaxPosition(result.Position, txn.MinPosition(h.inheritedDeletion, request.Position))
 	}
 }
 
