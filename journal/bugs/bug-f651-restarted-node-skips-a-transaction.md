@@ -6,3 +6,4 @@
   The other home's copy was routed at once. The commit rule then saw the first home's frontier pass the position without an acceptance, and aborted the transaction on that node.
 - **Wrong guess:** That the restart lost the record. The restart only made the global log lag.
 - **Fix:** The era of the record's own position decides whether it is deferred.
+- **Test:** `TestCrossBorderRecordInABatchOfAnUnknownEraCommits`.

@@ -3,7 +3,6 @@ package executor
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -41,7 +40,7 @@ type quarantineExchange struct {
 	// publishStatus is Executor.publishStatus.
 	publishStatus func()
 	timer         periodicTimer
-	// peers is indexed by the index in the zone, and is nil until a peer has sent a quarantine.
+	// peers is indexed by the index in the zone, and ends at the last peer that has sent a quarantine.
 	peers []peerQuarantine
 	// sent is the last quarantine of this node that the peers have been sent, at sentAt.
 	sent   *shard.Quarantine
@@ -111,7 +110,7 @@ func (x *quarantineExchange) exchangeQuarantines(now txn.Time, overdueAge time.D
 // publishQuarantine sends own to the other nodes of the zone. An empty message stands for nil.
 func (x *quarantineExchange) publishQuarantine(own *shard.Quarantine) {
 	var w codec.Writer
-	for _, node := range x.listZoneNodes() {
+	for _, node := range x.config.Topology.ListZoneNodes(x.location.Region, x.location.Zone) {
 		if node == x.config.Self {
 			continue
 		}
@@ -122,14 +121,9 @@ func (x *quarantineExchange) publishQuarantine(own *shard.Quarantine) {
 	}
 }
 
-func (x *quarantineExchange) listZoneNodes() []txn.NodeID {
-	return x.config.Topology.ListZoneNodes(x.location.Region, x.location.Zone)
-}
-
 func (x *quarantineExchange) receiveQuarantine(now txn.Time, m message.Message) error {
-	nodes := x.listZoneNodes()
-	index := slices.Index(nodes, m.From)
-	if index < 0 {
+	sender := x.config.Topology.GetLocation(m.From)
+	if sender.Region != x.location.Region || sender.Zone != x.location.Zone {
 		return fmt.Errorf("quarantine from node %d, which is in another zone", m.From)
 	}
 	peer := peerQuarantine{receivedAt: now}
@@ -140,9 +134,9 @@ func (x *quarantineExchange) receiveQuarantine(now txn.Time, m message.Message) 
 			return err
 		}
 	}
-	if x.peers == nil {
-		x.peers = make([]peerQuarantine, len(nodes))
+	for len(x.peers) <= sender.Index {
+		x.peers = append(x.peers, peerQuarantine{})
 	}
-	x.peers[index] = peer
+	x.peers[sender.Index] = peer
 	return nil
 }

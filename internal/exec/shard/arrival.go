@@ -68,7 +68,10 @@ func (e *Engine) Append(stream txn.Stream, batch *txn.Batch, sections [][]byte) 
 // routeRecord completes next, which the log of home has accepted, and reports whether that home must be sent it now.
 func (e *Engine) routeRecord(home txn.Home, next *arrival, newestEra txn.Era) (isForHome bool, _ error) {
 	if next.position.Era > newestEra {
-		return false, e.deferArrival(home, next)
+		// A cross-border record has its own position, which may be in an earlier era than its batch.
+		if header, err := txn.DecodeHeader(next.encoded); err != nil || !header.IsCrossBorder() {
+			return false, e.deferArrival(home, next)
+		}
 	}
 	if e.tryStartDecoding(home, *next) {
 		return false, nil

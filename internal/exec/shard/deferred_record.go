@@ -33,9 +33,6 @@ func (e *Engine) deferRecord(record pendingRecord, section personal.Values) erro
 	if err != nil {
 		return err
 	}
-	if header.IsCrossBorder() {
-		record.position = header.Position
-	}
 	d := &e.deferred
 	for home := range record.accepted.All() {
 		d.byteCounts[home] += e.estimatePendingBytes(len(record.encoded)+len(section), 0)

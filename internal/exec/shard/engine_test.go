@@ -81,7 +81,12 @@ type harness struct {
 	now      txn.Time
 	serial   uint64
 	outcomes map[uint64]shard.Status
+	// newestEra is the newest era that the node knows.
+	newestEra txn.Era
 }
+
+func (h *harness) GetNewestEra() txn.Era            { return h.newestEra }
+func (*harness) GetSource(txn.Era) workspace.Source { return nil }
 
 func newHarness(t *testing.T) *harness {
 	h := &harness{T: t, now: 1_000_000, outcomes: map[uint64]shard.Status{}}
@@ -93,7 +98,7 @@ func (h *harness) start() { h.startAs(1) }
 
 func (h *harness) startAs(self txn.NodeID) {
 	h.engine = shard.NewEngine(shard.Config{
-		Self: self, Topology: placement.NewUniformTopology([]string{"eu", "br"}, 1, 1), Storage: &h.storage, Eras: singleEra{},
+		Self: self, Topology: placement.NewUniformTopology([]string{"eu", "br"}, 1, 1), Storage: &h.storage, Eras: h,
 		Evaluate: evaluateStep, OnOutcome: func(outcome shard.Outcome) { h.outcomes[outcome.ID.Serial] = outcome.Status },
 	})
 	if h.storage.State != nil {
