@@ -118,8 +118,9 @@ func New(config Config) *Gateway {
 	g.sequences = sequence.NewAllocator(config.Topology, g.region)
 	g.Reservations = reservation.Table{Self: g.Self, ListNodes: g.Topology.ListNodes, Send: g.Send, Now: g.Now,
 		RunAfter: func(delay time.Duration, run func()) { g.AfterFunc(delay, run) }}
-	g.RowLocks = rowlock.Service{Self: g.Self, RegionNodes: g.Topology.ListRegionNodes(g.region), Send: g.Send, GetLeader: g.Executor.GetHomeLeader,
-		ReadClock: g.ReadClock, Now: g.Now, RunAfter: g.Reservations.RunAfter}
+	g.RowLocks = rowlock.Service{Self: g.Self, Send: g.Send, GetLeader: g.Executor.GetHomeLeader,
+		ListRegionNodes: func() []txn.NodeID { return g.Topology.ListRegionNodes(g.region) },
+		ReadClock:       g.ReadClock, Now: g.Now, RunAfter: g.Reservations.RunAfter}
 	g.unusedReservations = make(chan *unusedReservation, maxUnusedReservationCount)
 	g.movementHints = cache.New[*movementHint](movementHintCapacity)
 	g.confirmedErasures = cache.New[struct{}](confirmedErasureCapacity)

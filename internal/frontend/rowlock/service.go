@@ -13,9 +13,9 @@ import (
 
 // Service is one node's end of the protocol, for its own transactions and as the leader. It is goroutine-safe.
 type Service struct {
-	Self        txn.NodeID
-	RegionNodes []txn.NodeID
-	Send        message.Sender
+	Self            txn.NodeID
+	ListRegionNodes func() []txn.NodeID
+	Send            message.Sender
 	// GetLeader returns the leader of the region's log, or 0, and the result of ReadClock when this node learned of it.
 	GetLeader func() (leader txn.NodeID, learnedAt txn.Time)
 	ReadClock func() txn.Time
@@ -84,7 +84,7 @@ func (s *Service) refreshTable(now time.Time) (isLeader bool) {
 		// The previous leader's grants expire after leaseDuration, so an older leadership waits for no node.
 		timeout := min(recoveryTimeout, leaseDuration-s.ReadClock().Sub(learnedAt))
 		s.table, s.tableEpoch = newTable(), learnedAt
-		s.table.recovery = &recoveryState{pendingNodes: slices.Clone(s.RegionNodes), deadline: now.Add(timeout)}
+		s.table.recovery = &recoveryState{pendingNodes: slices.Clone(s.ListRegionNodes()), deadline: now.Add(timeout)}
 	}
 	return s.table != nil
 }

@@ -29,7 +29,7 @@ func newTestRegion(t *testing.T) *testRegion {
 	r, nodes := &testRegion{t: t, services: map[txn.NodeID]*Service{}, leader: 1}, []txn.NodeID{1, 2, 3}
 	for _, node := range nodes {
 		r.services[node] = &Service{
-			Self: node, RegionNodes: nodes,
+			Self: node, ListRegionNodes: func() []txn.NodeID { return nodes },
 			Send: func(m message.Message) {
 				m.From = node
 				r.messages = append(r.messages, m)

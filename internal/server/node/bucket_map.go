@@ -26,7 +26,11 @@ func (h *host) GetMapState() (*placement.MapState, []txn.NodeID) {
 // IsLeader implements membership.Mover.
 func (h *host) IsLeader() bool {
 	primary := h.findPrimary()
-	return primary != nil && slices.ContainsFunc(h.listNodes(), func(n *node) bool { return n.self == primary.executor.GetHomeLeader() })
+	if primary == nil {
+		return false
+	}
+	leader, _ := primary.executor.GetHomeLeader()
+	return slices.ContainsFunc(h.listNodes(), func(n *node) bool { return n.self == leader })
 }
 
 // RequestBucketCounts implements membership.Mover.
