@@ -4,6 +4,7 @@ package message
 const (
 	BucketPageRequest Kind = 111
 	BucketPageReply   Kind = 112
+	BucketReport      Kind = 109
 	BootstrapRequest  Kind = 113
 	BootstrapReply    Kind = 116
 )

@@ -62,6 +62,10 @@ func (m *Mover) serveRequest(now txn.Time, from txn.NodeID, header pageHeader, r
 	if err := r.Finish(); err != nil || m.Shards.IsImporting(header.home) || needsRows && m.isReplaced(header.home) {
 		return err
 	}
+	if m.lacksRows(header.home, spans) {
+		m.sendStatus(from, header, replyDeleted)
+		return nil
+	}
 	index := slices.IndexFunc(m.exports, func(x *bucketExport) bool { return x.header.importID == header.importID && x.destination == from })
 	if index < 0 && header.exportID == 0 {
 		m.startExport(now, from, header, spans)
@@ -146,7 +150,7 @@ func (m *Mover) startPage(x *bucketExport, isSwitched bool) {
 		err = m.readRows(&advanced, &p)
 		p.encode((*codec.Writer)(&reply.Public), (*codec.Writer)(&reply.Personal))
 	}, func() {
-		if m.failure = cmp.Or(m.failure, err); err == nil {
+		if m.failure = cmp.Or(m.failure, err); err == nil && slices.Contains(m.exports, x) {
 			x.reply, x.unsentKeys, x.unscanned = &reply, advanced.unsentKeys, advanced.unscanned
 			m.Send(reply)
 		}

@@ -1,6 +1,7 @@
 package bucketmove
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -100,8 +101,7 @@ func (m *Mover) sendRequest(now txn.Time, i *bucketImport, hasPassedSwitch bool)
 		s.heardAt = now
 	}
 	s.requestedAt, s.isAnswered = now, false
-	source := m.Topology.GetNode(placement.Location{Region: m.location.Region, Zone: i.sourceZone, Index: i.sourceIndex})
-	m.Send(message.Message{To: source, Kind: message.BucketPageRequest, Public: w})
+	m.Send(message.Message{To: m.listSetNodes(i.sourceIndex)[i.sourceZone], Kind: message.BucketPageRequest, Public: w})
 }
 
 func (m *Mover) receiveReply(now txn.Time, header pageHeader, r *codec.Reader, personal []byte) error {
@@ -119,6 +119,8 @@ func (m *Mover) receiveReply(now txn.Time, header pageHeader, r *codec.Reader, p
 	switch r.GetByte() {
 	case replyUnknown:
 		i.session = importSession{}
+	case replyDeleted:
+		m.failure = cmp.Or(m.failure, ErrMissedSwitch)
 	case replyPage:
 		values := codec.NewReader(personal)
 		received := decodePage(r, &values, h.home)

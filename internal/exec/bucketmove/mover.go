@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
@@ -44,13 +45,15 @@ type Config struct {
 	OnHandoff      func(outcomes []byte)
 	// IsCheckpointUrgent reports whether rows that can wait should not be written now.
 	IsCheckpointUrgent func() bool
+	// AbsenceTimeout is how long a move waits for a silent node, and for phase Deleting.
+	AbsenceTimeout time.Duration
 	// PageKeyCount bounds the keys that one page examines. 0 means defaultPageKeyCount.
 	PageKeyCount int
 }
 
 // Counters counts what a Mover has done.
 type Counters struct {
-	CopiedRowCount, CopiedBytes, DeletedRowCount uint64
+	CopiedRowCount, CopiedBytes, DeletedRowCount, EarlyDeletionCount uint64
 }
 
 // homeMove is the unfinished work for one home.
@@ -75,9 +78,10 @@ type Mover struct {
 	homes    []homeMove
 	exports  []*bucketExport
 	Counters Counters
-	// durableVersion is the newest version whose work is in a durable checkpoint.
-	durableVersion uint64
-	// failure is the first error of a job.
+	early    earlyDeletion
+	// durable is that of the newest durable checkpoint.
+	durable Progress
+	// failure is the first error of a job, or ErrMissedSwitch.
 	failure error
 }
 
@@ -96,7 +100,7 @@ func (m *Mover) ApplyState(state *placement.MapState) error {
 	if state.Version == m.state.Version {
 		return nil
 	}
-	m.state = state
+	m.state, m.early = state, earlyDeletion{}
 	m.Logger.Info("the bucket map has a new version", "version", state.Version, "phase", state.Phase.String())
 	isInvolved := state.Origin.HasSet(m.location.Index) || state.Target.HasSet(m.location.Index)
 	for i := range m.homes {
@@ -163,6 +167,7 @@ func (m *Mover) updateShards(h *homeMove) {
 	}
 	m.Shards.SetAwaitedRows(h.home, era, awaited)
 	m.Shards.SetHasForeignRows(h.home, m.state.Phase != placement.Stable || h.deletion != nil)
+	m.Shards.SetLacksRetainedRows(h.home, h.home == m.location.Region && m.early.isStarted)
 }
 
 // isReplaced reports whether a copy from another region has taken home past the switch. A destination then has all its rows, and
@@ -210,6 +215,7 @@ func (m *Mover) findDigestHeir() int {
 // Tick does the work that depends on time. After an error the node cannot use its storage.
 func (m *Mover) Tick(now txn.Time) error {
 	m.expireExports(now)
+	m.tickEarlyDeletion(now)
 	for i := range m.homes {
 		h := &m.homes[i]
 		if m.trySettle(h); h.deletion == nil {
@@ -224,7 +230,7 @@ func (m *Mover) Tick(now txn.Time) error {
 	return m.failure
 }
 
-// Step handles a page request or reply. An error means that it was malformed.
+// Step handles a page request, a reply or a report. An error means that it was malformed.
 func (m *Mover) Step(now txn.Time, received message.Message) error {
 	sender := m.Topology.GetLocation(received.From)
 	r := codec.NewReader(received.Public)
@@ -235,10 +241,14 @@ func (m *Mover) Step(now txn.Time, received message.Message) error {
 	if header.copyEra != m.state.CopyEra || !m.isTransferring() {
 		return nil
 	}
-	if received.Kind == message.BucketPageRequest {
+	switch received.Kind {
+	case message.BucketPageRequest:
 		return m.serveRequest(now, received.From, header, &r)
+	case message.BucketReport:
+		return m.receiveAwaitedReport(now, received.From, &r)
+	default:
+		return m.receiveReply(now, header, &r, received.Personal)
 	}
-	return m.receiveReply(now, header, &r, received.Personal)
 }
 
 func (m *Mover) isTransferring() bool {

@@ -8,25 +8,42 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// GetFinishedVersion returns the newest version of the map for which this node has nothing left to write.
-func (m *Mover) GetFinishedVersion() uint64 {
+// Progress is what a checkpoint has of a move.
+type Progress struct {
+	// stateVersion is the version of its map, and finishedVersion the result of getFinishedVersion.
+	stateVersion, finishedVersion uint64
+	// awaitedSpans holds, by source, the spans of the region's home in which it lacks rows.
+	awaitedSpans map[int][]txn.Span
+}
+
+// CaptureProgress describes a checkpoint of the current state.
+func (m *Mover) CaptureProgress() Progress {
+	progress := Progress{stateVersion: m.state.Version, finishedVersion: m.getFinishedVersion(), awaitedSpans: map[int][]txn.Span{}}
+	for _, i := range m.homes[m.location.Region].imports {
+		progress.awaitedSpans[i.sourceIndex] = i.awaited.Spans
+	}
+	return progress
+}
+
+// getFinishedVersion returns the newest version of the map for which this node has nothing left to write.
+func (m *Mover) getFinishedVersion() uint64 {
 	for i := range m.homes {
 		if m.homes[i].isSwitching || m.homes[i].deletion != nil {
-			return m.durableVersion
+			return m.durable.finishedVersion
 		}
 	}
 	return m.state.Version
 }
 
-// FinishCheckpoint records that a checkpoint is durable at which GetFinishedVersion returned version.
-func (m *Mover) FinishCheckpoint(version uint64) { m.durableVersion = version }
+// FinishCheckpoint records that the checkpoint with progress is durable.
+func (m *Mover) FinishCheckpoint(progress Progress) { m.durable = progress }
 
 // IsCheckpointAwaited reports whether the next step waits for this node's next checkpoint.
-func (m *Mover) IsCheckpointAwaited() bool { return m.durableVersion < m.GetFinishedVersion() }
+func (m *Mover) IsCheckpointAwaited() bool { return m.durable.finishedVersion < m.getFinishedVersion() }
 
 // GetCompletedVersion returns the current version of the map if this node is ready for the next step, or else 0.
 func (m *Mover) GetCompletedVersion() uint64 {
-	isCompleted := m.durableVersion == m.state.Version
+	isCompleted := m.durable.finishedVersion == m.state.Version
 	for i := 0; i < len(m.homes) && m.state.Phase == placement.Copying; i++ {
 		h := &m.homes[i]
 		isCompleted = isCompleted && m.Shards.GetFrontier(h.home).Era >= m.state.CopyEra && !m.Shards.IsImporting(h.home) &&
@@ -50,7 +67,7 @@ func (m *Mover) findPurgeLimit(h *homeMove) *txn.Seal {
 	if h.deletion != nil {
 		limits = append(limits, h.purgeLimit)
 	}
-	if m.state.Phase == placement.Switched && m.isSource() {
+	if isDeleted := m.early.isFinished && len(m.early.retainedSpans) == 0; m.state.Phase == placement.Switched && m.isSource() && !isDeleted {
 		limits = append(limits, txn.Seal{Era: m.state.SwitchEra})
 	}
 	if limits == nil {
@@ -71,7 +88,7 @@ func (m *Mover) isSource() bool {
 
 // Encode appends the state for a checkpoint. It appends nothing if the node has no work.
 func (m *Mover) Encode(w *codec.Writer) {
-	hasWork := slices.ContainsFunc(m.homes, func(h homeMove) bool { return h.isSwitching || h.deletion != nil || len(h.imports) > 0 })
+	hasWork := m.early.isStarted || slices.ContainsFunc(m.homes, func(h homeMove) bool { return h.isSwitching || h.deletion != nil || len(h.imports) > 0 })
 	for i := 0; i < len(m.homes) && hasWork; i++ {
 		h := &m.homes[i]
 		w.PutBool(h.isSwitching)
@@ -84,6 +101,9 @@ func (m *Mover) Encode(w *codec.Writer) {
 			w.PutBool(i.hasWrittenRows)
 			i.erasedThrough.Encode(w)
 		})
+	}
+	if m.early.isStarted {
+		codec.PutList(w, m.early.retainedSpans, txn.Span.Encode)
 	}
 }
 
@@ -101,10 +121,13 @@ func (m *Mover) Restore(r *codec.Reader, state *placement.MapState) {
 		})
 		h.startDeletion()
 	}
+	if m.early.isStarted = len(r.GetRemaining()) > 0; m.early.isStarted {
+		m.early.retainedSpans = decodeSpans(r, m.location.Region)
+	}
 	for i := range m.homes {
 		m.updateShards(&m.homes[i])
 	}
-	m.durableVersion = m.GetFinishedVersion()
+	m.durable = m.CaptureProgress()
 }
 
 // ListAwaitedBuckets returns the buckets of home that this node owns or is about to own, and of which it lacks rows.

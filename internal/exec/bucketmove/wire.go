@@ -41,6 +41,8 @@ const (
 	replyUnknown byte = iota
 	// replyBusy means that the destination must ask again.
 	replyBusy
+	// replyDeleted means that the source has deleted the rows, so the destination needs a snapshot.
+	replyDeleted
 	replyPage
 )
 

@@ -15,8 +15,8 @@ import (
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
-// defaultMoveAbsenceTimeout outlasts a restart, because a node that a move leaves behind must copy a snapshot.
-const defaultMoveAbsenceTimeout = time.Minute
+// maxMoveAbsenceTimeout outlasts a restart, because a node that a move leaves behind must copy a snapshot.
+const maxMoveAbsenceTimeout = time.Minute
 
 // MoveProgress is one node's part in the moves of its region's buckets.
 type MoveProgress struct {
@@ -106,7 +106,7 @@ func (x *Executor) listAwaitedNodes(now txn.Time) (awaited []txn.NodeID) {
 				incomplete = append(incomplete, node)
 			}
 		}
-		if len(incomplete) != 1 || !x.status.isSilent(now, incomplete[0], cmp.Or(x.config.MoveAbsenceTimeout, defaultMoveAbsenceTimeout)) {
+		if len(incomplete) != 1 || !x.status.isSilent(now, incomplete[0], x.moves.AbsenceTimeout) {
 			awaited = append(awaited, incomplete...)
 		}
 	}
@@ -147,6 +147,7 @@ func (x *Executor) newMover() *bucketmove.Mover {
 	config := &x.config
 	return bucketmove.NewMover(bucketmove.Config{
 		Self: config.Self, Topology: config.Topology, Shards: x.shards, Send: config.Send, Random: config.Random, Logger: config.Logger,
+		AbsenceTimeout:     min(cmp.Or(config.MoveAbsenceTimeout, maxMoveAbsenceTimeout), maxMoveAbsenceTimeout),
 		PageKeyCount:       config.MovePageKeyCount,
 		IsCheckpointUrgent: func() bool { return x.checkpoints.hasManyChanges() },
 		ExportOutcomes:     func() []byte { return x.outcomes.exportOutcomes() },
@@ -168,7 +169,7 @@ func (x *Executor) tickMoves(now txn.Time) error {
 		return nil
 	}
 	err := x.moves.Tick(now)
-	if errors.Is(err, storage.ErrCorrupt) {
+	if errors.Is(err, storage.ErrCorrupt) || errors.Is(err, bucketmove.ErrMissedSwitch) {
 		return x.RequireSnapshot(err)
 	}
 	return err

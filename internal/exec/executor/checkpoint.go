@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/bucketmove"
 	"github.com/domicile-db/domicile/internal/exec/digestcheck"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -59,7 +60,7 @@ type Checkpoint struct {
 	droppedSpans []txn.Span
 	stored       storage.Reader
 	joinedRound  uint64
-	mapVersion   uint64
+	moveProgress bucketmove.Progress
 }
 
 // IsCheckpointUrgent reports whether so many rows have changed, or await deletion, that a checkpoint
@@ -111,7 +112,7 @@ func (cp *checkpointer) takeCheckpoint() *Checkpoint {
 	}
 	cp.globalRecorder.MarkCheckpoint()
 	c := cp.captureProgress(cp.location.Index)
-	c.snapshot, c.droppedSpans, c.stored, c.mapVersion = snapshot, cp.dropped.spans, cp.config.Storage, cp.moves.GetFinishedVersion()
+	c.snapshot, c.droppedSpans, c.stored, c.moveProgress = snapshot, cp.dropped.spans, cp.config.Storage, cp.moves.CaptureProgress()
 	cp.moves.Encode(&c.moves)
 	return c
 }
@@ -169,7 +170,7 @@ func (cp *checkpointer) finishCheckpoint(c *Checkpoint) {
 	if !cp.isAwaitingSnapshot() {
 		cp.shards.FinishCheckpoint(c.snapshot)
 		cp.backlog.transfers.FinishCheckpoint(c.joinedRound)
-		cp.moves.FinishCheckpoint(c.mapVersion)
+		cp.moves.FinishCheckpoint(c.moveProgress)
 		cp.durable, cp.durableDependencies, cp.dropped.spans = c.sequences, c.dependencies, c.droppedSpans
 	}
 }

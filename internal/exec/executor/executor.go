@@ -66,7 +66,7 @@ type Config struct {
 	TransferPageKeyCount int
 	// MovePageKeyCount is bucketmove.Config.PageKeyCount.
 	MovePageKeyCount int
-	// MoveAbsenceTimeout is how long a move of buckets waits for a silent node. 0 means defaultMoveAbsenceTimeout.
+	// MoveAbsenceTimeout is how long a move of buckets waits for a silent node. 0 means maxMoveAbsenceTimeout, which also bounds it.
 	MoveAbsenceTimeout time.Duration
 }
 
@@ -245,8 +245,8 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 		err = x.quarantines.receiveQuarantine(now, m)
 	case message.HomeSurveyRequest, message.HomeSurveyReply, message.HomePageRequest, message.HomePageReply:
 		err = x.backlog.stepTransfer(now, m)
-	case message.BucketPageRequest, message.BucketPageReply:
-		if x.IsCaughtUp() || m.Kind == message.BucketPageReply {
+	case message.BucketPageRequest, message.BucketPageReply, message.BucketReport:
+		if x.IsCaughtUp() || m.Kind != message.BucketPageRequest {
 			err = x.moves.Step(now, m)
 		}
 	case message.BootstrapRequest:

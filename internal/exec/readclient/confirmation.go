@@ -1,6 +1,7 @@
 package readclient
 
 import (
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -25,8 +26,16 @@ type Confirmation struct {
 }
 
 // QueueConfirmation is QueueRead for the confirmation of pages, which is not empty, and was read in era. globalDigest is that of
-// the reader's home Global. A page without a Server is from another region, lies in one bucket, and is confirmed up to its Through.
+// the reader's home Global.
 func (c *Client) QueueConfirmation(now txn.Time, pages []workspace.PageChecksum, era txn.Era, globalDigest uint64, done func(Confirmation)) (needsFlush bool) {
+	return c.queueConfirmation(now, pages, era, globalDigest, nil, done)
+}
+
+// queueConfirmation also takes pages of another region, which have no Server and lie in one bucket. Their owner in maps
+// confirms them up to their Through.
+func (c *Client) queueConfirmation(now txn.Time, pages []workspace.PageChecksum, era txn.Era, globalDigest uint64, maps *placement.BucketMaps,
+	done func(Confirmation),
+) (needsFlush bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	wasEmpty := len(c.batches) == 0
@@ -48,7 +57,7 @@ func (c *Client) QueueConfirmation(now txn.Time, pages []workspace.PageChecksum,
 		request := shard.ReadRequest{Span: page.Span, Position: page.Through, Barrier: page.Through.GetSeal(), Mode: shard.ReadChecksum, Limit: maxConfirmedKeyCount}
 		read := pendingRead{excludedNode: page.Server, done: receive}
 		if server := c.peers[page.Server]; server == nil {
-			read.node = c.selectReplicaLocked(c.topology.GetBucketOwner(c.self, page.Span.Start.GetBucket()))
+			read.node = c.selectReplicaLocked(maps.GetZoneMap(c.self, era).GetOwner(page.Span.Start.GetBucket()))
 		} else if second := server.selectAlternative(0); second != nil {
 			read.node, request.Barrier.Time = second.node, max(request.Barrier.Time.Add(-maxConfirmationLag), 0)
 		} else {
@@ -61,20 +70,23 @@ func (c *Client) QueueConfirmation(now txn.Time, pages []workspace.PageChecksum,
 	return wasEmpty && len(c.batches) > 0
 }
 
-// ConfirmForeignReads implements sequencer.ReadConfirmer.
-func (c *Client) ConfirmForeignReads(now txn.Time, resolution txn.Resolution, confirm func()) {
-	readSet, readSetError := new(txn.RecordDecoder).DecodeReadSet(resolution.ReadSet)
-	pages, err := workspace.DecodeHomeChecksums(resolution.Inputs)
-	if readSetError != nil || err != nil {
-		return
-	}
-	needsFlush := c.QueueConfirmation(now, pages, readSet.Era, readSet.GlobalDigest, func(result Confirmation) {
-		if result.IsConfirmed {
-			confirm()
+// NewForeignReadConfirmer returns a sequencer.ReadConfirmer. getKnownOwners is that of the executor.
+func (c *Client) NewForeignReadConfirmer(readClock func() txn.Time, getKnownOwners func() (*placement.BucketMaps, txn.Era)) func(txn.Resolution, func()) {
+	return func(resolution txn.Resolution, confirm func()) {
+		readSet, readSetError := new(txn.RecordDecoder).DecodeReadSet(resolution.ReadSet)
+		pages, err := workspace.DecodeHomeChecksums(resolution.Inputs)
+		maps, knownEra := getKnownOwners()
+		if readSetError != nil || err != nil || readSet.Era > knownEra {
+			return
 		}
-	})
-	if needsFlush {
-		c.Flush()
+		needsFlush := c.queueConfirmation(readClock(), pages, readSet.Era, readSet.GlobalDigest, maps, func(result Confirmation) {
+			if result.IsConfirmed {
+				confirm()
+			}
+		})
+		if needsFlush {
+			c.Flush()
+		}
 	}
 }
 

@@ -79,24 +79,31 @@ func (c *ChangeTracker) TakeChanges(maxKeyCount int, era txn.Era) Changes {
 		changes.ErasedThrough = txn.MinSeal(point.Through, getPrecedingSeal(point.Pending[0]))
 	}
 	if changes.IsExhaustive && era > 0 {
-		changes.PendingSpans = mergeSpans(c.listPendingWrites(era))
+		changes.PendingSpans = MergeSpans(c.engine.listPendingSpans(*c.buckets, era, false))
 	}
 	return changes
 }
 
-func (c *ChangeTracker) listPendingWrites(era txn.Era) (spans []txn.Span) {
-	selected := SelectBucketRows(c.engine.home, *c.buckets)
-	for t := range c.engine.iteratePending {
+// ListDeclaredSpans returns where the unfinished transactions of home below era may read or write rows of buckets. The home's frontier has entered era.
+func (e *Engine) ListDeclaredSpans(home txn.Home, buckets placement.BucketSet, era txn.Era) []txn.Span {
+	engine := e.lockHome(home)
+	defer engine.mutex.Unlock()
+	return engine.listPendingSpans(buckets, era, true)
+}
+
+func (e *homeEngine) listPendingSpans(buckets placement.BucketSet, era txn.Era, withReads bool) (spans []txn.Span) {
+	selected := SelectBucketRows(e.home, buckets)
+	for t := range e.iteratePending {
 		if t.position.Era >= era {
 			continue
 		}
 		for _, access := range t.record.Footprint.Keys {
-			if access.Mode != txn.Read && selected.Overlaps(txn.Span{Start: access.Key}) {
+			if (withReads || access.Mode != txn.Read) && selected.Overlaps(txn.Span{Start: access.Key}) {
 				spans = append(spans, txn.Span{Start: bytes.Clone(access.Key), End: access.Key.GetSuccessor()})
 			}
 		}
 		for _, access := range t.record.Footprint.Spans {
-			if access.Mode != txn.Read && selected.Overlaps(access.Span) {
+			if (withReads || access.Mode != txn.Read) && selected.Overlaps(access.Span) {
 				spans = append(spans, txn.Span{Start: bytes.Clone(access.Start), End: bytes.Clone(access.End)})
 			}
 		}
@@ -104,8 +111,8 @@ func (c *ChangeTracker) listPendingWrites(era txn.Era) (spans []txn.Span) {
 	return spans
 }
 
-// mergeSpans returns sorted, disjoint spans that cover spans. If those are many, it returns one for each relation.
-func mergeSpans(spans []txn.Span) (merged []txn.Span) {
+// MergeSpans returns sorted, disjoint spans that cover spans. If those are many, it returns one for each relation.
+func MergeSpans(spans []txn.Span) (merged []txn.Span) {
 	const maxExactSpanCount = 16 << 10
 	slices.SortFunc(spans, func(a, b txn.Span) int { return bytes.Compare(a.Start, b.Start) })
 	for _, span := range spans {

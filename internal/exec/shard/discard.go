@@ -18,6 +18,9 @@ func (e *homeEngine) advanceEraHorizon(oldestSnapshot txn.Time) {
 	}
 }
 
+// GetOldestSnapshotEra returns the lowest era in which a protected snapshot can read the rows of home.
+func (e *Engine) GetOldestSnapshotEra(home txn.Home) txn.Era { return e.links[home].summary.horizonEra }
+
 // ListOldestReadEras returns, for each home, the lowest era in which a protected snapshot or an
 // unfinished transaction can read its rows. A home that is cut off holds back only its own.
 func (e *Engine) ListOldestReadEras() []txn.Era {

@@ -81,12 +81,12 @@ type harness struct {
 	now      txn.Time
 	serial   uint64
 	outcomes map[uint64]shard.Status
+	singleEra
 	// newestEra is the newest era that the node knows.
 	newestEra txn.Era
 }
 
-func (h *harness) GetNewestEra() txn.Era            { return h.newestEra }
-func (*harness) GetSource(txn.Era) workspace.Source { return nil }
+func (h *harness) GetNewestEra() txn.Era { return h.newestEra }
 
 func newHarness(t *testing.T) *harness {
 	h := &harness{T: t, now: 1_000_000, outcomes: map[uint64]shard.Status{}}

@@ -15,8 +15,8 @@ type homeEngine struct {
 	mailbox mailbox
 	// publishedFrontier is a copy of frontier for goroutines that hold neither mutex nor the latch.
 	publishedFrontier atomic.Pointer[txn.Seal]
-	// hasForeignRows is the argument of Engine.SetHasForeignRows.
-	hasForeignRows atomic.Bool
+	// These are the arguments of Engine.SetHasForeignRows and Engine.SetLacksRetainedRows.
+	hasForeignRows, lacksRetainedRows atomic.Bool
 	// parkedMutex guards newlyParkedReads, which are those since the last turn.
 	parkedMutex      sync.Mutex
 	newlyParkedReads []parkedRead

@@ -69,6 +69,12 @@ func (e *Engine) SetHasForeignRows(home txn.Home, hasForeignRows bool) {
 	e.homes[home].hasForeignRows.Store(hasForeignRows && e.Defect != ScanForeignRows)
 }
 
+// SetLacksRetainedRows says whether this node has started to delete the rows of home that it has given away, although phase
+// placement.Deleting has not begun.
+func (e *Engine) SetLacksRetainedRows(home txn.Home, lacksRows bool) {
+	e.homes[home].lacksRetainedRows.Store(lacksRows)
+}
+
 // buildRowFilter returns the filter of a scan in era. The caller holds the latch or takes a turn.
 func (e *homeEngine) buildRowFilter(era txn.Era) rowFilter {
 	if !e.hasForeignRows.Load() {
@@ -103,7 +109,7 @@ func (e *homeEngine) classifyRows(request *ReadRequest) rowCurrency {
 		return rowsGone
 	case owners == o.newest || isKept && (owners == o.retained || request.Mode == ReadGuessing):
 		return rowsCurrent
-	case owners != o.retained || request.Barrier.Era >= o.newest.FirstEra:
+	case owners != o.retained || e.lacksRetainedRows.Load() || request.Barrier.Era >= o.newest.FirstEra:
 		return rowsGone
 	case e.frontier.Era >= o.newest.FirstEra:
 		return rowsFrozen

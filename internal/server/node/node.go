@@ -332,7 +332,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	engine.AdoptClusterVersion = n.host.adoptClusterVersion
 	n.reads = readclient.New(n.self, n.topology, n.router.Send, newRandom())
 	x, err := executor.New(executor.ReadClock(), executor.Config{
-		IsClockUsable: n.clock.Load().IsUsable, Changes: n.changes,
+		IsClockUsable: n.clock.Load().IsUsable, Changes: n.changes, MoveAbsenceTimeout: n.getPurgeDeadline().GetMaxAbsence(),
 		Self: n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
 		Evaluate: newSQLEvaluator(engine), EstimateStepCount: sql.EstimateStepCount, Send: n.router.Send, Random: newRandom(), Logger: n.logger,
 		FindOldestSnapshot: func() txn.Time { return n.gateway.FindOldestSnapshot() }, Reads: n.reads,
@@ -357,10 +357,8 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		Self: n.self, Topology: n.topology, FS: slowdisk.NewFS(n.own.Name), Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote, Repairer: n.repairs,
 		Send: n.queueLogMessage, Flush: n.transport.Flush, CompressesBatches: !n.cluster.DisableCompression,
 		IsBusy: n.gateway.IsBusy, GetKnownOwners: n.executor.GetKnownOwners,
-		ConfirmReads: func(resolution txn.Resolution, confirm func()) {
-			n.reads.ConfirmForeignReads(executor.ReadClock(), resolution, confirm)
-		},
-		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
+		ConfirmReads: n.reads.NewForeignReadConfirmer(executor.ReadClock, n.executor.GetKnownOwners),
+		GetEraLead:   func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
 		Retention: logserver.Retention{
 			MaxAge: time.Duration(n.cluster.LogRetentionS) * time.Second, MaxBytes: uint64(n.cluster.LogRetentionMiB) << 20,
 			MaxRegionBytes: uint64(n.cluster.RegionRetentionMiB) << 20,

@@ -158,9 +158,7 @@ func (n *node) start() {
 	n.check(err)
 	n.logs, err = logserver.New(now, logserver.Config{
 		Self: n.id, Topology: s.topology, FS: n.openLogFiles(), Directory: "data", Rand: newRandom(), Send: n.send, IsRemote: n.router.IsRemote, Repairer: &repairer{node: n},
-		ConfirmReads: func(resolution txn.Resolution, confirm func()) {
-			n.reads.ConfirmForeignReads(n.readClock(s.now), resolution, confirm)
-		},
+		ConfirmReads: n.reads.NewForeignReadConfirmer(func() txn.Time { return n.readClock(s.now) }, x.NewHandle(nil).GetKnownOwners),
 		Storage: raftlog.Options{
 			SegmentBytes: 16 << 10, SegmentAge: 2 * time.Second, PreallocationBytes: 1 << 10, CacheBytes: s.getLogCacheBytes(),
 			UnsafeTrustDisk: s.options.Defect == VoteWithEmptyDisk, MarkFS: n.memoryFiles, MarkPath: markPath, ExclusionDelay: s.getExclusionDelay(),
