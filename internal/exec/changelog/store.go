@@ -48,6 +48,7 @@ type Store struct {
 	// wakeup has capacity 1, and stopped is closed when runWriter returns.
 	wakeup, stopped chan struct{}
 	byteCount       atomic.Int64
+	isConsumed      atomic.Bool
 	// marks is those of the newest checkpoint. It belongs to the goroutine of runWriter.
 	marks []*mark
 
@@ -69,6 +70,9 @@ func (s *Store) AddConsumer(consumer Consumer) { s.consumers = append(s.consumer
 
 // GetByteCount returns the size of the logs, as MaxBytes counts it.
 func (s *Store) GetByteCount() int64 { return s.byteCount.Load() }
+
+// IsConsumed reports whether, about a second ago, no consumer needed a change of a homed row from s.
+func (s *Store) IsConsumed() bool { return s.isConsumed.Load() }
 
 func (s *Store) enqueueLocked(step func()) {
 	s.queue = append(s.queue, step)
@@ -256,6 +260,7 @@ func (s *Store) discardLog(home txn.Home) {
 }
 
 func (s *Store) dropConsumedSegments() {
+	isConsumed := true
 	for home, l := range s.iterateLogs {
 		oldest := l.through
 		for _, consumer := range s.consumers {
@@ -263,8 +268,10 @@ func (s *Store) dropConsumedSegments() {
 				oldest = txn.MinSeal(oldest, consumed)
 			}
 		}
+		isConsumed = isConsumed && (home == txn.Global || !oldest.Less(l.maxSeal))
 		s.discardLogOnError(home, l.dropConsumedSegments(oldest))
 	}
+	s.isConsumed.Store(isConsumed)
 }
 
 // enforceLimits drops the expired personal values, and shortens the largest log while all exceed MaxBytes.

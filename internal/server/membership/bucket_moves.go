@@ -31,6 +31,8 @@ type Mover interface {
 type BucketReport struct {
 	// IsDrained means that it owns no bucket, and no move is in progress.
 	IsDrained bool `json:"drained,omitempty"`
+	// HasUnconsumedChanges means that a replication slot or a continuous backup still needs its change log.
+	HasUnconsumedChanges bool `json:"unconsumed_changes,omitempty"`
 	// CopiedRowCount and CopiedBytes are what it has received in the current move.
 	CopiedRowCount uint64 `json:"copied_rows,omitempty"`
 	CopiedBytes    uint64 `json:"copied_bytes,omitempty"`
@@ -87,7 +89,7 @@ func (c *Coordinator) dropDrainedSet(ctx context.Context, current *Placement) er
 	hosts := current.listHosts(surplus)
 	reports := c.collectReports(ctx, hosts, nil)
 	for _, a := range surplus {
-		if report := reports[a.Host].describeVirtualNode(a); report.Problem != "" || !report.IsDrained {
+		if report := reports[a.Host].describeVirtualNode(a); report.Problem != "" || !report.IsDrained || report.HasUnconsumedChanges {
 			return fmt.Errorf("virtual node %d is not drained", a.VirtualNode)
 		}
 	}
@@ -112,7 +114,7 @@ func (c *Coordinator) describeMove(status *Status, current *Placement) {
 	counts := state.Owners.CountBuckets(len(expected))
 	var copied BucketReport
 	var awaitedNames []string
-	canDrop := current.listSurplusNodes(c.Topology) != nil
+	canDrop, isConsumed := current.listSurplusNodes(c.Topology) != nil, true
 	for i := range status.Members {
 		member := &status.Members[i]
 		for _, report := range member.VirtualNodes {
@@ -122,6 +124,7 @@ func (c *Coordinator) describeMove(status *Status, current *Placement) {
 			if slices.Contains(awaited, report.VirtualNode) || report.Problem != "" && counts[index] == 0 {
 				awaitedNames = append(awaitedNames, member.Name)
 			}
+			isConsumed = isConsumed && (index < len(expected)-1 || !report.HasUnconsumedChanges)
 			canDrop = canDrop && (member.IsReachable || index < len(expected)-1)
 		}
 	}
@@ -134,6 +137,8 @@ func (c *Coordinator) describeMove(status *Status, current *Placement) {
 		status.Move = "deleting the old copies of moved rows"
 	case !slices.Equal(counts, expected):
 		status.Move = fmt.Sprintf("starting to move %d buckets, which needs a majority of the regions", state.Owners.CountDifferences(state.Owners.Rebalance(expected)))
+	case canDrop && !isConsumed:
+		status.Move = "waiting for a replication slot or a continuous backup to consume the changes of the virtual nodes that have no buckets"
 	case canDrop:
 		status.Move = "stopping the virtual nodes that have no buckets"
 	}

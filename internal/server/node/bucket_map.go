@@ -49,7 +49,7 @@ func (n *node) buildBucketReport() membership.BucketReport {
 	state, progress := n.getMapState(), n.executor.GetMoveProgress()
 	return membership.BucketReport{
 		IsDrained:      state.Phase == placement.Stable && !state.Owners.HasSet(n.topology.GetLocation(n.self).Index),
-		CopiedRowCount: progress.CopiedRowCount, CopiedBytes: progress.CopiedBytes,
+		CopiedRowCount: progress.CopiedRowCount, CopiedBytes: progress.CopiedBytes, HasUnconsumedChanges: !n.changes.IsConsumed(),
 	}
 }
 

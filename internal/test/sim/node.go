@@ -190,6 +190,7 @@ func (n *node) crash() {
 	n.host = nil
 	s.summary.CrashCount++
 	s.summary.HomeTransferCount += int(n.executor.GetHomeTransferCount())
+	s.summary.EarlyDeletionCount += int(n.executor.GetMoveProgress(s.now).EarlyDeletionCount)
 	s.summary.AmbiguousAddCount += int(n.executor.GetStatistics().AmbiguousAddCount)
 	n.logs, n.executor, n.logFiles = nil, nil, n.logFiles.CrashClone(vfs.CrashCloneCfg{})
 	n.bootCount++

@@ -191,7 +191,9 @@ type Summary struct {
 	MoveCount       int
 	// SwitchCount is the number of times that a region switched to other owners of its buckets during the load.
 	SwitchCount int
-	Latencies   []LatencySample
+	// EarlyDeletionCount is the number of passes in which an old owner deleted rows before phase placement.Deleting.
+	EarlyDeletionCount int
+	Latencies          []LatencySample
 	// MaxEraLead is the longest time until the start of the newest era at any check of the seals.
 	MaxEraLead time.Duration
 	SQL        SQLSummary
@@ -428,6 +430,7 @@ func (s *simulation) summarize() Summary {
 	for _, n := range s.nodes {
 		if n.executor != nil {
 			summary.HomeTransferCount += int(n.executor.GetHomeTransferCount())
+			summary.EarlyDeletionCount += int(n.executor.GetMoveProgress(s.now).EarlyDeletionCount)
 			summary.UnansweredCount += n.unansweredCount
 			summary.AmbiguousAddCount += int(n.executor.GetStatistics().AmbiguousAddCount)
 		}
