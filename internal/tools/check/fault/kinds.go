@@ -51,6 +51,7 @@ var kinds = []kind{
 	{name: "past-retention", build: buildCutPastRetention},
 	{name: "add-node", build: buildNodeAddition},
 	{name: "replace-node", build: buildNodeReplacement},
+	{name: "interrupt-move", build: buildInterruptedMove},
 }
 
 // newProcessAction returns the action that applies a process command to each of selectors.

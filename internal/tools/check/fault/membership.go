@@ -20,46 +20,64 @@ const (
 
 // EstimateAddedNodes returns an upper bound on the nodes that a schedule of kindCount kinds adds.
 func EstimateAddedNodes(duration time.Duration, kindCount int) int {
-	const addingKindCount = 2
+	const addingKindCount = 3
 	roundCount := 1 + int(duration/(MinDuration+minGap))/max(kindCount, 1)
 	return min(addingKindCount*roundCount, maxAddedNodeCount)
 }
 
-// newInterruptedChange runs change, and meanwhile restarts the nodes of selector after delay.
-func newInterruptedChange(change Action, selector string, delay time.Duration) Action {
+// newInterruptedChange runs change and interruption concurrently.
+func newInterruptedChange(change, interruption Action) Action {
 	return func(ctx context.Context, cluster *devcluster.Cluster) error {
 		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 		defer cancel()
-		if selector == "" {
-			return change(ctx, cluster)
-		}
-		kill, restarted := newKill(selector), make(chan error, 1)
-		go func() { restarted <- newSequence(newSleep(delay), kill.Inject, kill.Repair)(ctx, cluster) }()
-		return errors.Join(change(ctx, cluster), <-restarted)
+		interrupted := make(chan error, 1)
+		go func() { interrupted <- interruption(ctx, cluster) }()
+		return errors.Join(change(ctx, cluster), <-interrupted)
 	}
 }
 
-// addCrash returns the function that makes a change of f be interrupted, in half of the faults, by a
+// addCrash returns the action that interrupts a change of f, in half of the faults, by a
 // restart of the changed zone or of the one that may coordinate it.
-func (f *Fault) addCrash(t targets) func(Action) Action {
+func (f *Fault) addCrash(t targets) Action {
 	selector, delay := []string{"", "", t.node.Zone, t.sibling.Zone}[t.random.IntN(4)], drawDuration(t.random, 0, 2*time.Second)
-	if selector != "" {
-		f.Description += fmt.Sprintf(", and restart %s after %v", selector, delay)
-		f.Impaired = append(f.Impaired, selector)
+	if selector == "" {
+		return newSequence()
 	}
-	return func(change Action) Action { return newInterruptedChange(change, selector, delay) }
+	f.Description += fmt.Sprintf(", and restart %s after %v", selector, delay)
+	f.Impaired = append(f.Impaired, selector)
+	kill := newKill(selector)
+	return newSequence(newSleep(delay), kill.Inject, kill.Repair)
 }
 
-// buildNodeAddition moves buckets to a new replica set and back, or virtual nodes if the zones have more of them than nodes.
+// setNodeAddition makes f move buckets to a new replica set and back, or virtual nodes if the zones have more of them than nodes.
+func (f *Fault) setNodeAddition(zone string, interruption Action) {
+	var added string
+	f.Inject = newInterruptedChange(func(ctx context.Context, cluster *devcluster.Cluster) (err error) {
+		added, err = cluster.AddNode(ctx, zone, false)
+		return err
+	}, interruption)
+	f.Repair = newInterruptedChange(func(ctx context.Context, cluster *devcluster.Cluster) error { return cluster.RemoveNode(ctx, added) }, interruption)
+}
+
 func buildNodeAddition(t targets) Fault {
 	f := Fault{Description: "add a node to " + t.node.Zone, DamagesDisk: true, MustSettle: true}
-	interrupt := f.addCrash(t)
-	var added string
-	f.Inject = interrupt(func(ctx context.Context, cluster *devcluster.Cluster) (err error) {
-		added, err = cluster.AddNode(ctx, t.node.Zone, false)
-		return err
-	})
-	f.Repair = interrupt(func(ctx context.Context, cluster *devcluster.Cluster) error { return cluster.RemoveNode(ctx, added) })
+	f.setNodeAddition(t.node.Zone, f.addCrash(t))
+	return f
+}
+
+// buildInterruptedMove has an outage start in any phase of a move of buckets.
+func buildInterruptedMove(t targets) Fault {
+	const maxDelay, maxOutageDuration = 12 * time.Second, 6 * time.Second
+	outages := []Fault{
+		newRegionCut(t.node.Region), newRegionCut(t.foreign.Region), newCut(t.sibling.Zone, "", t.sibling.Zone),
+		newKill(t.node.Name), newKill(t.sibling.Zone), newKill(t.node.Region), newPause(t.node.Name),
+	}
+	outage, delay, duration := outages[t.random.IntN(len(outages))], drawDuration(t.random, 2*time.Second, maxDelay), drawDuration(t.random, time.Second, maxOutageDuration)
+	f := Fault{
+		Description: fmt.Sprintf("add a node to %s, and after %v %s for %v", t.node.Zone, delay, outage.Description, duration),
+		Impaired:    outage.Impaired, Isolated: outage.Isolated, DamagesDisk: true, MustSettle: true,
+	}
+	f.setNodeAddition(t.node.Zone, newSequence(newSleep(delay), outage.Inject, newSleep(duration), outage.Repair))
 	return f
 }
 
@@ -69,22 +87,22 @@ func buildNodeReplacement(t targets) Fault {
 	name := t.node.Name
 	outage := []Fault{{Description: "run " + name, Inject: newSequence(), Repair: newSequence()}, newKill(name), newPause(name), newCut(name, "")}[t.random.IntN(4)]
 	f := Fault{Description: outage.Description + ", replace it", Impaired: []string{name}, DamagesDisk: true, StopsNodes: true, MustSettle: true}
-	interrupt := f.addCrash(t)
+	interruption := f.addCrash(t)
 	var successor string
 	f.Inject = newSequence(
 		newInterruptedChange(func(ctx context.Context, cluster *devcluster.Cluster) (err error) {
 			successor, err = cluster.AddNode(ctx, t.node.Zone, true)
 			return err
-		}, "", 0),
+		}, newSequence()),
 		outage.Inject,
-		interrupt(func(ctx context.Context, cluster *devcluster.Cluster) error {
+		newInterruptedChange(func(ctx context.Context, cluster *devcluster.Cluster) error {
 			return cluster.EvacuateNode(ctx, name, successor)
-		}))
-	f.Repair = newSequence(outage.Repair, interrupt(func(ctx context.Context, cluster *devcluster.Cluster) error {
+		}, interruption))
+	f.Repair = newSequence(outage.Repair, newInterruptedChange(func(ctx context.Context, cluster *devcluster.Cluster) error {
 		if err := cluster.EvacuateNode(ctx, successor, name); err != nil {
 			return err
 		}
 		return cluster.RemoveNode(ctx, successor)
-	}))
+	}, interruption))
 	return f
 }
