@@ -143,12 +143,11 @@ func (t *Tracker) Tick(now txn.Time) {
 
 // Receive handles a message of Kind PurgeReport. An error means that it was invalid and is ignored.
 func (t *Tracker) Receive(now txn.Time, m message.Message) error {
-	if topology := t.config.Topology; !topology.HasNode(m.From) || topology.GetLocation(m.From).Region != t.region {
+	if topology := t.config.Topology; !topology.IsActive(m.From) || topology.GetLocation(m.From).Region != t.region {
 		return fmt.Errorf("node %d is not in the region of node %d", m.From, t.config.Self)
 	}
 	point, copyFloor, keylessReplicas, err := decodeReport(m.Public)
-	// A dropped replica set reports until it learns that.
-	if err != nil || !t.config.Topology.IsActive(m.From) {
+	if err != nil {
 		return err
 	}
 	t.mutex.Lock()
