@@ -45,12 +45,12 @@ func (c *ChangeTracker) Close() {
 }
 
 func (c *ChangeTracker) addKey(key txn.Key) {
-	if !c.buckets.Contains(key.GetBucket()) || c.isListed[viewString(key)] {
+	if !c.buckets.Contains(key.GetBucket()) || c.isListed[key.ViewString()] {
 		return
 	}
 	if c.hasOverflowed = c.hasOverflowed || len(c.keys) >= maxChangedKeyCount; !c.hasOverflowed {
 		key = bytes.Clone(key)
-		c.keys, c.isListed[viewString(key)] = append(c.keys, key), true
+		c.keys, c.isListed[key.ViewString()] = append(c.keys, key), true
 	}
 }
 
@@ -73,7 +73,7 @@ func (c *ChangeTracker) TakeChanges(maxKeyCount int, era txn.Era) Changes {
 	changes := Changes{Keys: slices.Clone(c.keys[:count]), HasOverflowed: c.hasOverflowed, IsExhaustive: count == len(c.keys), ErasedThrough: point.Through}
 	c.keys = c.keys[count:]
 	for _, key := range changes.Keys {
-		delete(c.isListed, viewString(key))
+		delete(c.isListed, key.ViewString())
 	}
 	if len(point.Pending) > 0 {
 		changes.ErasedThrough = txn.MinSeal(point.Through, getPrecedingSeal(point.Pending[0]))
