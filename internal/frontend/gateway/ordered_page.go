@@ -14,7 +14,10 @@ import (
 func (g *Gateway) ReadOrderedPage(ctx context.Context, span txn.Span, seal txn.Seal) (rows []shard.KeyVersion, resume txn.Key, _ error) {
 	s := g.startInternalSession()
 	src := &source{session: s, snapshot: &snapshot{floor: seal.GetLastPosition(), isFixed: true}}
-	for _, owner := range g.Topology.ListSpanOwners(g.Self, span) {
+	if err := s.awaitEra(seal.Era); err != nil {
+		return nil, nil, err
+	}
+	for _, owner := range g.getZoneMap(seal.Era).ListSpanOwners(span) {
 		s.reader.startCall()
 		page, err := src.readPage(owner, &shard.ReadRequest{Span: span, Limit: localPageRowCount, Position: seal.GetLastPosition()})
 		if err != nil {

@@ -24,7 +24,12 @@ func requireSwitch(t *testing.T, summary sim.Summary) { require.Positive(t, summ
 
 func TestBucketMovesSurviveCrashes(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, *bucketMoveSeedCount, deriveBucketMoveOptions, requireSwitch)
+	directory := t.TempDir()
+	runSeeds(t, *bucketMoveSeedCount, func(seed uint64) sim.Options {
+		options := deriveBucketMoveOptions(seed)
+		options.ChangeLogDirectory = directory
+		return options
+	}, requireSwitch)
 }
 
 func TestBucketMovesSurviveRegionCuts(t *testing.T) {

@@ -305,6 +305,10 @@ func Run(options Options) (Summary, error) {
 		s.schedule(2*time.Second, s.injectCut)
 	}
 	s.runFor(options.LoadDuration)
+	if options.AddedSetCount > 0 && s.summary.SwitchCount == 0 {
+		// Frequent faults have delayed the first switch.
+		s.runFor(options.LoadDuration)
+	}
 
 	s.isDraining = true
 	s.network.heal()
