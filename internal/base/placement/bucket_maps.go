@@ -112,8 +112,8 @@ func (m *BucketMaps) GetZoneMap(node txn.NodeID, era txn.Era) *ZoneMap {
 }
 
 // GetNextOwners returns the owners in region to which a move was copying during era, or nil. A move switches only after
-// every home has entered its CopyEra. So the records of a batch in era belong to the owners of that era or to these,
-// however far ahead their positions are.
+// every home has entered its CopyEra. So the records of a batch in era that lie in a later one belong to the owners of era
+// or to these, however far ahead their positions are.
 func (m *BucketMaps) GetNextOwners(region txn.Home, era txn.Era) *Owners {
 	r := &m.regions[region]
 	if next := r.findOwnership(era) + 1; next < len(r.history) && r.history[next].copyEra <= era {

@@ -123,9 +123,11 @@ func (s *slicer) clearRecipients(responses []outgoingResponse) {
 }
 
 func (s *slicer) selectElements(batch *txn.Batch, maps *placement.BucketMaps) (err error) {
+	hasSwitched := false
 	for i := range s.zones {
 		zone := &s.zones[i]
 		zone.owners, zone.nextOwners = maps.GetZoneMap(s.topology.GetNode(zone.location), batch.Seal.Era), maps.GetNextOwners(zone.location.Region, batch.Seal.Era)
+		hasSwitched = hasSwitched || zone.owners.FirstEra > 0
 	}
 	for i := range s.selections {
 		for list, indexes := range s.selections[i] {
@@ -137,11 +139,18 @@ func (s *slicer) selectElements(batch *txn.Batch, maps *placement.BucketMaps) (e
 		if origin, s.buckets, err = txn.PeekRouting(batch.Entries[i].Record, s.buckets[:0]); err != nil {
 			return err
 		}
-		s.selectForOwners(entryList, i, s.buckets)
+		era := batch.Seal.Era
+		if hasSwitched {
+			// PeekRouting has read the same fields without an error.
+			if header, _ := txn.PeekHeader(batch.Entries[i].Record); header.IsCrossBorder() {
+				era = header.Position.Era
+			}
+		}
+		s.selectForOwners(entryList, i, s.buckets, maps, era)
 		s.selectForNode(entryList, i, origin)
 	}
 	for i := range batch.Verdicts {
-		s.selectForOwners(verdictList, i, batch.Verdicts[i].Buckets)
+		s.selectForOwners(verdictList, i, batch.Verdicts[i].Buckets, maps, batch.Verdicts[i].Position.Era)
 	}
 	for i := range batch.RepairedResults {
 		s.selectForNode(repairedResultList, i, batch.RepairedResults[i].ID.Origin)
@@ -149,12 +158,16 @@ func (s *slicer) selectElements(batch *txn.Batch, maps *placement.BucketMaps) (e
 	return nil
 }
 
-// selectForOwners takes an empty list for all buckets.
-func (s *slicer) selectForOwners(list, index int, buckets []txn.Bucket) {
+// selectForOwners takes an empty list for all buckets. era is that of the element, which for a cross-border record may lie on
+// either side of the batch's.
+func (s *slicer) selectForOwners(list, index int, buckets []txn.Bucket, maps *placement.BucketMaps, era txn.Era) {
 	for i := 0; i < len(s.selections) && len(buckets) == 0; i++ {
 		s.selections[i].addIndex(list, index)
 	}
 	for _, zone := range s.zones {
+		if era < zone.owners.FirstEra {
+			zone.owners = maps.GetZoneMap(zone.owners.Members[0], era)
+		}
 		for _, bucket := range buckets {
 			s.selectForNode(list, index, zone.owners.GetOwner(bucket))
 			if zone.nextOwners != nil {

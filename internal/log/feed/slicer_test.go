@@ -84,3 +84,23 @@ func TestSlicerAllocatesNothingForARecord(t *testing.T) {
 	encoded := EncodeBatch(&batch, sections)
 	require.Less(t, testing.AllocsPerRun(5, func() { require.NoError(t, s.replaceBatches(buildResponses(encoded, random.Perm(zoneSize)))) }), 20.0*zoneSize)
 }
+
+// A cross-border record and its verdict keep the owners of their own era in a batch that is sealed after a switch (F732).
+func TestSliceOfTheOldOwnerHasTheRecordsBelowASwitch(t *testing.T) {
+	const oldOwner, newOwner, switchEra = 0, 1, 5
+	topology, target := placement.NewUniformTopology([]string{"eu", "us"}, 1, 2), placement.NewModuloOwners(2)
+	target[0] = newOwner
+	maps := placement.NewBucketMaps(topology).ApplyStep(1, switchEra-1, placement.MapStep{Phase: placement.Copying, Target: target}).
+		ApplyStep(1, switchEra, placement.MapStep{Version: 1, Phase: placement.Switched})
+	s := newSlicer(topology)
+	s.getKnownOwners = func() (*placement.BucketMaps, txn.Era) { return maps, switchEra }
+	for era, expectedIndex := range map[txn.Era]int{switchEra - 1: oldOwner, switchEra: newOwner} {
+		record := txn.Record{Header: txn.Header{Homes: txn.NewHomeSet(0, 1), Buckets: []txn.Bucket{0}, Position: txn.Position{Era: era, Time: 1}}}
+		encoded := EncodeBatch(&txn.Batch{
+			Seal: txn.Seal{Era: switchEra, Time: 2}, Entries: []txn.Entry{{Record: record.Encode()}}, Verdicts: []txn.Verdict{{Position: record.Position, Buckets: record.Buckets}},
+		}, nil)
+		responses := buildResponses(encoded, []int{oldOwner, newOwner})
+		require.NoError(t, s.replaceBatches(responses))
+		require.Equal(t, []EncodedBatch{encoded}, responses[expectedIndex].batches, "era %d", era)
+	}
+}

@@ -96,6 +96,11 @@ func (s *simulation) checkChangeLogs(serial *serialState) error {
 func (n *node) checkChanges(request changelog.Request, expected []changelog.Change) error {
 	for len(expected) > 0 {
 		page := n.changes.Read(request)
+		if page.IsFinal && page.Buckets.IsEmpty() && n.simulation.options.AddedSetCount > 0 {
+			// A move has left the node without buckets.
+			request.After, expected = expected[0].GetCursor(), expected[1:]
+			continue
+		}
 		if !request.After.Less(page.Through) {
 			return fmt.Errorf("the log ends at %v, below the change at %v", page.Through, expected[0].Position)
 		}
