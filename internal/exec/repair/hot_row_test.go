@@ -17,7 +17,6 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/repair"
 	"github.com/domicile-db/domicile/internal/log/batchlog"
-	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/log/sequencer"
 )
 
@@ -77,7 +76,7 @@ func newHotRowLog(t *testing.T) *hotRowLog {
 	topology := placement.NewUniformTopology([]string{"eu"}, 1, 1)
 	l := &hotRowLog{t: t, random: rand.New(rand.NewPCG(1, 0)), now: 1_700_000_000_000_000, waiting: map[uint64]waitingRecord{}}
 	l.repairer = countingRepairer{repairCount: 1000, config: repair.Config{
-		GetGlobalSnapshot: globallog.NewHistory(commit.NewViews(topology)).GetSnapshot, Evaluate: evaluateIncrement, EstimateStepCount: func([]byte) int { return 0 },
+		GetGlobalSnapshot: globallog.NewHistory(topology).GetSnapshot, Evaluate: evaluateIncrement, EstimateStepCount: func([]byte) int { return 0 },
 	}}
 	l.sequencer = sequencer.New(sequencer.Config{Self: 1, Topology: topology, Repairer: &l.repairer})
 	l.sequencer.StartLeading(l.now, l, batchlog.Tail{})

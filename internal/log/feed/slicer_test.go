@@ -95,7 +95,7 @@ func TestSliceOfTheOldOwnerHasTheRecordsBelowASwitch(t *testing.T) {
 	s := newSlicer(topology)
 	s.getKnownOwners = func() (*placement.BucketMaps, txn.Era) { return maps, switchEra }
 	for era, expectedIndex := range map[txn.Era]int{switchEra - 1: oldOwner, switchEra: newOwner} {
-		record := txn.Record{Header: txn.Header{Homes: txn.NewHomeSet(0, 1), Buckets: []txn.Bucket{0}, Position: txn.Position{Era: era, Time: 1}}}
+		record := txn.Record{Header: txn.Header{Homes: txn.NewHomeSet(0, 1), View: txn.InitialView, Buckets: []txn.Bucket{0}, Position: txn.Position{Era: era, Time: 1}}}
 		encoded := EncodeBatch(&txn.Batch{
 			Seal: txn.Seal{Era: switchEra, Time: 2}, Entries: []txn.Entry{{Record: record.Encode()}}, Verdicts: []txn.Verdict{{Position: record.Position, Buckets: record.Buckets}},
 		}, nil)
