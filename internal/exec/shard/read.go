@@ -236,7 +236,8 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 	}
 	if page.result.Status == ReadTooOld {
 		page.result.Position = e.frontier.GetLastPosition()
-	} else if page.result.Status == ReadServed {
+	}
+	if page.result.Status == ReadServed {
 		if request.Mode == ReadGuessing {
 			page.finishChecksum()
 		}
