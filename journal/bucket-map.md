@@ -19,6 +19,9 @@ Two places saw records before their era:
 - A log replica slices by the maps of its own node's executor, and sends a batch of an unknown era undivided. A cross-border record can lie in a later era than
   its batch. So slices go to the destinations too from the start of the copy, and the switch waits until every home has entered that era.
 
+Both first overlooked that a cross-border record can also lie in an *earlier* era than its batch. The engine then deferred it ([F651](bugs/bug-f651-restarted-node-skips-a-transaction.md)), and the slicer
+withheld it from its owner ([F732](bugs/bug-f732-slice-by-the-era-of-the-batch.md)). Either way one replica aborted a committed transaction. The first 80 seeds with moves and two runs of `domicile check` passed with F732, and the next 141 seeds met it twice.
+
 ## How the rows travel
 
 Only the first option was built. The others were rejected from reading the code, without measurements.
@@ -45,10 +48,23 @@ of a cut if a transaction is in doubt, which breaks I6. The missing rows now loo
 | A copy past retention may cross a switch | Its rows go to the new owners. The first version also gave up the outcomes, and 2 of 20 seeds with a long cut found no region that kept one. The handoff now continues without rows |
 | A node may miss a whole move | It takes a snapshot. So no node has two unfinished switches |
 
+## The old owner's purge in a cut
+
+The old owner executes no erasure after the switch, and the step that lets it delete needs the global log ([F730](bugs/bug-f730-cut-delays-the-old-owners-purge.md)). Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Refuse erasures of moved buckets until the move ends | A cut-off region could not erase, and overwritten values would stay anyway |
+| The old owner asks the new one which values are live, as the scrub of the logs does | It scans all moved rows in every round of the purge |
+| The old owner drops the values, and keeps the shared columns for old snapshots | The backfill of lost values would copy them back from a replica |
+| The old owner deletes the rows of its region's home after a minute | Chosen. It reuses the deletion of the last phase, and the rule that a node which has missed a move takes a snapshot |
+
+A restarted destination deletes the rows that its checkpoint awaits, and copies them again. So the source must not go by its own pending transactions alone: each destination reports the spans of its durable checkpoint,
+and the source retains those too. It refuses a request for any other row. The rows of transactions in doubt remain ([F731](bugs/bug-f731-rows-in-doubt-at-a-switch.md)).
+
 ## Not done
 
 - A restart of either side repeats that pair's copy, after deleting what it had copied. Resuming needs the deletions since the last page, which storage does not keep.
-- The map has one phase for all homes. Deleting the rows of the region's own home separately would keep a cut during the switch from delaying the purge.
 - A log replica whose executor awaits a snapshot sends undivided batches. It could learn the maps from its peers' status.
 
 The model in `models/bucket_move` was written after the code, and covers the handoff of one row. The simulation covers the eras, with planted defects.

@@ -30,12 +30,21 @@ A log replica empties a value once the owner of its bucket shows that no row has
 checkpoint precedes the switch, its write reports lack the writes of the old owner, or the old owner has deleted the rows during the scrub. Each would
 empty a live value, and the scrub now disregards all three.
 
-## Open work
+## Change logs
 
-- `executor.receiveQuarantine` indexes a slice that has an earlier zone size. It crashed one node during growth from one node a zone to eight, on data of `74db538`.
-  The invariants held. Other slices that are sized by the zone need a review.
-- `TestMemberVerbsChangeASecureCluster` does not expect the column `BUCKETS`.
-- Backups, salvage and recovery follow the bucket map, but no test runs them during a move, and none runs the last two after one.
+Each node records the buckets that it owns in each era, and a reader changes its sources at a switch, so a move needs no copy of the change log. A drained set would take its changes with it, so it is dropped only once
+every slot and continuous backup has consumed them. Refusing to move buckets while there is a consumer was the alternative. A continuous backup is meant to run always, so that would have ruled out growth.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| Data of `74db538`, from one node a zone to eight and back, at 200 transactions and 1,500 reads a second | All 42 commands succeeded, and all invariants held. The 27 processes shared 20 cores with a load average above 100. From seven nodes a zone on, 1% of the requests were refused, mostly with 53000 |
+| A continuous backup, a full one and a slot during five additions and removals, with kills, a cut and a pause | Restores to three times and to the end were exact prefixes, and the slot missed no row |
+
+A slice that was sized by the zone at its first use crashed a node in `receiveQuarantine` during the first growth to eight nodes. Later code made the same assumption twice within an hour, in the row locks and the change feed.
+
+## Not done
+
+- No test runs `domicile salvage` or `domicile recover` during a move.
 - Spools use only the initial nodes, so a single region that has grown from one node a zone has none.
-- The latency of other nodes' clients has not been measured on an idle machine.
-- `docs/architecture.md` must describe added replica sets.
