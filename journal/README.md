@@ -119,6 +119,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Exporting the rows of stopped nodes](salvage.md)
 - [Cluster ID](cluster-id.md)
 - [Changing the nodes online](membership.md)
+- [The bucket map](bucket-map.md)
 - [Adding and draining replica sets](growth.md)
 - [Draining a node without failing a transaction](graceful-drain.md)
 - [Rolling upgrades](rolling-upgrades.md)
@@ -132,7 +133,6 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Acceptance runs on separate machines](acceptance.md)
 - [Scaling out](scale-out.md)
 - [The peak on real machines](peak-on-real-machines.md)
-- [The bucket map](bucket-map.md)
 - [Many nodes on one machine](one-machine-cpu.md)
 - [Side by side with PostgreSQL](postgres-comparison.md)
 - [The load generator and its model](benchmark-generator.md)

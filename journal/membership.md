@@ -1,5 +1,7 @@
 # Changing the nodes online
 
+The virtual nodes are no longer fixed: see [the bucket map](bucket-map.md) and [growth](growth.md).
+
 ## Problem
 
 Node IDs were positions in the cluster file, and every package read an immutable topology: the bucket of a row, the writers of a

@@ -1,14 +1,5 @@
 # Unfinished work
 
-These commits are in the history, but not in the product. Each has its own journal entries, except the last.
-
-| Work | Commits | What it lacks |
-|---|---|---|
-| The bucket map | `3f749366`, `2bac4cfb`, `a99a9fa3`, `d94a4802` | The fix of F651. A cut can delay the old owner's purge past the deadline, and a restart repeats a copy |
-| Adding and draining replica sets | `ad77468a` to `cf9605a0` | A node crashed in `receiveQuarantine` while a zone grew to eight nodes |
-
-The bucket map was merged and then reverted. No command used it.
-
 ## Filters and aggregates at the owners
 
 This design is not built.
