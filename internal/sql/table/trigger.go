@@ -89,6 +89,10 @@ func (w *Writer) FireBeforeInsert(values []value.Value) (bool, error) {
 	if w.table.triggers == nil {
 		return true, nil
 	}
+	// A trigger could turn the text of a reference into one that Insert does not recognize.
+	if err := w.table.replaceReferenceTexts(w.ctx, Stored{}, values, allColumnsSet); err != nil {
+		return false, err
+	}
 	return fireTriggers(w.ctx, w.table.selectTriggers(catalog.InsertEvent, true, Assignment{}), catalog.InsertEvent, nil, values)
 }
 

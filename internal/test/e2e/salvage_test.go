@@ -152,6 +152,10 @@ var salvageSchema = []string{
 	`INSERT INTO "Odd 'name'/x" ("select", amount, tags, ratio, code, duration) VALUES ('', 1.5, '{"a,b",NULL}', 0.1, 'a', '1 mon -2 s'),
 		(NULL, NULL, NULL, 'NaN', NULL, NULL), (E'"é",\r\n\\N', 0, '{}', '-Infinity', '', '0'), (E'a\n\\.\nb', NULL, NULL, NULL, NULL, NULL)`,
 	`ALTER TABLE "Odd 'name'/x" DROP COLUMN dropped, ADD COLUMN added int DEFAULT 7`,
+	`CREATE FUNCTION double_percent() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.percent := 2 * NEW.percent; RETURN NEW; END $$;
+	CREATE TRIGGER doubling BEFORE INSERT OR UPDATE OF percent ON global.rates FOR EACH ROW WHEN (NEW.percent > 0) EXECUTE FUNCTION double_percent('it''s');
+	CREATE TRIGGER "Unused" AFTER DELETE ON global.rates FOR EACH ROW EXECUTE FUNCTION double_percent(); ALTER TABLE global.rates DISABLE TRIGGER "Unused";
+	COMMENT ON TRIGGER doubling ON global.rates IS 'trigger'; COMMENT ON FUNCTION double_percent IS 'function'`,
 }
 
 // No checkpoint has these.
@@ -179,6 +183,7 @@ var salvageQueries = []string{
 		WHERE table_schema IN ('public', 'global') ORDER BY table_name, ordinal_position`,
 	`SELECT conname, pg_get_constraintdef(oid), '%s' FROM pg_constraint ORDER BY conname`, `SELECT indexdef, '%s' FROM pg_indexes ORDER BY 1`,
 	`SELECT pg_get_functiondef(p.oid), proacl, '%s' FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE nspname = 'public' ORDER BY proname`,
+	`SELECT pg_get_triggerdef(oid), tgenabled, '%s' FROM pg_trigger ORDER BY tgname`,
 	`SELECT relname, relkind, relacl, '%s' FROM pg_class ORDER BY relname`, `SELECT *, '%s' FROM information_schema.sequences ORDER BY sequence_name`,
 	`SELECT rolname, rolinherit, rolcanlogin, (SELECT count(*) FROM pg_auth_members WHERE member = r.oid), '%s' FROM pg_roles r ORDER BY 1`,
 }
