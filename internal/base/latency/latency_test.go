@@ -21,3 +21,17 @@ func TestPercentilesEqualThoseOfTheSortedNewestSamples(t *testing.T) {
 		}
 	}
 }
+
+func TestReadTimeIgnoresOnePauseAndFollowsTheDisk(t *testing.T) {
+	var readTime ReadTime
+	readTime.AddJob(time.Minute, 1)
+	require.True(t, readTime.IsFast())
+	for range 8 {
+		readTime.AddJob(4*time.Millisecond, 4)
+	}
+	require.False(t, readTime.IsFast())
+	for range 16 {
+		readTime.AddJob(40*time.Microsecond, 4)
+	}
+	require.True(t, readTime.IsFast())
+}

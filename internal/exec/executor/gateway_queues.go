@@ -3,9 +3,11 @@ package executor
 import (
 	"context"
 	"runtime"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/latency"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
@@ -17,12 +19,13 @@ const maxQueuedReadJobCount = 1 << 14
 type gatewayQueues struct {
 	readJobs chan *shard.ReadJob
 	// queueReadJob never blocks.
-	queueReadJob func(*shard.ReadJob)
+	queueReadJob  func(*shard.ReadJob)
+	briefReadTime *latency.ReadTime
 }
 
 func newGatewayQueues() gatewayQueues {
 	jobs := make(chan *shard.ReadJob, maxQueuedReadJobCount)
-	return gatewayQueues{readJobs: jobs, queueReadJob: func(job *shard.ReadJob) {
+	return gatewayQueues{readJobs: jobs, briefReadTime: &latency.ReadTime{}, queueReadJob: func(job *shard.ReadJob) {
 		select {
 		case jobs <- job:
 		default:
@@ -37,11 +40,25 @@ func signalWakeup(wakeup chan<- struct{}) {
 	}
 }
 
-// receiveReads handles a message of kind ReadRequest on the caller's goroutine. It never waits for storage or execution.
+// receiveReads handles a message of kind ReadRequest on the caller's goroutine. It never waits for execution, and reads from
+// storage only while that is cached.
 func (r *Runner) receiveReads(m message.Message) {
-	err := r.published.Load().shards.ReceiveReads(m, r.queueReadJob)
+	err := r.published.Load().shards.ReceiveReads(m, func(job *shard.ReadJob) {
+		if job.IsBrief() && r.briefReadTime.IsFast() {
+			r.serveReadJob(job)
+		} else {
+			r.queueReadJob(job)
+		}
+	})
 	if err != nil {
 		r.logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
+	}
+}
+
+func (r *Runner) serveReadJob(job *shard.ReadJob) {
+	startedAt := time.Now()
+	if r.published.Load().shards.RunReadJob(job, r.queueReadJob); job.IsBrief() {
+		r.briefReadTime.AddJob(time.Since(startedAt), job.CountReads())
 	}
 }
 
@@ -54,7 +71,7 @@ func (r *Runner) startReadServers(ctx context.Context, group *errgroup.Group) {
 			for {
 				select {
 				case job := <-r.readJobs:
-					r.published.Load().shards.RunReadJob(job, r.queueReadJob)
+					r.serveReadJob(job)
 				case <-ctx.Done():
 					return nil
 				}

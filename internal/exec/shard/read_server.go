@@ -23,8 +23,16 @@ type ReadJob struct {
 	// hasWaited is set once the reads have been parked. Their gateway then gets the reason, and asks again.
 	hasWaited bool
 	// reply holds results that share a message with those of reads.
-	reply readReply
+	reply   readReply
+	isBrief bool
 }
+
+// IsBrief reports whether j is the only job of its message that needs storage, and has only point reads of another node.
+// ReceiveReads passes such a job to schedule on its own goroutine and without a lock, so schedule may run it.
+func (j *ReadJob) IsBrief() bool { return j.isBrief }
+
+// CountReads returns a positive number.
+func (j *ReadJob) CountReads() int { return len(j.reads) }
 
 // ReceiveReads answers the requests in m, a message of kind ReadRequest, that need neither storage nor a wait. It
 // passes the others to schedule, now or from a later Run, which must arrange a call of RunReadJob. Any goroutine may
@@ -54,8 +62,10 @@ func (e *Engine) ReceiveReads(m message.Message, schedule func(*ReadJob)) error 
 			hasSentReply = true
 		}
 	}
+	isBrief := m.From != e.Self && len(deferred) <= maxJobReadCount &&
+		!slices.ContainsFunc(deferred, func(read remoteRead) bool { return read.request.Span.End != nil })
 	for reads := range slices.Chunk(deferred, maxJobReadCount) {
-		schedule(&ReadJob{from: m.From, reads: reads, reply: reply})
+		schedule(&ReadJob{from: m.From, reads: reads, reply: reply, isBrief: isBrief})
 		reply = readReply{}
 	}
 	reply.flush(e.Send, m.From)

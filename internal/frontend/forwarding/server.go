@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/latency"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -20,14 +21,9 @@ import (
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
-const (
-	// maxJobStatementCount bounds the statements that share a reply, and maxSlowJobStatementCount those that wait for
-	// each other's disk reads.
-	maxJobStatementCount, maxSlowJobStatementCount = 64, 4
-	// Statements that take less than maxFastStatementTime on average read from memory. A message's first job then runs
-	// on the receiving goroutine, because waking a worker would cost more than most jobs.
-	maxFastStatementTime = 200 * time.Microsecond
-)
+// maxJobStatementCount bounds the statements that share a reply, and maxSlowJobStatementCount those that wait for
+// each other's disk reads.
+const maxJobStatementCount, maxSlowJobStatementCount = 64, 4
 
 // Shards is this node's rows, as executor.Runner reads them.
 type Shards interface {
@@ -50,8 +46,8 @@ type Config struct {
 type Server struct {
 	config Config
 	region txn.Home
-	// statementTime is a moving average of the time of one statement.
-	statementTime atomic.Int64
+	// While statementTime is fast, a message's first job runs on the receiving goroutine.
+	statementTime latency.ReadTime
 	// ServedCount counts the statements with status readclient.StatementServed, and ReturnedCount the others.
 	ServedCount, ReturnedCount atomic.Uint64
 }
@@ -84,7 +80,7 @@ func (s *Server) Receive(m message.Message) error {
 	}
 	s.parkRequests(m.From, behind)
 	inlineCount := 0
-	if s.isFast() {
+	if s.statementTime.IsFast() {
 		inlineCount = min(len(ready), maxJobStatementCount)
 	}
 	s.queueJobs(m.From, ready[inlineCount:])
@@ -98,8 +94,6 @@ func (s *Server) isBehind(snapshot *readclient.Snapshot) bool {
 	frontier := s.config.Executions.Shards.GetFrontier(snapshot.Home)
 	return !frontier.Covers(snapshot.Position) || frontier.Less(snapshot.Barrier)
 }
-
-func (s *Server) isFast() bool { return s.statementTime.Load() < int64(maxFastStatementTime) }
 
 // parkRequests queues requests once the frontier has reached them, or the shard's wait has ended. Those that need the
 // same frontier, as those of one read index do, share a job.
@@ -135,7 +129,7 @@ func GetRequiredPosition(snapshot *readclient.Snapshot) txn.Position {
 // queueJobs never blocks.
 func (s *Server) queueJobs(from txn.NodeID, requests []readclient.StatementRequest) {
 	statementCount := maxSlowJobStatementCount
-	if s.isFast() {
+	if s.statementTime.IsFast() {
 		statementCount = maxJobStatementCount
 	}
 	for chunk := range slices.Chunk(requests, statementCount) {
@@ -157,10 +151,7 @@ func (s *Server) runJob(from txn.NodeID, requests []readclient.StatementRequest)
 	}
 	s.ServedCount.Add(uint64(servedCount))
 	s.ReturnedCount.Add(uint64(count - servedCount))
-	// The cap keeps one pause of the process from counting as a slow disk.
-	const weight = 16
-	sample := min(s.config.Now().Sub(startedAt)/time.Duration(count), 4*maxFastStatementTime)
-	s.statementTime.Add((int64(sample) - s.statementTime.Load()) / weight)
+	s.statementTime.AddJob(s.config.Now().Sub(startedAt), count)
 	data, publicBytes := slices.Concat(x.reply.Public, x.reply.Personal), len(x.reply.Public)
 	if x.reply.Public, x.reply.Personal = x.reply.Public[:0], x.reply.Personal[:0]; len(data) > sql.MaxRemoteResultBytes {
 		x.reply.Personal = nil
