@@ -80,36 +80,37 @@ func appendQueuedResets(queued []sql.CounterReset, rows []shard.KeyVersion) ([]s
 }
 
 // confirmResets publishes the resets that region has queued by position, if an unpublished one satisfies isRequired. It returns
-// a position after the publication of those, or false.
-func (s *session) confirmResets(region txn.Home, position txn.Position, isRequired func(sql.CounterReset) bool) (txn.Position, bool) {
+// a position after the publication of those, or 40003 if that has failed. Any other error is that of a read.
+func (s *session) confirmResets(region txn.Home, position txn.Position, isRequired func(sql.CounterReset) bool) (txn.Position, error) {
 	publisher := s.newNestedSession(internalTimeout)
 	publisher.startCall()
 	rows, _, err := publisher.reader.readExecutedRows(sql.NewCounterBacklogSpan(region), position)
 	if err != nil {
-		return position, false
+		return position, err
 	}
 	// rows lacks the resets that were published by this era.
 	era, err := publisher.loadEra(max(position.Era, s.gateway.Executor.GetHomeEra(), s.gateway.getFrontier(region).Era))
 	if err != nil {
-		return position, false
+		return position, err
 	}
 	queued, err := appendQueuedResets(nil, rows)
 	if err == nil {
 		queued, err = sql.ListUnpublishedResets(queued, era.readGlobalRow)
 	}
 	if err == nil && slices.ContainsFunc(queued, isRequired) {
-		_, err = s.writeSideEffects(txn.Global, sql.NewResetPublication(sql.AnyCallCount, queued))
+		if _, err := s.writeSideEffects(txn.Global, sql.NewResetPublication(sql.AnyCallCount, queued)); err != nil {
+			return position, s.gateway.newUnpublishedResetError(position)
+		}
 	}
-	return txn.MaxPosition(position, txn.Position{Era: max(era.number, s.token.Era)}), err == nil
+	return txn.MaxPosition(position, txn.Position{Era: max(era.number, s.token.Era)}), err
 }
 
-// confirmClaimResets returns once the calls of setval of the transaction that wrote claim are published, or returns 40003.
+// confirmClaimResets returns once the calls of setval of the transaction that wrote claim are published, or with an error of confirmResets.
 func (s *session) confirmClaimResets(claim shard.KeyVersion) error {
 	isOfClaim := func(reset sql.CounterReset) bool { return reset.StartedAt == sql.DecodeClaimStartTime(claim.Row) }
-	position, isPublished := s.confirmResets(s.gateway.region, claim.Position, isOfClaim)
-	if !isPublished {
-		return s.gateway.newUnpublishedResetError(claim.Position)
+	position, err := s.confirmResets(s.gateway.region, claim.Position, isOfClaim)
+	if err == nil {
+		s.observe(position)
 	}
-	s.observe(position)
-	return nil
+	return err
 }

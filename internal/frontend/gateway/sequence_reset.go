@@ -101,7 +101,7 @@ func (f *functionRunner) finalizeResets(failure error) error {
 
 func (g *Gateway) newUnpublishedResetError(committedAt txn.Position) error {
 	ticket := txnstatus.Ticket{Header: txn.Header{ID: txn.ID{Origin: g.Self}, Position: committedAt}, IsCommitted: true, QueuesResets: true}
-	return ticket.NewError("the transaction committed, but it is not confirmed yet that its calls of setval, if any, are published")
+	return ticket.NewError("the transaction committed, but its setval is not published yet")
 }
 
 // TryPublishResets publishes only what every attempt would repeat. A transaction with DDL may still fail at an earlier statement.

@@ -72,8 +72,9 @@ func (s *session) acknowledgeCommit(ticket *txnstatus.Ticket, position txn.Posit
 	}
 	if ticket.QueuesResets {
 		region := s.gateway.Topology.GetLocation(ticket.ID.Origin).Region
-		if position, isEffective = s.confirmResets(region, position, func(sql.CounterReset) bool { return true }); !isEffective {
-			return "pending", nil
+		var failure error
+		if position, failure = s.confirmResets(region, position, func(sql.CounterReset) bool { return true }); failure != nil {
+			return "pending", nil //nolint:nilerr // the client asks again
 		}
 	}
 	if s.observe(position); ticket.IsSideEffect {
