@@ -13,6 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/storage/personal"
@@ -84,6 +85,8 @@ type harness struct {
 	singleEra
 	// newestEra is the newest era that the node knows.
 	newestEra txn.Era
+	// changes may be nil.
+	changes *changelog.Store
 }
 
 func (h *harness) GetNewestEra() txn.Era { return h.newestEra }
@@ -98,7 +101,7 @@ func (h *harness) start() { h.startAs(1) }
 
 func (h *harness) startAs(self txn.NodeID) {
 	h.engine = shard.NewEngine(shard.Config{
-		Self: self, Topology: placement.NewUniformTopology([]string{"eu", "br"}, 1, 1), Storage: &h.storage, Eras: h,
+		Self: self, Topology: placement.NewUniformTopology([]string{"eu", "br"}, 1, 1), Storage: &h.storage, Eras: h, Changes: h.changes.Resume(h.storage.State),
 		Evaluate: evaluateStep, OnOutcome: func(outcome shard.Outcome) { h.outcomes[outcome.ID.Serial] = outcome.Status },
 	})
 	if h.storage.State != nil {

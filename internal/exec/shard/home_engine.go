@@ -111,17 +111,18 @@ func (e *homeEngine) takeTurn(isStarted bool) Turn {
 // runUnlessStopped stops e if step fails, which may have left a transaction half installed.
 func (e *homeEngine) runUnlessStopped(step func() error) {
 	if !e.isStopped {
+		// Every step may write below the frontier, also one that precedes the first turn.
+		e.updateRecording()
 		e.output.failure = step()
 		e.isStopped = e.output.failure != nil
 	}
 }
 
 func (e *homeEngine) run() error {
-	// The input may write below the frontier, and may release a later era.
-	e.updateRecording()
 	if err := e.receiveInput(); err != nil {
 		return err
 	}
+	// The input may have released a later era.
 	e.updateRecording()
 	e.rows.applyFills()
 	if e.nextTick.isDue {
