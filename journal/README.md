@@ -22,6 +22,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Repairs and verdicts](repair-and-verdicts.md)
 - [Confirming the rows behind a write set](read-confirmation.md)
 - [Deferring the writers of a hot row](deferred-writers.md)
+- [The margin of a cross-border position](late-fragments.md)
 - [Replacing a slow leader](slow-leader.md)
 - [Bypassing a slow machine](slow-machines.md)
 - [Work between other regions while the global leader's region is slow](slow-region.md)

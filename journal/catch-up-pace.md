@@ -32,3 +32,9 @@ Two regions on one shared machine, a core for each node, a cut of 25 s, one run 
 
 The pace rises and falls as designed, but **these runs show no gain**: one foreign log with cached rows is too cheap to hurt at the fixed pace.
 The case that failed has five foreign logs and cold caches, and has yet to be run again.
+
+## The window of an executor
+
+An executor that is 256 batches behind another home's log gets a window of 128 KiB, so that its own home's batches wait behind little. At 120,000 records a second, in a zone of four nodes, that is two slices.
+With the 16 ms that a round trip took between loaded machines, it then received 1.1 times the log's rate, so a stall of 1.3 s would have lasted. The stage benchmark has no such delay, and missed it.
+The window now also admits 16 batches. `TestExecutorCatchesUpWithALogOfLargeBatches` receives 220 batches a second without that, and over 600 with it. It was found by reading, and not seen on a cluster.

@@ -103,6 +103,13 @@ Each row has three runs of 8 s at 250,000 records a second, on 32 cores. Neither
 
 In the run that mirrored 106,000, `log_compression` was 99% busy. A guess is that the batches of a leader that keeps up are too small to be compressed in parallel. The second row's stages were not recorded.
 
+## Sharing frames between mirrors
+
+The cause was the cache of eight frames, which covered 40 ms. Mirrors that were further apart each compressed every batch again, on the one worker, and fell further behind.
+A frame now stays until every mirror has been sent it, up to 32 MiB. BENCHLOG
+
+Validation is the next ceiling. It takes 2.1 µs of CPU time for a record, and compression 2.1 µs on up to four cores.
+
 ## The rules as built
 
 These are the details at `25b616ad`, which the manual summarizes.

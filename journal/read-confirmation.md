@@ -28,3 +28,25 @@ A record without a confirmation is replayed, which is always safe: the faulty re
 | Rows of another home | That home confirms them, so not even a whole region's wrong copy spreads. The checksums travel with the record. The leader accepts it at once, and logs the verdict only if the answer precedes the seal. Waiting first would make records late |
 
 The gateway's execution is not repeated. A fault in it, or in that node's memory for `global` rows after they were loaded, still reaches the log. So does a row that is equally wrong in two zones of its home.
+
+## Cost
+
+The rows are alternating runs on 12 reserved cores of a busy machine, with the invariants checked. The same build's CPU time varies there by 10%, more than the effect.
+
+| One region of nine nodes, 6,000 a second | Write p50, ms | Server µs | Peer writes a second |
+|---|---|---|---|
+| Without the confirmation | 9.3; 9.9 | 807; 880 | 46,700 |
+| With it | 14.3; 11.2 | 901; 859 | 62,700 |
+
+The first run with it had a stall of half a second. In the profiles the confirmation takes about 4%: 0.6 at the gateway, 1.4 at the second replica, and the rest in sockets.
+A transaction sends 1.3 more requests, and would send one for each of its pages in a large zone.
+
+| Change | Its own figure |
+|---|---|
+| The confirmation overlaps the read index that confirms the era, now also in a zone of one node | 18 nodes at 5,000 a second: R18 I expected the two to share their writes, but those fell by 1% |
+| A seal stays below an unconfirmed fragment for up to 10 ms. A position leaves only 5 ms at its farthest home | On a saturated machine, 72% of the cross-border commits were validated instead of 69%, in one run side by side. That is within the noise. On 48 machines, before it, 59% were |
+
+These were not built:
+
+- Asking both replicas at once saves the round trip in a sharded zone, but needs a message for each stage of the dry run, and a second round whenever the replicas' frontiers differ on the row. The measured clusters were short of CPU time.
+- If the owner asked its own replica, all confirmations of a pass would share one message. Each stage of a dry run would then take two round trips.

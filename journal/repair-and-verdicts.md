@@ -68,5 +68,6 @@ without an exchange. That needs 132 more bytes for each cross-border record, on 
 
 **Reads across a change of era.** Each global write invalidates the records in flight. At one a second that should be 1.5% of the local records and a quarter of the cross-border ones, by the length of their windows.
 A gateway could name the later eras in which nothing that it read has changed. But the leader must then know of every fragment in those eras, and a new one may have truncated some. So batches would need the highest era of a fragment.
+Or an owner, which holds such fragments, could refuse the crossing in its provenance. On 48 machines at 80,000 a second, 4.3% of the commits were replayed, for about 7% of all CPU time, and eras explain two thirds of them by estimate.
 
 **Work off the leader's pass.** The pass still decodes each read set and record, and waits for the repairs. What repairs and verdicts cost `domicile bench log` was not measured.
