@@ -13,6 +13,6 @@ A position allowed for the upper quartile of 16 probes plus 5 ms. That share is 
 | A margin from the gateway's own late attempts | Not built. A gateway with few cross-border writes learns too slowly |
 | The leader seals further behind its clock while fragments are late | Not built. One noisy gateway would delay every other's commits |
 | The upper quartile plus 1.5 interquartile ranges | Tried. Samples of two leaders, as after a handover, look like the widest jitter |
-| **The upper quartile plus twice its distance to the second highest sample, at most 30 ms** | Chosen. One stall still moves nothing |
+| **The upper quartile plus twice its distance to the second highest sample, at most 30 ms** | Chosen. One stall still moves nothing. The round trips must show the spread too, or a shift of a clock would count twice |
 
-In `TestArrivalAllowsForJitter`, with an exponential jitter of 10 ms, 4.4% of the records are late instead of 14.8%. That saves about 30 ms on average, for about 14 ms more margin. The p99 still has a second attempt.
+In `TestArrivalAllowsForJitter`, with an exponential jitter of 10 ms, 5.8% of the records are late instead of 14.8%. That saves about 30 ms on average, for at most as much more margin, and usually half. The p99 still has a second attempt.

@@ -106,7 +106,7 @@ In the run that mirrored 106,000, `log_compression` was 99% busy. A guess is tha
 ## Sharing frames between mirrors
 
 The cause was the cache of eight frames, which covered 40 ms. Mirrors that were further apart each compressed every batch again, on the one worker, and fell further behind.
-A frame now stays until every mirror has been sent it, up to 32 MiB. BENCHLOG
+A frame now stays until every mirror has been sent it, up to 32 MiB.
 
 Validation is the next ceiling. It takes 2.1 µs of CPU time for a record, and compression 2.1 µs on up to four cores.
 

@@ -73,17 +73,24 @@ func (e *delayEstimate) addSample(sample delaySample) {
 	e.samples[e.sampleCount%delaySampleCount] = sample
 	e.sampleCount++
 	fastest := sample
-	arrivals := make([]time.Duration, 0, delaySampleCount)
+	arrivals, roundTrips := make([]time.Duration, 0, delaySampleCount), make([]time.Duration, 0, delaySampleCount)
 	for _, sample := range e.samples[:min(e.sampleCount, delaySampleCount)] {
-		if arrivals = append(arrivals, sample.arrival); sample.roundTrip < fastest.roundTrip {
+		if arrivals, roundTrips = append(arrivals, sample.arrival), append(roundTrips, sample.roundTrip); sample.roundTrip < fastest.roundTrip {
 			fastest = sample
 		}
 	}
-	slices.Sort(arrivals)
-	upperQuartile := arrivals[len(arrivals)*3/4]
-	jitter := max(arrivals[max(len(arrivals)-2, 0)]-upperQuartile, 0)
-	e.arrival = max(upperQuartile+min(2*jitter, maxJitterAllowance), sample.arrival-(sample.roundTrip-fastest.roundTrip))
+	upperQuartile, arrivalSpread := summarizeTail(arrivals)
+	// A spread that the round trips lack is a shift of a clock, and no jitter.
+	_, roundTripSpread := summarizeTail(roundTrips)
+	e.arrival = max(upperQuartile+min(2*arrivalSpread, 2*roundTripSpread, maxJitterAllowance), sample.arrival-(sample.roundTrip-fastest.roundTrip))
 	e.roundTrip, e.clockOffset = fastest.roundTrip, fastest.arrival-fastest.roundTrip/2
+}
+
+// summarizeTail sorts durations. spread is the distance from their upper quartile to the second highest.
+func summarizeTail(durations []time.Duration) (upperQuartile, spread time.Duration) {
+	slices.Sort(durations)
+	upperQuartile = durations[len(durations)*3/4]
+	return upperQuartile, max(durations[max(len(durations)-2, 0)]-upperQuartile, 0)
 }
 
 // getNewestRoundTrip returns 0 if there is no sample.
