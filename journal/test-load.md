@@ -45,3 +45,10 @@ No test's limits, timing, workload or seed changed. The 248 parallel tests sum t
   every `-parallel` slot while they wait for nodes.
 - **Clusters on tmpfs.** It would remove the writes, but raise memory use, and no test would meet a real fsync.
 - **Making every test parallel.** The tests of overload, starvation and rolling restarts assert that nothing is refused, which needs spare cores.
+
+## An open flake
+
+`TestCheckerJudgesPostgresIsolationLevels/serializable` runs no Domicile code but the checker. In 3 of 409 runs on a loaded machine, it found a cycle with two
+read-write edges in a history of PostgreSQL 15.18. A report to PostgreSQL's developers, "Possible G2-item at SERIALIZABLE", shows such cycles with the same
+`INSERT ... ON CONFLICT` appends, so the checker is probably right, but the three histories were not examined. Without index scans 0 of 333 runs failed,
+which is too few to show a difference. The test is unchanged.
