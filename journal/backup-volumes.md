@@ -24,3 +24,4 @@ So collisions in the ledger may delay erasures by seconds on that server. Throug
 
 In one run the server refused connections after its first requests. It has `Pdeathsig`, which Linux sends when the forking *thread* exits, and it was started from an unlocked goroutine.
 A local cluster launches each process on a locked thread that ends with that process, so the exit of any other test's node could kill the server. It now has a thread of its own.
+That cause is inferred, and was not reproduced. The server also exits at once if a predecessor still has its ports, as one does for 10 s after SIGTERM. The tests send SIGKILL and wait, and 80 such launches in a row succeeded.

@@ -42,3 +42,28 @@ divides the key's changes. Positions of another epoch are not comparable, so the
 | A staged schema change at the restored time | Its decision row in home `world` publishes or discards it | Restoring the stage would leave its personal indexes unbuilt |
 | The merge | A temporary LSM store with blind writes: the last row, and the last change of each field's value | Replaying the changes as transactions cannot rebuild personal indexes. A map is unbounded |
 
+## Measurements
+
+`domicile bench` ran for 16 s on 12 reserved cores with 60,000 riders, alternately without and with a continuous backup. Neither side met the latency limits. The lag is the highest value of the metric, sampled each second.
+
+| Cluster | Server CPU without, µs for each transaction | With | Highest lag |
+|---|---|---|---|
+| Six regions, 4,000 transactions a second | 1,511, 1,950, 1,592 | 1,550, 1,533, 1,445 | 2.6, 2.7, 2.4 s |
+| One region, 12,000 a second | 426, 516, 455 | 428, 505, 439 | 2.6, 2.5, 2.1 s |
+
+The noise exceeds the difference. In the CPU profiles of one region's three nodes at 6,000 a second, the change log and the archiver have 2.3% of the samples, nearly half of it in the key trees. A key takes 5 µs for each subject.
+Nothing was measured near 400,000 transactions a second.
+
+The remaining runs are single ones, and all but the 34 s were on a heavily loaded machine.
+
+- With SeaweedFS at 1,000 transactions a second, the lag stayed below 3 s, and reached 5.4 s and 7.1 s in the two kills of the writer's zone. The first part of a backup of 10,000 riders took 59 s there, and its restore 23 s, since each touches most of the 4,096 shards.
+- A load of 95,000 rows a second raised the lag to 6.5 s, before the encryption was concurrent.
+- Restoring those 1.6 million rows from changes took 70 to 99 s, against 23 s from a full backup. The keys and the merge's sorting each took a quarter of the profile. Concurrent decryption, a background commit and a filter of the changed keys
+  together gave 55 s, and 34 s on the reserved cores. The verification and the import still build the merge twice.
+- Three regions ran under kills, a pause, a wipe and a cut. The restore of the newest time equalled the cluster in every table, with its personal values, and those of times during the faults kept the workload's invariants.
+
+## Found by testing and review
+
+- A session token after a global write has no time, so a test cannot take its `--until` from one.
+- The ledger first listed only the tables at the backup's own position. An erasure then missed a later table that had been renamed and replaced. The writer now adds each table before its first values.
+- A cluster that took its backups back from a successor would have continued a chain in a later epoch, whose erasures destroy the keys of later values too. A chain now ends with its epoch.

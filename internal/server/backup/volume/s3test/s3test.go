@@ -71,6 +71,13 @@ func Start(t *testing.T, basePort int) *Server {
 		if err := <-results; t.Failed() {
 			t.Logf("the S3 server exited with %v:\n%s", err, &output)
 		}
+		// No flag moves these sockets.
+		for port := basePort; port < basePort+PortCount; port++ {
+			paths, _ := filepath.Glob(fmt.Sprintf("/tmp/seaweedfs-*-%d.sock", port)) // the pattern is valid
+			for _, path := range paths {
+				_ = os.Remove(path) // it may be that of another user
+			}
+		}
 	})
 	s := &Server{t: t, endpoint: fmt.Sprint("http://127.0.0.1:", basePort)}
 	s.Client = s3.New(s3.Options{Region: "test", BaseEndpoint: &s.endpoint, UsePathStyle: true, Retryer: aws.NopRetryer{}, Credentials: aws.CredentialsProviderFunc(
