@@ -55,3 +55,11 @@ A build tag would have needed a hook in the production code for each format that
 - The decoder of a program first compared its version with the execution's catalog. `DecodeDerivations` has none, and so refused every program.
 - An open transaction first got 40001 at its commit, as after DDL on its tables. Its calls are now bound again, and keep their digests.
 
+## Checks
+
+Each was one run, on a machine with a load average above 100, so its latencies mean nothing.
+
+| Run | Result |
+|---|---|
+| Six regions under `domicile bench --rate 100` for 240 s. `au` was cut off while it, `eu` and `us` were upgraded, and one node went back | The finalization was refused until all 18 nodes had the new build, and then took 1.7 s. All ten invariants held over 24,524 transactions. The clients do not retire their connections, so the 20 restarts gave them 597 times 57P01, and 53 lost connections |
+| Two regions with TLS, a spare, a continuous backup and a replication slot | The spare alone held up the finalization. The slot and the restored archive had the rows of both versions |
