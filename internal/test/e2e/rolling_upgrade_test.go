@@ -37,7 +37,7 @@ func (b testBuild) runCommand(arguments ...string) string {
 
 // restartNodes does not use 'dev restart', whose processes would outlive a test that dies.
 func (b testBuild) restartNodes(selector string) error {
-	return b.cluster.WithExecutable(b.executable).Restart(b.t.Context(), selector)
+	return b.cluster.WithExecutable(b.executable).Restart(newProgressContext(b.t), selector)
 }
 
 // requireRefusedFinalization repeats the command while more members than expected miss its timeout, as on a starved machine.
