@@ -158,6 +158,8 @@ func TestRollingUpgrade(t *testing.T) {
 	require.NoError(t, cluster.WithExecutable(nextExecutable).Up(t.Context()))
 	for _, node := range cluster.ReadManifest().Nodes {
 		load.requireSteps(cluster, node.Name)
+		// A node that misreads its files takes their data from its peers, so the rows do not show that.
+		require.NotContains(t, readText(t, node.LogFile), "corrupt", node.Name)
 	}
 	requireEqualDigests(t, cluster)
 	killAllNodes(t, cluster)
