@@ -122,18 +122,18 @@ func (a *Agent) recoverValues(recoveries []gateway.ValueRecovery) error {
 	return nil
 }
 
-// writeReplacedRowsLocked writes the rows of the snapshot that are not written yet and have lost a value.
-func (e *export) writeReplacedRowsLocked() error {
+// takeReplacedRowsLocked returns the own rows of the snapshot that are not written yet and have lost a value. The caller must write them.
+func (e *export) takeReplacedRowsLocked() (rows []archive.Row, _ error) {
 	keys, err := e.replaced.ListReplacedKeys()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var rows []archive.Row
 	for _, key := range keys {
 		var stored row.Row
-		if !e.writtenKeys[string(key)] && bytes.Compare(key, e.writtenThrough[string(key[:txn.KeyPrefixLength])]) > 0 {
+		// During a move, the snapshot has rows of other owners, which may be older than the seal.
+		if e.ownsKey(key) && !e.writtenKeys[string(key)] && bytes.Compare(key, e.writtenThrough[string(key[:txn.KeyPrefixLength])]) > 0 {
 			if stored, err = e.readRowAtSeal(key); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		if stored == nil || e.catalog.GetTable(key.GetRelation()) == nil {
@@ -142,7 +142,7 @@ func (e *export) writeReplacedRowsLocked() error {
 			rows, e.writtenKeys[string(key)] = append(rows, archive.Row{Key: key, Row: stored}), true
 		}
 	}
-	return e.writeRowsLocked(rows)
+	return rows, nil
 }
 
 // flushExport reports whether the running export, if any, has written all values that checkpoints have replaced.
@@ -153,7 +153,10 @@ func (a *Agent) flushExport() bool {
 	if e == nil || e.encrypters == nil {
 		return e == nil
 	}
-	err := e.writeReplacedRowsLocked()
+	rows, err := e.takeReplacedRowsLocked()
+	if err == nil {
+		err = e.writeRowsLocked(rows)
+	}
 	if err != nil {
 		e.job.cancel(err)
 	}

@@ -3,11 +3,14 @@ package backup
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
@@ -20,4 +23,41 @@ func TestExportDropsTheValuesOfARowWithoutReferences(t *testing.T) {
 	}
 	require.NoError(t, (&export{Agent: &Agent{}}).addValuesLocked(nil, &added))
 	require.Empty(t, added.Values)
+}
+
+// A node deletes the rows of the buckets that have moved away. Its snapshot may have older versions of them than their owner writes.
+func TestExportWritesNoReplacedRowOfAnotherOwner(t *testing.T) {
+	store, err := storage.OpenReplaceable(storage.Options{FS: vfs.NewMem(), Directory: "data"})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
+	e := &export{
+		Agent: &Agent{Config: Config{Self: 1}}, writtenKeys: map[string]bool{},
+		catalog: newTestDatabase(t, "CREATE TABLE people (home region, id int, name personal.text, PRIMARY KEY (home, id))").loadCatalog(),
+		zone:    placement.NewBucketMaps(placement.NewUniformTopology(testRegions, 1, 2)).GetZoneMap(1, 0),
+	}
+	var stored, deleted []storage.KeyVersion
+	var expected []archive.Row
+	for id := range int64(8) {
+		key, reference := txn.NewKey(0, e.catalog.ListTables()[0].ID).AppendInt(id), txn.Reference{Slot: 1}
+		version := storage.Version{Row: row.Row{}.AppendReference(reference), Personal: personal.Values{}.Append(reference, []byte("name"))}
+		stored, deleted = append(stored, storage.KeyVersion{Key: key, Version: version}), append(deleted, storage.KeyVersion{Key: key})
+		if e.ownsKey(key) {
+			expected = append(expected, archive.Row{Key: key, Row: version.Row})
+		}
+	}
+	require.True(t, 0 < len(expected) && len(expected) < len(stored))
+	require.NoError(t, store.WriteCheckpoint(storage.Checkpoint{Rows: stored}))
+	e.replaced, err = store.Watch(storage.WatchOptions{KeepsReplacedValues: true})
+	require.NoError(t, err)
+	e.watcher, err = store.Watch(storage.WatchOptions{KeepsSnapshot: true})
+	require.NoError(t, err)
+	defer e.watcher.Close()
+	require.NoError(t, store.WriteCheckpoint(storage.Checkpoint{Rows: deleted}))
+
+	rows, err := e.takeReplacedRowsLocked()
+	require.NoError(t, err)
+	require.Equal(t, expected, rows)
+	keys, err := e.replaced.ListReplacedKeys()
+	require.NoError(t, err)
+	require.Len(t, keys, len(expected), "the values of the other rows must leave the memory")
 }
