@@ -53,3 +53,9 @@ Leaders handed over 210 times in 15 minutes, mostly because they "often stall".
 
 The slow region's lag is not the mirror's window, which grows to 64 MiB. A guess is the kernel: a socket's send buffer stops at 4 MiB, and BBR keeps its old round trip for 10 s.
 The same buffer would cap India's log on its way to Brazil near 13 MB/s, and the peak needs 20. The local link proxy cannot show either, because it ends each TCP connection on the loopback.
+
+## Question 3: which rate do the permitted 1,024 cores hold?
+
+Since question 2, three ceilings of a busy log were removed, cross-border positions allow for jitter, and the deployment raises the TCP buffers. All of them matter only above about 100,000 a second,
+which 48 machines cannot reach. Open are the highest rate of the permitted size, whether anything but CPU limits it, whether the buffers help the slow region, and the invariants after faults.
+The log's consumer needs five nodes a zone in every region at the peak, so the layout is 8, 8, 10, 6, 5 and 5 a zone, or 126 machines. The load and the check run without delays, to keep it short.
