@@ -77,6 +77,16 @@ These are alternating runs of one region of nine nodes at 15,000 a second, on th
 
 It meets the limit of 25 ms in two of the runs, for 11 to 111 µs more. I expected 15.
 
+The 5 ms interval was suspected of the cost of `hot-account`, and explains about a third of it. These are alternating runs of two regions at 15,000 a second.
+
+| Build | Server µs | Write p50 / p99, ms |
+|---|---|---|
+| `74db538` | 202; 187; 184 | 12.3 / 18.9, 12.2 / 18.7, 12.1 / 18.7 |
+| `d002cc06` with 10 ms | 222; 207; 216 | 12.7 / 25.9, 12.2 / 18.9, 12.5 / 19.2 |
+| **`d002cc06`** | 223; 224; 239 | 9.5 / 13.9, 9.5 / 14.1, 9.7 / 14.1 |
+
+The rest is flat: the [confirmation](read-confirmation.md) and its sockets, the verdicts, and 1.7% for a scan of the uncertified transactions in every turn, which now follows only new evidence.
+
 ## Not built
 
 **Moving mirrors to other nodes.** Voters are fixed, so it needs a second layout that every stored cluster must record, and at low rates it multiplies the syncs by up to five. The ceiling that it was to remove was
@@ -106,7 +116,14 @@ In the run that mirrored 106,000, `log_compression` was 99% busy. A guess is tha
 ## Sharing frames between mirrors
 
 The cause was the cache of eight frames, which covered 40 ms. Mirrors that were further apart each compressed every batch again, on the one worker, and fell further behind.
-A frame now stays until every mirror has been sent it, up to 32 MiB.
+A frame now stays until every mirror has been sent it, up to 32 MiB. These are alternating runs of `bench log --rate 200000 --duration 5s` on tmpfs, on 12 reserved cores of a busy machine.
+
+| Cache | At the slowest mirror, a second | Mirror lag, ms | Commit p50, ms |
+|---|---|---|---|
+| Eight frames | 102,000; 88,000; 101,000 | 3,104; 3,467; 3,125 | 12; 14; 11 |
+| **Until all mirrors have it** | 200,000; 200,000; 210,000 | 27; 26; 28 | 15; 23; 99 |
+
+Commits are slower, probably because the 15 mirror replicas now do twice the work on the same cores. Those cores did not hold 250,000 with either cache.
 
 Validation is the next ceiling. It takes 2.1 µs of CPU time for a record, and compression 2.1 µs on up to four cores.
 

@@ -43,7 +43,7 @@ A transaction sends 1.3 more requests, and would send one for each of its pages 
 
 | Change | Its own figure |
 |---|---|
-| The confirmation overlaps the read index that confirms the era, now also in a zone of one node | 18 nodes at 5,000 a second: the write p50 went from 13.9, 14.3 and 15.3 ms to 13.7, 13.2 and 12.2. Server CPU time was 6 to 9% higher in each pair, and that of the unchanged generator 2 to 10%. I expected the two to share their writes, but those fell by 1% |
+| The confirmation overlaps the read index that confirms the era, now also in a zone of one node | 18 nodes at 5,000 a second: the write p50 went from 13.9, 14.3 and 15.3 ms to 13.7, 13.2 and 12.2. Server CPU time was 6 to 9% higher in each pair, and that of the unchanged generator 2 to 10%. Side by side, it was 1.5% higher twice. I expected the two to share their writes, but those fell by 1% |
 | A seal stays below an unconfirmed fragment for up to 10 ms. A position leaves only 5 ms at its farthest home | On a saturated machine, 72% of the cross-border commits were validated instead of 69%, in one run side by side. That is within the noise. On 48 machines, before it, 59% were |
 
 These were not built:

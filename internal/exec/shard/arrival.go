@@ -59,6 +59,7 @@ func (e *Engine) Append(stream txn.Stream, batch *txn.Batch, sections [][]byte) 
 	e.sendArrivals(stream.Home, arrivals)
 	e.links[stream.Home].seals[stream.Partition] = batch.Seal
 	e.evidence.Observe(stream, batch)
+	e.links[stream.Home].hasNewEvidence = true
 	if batch.Seal.Era > arrivals.floor.Era && e.evidence.GetFrontier(stream.Home).Era > max(arrivals.floor.Era, e.Eras.GetNewestEra()) {
 		e.links[stream.Home].eraEnds = append(e.links[stream.Home].eraEnds, arrivals.floor)
 	}

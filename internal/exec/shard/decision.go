@@ -18,12 +18,16 @@ type uncertifiedTransaction struct {
 // AddCertificate takes a certificate of a region's stream ahead of the batch that will carry it.
 func (e *Engine) AddCertificate(stream txn.Stream, certificate txn.Certificate) {
 	e.evidence.AddCertificate(stream, certificate)
+	e.links[stream.Home].hasNewEvidence = true
 }
 
 // SetViews takes the views of a longer prefix of the global log, and decides the records that their
 // reports and fences settle. Run then executes what has become possible.
 func (e *Engine) SetViews(views *commit.Views) {
 	e.evidence.SetViews(views)
+	for home := range e.links {
+		e.links[home].hasNewEvidence = true
+	}
 	for t := range e.iteratePending {
 		e.decide(t)
 	}
@@ -54,7 +58,10 @@ func (e *Engine) releaseCovered(home txn.Home) {
 		}
 	}
 	hasConcluded := link.hasConcludedUncertified
-	link.hasConcludedUncertified = false
+	if !hasConcluded && !link.hasNewEvidence {
+		return
+	}
+	link.hasConcludedUncertified, link.hasNewEvidence = false, false
 	// A certificate that does not reach one position reaches no higher one of the same view.
 	lowest := uncertifiedTransaction{position: noPosition}
 	link.uncertified = slices.DeleteFunc(link.uncertified, func(entry uncertifiedTransaction) bool {

@@ -18,6 +18,8 @@ type homeLink struct {
 	held transactionHeap
 	// uncertified is the released cross-border transactions that await the home's certificate.
 	uncertified []uncertifiedTransaction
+	// hasNewEvidence is set if a batch, a certificate or a view may have certified one of them.
+	hasNewEvidence bool
 	// hasConcludedUncertified is set if uncertified may hold a concluded transaction.
 	hasConcludedUncertified bool
 	// sentCount and sentBytes measure the records that the home has been sent.
