@@ -62,4 +62,6 @@ The copy first ended when a step had read the last table. A table that was creat
 
 An idle slot first stored only one unconfirmed step, so the LSN stopped for a client that confirms rarely. A step now replaces the previous one if no transaction lies between them.
 
+Every new slot held its snapshot for 60 s, which kept versions in memory and would delay a bucket move. Only a command that exports the snapshot does so now.
+
 Numbering unpublished changes would have kept the restart point behind a client that confirms only the commits that it has seen. So a restart point needs only the last published commit to be confirmed.

@@ -30,8 +30,8 @@ type Command struct {
 	// Name is "" for a statement of SQL.
 	Name string
 	Options
-	// IsTemporary is for CreateSlot, and Waits for DropSlot.
-	IsTemporary, Waits bool
+	// IsTemporary and ExportsSnapshot are for CreateSlot, and Waits for DropSlot.
+	IsTemporary, ExportsSnapshot, Waits bool
 }
 
 // splitTokens returns the words, identifiers and strings of text, without punctuation. Unquoted ones are in lower case.
@@ -92,6 +92,7 @@ func (c *Command) parseCreation(tokens []string) error {
 	} else if err := CheckPlugin(tokens[1]); err != nil {
 		return err
 	}
+	c.ExportsSnapshot = !slices.Contains(tokens[2:], "noexport_snapshot") && !slices.Contains(tokens[2:], "nothing")
 	for _, token := range tokens[2:] {
 		if !slices.Contains([]string{"export_snapshot", "noexport_snapshot", "snapshot", "export", "nothing"}, token) {
 			return sqlerr.NewUnsupported(`the option "%s" of %s`, token, CreateSlot)

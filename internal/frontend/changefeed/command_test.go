@@ -14,8 +14,8 @@ func TestParseCommand(t *testing.T) {
 		`SELECT 1`:                       {},
 		` identify_system ; `:            {Name: IdentifySystem},
 		`DROP_REPLICATION_SLOT "a" WAIT`: {Name: DropSlot, Options: Options{SlotName: "a"}, Waits: true},
-		`CREATE_REPLICATION_SLOT "a"  LOGICAL pgoutput `:                             {Name: CreateSlot, Options: Options{SlotName: "a"}},
-		`CREATE_REPLICATION_SLOT A TEMPORARY LOGICAL "pgoutput" (SNAPSHOT 'export')`: {Name: CreateSlot, Options: Options{SlotName: "a"}, IsTemporary: true},
+		`CREATE_REPLICATION_SLOT "a"  LOGICAL pgoutput `:                              {Name: CreateSlot, Options: Options{SlotName: "a"}, ExportsSnapshot: true},
+		`CREATE_REPLICATION_SLOT A TEMPORARY LOGICAL "pgoutput" (SNAPSHOT 'nothing')`: {Name: CreateSlot, Options: Options{SlotName: "a"}, IsTemporary: true},
 		`START_REPLICATION SLOT a LOGICAL 1/f ("proto_version" '1', "publication_names" '"It''s",Second', binary 'on', messages 'true')`: {
 			Name: StartReplication, Options: Options{SlotName: "a", StartLSN: 1<<32 | 15, PublicationNames: []string{"It's", "second"}, IsBinary: true},
 		},

@@ -155,9 +155,9 @@ func newLostError(name, detail string) error {
 		WithDetail("%s", detail).WithHint("Drop the slot, create it again, and repeat the initial copy.")
 }
 
-// CreateSlot returns the point above which the new slot has every change. The snapshot at its position stays readable for
-// shard.MaxSnapshotAge. It completes a creation that was interrupted. The slot is temporary unless session is 0.
-func (s *Service) CreateSlot(ctx context.Context, name string, session SessionID) (catalog.RestartPoint, error) {
+// CreateSlot returns the point above which the new slot has every change. It completes a creation that was interrupted. The slot is
+// temporary unless session is 0. If exportsSnapshot is set, the snapshot at that point stays readable for shard.MaxSnapshotAge.
+func (s *Service) CreateSlot(ctx context.Context, name string, session SessionID, exportsSnapshot bool) (catalog.RestartPoint, error) {
 	if !slotNamePattern.MatchString(name) {
 		return catalog.RestartPoint{}, sqlerr.New(invalidName, "a replication slot name must have 1 to 63 lower case letters, digits and underscores")
 	}
@@ -170,7 +170,9 @@ func (s *Service) CreateSlot(ctx context.Context, name string, session SessionID
 	} else if _, exists := listing.states[name]; exists {
 		return catalog.RestartPoint{}, duplicate
 	}
-	time.AfterFunc(shard.MaxSnapshotAge, s.Gateway.HoldSnapshot(listing.seal.Time))
+	if exportsSnapshot {
+		time.AfterFunc(shard.MaxSnapshotAge, s.Gateway.HoldSnapshot(listing.seal.Time))
+	}
 	start := catalog.RestartPoint{Position: listing.seal.GetLastPosition(), LSN: value.ConvertToLSN(listing.seal.Time)}
 	state := catalog.SlotState{
 		SlotRegistration: registration, Generation: listing.generation, SessionID: uint64(session), SessionNode: s.Gateway.Self, Restart: start, ConfirmedLSN: start.LSN,

@@ -55,9 +55,12 @@ func (c *connection) runReplicationCommand(text string) (isCommand bool, _ error
 			strconv.Itoa(int(feeds.Home)+1), "1", value.ConvertToLSN(feeds.Gateway.ReadClock()).String(), "domicile")
 	case changefeed.CreateSlot:
 		var start catalog.RestartPoint
-		if start, err = c.createSlot(command.SlotName, command.IsTemporary); err == nil {
-			c.appendTextResult([]string{"slot_name", "consistent_point", "snapshot_name", "output_plugin"},
-				command.SlotName, start.LSN.String(), start.Position.String(), changefeed.PluginName)
+		if start, err = c.createSlot(&command); err == nil {
+			var snapshotName string
+			if command.ExportsSnapshot {
+				snapshotName = start.Position.String()
+			}
+			c.appendTextResult([]string{"slot_name", "consistent_point", "snapshot_name", "output_plugin"}, command.SlotName, start.LSN.String(), snapshotName, changefeed.PluginName)
 		}
 	case changefeed.DropSlot:
 		for err = feeds.DropSlot(ctx, command.SlotName); command.Waits && sqlerr.HasCode(err, sqlerr.ObjectInUse); err = feeds.DropSlot(ctx, command.SlotName) {
@@ -78,13 +81,15 @@ func newCanceledError() error {
 	return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to user request")
 }
 
-func (c *connection) createSlot(name string, isTemporary bool) (catalog.RestartPoint, error) {
-	if !isTemporary {
-		return c.server.Feeds.CreateSlot(context.Background(), name, 0)
-	} else if c.slotSession == 0 {
-		c.slotSession = c.server.Feeds.RegisterSession()
+func (c *connection) createSlot(command *changefeed.Command) (catalog.RestartPoint, error) {
+	var session changefeed.SessionID
+	if command.IsTemporary {
+		if c.slotSession == 0 {
+			c.slotSession = c.server.Feeds.RegisterSession()
+		}
+		session = c.slotSession
 	}
-	return c.server.Feeds.CreateSlot(context.Background(), name, c.slotSession)
+	return c.server.Feeds.CreateSlot(context.Background(), command.SlotName, session, command.ExportsSnapshot)
 }
 
 func (c *connection) dropTemporarySlots() {
@@ -103,16 +108,19 @@ func (c *connection) runSlotFunction(call *eval.GatewayCall) (value.Value, error
 	} else if err := changefeed.CheckPlugin(call.Arguments[1].GetText()); err != nil {
 		return value.Null, err
 	}
-	start, err := c.createSlot(name, len(call.Arguments) > 2 && call.Arguments[2].GetBool())
+	start, err := c.createSlot(&changefeed.Command{Options: changefeed.Options{SlotName: name}, IsTemporary: len(call.Arguments) > 2 && call.Arguments[2].GetBool()})
 	return value.NewUnsigned(value.PgLSN, uint64(start.LSN)), err
 }
 
-// appendTextResult appends a result of one row.
+// appendTextResult appends a result of one row, in which an empty text is NULL.
 func (c *connection) appendTextResult(names []string, texts ...string) {
 	var columns []sql.Column
 	var fields []value.Value
 	for i, name := range names {
-		columns, fields = append(columns, sql.Column{Name: name, Type: value.NewType(value.Text)}), append(fields, value.NewText(texts[i]))
+		columns, fields = append(columns, sql.Column{Name: name, Type: value.NewType(value.Text)}), append(fields, value.Null)
+		if texts[i] != "" {
+			fields[i] = value.NewText(texts[i])
+		}
 	}
 	c.output.appendRowDescription(columns, nil)
 	c.output.appendRow(typeDataRow, fields, columns, nil, time.UTC)
