@@ -96,8 +96,8 @@ together, every 2 ms. The delay does not apply to a client that sends its next r
 Sessions are coroutines, which an event loop (`net/eventloop/loop.go`) runs one after another, on the thread that has polled. If one blocks or computes
 for more than 1 to 2 ms, or many are ready, the loop adds a worker. A session that resumes prefetches (`net/eventloop/task.go`) its stack and state.
 
-Between two transactions, a connection is a state machine (`frontend/pgwire/staged_read.go`) on the worker's stack. One pass parses and begins the prepared reads of
-all ready connections, and a later one writes their responses, without allocating. The coroutine resumes for any other request, and for one above 512 bytes.
+Between two transactions, a connection is a state machine (`frontend/pgwire/staged_read.go`) on the worker's stack. One pass parses and begins the reads of
+all ready connections, and a later one writes their responses. A named statement allocates nothing. The coroutine resumes for any other request, and for one above 512 bytes.
 
 pgwire (`frontend/pgwire/pipeline.go`) queues statements until their results are needed, so a whole
 transaction usually reaches the gateway at once. The parser lifts literals (`sql/parser/lift.go`)

@@ -54,6 +54,6 @@ These are the details at `25b616ad`, which the manual summarizes.
 | Cost | One round trip within the region, after the statement has run. A statement that had to wait runs again, as do the earlier ones |
 | Waiting | Waiters are served in order, until `lock_timeout` or `statement_timeout`. The one that would close a cycle gets 40P01. A cycle through an advisory lock ends only at a timeout |
 | `NOWAIT`, `SKIP LOCKED` | 55P03; the locked rows are omitted |
-| Faults | The leader of the region's log holds the locks in memory. When it changes, or is silent for 1.5 s, two transactions may hold one lock. One of them can then get 40001, as without locks |
+| Faults | The leader of the region's log holds the locks in memory. A new one [restores them](bugs/bug-f710-leader-change-loses-row-locks.md). If it or a gateway is silent for 1.5 s, two transactions may hold one lock. One of them can then get 40001, as without locks |
 | The snapshot stays | In mode `stale`, after any session's DDL, and once the transaction has used a cursor, erased a subject or written a `global` table. A conflict then gives 40001 |
 | Limit | A transaction locks its first 4,096 rows, and selects further ones without a lock |
