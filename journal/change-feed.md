@@ -38,6 +38,8 @@ All runs used 12 reserved cores of a machine whose other 20 had a load average a
 In the profiles of the second setting, the feed takes 0.5 to 0.8% of the three nodes' CPU for encoding and 0.3% for reading, the recording 0.7%, and the archive 1.4%.
 Encoding takes 3 to 4 µs a transaction, 40% of it for references, so one slot should follow about 200,000 transactions a second. That limit was not measured. The stream has 440 bytes a transaction.
 
+**The initial copy** of that cluster's 2,584,606 rows took 8.4, 6.4 and 6.5 s, from the start of `pg_recvlogical` until `copy_pending` was false.
+
 **Without a feed.** `domicile bench zone --rate 100000 --riders 200000 --nodes-per-zone 2 --duration 4s`, before and after the commit that added the hooks, in µs for one copy. The hooks are nil checks, and nothing new escapes to the heap.
 
 | Phase | Before | After |

@@ -29,6 +29,8 @@ type pendingRestart struct {
 // progress is the state of a slot that a Stream has acquired. Its methods are goroutine-safe.
 type progress struct {
 	service *Service
+	// The stream ends if one of publicationNames is dropped.
+	publicationNames []string
 	// saveMutex orders the writes of the slot's row.
 	saveMutex sync.Mutex
 
@@ -122,6 +124,9 @@ func (p *progress) saveState(ctx context.Context, keepsLease bool) error {
 		return newActiveError(state.Name)
 	}
 	if state.LeaseExpiry = 0; keepsLease {
+		if _, err := resolvePublications(listing.catalog, p.publicationNames); err != nil {
+			return err
+		}
 		state.LeaseExpiry = p.service.Gateway.ReadClock().Add(leaseDuration)
 	}
 	return p.service.storeState(&listing, &state)

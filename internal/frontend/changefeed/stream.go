@@ -86,7 +86,7 @@ func (s *Service) OpenStream(ctx context.Context, options Options, notify func()
 	}
 	stream := &Stream{
 		Output: make(chan Fragment, maxQueuedCount), freeBuffers: make(chan []byte, maxQueuedCount), service: s, name: state.Name, buckets: listBuckets(state.Slice),
-		notify: notify, progress: progress{service: s, state: state, respondedAt: time.Now()},
+		notify: notify, progress: progress{service: s, publicationNames: options.PublicationNames, state: state, respondedAt: time.Now()},
 	}
 	d := &decoder{
 		encoder: encoder{regionNames: s.RegionNames, isBinary: options.IsBinary}, stream: stream, publications: publications,

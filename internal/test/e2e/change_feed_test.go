@@ -262,6 +262,13 @@ func TestChangeFeedCommands(t *testing.T) {
 	require.NoError(t, consumer.StreamUntil(newProgressContext(t), administrator, func() bool { return consumer.AppliedLSN > endLSN }))
 	require.Equal(t, []string{"2|after-snapshot"}, consumer.Replica.ListRows("notes", "id", "body"))
 	require.Positive(t, readMetric(t, c.GetNode("eu-a"), "domicile_replication_sent_bytes_total"))
+	// Dropping its publication ends a stream.
+	c.query(`CREATE PUBLICATION dropped`)
+	consumer.Publication = "dropped"
+	require.Equal(t, "42704", getCode(consumer.StreamUntil(newProgressContext(t), administrator, func() bool {
+		c.query(`DROP PUBLICATION IF EXISTS dropped`)
+		return false
+	})))
 	require.NoError(t, administrator.Close(t.Context()))
 	waitUntil(t, "the temporary slot is dropped", func() bool { return c.query(`SELECT slot_name FROM pg_replication_slots`) == "abandoned" })
 
