@@ -30,8 +30,8 @@ const (
 	globalBatchFactor = 16
 	// A row that exceeds maxRowPartBytes with its personal values is written in parts, since a record may not hold it.
 	maxRowPartBytes = 4 << 20
-	// maxRunningBatchCount is the transactions that one region has in flight.
-	maxRunningBatchCount = 4
+	// maxRunningBatchCount is the transactions that one region has in flight. Those of a restore's homed rows are small, and compete with no client.
+	maxRunningBatchCount, maxRunningHomedCount = 4, 16
 	// retryTimeout is how long a transaction is repeated while its home is unavailable or overloaded.
 	retryTimeout = 5 * time.Minute
 	retryDelay   = 200 * time.Millisecond
@@ -181,6 +181,7 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 	defer source.merge.close()
 	j.tentativeErasures = source.tentativeErasures
 	m, ctx := a.newImporter(ctx, j)
+	m.group.SetLimit(maxRunningHomedCount)
 	restorer, counters := table.NewRestorer(source.catalog), map[string]row.Row{}
 	err = source.visitRows(ctx, func(home txn.Home) bool { return !isGlobal(home) }, func(found *archive.Row, _ bool) error {
 		if sql.IsCounterRow(found.Key) {
