@@ -111,6 +111,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [The range cache](range-cache.md)
 - [Five wrong assumptions about Raft and Pebble](library-assumptions.md)
 - [A restart after a failed fsync](failed-fsync.md)
+- [A concurrent export, and a wider restore](concurrent-export.md)
 - [Snapshot transfer](snapshot-transfer.md)
 - [Large nodes](large-nodes.md): profiles and unbuilt designs for rebuild, backup and the personal store.
 - [The path past log retention](home-transfer.md)

@@ -1,6 +1,6 @@
 # Rebuild, backup and the personal store on a large node
 
-None of the designs below is built. Each figure is one run of `4cd5c8e7` on 20 shared cores, with one region of three nodes, so it only shows where the time goes.
+Only the [concurrent export](concurrent-export.md) of the designs below is built. Each figure is one run of `4cd5c8e7` on 20 shared cores, with one region of three nodes, so it only shows where the time goes.
 
 ## Measurements
 

@@ -54,6 +54,8 @@ A build tag would have needed a hook in the production code for each format that
   the bytes, so the first backup after a finalization failed with "the two copies have different contents". Only the test with two builds showed it.
 - The decoder of a program first compared its version with the execution's catalog. `DecodeDerivations` has none, and so refused every program.
 - An open transaction first got 40001 at its commit, as after DDL on its tables. Its calls are now bound again, and keep their digests.
+- A stand-in that wrote its log format before the finalization passed the test: the node that went back set its logs aside as corrupt, and took them from its peers.
+  The test now fails on that log line. With a stand-in that changed `to_hex` too early, the test hung in the restart of a node, which now has a timeout.
 
 ## Checks
 
