@@ -25,6 +25,7 @@ func (m *Mover) advanceDeletion(home txn.Home, current **rowDeletion) {
 	if d.isRunning || m.IsCheckpointUrgent() {
 		return
 	}
+	m.pageBudget--
 	var rows []storage.KeyVersion
 	var err error
 	remaining := d.remaining
@@ -39,6 +40,8 @@ func (m *Mover) advanceDeletion(home txn.Home, current **rowDeletion) {
 		}
 		m.Shards.WriteForeignRows(home, rows)
 		m.Counters.DeletedRowCount += uint64(len(rows))
-		d.remaining, d.isRunning = remaining, false
+		if d.remaining, d.isRunning = remaining, false; m.pageBudget > 0 && len(remaining.Spans) > 0 {
+			m.advanceDeletion(home, current)
+		}
 	})
 }

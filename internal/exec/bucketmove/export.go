@@ -14,7 +14,7 @@ import (
 const (
 	// exportLifetime is how long a source keeps a session without a request.
 	exportLifetime = 2 * copyingSourceTimeout
-	// maxScanJobCount bounds the pages that a source scans at once. With one page for each tick of a destination, it limits the rate of a move.
+	// maxScanJobCount bounds the pages that a source scans at once.
 	maxScanJobCount = 2
 	// maxChangedBytes ends the changed rows of a page.
 	maxChangedBytes = 1 << 20

@@ -46,8 +46,8 @@ type importSession struct {
 	header               pageHeader
 	requestedAt, heardAt txn.Time
 	isAnswered           bool
-	// isFollowing is set from the first page that has reached stageFollowing.
-	isFollowing bool
+	// isFollowing is set from the first page that has reached stageFollowing, and isCaughtUp if the last page has.
+	isFollowing, isCaughtUp bool
 }
 
 func (m *Mover) hasPassedSwitch(home txn.Home) bool {
@@ -70,7 +70,7 @@ func (m *Mover) advanceImport(now txn.Time, h *homeMove, i *bucketImport) {
 	case !s.isAnswered && now.HasElapsed(s.heardAt, timeout):
 		i.sourceZone, *s = (i.sourceZone+1)%placement.ZonesPerRegion, importSession{}
 	case s.isAnswered && !isUrgent && m.IsCheckpointUrgent() && !now.HasElapsed(s.requestedAt, sourceTimeout):
-	case s.isAnswered && (isUrgent || !s.isFollowing) || now.HasElapsed(s.requestedAt, requestInterval):
+	case s.isAnswered && (isUrgent || !s.isCaughtUp) || now.HasElapsed(s.requestedAt, requestInterval):
 		m.sendRequest(now, i, isUrgent)
 	}
 }
@@ -100,6 +100,9 @@ func (m *Mover) sendRequest(now txn.Time, i *bucketImport, hasPassedSwitch bool)
 	if s.isAnswered {
 		s.heardAt = now
 	}
+	if !s.isCaughtUp {
+		m.pageBudget--
+	}
 	s.requestedAt, s.isAnswered = now, false
 	m.Send(message.Message{To: m.listSetNodes(i.sourceIndex)[i.sourceZone], Kind: message.BucketPageRequest, Public: w})
 }
@@ -128,8 +131,11 @@ func (m *Mover) receiveReply(now txn.Time, header pageHeader, r *codec.Reader, p
 			return err
 		}
 		header.sequence++
-		i.session.header, i.session.isAnswered = header, true
-		m.installPage(h, i, &received)
+		i.session.header, i.session.isAnswered, i.session.isCaughtUp = header, true, received.stage >= stageFollowing
+		// The budget does not apply to changed rows, which would accumulate at the source.
+		if m.installPage(h, i, &received); !i.session.isCaughtUp && (m.pageBudget > 0 || i.session.isFollowing) {
+			m.advanceImport(now, h, i)
+		}
 	}
 	return r.Err()
 }

@@ -25,8 +25,13 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
-// defaultPageKeyCount keeps the installation of a page within a few milliseconds.
-const defaultPageKeyCount = 2048
+const (
+	// defaultPageKeyCount keeps the installation of a page, during which the executor does nothing else, well below a millisecond.
+	defaultPageKeyCount = 256
+	// A node starts the next page of a copy or a deletion at each tick. While it has started fewer than pagesPerTick since
+	// then, it also does so as soon as the previous page has ended.
+	pagesPerTick = 8
+)
 
 // ErrMissedSwitch reports that the region has finished a switch which this node has not. Two replicas of each set have
 // checkpointed it, so the node can continue from a snapshot.
@@ -78,7 +83,9 @@ type Mover struct {
 	homes    []homeMove
 	exports  []*bucketExport
 	Counters Counters
-	early    earlyDeletion
+	// pageBudget is the rest of pagesPerTick.
+	pageBudget int
+	early      earlyDeletion
 	// durable is that of the newest durable checkpoint.
 	durable Progress
 	// failure is the first error of a job, or ErrMissedSwitch.
@@ -214,6 +221,7 @@ func (m *Mover) findDigestHeir() int {
 
 // Tick does the work that depends on time. After an error the node cannot use its storage.
 func (m *Mover) Tick(now txn.Time) error {
+	m.pageBudget = pagesPerTick
 	m.expireExports(now)
 	m.tickEarlyDeletion(now)
 	for i := range m.homes {
@@ -222,6 +230,9 @@ func (m *Mover) Tick(now txn.Time) error {
 			for _, pending := range h.imports {
 				m.advanceImport(now, h, pending)
 			}
+		} else if h.home != m.location.Region && m.homes[m.location.Region].deletion != nil {
+			// Only the region's own home has personal values, whose purge has a deadline.
+			continue
 		} else if m.advanceDeletion(h.home, &h.deletion); h.deletion == nil {
 			h.foreignBuckets = placement.BucketSet{}
 			m.updateShards(h)
