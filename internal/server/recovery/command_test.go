@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
@@ -81,4 +82,19 @@ func TestCommandSucceedsOnlyOnceAllNodesAreReadyAndAgree(t *testing.T) {
 			require.InDelta(t, test.expectedDuration.Seconds(), cluster.elapsed.Seconds(), 1)
 		})
 	}
+}
+
+// Every node has all rows of home global, so its digests must not be added up over a zone (F734).
+func TestGlobalDigestsAgreeBetweenRegionsOfDifferentSizes(t *testing.T) {
+	plan := &Plan{cluster: newClusterConfig()}
+	for region, zoneNodes := range map[string][]txn.NodeID{"eu": {1, 7}, "us": {4}} {
+		for _, id := range zoneNodes {
+			plan.executors = append(plan.executors, ExecutorReport{
+				Region: region, VirtualNode: id, ZoneNodes: zoneNodes, Digests: []shard.Digest{{Base: shard.DigestWindow{Sum: 5}, FinalBelow: txn.Seal{Time: 1}}},
+			})
+		}
+	}
+	require.NoError(t, plan.compareDigests(0, txn.Global, txn.Seal{}))
+	plan.executors[0].Digests[0].Base.Sum++
+	require.ErrorIs(t, plan.compareDigests(0, txn.Global, txn.Seal{}), ErrDiverged)
 }

@@ -44,15 +44,15 @@ func (p *Plan) checkRecovered(minSeal txn.Seal) error {
 		return errors.New("the plan has obstacles")
 	}
 	for index, s := range filterSlice(p.listStreams(), func(s StreamReport) bool { return s.Stream.Partition == 0 }) {
-		if err := p.compareDigests(index, minSeal); err != nil {
+		if err := p.compareDigests(index, s.Stream.Home, minSeal); err != nil {
 			return fmt.Errorf("in home %s, %w", s.Home, err)
 		}
 	}
 	return nil
 }
 
-// compareDigests compares ExecutorReport.Digests[index] between replicas and between regions. No zone need be complete.
-func (p *Plan) compareDigests(index int, minSeal txn.Seal) error {
+// compareDigests compares ExecutorReport.Digests[index], which is that of home, between replicas and between regions. No zone need be complete.
+func (p *Plan) compareDigests(index int, home txn.Home, minSeal txn.Seal) error {
 	slowest := slices.MinFunc(p.executors, func(a, b ExecutorReport) int { return a.Digests[index].FinalBelow.Compare(b.Digests[index].FinalBelow) })
 	limit := slowest.Digests[index].FinalBelow
 	if !minSeal.Less(limit) {
@@ -68,6 +68,10 @@ func (p *Plan) compareDigests(index int, minSeal txn.Seal) error {
 				return fmt.Errorf("%s is too far behind %s for a comparison", slowest.Node, e.Node)
 			}
 			zoneSize, nodeIndex := len(e.ZoneNodes), slices.Index(e.ZoneNodes, e.VirtualNode)
+			if home == txn.Global {
+				// Each node has all of its rows.
+				zoneSize, nodeIndex = 1, 0
+			}
 			if sums[zoneSize] == nil {
 				sums[zoneSize] = map[int]uint64{}
 			}
