@@ -59,3 +59,26 @@ The same buffer would cap India's log on its way to Brazil near 13 MB/s, and the
 Since question 2, three ceilings of a busy log were removed, cross-border positions allow for jitter, and the deployment raises the TCP buffers. All of them matter only above about 100,000 a second,
 which 48 machines cannot reach. Open are the highest rate of the permitted size, whether anything but CPU limits it, whether the buffers help the slow region, and the invariants after faults.
 The log's consumer needs five nodes a zone in every region at the peak, so the layout is 8, 8, 10, 6, 5 and 5 a zone, or 126 machines. The load and the check run without delays, to keep it short.
+
+**Answer**, on `11f8c68`, with TLS, 1,500,000 riders and single runs. The load took 74 s. **All ten invariants held after the three runs**, faults and overload included. The cluster cost 262 core-hours.
+The check was killed for lack of memory at first, and passed with `GOMEMLIMIT=19GiB`. Some of these machines had an older processor than those of questions 1 and 2.
+
+| Offered a second | Completed | Reads | Server µs | Server cores | Stolen cores | Local p50 / p99, ms | Read p50 / p99, ms |
+|---|---|---|---|---|---|---|---|
+| 120,000 for 230 s, with the faults | 118,096 | 890,000 | 2,249 | 266 | 32 | 58 / 256 | 26 / 188 |
+| 200,000 for 15 s | 127,313 | 1,245,000 | 3,162 | 403 | 68 | 167 / 11,125 | 52 / 10,068 |
+| 400,000 for 15 s | 81,044 | 937,000 | 5,426 | 440 | 32 | 6,754 / 14,352 | 8,155 / 12,476 |
+
+I expected CPU to be the limit near 200,000, and that was wrong: the median machine was still 34% idle. The limit was the serial log consumer, which was 100% busy on in-c-8, and already 68% at 120,000.
+Of its time there, 28% answered other nodes' requests for missing inputs, with a lookup in every chunk of the outbox, and 27% was the tick, which visits every pending transaction.
+Both grow with the backlog, so a node that falls behind slows its peers, and goodput falls as the load rises. The stage benchmark omits the other zones, so it has no such requests.
+
+| Fault at 120,000 | Uninvolved local p99, ms | Read p99, ms | The region itself |
+|---|---|---|---|
+| None | 272 | 147 | |
+| Zone eu-c loses power for 17 s | 267 | 183 | 667 lost connections; its local p99 was 237 ms |
+| br is 800 ms slower for 30 s | 187 | 128 | Its lag rose to 9 s, and 56% of its cross-border writes got 55R01 or 40003 |
+| jp is cut for 60 s | 180 | 114 | It kept committing during the cut. **In the 55 s after the heal its lag stayed at 65 s, and its own clients' median rose to 8 to 10 s** |
+
+jp had caught up by the next run, once the load had paused. The larger TCP buffers did not help the slow region, so that guess was wrong or incomplete. They stay, for the arithmetic of the peak.
+Rates between 120,000 and 200,000 were not tried.
