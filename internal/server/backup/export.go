@@ -8,9 +8,9 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -65,15 +65,15 @@ type export struct {
 	ledgerEntry repository.Backup
 	// changedRows holds, by key, each row at the seal that may differ from the snapshot's. A deleted one is nil.
 	changedRows map[string]row.Row
-	// queued is the rows of the next segments, without their values.
-	queued      []archive.Row
-	queuedBytes int
-	startedAt   time.Time
+	// volumeMutex serializes the writes of segments, which share one temporary name.
+	volumeMutex sync.Mutex
+	// segmentCount numbers the segments.
+	segmentCount atomic.Int32
 
 	// The remaining fields are guarded by segmentMutex.
 	segments []archive.Segment
-	// encrypter is nil until all nodes have registered their holders.
-	encrypter *exportEncrypter
+	// encrypters has one element for each goroutine that builds segments. It is nil until all nodes have registered their holders.
+	encrypters []*exportEncrypter
 	// The snapshot's rows through writtenThrough, and those at writtenKeys, need not be written any more.
 	// writtenThrough is keyed by home and relation.
 	writtenThrough map[string]txn.Key
@@ -247,31 +247,12 @@ func (e *export) startWriting(subjectSegments []archive.Segment, changed []archi
 	}
 	e.segmentMutex.Lock()
 	defer e.segmentMutex.Unlock()
-	e.encrypter = e.newEncrypter(subjectSegments)
+	e.encrypters = e.newEncrypters(subjectSegments)
 	for key := range e.changedRows {
 		e.writtenKeys[key] = true
 	}
 	e.job.rowCount.Add(int64(len(changed)))
 	return e.writeRowsLocked(changed)
-}
-
-func (e *export) writeSnapshot(ctx context.Context) error {
-	e.startedAt = time.Now()
-	for home := range e.homes.All() {
-		if err := e.scanSnapshot(ctx, getHomeSpan(home), func(found archive.Row) error { return e.addRow(ctx, found) }); err != nil {
-			return err
-		}
-	}
-	if e.part > 0 {
-		return e.writeQueuedRows()
-	}
-	err := e.global.Scan(getHomeSpan(txn.Global), 0, func(key txn.Key, stored row.Row) (bool, error) {
-		return true, e.addRow(ctx, archive.Row{Key: key, Row: stored})
-	})
-	if err != nil {
-		return err
-	}
-	return e.writeQueuedRows()
 }
 
 func getHomeSpan(home txn.Home) txn.Span {
@@ -354,23 +335,26 @@ func (e *export) writeCatalog() error {
 	return err
 }
 
-// scanSnapshot calls visit with each row of span in the snapshot.
+// scanSnapshot calls visit with each row of span in the snapshot. Another goroutine reads the next page meanwhile.
 func (e *export) scanSnapshot(ctx context.Context, span txn.Span, visit func(archive.Row) error) error {
-	for {
-		page, err := e.watcher.ScanSnapshot(span, scanPageBytes)
-		if err = cmp.Or(err, context.Cause(ctx)); err != nil || len(page) == 0 {
-			return err
-		}
-		for _, stored := range page {
-			if stored.Row == nil {
-				continue
-			}
-			if err := visit(archive.Row{Key: stored.Key, Row: stored.Row}); err != nil {
+	return runPipeline(ctx, func(emit func([]storage.KeyVersion) error) error {
+		for {
+			page, err := e.watcher.ScanSnapshot(span, scanPageBytes)
+			if err != nil || len(page) == 0 {
+				return err
+			} else if err := emit(page); err != nil {
 				return err
 			}
+			span.Start = page[len(page)-1].Key.GetSuccessor()
 		}
-		span.Start = page[len(page)-1].Key.GetSuccessor()
-	}
+	}, func(page []storage.KeyVersion) (err error) {
+		for i := 0; i < len(page) && err == nil; i++ {
+			if page[i].Row != nil {
+				err = visit(archive.Row{Key: page[i].Key, Row: page[i].Row})
+			}
+		}
+		return err
+	})
 }
 
 // readRowAtSeal returns this node's row at key, or nil.
@@ -383,82 +367,4 @@ func (e *export) readRowAtSeal(key txn.Key) (row.Row, error) {
 		return nil, err
 	}
 	return page[0].Row, err
-}
-
-func (e *export) addRow(ctx context.Context, added archive.Row) error {
-	if added.Row == nil || !sql.IsBackedUp(e.catalog, added.Key.GetRelation()) {
-		return context.Cause(ctx)
-	}
-	e.queued, e.queuedBytes = append(e.queued, added), e.queuedBytes+len(added.Key)+len(added.Row)
-	var rowCount int64
-	var maxRate int
-	// The rate limit omits the holder rows, which the registration has just read.
-	if added.Key.GetRelation() != catalog.HolderRelation {
-		rowCount, maxRate = e.job.rowCount.Add(1), e.job.request.MaxRowsPerSecond
-	}
-	if maxRate > 0 {
-		if lead := time.Duration(float64(rowCount)/float64(maxRate)*float64(time.Second)) - time.Since(e.startedAt); lead > pollInterval {
-			if !clock.SleepUnlessDone(ctx, lead) {
-				return context.Cause(ctx)
-			}
-		}
-	}
-	// Under a rate limit, a segment is written at least every 10 s.
-	if e.queuedBytes >= targetSegmentBytes/2 || maxRate > 0 && len(e.queued)/10 >= maxRate {
-		return e.writeQueuedRows()
-	}
-	return context.Cause(ctx)
-}
-
-func (e *export) writeQueuedRows() error {
-	if len(e.queued) == 0 {
-		return nil
-	}
-	e.segmentMutex.Lock()
-	defer e.segmentMutex.Unlock()
-	for i, queued := range e.queued {
-		if prefix := queued.Key[:txn.KeyPrefixLength]; i+1 == len(e.queued) || !bytes.HasPrefix(e.queued[i+1].Key, prefix) {
-			e.writtenThrough[string(prefix)] = queued.Key
-		}
-	}
-	err := e.writeRowsLocked(slices.DeleteFunc(e.queued, func(queued archive.Row) bool { return e.writtenKeys[string(queued.Key)] }))
-	e.queued, e.queuedBytes = e.queued[:0], 0
-	return err
-}
-
-// writeRowsLocked writes rows, which are in key order, with their personal values.
-func (e *export) writeRowsLocked(rows []archive.Row) error {
-	for len(rows) > 0 {
-		builder, home := e.backup.NewSegment(e.part, len(e.segments), e.seal), rows[0].Key.GetHome()
-		for len(rows) > 0 && rows[0].Key.GetHome() == home && builder.CountBytes() < targetSegmentBytes {
-			batch, err := e.loadBatchLocked(rows, min(scanPageBytes, targetSegmentBytes-builder.CountBytes()))
-			if err == nil {
-				err = e.encrypter.encryptRows(batch)
-			}
-			if err != nil {
-				return err
-			}
-			for _, next := range batch {
-				builder.Add(next)
-			}
-			rows = rows[len(batch):]
-		}
-		segment, err := e.writeSegment(builder)
-		if err != nil {
-			return err
-		}
-		e.segments = append(e.segments, segment)
-	}
-	return nil
-}
-
-func (e *export) writeSegment(builder *archive.SegmentBuilder) (archive.Segment, error) {
-	var segment archive.Segment
-	if err := e.job.callExportVolume(func() (err error) {
-		segment, err = builder.Write(e.Self)
-		return err
-	}); err != nil {
-		return archive.Segment{}, err
-	}
-	return segment, nil
 }

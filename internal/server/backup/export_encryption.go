@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/holder"
@@ -12,7 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/rowcipher"
 )
 
-// exportEncrypter encrypts the rows of an export, once all nodes have registered their holders.
+// exportEncrypter encrypts the rows of an export, once all nodes have registered their holders. It is not safe for concurrent use.
 type exportEncrypter struct {
 	*export
 	graph         linkGraph
@@ -21,15 +22,24 @@ type exportEncrypter struct {
 	cipher        *rowcipher.Cipher
 }
 
-func (e *export) newEncrypter(subjectSegments []archive.Segment) *exportEncrypter {
-	x := &exportEncrypter{export: e, graph: newLinkGraph(e.catalog), subjectFinder: e.backup.NewRowFinder(subjectSegments)}
-	x.resetKeyring()
-	return x
+// maxEncrypterCount bounds the cores of an export, which also leaves half of them to clients.
+const maxEncrypterCount = 8
+
+func (e *export) newEncrypters(subjectSegments []archive.Segment) (encrypters []*exportEncrypter) {
+	graph := newLinkGraph(e.catalog)
+	for range min(max(runtime.GOMAXPROCS(0)/2, 1), maxEncrypterCount) {
+		encrypters = append(encrypters, &exportEncrypter{export: e, graph: graph, subjectFinder: e.backup.NewRowFinder(subjectSegments)})
+	}
+	e.resetKeyrings(encrypters...)
+	return encrypters
 }
 
-func (x *exportEncrypter) resetKeyring() {
-	x.keyring = x.repository.NewKeyring(x.ledgerEntry)
-	x.cipher = rowcipher.New(x.keyring, x.backup.ID)
+// resetKeyrings gives encrypters one new keyring.
+func (e *export) resetKeyrings(encrypters ...*exportEncrypter) {
+	keyring := e.repository.NewKeyring(e.ledgerEntry)
+	for _, x := range encrypters {
+		x.keyring, x.cipher = keyring, rowcipher.New(keyring, e.backup.ID)
+	}
 }
 
 // encryptRows replaces the Values of rows by their ciphertexts.
@@ -109,6 +119,6 @@ func (x *exportEncrypter) bindRows(rows []archive.Row, getRow func(txn.Key) (row
 	if unregistered == nil {
 		return bindings, nil
 	}
-	x.resetKeyring()
+	x.resetKeyrings(x)
 	return bindings, x.repository.RegisterTargets(x.ledgerEntry, unregistered)
 }

@@ -147,7 +147,7 @@ func (a *Agent) flushExport() bool {
 	a.segmentMutex.Lock()
 	defer a.segmentMutex.Unlock()
 	e := a.runningExport
-	if e == nil || e.encrypter == nil {
+	if e == nil || e.encrypters == nil {
 		return e == nil
 	}
 	err := e.writeReplacedRowsLocked()
