@@ -150,13 +150,17 @@ func (s *Store) readRow(key txn.Key) (Version, personal.Locator, error) {
 	return decodeStoredVersion(key, value)
 }
 
-// readVersion reads again if a checkpoint replaced the row between the reads of the row and of its values.
 func (s *Store) readVersion(key txn.Key) (Version, error) {
+	return s.readVersionWith(s.personal.Get, key)
+}
+
+// readVersionWith reads again if a checkpoint replaced the row between the reads of the row and of its values.
+func (s *Store) readVersionWith(readValues func(txn.Key, personal.Locator) (personal.Values, error), key txn.Key) (Version, error) {
 	for {
 		finishCount := s.personal.GetFinishCount()
 		version, locator, err := s.readRow(key)
 		if err == nil && locator != (personal.Locator{}) {
-			version.Personal, err = s.personal.Get(key, locator)
+			version.Personal, err = readValues(key, locator)
 		}
 		if !errors.Is(err, personal.ErrInvalidSlot) || finishCount == s.personal.GetFinishCount() {
 			return version, err

@@ -154,15 +154,41 @@ func (w *Watcher) IsCurrent(s *ReplaceableStore) bool { return s.store.Load() ==
 // Get returns the version at key in the newest checkpoint, with its personal values.
 func (w *Watcher) Get(key txn.Key) (Version, error) {
 	version, err := w.store.Get(key)
-	if w.IsCurrent(w.owner) {
-		err = w.owner.classifyError(err)
-	}
-	return version, err
+	return version, w.classifyError(err)
 }
+
+func (w *Watcher) classifyError(err error) error {
+	if w.IsCurrent(w.owner) {
+		return w.owner.classifyError(err)
+	}
+	return err
+}
+
+// VersionReader is Watcher.Get for ascending keys, whose values often share a read of their file. It is not safe for concurrent use.
+type VersionReader struct {
+	watcher *Watcher
+	values  *personal.Scanner
+}
+
+// OpenVersionReader returns a VersionReader, which the caller must close.
+func (w *Watcher) OpenVersionReader() *VersionReader {
+	return &VersionReader{w, w.store.personal.OpenScanner(false)}
+}
+
+// Get is Watcher.Get.
+func (r *VersionReader) Get(key txn.Key) (Version, error) {
+	version, err := r.watcher.store.readVersionWith(r.values.Get, key)
+	return version, r.watcher.classifyError(err)
+}
+
+// Close zeroes the values that r has read ahead.
+func (r *VersionReader) Close() { r.values.Close() }
 
 // ScanSnapshot returns the first rows of span as they were when w was created, without personal values.
 // span may cover several relations. The result is empty only if span has no rows.
 func (w *Watcher) ScanSnapshot(span txn.Span, maxBytes int) (rows []KeyVersion, err error) {
+	const typicalRowBytes, maxInitialCount = 64, 4096
+	rows = make([]KeyVersion, 0, min(maxBytes/typicalRowBytes, maxInitialCount))
 	err = w.snapshot.Scan(span, func(stored KeyVersion) bool {
 		rows, maxBytes = append(rows, stored), maxBytes-len(stored.Key)-len(stored.Row)
 		return maxBytes > 0

@@ -65,8 +65,6 @@ type export struct {
 	ledgerEntry repository.Backup
 	// changedRows holds, by key, each row at the seal that may differ from the snapshot's. A deleted one is nil.
 	changedRows map[string]row.Row
-	// volumeMutex serializes the writes of segments, which share one temporary name.
-	volumeMutex sync.Mutex
 	// segmentCount numbers the segments.
 	segmentCount atomic.Int32
 

@@ -74,7 +74,8 @@ const registrationChunkCount = 16
 func (e *export) registerTargets(targets []holder.Target) error {
 	chunks := map[repository.ShardNumber][]holder.Target{}
 	for _, target := range targets {
-		index := repository.GetShardNumber(target.Holder.Key) % registrationChunkCount
+		// Adjacent shards share the listings of their directory.
+		index := repository.GetShardNumber(target.Holder.Key) / (txn.BucketCount / registrationChunkCount)
 		chunks[index] = append(chunks[index], target)
 	}
 	for _, chunk := range chunks {

@@ -22,6 +22,9 @@ import (
 // shareBytes is the size of the shared rows for one encrypter. Their values have yet to be added.
 const shareBytes = targetSegmentBytes / 4
 
+// typicalRowBytes is the expected size of a row in a segment, by which buffers are allocated.
+const typicalRowBytes = 256
+
 // rowQueue collects the rows of the next segments, within the rate limit of an export.
 type rowQueue struct {
 	*export
@@ -125,6 +128,7 @@ func (e *export) writeRowsLocked(rows []archive.Row) error {
 func (x *exportEncrypter) writeSegments(rows []archive.Row) (segments []archive.Segment, _ error) {
 	for len(rows) > 0 {
 		builder, home := x.backup.NewSegment(x.part, int(x.segmentCount.Add(1)-1), x.seal), rows[0].Key.GetHome()
+		builder.Grow(min(len(rows)*typicalRowBytes, targetSegmentBytes))
 		for len(rows) > 0 && rows[0].Key.GetHome() == home && builder.CountBytes() < targetSegmentBytes {
 			batch, err := x.loadBatchLocked(rows, min(scanPageBytes, targetSegmentBytes-builder.CountBytes()))
 			if err == nil {
@@ -148,12 +152,6 @@ func (x *exportEncrypter) writeSegments(rows []archive.Row) (segments []archive.
 }
 
 func (e *export) writeSegment(builder *archive.SegmentBuilder) (archive.Segment, error) {
-	e.volumeMutex.Lock()
-	defer e.volumeMutex.Unlock()
-	// After the cancellation, a stalled write may still use the temporary name.
-	if e.job.isAbandoned.Load() {
-		return archive.Segment{}, errVolumeStalled
-	}
 	var segment archive.Segment
 	if err := e.job.callExportVolume(func() (err error) {
 		segment, err = builder.Write(e.Self)

@@ -48,18 +48,18 @@ func (e *export) getErasedValues(key txn.Key) personal.Values {
 }
 
 // addValuesLocked sets the Values of added to those that its row refers to, as far as this node has them.
-func (e *export) addValuesLocked(added *archive.Row) error {
+func (e *export) addValuesLocked(reader *storage.VersionReader, added *archive.Row) error {
 	if added.Key.GetHome() != e.region || !added.Row.HasReference() {
 		added.Values = nil
 		return nil
 	}
 	// A checkpoint gives the watcher a value before it replaces it, so this order misses none.
-	current, err := e.watcher.Get(added.Key)
+	current, err := reader.Get(added.Key)
 	if err != nil {
 		return err
 	}
 	available := slices.Concat(added.Values, current.Personal, e.replaced.TakeReplacedValues(added.Key))
-	added.Values = nil
+	added.Values = make(personal.Values, 0, len(available))
 	for reference := range added.Row.IterateReferences() {
 		if _, isAdded := added.Values.Find(reference); isAdded {
 			continue
@@ -75,9 +75,12 @@ func (e *export) addValuesLocked(added *archive.Row) error {
 func (e *export) loadBatchLocked(rows []archive.Row, maxBytes int) (batch []archive.Row, err error) {
 	var recoveries []gateway.ValueRecovery
 	var rowIndexes []int
+	reader := e.watcher.OpenVersionReader()
+	defer reader.Close()
+	batch = make([]archive.Row, 0, min(len(rows), scanPageBytes/typicalRowBytes*2))
 	for i := 0; i < len(rows) && rows[i].Key.GetHome() == rows[0].Key.GetHome() && maxBytes > 0 && len(recoveries) < gateway.MaxRecoveryCount; i++ {
 		next := rows[i]
-		if err := e.addValuesLocked(&next); err != nil {
+		if err := e.addValuesLocked(reader, &next); err != nil {
 			return nil, err
 		}
 		if next.Key.GetHome() == e.region {

@@ -18,6 +18,6 @@ func TestExportDropsTheValuesOfARowWithoutReferences(t *testing.T) {
 		Key: txn.NewKey(0, 100).AppendInt(1), Row: row.Row{}.AppendNull(),
 		Values: personal.Values{}.Append(txn.Reference{Slot: 1}, []byte("canary")),
 	}
-	require.NoError(t, (&export{Agent: &Agent{}}).addValuesLocked(&added))
+	require.NoError(t, (&export{Agent: &Agent{}}).addValuesLocked(nil, &added))
 	require.Empty(t, added.Values)
 }

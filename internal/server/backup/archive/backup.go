@@ -21,7 +21,7 @@ const (
 	abandonedFileName = "abandoned"
 	segmentPrefix     = "rows-"
 	subjectPrefix     = "subjects-"
-	// temporaryPrefix and the ID of a node is the segment that it is writing.
+	// temporaryPrefix and the ID of a node start the name of each segment that it is writing.
 	temporaryPrefix = ".writing-"
 )
 

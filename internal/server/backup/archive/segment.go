@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -125,13 +126,16 @@ func (s *SegmentBuilder) finishBlock() {
 	}
 }
 
+// Grow makes room for byteCount further bytes.
+func (s *SegmentBuilder) Grow(byteCount int) { s.file.data = slices.Grow(s.file.data, byteCount) }
+
 // CountBytes returns about the size of the segment so far.
 func (s *SegmentBuilder) CountBytes() int { return len(s.file.data) + len(s.rows) }
 
 // Write stores the segment durably. writer is this node.
 func (s *SegmentBuilder) Write(writer txn.NodeID) (Segment, error) {
 	segment := s.finishSegment()
-	return segment, s.backup.root.ReplaceFile(cmp.Or(s.temporaryName, fmt.Sprint(temporaryPrefix, writer)), segment.Name, s.file.data)
+	return segment, s.backup.root.ReplaceFile(cmp.Or(s.temporaryName, fmt.Sprint(temporaryPrefix, writer, "-", s.segment.Name)), segment.Name, s.file.data)
 }
 
 func (s *SegmentBuilder) finishSegment() Segment {

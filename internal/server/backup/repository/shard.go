@@ -3,14 +3,11 @@ package repository
 import (
 	"cmp"
 	"fmt"
-	"io/fs"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/holder"
@@ -26,6 +23,8 @@ const (
 	shardsPerDirectory = 64
 	// maxConcurrentShardCount is the number of shards that one call changes at once, to overlap their syncs.
 	maxConcurrentShardCount = 64
+	// maxGroupShardCount is the size of a shardGroup. The writers of one directory wait for each other's links and syncs.
+	maxGroupShardCount = 16
 )
 
 // ShardNumber is the bucket that a key has in home 0.
@@ -124,93 +123,4 @@ func (s *shard) getOrAddEntry(target holder.Target) *entry {
 		s.indexes[target], s.entries = len(s.entries), append(s.entries, entry{target: target})
 	}
 	return &s.entries[s.indexes[target]]
-}
-
-func (c copies) findHighestVersion(number ShardNumber) (highest uint64, err error) {
-	elements, err := c.listObjects(number.getDirectory())
-	for _, element := range elements {
-		if found, version, isTemporary := parseShardName(element); found == number && !isTemporary {
-			highest = max(highest, version)
-		}
-	}
-	return highest, err
-}
-
-func (c copies) readShard(number ShardNumber) (*shard, error) {
-	version, err := c.findHighestVersion(number)
-	for i := 0; i < maxCollisionCount && err == nil; i++ {
-		s := &shard{version: version}
-		var readErr error
-		if version > 0 {
-			s.payload, readErr = c.readObject(number.formatName(version))
-		}
-		if version, err = c.findHighestVersion(number); err != nil || version != s.version {
-			continue
-		} else if version == 0 || readErr != nil {
-			return s, readErr
-		}
-		r := codec.NewReader(s.payload)
-		s.entries = codec.GetList(&r, decodeEntry)
-		return s, r.Finish()
-	}
-	return nil, cmp.Or(err, errContention)
-}
-
-// updateShard applies update, which must be idempotent and report whether it has changed the shard. On success, even
-// without a change, each copy has the result intact, and nothing older.
-func (c copies) updateShard(number ShardNumber, update func(*shard) bool) error {
-	for range maxCollisionCount {
-		s, err := c.readShard(number)
-		if err != nil {
-			return err
-		}
-		if update(s) {
-			if err := c.createNextVersion(number, s); isCollision(err) {
-				continue
-			} else if err != nil {
-				return err
-			}
-		}
-		if s.version > 0 {
-			err = c.replicateObject(number.formatName(s.version), s.payload)
-		}
-		// A successor may have deleted the version before it was copied, which has then recreated it.
-		if highest, listErr := c.findHighestVersion(number); listErr == nil && highest != s.version {
-			continue
-		} else if err = cmp.Or(err, listErr); err != nil {
-			return err
-		}
-		return c.deleteObjects(number.getDirectory(), func(element string) bool {
-			found, version, isTemporary := parseShardName(element)
-			return found == number && version > 0 && (version < s.version || isTemporary && version == s.version)
-		})
-	}
-	return errContention
-}
-
-// createNextVersion writes s to the first copy, and advances it to that version.
-func (c copies) createNextVersion(number ShardNumber, s *shard) error {
-	slices.SortStableFunc(s.entries, func(a, b entry) int { return cmp.Compare(a.target.Holder.Key, b.target.Holder.Key) })
-	var w codec.Writer
-	codec.PutList(&w, s.entries, entry.encode)
-	s.version, s.payload = s.version+1, w
-	name := number.formatName(s.version)
-	if err := c[0].Create(name, encodeObject(name, s.payload)); err != nil {
-		return err
-	}
-	// The next attempt deletes this version, after it has copied the highest.
-	if highest, err := c.findHighestVersion(number); err != nil || highest != s.version {
-		return cmp.Or(err, fmt.Errorf("%s is not the highest version: %w", path.Base(name), fs.ErrExist))
-	}
-	return nil
-}
-
-// updateShards calls updateShard for each key of arguments. A damaged shard does not keep the others from their update.
-func updateShards[T any](c copies, arguments map[ShardNumber]T, update func(*shard, T) bool) error {
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentShardCount)
-	for number, argument := range arguments {
-		group.Go(func() error { return c.updateShard(number, func(s *shard) bool { return update(s, argument) }) })
-	}
-	return group.Wait()
 }
