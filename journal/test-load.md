@@ -52,3 +52,9 @@ No test's limits, timing, workload or seed changed. The 248 parallel tests sum t
 read-write edges in a history of PostgreSQL 15.18. A report to PostgreSQL's developers, "Possible G2-item at SERIALIZABLE", shows such cycles with the same
 `INSERT ... ON CONFLICT` appends, so the checker is probably right, but the three histories were not examined. Without index scans 0 of 333 runs failed,
 which is too few to show a difference. The test is unchanged.
+
+## A planted defect that depended on chance
+
+`TestPlantedDefectsOfARecoveryAreCaught/intact_logs` needs a chain of three transactions, which the random load produced in 4 of 12 seeds. After the
+fix of F650 and later changes it did so in 1 of 24, outside the test's seeds. The disaster now also submits that chain. The defect is caught in 7 of 12 seeds,
+and all 12 pass without it.

@@ -164,6 +164,28 @@ func (d *disasterRun) prepareDisaster() {
 		d.stallLastZone(regions[0], stream, lagDuration)
 		d.stallLastZone(regions[1], stream, lagDuration)
 		d.stallMirrorFetch(regions[2], stream, d.now, d.lostAt)
+		d.scheduleCopiesOfLostWrites(regions[0], regions[1], regions[2])
+	}
+}
+
+// scheduleCopiesOfLostWrites submits a chain that the random load rarely produces. A transaction of writer, whose fragment is lost, writes
+// a row of intact. Region reader copies that row to its own home, and then copies the copy with a local write set that nothing overwrites.
+func (d *disasterRun) scheduleCopiesOfLostWrites(writer, reader, intact txn.Home) {
+	const chainCount, firstAccount, stepDelay = 20, 100, 300 * time.Millisecond
+	submitIn := func(region txn.Home, delay time.Duration, operations ...operation) {
+		d.schedule(delay, func() {
+			nodes := slices.DeleteFunc(d.listPresentNodes(), func(n *node) bool { return n.region != region })
+			d.submit(&clientTransaction{node: nodes[d.random.IntN(len(nodes))], program: program{Operations: operations}})
+		})
+	}
+	for i := range int64(chainCount) {
+		buildKey := func(home txn.Home, offset int64) txn.Key {
+			return txn.NewKey(home, accounts).AppendInt(firstAccount + 2*i + offset)
+		}
+		delay := d.drawDuration(stepDelay)
+		submitIn(writer, delay, operation{Kind: writeValue, Key: buildKey(writer, 0), Amount: 1}, operation{Kind: writeValue, Key: buildKey(intact, 0), Amount: 1 + i})
+		submitIn(reader, delay+stepDelay, operation{Kind: readValue, Key: buildKey(intact, 0)}, operation{Kind: writeValue, Key: buildKey(reader, 0)})
+		submitIn(reader, delay+2*stepDelay+d.drawDuration(stepDelay), operation{Kind: readValue, Key: buildKey(reader, 0)}, operation{Kind: writeValue, Key: buildKey(reader, 1)})
 	}
 }
 
