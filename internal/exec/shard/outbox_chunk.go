@@ -10,7 +10,7 @@ import (
 const (
 	// outboxChunkBytes is the size above which a chunk takes no more entries.
 	outboxChunkBytes = 32 << 10
-	// outboxEntryOverhead estimates an entry's part of its chunk's index, and its copies in a checkpoint.
+	// outboxEntryOverhead estimates an entry's part of the index, and its copies in a checkpoint.
 	outboxEntryOverhead = 180
 )
 
@@ -43,11 +43,9 @@ func (entry *outboxEntry) decode(r *codec.Reader) {
 // outboxChunk is consecutive entries in their encoding, since nearly all are dropped without being read.
 type outboxChunk struct {
 	// data only grows, so a checkpoint that is being written can share it.
-	data            codec.Writer
-	lastOffset      int
-	lowest, highest txn.Position
-	// offsets indexes data[:indexedLength]. The first request that may concern the chunk builds it.
-	offsets       map[txn.Position]int
+	data       codec.Writer
+	lastOffset int
+	// The entries of data[:indexedLength] are in outboxChunks.index.
 	indexedLength int
 }
 
@@ -73,6 +71,10 @@ type outboxChunks struct {
 	// large holds the entries whose payloads are offered. It shares those instead of copying them.
 	large                 []outboxEntry
 	entryCount, byteCount int
+	// index has the encodings of the entries of chunks. Only a request extends it. It spans the chunks because their positions
+	// overlap while some homes are behind, and a node that is behind gets the most requests (F780).
+	index               map[txn.Position][]byte
+	hasUnindexedEntries bool
 }
 
 func (o *outboxChunks) measureBytes() int { return o.byteCount + outboxEntryOverhead*o.entryCount }
@@ -84,15 +86,14 @@ func (o *outboxChunks) add(entry *outboxEntry) {
 		o.large, o.entryCount, o.byteCount = append(o.large, large), o.entryCount+1, o.byteCount+len(large.inputs.payload)
 		return
 	}
-	position := entry.inputs.position
 	if count := len(o.chunks); count == 0 || len(o.chunks[count-1].data) > outboxChunkBytes {
-		o.chunks = append(o.chunks, outboxChunk{lowest: position, highest: position})
+		o.chunks = append(o.chunks, outboxChunk{})
 		if count > 0 {
 			o.chunks[count].data = make(codec.Writer, 0, outboxChunkBytes+outboxChunkBytes/8)
 		}
 	}
 	c := &o.chunks[len(o.chunks)-1]
-	c.lastOffset, c.lowest, c.highest = len(c.data), txn.MinPosition(c.lowest, position), txn.MaxPosition(c.highest, position)
+	c.lastOffset, o.hasUnindexedEntries = len(c.data), true
 	entry.encode(&c.data)
 	o.entryCount, o.byteCount = o.entryCount+1, o.byteCount+len(c.data)-c.lastOffset
 }
@@ -104,25 +105,28 @@ func (o *outboxChunks) find(position txn.Position) (_ sharedInputs, isFound bool
 			return o.large[i].inputs, true
 		}
 	}
+	if o.hasUnindexedEntries {
+		o.extendIndex()
+	}
+	encoded, isFound := o.index[position]
+	if !isFound {
+		return sharedInputs{}, false
+	}
+	r := codec.NewReader(encoded)
+	return decodeSharedInputs(&r, 0), true
+}
+
+func (o *outboxChunks) extendIndex() {
+	if o.hasUnindexedEntries = false; o.index == nil {
+		o.index = map[txn.Position][]byte{}
+	}
 	var entry outboxEntry
-	for i := range slices.Backward(o.chunks) {
-		c := &o.chunks[i]
-		if position.Less(c.lowest) || c.highest.Less(position) {
-			continue
-		}
-		if c.offsets == nil {
-			c.offsets = map[txn.Position]int{}
-		}
-		for c.indexedLength < len(c.data) {
+	for i := range o.chunks {
+		for c := &o.chunks[i]; c.indexedLength < len(c.data); {
 			end := c.decodeAt(c.indexedLength, &entry)
-			c.offsets[entry.inputs.position], c.indexedLength = c.indexedLength, end
-		}
-		if offset, isFound := c.offsets[position]; isFound {
-			c.decodeAt(offset, &entry)
-			return entry.inputs, true
+			o.index[entry.inputs.position], c.indexedLength = c.data[c.indexedLength:end], end
 		}
 	}
-	return sharedInputs{}, false
 }
 
 // sweep drops entries that are not retained, oldest first. It examines a chunk only if its last entry can
@@ -146,11 +150,17 @@ func (o *outboxChunks) sweep(isDue func(chunkIndex int) bool, isRetained func(*o
 		}
 		for offset := 0; offset < len(c.data); {
 			end := c.decodeAt(offset, &entry)
+			if offset < c.indexedLength {
+				delete(o.index, entry.inputs.position)
+			}
 			if isRetained(&entry) {
 				o.add(&entry)
 			}
 			o.entryCount, o.byteCount, offset = o.entryCount-1, o.byteCount-(end-offset), end
 		}
+	}
+	if len(o.index) == 0 {
+		o.index = nil // a map keeps its capacity
 	}
 }
 
