@@ -62,6 +62,33 @@ The old owner executes no erasure after the switch, and the step that lets it de
 A restarted destination deletes the rows that its checkpoint awaits, and copies them again. So the source must not go by its own pending transactions alone: each destination reports the spans of its durable checkpoint,
 and the source retains those too. It refuses a request for any other row. The rows of transactions in doubt remain ([F731](bugs/bug-f731-rows-in-doubt-at-a-switch.md)).
 
+## The size of a page
+
+The executor does nothing else while it installs a page. At first each home took one page of 2,048 keys in each tick. Now a page has 256 keys, and the next one follows at once, up to eight in a tick over all homes.
+
+Two regions of one node a zone shared 12 cores with the generator, at 2,000 transactions and 15,000 reads a second on 1.1 million rows. One region added a node and removed it again. The table has the p99 of its clients in ms, who were connected to the
+first node of each zone, which gave away the rows and took them back. The rest of the machine was busy. Each row is one run, and the last six alternated. No run had an error, and all invariants held.
+
+| Keys in a page | Seconds to add, remove | Reads: before, adding, removing | Local writes: the same |
+|---|---|---|---|
+| 2,048 | 18, 17 | 4.8, 7.7, 7.3 | 18, 24, 25 |
+| 2,048 | 18, 16 | 4.5, 7.6, 8.9 | 17, 29, 33 |
+| 2,048 | 18, 17 | 4.6, 9.4, 9.2 | 17, 30, 34 |
+| 256 | 24, 21 | 4.6, 5.5, 5.5 | 17, 20, 27. The load ended during the removal |
+| 256 | 26, 21 | 7.7, 22.0, 9.2 | 21, 61, 27. A run of CI started meanwhile |
+| 2,048 | 18, 17 | 4.9, 9.6, 10.4 | 18, 26, 36 |
+| 256 | 24, 20 | 4.5, 5.2, 5.1 | 17, 21, 26 |
+| 2,048 | 18, 16 | 4.5, 7.1, 7.3 | 17, 31, 37 |
+| 256 | 25, 21 | 4.4, 5.8, 6.5 | 17, 35, 43 |
+| 2,048 | 18, 16 | 4.8, 8.5, 10.2 | 18, 28, 35 |
+
+The goal was a rise of at most half. With small pages, reads meet it in three runs of four, and writes do not. I have not found what delays the writes. The checkpoints of the copied rows share one disk with all logs, which is a guess.
+
+## The cost without a move
+
+Two regions of two nodes a zone ran 4,000 transactions a second, on the commits before and after the map. In six pairs on a busy machine, the servers' CPU time for a transaction changed by +13%, 0%, +8%, and then, in the opposite order, by -6%, -2% and -2%.
+That is noise. In the profiles, the packages `placement` and `bucketmove` and the lookups of owners took 0.7% together.
+
 ## Not done
 
 - A restart of either side repeats that pair's copy, after deleting what it had copied. Resuming needs the deletions since the last page, which storage does not keep.
