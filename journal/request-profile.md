@@ -78,3 +78,17 @@ receiver. A batch of 2 ms has about two writes, so most messages carry one trans
 | A connection caches its statements in an array | It saves one of three cache misses, or about 3 µs |
 
 A request above 512 bytes still runs in the coroutine. Each forwarded statement repeats its text, which a message could name once.
+
+## Against PostgreSQL
+
+`scripts/compare-postgres --riders 60000 --duration 10 --warmup 3` ran once at each rate on `69a3a56c`, with PostgreSQL 18.6 in `READ COMMITTED`, on 12 Xeon cores that also ran the generator.
+
+| Offered a second | System | Transactions; reads a second | Server µs for one | Write p99; read p99, ms |
+|---|---|---|---|---|
+| 5,000 | Domicile | 5,004; 37,499 | 1,319 | 25.3; 9.9 |
+| | PostgreSQL | 5,046; 40,056 | 2,032 | 218; 2,282 |
+| 9,000 | Domicile | 9,083; 69,640 | 912 | 135; 451 |
+| | PostgreSQL | 6,384; 27,205 | 1,602 | 4,874; 10,043 |
+
+The last row has only 4.3 reads for each transaction. At the higher of these rates at which each serves the whole mix, Domicile has 2.2 times the throughput per core, against a target of 2.9. At one rate it has 1.54 times.
+No row meets the latency limits.
