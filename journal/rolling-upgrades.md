@@ -59,9 +59,11 @@ A build tag would have needed a hook in the production code for each format that
 
 ## Checks
 
-Each was one run, on a machine with a load average above 100, so its latencies mean nothing.
+Each was one run, on a busy machine, so its latencies mean nothing.
 
 | Run | Result |
 |---|---|
 | Six regions under `domicile bench --rate 100` for 240 s. `au` was cut off while it, `eu` and `us` were upgraded, and one node went back | The finalization was refused until all 18 nodes had the new build, and then took 1.7 s. All ten invariants held over 24,524 transactions. The clients do not retire their connections, so the 20 restarts gave them 597 times 57P01, and 53 lost connections |
 | Two regions with TLS, a spare, a continuous backup and a replication slot | The spare alone held up the finalization. The slot and the restored archive had the rows of both versions |
+| Two nodes a zone, finalized under 200 transactions a second | No client got an error, and all invariants held |
+| `domicile check --duration 30s` of the stand-in, at version 5, with kills, a cut, a wipe, old disks, a replacement and a restore | All 17 promises held over 33,257 operations. A longer run was interrupted before its verification |
