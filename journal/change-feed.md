@@ -25,7 +25,7 @@ The options were compared by reasoning. Only the chosen ones were built, except 
 
 ## Cost
 
-All runs used 12 reserved cores of a machine whose other 20 had a load average above 100, so runs of one setting differ by up to 14%.
+All runs used 12 reserved cores of a machine whose other 20 had a load average of 50 to 150, so runs of one setting differ by up to 35%.
 
 **With a feed.** One region of three nodes, where every node records every write. In six regions a node records a sixth of what it applies. `domicile bench --rate 10000 --riders 200000 --duration 10s`, with
 `pg_recvlogical` on all tables, alternating in one cluster. The figures are server µs for a transaction with its reads.
@@ -33,7 +33,7 @@ All runs used 12 reserved cores of a machine whose other 20 had a load average a
 | Setting | Without | With | Mean |
 |---|---|---|---|
 | One feed | 516, 557, 513, 517, 489, 505 | 566, 582, 536, 521, 528, 507 | +4.6% |
-| One feed and a continuous backup | 515, 584, 581 | 503, 521, 608 | Within the noise |
+| One feed and a continuous backup | 515, 584, 581, 629, 562, 696 | 503, 521, 608, 627, 608, 627 | -2%, so the noise exceeds the cost |
 
 In the profiles of the second setting, the feed takes 0.5 to 0.8% of the three nodes' CPU for encoding and 0.3% for reading, the recording 0.7%, and the archive 1.4%.
 Encoding takes 3 to 4 µs a transaction, 40% of it for references, so one slot should follow about 200,000 transactions a second. That limit was not measured. The stream has 440 bytes a transaction.
