@@ -52,7 +52,7 @@ The means differ by -3% and +3%, which is below the spread of either build.
 ## Tests
 
 The simulation compares every range that a node's log claims with serial execution. That found [F740](bugs/bug-f740-write-before-the-first-turn-is-not-recorded.md) in 1 of 120 seeds. After the fix, seeds 16 to 125 pass.
-`domicile check` kept the promise `change-feed` through a schedule of 150 s. The end-to-end tests fail if the wait at a truncation, the undoing of changes, or the comparison of generations is removed.
+`domicile check` kept the promise `change-feed` through a schedule of 150 s, and one of 120 s with two nodes a zone. The end-to-end tests fail if the wait at a truncation, the undoing of changes, or the comparison of generations is removed.
 
 Debezium was not run, because no Maven repository was available. The statements of its PostgreSQL connector's validation and start were read from its source, and run with `psql`.
 
