@@ -40,6 +40,7 @@ every slot and continuous backup has consumed them. Refusing to move buckets whi
 | Check | Result |
 |---|---|
 | Data of `74db538`, from one node a zone to eight and back, at 200 transactions and 1,500 reads a second | All 42 commands succeeded, and all invariants held. The 27 processes shared 20 cores with a load average above 100. From seven nodes a zone on, 1% of the requests were refused, mostly with 53000 |
+| The same with data of `e670546`, small pages and a load average of about 80 | No request had an error, and all invariants held. The p99 of reads over the whole run was 89 ms |
 | A continuous backup, a full one and a slot during five additions and removals, with kills, a cut and a pause | Restores to three times and to the end were exact prefixes, and the slot missed no row |
 | 640 seeds of the simulation with moves, after the fix of F732 | One failed, by a gap in the change log that needs no move (F740) |
 | `domicile check` with `add-node` or `interrupt-move`, three runs | Every promise held. Two of the runs preceded the fix of F732 |
