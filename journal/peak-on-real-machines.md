@@ -82,3 +82,8 @@ Both grow with the backlog, so a node that falls behind slows its peers, and goo
 
 jp had caught up by the next run, once the load had paused. The larger TCP buffers did not help the slow region, so that guess was wrong or incomplete. They stay, for the arithmetic of the peak.
 Rates between 120,000 and 200,000 were not tried.
+
+## Question 4: does the index of the outbox end the collapse?
+
+`be534f2` removes the 28%, but [F780](bugs/bug-f780-catch-up-collapses.md) did not appear on one machine or at 40,000 on 48, so nothing smaller can test it. The same layout repeats only the cut at 120,000,
+with a profile of the region that catches up, and then 200,000.
