@@ -87,3 +87,6 @@ Rates between 120,000 and 200,000 were not tried.
 
 `be534f2` removes the 28%, but [F780](bugs/bug-f780-catch-up-collapses.md) did not appear on one machine or at 40,000 on 48, so nothing smaller can test it. The same layout repeats only the cut at 120,000,
 with a profile of the region that catches up, and then 200,000.
+
+**No answer, for 214 core-hours.** The load, which had taken 74 s, was a little over half done at my timeout of 200 s. I had queued all steps at once so that the cluster would never idle,
+and none of them checked that the load had finished. So the drivers waited, and the cut hit an idle cluster. I did not borrow the machines again. F780 stays open, and its fix is not verified at scale.
