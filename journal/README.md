@@ -143,6 +143,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [The link proxy's timing and CPU cost](link-proxy.md)
 - [Request metrics and the cluster's status](operator-visibility.md)
 - [Statement statistics, activity and `EXPLAIN ANALYZE`](statement-statistics.md)
+- [The final check](final-check.md): each promise with its evidence and its exceptions.
 - [The fault test's checker](fault-checker.md)
 - [How many clusters the tests run at once](test-load.md)
 - [The gateway in the simulation](gateway-simulation.md)
