@@ -135,6 +135,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Acceptance runs on separate machines](acceptance.md)
 - [Scaling out](scale-out.md)
 - [The peak on real machines](peak-on-real-machines.md)
+- [Earlier figures](earlier-figures.md)
 - [Many nodes on one machine](one-machine-cpu.md)
 - [Side by side with PostgreSQL](postgres-comparison.md)
 - [The load generator and its model](benchmark-generator.md)

@@ -1,6 +1,6 @@
 # What the fixes since `bd2cc5f` cost
 
-[docs/performance.md](../docs/performance.md#the-reference-workload) has the latest runs. The first three alternating ones were of `bd2cc5f` and `e194baf`.
+[docs/performance.md](earlier-figures.md#the-reference-workload) has the latest runs. The first three alternating ones were of `bd2cc5f` and `e194baf`.
 
 | Offered a second | Median of three | `bd2cc5f` | `e194baf` |
 |---|---|---|---|

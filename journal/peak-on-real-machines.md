@@ -90,3 +90,5 @@ with a profile of the region that catches up, and then 200,000.
 
 **No answer, for 214 core-hours.** The load, which had taken 74 s, was a little over half done at my timeout of 200 s. I had queued all steps at once so that the cluster would never idle,
 and none of them checked that the load had finished. So the drivers waited, and the cut hit an idle cluster. I did not borrow the machines again. F780 stays open, and its fix is not verified at scale.
+The code is probably not why the load was slow: 45 nodes on one machine load in 19.6, 20.9 and 22.4 s on `11f8c68`, and in 20.9, 20.9 and 14.9 s on `9367301`.
+The hosts withheld 98 cores from that cluster even while it was idle. Next time, end the run when a step fails.

@@ -4,7 +4,7 @@
 
 The goals were 400,000 transactions and 3,000,000 reads a second on 576 cores, and at most 20% less throughput per core on 288
 nodes than on 72. **Both are missed by far.** 576 cores served 22,950 transactions a second with 4% refused, and 144 cores 13,900 with 1%: 59% less for each core.
-[The performance page](../docs/performance.md#separate-machines) has the figures and the hardware.
+[The performance page](earlier-figures.md#separate-machines) has the figures and the hardware.
 
 The full rate was not tried, because the small runs rule it out: at the 1,960 µs of the cheapest layout it needs 790 cores
 of process time alone, and that layout, with one executor goroutine for a zone, cannot grow.
