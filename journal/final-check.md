@@ -1,7 +1,7 @@
 # The final check
 
 This check ran on the server code of `54501f17`. Its author wrote none of that code. It found no lost write, no wrong result and no new leak of a personal value.
-One simulation seed failed on a timeout ([F771](bugs/bug-f771-read-outlasts-its-timeout.md)), and three known issues showed again.
+Three simulation seeds failed on a timeout ([F771](bugs/bug-f771-read-outlasts-its-timeout.md)), and three known issues showed again.
 
 ## Method
 
@@ -25,7 +25,7 @@ moves of buckets. In the rehearsal, the list and replay checks rejected every an
 | Replay: mixed faults, growth, restarts | 146,434 transactions, 11 faults, 57,739 commits compared | No violation |
 | `domicile check` | 123,609 operations | No violation |
 | Reproduction scripts | 142 | 136 hold. F067, F099 and F118 fail as listed. Three are incomplete |
-| Simulation, from seed 800000 | 560 seeds | 559 pass, and 800177 is F771 |
+| Simulation, from seeds 800000 and 802000 | 560 and 1,227 seeds | 1,784 pass. 800177, 802335 and 802730 are F771 |
 | `go run ./cmd/domicile demo` in a clean clone | | Exits 0 |
 | `bash .ci/run` in a clean clone, with the upgrades from all three releases | | Exits 0 |
 
@@ -65,7 +65,7 @@ The manual makes further promises, which these runs also checked:
 
 ## Not checked
 
-- Only 560 of the planned 3,000 seeds fitted into this run.
+- Only 1,787 of the planned 3,000 seeds fitted into this run.
 - SIGKILL and tmpfs lose no unsynced write, so only the simulation can detect a missing fsync.
 - The runs lasted minutes, on small data. They cover neither the default purge deadline, nor six regions, separate machines, TLS or latency.
 - The list runs turn encryption off, and the purge scans skip stopped nodes. Only the reproduction scripts and CI cover the destruction of an absent node's key.
