@@ -18,7 +18,7 @@ const (
 	// Min is the lowest version that this build can write.
 	Min Version = 4
 	// Max is the highest version that this build can read.
-	Max Version = 4
+	Max Version = 5
 )
 
 // active is a property of the process, which belongs to one cluster. Only a File sets it.
