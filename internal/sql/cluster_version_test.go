@@ -13,7 +13,7 @@ import (
 
 // An earlier release executes the finalization like any other, and must learn of it before it executes anything in the new era.
 func TestUnsupportedClusterVersionIsReportedAndRefused(t *testing.T) {
-	d := newTestDatabase(t)
+	d := newTestDatabaseAt(t, clusterversion.First)
 	d.isInternal = true
 	var adopted clusterversion.Version
 	d.gateway.AdoptClusterVersion = func(version clusterversion.Version) { adopted = version }
@@ -26,7 +26,7 @@ func TestUnsupportedClusterVersionIsReportedAndRefused(t *testing.T) {
 }
 
 func TestClusterVersionStaysDuringARestoreOrAStagedChange(t *testing.T) {
-	d := newTestDatabase(t)
+	d := newTestDatabaseAt(t, clusterversion.First)
 	restoring, staged := catalog.NewEmpty(), catalog.NewEmpty()
 	restoring.RestoreID, staged.Stage = "id", &catalog.Stage{}
 	require.True(t, sqlerr.HasCode(restoring.RaiseClusterVersion(d.store, 200), sqlerr.ObjectNotInPrerequisiteState))
@@ -35,7 +35,7 @@ func TestClusterVersionStaysDuringARestoreOrAStagedChange(t *testing.T) {
 }
 
 func TestProgramOfAnEarlierClusterVersionIsStale(t *testing.T) {
-	d := newTestDatabase(t)
+	d := newTestDatabaseAt(t, clusterversion.First)
 	earlier, later := catalog.NewEmpty(), catalog.NewEmpty()
 	later.ClusterVersion++
 	run := d.startTransaction("SELECT 1", Reconnaissance)

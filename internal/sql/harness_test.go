@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/kv/kvtest"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -40,11 +41,19 @@ type testDatabase struct {
 	isInternal bool
 }
 
-func newTestDatabase(t testing.TB) *testDatabase {
-	return &testDatabase{
+func newTestDatabase(t testing.TB) *testDatabase { return newTestDatabaseAt(t, clusterversion.Max) }
+
+func newTestDatabaseAt(t testing.TB, version clusterversion.Version) *testDatabase {
+	d := &testDatabase{
 		t: t, gateway: NewEngine(testRegions), replica: NewEngine(testRegions), store: kvtest.NewStore(0),
 		role: principal.Principal{User: "tester", IsUnregistered: true}.Encode(),
 	}
+	d.raiseClusterVersion(version)
+	return d
+}
+
+func (d *testDatabase) raiseClusterVersion(version clusterversion.Version) {
+	require.NoError(d.t, d.loadCatalog().RaiseClusterVersion(d.store, version))
 }
 
 func (d *testDatabase) loadCatalog() *catalog.Catalog {

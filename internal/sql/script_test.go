@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/tools/workload"
 )
@@ -26,8 +27,15 @@ var rewritesScripts = flag.Bool("rewrite", false, "replace the expected output i
 //	\sequenced        dry-run and replay the transaction although it does not write
 //	\internal         run the statements as the gateway's own
 //	\rides            load the reference workload's schema first
-func TestScripts(t *testing.T) {
-	paths, err := filepath.Glob("testdata/*.txt")
+//	\finalize         raise the cluster version to the highest one first
+func TestScripts(t *testing.T) { runScripts(t, "testdata/*.txt", clusterversion.Max) }
+
+// TestVersion4Scripts starts each database at cluster version 4. Until \finalize, the outcomes of logged transactions are
+// those of release a83b7af, and must never change.
+func TestVersion4Scripts(t *testing.T) { runScripts(t, "testdata/version4/*.txt", 4) }
+
+func runScripts(t *testing.T, pattern string, version clusterversion.Version) {
+	paths, err := filepath.Glob(pattern)
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
@@ -35,7 +43,7 @@ func TestScripts(t *testing.T) {
 			t.Parallel()
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)
-			database, cases := newTestDatabase(t), strings.Split(strings.TrimSpace(string(content)), "\n\n")
+			database, cases := newTestDatabaseAt(t, version), strings.Split(strings.TrimSpace(string(content)), "\n\n")
 			for i, text := range cases {
 				input, expected, _ := strings.Cut(text, "\n----\n")
 				actual := runCase(database, input)
@@ -71,6 +79,8 @@ func runCase(d *testDatabase, input string) string {
 			d.isInternal = true
 		case `\rides`:
 			d.mustExecute(workload.RidesSQL)
+		case `\finalize`:
+			d.raiseClusterVersion(clusterversion.Max)
 		default:
 			d.t.Fatalf("unknown directive %s", directive)
 		}

@@ -41,7 +41,7 @@ func (d *testDatabase) replayConverted(engine *Engine, convert func(program []by
 func TestVersion1KeepsItsEvaluation(t *testing.T) {
 	content, err := os.ReadFile("testdata/version1/evaluation.txt")
 	require.NoError(t, err)
-	d := newTestDatabase(t)
+	d := newTestDatabaseAt(t, 4)
 	for text := range strings.SplitSeq(strings.TrimSpace(string(content)), "\n\n") {
 		input, expected, _ := strings.Cut(text, "\n----\n")
 		assert.Equal(t, expected, d.replayAsVersion1(input), input)

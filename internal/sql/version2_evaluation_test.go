@@ -15,7 +15,7 @@ func (d *testDatabase) replayAsVersion2(text string) string {
 }
 
 func TestVersion2DoesNotUseTheEvaluatorOfVersion1(t *testing.T) {
-	d := newTestDatabase(t)
+	d := newTestDatabaseAt(t, 4)
 	const text = "SELECT count(*) FROM (SELECT 1 / (2 - n) FROM generate_series(1, 2) n) s"
 	assert.Contains(t, d.replayAsVersion1(text), "22012")
 	assert.Contains(t, d.replayAsVersion2(text), "> 2")

@@ -33,7 +33,7 @@ func TestVersion2KeepsItsPlans(t *testing.T) {
 			c.version2: (*testDatabase).replayAsVersion2,
 			c.current:  func(d *testDatabase, text string) string { return d.sequenceScript(text) },
 		} {
-			d := newTestDatabase(t)
+			d := newTestDatabaseAt(t, 4)
 			d.mustExecute(schema)
 			d.mustExecute(rows)
 			outcome := run(d, c.text)
@@ -46,7 +46,7 @@ func TestVersion2KeepsItsPlans(t *testing.T) {
 }
 
 func TestLiteralOfSeveralTypesStaysPersonal(t *testing.T) {
-	d := newTestDatabase(t)
+	d := newTestDatabaseAt(t, 4)
 	d.mustExecute("CREATE TABLE people (id int PRIMARY KEY, name personal.text, photo personal.bytea, n int)")
 	d.mustExecute("INSERT INTO people VALUES (1, 'canary-name', 'canary-photo')")
 	assert.Equal(t, "UPDATE 1", d.mustExecute("UPDATE people SET n = 1 WHERE 'canary-photo' IN (name, photo)"))

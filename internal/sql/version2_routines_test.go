@@ -7,7 +7,7 @@ import (
 )
 
 func TestVersion2KeepsItsAssignments(t *testing.T) {
-	d := newTestDatabase(t)
+	d := newTestDatabaseAt(t, 4)
 	d.mustExecute("CREATE TABLE words (id int PRIMARY KEY, word text)")
 	d.mustExecute("INSERT INTO words VALUES (1, '1'), (2, 'two')")
 	for _, c := range []struct{ body, version2, current string }{
@@ -23,7 +23,7 @@ func TestVersion2KeepsItsAssignments(t *testing.T) {
 
 func TestReturnQueryConvertsOnlyInARoutineOfVersion2(t *testing.T) {
 	const create = "CREATE OR REPLACE FUNCTION list_counts() RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT count(*); END'"
-	d := newTestDatabase(t)
+	d := newTestDatabaseAt(t, 4)
 	d.replayAsVersion2(create)
 	assert.Contains(t, d.executeScript("SELECT * FROM list_counts()"), "> 1")
 	d.mustExecute(create)
@@ -45,7 +45,7 @@ func TestIntoConvertsPersonalValues(t *testing.T) {
 
 func TestVersion2KeepsTheQuotesOfADefault(t *testing.T) {
 	const query = "SELECT column_default FROM information_schema.columns WHERE table_name = 'flags'"
-	d := newTestDatabase(t)
+	d := newTestDatabaseAt(t, 4)
 	d.mustExecute("CREATE TABLE flags (is_set boolean DEFAULT 't')")
 	assert.Contains(t, d.replayAsVersion2(query), "> 't'")
 	assert.Contains(t, d.sequenceScript(query), "> true")
@@ -53,7 +53,7 @@ func TestVersion2KeepsTheQuotesOfADefault(t *testing.T) {
 
 func TestVersion2KeepsTheOrderOfConditions(t *testing.T) {
 	const query = "SELECT n FROM inverses WHERE insert_inverse(n) AND n > 0"
-	d := newTestDatabase(t)
+	d := newTestDatabaseAt(t, 4)
 	d.mustExecute(`CREATE TABLE inverses (n int);
 		CREATE FUNCTION insert_inverse(n int) RETURNS bool LANGUAGE sql AS 'INSERT INTO inverses VALUES (1 / n) RETURNING true'`)
 	d.mustExecute("INSERT INTO inverses VALUES (0), (1)")

@@ -11,7 +11,7 @@ import (
 )
 
 func TestVersion2KeepsTheRowsOfASequence(t *testing.T) {
-	d := newTestDatabase(t)
+	d := newTestDatabaseAt(t, 4)
 	x := d.gateway.acquireExecution(d.loadCatalog(), d.store, eval.Reconnaissance)
 	x.IsBeforeVersion3, x.IsBeforeVersion4 = true, true
 	for _, base := range []int64{50, 70} {
@@ -33,7 +33,7 @@ func TestVersion2KeepsTheRowsOfASequence(t *testing.T) {
 }
 
 func TestSequenceOfVersion2KeepsItsRangesUntilARestart(t *testing.T) {
-	d := newTestDatabase(t)
+	d := newTestDatabaseAt(t, 4)
 	d.replayAsVersion2("CREATE SEQUENCE invoices START 1000")
 	d.mustExecute("ALTER SEQUENCE invoices START 900")
 	require.False(t, d.loadCatalog().FindSequence("public", "invoices").HomeOwnsEarlierValues)

@@ -11,7 +11,7 @@ import (
 
 // The expected outcomes were recorded with release 74db538.
 func TestVersion3LacksStatisticsAndTemplates(t *testing.T) {
-	d := newTestDatabase(t)
+	d := newTestDatabaseAt(t, 4)
 	setVersion := func(program []byte) []byte { return append([]byte{3}, program[1:]...) }
 	for text, expected := range map[string]string{
 		"SELECT count(*) FROM pg_roles WHERE rolname LIKE 'pg%'":           "> 0",

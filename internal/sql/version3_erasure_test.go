@@ -117,7 +117,7 @@ func TestVersion3KeepsItsRecordsOfSubjects(t *testing.T) {
 	const historyCount, stepCount = 40, 120
 	h := &version3History{random: rand.New(rand.NewPCG(3, 3)), now: testNow, digest: sha256.New()}
 	for range historyCount {
-		h.testDatabase = newTestDatabase(t)
+		h.testDatabase = newTestDatabaseAt(t, 4)
 		h.replayDefinitions(strings.Join(version3Tables, ";"))
 		for range stepCount {
 			switch name := fmt.Sprint("backup", h.random.IntN(3)); h.random.IntN(30) {

@@ -13,7 +13,7 @@ import (
 func TestVersion3KeepsItsResults(t *testing.T) {
 	content, err := os.ReadFile("testdata/version3/results.txt")
 	require.NoError(t, err)
-	d := newTestDatabase(t)
+	d := newTestDatabaseAt(t, 4)
 	setVersion := func(program []byte) []byte { return append([]byte{3}, program[1:]...) }
 	for text := range strings.SplitSeq(strings.TrimSpace(string(content)), "\n\n") {
 		input, expected, _ := strings.Cut(text, "\n----\n")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/kv/kvtest"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -31,12 +32,16 @@ type database struct {
 
 func newDatabase(t *testing.T, script string) *database {
 	d := &database{t: t, store: kvtest.NewStore(gatewayHome), catalog: catalog.NewEmpty()}
+	require.NoError(t, d.catalog.RaiseClusterVersion(d.store, clusterversion.Max))
+	d.catalog.ClusterVersion = clusterversion.Max
 	require.NoError(t, d.executeScript(script))
 	return d
 }
 
 func (d *database) newContext() *eval.Context {
-	return &eval.Context{Store: d.store, Catalog: d.catalog, Mode: eval.Replay, Home: gatewayHome, RegionNames: []string{"eu", "us", "br"}}
+	c := &eval.Context{Store: d.store, Catalog: d.catalog, Mode: eval.Replay, Home: gatewayHome, RegionNames: []string{"eu", "us", "br"}}
+	c.ClusterVersion = d.catalog.ClusterVersion
+	return c
 }
 
 // validateRoutine refuses the body "invalid".

@@ -8,10 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/kv/kvtest"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/ddl"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -53,6 +55,8 @@ type database struct {
 // newDatabase runs the DDL and then the other statements of script.
 func newDatabase(t testing.TB, script string) *database {
 	d := &database{t: t, store: kvtest.NewStore(homeEU), catalog: catalog.NewEmpty()}
+	require.NoError(t, d.catalog.RaiseClusterVersion(d.store, clusterversion.Max))
+	d.catalog.ClusterVersion = clusterversion.Max
 	for text := range strings.SplitSeq(script, ";") {
 		statements, err := parser.Parse(text)
 		require.NoError(t, err)
@@ -76,8 +80,13 @@ func (d *database) define(text string) error {
 	return err
 }
 
+func (d *database) getProgramVersion() builtin.ProgramVersion {
+	return builtin.ProgramVersion{ClusterVersion: d.catalog.ClusterVersion}
+}
+
 func (d *database) newContext(store kv.Store, mode eval.Mode, oracle *eval.Oracle) *eval.Context {
 	c := &eval.Context{Store: store, Catalog: d.catalog, Mode: mode, Home: d.home, RegionNames: regionNames, Oracle: oracle}
+	c.ProgramVersion = d.getProgramVersion()
 	c.SetSeed(d.serial)
 	return c
 }
@@ -94,7 +103,7 @@ func (d *database) compile(text string) (*statement, error) {
 	if err != nil {
 		return nil, err
 	}
-	scope := &plan.Scope{Catalog: d.catalog, IsDefinition: d.keepsLiterals, ResolveRoutine: d.resolveRoutine}
+	scope := &plan.Scope{Catalog: d.catalog, ProgramVersion: d.getProgramVersion(), IsDefinition: d.keepsLiterals, ResolveRoutine: d.resolveRoutine}
 	literals := parsed[0].Literals
 	if d.keepsLiterals {
 		literals = nil

@@ -93,7 +93,7 @@ func TestPersonalTypeCheck(t *testing.T) {
 
 func TestDefinitionsKeepPublicTextFromPersonalValues(t *testing.T) {
 	d := newDatabase(t, personalSchema)
-	scope := &plan.Scope{Catalog: d.catalog, IsDefinition: true, ResolveVariable: func(names []string) (*plan.Variable, error) {
+	scope := &plan.Scope{Catalog: d.catalog, ProgramVersion: d.getProgramVersion(), IsDefinition: true, ResolveVariable: func(names []string) (*plan.Variable, error) {
 		return map[string]*plan.Variable{
 			"shared":   {Name: "shared", Type: value.NewType(value.Text)},
 			"declared": {Name: "declared", Slot: 1, Type: value.Type{Kind: value.Text, IsPersonal: true}},

@@ -75,7 +75,7 @@ func TestViewAndSharedPlan(t *testing.T) {
 	}}
 	node, err := parser.ParseTree("SELECT n, count(*) FROM system.numbers JOIN a USING (n) WHERE id IN (SELECT id FROM k) GROUP BY n ORDER BY n DESC LIMIT 1")
 	require.NoError(t, err)
-	shared, err := plan.Compile(&plan.Scope{Catalog: d.catalog, ResolveView: func(string, string) (*plan.Routine, error) { return view, nil }}, node)
+	shared, err := plan.Compile(&plan.Scope{Catalog: d.catalog, ProgramVersion: d.getProgramVersion(), ResolveView: func(string, string) (*plan.Routine, error) { return view, nil }}, node)
 	require.NoError(t, err)
 	var group sync.WaitGroup
 	for range 4 {

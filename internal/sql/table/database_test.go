@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/kv/kvtest"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -40,12 +41,16 @@ type database struct {
 // newDatabase runs statements, separated by semicolons, in one transaction at a gateway of eu.
 func newDatabase(t testing.TB, statements string) *database {
 	d := &database{t: t, store: kvtest.NewStore(eu), catalog: catalog.NewEmpty()}
+	require.NoError(t, d.catalog.RaiseClusterVersion(d.store, clusterversion.Max))
+	d.catalog.ClusterVersion = clusterversion.Max
 	d.executeDDL(statements)
 	return d
 }
 
 func (d *database) newContext(home txn.Home, mode eval.Mode, store kv.Store) *eval.Context {
-	return &eval.Context{Catalog: d.catalog, Store: store, Mode: mode, Home: home, RegionNames: regionNames}
+	c := &eval.Context{Catalog: d.catalog, Store: store, Mode: mode, Home: home, RegionNames: regionNames}
+	c.ClusterVersion = d.catalog.ClusterVersion
+	return c
 }
 
 func (d *database) executeDDL(statements string) (result *ddl.Result) {
