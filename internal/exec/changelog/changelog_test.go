@@ -25,12 +25,13 @@ const testRelation = txn.FirstUserRelationID
 
 type testNode struct {
 	*Store
+	t        *testing.T
 	recorder *Recorder
 	consumed atomic.Int64
 }
 
 func startNode(t *testing.T, maxBytes int64, buckets placement.BucketSet) *testNode {
-	n := &testNode{Store: NewStore(Config{Directory: t.TempDir(), MaxBytes: maxBytes, MaxValueAge: time.Minute, Logger: slog.New(slog.DiscardHandler)})}
+	n := &testNode{t: t, Store: NewStore(Config{Directory: t.TempDir(), MaxBytes: maxBytes, MaxValueAge: time.Minute, Logger: slog.New(slog.DiscardHandler)})}
 	n.AddConsumer(func(txn.Home) (txn.Seal, bool) { return txn.Seal{Time: txn.Time(n.consumed.Load())}, true })
 	t.Cleanup(n.Start())
 	n.recorder = NewRecorder(0, txn.Seal{}, buckets, n.Resume(nil).Output)
@@ -64,7 +65,7 @@ func (n *testNode) runOnWriter(step func()) {
 
 func (n *testNode) writeCheckpoint(state string) {
 	n.recorder.MarkCheckpoint()
-	n.Sync([]byte(state))
+	require.NoError(n.t, n.Sync([]byte(state)))
 }
 
 func (n *testNode) readAll(after txn.Time) (changes []Change, isCovered bool) {

@@ -54,6 +54,8 @@ type homeLog struct {
 	mutex      sync.RWMutex
 	blocks     []block
 	ownerships []ownership
+	// gaps is changed by readers too.
+	gaps []gap
 	// The log has all changes of its buckets above floor, through the seal through.
 	floor, through txn.Seal
 	// valueFloor covers the changes whose personal values have been dropped, or lost with a restart.

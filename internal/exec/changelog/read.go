@@ -70,8 +70,8 @@ func (l *homeLog) readPage(request *Request) (page Page, err error) {
 func (l *homeLog) planPage(request *Request) (page Page, blocks []block, hasOtherBuckets bool) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	limit := NewSealCursor(l.through)
-	if page.Through = request.After; request.After.Less(NewSealCursor(l.floor)) {
+	limit, isInGap := l.limitToGapLocked(request.After, NewSealCursor(l.through))
+	if page.Through = request.After; isInGap || request.After.Less(NewSealCursor(l.floor)) {
 		page.IsFinal = true
 		return page, nil, false
 	}
@@ -131,6 +131,9 @@ func (l *homeLog) readBlocks(blocks []block, after, through Cursor, isSelected f
 			}
 		})
 		if err != nil {
+			if isDamage(err) {
+				l.addGap(&blocks[i])
+			}
 			return nil, err
 		}
 	}

@@ -40,8 +40,8 @@ type Config struct {
 // Consumer returns the seal above which it needs the changes of home, or false if it needs none. It must not block.
 type Consumer func(home txn.Home) (consumed txn.Seal, isNeeded bool)
 
-// Store is the change logs of one node. Its methods are goroutine-safe. A failure of its files never stops the node: it
-// discards the log of that home, which then covers only later changes.
+// Store is the change logs of one node. Its methods are goroutine-safe. A log whose files are damaged is discarded, and then
+// covers only later changes. Any other error of the writer keeps the files and must stop the node, whose restart appends the rest.
 type Store struct {
 	Config
 	logs [txn.Global + 1]atomic.Pointer[homeLog]
@@ -49,6 +49,7 @@ type Store struct {
 	wakeup, stopped chan struct{}
 	byteCount       atomic.Int64
 	isConsumed      atomic.Bool
+	failure         atomic.Pointer[error]
 	// marks is those of the newest checkpoint. It belongs to the goroutine of runWriter.
 	marks []*mark
 
@@ -73,6 +74,14 @@ func (s *Store) GetByteCount() int64 { return s.byteCount.Load() }
 
 // IsConsumed reports whether, about a second ago, no consumer needed a change of a homed row from s.
 func (s *Store) IsConsumed() bool { return s.isConsumed.Load() }
+
+// GetFailure returns the error after which s has stopped appending, or nil. s may be nil.
+func (s *Store) GetFailure() error {
+	if s == nil || s.failure.Load() == nil {
+		return nil
+	}
+	return fmt.Errorf("write the change log: %w", *s.failure.Load())
+}
 
 func (s *Store) enqueueLocked(step func()) {
 	s.queue = append(s.queue, step)
@@ -103,10 +112,11 @@ func (s *Store) Resume(state []byte) Sink {
 	}}
 }
 
-// Sync must precede the write of each checkpoint, which has state. It returns once the changes in that are durable. s may be nil.
-func (s *Store) Sync(state []byte) {
+// Sync must precede the write of each checkpoint, which has state. It returns once the changes in that are durable. After an
+// error the checkpoint must not be written. s may be nil.
+func (s *Store) Sync(state []byte) error {
 	if s == nil {
-		return
+		return nil
 	}
 	var paths []string
 	var marks []*mark
@@ -118,8 +128,8 @@ func (s *Store) Sync(state []byte) {
 	})
 	s.mutex.Unlock()
 	<-listed
-	if marks == nil {
-		return
+	if err := s.GetFailure(); err != nil || marks == nil {
+		return err
 	}
 	err := os.MkdirAll(s.Directory, 0o700)
 	for _, path := range append(paths, filepath.Dir(s.Directory)) {
@@ -129,8 +139,9 @@ func (s *Store) Sync(state []byte) {
 		err = writeMarks(s.Directory, marks)
 	}
 	if err != nil {
-		s.Logger.Warn("the change log is not durable, so a restart would discard it", "error", err)
+		s.failure.CompareAndSwap(nil, &err)
 	}
+	return s.GetFailure()
 }
 
 // takeMarks returns the marks of the previous checkpoint and of that with state, and the paths that they need to be synced.
@@ -192,7 +203,7 @@ func (s *Store) runWriter(ctx context.Context) {
 
 func (s *Store) closeLogs() {
 	for home, l := range s.iterateLogs {
-		s.discardLogOnError(home, l.closeFile())
+		s.handleError(home, l.closeFile())
 		l.dropAllValues()
 		s.logs[home].Store(nil)
 	}
@@ -207,16 +218,24 @@ func (s *Store) restoreLogs(checkpointHash uint64) {
 	s.closeLogs()
 	marks, err := readMarks(s.Directory)
 	s.marks = nil
+	if err != nil && !isDamage(err) {
+		s.failure.CompareAndSwap(nil, &err)
+	}
 	for _, m := range marks {
 		if m.checkpointHash == checkpointHash && s.logs[m.home].Load() == nil {
 			l := s.newLog(m.directoryName)
 			if restoreErr := l.restoreMark(m); restoreErr != nil {
-				err = errors.Join(err, restoreErr)
+				if err = errors.Join(err, restoreErr); !isDamage(restoreErr) {
+					s.failure.CompareAndSwap(nil, &restoreErr)
+				}
 				continue
 			}
 			s.logs[m.home].Store(l)
 			s.marks = append(s.marks, m)
 		}
+	}
+	if s.GetFailure() != nil {
+		return
 	}
 	entries, _ := os.ReadDir(s.Directory)
 	for _, entry := range entries {
@@ -225,11 +244,14 @@ func (s *Store) restoreLogs(checkpointHash uint64) {
 		}
 	}
 	if err != nil {
-		s.Logger.Warn("discarded an unreadable change log, so its consumers will use other zones", "error", err)
+		s.Logger.Warn("discarded a damaged change log, so its consumers will use other zones", "error", err)
 	}
 }
 
 func (s *Store) appendBatch(batch *Batch) {
+	if s.GetFailure() != nil {
+		return
+	}
 	l := s.logs[batch.home].Load()
 	if batch.isStop {
 		s.discardLog(batch.home)
@@ -241,13 +263,17 @@ func (s *Store) appendBatch(batch *Batch) {
 		l.floor, l.through = batch.earlierFrontier, batch.earlierFrontier
 		s.logs[batch.home].Store(l)
 	}
-	s.discardLogOnError(batch.home, l.appendBatch(batch))
+	s.handleError(batch.home, l.appendBatch(batch))
 }
 
-func (s *Store) discardLogOnError(home txn.Home, err error) {
-	if err != nil {
-		s.Logger.Warn("discarded the change log after an error, so its consumers will use other zones", "home", home, "error", err)
+func (s *Store) handleError(home txn.Home, err error) {
+	switch {
+	case err == nil:
+	case isDamage(err):
+		s.Logger.Warn("discarded a damaged change log, so its consumers will use other zones", "home", home, "error", err)
 		s.discardLog(home)
+	default:
+		s.failure.CompareAndSwap(nil, &err)
 	}
 }
 
@@ -260,6 +286,9 @@ func (s *Store) discardLog(home txn.Home) {
 }
 
 func (s *Store) dropConsumedSegments() {
+	if s.GetFailure() != nil {
+		return
+	}
 	isConsumed := true
 	for home, l := range s.iterateLogs {
 		oldest := l.through
@@ -269,7 +298,7 @@ func (s *Store) dropConsumedSegments() {
 			}
 		}
 		isConsumed = isConsumed && (home == txn.Global || !oldest.Less(l.maxSeal))
-		s.discardLogOnError(home, l.dropConsumedSegments(oldest))
+		s.handleError(home, l.dropConsumedSegments(oldest))
 	}
 	s.isConsumed.Store(isConsumed)
 }
@@ -286,9 +315,9 @@ func (s *Store) enforceLimits() {
 				largestHome, largestBytes = home, byteCount
 			}
 		}
-		if s.byteCount.Store(totalBytes); totalBytes <= s.MaxBytes || largestBytes == 0 {
+		if s.byteCount.Store(totalBytes); totalBytes <= s.MaxBytes || largestBytes == 0 || s.GetFailure() != nil {
 			return
 		}
-		s.discardLogOnError(largestHome, s.logs[largestHome].Load().dropOldestSegment())
+		s.handleError(largestHome, s.logs[largestHome].Load().dropOldestSegment())
 	}
 }

@@ -59,7 +59,7 @@ func (c *checkpointWorker) run(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			if err = errors.Join(c.tickValueLoss(), c.tickRebuild(ReadClock())); !c.isReadingLog() {
+			if err = errors.Join(c.changes.GetFailure(), c.tickValueLoss(), c.tickRebuild(ReadClock())); !c.isReadingLog() {
 				c.endpoint.Tick(ReadClock(), c.getRole())
 			}
 			if err = errors.Join(err, c.writeCheckpointIfDue()); err == nil && c.getRole() == snapshot.Source {
@@ -120,7 +120,9 @@ func (c *checkpointWorker) writeCheckpointIfDue() error {
 	c.dueAt = computeDueTime(r.executor.config.Self, time.Now(), c.interval)
 	built, err := checkpoint.Build()
 	if err == nil {
-		c.changes.Sync(built.State)
+		err = c.changes.Sync(built.State)
+	}
+	if err == nil {
 		err = c.endpoint.WriteCheckpoint(built)
 	}
 	if err != nil {

@@ -30,14 +30,14 @@ func TestWriteBeforeTheFirstTurnIsRecorded(t *testing.T) {
 	h.submitLocal(step{Key: account, Delta: 1})
 	require.NoError(t, h.engine.Append(txn.Stream{Home: br}, &txn.Batch{Seal: txn.Seal{Time: payment.Position.Time + 1}}, nil))
 	h.checkpoint()
-	store.Sync(h.storage.State)
+	require.NoError(t, store.Sync(h.storage.State))
 
 	h.start()
 	h.engine.PauseHomes(func() {})
 	h.seal(eu, nil, nil)
 	h.requireBalance(101)
 	h.advanceTime(time.Second, 0)
-	store.Sync(nil)
+	require.NoError(t, store.Sync(nil))
 	var balances []int64
 	for _, change := range store.Read(changelog.Request{Home: eu, After: start, Buckets: placement.GetAllBuckets()}).Changes {
 		balances = append(balances, getBalance(change.Row))

@@ -163,7 +163,7 @@ func TestInvalidConnectionsAreRefused(t *testing.T) {
 	oversized := slices.Clone(valid)
 	oversized[publicLengthOffset] = 0xFF
 	futureVersion := newPreamble(2, 1).Append(nil)
-	futureVersion[5]++
+	futureVersion[5] = byte(clusterversion.Max) + 1
 	for name, input := range map[string][]byte{
 		"personal part from abroad": append(newPreamble(4, 1).Append(nil), encodeFrame(message.Message{Personal: []byte("canary")})...),
 		"checksum mismatch":         append(newPreamble(2, 1).Append(nil), corrupt...),

@@ -62,7 +62,7 @@ func (s *simulation) checkChangeLogs(serial *serialState) error {
 	}
 	start := changelog.NewSealCursor(txn.Seal{Era: serial.schemaPosition.Era})
 	for _, n := range s.nodes {
-		n.changes.Sync(nil) // waits for the queued batches
+		n.check(n.changes.Sync(nil)) // waits for the queued batches
 	}
 	for home := range s.topology.GetHomes().All() {
 		expected := serial.listChanges(home, s.finalSeal)

@@ -316,7 +316,7 @@ func (n *node) startCheckpoint(txn.Time) {
 	n.scheduleDiskWrite(s.drawCheckpointDelay(300*time.Millisecond), func(txn.Time) {
 		built, err := checkpoint.Build()
 		n.check(err)
-		n.changes.Sync(built.State)
+		n.check(n.changes.Sync(built.State))
 		n.check(n.transfers.endpoint.WriteCheckpoint(built))
 		n.schedule(s.drawDelay(), func(txn.Time) {
 			n.executor.FinishCheckpoint(checkpoint)
