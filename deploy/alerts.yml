@@ -19,6 +19,8 @@ groups:
       - alert: DomicileBackupArchiveLags
         expr: domicile_backup_archive_lag_seconds > 10
         for: 30s
+      - alert: DomicileBackgroundJobFails
+        expr: increase(domicile_background_panics_total[15m]) > 0
       - alert: DomicileRefusesStatements
         expr: sum by (sqlstate) (rate(domicile_errors_total{sqlstate=~"53000|55R01|55P03|40003|XX000"}[5m])) > 0.1
         for: 5m

@@ -1,9 +1,11 @@
 package executor
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/storage"
 )
@@ -27,10 +29,33 @@ type droppedRelations struct {
 	// listedEras holds, by home, the era whose dropped relations are in known.
 	listedEras [txn.Global]txn.Era
 	known      map[homedRelation]bool
+	// isNeeded may be nil. firstListedEras holds the era in which each relation that it retains was first listed.
+	isNeeded        DroppedRowGuard
+	firstListedEras map[homedRelation]txn.Era
 	// spans holds the parts of those relations that may still have stored rows.
 	spans []txn.Span
 	// purgePoint is that of the newest checkpoint that held no row of a dropped relation of the region's home.
 	purgePoint purge.Point
+}
+
+// DroppedRowGuard reports whether a reader outside the executor needs the rows in home of a relation that was dropped by era.
+// global is of that era or a later one. It must not block, and delays the purge while it returns true.
+type DroppedRowGuard func(global *globallog.Snapshot, home txn.Home, era txn.Era) bool
+
+// SetDroppedRowGuard must precede the first checkpoint.
+func (x *Executor) SetDroppedRowGuard(isNeeded DroppedRowGuard) {
+	x.checkpoints.dropped.isNeeded, x.checkpoints.dropped.firstListedEras = isNeeded, map[homedRelation]txn.Era{}
+}
+
+// tryRetainRelation reports whether the rows of dropped, which global of era lists, must stay for now.
+func (d *droppedRelations) tryRetainRelation(global *globallog.Snapshot, dropped homedRelation, era txn.Era) bool {
+	firstEra := cmp.Or(d.firstListedEras[dropped], era)
+	if d.isNeeded == nil || !d.isNeeded(global, dropped.home, firstEra) {
+		delete(d.firstListedEras, dropped)
+		return false
+	}
+	d.firstListedEras[dropped] = firstEra
+	return true
 }
 
 // queueDroppedRelations adds the relations that nothing can read any more to cp.dropped.spans.
@@ -52,10 +77,15 @@ func (cp *checkpointer) queueDroppedRelations() {
 			cp.config.Logger.Error("failed to list the dropped relations", "era", era, "error", err)
 			continue
 		}
+		previousEra := d.listedEras[home]
 		d.listedEras[home] = era
 		for _, relation := range relations {
-			if !d.known[homedRelation{home, relation}] {
-				d.known[homedRelation{home, relation}] = true
+			switch dropped := (homedRelation{home, relation}); {
+			case d.known[dropped]:
+			case d.tryRetainRelation(global, dropped, era):
+				d.listedEras[home] = previousEra
+			default:
+				d.known[dropped] = true
 				added = append(added, txn.NewPrefixSpan(txn.NewKey(home, relation)))
 				cp.shards.DiscardRelation(home, relation, era)
 			}

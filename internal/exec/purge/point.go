@@ -37,6 +37,9 @@ func (d Deadline) GetKeyLease() time.Duration { return time.Duration(d) / 2 }
 // GetKeyDestructionAge returns the absence of a node after which its key is destroyed. It exceeds GetKeyLease.
 func (d Deadline) GetKeyDestructionAge() time.Duration { return time.Duration(d) * 3 / 5 }
 
+// GetMaxArchiveWait returns how long a node keeps the replaced values that a continuous backup lacks.
+func (d Deadline) GetMaxArchiveWait() time.Duration { return time.Duration(d) * 4 / 5 }
+
 // GetWarningAge returns the age from which an unpurged erasure is logged.
 func (d Deadline) GetWarningAge() time.Duration { return time.Duration(d) * 3 / 5 }
 

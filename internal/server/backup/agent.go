@@ -22,6 +22,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/message"
@@ -94,14 +95,15 @@ type Agent struct {
 	awaitedReplies sync.Map
 	recovery       recoveryChecks
 	// archivers is replaced by runArchivers.
-	archivers atomic.Pointer[map[chainID]*archiver]
+	archivers       atomic.Pointer[map[chainID]*archiver]
+	droppedRowHolds droppedRowHolds
 }
 
 // NewAgent returns an Agent. The caller must call Run.
 func NewAgent(config Config) *Agent {
 	a := &Agent{Config: config, region: config.Topology.GetLocation(config.Self).Region}
 	a.directory, a.purger.agent = archive.Directory{Path: config.Path, Region: config.Topology.GetHomeName(a.region)}, a
-	a.purger.marks = map[string]observedMark{}
+	a.purger.marks, a.droppedRowHolds.startedAt = map[string]observedMark{}, map[txn.Era]time.Time{}
 	a.ownLineage.Store(new(""))
 	a.recordRequests.SetLimit(maxRecordRequestCount)
 	a.resumeRecoveryChecks()
@@ -115,13 +117,13 @@ func (a *Agent) Run(ctx context.Context) error {
 	if err := a.deleteMergeDirectory(); err != nil {
 		a.Logger.Warn("cannot delete the temporary files of an interrupted restore", "error", err)
 	}
-	repairer.Go(func() { a.runArchivers(ctx) })
-	repairer.Go(func() { a.runRewrites(ctx) })
-	repairer.Go(func() { a.runRegistryRepairs(ctx) })
-	repairer.Go(func() { a.runRecoveryChecks(ctx) })
-	repairer.Go(func() { a.markDirectory(ctx) })
-	repairer.Go(func() { a.Gateway.SweepHolderRows(ctx, a.selectUnusedKeys) })
-	a.purger.run(ctx)
+	for name, run := range map[string]func(context.Context){
+		"archivers": a.runArchivers, "rewrites": a.runRewrites, "registry repairs": a.runRegistryRepairs, "recovery checks": a.runRecoveryChecks,
+		"directory marker": a.markDirectory, "holder sweep": func(ctx context.Context) { a.Gateway.SweepHolderRows(ctx, a.selectUnusedKeys) },
+	} {
+		repairer.Go(func() { background.Supervise(ctx, a.Logger, "backup "+name, run) })
+	}
+	background.Supervise(ctx, a.Logger, "backup purge", a.purger.run)
 	a.jobs.stop()
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -80,12 +81,14 @@ func (a *Agent) listArchivers() (_ map[chainID]*archiver, isKnown bool) {
 func (a *Agent) runArchivers(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var previous map[chainID]*archiver
 	for clock.WaitForTick(ctx, followInterval) {
 		global, _, err := a.Gateway.LoadEra(a.Runner.GetHomeEra())
 		if err != nil {
 			continue
 		}
-		previous, _ := a.listArchivers()
 		current := map[chainID]*archiver{}
 		for _, entry := range listRegistrations(global) {
 			for home := range a.listOwnHomes().All() {
@@ -102,13 +105,14 @@ func (a *Agent) runArchivers(ctx context.Context) {
 				stopped.cancel()
 			}
 		}
+		previous = current
 	}
 }
 
 func (a *Agent) startArchiver(ctx context.Context, group *sync.WaitGroup, id chainID, name string) *archiver {
 	ctx, cancel := context.WithCancel(ctx)
 	c := &archiver{Agent: a, chainID: id, name: name, cancel: cancel, startedAt: executor.ReadClock()}
-	group.Go(func() { c.run(ctx) })
+	group.Go(func() { background.Supervise(ctx, a.Logger, "backup archiver", c.run) })
 	return c
 }
 

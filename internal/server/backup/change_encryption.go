@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -119,22 +121,25 @@ func (x *changeEncrypter) encryptPage(ctx context.Context, page *changelog.Page,
 	if err := x.recoverMissingValues(valueRows); err != nil {
 		return nil, err
 	}
-	visitConcurrently(valueRows, func(added *valueRow) { rowcipher.EncryptChange(x.keyring, added.Row, added.ChangeBinding) })
+	if err := visitConcurrently(valueRows, func(added *valueRow) { rowcipher.EncryptChange(x.keyring, added.Row, added.ChangeBinding) }); err != nil {
+		return nil, err
+	}
 	return rows, x.enterEra(ctx, page.Through.Position.Era, tables)
 }
 
 // visitConcurrently calls visit with each of rows, on up to maxWorkerCount goroutines. The key of a change takes about 10 µs.
-func visitConcurrently[T any](rows []T, visit func(*T)) {
+func visitConcurrently[T any](rows []T, visit func(*T)) error {
 	const maxWorkerCount, minChunkLength = 8, 256
-	var group sync.WaitGroup
+	var group errgroup.Group
 	for chunk := range slices.Chunk(rows, max(minChunkLength, len(rows)/maxWorkerCount+1)) {
-		group.Go(func() {
+		group.Go(background.Guard(func() error {
 			for i := range chunk {
 				visit(&chunk[i])
 			}
-		})
+			return nil
+		}))
 	}
-	group.Wait()
+	return group.Wait()
 }
 
 // valueRow is a change with new personal values.
@@ -166,11 +171,24 @@ func (r *valueRow) selectNewValues(change *changelog.Change) {
 	}
 }
 
+// discardValues replaces each new value of r by txn.LostValue.
+func (r *valueRow) discardValues() {
+	references := r.missing
+	for reference := range r.Values.All() {
+		references = append(references, reference)
+	}
+	r.Values, r.missing = nil, nil
+	for _, reference := range references {
+		r.Values = r.Values.Append(reference, []byte(txn.LostValue))
+	}
+}
+
 func (x *changeEncrypter) bindSubjects(ctx context.Context, r *valueRow, graph linkGraph, owners *pastRowReader, tables *[]archive.ChainTable) error {
 	keys, err := graph.followLinks(r.Key, prependRow(r.Row, func(key txn.Key) (row.Row, error) { return owners.readRow(ctx, key, r.Position) }))
 	if errors.Is(err, errOwnerDropped) {
 		// No erasure of the unknown owner could reach the values.
-		r.Values, r.missing = personal.Values{}.MarkMissing(r.Row.Row), nil
+		keys = graph.followSubjectLinks(r.Key)
+		r.discardValues()
 	} else if err != nil {
 		return err
 	}

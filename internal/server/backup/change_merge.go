@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
@@ -106,13 +107,13 @@ func (m *changeMerge) startCommit() error {
 	}
 	entries, byteCount := m.batch, m.batchBytes
 	m.batch, m.batchBytes = map[string][]byte{}, 0
-	m.committer.Go(func() error {
+	m.committer.Go(background.Guard(func() error {
 		batch := lsm.NewBatch(len(entries), byteCount)
 		for key, entry := range entries {
 			batch.Set([]byte(key), entry)
 		}
 		return m.store.Commit(&batch)
-	})
+	}))
 	return nil
 }
 
@@ -205,8 +206,8 @@ func (m *changeMerge) queueRow(merged *mergedRow, visit rowVisitor) error {
 	return m.flushQueue(visit)
 }
 
-func (m *changeMerge) flushQueue(visit rowVisitor) (err error) {
-	visitConcurrently(m.queue, func(merged *mergedRow) { merged.decryptValues(m.keyring) })
+func (m *changeMerge) flushQueue(visit rowVisitor) error {
+	err := visitConcurrently(m.queue, func(merged *mergedRow) { merged.decryptValues(m.keyring) })
 	for i := 0; i < len(m.queue) && err == nil; i++ {
 		if err = m.queue[i].err; err == nil {
 			err = visit(&m.queue[i].Row, m.queue[i].isErased)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -77,7 +78,11 @@ func writeRepository[T any](a *Agent, view repositoryView, write func() (T, erro
 	}
 	results := make(chan T, 1)
 	go func() {
-		result, _ := write()
+		var result T
+		_ = background.Call(func() (err error) { // no backup depends on it
+			result, err = write()
+			return err
+		})
 		results <- result
 	}()
 	select {

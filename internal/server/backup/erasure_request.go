@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -130,7 +131,7 @@ func (a *Agent) Receive(m message.Message) error {
 	a.recordRequests.TryGo(func() error {
 		var reply codec.Writer
 		reply.PutFixed64(id)
-		if err := serve(); isQuestion(err) {
+		if err := background.Call(serve); isQuestion(err) {
 			reply.PutString(sqlerr.Convert(err).Message)
 		} else if err == nil || repliesAfterError {
 			reply.PutString("")

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -109,10 +110,10 @@ func (e *export) writeRowsLocked(rows []archive.Row) error {
 	segments, keyring := make([][]archive.Segment, len(shares)), e.encrypters[0].keyring
 	var group errgroup.Group
 	for i, share := range shares {
-		group.Go(func() (err error) {
+		group.Go(background.Guard(func() (err error) {
 			segments[i], err = e.encrypters[i].writeSegments(share)
 			return err
-		})
+		}))
 	}
 	if err := group.Wait(); err != nil {
 		return err

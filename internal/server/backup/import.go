@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -111,7 +112,7 @@ func (m *importer) prepareBatch(ctx context.Context, home txn.Home) error {
 
 func (m *importer) submitBatch(ctx context.Context) {
 	call, values := sql.NewRowRestore(m.job.request.JobID, m.writes), m.values
-	m.group.Go(func() error { return m.write(ctx, call, values) })
+	m.group.Go(background.Guard(func() error { return m.write(ctx, call, values) }))
 	m.writes, m.values, m.byteCount = m.writes[:0], nil, 0
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/changelog"
 )
 
-var errOwnerDropped = errors.New("the table of the row's owner was dropped or truncated")
+var errOwnerDropped = errors.New("the table of the row's owner was dropped or truncated, and its rows are deleted")
 
 // pastRowReader reads rows as of the positions of one page. Only a row whose owner has an owner column needs that.
 type pastRowReader struct {
@@ -44,10 +44,12 @@ func (p *pastRowReader) readRow(ctx context.Context, key txn.Key, position txn.P
 		return changes[index].Previous, nil
 	case len(changes) > 0:
 		return changes[len(changes)-1].Row, nil
-	case p.live.catalog.IsDropped(key.GetRelation()):
-		return nil, errOwnerDropped
 	}
 	stored, _, err := p.live.readRow(ctx, key)
+	if stored == nil && err == nil && p.live.catalog.IsDropped(key.GetRelation()) {
+		// IsDroppedRowNeeded has stopped waiting for the archive.
+		return nil, errOwnerDropped
+	}
 	return stored, err
 }
 

@@ -1,6 +1,10 @@
 package backup
 
-import "context"
+import (
+	"context"
+
+	"github.com/domicile-db/domicile/internal/base/background"
+)
 
 // runPipeline calls consume with each item that produce emits. produce runs on another goroutine, at most two items ahead, and
 // must return the error of emit. runPipeline returns once both have ended, with the first error.
@@ -10,11 +14,11 @@ func runPipeline[T any](ctx context.Context, produce func(emit func(T) error) er
 	items := make(chan T, 1)
 	go func() {
 		defer close(items)
-		err := produce(func(item T) error {
+		emit := func(item T) error {
 			items <- item
 			return context.Cause(ctx)
-		})
-		if err != nil {
+		}
+		if err := background.Call(func() error { return produce(emit) }); err != nil {
 			cancel(err)
 		}
 	}()
@@ -22,7 +26,7 @@ func runPipeline[T any](ctx context.Context, produce func(emit func(T) error) er
 		if ctx.Err() != nil {
 			continue
 		}
-		if err := consume(item); err != nil {
+		if err := background.Call(func() error { return consume(item) }); err != nil {
 			cancel(err)
 		}
 	}

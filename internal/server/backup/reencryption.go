@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -168,7 +169,7 @@ func (r *reencryption) bindRows(ctx context.Context, rows []archive.Row) ([]*row
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxLiveSnapshotCount)
 	for chunk := range slices.Chunk(indexes, rowsPerLiveSnapshot) {
-		group.Go(func() error {
+		group.Go(background.Guard(func() error {
 			cipher := rowcipher.New(r.keyring, r.writer.backup.ID)
 			return r.source.useLiveRows(ctx, func(live liveRows) error {
 				for _, i := range chunk {
@@ -183,7 +184,7 @@ func (r *reencryption) bindRows(ctx context.Context, rows []archive.Row) ([]*row
 				}
 				return nil
 			})
-		})
+		}))
 	}
 	return bindings, group.Wait()
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -190,9 +191,12 @@ func (s *restoreSource) visitSegments(ctx context.Context, isSelected func(txn.H
 			loading = append(loading, result)
 			go func() {
 				var loaded loadedSegment
-				if loaded.rows, loaded.err = s.backup.ReadSegment(segment); loaded.err == nil {
-					loaded.isErased, loaded.err = s.loadValues(loaded.rows)
-				}
+				loaded.err = background.Call(func() (err error) {
+					if loaded.rows, err = s.backup.ReadSegment(segment); err == nil {
+						loaded.isErased, err = s.loadValues(loaded.rows)
+					}
+					return err
+				})
 				result <- loaded
 			}()
 		}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -53,7 +54,9 @@ func (a *Agent) runRewrites(ctx context.Context) {
 	a.lateLinks.capturer = capturer
 	var group sync.WaitGroup
 	defer group.Wait()
-	group.Go(func() { capturer.run(ctx) })
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group.Go(func() { background.Supervise(ctx, a.Logger, "backup declaration capture", capturer.run) })
 	for clock.WaitForTick(ctx, rewritePollInterval) {
 		if !a.Runner.IsCaughtUp() || a.recovery.isRepositoryUnchecked.Load() {
 			continue
@@ -152,7 +155,7 @@ func (a *Agent) runWithRewriteLease(ctx context.Context, b *archive.Backup, need
 			_ = b.RenewRewriteLease() // rewrite meets the same error
 		}
 	})
-	err = rewrite(ctx)
+	err = background.Call(func() error { return rewrite(ctx) })
 	cancel()
 	renewer.Wait()
 	return errors.Join(err, b.ReleaseRewriteLease())

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/domicile-db/domicile/internal/base/background"
 )
 
 // obsolescenceInterval is how often callUnlessObsolete tests whether its result is still needed.
@@ -15,14 +17,15 @@ const canceledCallTimeout = 5 * time.Second
 var errVolumeStalled = errors.New("the backup directory does not respond")
 
 // callUnlessObsolete returns the result of call, which uses the backup directory. No system call on a stalled volume can be
-// interrupted, so it leaves call running once ctx ends or isObsolete, which may be nil, returns true.
+// interrupted, so it leaves call running once ctx ends or isObsolete, which may be nil, returns true. A panic of call becomes an error.
 func callUnlessObsolete[T any](ctx context.Context, isObsolete func() bool, call func() (T, error)) (zero T, _ error) {
 	var result T
 	failures := make(chan error, 1)
 	go func() {
-		var err error
-		result, err = call()
-		failures <- err
+		failures <- background.Call(func() (err error) {
+			result, err = call()
+			return err
+		})
 	}()
 	for {
 		select {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -84,7 +85,7 @@ func (a *Agent) applyRepetitions(ctx context.Context, j *job, erasures []reposit
 		j.rowCount.Add(1)
 		// The purge tracks erasures by position, so each gets its own transaction.
 		call := sql.NewErasureRepetition(a.region, []erasure.Repetition{{Request: erasures[i].Request, Selected: erasures[i].Selected, Spared: erasures[i].Spared}})
-		m.group.Go(func() error { return m.write(batchCtx, call, nil) })
+		m.group.Go(background.Guard(func() error { return m.write(batchCtx, call, nil) }))
 	}
 	if err := m.finishBatches(batchCtx, context.Cause(ctx)); err != nil || len(erasures) == 0 {
 		return err

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/storage"
@@ -34,7 +35,7 @@ func (a *Agent) FindUnrecordedErasures() (map[string]bool, error) {
 	a.recordRequests.TryGo(func() error {
 		defer close(done)
 		if view, err := a.loadRepositoryView(index[a.region].Era); err == nil {
-			_ = a.confirmErasures(view, erasures) // the purge meets the same error, and logs it once
+			_ = background.Call(func() error { return a.confirmErasures(view, erasures) }) // the purge meets the same error, and logs it once
 		}
 		return nil
 	})

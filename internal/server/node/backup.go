@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/server/backup"
@@ -21,6 +22,10 @@ func (n *node) newBackupAgent(registry *prometheus.Registry) *backup.Agent {
 		GetHistoryID: func() string { return n.host.directory.GetRoutes().ConnectionID.String() }, Changes: n.changeClient,
 	})
 	n.changes.AddConsumer(agent.FindArchivedSeal)
+	n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.SetDroppedRowGuard(agent.IsDroppedRowNeeded) })
+	promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{
+		Name: "domicile_background_panics_total", Help: "Internal errors that have failed a background job of this process.",
+	}, func() float64 { return float64(background.GetPanicCount()) })
 	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "domicile_backup_archive_lag_seconds", Help: "Age of the newest changes that all continuous backups have of this region, or 0 if there is none.",
 	}, n.host.combineOverNodes(math.Max, func(n *node) float64 { return n.backups.MeasureArchiveLag().Seconds() }))

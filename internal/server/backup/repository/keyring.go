@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -131,10 +132,10 @@ func (k *Keyring) PrefetchShards(subjectKeys iter.Seq[string]) {
 		}
 		isStarted[number] = true
 		if _, exists := k.shards.Load(number); !exists {
-			group.Go(func() error {
+			group.Go(background.Guard(func() error {
 				_, err := k.loadShard(number)
 				return err
-			})
+			}))
 		}
 	}
 	_ = group.Wait() // loadShard keeps each error

@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -210,7 +211,7 @@ func updateShards[T any](c copies, arguments map[ShardNumber]T, update func(*sha
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentShardCount)
 	for number, argument := range arguments {
-		group.Go(func() error { return c.updateShard(number, func(s *shard) bool { return update(s, argument) }) })
+		group.Go(background.Guard(func() error { return c.updateShard(number, func(s *shard) bool { return update(s, argument) }) }))
 	}
 	return group.Wait()
 }

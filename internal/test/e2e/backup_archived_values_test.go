@@ -1,0 +1,64 @@
+package e2e
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+// stallArchive moves the backup directory of eu away, and returns once the nodes have stopped writing to it.
+func (c backupCluster) stallArchive() (resume func()) {
+	require.NoError(c.t, os.Rename(c.getBackupPath("eu"), c.getBackupPath("unmounted")))
+	waitUntil(c.t, "the archive lags", func() bool { return readMetric(c.t, c.GetNode("eu-b"), "domicile_backup_archive_lag_seconds") > 4 })
+	return func() { require.NoError(c.t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu"))) }
+}
+
+// The payments belong to people through their cards, which are truncated before the archive has the payments.
+func (c backupCluster) truncateOwnersOfUnarchivedRows() (paidAt string, resume func()) {
+	c.writer.query(ownerSchema)
+	c.writer.query("INSERT INTO people (home, id) VALUES ('eu', 1), ('eu', 2); INSERT INTO cards VALUES ('eu', 1, 1), ('eu', 2, 2)")
+	c.runCommand("backup", "--name", "main", "--continuous")
+	resume = c.stallArchive()
+	c.writer.query("INSERT INTO payments VALUES ('eu', 1, 1, 'erased-shop'), ('eu', 2, 1, 'kept-shop')")
+	paidAt = c.writer.readCommitTime()
+	c.writer.query("TRUNCATE cards CASCADE")
+	return paidAt, resume
+}
+
+func TestContinuousBackupHasTheValuesOfTruncatedOwners(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir(), CheckpointInterval: time.Second}
+	c := startContinuousCluster(t, settings)
+	paidAt, resume := c.truncateOwnersOfUnarchivedRows()
+	waitForCheckpoints(t, c.Cluster, 5)
+	resume()
+	c.writer.query("CALL domicile.erase('people', 'eu', 1)")
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	c.destroy()
+
+	c = startContinuousCluster(t, settings)
+	require.NotContains(t, c.runCommand("restore", "main", "--until", paidAt), "warning")
+	c.writer.requireRows("NULL;kept-shop", "SELECT shop FROM payments WHERE home = 'eu' ORDER BY card_id")
+}
+
+func TestContinuousBackupContinuesAfterTruncatedOwnersArePurged(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir(), PurgeDeadline: 10 * time.Second}
+	cluster := devtest.Start(t, devtest.Options{Settings: settings})
+	c := backupCluster{purgeCluster{Cluster: cluster, t: t, writer: connect(t, cluster, "eu-a")}}
+	paidAt, resume := c.truncateOwnersOfUnarchivedRows()
+	waitUntil(t, "the payments are purged", func() bool { return len(c.findCanaries("eu", "kept-shop")) == 0 })
+	resume()
+	c.writer.query("INSERT INTO people (home, id) VALUES ('eu', 3)")
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	c.destroy()
+
+	c = startContinuousCluster(t, settings)
+	require.Contains(t, c.runCommand("restore", "main", "--until", paidAt), "payments.shop")
+	c.writer.requireRows("2", "SELECT count(*) FROM payments WHERE home = 'eu'")
+}
