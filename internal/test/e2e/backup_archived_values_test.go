@@ -52,7 +52,9 @@ func TestContinuousBackupContinuesAfterTruncatedOwnersArePurged(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: settings})
 	c := backupCluster{purgeCluster{Cluster: cluster, t: t, writer: connect(t, cluster, "eu-a")}}
 	paidAt, resume := c.truncateOwnersOfUnarchivedRows()
-	waitUntil(t, "the payments are purged", func() bool { return len(c.findCanaries("eu", "kept-shop")) == 0 })
+	for _, zone := range euZones {
+		waitUntil(t, "the payments are purged", func() bool { return len(c.findCanaries(zone, "kept-shop")) == 0 })
+	}
 	resume()
 	c.writer.query("INSERT INTO people (home, id) VALUES ('eu', 3)")
 	c.waitUntilRestorable(c.writer.readCommitTime())
