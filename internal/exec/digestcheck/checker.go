@@ -32,8 +32,10 @@ type Config struct {
 	Topology *placement.Topology
 	// CollectDigests returns the result of AppendGlobalDigest.
 	CollectDigests func() []shard.Digest
-	Send           message.Sender
-	Logger         *slog.Logger
+	// GetBucketMaps returns the maps of the newest era that the node knows.
+	GetBucketMaps func() *placement.BucketMaps
+	Send          message.Sender
+	Logger        *slog.Logger
 }
 
 // Checker is one node's part of the comparison. It is a state machine.
@@ -110,7 +112,7 @@ func (c *Checker) finishRound() {
 	c.outvotedHomes |= c.announcedHomes
 	var disputed, confirmed txn.HomeSet
 	for index, limit := range c.round.limits {
-		home, sums := GetDigestHome(topology, index), c.round.listRegionSums(topology, index)
+		home, sums := GetDigestHome(topology, index), c.round.listRegionSums(topology, c.config.GetBucketMaps(), index)
 		if hasDifference(sums) && !c.differingHomes.Contains(home) {
 			c.differingHomes = c.differingHomes.With(home)
 			c.config.Logger.Error("the regions have made different writes", "home", topology.GetHomeName(home),
@@ -173,8 +175,12 @@ func (c *Checker) answerRequest(request message.Message, r *codec.Reader) error 
 		c.disputedHomes = c.disputedHomes&^previous.confirmed | previous.disputed
 	}
 	sums := make([]optionalSum, len(limits))
-	for home, limit := range limits {
-		sums[home].value, sums[home].isKnown = digests[home].SumBelow(limit)
+	switchEra := c.config.GetBucketMaps().GetState(c.region).SwitchEra
+	for index, limit := range limits {
+		// An owner from before the switch may have been dropped since, and a new replica set with an empty digest may have its ID.
+		if getLastEraBelow(limit) >= switchEra || GetDigestHome(c.config.Topology, index) == txn.Global {
+			sums[index].value, sums[index].isKnown = digests[index].SumBelow(limit)
+		}
 	}
 	codec.PutList(&w, sums, optionalSum.encode)
 	c.config.Send(message.Message{To: request.From, Kind: message.DigestReply, Public: w})

@@ -32,6 +32,7 @@ func runRounds(t *testing.T, regionCount int, wrongNodes, laggingNodes []txn.Nod
 		}
 		checkers[node] = New(Config{
 			Self: node, Topology: topology, Logger: slog.New(slog.DiscardHandler), CollectDigests: func() []shard.Digest { return digests },
+			GetBucketMaps: func() *placement.BucketMaps { return placement.NewBucketMaps(topology) },
 			Send: func(m message.Message) {
 				m.From = node
 				require.NoError(t, checkers[m.To].Step(m))

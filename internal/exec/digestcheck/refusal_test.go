@@ -29,6 +29,7 @@ func TestHomeIsRefusedUntilAMajorityConfirmsThisRegion(t *testing.T) {
 				}
 				return digests
 			},
+			GetBucketMaps: func() *placement.BucketMaps { return placement.NewBucketMaps(topology) },
 			Send: func(m message.Message) {
 				m.From = node
 				require.NoError(t, checkers[m.To-1].Step(m))

@@ -38,20 +38,32 @@ type round struct {
 }
 
 // listRegionSums returns, by region, the sum at index on which a majority of its zones agree.
-func (r *round) listRegionSums(topology *placement.Topology, index int) (sums []optionalSum) {
+func (r *round) listRegionSums(topology *placement.Topology, maps *placement.BucketMaps, index int) (sums []optionalSum) {
 	for region := range topology.GetRegions().All() {
 		var zoneSums [placement.ZonesPerRegion]optionalSum
 		for zone := range zoneSums {
-			nodes := topology.ListZoneNodes(region, zone)
+			nodes := topology.ListInitialZoneNodes(region, zone)
 			if GetDigestHome(topology, index) == txn.Global {
 				// Each node has all of its rows.
 				nodes = nodes[:1]
+			} else {
+				// An added set has a part in the sum only while it owns buckets. The first set has that of each copy between regions.
+				nodes = slices.Concat(nodes, maps.GetZoneMap(nodes[0], getLastEraBelow(r.limits[index])).Members)
+				nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
 			}
 			zoneSums[zone] = r.addSums(nodes, index)
 		}
 		sums = append(sums, findMajority(zoneSums[:]))
 	}
 	return sums
+}
+
+// getLastEraBelow returns the era of the highest position below limit, or 0.
+func getLastEraBelow(limit txn.Seal) txn.Era {
+	if limit.Time == 0 && limit.Era > 0 {
+		return limit.Era - 1
+	}
+	return limit.Era
 }
 
 func (r *round) addSums(nodes []txn.NodeID, index int) optionalSum {

@@ -35,15 +35,21 @@ func (x *Executor) requestBootstrap(now txn.Time) {
 }
 
 // serveBootstrapRequest replies with a checkpoint, or with nothing if the sender needs a snapshot.
-func (x *Executor) serveBootstrapRequest(from txn.NodeID) {
+func (x *Executor) serveBootstrapRequest(now txn.Time, from txn.NodeID) {
 	// A batch of an unknown era may hold records for the sender that this node's slice has left out.
 	if !x.IsCaughtUp() || !x.isOwnRegion(from) || x.backlog.transfers.GetAwaitedHomes() != 0 ||
 		slices.ContainsFunc(x.followers.all, func(f *follower) bool { return f.seal.Era > x.history.GetNewestEra() }) {
 		return
 	}
 	reply, state, index := message.Message{To: from, Kind: message.BootstrapReply}, x.getMapState(), x.config.Topology.GetLocation(from).Index
-	if state.Owners.HasSet(index) || state.Origin.HasSet(index) || state.Target.HasSet(index) {
+	if state.Owners.HasSet(index) || state.Origin.HasSet(index) {
 		x.config.Send(reply)
+		return
+	}
+	if state.Phase == placement.Copying && state.Target.HasSet(index) {
+		// The move may have switched elsewhere, so the batches that the checkpoint covers may hold records for the sender. Its
+		// replicas may have no checkpoint either. So this cancels the move, which starts again once the set has caught up.
+		x.RequestBucketMap(now, state.Origin)
 		return
 	}
 	c, send := x.checkpoints.captureProgress(index), x.config.Send
@@ -57,7 +63,9 @@ func (x *Executor) receiveBootstrapReply(now txn.Time, m message.Message) error 
 	case m.Kind != message.BootstrapReply || !x.isOwnRegion(m.From) || slices.Contains(b.refusingNodes, m.From) && len(m.Public) == 0:
 		return nil
 	case len(m.Public) > 0:
-		return x.Reload(now, m.Public, nil)
+		err := x.Reload(now, m.Public, nil)
+		x.checkpoints.isBootstrapUnsaved = true
+		return err
 	case b.refusingNodes == nil:
 		b.refusingNodes = append(b.refusingNodes, m.From)
 		return nil

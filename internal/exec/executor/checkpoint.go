@@ -41,6 +41,8 @@ type checkpointer struct {
 	dropped droppedRelations
 	// isRequested is set from RequestCheckpoint until the next checkpoint starts.
 	isRequested bool
+	// isBootstrapUnsaved is set from a bootstrap until the first durable checkpoint. The node does not count as caught up meanwhile.
+	isBootstrapUnsaved bool
 	// durable is the batches that the durable checkpoint covers.
 	durable []logserver.StreamSequence
 	// durableDependencies is those that it has inherited.
@@ -70,7 +72,7 @@ func (x *Executor) IsCheckpointUrgent() bool {
 }
 
 func (cp *checkpointer) isCheckpointUrgent() bool {
-	return cp.hasManyChanges() || len(cp.dropped.spans) > 0 || cp.backlog.transfers.IsCheckpointAwaited() || cp.moves.IsCheckpointAwaited()
+	return cp.isBootstrapUnsaved || cp.hasManyChanges() || len(cp.dropped.spans) > 0 || cp.backlog.transfers.IsCheckpointAwaited() || cp.moves.IsCheckpointAwaited()
 }
 
 func (cp *checkpointer) hasManyChanges() bool {
@@ -172,6 +174,7 @@ func (cp *checkpointer) finishCheckpoint(c *Checkpoint) {
 		cp.backlog.transfers.FinishCheckpoint(c.joinedRound)
 		cp.moves.FinishCheckpoint(c.moveProgress)
 		cp.durable, cp.durableDependencies, cp.dropped.spans = c.sequences, c.dependencies, c.droppedSpans
+		cp.isBootstrapUnsaved = false
 	}
 }
 

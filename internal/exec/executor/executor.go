@@ -183,7 +183,8 @@ func (x *Executor) initializeParts() {
 	x.slowPeers = slowPeerMonitor{nodeContext: &x.nodeContext}
 	x.status = statusExchange{nodeContext: node, peers: map[txn.NodeID]*peerStatus{}}
 	x.digests = digestcheck.New(digestcheck.Config{
-		Self: config.Self, Topology: config.Topology, CollectDigests: x.collectComparedDigests, Send: config.Send, Logger: config.Logger,
+		Self: config.Self, Topology: config.Topology, CollectDigests: x.collectComparedDigests, GetBucketMaps: node.GetBucketMaps,
+		Send: config.Send, Logger: config.Logger,
 	})
 	x.backlog = newBacklogMonitor(node, &x.quarantines)
 	x.outcomes = &outcomeTracker{nodeContext: node, backlog: x.backlog, journal: txnstatus.NewJournal(txnstatus.MaxEntryCount)}
@@ -250,7 +251,7 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 			err = x.moves.Step(now, m)
 		}
 	case message.BootstrapRequest:
-		x.serveBootstrapRequest(m.From)
+		x.serveBootstrapRequest(now, m.From)
 	case message.BootstrapReply:
 	case message.FrontiersRequest:
 		if x.IsCaughtUp() {

@@ -127,7 +127,7 @@ func (rr *replicaRecovery) tickRecovery(now txn.Time) error {
 		rr.requireSnapshotAfterVerification(errLostInputs)
 	case rr.role == snapshot.Source:
 		rr.tickReadiness(now)
-	case rr.role != snapshot.Idle || !rr.isClockUsable():
+	case rr.role != snapshot.Idle || !rr.isClockUsable() || rr.checkpoints.isBootstrapUnsaved:
 	case isReached && r.isTargetRecent(now) && rr.isHomeLagAcceptable(now):
 		rr.role, rr.progress = snapshot.Source, catchUpProgress{backlogLimit: r.target}
 		rr.tickReadiness(now)

@@ -52,7 +52,7 @@ func (s *HomeSnapshot) Advance() (err error) {
 	defer s.engine.mutex.Unlock()
 	rows := s.engine.rows
 	if s.stored == nil && rows.durableEpoch >= s.epoch {
-		if o := s.node.ownership.Load(); s.filter.owners != o.newest && s.filter.owners != o.retained {
+		if o := s.node.ownership.Load(); s.filter.owners != o.newest && (s.filter.owners != o.retained || s.engine.lacksRetainedRows.Load()) {
 			return errVersionsCollected
 		}
 		s.stored, err = rows.storage.OpenSnapshot()

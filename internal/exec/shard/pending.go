@@ -72,7 +72,8 @@ func (e *homeEngine) hasRecord(id txn.ID) bool {
 		slices.ContainsFunc(e.mailbox.output.executions, func(executed execution) bool { return executed.header.ID == id })
 }
 
-// HasFinishedThrough reports whether every transaction of home at or below seal is finished on this node.
+// HasFinishedThrough reports whether every transaction of home at or below seal is finished on this node, and its rows and
+// digest at seal are complete. From the era of a switch of buckets on, that needs the end of the handoff.
 func (e *Engine) HasFinishedThrough(home txn.Home, seal txn.Seal) bool {
 	isCovered := func(t *transaction) bool { return t.record.Homes.Contains(home) && seal.Covers(t.position) }
 	if e.GetFrontier(home).Less(seal) || e.hasPending(isCovered) {
@@ -80,7 +81,7 @@ func (e *Engine) HasFinishedThrough(home txn.Home, seal txn.Seal) bool {
 	}
 	engine := e.lockHome(home)
 	defer engine.mutex.Unlock()
-	return !engine.hasPending(isCovered) &&
+	return (engine.handoff.era == 0 || seal.Era < engine.handoff.era) && !engine.hasPending(isCovered) &&
 		!slices.ContainsFunc(engine.mailbox.output.executions, func(executed execution) bool { return seal.Covers(executed.outcome.Position) })
 }
 

@@ -47,8 +47,10 @@ type export struct {
 	job   *job
 	homes txn.HomeSet
 	// part numbers the nodes of the zone. The first also writes the home Global.
-	part    int
-	watcher *storage.Watcher
+	part int
+	// partCount is the Part.Count that the node has reported. The coordinator has started an export of each of those parts.
+	partCount int
+	watcher   *storage.Watcher
 	// replaced keeps the personal values that checkpoints remove after the snapshot.
 	replaced *storage.Watcher
 	// erasedValues holds, by key, the values that have left old versions between the snapshot and captureChanges.
@@ -93,13 +95,14 @@ func listParts(agents []*Agent) (parts []Part) {
 func (a *Agent) startExport(request *Request) (response Response, err error) {
 	agents := a.ListLocalAgents()
 	var exports []*export
+	response.Parts = listParts(agents)
 	releaseAll := func() {
 		for _, e := range exports {
 			e.release()
 		}
 	}
 	for i := 0; i < len(agents) && err == nil; i++ {
-		exports = append(exports, agents[i].newExport())
+		exports = append(exports, agents[i].newExport(response.Parts[i]))
 		err = exports[i].openSnapshot(request.Token)
 		response.Seal = txn.MaxSeal(response.Seal, exports[i].minSeal)
 	}
@@ -126,7 +129,7 @@ func (a *Agent) startExport(request *Request) (response Response, err error) {
 			return err
 		})
 	}
-	if response.Parts = listParts(agents); err != nil {
+	if err != nil {
 		releaseAll()
 	}
 	return response, err
@@ -175,13 +178,15 @@ func runExports(ctx context.Context, j *job, b *archive.Backup, exports []*expor
 		return e.writeSnapshot(ctx)
 	})
 	for _, e := range exports {
-		j.segments = append(j.segments, e.segments...)
+		if j.segments = append(j.segments, e.segments...); err == nil {
+			j.partBuckets = append(j.partBuckets, e.zone.CollectBuckets(e.Self))
+		}
 	}
 	return err
 }
 
-func (a *Agent) newExport() *export {
-	e := &export{Agent: a, homes: a.listOwnHomes(), part: a.Topology.GetLocation(a.Self).Index, writtenKeys: map[string]bool{}, writtenThrough: map[string]txn.Key{}}
+func (a *Agent) newExport(part Part) *export {
+	e := &export{Agent: a, homes: a.listOwnHomes(), part: part.Index, partCount: part.Count, writtenKeys: map[string]bool{}, writtenThrough: map[string]txn.Key{}}
 	// A seal of a later era can have a slightly lower time.
 	e.releaseSnapshot = a.Gateway.HoldSnapshot(executor.ReadClock().Add(-time.Second))
 	return e
@@ -273,6 +278,8 @@ func (e *export) captureChanges(ctx context.Context) (changed []archive.Row, err
 	}
 	e.zone = e.Runner.GetBucketMaps().GetZoneMap(e.Self, e.seal.Era)
 	switch request := e.job.request; {
+	case slices.ContainsFunc(e.zone.Members, func(owner txn.NodeID) bool { return e.Topology.GetLocation(owner).Index >= e.partCount }):
+		return nil, errors.New("rows have moved to a node that was added during the backup's start; take the backup again")
 	case e.catalog.Stage != nil || e.catalog.RestoreID != "":
 		return nil, errors.New("a schema change or a restore is in progress; take the backup after it")
 	case listRegistrations(e.global)[request.Name].id != e.backup.ID:

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 )
@@ -36,6 +37,7 @@ type job struct {
 	err                                  error
 	token                                txn.Position
 	segments                             []archive.Segment
+	partBuckets                          []placement.BucketSet
 	isStageCommitted                     bool
 	missingValues                        []MissingValues
 	legacyOffsets                        archive.LedgerOffsets
@@ -128,6 +130,7 @@ func (r *jobRunner) controlJob(request *Request) (Response, error) {
 	return Response{
 		IsDone: true, RowCount: j.rowCount.Load(), Token: j.token, Segments: j.segments, LegacyOffsets: j.legacyOffsets, IsStageCommitted: j.isStageCommitted,
 		MissingValues: j.missingValues, SequenceBounds: j.sequenceBounds, TentativeErasures: j.tentativeErasures, UndecidedErasures: j.undecidedErasures,
+		PartBuckets: j.partBuckets,
 	}, nil
 }
 

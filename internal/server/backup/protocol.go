@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 )
@@ -26,7 +27,7 @@ const (
 	Create Command = "create"
 	// Register puts Name and ID under the cluster's purge, and returns Response.Token.
 	Register Command = "register"
-	// Complete writes the region's manifest, with Seal and Segments.
+	// Complete writes the region's manifest, with Seal, Segments and PartBuckets.
 	Complete Command = "complete"
 	// MarkDeleted makes the nodes delete the backup with Name and ID, and returns Response.Token.
 	MarkDeleted Command = "mark_deleted"
@@ -92,6 +93,8 @@ type Request struct {
 	Segments     []archive.Segment
 	IsContinuous bool
 	Until        txn.Time
+	// PartBuckets joins Response.PartBuckets of the region. It is nil if a node of an earlier release has reported none.
+	PartBuckets []placement.BucketSet `json:",omitempty"`
 	// IsStageCommitted is that of the first region's Response to Verify.
 	IsStageCommitted bool
 	// MaxRowsPerSecond limits Export, unless it is 0.
@@ -124,6 +127,8 @@ type Response struct {
 	IsRegistered bool
 	// Segments holds the subject segments of an Export with IsRegistered, and its other segments once it is done.
 	Segments []archive.Segment
+	// PartBuckets holds the buckets that each part of an Export has written, once that is done.
+	PartBuckets []placement.BucketSet `json:",omitempty"`
 	// LegacyOffsets says how much of its own ledger an Import of a backup from before format version 4 has applied.
 	LegacyOffsets archive.LedgerOffsets
 	// TentativeErasures describes the deferred erasures whose outcome a restore does not know.

@@ -205,7 +205,7 @@ func (a *Agent) recordErasuresThrough(seal txn.Seal, id string) error {
 // completeBackup writes the manifest first, so that a backup which the ledger calls complete has all its files.
 func (a *Agent) completeBackup(request *Request) error {
 	return a.useBackup(request, func(b *archive.Backup) error {
-		if err := b.Complete(request.Seal, request.Segments); err != nil {
+		if err := b.Complete(request.Seal, request.Segments, request.PartBuckets...); err != nil {
 			return err
 		}
 		return a.openRepository(b.Lineage).CompleteBackup(b.ID)

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/volume"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -58,6 +60,8 @@ type Manifest struct {
 	// Seal is the position of the backup, the same in every region.
 	Seal     txn.Seal
 	Segments []Segment
+	// PartBuckets is the argument of CheckCoverage. It is nil before format version 5, or if an earlier release's command took the backup.
+	PartBuckets []placement.BucketSet `json:",omitempty"`
 	// Generation counts the rewrites of the backup.
 	Generation int
 	// TableGenerations holds the Generation at which a table was last re-encrypted, and AddedLinks the links that it got then.
@@ -120,12 +124,17 @@ func (b *Backup) ReadManifest() (manifest Manifest, err error) {
 		return Manifest{}, ErrIncomplete
 	} else if err == nil && (manifest.BackupID != b.ID || manifest.Region != b.Region) {
 		return Manifest{}, fmt.Errorf("the manifest in %s belongs to another backup or region", b.root.GetLocation())
+	} else if err == nil {
+		err = CheckCoverage(manifest.PartBuckets)
 	}
 	return manifest, err
 }
 
-// Complete writes the manifest. It fails unless b has every segment, also those that other nodes wrote.
-func (b *Backup) Complete(seal txn.Seal, segments []Segment) error {
+// Complete writes the manifest. It fails unless b has every segment, also those that other nodes wrote, and partBuckets passes CheckCoverage.
+func (b *Backup) Complete(seal txn.Seal, segments []Segment, partBuckets ...placement.BucketSet) error {
+	if err := CheckCoverage(partBuckets); err != nil {
+		return err
+	}
 	if _, err := b.ReadManifest(); !errors.Is(err, ErrIncomplete) {
 		return errors.Join(fmt.Errorf("%s already has a manifest", b.root.GetLocation()), err)
 	}
@@ -135,6 +144,9 @@ func (b *Backup) Complete(seal txn.Seal, segments []Segment) error {
 		}
 	}
 	manifest := Manifest{BackupID: b.ID, Region: b.Region, Seal: seal, Segments: segments}
+	if clusterversion.GetActive() >= 5 {
+		manifest.PartBuckets = partBuckets
+	}
 	if err := b.deleteMatchingFiles(func(name string) bool { return strings.HasPrefix(name, subjectPrefix) }); err != nil {
 		return err
 	}

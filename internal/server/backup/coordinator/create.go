@@ -100,12 +100,15 @@ func (c *Cluster) writeBackup(ctx context.Context, zones []clientSet, leaders cl
 	})
 }
 
-// sendSegments calls send for each of zones, with the segments of its nodes. responses has an element for each node.
+// sendSegments calls send for each of zones, with the segments and buckets of its nodes. responses has an element for each node.
 func sendSegments(zones []clientSet, responses []backup.Response, request backup.Request, send func(clientSet, backup.Request) error) error {
 	for _, zone := range zones {
-		request.Segments = nil
+		request.Segments, request.PartBuckets = nil, nil
 		for _, response := range responses[:len(zone)] {
-			request.Segments = append(request.Segments, response.Segments...)
+			request.Segments, request.PartBuckets = append(request.Segments, response.Segments...), append(request.PartBuckets, response.PartBuckets...)
+		}
+		if slices.ContainsFunc(responses[:len(zone)], func(response backup.Response) bool { return response.PartBuckets == nil }) {
+			request.PartBuckets = nil
 		}
 		if err := send(zone, request); err != nil {
 			return err
