@@ -23,6 +23,8 @@ type SurvivingRows struct {
 	rows *lsm.Store
 	// Damaged lists the keys that Scan cannot read, in ascending order. A bound may be shorter than any key.
 	Damaged []txn.Span
+	// NewestPositions has the highest position of each home's rows. Only MergeSurvivingTables sets it.
+	NewestPositions map[txn.Home]txn.Position
 }
 
 // OpenSurvivingRows opens the checkpoint in directory, and returns its State.
@@ -84,6 +86,7 @@ func MergeSurvivingTables(fs vfs.FS, directories []string, scratchDirectory stri
 	if err != nil {
 		return nil, nil, err
 	}
+	surviving := &SurvivingRows{rows: merged, NewestPositions: map[txn.Home]txn.Position{}}
 	for _, directory := range directories {
 		var newest survivingTable
 		for _, path := range listTables(fs, fs.PathJoin(directory, RowsDirectory)) {
@@ -94,13 +97,17 @@ func MergeSurvivingTables(fs vfs.FS, directories []string, scratchDirectory stri
 			if err := table.mergeInto(merged); err != nil {
 				return nil, nil, errors.Join(err, merged.Close())
 			}
+			for _, entry := range table.entries {
+				home := txn.Key(entry.key).GetHome()
+				surviving.NewestPositions[home] = txn.MaxPosition(surviving.NewestPositions[home], entry.position)
+			}
 			if table.state != nil && bytes.Compare(table.checkpointNumber, newest.checkpointNumber) >= 0 {
 				newest = survivingTable{state: table.state, checkpointNumber: table.checkpointNumber}
 			}
 		}
 		states = append(states, newest.state)
 	}
-	return &SurvivingRows{rows: merged}, states, nil
+	return surviving, states, nil
 }
 
 // listTables returns the paths of the tables in directory in the order of their creation, or none if it cannot be listed.

@@ -12,6 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/principal"
 )
 
@@ -76,6 +77,11 @@ func (e *exporter) scanRows(span txn.Span, visit func(mergedRow) error) error {
 
 func (e *exporter) writeHome(ctx context.Context, home txn.Home) error {
 	script := "\\set ON_ERROR_STOP on\n\\encoding UTF8\n"
+	if home == e.region {
+		// \copy would send the personal values before a gateway abroad refuses them.
+		name := parser.QuoteString(e.topology.GetHomeName(home))
+		script += fmt.Sprintf("DO $$ BEGIN IF domicile.current_region() <> %[1]s THEN RAISE EXCEPTION 'run this script at a gateway of region %%', %[1]s; END IF; END $$;\n", name)
+	}
 	for _, t := range e.listTablesParentsFirst() {
 		if t.Kind == catalog.HomedByColumn && home == txn.Global || t.Kind != catalog.HomedByColumn && home != t.Home {
 			continue

@@ -26,7 +26,7 @@ type hashedBatch struct {
 type mergedLog struct {
 	// batches ascends, and may have gaps.
 	batches []*hashedBatch
-	// end is the last batch that a copy or a checkpoint has.
+	// end is the last batch of which a copy, a checkpoint or a table file has evidence.
 	end executor.StreamProgress
 }
 
@@ -89,6 +89,9 @@ func (j *job) buildLog(stream txn.Stream, copies [][]*hashedBatch, sources sourc
 				s.directory, batch.Sequence, homeName)
 		}
 	}
+	for _, s := range sources {
+		log.extendToTableFiles(stream, s)
+	}
 	for _, batch := range replaced {
 		for _, entry := range batch.Entries {
 			if header, err := txn.DecodeHeader(entry.Record); err == nil {
@@ -97,6 +100,19 @@ func (j *job) buildLog(stream txn.Stream, copies [][]*hashedBatch, sources sourc
 		}
 	}
 	return log
+}
+
+// extendToTableFiles makes the batches that the table files of s reflect a gap of l, unless l has them. Otherwise a replay of
+// the remaining batches, or of none, would count as the current state.
+func (l *mergedLog) extendToTableFiles(stream txn.Stream, s *source) {
+	for _, progress := range s.foundProgress {
+		if progress.Stream == stream && progress.Sequence > l.end.Sequence {
+			l.end = progress
+		}
+	}
+	if newest := s.rows.NewestPositions[stream.Home]; newest != (txn.Position{}) && !l.end.Seal.Covers(newest) {
+		l.end.Sequence, l.end.Seal = l.end.Sequence+1, newest.GetSeal()
+	}
 }
 
 // mergeCopies prefers the copy that ends last, because a new leader seals its batches after those that it replaces.

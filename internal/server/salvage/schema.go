@@ -65,14 +65,7 @@ func (e *exporter) formatSchema() string {
 			s.addStatement("CREATE SEQUENCE %s AS %v %s", formatQualifiedName(sequence.Schema, sequence.Name), sequence.Kind, formatSequenceOptions(sequence))
 		}
 	}
-	gatewayRegion := e.region
 	for _, t := range e.listTablesParentsFirst() {
-		if t.Kind == catalog.HomedInRegion && t.Home != gatewayRegion {
-			gatewayRegion = t.Home
-			variable := strings.ReplaceAll(e.topology.GetHomeName(t.Home), "-", "_") + "_url"
-			fmt.Fprintf(&s, "\\connect :%s\n%s", variable, sessionSettings)
-			e.report.addProblem("Run %s with -v %s=URL, a gateway of that region, which gives its home to the tables without a home column.", schemaFileName, variable)
-		}
 		e.addTable(&s, t)
 	}
 	return s.String()
@@ -89,7 +82,11 @@ func (e *exporter) addTable(s *script, t *catalog.Table) {
 	for _, key := range listSubjectLinks(t) {
 		elements = append(elements, e.formatForeignKey(t, key))
 	}
-	s.addStatement("CREATE TABLE %s (\n    %s\n)", formatTableName(t), strings.Join(elements, ",\n    "))
+	var options string
+	if t.Kind == catalog.HomedInRegion {
+		options = fmt.Sprintf(" WITH (%s = %s)", catalog.HomeOption, parser.QuoteString(e.topology.GetHomeName(t.Home)))
+	}
+	s.addStatement("CREATE TABLE %s (\n    %s\n)%s", formatTableName(t), strings.Join(elements, ",\n    "), options)
 	for _, index := range t.Indexes {
 		if e.isSubjectLinkTarget(t, index) {
 			addIndex(s, t, index)
@@ -225,6 +222,7 @@ func (e *exporter) formatPostData() (_ string, err error) {
 	}
 	e.addRoutinesAndViews(&s)
 	e.addTriggers(&s)
+	e.addPublications(&s)
 	e.addPrivileges(&s)
 	e.addComments(&s)
 	for _, t := range e.catalog.ListTables() {
@@ -261,43 +259,6 @@ func (e *exporter) addColumnOptions(s *script, t *catalog.Table, ordinal int) {
 	}
 }
 
-// addRoutinesAndViews first creates each routine with an empty body, so that the bodies compile in any order.
-func (e *exporter) addRoutinesAndViews(s *script) {
-	for _, r := range e.catalog.ListRoutines() {
-		var parameters, tableColumns []string
-		for _, p := range r.Parameters {
-			text := e.formatType(p.Type)
-			if p.Name != "" {
-				text = quoteIdentifier(p.Name) + " " + text
-			}
-			if p.Mode == catalog.TableColumn {
-				tableColumns = append(tableColumns, text)
-			} else {
-				parameters = append(parameters, [...]string{catalog.In: "", catalog.Out: "OUT ", catalog.InOut: "INOUT "}[p.Mode]+text)
-			}
-		}
-		keyword, result := "FUNCTION", " RETURNS "+e.formatType(r.ReturnType)
-		switch {
-		case r.IsProcedure:
-			keyword, result = "PROCEDURE", ""
-		case r.IsTrigger:
-			result = " RETURNS trigger"
-		case tableColumns != nil:
-			result = " RETURNS TABLE (" + strings.Join(tableColumns, ", ") + ")"
-		case r.ReturnsSet:
-			result = " RETURNS SETOF " + e.formatType(r.ReturnType)
-		}
-		s.addStatement("CREATE %s %s(%s)%s LANGUAGE plpgsql AS 'BEGIN END'", keyword, formatQualifiedName(r.Schema, r.Name), strings.Join(parameters, ", "), result)
-	}
-	isAdded := map[*catalog.Object]bool{}
-	for _, view := range e.catalog.ListObjects(catalog.ViewObject) {
-		e.addView(s, view, isAdded)
-	}
-	for _, r := range e.catalog.ListRoutines() {
-		s.addStatement("%s", r.FormatReplacement())
-	}
-}
-
 func (e *exporter) addTriggers(s *script) {
 	for _, t := range e.catalog.ListTables() {
 		for _, trigger := range t.Triggers {
@@ -317,7 +278,8 @@ func (e *exporter) addPrivileges(s *script) {
 	negations := map[bool]string{false: "NO"}
 	for _, role := range e.catalog.ListRoles() {
 		if !role.IsPredefined() {
-			s.addStatement("CREATE ROLE %s %sSUPERUSER %sLOGIN %sINHERIT", quoteIdentifier(role.Name), negations[role.IsSuperuser], negations[role.CanLogin], negations[!role.IgnoresMemberships])
+			s.addStatement("CREATE ROLE %s %sSUPERUSER %sLOGIN %sINHERIT %sREPLICATION", quoteIdentifier(role.Name),
+				negations[role.IsSuperuser], negations[role.CanLogin], negations[!role.IgnoresMemberships], negations[role.CanReplicate])
 		}
 		if role.Verifier != "" && !role.IsPredefined() {
 			s.addStatement("ALTER ROLE %s PASSWORD %s", quoteIdentifier(role.Name), parser.QuoteString(role.Verifier))

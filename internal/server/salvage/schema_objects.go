@@ -62,6 +62,25 @@ func (e *exporter) addView(s *script, object *catalog.Object, isAdded map[*catal
 	s.addInTimeZone(view.TimeZone, "CREATE VIEW %s (%s) AS %s", formatObjectName(object), strings.Join(names, ", "), view.Query)
 }
 
+func (e *exporter) addPublications(s *script) {
+	for _, object := range e.catalog.ListObjects(catalog.PublicationObject) {
+		var tableNames []string
+		publication, scope := object.Publication, ""
+		for _, t := range e.catalog.ListTables() {
+			if publication.HasTable(t) {
+				tableNames = append(tableNames, formatTableName(t))
+			}
+		}
+		if publication.HasAllTables {
+			scope = " FOR ALL TABLES"
+		} else if tableNames != nil {
+			scope = " FOR TABLE " + strings.Join(tableNames, ", ")
+		}
+		s.addStatement("CREATE PUBLICATION %s%s WITH (publish = '%s', slice = '%v', copy_data = %t)",
+			quoteIdentifier(object.Name), scope, strings.Join(publication.Operations, ", "), publication.Slice, publication.CopiesData)
+	}
+}
+
 func (e *exporter) addComments(s *script) {
 	addComment := func(comment, target string) {
 		if comment != "" {

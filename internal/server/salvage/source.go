@@ -29,9 +29,11 @@ type source struct {
 	rows      *storage.SurvivingRows
 	// mayHaveLaterRows is set if rows is not that of the checkpoint.
 	mayHaveLaterRows bool
-	pending          map[txn.Position]bool
-	writes           btree.Map[string, version]
-	doubts           doubtIndex
+	// foundProgress is that of the checkpoints whose table files rows has, if mayHaveLaterRows is set.
+	foundProgress []executor.StreamProgress
+	pending       map[txn.Position]bool
+	writes        btree.Map[string, version]
+	doubts        doubtIndex
 }
 
 // version is what a source has at one key. Row is nil if that is absent.
@@ -123,9 +125,10 @@ func (j *job) openFallbackSources(damagedNodes []storedNode) (_ sourceSet, histo
 		return nil, nil, err
 	}
 	j.closers = append(j.closers, rows.Close)
+	var foundProgress []executor.StreamProgress
 	for i, state := range states {
 		if checkpoint, err := executor.DecodeCheckpoint(j.topology, damagedNodes[i].id, state); err == nil && state != nil {
-			histories = append(histories, checkpoint.History)
+			histories, foundProgress = append(histories, checkpoint.History), append(foundProgress, checkpoint.Streams...)
 		}
 	}
 	empty, err := executor.DecodeCheckpoint(j.topology, 1, nil)
@@ -134,7 +137,7 @@ func (j *job) openFallbackSources(damagedNodes []storedNode) (_ sourceSet, histo
 	}
 	isOwned := func(txn.Bucket) bool { return true }
 	fromTables := newSource(empty, rows, isOwned)
-	fromTables.mayHaveLaterRows = true
+	fromTables.mayHaveLaterRows, fromTables.foundProgress = true, foundProgress
 	for home := range j.topology.GetHomes().All() {
 		fromTables.doubts.add(doubt{newHomeSpan(home), missedBatches, txn.Seal{}.GetLastPosition()})
 	}

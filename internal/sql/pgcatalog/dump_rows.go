@@ -145,7 +145,7 @@ func adaptRoutineRows(s *snapshot, rows []fields) []fields {
 		if r == nil {
 			continue
 		}
-		if _, row["procost"] = parser.ParsePlannerOptions(r.Source); r.Grants == nil {
+		if _, row["procost"] = parser.ParsePlannerOptions(r.Source); r.Grants == nil && !r.IsSecurityDefiner {
 			continue
 		}
 		items := formatFullACL("f", r.Grants)

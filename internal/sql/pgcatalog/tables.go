@@ -283,6 +283,9 @@ func listRoutineRows(s *snapshot) (rows []fields) {
 		if !s.version.IsVersion1 {
 			row["provolatile"], row["prosecdef"] = parser.ParseVolatility(r.Source), r.IsSecurityDefiner
 		}
+		if len(r.GetGrants()) == 0 && s.version.ClusterVersion >= 5 {
+			row["proacl"] = formatFullACL("f", nil) // NULL would mean that PUBLIC may execute it
+		}
 		if r.IsTrigger {
 			row["prorettype"] = triggerTypeOID
 		}

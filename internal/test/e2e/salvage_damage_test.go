@@ -215,6 +215,14 @@ func TestSalvageCombinesCheckpointsThatAreAllDamaged(t *testing.T) {
 	require.Equal(t, 3, strings.Count(export.report, "has no usable checkpoint"))
 	require.Equal(t, salvageRiderCount-1, strings.Count(export.readFiles("rows.csv"), "the row may have been changed or deleted"))
 	require.Equal(t, expected, export.readRows("eu", "riders"))
+
+	// Without any batch, only the table files show that the home has had writes.
+	for _, directory := range directories {
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, "log")))
+	}
+	export = runSalvage(t, cluster, "eu", directories, "--include-possibly-erased")
+	require.Contains(t, export.report, "no checkpoint or log has all writes")
+	require.Equal(t, expected, export.readRows("eu", "riders"))
 }
 
 // The checkpoint has the transfer as pending, and a bounded add above it.

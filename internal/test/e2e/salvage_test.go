@@ -92,12 +92,17 @@ func (e salvageExport) readRows(home, table string) string {
 	return strings.Join(rows, ";")
 }
 
-// runScript runs a file of the export at a gateway of region, and returns what psql has printed.
-func (e salvageExport) runScript(target *devtest.Cluster, region, path string, variables ...string) string {
-	e.t.Helper()
-	command := exec.CommandContext(newProgressContext(e.t), "psql", append([]string{"-Xq", "-f", path, "-d", target.GetNode(region).SQLURL}, variables...)...)
+// buildCommand returns the psql that runs a file of the export at a gateway of region.
+func (e salvageExport) buildCommand(target *devtest.Cluster, region, path string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(newProgressContext(e.t), "psql", append([]string{"-Xq", "-f", path, "-d", target.GetNode(region).SQLURL}, arguments...)...)
 	command.Dir = e.directory
-	output, err := command.CombinedOutput()
+	return command
+}
+
+// runScript returns what the command of buildCommand has printed.
+func (e salvageExport) runScript(target *devtest.Cluster, region, path string, arguments ...string) string {
+	e.t.Helper()
+	output, err := e.buildCommand(target, region, path, arguments...).CombinedOutput()
 	require.NoError(e.t, err, "%s\n%s", output, e.readFiles(path))
 	return string(output)
 }
@@ -156,6 +161,13 @@ var salvageSchema = []string{
 	CREATE TRIGGER doubling BEFORE INSERT OR UPDATE OF percent ON global.rates FOR EACH ROW WHEN (NEW.percent > 0) EXECUTE FUNCTION double_percent('it''s');
 	CREATE TRIGGER "Unused" AFTER DELETE ON global.rates FOR EACH ROW EXECUTE FUNCTION double_percent(); ALTER TABLE global.rates DISABLE TRIGGER "Unused";
 	COMMENT ON TRIGGER doubling ON global.rates IS 'trigger'; COMMENT ON FUNCTION double_percent IS 'function'`,
+	// Neither routine can be created again with its original text.
+	`CREATE TYPE car AS ENUM ('small', 'large'); CREATE TABLE obsolete (id int);
+	CREATE FUNCTION get_label(size car) RETURNS text IMMUTABLE STRICT COST 0.5 LANGUAGE sql AS $$ SELECT '\' || size::text $$;
+	CREATE PROCEDURE fill_obsolete() LANGUAGE plpgsql AS $$ BEGIN INSERT INTO obsolete VALUES (1); END $$`,
+	`ALTER TYPE car RENAME TO car_size; DROP TABLE obsolete`,
+	`CREATE PUBLICATION everything FOR ALL TABLES; CREATE PUBLICATION "No Tables"; CREATE USER connector REPLICATION;
+	CREATE PUBLICATION half FOR TABLE riders, "../Shop".orders WITH (publish = 'insert, delete', slice = '2/2', copy_data)`,
 }
 
 // No checkpoint has these.
@@ -182,10 +194,13 @@ var salvageQueries = []string{
 	`SELECT table_name, column_name, data_type, column_default, is_identity, is_nullable = 'NO' AND column_name <> 'name', '%s' FROM information_schema.columns
 		WHERE table_schema IN ('public', 'global') ORDER BY table_name, ordinal_position`,
 	`SELECT conname, pg_get_constraintdef(oid), '%s' FROM pg_constraint ORDER BY conname`, `SELECT indexdef, '%s' FROM pg_indexes ORDER BY 1`,
-	`SELECT pg_get_functiondef(p.oid), proacl, '%s' FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE nspname = 'public' ORDER BY proname`,
+	`SELECT pubname, puballtables, pubinsert, pubupdate, pubdelete, pubtruncate, tablename, '%s' FROM pg_publication LEFT JOIN pg_publication_tables USING (pubname) ORDER BY 1, 7`,
+	`SELECT get_label('large'), '%s'`,
+	`SELECT proname, prokind, pg_get_function_arguments(p.oid), pg_get_function_result(p.oid), prolang, provolatile, proisstrict, prosecdef, prosrc, proacl, '%s'
+		FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE nspname = 'public' ORDER BY proname`,
 	`SELECT pg_get_triggerdef(oid), tgenabled, '%s' FROM pg_trigger ORDER BY tgname`,
 	`SELECT relname, relkind, relacl, '%s' FROM pg_class ORDER BY relname`, `SELECT *, '%s' FROM information_schema.sequences ORDER BY sequence_name`,
-	`SELECT rolname, rolinherit, rolcanlogin, (SELECT count(*) FROM pg_auth_members WHERE member = r.oid), '%s' FROM pg_roles r ORDER BY 1`,
+	`SELECT rolname, rolreplication, rolinherit, rolcanlogin, (SELECT count(*) FROM pg_auth_members WHERE member = r.oid), '%s' FROM pg_roles r ORDER BY 1`,
 }
 
 // One zone of each region survives. Each region exports its own home, with a key file of the other.
@@ -234,10 +249,11 @@ func TestSalvageRoundTrip(t *testing.T) {
 	require.NotContains(t, eu.report+us.report, "may be missing")
 
 	target := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: regions}})
-	eu.runScript(target, "eu", "schema.sql", "-v", "us_url="+target.GetNode("us").SQLURL, "-v", "eu_url="+target.GetNode("eu").SQLURL)
-	for _, home := range []string{"global", "world", "eu"} {
-		eu.runScript(target, "eu", home+"/load.sql")
-	}
+	eu.runScript(target, "eu", "schema.sql", "-f", "global/load.sql", "-f", "world/load.sql", "-f", "eu/load.sql")
+	abroad, err := us.buildCommand(target, "eu", "us/load.sql", "--echo-queries").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(abroad), "run this script at a gateway of region us")
+	require.NotContains(t, string(abroad), "COPY")
 	us.runScript(target, "us", "us/load.sql")
 	imported, err := filepath.Glob(filepath.Join(eu.directory, "eu", "*.import.1.csv"))
 	require.NoError(t, err)
@@ -257,6 +273,9 @@ func TestSalvageRoundTrip(t *testing.T) {
 	session.requireRows("t", "SELECT nextval('riders_id_seq') > (SELECT max(id) FROM riders)")
 	session.requireRows("t|t", `INSERT INTO "Odd 'name'/x" DEFAULT VALUES RETURNING id > 8, rank < 994`)
 	session.requireRows("2024-01-01 00:00:00+00", "INSERT INTO events DEFAULT VALUES RETURNING at")
+	_, err = session.tryQuery("CALL fill_obsolete()")
+	require.Equal(t, "42P01", getCode(err))
+	require.Contains(t, eu.readFiles("post-data.sql"), "slice = '2/2', copy_data = true")
 	session.query("CALL domicile.erase('riders', 'eu', 2)")
 	session.requireRows("0", "SELECT count(token) FROM cards")
 }

@@ -72,6 +72,15 @@ func TestDumpOfPostgresLoadsAndReturnsToPostgres(t *testing.T) {
 	require.Contains(t, output, "--no-owner")
 }
 
+func TestDumpGrantsNothingInPostgres(t *testing.T) {
+	t.Parallel()
+	postgresURL, domicileURL := pgtest.Start(t).CreateEmptyDatabase(), startRegions(t, "eu").GetNode("eu").SQLURL
+	runScript(t, domicileURL, `CREATE FUNCTION definer() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'SELECT 1';
+		CREATE FUNCTION invoker() RETURNS int LANGUAGE sql AS 'SELECT 1'`)
+	runScript(t, postgresURL, "CREATE ROLE guest; CREATE ROLE domicile SUPERUSER;"+runProgram(t, "", "pg_dump", "--no-owner", domicileURL))
+	require.Equal(t, "f|t\n", runScript(t, postgresURL, "SELECT has_function_privilege('guest', 'definer()', 'EXECUTE'), has_function_privilege('guest', 'invoker()', 'EXECUTE')"))
+}
+
 func TestDumpKeepsHomesAndPersonalTypes(t *testing.T) {
 	t.Parallel()
 	original, restored := startRegions(t, "eu", "us"), startRegions(t, "us", "eu")
