@@ -18,7 +18,10 @@ import (
 )
 
 // The results of to_hex(171) in this release and in that of package nextrelease.
-const version4Tag, version5Tag = "ab", "AB"
+const currentTag, nextTag = "ab", "AB"
+
+// Connections that live shorter than the drain see no error from a restart.
+const shortLifetimeParameters = "&pool_max_conn_lifetime=500ms&pool_health_check_period=100ms"
 
 const stepSchema = `
 	CREATE TABLE workers (home region, id int, PRIMARY KEY (home, id));
@@ -30,9 +33,13 @@ const stepSchema = `
 type upgradeLoad struct {
 	t       *testing.T
 	workers []*upgradeWorker
+	// finalizedTag replaces currentTag at the finalization.
+	finalizedTag string
 	// mayBeFinalized is set before the finalization starts, and isFinalized once it has ended.
 	mayBeFinalized, isFinalized, isFinished atomic.Bool
 	goroutines                              sync.WaitGroup
+	// startedRunCount and finishedRunCount count the runs of listVersion4Statements.
+	startedRunCount, finishedRunCount atomic.Int64
 }
 
 type upgradeWorker struct {
@@ -44,8 +51,8 @@ type upgradeWorker struct {
 	commitCount atomic.Int64
 }
 
-func startUpgradeLoad(t *testing.T, cluster *devtest.Cluster) *upgradeLoad {
-	load, nodes, setup := &upgradeLoad{t: t}, cluster.ReadManifest().Nodes, connect(t, cluster, "eu")
+func startUpgradeLoad(t *testing.T, cluster *devtest.Cluster, finalizedTag string) *upgradeLoad {
+	load, nodes, setup := &upgradeLoad{t: t, finalizedTag: finalizedTag}, cluster.ReadManifest().Nodes, connect(t, cluster, "eu")
 	setup.query(stepSchema)
 	setup.query(fmt.Sprintf("INSERT INTO workers SELECT home, id FROM unnest(ARRAY['eu', 'us', 'br']) home, generate_series(0, %d) id", len(nodes)))
 	for id, node := range nodes {
@@ -53,10 +60,16 @@ func startUpgradeLoad(t *testing.T, cluster *devtest.Cluster) *upgradeLoad {
 		reader.continueSession(setup)
 		reader.query("SELECT count(*) FROM workers")
 		require.NoError(t, reader.Close(t.Context()))
-		// Connections that live shorter than the drain see no error from a restart.
-		w := &upgradeWorker{id: id, home: node.Region, pool: openPool(t, cluster, node, "&pool_max_conn_lifetime=500ms&pool_health_check_period=100ms")}
+		w := &upgradeWorker{id: id, home: node.Region, pool: openPool(t, cluster, node, shortLifetimeParameters)}
 		load.workers = append(load.workers, w)
 		load.goroutines.Go(func() { load.runWorker(w) })
+	}
+	for _, statement := range version4Schema {
+		setup.query(statement)
+	}
+	for _, zone := range []string{"eu-a", "eu-c", "us-b"} {
+		pool := openPool(t, cluster, cluster.GetNode(zone), shortLifetimeParameters)
+		load.goroutines.Go(func() { load.runChangedStatements(pool) })
 	}
 	require.NoError(t, setup.Close(t.Context()))
 	t.Cleanup(load.stop)
@@ -76,10 +89,10 @@ func (l *upgradeLoad) runWorker(w *upgradeWorker) {
 		if code := getCode(err); code == "57P01" || code == "55R01" || code == "40001" && l.mayBeFinalized.Load() {
 			continue
 		}
-		expected := []string{version4Tag, version5Tag}
+		expected := []string{currentTag, l.finalizedTag}
 		if !l.mayBeFinalized.Load() {
 			expected = expected[:1]
-		} else if wasFinalized || len(w.tags) > 0 && w.tags[len(w.tags)-1] == version5Tag {
+		} else if wasFinalized || len(w.tags) > 0 && w.tags[len(w.tags)-1] == l.finalizedTag {
 			expected = expected[1:]
 		}
 		if !assert.NoError(l.t, err, "step %d of worker %d", len(w.tags), w.id) || !assert.Contains(l.t, expected, tag, "step %d of worker %d", len(w.tags), w.id) {
@@ -87,6 +100,19 @@ func (l *upgradeLoad) runWorker(w *upgradeWorker) {
 		}
 		w.tags = append(w.tags, tag)
 		w.commitCount.Add(1)
+	}
+}
+
+// runChangedStatements ignores SQL errors, because a gateway may refuse a statement that the other build runs. The digests show
+// whether all replicas have executed the logged ones alike.
+func (l *upgradeLoad) runChangedStatements(pool *pgxpool.Pool) {
+	for !l.isFinished.Load() {
+		for _, statement := range listVersion4Statements(l.startedRunCount.Add(1)) {
+			_, err := pool.Exec(l.t.Context(), statement)
+			assert.NotEqual(l.t, "XX", getCode(err)[:2], "%s: %v", statement, err)
+			time.Sleep(10 * time.Millisecond)
+		}
+		l.finishedRunCount.Add(1)
 	}
 }
 
@@ -109,6 +135,8 @@ func (w *upgradeWorker) insertStep(ctx context.Context) (tag string, err error) 
 // waitForProgress returns once every worker has committed in each form.
 func (l *upgradeLoad) waitForProgress() {
 	l.t.Helper()
+	targetRunCount := l.startedRunCount.Load() + 1
+	waitUntil(l.t, "the changed statements have run", func() bool { return l.finishedRunCount.Load() >= targetRunCount })
 	for _, w := range l.workers {
 		target := w.commitCount.Load() + 4
 		waitUntil(l.t, fmt.Sprintf("worker %d has made progress", w.id), func() bool { return l.t.Failed() || w.commitCount.Load() >= target })

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
@@ -21,6 +23,8 @@ type testBuild struct {
 	t          *testing.T
 	cluster    *devtest.Cluster
 	executable string
+	// maxVersion is the clusterversion.Max of executable.
+	maxVersion clusterversion.Version
 }
 
 func (b testBuild) tryCommand(arguments ...string) (string, error) {
@@ -46,8 +50,12 @@ func (b testBuild) requireRefusedFinalization(expected string) {
 	waitUntil(b.t, "the finalization is refused with "+expected, func() bool {
 		output, err := b.tryCommand("upgrade", "finalize")
 		require.Error(b.t, err, output)
-		return strings.HasSuffix(output, "cluster version 5 needs every member: "+expected+"\n")
+		return strings.HasSuffix(output, fmt.Sprintf("cluster version %d needs every member: %s\n", b.maxVersion, expected))
 	})
+}
+
+func formatVersionLine(version clusterversion.Version) string {
+	return fmt.Sprintf("The cluster version is %d.", version)
 }
 
 func (b testBuild) finalizeUpgrade() {
@@ -58,7 +66,7 @@ func (b testBuild) finalizeUpgrade() {
 			return false
 		}
 		require.NoError(b.t, err, output)
-		require.Contains(b.t, output, "The cluster version is 5.")
+		require.Contains(b.t, output, formatVersionLine(b.maxVersion))
 		return true
 	})
 }
@@ -71,8 +79,8 @@ func (b testBuild) requireRefusedStart(name string) {
 		_, err := b.cluster.GetStatus(b.t.Context())
 		return err == nil && b.cluster.GetNode(name).PID == 0
 	})
-	require.Regexp(b.t, `has cluster version 5, and this release supports 4: the upgrade has been finalized, so start the later release\n$`,
-		readText(b.t, b.cluster.GetNode(name).LogFile))
+	require.Regexp(b.t, fmt.Sprintf(`has cluster version %d, and this release supports (\d to )?%d: the upgrade has been finalized, so start the later release\n$`,
+		b.maxVersion+1, b.maxVersion), readText(b.t, b.cluster.GetNode(name).LogFile))
 }
 
 // hashFiles returns the hash of each file below root, by path.
@@ -96,14 +104,24 @@ func readNewestLogVersion(t *testing.T, node devcluster.Node) byte {
 	return content[len("DMCLOG")]
 }
 
-// The next release computes another result and writes other formats from cluster version 5 on. It replaces this one node by
-// node, under load and while br is cut off.
+// A later build replaces an earlier one node by node, under load and while br is cut off.
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	nextExecutable := devtest.BuildNextExecutable(t)
-	cluster := devtest.Start(t, devtest.Options{})
-	earlier, next := testBuild{t, cluster, devtest.BuildExecutable(t)}, testBuild{t, cluster, nextExecutable}
-	load := startUpgradeLoad(t, cluster)
+	t.Run("from "+latestRelease, func(t *testing.T) {
+		t.Parallel()
+		checkRollingUpgrade(t, devtest.BuildReleaseExecutable(t, latestRelease), devtest.BuildExecutable(t), clusterversion.Max, currentTag)
+	})
+	t.Run("to the next release", func(t *testing.T) {
+		t.Parallel()
+		checkRollingUpgrade(t, devtest.BuildExecutable(t), devtest.BuildNextExecutable(t), clusterversion.Max+1, nextTag)
+	})
+}
+
+// checkRollingUpgrade raises the cluster version to version, at which to_hex(171) is finalizedTag.
+func checkRollingUpgrade(t *testing.T, earlierExecutable, nextExecutable string, version clusterversion.Version, finalizedTag string) {
+	cluster := devtest.Start(t, devtest.Options{Executable: earlierExecutable})
+	earlier, next := testBuild{t, cluster, earlierExecutable, version - 1}, testBuild{t, cluster, nextExecutable, version}
+	load := startUpgradeLoad(t, cluster, finalizedTag)
 	load.waitForProgress()
 	require.NoError(t, cluster.Cut(t.Context(), "br", ""))
 	load.waitForProgress()
@@ -131,18 +149,22 @@ func TestRollingUpgrade(t *testing.T) {
 	// A transaction that spans the finalization fails only if the client has seen a result that changes.
 	unaffected, affected := connect(t, cluster, "eu-b"), connect(t, cluster, "us-b")
 	unaffected.query("BEGIN; INSERT INTO workers VALUES ('eu', 100)")
-	affected.requireRows(version4Tag, "BEGIN; INSERT INTO workers VALUES ('us', 171) RETURNING to_hex(id)")
+	affected.requireRows(currentTag, "BEGIN; INSERT INTO workers VALUES ('us', 171) RETURNING to_hex(id)")
 	load.mayBeFinalized.Store(true)
 	next.finalizeUpgrade()
 	for _, node := range cluster.ReadManifest().Nodes {
-		require.Equal(t, 5.0, readMetric(t, node, "domicile_cluster_version"), node.Name)
+		require.EqualValues(t, version, readMetric(t, node, "domicile_cluster_version"), node.Name)
 		reader := connect(t, cluster, node.Name)
-		waitUntil(t, node.Name+" has entered the new era", func() bool { return reader.query("SELECT to_hex(171)") == version5Tag })
+		waitUntil(t, node.Name+" has entered the new era", func() bool { return reader.query("SELECT to_hex(171)") == finalizedTag })
 		require.NoError(t, reader.Close(t.Context()))
 	}
 	load.isFinalized.Store(true)
 	unaffected.query("COMMIT")
-	affected.requireCode("40001", "COMMIT")
+	if finalizedTag == currentTag {
+		affected.query("COMMIT")
+	} else {
+		affected.requireCode("40001", "COMMIT")
+	}
 	load.waitForProgress()
 	load.stop()
 
@@ -163,7 +185,7 @@ func TestRollingUpgrade(t *testing.T) {
 	}
 	requireEqualDigests(t, cluster)
 	killAllNodes(t, cluster)
-	require.EqualValues(t, 5, readNewestLogVersion(t, cluster.GetNode("eu-a-1")))
+	require.EqualValues(t, version, readNewestLogVersion(t, cluster.GetNode("eu-a-1")))
 }
 
 // A backup has the cluster's version, whichever release writes it. A new cluster starts with the newest version of its release.
@@ -171,8 +193,8 @@ func TestBackupsAcrossAnUpgrade(t *testing.T) {
 	t.Parallel()
 	nextExecutable, settings := devtest.BuildNextExecutable(t), devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
 	cluster := devtest.Start(t, devtest.Options{Settings: settings})
-	earlier, next := testBuild{t, cluster, devtest.BuildExecutable(t)}, testBuild{t, cluster, nextExecutable}
-	require.Contains(t, earlier.runCommand("upgrade", "finalize"), "The cluster version is 4.")
+	earlier, next := testBuild{t, cluster, devtest.BuildExecutable(t), clusterversion.Max}, testBuild{t, cluster, nextExecutable, clusterversion.Max + 1}
+	require.Contains(t, earlier.runCommand("upgrade", "finalize"), formatVersionLine(earlier.maxVersion))
 	connect(t, cluster, "eu").query("CREATE TABLE people (home region, id int, name personal.text, PRIMARY KEY (home, id)); INSERT INTO people VALUES ('eu', 1, 'first')")
 	startNewCluster := func(build testBuild) {
 		applyFault(t, cluster.Wipe, "eu")
@@ -183,9 +205,9 @@ func TestBackupsAcrossAnUpgrade(t *testing.T) {
 	earlier.runCommand("backup", "--name", "before")
 
 	startNewCluster(next)
-	require.Contains(t, next.runCommand("upgrade", "status"), "The cluster version is 5.")
+	require.Contains(t, next.runCommand("upgrade", "status"), formatVersionLine(next.maxVersion))
 	next.runCommand("restore", "before")
-	connect(t, cluster, "eu").requireRows("first|"+version5Tag, "SELECT name, to_hex(171) FROM people")
+	connect(t, cluster, "eu").requireRows("first|"+nextTag, "SELECT name, to_hex(171) FROM people")
 
 	startNewCluster(earlier)
 	earlier.runCommand("restore", "before")
@@ -199,7 +221,7 @@ func TestBackupsAcrossAnUpgrade(t *testing.T) {
 	startNewCluster(earlier)
 	output, err := earlier.tryCommand("restore", "after")
 	require.Error(t, err, output)
-	require.Contains(t, output, "format version 5")
+	require.Contains(t, output, fmt.Sprint("format version ", next.maxVersion))
 	killAllNodes(t, cluster)
 	require.NoError(t, cluster.WithExecutable(nextExecutable).Up(t.Context()))
 	output, err = next.tryCommand("restore", "after")

@@ -1,5 +1,10 @@
 package e2e
 
+import "slices"
+
+// latestRelease is the commit from which the upgrade to this build is rolling.
+const latestRelease = "a83b7af"
+
 // forceReplay adds a row of another home to each of statements, so that the log holds its program and not its write set.
 func forceReplay(statements ...string) []string {
 	for index := range statements {
@@ -86,5 +91,21 @@ var releases = map[string]release{
 			`INSERT INTO items (id) VALUES (1), (2)`,
 		),
 		queries: []string{`SELECT * FROM items ORDER BY id`, `SELECT increment_by FROM pg_sequences WHERE sequencename = 'items_n_seq'`},
+	},
+	"a83b7af": {
+		archive: "testdata/a83b7af.tar.xz", ranks: "1|1|1;2|2|2", updatedRanks: "3;4", restoreOutput: "restored", isSinceVersion4: true,
+		setup: append(slices.Clip(version4Schema), `CREATE PUBLICATION events FOR TABLE events`, `SELECT pg_create_logical_replication_slot('released', 'pgoutput')`),
+		logTail: slices.Concat(listVersion4Statements(7), version4Migrations, []string{
+			`UPDATE people SET phone = 'canary-new-phone' WHERE home = 'eu' AND id = 2`,
+			`SELECT setval('tickets_id_seq', 500); INSERT INTO tickets (note) VALUES ('second')`,
+			// The deferred call and the continuous backup catch up.
+			`SELECT pg_sleep(6)`,
+		}),
+		queries: []string{
+			`SELECT * FROM events ORDER BY 1, 2, 3`, `SELECT * FROM entries ORDER BY 1, 2`, `SELECT * FROM folders ORDER BY 1, 2`, `SELECT * FROM ranked ORDER BY 1, 2`,
+			`SELECT * FROM orphans ORDER BY 1`, `SELECT * FROM paints ORDER BY 1`, `SELECT * FROM offers ORDER BY 1`, `SELECT * FROM riders ORDER BY 1, 2`,
+			`SELECT * FROM charges ORDER BY 1, 2`, `SELECT * FROM rider_history ORDER BY 1, 2`, `SELECT * FROM rider_audit ORDER BY 1`, `SELECT * FROM tiers ORDER BY 1, 2`,
+			`SELECT * FROM bookings ORDER BY 1`, `SELECT * FROM distinct_parents`, `SELECT * FROM logarithms`, `SELECT id FROM offers WHERE lower(code) = 'joão'`,
+		},
 	},
 }

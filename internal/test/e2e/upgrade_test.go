@@ -16,9 +16,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+	"github.com/domicile-db/domicile/internal/tools/feedreplica"
 )
 
 var releasedExecutable = flag.String("released-executable", "", "build of the release whose upgrade test is selected, with which that test first rewrites its archive")
@@ -56,6 +58,8 @@ type release struct {
 	ranks, updatedRanks string
 	// restoreOutput is a part of what a restore of the backup prints.
 	restoreOutput string
+	// isSinceVersion4 means that eu has grown, and that the cluster has a slot and a continuous backup.
+	isSinceVersion4 bool
 }
 
 func (r release) listQueries() []string { return slices.Concat(upgradeQueries, r.queries) }
@@ -91,7 +95,7 @@ func (r release) writeArchive(t *testing.T) {
 	settings.CheckpointInterval = logTailDuration
 	// A claim stores its expiry, which must follow every run that opens the archive.
 	settings.IdempotencyKeyLifetimeS = math.MaxInt32
-	cluster := devtest.Start(t, devtest.Options{Settings: settings, Executable: *releasedExecutable})
+	cluster := devtest.Start(t, devtest.Options{Settings: settings, Executable: *releasedExecutable, AddedNodeCount: 1})
 	eu := connect(t, cluster, "eu-a")
 	for _, statement := range []string{
 		backupSchema, upgradeSchema, `INSERT INTO global.rates VALUES ('tax', 19)`, `INSERT INTO tickets (note) VALUES ('first')`,
@@ -103,11 +107,19 @@ func (r release) writeArchive(t *testing.T) {
 	} {
 		eu.query(statement)
 	}
+	released, paths := testBuild{t: t, cluster: cluster, executable: *releasedExecutable}, []string{"data", "backups", releasedStateFile}
+	if r.isSinceVersion4 {
+		_, err := cluster.AddNode(newProgressContext(t), "eu-a", false)
+		require.NoError(t, err)
+		paths = append(paths, "nodes.json")
+	}
 	for _, statement := range r.setup {
 		eu.query(statement)
 	}
-	output, err := exec.CommandContext(t.Context(), *releasedExecutable, "backup", "--name", "released", "--dir", cluster.GetDirectory()).CombinedOutput()
-	require.NoError(t, err, string(output))
+	released.runCommand("backup", "--name", "released")
+	if r.isSinceVersion4 {
+		released.runCommand("backup", "--name", "main", "--continuous")
+	}
 	eu.query(`CALL domicile.erase('people', 'eu', 3)`)
 	waitUntil(t, "the erasure is purged", func() bool { return eu.query(`SELECT count(purged_at) FROM domicile.erasures`) == "1" })
 
@@ -142,7 +154,12 @@ func (r release) writeArchive(t *testing.T) {
 	encoded, err := json.Marshal(state)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(cluster.GetDirectory(), releasedStateFile), encoded, 0o600))
-	runTar(t, "-cJf", r.archive, "--owner=0", "--group=0", "-C", cluster.GetDirectory(), "data", "backups", releasedStateFile)
+	runTar(t, append([]string{"-cJf", r.archive, "--owner=0", "--group=0", "-C", cluster.GetDirectory()}, paths...)...)
+}
+
+func readReleasedState(t *testing.T, directory string) (state releasedState) {
+	require.NoError(t, json.Unmarshal([]byte(readText(t, filepath.Join(directory, releasedStateFile))), &state))
+	return state
 }
 
 func TestUpgrade(t *testing.T) {
@@ -155,16 +172,17 @@ func TestUpgrade(t *testing.T) {
 			}
 			t.Run("data directories", r.checkDataDirectories)
 			t.Run("backup", r.checkBackup)
+			if r.isSinceVersion4 {
+				t.Run("continuous backup", r.checkContinuousBackup)
+			}
 		})
 	}
 }
 
 func (r release) checkDataDirectories(t *testing.T) {
-	cluster := devtest.Create(t, devtest.Options{Settings: upgradeSettings})
+	cluster := devtest.Create(t, devtest.Options{Settings: upgradeSettings, AddedNodeCount: 1})
 	runTar(t, "-xJf", r.archive, "-C", cluster.GetDirectory())
-	var state releasedState
-	statePath := filepath.Join(cluster.GetDirectory(), releasedStateFile)
-	require.NoError(t, json.Unmarshal([]byte(readText(t, statePath)), &state))
+	state, statePath := readReleasedState(t, cluster.GetDirectory()), filepath.Join(cluster.GetDirectory(), releasedStateFile)
 	stateFile, err := os.Stat(statePath)
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(statePath))
@@ -199,7 +217,15 @@ func (r release) checkDataDirectories(t *testing.T) {
 	checkState()
 	waitForCheckpoints(t, cluster, 1)
 	restartAllNodes(t, cluster)
+	checkState()
+	testBuild{t, cluster, devtest.BuildExecutable(t), clusterversion.Max}.finalizeUpgrade()
 	eu := checkState()
+	if r.isSinceVersion4 {
+		feed, consumer := &feedCluster{Cluster: cluster, client: eu, zone: "eu-c"}, newFeedConsumer(&feedreplica.Replica{}, "released", "events")
+		require.NoError(t, feed.consumeThrough(consumer, feed.fetchCurrentLSN()))
+		feed.requireEqualRows(consumer.Replica, "events", "run", "label", "result")
+		backupCluster{purgeCluster{Cluster: cluster, t: t, writer: eu}}.waitUntilRestorable(eu.readCommitTime())
+	}
 
 	eu.requireRows(r.updatedRanks, `UPDATE ranks SET v = next_v() RETURNING v`)
 	require.NotEmpty(t, scanForCanaries(t, filepath.Join(cluster.GetDirectory(), "backups"), "canary-note"))
@@ -229,4 +255,17 @@ func (r release) checkBackup(t *testing.T) {
 	c.waitForErasure(1, "t|")
 	require.Empty(t, scanForCanaries(t, directory, "canary-1", "canary-note"))
 	require.NotEmpty(t, scanForCanaries(t, directory, "canary-2"))
+}
+
+// checkContinuousBackup restores the last time of the archive, which follows the log tail.
+func (r release) checkContinuousBackup(t *testing.T) {
+	directory := t.TempDir()
+	runTar(t, "-xJf", r.archive, "-C", directory, "backups", releasedStateFile)
+	c := startBackupCluster(t, devcluster.Settings{Regions: upgradeSettings.Regions, BackupDirectory: filepath.Join(directory, "backups")})
+	require.NotContains(t, c.runCommand("restore", "main", "--take-over"), "warning")
+	state := readReleasedState(t, directory)
+	for i, query := range r.listQueries() {
+		c.writer.requireRows(state.Results[i], query)
+	}
+	c.writer.requireRows("0|t", `SELECT sum(balance), min(balance) < 0 FROM accounts`)
 }

@@ -39,7 +39,32 @@ func BuildNextExecutable(t testing.TB) string {
 	return path
 }
 
+// BuildReleaseExecutable is BuildExecutable for the source of commit, which the repository's history must have.
+func BuildReleaseExecutable(t testing.TB, commit string) string {
+	t.Helper()
+	buildOnce, _ := releaseBuilds.LoadOrStore(commit, sync.OnceValues(func() (string, error) { return buildRelease(commit) }))
+	path, err := buildOnce.(func() (string, error))()
+	require.NoError(t, err)
+	return path
+}
+
+func buildRelease(commit string) (string, error) {
+	directory, err := createProcessDirectoryOnce()
+	if err != nil {
+		return "", err
+	}
+	name := "domicile-" + commit
+	source := filepath.Join(directory, name+"-source")
+	command := exec.Command("bash", "-ec", `set -o pipefail; mkdir "$2"; git -C "$(git rev-parse --show-toplevel)" archive "$1" | tar -x -C "$2"`, "bash", commit, source)
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("extract commit %s, which a shallow clone lacks: %w\n%s", commit, err, output)
+	}
+	return runBuild(name, []string{"build", "-C", source}, "./cmd/domicile")
+}
+
 var (
+	// releaseBuilds maps a commit to the function that builds it once.
+	releaseBuilds           sync.Map
 	buildNextExecutableOnce = sync.OnceValues(func() (string, error) {
 		return runBuild("domicile-next", []string{"run", "./internal/test/nextrelease"})
 	})
