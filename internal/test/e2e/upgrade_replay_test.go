@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
@@ -46,13 +47,19 @@ func listReplayScripts(t *testing.T, part, partCount int) (scripts []replayScrip
 	return scripts
 }
 
-// splitRequests returns the query strings of a script, without its directives and expected results.
+// splitRequests returns the query strings of a script, with their arguments as literals.
 func splitRequests(script, extension string) (requests []string) {
 	separator := map[string]string{".sql": "\n", ".txt": "\n\n"}[extension]
 	for text := range strings.SplitSeq(script, separator) {
 		text, _, _ = strings.Cut(text, "\n----\n")
 		for strings.HasPrefix(text, `\`) {
-			_, text, _ = strings.Cut(text, "\n")
+			var directive string
+			directive, text, _ = strings.Cut(text, "\n")
+			if arguments, hasArguments := strings.CutPrefix(directive, `\arguments `); hasArguments {
+				for index, argument := range slices.Backward(strings.Split(arguments, "|")) {
+					text = strings.ReplaceAll(text, fmt.Sprint("$", index+1), parser.QuoteString(argument))
+				}
+			}
 		}
 		if text = strings.TrimLeft(text, "!? "); text != "" {
 			requests = append(requests, text)
@@ -75,6 +82,9 @@ func (s replayScript) run(t *testing.T, cluster *devtest.Cluster, zone string) {
 			successCount++
 		}
 		require.False(t, c.IsClosed(), "%s: %s", s.name, request)
+		if filepath.Ext(s.name) == ".txt" && c.PgConn().TxStatus() != 'I' {
+			_, _ = c.tryQuery("COMMIT") // each case is one transaction
+		}
 	}
 	require.NoError(t, c.Close(t.Context()))
 	t.Logf("%s: %d of %d requests have succeeded in %v", s.name, successCount, len(s.requests), time.Since(startedAt))
