@@ -265,10 +265,9 @@ func (r release) checkContinuousBackup(t *testing.T) {
 	c := startBackupCluster(t, devcluster.Settings{Regions: upgradeSettings.Regions, BackupDirectory: filepath.Join(directory, "backups")})
 	require.NotContains(t, c.runCommand("restore", "main", "--take-over"), "warning")
 	state := readReleasedState(t, directory)
-	// The erasure of their rider has missed these values in the released cluster, but not in its backup.
-	erased := strings.NewReplacer("charge memo", "NULL", "closed rider", "NULL")
 	for i, query := range r.listQueries() {
-		c.writer.requireRows(erased.Replace(state.Results[i]), query)
+		// The erasure of its rider has missed this value in the released cluster, but not in the backup.
+		c.writer.requireRows(strings.ReplaceAll(state.Results[i], "charge memo", "NULL"), query)
 	}
 	c.writer.requireRows("0|t", `SELECT sum(balance), min(balance) < 0 FROM accounts`)
 }
