@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"slices"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
@@ -23,6 +24,9 @@ const (
 	maxStartupMessageSize = 10_000
 	// alpnProtocol is the only protocol that libpq accepts, if the server negotiates one.
 	alpnProtocol = "postgresql"
+	// maxRecordSize is PostgreSQL's bound. The asynchronous API of libpq may read only that much of a TLS record, and then waits for
+	// the socket although OpenSSL has the rest.
+	maxRecordSize = 8192
 )
 
 // startTLS answers an SSLRequest with the handshake. It discards what the client sent in
@@ -37,9 +41,22 @@ func (c *connection) startTLS() error {
 		return errDisconnected
 	}
 	c.input.unparsed = nil
-	c.socket, c.input.reader, c.output.writer, c.backend = session, session, session, pgproto3.NewBackend(&c.input, nil)
+	c.socket, c.input.reader, c.output.writer, c.backend = session, session, recordLimiter{session}, pgproto3.NewBackend(&c.input, nil)
 	c.backend.SetMaxBodyLen(maxStartupMessageSize)
 	return nil
+}
+
+// recordLimiter writes TLS records of at most maxRecordSize bytes.
+type recordLimiter struct{ session *tls.Conn }
+
+func (l recordLimiter) Write(data []byte) (writtenCount int, _ error) {
+	for record := range slices.Chunk(data, maxRecordSize) {
+		count, err := l.session.Write(record)
+		if writtenCount += count; err != nil {
+			return writtenCount, err
+		}
+	}
+	return writtenCount, nil
 }
 
 func (c *connection) isEncrypted() bool {
