@@ -122,6 +122,9 @@ func (s *session) acquireRowLocks(locks []txn.RowLock) (rowlock.Result, error) {
 			return result, sqlerr.New(sqlerr.LockNotAvailable, "could not obtain lock on row")
 		case result.Status == rowlock.Deadlocked:
 			return result, sqlerr.New(sqlerr.DeadlockDetected, "deadlock detected")
+		case result.Status == rowlock.Overloaded:
+			return result, sqlerr.New(sqlerr.InsufficientResources, "%d transactions already wait for the lock on this row", rowlock.MaxWaiterCount).
+				WithHint("Retry with backoff.")
 		case result.Status != rowlock.Waiting || isLeaderSilent:
 			return result, nil
 		case g.hasStopped():

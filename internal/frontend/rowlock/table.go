@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -12,6 +13,8 @@ const (
 	maxRowCount = 1 << 20
 	// commitSlotCount is the number of positions that all rows share. A collision advances a snapshot needlessly.
 	commitSlotCount = 1 << 16
+	// MaxWaiterCount bounds the queue of a row, from cluster version 5 on.
+	MaxWaiterCount = 1024
 )
 
 // table is the locks of a region. It does no I/O, and leaves its answers in replies.
@@ -26,6 +29,8 @@ type table struct {
 	commitFloor txn.Position
 	sweptAt     time.Time
 	replies     []reply
+	// examinedClaimCount measures the work of all requests.
+	examinedClaimCount int
 	// recovery is nil once the table grants locks.
 	recovery *recoveryState
 }
@@ -33,17 +38,27 @@ type table struct {
 type ownerState struct {
 	request
 	result Result
-	// nextIndex is the first element of locks that has been neither granted nor skipped. The owner is in the queue of awaited, unless that is nil.
+	// nextIndex is the first element of locks that has been neither granted nor skipped. The owner is in the queue of awaited, as wait, unless that is nil.
 	nextIndex int
 	awaited   *lockedRow
+	wait      waiter
 	heldRows  []*lockedRow
 	expiresAt time.Time
 }
 
 type lockedRow struct {
-	hash             txn.RowHash
-	relation         txn.RelationID
-	holders, waiters []claim
+	hash       txn.RowHash
+	relation   txn.RelationID
+	holders    []claim
+	waiters    []waiter
+	nextSerial uint64
+}
+
+// waiter is a claim in the queue of a row, which is sorted by serial. A holder passes the queue, which may be waiting for it.
+type waiter struct {
+	claim
+	serial   uint64
+	isHolder bool
 }
 
 type claim struct {
@@ -61,30 +76,32 @@ func findClaim(claims []claim, owner *ownerState) int {
 	return slices.IndexFunc(claims, func(c claim) bool { return c.owner == owner })
 }
 
-// iterateBlockers yields the owners for which c must wait. A holder passes the queue, which may be waiting for it.
-func (r *lockedRow) iterateBlockers(c claim) func(yield func(*ownerState) bool) {
-	return func(yield func(*ownerState) bool) {
-		ahead := r.waiters
-		if findClaim(r.holders, c.owner) >= 0 {
-			ahead = nil
-		} else if index := findClaim(ahead, c.owner); index >= 0 {
-			ahead = ahead[:index]
-		}
-		for _, claims := range [][]claim{r.holders, ahead} {
-			for _, other := range claims {
-				if other.owner != c.owner && other.strength.ConflictsWith(c.strength) && !yield(other.owner) {
-					return
-				}
-			}
-		}
-	}
+func (c claim) blocks(other claim) bool {
+	return c.owner != other.owner && c.strength.ConflictsWith(other.strength)
 }
 
-func (r *lockedRow) isBlocked(c claim) bool {
-	for range r.iterateBlockers(c) {
-		return true
+// newWaiter returns the waiter that c would be at the end of the queue.
+func (r *lockedRow) newWaiter(c claim) waiter {
+	return waiter{claim: c, serial: r.nextSerial, isHolder: findClaim(r.holders, c.owner) >= 0}
+}
+
+// getClaimAhead indexes the holders of r, followed by the waiters that precede w.
+func (r *lockedRow) getClaimAhead(w waiter, index int) (_ claim, exists bool) {
+	if index < len(r.holders) {
+		return r.holders[index], true
+	} else if index -= len(r.holders); w.isHolder || index >= len(r.waiters) {
+		return claim{}, false
 	}
-	return false
+	return r.waiters[index].claim, r.waiters[index].serial < w.serial
+}
+
+func (t *table) isBlocked(r *lockedRow, w waiter) bool {
+	for index := 0; ; index++ {
+		t.examinedClaimCount++
+		if other, exists := r.getClaimAhead(w, index); !exists || other.blocks(w.claim) {
+			return exists
+		}
+	}
 }
 
 func (t *table) handleRequest(now time.Time, q request) {
@@ -158,19 +175,22 @@ func (t *table) replaceRequest(o *ownerState, q request) {
 
 func (o *ownerState) leaveQueue() *lockedRow {
 	r := o.awaited
-	index := findClaim(r.waiters, o)
+	index := slices.IndexFunc(r.waiters, func(w waiter) bool { return w.owner == o })
 	r.waiters, o.awaited = slices.Delete(r.waiters, index, index+1), nil
 	return r
 }
 
 // resumeWaiters also removes r if it is unused.
 func (t *table) resumeWaiters(r *lockedRow) {
+	// Whatever blocks a waiter that holds nothing also blocks the later ones of at least its strength.
+	blockedStrength := txn.LockForUpdate + 1
 	for index := 0; index < len(r.waiters); {
-		if waiter := r.waiters[index]; r.isBlocked(waiter) {
-			index++
-		} else {
-			waiter.owner.leaveQueue().addHolder(waiter)
-			t.acquireLocks(waiter.owner)
+		w := r.waiters[index]
+		if (w.isHolder || w.strength < blockedStrength) && !t.isBlocked(r, w) {
+			w.owner.leaveQueue().addHolder(w.claim)
+			t.acquireLocks(w.owner)
+		} else if index++; !w.isHolder {
+			blockedStrength = min(blockedStrength, w.strength)
 		}
 	}
 	if rows := t.relations[r.relation]; len(r.holders)+len(r.waiters) == 0 && rows[r.hash] == r {
@@ -211,20 +231,27 @@ func (t *table) acquireLocks(o *ownerState) {
 	}
 	for ; o.nextIndex < len(o.locks); o.nextIndex++ {
 		lock := o.locks[o.nextIndex]
-		switch r, c := t.openRow(lock), (claim{o, lock.Strength}); {
-		case r == nil:
-		case !r.isBlocked(c):
-			r.addHolder(c)
+		r := t.openRow(lock)
+		if r == nil {
+			continue
+		}
+		switch w := r.newWaiter(claim{o, lock.Strength}); {
+		case !t.isBlocked(r, w):
+			r.addHolder(w.claim)
 		case lock.Policy == txn.LockSkip:
 			o.result.BusyRows = append(o.result.BusyRows, lock.Row)
 		case lock.Policy == txn.LockNoWait:
 			o.result.Status = Refused
 			return
-		case r.waitsFor(c, o, map[*ownerState]bool{}):
+		case len(r.waiters) >= MaxWaiterCount && !w.isHolder && clusterversion.GetActive() >= 5:
+			o.result.Status = Overloaded
+			return
+		case t.causesDeadlock(r, w):
 			o.result.Status = Deadlocked
 			return
 		default:
-			r.waiters, o.awaited, o.result.HasWaited = append(r.waiters, c), r, true
+			r.waiters, r.nextSerial = append(r.waiters, w), r.nextSerial+1
+			o.awaited, o.wait, o.result.HasWaited = r, w, true
 			return
 		}
 	}
@@ -237,24 +264,6 @@ func (t *table) acquireLocks(o *ownerState) {
 	}
 }
 
-// waitsFor reports whether c would wait for target, directly or through other waiters.
-func (r *lockedRow) waitsFor(c claim, target *ownerState, isVisited map[*ownerState]bool) bool {
-	if len(target.heldRows) == 0 {
-		return false
-	}
-	for blocker := range r.iterateBlockers(c) {
-		if blocker == target {
-			return true
-		}
-		if blocker.awaited != nil && !isVisited[blocker] {
-			if isVisited[blocker] = true; blocker.awaited.waitsFor(claim{blocker, blocker.locks[blocker.nextIndex].Strength}, target, isVisited) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // listBusyRows returns the rows that o would skip next, so that it needs no round trip for each. It omits large relations.
 func (t *table) listBusyRows(o *ownerState) (hashes []txn.RowHash) {
 	strengths := map[txn.RelationID]txn.LockStrength{}
@@ -265,7 +274,7 @@ func (t *table) listBusyRows(o *ownerState) (hashes []txn.RowHash) {
 	}
 	for relation, strength := range strengths {
 		for hash, r := range t.relations[relation] {
-			if r.isBlocked(claim{o, strength}) {
+			if t.isBlocked(r, r.newWaiter(claim{o, strength})) {
 				hashes = append(hashes, hash)
 			}
 		}

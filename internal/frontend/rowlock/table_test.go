@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -83,5 +84,39 @@ func requireExclusion(t *testing.T, locks *table) {
 			}))
 		}
 		granted = append(granted, o.locks...)
+	}
+}
+
+// Each owner holds a row for which another waits, so every request needs a search for a deadlock.
+func TestWorkOfARequestIsLinearInTheQueue(t *testing.T) {
+	for _, ownerCount := range []uint64{100, 1000} {
+		locks, now := newTable(), time.Now()
+		for serial := range ownerCount {
+			ownRow := txn.RowHash(1 + serial)
+			locks.handleRequest(now, newUpdateRequest(serial, 1, ownRow))
+			locks.handleRequest(now, newUpdateRequest(ownerCount+serial, 1, ownRow))
+			locks.examinedClaimCount = 0
+			locks.handleRequest(now, newUpdateRequest(serial, 2, ownRow, 0))
+			require.LessOrEqual(t, locks.examinedClaimCount, int(serial)+4)
+		}
+		locks.examinedClaimCount = 0
+		locks.handleRequest(now, request{sequence: 3})
+		require.Equal(t, Granted, locks.getResult(1).Status)
+		require.LessOrEqual(t, locks.examinedClaimCount, 10)
+		locks.handleRequest(now, newUpdateRequest(1, 3, 2, 0, txn.RowHash(ownerCount)))
+		require.Equal(t, Deadlocked, locks.getResult(1).Status)
+	}
+}
+
+func TestFullQueueRefusesWaitersFromClusterVersion5(t *testing.T) {
+	for version, expected := range map[clusterversion.Version]Status{4: Waiting, 5: Overloaded} {
+		restore := clusterversion.OverrideActive(version)
+		locks, now := newTable(), time.Now()
+		for serial := range uint64(MaxWaiterCount + 2) {
+			locks.handleRequest(now, newUpdateRequest(serial, 1, 7))
+		}
+		restore()
+		require.Equal(t, Waiting, locks.getResult(MaxWaiterCount).Status)
+		require.Equal(t, expected, locks.getResult(MaxWaiterCount+1).Status)
 	}
 }

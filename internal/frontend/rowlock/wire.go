@@ -82,6 +82,8 @@ const (
 	Skipped
 	Refused
 	Deadlocked
+	// Overloaded means that a row already has MaxWaiterCount waiters.
+	Overloaded
 )
 
 // Result is the answer to a request.

@@ -32,6 +32,7 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/forwarding"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/pgwire"
+	"github.com/domicile-db/domicile/internal/frontend/rowlock"
 	"github.com/domicile-db/domicile/internal/frontend/statementstats"
 	"github.com/domicile-db/domicile/internal/log/logserver"
 	"github.com/domicile-db/domicile/internal/log/raftlog"
@@ -103,6 +104,7 @@ type node struct {
 	// forwarded serves the statements of other gateways.
 	forwarded        *forwarding.Server
 	statementWorkers forwarding.Workers
+	rowLockInbox     rowlock.Inbox
 	// isAssembled is set once the fields above are, and messages can be delivered.
 	isAssembled, hasTransport atomic.Bool
 	// copyLoadCount is the number of goroutines of receiveCopies.
@@ -264,7 +266,7 @@ func (n *node) deliver(m message.Message) {
 	case relay.IsRouterKind(m.Kind):
 		n.logMalformedMessage(m, n.router.Receive(executor.ReadClock(), m, n.deliver))
 	case m.Kind.IsForRowLocks():
-		n.logMalformedMessage(m, n.gateway.RowLocks.Receive(m))
+		n.rowLockInbox.Put(m)
 	case m.Kind == message.Reservation:
 		n.logMalformedMessage(m, n.gateway.Reservations.Receive(m))
 	case m.Kind == message.SubmitWithCopies:
@@ -348,6 +350,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		Send: n.router.Send, Stopped: stopped, Attempts: metrics.attempts, DeferredSteps: metrics.deferredSteps, ExpiredRows: metrics.expiredRows, Logger: n.logger,
 		Submitter: n.executor, IdempotencyKeyLifetime: cmp.Or(time.Duration(n.cluster.IdempotencyKeyLifetimeS)*time.Second, gateway.DefaultIdempotencyKeyLifetime),
 	})
+	n.rowLockInbox.Handle = func(m message.Message) { n.logMalformedMessage(m, n.gateway.RowLocks.Receive(m)) }
 	n.statementWorkers = forwarding.NewWorkers()
 	n.forwarded = n.gateway.NewForwardingServer(n.transport.Send, n.statementWorkers.Schedule)
 	n.repairs = repair.NewPool(repair.Config{
