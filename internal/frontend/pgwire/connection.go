@@ -18,6 +18,7 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/requeststats"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
 	"github.com/domicile-db/domicile/internal/net/netbatch"
+	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -78,6 +79,8 @@ type connection struct {
 	portals         map[string]*portal
 	// isSkippingToSync is set by an error in the extended protocol.
 	isSkippingToSync bool
+	// failedParse is set while the error of a Parse is withheld.
+	failedParse *failedParse
 	// hasRunCommit is set from an attempt to commit until the next ReadyForQuery.
 	hasRunCommit  bool
 	boundary      boundary
@@ -272,6 +275,9 @@ func (c *connection) convertReceiveError(err error) error {
 
 // handleMessage reports SQL errors to the client, and returns only connection errors.
 func (c *connection) handleMessage(message pgproto3.FrontendMessage) error {
+	if c.failedParse != nil {
+		c.answerFailedParse(message)
+	}
 	if _, isSync := message.(*pgproto3.Sync); isSync {
 		c.isSkippingToSync = false
 		return c.finishExchange(nil)
@@ -315,6 +321,9 @@ func (c *connection) handleMessage(message pgproto3.FrontendMessage) error {
 		return err
 	}
 	c.noteFailedMessage(message)
+	if parse, isParse := message.(*pgproto3.Parse); isParse {
+		c.failedParse = &failedParse{name: parse.Name, err: err}
+	}
 	c.skipToSync(err)
 	return nil
 }
@@ -385,12 +394,14 @@ func (c *connection) sendReadyForQuery() {
 // run first to get their responses, and an error of theirs is reported instead.
 func (c *connection) reportError(err error) {
 	if earlier := c.drainPipeline(); earlier != nil {
-		err = earlier
+		err, c.failedParse = earlier, nil
 	}
 	err = c.convertDuplicateError(err)
 	c.saveResendableKey(err)
 	c.abortTransaction()
-	if !c.reportTermination(err) {
+	if c.failedParse != nil && sql.IsDuplicateTransaction(err) {
+		c.failedParse.duplicate = err
+	} else if c.failedParse = nil; !c.reportTermination(err) {
 		c.appendError("ERROR", sqlerr.Convert(err))
 	}
 }

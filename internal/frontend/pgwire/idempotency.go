@@ -92,6 +92,27 @@ func (c *connection) convertDuplicateError(err error) error {
 	return cmp.Or(c.session.CheckIdempotencyKey(), err)
 }
 
+// failedParse is a Parse that has failed with err while a claimed key was set. A driver may prepare a write before it sends the SET of
+// that write's key, so the answer is duplicate only if a Bind of the statement follows directly.
+type failedParse struct {
+	name           string
+	err, duplicate error
+}
+
+// answerFailedParse sends the error of c.failedParse, unless next, the message after it, does not decide which.
+func (c *connection) answerFailedParse(next pgproto3.FrontendMessage) {
+	if _, isDescribe := next.(*pgproto3.Describe); isDescribe {
+		return
+	}
+	err := addErrorDetail(c.failedParse.err, "The domicile.idempotency_key that was set at this Parse has already committed.")
+	if bind, isBind := next.(*pgproto3.Bind); isBind && bind.PreparedStatement == c.failedParse.name {
+		err = c.failedParse.duplicate
+	}
+	c.failedParse = nil
+	c.appendError("ERROR", sqlerr.Convert(err))
+	c.output.flushBuffer()
+}
+
 var undefinedNameCodes = []sqlerr.Code{sqlerr.UndefinedTable, sqlerr.UndefinedColumn, sqlerr.UndefinedFunction}
 
 func isAnalyzeOption(option *pg_query.Node) bool {

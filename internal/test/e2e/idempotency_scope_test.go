@@ -166,19 +166,15 @@ func TestFailedParseIsNoDuplicateAfterAPreparedChangeOfTheKey(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
 	const setKey, insert = "SET domicile.idempotency_key = 'claimed'", "INSERT INTO payments (note) VALUES ('tip')"
 	connect(t, cluster, "eu-a").query(setKey + "; CREATE TABLE payments (amount int)")
-	for first, expectedCode := range map[string]string{
-		"SET domicile.idempotency_key = 'unclaimed'": "42703",
-		"RESET domicile.idempotency_key":             "42703",
-		"ROLLBACK":                                   "42703",
-		"SET TimeZone = 'UTC'":                       "23505",
-	} {
+	// The server cannot tell the last batch from one with a cached SET of another key.
+	for _, first := range []string{"SET domicile.idempotency_key = 'unclaimed'", "RESET domicile.idempotency_key", "ROLLBACK", "SET TimeZone = 'UTC'"} {
 		t.Run(first, func(t *testing.T) {
 			c, batch := connect(t, cluster, "eu-a"), &pgx.Batch{}
 			c.query(setKey)
 			// pgx prepares both statements before it executes the first.
 			batch.Queue(first)
 			batch.Queue(insert)
-			require.Equal(t, expectedCode, getCode(c.SendBatch(t.Context(), batch).Close()))
+			require.Equal(t, "42703", getCode(c.SendBatch(t.Context(), batch).Close()))
 			c.requireRows("", "SHOW domicile.idempotency_key")
 		})
 	}
