@@ -19,8 +19,13 @@ groups:
       - alert: DomicileBackupArchiveLags
         expr: domicile_backup_archive_lag_seconds > 10
         for: 30s
+<<<<<<< HEAD
       - alert: DomicileBackgroundJobFails
         expr: increase(domicile_background_panics_total[15m]) > 0
+=======
+      - alert: DomicileDeferredCallFailed
+        expr: sum(increase(domicile_deferred_steps_total{outcome="failed"}[1h])) > 0
+>>>>>>> 7e110c9b (wip)
       - alert: DomicileRefusesStatements
         expr: sum by (sqlstate) (rate(domicile_errors_total{sqlstate=~"53000|55R01|55P03|40003|XX000"}[5m])) > 0.1
         for: 5m

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -55,6 +56,11 @@ type DeferredCall struct {
 
 func (call *DeferredCall) buildKey(relation txn.Key) txn.Key {
 	return slices.Clone(relation).AppendInt(int64(call.queuedAt)).AppendInt(call.nonce)
+}
+
+// ComputeID returns a number that identifies call in every queue.
+func (call *DeferredCall) ComputeID() int64 {
+	return (call.nonce ^ int64(call.queuedAt)) & math.MaxInt64
 }
 
 // encode starts with the expiry, which matters only in the relation of failed calls.

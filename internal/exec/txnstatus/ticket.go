@@ -30,7 +30,7 @@ type Ticket struct {
 	IsKeptAtHomes bool
 	// IsKeptEverywhere extends that to all regions if Homes is only world, which has no region of its own.
 	IsKeptEverywhere bool
-	// IsSideEffect means that the record holds the calls of setval of a statement that has failed.
+	// IsSideEffect means that the record holds the calls of setval, or the change of a replication slot, of a statement that has failed.
 	IsSideEffect bool
 	// IsStaged means that the record holds the rows of a staged schema change, which takes effect at its publication.
 	IsStaged bool

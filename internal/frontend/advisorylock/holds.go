@@ -88,8 +88,19 @@ func (l *Locks) tryAcquire(id lockID) (bool, error) {
 	}
 	if values[0].GetBool() {
 		l.addHold(h)
+	} else if l.isAttempt {
+		return false, l.checkOtherAttempts(id)
 	}
 	return values[0].GetBool(), nil
+}
+
+// checkOtherAttempts follows a refused acquisition of id. The routine must not take that for a conflict with another session.
+func (l *Locks) checkOtherAttempts(id lockID) error {
+	stored, err := l.session.ReadRow(id.BuildKey(l.world))
+	if slices.ContainsFunc(sql.DecodeLockHolders(stored), func(h sql.LockHolder) bool { return h.Session != l.id && (h.Session^l.id)&^attemptMask == 0 }) {
+		return ErrOtherAttempt
+	}
+	return err
 }
 
 func (l *Locks) addHold(h *hold) {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -22,6 +23,12 @@ import (
 )
 
 const maxLockCount = 1024
+
+// attemptMask has the bits in which the sql.LockHolder.Session of two attempts on one deferred call may differ.
+const attemptMask = 1<<16 - 1
+
+// ErrOtherAttempt ends an attempt on a deferred call whose lock another attempt on that call holds. SQL cannot catch it.
+var ErrOtherAttempt = errors.New("another attempt on the deferred call holds the advisory lock")
 
 type lockID struct {
 	sql.LockName
@@ -40,6 +47,8 @@ type Session interface {
 	QueryInternal(token txn.Position, timeout time.Duration, calls ...sql.InternalCall) ([]value.Value, error)
 	// GuessRow returns the newest version of a row that this zone has executed.
 	GuessRow(key txn.Key) (row.Row, error)
+	// ReadRow returns the version of a row at the session token.
+	ReadRow(key txn.Key) (row.Row, error)
 	// PauseLockWait waits for duration. It fails if the call in progress ends, or once lock_timeout has passed since start.
 	PauseLockWait(duration time.Duration, start time.Time) error
 	// AwaitDetached runs work on another goroutine, and waits until that returns or the call in progress ends.
@@ -63,6 +72,8 @@ type Locks struct {
 	session Session
 	world   txn.Home
 	id      int64
+	// isAttempt is set in the session of a deferred call.
+	isAttempt bool
 	// counts includes the current attempt, and has a zero element for each lock that this has unlocked. settledCounts
 	// excludes it.
 	counts, settledCounts map[lockID]lockCounts
@@ -78,10 +89,14 @@ type Locks struct {
 	failedWaits map[lockID]error
 }
 
-// New returns the Locks of a session that holds none.
-func New(session Session, world txn.Home) *Locks {
+// New returns the Locks of a session that holds none. callID identifies the deferred call that it attempts, or is 0.
+func New(session Session, world txn.Home, callID int64) *Locks {
+	id := rand.Int64()
+	if callID != 0 {
+		id = callID&^attemptMask | id&attemptMask
+	}
 	return &Locks{
-		session: session, world: world, id: rand.Int64(),
+		session: session, world: world, id: id, isAttempt: callID != 0,
 		counts: map[lockID]lockCounts{}, settledCounts: map[lockID]lockCounts{}, holds: map[lockID]*hold{}, failedWaits: map[lockID]error{},
 	}
 }

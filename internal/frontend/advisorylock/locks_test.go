@@ -25,7 +25,7 @@ func (s *refusingSession) RunSideEffect(_ txn.Home, call sql.InternalCall) ([]va
 
 func listLoggedArguments(t *testing.T, key ...value.Value) []value.Value {
 	session := &refusingSession{}
-	_, _, err := New(session, 1).RunFunction("pg_try_advisory_lock", key)
+	_, _, err := New(session, 1, 0).RunFunction("pg_try_advisory_lock", key)
 	require.NoError(t, err)
 	return session.arguments
 }

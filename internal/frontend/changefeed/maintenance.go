@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 const (
 	// MaintenanceInterval is how often MaintainSlots must be called.
 	MaintenanceInterval = 2 * time.Second
-	// maxCreationAge is how long a slot without a state holds back the deletion of changes.
+	// maxCreationAge is how long a slot without a state holds back the deletion of changes, and keeps its registration.
 	maxCreationAge = 4 * creationTimeout
 )
 
@@ -24,8 +25,8 @@ type slotSummary struct {
 	// lowestLSN is the lowest restart LSN of the slots that are not lost, or 0.
 	lowestLSN value.LSN
 	lostCount int
-	// incompleteSince is when a slot without a state was first seen, or 0.
-	incompleteSince txn.Time
+	// incompleteSince has the time at which each slot without a state was first seen.
+	incompleteSince map[catalog.SlotRegistration]txn.Time
 }
 
 // MaintainSlots updates the results of FindConsumed and GetStatistics, marks the lost slots, and drops the temporary ones whose
@@ -40,12 +41,17 @@ func (s *Service) MaintainSlots(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	if previous := s.loadSummary(); len(listing.states) < CountSlots(listing.global, s.Home) {
-		if summary.incompleteSince = previous.incompleteSince; summary.incompleteSince == 0 {
-			summary.incompleteSince = now
+	previous := s.loadSummary()
+	summary.incompleteSince = map[catalog.SlotRegistration]txn.Time{}
+	for _, registration := range listRegistrations(listing.global, s.Home) {
+		if _, isComplete := listing.states[registration.Name]; isComplete {
+			continue
 		}
-		if !now.HasElapsed(summary.incompleteSince, maxCreationAge) {
+		summary.incompleteSince[registration] = cmp.Or(previous.incompleteSince[registration], now)
+		if !now.HasElapsed(summary.incompleteSince[registration], maxCreationAge) {
 			summary.consumed = previous.consumed
+		} else {
+			s.abandonCreation(&listing, registration)
 		}
 	}
 	for _, state := range listing.states {

@@ -3,6 +3,7 @@ package changefeed
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -53,13 +54,17 @@ type Service struct {
 }
 
 // CountSlots returns the number of slots that home has in global.
-func CountSlots(global *globallog.Snapshot, home txn.Home) (count int) {
+func CountSlots(global *globallog.Snapshot, home txn.Home) int {
+	return len(listRegistrations(global, home))
+}
+
+func listRegistrations(global *globallog.Snapshot, home txn.Home) (registrations []catalog.SlotRegistration) {
 	// A Snapshot fails only for a span of another home.
-	_ = global.Scan(txn.NewPrefixSpan(catalog.BuildSlotRegistrationPrefix(home)), 0, func(txn.Key, row.Row) (bool, error) {
-		count++
+	_ = global.Scan(txn.NewPrefixSpan(catalog.BuildSlotRegistrationPrefix(home)), 0, func(_ txn.Key, stored row.Row) (bool, error) {
+		registrations = append(registrations, catalog.DecodeSlotRegistration(stored))
 		return true, nil
 	})
-	return count
+	return registrations
 }
 
 // slotListing is the slots at seal. states lacks those whose creation has not finished.
@@ -122,7 +127,7 @@ func (s *Service) isActive(state *catalog.SlotState) bool {
 
 // storeState fails with 55006 if the slot has changed since listing.
 func (s *Service) storeState(listing *slotListing, state *catalog.SlotState) error {
-	return s.swapRow(s.buildStateKey(state.Name), listing.storedRows[state.Name], state.Encode(), newActiveError(state.Name))
+	return swapRow(s.Gateway.NewEffectWriter().WriteEffect, s.buildStateKey(state.Name), listing.storedRows[state.Name], state.Encode(), newActiveError(state.Name))
 }
 
 func (s *Service) buildRegistrationKey(name string) txn.Key {
@@ -133,9 +138,9 @@ func (s *Service) buildStateKey(name string) txn.Key {
 	return catalog.BuildSlotStatePrefix(s.Home).AppendString(name)
 }
 
-// swapRow stores next at key if that has expected, and otherwise returns conflict.
-func (s *Service) swapRow(key txn.Key, expected, next row.Row, conflict error) error {
-	previous, _, err := s.Gateway.WriteWithValues(txn.Position{}, sql.NewRowSwap(key, expected, next), nil)
+// swapRow stores next at key if that has expected, and otherwise returns conflict. write is a method of gateway.EffectWriter.
+func swapRow(write func(txn.Home, sql.InternalCall) (value.Value, error), key txn.Key, expected, next row.Row, conflict error) error {
+	previous, err := write(key.GetHome(), sql.NewRowSwap(key, expected, next))
 	if err == nil && !bytes.Equal(previous.GetBytes(), expected) {
 		return conflict
 	}
@@ -157,14 +162,14 @@ func newLostError(name, detail string) error {
 
 // CreateSlot returns the point above which the new slot has every change. It completes a creation that was interrupted. The slot is
 // temporary unless session is 0. If exportsSnapshot is set, the snapshot at that point stays readable for shard.MaxSnapshotAge.
-func (s *Service) CreateSlot(ctx context.Context, name string, session SessionID, exportsSnapshot bool) (catalog.RestartPoint, error) {
+func (s *Service) CreateSlot(ctx context.Context, writer gateway.EffectWriter, name string, session SessionID, exportsSnapshot bool) (catalog.RestartPoint, error) {
 	if !slotNamePattern.MatchString(name) {
 		return catalog.RestartPoint{}, sqlerr.New(invalidName, "a replication slot name must have 1 to 63 lower case letters, digits and underscores")
 	}
 	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
 	defer cancel()
 	duplicate := sqlerr.New(sqlerr.DuplicateObject, `replication slot "%s" already exists`, name)
-	listing, registration, err := s.registerSlot(ctx, name, duplicate)
+	listing, registration, err := s.registerSlot(ctx, writer, name, duplicate)
 	if err != nil {
 		return catalog.RestartPoint{}, err
 	} else if _, exists := listing.states[name]; exists {
@@ -177,11 +182,12 @@ func (s *Service) CreateSlot(ctx context.Context, name string, session SessionID
 	state := catalog.SlotState{
 		SlotRegistration: registration, Generation: listing.generation, SessionID: uint64(session), SessionNode: s.Gateway.Self, Restart: start, ConfirmedLSN: start.LSN,
 	}
-	return start, s.swapRow(s.buildStateKey(name), listing.storedRows[name], state.Encode(), duplicate)
+	return start, swapRow(writer.WriteEffect, s.buildStateKey(name), listing.storedRows[name], state.Encode(), duplicate)
 }
 
-// registerSlot writes the global row of a slot unless that exists, and returns a listing that has it.
-func (s *Service) registerSlot(ctx context.Context, name string, duplicate error) (listing slotListing, _ catalog.SlotRegistration, err error) {
+// registerSlot writes the global row of a slot unless that exists, and returns a listing that has it. The slot exists only once it
+// also has a state.
+func (s *Service) registerSlot(ctx context.Context, writer gateway.EffectWriter, name string, duplicate error) (listing slotListing, _ catalog.SlotRegistration, err error) {
 	for isWritten := false; err == nil; isWritten = true {
 		if listing, err = s.listSlots(ctx); err != nil {
 			break
@@ -190,37 +196,38 @@ func (s *Service) registerSlot(ctx context.Context, name string, duplicate error
 		case registration != nil:
 			return listing, catalog.DecodeSlotRegistration(registration), nil
 		case isWritten:
-			time.Sleep(eraPollInterval)
-			err = ctx.Err()
+			err = cmp.Or(writer.Pause(eraPollInterval), ctx.Err())
 		case CountSlots(listing.global, s.Home) >= maxSlotCount:
 			err = sqlerr.New(sqlerr.ProgramLimitExceeded, "a home has at most %d replication slots", maxSlotCount)
 		default:
-			err = s.swapRow(s.buildRegistrationKey(name), nil, catalog.SlotRegistration{ID: rand.Int64(), Name: name}.EncodeRegistration(), duplicate)
+			err = swapRow(writer.WritePreparation, s.buildRegistrationKey(name), nil, catalog.SlotRegistration{ID: rand.Int64(), Name: name}.EncodeRegistration(), duplicate)
 		}
 	}
 	return listing, catalog.SlotRegistration{}, err
 }
 
 // DropSlot fails with 55006 while a connection streams the slot.
-func (s *Service) DropSlot(ctx context.Context, name string) error {
+func (s *Service) DropSlot(ctx context.Context, writer gateway.EffectWriter, name string) error {
 	listing, err := s.listSlots(ctx)
 	if err != nil {
 		return err
 	} else if state := listing.states[name]; s.isActive(&state) {
 		return newActiveError(name)
 	}
-	return s.deleteSlot(&listing, name)
+	return s.deleteSlot(writer, &listing, name)
 }
 
-func (s *Service) deleteSlot(listing *slotListing, name string) error {
+func (s *Service) deleteSlot(writer gateway.EffectWriter, listing *slotListing, name string) error {
 	registration, _ := listing.global.Get(s.buildRegistrationKey(name), 0)
 	if registration == nil {
 		return newMissingError(name)
 	}
-	if err := s.swapRow(s.buildRegistrationKey(name), registration, nil, newMissingError(name)); err != nil {
+	if err := swapRow(writer.WriteEffect, s.buildRegistrationKey(name), registration, nil, newMissingError(name)); err != nil {
 		return err
 	}
-	return s.swapRow(s.buildStateKey(name), listing.storedRows[name], nil, nil)
+	// The slot is dropped, and a state without its registration is ignored.
+	_ = swapRow(writer.WritePreparation, s.buildStateKey(name), listing.storedRows[name], nil, nil)
+	return nil
 }
 
 // Authorize returns 42501 unless an encoded principal.Principal may use slots.

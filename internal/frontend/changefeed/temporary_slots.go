@@ -3,6 +3,8 @@ package changefeed
 import (
 	"context"
 	"math/rand/v2"
+
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
 // SessionID identifies a connection that has temporary slots. It is never 0.
@@ -26,7 +28,14 @@ func (s *Service) EndSession(ctx context.Context, id SessionID) {
 func (s *Service) dropAbandonedSlots(ctx context.Context, listing *slotListing) {
 	for _, state := range listing.states {
 		if _, isOpen := s.sessions.Load(SessionID(state.SessionID)); state.SessionID != 0 && state.SessionNode == s.Gateway.Self && !isOpen && ctx.Err() == nil {
-			_ = s.deleteSlot(listing, state.Name) // MaintainSlots repeats it
+			_ = s.deleteSlot(s.Gateway.NewEffectWriter(), listing, state.Name) // MaintainSlots repeats it
 		}
 	}
+}
+
+// abandonCreation turns a slot without a state into a temporary one without a connection, which MaintainSlots then drops.
+// Deleting its registration directly could undo a concurrent CreateSlot that completes it.
+func (s *Service) abandonCreation(listing *slotListing, registration catalog.SlotRegistration) {
+	state := catalog.SlotState{SlotRegistration: registration, IsLost: true, SessionID: rand.Uint64() | 1, SessionNode: s.Gateway.Self}
+	_ = s.storeState(listing, &state) // MaintainSlots repeats it
 }

@@ -56,7 +56,8 @@ func (q *callQueue) advanceCall(ctx context.Context, entry Entry) callStep {
 	if hasTimedOut && !hasWaited {
 		// A timeout during an outage says nothing about the call.
 		attempt.session.RestartTimeout()
-		isFinal = attempt.session.AwaitHomes(txn.NewHomeSet(q.config.Region).With(q.awaited)) == nil && !q.pacer.recordTimeout(entry.Key)
+		isFinal = attempt.session.AwaitHomes(txn.NewHomeSet(q.config.Region).With(q.awaited)) == nil &&
+			!q.pacer.recordTimeout(entry.Key, attempt.session.GetRequestedSleepTime())
 	}
 	if isFinal {
 		step, err = stepFailed, q.config.Gateway.WriteInternal(sql.NewFailureReport(entry.Key, sqlerr.Convert(err)))
@@ -75,7 +76,7 @@ func (q *callQueue) advanceCall(ctx context.Context, entry Entry) callStep {
 
 func (q *callQueue) attemptCall(a *callAttempt, entry Entry) (callStep, error) {
 	call := sql.DecodeDeferredCall(entry.Row)
-	a.session, a.startedAt = q.config.Gateway.OpenSession(call.Role, entry.Position, a.checkRunTime), time.Now()
+	a.session, a.startedAt = q.config.Gateway.OpenSession(call, entry.Position, q.pacer.getTimeout(entry.Key), a.checkRunTime), time.Now()
 	if !a.session.IsEntryAvailable(entry.Key) {
 		return stepSkipped, nil
 	}

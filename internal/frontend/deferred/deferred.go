@@ -34,8 +34,8 @@ type Gateway interface {
 	ScanOwnBuckets(ctx context.Context, span txn.Span, visit func([]Entry) error) error
 	// WriteInternal sequences call in a session of its own.
 	WriteInternal(call sql.InternalCall) error
-	// OpenSession returns a session of role whose timeout has started. Its programs poll checkInterrupt.
-	OpenSession(role string, token txn.Position, checkInterrupt func() error) Session
+	// OpenSession returns a session for call whose timeout has started. Its programs poll checkInterrupt.
+	OpenSession(call *sql.DeferredCall, token txn.Position, timeout time.Duration, checkInterrupt func() error) Session
 }
 
 // Session runs one attempt on a queue entry.
@@ -58,6 +58,8 @@ type Session interface {
 	CheckDeadline() error
 	// GetFunctionTime returns the time that the routine has spent in functions such as pg_sleep and nextval, unless a fault delayed them.
 	GetFunctionTime() time.Duration
+	// GetRequestedSleepTime returns the sum of the routine's arguments of pg_sleep.
+	GetRequestedSleepTime() time.Duration
 	// JoinMemoryBudget charges the following calls to the memory budget of the node's sessions.
 	JoinMemoryBudget()
 	// ReleaseMemory returns the attempt's memory to the node's budget. It reports whether err, the result of the

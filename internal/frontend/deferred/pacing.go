@@ -22,7 +22,9 @@ const (
 	// maxWaiterCount bounds the slots that wait for a turn, so that the others stay free for cheap calls.
 	maxWaiterCount = maxRunningCallCount / 4
 
-	// maxTimeoutCount is the number of timeouts on one node at which a call fails.
+	// initialTimeout bounds a call's first attempt, and the time for which any attempt may ask to sleep.
+	initialTimeout = 10 * time.Second
+	// maxTimeoutCount is the number of attempts on one node that exceed the latter bound, at which a call fails.
 	maxTimeoutCount = 3
 	// maxBusyPollInterval is the time between two polls of a routine from which it has waited, and not run.
 	maxBusyPollInterval = time.Second
@@ -43,10 +45,11 @@ type callPacer struct {
 
 // callRecord is what the earlier attempts of this node have shown about a call.
 type callRecord struct {
-	isExpensive  bool
-	wasBlocked   bool
-	timeoutCount int
-	retryAt      time.Time
+	isExpensive bool
+	wasBlocked  bool
+	// timeoutCount counts the attempts that have slept for too long, and extensionCount the other timeouts.
+	timeoutCount, extensionCount int
+	retryAt                      time.Time
 }
 
 func newCallPacer() *callPacer {
@@ -79,11 +82,23 @@ func (p *callPacer) releaseTurn(runTime time.Duration) {
 	time.AfterFunc(pause/2+rand.N(pause+1), func() { <-p.turn })
 }
 
-// recordTimeout doubles the backoff of the call at key, and reports whether it may be retried.
-func (p *callPacer) recordTimeout(key txn.Key) bool {
+// getTimeout returns the timeout of the next attempt on the call at key.
+func (p *callPacer) getTimeout(key txn.Key) time.Duration {
 	record, _ := p.records.GetBytes(key)
-	record.timeoutCount++
-	record.retryAt = time.Now().Add(retryDelay << min(record.timeoutCount, maxTimeoutCount))
+	return initialTimeout << (2 * record.extensionCount)
+}
+
+// recordTimeout doubles the backoff of the call at key, and reports whether it may be retried. Only sleepTime, which the attempt
+// has passed to pg_sleep, is independent of the machine's speed. All other work is bounded by the limits of a transaction, so
+// it gets four times the time.
+func (p *callPacer) recordTimeout(key txn.Key, sleepTime time.Duration) bool {
+	record, _ := p.records.GetBytes(key)
+	if sleepTime > initialTimeout {
+		record.timeoutCount++
+	} else {
+		record.extensionCount++
+	}
+	record.retryAt = time.Now().Add(retryDelay << min(record.timeoutCount+record.extensionCount, maxTimeoutCount))
 	p.records.Put(string(key), record, 1)
 	return record.timeoutCount < maxTimeoutCount
 }

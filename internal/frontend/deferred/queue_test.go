@@ -35,7 +35,7 @@ func (g *fakeGateway) ScanOwnBuckets(_ context.Context, _ txn.Span, visit func([
 	return visit(g.listPendingEntries())
 }
 
-func (g *fakeGateway) OpenSession(string, txn.Position, func() error) Session {
+func (g *fakeGateway) OpenSession(*sql.DeferredCall, txn.Position, time.Duration, func() error) Session {
 	return &fakeSession{gateway: g}
 }
 

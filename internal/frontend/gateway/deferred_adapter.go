@@ -48,9 +48,9 @@ func (g deferredGateway) ScanOwnBuckets(ctx context.Context, span txn.Span, visi
 
 func (g deferredGateway) WriteInternal(call sql.InternalCall) error { return g.writeInternal(call) }
 
-func (g deferredGateway) OpenSession(role string, token txn.Position, checkInterrupt func() error) deferred.Session {
-	s := newSession(g.Gateway, &Settings{StatementTimeout: internalTimeout, LockTimeout: deferredLockTimeout, Role: role})
-	s.checkInterrupt, s.runsDeferredCall = checkInterrupt, true
+func (g deferredGateway) OpenSession(call *sql.DeferredCall, token txn.Position, timeout time.Duration, checkInterrupt func() error) deferred.Session {
+	s := newSession(g.Gateway, &Settings{StatementTimeout: timeout, LockTimeout: deferredLockTimeout, Role: call.Role})
+	s.checkInterrupt, s.runsDeferredCall, s.deferredCallID = checkInterrupt, true, call.ComputeID()
 	s.startCall()
 	s.observe(token)
 	return &deferredSession{session: s}
@@ -140,3 +140,7 @@ func (s *deferredSession) RestartTimeout() { s.startCall() }
 func (s *deferredSession) CheckDeadline() error { return s.checkDeadline() }
 
 func (s *deferredSession) GetFunctionTime() time.Duration { return s.functions.functionTime }
+
+func (s *deferredSession) GetRequestedSleepTime() time.Duration {
+	return s.functions.requestedSleepTime
+}

@@ -24,6 +24,8 @@ const (
 	unrepeatedFunction
 	// effectFunction changes a sequence's position, a setting or a lock.
 	effectFunction
+	// irreversibleFunction has its effect at once, and a later attempt takes its result.
+	irreversibleFunction
 )
 
 // functionCall is one call of such a function.
@@ -60,6 +62,8 @@ type functionLog struct {
 	calls []functionCall
 	// spareResults holds by key the results of discarded reusable calls, the earliest last.
 	spareResults map[string][]value.Value
+	// irreversibleKeys has the keys of the calls of an irreversibleFunction in all attempts.
+	irreversibleKeys []string
 	// publishedCalls is calls as of the last TryPublishResets. Every later attempt starts with those.
 	publishedCalls []functionCall
 	// restoreSequences and restoreSettings return to the state before calls. Each is nil until it is needed.

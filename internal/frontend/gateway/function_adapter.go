@@ -58,6 +58,14 @@ func (s functionSession) QueryInternal(token txn.Position, timeout time.Duration
 
 func (s functionSession) GuessRow(key txn.Key) (row.Row, error) { return s.gateway.guessRow(key) }
 
+func (s functionSession) ReadRow(key txn.Key) (row.Row, error) {
+	rows, _, err := s.reader.readExecutedRows(txn.NewPrefixSpan(key), s.token)
+	if err != nil || len(rows) == 0 {
+		return nil, err
+	}
+	return rows[0].Row, nil
+}
+
 func (s functionSession) PauseLockWait(duration time.Duration, start time.Time) error {
 	return cmp.Or(s.functions.pause(duration), s.functions.checkLockTimeout(start))
 }

@@ -24,7 +24,9 @@ type callVerification struct {
 	isRedrawn map[string]bool
 }
 
-func hasEffect(call functionCall) bool { return call.kind == effectFunction }
+func hasEffect(call functionCall) bool {
+	return call.kind == effectFunction || call.kind == irreversibleFunction
+}
 
 // startVerification begins a dry run of t, which has settled calls.
 func (f *functionRunner) startVerification(t *transaction) {
@@ -85,7 +87,7 @@ func (f *functionRunner) verifyFunction(call *eval.GatewayCall, logged *function
 			v.isRedrawn = map[string]bool{}
 		}
 		v.isRedrawn[logged.key] = true
-	case settingQueryFunction, effectFunction:
+	case settingQueryFunction, effectFunction, irreversibleFunction:
 		return value.Null, errChangedEffects
 	}
 	return f.dispatchFunction(call, logged)

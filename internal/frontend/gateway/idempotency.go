@@ -80,7 +80,20 @@ func (s *session) checkInteractiveKey(t *transaction) error {
 	if err := s.adoptIdempotencyKey(t); err != nil || t.idempotencyKey == previous {
 		return err
 	}
+	return s.checkKeyAtSnapshot(s.interactive)
+}
+
+func (s *session) checkKeyAtSnapshot(t *interactiveTransaction) error {
+	t.keyCheckPosition = t.source.snapshot.position
 	return s.checkUnclaimed(s.gateway.newClaim(t.idempotencyKey, t.idempotencyRole))
+}
+
+// recheckInteractiveKey follows each call of t. A wait for a lock may have moved the snapshot above the original.
+func (s *session) recheckInteractiveKey(t *interactiveTransaction) error {
+	if t.idempotencyKey == "" || t.keyCheckPosition == t.source.snapshot.position {
+		return nil
+	}
+	return s.checkKeyAtSnapshot(t)
 }
 
 // checkUnclaimed returns 23505 if the region has acknowledged a transaction with the key of claim. It

@@ -26,6 +26,8 @@ type interactiveTransaction struct {
 	startedAt time.Time
 	// importedPosition is that of SET TRANSACTION SNAPSHOT, or zero.
 	importedPosition txn.Position
+	// keyCheckPosition is the snapshot at the last check of idempotencyKey.
+	keyCheckPosition txn.Position
 	// readMode is the one that chose the snapshot.
 	readMode ReadMode
 	writes   bool
@@ -121,6 +123,11 @@ func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 	if src.era, err = s.loadEra(p.position.Era); err != nil {
 		return err
 	}
+	if t.importedPosition != (txn.Position{}) {
+		if err := s.authorizeImport(src.era); err != nil {
+			return err
+		}
+	}
 	s.snapshotTime.Store(int64(max(p.position.Time, 1)))
 	t.startedAt, t.readMode = g.Now(), s.settings.ReadMode
 	if t.sql.HasSavepoint() {
@@ -169,7 +176,7 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 		restoreSettings := s.applyCallSettings(&calls[i])
 		result, err := s.runRestartableCall(t, call)
 		restoreSettings()
-		if err == nil {
+		if err = cmp.Or(s.recheckInteractiveKey(t), err); err == nil {
 			// A value that an earlier statement computed is in no row that this one has read.
 			result.PersonalOrigins = result.ListPersonalOrigins(s.gateway.region)
 			if result.MayDisclose {

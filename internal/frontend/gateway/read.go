@@ -38,7 +38,7 @@ func (r *snapshotReader) initialize(s *session) {
 // read runs calls that do not write on one snapshot, without the log.
 func (r *snapshotReader) read(calls []Call) ([]*sql.Result, error) {
 	defer r.snapshotTime.Store(0)
-	return r.chooseSnapshotAndRead(&snapshot{}, calls)
+	return r.checkDiscardedEffects(r.chooseSnapshotAndRead(&snapshot{}, calls))
 }
 
 // errMayWrite reports that a routine was replaced after its call was classified. The whole transaction must start again.

@@ -38,6 +38,8 @@ type session struct {
 	isClient bool
 	// runsDeferredCall marks the one kind of the gateway's own sessions that may take advisory locks.
 	runsDeferredCall bool
+	// deferredCallID is the same in all attempts on that call.
+	deferredCallID int64
 	// mayReclassify is set if confirmReclassification must check the call in progress.
 	mayReclassify bool
 	// inheritedLockTickets is set in a session that writes the side effects of another.
@@ -177,7 +179,7 @@ func (s *session) executeCalls(calls []Call) ([]*sql.Result, error) {
 	}
 	defer s.releaseSlot()
 	if s.interactive != nil {
-		return s.executeInteractive(calls)
+		return s.checkDiscardedEffects(s.executeInteractive(calls))
 	}
 	for {
 		if results, err := s.executeWhole(calls); !errors.Is(err, errMayWrite) && !errors.Is(err, errChangedCatalog) {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -41,9 +42,11 @@ func newFunctionCall(call *eval.GatewayCall) functionCall {
 		logged.kind = drawQueryFunction
 	case "current_setting":
 		logged.kind = settingQueryFunction
-	case "pg_sleep", sql.BackupFunction, pgcatalog.StatisticsFunction, pgcatalog.ProcessIDFunction, pgcatalog.CreateSlotFunction,
-		pgcatalog.DropSlotFunction, eval.MeasurementFunction:
+	case "pg_sleep", pgcatalog.StatisticsFunction, pgcatalog.ProcessIDFunction, eval.MeasurementFunction:
 		logged.kind = unrepeatedFunction
+	}
+	if isIrreversible(call) {
+		logged.kind = irreversibleFunction
 	}
 	return logged
 }
@@ -54,7 +57,7 @@ func (s *session) getEffects() *effectBuffer {
 		s.effects = &effectBuffer{
 			sequences:     sequence.NewState(s.gateway.sequences, functionSession{s}),
 			pendingResets: map[int64]*advisorylock.PendingWrites{},
-			locks:         advisorylock.New(functionSession{s}, s.gateway.Topology.GetWorld()),
+			locks:         advisorylock.New(functionSession{s}, s.gateway.Topology.GetWorld(), s.deferredCallID),
 		}
 		s.leasedLocks = s.effects.locks
 	}
@@ -67,6 +70,8 @@ type functionRunner struct {
 	verification callVerification
 	// functionTime is the time that the session has spent in pause, and in the calls that dispatchTimedFunction counts.
 	functionTime time.Duration
+	// requestedSleepTime is the sum of the arguments of pg_sleep in a deferred call.
+	requestedSleepTime time.Duration
 	// onFunctionCall is runFunction, bound once.
 	onFunctionCall func(*eval.GatewayCall) (value.Value, error)
 }
@@ -142,15 +147,24 @@ func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functi
 	if call.Function == "nextval" || call.Function == "setval" {
 		if err := f.awaitPendingResets(call.Sequence.CounterID); err != nil {
 			return value.Null, err
+		} else if err := f.authorizeEffect(call.Function == "setval"); err != nil {
+			return value.Null, err
 		}
 	}
 	if published := effects.findPublishedCall(logged.key); published != nil {
 		logged.apply = published.apply
 		return published.result, nil
 	}
-	if logged.isReusable = logged.kind == unrepeatedFunction || logged.kind == drawFunction && !effects.sequences.HasReset(call.Sequence); logged.isReusable {
+	logged.isReusable = logged.kind == unrepeatedFunction || logged.kind == irreversibleFunction ||
+		logged.kind == drawFunction && !effects.sequences.HasReset(call.Sequence)
+	if logged.isReusable {
 		if result, exists := effects.takeSpareResult(logged.key); exists {
 			return result, nil
+		}
+	}
+	if logged.kind == irreversibleFunction {
+		if err := f.admitIrreversibleCall(call, logged.key); err != nil {
+			return value.Null, err
 		}
 	}
 	switch call.Function {
@@ -182,14 +196,21 @@ func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functi
 	if call.Function == "pg_sleep" {
 		const maxSeconds = 1e9
 		if seconds := call.Arguments[0].GetFloat(); seconds > 0 {
+			duration := time.Duration(min(seconds, maxSeconds) * float64(time.Second))
+			f.requestedSleepTime += duration
 			if err = effects.locks.ReleaseBeforeWait(); err == nil {
-				err = f.pause(time.Duration(min(seconds, maxSeconds) * float64(time.Second)))
+				err = f.pause(duration)
 			}
 		}
 		return value.NewVoid(), err
 	}
 	if !f.isClient && !f.runsDeferredCall {
 		return value.Null, sqlerr.NewUnsupported("%s outside a client's session", call.Function)
+	}
+	if !strings.Contains(call.Function, "_unlock") {
+		if err := f.authorizeEffect(false); err != nil {
+			return value.Null, err
+		}
 	}
 	if result, logged.apply, err = effects.locks.RunFunction(call.Function, call.Arguments); effects.locks.TakeAcquiredFlag() {
 		// The session reads what the previous holder wrote.

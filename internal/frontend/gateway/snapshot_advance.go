@@ -46,7 +46,7 @@ func (s *session) advanceSnapshot(position txn.Position, isRequired bool) error 
 // noteRowRead precedes each read that starts at key.
 func (src *source) noteRowRead(key txn.Key) error {
 	if key.GetHome() != txn.Global || key.GetRelation() != catalog.RelationID {
-		src.hasReadRows = true
+		src.hasReadRows, src.hasReadSlots = true, src.hasReadSlots || key.GetRelation() == catalog.SlotRelation
 	}
 	if src.isOutdated {
 		return newConflictError()

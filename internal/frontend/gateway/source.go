@@ -32,6 +32,8 @@ type source struct {
 	isDryRun bool
 	// hasReadRows excludes the catalog. isOutdated fails further reads, since the session knows of a commit above the snapshot.
 	hasReadRows, isOutdated bool
+	// hasReadSlots is set by a read of pg_replication_slots.
+	hasReadSlots bool
 	// values holds the personal values of the rows read by the current statement.
 	values shard.PersonalIndex
 	// missingValues holds the error for each reference whose value one of those rows lacks. Another row may have the

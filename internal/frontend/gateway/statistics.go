@@ -6,6 +6,7 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/statementstats"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -14,7 +15,7 @@ type StatisticsAccess interface {
 	// RecordAttempt is called with the outcome of each record that the session submits for the client.
 	RecordAttempt(attempt statementstats.Attempt)
 	// RunServerFunction runs pgcatalog.StatisticsFunction, ProcessIDFunction, CreateSlotFunction or DropSlotFunction. It may block for seconds.
-	RunServerFunction(call *eval.GatewayCall) (value.Value, error)
+	RunServerFunction(call *eval.GatewayCall, writer EffectWriter) (value.Value, error)
 }
 
 // GetCachedCatalog returns the catalog that the gateway has used last, or nil. It never waits.
@@ -42,8 +43,8 @@ func (f *functionRunner) runServerFunction(call *eval.GatewayCall) (value.Value,
 		return value.Null, sqlerr.NewUnsupported("%s outside a client's session", call.Function)
 	}
 	f.releaseSlot()
-	result, err := f.settings.Statistics.RunServerFunction(call)
-	if err == nil {
+	result, err := f.settings.Statistics.RunServerFunction(call, EffectWriter{f.session})
+	if err == nil && call.Function == pgcatalog.StatisticsFunction {
 		err = f.checkDeadline() // the session may have signaled itself
 	}
 	return result, err

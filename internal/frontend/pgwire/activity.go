@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/statementstats"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
@@ -20,12 +21,12 @@ func (c *connection) RecordAttempt(attempt statementstats.Attempt) {
 }
 
 // RunServerFunction implements gateway.StatisticsAccess.
-func (c *connection) RunServerFunction(call *eval.GatewayCall) (value.Value, error) {
+func (c *connection) RunServerFunction(call *eval.GatewayCall, writer gateway.EffectWriter) (value.Value, error) {
 	switch call.Function {
 	case pgcatalog.ProcessIDFunction:
 		return value.NewInt(int64(c.cancelKey.ProcessID)), nil
 	case pgcatalog.CreateSlotFunction, pgcatalog.DropSlotFunction:
-		return c.runSlotFunction(call)
+		return c.runSlotFunction(call, writer)
 	}
 	var request pgcatalog.StatisticsRequest
 	if err := json.Unmarshal([]byte(call.Arguments[0].GetText()), &request); err != nil {

@@ -55,7 +55,7 @@ func (c *connection) runReplicationCommand(text string) (isCommand bool, _ error
 			strconv.Itoa(int(feeds.Home)+1), "1", value.ConvertToLSN(feeds.Gateway.ReadClock()).String(), "domicile")
 	case changefeed.CreateSlot:
 		var start catalog.RestartPoint
-		if start, err = c.createSlot(&command); err == nil {
+		if start, err = c.createSlot(&command, feeds.Gateway.NewEffectWriter()); err == nil {
 			var snapshotName string
 			if command.ExportsSnapshot {
 				snapshotName = start.Position.String()
@@ -63,7 +63,8 @@ func (c *connection) runReplicationCommand(text string) (isCommand bool, _ error
 			c.appendTextResult([]string{"slot_name", "consistent_point", "snapshot_name", "output_plugin"}, command.SlotName, start.LSN.String(), snapshotName, changefeed.PluginName)
 		}
 	case changefeed.DropSlot:
-		for err = feeds.DropSlot(ctx, command.SlotName); command.Waits && sqlerr.HasCode(err, sqlerr.ObjectInUse); err = feeds.DropSlot(ctx, command.SlotName) {
+		writer := feeds.Gateway.NewEffectWriter()
+		for err = feeds.DropSlot(ctx, writer, command.SlotName); command.Waits && sqlerr.HasCode(err, sqlerr.ObjectInUse); err = feeds.DropSlot(ctx, writer, command.SlotName) {
 			if c.parkUntilWake(statusPollInterval); c.isCancelRequested.Load() {
 				return true, newCanceledError()
 			}
@@ -81,7 +82,7 @@ func newCanceledError() error {
 	return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to user request")
 }
 
-func (c *connection) createSlot(command *changefeed.Command) (catalog.RestartPoint, error) {
+func (c *connection) createSlot(command *changefeed.Command, writer gateway.EffectWriter) (catalog.RestartPoint, error) {
 	var session changefeed.SessionID
 	if command.IsTemporary {
 		if c.slotSession == 0 {
@@ -89,7 +90,7 @@ func (c *connection) createSlot(command *changefeed.Command) (catalog.RestartPoi
 		}
 		session = c.slotSession
 	}
-	return c.server.Feeds.CreateSlot(context.Background(), command.SlotName, session, command.ExportsSnapshot)
+	return c.server.Feeds.CreateSlot(context.Background(), writer, command.SlotName, session, command.ExportsSnapshot)
 }
 
 func (c *connection) dropTemporarySlots() {
@@ -99,16 +100,16 @@ func (c *connection) dropTemporarySlots() {
 }
 
 // runSlotFunction runs pgcatalog.CreateSlotFunction or pgcatalog.DropSlotFunction, whose caller has checked the privilege.
-func (c *connection) runSlotFunction(call *eval.GatewayCall) (value.Value, error) {
+func (c *connection) runSlotFunction(call *eval.GatewayCall, writer gateway.EffectWriter) (value.Value, error) {
 	name := call.Arguments[0].GetText()
 	if c.server.Feeds == nil {
 		return value.Null, sqlerr.NewUnsupported("%s on this server", call.Function)
 	} else if call.Function == pgcatalog.DropSlotFunction {
-		return value.NewVoid(), c.server.Feeds.DropSlot(context.Background(), name)
+		return value.NewVoid(), c.server.Feeds.DropSlot(context.Background(), writer, name)
 	} else if err := changefeed.CheckPlugin(call.Arguments[1].GetText()); err != nil {
 		return value.Null, err
 	}
-	start, err := c.createSlot(&changefeed.Command{Options: changefeed.Options{SlotName: name}, IsTemporary: len(call.Arguments) > 2 && call.Arguments[2].GetBool()})
+	start, err := c.createSlot(&changefeed.Command{Options: changefeed.Options{SlotName: name}, IsTemporary: len(call.Arguments) > 2 && call.Arguments[2].GetBool()}, writer)
 	return value.NewUnsigned(value.PgLSN, uint64(start.LSN)), err
 }
 

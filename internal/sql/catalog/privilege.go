@@ -49,6 +49,18 @@ func (g Grants) Apply(grantees []string, privileges Privileges, isGrant bool) Gr
 	return result
 }
 
+func (g Grants) collectPrivileges(grantees []string) (held Privileges) {
+	for _, grantee := range grantees {
+		held |= g[grantee]
+	}
+	return held
+}
+
+// listGrantees returns the keys of Grants that apply to role.
+func (c *Catalog) listGrantees(role *Role) []string {
+	return append(c.listMemberships(role, true), PublicGrantee)
+}
+
 // Requirement is one thing that a statement needs. Exactly one of Table, Routine and Action is set.
 type Requirement struct {
 	Table   *Table
@@ -66,21 +78,15 @@ func (c *Catalog) CheckPrivileges(role *Role, requirements ...Requirement) error
 	if role.IsSuperuser {
 		return nil
 	}
-	grantees := append(c.listMemberships(role, true), PublicGrantee)
-	collectPrivileges := func(grants Grants) (held Privileges) {
-		for _, grantee := range grantees {
-			held |= grants[grantee]
-		}
-		return held
-	}
+	grantees := c.listGrantees(role)
 	for _, r := range requirements {
 		switch {
 		case r.Table != nil:
-			if r.Privileges&^collectPrivileges(r.Table.Grants) != 0 {
+			if r.Privileges&^r.Table.Grants.collectPrivileges(grantees) != 0 {
 				return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for table %s", r.Table.Name)
 			}
 		case r.Routine != nil:
-			if collectPrivileges(r.Routine.GetGrants()) != Execute {
+			if r.Routine.GetGrants().collectPrivileges(grantees) != Execute {
 				return sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for routine %s", r.Routine.Name)
 			}
 		case r.Group == "":

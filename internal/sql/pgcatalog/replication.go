@@ -60,7 +60,8 @@ func listPublishedTableRows(s *snapshot) (rows []fields) {
 	return rows
 }
 
-// fetchSlotRows lists the slots of the gateway's home. One whose creation has not finished has no LSNs.
+// fetchSlotRows lists the slots of the gateway's home. It omits one whose creation has not finished, which has no LSNs before
+// cluster version 5.
 func fetchSlotRows(c *eval.Context, _ *snapshot) (rows []fields, _ error) {
 	var registrations []catalog.SlotRegistration
 	err := c.Store.Scan(txn.NewPrefixSpan(catalog.BuildSlotRegistrationPrefix(c.Home)), 0, func(_ txn.Key, stored row.Row) (bool, error) {
@@ -72,7 +73,6 @@ func fetchSlotRows(c *eval.Context, _ *snapshot) (rows []fields, _ error) {
 	}
 	for _, registration := range registrations {
 		slot := fields{"slot_name": registration.Name, "datoid": databaseOID, "database": databaseName}
-		rows = append(rows, slot)
 		var state catalog.SlotState
 		stored, err := c.Store.Get(catalog.BuildSlotStatePrefix(c.Home).AppendString(registration.Name), 0)
 		if stored != nil {
@@ -81,8 +81,12 @@ func fetchSlotRows(c *eval.Context, _ *snapshot) (rows []fields, _ error) {
 		if err != nil {
 			return nil, err
 		} else if state.SlotRegistration != registration {
+			if c.ClusterVersion < 5 {
+				rows = append(rows, slot)
+			}
 			continue
 		}
+		rows = append(rows, slot)
 		maps.Copy(slot, fields{
 			"active": state.LeaseExpiry > c.Now, "temporary": state.SessionID != 0, "restart_lsn": state.Restart.LSN, "confirmed_flush_lsn": state.ConfirmedLSN,
 			"wal_status": "reserved", "copy_pending": state.Restart.UncopiedFrom != nil,

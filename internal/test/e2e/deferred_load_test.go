@@ -41,14 +41,19 @@ func TestExpensiveDeferredCallsMakeProgress(t *testing.T) {
 	c.requireRows("0", "SELECT id FROM results WHERE total = 0") // a cheap call overtakes the backlog
 }
 
-// Each lock takes a round trip between the regions, so the call exceeds its timeout without computing.
-func TestDeferredCallWithTooManyRoundTripsFails(t *testing.T) {
+// Each lock takes a round trip between the regions, so the call exceeds its first timeout without computing.
+func TestDeferredCallWithManyRoundTripsCompletes(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, RTT: devcluster.RTTZalenta}})
 	c := connect(t, cluster, "eu")
-	c.query("CREATE PROCEDURE acquire_locks() LANGUAGE plpgsql AS $$BEGIN FOR i IN 1..500 LOOP PERFORM pg_advisory_xact_lock(i); END LOOP; END$$")
+	c.query(`CREATE TABLE results (home region, id int);
+		CREATE PROCEDURE acquire_locks() LANGUAGE plpgsql AS $$BEGIN
+			FOR i IN 1..100 LOOP PERFORM pg_advisory_xact_lock(i); END LOOP;
+			INSERT INTO results VALUES ('eu', 1);
+		END$$`)
 	c.query("CALL domicile.defer('acquire_locks')")
-	for deadline := time.Now().Add(4 * time.Minute); c.query("SELECT error_code FROM domicile.deferred_calls WHERE state = 'failed'") != "57014"; time.Sleep(time.Second) {
-		require.True(t, time.Now().Before(deadline), "the call has not failed with 57014")
+	for deadline := time.Now().Add(4 * time.Minute); c.query("SELECT state FROM domicile.deferred_calls") == "pending"; time.Sleep(time.Second) {
+		require.True(t, time.Now().Before(deadline), "the call is still pending")
 	}
+	c.requireRows("1", "SELECT id FROM results")
 }

@@ -27,3 +27,20 @@ func TestDeferredCallWaitsForItsAdvisoryLock(t *testing.T) {
 	waitUntil(t, "the call has run", func() bool { return c.query("SELECT count(*) FROM payouts") == "1" })
 	c.query("SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
 }
+
+// The call outlasts the delay after which a second zone attempts it.
+func TestDeferredCallDoesNotLoseItsLockToItsOwnAttempt(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, RTT: devcluster.RTTNone}})
+	c := connect(t, cluster, "eu-a")
+	c.query(`CREATE TABLE outcomes (key int, outcome text);
+		CREATE PROCEDURE settle(p_key int) LANGUAGE plpgsql AS $$ BEGIN
+			IF NOT pg_try_advisory_xact_lock(p_key) THEN INSERT INTO outcomes VALUES (p_key, 'skipped'); RETURN; END IF;
+			PERFORM pg_sleep(4);
+			INSERT INTO outcomes VALUES (p_key, 'settled');
+		END $$`)
+	c.query("SELECT pg_advisory_lock(2)")
+	c.query("CALL domicile.defer('settle', 1); CALL domicile.defer('settle', 2)")
+	waitUntil(t, "the calls have run", func() bool { return c.query("SELECT count(*) FROM outcomes") == "2" })
+	c.requireRows("1|settled;2|skipped", "SELECT * FROM outcomes ORDER BY key")
+}
