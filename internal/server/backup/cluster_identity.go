@@ -62,7 +62,7 @@ func readRestoreSeal(global *globallog.Snapshot) txn.Seal {
 // findRestoredTime returns Response.RestoredTime.
 func findRestoredTime(global *globallog.Snapshot, c *catalog.Catalog) txn.Time {
 	for _, event := range c.GetHistory() {
-		if event.Kind == catalog.BackupRestored && event.Time == readRestoreSeal(global).Time {
+		if event.Kind == catalog.BackupRestored && event.Time == readRestoreSeal(global).Time && event.BackupTimes[0] != txn.NoDeadline {
 			return event.BackupTimes[0]
 		}
 	}

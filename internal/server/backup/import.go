@@ -209,7 +209,7 @@ func (a *Agent) importGlobalRows(ctx context.Context, j *job, b *archive.Backup)
 	if err != nil {
 		return err
 	}
-	finalWrites := a.buildRestoreRows(j.request, p.catalog, p.seal)
+	finalWrites := a.buildRestoreRows(j.request, p)
 	m, batchCtx := a.newImporter(ctx, j)
 	err = m.finishBatches(batchCtx, p.visitRows(batchCtx, isGlobal, func(found *archive.Row) error {
 		err := m.prepareBatch(batchCtx, txn.Global)

@@ -19,8 +19,9 @@ import (
 
 // restorePoint is the catalog, the home Global and the sequence counters of a backup at one position.
 type restorePoint struct {
-	backup  *archive.Backup
-	seal    txn.Seal
+	backup *archive.Backup
+	// time separates the backups that the restored history includes from the later ones.
+	time    txn.Time
 	catalog *catalog.Catalog
 	// changedRows holds, by key, those of its rows that have changed since the backup's own position. A deleted one is nil.
 	changedRows map[string]row.Row
@@ -34,7 +35,9 @@ func isRestorePointRow(key txn.Key) bool { return isGlobal(key.GetHome()) || sql
 func (a *Agent) loadRestorePoint(ctx context.Context, b *archive.Backup, request *Request, merge *changeMerge) (p *restorePoint, err error) {
 	p = &restorePoint{backup: b, changedRows: map[string]row.Row{}}
 	if !b.IsContinuous {
-		p.catalog, p.seal, err = loadCatalog(b)
+		var seal txn.Seal
+		p.catalog, seal, err = loadCatalog(b)
+		p.time = seal.Time
 		return p, err
 	}
 	chains, err := a.listChains(b)
@@ -57,10 +60,22 @@ func (a *Agent) loadRestorePoint(ctx context.Context, b *archive.Backup, request
 			return cmp.Or(err, context.Cause(ctx))
 		})
 	}
-	if p.seal = request.Seal; err != nil {
+	if err != nil {
+		return nil, err
+	} else if p.time, err = findRestoreTime(b, request); err != nil {
 		return nil, err
 	}
 	return p, p.loadChangedCatalog(decision, request.IsStageCommitted)
+}
+
+// findRestoreTime returns the time of request.Seal in the continuous backup b. The end of an era has none, so it takes request.Until,
+// which the command of an earlier release does not send.
+func findRestoreTime(b *archive.Backup, request *Request) (txn.Time, error) {
+	if request.Seal.Time != txn.NoDeadline {
+		return request.Seal.Time, nil
+	}
+	start, err := b.ReadCatalogSeal()
+	return max(start.Time, request.Until), err
 }
 
 // loadChangedCatalog ends a staged schema change, as the nodes would after the loss of its gateway: it is published if its rows

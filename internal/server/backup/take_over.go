@@ -20,15 +20,15 @@ import (
 // A restored cluster is a drill, which only reads the repository, until it takes over. That has three steps, each of which
 // ends in all regions before the next, and may be repeated: RepeatErasures, TakeOver and CompleteTakeOver.
 
-// buildRestoreRows returns the global rows that end the restore of the backup with catalog c and position seal.
-func (a *Agent) buildRestoreRows(request *Request, c *catalog.Catalog, seal txn.Seal) []workspace.Write {
-	restoredAt := request.Token.GetSeal()
+// buildRestoreRows returns the global rows that end the restore of p.
+func (a *Agent) buildRestoreRows(request *Request, p *restorePoint) []workspace.Write {
+	c, restoredAt := p.catalog, request.Token.GetSeal()
 	writes := []workspace.Write{
 		{Key: restoreKey, Row: row.Row{}.AppendInt(int64(restoredAt.Era)).AppendInt(int64(restoredAt.Time))},
 		{Key: erasure.DrillKey, Row: drillRow},
 	}
 	if len(c.ListTables()) > 0 {
-		key, stored := c.EncodeRestoreEvent(0, c.NewRestoreEvent(catalog.RestorePoint{RestoredAt: restoredAt.Time, BackupTime: seal.Time}))
+		key, stored := c.EncodeRestoreEvent(0, c.NewRestoreEvent(catalog.RestorePoint{RestoredAt: restoredAt.Time, BackupTime: p.time}))
 		writes = append(writes, workspace.Write{Key: key, Row: stored})
 	}
 	for _, region := range a.Topology.GetRegionNames() {

@@ -12,7 +12,8 @@ import (
 type RestorePoint struct {
 	// RestoredAt is the time of the event BackupRestored.
 	RestoredAt txn.Time
-	// BackupTime is the time of the last backup that IsDiverged does not report.
+	// BackupTime is the time of the last backup that IsDiverged does not report. It is txn.NoDeadline if the release with
+	// cluster version 4 has restored the end of an era, which leaves the time unknown.
 	BackupTime txn.Time
 }
 
@@ -35,7 +36,12 @@ func (c *Catalog) NewRestoreEvent(p RestorePoint) HistoryEvent {
 func (c *Catalog) ListEarlierRestores(link DroppedLink) (points []RestorePoint) {
 	for _, event := range c.history {
 		if event.Kind == BackupRestored && link.OwnerField >= event.FieldCounts[link.Child.OriginalID] {
-			points = append(points, RestorePoint{event.Time, event.BackupTimes[0]})
+			point := RestorePoint{event.Time, event.BackupTimes[0]}
+			if point.BackupTime == txn.NoDeadline && c.ClusterVersion >= 5 {
+				// The backups that precede the unknown time lack the field, so all may count as diverged.
+				point.BackupTime = 0
+			}
+			points = append(points, point)
 		}
 	}
 	return points
@@ -54,7 +60,25 @@ func (c *Catalog) ListRestorePoints() (points []RestorePoint) {
 // IsDescendantOf reports whether the history of c, the catalog of a later backup, includes the backup at backupTime with the catalog ancestor.
 func (c *Catalog) IsDescendantOf(ancestor *Catalog, backupTime txn.Time) bool {
 	points, prefix := c.ListRestorePoints(), ancestor.ListRestorePoints()
-	return len(points) >= len(prefix) && slices.Equal(points[:len(prefix)], prefix) && (len(points) == len(prefix) || points[len(prefix)].BackupTime >= backupTime)
+	switch {
+	case len(points) < len(prefix) || !slices.Equal(points[:len(prefix)], prefix):
+		return false
+	case len(points) == len(prefix):
+		return true
+	case points[len(prefix)].BackupTime == txn.NoDeadline:
+		return !c.hasLostFieldsOf(ancestor, points[len(prefix)])
+	}
+	return points[len(prefix)].BackupTime >= backupTime
+}
+
+// hasLostFieldsOf reports whether other has a field number that the restore of c at p has left free for another column.
+func (c *Catalog) hasLostFieldsOf(other *Catalog, p RestorePoint) bool {
+	return slices.ContainsFunc(c.history, func(event HistoryEvent) bool {
+		return event.Kind == BackupRestored && event.Time == p.RestoredAt && slices.ContainsFunc(other.sortedTables, func(t *Table) bool {
+			restoredCount, exists := event.FieldCounts[t.GetIdentity().OriginalID]
+			return exists && t.FieldCount > restoredCount
+		})
+	})
 }
 
 // ListRestoredTimes returns RestorePoint.BackupTime of each restore of c. c has the field numbers of the backups at those times.

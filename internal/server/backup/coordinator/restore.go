@@ -55,6 +55,9 @@ func (c *Cluster) Restore(ctx context.Context, name string, options RestoreOptio
 		if request.Seal, err = regions.selectRestoreSeal(ctx, &restored, options.Until); err != nil {
 			return err
 		}
+		if request.Until = restored.NewestTime; options.Until != nil {
+			request.Until = txn.ConvertTime(*options.Until)
+		}
 		verified, err := c.runJobs(ctx, regions, backup.Verify, &request, "verifying")
 		if err != nil {
 			return fmt.Errorf("backup %q cannot be restored: %w", name, err)
