@@ -174,6 +174,8 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 		err = changeVolume(func() error { return a.completeBackup(request) })
 	case Delete:
 		err = changeVolume(func() error { return a.deleteBackup(request) })
+	case DeleteEmpty:
+		err = changeVolume(func() error { return a.directory.DeleteIfEmpty(request.Name) })
 	case BeginRestore:
 		_, response.Token, err = a.Gateway.WriteWithValues(txn.Position{}, sql.NewRestoreBeginning(request.JobID), nil)
 	case AwaitToken:
@@ -235,8 +237,8 @@ func (a *Agent) deleteBackup(request *Request) error {
 	case err == nil && header.ID != request.ID:
 		return nil
 	case isMarked || isUnlisted:
-		return removeBackup(r, request.ID, func() error { return a.directory.Delete(request.Name) })
-	case errors.Is(err, archive.ErrNoBackup):
+		return removeBackup(r, request.ID, func() error { return a.directory.Delete(request.Name, request.ID) })
+	case errors.Is(err, archive.ErrNoBackup) || errors.Is(err, archive.ErrEmpty):
 		return nil
 	}
 	return errors.Join(fmt.Errorf("backup %q is not marked as deleted in this cluster", request.Name), err)
@@ -261,8 +263,9 @@ func (a *Agent) listBackups() (Response, error) {
 	}
 	response.Lineage, response.WriterID, response.RestoredTime = readID(global, lineageKey), a.GetClusterID(), findRestoredTime(global, c)
 	response.IsRestored = readRestoreSeal(global) != txn.Seal{}
+	backlogCount := a.countBacklogBatches()
 	if response.Backups, err = callWithTimeout(listTimeout, a.readSummaries); err != nil {
-		response.DirectoryError = err.Error()
+		response.DirectoryError, response.IsReadingLedger = err.Error(), errors.Is(err, errVolumeStalled) && a.countBacklogBatches() != backlogCount
 		return response, nil
 	}
 	names, ids, r := slices.Clone(response.ReadOnly), response.Registered, a.openRepository(response.Lineage)
@@ -285,8 +288,10 @@ func (a *Agent) readSummaries() (summaries []Summary, err error) {
 				summary.End, err = a.readArchiveEnd(b)
 			}
 			return err
-		}); err != nil {
-			summary.Error = err.Error()
+		}); errors.Is(err, archive.ErrNoBackup) {
+			continue
+		} else if err != nil {
+			summary.Error, summary.IsEmpty = err.Error(), errors.Is(err, archive.ErrEmpty)
 		}
 		summaries = append(summaries, summary)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sort"
 	"time"
@@ -21,6 +20,8 @@ type ArchiveEnd struct {
 	Time txn.Time
 	// Reason says why the backup gets no further changes, or is "".
 	Reason string `json:",omitempty"`
+	// Damage names the damaged file that follows Seal, or is "" if the archive ends there.
+	Damage string `json:",omitempty"`
 }
 
 // Merge returns the end of the chains of both e and other. e may be nil.
@@ -28,7 +29,8 @@ func (e *ArchiveEnd) Merge(other ArchiveEnd) *ArchiveEnd {
 	if e == nil {
 		return &other
 	}
-	return &ArchiveEnd{txn.MinSeal(e.Seal, other.Seal), min(e.Time, other.Time), max(e.Reason, other.Reason)}
+	first := slices.MinFunc([]ArchiveEnd{*e, other}, func(a, b ArchiveEnd) int { return cmp.Or(a.Seal.Compare(b.Seal), cmp.Compare(a.Damage, b.Damage)) })
+	return &ArchiveEnd{first.Seal, min(e.Time, other.Time), max(e.Reason, other.Reason), first.Damage}
 }
 
 // Boundary is the first change that a restore omits.
@@ -36,19 +38,24 @@ type Boundary struct {
 	// Seal covers the earlier changes, and not this one.
 	Seal txn.Seal
 	Time txn.Time
+	// Damage, unless it is "", names a damaged file at which the search has ended instead.
+	Damage string `json:",omitempty"`
 }
 
 // newBoundary places a change of home Global before all others of its era, whatever their times.
 func newBoundary(change *archive.Row) Boundary {
 	if isGlobal(change.Key.GetHome()) {
-		return Boundary{changelog.GetEraEnd(change.Position.Era - 1), change.Position.Time}
+		return Boundary{Seal: changelog.GetEraEnd(change.Position.Era - 1), Time: change.Position.Time}
 	}
-	return Boundary{txn.Seal{Era: change.Position.Era, Time: change.Position.Time - 1}, change.Position.Time}
+	return Boundary{Seal: txn.Seal{Era: change.Position.Era, Time: change.Position.Time - 1}, Time: change.Position.Time}
 }
 
-// SelectFirstBoundary returns the earlier of a and b, either of which may be nil.
+// SelectFirstBoundary returns the earlier of a and b, either of which may be nil. One with Damage precedes the others.
 func SelectFirstBoundary(a, b *Boundary) *Boundary {
-	if a == nil || b != nil && b.Seal.Less(a.Seal) {
+	switch {
+	case a == nil || b == nil:
+		return cmp.Or(a, b)
+	case a.Damage == "" && b.Damage != "", (a.Damage == "") == (b.Damage == "") && b.Seal.Less(a.Seal):
 		return b
 	}
 	return a
@@ -69,25 +76,42 @@ func (a *Agent) listChains(b *archive.Backup) (chains []archive.Chain, _ error) 
 	return chains, err
 }
 
-// readArchiveEnd ignores damaged increments at the end of a chain, so that the earlier ones can be restored.
 func (a *Agent) readArchiveEnd(b *archive.Backup) (end *ArchiveEnd, _ error) {
 	chains, err := a.listChains(b)
 	if err != nil {
 		return nil, err
 	}
 	for _, chain := range chains {
-		last, err := chain.ReadLast()
-		for number := last.Number; errors.Is(err, archive.ErrCorrupt); number-- {
-			reason := err.Error()
-			last, err = chain.ReadIncrement(number - 1)
-			last.EndReason = reason
-		}
+		found, err := readChainEnd(chain)
 		if err != nil {
 			return nil, err
 		}
-		end = end.Merge(ArchiveEnd{last.Through.GetCompleteSeal(), last.Time, cmp.Or(last.EndReason, findLedgerEndReason(a.openRepository(b.Lineage), b.ID))})
+		found.Reason = cmp.Or(found.Reason, findLedgerEndReason(a.openRepository(b.Lineage), b.ID))
+		end = end.Merge(found)
 	}
 	return end, nil
+}
+
+// readChainEnd passes over damaged increments at the end of chain, so that the earlier ones can be restored.
+func readChainEnd(chain archive.Chain) (ArchiveEnd, error) {
+	number, err := chain.FindLastNumber()
+	if err != nil {
+		return ArchiveEnd{}, err
+	}
+	var damage error
+	for ; ; number-- {
+		last, err := chain.ReadIncrement(number)
+		switch {
+		case err == nil && damage == nil:
+			return ArchiveEnd{Seal: last.Through.GetCompleteSeal(), Time: last.Time, Reason: last.EndReason}, nil
+		case err == nil:
+			return ArchiveEnd{Seal: last.Through.GetCompleteSeal(), Time: last.Time, Reason: damage.Error(), Damage: damage.Error()}, nil
+		// Two files in a row with an unknown version are those of a later release.
+		case !archive.IsDamage(err) || errors.Is(err, archive.ErrUnknownVersion) && errors.Is(damage, archive.ErrUnknownVersion):
+			return ArchiveEnd{}, err
+		}
+		damage = err
+	}
 }
 
 // findBoundary returns the region's first change that is later than request.Until or above request.Seal, or nil.
@@ -104,34 +128,61 @@ func (a *Agent) findBoundary(request *Request) (first *Boundary, _ error) {
 	return first, err
 }
 
-func findChainBoundary(chain archive.Chain, until txn.Time, seal txn.Seal) (first *Boundary, _ error) {
+// findChainBoundary fails if a file that until needs is damaged. If until is txn.NoDeadline, it returns that as Boundary.Damage.
+func findChainBoundary(chain archive.Chain, until txn.Time, seal txn.Seal) (first *Boundary, err error) {
 	lastNumber, err := chain.FindLastNumber()
 	if err != nil {
 		return nil, err
 	}
+	end := changelog.NewSealCursor(seal)
 	// A damaged increment turns the search toward the start, so it matters only if the restore needs it.
 	index := sort.Search(int(lastNumber), func(index int) bool {
-		found, err := chain.ReadIncrement(uint64(index) + 1)
-		return err != nil || found.MaxTime > until || changelog.NewSealCursor(seal).Less(found.Through)
+		found, readErr := chain.ReadIncrement(uint64(index) + 1)
+		if !archive.IsDamage(readErr) {
+			err = cmp.Or(err, readErr)
+		}
+		return readErr != nil || found.MaxTime > until || end.Less(found.Through)
 	})
+	if err != nil {
+		return nil, err
+	}
 	previous, err := chain.ReadIncrement(uint64(index))
-	for err == nil && first == nil && previous.Number < lastNumber {
+	for err == nil && previous.Number < lastNumber {
 		var next archive.Increment
 		var changes []archive.Row
 		if next, err = chain.ReadSuccessor(previous); err == nil {
 			changes, err = chain.ReadChanges(next)
 		}
-		if (errors.Is(err, archive.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)) && (until <= previous.Time || !previous.Through.Less(changelog.NewSealCursor(seal))) {
-			return &Boundary{previous.Through.GetCompleteSeal(), previous.Time + 1}, nil
+		if archive.IsDamage(err) {
+			return newDamageBoundary(previous, until, seal, err)
 		}
 		for i := range changes {
 			if changes[i].Position.Time > until || !isCovered(seal, &changes[i]) {
 				first = SelectFirstBoundary(first, new(newBoundary(&changes[i])))
 			}
 		}
-		previous = next
+		if previous = next; first != nil || err != nil {
+			break
+		}
+		// The remaining increments are all above seal. Those of an idle home are empty, however long another has been down.
+		if previous, err = chain.SkipEmptyIncrements(next, lastNumber); archive.IsDamage(err) {
+			return newDamageBoundary(next, until, seal, err)
+		}
 	}
 	return first, err
+}
+
+// newDamageBoundary is the result of findChainBoundary if damage follows previous.
+func newDamageBoundary(previous archive.Increment, until txn.Time, seal txn.Seal, damage error) (*Boundary, error) {
+	found := &Boundary{Seal: previous.Through.GetCompleteSeal(), Time: previous.Time + 1}
+	switch {
+	case until <= previous.Time || !found.Seal.Less(seal):
+	case until == txn.NoDeadline:
+		found.Damage = damage.Error()
+	default:
+		return nil, fmt.Errorf("cannot read the changes after %s: %w", FormatTime(previous.Time), damage)
+	}
+	return found, nil
 }
 
 // visitChain calls visit with each change of chain that seal covers. It fails if the chain ends before seal.

@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -104,5 +106,102 @@ func TestDamagedIncrementLeavesTheEarlierTimes(t *testing.T) {
 		require.Len(t, positions, 2)
 		_, err = listChanges(chain, txn.Seal{Era: 1, Time: 45})
 		require.ErrorContains(t, err, paths[0])
+	}
+}
+
+// createBusyChain returns a chain whose increment n has one change, and ends at time 10 n.
+func createBusyChain(t *testing.T, incrementCount int) (_ archive.Chain, formatPath func(number int) string) {
+	chain, path := createChain(t)
+	for time := txn.Time(10); time <= txn.Time(10*incrementCount); time += 10 {
+		appendIncrement(t, chain, txn.Seal{Era: 1, Time: time}, newChange(0, txn.Seal{Era: 1, Time: time - 5}))
+	}
+	return chain, func(number int) string {
+		return filepath.Join(path, "changes-0", "000000000", fmt.Sprintf("%012d", number))
+	}
+}
+
+func TestSearchForTheNewestTimeEndsAtADamagedIncrement(t *testing.T) {
+	const incrementCount = 8
+	chain, formatPath := createBusyChain(t, incrementCount)
+	end := txn.Seal{Era: 1, Time: 10 * incrementCount}
+	// The binary search reads these.
+	for _, number := range []int{5, 7, 8} {
+		intact, err := os.ReadFile(formatPath(number))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(formatPath(number), intact[:len(intact)-1], 0o600))
+		first, err := findChainBoundary(chain, txn.NoDeadline, end)
+		require.NoError(t, err)
+		require.Equal(t, txn.Seal{Era: 1, Time: txn.Time(10 * (number - 1))}, first.Seal)
+		require.Contains(t, first.Damage, formatPath(number))
+		_, err = findChainBoundary(chain, end.Time, end)
+		require.ErrorContains(t, err, formatPath(number))
+		first, err = findChainBoundary(chain, txn.NoDeadline, first.Seal)
+		require.NoError(t, err)
+		require.Empty(t, first.Damage)
+		require.NoError(t, os.WriteFile(formatPath(number), intact, 0o600))
+	}
+}
+
+func TestDamageToAnyByteOfTheLastIncrementLeavesTheEarlierTimes(t *testing.T) {
+	chain, formatPath := createBusyChain(t, 3)
+	intact, err := os.ReadFile(formatPath(3))
+	require.NoError(t, err)
+	misplaced, err := os.ReadFile(formatPath(1))
+	require.NoError(t, err)
+	contents := [][]byte{make([]byte, len(intact)), misplaced}
+	for offset := range intact {
+		contents = append(contents, slices.Clone(intact))
+		contents[len(contents)-1][offset] ^= 0x40
+	}
+	for _, content := range contents {
+		require.NoError(t, os.WriteFile(formatPath(3), content, 0o600))
+		end, err := readChainEnd(chain)
+		require.NoError(t, err)
+		require.Equal(t, txn.Seal{Era: 1, Time: 20}, end.Seal)
+		require.Contains(t, end.Damage, formatPath(3))
+		first, err := findChainBoundary(chain, 20, end.Seal)
+		require.NoError(t, err)
+		require.Equal(t, end.Seal, first.Seal)
+	}
+}
+
+func TestUnreadableIncrementIsNotTakenForDamage(t *testing.T) {
+	chain, formatPath := createBusyChain(t, 3)
+	require.NoError(t, os.Remove(formatPath(3)))
+	require.NoError(t, os.Symlink(filepath.Base(formatPath(3)), formatPath(3)))
+	_, err := readChainEnd(chain)
+	require.ErrorIs(t, err, syscall.ELOOP)
+	_, err = findChainBoundary(chain, 20, txn.Seal{Era: 1, Time: 30})
+	require.ErrorIs(t, err, syscall.ELOOP)
+}
+
+// A read of any skipped increment fails.
+func TestSearchSkipsTheEmptyIncrementsAboveTheSeal(t *testing.T) {
+	for _, hasLaterChange := range []bool{false, true} {
+		chain, formatPath := createBusyChain(t, 1)
+		for time := txn.Time(20); time <= 320; time += 10 {
+			appendIncrement(t, chain, txn.Seal{Era: 1, Time: time})
+		}
+		var expected *Boundary
+		if change := newChange(txn.Global, txn.Seal{Era: 2, Time: 7}); hasLaterChange {
+			appendIncrement(t, chain, txn.Seal{Era: 2, Time: 330}, change)
+			expected = new(newBoundary(&change))
+		}
+		for number := 18; number < 32; number++ {
+			require.NoError(t, os.Remove(formatPath(number)))
+			require.NoError(t, os.Symlink(filepath.Base(formatPath(number)), formatPath(number)))
+		}
+		first, err := findChainBoundary(chain, txn.NoDeadline, txn.Seal{Era: 1, Time: 10})
+		require.NoError(t, err)
+		require.Equal(t, expected, first)
+	}
+}
+
+func TestDamageCountsOnlyInTheChainThatEndsFirst(t *testing.T) {
+	damaged := ArchiveEnd{Seal: txn.Seal{Era: 1, Time: 20}, Damage: "file"}
+	for time, expected := range map[txn.Time]string{10: "", 20: "", 30: "file"} {
+		intact := ArchiveEnd{Seal: txn.Seal{Era: 1, Time: time}}
+		require.Equal(t, expected, damaged.Merge(intact).Damage)
+		require.Equal(t, expected, intact.Merge(damaged).Damage)
 	}
 }

@@ -184,8 +184,10 @@ func (c *archiver) advanceChain(ctx context.Context, b *archive.Backup) error {
 	err := (&incrementWriter{archiver: c, backup: b, chain: chain, repository: r}).run(ctx)
 	if errors.Is(err, fs.ErrExist) {
 		return nil
+	} else if r.FindBackup(b.ID).IsRemoved() || c.directory.HasDeletionMarker(b.ID) {
+		return cmp.Or(chain.DeleteIfOrphaned(), err)
 	}
-	return cmp.Or(chain.DeleteIfOrphaned(), err)
+	return err
 }
 
 func (c *archiver) followChain(chain archive.Chain) error {

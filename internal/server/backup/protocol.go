@@ -33,6 +33,8 @@ const (
 	MarkDeleted Command = "mark_deleted"
 	// Delete removes the region's files of Name and ID. It fails unless they are this cluster's, and no erasure needs them.
 	Delete Command = "delete"
+	// DeleteEmpty removes the region's directory Name if it satisfies Summary.IsEmpty.
+	DeleteEmpty Command = "delete_empty"
 	// Unregister undoes Register, and returns Response.Token.
 	Unregister Command = "unregister"
 	// Forget is Unregister for a backup whose files may remain. The nodes never register it again.
@@ -92,7 +94,8 @@ type Request struct {
 	Seal         txn.Seal
 	Segments     []archive.Segment
 	IsContinuous bool
-	Until        txn.Time
+	// Until is the argument of FindBoundary, and in later commands the time to which the backup is restored.
+	Until txn.Time
 	// PartBuckets joins Response.PartBuckets of the region. It is nil if a node of an earlier release has reported none.
 	PartBuckets []placement.BucketSet `json:",omitempty"`
 	// IsStageCommitted is that of the first region's Response to Verify.
@@ -147,6 +150,8 @@ type Response struct {
 	DeletedByOwner []string
 	// DirectoryError says why the region's backup directory cannot be listed, or is "".
 	DirectoryError string
+	// IsReadingLedger means that DirectoryError is a timeout during which the node has worked through a long ledger, as it still does.
+	IsReadingLedger bool `json:",omitempty"`
 	// Registered maps the names of the backups that the cluster knows in Era to their IDs. It purges all but those in
 	// ReadOnly and Deleted.
 	Registered        map[string]string
@@ -156,7 +161,7 @@ type Response struct {
 	Lineage, WriterID string
 	// IsSuperseded means that another cluster has taken over the region's repository from this one.
 	IsSuperseded bool
-	// RestoredTime is the time of the position of the backup from which the cluster was restored, or 0.
+	// RestoredTime is the time of the position of the backup from which the cluster was restored, or 0 if that is unknown.
 	RestoredTime txn.Time
 	// IsRestored means that the cluster is known to be restored, even if RestoredTime is unknown.
 	IsRestored bool
@@ -192,6 +197,8 @@ type Summary struct {
 	IsUnconverted bool `json:",omitempty"`
 	// IsDeleted means that the ledger has its deletion.
 	IsDeleted bool `json:",omitempty"`
+	// IsEmpty means that its directory has no file of any backup.
+	IsEmpty bool `json:",omitempty"`
 	// ForeignFile is a file in its directory that no backup has, or is "".
 	ForeignFile string `json:",omitempty"`
 }

@@ -33,6 +33,14 @@ func (a *Agent) openRepository(lineage string) *repository.Repository {
 	return opened.(*repository.Repository)
 }
 
+// countBacklogBatches is repository.Repository.CountBacklogBatches for all repositories.
+func (a *Agent) countBacklogBatches() (count uint64) {
+	for _, opened := range a.repositories.Range {
+		count += opened.(*repository.Repository).CountBacklogBatches()
+	}
+	return count
+}
+
 // repositoryView is the cluster's relation to its backups in one era.
 type repositoryView struct {
 	// Repository is nil if the cluster has had neither a backup nor a restore.

@@ -59,10 +59,10 @@ func TestEveryChangedByteAndTruncationIsDetected(t *testing.T) {
 			require.Error(t, err, "offset %d", offset)
 		}
 	}
-	original[len(fileMagic)+3]++
+	original[len(fileMagic)+3] = byte(maxFormatVersion + 1)
 	require.NoError(t, os.WriteFile(s.path, original, 0o600))
 	_, err := s.ReadSegment(s.segment)
-	require.ErrorContains(t, err, "format version 5")
+	require.ErrorIs(t, err, ErrUnknownVersion)
 }
 
 func TestSegmentOfSeveralBlocksReturnsItsRowsAndNoPlaintext(t *testing.T) {
@@ -130,12 +130,12 @@ func TestDirectoryTouchesNothingElse(t *testing.T) {
 	for _, name := range []string{"", "..", "../escaped", outside, "a/b", ".region", "link", "test"} {
 		require.Error(t, directory.Create(Header{Name: name}), name)
 	}
-	require.Error(t, directory.Delete("link"))
+	require.Error(t, directory.Delete("link", "id"))
 	entries, err := os.ReadDir(outside)
 	require.NoError(t, err)
 	require.Empty(t, entries)
 
 	require.ErrorContains(t, Directory{Path: directory.Path, Region: "us"}.Create(Header{Name: "other"}), `region "eu"`)
 	require.NoError(t, os.WriteFile(filepath.Join(directory.Path, "test", "notes.txt"), nil, 0o600))
-	require.ErrorContains(t, directory.Delete("test"), "not part of a backup")
+	require.ErrorContains(t, directory.Delete("test", "id"), "not part of a backup")
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -96,14 +97,23 @@ func (b *Backup) useFile(name string, use func(*fileReader) error) error {
 	if err == nil {
 		err = errors.Join(use(&fileReader{file: file, size: size}), file.Close())
 	}
+	return b.addPath(name, err)
+}
+
+func (b *Backup) addPath(name string, err error) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", volume.JoinLocation(b.root.GetLocation(), name), err)
 	}
 	return nil
 }
 
+// readDescription reads a file that has only its description. That takes one request, whether the file exists or not.
 func (b *Backup) readDescription(name string, description any) error {
-	return b.useFile(name, func(r *fileReader) error { return r.readDescription(description) })
+	data, err := b.root.ReadFile(name)
+	if err == nil {
+		err = (&fileReader{file: bytes.NewReader(data), size: int64(len(data))}).readDescription(description)
+	}
+	return b.addPath(name, err)
 }
 
 // ReadManifest returns the manifest of the highest generation, or ErrIncomplete if b has none.
@@ -139,7 +149,9 @@ func (b *Backup) Complete(seal txn.Seal, segments []Segment, partBuckets ...plac
 		return errors.Join(fmt.Errorf("%s already has a manifest", b.root.GetLocation()), err)
 	}
 	for _, segment := range segments {
-		if info, err := b.root.ReadInfo(segment.Name); err != nil || info.Size != segment.ByteCount {
+		if info, err := b.root.ReadInfo(segment.Name); ignoreAbsence(err) != nil {
+			return err
+		} else if err != nil || info.Size != segment.ByteCount {
 			return fmt.Errorf("%s lacks %q: all nodes of a region must share its backup directory", b.root.GetLocation(), segment.Name)
 		}
 	}

@@ -8,6 +8,9 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
@@ -17,7 +20,8 @@ import (
 const (
 	chainPrefix = "changes-"
 	// incrementsPerDirectory keeps the listings short that find the end of a Chain.
-	incrementsPerDirectory = 1000
+	incrementsPerDirectory    = 1000
+	maxConcurrentListingCount = 32
 )
 
 // Increment describes the changes of one home in (After, Through]. That of a region's own home also has the changes of home
@@ -69,13 +73,10 @@ func (c Chain) ReadIncrement(number uint64) (found Increment, err error) {
 	if number == 0 {
 		return Increment{BackupID: c.backup.ID, Home: c.home, Through: changelog.NewSealCursor(c.start), Time: c.start.Time}, nil
 	}
-	err = c.backup.useFile(c.formatName(number), func(r *fileReader) error {
-		err := r.readDescription(&found)
-		if err == nil && (found.BackupID != c.backup.ID || found.Home != c.home || found.Number != number) {
-			return errors.New("the file belongs to another backup or home, or was renamed")
-		}
-		return err
-	})
+	err = c.backup.readDescription(c.formatName(number), &found)
+	if err == nil && (found.BackupID != c.backup.ID || found.Home != c.home || found.Number != number) {
+		err = c.backup.addPath(c.formatName(number), errMisplacedFile)
+	}
 	return found, err
 }
 
@@ -118,6 +119,31 @@ func (c Chain) ReadLast() (Increment, error) {
 	return last, nil
 }
 
+// SkipEmptyIncrements returns the last Increment, from previous to lastNumber, before one that may have changes. It takes one
+// listing for each incrementsPerDirectory.
+func (c Chain) SkipEmptyIncrements(previous Increment, lastNumber uint64) (Increment, error) {
+	for start := previous.Number / incrementsPerDirectory; start <= lastNumber/incrementsPerDirectory; start += maxConcurrentListingCount {
+		listings := make([][]string, min(maxConcurrentListingCount, lastNumber/incrementsPerDirectory-start+1))
+		var group errgroup.Group
+		for i := range listings {
+			group.Go(func() (err error) {
+				listings[i], err = c.backup.root.ListNames(path.Dir(c.formatName((start + uint64(i)) * incrementsPerDirectory)))
+				return ignoreAbsence(err)
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return Increment{}, err
+		}
+		for _, name := range slices.Concat(listings...) {
+			digits, _, isSegment := strings.Cut(name, "-")
+			if number, err := strconv.ParseUint(digits, 10, 64); isSegment && err == nil && number > previous.Number {
+				return c.ReadIncrement(min(number-1, lastNumber))
+			}
+		}
+	}
+	return c.ReadIncrement(lastNumber)
+}
+
 // ReadChanges returns the changes of increment. Those of one home are in order.
 func (c Chain) ReadChanges(increment Increment) ([]Row, error) {
 	if increment.Segment.Name == "" {
@@ -126,7 +152,7 @@ func (c Chain) ReadChanges(increment Increment) ([]Row, error) {
 	return c.backup.ReadSegment(increment.Segment)
 }
 
-// DeleteIfOrphaned deletes what a writer has added to c during the deletion of its backup.
+// DeleteIfOrphaned deletes what a writer has added to c during the deletion of its backup. The caller must know of that deletion.
 func (c Chain) DeleteIfOrphaned() error {
 	if _, err := c.backup.root.ReadInfo(headerFileName); !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -165,7 +191,7 @@ func (b *IncrementBuilder) Commit() error {
 	}
 	err := root.CreateFile(b.chain.formatName(b.Number), newFileBuilder(b.Increment).data)
 	if errors.Is(err, fs.ErrExist) && b.Segment.Name != "" {
-		// A request that is resent collides with its own first attempt.
+		// A link that NFS resends collides with its own first attempt.
 		if winner, readErr := b.chain.ReadIncrement(b.Number); readErr == nil && winner.Segment.Name != b.Segment.Name {
 			_ = root.RemoveFile(b.Segment.Name) // otherwise it is deleted with the backup
 		}

@@ -110,6 +110,9 @@ func (d Directory) Create(header Header) error {
 		return err
 	}
 	header.Region, header.HasCatalogFile, header.IsEncrypted = d.Region, true, true
+	if d.usesIDDirectories() {
+		return createIDDirectory(root, header)
+	}
 	created, err := root.OpenDirectory(header.Name)
 	if err == nil {
 		err = errors.Join(created.ReplaceFile(headerFileName+".new", headerFileName, newFileBuilder(header).data), created.Close())
@@ -138,7 +141,7 @@ func (d Directory) Open(name, id string) (*Backup, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot open backup %q in %s: %w", name, d.Path, err)
 	}
-	switch err = b.readDescription(headerFileName, &b.Header); {
+	switch err = b.loadHeader(root, id); {
 	case err != nil:
 	case b.Region != d.Region:
 		err = fmt.Errorf("%s holds personal values of region %q, which a node of region %q must not use", b.root.GetLocation(), b.Region, d.Region)
@@ -174,22 +177,27 @@ func (d Directory) HasDeletionMarker(id string) bool {
 	return errors.Join(err, root.Close()) == nil
 }
 
-// Delete removes the backup with name, if d has it. It fails if d cannot be reached, or if the subdirectory
+// Delete removes the backup with name, if d has it, even if its header does not show id. It fails if d cannot be reached, or if the subdirectory
 // remains because it has files that no backup has.
-func (d Directory) Delete(name string) error {
-	return d.deleteIf(name, func(*Backup) (bool, error) { return true, nil })
+func (d Directory) Delete(name, id string) error {
+	return d.deleteIf(name, id, func(*Backup) (bool, error) { return true, nil })
 }
 
 // DeleteByID is Delete if the header of the backup has id. Several nodes may call it at once, also while another backup
 // takes the name. It succeeds once the files of the backup are gone, even if other files remain.
 func (d Directory) DeleteByID(name, id string) error {
-	err := d.deleteIf(name, func(b *Backup) (bool, error) {
+	err := d.deleteIf(name, id, func(b *Backup) (bool, error) {
 		// The listing precedes the read, so that no file of a new backup with that name can seem to lack its header.
-		fileNames, _ := b.root.ListNames(".") // the read meets the same error
-		err := b.readDescription(headerFileName, &b.Header)
+		fileNames, err := b.root.ListNames(".")
+		if err != nil {
+			return false, ignoreAbsence(err)
+		}
+		err = b.readDescription(headerFileName, &b.Header)
 		if errors.Is(err, fs.ErrNotExist) {
 			// The header is the first file to be written, and the last to be deleted.
-			if segmentNames, _ := b.listFileNames(func(name string) bool { return strings.HasPrefix(name, segmentPrefix) }); len(segmentNames) == 0 {
+			if segmentNames, err := b.listFileNames(func(name string) bool { return strings.HasPrefix(name, segmentPrefix) }); err != nil {
+				return false, ignoreAbsence(err)
+			} else if len(segmentNames) == 0 {
 				// A writer may have added a file after an earlier deletion had listed them.
 				return slices.ContainsFunc(fileNames, func(fileName string) bool {
 					return filePattern.MatchString(fileName) && !strings.HasPrefix(fileName, headerFileName)
@@ -207,15 +215,15 @@ func (d Directory) DeleteByID(name, id string) error {
 // maxDeletionCount bounds the attempts of a deletion during which the writers of a continuous backup add files.
 const maxDeletionCount = 5
 
-func (d Directory) deleteIf(name string, isSelected func(*Backup) (bool, error)) error {
+func (d Directory) deleteIf(name, id string, isSelected func(*Backup) (bool, error)) error {
 	for count := 1; ; count++ {
-		if err := d.tryDeletion(name, isSelected); !errors.Is(err, syscall.ENOTEMPTY) || count == maxDeletionCount {
+		if err := d.tryDeletion(name, id, isSelected); !errors.Is(err, syscall.ENOTEMPTY) || count == maxDeletionCount {
 			return err
 		}
 	}
 }
 
-func (d Directory) tryDeletion(name string, isSelected func(*Backup) (bool, error)) error {
+func (d Directory) tryDeletion(name, id string, isSelected func(*Backup) (bool, error)) error {
 	if err := ValidateName(name); err != nil {
 		return err
 	}
@@ -229,24 +237,37 @@ func (d Directory) tryDeletion(name string, isSelected func(*Backup) (bool, erro
 		return ignoreAbsence(err)
 	}
 	defer b.Close()
-	if proceeds, err := isSelected(b); !proceeds || err != nil {
-		return err
+	hasDeleted, hasOtherBackup, err := deleteIDDirectories(root, b.root, id)
+	if err != nil {
+		return ignoreAbsence(err)
 	}
-	if b.readDescription(headerFileName, &b.Header) == nil {
-		// A full volume must not prevent a deletion. Without the marker, a take-over asks the operator.
-		_ = root.WriteMarker(deletionMarkerPrefix + b.ID)
-	}
-	if err := b.deleteFiles(); err != nil {
+	proceeds, err := isSelected(b)
+	if err != nil {
 		return err
+	} else if proceeds {
+		if b.readDescription(headerFileName, &b.Header) == nil {
+			writeDeletionMarker(root, b.ID)
+		}
+		if err := b.deleteFiles(); err != nil {
+			return err
+		}
+	}
+	if hasOtherBackup || !proceeds && (!hasDeleted || b.ID != "") {
+		return nil
 	}
 	return errors.Join(ignoreAbsence(root.RemoveDirectory(name)), root.SyncDirectory("."))
+}
+
+func writeDeletionMarker(root volume.Directory, id string) {
+	// A full volume must not prevent a deletion. Without the marker, a take-over asks the operator.
+	_ = root.WriteMarker(deletionMarkerPrefix + id)
 }
 
 // FindForeignFile returns the name of a file in the directory of b that no backup has. It returns "" if it can list none.
 func (b *Backup) FindForeignFile() string {
 	names, _ := b.root.ListNames(".")
 	for _, name := range names {
-		if !filePattern.MatchString(name) {
+		if !filePattern.MatchString(name) && !strings.HasPrefix(name, idDirectoryPrefix) {
 			return name
 		}
 	}
@@ -259,7 +280,9 @@ func (b *Backup) deleteFiles() error {
 	names := []string{manifestFileName}
 	var foreignFileErr error
 	for _, fileName := range fileNames {
-		if !filePattern.MatchString(fileName) {
+		if strings.HasPrefix(fileName, idDirectoryPrefix) {
+			continue
+		} else if !filePattern.MatchString(fileName) {
 			foreignFileErr = fmt.Errorf("deleted the backup's files, but %s holds %q, which is %w: remove it and repeat the command", b.root.GetLocation(), fileName, errForeignFile)
 		} else if fileName != headerFileName {
 			names = append(names, fileName)

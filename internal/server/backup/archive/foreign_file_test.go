@@ -19,12 +19,12 @@ func TestDeletionRemovesABackupBesideForeignFiles(t *testing.T) {
 	for range 2 {
 		require.NoError(t, directory.DeleteByID("test", "id"))
 	}
-	require.ErrorContains(t, directory.Delete("test"), "rows-1-1.sha256")
+	require.ErrorContains(t, directory.Delete("test", "id"), "rows-1-1.sha256")
 	paths, err := filepath.Glob(getPath("*"))
 	require.NoError(t, err)
 	require.Equal(t, []string{getPath("rows-1-1.sha256")}, paths)
 
 	require.NoError(t, os.Remove(paths[0]))
-	require.NoError(t, directory.Delete("test"))
+	require.NoError(t, directory.Delete("test", "id"))
 	require.NoDirExists(t, getPath(""))
 }

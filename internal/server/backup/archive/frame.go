@@ -10,6 +10,8 @@
 //	NAME/manifest.GENERATION   the Manifest of a Rewrite; the highest generation is valid
 //	NAME/changes-HOME/*/NUMBER an Increment of a continuous backup, beside its segment NUMBER-*
 //
+// In a bucket, NAME/id-ID takes the place of NAME from format version 5 on (layout.go).
+//
 // A header, segment or manifest starts with fileMagic and its format version, followed by frames: a length, a
 // CRC-32C of the length and the payload, and the payload. No file changes once it has its name.
 //
@@ -23,6 +25,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
 )
@@ -39,6 +43,19 @@ const (
 
 // ErrCorrupt marks a file that is truncated or fails a checksum.
 var ErrCorrupt = errors.New("the file is corrupt or truncated")
+
+// ErrUnknownVersion marks a file that a later release has written, or whose version is damaged. No checksum covers that.
+var ErrUnknownVersion = fmt.Errorf("this release reads versions 1 to %d", maxFormatVersion)
+
+var (
+	errWrongMagic    = errors.New("the file is not part of a Domicile backup")
+	errMisplacedFile = errors.New("the file belongs to another backup, region or home, or was renamed")
+)
+
+// IsDamage reports whether err proves that a file is absent or unusable. Any other error says nothing about the file.
+func IsDamage(err error) bool {
+	return slices.ContainsFunc([]error{fs.ErrNotExist, ErrCorrupt, ErrUnknownVersion, errWrongMagic, errMisplacedFile}, func(cause error) bool { return errors.Is(err, cause) })
+}
 
 var crcTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -113,11 +130,11 @@ func (r *fileReader) readDescription(description any) error {
 		return err
 	}
 	if string(start[:len(fileMagic)]) != fileMagic {
-		return errors.New("the file is not part of a Domicile backup")
+		return errWrongMagic
 	}
 	version := binary.BigEndian.Uint32(start[len(fileMagic):])
 	if r.isPlaintext = version < firstEncryptedVersion; version < 1 || version > maxFormatVersion {
-		return fmt.Errorf("the file has format version %d, and this release reads versions 1 to %d", version, maxFormatVersion)
+		return fmt.Errorf("the file has format version %d, and %w", version, ErrUnknownVersion)
 	}
 	payload, err := r.readFrame()
 	if err == nil && json.Unmarshal(payload, description) != nil {

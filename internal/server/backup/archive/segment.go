@@ -3,7 +3,6 @@ package archive
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -189,7 +188,7 @@ func (b *Backup) readSegmentStart(r *fileReader, name string) (txn.Seal, error) 
 		return txn.Seal{}, err
 	}
 	if description != (segmentDescription{b.ID, b.Region, name, description.Seal, description.Lineage}) {
-		return txn.Seal{}, errors.New("the file belongs to another backup or region, or was renamed")
+		return txn.Seal{}, errMisplacedFile
 	}
 	r.hasChanges = isChainFile(name)
 	return description.Seal, nil

@@ -28,6 +28,16 @@ func (c *Cluster) DeleteBackup(ctx context.Context, name string, isForced bool) 
 		if err != nil {
 			return err
 		}
+		if emptyRegions := existing.selectRegionsWithEmptyDirectory(regions, name); isForced && len(emptyRegions) > 0 {
+			if _, err := emptyRegions.runCommand(ctx, backup.DeleteEmpty, backup.Request{Name: name}); err != nil {
+				return err
+			} else if existing, err = listBackups(ctx, regions); err != nil {
+				return err
+			} else if found, err = existing.findBackup(name); err != nil {
+				areFilesDeleted = true
+				return nil //nolint:nilerr // nothing of the backup remains
+			}
+		}
 		registry := existing.getRegistry()
 		request := backup.Request{Name: name, ID: cmp.Or(registry.Registered[name], found.ID)}
 		switch isReadOnly := slices.Contains(registry.ReadOnly, name) || existing.isSuperseded(); {
@@ -35,6 +45,8 @@ func (c *Cluster) DeleteBackup(ctx context.Context, name string, isForced bool) 
 			return fmt.Errorf("another cluster has taken over backup %q; --force only makes this cluster forget it", name)
 		case isReadOnly && !isForced:
 			return fmt.Errorf("backup %q belongs to the cluster from which this one was restored; --force only makes this cluster forget it", name)
+		case registry.Registered[name] == "" && found.IsEmpty:
+			return fmt.Errorf("backup %q: %s", name, found.Error)
 		case registry.Registered[name] == "" && (found.WriterID == "" || found.WriterID != registry.WriterID):
 			return fmt.Errorf("backup %q does not belong to this cluster; delete it in its own cluster, or remove its directory in each region", name)
 		case !isReadOnly:
@@ -61,6 +73,16 @@ func (c *Cluster) DeleteBackup(ctx context.Context, name string, isForced bool) 
 		return err
 	})
 	return areFilesDeleted, err
+}
+
+// selectRegionsWithEmptyDirectory takes the regions whose responses l is.
+func (l listing) selectRegionsWithEmptyDirectory(regions clientSet, name string) (selected clientSet) {
+	for i, region := range l {
+		if slices.ContainsFunc(region.Backups, func(part backup.Summary) bool { return part.Name == name && part.IsEmpty }) {
+			selected = append(selected, regions[i])
+		}
+	}
+	return selected
 }
 
 // deleteOwnBackup deletes only what has the ID of request. It connects again, since a node may have failed.

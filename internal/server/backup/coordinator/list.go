@@ -27,6 +27,9 @@ type listing []backup.Response
 
 func listBackups(ctx context.Context, regions clientSet) (listing, error) {
 	responses, err := regions.runCommand(ctx, backup.List, backup.Request{})
+	for err == nil && slices.ContainsFunc(responses, func(response backup.Response) bool { return response.IsReadingLedger }) {
+		responses, err = regions.runCommand(ctx, backup.List, backup.Request{})
+	}
 	if err != nil {
 		return nil, err
 	}

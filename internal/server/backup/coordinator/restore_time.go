@@ -25,6 +25,11 @@ func (s clientSet) setNewestTime(ctx context.Context, found *Backup) error {
 		return nil
 	}
 	first, err := s.findBoundary(ctx, found, txn.NoDeadline)
+	// Each damaged file lowers the end.
+	for err == nil && first != nil && first.Damage != "" {
+		found.End = found.End.Merge(backup.ArchiveEnd{Seal: first.Seal, Time: first.Time - 1, Damage: first.Damage})
+		first, err = s.findBoundary(ctx, found, txn.NoDeadline)
+	}
 	if found.NewestTime = found.End.Time; first != nil {
 		found.NewestTime = max(found.Seal.Time, min(found.NewestTime, first.Time-1))
 	}
@@ -42,6 +47,8 @@ func (s clientSet) selectRestoreSeal(ctx context.Context, found *Backup, until *
 		return txn.Seal{}, fmt.Errorf("backup %q is not continuous, and has only the time %s; omit --until", found.Name, backup.FormatTime(found.Seal.Time))
 	case found.End == nil:
 		return found.Seal, nil
+	case until == nil && found.End.Damage != "":
+		return txn.Seal{}, fmt.Errorf("backup %q is damaged, so choose a time with --until: it is %s", found.Name, found.DescribeRange())
 	case until == nil:
 		return found.End.Seal, nil
 	}
@@ -59,7 +66,9 @@ func (s clientSet) selectRestoreSeal(ctx context.Context, found *Backup, until *
 // DescribeRange returns the times to which b, a complete continuous backup, can be restored.
 func (b *Backup) DescribeRange() string {
 	description := fmt.Sprintf("restorable from %s to %s", backup.FormatTime(b.Seal.Time), backup.FormatTime(b.NewestTime))
-	if b.End.Reason != "" {
+	if b.End.Damage != "" {
+		description += ", and its later changes are unreadable: " + b.End.Damage
+	} else if b.End.Reason != "" {
 		description += ", and has ended: " + b.End.Reason
 	}
 	return description

@@ -2,12 +2,15 @@ package repository
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -91,19 +94,48 @@ func (r *Repository) refreshLocked() error {
 		}
 		r.state.listedNumber = listedNumber
 	}
-	for {
-		name := formatBatchName(r.state.lastNumber + 1)
-		payload, err := r.copies.readObject(name)
-		if errors.Is(err, fs.ErrNotExist) && r.state.lastNumber < r.state.listedNumber {
-			return fmt.Errorf("the repository's file %s is missing: %w", name, ErrCorrupt)
-		} else if err != nil {
-			return ignoreError(err, fs.ErrNotExist)
-		}
-		if err := r.applyPayloadLocked(payload); err != nil {
-			return fmt.Errorf("cannot decode the repository's file %s: %w", name, err)
+	for startNumber := r.state.lastNumber; ; {
+		// Reading ahead costs requests for batches that do not exist, so it grows with the backlog.
+		firstNumber, count := r.state.lastNumber+1, computeConcurrency(max(r.state.lastNumber, r.state.listedNumber)-startNumber)
+		payloads := make([][]byte, count)
+		for i, err := range r.visitBatches(count, func(index uint64) (err error) {
+			payloads[index], err = r.copies.readObject(formatBatchName(firstNumber + index))
+			return err
+		}) {
+			name := formatBatchName(r.state.lastNumber + 1)
+			if errors.Is(err, fs.ErrNotExist) && r.state.lastNumber < r.state.listedNumber {
+				return fmt.Errorf("the repository's file %s is missing: %w", name, ErrCorrupt)
+			} else if err != nil {
+				return ignoreError(err, fs.ErrNotExist)
+			}
+			if err := r.applyPayloadLocked(payloads[i]); err != nil {
+				return fmt.Errorf("cannot decode the repository's file %s: %w", name, err)
+			}
 		}
 	}
 }
+
+// computeConcurrency returns how many of batchCount batches to read at once. Each request to a bucket takes tens of milliseconds.
+func computeConcurrency(batchCount uint64) uint64 {
+	const minRoundCount, maxConcurrency = 16, 64
+	return min(max(1, batchCount/minRoundCount), maxConcurrency)
+}
+
+// visitBatches calls visit with each index below count at once, and returns the results in order.
+func (r *Repository) visitBatches(count uint64, visit func(index uint64) error) []error {
+	results := make([]error, count)
+	var group sync.WaitGroup
+	for index := range count {
+		group.Go(func() { results[index] = visit(index) })
+	}
+	if group.Wait(); count > 1 && cmp.Or(results...) == nil {
+		r.backlogCount.Add(count)
+	}
+	return results
+}
+
+// CountBacklogBatches returns a number that rises while a call works through a long ledger, and not otherwise.
+func (r *Repository) CountBacklogBatches() uint64 { return r.backlogCount.Load() }
 
 func (r *Repository) applyPayloadLocked(payload []byte) error {
 	b, err := decodeBatch(payload)
@@ -172,8 +204,10 @@ func (r *Repository) replicateLedgerLocked() error {
 		return nil
 	}
 	isFirstPass := r.replicatedNumber == 0
-	for number := r.replicatedNumber + 1; number <= r.state.lastNumber; number++ {
-		if err := r.copies.replicateBatch(number); err != nil {
+	concurrency := computeConcurrency(r.state.lastNumber - r.replicatedNumber)
+	for number := r.replicatedNumber + 1; number <= r.state.lastNumber; number += concurrency {
+		count := min(r.state.lastNumber-number+1, concurrency)
+		if err := cmp.Or(r.visitBatches(count, func(index uint64) error { return r.copies.replicateBatch(number + index) })...); err != nil {
 			return err
 		}
 	}
@@ -199,15 +233,22 @@ func (c copies) replicateBatch(number uint64) error {
 	return c.replicateObject(formatBatchName(number), payload)
 }
 
-// maxVerifiedBatchCount bounds the duration of verifyLedger. The next call continues where it has stopped.
-const maxVerifiedBatchCount = 4096
+// verifyLedger stops at either limit, and the next call continues there.
+const (
+	maxVerifiedBatchCount = 4096
+	maxVerificationTime   = 10 * time.Second
+)
 
 // verifyLedger reads the batches again, and repairs a damaged copy. A restore needs them all, although this process does not.
 func (r *Repository) verifyLedger() error {
 	err := r.appendAsOwner(func(*state) (*batch, error) { return nil, nil })
 	lastNumber := r.GetLastNumber()
-	for i := uint64(0); i < min(lastNumber, maxVerifiedBatchCount) && err == nil; i++ {
-		err = r.copies.replicateBatch(r.verifiedCount.Add(1)%lastNumber + 1)
+	remainingCount := min(lastNumber, maxVerifiedBatchCount)
+	for startedAt := time.Now(); remainingCount > 0 && err == nil && time.Since(startedAt) < maxVerificationTime; {
+		count := min(remainingCount, computeConcurrency(lastNumber))
+		offset := r.verifiedCount.Add(count) - count
+		err = cmp.Or(r.visitBatches(count, func(index uint64) error { return r.copies.replicateBatch((offset+index)%lastNumber + 1) })...)
+		remainingCount -= count
 	}
 	return err
 }

@@ -7,7 +7,7 @@
 // The key store (shard.go, keyring.go) has a secret for each holder.Target of a backup. Backups hold personal values only
 // encrypted under those, so the purge (purge.go) erases a holder from every backup by destroying one secret.
 //
-// The package reads no clock and no database. All nodes of a home use it at once, and may stop at any point.
+// The package reads no database, and no result depends on a clock. All nodes of a home use it at once, and may stop at any point.
 package repository
 
 import (
@@ -73,6 +73,8 @@ type Repository struct {
 	replicatedNumber uint64
 	// verifiedCount counts the batches that verifyLedger has read.
 	verifiedCount atomic.Uint64
+	// backlogCount is the result of CountBacklogBatches.
+	backlogCount atomic.Uint64
 	// recordCalls has a *recordCall as a key for each running RecordErasures.
 	recordCalls sync.Map
 
@@ -104,7 +106,9 @@ type movedDirectory struct {
 
 // Get treats the copy as absent while another remains at defaultPath, whose secrets no purge would reach. Every write reads both copies.
 func (d movedDirectory) Get(name string) ([]byte, error) {
-	if volume.UseDirectory(d.defaultPath, func(volume.Directory) error { return nil }) == nil {
+	if err := Directory(d.defaultPath).useRoot(func(volume.Directory) error { return nil }); ignoreError(err, ErrAbsent) != nil {
+		return nil, err
+	} else if err == nil {
 		former, _ := os.Stat(d.defaultPath) // a bucket is the same as no path
 		if current, err := os.Stat(string(d.Directory)); err != nil || !os.SameFile(former, current) {
 			return nil, fmt.Errorf("%w: move %s to %s, where backup_mirror_dirs expects it", ErrAbsent, d.defaultPath, d.Directory)

@@ -49,13 +49,15 @@ func (d Directory) useRoot(use func(volume.Directory) error) error {
 	root, err := volume.Open(string(d))
 	if errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: the directory %s does not exist", ErrAbsent, d)
-	} else if err != nil {
-		return err
+	} else if err == nil {
+		if err = errors.Join(use(root), root.Close()); err != nil {
+			err = fmt.Errorf("%s: %w", d, err)
+		}
 	}
-	if err := errors.Join(use(root), root.Close()); err != nil {
-		return fmt.Errorf("%s: %w", d, err)
+	if errors.Is(err, volume.ErrNoBucket) {
+		return fmt.Errorf("%w: %w", ErrAbsent, err)
 	}
-	return nil
+	return err
 }
 
 // Get implements Store.

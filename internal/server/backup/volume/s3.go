@@ -3,6 +3,7 @@ package volume
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -11,8 +12,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	"golang.org/x/sync/errgroup"
@@ -24,7 +27,14 @@ const (
 	// minRangeBytes is the least that a read in the middle of an object requests.
 	minRangeBytes              = 64 << 10
 	maxConcurrentDeletionCount = 32
+	// creationIDName names the metadata by which a CreateFile recognizes its own object.
+	creationIDName = "creation-id"
 )
+
+// ErrNoBucket means that the server has no bucket of that name. It does not imply fs.ErrNotExist.
+var ErrNoBucket = errors.New("the bucket does not exist (NoSuchBucket)")
+
+var errForeignResponse = errors.New("the response reports success, but is not that of an S3 server")
 
 // bucketDirectory implements Directory with the objects below one prefix. The server must have strong consistency and
 // conditional writes. Each request is durable by itself.
@@ -74,35 +84,55 @@ func (d bucketDirectory) buildPrefix(directory string) *string {
 	return new(strings.TrimPrefix(*d.buildKey(directory)+"/", "/"))
 }
 
-// convertError maps the server's error codes to those of package fs. An absent bucket is not an absent file.
+// convertError adds the key of name to err. No code of the server becomes an error of package fs here, since the client also
+// derives codes from the bare status of a proxy's response.
 func (d bucketDirectory) convertError(name string, err error) error {
 	if err == nil {
 		return nil
-	}
-	if response, isResponse := errors.AsType[smithy.APIError](err); isResponse {
-		switch response.ErrorCode() {
-		case "NoSuchKey", "NotFound":
-			err = fs.ErrNotExist
-		case "PreconditionFailed":
-			err = fs.ErrExist
-		default:
-			// Callers log an error when its text changes, so this omits the ID of the request.
-			err = response
-		}
+	} else if hasErrorCode(err, "NoSuchBucket") {
+		err = ErrNoBucket
+	} else if response, isResponse := errors.AsType[smithy.APIError](err); isResponse {
+		// Callers log an error when its text changes, so this omits the ID of the request.
+		err = response
 	}
 	return fmt.Errorf("s3://%s/%s: %w", d.Bucket, *d.buildKey(name), err)
+}
+
+func hasErrorCode(err error, code string) bool {
+	response, isResponse := errors.AsType[smithy.APIError](err)
+	return isResponse && response.ErrorCode() == code
 }
 
 func (d bucketDirectory) Close() error { return nil }
 
 func (d bucketDirectory) GetLocation() string { return d.location }
 
-func (d bucketDirectory) checkExists(directory string) error {
-	page, err := d.client.ListObjectsV2(context.Background(), &s3.ListObjectsV2Input{Bucket: &d.Bucket, Prefix: d.buildPrefix(directory), MaxKeys: aws.Int32(1)})
-	if err == nil && len(page.Contents) == 0 {
-		err = fs.ErrNotExist
+// visitPages calls visit with each page of a listing of directory, until it returns false.
+func (d bucketDirectory) visitPages(directory string, input s3.ListObjectsV2Input, visit func(*s3.ListObjectsV2Output) bool) error {
+	input.Bucket, input.Prefix = &d.Bucket, d.buildPrefix(directory)
+	for pages := s3.NewListObjectsV2Paginator(d.client, &input); pages.HasMorePages(); {
+		page, err := pages.NextPage(context.Background())
+		if err == nil && (page.Name == nil || aws.ToBool(page.IsTruncated) && !pages.HasMorePages()) {
+			err = errForeignResponse
+		}
+		if err != nil || !visit(page) {
+			return d.convertError(directory, err)
+		}
 	}
-	return d.convertError(directory, err)
+	return nil
+}
+
+// checkExists reads further pages while they are empty, as one that passes deleted keys may be.
+func (d bucketDirectory) checkExists(directory string) error {
+	exists := false
+	err := d.visitPages(directory, s3.ListObjectsV2Input{MaxKeys: aws.Int32(1)}, func(page *s3.ListObjectsV2Output) bool {
+		exists = len(page.Contents) > 0
+		return !exists
+	})
+	if err == nil && !exists {
+		return d.convertError(directory, fs.ErrNotExist)
+	}
+	return err
 }
 
 func (d bucketDirectory) OpenDirectory(name string) (Directory, error) {
@@ -134,23 +164,27 @@ func (d bucketDirectory) CreateDirectory(name string) error {
 }
 
 func (d bucketDirectory) RemoveDirectory(name string) error {
+	if files, _, err := d.listObjects(name, nil); err != nil {
+		return err
+	} else if slices.ContainsFunc(files, func(file string) bool { return file != directoryMarkerName }) {
+		return d.convertError(name, syscall.ENOTEMPTY)
+	}
 	return d.RemoveFile(path.Join(name, directoryMarkerName))
 }
 
 // listObjects returns names relative to directory. Without a delimiter, files includes those of all subdirectories.
-func (d bucketDirectory) listObjects(directory string, delimiter *string) (files, subdirectories []string, err error) {
+func (d bucketDirectory) listObjects(directory string, delimiter *string) (files, subdirectories []string, _ error) {
 	prefix := d.buildPrefix(directory)
-	for pages := s3.NewListObjectsV2Paginator(d.client, &s3.ListObjectsV2Input{Bucket: &d.Bucket, Prefix: prefix, Delimiter: delimiter}); pages.HasMorePages(); {
-		page, err := pages.NextPage(context.Background())
-		if err != nil {
-			return nil, nil, d.convertError(directory, err)
-		}
+	if err := d.visitPages(directory, s3.ListObjectsV2Input{Delimiter: delimiter}, func(page *s3.ListObjectsV2Output) bool {
 		for _, object := range page.Contents {
-			files = append(files, strings.TrimPrefix(*object.Key, *prefix))
+			files = append(files, strings.TrimPrefix(aws.ToString(object.Key), *prefix))
 		}
 		for _, common := range page.CommonPrefixes {
-			subdirectories = append(subdirectories, path.Base(*common.Prefix))
+			subdirectories = append(subdirectories, path.Base(aws.ToString(common.Prefix)))
 		}
+		return true
+	}); err != nil {
+		return nil, nil, err
 	}
 	return files, subdirectories, nil
 }
@@ -209,26 +243,45 @@ func (f *objectFile) Close() error { return nil }
 
 func (d bucketDirectory) ReadFile(name string) ([]byte, error) { return d.readObject(name, nil) }
 
-func (d bucketDirectory) readObject(name string, byteRange *string) ([]byte, error) {
+// getObject is the only request that proves the absence of an object, by the code in the body of its response.
+func (d bucketDirectory) getObject(name string, byteRange *string) (*s3.GetObjectOutput, error) {
 	object, err := d.client.GetObject(context.Background(), &s3.GetObjectInput{Bucket: &d.Bucket, Key: d.buildKey(name), Range: byteRange})
+	if hasErrorCode(err, "NoSuchKey") {
+		err = fs.ErrNotExist
+	} else if err == nil && object.ETag == nil {
+		err = errors.Join(errForeignResponse, object.Body.Close())
+	}
+	return object, d.convertError(name, err)
+}
+
+func (d bucketDirectory) readObject(name string, byteRange *string) ([]byte, error) {
+	object, err := d.getObject(name, byteRange)
 	if err != nil {
-		return nil, d.convertError(name, err)
+		return nil, err
 	}
 	data, err := io.ReadAll(object.Body)
 	return data, d.convertError(name, errors.Join(err, object.Body.Close()))
 }
 
 // readMetadata returns that of the directory's marker if name is ".".
-func (d bucketDirectory) readMetadata(name string) (key *string, _ *s3.HeadObjectOutput, _ error) {
-	if key = d.buildKey(name); name == "." {
-		key = d.buildKey(directoryMarkerName)
+func (d bucketDirectory) readMetadata(name string) (*s3.HeadObjectOutput, error) {
+	if name == "." {
+		name = directoryMarkerName
 	}
-	object, err := d.client.HeadObject(context.Background(), &s3.HeadObjectInput{Bucket: &d.Bucket, Key: key})
-	return key, object, d.convertError(name, err)
+	metadata, err := d.client.HeadObject(context.Background(), &s3.HeadObjectInput{Bucket: &d.Bucket, Key: d.buildKey(name)}, func(o *s3.Options) { o.Retryer = aws.NopRetryer{} })
+	if err == nil && metadata.ETag != nil {
+		return metadata, nil
+	}
+	// A response to HEAD has no body, so its status may be that of a proxy.
+	object, err := d.getObject(name, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &s3.HeadObjectOutput{ContentLength: object.ContentLength, LastModified: object.LastModified, ETag: object.ETag, Metadata: object.Metadata}, object.Body.Close()
 }
 
 func (d bucketDirectory) ReadInfo(name string) (Info, error) {
-	_, object, err := d.readMetadata(name)
+	object, err := d.readMetadata(name)
 	if err != nil {
 		return Info{}, err
 	}
@@ -237,22 +290,38 @@ func (d bucketDirectory) ReadInfo(name string) (Info, error) {
 
 // UpdateTime is conditional, so that it does not recreate a directory that was removed.
 func (d bucketDirectory) UpdateTime() error {
-	key, object, err := d.readMetadata(".")
+	object, err := d.readMetadata(".")
 	if err != nil {
 		return err
 	}
-	_, err = d.client.PutObject(context.Background(), &s3.PutObjectInput{Bucket: &d.Bucket, Key: key, IfMatch: object.ETag})
-	return d.convertError(".", err)
+	return d.writeObject(directoryMarkerName, nil, s3.PutObjectInput{IfMatch: object.ETag})
 }
 
-func (d bucketDirectory) WriteMarker(name string) error { return d.writeObject(name, nil, nil) }
+func (d bucketDirectory) WriteMarker(name string) error {
+	return d.writeObject(name, nil, s3.PutObjectInput{})
+}
 
 func (d bucketDirectory) ReplaceFile(_, name string, data []byte) error {
-	return d.writeObject(name, data, nil)
+	return d.writeObject(name, data, s3.PutObjectInput{})
 }
 
-func (d bucketDirectory) CreateFile(name string, data []byte) error {
-	return d.writeObject(name, data, new("*"))
+// CreateFile reads the object after a collision, since a request that is sent twice collides with itself.
+func (d bucketDirectory) CreateFile(name string, data []byte) (err error) {
+	id := rand.Text()
+	for range retry.DefaultMaxAttempts {
+		err = d.writeObject(name, data, s3.PutObjectInput{IfNoneMatch: new("*"), Metadata: map[string]string{creationIDName: id}})
+		if !hasErrorCode(err, "PreconditionFailed") {
+			return err
+		}
+		switch object, err := d.readMetadata(name); {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil || object.Metadata[creationIDName] == id:
+			return err
+		default:
+			return d.convertError(name, fs.ErrExist)
+		}
+	}
+	return err
 }
 
 func (d bucketDirectory) PublishFile(markerName, name string, data []byte) error {
@@ -262,13 +331,20 @@ func (d bucketDirectory) PublishFile(markerName, name string, data []byte) error
 	return d.CreateFile(name, data)
 }
 
-func (d bucketDirectory) writeObject(name string, data []byte, ifNoneMatch *string) error {
-	_, err := d.client.PutObject(context.Background(), &s3.PutObjectInput{Bucket: &d.Bucket, Key: d.buildKey(name), Body: bytes.NewReader(data), IfNoneMatch: ifNoneMatch})
+func (d bucketDirectory) writeObject(name string, data []byte, input s3.PutObjectInput) error {
+	input.Bucket, input.Key, input.Body = &d.Bucket, d.buildKey(name), bytes.NewReader(data)
+	object, err := d.client.PutObject(context.Background(), &input)
+	if err == nil && object.ETag == nil {
+		err = errForeignResponse
+	}
 	return d.convertError(name, err)
 }
 
 func (d bucketDirectory) RemoveFile(name string) error {
 	_, err := d.client.DeleteObject(context.Background(), &s3.DeleteObjectInput{Bucket: &d.Bucket, Key: d.buildKey(name)})
+	if hasErrorCode(err, "NoSuchKey") {
+		return nil
+	}
 	return d.convertError(name, err)
 }
 

@@ -1,9 +1,11 @@
 package volume
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -61,17 +63,33 @@ func (s Server) getClient() *s3.Client {
 	}
 	options := s3.Options{
 		Region: s.Region, Credentials: aws.CredentialsProviderFunc(readCredentials),
-		HTTPClient: awshttp.NewBuildableClient().WithTimeout(requestTimeout).WithTransportOptions(func(transport *http.Transport) {
+		HTTPClient: bufferingClient{awshttp.NewBuildableClient().WithTimeout(requestTimeout).WithTransportOptions(func(transport *http.Transport) {
 			transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
-		}),
-		// A conditional write gets that code while the outcome of another is open.
-		Retryer: retry.AddWithErrorCodes(retry.NewStandard(func(o *retry.StandardOptions) { o.RateLimiter = ratelimit.None }), "ConditionalRequestConflict"),
+		})},
+		// A conditional write gets the first code while the outcome of another is open. The second is a 404 without an S3 error.
+		Retryer: retry.AddWithErrorCodes(retry.NewStandard(func(o *retry.StandardOptions) { o.RateLimiter = ratelimit.None }), "ConditionalRequestConflict", "NotFound"),
 	}
 	if s.Endpoint != "" {
 		options.BaseEndpoint, options.UsePathStyle = &s.Endpoint, true
 	}
 	client, _ := clients.LoadOrStore(s, s3.New(options))
 	return client.(*s3.Client)
+}
+
+// bufferingClient receives the whole body within an attempt, so that the SDK repeats a request whose response breaks off.
+type bufferingClient struct{ s3.HTTPClient }
+
+func (c bufferingClient) Do(request *http.Request) (*http.Response, error) {
+	response, err := c.HTTPClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(response.Body)
+	if err = errors.Join(err, response.Body.Close()); err != nil {
+		return nil, err
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
 }
 
 func readCredentials(context.Context) (aws.Credentials, error) {

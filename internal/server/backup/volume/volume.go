@@ -14,14 +14,14 @@ import (
 const TemporarySeparator = "~"
 
 // Directory is an open directory. Names are slash-separated paths, and no name or symbolic link leads out of it. Its methods are
-// safe for concurrent use. They report an absent name with fs.ErrNotExist.
+// safe for concurrent use. They report a name with fs.ErrNotExist only if its absence is proven.
 type Directory interface {
 	io.Closer
 	GetLocation() string
 	OpenDirectory(name string) (Directory, error)
 	// CreateDirectory fails with fs.ErrExist if name exists.
 	CreateDirectory(name string) error
-	// RemoveDirectory removes an empty directory.
+	// RemoveDirectory fails with syscall.ENOTEMPTY unless the directory is empty.
 	RemoveDirectory(name string) error
 	// ListNames and ListSubdirectories return sorted names.
 	ListNames(directory string) ([]string, error)

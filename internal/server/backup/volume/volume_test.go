@@ -21,10 +21,8 @@ import (
 func TestLocalDirectory(t *testing.T) { checkDirectory(t, t.TempDir()) }
 
 func TestBucket(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", s3test.AccessKeyID)
-	t.Setenv("AWS_SECRET_ACCESS_KEY", s3test.SecretAccessKey)
-	t.Setenv("AWS_SESSION_TOKEN", "")
 	server := s3test.Start(t, devtest.ReservePorts(t, s3test.PortCount))
+	server.SetCredentials()
 	location := server.CreateBucket("backups")
 	checkDirectory(t, location)
 
