@@ -100,11 +100,11 @@ func (h *History) TryAdvance(ctx context.Context, era txn.Era) (hasAdvanced bool
 	return hasAdvanced, err
 }
 
-// LoadDefinitions returns the catalog that describes the rows which are written under the version in use. A staged change
-// that locks tables writes their rows before its definitions take effect, so this waits for its outcome.
-func (h *History) LoadDefinitions(ctx context.Context) (*catalog.Catalog, error) {
+// LoadStageOutcome returns the catalog after the staged change of the version in use, if that writes rows before its definitions
+// take effect, and otherwise the version in use. It waits for that outcome.
+func (h *History) LoadStageOutcome(ctx context.Context) (*catalog.Catalog, error) {
 	current := h.versions[0].catalog
-	if current.Stage == nil || !current.Stage.HasHomedRecord && !slices.ContainsFunc(current.ListTables(), func(t *catalog.Table) bool { return t.IsLocked }) {
+	if !current.HasWritingStage() {
 		return current, nil
 	}
 	for index := 1; ; index++ {

@@ -1,7 +1,6 @@
 package changefeed
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -30,7 +29,6 @@ type decoder struct {
 	history *cataloghistory.History
 	// publications is those of the stream's start. Each also applies to the catalogs that lack its name.
 	publications []*catalog.Object
-	definitions  *catalog.Catalog
 	relations    map[txn.RelationID]*relation
 	// startLSN is the lowest commit LSN to send.
 	startLSN value.LSN
@@ -105,7 +103,7 @@ func (d *decoder) advanceEra(ctx context.Context, position txn.Position) error {
 	for position.Era != d.position.Era {
 		hasAdvanced, err := d.history.TryAdvance(ctx, position.Era)
 		if hasAdvanced {
-			err = d.loadRelations(ctx)
+			err = d.enterCatalog(ctx)
 		}
 		if err != nil {
 			return err
@@ -115,6 +113,21 @@ func (d *decoder) advanceEra(ctx context.Context, position txn.Position) error {
 	}
 	d.position = position
 	return nil
+}
+
+// enterCatalog follows each move of the history.
+func (d *decoder) enterCatalog(ctx context.Context) error {
+	start := d.history.GetStart()
+	if start.Era > d.stream.openEra {
+		if err := d.history.GetCatalog().AuthorizeReplication(d.stream.progress.options.Principal); err != nil {
+			return err
+		}
+	}
+	previous := d.relations
+	if err := d.loadRelations(ctx); err != nil {
+		return err
+	}
+	return d.sendTruncations(ctx, start, previous)
 }
 
 // assignLSNs numbers the open transaction, unless it has its numbers.
@@ -138,7 +151,7 @@ func (d *decoder) publishTransaction() (isSent bool) {
 func (d *decoder) sendChange(ctx context.Context, r *relation, change *changelog.Change) {
 	t := &d.transaction
 	t.changeLSN = min(t.changeLSN+1, t.commitLSN-1)
-	d.describeRelation(d.definitions, r)
+	d.describeRelation(r)
 	if d.appendChange(t.changeLSN, r, change); len(d.buffer) >= fragmentBytes {
 		d.sendFragment(ctx)
 	}
@@ -175,57 +188,4 @@ func (d *decoder) finishTransaction(ctx context.Context) {
 func (d *decoder) sendFragment(ctx context.Context) {
 	d.buffer = d.stream.sendFragment(ctx, Fragment{Messages: d.buffer, NextLSN: d.point.LSN})
 	d.stream.progress.addRestartPoint(d.point, d.publishedLSN)
-}
-
-// loadRelations follows each move of the history. A table that has a new ID has lost all its rows, which is a Truncate.
-func (d *decoder) loadRelations(ctx context.Context) error {
-	next, err := d.history.LoadDefinitions(ctx)
-	if err != nil {
-		return err
-	}
-	previousIDs := map[catalog.TableIdentity]txn.RelationID{}
-	for _, t := range cmp.Or(d.definitions, next).ListTables() {
-		previousIDs[t.GetIdentity()] = t.ID
-	}
-	var truncated []*relation
-	previous := d.relations
-	d.definitions, d.relations = next, map[txn.RelationID]*relation{}
-	for _, t := range next.ListTables() {
-		r := &relation{Table: t}
-		for _, object := range d.publications {
-			if publication := cmp.Or(next.FindObject(object.Kind, "", object.Name), object).Publication; publication.HasTable(t) {
-				r.operations = append(r.operations, publication.Operations...)
-			}
-		}
-		if t.MayHaveRowsIn(d.stream.service.Home) {
-			d.relations[t.ID] = r
-		}
-		if id := previousIDs[t.GetIdentity()]; id != t.ID && previous[id] != nil {
-			truncated = append(truncated, r)
-		}
-	}
-	if truncated == nil {
-		return nil
-	}
-	return d.sendTruncation(ctx, d.history.GetStart(), truncated)
-}
-
-func (d *decoder) sendTruncation(ctx context.Context, eraStart txn.Seal, truncated []*relation) error {
-	d.position = txn.Position{Era: eraStart.Era}
-	d.assignLSNs(eraStart.Time, 1)
-	truncated = slices.DeleteFunc(truncated, func(r *relation) bool { return !slices.Contains(r.operations, catalog.TruncateOperation) })
-	if len(truncated) == 0 {
-		d.finishTransaction(ctx)
-		return nil
-	}
-	if d.publishTransaction() {
-		for _, r := range truncated {
-			d.describeRelation(d.definitions, r)
-		}
-		d.appendTruncate(d.transaction.changeLSN+1, truncated)
-	}
-	d.finishTransaction(ctx)
-	d.point.TruncationEra = eraStart.Era
-	d.sendFragment(ctx)
-	return d.stream.awaitOtherSlices(ctx, eraStart.Era)
 }

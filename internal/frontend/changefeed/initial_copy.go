@@ -41,6 +41,10 @@ func (d *decoder) planStep(ctx context.Context) error {
 	}
 	step := catalog.SlotStep{Position: seal.GetLastPosition()}
 	if isCopying {
+		// The step must scan the tables that are published at seal. Some rows of a locked one may have its new fields, and others not.
+		if _, current, err := gateway.LoadEra(seal.Era); err != nil || current.Version != d.history.GetCatalog().Version || current.HasWritingStage() {
+			return err
+		}
 		defer gateway.HoldSnapshot(seal.Time)()
 		if d.copiedRows, step.CopyEnd, err = d.scanRows(ctx, seal, d.findKeyspaceEnd(), true); err != nil {
 			return err

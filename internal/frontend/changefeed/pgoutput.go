@@ -16,14 +16,6 @@ import (
 // postgresEpoch is 2000-01-01, from which the protocol counts microseconds.
 const postgresEpoch txn.Time = 946_684_800_000_000
 
-// relation is a published table.
-type relation struct {
-	*catalog.Table
-	operations []string
-	// isDescribed is set once the client has its Relation message.
-	isDescribed bool
-}
-
 // encoder builds CopyData messages, each with one XLogData that holds a message of pgoutput's protocol version 1.
 type encoder struct {
 	regionNames []string
@@ -102,14 +94,14 @@ func (e *encoder) appendCommit(commitLSN value.LSN) {
 }
 
 // describeRelation appends the Type and Relation messages of r, unless the client has them.
-func (e *encoder) describeRelation(c *catalog.Catalog, r *relation) {
+func (e *encoder) describeRelation(r *relation) {
 	if r.isDescribed {
 		return
 	}
 	r.isDescribed = true
 	columns := r.GetVisibleColumns()
 	for _, column := range columns {
-		if enum := c.FindEnum(column.Type); enum != nil {
+		if enum := r.definitions.FindEnum(column.Type); enum != nil {
 			e.beginMessage(0, 'Y')
 			e.putUint32(column.Type.OID())
 			if e.putString(enum.Schema); column.Type.Kind != value.Enum {
@@ -172,7 +164,7 @@ func (e *encoder) putTuple(r *relation, key txn.Key, stored row.Row, isIdentityO
 	columns, homeOrdinal := r.GetVisibleColumns(), r.GetHomeColumn()
 	e.putUint16(len(columns))
 	for ordinal := range columns {
-		column, field, datum := &columns[ordinal], row.Field{}, value.Null
+		column, field, datum := r.findStoredColumn(ordinal, len(e.fields)), row.Field{}, value.Null
 		if column.Field < len(e.fields) {
 			field = e.fields[column.Field]
 		} else {
@@ -191,8 +183,10 @@ func (e *encoder) putTuple(r *relation, key txn.Key, stored row.Row, isIdentityO
 			e.putByte('n')
 			continue
 		}
-		e.putChoice(e.isBinary, 'b', 't')
-		e.buffer = datum.AppendWireField(e.buffer, column.Type, e.isBinary, time.UTC)
+		// The client would read the bytes of an earlier type as the described one.
+		isBinary := e.isBinary && column.Type.Kind == columns[ordinal].Type.Kind
+		e.putChoice(isBinary, 'b', 't')
+		e.buffer = datum.AppendWireField(e.buffer, column.Type, isBinary, time.UTC)
 	}
 }
 

@@ -29,8 +29,8 @@ type pendingRestart struct {
 // progress is the state of a slot that a Stream has acquired. Its methods are goroutine-safe.
 type progress struct {
 	service *Service
-	// The stream ends if one of publicationNames is dropped.
-	publicationNames []string
+	// The stream ends if a publication of options is dropped, or their principal loses its privilege.
+	options Options
 	// saveMutex orders the writes of the slot's row.
 	saveMutex sync.Mutex
 
@@ -124,7 +124,9 @@ func (p *progress) saveState(ctx context.Context, keepsLease bool) error {
 		return newActiveError(state.Name)
 	}
 	if state.LeaseExpiry = 0; keepsLease {
-		if _, err := resolvePublications(listing.catalog, p.publicationNames); err != nil {
+		if _, err := resolvePublications(listing.catalog, p.options.PublicationNames); err != nil {
+			return err
+		} else if err := listing.catalog.AuthorizeReplication(p.options.Principal); err != nil {
 			return err
 		}
 		state.LeaseExpiry = p.service.Gateway.ReadClock().Add(leaseDuration)

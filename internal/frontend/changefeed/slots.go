@@ -84,27 +84,31 @@ func (s *Service) listSlots(ctx context.Context) (slotListing, error) {
 	if err != nil {
 		return slotListing{}, err
 	}
-	listing := slotListing{seal: index[s.Home], generation: s.GetGeneration(), states: map[string]catalog.SlotState{}, storedRows: map[string]row.Row{}}
+	listing := slotListing{seal: index[s.Home], generation: s.GetGeneration()}
 	if listing.global, listing.catalog, err = s.Gateway.LoadEra(listing.seal.Era); err != nil {
 		return listing, err
 	}
+	err = s.readStates(ctx, s.Home, &listing)
+	return listing, err
+}
+
+// readStates gives listing the slots that home has at its seal.
+func (s *Service) readStates(ctx context.Context, home txn.Home, listing *slotListing) error {
+	listing.states, listing.storedRows = map[string]catalog.SlotState{}, map[string]row.Row{}
 	var decodeErr error
-	err = s.Gateway.ScanSpans(ctx, []txn.Span{txn.NewPrefixSpan(catalog.BuildSlotStatePrefix(s.Home))}, listing.seal, func(page []shard.KeyVersion) {
+	err := s.Gateway.ScanSpans(ctx, []txn.Span{txn.NewPrefixSpan(catalog.BuildSlotStatePrefix(home))}, listing.seal, func(page []shard.KeyVersion) {
 		for _, stored := range page {
 			if len(stored.Row) == 0 {
 				continue
 			}
 			state, err := catalog.DecodeSlotState(stored.Row)
 			decodeErr, listing.storedRows[state.Name] = errors.Join(decodeErr, err), bytes.Clone(stored.Row)
-			if registration, _ := listing.global.Get(s.buildRegistrationKey(state.Name), 0); bytes.Equal(registration, state.EncodeRegistration()) {
+			if registration, _ := listing.global.Get(catalog.BuildSlotRegistrationPrefix(home).AppendString(state.Name), 0); bytes.Equal(registration, state.EncodeRegistration()) {
 				listing.states[state.Name] = state
 			}
 		}
 	})
-	if err == nil {
-		err = decodeErr
-	}
-	return listing, err
+	return cmp.Or(err, decodeErr)
 }
 
 // findUsableSlot fails unless the slot exists and can be streamed.
@@ -178,7 +182,8 @@ func (s *Service) CreateSlot(ctx context.Context, writer gateway.EffectWriter, n
 	if exportsSnapshot {
 		time.AfterFunc(shard.MaxSnapshotAge, s.Gateway.HoldSnapshot(listing.seal.Time))
 	}
-	start := catalog.RestartPoint{Position: listing.seal.GetLastPosition(), LSN: value.ConvertToLSN(listing.seal.Time)}
+	start := catalog.RestartPoint{Position: listing.seal.GetLastPosition(), LSN: value.ConvertToLSN(listing.seal.Time), NextRelationID: listing.catalog.GetSlotRelationID()}
+	start.AwaitsOtherSlots = start.NextRelationID != 0
 	state := catalog.SlotState{
 		SlotRegistration: registration, Generation: listing.generation, SessionID: uint64(session), SessionNode: s.Gateway.Self, Restart: start, ConfirmedLSN: start.LSN,
 	}
@@ -188,11 +193,16 @@ func (s *Service) CreateSlot(ctx context.Context, writer gateway.EffectWriter, n
 // registerSlot writes the global row of a slot unless that exists, and returns a listing that has it. The slot exists only once it
 // also has a state.
 func (s *Service) registerSlot(ctx context.Context, writer gateway.EffectWriter, name string, duplicate error) (listing slotListing, _ catalog.SlotRegistration, err error) {
-	for isWritten := false; err == nil; isWritten = true {
+	for isWritten := false; err == nil; {
 		if listing, err = s.listSlots(ctx); err != nil {
 			break
 		}
 		switch registration, _ := listing.global.Get(s.buildRegistrationKey(name), 0); {
+		case listing.catalog.HasWritingStage():
+			// Neither the snapshot nor the stream would have the rows that it has written so far.
+			if err = writer.Pause(eraPollInterval); ctx.Err() != nil {
+				err = catalog.NewLockedError("the schema")
+			}
 		case registration != nil:
 			return listing, catalog.DecodeSlotRegistration(registration), nil
 		case isWritten:
@@ -200,6 +210,7 @@ func (s *Service) registerSlot(ctx context.Context, writer gateway.EffectWriter,
 		case CountSlots(listing.global, s.Home) >= maxSlotCount:
 			err = sqlerr.New(sqlerr.ProgramLimitExceeded, "a home has at most %d replication slots", maxSlotCount)
 		default:
+			isWritten = true
 			err = swapRow(writer.WritePreparation, s.buildRegistrationKey(name), nil, catalog.SlotRegistration{ID: rand.Int64(), Name: name}.EncodeRegistration(), duplicate)
 		}
 	}

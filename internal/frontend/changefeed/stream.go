@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -19,11 +18,8 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-const (
-	// maxQueuedCount bounds the Fragments that the connection has not taken.
-	maxQueuedCount    = 16
-	slicePollInterval = 200 * time.Millisecond
-)
+// maxQueuedCount bounds the Fragments that the connection has not taken.
+const maxQueuedCount = 16
 
 // Options is the arguments of START_REPLICATION.
 type Options struct {
@@ -31,6 +27,8 @@ type Options struct {
 	StartLSN         value.LSN
 	PublicationNames []string
 	IsBinary         bool
+	// Principal is an encoded principal.Principal. The stream ends before the first change that follows the loss of its privilege.
+	Principal string
 }
 
 // Fragment is a part of a Stream's output.
@@ -48,6 +46,8 @@ type Stream struct {
 	service *Service
 	name    string
 	buckets placement.BucketSet
+	// openEra is the era in which the client was authorized.
+	openEra txn.Era
 	// notify follows each change of Output.
 	notify func()
 	// freeBuffers has the Messages that the connection has written.
@@ -61,6 +61,9 @@ type Stream struct {
 func (s *Service) OpenStream(ctx context.Context, options Options, notify func()) (*Stream, error) {
 	listing, err := s.listSlots(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := listing.catalog.AuthorizeReplication(options.Principal); err != nil {
 		return nil, err
 	}
 	state, err := listing.findUsableSlot(options.SlotName)
@@ -81,12 +84,15 @@ func (s *Service) OpenStream(ctx context.Context, options Options, notify func()
 		state.Restart.UncopiedFrom = txn.NewKey(s.Home, 0)
 	}
 	state.Slice, state.Owner, state.LeaseExpiry = publications[0].Publication.Slice, rand.Uint64(), s.Gateway.ReadClock().Add(leaseDuration)
+	if listing.catalog.ClusterVersion >= 5 {
+		state.PublicationNames = options.PublicationNames
+	}
 	if err := s.storeState(&listing, &state); err != nil {
 		return nil, err
 	}
 	stream := &Stream{
 		Output: make(chan Fragment, maxQueuedCount), freeBuffers: make(chan []byte, maxQueuedCount), service: s, name: state.Name, buckets: listBuckets(state.Slice),
-		notify: notify, progress: progress{service: s, publicationNames: options.PublicationNames, state: state, respondedAt: time.Now()},
+		openEra: listing.seal.Era, notify: notify, progress: progress{service: s, options: options, state: state, respondedAt: time.Now()},
 	}
 	d := &decoder{
 		encoder: encoder{regionNames: s.RegionNames, isBinary: options.IsBinary}, stream: stream, publications: publications,
@@ -135,7 +141,7 @@ func (s *Stream) produceOutput(ctx context.Context, listing *slotListing, d *dec
 	if err := d.loadRelations(ctx); err != nil {
 		return err
 	}
-	if err := s.awaitOtherSlices(ctx, d.point.TruncationEra); err != nil {
+	if err := d.awaitOtherSlots(ctx); err != nil {
 		return err
 	}
 	reader := s.service.Changes.OpenReader(changelog.Request{Home: s.service.Home, After: changelog.Cursor{Position: d.position}, Buckets: s.buckets})
@@ -172,26 +178,6 @@ func (s *Stream) sendFragment(ctx context.Context, fragment Fragment) (buffer []
 	default:
 	}
 	return buffer
-}
-
-// awaitOtherSlices returns once each slot that may have another slice of the same tables has a restart point in era or later. Each
-// sends a truncation, which must not remove the rows that another has inserted after its own.
-func (s *Stream) awaitOtherSlices(ctx context.Context, era txn.Era) error {
-	for slice := s.progress.advanceState().Slice; slice.Count > 1 && era > 0; {
-		listing, err := s.service.listSlots(ctx)
-		if err != nil {
-			return err
-		}
-		isBlocked := false
-		for _, other := range listing.states {
-			isSibling := !other.HasStarted() || other.Slice.Count == slice.Count && other.Slice.Index != slice.Index
-			isBlocked = isBlocked || isSibling && !other.IsLost && other.Restart.Position.Era < era
-		}
-		if !isBlocked || !clock.SleepUnlessDone(ctx, slicePollInterval) {
-			break
-		}
-	}
-	return ctx.Err()
 }
 
 // ReleaseFragment follows the write of fragment to the client, and takes its Messages.

@@ -71,7 +71,7 @@ func (g *Gateway) isRestoring() bool {
 	return err != nil || c.RestoreID != ""
 }
 
-// ScanSpans calls visit with each page that spans, which are in the gateway's home, have at seal.
+// ScanSpans calls visit with each page that spans, which are in one home, have at seal.
 func (g *Gateway) ScanSpans(ctx context.Context, spans []txn.Span, seal txn.Seal, visit func([]shard.KeyVersion)) (err error) {
 	defer g.HoldSnapshot(seal.Time)()
 	s := g.startInternalSession()

@@ -128,6 +128,7 @@ func (c *connection) appendTextResult(names []string, texts ...string) {
 }
 
 func (c *connection) streamChanges(ctx context.Context, options changefeed.Options) error {
+	options.Principal = c.settings.effective.Role
 	stream, err := c.server.Feeds.OpenStream(ctx, options, c.task.Wake)
 	if err != nil {
 		return err

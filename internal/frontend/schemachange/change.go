@@ -169,6 +169,10 @@ func (c *Change) addUsedTables(tables []*catalog.Table) {
 	reached := slices.Clone(tables)
 	for i := 0; i < len(reached); i++ {
 		c.usedTables[reached[i].ID] = true
+		// After a TRUNCATE, other transactions still write the earlier relation. No order of a change feed could interleave both.
+		if earlier := c.transaction.GetBaseCatalog().FindTableByIdentity(reached[i].GetIdentity()); earlier != nil {
+			c.usedTables[earlier.ID] = true
+		}
 		for _, child := range c.transaction.GetCatalog().ListChildren(reached[i].ID) {
 			if !slices.Contains(reached, child) {
 				reached = append(reached, child)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // PublicationObject is the kind of an Object with a Publication. Its Schema is PublicSchema.
@@ -33,6 +35,16 @@ type Slice struct{ Index, Count int }
 
 // String returns the value of the option slice.
 func (s Slice) String() string { return fmt.Sprintf("%d/%d", s.Index+1, s.Count) }
+
+// IsDisjointFrom reports whether no bucket is in both slices.
+func (s Slice) IsDisjointFrom(other Slice) bool {
+	for bucket := s.Index; bucket < txn.BucketCount; bucket += s.Count {
+		if bucket%other.Count == other.Index {
+			return false
+		}
+	}
+	return true
+}
 
 // HasTable reports whether p publishes t. A global table has no home, so no slot follows it.
 func (p *Publication) HasTable(t *Table) bool {

@@ -32,6 +32,18 @@ type RestartPoint struct {
 	UncopiedFrom txn.Key `json:",omitempty"`
 	// TruncationEra is that of the last truncation that the slot has sent.
 	TruncationEra txn.Era `json:",omitempty"`
+	// The slot has sent each truncation that gave a table an ID below NextRelationID. It is 0 before cluster version 5.
+	NextRelationID txn.RelationID `json:",omitempty"`
+	// AwaitsOtherSlots means that another slot may have yet to send a truncation that precedes Position.
+	AwaitsOtherSlots bool `json:",omitempty"`
+}
+
+// GetSlotRelationID returns the RestartPoint.NextRelationID in the eras of c.
+func (c *Catalog) GetSlotRelationID() txn.RelationID {
+	if c.ClusterVersion < 5 {
+		return 0
+	}
+	return c.nextID
 }
 
 // HasCopied reports whether the client has the row at key, if that exists.
@@ -57,6 +69,8 @@ type SlotState struct {
 	SessionNode txn.NodeID `json:",omitempty"`
 	// Slice is that of the publications with which the slot was first started.
 	Slice Slice
+	// PublicationNames is those of the last connection, from cluster version 5 on.
+	PublicationNames []string `json:",omitempty"`
 	// Restart is at or below ConfirmedLSN.
 	Restart      RestartPoint
 	ConfirmedLSN value.LSN

@@ -53,6 +53,11 @@ func (c *Catalog) MayStageTransaction(home txn.Home, startedAt txn.Time) bool {
 	return stage != nil && stage.HasHomedRecord && stage.Home == home && (!stage.IsSinceVersion3 || stage.StartedAt == startedAt)
 }
 
+// HasWritingStage reports whether c has a staged change that writes rows of tables, which are its locked and its new ones.
+func (c *Catalog) HasWritingStage() bool {
+	return c.Stage != nil && (c.Stage.HasHomedRecord || slices.ContainsFunc(c.sortedTables, func(t *Table) bool { return t.IsLocked }))
+}
+
 const stageConstraint = "domicile.schema_change"
 
 // NewLockedError returns the 55P03 of a statement that needs object while a staged change holds it.

@@ -89,7 +89,7 @@ func fetchSlotRows(c *eval.Context, _ *snapshot) (rows []fields, _ error) {
 		rows = append(rows, slot)
 		maps.Copy(slot, fields{
 			"active": state.LeaseExpiry > c.Now, "temporary": state.SessionID != 0, "restart_lsn": state.Restart.LSN, "confirmed_flush_lsn": state.ConfirmedLSN,
-			"wal_status": "reserved", "copy_pending": state.Restart.UncopiedFrom != nil,
+			"wal_status": "reserved", "copy_pending": state.Restart.UncopiedFrom != nil || !state.HasStarted() && c.ClusterVersion >= 5,
 		})
 		if state.IsLost {
 			slot["wal_status"] = "lost"

@@ -1,0 +1,73 @@
+package changefeed
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+// relation is a table as the changes of some eras have it.
+type relation struct {
+	*catalog.Table
+	// definitions is the catalog of Table.
+	definitions *catalog.Catalog
+	// unstaged is the table before the staged change that writes its rows, or nil.
+	unstaged *catalog.Table
+	// operations is empty unless the table is published.
+	operations []string
+	// isDescribed is set once the client has its Relation message.
+	isDescribed bool
+}
+
+// loadRelations sets relations for the version of the history that is in use. A staged change writes its locked and its new
+// tables under the definitions of its outcome. Other transactions write all others under the current ones.
+func (d *decoder) loadRelations(ctx context.Context) error {
+	current := d.history.GetCatalog()
+	outcome, err := d.history.LoadStageOutcome(ctx)
+	if err != nil {
+		return err
+	}
+	// Before version 5 the outcome has all tables. Every gateway must number the same changes.
+	isStaged := func(t *catalog.Table) bool {
+		return outcome != current && (t == nil || t.IsLocked || current.ClusterVersion < 5)
+	}
+	d.relations = map[txn.RelationID]*relation{}
+	for _, t := range current.ListTables() {
+		if !isStaged(t) {
+			d.addRelation(&relation{Table: t, definitions: current})
+		}
+	}
+	for _, t := range outcome.ListTables() {
+		if isStaged(current.FindTableByIdentity(t.GetIdentity())) {
+			d.addRelation(&relation{Table: t, definitions: outcome, unstaged: current.Stage.Base.GetTable(t.ID)})
+		}
+	}
+	d.point.NextRelationID = current.GetSlotRelationID()
+	return nil
+}
+
+func (d *decoder) addRelation(r *relation) {
+	for _, object := range d.publications {
+		if publication := cmp.Or(r.definitions.FindObject(object.Kind, "", object.Name), object).Publication; publication.HasTable(r.Table) {
+			r.operations = append(r.operations, publication.Operations...)
+		}
+	}
+	if r.MayHaveRowsIn(d.stream.service.Home) {
+		d.relations[r.ID] = r
+	}
+}
+
+// findStoredColumn returns the column that has the value of the one at ordinal, in a row with fieldCount fields. A row that a
+// change of type has yet to convert ends before the new field.
+func (r *relation) findStoredColumn(ordinal, fieldCount int) *catalog.Column {
+	column := &r.Columns[ordinal]
+	if r.unstaged == nil || column.Field < max(fieldCount, r.unstaged.FieldCount) {
+		return column
+	}
+	if earlier := r.unstaged.GetAttributeOrdinal(r.GetAttributeNumber(ordinal)); earlier < len(r.unstaged.GetVisibleColumns()) {
+		return &r.unstaged.Columns[earlier]
+	}
+	return column
+}

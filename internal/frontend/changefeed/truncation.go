@@ -1,0 +1,136 @@
+package changefeed
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+// A Truncate message empties a consumer's table, which the slots of other slices and other homes may fill too. So each slot sends
+// it, and none continues before all have confirmed theirs. The slot in the lowest era never waits.
+const (
+	slotPollInterval = 200 * time.Millisecond
+	slotLogInterval  = 30 * time.Second
+)
+
+// sendTruncations follows loadRelations, which has replaced previous. A table that has a new ID has lost all its rows.
+func (d *decoder) sendTruncations(ctx context.Context, eraStart txn.Seal, previous map[txn.RelationID]*relation) error {
+	previousIDs := map[catalog.TableIdentity]txn.RelationID{}
+	for id, r := range previous {
+		previousIDs[r.GetIdentity()] = id
+	}
+	var truncated []*relation
+	isAnyReplaced := false
+	for _, r := range d.relations {
+		// ADD PRIMARY KEY can move rows to a home that had none, and so has no truncation of its own.
+		if id, hadRows := previousIDs[r.GetIdentity()]; id != r.ID && r.isReplaced() {
+			if isAnyReplaced = true; hadRows {
+				truncated = append(truncated, r)
+			}
+		}
+	}
+	if !isAnyReplaced {
+		return nil
+	}
+	if d.position = (txn.Position{Era: eraStart.Era}); truncated != nil {
+		d.assignLSNs(eraStart.Time, 1)
+	}
+	truncated = slices.DeleteFunc(truncated, func(r *relation) bool { return !slices.Contains(r.operations, catalog.TruncateOperation) })
+	slices.SortFunc(truncated, func(a, b *relation) int { return int(a.ID) - int(b.ID) })
+	if len(truncated) > 0 {
+		if d.point.TruncationEra = eraStart.Era; d.publishTransaction() {
+			for _, r := range truncated {
+				d.describeRelation(r)
+			}
+			d.appendTruncate(d.transaction.changeLSN+1, truncated)
+		}
+	}
+	d.finishTransaction(ctx)
+	d.point.AwaitsOtherSlots = d.point.NextRelationID != 0
+	d.sendFragment(ctx)
+	return d.awaitOtherSlots(ctx)
+}
+
+// isReplaced reports whether TRUNCATE or ADD PRIMARY KEY has given r its ID.
+func (r *relation) isReplaced() bool { return r.ID != r.GetIdentity().OriginalID }
+
+// awaitOtherSlots returns once no other slot can remove the rows that this one sends next.
+func (d *decoder) awaitOtherSlots(ctx context.Context) error {
+	if !d.point.AwaitsOtherSlots && d.point.NextRelationID != 0 {
+		return nil
+	}
+	for loggedAt := time.Now(); ; {
+		obstacle, err := d.findLaggingSlot(ctx)
+		if obstacle == "" || err != nil {
+			d.point.AwaitsOtherSlots = false
+			return err
+		}
+		if time.Since(loggedAt) > slotLogInterval {
+			loggedAt = time.Now()
+			d.stream.service.Gateway.Logger.Warn("a replication slot waits for another to confirm a truncation", "slot", d.stream.name, "awaited", obstacle)
+		}
+		if !clock.SleepUnlessDone(ctx, slotPollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// findLaggingSlot describes a slot that may have yet to send a truncation of a table that this one fills, or returns "".
+func (d *decoder) findLaggingSlot(ctx context.Context) (string, error) {
+	service, slice := d.stream.service, d.stream.progress.advanceState().Slice
+	for index, regionName := range service.RegionNames {
+		home := txn.Home(index)
+		var shared []*relation
+		for _, r := range d.relations {
+			isShared := home == service.Home && slice.Count > 1 || home != service.Home && r.Kind == catalog.HomedByColumn && d.point.NextRelationID != 0
+			if isShared && r.isReplaced() && len(r.operations) > 0 {
+				shared = append(shared, r)
+			}
+		}
+		if shared == nil {
+			continue
+		}
+		listing, err := service.listSlots(ctx)
+		if err != nil {
+			return "", err
+		}
+		slotCount := CountSlots(listing.global, home)
+		if slotCount == 0 {
+			continue
+		}
+		// A slot only advances, so the states that this region has are enough, even while their home is cut off.
+		if home != service.Home {
+			if listing.seal = service.Gateway.Executor.GetFrontier(home); service.readStates(ctx, home, &listing) != nil {
+				return fmt.Sprintf("the unreadable slots of %s", regionName), nil
+			}
+		}
+		if len(listing.states) < slotCount && !listing.seal.Time.HasElapsed(d.point.LSN.GetTime(), creationTimeout) {
+			return fmt.Sprintf("a slot that %s is creating", regionName), nil
+		}
+		for _, other := range listing.states {
+			isSibling := home != service.Home || !other.HasStarted() || other.Slice.IsDisjointFrom(slice)
+			if isSibling && slices.ContainsFunc(shared, func(r *relation) bool { return d.mayTruncateLater(&other, r) }) {
+				return fmt.Sprintf("%s of %s", other.Name, regionName), nil
+			}
+		}
+	}
+	return "", nil
+}
+
+// mayTruncateLater reports whether other may have yet to send a truncation of r that precedes the position.
+func (d *decoder) mayTruncateLater(other *catalog.SlotState, r *relation) bool {
+	if other.IsLost || other.Restart.Position.Era >= d.position.Era {
+		return false
+	} else if other.Restart.NextRelationID == 0 {
+		return other.Restart.Position.Era < d.point.TruncationEra
+	}
+	return r.ID >= other.Restart.NextRelationID && (other.PublicationNames == nil || slices.ContainsFunc(other.PublicationNames, func(name string) bool {
+		object := r.definitions.FindObject(catalog.PublicationObject, "", name)
+		return object == nil || object.Publication.HasTable(r.Table) && slices.Contains(object.Publication.Operations, catalog.TruncateOperation)
+	}))
+}
