@@ -113,12 +113,12 @@ func advanceChange(c *eval.Context, arguments []value.Value) (value.Value, error
 	defer func() { c.Catalog = visible }()
 	p, err := updateProgress(c, BuildStageProgressKey(home), stage.ID, func(p *Progress) (err error) {
 		if validations := stage.Next.ListDroppedValidations()[p.validationCount:]; len(validations) > 0 {
-			return p.advanceValidation(c, validations[0], home)
+			return p.advanceValidation(c, stage, validations[0], home)
 		}
 		c.FillDraws = p.Draws
 		remaining := slices.DeleteFunc(stage.Next.ListPendingTables(), func(t *catalog.Table) bool { return int64(t.ID) < p.table || !t.MayHaveRowsIn(home) })
 		if len(remaining) > 0 {
-			if p.cursor, err = ddl.CompleteStep(c, remaining[0], home, p.cursor); p.cursor == nil {
+			if p.cursor, err = ddl.CompleteStep(c, remaining[0], stage.Base.GetTable(remaining[0].ID), home, p.cursor); p.cursor == nil {
 				p.table, remaining = int64(remaining[0].ID)+1, remaining[1:]
 			}
 		}
@@ -134,10 +134,10 @@ func advanceChange(c *eval.Context, arguments []value.Value) (value.Value, error
 }
 
 // advanceValidation does the next step of validation, one of c.Catalog, in home. It replaces c.Catalog.
-func (p *Progress) advanceValidation(c *eval.Context, validation *catalog.DroppedValidation, home txn.Home) (err error) {
+func (p *Progress) advanceValidation(c *eval.Context, stage *catalog.Stage, validation *catalog.DroppedValidation, home txn.Home) (err error) {
 	if validation.Table.MayHaveRowsIn(home) {
 		c.Catalog = c.Catalog.BuildValidationCatalog(validation)
-		p.cursor, err = ddl.CompleteStep(c, validation.Table, home, p.cursor)
+		p.cursor, err = ddl.CompleteStep(c, validation.Table, stage.Base.GetTable(validation.Table.ID), home, p.cursor)
 	}
 	if len(p.cursor) == 0 {
 		p.validationCount++

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -34,7 +35,11 @@ func (d *testDatabase) stageChange(stage *catalog.Stage) {
 
 // newStagedDatabase returns a database that has run each of the transactions in setup, and has then staged migration.
 func newStagedDatabase(t *testing.T, migration string, setup ...string) *testDatabase {
-	d := newTestDatabase(t)
+	return newStagedDatabaseAt(t, clusterversion.Max, migration, setup...)
+}
+
+func newStagedDatabaseAt(t *testing.T, version clusterversion.Version, migration string, setup ...string) *testDatabase {
+	d := newTestDatabaseAt(t, version)
 	for _, script := range setup {
 		d.mustExecute(script)
 	}

@@ -80,6 +80,12 @@ func buildEnforcingTable(base, staged *Catalog, current, next *Table) *Table {
 	if current.Name != next.Name || !hasSameColumns(current, next) {
 		return nil
 	}
+	// Writers would compile the pending expressions against base.
+	hasExpression := slices.ContainsFunc(next.Checks, func(check Check) bool { return check.IsValidating }) ||
+		slices.ContainsFunc(next.Indexes, func(index *Index) bool { return index.IsBuilding && index.IsComputed() })
+	if hasExpression && base.ClusterVersion >= 5 && !hasSameTypes(base, staged) {
+		return nil
+	}
 	t := current.Clone()
 	t.FieldCount = next.FieldCount
 	for i, column := range next.Columns {
@@ -112,4 +118,14 @@ func buildEnforcingTable(base, staged *Catalog, current, next *Table) *Table {
 
 func hasSameColumns(a, b *Table) bool {
 	return slices.EqualFunc(a.Columns, b.Columns, func(x, y Column) bool { return x.Name == y.Name && x.Type == y.Type && x.Field == y.Field })
+}
+
+// hasSameTypes reports whether the names of types, labels and functions of extensions mean the same in a and b.
+func hasSameTypes(a, b *Catalog) bool {
+	listObjects := func(c *Catalog) []*Object {
+		return slices.Concat(c.ListObjects(EnumObject), c.ListObjects(ExtensionObject))
+	}
+	return slices.EqualFunc(listObjects(a), listObjects(b), func(x, y *Object) bool {
+		return x.OID == y.OID && x.Schema == y.Schema && x.Name == y.Name && slices.Equal(x.Labels, y.Labels)
+	})
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -140,9 +141,15 @@ func (c *Catalog) FinishStage(store kv.Store, publishes bool) error {
 		}
 	}
 	// The IDs and fields of a discarded change may be in rows, so they stay allocated.
-	change := result.NewChange()
+	change, stagedTables := result.NewChange(), maps.Clone(next.tables)
+	for _, validation := range next.validations {
+		// The steps of a table that the change truncates or drops have used the fields of its last validation.
+		if id := validation.Table.ID; next.tables[id] == nil && c.ClusterVersion >= 5 {
+			stagedTables[id] = validation.Table
+		}
+	}
 	for _, t := range result.sortedTables {
-		if staged := next.tables[t.ID]; t.HasPendingWork() {
+		if staged := stagedTables[t.ID]; t.HasPendingWork() {
 			change.PutTable(t.Publish())
 		} else if staged != nil && staged.FieldCount > t.FieldCount {
 			t = t.Clone()

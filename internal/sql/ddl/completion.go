@@ -16,8 +16,8 @@ import (
 )
 
 // CompleteStep does one step of the pending work of t, a table of ctx.Catalog, in home. Its cursor is
-// that of table.Completion.RunStep.
-func CompleteStep(ctx *eval.Context, t *catalog.Table, home txn.Home, after []byte) ([]byte, error) {
+// that of table.Completion.RunStep. unstaged is the table that remains if the change is discarded, or nil if the step is too.
+func CompleteStep(ctx *eval.Context, t, unstaged *catalog.Table, home txn.Home, after []byte) ([]byte, error) {
 	conditions, fills := make([]eval.Expr, len(t.Checks)), make([]eval.Expr, len(t.Columns))
 	compile := func(t *catalog.Table, text, timeZone string, result value.Type, environment *catalog.PendingEnvironment) (eval.Expr, error) {
 		expression, err := CompileRowExpression(ctx, t, text, timeZone, result)
@@ -32,7 +32,7 @@ func CompleteStep(ctx *eval.Context, t *catalog.Table, home txn.Home, after []by
 			conditions[i], err = compile(t, check.Expression, check.TimeZone, value.NewType(value.Bool), check.ValidationEnvironment)
 		}
 	}
-	completion := table.Completion{Table: table.Open(ctx.Catalog, t), Check: func(index int, values []value.Value) (bool, error) {
+	completion := table.Completion{Table: table.Open(ctx.Catalog, t), Unstaged: unstaged, Check: func(index int, values []value.Value) (bool, error) {
 		if conditions[index] == nil {
 			return true, nil
 		}
@@ -104,7 +104,7 @@ func CompleteTable(ctx *eval.Context, t *catalog.Table) error {
 		var cursor []byte
 		for isDone := !t.MayHaveRowsIn(home); !isDone; isDone = cursor == nil {
 			var err error
-			if cursor, err = CompleteStep(ctx, t, home, cursor); err != nil {
+			if cursor, err = CompleteStep(ctx, t, nil, home, cursor); err != nil {
 				return err
 			}
 		}

@@ -24,6 +24,8 @@ const (
 // Completion does the pending work of a table (see catalog.Table.HasPendingWork) on its existing rows.
 type Completion struct {
 	Table *Table
+	// Unstaged, unless it is nil, describes the rows if the change is discarded. It may have columns that Table has dropped.
+	Unstaged *catalog.Table
 	// Check must accept every row for a constraint that is not validating.
 	Check Check
 	// Fill sets the columns of values that have a FillExpression, which reads previous. It is nil if there are none.
@@ -57,7 +59,15 @@ func (c *Completion) RunStep(ctx *eval.Context, home txn.Home, after []byte) ([]
 			flags = kv.WithPersonal
 		}
 	}
+	var unstaged *Table
+	if c.Unstaged != nil && ctx.ClusterVersion >= 5 {
+		unstaged = newTable(c.Unstaged)
+	}
 	return source.visitStep(ctx, home, after, flags, rowCount, func(stored Stored) error {
+		if unstaged != nil {
+			// A row that gains a field no longer ends before those of the dropped columns, and so must store their defaults.
+			stored.Row = unstaged.padRow(stored.Row)
+		}
 		return c.completeRow(ctx, image{stored, source.decodeAll(ctx, stored)})
 	})
 }

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
+	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/kv/kvtest"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -303,7 +303,7 @@ func (d *database) createIndex(statements string) txn.RelationID {
 func (d *database) runBackfillStep(ctx *eval.Context, id txn.RelationID, home txn.Home, after []byte) ([]byte, error) {
 	owner, _ := d.catalog.GetIndex(id)
 	ctx.Catalog = d.catalog
-	return ddl.CompleteStep(ctx, owner, home, after)
+	return ddl.CompleteStep(ctx, owner, nil, home, after)
 }
 
 func (d *database) publishIndex(id txn.RelationID) {
