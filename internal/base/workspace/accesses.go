@@ -17,6 +17,8 @@ type Accesses struct {
 	spans []txn.SpanAccess
 	// lastRowScans repeats those of spans in which a reverse scan has ended at its first row or found none, up to maxTailCount.
 	lastRowScans []txn.Span
+	// isWindow has those of spans that AddWindows has declared.
+	isWindow map[windowID]bool
 	// takenHomes leaves out the homes that only a Probe has touched.
 	homes, takenHomes txn.HomeSet
 }

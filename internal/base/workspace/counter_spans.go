@@ -39,10 +39,30 @@ func (m Movement) listSpans(a *Accesses, isTail bool) (spans []txn.SpanAccess) {
 }
 
 // AddWindows extends a by the next rows of the queues of m. A tail would not hold them, and every replay reads all rows of other spans.
+// A window gets none of its own, or each retry would double their number.
 func (m Movement) AddWindows(a *Accesses) {
-	for _, window := range m.listSpans(a, false) {
-		a.declareSpan(window.Span, window.Mode)
+	origins := *a
+	if a.isWindow != nil {
+		origins.spans = slices.DeleteFunc(slices.Clone(a.spans), func(access txn.SpanAccess) bool { return a.isWindow[newWindowID(access)] })
 	}
+	for _, window := range m.listSpans(&origins, false) {
+		if a.isWindow == nil {
+			a.isWindow = map[windowID]bool{}
+		}
+		if id := newWindowID(window); !a.isWindow[id] {
+			a.isWindow[id] = true
+			a.declareSpan(window.Span, window.Mode)
+		}
+	}
+}
+
+type windowID struct {
+	start, end string
+	mode       txn.Mode
+}
+
+func newWindowID(access txn.SpanAccess) windowID {
+	return windowID{string(access.Start), string(access.End), access.Mode}
 }
 
 // AddTails extends footprint, which a has built, so that it stays valid however far the counters of m advance.

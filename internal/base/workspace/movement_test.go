@@ -215,3 +215,25 @@ func TestCountersCoverReadsOfRecentRows(t *testing.T) {
 		assert.NoError(t, run(newReplay(buildWithTails(declared, movement), buildEntries(60)), 61), name)
 	}
 }
+
+func TestRetriesDoNotMultiplyWindows(t *testing.T) {
+	recordScan := func(last int64) *workspace.Accesses {
+		recorder := workspace.NewRecorder(mapSource{}, 0, txn.ID{})
+		span := txn.Span{Start: buildKey(1, 0), End: buildKey(1, last)}
+		require.NoError(t, recorder.Scan(span, 0, func(txn.Key, row.Row) (bool, error) { return true, nil }))
+		return recorder.GetAccesses()
+	}
+	movement, _ := workspace.Movement{}.Learn(recordScan(10), recordScan(12), mapSource{}.Scan)
+	require.True(t, movement.HasCounters())
+	declared := recordScan(12)
+	movement.AddWindows(declared)
+	expected := declared.BuildFootprint()
+	for range 12 {
+		declared.Unite(recordScan(12))
+		movement.AddWindows(declared)
+	}
+	require.Equal(t, expected, declared.BuildFootprint())
+	// BuildFootprint merges equal spans, and Learn ignores accesses with very many.
+	_, isExplained := movement.Learn(declared, recordScan(14), mapSource{}.Scan)
+	require.True(t, isExplained)
+}
