@@ -49,9 +49,8 @@ F490's first fix gave 40003 to every resend in a region with a `setval` in doubt
 
 - The first draw of a request from a sequence reads one row for each region, in parallel and within the zone. Its time was not measured.
 - A resend that gets 23505 scans the region's queues.
-- A client can read the rows in one region, and then draw in another whose replica lacks the transaction. That draw does not follow the call, even with the reader's token.
-  Neither the token nor that region's logs hold the call, so the draw would have to wait for every other region's log, and would fail in a cut. Only the rejected
-  global intent avoids both, at a second global write for each attempt. The manual has never promised this order.
+- A client can read the rows in one region, and then draw in another whose replica lacks the transaction. With the reader's token, the draw waits for the other regions' logs (F933).
+  It does not follow the call if that log is over 1.5 s behind, since it would otherwise fail in every cut. Only the rejected global intent avoids both, at a second global write for each attempt.
 - `pg_sleep` after a read, and a wait in a transaction with DDL, still keep a lock that was unlocked after a `setval`. So does the count of 1,024 locks.
 - A new column that draws from a sequence after a `setval` in the same query string is filled inside the transaction, within its limits.
 - The old routines stay, since logged programs of version 3 call them.

@@ -96,6 +96,14 @@ func NewCrossBorderPosition(seal Seal, id ID) Position {
 	return Position{Era: seal.Era, Time: seal.Time, TieBreak: tieBreak}
 }
 
+// IsLocalTo reports whether p has the form of a NewLocalPosition in a stream of home.
+func (p Position) IsLocalTo(home Home) bool { return p.TieBreak>>48 == uint64(home) }
+
+// FindCrossBorderOrigin returns the gateway of p, if that is a NewCrossBorderPosition.
+func (p Position) FindCrossBorderOrigin() (origin NodeID, isCrossBorder bool) {
+	return NodeID(p.TieBreak &^ (1 << 62) >> 32), p.TieBreak>>62 == 1
+}
+
 // GetSeal returns the lowest seal that covers p.
 func (p Position) GetSeal() Seal { return Seal{Era: p.Era, Time: p.Time} }
 

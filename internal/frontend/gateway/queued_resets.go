@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -12,7 +13,8 @@ import (
 // A homed record commits its calls of setval before they are published. In between, nothing acknowledges its transaction, and
 // draws read the queues, since a client may have read the transaction's rows.
 
-// ReadQueuedResets reads this zone's replicas, so it waits for the log of no other region.
+// ReadQueuedResets reads this zone's replicas, so it waits for the log of another region only after a token from
+// elsewhere.
 func (s functionSession) ReadQueuedResets(counterID int64) (queued []sql.CounterReset, err error) {
 	g := s.gateway
 	if _, err := s.loadWriteEra(false); err != nil { // it sets confirmedSeal
@@ -20,6 +22,9 @@ func (s functionSession) ReadQueuedResets(counterID int64) (queued []sql.Counter
 	}
 	var localReads, remoteReads []speculativeRead
 	for region := range g.Topology.GetRegions().All() {
+		if err := s.awaitForeignToken(region); err != nil {
+			return nil, err
+		}
 		key, position := sql.BuildCounterBacklogKey(region, counterID), g.getFrontier(region).GetLastPosition()
 		if region == g.region {
 			position = txn.MaxPosition(position, txn.MaxPosition(s.token, s.reader.confirmedSeal.GetLastPosition()))
@@ -50,6 +55,29 @@ func (s functionSession) ReadQueuedResets(counterID int64) (queued []sql.Counter
 		}
 	}
 	return queued, nil
+}
+
+// awaitForeignToken returns once this node has the log of region up to s.foreignToken, whose session may have read a transaction
+// with a queued setval there. A draw must stay available in a cut, so it does not wait for a log that is unavailableAfter behind.
+func (s *session) awaitForeignToken(region txn.Home) error {
+	g := s.gateway
+	isDone := func() bool {
+		frontier := g.getFrontier(region)
+		return region == g.region || frontier.Covers(s.foreignToken) || g.ReadClock().HasElapsed(frontier.Time, unavailableAfter)
+	}
+	if !isDone() {
+		s.releaseSlot()
+	}
+	return s.poll(isDone, func(time.Duration) error { return nil })
+}
+
+// hasAssignedPosition reports whether position is that of a transaction of this region. A session that has read it in another
+// region is a round trip past everything that it has read below it.
+func (g *Gateway) hasAssignedPosition(position txn.Position) bool {
+	if origin, isCrossBorder := position.FindCrossBorderOrigin(); isCrossBorder {
+		return g.Topology.HasNode(origin) && g.Topology.GetLocation(origin).Region == g.region
+	}
+	return position.IsLocalTo(g.region)
 }
 
 // completeQueueRead returns the page of read after its pending writers. It ignores one in doubt, whose rows no client can read.

@@ -21,6 +21,8 @@ const maxTokenLead = time.Second
 type session struct {
 	requestContext
 	token txn.Position
+	// foreignToken is the highest token that the client may have brought from another region.
+	foreignToken txn.Position
 	// interactive is the open transaction, if there is one.
 	interactive *interactiveTransaction
 	rowLocks    heldRowLocks
@@ -95,7 +97,12 @@ func (s *session) observe(position txn.Position) { s.token = txn.MaxPosition(s.t
 // AdvanceToken implements Session.
 func (s *session) AdvanceToken(token txn.Position) error {
 	s.startCall()
-	t := s.interactive
+	t, previous := s.interactive, s.token
+	defer func() {
+		if previous.Less(token) && s.token == token && !s.gateway.hasAssignedPosition(token) {
+			s.foreignToken = token
+		}
+	}()
 	if t == nil || t.source == nil || !s.token.Less(token) {
 		return s.raiseToken(token)
 	} else if t.source.hasReadRows {

@@ -54,6 +54,19 @@ func TestDrawsFollowASetvalThatIsKnownToHaveCommitted(t *testing.T) {
 		})
 	}
 
+	t.Run("by the token of a session that has read its rows in another region", func(t *testing.T) {
+		writer, eu, us := openSessions(t)
+		var group sync.WaitGroup
+		defer group.Wait()
+		group.Go(func() {
+			_, err := writer.queryAvailable(transaction + "1000500000)")
+			assert.NoError(t, err)
+		})
+		waitUntil(t, "the rows are visible", func() bool { return eu.query("SELECT id FROM seeds WHERE home = 'eu'") == "1" })
+		us.continueSession(eu)
+		us.requireRows("1000500001", draw)
+	})
+
 	const setKey = "SET domicile.idempotency_key = 'load'"
 	// commitWithUnknownOutcome returns the ID of a transaction that has committed, and whose publication has timed out.
 	commitWithUnknownOutcome := func(writer client, setting string) (ticket string) {
