@@ -58,7 +58,7 @@ its common `enable_*` settings are accepted, and have no effect. `IntervalStyle`
 | Statement or function | Behavior |
 |---|---|
 | `SET [LOCAL]`, `RESET [ALL]`, `DEALLOCATE [ALL]`, `CLOSE ALL`, `UNLISTEN` | As in PostgreSQL |
-| `set_config` | Not for `role`, `transaction_read_only` and the `domicile` settings. A new time zone or timeout applies from the client's next request on. An `EXCEPTION` handler does not undo it |
+| `set_config` | Not for `role`, `transaction_read_only` and the `domicile` settings. A new `statement_timeout` applies from the client's next request on. F951 and F948 describe time zones and `EXCEPTION` handlers |
 | `LISTEN`, `NOTIFY`, SQL's `PREPARE` and `EXECUTE`, `LOCK` | 0A000. Prepared statements of the protocol work. As in PostgreSQL, they get 0A000 if DDL changes their result, but the unnamed one omits columns that are added before its first result |
 
 ### Advisory locks

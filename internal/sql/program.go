@@ -228,7 +228,9 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 		if len(digest.modifications.relations) > 0 {
 			x.Modifications = eval.NewModificationLog()
 		}
+		zone := x.TimeZone
 		tagCount, err := x.runStatement(s, sink)
+		x.TimeZone = zone // a change by set_config reaches the later calls through their headers
 		if hasDigest {
 			err = x.verifyDigest(digest, tagCount, err)
 		}

@@ -41,6 +41,8 @@ type functionCall struct {
 	isReusable bool
 	// apply makes the call's change to the session's memory. It is nil if there is none.
 	apply func()
+	// undoSetting is set for a successful set_config, and returns to the settings before it.
+	undoSetting func()
 }
 
 // effectBuffer holds the side effects of the functions of eval.GatewayCall for one session. Attempts start again for many

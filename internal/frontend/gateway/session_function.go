@@ -40,7 +40,7 @@ func newFunctionCall(call *eval.GatewayCall) functionCall {
 		logged.kind = drawFunction
 	case "currval", "lastval":
 		logged.kind = drawQueryFunction
-	case "current_setting":
+	case "current_setting", eval.TimeZoneFunction:
 		logged.kind = settingQueryFunction
 	case "pg_sleep", pgcatalog.StatisticsFunction, pgcatalog.ProcessIDFunction, eval.MeasurementFunction:
 		logged.kind = unrepeatedFunction
@@ -181,6 +181,11 @@ func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functi
 		return effects.sequences.GetLastValue(call.Catalog)
 	case "current_setting", "set_config":
 		return f.runSettingFunction(call, logged)
+	case eval.TimeZoneFunction:
+		return value.NewText(f.settings.TimeZone.String()), nil
+	case eval.SettingRollbackFunction:
+		f.rollBackSettings(int(call.Arguments[0].GetInt()), logged)
+		return value.NewVoid(), nil
 	case eval.MeasurementFunction:
 		return call.Measurement, nil
 	case sql.BackupFunction:

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -24,14 +26,28 @@ func (f *functionRunner) runSettingFunction(call *eval.GatewayCall, logged *func
 		if effects := f.effects; effects.restoreSettings == nil {
 			effects.restoreSettings = access.SaveSettings()
 		}
+		undo := access.SaveSettings()
 		if err := access.ChangeSetting(name, call.Arguments[1].GetText(), call.Arguments[2].GetBool()); err != nil {
 			return value.Null, err
 		}
-		logged.apply = access.SaveSettings()
+		logged.apply, logged.undoSetting = access.SaveSettings(), undo
 	}
 	text, err := access.GetSetting(name)
 	if isOptional := len(call.Arguments) == 2 && call.Arguments[1].GetBool(); isOptional && sqlerr.HasCode(err, sqlerr.UndefinedObject) {
 		return value.Null, nil
 	}
 	return value.NewText(text), err
+}
+
+// rollBackSettings runs eval.SettingRollbackFunction.
+func (f *functionRunner) rollBackSettings(changeCount int, logged *functionCall) {
+	for _, call := range slices.Backward(f.effects.calls) {
+		if call.undoSetting == nil {
+			continue
+		}
+		if changeCount--; changeCount == 0 {
+			logged.apply = call.undoSetting
+			return
+		}
+	}
 }

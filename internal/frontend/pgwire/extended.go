@@ -153,6 +153,11 @@ func (c *connection) handleBind(m *pgproto3.Bind) error {
 	if err = c.checkBind(m, s); err != nil {
 		return err
 	}
+	if len(m.Parameters) > 0 {
+		if err = c.applyTimeZoneChange(); err != nil {
+			return err
+		}
+	}
 	s.bindCount, s.AllowsNewColumns = s.bindCount+1, false
 	p := c.firstPortal.allocatePortal(len(m.Parameters))
 	p.statement, p.savepointSerial = s, c.transaction.savepointSerial

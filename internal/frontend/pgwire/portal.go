@@ -79,9 +79,17 @@ func (c *connection) executePortal(p *portal, rowLimit uint32) error {
 	}
 	p.isStarted = true
 	if s.isForGateway() {
+		if err := c.isolateTimeZoneChange(p); err != nil {
+			return err
+		}
 		c.postponeDescription(p)
 		c.enqueueCall(gateway.Call{Statement: &s.Statement, Arguments: p.arguments}, p, rowLimit)
 		return nil
+	}
+	if !isCommitOrRollback(s.Parsed) {
+		if err := c.applyTimeZoneChange(); err != nil {
+			return err
+		}
 	}
 	if s.Parsed.Node.GetCopyStmt().GetIsFrom() {
 		c.transaction.endsIdempotencyKey = true // it may fail or end before its first row

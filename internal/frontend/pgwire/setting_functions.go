@@ -32,7 +32,14 @@ func (c *connection) ChangeSetting(name, text string, isLocal bool) error {
 		// The call in progress has already applied these.
 		return sqlerr.NewUnsupported("set_config of %q", name).WithHint("Use SET.")
 	}
-	return c.assignSetting(assignment{name, text}, isLocal)
+	zoneName, restore := c.settings.effective.TimeZone.String(), c.SaveSettings()
+	err := c.assignSetting(assignment{name, text}, isLocal)
+	if err == nil && c.settings.effective.TimeZone.String() != zoneName {
+		if err = c.checkTimeZoneChange(name); err != nil {
+			restore()
+		}
+	}
+	return err
 }
 
 // SaveSettings implements gateway.SettingAccess.

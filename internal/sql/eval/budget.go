@@ -40,7 +40,7 @@ type Budget struct {
 	// DefinitionCount is positive once the transaction has run DDL.
 	DefinitionCount int
 	// These are not limits, but like the counts they carry over from each statement to the next.
-	RowIDCount, GatewayCallCount, PersonalDrawCount int
+	RowIDCount, GatewayCallCount, PersonalDrawCount, SettingChangeCount int
 	Deferral
 	// ErasureCount counts the calls of domicile.erase.
 	ErasureCount int

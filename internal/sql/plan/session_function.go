@@ -30,7 +30,7 @@ var sessionFunctions = func() map[string][]sessionFunction {
 			{value.Int8, []value.Kind{value.Text, value.Int8}, callOnSequence},
 			{value.Int8, []value.Kind{value.Text, value.Int8, value.Bool}, callOnSequence},
 		},
-		"set_config":             {{value.Text, []value.Kind{value.Text, value.Text, value.Bool}, callGateway}},
+		"set_config":             {{value.Text, []value.Kind{value.Text, value.Text, value.Bool}, (*eval.Context).ChangeSetting}},
 		"lastval":                {{value.Int8, nil, callOnLastSequence}},
 		"pg_get_serial_sequence": {{value.Text, []value.Kind{value.Text, value.Text}, findSerialSequence}},
 		"pg_sleep":               {{value.Void, []value.Kind{value.Float8}, callGateway}},

@@ -121,7 +121,7 @@ func (b *bodyCompiler) compileProtected(syntax *blockSyntax) statement {
 }
 
 func (p *protectedBlock) run(c *eval.Context) (flow, error) {
-	undo, frame, memoryBytes := &eval.UndoLog{Store: c.Store}, c.Frame, c.MemoryBytes
+	undo, frame, memoryBytes, settings := &eval.UndoLog{Store: c.Store}, c.Frame, c.MemoryBytes, c.MarkSettings()
 	undo.PushMark(c)
 	if GetState(c).ProbesBranches {
 		for i := range p.handlers {
@@ -144,6 +144,8 @@ func (p *protectedBlock) run(c *eval.Context) (flow, error) {
 		return next, err
 	}
 	if err := undo.RollBack(c, 0); err != nil {
+		return flowNext, err
+	} else if err := c.RollBackSettings(settings); err != nil {
 		return flowNext, err
 	}
 	c.Frame, c.MemoryBytes = frame, memoryBytes
