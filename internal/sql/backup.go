@@ -98,6 +98,10 @@ func NewGlobalSwap(key txn.Key, expected, stored row.Row) InternalCall {
 
 func swapGlobalRow(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	key := txn.Key(arguments[0].GetText())
+	// A slot would miss the rows of a restore.
+	if err := c.Catalog.CheckNotRestoring(); err != nil && c.Catalog.ClusterVersion >= 5 && key.GetRelation() == catalog.SlotRelation {
+		return value.Null, err
+	}
 	previous, err := c.Store.Get(key, kv.ForWrite)
 	if err == nil && bytes.Equal(previous, arguments[2].GetBytes()) {
 		err = putSystemRow(c, key, append(row.Row(nil), arguments[1].GetBytes()...))

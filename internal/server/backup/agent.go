@@ -29,6 +29,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
@@ -36,6 +37,7 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
@@ -250,7 +252,7 @@ func (a *Agent) listBackups() (Response, error) {
 	if err != nil {
 		return response, err
 	}
-	if err := c.CheckEmpty(); err != nil {
+	if err := cmp.Or(c.CheckEmpty(), catalog.CheckUnobserved(workspace.NewBuffer(global))); err != nil {
 		response.CatalogError = sqlerr.Convert(err).Message
 	}
 	for name, entry := range listRegistrations(global) {

@@ -103,14 +103,27 @@ func refreshUnlessAbsent(r *repository.Repository) error {
 	return nil
 }
 
-func (a *Agent) createBackup(request *Request) error {
+// loadViewForBackup is loadFreshView, and fails unless the cluster may take a backup.
+func (a *Agent) loadViewForBackup() (repositoryView, error) {
 	view, err := a.loadFreshView()
 	if err != nil {
-		return err
+		return view, err
 	} else if view.isDrill {
-		return errDrill
+		return view, errDrill
+	}
+	return view, view.catalog.CheckNotRestoring()
+}
+
+func (a *Agent) createBackup(request *Request) error {
+	if _, err := a.loadViewForBackup(); err != nil {
+		return err
 	}
 	lineage, err := a.loadLineage()
+	if err != nil {
+		return err
+	}
+	// No restore can begin once the cluster has a lineage, but one may have begun just before.
+	view, err := a.loadViewForBackup()
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // A restore writes its rows while the catalog is empty, so that no statement can see them, and then
@@ -15,15 +17,34 @@ func newRestoringError() error {
 		WithHint("If it was interrupted, delete the data directories of all nodes and restore again.")
 }
 
-// CheckEmpty fails unless c is the catalog of a new database.
-func (c *Catalog) CheckEmpty() error {
-	switch {
-	case c.RestoreID != "":
+// CheckNotRestoring fails while a restore is in progress.
+func (c *Catalog) CheckNotRestoring() error {
+	if c.RestoreID != "" {
 		return newRestoringError()
-	case c.Version != 0:
-		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "the cluster is not empty: a restore needs a new cluster, on which no DDL has run")
 	}
 	return nil
+}
+
+// CheckEmpty fails unless c is the catalog of a new database.
+func (c *Catalog) CheckEmpty() error {
+	if c.RestoreID == "" && c.Version != 0 {
+		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "the cluster is not empty: a restore needs a new cluster, on which no DDL has run")
+	}
+	return c.CheckNotRestoring()
+}
+
+// CheckUnobserved fails if the database in store has had a backup, or has a replication slot. A restore replaces the lineage of the
+// former, and neither could decode the rows that it writes.
+func CheckUnobserved(store kv.Store) error {
+	if lineage, err := store.Get(LineageKey, 0); err != nil {
+		return err
+	} else if lineage != nil {
+		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "the cluster has had a backup or a restore: a restore needs a new cluster, which takes its first backup afterwards")
+	}
+	return store.Scan(txn.NewPrefixSpan(txn.NewKey(txn.Global, SlotRelation)), 0, func(_ txn.Key, stored row.Row) (bool, error) {
+		return false, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState,
+			`the cluster has the replication slot "%s", which would miss the restored rows: drop it, and create it after the restore`, DecodeSlotRegistration(stored).Name)
+	})
 }
 
 // BeginRestore sets the RestoreID of c, which store holds. Repeating it changes nothing.
@@ -33,6 +54,11 @@ func (c *Catalog) BeginRestore(store kv.Store, id string) error {
 	}
 	if err := c.CheckEmpty(); err != nil {
 		return err
+	}
+	if c.ClusterVersion >= 5 {
+		if err := CheckUnobserved(store); err != nil {
+			return err
+		}
 	}
 	// The change counter stays 0, below that of every catalog that a backup can hold.
 	version := Version(xxhash.Sum64String(id))&(1<<versionHashBits-1) | 1
