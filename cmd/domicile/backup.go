@@ -79,7 +79,7 @@ func newBackupCommand() *cobra.Command {
 	var flags clusterFlags
 	var name string
 	var maxRowsPerSecond uint32
-	var isForced, isContinuous bool
+	var isForced, isContinuous, ignoresUnreadable bool
 	command := flags.newSubcommand("backup [--name NAME]", "Back up a running cluster at one position, each region to its own directory", 0, 0,
 		func(command *cobra.Command, cluster *coordinator.Cluster, _ string) error {
 			options := coordinator.BackupOptions{MaxRowsPerSecond: int(maxRowsPerSecond), IsContinuous: isContinuous}
@@ -106,12 +106,13 @@ func newBackupCommand() *cobra.Command {
 	deletion.Flags().BoolVar(&isForced, "force", false, "stop purging the backup even if its files cannot be reached")
 	takeOver := flags.newSubcommand("take-over", "Make a restored cluster purge the backups of the cluster that it replaces", 0, 0,
 		func(command *cobra.Command, cluster *coordinator.Cluster, _ string) error {
-			err := cluster.TakeOver(command.Context())
+			err := cluster.TakeOver(command.Context(), ignoresUnreadable)
 			if err == nil {
 				fmt.Fprintln(command.OutOrStdout(), "erasures in this cluster now reach the backups of the earlier one")
 			}
 			return err
 		})
+	registerUnreadableFlag(takeOver, &ignoresUnreadable)
 	command.AddCommand(deletion, takeOver, flags.newSubcommand("list", "List the backups, oldest first", 0, 0,
 		func(command *cobra.Command, cluster *coordinator.Cluster, _ string) error {
 			backups, err := cluster.ListBackups(command.Context())
@@ -121,6 +122,10 @@ func newBackupCommand() *cobra.Command {
 			return printBackups(command.OutOrStdout(), backups)
 		}))
 	return command
+}
+
+func registerUnreadableFlag(command *cobra.Command, isSet *bool) {
+	command.Flags().BoolVar(isSet, "ignore-unreadable-backups", false, "proceed although sequences may repeat the keys of a newer backup that cannot be read")
 }
 
 func printBackups(output io.Writer, backups []coordinator.Backup) error {
@@ -170,6 +175,7 @@ func newRestoreCommand() *cobra.Command {
 	command.Flags().TimeVar(&until, "until", time.Time{}, []string{time.RFC3339}, "restore a continuous backup to this RFC 3339 `TIME` (default: the newest that it has)")
 	command.Flags().BoolVar(&options.TakesOver, "take-over", false, "this cluster replaces the backup's, so its erasures reach all backups of that one")
 	command.Flags().BoolVar(&options.IgnoresTentativeErasures, "ignore-tentative-erasures", false, "also restore the values of deferred erasures whose outcome is unknown")
+	registerUnreadableFlag(command, &options.IgnoresUnreadableBackups)
 	command.Flags().BoolVar(&options.TakesOver, "purge-newer", false, "")
 	_ = command.Flags().MarkDeprecated("purge-newer", "use --take-over") // the flag exists
 	return command

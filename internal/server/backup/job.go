@@ -41,6 +41,7 @@ type job struct {
 	isStageCommitted                     bool
 	missingValues                        []MissingValues
 	legacyOffsets                        archive.LedgerOffsets
+	unreadableBackups                    []UnreadableBackup
 	sequenceBounds                       []SequenceBound
 	tentativeErasures, undecidedErasures []string
 }
@@ -130,7 +131,7 @@ func (r *jobRunner) controlJob(request *Request) (Response, error) {
 	return Response{
 		IsDone: true, RowCount: j.rowCount.Load(), Token: j.token, Segments: j.segments, LegacyOffsets: j.legacyOffsets, IsStageCommitted: j.isStageCommitted,
 		MissingValues: j.missingValues, SequenceBounds: j.sequenceBounds, TentativeErasures: j.tentativeErasures, UndecidedErasures: j.undecidedErasures,
-		PartBuckets: j.partBuckets,
+		PartBuckets: j.partBuckets, UnreadableBackups: j.unreadableBackups,
 	}, nil
 }
 

@@ -26,26 +26,12 @@ type sequenceState struct {
 	catalog     *catalog.Catalog
 	// counters holds the rows of the sequences by key.
 	counters map[string]row.Row
+	// ignoresQueue omits the calls of setval that the region has yet to publish.
+	ignoresQueue bool
 }
 
 func (a *Agent) newSequenceState(c *catalog.Catalog) *sequenceState {
 	return &sequenceState{region: a.region, regionCount: a.Topology.GetRegions().Count(), catalog: c, counters: map[string]row.Row{}}
-}
-
-// readBackupSequences is readSequences for b at request.Seal, or at its end if that is zero.
-func (a *Agent) readBackupSequences(ctx context.Context, b *archive.Backup, request Request, isSelected func(txn.Home) bool) (*sequenceState, error) {
-	if b.IsContinuous && request.Seal == (txn.Seal{}) {
-		end, err := a.readArchiveEnd(b)
-		if err != nil {
-			return nil, err
-		}
-		request.Seal = end.Seal
-	}
-	p, err := a.loadRestorePoint(ctx, b, &request, nil)
-	if err != nil {
-		return nil, err
-	}
-	return a.readSequences(ctx, p, isSelected)
 }
 
 // readSequences reads the counters of the homes that satisfy isSelected.
@@ -79,8 +65,12 @@ func (s *sequenceState) getCounter(home txn.Home, sequence *catalog.Sequence) ro
 
 // getReset returns the last setval of sequence, or else its start.
 func (s *sequenceState) getReset(sequence *catalog.Sequence) sql.Reservation {
-	// A queue that cannot be decoded counts as empty, like a backup that cannot be read.
-	reset, _ := sql.ReadCommittedReservation(sequence.CounterID, txn.NewHomeSet(s.region), func(key txn.Key) (row.Row, error) { return s.counters[string(key)], nil })
+	var queues txn.HomeSet
+	if !s.ignoresQueue {
+		queues = txn.NewHomeSet(s.region)
+	}
+	// A queue that cannot be decoded counts as empty.
+	reset, _ := sql.ReadCommittedReservation(sequence.CounterID, queues, func(key txn.Key) (row.Row, error) { return s.counters[string(key)], nil })
 	if reset.Generation == 0 {
 		reset.Base = sequence.First
 	}
@@ -116,17 +106,22 @@ func (s *sequenceState) countSkippedValues(sequence *catalog.Sequence, bounds []
 	return count
 }
 
-// listBounds returns what the sequences of s must skip because of newer.
-func (s *sequenceState) listBounds(newer *sequenceState) (bounds []SequenceBound) {
-	newerSequences := newer.catalog.ListSequences()
+// visitBounds calls visit with what the sequences of s must skip because of the counters in newer of the sequences that satisfy
+// isSelected. last and home are as in SequenceBound.
+func (s *sequenceState) visitBounds(newer *sequenceState, isSelected func(*catalog.Sequence) bool, visit func(_ *catalog.Sequence, last int64, home txn.Home)) {
+	newerSequences := slices.DeleteFunc(newer.catalog.ListSequences(), func(other *catalog.Sequence) bool { return !isSelected(other) })
 	for _, sequence := range s.catalog.ListSequences() {
-		reset := s.getReset(sequence)
-		if last, exists := s.findLastValue(sequence, reset.CountReservedValues(s.region, newer.getCounter(s.region, sequence))); exists {
-			bounds = append(bounds, SequenceBound{sequence.CounterID, last, s.region})
+		if isSelected(sequence) {
+			if last, exists := s.findLastValue(sequence, s.getReset(sequence).CountReservedValues(s.region, newer.getCounter(s.region, sequence))); exists {
+				visit(sequence, last, s.region)
+			}
 		}
 		for _, other := range newerSequences {
+			if !s.isSameSequence(sequence, newer, other) {
+				continue
+			}
 			otherReset := newer.getReset(other)
-			if !s.isSameSequence(sequence, newer, other) || other.CounterID == sequence.CounterID && otherReset == reset {
+			if other.CounterID == sequence.CounterID && otherReset == s.getReset(sequence) {
 				continue
 			}
 			// A setval or RESTART skips the keys of loaded rows, and may have given values to other regions.
@@ -137,11 +132,10 @@ func (s *sequenceState) listBounds(newer *sequenceState) (bounds []SequenceBound
 				exists = last == otherReset.Base || (last < otherReset.Base) == (other.Increment > 0)
 			}
 			if exists {
-				bounds = append(bounds, SequenceBound{sequence.CounterID, last, txn.Global})
+				visit(sequence, last, txn.Global)
 			}
 		}
 	}
-	return bounds
 }
 
 // isSameSequence reports whether other, a sequence of newer, is sequence or has replaced it.
@@ -156,35 +150,6 @@ func (s *sequenceState) isSameSequence(sequence *catalog.Sequence, newer *sequen
 		return sequence.ID == other.ID
 	}
 	return sequence.OwnerField == other.OwnerField && (owner.GetIdentity() == otherOwner.GetIdentity() || owner.GetSummary().Name == otherOwner.GetSummary().Name)
-}
-
-// findSequenceBounds skips the backups that cannot be read, since they must not prevent a restore.
-func (a *Agent) findSequenceBounds(ctx context.Context, j *job) (err error) {
-	var target *sequenceState
-	if j.request.Name == "" {
-		target, err = a.readClusterSequences()
-	} else {
-		err = a.useBackup(j.request, func(b *archive.Backup) (err error) {
-			target, err = a.readBackupSequences(ctx, b, *j.request, isGlobal)
-			return err
-		})
-	}
-	if err != nil {
-		return err
-	}
-	for name, id := range j.request.Newer {
-		err := a.useBackup(&Request{Name: name, ID: id}, func(b *archive.Backup) error {
-			newer, err := a.readBackupSequences(ctx, b, Request{}, func(home txn.Home) bool { return home == a.region || isGlobal(home) })
-			if newer != nil {
-				j.sequenceBounds = append(j.sequenceBounds, target.listBounds(newer)...)
-			}
-			return err
-		})
-		if err != nil && ctx.Err() == nil {
-			a.Logger.Warn("cannot read a newer backup, so the cluster may reuse its keys", "backup", name, "error", err)
-		}
-	}
-	return context.Cause(ctx)
 }
 
 // importCounters writes counters, the homed rows of the sequences of p, advanced past the bounds of the request.

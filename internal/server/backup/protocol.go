@@ -67,7 +67,7 @@ const (
 	// Verify reads the region's files.
 	Verify Command = "verify"
 	// FindSequenceBounds returns Response.SequenceBounds: the values that the backups in Newer have drawn from the sequences
-	// of the backup Name, or from those of the cluster if Name is "".
+	// of the backup Name, or from those of the cluster if Name is "". The latter has the commits through Until.
 	FindSequenceBounds Command = "find_sequence_bounds"
 	// Import writes the region's rows to the cluster, with its counters past SequenceBounds.
 	Import Command = "import"
@@ -111,7 +111,7 @@ type Request struct {
 	LegacyOffsets map[string]archive.LedgerOffsets
 	// IgnoresTentativeErasures makes a restore return the values of deferred erasures whose outcome is unknown.
 	IgnoresTentativeErasures bool
-	// Newer is the part of Inherited that may hold subjects which the cluster lacks.
+	// Newer maps the names of the backups that may hold subjects which the cluster lacks to their IDs, or to "" if those are unknown.
 	Newer          map[string]string
 	SequenceBounds []SequenceBound
 }
@@ -142,8 +142,9 @@ type Response struct {
 	MissingValues []MissingValues
 	// IsStageCommitted is set by a Verify in the first region if a schema change has committed its rows, but is not published yet.
 	IsStageCommitted bool
-	// SequenceBounds is set once a FindSequenceBounds is done.
-	SequenceBounds []SequenceBound
+	// SequenceBounds and UnreadableBackups are set once a FindSequenceBounds is done.
+	SequenceBounds    []SequenceBound
+	UnreadableBackups []UnreadableBackup `json:",omitempty"`
 
 	Backups []Summary
 	// DeletedByOwner holds the names in ReadOnly whose owner has deleted them.
@@ -177,6 +178,13 @@ type SequenceBound struct {
 	CounterID, Last int64
 	// Home is the only region that may draw the values up to Last again, or txn.Global if every region may.
 	Home txn.Home
+}
+
+// UnreadableBackup is a backup in Request.Newer whose keys the bounds may not cover.
+type UnreadableBackup struct {
+	Name, Error string
+	// IsDamaged means that files are corrupt or missing. Otherwise they may be intact, but unreachable or of a later release.
+	IsDamaged bool
 }
 
 // Part is the rows of one virtual node: share Index of the Count that make up a zone.

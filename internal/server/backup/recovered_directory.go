@@ -98,7 +98,7 @@ func awaitRecoveryStep(isPending *atomic.Bool) error {
 // runRecoveryChecks runs until ctx ends.
 func (a *Agent) runRecoveryChecks(ctx context.Context) {
 	r := &a.recovery
-	for hadRegistration := false; clock.WaitForTick(ctx, recoveryCheckInterval); {
+	for hadRegistration, loggedError := false, ""; clock.WaitForTick(ctx, recoveryCheckInterval); {
 		generation := r.generation.Load()
 		if !r.mayLackErasures.Load() || !a.Runner.IsCaughtUp() {
 			continue
@@ -110,6 +110,10 @@ func (a *Agent) runRecoveryChecks(ctx context.Context) {
 		hasRegistration := len(listing.Registered) > len(listing.ReadOnly)
 		if hadRegistration = hadRegistration || len(listing.Registered) > 0; err == nil {
 			_, err = callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.skipBackedUpValues(ctx, listing) })
+			if err != nil && err.Error() != loggedError && ctx.Err() == nil {
+				loggedError = err.Error()
+				a.Logger.Warn("sequences wait for the backups after a recovery; make them readable, or delete them", "error", err)
+			}
 		}
 		if err != nil {
 			continue

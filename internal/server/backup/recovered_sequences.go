@@ -1,9 +1,9 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 )
 
@@ -18,20 +18,34 @@ func (a *Agent) skipBackedUpValues(ctx context.Context, listing Response) error 
 		return errors.New(listing.DirectoryError)
 	}
 	own := slices.DeleteFunc(listing.Backups, func(b Summary) bool {
-		return b.Error != "" || b.WriterID != listing.WriterID && listing.Registered[b.Name] != b.ID
+		id, isRegistered := listing.Registered[b.Name]
+		return b.IsDeleted || b.WriterID != listing.WriterID && (!isRegistered || b.ID != "" && b.ID != id)
 	})
-	if len(own) == 0 {
-		return nil
-	}
-	newest := slices.MaxFunc(own, func(first, second Summary) int { return cmp.Compare(first.Seal.Time, second.Seal.Time) })
-	j := &job{request: &Request{Newer: map[string]string{newest.Name: newest.ID}}}
+	var newest Summary
 	for _, b := range own {
-		if b.End != nil && b.End.Time > newest.Seal.Time {
+		if b.Error == "" && b.Seal.Time > newest.Seal.Time {
+			newest = b
+		}
+	}
+	j := &job{request: &Request{Newer: map[string]string{}, Until: newest.Seal.Time - 1}}
+	for _, b := range own {
+		// The position of an unreadable backup may be unknown.
+		if b.IsContinuous || b.ID == "" || b.ID == newest.ID || b.Error != "" && b.CreatedAt.After(newest.CreatedAt) {
 			j.request.Newer[b.Name] = b.ID
 		}
 	}
-	if err := a.findSequenceBounds(ctx, j); err != nil {
+	if len(j.request.Newer) == 0 {
+		return nil
+	} else if err := a.findSequenceBounds(ctx, j); err != nil {
 		return err
+	}
+	for _, unreadable := range j.unreadableBackups {
+		if !unreadable.IsDamaged && listing.Registered[unreadable.Name] != "" {
+			return fmt.Errorf("backup %q: %s", unreadable.Name, unreadable.Error)
+		}
+	}
+	for _, unreadable := range j.unreadableBackups {
+		a.Logger.Warn("cannot read all of a backup, so sequences may repeat its keys", "backup", unreadable.Name, "error", unreadable.Error)
 	}
 	return a.advanceSequences(j.sequenceBounds)
 }

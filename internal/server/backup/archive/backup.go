@@ -133,7 +133,7 @@ func (b *Backup) ReadManifest() (manifest Manifest, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return Manifest{}, ErrIncomplete
 	} else if err == nil && (manifest.BackupID != b.ID || manifest.Region != b.Region) {
-		return Manifest{}, fmt.Errorf("the manifest in %s belongs to another backup or region", b.root.GetLocation())
+		return Manifest{}, b.addPath(name, errMisplacedFile)
 	} else if err == nil {
 		err = CheckCoverage(manifest.PartBuckets)
 	}

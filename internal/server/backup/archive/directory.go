@@ -144,9 +144,9 @@ func (d Directory) Open(name, id string) (*Backup, error) {
 	switch err = b.loadHeader(root, id); {
 	case err != nil:
 	case b.Region != d.Region:
-		err = fmt.Errorf("%s holds personal values of region %q, which a node of region %q must not use", b.root.GetLocation(), b.Region, d.Region)
+		err = fmt.Errorf("%s holds personal values of region %q, which a node of region %q must not use: %w", b.root.GetLocation(), b.Region, d.Region, errMisplacedFile)
 	case b.Name != name || id != "" && b.ID != id:
-		err = fmt.Errorf("%s holds another backup, with the name %q and the ID %s", b.root.GetLocation(), b.Name, b.ID)
+		err = fmt.Errorf("%s holds another backup, with the name %q and the ID %s: %w", b.root.GetLocation(), b.Name, b.ID, errMisplacedFile)
 	}
 	if err != nil {
 		return nil, errors.Join(err, b.root.Close())

@@ -21,6 +21,8 @@ type RestoreOptions struct {
 	TakesOver bool
 	// IgnoresTentativeErasures is backup.Request.IgnoresTentativeErasures.
 	IgnoresTentativeErasures bool
+	// IgnoresUnreadableBackups lets the sequences repeat the keys of the newer backups that cannot be read.
+	IgnoresUnreadableBackups bool
 	// ReportTentativeErasure may be nil. It gets each deferred erasure whose outcome is unknown, before the restore changes
 	// anything, unless the earlier cluster starts it later.
 	ReportTentativeErasure func(description string)
@@ -70,9 +72,9 @@ func (c *Cluster) Restore(ctx context.Context, name string, options RestoreOptio
 			request.IsStageCommitted = request.IsStageCommitted || response.IsStageCommitted
 		}
 		request.Newer = existing.selectBackups(func(other Backup) bool {
-			return other.Lineage == restored.Lineage && (other.CreatedAt.After(restored.CreatedAt) || other.End != nil && request.Seal.Less(other.End.Seal))
+			return other.mayHaveLaterKeys(restored.Lineage) || other.Lineage == restored.Lineage && other.CreatedAt.After(restored.CreatedAt)
 		})
-		if err := c.findSequenceBounds(ctx, regions, &request); err != nil {
+		if err := c.findSequenceBounds(ctx, regions, &request, options.IgnoresUnreadableBackups); err != nil {
 			return err
 		}
 		begun, err := regions[0].runCommand(ctx, backup.BeginRestore, request)
@@ -94,7 +96,7 @@ func (c *Cluster) Restore(ctx context.Context, name string, options RestoreOptio
 		if err := regions.awaitPosition(ctx, request.Token); err != nil {
 			return err
 		}
-		return c.finishRestore(ctx, regions, options.TakesOver)
+		return c.finishRestore(ctx, regions, options)
 	})
 	return restored, err
 }
@@ -108,18 +110,6 @@ func (l listing) selectBackups(isSelected func(Backup) bool) map[string]string {
 		}
 	}
 	return ids
-}
-
-// findSequenceBounds sets request.SequenceBounds from request.Newer.
-func (c *Cluster) findSequenceBounds(ctx context.Context, regions clientSet, request *backup.Request) error {
-	if len(request.Newer) == 0 {
-		return nil
-	}
-	responses, err := c.runJobs(ctx, regions, backup.FindSequenceBounds, request, "reading newer backups")
-	for _, response := range responses {
-		request.SequenceBounds = append(request.SequenceBounds, response.SequenceBounds...)
-	}
-	return err
 }
 
 // planRestore returns backup.Request.Inherited, or the reason why restored cannot be restored.

@@ -1,17 +1,20 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup"
 )
 
 // TakeOver makes a restored cluster the owner of the backups of the cluster that it replaces, also those that followed the restore.
-func (c *Cluster) TakeOver(ctx context.Context) error {
+// ignoresUnreadable is RestoreOptions.IgnoresUnreadableBackups.
+func (c *Cluster) TakeOver(ctx context.Context, ignoresUnreadable bool) error {
 	return c.useRegions(ctx, func(regions clientSet, existing listing) error {
 		// No region may fence the earlier cluster unless all can.
 		for _, region := range existing {
@@ -27,15 +30,15 @@ func (c *Cluster) TakeOver(ctx context.Context) error {
 		if len(foreign) > 0 && !registry.IsRestored {
 			return fmt.Errorf("cannot take over the backups %q: this cluster has no record of a restore", slices.Sorted(maps.Keys(foreign)))
 		}
-		return c.takeOverBackups(ctx, regions)
+		return c.takeOverBackups(ctx, regions, ignoresUnreadable)
 	})
 }
 
 // finishRestore applies the erasures that the earlier cluster has made during a restore.
-func (c *Cluster) finishRestore(ctx context.Context, regions clientSet, takesOver bool) error {
-	if !takesOver {
+func (c *Cluster) finishRestore(ctx context.Context, regions clientSet, options RestoreOptions) error {
+	if !options.TakesOver {
 		return c.repeatErasures(ctx, regions, false)
-	} else if err := c.takeOverBackups(ctx, regions); err != nil {
+	} else if err := c.takeOverBackups(ctx, regions, options.IgnoresUnreadableBackups); err != nil {
 		return fmt.Errorf("the restore is complete, but its take-over is not; run 'domicile backup take-over': %w", err)
 	}
 	return nil
@@ -48,7 +51,7 @@ func (c *Cluster) repeatErasures(ctx context.Context, regions clientSet, takesOv
 	return nil
 }
 
-func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet) error {
+func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet, ignoresUnreadable bool) error {
 	if err := c.repeatErasures(ctx, regions, true); err != nil {
 		return err
 	}
@@ -66,15 +69,19 @@ func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet) error 
 			return err
 		}
 	}
-	request := backup.Request{JobID: rand.Text(), Inherited: existing.selectBackups(func(other Backup) bool {
+	request := backup.Request{JobID: rand.Text(), Until: registry.RestoredTime, Inherited: existing.selectBackups(func(other Backup) bool {
 		return other.ID != "" && other.Lineage == registry.Lineage && other.ID != registry.Registered[other.Name] && !other.IsDeleted
 	})}
 	// A backup that was running during the restore may have drawn further values.
 	request.Newer = existing.selectBackups(func(other Backup) bool {
-		return other.ID != "" && other.Error == "" && (other.ID == request.Inherited[other.Name] || slices.Contains(registry.ReadOnly, other.Name) &&
-			(registry.RestoredTime < other.Seal.Time || other.End != nil && registry.RestoredTime < other.End.Time))
+		if !slices.Contains(registry.ReadOnly, other.Name) {
+			return request.Inherited[other.Name] != "" || other.ID == "" && registry.Registered[other.Name] == ""
+		}
+		// The position is zero if the manifest is unreadable.
+		return request.Inherited[other.Name] != "" || other.mayHaveLaterKeys(registry.Lineage) ||
+			registry.RestoredTime < cmp.Or(other.Seal.Time, txn.ConvertTime(other.CreatedAt))
 	})
-	if err := c.findSequenceBounds(ctx, regions, &request); err != nil {
+	if err := c.findSequenceBounds(ctx, regions, &request, ignoresUnreadable); err != nil {
 		return err
 	}
 	if _, err := regions.runCommand(ctx, backup.AdvanceSequences, request); err != nil {
