@@ -60,7 +60,8 @@ type ID struct {
 
 // Insertion identifies the transaction that has inserted a key.
 type Insertion struct {
-	// Time is the start of that transaction, and Nonce is random.
+	// Time is the start of that transaction. From cluster version 5, it is at least the catalog.BackupSummary.StartedAt of each
+	// backup that precedes the insertion. Nonce is random.
 	Time  txn.Time
 	Nonce uint32
 }

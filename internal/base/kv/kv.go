@@ -28,8 +28,8 @@ const (
 	// Untracked leaves the read out of the footprint. It is for reads that only a gateway makes,
 	// inside a personal computation.
 	Untracked
-	// ExpectAbsent says that the transaction fails if the row exists. Reconnaissance may then guess that
-	// it does not, without reading it. It applies to Get only.
+	// ExpectAbsent says that the transaction fails if the row exists, or only writes another row to its key.
+	// Reconnaissance may then guess that it does not exist, without reading it. It applies to Get only.
 	ExpectAbsent
 	// DeclareOnly says that the caller has read the row before. The result may be nil unless the transaction has
 	// written the key, and may be an empty row if it has deleted it. It applies to Get only.

@@ -83,7 +83,7 @@ func (w *writeCoordinator) prepareErasures(t *transaction, recorder *workspace.R
 const maxHolderCheckDuration = 10 * time.Second
 
 // checkErasedHolders returns the repository's refusal of the erasures in recorder, the dry run of t. If the repository cannot be
-// reached, they commit unchecked, and recordErasures finds the undecided holders.
+// reached, they commit unchecked, unless a backup may have another holder of a key.
 func (w *writeCoordinator) checkErasedHolders(t *transaction, recorder *workspace.Recorder) error {
 	erasures := TentativeErasures{Transaction: t.referenceOwner}
 	recorder.VisitWrites(func(write workspace.Write) {
@@ -114,8 +114,8 @@ func (s *session) storeTentativeErasures(erasures TentativeErasures) error {
 	ctx, cancel := s.newBackupContext()
 	defer cancel()
 	erasures.CommitDeadline = s.gateway.ReadClock().Add(internalTimeout + txn.MaxRecordLifetime)
-	if s.gateway.PrepareErasures(ctx, erasures) == nil {
-		return nil
+	if err := s.gateway.PrepareErasures(ctx, erasures); err == nil || sqlerr.HasCode(err, sqlerr.ObjectNotInPrerequisiteState) {
+		return err
 	}
 	return sqlerr.New(sqlerr.HomeUnavailable, "the erasure needs the backups of home %q, and cannot reach them all", s.gateway.Topology.GetHomeName(erasures.Home)).
 		WithHint("Run 'domicile backup list'. Mount the backup again, or delete it.")

@@ -46,15 +46,22 @@ func (g *Gateway) sweepHolderRowsOnce(ctx context.Context, selectUnused KeySelec
 	return g.deleteOrphans(orphans, selectUnused)
 }
 
-// appendOrphans appends those of rows whose subject is deleted.
+// appendOrphans appends those of rows whose subject is deleted, other than those of holders that only changes may have.
 func (g *Gateway) appendOrphans(orphans []workspace.Write, rows []shard.KeyVersion) ([]workspace.Write, error) {
 	s := g.startInternalSession()
 	era, err := s.loadEra(g.getFrontier(g.region).Era)
 	if err != nil {
 		return nil, err
 	}
-	src := &source{session: s}
+	backups, err := catalog.ListBackups(workspace.NewBuffer(era.global))
+	if err != nil {
+		return nil, err
+	}
+	src, minChangeTime := &source{session: s}, catalog.FindMinChangeTime(backups)
 	for _, found := range rows {
+		if catalog.ListInsertions(found.Row, minChangeTime) != nil {
+			continue
+		}
 		var subject shard.ReadResult
 		if key := era.catalog.FindHeldKey(found.Key); key != nil {
 			request := shard.ReadRequest{Span: txn.NewPrefixSpan(key), Mode: shard.ReadGuessing, Limit: 1}

@@ -5,18 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/holder"
-	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
-	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
-	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
@@ -108,13 +104,12 @@ func (a *Agent) prepareOwnErasures(tentative gateway.TentativeErasures, linkTime
 	if err != nil {
 		return err
 	}
-	var requests []holder.Request
-	for _, stored := range tentative.Rows {
-		requests = append(requests, erasure.DecodeRow(stored).Requests...)
-	}
+	requests := listRequests(tentative)
 	a.awaitLateLinks(view, requests, linkTimeout)
-	if isPreview(tentative) {
-		return view.previewErasures(requests)
+	if err := a.previewErasures(view, requests, index[a.region].GetLastPosition()); isPreview(tentative) || isQuestion(err) {
+		return err
+	} else if err != nil && view.hasAmbiguousRequest(requests) {
+		return err
 	} else if !view.recordsErasures() || len(view.own) == 0 {
 		return nil
 	}
@@ -127,83 +122,12 @@ func (a *Agent) prepareOwnErasures(tentative gateway.TentativeErasures, linkTime
 	return view.RecordAttempt(view, repository.Attempt{Transaction: tentative.Transaction, Number: tentative.AttemptNumber, CommitDeadline: tentative.CommitDeadline}, requests)
 }
 
+func listRequests(tentative gateway.TentativeErasures) (requests []holder.Request) {
+	for _, stored := range tentative.Rows {
+		requests = append(requests, erasure.DecodeRow(stored).Requests...)
+	}
+	return requests
+}
+
 // isPreview reports whether a client waits for erasures, so that they need no tentative entries.
 func isPreview(erasures gateway.TentativeErasures) bool { return erasures.AttemptNumber == 0 }
-
-// previewErasures returns the question that one of requests would raise after its commit.
-func (v repositoryView) previewErasures(requests []holder.Request) error {
-	if v.Repository == nil {
-		return nil
-	}
-	erasures, err := v.PreviewErasures(v, requests)
-	for _, e := range erasures {
-		if e.Undecided != nil {
-			return v.newUndecidedError(e.Request, e.Undecided)
-		} else if v.findUnregisteredBackup() == "" && v.IsAnswerUnmatched(e) {
-			return newQuestion(fmt.Sprintf("the key %s of table %q has no such holder in the cluster or a backup", e.KeyText, e.TableName))
-		}
-	}
-	return err
-}
-
-// findUnregisteredBackup returns the name of one of the cluster's backups whose holders the key store may lack, or "".
-func (v repositoryView) findUnregisteredBackup() string {
-	for _, entry := range v.own {
-		if !entry.isDeleted && v.FindBackup(entry.id).Phase < repository.Registered {
-			return entry.name
-		}
-	}
-	return ""
-}
-
-func (v repositoryView) newUndecidedError(request holder.Request, undecided []repository.Candidate) error {
-	problem := fmt.Sprintf("the key %s of table %q may have belonged to another subject", request.KeyText, request.TableName)
-	if name := v.findUnregisteredBackup(); name != "" {
-		// An answer to an incomplete list would spare the holders that it lacks.
-		return newQuestion(fmt.Sprintf("%s: repeat the call for the list of its holders once backup %q has registered them", problem, name))
-	}
-	var descriptions []string
-	if request.Last != (holder.Target{}) {
-		descriptions = append(descriptions, "its last holder is "+describeHolder(request.Last.Holder))
-	}
-	for _, c := range undecided {
-		if names := v.ListBackupNames(c); names != nil {
-			descriptions = append(descriptions, fmt.Sprintf("table %q of the backups %q has the holder %s", v.findTableName(c), names, describeHolder(c.Holder)))
-		}
-	}
-	return newQuestion(problem + ": " + strings.Join(descriptions, "; "))
-}
-
-func describeHolder(id holder.ID) string {
-	if id.Insertion.Time == 0 {
-		return id.String()
-	}
-	return fmt.Sprintf("%v (inserted by %s)", id, value.NewTimestamptzFromTime(id.Insertion.Time).FormatText(time.UTC))
-}
-
-func newQuestion(message string) error {
-	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "%s", message).WithHint(questionHint)
-}
-
-const questionHint = "Call domicile.erase_reused_key with 'current', 'former', 'both', 'backups:NAME,...' or 'holders:ID,...'."
-
-// isQuestion reports whether err asks the caller of an erasure which holders it means. No retry ends such an error.
-func isQuestion(err error) bool {
-	converted, isSQLError := errors.AsType[*sqlerr.Error](err)
-	return isSQLError && converted.Hint == questionHint
-}
-
-// findTableName returns the name by which an erasure selects the table of c.
-func (v repositoryView) findTableName(c repository.Candidate) string {
-	summary := catalog.TableSummary{TableIdentity: catalog.TableIdentity(c.Table)}
-	for _, b := range v.ListBackups() {
-		if index := slices.IndexFunc(b.Tables, func(t catalog.BackupTable) bool { return t.TableIdentity == summary.TableIdentity }); index >= 0 {
-			summary = b.Tables[index].TableSummary
-		}
-	}
-	summary, isLive := v.catalog.FindLastSummary(summary)
-	if isLive {
-		return summary.Name
-	}
-	return summary.FormatUniqueName()
-}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
@@ -31,11 +32,20 @@ func (a *Agent) PrepareErasures(ctx context.Context, erasures gateway.TentativeE
 	if !isPreview(erasures) {
 		return a.prepareErasures(ctx, erasures)
 	}
-	// After any other error the erasure commits, and RecordErasures raises the question.
-	if _, err := callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.prepareErasures(ctx, erasures) }); isQuestion(err) {
+	_, err := callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.prepareErasures(ctx, erasures) })
+	if err == nil || isQuestion(err) {
 		return err
+	} else if a.mayCommitUnchecked(erasures) {
+		return nil
 	}
-	return nil
+	return sqlerr.New(sqlerr.HomeUnavailable, "the erasure cannot check whether a backup of home %q has another holder of its key", a.Topology.GetHomeName(erasures.Home)).
+		WithHint("Repeat it once 'domicile backup list' shows every backup as complete, or call domicile.erase_reused_key with 'current'.")
+}
+
+// mayCommitUnchecked reports whether no question of RecordErasures could concern the live values that erasures clear.
+func (a *Agent) mayCommitUnchecked(erasures gateway.TentativeErasures) bool {
+	global, c, err := a.Gateway.LoadEra(a.Runner.GetHomeEra())
+	return err == nil && !a.newRepositoryView(global, c).hasAmbiguousRequest(listRequests(erasures))
 }
 
 func (a *Agent) prepareErasures(ctx context.Context, erasures gateway.TentativeErasures) error {
@@ -45,8 +55,12 @@ func (a *Agent) prepareErasures(ctx context.Context, erasures gateway.TentativeE
 	}
 	linkTimeout := computeLateLinkTimeout(ctx)
 	if erasures.Home == a.region {
-		_, err := callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.prepareOwnErasures(erasures, linkTimeout) })
-		return err
+		for {
+			_, err := callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.prepareOwnErasures(erasures, linkTimeout) })
+			if !errors.Is(err, errHoldersUnregistered) || !clock.SleepUnlessDone(ctx, recordRetryInterval) {
+				return err
+			}
+		}
 	}
 	var request codec.Writer
 	erasures.Transaction.Encode(&request)
@@ -100,7 +114,7 @@ func (a *Agent) Receive(m message.Message) error {
 	r := codec.NewReader(slices.Clone(m.Public))
 	id := r.GetFixed64()
 	var serve func() error
-	var repliesAfterError bool
+	repliesAfterError := func() bool { return false }
 	switch m.Kind {
 	case message.ErasureRecordReply:
 		var question error
@@ -117,7 +131,8 @@ func (a *Agent) Receive(m message.Message) error {
 		erasures := gateway.TentativeErasures{Transaction: txn.DecodeID(&r), AttemptNumber: int(r.GetInt()), CommitDeadline: txn.Time(r.GetInt())}
 		erasures.Rows = codec.GetList(&r, func(r *codec.Reader) row.Row { return r.GetBytes() })
 		linkTimeout := min(time.Duration(r.GetInt()), maxLateLinkTimeout)
-		serve, repliesAfterError = func() error { return a.prepareOwnErasures(erasures, linkTimeout) }, isPreview(erasures)
+		serve = func() error { return a.prepareOwnErasures(erasures, linkTimeout) }
+		repliesAfterError = func() bool { return isPreview(erasures) && a.mayCommitUnchecked(erasures) }
 	default:
 		span, position := txn.DecodeSpan(&r), txn.DecodePosition(&r)
 		if pending := erasure.NewPendingSpan(a.region); !pending.Contains(span.Start) || bytes.Compare(span.End, pending.End) > 0 {
@@ -133,7 +148,7 @@ func (a *Agent) Receive(m message.Message) error {
 		reply.PutFixed64(id)
 		if err := background.Call(serve); isQuestion(err) {
 			reply.PutString(sqlerr.Convert(err).Message)
-		} else if err == nil || repliesAfterError {
+		} else if err == nil || repliesAfterError() {
 			reply.PutString("")
 		} else {
 			// The purge meets the same error, and logs it once.

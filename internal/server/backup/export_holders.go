@@ -118,7 +118,9 @@ func (r *holderRegistration) registerRow(found archive.Row) error {
 		}
 	}
 	prefix := found.Key.PartitionPrefix()
-	if bytes.Equal(prefix, r.lastPrefix) || !r.isOwner[relation] && !r.graph.hasPersonalValues(r.region, &found) {
+	// The changes may give values to a subject that has none yet.
+	isRequired := r.isOwner[relation] || r.backup.IsContinuous && r.graph.recordsHolders[relation]
+	if bytes.Equal(prefix, r.lastPrefix) || !isRequired && !r.graph.hasPersonalValues(r.region, &found) {
 		return nil
 	}
 	r.lastPrefix = prefix

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -109,9 +110,12 @@ func (a *Agent) recordPendingErasures(view repositoryView, erasures []pendingEra
 		}
 	}
 	for i := 0; i < len(commits) && view.HasContinuousBackup(); i++ {
-		if !view.HasErasure(commits[i].ID) {
-			a.tryLowerInsertedBy(&commits[i])
+		if view.HasErasure(commits[i].ID) {
+			continue
+		} else if commits[i].ChangeHolders, err = a.listChangeHolders(view, commits[i].Request, commits[i].Position); err != nil {
+			return err
 		}
+		a.tryLowerInsertedBy(&commits[i])
 	}
 	outcomes, err := view.RecordErasures(view, commits)
 	if a.findInsertionPositions(commits, outcomes) {
@@ -152,6 +156,23 @@ func (a *Agent) listUnconvertedBackups(view repositoryView) (unlisted, unconvert
 		}
 	}
 	return unlisted, unconverted, err
+}
+
+// listChangeHolders returns repository.Commit.ChangeHolders for request, which is at or above position.
+func (a *Agent) listChangeHolders(view repositoryView, request holder.Request, position txn.Position) ([]repository.ChangeHolder, error) {
+	startTimes := map[string]txn.Time{}
+	for _, entry := range slices.Concat(view.own, view.readOnly) {
+		startTimes[entry.id] = entry.startedAt
+	}
+	return view.ListChangeHolders(view, request, repository.HolderRows{
+		Catalog: view.catalog, Home: a.region, StartTimes: startTimes, GetRow: func(key txn.Key) (row.Row, error) {
+			rows, _, err := a.Gateway.ReadPendingErasures(txn.NewPrefixSpan(key), position)
+			if len(rows) == 0 {
+				return nil, err
+			}
+			return rows[0].Row, err
+		},
+	})
 }
 
 // findInsertionPositions lowers InsertedBy of the commits that await a backup, and reports whether it has changed one.

@@ -30,13 +30,15 @@ type registration struct {
 	isDeleted bool
 	// isContinuous means that the nodes append the cluster's changes to the backup.
 	isContinuous bool
+	// startedAt is catalog.BackupSummary.StartedAt. Only decodeRegistration sets it.
+	startedAt txn.Time
 }
 
 // The values of the field that holds the flags of a registration.
 const (
 	readOnlyState = 1 + iota
 	deletedState
-	continuousState
+	continuousState = catalog.ContinuousBackupState
 )
 
 func (r registration) isInherited() bool { return r.restoredAt != txn.Seal{} }
@@ -74,12 +76,13 @@ func (a *Agent) encodeInherited(entry registration) row.Row {
 // decodeRegistration also accepts a row that ends after restoredAt.
 func decodeRegistration(stored row.Row) registration {
 	var fields [catalog.BackupSummaryField]row.Field
+	startedAt := catalog.DecodeBackupSummary(stored).StartedAt
 	for i := 0; i < len(fields) && len(stored) > 0; i++ {
 		stored = stored.DecodeNext(&fields[i])
 	}
 	return registration{
 		name: string(fields[0].Bytes), id: string(fields[1].Bytes), restoredAt: txn.Seal{Era: txn.Era(fields[2].Int), Time: txn.Time(fields[3].Int)},
-		isReadOnly: fields[4].Int == readOnlyState, isDeleted: fields[4].Int == deletedState, isContinuous: fields[4].Int == continuousState,
+		isReadOnly: fields[4].Int == readOnlyState, isDeleted: fields[4].Int == deletedState, isContinuous: fields[4].Int == continuousState, startedAt: startedAt,
 	}
 }
 

@@ -19,6 +19,9 @@ const BackupRelation txn.RelationID = 34
 // restoreTimeField is the field that is 0 unless the backup is inherited.
 const restoreTimeField = 3
 
+// ContinuousBackupState is the value of the field stateField while the nodes append changes to the backup.
+const ContinuousBackupState, stateField = 3, 4
+
 // BackupSummaryField is the first field of the summary.
 const BackupSummaryField = 5
 
@@ -27,6 +30,8 @@ type BackupSummary struct {
 	Name, ID string
 	// IsInherited means that an earlier cluster took the backup.
 	IsInherited bool
+	// mayHaveChanges means that the backup is continuous, or is inherited and so may have been.
+	mayHaveChanges bool
 	// StartedAt is no later than the backup's position, and equals its time if the backup is inherited. It is 0 if the row predates program version 3.
 	StartedAt txn.Time
 	// tables is one field of JSON, or a field for each table's name if StartedAt is 0.
@@ -130,6 +135,18 @@ func FindMaxBackupStart(backups []BackupSummary, minimum txn.Time) txn.Time {
 	return minimum
 }
 
+// FindMinChangeTime returns the lowest holder.Insertion.Time of a holder that only the changes of one of backups may have. It
+// returns txn.NoDeadline if none has changes.
+func FindMinChangeTime(backups []BackupSummary) txn.Time {
+	minTime := txn.NoDeadline
+	for _, backup := range backups {
+		if backup.mayHaveChanges {
+			minTime = min(minTime, backup.StartedAt)
+		}
+	}
+	return minTime
+}
+
 // SelectBackups returns the inherited backups whose positions are at times.
 func SelectBackups(backups []BackupSummary, times []txn.Time) (selected []BackupSummary) {
 	for _, backup := range backups {
@@ -148,6 +165,8 @@ func DecodeBackupSummary(stored row.Row) BackupSummary {
 	for number := range BackupSummaryField {
 		if summary.tables = summary.tables.DecodeNext(&field); number == restoreTimeField {
 			summary.IsInherited = field.Int != 0
+		} else if number == stateField {
+			summary.mayHaveChanges = summary.IsInherited || field.Int == ContinuousBackupState
 		}
 	}
 	if rest := summary.tables.DecodeNext(&field); field.Tag == row.TagInt {

@@ -12,7 +12,9 @@ import (
 // HolderRelation has the last holder of each key of the tables for which RecordsHolders is true. Each row is in the bucket of its
 // subject, and outlives that subject's row and table. A key without a row has the zero holder.Insertion.
 //
-//	(partition value, original ID of the table, generation)   (time, nonce)
+//	(partition value, original ID of the table, generation)   (time, nonce, time, nonce, ...)
+//
+// The pairs after the first are the earlier holders that the changes of a continuous backup may have, newest first.
 const HolderRelation txn.RelationID = 39
 
 // LineageRelation is in home Global. It holds the ID that a cluster shares with those that are restored from its backups, and
@@ -75,17 +77,39 @@ func (s HolderSource) BuildKey(home txn.Home, partitionValue []byte) txn.Key {
 func (s HolderSource) DecodeHolder(partitionValue []byte, stored row.Row) holder.ID {
 	id := holder.ID{Table: holder.Table(s.Table), Generation: uint64(s.Generation), Key: string(partitionValue)}
 	if stored != nil {
-		var time, nonce row.Field
-		stored.DecodeNext(&time).DecodeNext(&nonce)
-		id.Insertion = holder.Insertion{Time: txn.Time(time.Int), Nonce: uint32(nonce.Int)}
+		id.Insertion, _ = decodeInsertion(stored)
 	}
 	return id
 }
 
-// EncodeHolderRow returns a row of HolderRelation.
-func EncodeHolderRow(insertion holder.Insertion) row.Row {
-	const maxRowLength = 20
-	return make(row.Row, 0, maxRowLength).AppendInt(int64(insertion.Time)).AppendInt(int64(insertion.Nonce))
+func decodeInsertion(stored row.Row) (_ holder.Insertion, rest row.Row) {
+	var time, nonce row.Field
+	rest = stored.DecodeNext(&time).DecodeNext(&nonce)
+	return holder.Insertion{Time: txn.Time(time.Int), Nonce: uint32(nonce.Int)}, rest
+}
+
+// ListInsertions returns those in stored, a row of HolderRelation or nil, that are not before minTime. The newest is first.
+func ListInsertions(stored row.Row, minTime txn.Time) (insertions []holder.Insertion) {
+	for len(stored) > 0 {
+		var insertion holder.Insertion
+		if insertion, stored = decodeInsertion(stored); insertion.Time >= minTime {
+			insertions = append(insertions, insertion)
+		}
+	}
+	return insertions
+}
+
+// maxEarlierHolderCount bounds the earlier holders in a row of HolderRelation. The oldest one stands for its predecessors too.
+const maxEarlierHolderCount = 8
+
+// EncodeHolderRow returns a row of HolderRelation. earlier is a result of ListInsertions.
+func EncodeHolderRow(last holder.Insertion, earlier ...holder.Insertion) row.Row {
+	const maxInsertionLength = 20
+	stored := make(row.Row, 0, maxInsertionLength).AppendInt(int64(last.Time)).AppendInt(int64(last.Nonce))
+	for _, insertion := range earlier[:min(len(earlier), maxEarlierHolderCount)] {
+		stored = stored.AppendInt(int64(insertion.Time)).AppendInt(int64(insertion.Nonce))
+	}
+	return stored
 }
 
 // ReadTarget returns the target of subjectKey, an element of ListSubjectKeys. getRow returns a row of HolderRelation, or nil.

@@ -2,8 +2,11 @@ package table
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 )
@@ -21,5 +24,28 @@ func (t *Table) recordHolder(ctx *eval.Context, old, next Stored) error {
 		return nil
 	}
 	source := catalog.HolderSource{Table: t.Definition.GetIdentity(), Generation: t.Definition.HolderGeneration}
-	return ctx.Store.Put(source.BuildKey(next.Key.GetHome(), next.Key.PartitionValue()), catalog.EncodeHolderRow(holder.Insertion{Time: ctx.Now, Nonce: ctx.Nonce}))
+	key, insertion := source.BuildKey(next.Key.GetHome(), next.Key.PartitionValue()), holder.Insertion{Time: ctx.Now, Nonce: ctx.Nonce}
+	if ctx.ClusterVersion < 5 {
+		return ctx.Store.Put(key, catalog.EncodeHolderRow(insertion))
+	}
+	backups, err := catalog.ListBackups(ctx.Store)
+	if err != nil {
+		return err
+	}
+	insertion.Time = catalog.FindMaxBackupStart(backups, insertion.Time)
+	earlier, err := listEarlierHolders(ctx, key, catalog.FindMinChangeTime(backups))
+	if err != nil {
+		return err
+	}
+	return ctx.Store.Put(key, catalog.EncodeHolderRow(insertion, slices.DeleteFunc(earlier, func(other holder.Insertion) bool { return other == insertion })...))
+}
+
+// listEarlierHolders returns the holders in the row at key that only the changes of a continuous backup may have. Nothing else lists those.
+func listEarlierHolders(ctx *eval.Context, key txn.Key, minChangeTime txn.Time) ([]holder.Insertion, error) {
+	if minChangeTime == txn.NoDeadline {
+		return nil, nil
+	}
+	// A wrong guess of absence changes no result and no footprint, and excludes a write set.
+	stored, err := ctx.Store.Get(key, kv.ForWrite|kv.ExpectAbsent)
+	return catalog.ListInsertions(stored, minChangeTime), err
 }

@@ -60,41 +60,6 @@ func decodeErasedRange(r *codec.Reader) ErasedRange {
 	return ErasedRange{holder.DecodeSubject(r), txn.DecodePosition(r), txn.DecodePosition(r)}
 }
 
-// listErasedRanges returns Erasure.Ranges. related is the result of Cluster.ListRelatedSubjects, and insertedAt the position of
-// the insertion of e.Last, or that of e if it is unknown.
-//
-// The holders that only changes have are not listed anywhere, so no question can name them. They are erased unless the caller has
-// answered otherwise, or is still being asked.
-func listErasedRanges(e Erasure, related []holder.Subject, insertedAt txn.Position) (ranges []ErasedRange) {
-	if e.IsRepetition() {
-		return nil
-	}
-	end := e.Stamp.Position
-	addRange := func(subject holder.Subject, start, end txn.Position) {
-		if added := (ErasedRange{subject, start, end}); !slices.Contains(ranges, added) {
-			ranges = append(ranges, added)
-		}
-	}
-	hasLast := e.Last != holder.Target{}
-	erasesAll := e.Answer == holder.Both || e.Answer == holder.NoAnswer && e.Undecided == nil
-	for _, subject := range related {
-		if erasesAll || subject == e.Subject && !hasLast && e.Answer == holder.Current {
-			addRange(subject, txn.Position{}, end)
-		}
-	}
-	for _, target := range e.Selected {
-		switch subject := target.GetSubject(); {
-		case hasLast && target.Holder == e.Last.Holder && !erasesAll && insertedAt != end:
-			addRange(subject, insertedAt, end)
-		case hasLast && target.Holder != e.Last.Holder && !erasesAll && subject == e.Subject:
-			addRange(subject, txn.Position{}, insertedAt)
-		default:
-			addRange(subject, txn.Position{}, end)
-		}
-	}
-	return ranges
-}
-
 // pathRange is the argument of keytree.Tree.DestroyRange.
 type pathRange struct{ start, end keytree.Path }
 
@@ -106,6 +71,9 @@ func appendPathRanges(ranges map[holder.Target][]pathRange, b Backup, e Erasure)
 	for _, erased := range e.Ranges {
 		if b.Stamp.Epoch < e.Stamp.Epoch {
 			erased.Start, erased.End = txn.Position{}, maxPosition
+		} else if !b.Stamp.Position.Less(erased.Start) {
+			// b has no change below its position, and a second boundary would double the size of the hole.
+			erased.Start = txn.Position{}
 		}
 		treeIndex, start := locateChangeSecret(erased.Subject, erased.Start)
 		_, end := locateChangeSecret(erased.Subject, erased.End)

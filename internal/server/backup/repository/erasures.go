@@ -57,6 +57,8 @@ type Commit struct {
 	holder.Request
 	// InsertedBy is a position by which Request.Last had been inserted. Position always is one, and any other is exact.
 	InsertedBy txn.Position
+	// ChangeHolders is the result of ListChangeHolders.
+	ChangeHolders []ChangeHolder
 	// LaterBackupID is that of a backup which is known to follow the erasure, although it has no position yet, or "".
 	LaterBackupID string
 	// EarlierID is another ID under which the ledger may have the erasure, which then keeps that stamp.
@@ -85,9 +87,9 @@ func (r *Repository) newDecider(s *state, cluster Cluster) *decider {
 	return &decider{s, r.copies, cluster, s.listBackups(), map[ShardNumber]*shard{}}
 }
 
-// decideErasure takes Commit.InsertedBy as insertedBy.
-func (d *decider) decideErasure(request holder.Request, stamp Stamp, insertedBy txn.Position, isSuperseded bool) (Erasure, error) {
-	var candidates []Candidate
+func (d *decider) decideErasure(commit Commit, stamp Stamp, isSuperseded bool) (Erasure, error) {
+	var stored, candidates []Candidate
+	request := commit.Request
 	related := d.cluster.ListRelatedSubjects(request, d.retained)
 	for _, subject := range related {
 		number := GetShardNumber(subject.Key)
@@ -99,15 +101,23 @@ func (d *decider) decideErasure(request holder.Request, stamp Stamp, insertedBy 
 			d.shards[number] = s
 		}
 		for _, e := range d.shards[number].listEntries(subject.Key) {
-			if numbers := d.selectUnerasedBackups(e.target, e.backupNumbers, stamp); e.target.Table == subject.Table && numbers != nil {
-				candidates = append(candidates, Candidate{e.target, numbers})
+			if e.target.Table == subject.Table {
+				stored = append(stored, Candidate{e.target, e.backupNumbers})
 			}
+		}
+	}
+	stored = d.addChangeHolders(stored, commit.ChangeHolders)
+	for _, c := range stored {
+		if numbers := d.selectUnerasedBackups(c.Target, c.BackupNumbers, stamp); numbers != nil {
+			candidates = append(candidates, Candidate{c.Target, numbers})
 		}
 	}
 	decision := decideHolders(request, candidates, isSuperseded, func(number uint64) string { return d.getBackup(number).ID })
 	decided := Erasure{Stamp: stamp, Request: request, Decision: decision}
 	if d.hasContinuousBackup() {
-		decided.Ranges = listErasedRanges(decided, related, insertedBy)
+		unerased := d.selectArchived(candidates)
+		decided.reopenInseparableHolders(unerased)
+		decided.Ranges = listErasedRanges(decided, related, txn.MinPosition(commit.InsertedBy, stamp.Position), d.selectArchived(stored), unerased)
 	}
 	return decided, nil
 }
@@ -142,25 +152,25 @@ func (d *decider) findAwaitedBackup(commit Commit) string {
 }
 
 // decideUncommitted applies the rule to erasures that will follow every backup.
-func (d *decider) decideUncommitted(requests []holder.Request) ([]Erasure, error) {
-	erasures := make([]Erasure, len(requests))
-	for i, request := range requests {
+func (d *decider) decideUncommitted(commits []Commit) ([]Erasure, error) {
+	erasures := make([]Erasure, len(commits))
+	for i, commit := range commits {
 		var err error
-		if erasures[i], err = d.decideErasure(request, Stamp{Epoch: d.epoch + 1}, txn.Position{}, false); err != nil {
+		if erasures[i], err = d.decideErasure(commit, Stamp{Epoch: d.epoch + 1}, false); err != nil {
 			return nil, err
 		}
 	}
 	return erasures, nil
 }
 
-// PreviewErasures applies the rule to requests, which have not committed, and writes nothing.
-func (r *Repository) PreviewErasures(cluster Cluster, requests []holder.Request) ([]Erasure, error) {
+// PreviewErasures applies the rule to commits, which have no position yet, and writes nothing.
+func (r *Repository) PreviewErasures(cluster Cluster, commits []Commit) ([]Erasure, error) {
 	r.ledgerMutex.Lock()
 	defer r.ledgerMutex.Unlock()
 	if err := r.refreshLocked(); err != nil {
 		return nil, err
 	}
-	return r.newDecider(r.state, cluster).decideUncommitted(requests)
+	return r.newDecider(r.state, cluster).decideUncommitted(commits)
 }
 
 // IsAnswerUnmatched reports whether e, a result of PreviewErasures, asks for a holder that does not exist.
@@ -204,7 +214,7 @@ func (d *decider) decideCommits(commits []Commit, isAdded map[string]bool, outco
 		if index, exists := d.erasureIndexes[commit.EarlierID]; exists {
 			stamp, isSuperseded = d.erasures[index].Stamp, isSuperseded || len(d.erasures[index].Undecided) > 0
 		}
-		erasure, err := d.decideErasure(commit.Request, stamp, txn.MinPosition(commit.InsertedBy, stamp.Position), isSuperseded)
+		erasure, err := d.decideErasure(commit, stamp, isSuperseded)
 		if failure = cmp.Or(failure, err); err == nil {
 			erasure.ID, isAdded[commit.ID] = commit.ID, true
 			erasures = append(erasures, erasure)
@@ -354,11 +364,15 @@ type Attempt struct {
 
 // RecordAttempt replaces the tentative erasures of the earlier attempts by requests, which may be empty.
 func (r *Repository) RecordAttempt(cluster Cluster, attempt Attempt, requests []holder.Request) error {
+	commits := make([]Commit, len(requests))
+	for i, request := range requests {
+		commits[i].Request = request
+	}
 	return r.appendAsOwner(func(s *state) (*batch, error) {
 		if s.attempts[attempt.Transaction].Number >= attempt.Number {
 			return nil, nil
 		}
-		erasures, err := r.newDecider(s, cluster).decideUncommitted(requests)
+		erasures, err := r.newDecider(s, cluster).decideUncommitted(commits)
 		return &batch{Attempt: &attempt, erasures: erasures}, err
 	})
 }

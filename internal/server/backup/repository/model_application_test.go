@@ -191,7 +191,7 @@ func (m *model) eraseSubject(c *modelCluster) {
 	}
 	call := fmt.Sprintf("CALL domicile.erase(%s)", arguments)
 	request := c.listCommits(c.runCall(sql.InternalCall{Text: call}))[0].Request
-	if preview := mustSucceed(c.repository.PreviewErasures(c, []holder.Request{request}))[0]; preview.Undecided != nil {
+	if preview := mustSucceed(c.repository.PreviewErasures(c, []Commit{{Request: request}}))[0]; preview.Undecided != nil {
 		m.counts["refusals"]++
 		if m.checkRefusal(preview); m.runningBackups[c] != nil && m.runningBackups[c].Phase < Registered && m.defect != incompleteQuestion {
 			return
