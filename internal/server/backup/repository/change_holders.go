@@ -86,11 +86,11 @@ func (e *Erasure) sharesRange(target, other holder.Target) bool {
 }
 
 // reopenInseparableHolders makes the archived holders of a key undecided, other than the last, if e selects only some of them.
-// unerased is a result of selectArchived.
-func (e *Erasure) reopenInseparableHolders(unerased []Candidate) {
+// archived is a result of selectArchived.
+func (e *Erasure) reopenInseparableHolders(archived []Candidate) {
 	var reopened []Candidate
-	for _, c := range unerased {
-		isInseparable := slices.ContainsFunc(unerased, func(other Candidate) bool {
+	for _, c := range archived {
+		isInseparable := slices.ContainsFunc(archived, func(other Candidate) bool {
 			return slices.Contains(e.Selected, c.Target) && e.sharesRange(c.Target, other.Target) ||
 				slices.Contains(e.Spared, c.Target) && slices.Contains(e.Selected, other.Target) && e.sharesRange(other.Target, c.Target)
 		})
@@ -105,11 +105,11 @@ func (e *Erasure) reopenInseparableHolders(unerased []Candidate) {
 }
 
 // listErasedRanges returns Erasure.Ranges. related is the result of Cluster.ListRelatedSubjects, and insertedAt the position of
-// the insertion of e.Last, or that of e if it is unknown. archived and unerased are results of selectArchived.
+// the insertion of e.Last, or that of e if it is unknown. archived is a result of selectArchived.
 //
 // A key of which no other holder is known is erased whole, unless the caller has answered otherwise or is still being asked.
 // That covers a UUID, and a value that names its owner before the owner's insertion.
-func listErasedRanges(e Erasure, related []holder.Subject, insertedAt txn.Position, archived, unerased []Candidate) (ranges []ErasedRange) {
+func listErasedRanges(e Erasure, related []holder.Subject, insertedAt txn.Position, archived []Candidate) (ranges []ErasedRange) {
 	if e.IsRepetition() {
 		return nil
 	}
@@ -120,9 +120,7 @@ func listErasedRanges(e Erasure, related []holder.Subject, insertedAt txn.Positi
 		}
 	}
 	isErasedWhole := func(subject holder.Subject) bool {
-		hasOtherHolder := slices.ContainsFunc(archived, func(c Candidate) bool { return c.GetSubject() == subject && !slices.Contains(e.Selected, c.Target) })
-		return e.Answer == holder.Both || e.Answer == holder.NoAnswer && e.Undecided == nil && (!hasOtherHolder || subject == e.Subject && !hasLast) ||
-			e.Answer == holder.Current && subject == e.Subject && !hasLast && e.Undecided == nil
+		return e.Answer == holder.Both || e.Undecided == nil && (e.Answer == holder.NoAnswer || e.Answer == holder.Current && subject == e.Subject && !hasLast)
 	}
 	for _, subject := range related {
 		if isErasedWhole(subject) {
@@ -135,7 +133,7 @@ func listErasedRanges(e Erasure, related []holder.Subject, insertedAt txn.Positi
 			addRange(subject, txn.Position{}, end)
 		case hasLast && target.Holder == e.Last.Holder && insertedAt != end:
 			addRange(subject, insertedAt, end)
-		case !slices.Contains(e.Erased, target) && slices.ContainsFunc(unerased, func(c Candidate) bool { return e.sharesRange(target, c.Target) }):
+		case !slices.Contains(e.Erased, target) && slices.ContainsFunc(archived, func(c Candidate) bool { return e.sharesRange(target, c.Target) }):
 			// Only full backups have target.
 		case hasLast && target.Holder != e.Last.Holder && subject == e.Subject:
 			addRange(subject, txn.Position{}, insertedAt)

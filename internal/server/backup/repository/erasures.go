@@ -106,8 +106,7 @@ func (d *decider) decideErasure(commit Commit, stamp Stamp, isSuperseded bool) (
 			}
 		}
 	}
-	stored = d.addChangeHolders(stored, commit.ChangeHolders)
-	for _, c := range stored {
+	for _, c := range d.addChangeHolders(stored, commit.ChangeHolders) {
 		if numbers := d.selectUnerasedBackups(c.Target, c.BackupNumbers, stamp); numbers != nil {
 			candidates = append(candidates, Candidate{c.Target, numbers})
 		}
@@ -115,19 +114,23 @@ func (d *decider) decideErasure(commit Commit, stamp Stamp, isSuperseded bool) (
 	decision := decideHolders(request, candidates, isSuperseded, func(number uint64) string { return d.getBackup(number).ID })
 	decided := Erasure{Stamp: stamp, Request: request, Decision: decision}
 	if d.hasContinuousBackup() {
-		unerased := d.selectArchived(candidates)
-		decided.reopenInseparableHolders(unerased)
-		decided.Ranges = listErasedRanges(decided, related, txn.MinPosition(commit.InsertedBy, stamp.Position), d.selectArchived(stored), unerased)
+		archived := d.selectArchived(candidates)
+		decided.reopenInseparableHolders(archived)
+		decided.Ranges = listErasedRanges(decided, related, txn.MinPosition(commit.InsertedBy, stamp.Position), archived)
 	}
 	return decided, nil
 }
 
-// selectUnerasedBackups returns those of numbers that are retained, precede stamp, and follow every erasure of target.
+// selectUnerasedBackups returns those of numbers that are retained, precede stamp, and may have values of target that
+// follow its erasures. The changes of a continuous backup may, if target was still the last holder at those.
 func (s *state) selectUnerasedBackups(target holder.Target, numbers []uint64, stamp Stamp) (selected []uint64) {
 	// The secret of the subject table protects the rows of its children too.
-	erasedThrough := maxStamp(s.erasedThrough[target], s.erasedThrough[holder.Target{Holder: target.Holder, Table: target.Holder.Table}])
+	root := holder.Target{Holder: target.Holder, Table: target.Holder.Table}
+	erasedThrough, asFormerThrough := maxStamp(s.erasedThrough[target], s.erasedThrough[root]), maxStamp(s.erasedAsFormerThrough[target], s.erasedAsFormerThrough[root])
 	for _, number := range numbers {
-		if b := s.getBackup(number); b.Phase != Unknown && !b.IsRemoved() && b.Stamp.Less(stamp) && !b.Stamp.Less(erasedThrough) {
+		b := s.getBackup(number)
+		mayHaveLaterValues := b.IsContinuous && b.Stamp.Epoch == erasedThrough.Epoch && !b.Stamp.Less(asFormerThrough) && erasedThrough.Less(stamp)
+		if b.Phase != Unknown && !b.IsRemoved() && b.Stamp.Less(stamp) && (!b.Stamp.Less(erasedThrough) || mayHaveLaterValues) {
 			selected = append(selected, number)
 		}
 	}

@@ -190,8 +190,7 @@ func (m *model) eraseSubject(c *modelCluster) {
 		return
 	}
 	call := fmt.Sprintf("CALL domicile.erase(%s)", arguments)
-	request := c.listCommits(c.runCall(sql.InternalCall{Text: call}))[0].Request
-	if preview := mustSucceed(c.repository.PreviewErasures(c, []Commit{{Request: request}}))[0]; preview.Undecided != nil {
+	if preview := c.previewErasure(call); preview.Undecided != nil {
 		m.counts["refusals"]++
 		if m.checkRefusal(preview); m.runningBackups[c] != nil && m.runningBackups[c].Phase < Registered && m.defect != incompleteQuestion {
 			return
@@ -199,13 +198,20 @@ func (m *model) eraseSubject(c *modelCluster) {
 		for _, target := range preview.Selected {
 			preview.Undecided = append(preview.Undecided, Candidate{Target: target})
 		}
-		call = m.formatAnswer(arguments, subject, preview.Undecided)
+		if call = m.formatAnswer(arguments, subject, preview.Undecided); m.hasChanges && c.previewErasure(call).Undecided != nil {
+			m.counts["inseparable holders"]++
+			return
+		}
 	}
 	m.logStep(c, "%s -- entity %d", call, subject)
 	m.commitErasure(c, c.runCall(sql.InternalCall{Text: call}), subject, subject)
 	if m.random.Float64() < 0.7 {
 		m.recordErasures(c)
 	}
+}
+
+func (c *modelCluster) previewErasure(call string) Erasure {
+	return mustSucceed(c.repository.PreviewErasures(c, c.listCommits(c.runCall(sql.InternalCall{Text: call}))[:1]))[0]
 }
 
 func (m *model) formatAnswer(arguments string, subject entity, candidates []Candidate) string {

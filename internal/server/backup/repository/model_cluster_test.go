@@ -106,7 +106,7 @@ func (c *modelCluster) listCommits(store *kvtest.Store) (commits []Commit) {
 		}
 		for index, request := range erasure.DecodeRow(stored).Requests {
 			commits = append(commits, Commit{
-				ID: string(key) + strconv.Itoa(index), Request: request,
+				ID: string(key) + strconv.Itoa(index), Request: request, ChangeHolders: c.listChangeHolders(store, request),
 				Position: txn.Position{Era: c.era, Time: c.model.clock}, InsertedBy: txn.Position{Era: c.era, Time: request.Last.Holder.Insertion.Time},
 			})
 		}
@@ -130,7 +130,11 @@ func (c *modelCluster) ListRelatedSubjects(request holder.Request, backups []Bac
 func (c *modelCluster) registerBackups(backups []*modelBackup) {
 	rows := map[string]row.Row{}
 	for _, b := range backups {
-		registration := row.Row{}.AppendString(b.Name).AppendString(b.ID).AppendInt(0).AppendInt(0).AppendInt(0)
+		var state int64
+		if b.IsContinuous {
+			state = catalog.ContinuousBackupState
+		}
+		registration := row.Row{}.AppendString(b.Name).AppendString(b.ID).AppendInt(0).AppendInt(0).AppendInt(state)
 		rows[string(txn.NewKey(txn.Global, catalog.BackupRelation).AppendString(b.Name))] = catalog.AppendBackupSummary(registration, b.Stamp.Position.Time, b.Tables)
 	}
 	c.putRows(rows)
@@ -142,6 +146,8 @@ type storedValue struct {
 	writtenAt txn.Time
 	// targets holds those whose secrets protect it.
 	targets []holder.Target
+	// isChange means that a continuous backup has it as a change.
+	isChange bool
 }
 
 func (c *modelCluster) listValues() (values []storedValue) {

@@ -26,6 +26,8 @@ type modelBackup struct {
 	values  []storedValue
 	// secrets holds those under which the values are encrypted.
 	secrets map[holder.Target]Secret
+	// changeKeyring is nil unless the backup is continuous and complete.
+	changeKeyring *ChangeKeyring
 }
 
 var errKilled = errors.New("the process is killed")
@@ -134,7 +136,7 @@ func (m *model) advanceBackup(c *modelCluster) {
 			for _, value := range b.values {
 				targets = append(targets, value.targets...)
 			}
-			if err := r.RegisterTargets(b.Backup, targets); err != nil {
+			if err := r.RegisterTargets(b.Backup, append(targets, b.listValuelessTargets()...)); err != nil {
 				return err
 			}
 			return r.MarkRegistered(b.ID)
@@ -166,8 +168,12 @@ func (m *model) startBackup(c *modelCluster) error {
 	name := fmt.Sprintf("backup%d", seal.Time)
 	m.logStep(c, "start %s", name)
 	m.runningBackups[c] = b
+	isContinuous := m.hasChanges && m.random.IntN(3) > 0
 	return c.useRepository(func(r *Repository) (err error) {
-		if err = r.CreateBackup(name, name); err == nil {
+		if err = r.CreateBackup(name, name); err == nil && isContinuous {
+			err = r.MakeContinuous(name)
+		}
+		if err == nil {
 			b.Backup, err = r.StartBackup(name, seal, c.loadCatalog().ListBackupTables())
 		}
 		if err == nil {
@@ -214,8 +220,9 @@ func (m *model) sweepHolderRows(c *modelCluster) {
 	}
 	m.logStep(c, "sweep")
 	swept := map[string]row.Row{}
-	for key := range c.store.All() {
-		if key.GetRelation() != catalog.HolderRelation {
+	minChangeTime := catalog.FindMinChangeTime(mustSucceed(catalog.ListBackups(c.store)))
+	for key, stored := range c.store.All() {
+		if key.GetRelation() != catalog.HolderRelation || catalog.ListInsertions(stored, minChangeTime) != nil && m.defect != sweepIgnoresChanges {
 			continue
 		}
 		heldKey := c.loadCatalog().FindHeldKey(key)

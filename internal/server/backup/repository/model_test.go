@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/kv/kvtest"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -28,7 +29,7 @@ func TestRandomHistoriesNeitherLoseNorLeakAValue(t *testing.T) {
 	t.Parallel()
 	counts := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*historyCount; seed++ {
-		require.Empty(t, runHistory(seed, "", counts), "seed %d", seed)
+		require.Empty(t, runHistory(seed, "", counts, false), "seed %d", seed)
 	}
 	t.Log(counts)
 	for _, event := range []string{
@@ -63,7 +64,6 @@ const (
 )
 
 func TestRandomHistoriesFindPlantedDefects(t *testing.T) {
-	const maxHistoryCount = 5000
 	// Each search starts at the seed that has last found its defect, to save time.
 	for planted, startSeed := range map[defect]uint64{
 		keyIsIdentity: 0, erasesAllHolders: 13, erasesOnlyLastHolder: 13, singleSubjectSecret: 4, drillWritesLedger: 1, noRepetition: 0,
@@ -72,14 +72,19 @@ func TestRandomHistoriesFindPlantedDefects(t *testing.T) {
 	} {
 		t.Run(string(planted), func(t *testing.T) {
 			t.Parallel()
-			seed := startSeed
-			for ; runHistory(seed, planted, map[string]int{}) == ""; seed++ {
-				require.Less(t, seed, startSeed+maxHistoryCount)
-			}
-			require.Empty(t, runHistory(seed, "", map[string]int{}), "the history fails without the defect too")
-			t.Log("found with seed", seed)
+			requireDefectFound(t, planted, startSeed, false)
 		})
 	}
+}
+
+func requireDefectFound(t *testing.T, planted defect, startSeed uint64, hasChanges bool) {
+	const maxHistoryCount = 5000
+	seed := startSeed
+	for ; runHistory(seed, planted, map[string]int{}, hasChanges) == ""; seed++ {
+		require.Less(t, seed, startSeed+maxHistoryCount)
+	}
+	require.Empty(t, runHistory(seed, "", map[string]int{}, hasChanges), "the history fails without the defect too")
+	t.Log("found with seed", seed)
 }
 
 // entity is a real person or card, or 0.
@@ -117,6 +122,8 @@ type model struct {
 	counts map[string]int
 	log    []string
 	clock  txn.Time
+	// hasChanges selects the histories of model_changes_test.go.
+	hasChanges bool
 
 	volumes        volumePair
 	reader         *Repository
@@ -139,9 +146,9 @@ type model struct {
 }
 
 // runHistory returns the violation and the steps before it, or "".
-func runHistory(seed uint64, planted defect, counts map[string]int) (failure string) {
+func runHistory(seed uint64, planted defect, counts map[string]int, hasChanges bool) (failure string) {
 	m := &model{
-		random: rand.New(rand.NewPCG(seed, 0)), defect: planted, counts: counts, runningBackups: map[*modelCluster]*modelBackup{},
+		hasChanges: hasChanges, random: rand.New(rand.NewPCG(seed, 0)), defect: planted, counts: counts, runningBackups: map[*modelCluster]*modelBackup{},
 		values: map[txn.Time]valueOrigin{}, populations: map[holder.Table]holder.Table{}, intendedEntities: map[string]entity{}, permittedThrough: map[entity]txn.Time{},
 	}
 	defer func() {
@@ -155,27 +162,37 @@ func runHistory(seed uint64, planted defect, counts map[string]int) (failure str
 	}()
 	m.createFirstCluster(seed%2 == 0)
 	var operations []func(*modelCluster)
-	for _, weighted := range []struct {
-		weight    int
-		operation func(*modelCluster)
-	}{
+	weights := []weightedOperation{
 		{12, m.insertSubject}, {3, m.updateRow}, {5, m.deleteSubject}, {3, m.changeSchema}, {8, m.eraseSubject}, {1, m.runDeferredErasure},
 		{1, m.recordErasures}, {2, m.purgeSecrets}, {4, m.advanceBackup}, {3, m.takeBackup}, {1, m.deleteBackup}, {1, m.sweepHolderRows},
 		{2, m.restoreBackup}, {4, m.takeOverRepository}, {1, m.recoverCluster}, {2, m.scheduleKill}, {1, m.damageFile},
-	} {
+	}
+	if hasChanges {
+		weights = m.listChangeOperations()
+	}
+	for _, weighted := range weights {
 		operations = append(operations, slices.Repeat([]func(*modelCluster){weighted.operation}, weighted.weight*chooseElement(m, []int{1, 10, 10, 20}))...)
 	}
 	for range 100 {
 		chooseElement(m, operations)(chooseElement(m, append(slices.Clip(m.clusters), m.owner)))
+		m.archiveChanges()
 		m.checkBackups()
 	}
 	return ""
+}
+
+type weightedOperation struct {
+	weight    int
+	operation func(*modelCluster)
 }
 
 func (m *model) createFirstCluster(hasLinkedTables bool) {
 	c := m.newCluster(modelState{kvtest.NewStore(0), map[string]holder.Table{}, map[string]holder.Table{}, map[modelKey]modelRow{}, map[modelKey]entity{}})
 	m.owner, m.clusters, m.ownerIDs, m.reader = c, []*modelCluster{c}, []string{c.id}, m.volumes.startProcess("", nil)
 	mustSucceed(0, c.repository.Claim())
+	if m.hasChanges {
+		mustSucceed(0, c.loadCatalog().RaiseClusterVersion(c.store, clusterversion.Max))
+	}
 	definitions := [][2]string{{"riders", "id int PRIMARY KEY"}}
 	if hasLinkedTables {
 		definitions = linkedColumns
@@ -230,6 +247,9 @@ func (m *model) openBackup(b *modelBackup) func(storedValue) valueAccess {
 	mustSucceed(0, m.reader.Refresh())
 	keyring, tentative := m.reader.NewKeyring(b.Backup), m.reader.ListTentativeErasures(b.Backup)
 	return func(value storedValue) valueAccess {
+		if value.isChange {
+			return b.readChange(value)
+		}
 		access := valueAccess{isRestorable: true}
 		for _, target := range value.targets {
 			key, err := keyring.GetKey(target)
@@ -292,7 +312,7 @@ func (m *model) checkSuccessor(c *modelCluster) {
 
 // isDecryptable searches every file of the repository for the secrets of value.
 func (m *model) isDecryptable(b *modelBackup, value storedValue) bool {
-	return !slices.ContainsFunc(value.targets, func(target holder.Target) bool {
+	return !value.isChange && !slices.ContainsFunc(value.targets, func(target holder.Target) bool {
 		return b.secrets[target] == Secret{} || !m.volumes.containsSecret(b.secrets[target])
 	})
 }

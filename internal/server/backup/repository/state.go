@@ -33,6 +33,8 @@ type state struct {
 	erasures       []Erasure
 	erasureIndexes map[string]int
 	erasedThrough  map[holder.Target]Stamp
+	// erasedAsFormerThrough is erasedThrough for the erasures at which the target was not the last holder of its key.
+	erasedAsFormerThrough map[holder.Target]Stamp
 	// indexesByKey has the indexes of the erasures that name a target with a given holder.ID.Key.
 	indexesByKey map[string][]int
 	// attempts holds the last attempt of each deferred call that is not settled.
@@ -48,7 +50,7 @@ type attemptState struct {
 func newState() *state {
 	return &state{
 		lastOwnNumbers: map[string]uint64{}, erasureIndexes: map[string]int{}, erasedThrough: map[holder.Target]Stamp{},
-		indexesByKey: map[string][]int{}, attempts: map[txn.ID]attemptState{},
+		erasedAsFormerThrough: map[holder.Target]Stamp{}, indexesByKey: map[string][]int{}, attempts: map[txn.ID]attemptState{},
 	}
 }
 
@@ -147,6 +149,9 @@ func (s *state) addErasure(e Erasure) {
 	s.erasures, s.erasureIndexes[e.ID] = append(s.erasures, e), index
 	for _, target := range e.Selected {
 		s.erasedThrough[target] = maxStamp(s.erasedThrough[target], e.Stamp)
+		if target.Holder != e.Last.Holder {
+			s.erasedAsFormerThrough[target] = maxStamp(s.erasedAsFormerThrough[target], e.Stamp)
+		}
 	}
 	for _, target := range slices.Concat(e.Selected, e.Spared) {
 		s.indexesByKey[target.Holder.Key] = slices.Compact(append(s.indexesByKey[target.Holder.Key], index))
