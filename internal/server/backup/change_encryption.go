@@ -31,12 +31,14 @@ type changeEncrypter struct {
 	// era is that of history. graph has its catalog, and stagedGraph that with its staged change, if there is one.
 	era                txn.Era
 	graph, stagedGraph linkGraph
-	// newTables holds the tables whose archive.ChainTable.HasValues it has set, until its user takes them.
+	// baseTables is repository.Backup.Tables at the start.
+	baseTables []catalog.BackupTable
+	// newTables holds the argument of repository.Repository.AddTables, until its user takes it.
 	newTables []catalog.BackupTable
 }
 
 func (a *Agent) newChangeEncrypter(ctx context.Context, r *repository.Repository, b repository.Backup, era txn.Era) (x *changeEncrypter, err error) {
-	x = &changeEncrypter{Agent: a}
+	x = &changeEncrypter{Agent: a, baseTables: b.Tables}
 	if x.keyring, err = r.LoadChangeKeyring(b); err != nil {
 		return nil, err
 	}
@@ -49,7 +51,7 @@ func (a *Agent) newChangeEncrypter(ctx context.Context, r *repository.Repository
 	return x, err
 }
 
-// enterEra loads the catalog of era, and adds its declarations to tables.
+// enterEra loads the catalog of era, and adds its declarations to tables. It lists the tables with values under their new names.
 func (x *changeEncrypter) enterEra(ctx context.Context, era txn.Era, tables *[]archive.ChainTable) (err error) {
 	for hasAdvanced := era > x.era; hasAdvanced; {
 		if hasAdvanced, err = x.history.TryAdvance(ctx, era); err != nil {
@@ -68,6 +70,14 @@ func (x *changeEncrypter) enterEra(ctx context.Context, era txn.Era, tables *[]a
 			if entry := getOrAddTable(tables, t.GetIdentity()); !entry.HasValues {
 				entry.DeclaredAt = declaredAt
 			}
+		}
+	}
+	for _, t := range c.ListBackupTables() {
+		if slices.ContainsFunc(x.baseTables, func(other catalog.BackupTable) bool {
+			return other.TableIdentity == t.TableIdentity && other.MayHaveValues()
+		}) ||
+			slices.ContainsFunc(*tables, func(other archive.ChainTable) bool { return other.TableIdentity == t.TableIdentity && other.HasValues }) {
+			x.newTables = append(x.newTables, t)
 		}
 	}
 	return nil

@@ -105,6 +105,10 @@ func (a *Agent) repairRegistration(r *repository.Repository, lineage string, b r
 		if decodeRegistration(stored) != previous {
 			return stored
 		}
+		if entry.isContinuous {
+			// The insertions since the registration have taken their times from it.
+			return catalog.AppendBackupSummary(entry.encode(), min(entry.startedAt, b.Stamp.Position.Time), b.Tables)
+		}
 		return catalog.AppendBackupSummary(entry.encode(), b.Stamp.Position.Time, b.Tables)
 	})
 	if err != nil {

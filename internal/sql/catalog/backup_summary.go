@@ -67,11 +67,14 @@ type BackupTable struct {
 	FormerNames []string `json:",omitempty"`
 }
 
+// MayHaveValues reports whether t, or a table that belongs to it as a subject, has a personal column.
+func (t BackupTable) MayHaveValues() bool { return t.HasPersonalColumn || t.HasSubjects }
+
 // ListBackupTables returns the tables of a backup that has the catalog c.
 func (c *Catalog) ListBackupTables() (tables []BackupTable) {
 	for _, t := range c.sortedTables {
 		backedUp := BackupTable{
-			TableSummary: t.GetSummary(), FieldCount: t.FieldCount, HasPersonalColumn: t.HasPersonalColumn(),
+			TableSummary: c.SummarizeTable(t), FieldCount: t.FieldCount, HasPersonalColumn: t.HasPersonalColumn(),
 			HasSubjects: c.appendLinks(nil, t) == nil && c.ErasesPersonalColumn(t), DeclaredAt: c.FindDeclarationTime(t.GetIdentity()),
 			FormerNames: c.ListFormerNames(t.GetIdentity()),
 		}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,6 +22,8 @@ type TableSummary struct {
 	Name string
 	// KeyKind is the kind of the partition column, or value.Unknown if the table cannot hold data subjects.
 	KeyKind value.Kind `json:",omitempty"`
+	// KeyLabels is the JSON of the EnumLabel list of that kind, if it is an enum. Only SummarizeTable sets it.
+	KeyLabels string `json:",omitempty"`
 	// KeyColumn is the name of the partition column.
 	KeyColumn string `json:",omitempty"`
 	// Kind and Home are those of the Table.
@@ -54,6 +57,29 @@ func (t *Table) GetSummary() TableSummary {
 		summary.KeyKind, summary.KeyColumn = column.Type.Kind, column.Name
 	}
 	return summary
+}
+
+// SummarizeTable is t.GetSummary for a summary that may outlive t, a table of c, and its enum types.
+func (c *Catalog) SummarizeTable(t *Table) TableSummary {
+	summary := t.GetSummary()
+	if summary.KeyKind == value.Enum && c.ClusterVersion >= 5 {
+		summary.KeyLabels = string(encodeDefinition(c.FindEnum(t.Columns[t.GetKeyColumns()[0]].Type).Labels))
+	}
+	return summary
+}
+
+// ListKeyLabels returns the values of the key of t, a live, dropped or backed-up table. It returns nil unless that is an enum
+// whose labels are known, which needs cluster version 5.
+func (c *Catalog) ListKeyLabels(t TableSummary) (labels []EnumLabel) {
+	if t.KeyKind != value.Enum {
+		return nil
+	} else if live := c.identities[t.TableIdentity]; live != nil {
+		t = c.SummarizeTable(live)
+	} else if dropped, _ := c.FindDroppedTable(t.TableIdentity); dropped.KeyLabels != "" {
+		t = dropped
+	}
+	_ = json.Unmarshal([]byte(t.KeyLabels), &labels) // only "" fails
+	return labels
 }
 
 // EventKind says what a HistoryEvent records.
@@ -203,7 +229,7 @@ func (ch *Change) RecordHistory(committed, before *Catalog, now txn.Time, isDecl
 		}
 	}
 	for _, previous := range before.sortedTables {
-		summary, current := previous.GetSummary(), after.identities[previous.GetIdentity()]
+		summary, current := before.SummarizeTable(previous), after.identities[previous.GetIdentity()]
 		switch {
 		case current == previous || summary.KeyKind == value.Unknown:
 			continue

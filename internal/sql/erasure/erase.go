@@ -96,7 +96,7 @@ func runRequest(c *eval.Context, arguments []value.Value, request holder.Request
 	request.Subject = holder.Subject{Table: holder.Table(named.TableIdentity), Key: string(key.AppendKey(nil))}
 	request.Related = ListRelatedSubjects(c.Catalog, request, listBackupTables(c.Catalog, backups))[1:]
 	children := findReplacedChildren(c.Catalog, backups, request)
-	request.Related = appendSubjects(request.Related, children.matched, key)
+	request.Related = appendSubjects(c.Catalog, request.Related, children.matched, key)
 	if request.Last, err = findLastHolder(c, home, request.Subject); err != nil {
 		return err
 	}
@@ -175,7 +175,7 @@ func eraseLiveRows(c *eval.Context, home txn.Home, identity holder.Table, reques
 	if t == nil || !t.MayHaveRowsIn(home) {
 		return nil
 	}
-	key, _ := ConvertKey(decodeKey(request), t.GetSummary())
+	key, _ := convertKeyByLabel(c.Catalog, decodeKey(request), t.GetSummary())
 	return table.Erase(c, c.Catalog, t, value.NewText(c.GetHomeName(home)), key, nil)
 }
 

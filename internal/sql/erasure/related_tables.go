@@ -19,7 +19,7 @@ import (
 func ListRelatedSubjects(c *catalog.Catalog, request holder.Request, backups [][]catalog.BackupTable) []holder.Subject {
 	subjects := append([]holder.Subject{request.Subject}, request.Related...)
 	named, _ := c.FindLastSummary(catalog.TableSummary{TableIdentity: catalog.TableIdentity(request.Subject.Table), Name: request.TableName})
-	return appendSubjects(subjects, listRelatedTables(c, named, backups), decodeKey(request))
+	return appendSubjects(c, subjects, listRelatedTables(c, named, backups), decodeKey(request))
 }
 
 // listRelatedTables may list a table twice, and may list named.
@@ -54,9 +54,9 @@ func listRelatedTables(c *catalog.Catalog, named catalog.TableSummary, backups [
 }
 
 // appendSubjects appends key in each of tables that can have it, unless subjects has that already.
-func appendSubjects(subjects []holder.Subject, tables []catalog.TableSummary, key value.Value) []holder.Subject {
+func appendSubjects(c *catalog.Catalog, subjects []holder.Subject, tables []catalog.TableSummary, key value.Value) []holder.Subject {
 	for _, t := range tables {
-		converted, exists := ConvertKey(key, t)
+		converted, exists := convertKeyByLabel(c, key, t)
 		if subject := (holder.Subject{Table: holder.Table(t.TableIdentity), Key: string(converted.AppendKey(nil))}); exists && !slices.Contains(subjects, subject) {
 			subjects = append(subjects, subject)
 		}
@@ -77,6 +77,16 @@ func listBackupTables(c *catalog.Catalog, backups []catalog.BackupSummary) (tabl
 func decodeKey(request holder.Request) value.Value {
 	r := codec.NewReader([]byte(request.KeyValue))
 	return value.Decode(&r)
+}
+
+// convertKeyByLabel is ConvertKey, except that it finds an enum key by its label if c knows the labels of t.
+func convertKeyByLabel(c *catalog.Catalog, id value.Value, t catalog.TableSummary) (value.Value, bool) {
+	labels := c.ListKeyLabels(t)
+	if labels == nil {
+		return ConvertKey(id, t)
+	}
+	key, err := table.ConvertToLabel(id, labels)
+	return key, err == nil
 }
 
 // ConvertKey returns false if no key of t equals id. A migration may have changed the type of the key, so id also

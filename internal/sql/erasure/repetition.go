@@ -45,7 +45,7 @@ func (p Repetition) Apply(c *eval.Context, home txn.Home) error {
 		if !p.mayHaveSubject(c.Catalog, t, subjects) {
 			continue
 		}
-		for _, subject := range appendSubjects(nil, []catalog.TableSummary{t.GetSummary()}, decodeKey(p.Request)) {
+		for _, subject := range appendSubjects(c.Catalog, nil, []catalog.TableSummary{t.GetSummary()}, decodeKey(p.Request)) {
 			if err := p.applyToSubject(c, home, t, subject); err != nil {
 				return err
 			}

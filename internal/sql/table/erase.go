@@ -62,6 +62,12 @@ func ResolveSubject(ctx *eval.Context, subject catalog.TableSummary, home, id va
 	if subject.Kind == catalog.HomedInRegion && owner != subject.Home {
 		return 0, id, sqlerr.New(sqlerr.InvalidParameterValue, `table "%s" is homed in region "%s", not "%s"`, subject.Name, ctx.GetHomeName(subject.Home), home)
 	}
+	if subject.KeyKind == value.Enum && ctx.ClusterVersion >= 5 {
+		if labels := ctx.Catalog.ListKeyLabels(subject); labels != nil {
+			id, err = ConvertToLabel(id, labels)
+			return owner, id, err
+		}
+	}
 	id, err = ConvertSubjectID(&ctx.Environment, id, subject.KeyKind)
 	return owner, id, err
 }

@@ -1,8 +1,12 @@
 package table
 
 import (
+	"slices"
+	"time"
+
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -28,6 +32,15 @@ func ConvertSubjectID(env *builtin.Environment, id value.Value, kind value.Kind)
 		return key, nil
 	}
 	return env.ParseText(to, id.FormatText(env.TimeZone), env.TimeZone)
+}
+
+// ConvertToLabel is ConvertSubjectID for a key whose type has labels. A value of another enum type means its label, and not its position.
+func ConvertToLabel(id value.Value, labels []catalog.EnumLabel) (value.Value, error) {
+	text := id.FormatText(time.UTC)
+	if index := slices.IndexFunc(labels, func(label catalog.EnumLabel) bool { return label.Text == text }); index >= 0 {
+		return value.NewEnum(text, labels[index].SortKey), nil
+	}
+	return value.Null, sqlerr.New(sqlerr.InvalidTextRepresentation, `subject_id "%s" is no label of the enum type of the subject's key`, text)
 }
 
 func castValue(env *builtin.Environment, v value.Value, from, to value.Type) (value.Value, error) {

@@ -69,12 +69,14 @@ func TestErasureTellsADeletedSubjectFromTheNextHolderOfItsKey(t *testing.T) {
 	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 2, 'former')")
 	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 3, 'both')")
 	c.writer.query("CALL domicile.defer('forget', 4)")
-	waitUntil(t, "the deferred call has erased", func() bool { return c.writer.query("SELECT count(name) FROM people WHERE id = 4") == "0" })
+	waitUntil(t, "the deferred call has failed", func() bool { return c.writer.query("SELECT error_code FROM domicile.deferred_calls") == "55000" })
+	c.writer.requireRows("canary-new-4", "SELECT name FROM people WHERE id = 4")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 4, 'current')")
 	for id := 5; id <= 7; id++ {
 		c.erase(id)
 	}
 	c.waitForErasure(7, "t|")
-	c.waitForErasure(4, "f|backup:older")
+	c.waitForErasure(4, "t|")
 	c.requireBackupsPurged("canary-new-1", "canary-2-", "canary-3-", "canary-new-3", "canary-new-4", "canary-5-", "canary-new-5", "canary-6-", "canary-new-6", "canary-7-")
 	c.destroy()
 

@@ -1,29 +1,31 @@
 package e2e
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestDeferredErasureStaysPendingOnAnUndecidedBackup(t *testing.T) {
+func TestUncheckedErasureStaysPendingOnAnUndecidedBackup(t *testing.T) {
 	t.Parallel()
 	c, _ := startBackupClusterWithPeople(t)
 	waitForRows := func(expected, query string) {
 		waitUntil(t, query+" returns "+expected, func() bool { return c.writer.query(query) == expected })
 	}
-	c.writer.query("CREATE PROCEDURE forget(p_id bigint) LANGUAGE plpgsql AS $$ BEGIN CALL domicile.erase('guests', 'eu', p_id); END $$")
 	c.writer.query("CREATE TABLE guests" + subjectColumns)
 	c.writer.query("INSERT INTO guests VALUES ('eu', 3, 'a'), ('eu', 4, 'b')")
 	c.runCommand("backup", "--name", "nightly")
 	c.writer.query("ALTER TABLE guests RENAME TO guests_old")
 	c.writer.query("CREATE TABLE guests" + subjectColumns)
-	c.writer.query("INSERT INTO guests VALUES ('eu', 3, 'c'), ('eu', 4, 'd')")
-	c.writer.query("CALL domicile.defer('forget', 3); CALL domicile.defer('forget', 4)")
-	waitForRows("0", "SELECT count(*) FROM domicile.deferred_calls WHERE state <> 'failed'")
-	c.writer.requireRows("NULL;NULL", "SELECT name FROM guests")
+	// The table has no holder of these keys, so their erasures commit without the repository.
+	require.NoError(t, os.Rename(c.getBackupPath("eu"), c.getBackupPath("unmounted")))
+	c.writer.query("SET statement_timeout = '4s'")
+	c.writer.requireCode("40003", "CALL domicile.erase('guests', 'eu', 3); CALL domicile.erase('guests', 'eu', 4)")
+	c.writer.query("RESET statement_timeout")
+	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu")))
 
-	// The purge of a later erasure implies that the purge point covers the deferred ones.
+	// The purge of a later erasure implies that the purge point covers the earlier ones.
 	c.writer.query("CALL domicile.erase_reused_key('guests', 'eu', 5, 'current')")
 	const purgedQuery = "SELECT subject_id FROM domicile.erasures WHERE subject_table IN ('guests', 'visitors') AND purged_at IS NOT NULL ORDER BY 1"
 	waitForRows("5", purgedQuery)
@@ -36,7 +38,7 @@ func TestDeferredErasureStaysPendingOnAnUndecidedBackup(t *testing.T) {
 	waitForRows("3;3;4;5", purgedQuery)
 }
 
-func TestDeferredErasureOfAReusedKeyErasesItsCurrentHolder(t *testing.T) {
+func TestDeferredErasureOfAReusedKeyFails(t *testing.T) {
 	t.Parallel()
 	c, settings := startBackupClusterWithPeople(t)
 	c.writer.query("CREATE PROCEDURE forget(p_id bigint) LANGUAGE plpgsql AS $$ BEGIN CALL domicile.erase('people', 'eu', p_id); END $$")
@@ -52,16 +54,14 @@ func TestDeferredErasureOfAReusedKeyErasesItsCurrentHolder(t *testing.T) {
 	waitUntil(t, "the call has ended", func() bool {
 		return c.writer.query("SELECT count(*) FROM domicile.deferred_calls WHERE state <> 'failed'") == "0"
 	})
-	c.writer.requireRows("NULL", "SELECT name FROM people WHERE id = 3")
+	c.writer.requireRows("55000", "SELECT error_code FROM domicile.deferred_calls")
+	c.writer.requireRows("canary-new-3", "SELECT name FROM people WHERE id = 3")
 	c.erase(1)
 	c.waitForErasure(1, "t|")
-	c.waitForErasure(3, "f|backup:newer")
 	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-3-name"))
 
 	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 3, 'both')")
-	waitUntil(t, "both erasures are purged", func() bool {
-		return c.writer.query("SELECT count(purged_at) FROM domicile.erasures WHERE subject_id = '3'") == "2"
-	})
+	c.waitForErasure(3, "t|")
 	c.requireBackupsPurged("canary-3-")
 }
 

@@ -126,17 +126,20 @@ func (r *Repository) advanceBackup(id string, phase Phase, update func(*Backup))
 	})
 }
 
-// AddTables lists tables in the continuous backup id, whose changes are about to have their values. It keeps the entry of a table
-// that could have values already.
+// AddTables lists tables in the continuous backup id, whose changes are about to have their values or definitions. It keeps the
+// entry of a table that could have values already, and adds another for each name and each set of predecessors, since a restore
+// may return any of them.
 func (r *Repository) AddTables(id string, tables []catalog.BackupTable) error {
 	return r.appendAsOwner(func(s *state) (added *batch, _ error) {
 		b := s.findBackup(id)
 		b.Tables = slices.Clone(b.Tables)
 		for _, t := range tables {
-			index := slices.IndexFunc(b.Tables, func(other catalog.BackupTable) bool { return other.TableIdentity == t.TableIdentity })
+			index := slices.IndexFunc(b.Tables, func(other catalog.BackupTable) bool {
+				return other.TableSummary == t.TableSummary && slices.Equal(other.Predecessors, t.Predecessors)
+			})
 			if index < 0 {
 				b.Tables, added = append(b.Tables, t), &batch{Backup: &b}
-			} else if known := b.Tables[index]; !known.HasPersonalColumn && !known.HasSubjects && (t.HasPersonalColumn || t.HasSubjects) {
+			} else if !b.Tables[index].MayHaveValues() && t.MayHaveValues() {
 				b.Tables[index], added = t, &batch{Backup: &b}
 			}
 		}

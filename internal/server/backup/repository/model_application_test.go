@@ -243,7 +243,7 @@ func (m *model) commitErasure(c *modelCluster, store *kvtest.Store, intended, re
 	c.store = store
 	m.checkLiveValues(before, c.listValues(), intended)
 	for _, commit := range c.listCommits(store) {
-		c.pending, m.intendedEntities[commit.ID] = append(c.pending, modelErasure{commit, required, intended}), intended
+		c.pending, m.intendedEntities[commit.ID] = append(c.pending, modelErasure{commit, required, intended, store}), intended
 		if c == m.owner && commit.Answer != holder.Repeated && commit.Answer != holder.Unconfirmed {
 			m.permitLoss(intended)
 		}

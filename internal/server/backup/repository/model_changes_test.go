@@ -54,7 +54,7 @@ func (c *modelCluster) listChangeHolders(store *kvtest.Store, request holder.Req
 		return nil
 	}
 	startTimes := map[string]txn.Time{}
-	for _, summary := range mustSucceed(catalog.ListBackups(store)) {
+	for _, summary := range mustSucceed(catalog.ListBackups(c.store)) {
 		startTimes[summary.ID] = summary.StartedAt
 	}
 	getRow := func(key txn.Key) (row.Row, error) { return store.Get(key, 0) }

@@ -84,6 +84,7 @@ func (m *model) recordErasures(c *modelCluster) {
 			e.InsertedBy = txn.Position{}
 		}
 		e.IsFromDrill = e.IsFromDrill && m.defect != takeOverSelectsHolder
+		e.ChangeHolders = c.listChangeHolders(e.store, e.Request)
 		var outcomes []Outcome
 		mustSucceed(0, m.owner.useRepository(func(r *Repository) (err error) {
 			outcomes, err = r.RecordErasures(c, []Commit{e.Commit})

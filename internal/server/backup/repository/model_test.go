@@ -105,6 +105,8 @@ type valueOrigin struct {
 type modelErasure struct {
 	Commit
 	entity, intendedEntity entity
+	// store is the result of its transaction.
+	store *kvtest.Store
 }
 
 // requiredErasure binds the values that the clusters of ownerIDs had written by its commit.

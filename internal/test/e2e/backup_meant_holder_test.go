@@ -1,0 +1,92 @@
+package e2e
+
+import (
+	"os"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+)
+
+func TestErasureAsksAboutTheHoldersThatOnlyChangesHave(t *testing.T) {
+	t.Parallel()
+	c := startContinuousCluster(t, devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()})
+	c.writer.query(ownerSchema)
+	c.writer.query("INSERT INTO people (home, id) VALUES ('eu', 4), ('eu', 5)")
+	c.writer.query("DELETE FROM people WHERE id = 5")
+	c.runCommand("backup", "--name", "main", "--continuous")
+	c.writer.query("UPDATE people SET name = 'canary-alice-4'")
+	c.reuseKeys("alice", 1, 2, 3)
+	c.reuseKeys("carol", 3)
+	c.reuseKeys("bob", 1, 2, 3, 4, 5)
+	for _, id := range []string{"1", "2", "3", "4"} {
+		c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', "+id+")")
+	}
+	_, err := c.writer.tryQuery("CALL domicile.erase('people', 'eu', 3)")
+	earlier := regexp.MustCompile(`has the holder (\S+)`).FindAllStringSubmatch(err.Error(), -1)
+	require.Len(t, earlier, 2)
+	c.writer.requireCode("55000", "CALL domicile.erase_reused_key('people', 'eu', 3, 'holders:"+earlier[0][1]+"')")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 3, 'holders:" + earlier[0][1] + "," + earlier[1][1] + "')")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 1, 'current')")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 2, 'former')")
+	c.writer.query("CALL domicile.erase('people', 'eu', 2)")
+	c.writer.query("CALL domicile.erase('people', 'eu', 5)")
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	waitUntil(t, "the backup is purged", func() bool {
+		return len(scanForCanaries(t, c.getBackupPath(), "canary-bob-1", "canary-alice-2", "canary-bob-2", "canary-alice-3", "canary-carol-3", "canary-bob-5")) == 0
+	})
+	for _, canary := range []string{"canary-alice-1", "canary-bob-3", "canary-alice-4", "canary-bob-4"} {
+		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
+	}
+}
+
+func TestUncheckedErasureKeepsALaterHolder(t *testing.T) {
+	t.Parallel()
+	c := startContinuousCluster(t, devcluster.Settings{Regions: []string{"eu", "us"}, BackupDirectory: t.TempDir()})
+	c.writer.query(ownerSchema)
+	c.writer.query("CREATE PROCEDURE forget(p_id bigint) LANGUAGE plpgsql AS $$ BEGIN CALL domicile.erase('people', 'eu', p_id); END $$")
+	c.reuseKeys("alice", 1, 2)
+	c.runCommand("backup", "--name", "monday")
+	c.reuseKeys("bob", 1)
+	c.writer.query("CALL domicile.defer('forget', 1)")
+	waitUntil(t, "the deferred call has failed", func() bool {
+		return c.writer.query("SELECT count(*) FROM domicile.deferred_calls WHERE error_code = '55000'") == "1"
+	})
+
+	require.NoError(t, os.Rename(c.getBackupPath("eu"), c.getBackupPath("unmounted")))
+	foreign := connect(t, c.Cluster, "us-a")
+	for _, session := range []client{c.writer, foreign} {
+		session.query("SET statement_timeout = '4s'")
+		session.requireCode("55R01", "CALL forget(1)")
+	}
+	// No backup can have another holder of this key.
+	foreign.requireCode("40003", "CALL forget(2)")
+	waitUntil(t, "only the first holder of key 2 is erased", func() bool {
+		return c.writer.query("SELECT name FROM people WHERE home = 'eu' ORDER BY id") == "canary-bob-1;NULL"
+	})
+}
+
+func TestSuccessorErasesInATableThatWasSwappedInAfterItsTime(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
+	c := startContinuousCluster(t, settings)
+	const columns = " (home region, id bigint, name personal.text, PRIMARY KEY (home, id))"
+	c.writer.query("CREATE TABLE riders" + columns)
+	c.runCommand("backup", "--name", "main", "--continuous")
+	c.writer.query("INSERT INTO riders VALUES ('eu', 1, 'erased-first'), ('eu', 2, 'kept-first')")
+	restoredTime := c.writer.readCommitTime()
+	c.writer.query("CREATE TABLE riders_new" + columns)
+	c.writer.query("INSERT INTO riders_new VALUES ('eu', 1, 'erased-copy'), ('eu', 2, 'kept-copy')")
+	c.writer.query("DROP TABLE riders; ALTER TABLE riders_new RENAME TO riders")
+	c.writer.query("INSERT INTO riders VALUES ('eu', 3, NULL)")
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	c.destroy()
+
+	c = startContinuousCluster(t, settings)
+	c.runCommand("restore", "main", "--until", restoredTime, "--take-over")
+	c.writer.query("CALL domicile.erase('riders', 'eu', 1)")
+	waitUntil(t, "the backup is purged", func() bool { return len(scanForCanaries(t, c.getBackupPath(), "erased-")) == 0 })
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "kept-copy"))
+}
