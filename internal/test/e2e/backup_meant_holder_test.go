@@ -59,7 +59,8 @@ func TestUncheckedErasureKeepsALaterHolder(t *testing.T) {
 	foreign := connect(t, c.Cluster, "us-a")
 	for _, session := range []client{c.writer, foreign} {
 		session.query("SET statement_timeout = '4s'")
-		session.requireCode("55R01", "CALL forget(1)")
+		_, err := session.tryQuery("CALL forget(1)")
+		require.Equal(t, "55R01", getCode(err), err)
 	}
 	// No backup can have another holder of this key.
 	foreign.requireCode("40003", "CALL forget(2)")
