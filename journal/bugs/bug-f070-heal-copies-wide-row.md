@@ -17,3 +17,12 @@ running sums, from which a snapshot read computes its row. A run ends at each pe
 **Tests.** `TestResolvedAddsOfAWideRowTakeBoundedMemoryAndStayReadable` (131 MB before), `TestReaderBetweenResolvedAddsKeepsItsVersionAcrossARestart`.
 
 **Cost.** One map lookup in a read of a superseded version. After a restart, a snapshot older than the last such run gets 72000 on that node.
+
+## The other regions
+
+- **Found by** a rerun of the same case on `a83b7af`, where only the nodes of the regions that replay the backlog passed the limit.
+- **Cause:** They execute the adds one by one, and take a checkpoint every 200 ms. Behind thousands of pending transactions, a home collected its versions less often than that, and each collection dropped only one generation.
+  So the horizon fell ever further behind. The cleaner then copied the row's whole history, which doubled it.
+- **Fix:** A collection drops every generation that no snapshot needs, and one follows each checkpoint. The highest resident size of a node in that case fell from over 1,536 MiB to 806 and 879 MiB in two runs, with `memory_mib` 512.
+- **Cost:** One more scan of the pending transactions for each checkpoint, which scans them anyway.
+- **Test:** `TestVersionsOfAWideRowDoNotGrowWithThePendingTransactions`, which fails without either half of the fix.

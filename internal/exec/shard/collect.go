@@ -89,7 +89,7 @@ func (e *homeEngine) collectVersions(tick homeTick) {
 	e.rows.latch.beginWrite()
 	defer e.rows.latch.endWrite()
 	rows := e.rows
-	e.collectGeneration(tick)
+	e.collectGenerations(tick)
 	rows.collectImpliedRuns()
 	rows.applyFills()
 	rows.log.SetCapacity(tick.capacityBytes)
@@ -116,8 +116,9 @@ func (e *homeEngine) collectVersions(tick homeTick) {
 	e.cleanedBytes += uncleanedBytes - rows.log.GetByteCount()
 }
 
-// collectGeneration drops the oldest generation if storage has its rows and no snapshot needs them.
-func (e *homeEngine) collectGeneration(tick homeTick) {
+// collectGenerations drops the oldest generations whose rows storage has and no snapshot needs. Behind many pending
+// transactions it runs less often than checkpoints seal generations, so it must drop all of them.
+func (e *homeEngine) collectGenerations(tick homeTick) {
 	rows, now := e.rows, e.now
 	horizon := max(e.findHorizon(tick.oldestSnapshot), e.transfer.limitHorizon(tick.minHorizon))
 	if len(rows.sealed) == 0 {
@@ -129,14 +130,21 @@ func (e *homeEngine) collectGeneration(tick homeTick) {
 	for i := len(rows.sealed) - 1; i >= 0 && rows.sealed[i].seenAt == 0; i-- {
 		rows.sealed[i].seenAt = now
 	}
-	oldest := &rows.sealed[0]
-	isRecent := oldest.newestTime > tick.minHorizon && !now.HasElapsed(oldest.seenAt, minVersionRetention)
-	if oldest.epoch > rows.durableEpoch || oldest.newestTime > horizon || isRecent {
+	droppedCount := 0
+	for _, oldest := range rows.sealed {
+		isRecent := oldest.newestTime > tick.minHorizon && !now.HasElapsed(oldest.seenAt, minVersionRetention)
+		if oldest.epoch > rows.durableEpoch || oldest.newestTime > horizon || isRecent {
+			break
+		}
+		rows.collectedTime, droppedCount = max(rows.collectedTime, oldest.newestTime), droppedCount+1
+	}
+	if droppedCount == 0 {
 		return
 	}
-	rows.collectedTime = max(rows.collectedTime, oldest.newestTime)
 	pins := e.findCollectedPins(nil)
-	rows.dropOldestGeneration()
+	for range droppedCount {
+		rows.dropOldestGeneration()
+	}
 	e.foldAdds()
 	for key := range pins {
 		rows.listKey(txn.Key(key))

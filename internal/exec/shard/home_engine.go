@@ -51,6 +51,8 @@ type homeEngine struct {
 	// lowestInstalled is the last result of findLowestInstalled.
 	lowestInstalled                             txn.Position
 	installedLimiter, reportLimiter, pinLimiter scanLimiter
+	// collectedEpoch is the durable checkpoint at the last call of mayCollectVersions.
+	collectedEpoch uint64
 	// sliced is the part of the unsaved changes that slices made.
 	sliced unsavedSize
 	// cleanedBytes is the memory that has left the version log.

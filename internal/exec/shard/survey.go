@@ -96,6 +96,8 @@ func (e *homeEngine) findLowestInstalled() txn.Position {
 
 // mayCollectVersions reports whether findCollectedPins would have nothing to scan, or is due.
 func (e *homeEngine) mayCollectVersions() bool {
-	e.pinLimiter.visitsKeys = true
-	return !e.mayReadCollected(e.lowestInstalled) || !e.mayReadCollected(e.findLowestInstalled()) || e.pinLimiter.tryStartScan(e.now, &e.scheduler)
+	// A checkpoint scans the same transactions. Without a collection after each, the versions would grow with the interval of pinLimiter.
+	hasNewCheckpoint := e.collectedEpoch != e.rows.durableEpoch
+	e.pinLimiter.visitsKeys, e.collectedEpoch = true, e.rows.durableEpoch
+	return hasNewCheckpoint || !e.mayReadCollected(e.lowestInstalled) || !e.mayReadCollected(e.findLowestInstalled()) || e.pinLimiter.tryStartScan(e.now, &e.scheduler)
 }
