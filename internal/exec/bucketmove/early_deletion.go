@@ -1,9 +1,6 @@
 package bucketmove
 
 import (
-	"bytes"
-	"slices"
-
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -11,9 +8,9 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
-// A source executes no erasure after the switch, and phase Deleting needs the global log and every home. So that a cut cannot
-// delay the purge, a source deletes the rows of its region's own home once phase Switched has lasted for Config.AbsenceTimeout. It
-// retains the rows that an unfinished transaction declares, and those that the checkpoint of a destination awaits.
+// A source executes no erasure after the switch, and phase Deleting needs the global log and every home. So that neither a cut
+// nor an open snapshot can delay the purge, a source deletes the rows of its region's own home once phase Switched has lasted for
+// Config.AbsenceTimeout. It retains the rows that an unfinished transaction declares, and those that the checkpoint of a destination awaits.
 
 // reportsPerTimeout is the number of message.BucketReport that a destination sends in Config.AbsenceTimeout.
 const reportsPerTimeout = 8
@@ -87,7 +84,7 @@ func (m *Mover) receiveAwaitedReport(now txn.Time, from txn.NodeID, r *codec.Rea
 // tryStartEarlyDeletion starts a pass if it would cover more rows than the last.
 func (m *Mover) tryStartEarlyDeletion(now txn.Time) {
 	d, home, era := &m.early, m.location.Region, m.state.SwitchEra
-	if d.deletion != nil || !now.HasElapsed(d.switchedAt, m.AbsenceTimeout) || !m.hasPassedSwitch(home) || m.Shards.GetOldestSnapshotEra(home) < era {
+	if d.deletion != nil || !now.HasElapsed(d.switchedAt, m.AbsenceTimeout) || !m.hasPassedSwitch(home) {
 		return
 	}
 	var buckets placement.BucketSet
@@ -114,8 +111,8 @@ func (m *Mover) tryStartEarlyDeletion(now txn.Time) {
 		retained = intersectSpans(retained, d.retainedSpans)
 	}
 	selection := shard.SelectBucketRows(home, buckets)
-	selection.Spans = subtractSpans(selection.Spans, retained)
-	if buckets.IsEmpty() || selection.Spans == nil || d.isFinished && subtractSpans(d.retainedSpans, retained) == nil {
+	selection.Spans = shard.SubtractSpans(selection.Spans, retained)
+	if buckets.IsEmpty() || selection.Spans == nil || d.isFinished && shard.SubtractSpans(d.retainedSpans, retained) == nil {
 		return
 	}
 	m.Logger.Info("the move of buckets is delayed, so this node deletes its old rows of the region's home", "retained_span_count", len(retained))
@@ -127,23 +124,16 @@ func (m *Mover) tryStartEarlyDeletion(now txn.Time) {
 
 // lacksRows reports whether this node may have deleted a row that it has given away in spans, which are sorted and disjoint.
 func (m *Mover) lacksRows(home txn.Home, spans []txn.Span) bool {
-	return home == m.location.Region && m.early.isStarted && subtractSpans(spans, m.early.retainedSpans) != nil
+	return home == m.location.Region && m.early.isStarted && shard.SubtractSpans(spans, m.early.retainedSpans) != nil
 }
 
-// subtractSpans returns the keys in a that are not in b. All three lists are sorted and disjoint.
-func subtractSpans(a, b []txn.Span) (rest []txn.Span) {
-	for _, span := range a {
-		for ; len(b) > 0 && bytes.Compare(b[0].Start, span.End) < 0; b = b[1:] {
-			if bytes.Compare(span.Start, b[0].Start) < 0 {
-				rest = append(rest, txn.Span{Start: span.Start, End: b[0].Start})
-			}
-			if span.Start = slices.MaxFunc([]txn.Key{span.Start, b[0].End}, slices.Compare); span.IsEmpty() {
-				break
-			}
-		}
-		if !span.IsEmpty() {
-			rest = append(rest, span)
-		}
+// ListRequestableSpans returns where a destination may still ask this node for rows of home, to execute the transactions from the switch on.
+func (m *Mover) ListRequestableSpans(home txn.Home) []txn.Span {
+	switch {
+	case m.state.Phase != placement.Switched || !m.isSource():
+		return nil
+	case home == m.location.Region && m.early.isStarted:
+		return m.early.retainedSpans
 	}
-	return rest
+	return shard.SelectBucketRows(home, placement.BucketSet{}).Spans
 }

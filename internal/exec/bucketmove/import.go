@@ -141,7 +141,9 @@ func (m *Mover) receiveReply(now txn.Time, header pageHeader, r *codec.Reader, p
 }
 
 func (m *Mover) installPage(h *homeMove, i *bucketImport, p *page) {
-	rows := slices.DeleteFunc(p.rows, func(row storage.KeyVersion) bool { return !i.awaited.Overlaps(txn.Span{Start: row.Key}) })
+	rows := slices.DeleteFunc(p.rows, func(row storage.KeyVersion) bool {
+		return !i.awaited.Overlaps(txn.Span{Start: row.Key}) || m.IsDiscarded(row.Key)
+	})
 	m.Shards.WriteForeignRows(h.home, rows)
 	for _, row := range rows {
 		m.Counters.CopiedRowCount++

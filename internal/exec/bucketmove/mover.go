@@ -48,6 +48,8 @@ type Config struct {
 	// ExportOutcomes encodes the outcomes that this node keeps. OnHandoff takes those of a source that has sent all rows of a home.
 	ExportOutcomes func() []byte
 	OnHandoff      func(outcomes []byte)
+	// IsDiscarded reports whether key belongs to a dropped relation, and this node has deleted its row or is about to.
+	IsDiscarded func(key txn.Key) bool
 	// IsCheckpointUrgent reports whether rows that can wait should not be written now.
 	IsCheckpointUrgent func() bool
 	// AbsenceTimeout is how long a move waits for a silent node, and for phase Deleting.

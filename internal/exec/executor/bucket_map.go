@@ -151,10 +151,8 @@ func (x *Executor) newMover() *bucketmove.Mover {
 		PageKeyCount:       config.MovePageKeyCount,
 		IsCheckpointUrgent: func() bool { return x.checkpoints.hasManyChanges() },
 		ExportOutcomes:     func() []byte { return x.outcomes.exportOutcomes() },
-		OnHandoff: func(outcomes []byte) {
-			x.outcomes.inheritOutcomes(outcomes)
-			x.checkpoints.dropped.forgetListedRelations()
-		},
+		OnHandoff:          func(outcomes []byte) { x.outcomes.inheritOutcomes(outcomes) },
+		IsDiscarded:        func(key txn.Key) bool { return x.checkpoints.dropped.isDiscarded(key) },
 	})
 }
 

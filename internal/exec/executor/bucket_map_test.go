@@ -22,6 +22,8 @@ type growingZone struct {
 	t              *testing.T
 	initial, added *Executor
 	seal           txn.Seal
+	// silentHomes is the homes to whose logs advance appends nothing.
+	silentHomes txn.HomeSet
 	// undelivered is the messages that deliverMessages has not taken.
 	undelivered []message.Message
 }
@@ -35,7 +37,11 @@ func newGrowingZone(t *testing.T, configure ...func(*Config)) *growingZone {
 		config.Self = config.Topology.GetNode(placement.Location{Index: index})
 		config.Send = func(m message.Message) {
 			m.From = config.Self
-			z.undelivered = append(z.undelivered, m)
+			if z.undelivered = append(z.undelivered, m); m.Kind == message.BucketReport {
+				// A source needs the reports of two zones.
+				m.From = config.Topology.GetNode(placement.Location{Zone: 1, Index: index})
+				z.undelivered = append(z.undelivered, m)
+			}
 		}
 		for _, apply := range configure {
 			apply(&config)
@@ -96,10 +102,11 @@ func (z *growingZone) runJobs(x *Executor) {
 // advance appends a batch to the log of each home, and delivers the messages of kinds, for duration. The first batch of eu has entries.
 func (z *growingZone) advance(duration time.Duration, kinds []message.Kind, entries ...txn.Entry) {
 	for end := z.seal.Time.Add(duration); z.seal.Time < end; entries = nil {
+		certificates := []txn.Certificate{{Witness: 1, Seal: z.seal}}
 		z.seal.Time = z.seal.Time.Add(100 * time.Millisecond)
 		for _, x := range z.listStartedNodes() {
-			require.NoError(z.t, x.shards.Append(txn.Stream{}, &txn.Batch{Seal: z.seal, Entries: entries}, nil))
-			for home := range x.config.Topology.GetHomes().Without(0).All() {
+			require.NoError(z.t, x.shards.Append(txn.Stream{}, &txn.Batch{Seal: z.seal, Entries: entries, Certificates: certificates}, nil))
+			for home := range (x.config.Topology.GetHomes().Without(0) &^ z.silentHomes).All() {
 				require.NoError(z.t, x.shards.Append(txn.Stream{Home: home}, &txn.Batch{Seal: z.seal}, nil))
 			}
 			require.NoError(z.t, x.Tick(z.seal.Time))

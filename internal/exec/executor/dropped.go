@@ -1,113 +1,156 @@
 package executor
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
-	"github.com/domicile-db/domicile/internal/exec/purge"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
 // maxDroppedRowCount bounds the rows of dropped relations that one checkpoint deletes.
 const maxDroppedRowCount = 100_000
 
-type homedRelation struct {
-	home     txn.Home
-	relation txn.RelationID
-}
-
-func getHomedRelation(key txn.Key) homedRelation {
-	return homedRelation{key.GetHome(), key.GetRelation()}
+// Relations describes the tables and indexes of one catalog. Both lists are sorted.
+type Relations struct {
+	// Shared is those that exist, and whose rows can hold no personal value.
+	Dropped, Shared []txn.RelationID
 }
 
 // droppedRelations tracks the deletion of the rows of dropped tables and indexes, which DDL cannot
 // touch. Checkpoints delete them like any other row, with their personal values. Nothing of this is
 // stored: after a restart every dropped relation is scanned once more.
 type droppedRelations struct {
-	// listedEras holds, by home, the era whose dropped relations are in known.
-	listedEras [txn.Global]txn.Era
-	known      map[homedRelation]bool
-	// isNeeded may be nil. firstListedEras holds the era in which each relation that it retains was first listed.
-	isNeeded        DroppedRowGuard
-	firstListedEras map[homedRelation]txn.Era
-	// spans holds the parts of those relations that may still have stored rows.
+	homes [txn.Global]homeDiscards
+	// spans holds the parts of the discarded relations that may still have stored rows, and are not retained. It is sorted and disjoint.
 	spans []txn.Span
-	// purgePoint is that of the newest checkpoint that held no row of a dropped relation of the region's home.
-	purgePoint purge.Point
+	personalDrops
+}
+
+// homeDiscards is the dropped relations whose rows in one home no snapshot can read any more.
+type homeDiscards struct {
+	// isDiscarded has all that were dropped through listedEra, and none that was dropped after newestEra.
+	isDiscarded          map[txn.RelationID]bool
+	listedEra, newestEra txn.Era
+	// guardedEras holds the era in which each relation that the DroppedRowGuard needs was first listed.
+	guardedEras map[txn.RelationID]txn.Era
+	// retained is the parts of the discarded relations that a transaction from before the drop may still use. It is sorted and disjoint.
+	retained []txn.Span
 }
 
 // DroppedRowGuard reports whether a reader outside the executor needs the rows in home of a relation that was dropped by era.
 // global is of that era or a later one. It must not block, and delays the purge while it returns true.
 type DroppedRowGuard func(global *globallog.Snapshot, home txn.Home, era txn.Era) bool
 
-// SetDroppedRowGuard must precede the first checkpoint.
-func (x *Executor) SetDroppedRowGuard(isNeeded DroppedRowGuard) {
-	x.checkpoints.dropped.isNeeded, x.checkpoints.dropped.firstListedEras = isNeeded, map[homedRelation]txn.Era{}
+// SetDroppedRowGuard must precede the first checkpoint. It outlasts Reload.
+func (x *Executor) SetDroppedRowGuard(isNeeded DroppedRowGuard) { x.config.droppedRowGuard = isNeeded }
+
+func getRelationSpan(home txn.Home, relation txn.RelationID) txn.Span {
+	return txn.NewPrefixSpan(txn.NewKey(home, relation))
 }
 
-// tryRetainRelation reports whether the rows of dropped, which global of era lists, must stay for now.
-func (d *droppedRelations) tryRetainRelation(global *globallog.Snapshot, dropped homedRelation, era txn.Era) bool {
-	firstEra := cmp.Or(d.firstListedEras[dropped], era)
-	if d.isNeeded == nil || !d.isNeeded(global, dropped.home, firstEra) {
-		delete(d.firstListedEras, dropped)
+// overlapsSpans reports whether spans, which is sorted and disjoint, has a key of span. If span.End is nil, span is the single key span.Start.
+func overlapsSpans(spans []txn.Span, span txn.Span) bool {
+	return shard.RowSelection{Buckets: &allBuckets, Spans: spans}.Overlaps(span)
+}
+
+var allBuckets = placement.GetAllBuckets()
+
+func sortSpans(spans []txn.Span) []txn.Span {
+	slices.SortFunc(spans, func(a, b txn.Span) int { return bytes.Compare(a.Start, b.Start) })
+	return spans
+}
+
+// isDiscarded reports whether the deletion of key is queued or done.
+func (d *droppedRelations) isDiscarded(key txn.Key) bool {
+	h := &d.homes[key.GetHome()]
+	return h.isDiscarded[key.GetRelation()] && !overlapsSpans(h.retained, txn.Span{Start: key})
+}
+
+// queueDroppedRelations adds the rows that nothing can read any more to cp.dropped.spans.
+func (cp *checkpointer) queueDroppedRelations() {
+	if cp.config.ListRelations == nil {
+		return
+	}
+	cp.discardOverduePersonalDrops()
+	for home := range cp.config.Topology.GetHomes().All() {
+		// No snapshot is protected in an era that has been dropped for its size.
+		h, era := &cp.dropped.homes[home], max(cp.shards.GetOldestSnapshotEra(home), cp.history.GetOldestEra())
+		if era > h.listedEra {
+			if relations := cp.listRelations(era); relations != nil {
+				isComplete := true
+				for _, relation := range relations.Dropped {
+					isComplete = cp.tryDiscardRelation(home, relation, era) && isComplete
+				}
+				if isComplete {
+					h.listedEra = era
+				}
+			}
+		}
+		cp.releaseRetainedSpans(home)
+	}
+}
+
+// listRelations returns nil if the catalog of era cannot be loaded.
+func (cp *checkpointer) listRelations(era txn.Era) *Relations {
+	global := cp.history.GetSnapshot(era)
+	if global == nil {
+		return nil
+	}
+	relations, err := cp.config.ListRelations(global)
+	if err != nil {
+		cp.config.Logger.Error("failed to list the dropped relations", "era", era, "error", err)
+	}
+	return relations
+}
+
+// tryDiscardRelation takes a relation that does not exist in era, and fails while the DroppedRowGuard needs it. The caller then calls releaseRetainedSpans.
+func (cp *checkpointer) tryDiscardRelation(home txn.Home, relation txn.RelationID, era txn.Era) bool {
+	h := &cp.dropped.homes[home]
+	if h.isDiscarded[relation] {
+		return true
+	} else if h.isDiscarded == nil {
+		h.isDiscarded, h.guardedEras = map[txn.RelationID]bool{}, map[txn.RelationID]txn.Era{}
+	}
+	h.guardedEras[relation] = cmp.Or(h.guardedEras[relation], era)
+	if isNeeded := cp.config.droppedRowGuard; isNeeded != nil && isNeeded(cp.history.GetSnapshot(max(era, cp.history.GetOldestEra())), home, h.guardedEras[relation]) {
 		return false
 	}
-	d.firstListedEras[dropped] = firstEra
+	delete(h.guardedEras, relation)
+	h.isDiscarded[relation], h.newestEra, h.retained = true, max(h.newestEra, era), append(h.retained, getRelationSpan(home, relation))
+	cp.shards.DiscardRelation(home, relation, era)
 	return true
 }
 
-// queueDroppedRelations adds the relations that nothing can read any more to cp.dropped.spans.
-func (cp *checkpointer) queueDroppedRelations() {
-	if cp.config.ListDroppedRelations == nil {
+// releaseRetainedSpans queues the retained rows that no unfinished transaction from before their drop declares, here or at their new owner.
+func (cp *checkpointer) releaseRetainedSpans(home txn.Home) {
+	h := &cp.dropped.homes[home]
+	if len(h.retained) == 0 {
 		return
 	}
-	d := &cp.dropped
-	var added []txn.Span
-	for index, era := range cp.shards.ListOldestReadEras() {
-		// No snapshot is protected in an era that has been dropped for its size.
-		era = max(era, cp.history.GetOldestEra())
-		home, global := txn.Home(index), cp.history.GetSnapshot(era)
-		if era <= d.listedEras[home] || global == nil {
-			continue
-		}
-		relations, err := cp.config.ListDroppedRelations(global)
-		if err != nil {
-			cp.config.Logger.Error("failed to list the dropped relations", "era", era, "error", err)
-			continue
-		}
-		previousEra := d.listedEras[home]
-		d.listedEras[home] = era
-		for _, relation := range relations {
-			switch dropped := (homedRelation{home, relation}); {
-			case d.known[dropped]:
-			case d.tryRetainRelation(global, dropped, era):
-				d.listedEras[home] = previousEra
-			default:
-				d.known[dropped] = true
-				added = append(added, txn.NewPrefixSpan(txn.NewKey(home, relation)))
-				cp.shards.DiscardRelation(home, relation, era)
-			}
-		}
+	needed := cp.shards.ListDeclaredSpans(home, allBuckets, h.newestEra)
+	if h.newestEra > cp.getMapState().SwitchEra {
+		needed = append(needed, cp.moves.ListRequestableSpans(home)...)
 	}
-	d.addSpans(added)
+	released := shard.SubtractSpans(sortSpans(h.retained), shard.MergeSpans(needed))
+	h.retained = shard.SubtractSpans(h.retained, released)
+	cp.dropped.addSpans(released)
 }
 
-// forgetListedRelations must follow a copy of other homes, which may hold rows of relations that this node has already deleted once.
-func (d *droppedRelations) forgetListedRelations() {
-	d.known, d.listedEras = map[homedRelation]bool{}, [txn.Global]txn.Era{}
+// forgetListedRelations must follow a copy of homes other than region, which may hold rows of relations that this node has already deleted once.
+func (d *droppedRelations) forgetListedRelations(region txn.Home) {
+	own := d.homes[region]
+	clear(d.homes[:])
+	d.homes[region] = own
 }
 
-// addSpans adds the spans of whole relations. After a copy between regions they may be queued already, and then replace
-// what remains of them, because a checkpoint must not delete a key twice.
+// addSpans takes sorted, disjoint spans. After a copy between regions they may be queued already, and a checkpoint must not delete a key twice.
 func (d *droppedRelations) addSpans(added []txn.Span) {
-	isAdded := map[homedRelation]bool{}
-	for _, span := range added {
-		isAdded[getHomedRelation(span.Start)] = true
-	}
-	remaining := slices.DeleteFunc(slices.Clone(d.spans), func(span txn.Span) bool { return isAdded[getHomedRelation(span.Start)] })
-	d.spans = slices.Concat(remaining, added)
+	d.spans = sortSpans(append(shard.SubtractSpans(d.spans, added), added...))
 }
 
 // deleteDroppedRows returns the changed rows of a checkpoint with deletions of the rows in spans, and
@@ -117,12 +160,9 @@ func deleteDroppedRows(stored storage.Reader, changed []storage.KeyVersion, span
 		return changed, nil, nil
 	}
 	rows, spans := slices.Clone(changed), slices.Clone(spans)
-	isDropped, isListed := map[homedRelation]bool{}, map[string]bool{}
-	for _, span := range spans {
-		isDropped[getHomedRelation(span.Start)] = true
-	}
+	isListed := map[string]bool{}
 	for i := range rows {
-		if isDropped[getHomedRelation(rows[i].Key)] {
+		if overlapsSpans(spans, txn.Span{Start: rows[i].Key}) {
 			rows[i].Version, isListed[string(rows[i].Key)] = storage.Version{}, true
 		}
 	}

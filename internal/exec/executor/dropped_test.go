@@ -11,6 +11,15 @@ import (
 	"github.com/domicile-db/domicile/internal/storage/storagetest"
 )
 
+type homedRelation struct {
+	home     txn.Home
+	relation txn.RelationID
+}
+
+func getHomedRelation(key txn.Key) homedRelation {
+	return homedRelation{key.GetHome(), key.GetRelation()}
+}
+
 func buildRows(home txn.Home, relation txn.RelationID, first, end int64) (rows []storage.KeyVersion) {
 	for id := first; id < end; id++ {
 		rows = append(rows, storage.KeyVersion{Key: txn.NewKey(home, relation).AppendInt(id), Version: storage.Version{Row: row.Row{}.AppendInt(id)}})

@@ -51,8 +51,8 @@ type Config struct {
 	IsClockUsable func() bool
 	// Reads supplies the read indexes that show when the node has caught up.
 	Reads *readclient.Client
-	// ListDroppedRelations returns the tables and indexes that global has dropped. It may be nil.
-	ListDroppedRelations func(global *globallog.Snapshot) ([]txn.RelationID, error)
+	// ListRelations describes the catalog in global. It should return one pointer for consecutive calls with one catalog. It may be nil.
+	ListRelations func(global *globallog.Snapshot) (*Relations, error)
 	// These are the fields of shard.Limits.
 	OutboxBytes, CacheBytes, UnsavedBytes, LargeInputBytes, PendingBytes int
 	// These are the fields of shard.Config.
@@ -66,8 +66,12 @@ type Config struct {
 	TransferPageKeyCount int
 	// MovePageKeyCount is bucketmove.Config.PageKeyCount.
 	MovePageKeyCount int
-	// MoveAbsenceTimeout is how long a move of buckets waits for a silent node. 0 means maxMoveAbsenceTimeout, which also bounds it.
+	// MoveAbsenceTimeout is how long a move of buckets waits for a silent node, and how long a snapshot
+	// can delay the deletion of moved or dropped personal values. 0 means maxMoveAbsenceTimeout, which also bounds it.
 	MoveAbsenceTimeout time.Duration
+
+	// droppedRowGuard may be nil.
+	droppedRowGuard DroppedRowGuard
 }
 
 // nodeContext is what the parts of an Executor share.
@@ -189,7 +193,6 @@ func (x *Executor) initializeParts() {
 	x.backlog = newBacklogMonitor(node, &x.quarantines)
 	x.outcomes = &outcomeTracker{nodeContext: node, backlog: x.backlog, journal: txnstatus.NewJournal(txnstatus.MaxEntryCount)}
 	x.checkpoints = &checkpointer{nodeContext: node, backlog: x.backlog, outcomes: x.outcomes, digests: x.digests, durable: x.listSequences()}
-	x.checkpoints.dropped.forgetListedRelations()
 	x.recovery = &replicaRecovery{nodeContext: node, backlog: x.backlog, checkpoints: x.checkpoints, publishStatus: x.publishStatus}
 	x.logs = &logSubscriber{
 		nodeContext: node, backlog: x.backlog, checkpoints: x.checkpoints, outcomes: x.outcomes, recovery: x.recovery,
@@ -333,7 +336,7 @@ func (x *Executor) Tick(now txn.Time) error {
 		return nil
 	}
 	if x.backlog.tryObserveCommittedRound() {
-		x.checkpoints.dropped.forgetListedRelations()
+		x.checkpoints.dropped.forgetListedRelations(x.location.Region)
 		if err := x.logs.retryGaps(now); err != nil {
 			return err
 		}

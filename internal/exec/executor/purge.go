@@ -1,8 +1,6 @@
 package executor
 
 import (
-	"slices"
-
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -20,26 +18,6 @@ func (x *nodeContext) GetPurgePoint() purge.Point {
 // GetDroppedPurgePoint returns the erasures whose values are in no dropped relation either. An erasure
 // cannot reach the rows of a table that was dropped or rebuilt before it, so it waits for their deletion.
 func (x *Executor) GetDroppedPurgePoint() purge.Point { return x.checkpoints.dropped.purgePoint }
-
-// advanceDroppedPurgePoint is called when a checkpoint has become durable.
-func (cp *checkpointer) advanceDroppedPurgePoint() {
-	d, home, point := &cp.dropped, cp.location.Region, cp.GetPurgePoint()
-	if slices.ContainsFunc(d.spans, func(span txn.Span) bool { return span.Start.GetHome() == home }) {
-		return
-	}
-	if era := point.Through.Era; cp.config.ListDroppedRelations != nil && era > d.listedEras[home] {
-		global := cp.history.GetSnapshot(max(era, cp.history.GetOldestEra()))
-		if global == nil {
-			return
-		}
-		// queueDroppedRelations logs an error.
-		relations, err := cp.config.ListDroppedRelations(global)
-		if err != nil || slices.ContainsFunc(relations, func(relation txn.RelationID) bool { return !d.known[homedRelation{home, relation}] }) {
-			return
-		}
-	}
-	d.purgePoint = point
-}
 
 // RequestCheckpoint makes a Runner take a checkpoint now.
 func (x *Executor) RequestCheckpoint() { x.checkpoints.isRequested = true }

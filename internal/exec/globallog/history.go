@@ -73,6 +73,9 @@ func (h *History) GetSnapshot(number txn.Era) *Snapshot {
 	return nil
 }
 
+// GetStart returns the start of an era for which GetSnapshot is not nil.
+func (h *History) GetStart(number txn.Era) txn.Seal { return h.eras[number-h.GetOldestEra()].start }
+
 // ListStarts returns the era that is scheduled for time and every later one, with their start times.
 func (h *History) ListStarts(time txn.Time) []txn.Seal {
 	var starts []txn.Seal

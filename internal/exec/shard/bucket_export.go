@@ -79,7 +79,7 @@ func (c *ChangeTracker) TakeChanges(maxKeyCount int, era txn.Era) Changes {
 		changes.ErasedThrough = txn.MinSeal(point.Through, getPrecedingSeal(point.Pending[0]))
 	}
 	if changes.IsExhaustive && era > 0 {
-		changes.PendingSpans = MergeSpans(c.engine.listPendingSpans(*c.buckets, era, false))
+		changes.PendingSpans = MergeSpans(c.engine.listPendingSpans(SelectBucketRows(c.engine.home, *c.buckets), era, false))
 	}
 	return changes
 }
@@ -88,11 +88,11 @@ func (c *ChangeTracker) TakeChanges(maxKeyCount int, era txn.Era) Changes {
 func (e *Engine) ListDeclaredSpans(home txn.Home, buckets placement.BucketSet, era txn.Era) []txn.Span {
 	engine := e.lockHome(home)
 	defer engine.mutex.Unlock()
-	return engine.listPendingSpans(buckets, era, true)
+	selected := SelectBucketRows(home, buckets)
+	return append(e.listPendingSpans(selected, era, true), engine.listPendingSpans(selected, era, true)...)
 }
 
-func (e *homeEngine) listPendingSpans(buckets placement.BucketSet, era txn.Era, withReads bool) (spans []txn.Span) {
-	selected := SelectBucketRows(e.home, buckets)
+func (e *scheduler) listPendingSpans(selected RowSelection, era txn.Era, withReads bool) (spans []txn.Span) {
 	for t := range e.iteratePending {
 		if t.position.Era >= era {
 			continue
@@ -126,6 +126,24 @@ func MergeSpans(spans []txn.Span) (merged []txn.Span) {
 		}
 	}
 	return merged
+}
+
+// SubtractSpans returns the keys in a that are not in b. All three lists are sorted and disjoint.
+func SubtractSpans(a, b []txn.Span) (rest []txn.Span) {
+	for _, span := range a {
+		for ; len(b) > 0 && bytes.Compare(b[0].Start, span.End) < 0; b = b[1:] {
+			if bytes.Compare(span.Start, b[0].Start) < 0 {
+				rest = append(rest, txn.Span{Start: span.Start, End: b[0].Start})
+			}
+			if span.Start = slices.MaxFunc([]txn.Key{span.Start, b[0].End}, slices.Compare); span.IsEmpty() {
+				break
+			}
+		}
+		if !span.IsEmpty() {
+			rest = append(rest, span)
+		}
+	}
+	return rest
 }
 
 // HasFinishedEras reports whether every transaction of home in the eras below era is finished on this node.

@@ -37,7 +37,7 @@ func (e *Engine) ListOldestReadEras() []txn.Era {
 }
 
 // DiscardRelation allows the caller to delete the stored rows of a relation that does not exist in era,
-// which ListOldestReadEras gave for home. A read in an earlier era gets ReadTooOld for a missing row.
+// which the frontier of home has entered, outside ListDeclaredSpans. A read in an earlier era gets ReadTooOld for a missing row.
 func (e *Engine) DiscardRelation(home txn.Home, relation txn.RelationID, era txn.Era) {
 	engine := e.lockHome(home)
 	defer engine.mutex.Unlock()

@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
-	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -33,13 +33,17 @@ func newSQLEvaluator(engine *sql.Engine) globallog.Evaluator {
 	}
 }
 
-// newDroppedRelationLister returns executor.Config.ListDroppedRelations for a SQL catalog.
-func newDroppedRelationLister(engine *sql.Engine) func(*globallog.Snapshot) ([]txn.RelationID, error) {
-	return func(global *globallog.Snapshot) ([]txn.RelationID, error) {
+// newRelationLister returns executor.Config.ListRelations for a SQL catalog. Its calls must not overlap.
+func newRelationLister(engine *sql.Engine) func(*globallog.Snapshot) (*executor.Relations, error) {
+	var listed *catalog.Catalog
+	var relations *executor.Relations
+	return func(global *globallog.Snapshot) (*executor.Relations, error) {
 		loaded, err := engine.LoadCatalog(workspace.NewBuffer(global))
 		if err != nil {
 			return nil, err
+		} else if loaded != listed {
+			listed, relations = loaded, &executor.Relations{Dropped: loaded.ListDropped(), Shared: loaded.ListRelationsWithoutReferences()}
 		}
-		return loaded.ListDropped(), nil
+		return relations, nil
 	}
 }

@@ -338,7 +338,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		Self: n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
 		Evaluate: newSQLEvaluator(engine), EstimateStepCount: sql.EstimateStepCount, Send: n.router.Send, Random: newRandom(), Logger: n.logger,
 		FindOldestSnapshot: func() txn.Time { return n.gateway.FindOldestSnapshot() }, Reads: n.reads,
-		ListDroppedRelations: newDroppedRelationLister(engine), CacheBytes: int(n.memory.getShare(rowCachePercent)), ReportWrites: n.newWriteReportSender(),
+		ListRelations: newRelationLister(engine), CacheBytes: int(n.memory.getShare(rowCachePercent)), ReportWrites: n.newWriteReportSender(),
 	})
 	if err != nil {
 		return fmt.Errorf("restore the checkpoint in %s: %w", directory, err)

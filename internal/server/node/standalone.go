@@ -24,6 +24,6 @@ func TuneRuntime(ctx context.Context, memoryBytes int64) {
 // ConfigureExecutor sets the evaluator and the caches of a node with memoryBytes. It needs config.Topology.
 func ConfigureExecutor(memoryBytes int64, config *executor.Config, options *storage.Options) {
 	budget, engine := memoryBudget(memoryBytes), sql.NewEngine(config.Topology.GetRegionNames())
-	config.Evaluate, config.EstimateStepCount, config.ListDroppedRelations = newSQLEvaluator(engine), sql.EstimateStepCount, newDroppedRelationLister(engine)
+	config.Evaluate, config.EstimateStepCount, config.ListRelations = newSQLEvaluator(engine), sql.EstimateStepCount, newRelationLister(engine)
 	config.CacheBytes, options.CacheBytes = int(budget.getShare(rowCachePercent)), budget.getShare(storageCachePercent)
 }

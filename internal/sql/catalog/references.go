@@ -25,6 +25,15 @@ func (c *Catalog) ListRelationsWithReferences() []txn.RelationID {
 	})
 }
 
+// ListRelationsWithoutReferences returns the relations of c that ListRelationsWithReferences omits, in order.
+func (c *Catalog) ListRelationsWithoutReferences() []txn.RelationID {
+	withReferences := slices.Sorted(slices.Values(c.ListRelationsWithReferences()))
+	return slices.DeleteFunc(slices.Sorted(slices.Values(c.listRelations())), func(id txn.RelationID) bool {
+		_, hasReferences := slices.BinarySearch(withReferences, id)
+		return hasReferences
+	})
+}
+
 // listRelations returns the IDs of all tables, and then those of all indexes.
 func (c *Catalog) listRelations() []txn.RelationID {
 	return slices.Concat(slices.Sorted(maps.Keys(c.tables)), slices.Sorted(maps.Keys(c.indexOwners)))
