@@ -89,13 +89,16 @@ func BuildClearingProgressKey(home txn.Home, id txn.RelationID) txn.Key {
 }
 
 const (
-	stageStepText    = "SELECT domicile.advance_change($1, $2)"
-	clearingStepText = "SELECT domicile.clear_dropped_fields($1)"
+	stageStepText        = "SELECT domicile.advance_change($1, $2)"
+	clearingStepText     = "SELECT domicile.clear_dropped_fields($1)"
+	spanClearingStepText = "SELECT domicile.clear_dropped_span($1)"
 )
 
-// IsPassStep reports whether text is that of NewStageStep or NewClearingStep. Writers do a pass's work on the
+// IsPassStep reports whether text is that of NewStageStep, NewClearingStep or NewSpanClearingStep. Writers do a pass's work on the
 // rows that they change, so they can add only reads to the footprint of a step.
-func IsPassStep(text string) bool { return text == stageStepText || text == clearingStepText }
+func IsPassStep(text string) bool {
+	return text == stageStepText || text == clearingStepText || text == spanClearingStepText
+}
 
 // NewStageStep returns the query that does the next step of the change id in home. It returns the
 // encoded Progress.
@@ -180,10 +183,36 @@ func clearDroppedFields(c *eval.Context, arguments []value.Value) (value.Value, 
 		return value.Null, err
 	}
 	p, err := updateProgress(c, key, int64(t.DroppedPersonalCount), func(p *Progress) (err error) {
-		if p.cursor, err = table.ClearDroppedFields(c, t, c.Home, p.cursor); p.cursor == nil {
+		if p.cursor, err = table.ClearDroppedFields(c, t, p.BuildUnclearedSpan(c.Home, t.ID)); p.cursor == nil {
 			p.State = StageDone
 		}
 		return err
 	})
 	return value.NewBytea(p.encode()), err
+}
+
+// BuildUnclearedSpan returns the rows of the table id in home that the pass of NewClearingStep has yet to visit.
+func (p *Progress) BuildUnclearedSpan(home txn.Home, id txn.RelationID) txn.Span {
+	return table.BuildRemainingSpan(home, id, p.cursor)
+}
+
+// NewSpanClearingStep returns the query that does the work of NewClearingStep on the first rows of span, which lies in one table,
+// and stores no Progress. It returns the key up to which it has cleared span. It needs cluster version 5.
+func NewSpanClearingStep(span txn.Span) InternalCall {
+	var w codec.Writer
+	span.Encode(&w)
+	return InternalCall{spanClearingStepText, []value.Value{value.NewBytea(w)}}
+}
+
+func clearDroppedSpan(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	span := txn.DecodeSpan(new(codec.NewReader(arguments[0].GetBytes())))
+	t := c.Catalog.GetTable(span.Start.GetRelation())
+	if t == nil {
+		return value.Null, newCatalogConflictError()
+	}
+	cursor, err := table.ClearDroppedFields(c, t, span)
+	if cursor == nil {
+		return value.NewBytea(span.End), err
+	}
+	return value.NewBytea(table.BuildRemainingSpan(c.Home, t.ID, cursor).Start), err
 }

@@ -111,8 +111,8 @@ func (m *Mover) tryStartEarlyDeletion(now txn.Time) {
 		retained = intersectSpans(retained, d.retainedSpans)
 	}
 	selection := shard.SelectBucketRows(home, buckets)
-	selection.Spans = shard.SubtractSpans(selection.Spans, retained)
-	if buckets.IsEmpty() || selection.Spans == nil || d.isFinished && shard.SubtractSpans(d.retainedSpans, retained) == nil {
+	selection.Spans = txn.SubtractSpans(selection.Spans, retained)
+	if buckets.IsEmpty() || selection.Spans == nil || d.isFinished && txn.SubtractSpans(d.retainedSpans, retained) == nil {
 		return
 	}
 	m.Logger.Info("the move of buckets is delayed, so this node deletes its old rows of the region's home", "retained_span_count", len(retained))
@@ -124,7 +124,7 @@ func (m *Mover) tryStartEarlyDeletion(now txn.Time) {
 
 // lacksRows reports whether this node may have deleted a row that it has given away in spans, which are sorted and disjoint.
 func (m *Mover) lacksRows(home txn.Home, spans []txn.Span) bool {
-	return home == m.location.Region && m.early.isStarted && shard.SubtractSpans(spans, m.early.retainedSpans) != nil
+	return home == m.location.Region && m.early.isStarted && txn.SubtractSpans(spans, m.early.retainedSpans) != nil
 }
 
 // ListRequestableSpans returns where a destination may still ask this node for rows of home, to execute the transactions from the switch on.

@@ -136,8 +136,8 @@ func (cp *checkpointer) releaseRetainedSpans(home txn.Home) {
 	if h.newestEra > cp.getMapState().SwitchEra {
 		needed = append(needed, cp.moves.ListRequestableSpans(home)...)
 	}
-	released := shard.SubtractSpans(sortSpans(h.retained), shard.MergeSpans(needed))
-	h.retained = shard.SubtractSpans(h.retained, released)
+	released := txn.SubtractSpans(sortSpans(h.retained), shard.MergeSpans(needed))
+	h.retained = txn.SubtractSpans(h.retained, released)
 	cp.dropped.addSpans(released)
 }
 
@@ -150,7 +150,7 @@ func (d *droppedRelations) forgetListedRelations(region txn.Home) {
 
 // addSpans takes sorted, disjoint spans. After a copy between regions they may be queued already, and a checkpoint must not delete a key twice.
 func (d *droppedRelations) addSpans(added []txn.Span) {
-	d.spans = sortSpans(append(shard.SubtractSpans(d.spans, added), added...))
+	d.spans = sortSpans(append(txn.SubtractSpans(d.spans, added), added...))
 }
 
 // deleteDroppedRows returns the changed rows of a checkpoint with deletions of the rows in spans, and

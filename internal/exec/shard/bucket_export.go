@@ -128,24 +128,6 @@ func MergeSpans(spans []txn.Span) (merged []txn.Span) {
 	return merged
 }
 
-// SubtractSpans returns the keys in a that are not in b. All three lists are sorted and disjoint.
-func SubtractSpans(a, b []txn.Span) (rest []txn.Span) {
-	for _, span := range a {
-		for ; len(b) > 0 && bytes.Compare(b[0].Start, span.End) < 0; b = b[1:] {
-			if bytes.Compare(span.Start, b[0].Start) < 0 {
-				rest = append(rest, txn.Span{Start: span.Start, End: b[0].Start})
-			}
-			if span.Start = slices.MaxFunc([]txn.Key{span.Start, b[0].End}, slices.Compare); span.IsEmpty() {
-				break
-			}
-		}
-		if !span.IsEmpty() {
-			rest = append(rest, span)
-		}
-	}
-	return rest
-}
-
 // HasFinishedEras reports whether every transaction of home in the eras below era is finished on this node.
 func (e *Engine) HasFinishedEras(home txn.Home, era txn.Era) bool {
 	return e.HasFinishedThrough(home, txn.Seal{Era: era - 1, Time: txn.NoDeadline})

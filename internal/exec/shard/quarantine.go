@@ -182,6 +182,17 @@ func (q *Quarantine) ContainsPosition(position txn.Position) bool {
 	return isFound
 }
 
+// ListWrittenSpans returns spans that cover Writes and BulkWrites.
+func (q *Quarantine) ListWrittenSpans() (spans []txn.Span) {
+	for _, access := range q.Writes.Keys {
+		spans = append(spans, txn.Span{Start: access.Key, End: access.Key.GetSuccessor()})
+	}
+	for _, access := range slices.Concat(q.Writes.Spans, q.BulkWrites.Spans) {
+		spans = append(spans, access.Span)
+	}
+	return spans
+}
+
 // FindAddBounds returns the sums of the bounds of the blocked adds to key, or nil.
 func (q *Quarantine) FindAddBounds(key txn.Key) []txn.AddBound {
 	if index, isFound := q.Writes.FindKey(key); isFound {

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/frontend/schemachange"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -54,6 +55,16 @@ func (g schemaGateway) ReadExpiryClock() txn.Time {
 }
 
 func (g schemaGateway) GuessRow(key txn.Key) (row.Row, error) { return g.guessRow(key) }
+
+func (g schemaGateway) SubtractQuarantined(spans []txn.Span) []txn.Span {
+	var written []txn.Span
+	if quarantine := g.Executor.GetQuarantine(); quarantine != nil {
+		for _, part := range quarantine.Parts {
+			written = append(written, part.ListWrittenSpans()...)
+		}
+	}
+	return txn.SubtractSpans(spans, shard.MergeSpans(written))
+}
 
 func (g schemaGateway) QueryInternal(token txn.Position, timeout time.Duration, calls ...sql.InternalCall) ([]value.Value, txn.Position, error) {
 	s := newSession(g.Gateway, &Settings{StatementTimeout: timeout})

@@ -30,6 +30,8 @@ type Gateway interface {
 	ReadExpiryClock() txn.Time
 	// GuessRow returns the newest version of a row that the zone has executed.
 	GuessRow(key txn.Key) (row.Row, error)
+	// SubtractQuarantined returns the parts of spans that no transaction in doubt, and none that waits for one, may write. Both lists are sorted and disjoint.
+	SubtractQuarantined(spans []txn.Span) []txn.Span
 	// QueryInternal sequences calls after token. It returns the one value of each query among them, and the new token.
 	QueryInternal(token txn.Position, timeout time.Duration, calls ...sql.InternalCall) ([]value.Value, txn.Position, error)
 }

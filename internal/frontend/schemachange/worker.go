@@ -29,6 +29,8 @@ type worker struct {
 	delay time.Duration
 	// observed holds the last Progress of each pass that this node is watching, by its key.
 	observed map[string]observation
+	// uncleared holds, for each table whose pass over its dropped columns has been blocked, the spans that clearUnblockedRows has not cleared.
+	uncleared map[txn.RelationID][]txn.Span
 }
 
 type observation struct {
@@ -58,7 +60,7 @@ func (c *Coordinator) RunPendingWork(ctx context.Context) {
 	var tables []*catalog.Table
 	c.forEachEra(ctx, workPollInterval, func(token txn.Position, current *catalog.Catalog) {
 		if w.observed == nil || current.Version != version {
-			version, w.observed = current.Version, map[string]observation{}
+			version, w.observed, w.uncleared = current.Version, map[string]observation{}, map[txn.RelationID][]txn.Span{}
 			tables = slices.DeleteFunc(slices.Clone(current.ListTables()), func(t *catalog.Table) bool { return t.DroppedPersonalCount == 0 || !t.MayHaveRowsIn(c.Region) })
 		}
 		if stage := current.Stage; stage != nil && stage.Home != c.Region && c.listWorkingHomes(stage).Contains(c.Region) {
@@ -69,9 +71,32 @@ func (c *Coordinator) RunPendingWork(ctx context.Context) {
 		}
 		for _, t := range tables {
 			// The next poll continues after an error.
-			_ = w.advancePass(ctx, token, sql.BuildClearingProgressKey(c.Region, t.ID), int64(t.DroppedPersonalCount), sql.NewClearingStep(t.ID))
+			err := w.advancePass(ctx, token, sql.BuildClearingProgressKey(c.Region, t.ID), int64(t.DroppedPersonalCount), sql.NewClearingStep(t.ID))
+			if sqlerr.HasCode(err, sqlerr.LockNotAvailable) && current.ClusterVersion >= 5 {
+				w.clearUnblockedRows(ctx, token, t)
+			}
 		}
 	})
+}
+
+// clearUnblockedRows deletes the dropped values of t from the rows beyond a transaction in doubt, which the pass cannot skip. The pass
+// visits them again once it continues. The next poll continues after an error.
+func (w *worker) clearUnblockedRows(ctx context.Context, token txn.Position, t *catalog.Table) {
+	if _, isStarted := w.uncleared[t.ID]; !isStarted {
+		progress := sql.DecodeProgress(w.observed[string(sql.BuildClearingProgressKey(w.Region, t.ID))].stored, int64(t.DroppedPersonalCount))
+		w.uncleared[t.ID] = []txn.Span{progress.BuildUnclearedSpan(w.Region, t.ID)}
+	}
+	for start := time.Now(); time.Since(start) < takeoverDelay/2 && ctx.Err() == nil; {
+		unblocked := w.Gateway.SubtractQuarantined(w.uncleared[t.ID])
+		if len(unblocked) == 0 {
+			return
+		}
+		values, _, err := w.Gateway.QueryInternal(token, w.StepTimeout, sql.NewSpanClearingStep(unblocked[0]))
+		if err != nil {
+			return
+		}
+		w.uncleared[t.ID] = txn.SubtractSpans(w.uncleared[t.ID], []txn.Span{{Start: unblocked[0].Start, End: values[0].GetBytes()}})
+	}
 }
 
 // advancePass repeats step until the pass id, whose progress is at key, has ended, unless it is the turn

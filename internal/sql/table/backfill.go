@@ -73,13 +73,23 @@ func (c *Completion) RunStep(ctx *eval.Context, home txn.Home, after []byte) ([]
 }
 
 // visitStep visits about rowCount rows after a cursor, and returns the next cursor or nil.
-func (t *Table) visitStep(ctx *eval.Context, home txn.Home, after []byte, flags kv.Flags, rowCount int, visit func(Stored) error) (endCursor []byte, err error) {
-	span := txn.NewPrefixSpan(txn.NewKey(home, t.Definition.ID))
+func (t *Table) visitStep(ctx *eval.Context, home txn.Home, after []byte, flags kv.Flags, rowCount int, visit func(Stored) error) ([]byte, error) {
+	return visitFirstRows(ctx, BuildRemainingSpan(home, t.Definition.ID, after), flags, rowCount, visit)
+}
+
+// BuildRemainingSpan returns the rows of the table id in home that follow a cursor of Completion.RunStep.
+func BuildRemainingSpan(home txn.Home, id txn.RelationID, after []byte) txn.Span {
+	span := txn.NewPrefixSpan(txn.NewKey(home, id))
 	if len(after) > 0 {
 		span.Start = append(span.Start, after...).GetSuccessor()
 	}
+	return span
+}
+
+// visitFirstRows is visitStep for the rows in span, which lies in one table and home.
+func visitFirstRows(ctx *eval.Context, span txn.Span, flags kv.Flags, rowCount int, visit func(Stored) error) (endCursor []byte, err error) {
 	// No writer runs during the pass over a global table.
-	if home != txn.Global && !ctx.IsVersion1 {
+	if span.Start.GetHome() != txn.Global && !ctx.IsVersion1 {
 		lastKey, err := chooseLastKey(ctx, span, rowCount)
 		if err != nil {
 			return nil, err
@@ -235,11 +245,11 @@ func (x *index) backfillRow(ctx *eval.Context, current *image) error {
 	return putRow(ctx, current.Key, current.Row)
 }
 
-// ClearDroppedFields rewrites those rows of one step that refer to a value of a dropped personal column,
-// which makes it an overwritten value. Its cursor is that of Completion.RunStep.
-func ClearDroppedFields(ctx *eval.Context, definition *catalog.Table, home txn.Home, after []byte) ([]byte, error) {
+// ClearDroppedFields rewrites those of the first rows in span that refer to a value of a dropped personal column,
+// which makes it an overwritten value. It returns a cursor like that of Completion.RunStep, or nil at the end of span.
+func ClearDroppedFields(ctx *eval.Context, definition *catalog.Table, span txn.Span) ([]byte, error) {
 	t := newTable(definition)
-	return t.visitStep(ctx, home, after, 0, BackfillRowCount, func(stored Stored) error {
+	return visitFirstRows(ctx, span, 0, BackfillRowCount, func(stored Stored) error {
 		cleared := stored.Row
 		for field, ordinal := range t.fieldColumns {
 			if ordinal == nullField && getField(cleared, field).Tag == row.TagReference {
