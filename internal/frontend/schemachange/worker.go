@@ -70,17 +70,21 @@ func (c *Coordinator) RunPendingWork(ctx context.Context) {
 			}
 		}
 		for _, t := range tables {
-			// The next poll continues after an error.
-			err := w.advancePass(ctx, token, sql.BuildClearingProgressKey(c.Region, t.ID), int64(t.DroppedPersonalCount), sql.NewClearingStep(t.ID))
-			if sqlerr.HasCode(err, sqlerr.LockNotAvailable) && current.ClusterVersion >= 5 {
-				w.clearUnblockedRows(ctx, token, t)
-			}
+			w.advanceClearing(ctx, token, current, t)
 		}
 	})
 }
 
+// advanceClearing deletes some values of the dropped personal columns of t, a table of current. The next poll continues after an error.
+func (w *worker) advanceClearing(ctx context.Context, token txn.Position, current *catalog.Catalog, t *catalog.Table) {
+	err := w.advancePass(ctx, token, sql.BuildClearingProgressKey(w.Region, t.ID), int64(t.DroppedPersonalCount), sql.NewClearingStep(t.ID))
+	if sqlerr.HasCode(err, sqlerr.LockNotAvailable) && current.ClusterVersion >= 5 {
+		w.clearUnblockedRows(ctx, token, t)
+	}
+}
+
 // clearUnblockedRows deletes the dropped values of t from the rows beyond a transaction in doubt, which the pass cannot skip. The pass
-// visits them again once it continues. The next poll continues after an error.
+// visits them again once it continues.
 func (w *worker) clearUnblockedRows(ctx context.Context, token txn.Position, t *catalog.Table) {
 	if _, isStarted := w.uncleared[t.ID]; !isStarted {
 		progress := sql.DecodeProgress(w.observed[string(sql.BuildClearingProgressKey(w.Region, t.ID))].stored, int64(t.DroppedPersonalCount))

@@ -20,6 +20,13 @@ func TestRowInDoubtDoesNotKeepTheDroppedValuesOfLaterRows(t *testing.T) {
 	payer := connect(t, c.Cluster, "eu-b")
 	payer.continueSession(c.writer)
 	applyFault(t, c.Kill, "eu-a")
+	// A record that is sent to the killed leader of the global log has no outcome.
+	payer.query("SET statement_timeout = '3s'")
+	waitUntil(t, "the global log has a leader", func() bool {
+		_, err := payer.tryQuery("COMMENT ON TABLE riders IS 'probe'")
+		return err == nil
+	})
+	payer.query("RESET statement_timeout")
 	require.NoError(t, c.Delay(t.Context(), "br", 400*time.Millisecond))
 	payer.query(payment)
 	payer.query("ALTER TABLE riders DROP COLUMN phone")

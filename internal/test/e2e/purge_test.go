@@ -130,16 +130,14 @@ func TestPurgeRemovesEveryDeadValueFromEveryFile(t *testing.T) {
 		waitUntil(t, "the dropped column's value is gone", func() bool { return len(c.findCanaries(zone, "canary-nickname")) == 0 })
 	}
 
-	// A snapshot keeps the dropped table, which may hold values of the subject that is erased next.
+	// A snapshot keeps the dropped table for a part of the deadline. It may hold values of the subject that is erased next.
 	reader.query("BEGIN")
 	reader.requireRows("canary-dropped", "SELECT name FROM dropped WHERE home = 'eu'")
 	c.writer.query("DROP TABLE dropped")
 	c.erase(9)
-	waitForCheckpoints(t, c.Cluster, 5)
-	c.waitForErasure(9, "f|eu-a-1,eu-b-1,eu-c-1")
-	reader.query("ROLLBACK")
 	c.waitForErasure(9, "t|")
 	c.requirePurged([]string{"canary-dropped"}, euZones...)
+	reader.query("ROLLBACK")
 
 	// Every node crashes after the acknowledgement, at whichever step of the purge it has reached.
 	byteCount := c.countPersonalBytes("eu-a")
