@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	requestTimeout = 30 * time.Second
+	// idleTimeout ends a request that transfers nothing. A large body on a slow link may take much longer.
+	idleTimeout = 30 * time.Second
 	// maxIdleConnectionCount exceeds the number of shards that a repository changes at once.
 	maxIdleConnectionCount = 128
 )
@@ -63,7 +64,7 @@ func (s Server) getClient() *s3.Client {
 	}
 	options := s3.Options{
 		Region: s.Region, Credentials: aws.CredentialsProviderFunc(readCredentials),
-		HTTPClient: bufferingClient{awshttp.NewBuildableClient().WithTimeout(requestTimeout).WithTransportOptions(func(transport *http.Transport) {
+		HTTPClient: bufferingClient{awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
 			transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
 		})},
 		// A conditional write gets the first code while the outcome of another is open. The second is a 404 without an S3 error.
@@ -80,16 +81,36 @@ func (s Server) getClient() *s3.Client {
 type bufferingClient struct{ s3.HTTPClient }
 
 func (c bufferingClient) Do(request *http.Request) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	timer := time.AfterFunc(idleTimeout, func() { cancel(errIdle) })
+	defer timer.Stop()
+	if request = request.WithContext(ctx); request.ContentLength > 0 {
+		request.Body = watchedBody{request.Body, timer}
+	}
 	response, err := c.HTTPClient.Do(request)
 	if err != nil {
 		return nil, err
 	}
-	body, err := io.ReadAll(response.Body)
+	body, err := io.ReadAll(watchedBody{response.Body, timer})
 	if err = errors.Join(err, response.Body.Close()); err != nil {
 		return nil, err
 	}
 	response.Body = io.NopCloser(bytes.NewReader(body))
 	return response, nil
+}
+
+var errIdle = fmt.Errorf("the request has transferred nothing for %v", idleTimeout)
+
+// watchedBody restarts the timer of idleTimeout with each read.
+type watchedBody struct {
+	io.ReadCloser
+	timer *time.Timer
+}
+
+func (b watchedBody) Read(data []byte) (int, error) {
+	defer b.timer.Reset(idleTimeout)
+	return b.ReadCloser.Read(data)
 }
 
 func readCredentials(context.Context) (aws.Credentials, error) {
