@@ -40,6 +40,7 @@ var proxiedOperations = map[string]func(*testing.T, volume.Directory) error{
 		_, err := d.OpenDirectory("child")
 		return err
 	},
+	"RemoveFile": func(_ *testing.T, d volume.Directory) error { return d.RemoveFile("child/stored") },
 	"CreateFile": func(_ *testing.T, d volume.Directory) error { return d.CreateFile("created", storedContent) },
 }
 

@@ -95,6 +95,9 @@ func (c bufferingClient) Do(request *http.Request) (*http.Response, error) {
 	body, err := io.ReadAll(watchedBody{response.Body, timer})
 	if err = errors.Join(err, response.Body.Close()); err != nil {
 		return nil, err
+	} else if request.Method == http.MethodDelete && response.StatusCode < http.StatusMultipleChoices && len(body) > 0 {
+		// The SDK ignores this body, and the object may have an erased secret.
+		return nil, errForeignResponse
 	}
 	response.Body = io.NopCloser(bytes.NewReader(body))
 	return response, nil
