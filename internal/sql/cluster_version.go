@@ -3,6 +3,7 @@ package sql
 import (
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/ddl"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -16,6 +17,23 @@ var clusterVersionRoutine = defineInternalRoutine("raise_cluster_version", value
 // NewClusterVersionRaise returns the call that gives all later eras version, unless the cluster has a higher one.
 func NewClusterVersionRaise(version clusterversion.Version) InternalCall {
 	return newIntegerCall("CALL domicile.raise_cluster_version($1)", int64(version))
+}
+
+// version3UpgradeRoutine is clusterVersionRoutine for a catalog that no program of version 4 has changed.
+var version3UpgradeRoutine = defineInternalRoutine("upgrade_from_version3", value.Void, globalEffects,
+	func(c *eval.Context, arguments []value.Value) (value.Value, error) {
+		if c.Catalog.ClusterVersion == clusterversion.First {
+			if _, err := ddl.CollateVersion3Checks(c.Catalog, c.Store); err != nil {
+				return value.Null, err
+			}
+		}
+		return clusterVersionRoutine.Run(c, arguments)
+	}, "version")
+
+// NewVersion3Upgrade is NewClusterVersionRaise for a cluster that comes from a release without a cluster version. Its CHECK
+// constraints keep their meaning.
+func NewVersion3Upgrade(version clusterversion.Version) InternalCall {
+	return newIntegerCall("CALL domicile.upgrade_from_version3($1)", int64(version))
 }
 
 // IsOutdatedByUpgrade reports whether c has another cluster version than p, but the same definitions.

@@ -21,7 +21,7 @@ type definitionResult struct {
 func compileDefinition(text string) code {
 	return code{effects: plan.Effects{WritesGlobal: true}, run: func(x *execution) (int64, error) {
 		result, err := ddl.Execute(&x.Context, ddl.Request{
-			Text: text, Catalog: x.Catalog, Committed: x.committedCatalog,
+			Text: text, Catalog: x.Catalog, Committed: x.committedCatalog, SeesVersion4Roles: x.seesVersion4Roles,
 			ValidateRoutine: x.validateRoutine, ValidateTrigger: x.validateTrigger, DescribeView: x.describeView,
 		})
 		if err != nil {
@@ -55,8 +55,9 @@ func (x *execution) validateTrigger(c *catalog.Catalog, table *catalog.Table, de
 	return err
 }
 
-func (x *execution) describeView(c *catalog.Catalog, view *catalog.View) (described *catalog.View, err error) {
+func (x *execution) describeView(c *catalog.Catalog, view *catalog.View) (described plan.ViewDescription, err error) {
 	_, err = plpgsql.Link(c, systemRoutines, func(l *plpgsql.Linker) (err error) {
+		l.ClusterVersion = c.ClusterVersion
 		described, err = plan.DescribeView(l.NewScope(), view)
 		return cmp.Or(err, l.InternalCallError, l.UncheckedInputError)
 	})

@@ -43,6 +43,9 @@ type Engine struct {
 	FindUnrecordedErasures func() (map[string]bool, error)
 	// AdoptClusterVersion, unless nil, receives the version of each catalog before LoadCatalog reads it.
 	AdoptClusterVersion func(clusterversion.Version)
+	// SeesVersion4Roles replays the DDL of programs before version 4 as the release of version 4 did, which aborts some that had
+	// committed. It is set for data of clusterversion.OriginVersion4, whose replicas may have stored that outcome.
+	SeesVersion4Roles bool
 
 	regionNames []string
 	catalogs    *cache.Cache[*catalog.Catalog]
@@ -64,6 +67,8 @@ func NewEngine(regionNames []string) *Engine {
 		return &Engine{version: version, compileMemory: compileMemory, statements: cache.New[*compiledStatement](statementCacheCapacity)}
 	}
 	return &Engine{
+		SeesVersion4Roles: clusterversion.GetOrigin() == clusterversion.OriginVersion4,
+
 		compileMemory: compileMemory,
 		regionNames:   slices.Clone(regionNames),
 		catalogs:      cache.New[*catalog.Catalog](catalogCacheCapacity),

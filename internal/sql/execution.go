@@ -42,6 +42,8 @@ type execution struct {
 	emit plan.Emit
 	// committedCatalog is the catalog that the transaction started with.
 	committedCatalog *catalog.Catalog
+	// seesVersion4Roles is Engine.SeesVersion4Roles.
+	seesVersion4Roles bool
 	// resultBytes is the size of the transaction's result rows so far.
 	resultBytes int
 	// hasWrites means that a statement so far may have written.
@@ -74,7 +76,7 @@ func (e *Engine) acquireExecution(c *catalog.Catalog, store kv.Store, mode eval.
 	x := e.executions.Get().(*execution)
 	x.Store, x.Mode, x.RegionNames, x.Host, x.Catalog = store, mode, e.regionNames, &x.interpreter, c
 	x.ListPendingNodes, x.FindUnrecordedErasures, x.ListBucketOwners = e.ListPendingNodes, e.FindUnrecordedErasures, e.ListBucketOwners
-	x.committedCatalog, x.CompileRowExpression = c, ddl.CompileRowExpression
+	x.committedCatalog, x.CompileRowExpression, x.seesVersion4Roles = c, ddl.CompileRowExpression, e.SeesVersion4Roles
 	if c != nil {
 		x.ClusterVersion = c.ClusterVersion
 	}

@@ -19,6 +19,7 @@ const fileName = "cluster-version"
 // Its methods are goroutine-safe.
 type File struct {
 	directory string
+	origin    Origin
 	supported Range
 	activate  func(Version)
 
@@ -26,11 +27,13 @@ type File struct {
 	stored Version
 }
 
-// OpenFile activates the version of the data directory. It must precede every write to that, and changes nothing if this
+// OpenFile activates the version and the Origin of the data directory. It must precede every write to that, and changes nothing if this
 // build does not support the version. hasData reports whether the directory has logs or rows.
 func OpenFile(directory string, hasData bool) (*File, error) {
 	f := &File{directory: directory, supported: GetSupported(), activate: func(version Version) { active.Store(uint32(version)) }}
-	return f, f.load(hasData)
+	err := f.load(hasData)
+	processOrigin.Store(f.origin)
+	return f, err
 }
 
 func (f *File) load(hasData bool) error {
@@ -54,6 +57,9 @@ func (f *File) load(hasData bool) error {
 		return err
 	}
 	if err := os.MkdirAll(f.directory, 0o700); err != nil {
+		return err
+	}
+	if err := f.storeOrigin(hasData); err != nil {
 		return err
 	}
 	// The write also syncs a rename that the previous process did not.

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/filesync"
 )
 
 // testProcess is a process of a build that supports a given Range.
@@ -75,4 +77,18 @@ func TestCorruptFileIsReplaced(t *testing.T) {
 	require.EqualValues(t, 5, p.active)
 	_, err = startProcess(directory, Range{4, 4}, true)
 	require.ErrorContains(t, err, "has cluster version 5")
+}
+
+func TestOriginOutlivesTheFirstStart(t *testing.T) {
+	for _, expected := range []Origin{OriginEmpty, OriginVersion3, OriginVersion4} {
+		directory := t.TempDir()
+		if expected == OriginVersion4 {
+			require.NoError(t, filesync.WriteChecksummedFile(filepath.Join(directory, fileName), []byte("4")))
+		}
+		for _, hasData := range []bool{expected != OriginEmpty, true} {
+			p, err := startProcess(directory, Range{4, 5}, hasData)
+			require.NoError(t, err)
+			require.Equal(t, expected, p.origin)
+		}
+	}
 }

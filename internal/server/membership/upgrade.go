@@ -20,6 +20,8 @@ type Build struct {
 	// ClusterVersion is the one that the process has stored, and writes.
 	ClusterVersion    clusterversion.Version `json:"cluster_version"`
 	SupportedVersions clusterversion.Range   `json:"supported_versions"`
+	// Origin is that of the data directory, or "" for clusterversion.OriginVersion4.
+	Origin clusterversion.Origin `json:"origin,omitempty"`
 }
 
 // MemberBuild is a member with its Build, which is nil if it does not answer.
@@ -99,6 +101,24 @@ func (c *Coordinator) FinalizeUpgrade(ctx context.Context, request Finalization,
 	}
 	c.adoptClusterVersion(version)
 	return nil
+}
+
+// DetectVersion4Release reports whether the release whose highest cluster version is 4 has run on a member. It fails unless one
+// such member or a majority of all answers.
+func (c *Coordinator) DetectVersion4Release(ctx context.Context) (bool, error) {
+	members, answerCount := c.collectBuilds(ctx).Members, 0
+	for _, member := range members {
+		if member.Build == nil {
+			continue
+		}
+		if answerCount++; member.Build.Origin == "" {
+			return true, nil
+		}
+	}
+	if 2*answerCount <= len(members) {
+		return false, fmt.Errorf("%d of %d members have answered, expected a majority", answerCount, len(members))
+	}
+	return false, nil
 }
 
 // collectBuilds exchanges with every member, including those that it learns of from the replies.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,7 +15,11 @@ import (
 	"github.com/domicile-db/domicile/internal/server/membership"
 )
 
-const initialVersionInterval = 200 * time.Millisecond
+const (
+	initialVersionInterval = 200 * time.Millisecond
+	// version3UpgradeTimeout bounds the time for which upgradeFromVersion3 delays the readiness, as in a region that is cut off.
+	version3UpgradeTimeout = 15 * time.Second
+)
 
 // adoptClusterVersion returns only once version, or a higher one, is durable and active. Otherwise the process restarts, which
 // ends with the reason: a drain would go on handling data that this build may misread.
@@ -30,7 +35,11 @@ func (h *host) adoptClusterVersion(version clusterversion.Version) {
 }
 
 func describeBuild() membership.Build {
-	return membership.Build{Release: release.GetVersion(), ClusterVersion: clusterversion.GetActive(), SupportedVersions: clusterversion.GetSupported()}
+	build := membership.Build{Release: release.GetVersion(), ClusterVersion: clusterversion.GetActive(), SupportedVersions: clusterversion.GetSupported()}
+	if clusterversion.GetOrigin() != clusterversion.OriginVersion4 {
+		build.Origin = clusterversion.GetOrigin()
+	}
+	return build
 }
 
 func registerVersionMetrics(registry *prometheus.Registry) {
@@ -41,17 +50,47 @@ func registerVersionMetrics(registry *prometheus.Registry) {
 		func() float64 { return float64(clusterversion.Max) })
 }
 
-// checkInitialVersion fails until a new cluster has the version of the release that created it.
+// checkInitialVersion fails until a new cluster has the version of the release that created it, and during upgradeFromVersion3.
 func (h *host) checkInitialVersion() error {
 	if version := h.clusterID.GetInitialVersion(); version > clusterversion.GetActive() {
 		return fmt.Errorf("the new cluster has yet to commit cluster version %d", version)
 	}
+	if h.needsVersion3Upgrade() && time.Since(h.versionFileOpenedAt) < version3UpgradeTimeout {
+		return errors.New("the upgrade from a release without a cluster version is being finalized")
+	}
 	return nil
+}
+
+func (h *host) needsVersion3Upgrade() bool {
+	return clusterversion.GetOrigin() == clusterversion.OriginVersion3 && clusterversion.GetActive() == clusterversion.First && !h.hasSeenVersion4Release.Load()
+}
+
+// upgradeFromVersion3 finalizes an upgrade from a release without a cluster version, which no node can go back to. Version 4 would
+// change the meaning of stored checks and of calls. A cluster in which its release has run awaits the operator's finalization.
+func (h *host) upgradeFromVersion3(ctx context.Context) {
+	nextWarningAt := time.Now().Add(version3UpgradeTimeout)
+	for h.needsVersion3Upgrade() && clock.SleepUnlessDone(ctx, initialVersionInterval) {
+		g, err := h.getGateway()
+		if err != nil {
+			continue
+		}
+		hasVersion4Release, err := h.coordinator.DetectVersion4Release(ctx)
+		h.hasSeenVersion4Release.Store(hasVersion4Release)
+		if err == nil && h.needsVersion3Upgrade() {
+			if err = g.UpgradeFromVersion3(clusterversion.Max); err == nil {
+				h.adoptClusterVersion(clusterversion.Max)
+			}
+		}
+		if err != nil && time.Now().After(nextWarningAt) { // the next round repeats it
+			h.logger.Warn("cannot finalize the upgrade from a release without a cluster version", "error", err)
+			nextWarningAt = time.Now().Add(time.Minute)
+		}
+	}
 }
 
 // commitInitialVersion spares a new cluster the finalization. An empty global log means clusterversion.First in every build.
 func (h *host) commitInitialVersion(ctx context.Context) {
-	for (h.clusterID.FormatID() == "" || h.checkInitialVersion() != nil) && clock.SleepUnlessDone(ctx, initialVersionInterval) {
+	for (h.clusterID.FormatID() == "" || h.clusterID.GetInitialVersion() > clusterversion.GetActive()) && clock.SleepUnlessDone(ctx, initialVersionInterval) {
 		version := h.clusterID.GetInitialVersion()
 		// The next round repeats a failure.
 		if g, err := h.getGateway(); err == nil && version > clusterversion.GetActive() && g.RaiseClusterVersion(version) == nil {

@@ -41,12 +41,15 @@ type host struct {
 	memory   memoryBudget
 	logger   *slog.Logger
 	// credentials is nil without TLS and authentication.
-	credentials *security.Credentials
-	directory   *membership.Directory
-	coordinator *membership.Coordinator
-	clusterID   *clusterid.Agent
-	acceptor    *transport.Acceptor
-	versionFile *clusterversion.File
+	credentials         *security.Credentials
+	directory           *membership.Directory
+	coordinator         *membership.Coordinator
+	clusterID           *clusterid.Agent
+	acceptor            *transport.Acceptor
+	versionFile         *clusterversion.File
+	versionFileOpenedAt time.Time
+	// hasSeenVersion4Release is the last result of membership.Coordinator.DetectVersion4Release.
+	hasSeenVersion4Release atomic.Bool
 	// restartProcess is the argument of Run.
 	restartProcess func()
 
@@ -104,6 +107,7 @@ func Run(ctx context.Context, cluster *config.Cluster, name string, restartProce
 	goroutines.Go(func() { h.acceptor.Run(services) })
 	goroutines.Go(func() { h.coordinator.Run(ctx) })
 	goroutines.Go(func() { h.commitInitialVersion(ctx) })
+	goroutines.Go(func() { h.upgradeFromVersion3(ctx) })
 	goroutines.Go(func() { _ = h.memory.paceCollector(services) })
 	goroutines.Go(func() { _ = h.memory.trimAllocator(services) })
 	group.Go(func() error { return h.clusterID.Run(ctx) })
@@ -116,6 +120,7 @@ func (h *host) assemble(listener net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
+	h.versionFileOpenedAt = time.Now()
 	if h.versionFile, err = clusterversion.OpenFile(h.own.DataDirectory, h.hasData()); err != nil {
 		return err
 	}

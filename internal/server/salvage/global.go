@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -32,8 +33,13 @@ func (g *globalState) evaluateProgram(global *globallog.Snapshot, store kv.Store
 }
 
 // replayGlobalLog extends each of histories up to the next gap in the global log.
-func (r *replayer) replayGlobalLog(histories []*globallog.History) error {
+func (r *replayer) replayGlobalLog(nodes []storedNode, histories []*globallog.History) error {
 	r.engine, r.eras = sql.NewEngine(r.topology.GetRegionNames()), map[txn.Era]*globallog.Snapshot{}
+	for _, node := range nodes {
+		// An unreadable origin must not prevent the export.
+		origin, err := clusterversion.ReadOrigin(node.dataDirectory, true)
+		r.engine.SeesVersion4Roles = r.engine.SeesVersion4Roles || err == nil && origin == clusterversion.OriginVersion4
+	}
 	log := r.logs[txn.GlobalStream]
 	for _, h := range histories {
 		for _, batch := range log.batches {

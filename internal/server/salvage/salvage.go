@@ -85,7 +85,7 @@ func (j *job) exportNodes(ctx context.Context, nodes []storedNode) error {
 		return err
 	}
 	r := &replayer{job: j, sources: sources, logs: logs, values: values}
-	if err := r.replayGlobalLog(histories); err != nil {
+	if err := r.replayGlobalLog(nodes, histories); err != nil {
 		return err
 	}
 	if err := r.replayHomes(ctx); err != nil {

@@ -11,26 +11,21 @@ import (
 // collatedNames lists the functions and operators whose result depends on case mappings or character classes.
 var collatedNames = strings.Fields(`lower upper initcap ~~* !~~* ~ !~ ~* !~* substring regexp_match regexp_replace`)
 
+// DependsOnCollation reports whether the result of a function or an operator with the given name may differ in collation C.
+func DependsOnCollation(name string) bool { return slices.Contains(collatedNames, name) }
+
 // WithCollationC returns f for arguments of collation C or POSIX, in which only ASCII characters have a case or a class.
 func (f *Function) WithCollationC() *Function {
-	if !slices.Contains(collatedNames, f.Name) {
+	if !DependsOnCollation(f.Name) {
 		return f
 	}
-	call := func(env *Environment, arguments ...value.Value) (value.Value, error) {
+	collated := f.wrapCalls(func(env *Environment, arguments ...value.Value) (value.Value, error) {
 		env.hasCollationC = true
 		defer func() { env.hasCollationC = false }()
 		return f.Call(env, arguments)
-	}
-	collated := *f
-	switch collated.HasCollationC = true; {
-	case f.Unary != nil:
-		collated.Unary = func(env *Environment, a value.Value) (value.Value, error) { return call(env, a) }
-	case f.Binary != nil:
-		collated.Binary = func(env *Environment, a, b value.Value) (value.Value, error) { return call(env, a, b) }
-	default:
-		collated.Variadic = func(env *Environment, arguments []value.Value) (value.Value, error) { return call(env, arguments...) }
-	}
-	return &collated
+	})
+	collated.HasCollationC = true
+	return collated
 }
 
 // usesASCIIRules reports whether the running function has collation C, which was the default before program version 4.

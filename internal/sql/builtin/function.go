@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -79,6 +80,8 @@ type Function struct {
 	IsStrict bool
 	// HasCollationC marks a result of WithCollationC.
 	HasCollationC bool
+	// PinnedVersion, unless 0, is the cluster version of the results: see WithDefinitionVersion.
+	PinnedVersion clusterversion.Version
 
 	Unary    UnaryFunc
 	Binary   BinaryFunc

@@ -20,6 +20,20 @@ func IsVersion4Function(name string) bool {
 	return version4Functions[name] != nil && overloadsByName[name] == nil || IsVersion4Aggregate(name) || jsonSetFunctions[name] != nil
 }
 
+// HasVersion4Overload reports whether program version 4 has implemented an overload of name, an earlier function.
+func HasVersion4Overload(name string) bool {
+	return slices.ContainsFunc(overloadsByName[name], func(f *Function) bool { return f.isSinceVersion4 })
+}
+
+// IsVersion4Overload reports whether a call of name with arguments resolves to such an overload.
+func IsVersion4Overload(name string, arguments []value.Type) bool {
+	if !HasVersion4Overload(name) {
+		return false
+	}
+	f, err := ResolveFunction(name, arguments)
+	return err == nil && f.isSinceVersion4
+}
+
 // resolveVersion4 returns nil and no error if the earlier functions must resolve the call. For one of their names, that is unless an
 // argument has a new type, or the first has the JSON type of a new overload.
 func resolveVersion4(name string, arguments []value.Type) (*Function, error) {

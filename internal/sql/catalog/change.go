@@ -30,9 +30,14 @@ type Change struct {
 }
 
 // EstimatePassCost returns the work of copying or checking all of c, in tables. Each other object takes a fraction of that.
-func (c *Catalog) EstimatePassCost() int {
+// Stored definitions hold a sum of these results, so one must count only the roles that its program sees.
+func (c *Catalog) EstimatePassCost(isBeforeVersion4 bool) int {
 	const objectsPerTable = 8
-	return len(c.tables) + (len(c.indexOwners)+len(c.sequences)+len(c.routines)+len(c.roles)+len(c.objects))/objectsPerTable
+	roleCount := len(c.roles)
+	if isBeforeVersion4 {
+		roleCount = len(c.ListVisibleRoles(true))
+	}
+	return len(c.tables) + (len(c.indexOwners)+len(c.sequences)+len(c.routines)+roleCount+len(c.objects))/objectsPerTable
 }
 
 // NewChange starts a change to c. It never modifies c.

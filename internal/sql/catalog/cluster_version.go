@@ -30,6 +30,20 @@ func (c *Catalog) loadClusterVersion(store kv.Store) (err error) {
 	return err
 }
 
+// GetDefinitionVersion returns the version that a new check, index, view or WHEN clause records, so that it keeps the results of
+// its functions. It is 0 for clusterversion.First, which recorded none.
+func (c *Catalog) GetDefinitionVersion() clusterversion.Version {
+	if c.ClusterVersion <= clusterversion.First {
+		return 0
+	}
+	return c.ClusterVersion
+}
+
+// ResolveDefinitionVersion returns the cluster version of a definition that has recorded stored.
+func ResolveDefinitionVersion(stored clusterversion.Version) clusterversion.Version {
+	return max(stored, clusterversion.First)
+}
+
 // RaiseClusterVersion stores version in store, which holds c, unless c has that or a higher one. A staged change
 // and a restore span several transactions, which must all have one version.
 func (c *Catalog) RaiseClusterVersion(store kv.Store, version clusterversion.Version) error {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -60,6 +61,10 @@ type View struct {
 	HasAliases bool `json:",omitempty"`
 	// InputViewOIDs lists the views that Query names.
 	InputViewOIDs []uint32 `json:",omitempty"`
+	// InputColumnCounts has the number of columns that Query sees of each of those that has gained some since.
+	InputColumnCounts map[uint32]int `json:",omitempty"`
+	// ClusterVersion is the result of Catalog.GetDefinitionVersion when Query was defined.
+	ClusterVersion clusterversion.Version `json:",omitempty"`
 }
 
 // FormatViewKey returns the key of t in View.FieldCounts.
@@ -73,6 +78,12 @@ func (v *View) CountVisibleFields(t *Table) int {
 		return count
 	}
 	return t.FieldCount
+}
+
+// IsInputColumnHidden reports whether input, a view that v reads, has gained the column with the given ordinal after v was defined.
+func (v *View) IsInputColumnHidden(input *Object, ordinal int) bool {
+	count, hasGrown := v.InputColumnCounts[input.OID]
+	return hasGrown && ordinal >= count
 }
 
 // GetType returns the type of an EnumObject.

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -132,6 +133,8 @@ type Check struct {
 	Validity
 	ValidationEnvironment *PendingEnvironment `json:",omitempty"`
 	Comment               string              `json:",omitempty"`
+	// ClusterVersion is the result of Catalog.GetDefinitionVersion when the constraint was added.
+	ClusterVersion clusterversion.Version `json:",omitempty"`
 }
 
 // Index defines a secondary index.
@@ -158,6 +161,8 @@ type Index struct {
 	TimeZone    string `json:",omitempty"`
 	ReadColumns []int  `json:",omitempty"`
 	Comment     string `json:",omitempty"`
+	// ClusterVersion is the result of Catalog.GetDefinitionVersion when a computed index was built.
+	ClusterVersion clusterversion.Version `json:",omitempty"`
 }
 
 // DeleteAction says what the deletion or the update of a referenced row does.

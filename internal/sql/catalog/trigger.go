@@ -1,6 +1,10 @@
 package catalog
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
+)
 
 // TriggerEvents is a set of row operations. The values are stored, and are those of pg_trigger.tgtype.
 type TriggerEvents uint8
@@ -28,6 +32,8 @@ type Trigger struct {
 	Arguments                    []string `json:",omitempty"`
 	IsDisabled                   bool     `json:",omitempty"`
 	Comment                      string   `json:",omitempty"`
+	// ClusterVersion is the result of Catalog.GetDefinitionVersion when Condition was defined.
+	ClusterVersion clusterversion.Version `json:",omitempty"`
 }
 
 // IsCalling reports whether routine is the function of t.

@@ -29,7 +29,7 @@ func (b *tableBuilder) addChecks() error {
 		nameError = cmp.Or(nameError, err)
 		t.Checks = append(t.Checks, catalog.Check{
 			Name: name, Expression: b.extractExpression(definition.Location, int32(len(b.Text)), '('),
-			TimeZone: b.getTimeZoneName(), Validity: definition.getValidity(),
+			TimeZone: b.getTimeZoneName(), Validity: definition.getValidity(), ClusterVersion: b.Catalog.GetDefinitionVersion(),
 		})
 	}
 	slices.SortFunc(t.Checks, func(x, y catalog.Check) int { return cmp.Compare(x.Name, y.Name) })

@@ -37,6 +37,13 @@ func (b *tableBuilder) changeType(command columnCommand) error {
 		return err
 	}
 	command.column.Type = to
+	switch {
+	case b.ctx.ClusterVersion < 5 || from.Kind == to.Kind && !from.Kind.HasEnum():
+	case command.column.ConvertedFrom != nil:
+		b.keepLiteralTypes(command.ordinal, from)
+	case from.Kind.IsInteger():
+		b.revalidateWidenedChecks(command.Name)
+	}
 	if sequence := b.Catalog.FindOwnedSequence(b.table, command.ordinal); sequence != nil && command.column.Identity != "" {
 		widened := *sequence
 		setSequenceKind(&widened, to.Kind)

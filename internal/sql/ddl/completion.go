@@ -5,6 +5,7 @@ import (
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -19,8 +20,9 @@ import (
 // that of table.Completion.RunStep. unstaged is the table that remains if the change is discarded, or nil if the step is too.
 func CompleteStep(ctx *eval.Context, t, unstaged *catalog.Table, home txn.Home, after []byte) ([]byte, error) {
 	conditions, fills := make([]eval.Expr, len(t.Checks)), make([]eval.Expr, len(t.Columns))
-	compile := func(t *catalog.Table, text, timeZone string, result value.Type, environment *catalog.PendingEnvironment) (eval.Expr, error) {
-		expression, err := CompileRowExpression(ctx, t, text, timeZone, result)
+	compile := func(t *catalog.Table, text, timeZone string, result value.Type, environment *catalog.PendingEnvironment,
+		version clusterversion.Version) (eval.Expr, error) {
+		expression, err := compileRowExpression(ctx, t, text, timeZone, result, version)
 		if err != nil {
 			return nil, err
 		}
@@ -29,7 +31,8 @@ func CompleteStep(ctx *eval.Context, t, unstaged *catalog.Table, home txn.Home, 
 	var err error
 	for i, check := range t.Checks {
 		if check.IsValidating && err == nil {
-			conditions[i], err = compile(t, check.Expression, check.TimeZone, value.NewType(value.Bool), check.ValidationEnvironment)
+			conditions[i], err = compile(t, check.Expression, check.TimeZone, value.NewType(value.Bool), check.ValidationEnvironment,
+				catalog.ResolveDefinitionVersion(check.ClusterVersion))
 		}
 	}
 	completion := table.Completion{Table: table.Open(ctx.Catalog, t), Unstaged: unstaged, Check: func(index int, values []value.Value) (bool, error) {
@@ -55,7 +58,7 @@ func CompleteStep(ctx *eval.Context, t, unstaged *catalog.Table, home txn.Home, 
 				// ALTER COLUMN may have replaced both.
 				column.DefaultTimeZone, column.Type = column.FillEnvironment.TimeZone, column.FillEnvironment.Type
 			}
-			fills[ordinal], err = compile(cmp.Or(source, t), column.FillExpression, column.DefaultTimeZone, column.Type, column.FillEnvironment)
+			fills[ordinal], err = compile(cmp.Or(source, t), column.FillExpression, column.DefaultTimeZone, column.Type, column.FillEnvironment, 0)
 		}
 	}
 	if err != nil {
@@ -68,11 +71,16 @@ func CompleteStep(ctx *eval.Context, t, unstaged *catalog.Table, home txn.Home, 
 
 // CompileRowExpression compiles a stored expression of t, which reads a row's columns from the slots.
 func CompileRowExpression(ctx *eval.Context, t *catalog.Table, text, timeZone string, result value.Type) (eval.Expr, error) {
+	return compileRowExpression(ctx, t, text, timeZone, result, 0)
+}
+
+// compileRowExpression is CompileRowExpression with a plan.Scope.DefinitionVersion.
+func compileRowExpression(ctx *eval.Context, t *catalog.Table, text, timeZone string, result value.Type, version clusterversion.Version) (eval.Expr, error) {
 	node, err := parseExpression(text)
 	if err != nil {
 		return nil, err
 	}
-	scope := &plan.Scope{Catalog: ctx.Catalog, ProgramVersion: ctx.ProgramVersion, IsDefinition: true, LiteralTimeZone: cmp.Or(timeZone, "UTC"), ResolveVariable: func(names []string) (*plan.Variable, error) {
+	scope := &plan.Scope{Catalog: ctx.Catalog, ProgramVersion: ctx.ProgramVersion, IsDefinition: true, DefinitionVersion: version, LiteralTimeZone: cmp.Or(timeZone, "UTC"), ResolveVariable: func(names []string) (*plan.Variable, error) {
 		ordinal, err := t.ResolveColumn(names[len(names)-1])
 		if err != nil {
 			return nil, err

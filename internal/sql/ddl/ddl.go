@@ -17,6 +17,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
+	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -26,12 +27,14 @@ type Request struct {
 	Text string
 	// Catalog is the current catalog, and Committed the one that the transaction started with.
 	Catalog, Committed *catalog.Catalog
+	// SeesVersion4Roles is sql.Engine.SeesVersion4Roles.
+	SeesVersion4Roles bool
 	// ValidateRoutine compiles a new routine against a catalog that holds it, and may refuse it.
 	ValidateRoutine func(*catalog.Catalog, *catalog.Routine) error
 	// ValidateTrigger compiles a trigger of a table of the catalog, and may refuse it.
 	ValidateTrigger func(*catalog.Catalog, *catalog.Table, *catalog.Trigger) error
 	// DescribeView is plan.DescribeView in a catalog.
-	DescribeView func(*catalog.Catalog, *catalog.View) (*catalog.View, error)
+	DescribeView func(*catalog.Catalog, *catalog.View) (plan.ViewDescription, error)
 }
 
 // Result is the outcome of a statement. Its notices are in the Context.
@@ -114,7 +117,7 @@ func Execute(ctx *eval.Context, request Request) (*Result, error) {
 		err = e.saveChange()
 	}
 	if err == nil {
-		err = e.checkViews(node)
+		err = e.checkViews(node, request.Catalog)
 	}
 	if err == nil {
 		err = cmp.Or(e.checkErasability(request.Catalog), e.checkPersonalTables(), ctx.CheckDeferredCatalog(e.Catalog))
@@ -147,7 +150,14 @@ func (e *execution) saveChange() error {
 
 // chargeCatalogPass charges one visit of every definition to the transaction.
 func (e *execution) chargeCatalogPass() error {
-	if e.ctx.DefinitionCount += 1 + e.Catalog.EstimatePassCost(); e.ctx.DefinitionCount <= eval.MaxDefinitionCount || e.ctx.IsBeforeVersion3 {
+	e.ctx.DefinitionCount += 1 + e.Catalog.EstimatePassCost(e.hidesVersion4Roles())
+	return e.checkDefinitionCount()
+}
+
+func (e *execution) hidesVersion4Roles() bool { return e.ctx.IsBeforeVersion4 && !e.SeesVersion4Roles }
+
+func (e *execution) checkDefinitionCount() error {
+	if e.ctx.DefinitionCount <= eval.MaxDefinitionCount || e.ctx.IsBeforeVersion3 {
 		return nil
 	}
 	return sqlerr.New(sqlerr.ProgramLimitExceeded, "the transaction has too much DDL for a schema of this size").

@@ -121,8 +121,8 @@ func TestTableDefinition(t *testing.T) {
 	require.Equal(t, "t_pkey1", definition.PrimaryKeyName)
 	require.Equal(t, "t_a_fkey", definition.ForeignKeys[0].Name)
 	require.Equal(t, []catalog.Check{
-		{Name: "positive", Expression: "c > 0"}, {Name: "t_a_check", Expression: "a IN (1, 2)"},
-		{Name: "t_a_check1", Expression: "a <> 5"}, {Name: "t_check", Expression: "(a > 0) OR (c > 0)"},
+		{Name: "positive", Expression: "c > 0", ClusterVersion: clusterversion.Max}, {Name: "t_a_check", Expression: "a IN (1, 2)", ClusterVersion: clusterversion.Max},
+		{Name: "t_a_check1", Expression: "a <> 5", ClusterVersion: clusterversion.Max}, {Name: "t_check", Expression: "(a > 0) OR (c > 0)", ClusterVersion: clusterversion.Max},
 	}, definition.Checks)
 }
 

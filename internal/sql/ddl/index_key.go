@@ -95,9 +95,12 @@ func (e *execution) splitIndexDefinition(tokens []parser.Token) (expressions map
 	return expressions, ""
 }
 
-// checkIndexExpressions validates the keys and the predicate of index, which the caller owns. It sets their types and ReadColumns.
+// checkIndexExpressions validates the keys and the predicate of index, which the caller owns. It sets their types, ReadColumns and
+// ClusterVersion, so index must have no entries yet.
 func (e *execution) checkIndexExpressions(t *catalog.Table, index *catalog.Index) (err error) {
-	index.ReadColumns = nil
+	if index.ReadColumns = nil; index.IsComputed() {
+		index.ClusterVersion = e.Catalog.GetDefinitionVersion()
+	}
 	check := func(text string, result value.Type) (value.Type, error) {
 		ordinals, err := e.listSharedOrdinals(t, text, "an index expression or predicate")
 		if index.ReadColumns = append(index.ReadColumns, ordinals...); err != nil {

@@ -139,6 +139,9 @@ func (b *tableBuilder) rewriteChecks(name, newName string) error {
 		for index, token := range slices.Backward(tokens) {
 			if parts := references[token.Start]; len(parts) > 1 || len(parts) == 1 && parts[0] == name {
 				column, end := parts[len(parts)-1], tokens[index+2*len(parts)-2].End
+				if b.ctx.ClusterVersion >= 5 {
+					end = findNameEnd(tokens[index:], len(parts))
+				}
 				if column == name {
 					column = newName
 				}

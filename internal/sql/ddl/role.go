@@ -229,7 +229,7 @@ func (e *execution) dropRoles(statement *pg_query.DropRoleStmt) error {
 		case role.IsPredefined():
 			return sqlerr.New(sqlerr.DependentObjectsStillExist, `cannot drop role "%s" because it is required by the database system`, name)
 		}
-		for _, member := range e.Catalog.ListRoles() {
+		for _, member := range e.Catalog.ListVisibleRoles(e.hidesVersion4Roles()) {
 			if err := e.setMembership(member.Name, name, false); err != nil {
 				return err
 			}

@@ -71,6 +71,8 @@ func (e *execution) createRoutine(statement *pg_query.CreateFunctionStmt) error 
 			// The first GRANT has also stored the default one to PUBLIC.
 			routine.Grants = existing.Grants.Apply([]string{catalog.PublicGrantee}, catalog.Execute, false)
 		}
+	} else {
+		e.qualifyBuiltinCalls(routine)
 	}
 	e.change.PutRoutine(routine)
 	preview := e.change.Preview()

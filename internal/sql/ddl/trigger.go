@@ -100,6 +100,7 @@ func (b *tableBuilder) setTriggerCondition(trigger *catalog.Trigger, condition *
 	// WHEN is a reserved word, so its first occurrence starts the clause.
 	keyword := b.tokens[slices.IndexFunc(b.tokens, func(token parser.Token) bool { return token.Kind == pg_query.Token_WHEN })]
 	trigger.Condition, trigger.TimeZone = b.extractExpression(keyword.Start, int32(len(b.Text)), '('), b.getTimeZoneName()
+	trigger.ClusterVersion = b.Catalog.GetDefinitionVersion()
 	var hasSubquery, readsOld, readsNew bool
 	parser.Walk(condition, func(message proto.Message) bool {
 		if reference, isColumn := message.(*pg_query.ColumnRef); isColumn {
@@ -180,10 +181,12 @@ func (e *execution) dropDependentTriggers(t *catalog.Table, cascades bool, objec
 	return nil
 }
 
-// dropCallingTriggers is dropDependentTriggers for the triggers of all tables whose function is routine.
+// dropCallingTriggers is dropDependentTriggers for the triggers of all tables whose function is routine, or whose WHEN clause calls it.
 func (e *execution) dropCallingTriggers(routine *catalog.Routine, cascades bool) error {
-	isCalling := func(trigger catalog.Trigger) bool { return trigger.IsCalling(routine) }
 	for _, t := range e.Catalog.ListTables() {
+		isCalling := func(trigger catalog.Trigger) bool {
+			return trigger.IsCalling(routine) || e.isCallingInCondition(t, trigger, routine)
+		}
 		if !slices.ContainsFunc(t.Triggers, isCalling) {
 			continue
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/plan"
 )
 
 func (e *execution) createView(statement *pg_query.ViewStmt) error {
@@ -26,7 +27,7 @@ func (e *execution) createView(statement *pg_query.ViewStmt) error {
 	if err != nil {
 		return err
 	}
-	view, err := e.describeView(&catalog.View{Query: e.Text[tokens[start+1].Start:], TimeZone: e.getTimeZoneName()})
+	view, err := e.describeView(&catalog.View{Query: e.Text[tokens[start+1].Start:], TimeZone: e.getTimeZoneName(), ClusterVersion: e.Catalog.GetDefinitionVersion()})
 	if err == nil {
 		err = nameViewColumns(view, getStrings(statement.Aliases))
 	}
@@ -36,6 +37,9 @@ func (e *execution) createView(statement *pg_query.ViewStmt) error {
 	object := &catalog.Object{Kind: catalog.ViewObject, Schema: schema, Name: statement.View.Relname, View: view}
 	if existing := e.Catalog.FindObject(object.Kind, schema, object.Name); existing != nil && statement.Replace {
 		object.OID, object.Comment, err = existing.OID, existing.Comment, checkViewReplacement(existing.View, view)
+		if len(view.Columns) > len(existing.View.Columns) && e.ctx.ClusterVersion >= 5 {
+			e.hideAppendedColumns(existing)
+		}
 	} else {
 		err = e.checkNewName(object.Kind, schema, object.Name)
 	}
@@ -43,9 +47,18 @@ func (e *execution) createView(statement *pg_query.ViewStmt) error {
 	return err
 }
 
-// describeView is DescribeView, and also requires the sequences of view, which a plan looks up only when it runs.
+// bindView is DescribeView, and charges its work to the transaction.
+func (e *execution) bindView(c *catalog.Catalog, view *catalog.View) (plan.ViewDescription, error) {
+	description, err := e.DescribeView(c, view)
+	if e.ctx.ClusterVersion >= 5 {
+		e.ctx.DefinitionCount += description.ExpandedBytes / compiledBytesPerVisit
+	}
+	return description, err
+}
+
+// describeView is bindView, and also requires the sequences of view, which a plan looks up only when it runs.
 func (e *execution) describeView(view *catalog.View) (*catalog.View, error) {
-	described, err := e.DescribeView(e.Catalog, view)
+	described, err := e.bindView(e.Catalog, view)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +68,7 @@ func (e *execution) describeView(view *catalog.View) (*catalog.View, error) {
 			return nil, err
 		}
 	}
-	return described, nil
+	return described.View, nil
 }
 
 func nameViewColumns(view *catalog.View, names []string) error {
@@ -82,35 +95,48 @@ func checkViewReplacement(existing, view *catalog.View) error {
 	return nil
 }
 
-// checkViews fails if node, the statement, has invalidated a view or changed its meaning. With CASCADE it drops the view instead.
-func (e *execution) checkViews(node *pg_query.Node) error {
-	drops, cascades := node.GetDropStmt() != nil, node.GetDropStmt().GetBehavior() == pg_query.DropBehavior_DROP_CASCADE
+// viewChange says what a statement does to the objects that views may use.
+type viewChange struct{ drops, cascades bool }
+
+// checkViews fails if node, the statement, has invalidated a view of before or changed its meaning. With CASCADE it drops the view instead.
+func (e *execution) checkViews(node *pg_query.Node, before *catalog.Catalog) error {
+	change := viewChange{node.GetDropStmt() != nil, node.GetDropStmt().GetBehavior() == pg_query.DropBehavior_DROP_CASCADE}
 	for _, command := range node.GetAlterTableStmt().GetCmds() {
-		drops, cascades = drops || isDropCommand(command), cascades || command.GetAlterTableCmd().Behavior == pg_query.DropBehavior_DROP_CASCADE
+		change = viewChange{change.drops || isDropCommand(command), change.cascades || command.GetAlterTableCmd().Behavior == pg_query.DropBehavior_DROP_CASCADE}
 	}
 	if !MayNeedCurrentRows(node) && node.GetCreateFunctionStmt() == nil && !node.GetViewStmt().GetReplace() {
 		return nil
 	}
+	if e.ctx.ClusterVersion >= 5 {
+		return e.checkDependents(before, change, node.GetRenameStmt())
+	}
 	for _, object := range e.Catalog.ListObjects(catalog.ViewObject) {
 		const viewCost = 64 // in visits of a table
 		e.ctx.DefinitionCount += viewCost
-		current, err := e.describeView(object.View)
-		switch {
-		case err == nil && slices.Equal(current.Inputs, object.View.Inputs) &&
-			slices.EqualFunc(current.Columns, object.View.Columns, func(a, b catalog.Column) bool { return a.Type == b.Type }):
-		case cascades:
-			e.addNotice("drop cascades to view %s", object.Name)
-			e.change.DropObject(object)
-			if err := e.saveChange(); err != nil {
+		if current, err := e.describeView(object.View); err != nil || !hasSameInterface(current, object.View) {
+			if err := e.removeView(object, change); err != nil {
 				return err
 			}
-			return e.checkViews(node)
-		case drops:
-			return sqlerr.New(sqlerr.DependentObjectsStillExist, "cannot drop an object on which view %s depends", object.Name).
-				WithHint("Use DROP ... CASCADE to drop the dependent objects too.")
-		default:
-			return sqlerr.NewUnsupported("this change of an object on which view %s depends", object.Name).WithHint("Drop the view, and create it again afterwards.")
+			return e.checkViews(node, before)
 		}
 	}
 	return nil
+}
+
+func hasSameInterface(current, stored *catalog.View) bool {
+	return slices.Equal(current.Inputs, stored.Inputs) && slices.EqualFunc(current.Columns, stored.Columns, func(a, b catalog.Column) bool { return a.Type == b.Type })
+}
+
+// removeView drops object, a view that the statement has invalidated, if change cascades, and else fails.
+func (e *execution) removeView(object *catalog.Object, change viewChange) error {
+	switch {
+	case change.cascades:
+		e.addNotice("drop cascades to view %s", object.Name)
+		e.change.DropObject(object)
+		return e.saveChange()
+	case change.drops:
+		return sqlerr.New(sqlerr.DependentObjectsStillExist, "cannot drop an object on which view %s depends", object.Name).
+			WithHint("Use DROP ... CASCADE to drop the dependent objects too.")
+	}
+	return sqlerr.NewUnsupported("this change of an object on which view %s depends", object.Name).WithHint("Drop the view, and create it again afterwards.")
 }

@@ -139,9 +139,9 @@ func (s *snapshot) prepareView(object *catalog.Object) *catalog.View {
 		return true
 	})
 	// The view does not see the columns that were added after it, but its restored query would.
-	hasGrownStar := hasStar && slices.ContainsFunc(s.catalog.ListTables(), func(t *catalog.Table) bool {
+	hasGrownStar := hasStar && (len(view.InputColumnCounts) > 0 || slices.ContainsFunc(s.catalog.ListTables(), func(t *catalog.Table) bool {
 		return slices.ContainsFunc(t.GetVisibleColumns(), func(column catalog.Column) bool { return column.Field >= view.CountVisibleFields(t) })
-	})
+	}))
 	switch columnList := joinQuoted(names, builtin.QuoteIdentifier); {
 	case hasGrownStar && (view.HasAliases || comparesRows):
 		s.dump.err = cmp.Or[error](s.dump.err, sqlerr.NewUnsupported("dumping %s, whose * predates a column,", description).WithHint("Define it again."))

@@ -16,7 +16,7 @@ import (
 func (b *compiler) bindExpr(node *pg_query.Node) *expr {
 	switch n := node.GetNode().(type) {
 	case *pg_query.Node_AConst:
-		return bindConstant(n.AConst)
+		return b.bindLiteral(n.AConst)
 	case *pg_query.Node_ParamRef:
 		return b.bindParameter(int(n.ParamRef.Number))
 	case *pg_query.Node_ColumnRef:

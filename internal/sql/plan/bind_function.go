@@ -28,6 +28,14 @@ func (call *functionCall) hasNamedArgument() bool {
 	return slices.ContainsFunc(call.argumentNames, func(name string) bool { return name != "" })
 }
 
+func (call *functionCall) describe() RoutineCall {
+	request := RoutineCall{Schema: call.schema, Name: call.name}
+	for i, arg := range call.args {
+		request.Arguments = append(request.Arguments, Column{call.argumentNames[i], arg.typ})
+	}
+	return request
+}
+
 func (b *compiler) bindFunctionCall(node *pg_query.FuncCall) *expr {
 	switch schema, name := splitQualifiedName(node.Funcname); {
 	case node.AggWithinGroup && builtin.IsOrderedSetAggregate(name) && isBuiltinSchema(schema) && !b.scope.IsBeforeVersion4:
@@ -106,6 +114,9 @@ func (b *compiler) isVoidParameter(node *pg_query.Node) bool {
 // resolveCall returns either a call of a built-in scalar function or a routine.
 func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 	b.summary.Merge(Effects{ChangesSettings: isBuiltinSchema(call.schema) && call.name == "set_config"})
+	if routine := b.resolveOverridingRoutine(call); routine != nil {
+		return nil, routine
+	}
 	if e, routine := b.bindSessionFunction(call); e != nil || routine != nil {
 		return e, routine
 	}
@@ -136,11 +147,7 @@ func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 		}
 	}
 	if b.scope.ResolveRoutine != nil {
-		request := RoutineCall{Schema: call.schema, Name: call.name}
-		for i, arg := range call.args {
-			request.Arguments = append(request.Arguments, Column{call.argumentNames[i], arg.typ})
-		}
-		if routine := abortOnError(b.scope.ResolveRoutine(request)); routine != nil {
+		if routine := abortOnError(b.scope.ResolveRoutine(call.describe())); routine != nil {
 			return nil, routine
 		}
 	}

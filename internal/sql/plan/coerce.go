@@ -16,6 +16,7 @@ func (b *compiler) coerce(e *expr, target value.Type, context builtin.CastContex
 	if target.Kind == value.Unknown {
 		return e
 	}
+	b.recordLiteralType(e, target)
 	isAliasArray := target.Kind.IsArray() && target.Kind.GetElement().IsOIDAlias() && !b.scope.IsBeforeVersion4
 	if (target.Kind.IsOIDAlias() || isAliasArray) && e.typ.Kind != target.Kind {
 		return b.coerceToOIDAlias(e, target.GetBase(), context)
@@ -131,7 +132,7 @@ func (b *compiler) assign(e *expr, targetKind string, target Column, context bui
 // newCall applies function to args, which have its parameter types. If one of them is personal, so is
 // the result, and so are the parameters that flow into the others.
 func (b *compiler) newCall(name string, function *builtin.Function, args ...*expr) *expr {
-	function = b.applyCollation(function, args...)
+	function = b.applyDefinitionVersion(name, b.applyCollation(function, args...))
 	e := newNode(expr{
 		op: opFunction, typ: function.Result, name: name, function: function, args: args,
 		isVolatile: function.Volatility == builtin.Volatile,

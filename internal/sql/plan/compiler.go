@@ -57,6 +57,10 @@ type compiler struct {
 	systemRelations []*pg_query.RangeVar
 	// catalogLiterals lists the conversions of literals and parameters to enum types, regclass and the like.
 	catalogLiterals []*expr
+	// literalTypes is set by ListLiteralTypes.
+	literalTypes *literalTypes
+	// expandedViewBytes is the length of the queries of the views bound so far.
+	expandedViewBytes int
 	// uses lists the columns that the queries being bound have read.
 	uses []*column
 

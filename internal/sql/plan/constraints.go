@@ -35,14 +35,16 @@ func ValidateTable(c *catalog.Catalog, definition *catalog.Table, version builti
 }
 
 // bindStored binds an expression of the catalog, which sees names and nothing of the statement.
-func (b *compiler) bindStored(clause, text, timeZone string, names nameList, convert func(*expr) *expr) *expr {
-	targets := abortOnError(parser.ParseTree("SELECT " + text)).GetSelectStmt().GetTargetList()
+func (b *compiler) bindStored(clause string, stored storedExpression, names nameList, convert func(*expr) *expr) *expr {
+	targets := abortOnError(parser.ParseTree(storedPrefix + stored.text)).GetSelectStmt().GetTargetList()
 	if len(targets) != 1 {
 		abort(sqlerr.SyntaxError, "%s must be one expression", clause)
 	}
 	scope, outer := b.scope, b.names
 	defer func() { b.scope, b.names = scope, outer }()
-	b.scope = &Scope{Catalog: scope.Catalog, ProgramVersion: scope.ProgramVersion, IsDefinition: true, LiteralTimeZone: cmp.Or(timeZone, "UTC")}
+	b.scope = &Scope{
+		Catalog: scope.Catalog, ProgramVersion: scope.ProgramVersion, IsDefinition: true, LiteralTimeZone: cmp.Or(stored.timeZone, "UTC"), DefinitionVersion: stored.version,
+	}
 	b.names = &namespace{nameList: names, level: &queryLevel{clause: clause}}
 	node := targets[0].GetResTarget().Val
 	if clause == defaultClause && hasColumnReference(node) {
@@ -70,7 +72,7 @@ func (b *compiler) bindDefault(definition *catalog.Table, ordinal int) *expr {
 		return newConstant(value.Null, target.Type)
 	}
 	drawsOutsideDefault := b.summary.DrawsOutsideDefault
-	bound := b.bindStored(defaultClause, target.Default, target.DefaultTimeZone, nameList{}, func(e *expr) *expr {
+	bound := b.bindStored(defaultClause, storedExpression{text: target.Default, timeZone: target.DefaultTimeZone}, nameList{}, func(e *expr) *expr {
 		return b.assignColumn(e, definition, ordinal)
 	})
 	// A routine in the default may store its draw elsewhere too.
@@ -105,7 +107,8 @@ func (b *compiler) bindChecks(definition *catalog.Table, assigned []int) *checkS
 	checks := &checkSet{row: b.newTableRelation(definition.Name, definition), conditions: make([]*expr, len(definition.Checks))}
 	names := nameRelation(checks.row, nil)
 	for i, check := range definition.Checks {
-		condition := b.bindStored(checkClause, check.Expression, check.TimeZone, names, func(e *expr) *expr {
+		stored := storedExpression{check.Expression, check.TimeZone, catalog.ResolveDefinitionVersion(check.ClusterVersion)}
+		condition := b.bindStored(checkClause, stored, names, func(e *expr) *expr {
 			return b.coerceForClause(e, boolType, "CHECK")
 		})
 		isAffected := assigned == nil || check.Validity != catalog.Validity{} || condition.contains(func(e *expr) bool {

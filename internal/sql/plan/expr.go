@@ -187,7 +187,8 @@ func areEqual(a, b *expr) bool {
 		a.constant != b.constant || a.subquery != b.subquery {
 		return false
 	}
-	if a.op == opFunction && (a.function.Result != b.function.Result || a.function.HasCollationC != b.function.HasCollationC) || a.op == opConstant && a.typ != b.typ {
+	if a.op == opFunction && (a.function.Result != b.function.Result || a.function.HasCollationC != b.function.HasCollationC ||
+		a.function.PinnedVersion != b.function.PinnedVersion) || a.op == opConstant && a.typ != b.typ {
 		return false
 	}
 	return haveSameKinds(a.argumentTypes, b.argumentTypes) && slices.EqualFunc(a.args, b.args, areEqual)

@@ -17,10 +17,10 @@ import (
 const indexClause = "an index or USING expression"
 
 // bindRowExpression binds a stored expression of the table of row. It does not mark the columns as used.
-func (b *compiler) bindRowExpression(row *relation, text, timeZone string) *expr {
+func (b *compiler) bindRowExpression(row *relation, stored storedExpression) *expr {
 	defer func(registerCount int) { b.registerCount = registerCount }(b.registerCount) // the result reads no register of copied
 	copied := b.newTableRelation(row.definition.Name, row.definition)
-	bound := b.bindStored(indexClause, text, timeZone, nameRelation(copied, nil), b.resolveUnknown)
+	bound := b.bindStored(indexClause, stored, nameRelation(copied, nil), b.resolveUnknown)
 	return replaceNodes([]*expr{bound}, func(e *expr) *expr {
 		if e.op != opColumn || e.column.relation != copied {
 			return nil
@@ -31,8 +31,8 @@ func (b *compiler) bindRowExpression(row *relation, text, timeZone string) *expr
 
 // checkRowExpression passes text, an expression over the columns of t, to check, and returns its type.
 func checkRowExpression(c *catalog.Catalog, t *catalog.Table, text, timeZone string, check func(*compiler, *expr)) (value.Type, error) {
-	return compile(&Scope{Catalog: c}, func(b *compiler) func() value.Type {
-		e := b.bindRowExpression(b.newTableRelation(t.Name, t), text, timeZone)
+	return compile(newDefinitionScope(c), func(b *compiler) func() value.Type {
+		e := b.bindRowExpression(b.newTableRelation(t.Name, t), storedExpression{text: text, timeZone: timeZone})
 		if e.hasSubquery() || e.contains(func(node *expr) bool { return node.fieldNames != nil }) {
 			abortUnsupported("a subquery or a whole-row reference in %s", indexClause)
 		}
@@ -75,14 +75,16 @@ func CheckIndexExpression(c *catalog.Catalog, t *catalog.Table, text, timeZone s
 // listExpressionConstraints returns the conjuncts that compare an expression of index as constraints on its ordinal. The result is false if
 // they do not include the predicate, outside of which the entries lack the values of the expressions.
 func (p *joinPlanner) listExpressionConstraints(item *fromItem, index *catalog.Index, conjuncts []*expr) (constraints []*constraint, isUsable bool) {
-	if index.Predicate != "" && !includesConjuncts(conjuncts, p.bindRowExpression(item.relation, index.Predicate, index.TimeZone)) {
+	// A call whose results have changed since the index was built equals no call of the statement.
+	version := catalog.ResolveDefinitionVersion(index.ClusterVersion)
+	if index.Predicate != "" && !includesConjuncts(conjuncts, p.bindRowExpression(item.relation, storedExpression{index.Predicate, index.TimeZone, version})) {
 		return nil, false
 	}
 	for position, key := range index.Keys {
 		if key.Expression == "" {
 			continue
 		}
-		indexed := p.bindRowExpression(item.relation, key.Expression, index.TimeZone)
+		indexed := p.bindRowExpression(item.relation, storedExpression{key.Expression, index.TimeZone, version})
 		for _, conjunct := range conjuncts {
 			if conjunct.op != opFunction || commutedComparisons[conjunct.name] == "" || conjunct.isVolatile || conjunct.isPersonal() {
 				continue
@@ -169,11 +171,11 @@ func (b *compiler) chooseComputedArbiters(target *writeTarget, inference *pg_que
 			if ordinal < len(definition.Columns) {
 				keys = append(keys, target.row.columns[ordinal].newRead())
 			} else {
-				keys = append(keys, b.bindRowExpression(target.row, index.Keys[position].Expression, index.TimeZone))
+				keys = append(keys, b.bindRowExpression(target.row, storedExpression{text: index.Keys[position].Expression, timeZone: index.TimeZone}))
 			}
 		}
 		if index.Predicate != "" {
-			conjuncts = splitConjuncts(nil, b.bindRowExpression(target.row, index.Predicate, index.TimeZone))
+			conjuncts = splitConjuncts(nil, b.bindRowExpression(target.row, storedExpression{text: index.Predicate, timeZone: index.TimeZone}))
 		}
 		arbiter := computedArbiter{index: index}
 		extraKeyCount, hasKeys := arbiter.matchAll(b, givenKeys, keys)

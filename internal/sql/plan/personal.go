@@ -134,6 +134,9 @@ func (p *computation) extractBody(e *expr, isTested bool) *expr {
 		if e.function.HasCollationC {
 			p.description.WriteString(" COLLATE C")
 		}
+		if e.function.PinnedVersion != 0 {
+			p.description.WriteString(" of version " + strconv.Itoa(int(e.function.PinnedVersion)))
+		}
 		if e.function.Result.Modifier != 0 && !p.compiler.scope.IsBeforeVersion3 {
 			// The name of an interval type omits its fields and its precision.
 			p.description.WriteString(strconv.Itoa(int(e.function.Result.Modifier)))

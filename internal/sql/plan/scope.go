@@ -11,6 +11,7 @@
 package plan
 
 import (
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -58,6 +59,8 @@ type Scope struct {
 	PrefersColumns bool
 	// LiteralTimeZone names the time zone of the literals of a stored expression. With "" it is the session's.
 	LiteralTimeZone string
+	// DefinitionVersion, unless 0, is the cluster version at which the text was stored. It selects the functions and their results.
+	DefinitionVersion clusterversion.Version
 	// ResolveVariable returns the variable that a dotted name such as [v], [record, field] or
 	// [label, v] refers to, or nil. If Parameters is nil, it receives $n as the name ["$n"].
 	ResolveVariable func(names []string) (*Variable, error)

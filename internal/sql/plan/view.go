@@ -25,6 +25,9 @@ func (b *compiler) bindViewQuery(view *catalog.View) *query {
 	if b.viewCount++; b.viewCount > maxViewCount {
 		abort(sqlerr.ProgramLimitExceeded, "statement expands more than %d views, or a view refers to itself", maxViewCount)
 	}
+	if b.expandedViewBytes += len(view.Query); b.expandedViewBytes > parser.MaxTextLength && b.scope.ClusterVersion >= 5 {
+		abort(sqlerr.ProgramLimitExceeded, "statement expands views to more than %d bytes", parser.MaxTextLength)
+	}
 	node := abortOnError(parser.ParseTree(view.Query))
 	b.refuseIgnoredSyntax(node)
 	outer, outerNames := b.scope, b.names
@@ -32,6 +35,7 @@ func (b *compiler) bindViewQuery(view *catalog.View) *query {
 	b.scope = &Scope{
 		Catalog: outer.Catalog, ProgramVersion: outer.ProgramVersion, IsDefinition: true, LiteralTimeZone: cmp.Or(view.TimeZone, "UTC"), view: view,
 		ResolveRoutine: outer.ResolveRoutine, ResolveView: outer.ResolveView, Require: outer.Require, UseObject: outer.UseObject,
+		DefinitionVersion: catalog.ResolveDefinitionVersion(view.ClusterVersion),
 	}
 	b.names = &namespace{level: &queryLevel{clause: "a view"}}
 	return b.bindQuery(node.GetSelectStmt())
@@ -53,7 +57,9 @@ func (b *compiler) findViewItem(name *pg_query.RangeVar) *fromItem {
 		abort(sqlerr.InvalidTableDefinition, `the columns of view "%s" have changed`, object.Name) // ddl refuses the statement that did so
 	}
 	for i, output := range item.relation.columns {
-		output.Name = object.View.Columns[i].Name
+		if output.Name = object.View.Columns[i].Name; b.scope.view != nil && b.scope.view.IsInputColumnHidden(object, i) {
+			output.Name = catalog.RowIDColumn // no name refers to it
+		}
 	}
 	return item
 }
@@ -75,10 +81,28 @@ func (b *compiler) addViewTable(row *relation) {
 	}
 }
 
-// DescribeView returns view with the Columns, FieldCounts and Inputs that its query has in scope.
-func DescribeView(scope *Scope, view *catalog.View) (*catalog.View, error) {
-	return compile(scope, func(b *compiler) func() *catalog.View {
-		described := &catalog.View{Query: view.Query, TimeZone: view.TimeZone, FieldCounts: map[string]int{}}
+// ViewDescription is what binding the query of a view has found.
+type ViewDescription struct {
+	// View has the Columns, FieldCounts and Inputs of the query. It is nil after an error, and the other fields then cover a part of the query.
+	View *catalog.View
+	// Calls lists the calls of routines, and ExpandedBytes is the length of the queries. Both include the views that the query reads.
+	Calls         []RoutineCall
+	ExpandedBytes int
+}
+
+// DescribeView binds the query of view in scope, which it modifies.
+func DescribeView(scope *Scope, view *catalog.View) (description ViewDescription, err error) {
+	resolveRoutine := scope.ResolveRoutine
+	scope.ResolveRoutine = func(call RoutineCall) (*Routine, error) {
+		routine, err := resolveRoutine(call)
+		if routine != nil {
+			description.Calls = append(description.Calls, call)
+		}
+		return routine, err
+	}
+	description.View, err = compile(scope, func(b *compiler) func() *catalog.View {
+		defer func() { description.ExpandedBytes += b.expandedViewBytes }()
+		described := &catalog.View{Query: view.Query, TimeZone: view.TimeZone, ClusterVersion: view.ClusterVersion, FieldCounts: map[string]int{}}
 		item := b.newQueryItem(b.bindViewQuery(view))
 		for _, output := range item.relation.columns {
 			described.Columns = append(described.Columns, catalog.Column{Name: output.Name, Type: output.Type})
@@ -101,4 +125,5 @@ func DescribeView(scope *Scope, view *catalog.View) (*catalog.View, error) {
 			return described
 		}
 	})
+	return description, err
 }

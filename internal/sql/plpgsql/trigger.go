@@ -125,7 +125,7 @@ func (b *bodyCompiler) compileTriggerCondition(t *trigger) {
 		return
 	}
 	scope := *b.scope
-	scope.LiteralTimeZone = cmp.Or(t.definition.TimeZone, "UTC")
+	scope.LiteralTimeZone, scope.DefinitionVersion = cmp.Or(t.definition.TimeZone, "UTC"), catalog.ResolveDefinitionVersion(t.definition.ClusterVersion)
 	tree, err := parser.ParseTree("SELECT " + t.definition.Condition)
 	var condition *plan.Expression
 	if err == nil {

@@ -44,9 +44,10 @@ func (x *index) extendRow(ctx *eval.Context, values []value.Value) (extended []v
 		return values, true, nil
 	}
 	// An entry must not depend on the session, whose time zone also selects the style of an interval's text.
-	zone := ctx.TimeZone
-	ctx.TimeZone = nil
-	defer func() { ctx.TimeZone = zone }()
+	// It must not depend on a later upgrade either.
+	zone, version := ctx.TimeZone, ctx.ProgramVersion
+	ctx.TimeZone, ctx.ProgramVersion = nil, version.WithClusterVersion(catalog.ResolveDefinitionVersion(x.ClusterVersion))
+	defer func() { ctx.TimeZone, ctx.ProgramVersion = zone, version }()
 	extended, isSelected = append(slices.Clip(values), make([]value.Value, len(x.Keys))...), true
 	if x.Predicate != "" {
 		var result value.Value

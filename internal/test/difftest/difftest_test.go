@@ -39,6 +39,7 @@ var suites = map[string]func(*comparison){
 	"objects":        newScriptSuite("objects.sql"),
 	"triggers":       newScriptSuite("triggers.sql"),
 	"validation":     newScriptSuite("validation.sql"),
+	"definitions":    newScriptSuite("definitions.sql"),
 	"unicode":        newScriptSuite("unicode.sql"),
 }
 

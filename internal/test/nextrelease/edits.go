@@ -14,6 +14,7 @@ var edits = map[string][]edit{
 			if env.ClusterVersion >= 6 {
 				return value.NewText(strings.ToUpper(strconv.FormatUint(uint64(a.GetInt())&mask, 16))), nil
 			}`}},
+	"sql/builtin/result_version.go": {{"map[string]clusterversion.Version{", `$0"to_hex": 6, `}},
 
 	// Connections: a byte precedes the payload of each message.
 	"net/transport/connection.go": {{"sentVersion clusterversion.Version", "receivedVersion, $0"}},

@@ -1,0 +1,80 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
+	"github.com/domicile-db/domicile/internal/sql/plan"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// keepLiteralTypes follows the conversion of the column with the given ordinal from type from. It adds a cast to each literal of
+// the default, the checks and the indexes that the column has given its type, and that would otherwise be parsed as the new one.
+func (b *tableBuilder) keepLiteralTypes(ordinal int, from value.Type) {
+	t, previous := b.table, b.table.Clone()
+	previous.Columns[ordinal].Type = from
+	if column := &t.Columns[ordinal]; column.Default != "" {
+		if stored := parseStoredExpression(column.Default); stored.tree.GetAConst().GetSval() != nil {
+			column.Default = b.formatTypedLiteral(stored.tree.GetAConst(), from)
+		}
+	}
+	addCasts := func(text *string, timeZone string) {
+		if *text == "" {
+			return
+		}
+		stored, edits := parseStoredExpression(*text), map[int32]textEdit{}
+		if !slices.Contains(b.listUsedColumns(stored.tree), t.Columns[ordinal].Name) {
+			return
+		}
+		oldTypes, newTypes := plan.ListLiteralTypes(b.Catalog, previous, *text, timeZone), plan.ListLiteralTypes(b.Catalog, t, *text, timeZone)
+		parser.Walk(stored.tree, func(message proto.Message) bool {
+			if literal, isLiteral := message.(*pg_query.A_Const); isLiteral {
+				if typ, isTyped := oldTypes[literal.Location-stored.prefixLength]; isTyped && typ != newTypes[literal.Location-stored.prefixLength] {
+					edits[literal.Location] = textEdit{1, b.formatTypedLiteral(literal, typ)}
+				}
+			}
+			cast, isCast := message.(*pg_query.TypeCast)
+			return !isCast || cast.Arg.GetAConst() == nil
+		})
+		*text = stored.applyEdits(edits)
+	}
+	for i := range t.Checks {
+		addCasts(&t.Checks[i].Expression, t.Checks[i].TimeZone)
+	}
+	listIndexExpressions(t) // it copies the indexes
+	for _, index := range slices.DeleteFunc(slices.Clone(t.Indexes), func(index *catalog.Index) bool { return !index.IsComputed() }) {
+		addCasts(&index.Predicate, index.TimeZone)
+		for position := range index.Keys {
+			addCasts(&index.Keys[position].Expression, index.TimeZone)
+		}
+	}
+}
+
+// formatTypedLiteral returns a string literal with a cast to typ, without its modifier.
+func (e *execution) formatTypedLiteral(literal *pg_query.A_Const, typ value.Type) string {
+	name := pgcatalog.DescribeType(e.Catalog, typ.GetBase()).FormatText(nil)
+	switch typ.Kind { // character would mean character(1)
+	case value.Char:
+		name = "bpchar"
+	case value.Array + value.Char:
+		name = "bpchar[]"
+	default:
+	}
+	return parser.QuoteString(literal.GetSval().Sval) + "::" + name
+}
+
+// revalidateWidenedChecks follows the widening of an integer column. A function or a shift may then give another result for the same value.
+func (b *tableBuilder) revalidateWidenedChecks(column string) {
+	for i, check := range b.table.Checks {
+		stored := parseStoredExpression(check.Expression)
+		if !check.IsNotValid && slices.Contains(b.listUsedColumns(stored.tree), column) && (len(listCalls(stored)) > 0 || strings.Contains(check.Expression, "<<") || strings.Contains(check.Expression, ">>")) {
+			b.table.Checks[i].IsValidating = true
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// applyDefinitionVersion returns function with the results that it had when the definition being bound was stored.
+func (b *compiler) applyDefinitionVersion(name string, function *builtin.Function) *builtin.Function {
+	if b.scope.DefinitionVersion == 0 {
+		return function
+	}
+	name, _, _ = strings.Cut(name, " ") // a quantifier may follow an operator
+	return function.WithDefinitionVersion(cmp.Or(function.Name, name), b.scope.DefinitionVersion, b.scope.ClusterVersion)
+}
+
+// IsOverridableFunction reports whether a routine of schema public with the given name can get calls that are otherwise built in.
+func IsOverridableFunction(name string) bool {
+	_, typeError := value.LookupType([]string{name}, nil)
+	return isVersion4Name(name) || builtin.HasVersion4Overload(name) || typeError == nil
+}
+
+// isVersion4Name reports whether program version 4 has added the first built-in function with the given name.
+func isVersion4Name(name string) bool {
+	return builtin.IsVersion4Function(name) || statisticsFunctions[name] != nil || slices.Contains([]string{"acldefault", "pg_trigger_depth", optionsFunction}, name)
+}
+
+// resolveOverridingRoutine returns the routine that accepts the arguments of call, if that would otherwise be of a function or an
+// overload that program version 4 has added. If the routine of that name does not accept them, it qualifies call with pg_catalog.
+func (b *compiler) resolveOverridingRoutine(call *functionCall) *Routine {
+	if cmp.Or(b.scope.DefinitionVersion, b.scope.ClusterVersion) < 5 || call.schema != "" || b.scope.ResolveRoutine == nil ||
+		!isVersion4Name(call.name) && !builtin.IsVersion4Overload(call.name, listTypes(call.args)) {
+		return nil
+	}
+	routine, err := b.scope.ResolveRoutine(call.describe())
+	if err != nil && !sqlerr.HasCode(err, sqlerr.WrongObjectType) { // a procedure gets no call of a function
+		abortWith(err)
+	}
+	if routine == nil && b.scope.Catalog.FindRoutine("", call.name) != nil {
+		call.schema = "pg_catalog"
+	}
+	return routine
+}
+
+// literalTypes records the types that untyped literals get.
+type literalTypes struct {
+	offsets map[*expr]int32
+	// types is keyed by the offset in the stored text.
+	types map[int32]value.Type
+}
+
+// bindLiteral is bindConstant, and notes the node for ListLiteralTypes.
+func (b *compiler) bindLiteral(node *pg_query.A_Const) *expr {
+	e := bindConstant(node)
+	if b.literalTypes != nil && node.GetSval() != nil {
+		b.literalTypes.offsets[e] = node.Location - int32(len(storedPrefix))
+	}
+	return e
+}
+
+// recordLiteralType keeps the first target to which e is coerced.
+func (b *compiler) recordLiteralType(e *expr, target value.Type) {
+	if b.literalTypes == nil {
+		return
+	}
+	if offset, isLiteral := b.literalTypes.offsets[e]; isLiteral {
+		b.literalTypes.types[offset] = cmp.Or(b.literalTypes.types[offset], target.GetBase().RemoveModifier())
+	}
+}
+
+// ListLiteralTypes returns the type of each string literal of text, a stored expression over the columns of t, by its offset. If
+// text does not compile, the result lacks the literals from the error on.
+func ListLiteralTypes(c *catalog.Catalog, t *catalog.Table, text, timeZone string) map[int32]value.Type {
+	recorded := &literalTypes{offsets: map[*expr]int32{}, types: map[int32]value.Type{}}
+	_, _ = compile(newDefinitionScope(c), func(b *compiler) func() bool {
+		b.literalTypes = recorded
+		b.bindRowExpression(b.newTableRelation(t.Name, t), storedExpression{text: text, timeZone: timeZone})
+		return func() bool { return true }
+	})
+	return recorded.types
+}
+
+// newDefinitionScope returns the scope in which DDL checks an expression that calls no routine.
+func newDefinitionScope(c *catalog.Catalog) *Scope {
+	return &Scope{Catalog: c, ProgramVersion: builtin.ProgramVersion{ClusterVersion: c.ClusterVersion}}
+}
+
+// storedPrefix makes a statement of a storedExpression.
+const storedPrefix = "SELECT "
+
+// storedExpression is an expression of the catalog, with the Scope.LiteralTimeZone, or "" for UTC, and the Scope.DefinitionVersion.
+type storedExpression struct {
+	text, timeZone string
+	version        clusterversion.Version
+}
