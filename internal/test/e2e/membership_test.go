@@ -106,7 +106,7 @@ func TestAddingReplacingAndRemovingNodesFailsNoTransaction(t *testing.T) {
 	requireState(name, memberState{2, "ready"})
 	fileNames, err := fs.Glob(os.DirFS(replaced.DataDirectory), "*")
 	require.NoError(t, err)
-	require.Equal(t, []string{"cluster-id", "cluster-id.copy", "cluster-version", "membership"}, fileNames, "only the ID, the version and the placement may be left")
+	require.Equal(t, []string{"cluster-id", "cluster-id.copy", "cluster-version", "membership", "origin"}, fileNames, "only the ID, the version, the origin and the placement may be left")
 
 	require.NoError(t, cluster.RemoveNode(newProgressContext(t), "eu-a-2"))
 	requireState("eu-a-1", memberState{2, "ready"})

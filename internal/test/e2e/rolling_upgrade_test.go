@@ -104,6 +104,30 @@ func readNewestLogVersion(t *testing.T, node devcluster.Node) byte {
 	return content[len("DMCLOG")]
 }
 
+// voucherSchema stores results of to_hex, and definitions that call it.
+const voucherSchema = `
+	CREATE TABLE vouchers (id int PRIMARY KEY, n int, code text CHECK (code = to_hex(n)));
+	CREATE UNIQUE INDEX vouchers_by_code ON vouchers (to_hex(n));
+	CREATE UNIQUE INDEX vouchers_of_one_code ON vouchers (code) WHERE to_hex(n) = 'ab';
+	CREATE INDEX vouchers_by_length ON vouchers (length(code));
+	CREATE VIEW voucher_codes AS SELECT to_hex(n) FROM vouchers;
+	INSERT INTO vouchers VALUES (1, 171, 'ab'), (2, 255, 'ff')`
+
+// checkVouchers requires that the definitions of voucherSchema have kept their meaning, and that statements get finalizedTag.
+func checkVouchers(c client, finalizedTag string) {
+	c.requireRows("1", "SELECT id FROM vouchers WHERE to_hex(n) = '"+finalizedTag+"'")
+	c.requireRows("1", "SELECT count(*) FROM vouchers WHERE to_hex(n) IN ('ab', 'AB')")
+	c.requireCode("23505", "INSERT INTO vouchers VALUES (3, 255, 'ff')")
+	c.requireRows("2", "INSERT INTO vouchers VALUES (3, 255, 'ff') ON CONFLICT (to_hex(n)) DO UPDATE SET code = 'ff' RETURNING id")
+	c.query("DELETE FROM vouchers WHERE id = 1; INSERT INTO vouchers VALUES (4, 171, 'ab')")
+	c.requireRows("4;2", "SELECT id FROM vouchers WHERE to_hex(n) > '' ORDER BY to_hex(n)")
+	c.requireRows("ab;ff", "SELECT * FROM voucher_codes ORDER BY 1")
+	require.Contains(c.t, c.query("EXPLAIN SELECT id FROM vouchers WHERE length(code) = 2"), "vouchers_by_length")
+	c.query("DROP INDEX vouchers_by_code; CREATE UNIQUE INDEX vouchers_by_code ON vouchers (to_hex(n))")
+	require.Contains(c.t, c.query("EXPLAIN SELECT id FROM vouchers WHERE to_hex(n) = 'x'"), "vouchers_by_code")
+	c.requireRows("4", "SELECT id FROM vouchers WHERE to_hex(n) = '"+finalizedTag+"'")
+}
+
 // A later build replaces an earlier one node by node, under load and while br is cut off.
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
@@ -122,6 +146,7 @@ func checkRollingUpgrade(t *testing.T, earlierExecutable, nextExecutable string,
 	cluster := devtest.Start(t, devtest.Options{Executable: earlierExecutable})
 	earlier, next := testBuild{t, cluster, earlierExecutable, version - 1}, testBuild{t, cluster, nextExecutable, version}
 	load := startUpgradeLoad(t, cluster, finalizedTag)
+	connect(t, cluster, "eu-b").query(voucherSchema)
 	load.waitForProgress()
 	require.NoError(t, cluster.Cut(t.Context(), "br", ""))
 	load.waitForProgress()
@@ -167,6 +192,7 @@ func checkRollingUpgrade(t *testing.T, earlierExecutable, nextExecutable string,
 	}
 	load.waitForProgress()
 	load.stop()
+	checkVouchers(connect(t, cluster, "eu-b"), finalizedTag)
 
 	// Every node reads its checkpoint and its log segments of both versions. br-c-1 loses its disk, and with that the version.
 	waitForCheckpoints(t, cluster, 1)

@@ -48,13 +48,21 @@ func BuildReleaseExecutable(t testing.TB, commit string) string {
 	return path
 }
 
+// GetReleaseSource returns the directory with the source from which BuildReleaseExecutable builds commit.
+func GetReleaseSource(t testing.TB, commit string) string {
+	t.Helper()
+	return BuildReleaseExecutable(t, commit) + sourceSuffix
+}
+
+const sourceSuffix = "-source"
+
 func buildRelease(commit string) (string, error) {
 	directory, err := createProcessDirectoryOnce()
 	if err != nil {
 		return "", err
 	}
 	name := "domicile-" + commit
-	source := filepath.Join(directory, name+"-source")
+	source := filepath.Join(directory, name+sourceSuffix)
 	command := exec.Command("bash", "-ec", `set -o pipefail; mkdir "$2"; git -C "$(git rev-parse --show-toplevel)" archive "$1" | tar -x -C "$2"`, "bash", commit, source)
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("extract commit %s, which a shallow clone lacks: %w\n%s", commit, err, output)
