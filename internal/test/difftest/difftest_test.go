@@ -52,7 +52,7 @@ func TestDomicileMatchesPostgres(t *testing.T) {
 		referenceURL := postgres.CreateDatabase()
 		t.Run(name, func(t *testing.T) {
 			// A block with both DDL and rows conflicts with all other DDL, so those suites run alone.
-			if name != "migrations" && name != "schema changes" && name != "objects" && name != "triggers" {
+			if name != "migrations" && name != "schema changes" && name != "objects" && name != "triggers" && name != "definitions" {
 				t.Parallel()
 			}
 			runSuite(newComparison(t, referenceURL, func(region string) string { return cluster.GetNode(region).SQLURL }, true))
