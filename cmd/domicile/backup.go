@@ -155,6 +155,8 @@ func newRestoreCommand() *cobra.Command {
 	command := flags.newSubcommand("restore NAME", "Load a backup into a new, running cluster with the same regions", 1, 1,
 		func(command *cobra.Command, cluster *coordinator.Cluster, name string) error {
 			options.ReportTentativeErasure = func(description string) { reportTentativeErasure(command.ErrOrStderr(), description, options) }
+			var missingErr error
+			options.ReportMissingValues = func(verified coordinator.Backup) { missingErr = reportMissingValues(command.ErrOrStderr(), verified) }
 			if command.Flags().Changed("until") {
 				options.Until = &until
 			}
@@ -169,7 +171,7 @@ func newRestoreCommand() *cobra.Command {
 			if !options.TakesOver {
 				fmt.Fprintln(command.ErrOrStderr(), "This cluster takes no backups, and its erasures do not reach the existing ones. If it replaces their cluster, run 'domicile backup take-over'.")
 			}
-			return reportMissingValues(command.ErrOrStderr(), restored)
+			return missingErr
 		})
 	flags.register(command)
 	command.Flags().TimeVar(&until, "until", time.Time{}, []string{time.RFC3339}, "restore a continuous backup to this RFC 3339 `TIME` (default: the newest that it has)")

@@ -3,7 +3,7 @@
 // While a home has a consumer, each node of its region appends the writes to its buckets to local files. Those are synced
 // before each checkpoint, and truncated to that checkpoint after a restart, whose replay then appends the rest again. Execution
 // is deterministic, so every zone has the same changes, and a Reader may take any range of buckets and positions from any node
-// that covers it. The files hold no personal value.
+// that covers it. The segments hold no personal value: those are in memory, and in the file of value_file.go.
 package changelog
 
 import (

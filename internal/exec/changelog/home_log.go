@@ -47,8 +47,6 @@ type homeLog struct {
 	nextMark *mark
 	// markedSegmentNumber is the last segment of the oldest mark that a restart may use.
 	markedSegmentNumber, newestMarkedNumber uint64
-	values                                  []retainedValues
-	valueBytes                              int
 
 	// mutex guards the changes of the remaining fields and of the personal values against readers.
 	mutex      sync.RWMutex
@@ -60,6 +58,8 @@ type homeLog struct {
 	floor, through txn.Seal
 	// valueFloor covers the changes whose personal values have been dropped, or lost with a restart.
 	valueFloor txn.Seal
+	values     []retainedValues
+	valueBytes int
 }
 
 func (l *homeLog) appendBatch(batch *Batch) error {
@@ -94,23 +94,35 @@ func (l *homeLog) appendBlock(payload []byte, hasAdds bool, values []locatedValu
 	b, last := newBlock(payload, hasAdds), &l.segments[len(l.segments)-1]
 	b.number, b.earlierMax, b.earlierThrough = l.getNextBlockNumber(), l.maxSeal, l.through
 	header := b.encodeHeader()
-	b.segmentNumber, b.offset, b.values = last.number, last.length+int64(len(header)), values
+	b.segmentNumber, b.offset = last.number, last.length+int64(len(header))
 	for _, data := range [][]byte{header, payload} {
 		if _, err := l.file.Write(data); err != nil {
 			return err
 		}
 	}
 	last.length, last.blockCount, l.maxSeal = b.offset+int64(b.length), last.blockCount+1, b.getMaxSeal()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if values != nil {
-		l.values = append(l.values, retainedValues{values, b.number, time.Now()})
+		l.retainValuesLocked(&b, values)
 	}
+	l.blocks = append(l.blocks, b)
+	return nil
+}
+
+func (l *homeLog) retainValuesLocked(b *block, values []locatedValues) {
+	b.values, l.values = values, append(l.values, retainedValues{values, b.number, time.Now()})
 	for _, value := range values {
 		l.valueBytes += len(value.data)
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.blocks = append(l.blocks, b)
-	return nil
+}
+
+// findBlock returns nil if l has no block with number.
+func (l *homeLog) findBlock(number uint64) *block {
+	if len(l.blocks) == 0 || number < l.blocks[0].number || number >= l.getNextBlockNumber() {
+		return nil
+	}
+	return &l.blocks[number-l.blocks[0].number]
 }
 
 func (l *homeLog) getNextBlockNumber() uint64 {
@@ -180,8 +192,7 @@ func (l *homeLog) dropValues(limit time.Time) {
 			clear(value.data)
 			l.valueBytes -= len(value.data)
 		}
-		if number := l.values[0].blockNumber; number >= l.blocks[0].number {
-			b := &l.blocks[number-l.blocks[0].number]
+		if b := l.findBlock(l.values[0].blockNumber); b != nil {
 			b.values, l.valueFloor = nil, txn.MaxSeal(l.valueFloor, b.getMaxSeal())
 		}
 		l.values = slices.Delete(l.values, 0, 1)

@@ -3,6 +3,7 @@ package changelog
 import (
 	"context"
 	"errors"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -18,6 +19,8 @@ const (
 	stallTimeout = time.Second
 	// maxIncompletePlanCount is the number of consecutive failures of planSources after which Next returns ErrUnavailable.
 	maxIncompletePlanCount = 60
+	// valueWaitTimeout bounds the wait for a silent or lagging node that may have the personal values which the others lack.
+	valueWaitTimeout = 20 * time.Second
 )
 
 var (
@@ -34,8 +37,10 @@ type source struct {
 	// changes is those above the Reader's cursor, up to through.
 	changes []Change
 	through Cursor
-	// hasFailed means that the node has not answered, or does not cover the buckets above through.
+	// hasFailed means that the node has not answered, does not cover the buckets above through, or has lost their values.
 	hasFailed bool
+	// lacksValues is that of its last Page.
+	lacksValues bool
 }
 
 // Reader merges the changes that the nodes of a region have. It is not goroutine-safe, and needs no closing.
@@ -112,11 +117,13 @@ func (r *Reader) planSources(ctx context.Context) error {
 			isFinal = isFinal && reply.IsFinal
 			isEligible := (!needs.progress || probe.After.Less(reply.Through)) && (!needs.values || !reply.lacksValues)
 			if buckets := unassigned.Intersect(reply.Buckets); !buckets.IsEmpty() && isEligible {
-				sources, unassigned = append(sources, &source{node: nodes[i], buckets: buckets, through: probe.After}), unassigned.Subtract(buckets)
+				sources, unassigned = append(sources, &source{node: nodes[i], buckets: buckets, through: probe.After, lacksValues: reply.lacksValues}), unassigned.Subtract(buckets)
 			}
 		}
 	}
 	switch {
+	case unassigned.IsEmpty() && r.request.HasValues && r.client.awaitsValues(sources, replies):
+		return ErrUnavailable
 	case unassigned.IsEmpty():
 		r.sources = sources
 		return nil
@@ -124,6 +131,19 @@ func (r *Reader) planSources(ctx context.Context) error {
 		return ErrNotRetained
 	}
 	return ErrUnavailable
+}
+
+// awaitsValues reports whether one of sources lacks values that a node without progress may have, until valueWaitTimeout has passed.
+// That state belongs to c, because a consumer may replace its Reader meanwhile.
+func (c *Client) awaitsValues(sources []*source, replies []Page) bool {
+	if !slices.ContainsFunc(sources, func(s *source) bool { return s.lacksValues }) {
+		c.valueWaitStart.Store(nil)
+		return false
+	}
+	c.valueWaitStart.CompareAndSwap(nil, new(time.Now()))
+	startedAt := c.valueWaitStart.Load()
+	return (startedAt == nil || time.Since(*startedAt) < valueWaitTimeout) &&
+		slices.ContainsFunc(replies, func(reply Page) bool { return !reply.IsFinal && !reply.lacksValues })
 }
 
 // fetchChanges asks the sources that have few changes left for more. It returns the cursor that all have reached, and whether
@@ -141,10 +161,13 @@ func (r *Reader) fetchChanges(ctx context.Context) (through Cursor, isBlocked bo
 			request := r.request
 			request.After, request.Buckets = s.through, s.buckets
 			page, err := r.client.fetchPage(ctx, s.node, request)
-			if s.hasFailed = err != nil || page.Buckets != s.buckets; s.hasFailed {
+			if s.hasFailed = err != nil || page.Buckets != s.buckets || page.lacksValues && !s.lacksValues; s.hasFailed {
 				return
 			}
-			if s.through = page.Through; len(s.changes) == 0 {
+			if s.lacksValues && !page.lacksValues {
+				r.client.valueWaitStart.Store(nil)
+			}
+			if s.through, s.lacksValues = page.Through, page.lacksValues; len(s.changes) == 0 {
 				s.changes = page.Changes
 			} else {
 				s.changes = append(s.changes, page.Changes...)

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -25,6 +28,8 @@ type Client struct {
 	served    chan struct{}
 	// replies maps the ID of each request in flight to a channel of capacity 1.
 	replies sync.Map
+	// valueWaitStart is when awaitsValues first met a source without values, or nil.
+	valueWaitStart atomic.Pointer[time.Time]
 }
 
 // NewClient returns the Client of node self. listNodes returns the nodes of the region, in the order of preference.
@@ -51,8 +56,13 @@ func (c *Client) Receive(m message.Message) error {
 	case c.served <- struct{}{}:
 		go func() {
 			defer func() { <-c.served }()
-			public, private := encodePage(id, c.store.Read(request))
-			c.send(message.Message{To: m.From, Kind: message.ChangesReply, Public: public, Personal: private})
+			if err := background.Call(func() error {
+				public, private := encodePage(id, c.store.Read(request))
+				c.send(message.Message{To: m.From, Kind: message.ChangesReply, Public: public, Personal: private})
+				return nil
+			}); err != nil {
+				c.store.Logger.Error("cannot serve a request for changes", "error", err)
+			}
 		}()
 	default:
 	}
@@ -60,9 +70,16 @@ func (c *Client) Receive(m message.Message) error {
 }
 
 // fetchPage is Store.Read on node.
-func (c *Client) fetchPage(ctx context.Context, node txn.NodeID, request Request) (Page, error) {
+func (c *Client) fetchPage(ctx context.Context, node txn.NodeID, request Request) (page Page, err error) {
 	if node == c.self {
-		return c.store.Read(request), nil
+		err = background.Call(func() error {
+			page = c.store.Read(request)
+			return nil
+		})
+		if err != nil {
+			c.store.Logger.Error("cannot read the changes", "error", err)
+		}
+		return page, err
 	}
 	id, reply := rand.Uint64(), make(chan message.Message, 1)
 	c.replies.Store(id, reply)

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 )
@@ -32,6 +33,12 @@ type Config struct {
 	MaxBytes int64
 	// MaxValueAge is how long the personal values of a change stay in memory.
 	MaxValueAge time.Duration
+	// MaxSavedValueAge is the age of the oldest values that a checkpoint saves. The purge may wait that long for them.
+	MaxSavedValueAge time.Duration
+	// ValueConsumer says which values must survive a restart. It may be nil, and must be set before Start.
+	ValueConsumer Consumer
+	// Cipher encrypts those, unless it is nil.
+	Cipher *filecipher.Cipher
 	// Select returns what to record in an era, given its home txn.Global. It must be a pure function.
 	Select func(global workspace.Source) Selection
 	Logger *slog.Logger
@@ -51,7 +58,8 @@ type Store struct {
 	isConsumed      atomic.Bool
 	failure         atomic.Pointer[error]
 	// marks is those of the newest checkpoint. It belongs to the goroutine of runWriter.
-	marks []*mark
+	marks     []*mark
+	valueFile valueFile
 
 	mutex sync.Mutex
 	// queue is bounded by the executor, which stops taking batches while a checkpoint, and so Sync, is overdue.
@@ -136,7 +144,7 @@ func (s *Store) Sync(state []byte) error {
 		err = errors.Join(err, syncPath(path))
 	}
 	if err == nil {
-		err = writeMarks(s.Directory, marks)
+		err = errors.Join(writeMarks(s.Directory, marks), s.saveValues(time.Now().Add(-s.MaxSavedValueAge)))
 	}
 	if err != nil {
 		s.failure.CompareAndSwap(nil, &err)
@@ -184,9 +192,13 @@ func (s *Store) runWriter(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
+			s.saveValuesAtStop()
 			return
 		case <-ticker.C:
 			s.dropConsumedSegments()
+			if err := s.deleteConsumedValues(); err != nil {
+				s.failure.CompareAndSwap(nil, &err)
+			}
 		case <-s.wakeup:
 		}
 		s.mutex.Lock()
@@ -198,6 +210,15 @@ func (s *Store) runWriter(ctx context.Context) {
 			steps[i] = nil
 		}
 		s.enforceLimits()
+	}
+}
+
+func (s *Store) saveValuesAtStop() {
+	// Without marks, a start either discards the logs or uses the file that this process has not read.
+	if s.marks == nil || s.GetFailure() != nil {
+		return
+	} else if err := s.saveValues(time.Time{}); err != nil {
+		s.Logger.Warn("cannot save the personal values that a continuous backup lacks", "error", err)
 	}
 }
 
@@ -237,9 +258,12 @@ func (s *Store) restoreLogs(checkpointHash uint64) {
 	if s.GetFailure() != nil {
 		return
 	}
+	if err := s.loadValues(); err != nil {
+		s.Logger.Warn("cannot read the saved personal values, so a continuous backup will use other zones", "error", err)
+	}
 	entries, _ := os.ReadDir(s.Directory)
 	for _, entry := range entries {
-		if !slices.ContainsFunc(s.marks, func(m *mark) bool { return entry.Name() == m.directoryName || entry.Name() == markFileName }) {
+		if entry.Name() != filepath.Base(s.getValuePath()) && !slices.ContainsFunc(s.marks, func(m *mark) bool { return entry.Name() == m.directoryName || entry.Name() == markFileName }) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(s.Directory, entry.Name())))
 		}
 	}

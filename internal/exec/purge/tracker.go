@@ -88,6 +88,7 @@ type Tracker struct {
 	// One round is too few: after reporting, a node can lose its disk and copy a peer that has not purged yet.
 	lastRound, confirmed Point
 	holders              []func() Point
+	limitSeal            func(txn.Seal) txn.Seal
 	copies               copyQueue
 	backlog              Backlog
 	warnedAt             txn.Time
@@ -111,6 +112,14 @@ func (t *Tracker) AddHolder(getPoint func() Point) {
 	t.holders = append(t.holders, getPoint)
 }
 
+// SetLimit is AddHolder for a holder that may write earlier values at any time, and so must know what this node reports. limitSeal
+// gets the Point.Through of all other files, and returns the one to report.
+func (t *Tracker) SetLimit(limitSeal func(txn.Seal) txn.Seal) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.limitSeal = limitSeal
+}
+
 // GetDeadline returns Config.Deadline.
 func (t *Tracker) GetDeadline() Deadline { return t.config.Deadline }
 
@@ -119,10 +128,13 @@ func (t *Tracker) ReadOwnPoint() Point {
 	state := t.config.ReadLocalState()
 	point := state.Checkpoint.Intersect(Point{Through: state.LogsPurgedThrough})
 	t.mutex.Lock()
-	holders := t.holders
+	holders, limitSeal := t.holders, t.limitSeal
 	t.mutex.Unlock()
 	for _, getPoint := range holders {
 		point = point.Intersect(getPoint())
+	}
+	if limitSeal != nil {
+		point.Through = limitSeal(point.Through)
 	}
 	return point
 }

@@ -21,7 +21,8 @@ type ArchiveEnd struct {
 	// Reason says why the backup gets no further changes, or is "".
 	Reason string `json:",omitempty"`
 	// Damage names the damaged file that follows Seal, or is "" if the archive ends there.
-	Damage string `json:",omitempty"`
+	Damage string            `json:",omitempty"`
+	Loss   archive.ValueLoss `json:",omitzero"`
 }
 
 // Merge returns the end of the chains of both e and other. e may be nil.
@@ -30,7 +31,7 @@ func (e *ArchiveEnd) Merge(other ArchiveEnd) *ArchiveEnd {
 		return &other
 	}
 	first := slices.MinFunc([]ArchiveEnd{*e, other}, func(a, b ArchiveEnd) int { return cmp.Or(a.Seal.Compare(b.Seal), cmp.Compare(a.Damage, b.Damage)) })
-	return &ArchiveEnd{first.Seal, min(e.Time, other.Time), max(e.Reason, other.Reason), first.Damage}
+	return &ArchiveEnd{first.Seal, min(e.Time, other.Time), max(e.Reason, other.Reason), first.Damage, e.Loss.Merge(other.Loss)}
 }
 
 // Boundary is the first change that a restore omits.
@@ -103,9 +104,9 @@ func readChainEnd(chain archive.Chain) (ArchiveEnd, error) {
 		last, err := chain.ReadIncrement(number)
 		switch {
 		case err == nil && damage == nil:
-			return ArchiveEnd{Seal: last.Through.GetCompleteSeal(), Time: last.Time, Reason: last.EndReason}, nil
+			return ArchiveEnd{Seal: last.Through.GetCompleteSeal(), Time: last.Time, Reason: last.EndReason, Loss: last.Loss}, nil
 		case err == nil:
-			return ArchiveEnd{Seal: last.Through.GetCompleteSeal(), Time: last.Time, Reason: damage.Error(), Damage: damage.Error()}, nil
+			return ArchiveEnd{Seal: last.Through.GetCompleteSeal(), Time: last.Time, Reason: damage.Error(), Damage: damage.Error(), Loss: last.Loss}, nil
 		// Two files in a row with an unknown version are those of a later release.
 		case !archive.IsDamage(err) || errors.Is(err, archive.ErrUnknownVersion) && errors.Is(damage, archive.ErrUnknownVersion):
 			return ArchiveEnd{}, err

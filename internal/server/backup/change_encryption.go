@@ -26,6 +26,7 @@ import (
 // previous version lacks, bound to the subjects that it had at its position.
 type changeEncrypter struct {
 	*Agent
+	// keyring is nil for home world, which has no personal values.
 	keyring *repository.ChangeKeyring
 	history *cataloghistory.History
 	// era is that of history. graph has its catalog, and stagedGraph that with its staged change, if there is one.
@@ -37,11 +38,8 @@ type changeEncrypter struct {
 	newTables []catalog.BackupTable
 }
 
-func (a *Agent) newChangeEncrypter(ctx context.Context, r *repository.Repository, b repository.Backup, era txn.Era) (x *changeEncrypter, err error) {
+func (a *Agent) newChangeEncrypter(ctx context.Context, b repository.Backup, era txn.Era) (x *changeEncrypter, err error) {
 	x = &changeEncrypter{Agent: a, baseTables: b.Tables}
-	if x.keyring, err = r.LoadChangeKeyring(b); err != nil {
-		return nil, err
-	}
 	newestEra := max(era, a.Runner.GetHomeEra())
 	global, _, err := a.Gateway.LoadEra(newestEra)
 	if err != nil {
@@ -102,8 +100,9 @@ func (x *changeEncrypter) selectGraph(relation txn.RelationID) linkGraph {
 	return x.graph
 }
 
-// encryptPage updates tables, which is archive.Increment.Tables.
-func (x *changeEncrypter) encryptPage(ctx context.Context, page *changelog.Page, tables *[]archive.ChainTable) ([]archive.Row, error) {
+// encryptPage updates the Tables and the Loss of increment.
+func (x *changeEncrypter) encryptPage(ctx context.Context, page *changelog.Page, increment *archive.Increment) ([]archive.Row, error) {
+	tables := &increment.Tables
 	rows := make([]archive.Row, 0, len(page.Changes))
 	owners := &pastRowReader{Agent: x.Agent, page: page}
 	defer owners.close()
@@ -134,6 +133,12 @@ func (x *changeEncrypter) encryptPage(ctx context.Context, page *changelog.Page,
 	if err := visitConcurrently(valueRows, func(added *valueRow) { rowcipher.EncryptChange(x.keyring, added.Row, added.ChangeBinding) }); err != nil {
 		return nil, err
 	}
+	for _, r := range valueRows {
+		// An erasure leaves no ciphertext, and is no loss.
+		if r.isLost && r.Encrypted.Ciphertext != nil {
+			increment.Loss = increment.Loss.Merge(archive.ValueLoss{ChangeCount: 1, FirstTime: r.Position.Time, LastTime: r.Position.Time})
+		}
+	}
 	return rows, x.enterEra(ctx, page.Through.Position.Era, tables)
 }
 
@@ -158,6 +163,8 @@ type valueRow struct {
 	rowcipher.ChangeBinding
 	// missing holds the new references that Values lacks.
 	missing []txn.Reference
+	// isLost means that Values has a txn.LostValue.
+	isLost bool
 }
 
 func (r *valueRow) selectNewValues(change *changelog.Change) {
@@ -187,7 +194,7 @@ func (r *valueRow) discardValues() {
 	for reference := range r.Values.All() {
 		references = append(references, reference)
 	}
-	r.Values, r.missing = nil, nil
+	r.Values, r.missing, r.isLost = nil, nil, true
 	for _, reference := range references {
 		r.Values = r.Values.Append(reference, []byte(txn.LostValue))
 	}
@@ -217,10 +224,10 @@ func (x *changeEncrypter) bindSubjects(ctx context.Context, r *valueRow, graph l
 // meanwhile becomes txn.LostValue, which a restore reports.
 func (x *changeEncrypter) recoverMissingValues(rows []valueRow) error {
 	var recoveries []gateway.ValueRecovery
-	var targets []*archive.Row
-	for _, r := range rows {
+	var targets []*valueRow
+	for i, r := range rows {
 		for _, reference := range r.missing {
-			recoveries, targets = append(recoveries, gateway.ValueRecovery{Key: r.Key, Reference: reference}), append(targets, r.Row)
+			recoveries, targets = append(recoveries, gateway.ValueRecovery{Key: r.Key, Reference: reference}), append(targets, &rows[i])
 		}
 	}
 	for chunk := range slices.Chunk(recoveries, gateway.MaxRecoveryCount) {
@@ -232,7 +239,7 @@ func (x *changeEncrypter) recoverMissingValues(rows []valueRow) error {
 		if r.Status == gateway.ValueUnreachable {
 			return errors.New("a personal value is missing on the reachable nodes")
 		} else if r.Status != gateway.ValueFound {
-			r.Data = []byte(txn.LostValue)
+			r.Data, targets[i].isLost = []byte(txn.LostValue), true
 		}
 		targets[i].Values = targets[i].Values.Append(r.Reference, r.Data)
 	}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -145,7 +146,7 @@ func runExports(ctx context.Context, j *job, b *archive.Backup, exports []*expor
 		var group sync.WaitGroup
 		for i, e := range exports {
 			group.Go(func() {
-				if err := step(i, e); err != nil {
+				if err := background.Call(func() error { return step(i, e) }); err != nil {
 					j.cancel(err)
 				}
 			})

@@ -58,6 +58,8 @@ func (w *incrementWriter) run(ctx context.Context) error {
 		}
 		if err := w.next.Commit(); err != nil {
 			return err
+		} else if lostCount := w.next.Loss.ChangeCount - w.last.Load().Loss.ChangeCount; lostCount > 0 {
+			w.Logger.Warn("a continuous backup lacks personal values that had left the nodes", "backup", w.name, "changes", lostCount)
 		}
 		if w.noteIncrement(w.next.Increment); w.next.CountBytes() < maxIncrementBytes && !clock.SleepUnlessDone(ctx, incrementInterval-time.Since(startedAt)) {
 			break
@@ -95,7 +97,10 @@ func (w *incrementWriter) openStreams(ctx context.Context) (err error) {
 		return err
 	}
 	w.reader = w.Changes.OpenReader(changelog.Request{Home: w.home, After: w.next.After, Buckets: placement.GetAllBuckets(), HasValues: w.home == w.region})
-	w.encrypter, err = w.newChangeEncrypter(ctx, w.repository, w.repository.FindBackup(w.backupID), w.next.After.Position.Era)
+	w.encrypter, err = w.newChangeEncrypter(ctx, w.repository.FindBackup(w.backupID), w.next.After.Position.Era)
+	if err == nil && w.home == w.region {
+		w.encrypter.keyring, err = w.repository.LoadChangeKeyring(w.repository.FindBackup(w.backupID))
+	}
 	return err
 }
 
@@ -108,7 +113,10 @@ func (w *incrementWriter) fillIncrement(ctx context.Context) error {
 			return err
 		}
 	}
-	w.encrypter.keyring.ApplyLedger()
+	if keyring := w.encrypter.keyring; keyring != nil {
+		keyring.ApplyLedger()
+		keyring.PruneNextTree()
+	}
 	readCtx, cancelRead := context.WithTimeout(ctx, incrementInterval)
 	defer cancelRead()
 	for target := executor.ReadClock().Add(-maxReadLag); w.next.CountBytes() < maxIncrementBytes; {
@@ -134,7 +142,7 @@ func (w *incrementWriter) fillIncrement(ctx context.Context) error {
 }
 
 func (w *incrementWriter) addPage(ctx context.Context, page *changelog.Page) error {
-	rows, err := w.encrypter.encryptPage(ctx, page, &w.next.Tables)
+	rows, err := w.encrypter.encryptPage(ctx, page, &w.next.Increment)
 	for i := range rows {
 		w.next.AddChange(rows[i])
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
@@ -87,7 +88,7 @@ func (r *jobRunner) startJob(request *Request, run func(context.Context, *job) e
 	go func() {
 		defer close(j.done)
 		defer cancel(nil)
-		j.err = run(ctx, j)
+		j.err = background.Call(func() error { return run(ctx, j) })
 	}()
 	return nil
 }

@@ -22,6 +22,8 @@ func (n *node) newBackupAgent(registry *prometheus.Registry) *backup.Agent {
 		GetHistoryID: func() string { return n.host.directory.GetRoutes().ConnectionID.String() }, Changes: n.changeClient,
 	})
 	n.changes.AddConsumer(agent.FindArchivedSeal)
+	n.changes.ValueConsumer = agent.FindArchivedSeal
+	n.purge.SetLimit(n.changes.LimitPurge)
 	n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.SetDroppedRowGuard(agent.IsDroppedRowNeeded) })
 	promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{
 		Name: "domicile_background_panics_total", Help: "Internal errors that have failed a background job of this process.",

@@ -18,7 +18,6 @@ import (
 const (
 	defaultChangeRetentionMiB = 8192
 	changeLogDirectoryName    = "changes"
-	maxChangeValueAge         = 2 * time.Minute
 )
 
 // openChangeLog needs the router.
@@ -26,7 +25,7 @@ func (n *node) openChangeLog() {
 	n.changes = changelog.NewStore(changelog.Config{
 		Directory: filepath.Join(n.directory, changeLogDirectoryName), Select: n.selectRecording, Logger: n.logger,
 		MaxBytes:    int64(cmp.Or(n.cluster.ChangeRetentionMiB, defaultChangeRetentionMiB)) << 20,
-		MaxValueAge: min(maxChangeValueAge, n.getPurgeDeadline().GetMaxAbsence()),
+		MaxValueAge: n.getPurgeDeadline().GetMaxArchiveWait(), MaxSavedValueAge: n.getPurgeDeadline().GetMaxCheckpointInterval(), Cipher: n.cipher,
 	})
 	n.changeClient = changelog.NewClient(n.self, n.changes, n.listChangeSources, n.router.Send)
 }

@@ -2,6 +2,9 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,9 +61,37 @@ func TestContinuousBackupContinuesAfterTruncatedOwnersArePurged(t *testing.T) {
 	resume()
 	c.writer.query("INSERT INTO people (home, id) VALUES ('eu', 3)")
 	c.waitUntilRestorable(c.writer.readCommitTime())
+	require.Contains(t, c.runCommand("backup", "list"), "lacks the personal values of 2 changes from "+paidAt+" to "+paidAt)
 	c.destroy()
 
 	c = startContinuousCluster(t, settings)
-	require.Contains(t, c.runCommand("restore", "main", "--until", paidAt), "payments.shop")
+	require.Regexp(t, `(?s)warning: 2 values of payments.shop .*restored backup main`, c.runCommand("restore", "main", "--until", paidAt))
 	c.writer.requireRows("2", "SELECT count(*) FROM payments WHERE home = 'eu'")
+}
+
+// A cluster of two regions encrypts its personal files.
+func TestContinuousBackupHasReplacedValuesAfterAllZonesRestart(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu", "us"}, BackupDirectory: t.TempDir(), CheckpointInterval: time.Second}
+	c := startContinuousCluster(t, settings)
+	c.writer.query(ownerSchema)
+	c.runCommand("backup", "--name", "main", "--continuous")
+	resume := c.stallArchive()
+	c.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 1, 'replaced-name')")
+	insertedAt := c.writer.readCommitTime()
+	c.writer.query("UPDATE people SET name = 'later-name'")
+	updatedAt := c.writer.readCommitTime()
+	waitForCheckpoints(t, c.Cluster, 3)
+	applyFault(t, c.Stop, "eu")
+	require.True(t, slices.ContainsFunc(c.findCanaries("eu-a", "replaced-name"), func(path string) bool { return strings.HasPrefix(filepath.Base(path), "values-") }))
+	applyFault(t, c.Start, "eu")
+	resume()
+	c.waitUntilRestorable(updatedAt)
+	waitUntil(t, "the node has purged the value", func() bool { return len(c.findCanaries("eu-a", "replaced-name")) == 0 })
+	require.NotContains(t, c.runCommand("backup", "list"), "lacks")
+	c.destroy()
+
+	c = startContinuousCluster(t, settings)
+	c.runCommand("restore", "main", "--until", insertedAt)
+	c.writer.requireRows("replaced-name", "SELECT name FROM people WHERE home = 'eu'")
 }

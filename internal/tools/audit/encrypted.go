@@ -11,6 +11,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/filesync"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/log/raftlog"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
@@ -75,6 +76,9 @@ func (s *scanner) classifyFile(path string) error {
 	if encryption, isEncrypted := personal.ParseEncryption(name); isEncrypted {
 		s.queuedFiles = append(s.queuedFiles, encryptedFile{path: path, keyID: encryption.KeyID})
 		return nil
+	} else if keyID, isEncrypted := changelog.ParseValueFileName(name); isEncrypted {
+		s.queuedFiles = append(s.queuedFiles, encryptedFile{path: path, keyID: keyID})
+		return nil
 	}
 	file, err := os.Open(path)
 	if err != nil {
@@ -123,6 +127,8 @@ func (s *scanner) searchEncryptedFile(decrypter *backupDecrypter, file encrypted
 	}
 	if encryption, isSlotFile := personal.ParseEncryption(filepath.Base(file.path)); isSlotFile {
 		encryption.VisitCiphertexts(data, func(_ int, ciphertext []byte) { search(ciphertext) })
+	} else if _, isValueFile := changelog.ParseValueFileName(filepath.Base(file.path)); isValueFile {
+		search(data)
 	} else {
 		err = raftlog.VisitCiphertexts(filepath.Base(file.path), data, search)
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -38,8 +39,25 @@ type Increment struct {
 	Segment Segment
 	// Tables has each table that has had a declaration or values so far.
 	Tables []ChainTable `json:",omitempty"`
+	// Loss describes the personal values that the Chain lacks so far.
+	Loss ValueLoss `json:",omitzero"`
 	// EndReason says why no Increment follows, or is "".
 	EndReason string `json:",omitempty"`
+}
+
+// ValueLoss counts the changes whose personal values had left the nodes before they were archived.
+type ValueLoss struct {
+	ChangeCount int64
+	// FirstTime and LastTime are those of the changes.
+	FirstTime, LastTime txn.Time
+}
+
+// Merge returns the loss of both l and other.
+func (l ValueLoss) Merge(other ValueLoss) ValueLoss {
+	if l.ChangeCount == 0 || other.ChangeCount == 0 {
+		return cmp.Or(l, other)
+	}
+	return ValueLoss{l.ChangeCount + other.ChangeCount, min(l.FirstTime, other.FirstTime), max(l.LastTime, other.LastTime)}
 }
 
 // ChainTable says which subject keys the changes of a table are bound to.

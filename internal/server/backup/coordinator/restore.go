@@ -26,6 +26,8 @@ type RestoreOptions struct {
 	// ReportTentativeErasure may be nil. It gets each deferred erasure whose outcome is unknown, before the restore changes
 	// anything, unless the earlier cluster starts it later.
 	ReportTentativeErasure func(description string)
+	// ReportMissingValues may be nil. It gets the backup with its MissingValues, before the restore changes anything.
+	ReportMissingValues func(Backup)
 }
 
 // reportTentativeErasures reports those of responses that isReported lacks, and adds them to it.
@@ -70,6 +72,9 @@ func (c *Cluster) Restore(ctx context.Context, name string, options RestoreOptio
 		for i, response := range verified {
 			restored.MissingValues[regions[i].Region], restored.RowCount = response.MissingValues, restored.RowCount+response.RowCount
 			request.IsStageCommitted = request.IsStageCommitted || response.IsStageCommitted
+		}
+		if options.ReportMissingValues != nil {
+			options.ReportMissingValues(restored)
 		}
 		request.Newer = existing.selectBackups(func(other Backup) bool {
 			return other.mayHaveLaterKeys(restored.Lineage) || other.Lineage == restored.Lineage && other.CreatedAt.After(restored.CreatedAt)

@@ -66,6 +66,9 @@ func (s clientSet) selectRestoreSeal(ctx context.Context, found *Backup, until *
 // DescribeRange returns the times to which b, a complete continuous backup, can be restored.
 func (b *Backup) DescribeRange() string {
 	description := fmt.Sprintf("restorable from %s to %s", backup.FormatTime(b.Seal.Time), backup.FormatTime(b.NewestTime))
+	if loss := b.End.Loss; loss.ChangeCount > 0 {
+		description += fmt.Sprintf(", lacks the personal values of %d changes from %s to %s", loss.ChangeCount, backup.FormatTime(loss.FirstTime), backup.FormatTime(loss.LastTime))
+	}
 	if b.End.Damage != "" {
 		description += ", and its later changes are unreadable: " + b.End.Damage
 	} else if b.End.Reason != "" {

@@ -13,6 +13,7 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"slices"
+	"sort"
 )
 
 const (
@@ -83,40 +84,65 @@ func (t Tree) DeriveKey(path Path) (_ Key, exists bool) {
 	return seed, true
 }
 
-// DestroyRange returns t without the keys from start up to but excluding end. isChanged is false if t had none of them.
-func (t Tree) DestroyRange(start, end Path) (_ Tree, isChanged bool) {
-	if bytes.Compare(start[:], end[:]) >= 0 {
-		return t, false
-	}
-	return t.destroySubrange(0, &start, &end)
+// Range is the paths from Start up to but excluding End.
+type Range struct{ Start, End Path }
+
+func comparePaths(a, b *Path) int { return bytes.Compare(a[:], b[:]) }
+
+// Contains reports whether path is in r.
+func (r *Range) Contains(path *Path) bool {
+	return comparePaths(&r.Start, path) <= 0 && comparePaths(path, &r.End) < 0
 }
 
-// destroySubrange handles a subtree at depth. A bound is nil unless its path leads through that subtree.
-func (t Tree) destroySubrange(depth int, start, end *Path) (_ Tree, isChanged bool) {
-	if len(t) == 0 || depth == pathBits && end != nil {
+// listBounds returns the ascending paths at which the union of ranges alternately starts and ends.
+func listBounds(ranges []Range) (bounds []Path) {
+	for _, r := range slices.SortedFunc(slices.Values(ranges), func(a, b Range) int { return comparePaths(&a.Start, &b.Start) }) {
+		switch last := len(bounds) - 1; {
+		case comparePaths(&r.Start, &r.End) >= 0:
+		case last < 0 || comparePaths(&bounds[last], &r.Start) < 0:
+			bounds = append(bounds, r.Start, r.End)
+		case comparePaths(&bounds[last], &r.End) < 0:
+			bounds[last] = r.End
+		}
+	}
+	return bounds
+}
+
+// DestroyRanges returns t without the keys of ranges. isChanged is false if t had none of them. It copies t once.
+func (t Tree) DestroyRanges(ranges []Range) (_ Tree, isChanged bool) {
+	var b treeBuilder
+	if _, isChanged = b.addSubtree(t, 0, listBounds(ranges), false); !isChanged {
 		return t, false
-	} else if depth == pathBits || start == nil && end == nil {
-		return nil, true
 	}
-	children := t.splitTree()
-	for bit := range children {
-		if start != nil && bit < start.getBit(depth) || end != nil && bit > end.getBit(depth) {
-			continue
-		}
-		selectBound := func(bound *Path) *Path {
-			if bound != nil && bound.getBit(depth) == bit {
-				return bound
-			}
-			return nil
-		}
-		if child, isChildChanged := children[bit].destroySubrange(depth+1, selectBound(start), selectBound(end)); isChildChanged {
-			children[bit], isChanged = child, true
-		}
+	slices.Reverse(b.pieces)
+	return slices.Concat(b.pieces...), true
+}
+
+// treeBuilder collects the encoding of a tree from its end, since the length of a left subtree precedes that.
+type treeBuilder struct{ pieces []Tree }
+
+// addSubtree adds what remains of t, a subtree at depth, and returns its length. bounds holds the results of listBounds that lie in
+// t, and isInRange says whether a range has started before them.
+func (b *treeBuilder) addSubtree(t Tree, depth int, bounds []Path, isInRange bool) (length int, isChanged bool) {
+	if depth == pathBits && len(bounds) > 0 {
+		bounds, isInRange = nil, !isInRange
 	}
-	if !isChanged {
-		return t, false
-	} else if len(children[0])+len(children[1]) == 0 {
-		return nil, true
+	if len(t) == 0 || len(bounds) == 0 && isInRange {
+		return 0, len(t) > 0
 	}
-	return slices.Concat(binary.AppendUvarint(nil, uint64(len(children[0]))), children[0], children[1]), true
+	if pieceCount := len(b.pieces); len(bounds) > 0 {
+		children, leftCount := t.splitTree(), sort.Search(len(bounds), func(i int) bool { return bounds[i].getBit(depth) == 1 })
+		rightLength, isRightChanged := b.addSubtree(children[1], depth+1, bounds[leftCount:], isInRange != (leftCount%2 == 1))
+		leftLength, isLeftChanged := b.addSubtree(children[0], depth+1, bounds[:leftCount], isInRange)
+		if leftLength+rightLength == 0 {
+			return 0, true
+		} else if isLeftChanged || isRightChanged {
+			prefix := binary.AppendUvarint(nil, uint64(leftLength))
+			b.pieces = append(b.pieces, prefix)
+			return len(prefix) + leftLength + rightLength, true
+		}
+		b.pieces = b.pieces[:pieceCount]
+	}
+	b.pieces = append(b.pieces, t)
+	return len(t), false
 }

@@ -3,7 +3,9 @@ package keytree
 import (
 	"bytes"
 	"crypto/aes"
+	"encoding/binary"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -27,15 +29,19 @@ func TestDestroyedRangesLeaveNoAncestorAndKeepOtherKeys(t *testing.T) {
 		random, original := rand.New(rand.NewPCG(seed, 0)), New()
 		paths, tree := drawSortedPaths(random, 40), original
 		isDestroyed := make([]bool, len(paths))
-		for range 8 {
-			start := random.IntN(len(paths))
-			end := min(start+random.IntN(4), len(paths)-1)
-			tree, _ = tree.DestroyRange(paths[start], paths[end])
-			_, isChanged := tree.DestroyRange(paths[start], paths[end])
-			require.False(t, isChanged)
-			for i := start; i < end; i++ {
-				isDestroyed[i] = true
+		for range 4 {
+			ranges := make([]Range, 1+random.IntN(4))
+			for index := range ranges {
+				start := random.IntN(len(paths))
+				end := min(start+random.IntN(4), len(paths)-1)
+				ranges[index] = Range{paths[start], paths[end]}
+				for i := start; i < end; i++ {
+					isDestroyed[i] = true
+				}
 			}
+			tree, _ = tree.DestroyRanges(ranges)
+			_, isChanged := tree.DestroyRanges(ranges)
+			require.False(t, isChanged)
 		}
 		isSeen := map[Key]bool{}
 		for i, path := range paths {
@@ -56,6 +62,29 @@ func TestDestroyedRangesLeaveNoAncestorAndKeepOtherKeys(t *testing.T) {
 			require.False(t, bytes.Contains(tree, expected[:]))
 		}
 	}
+}
+
+func TestDestroyingManyRangesCopiesTheTreeOnce(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	drawRanges := func(count int) []Range {
+		ranges := make([]Range, count)
+		for i := range ranges {
+			binary.BigEndian.PutUint64(ranges[i].Start[:], random.Uint64())
+			ranges[i].End = ranges[i].Start
+			ranges[i].End[PathLength-1] = 1
+		}
+		return ranges
+	}
+	large, _ := New().DestroyRanges(drawRanges(1000))
+	ranges := drawRanges(20)
+	measureAllocatedBytes := func(tree Tree) int {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		tree.DestroyRanges(ranges)
+		runtime.ReadMemStats(&after)
+		return int(after.TotalAlloc - before.TotalAlloc)
+	}
+	require.Less(t, measureAllocatedBytes(large), measureAllocatedBytes(New())+2*len(large))
 }
 
 func BenchmarkDeriveKey(b *testing.B) {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -60,11 +61,8 @@ func decodeErasedRange(r *codec.Reader) ErasedRange {
 	return ErasedRange{holder.DecodeSubject(r), txn.DecodePosition(r), txn.DecodePosition(r)}
 }
 
-// pathRange is the argument of keytree.Tree.DestroyRange.
-type pathRange struct{ start, end keytree.Path }
-
 // appendPathRanges adds to ranges, which is keyed by the targets of the trees of b, what e destroys in those.
-func appendPathRanges(ranges map[holder.Target][]pathRange, b Backup, e Erasure) {
+func appendPathRanges(ranges map[holder.Target][]keytree.Range, b Backup, e Erasure) {
 	if !b.IsContinuous || !b.Stamp.Less(e.Stamp) {
 		return
 	}
@@ -78,17 +76,8 @@ func appendPathRanges(ranges map[holder.Target][]pathRange, b Backup, e Erasure)
 		treeIndex, start := locateChangeSecret(erased.Subject, erased.Start)
 		_, end := locateChangeSecret(erased.Subject, erased.End)
 		target := newTreeTarget(b.ID, treeIndex)
-		ranges[target] = append(ranges[target], pathRange{start, end})
+		ranges[target] = append(ranges[target], keytree.Range{Start: start, End: end})
 	}
-}
-
-func destroyRanges(tree keytree.Tree, ranges []pathRange) (_ keytree.Tree, isChanged bool) {
-	for _, destroyed := range ranges {
-		if remaining, hadKeys := tree.DestroyRange(destroyed.start, destroyed.end); hadKeys {
-			tree, isChanged = remaining, true
-		}
-	}
-	return tree, isChanged
 }
 
 func listTreeTargets(backupID string) []holder.Target {
@@ -122,12 +111,18 @@ func (r *Repository) MakeContinuous(id string) error {
 	})
 }
 
+type subjectHash [subjectHashLength]byte
+
 // ChangeKeyring has the secrets of the changes of one continuous backup. Only calls of DeriveSecret may be concurrent.
 type ChangeKeyring struct {
 	repository *Repository
 	backup     Backup
 	trees      [keyTreeCount]keytree.Tree
-	// appliedCount is the number of the erasures of state that trees reflects.
+	// erased holds, by the hash of their subject, the erased ranges whose keys each tree may still have.
+	erased [keyTreeCount]map[subjectHash][]keytree.Range
+	// prunedCount counts the calls of PruneNextTree.
+	prunedCount int
+	// appliedCount is the number of the erasures of state that erased and trees reflect.
 	state        *state
 	appliedCount int
 }
@@ -150,13 +145,13 @@ func (r *Repository) LoadChangeKeyring(b Backup) (*ChangeKeyring, error) {
 		if len(entries) == 0 {
 			return nil, fmt.Errorf("%w: a key tree of its changes is not in the file %s/%04d.*", ErrSecretMissing, number.getDirectory(), number)
 		}
-		k.trees[i] = slices.Clone(entries[0].tree)
+		k.trees[i], k.erased[i] = slices.Clone(entries[0].tree), map[subjectHash][]keytree.Range{}
 	}
 	k.ApplyLedger()
 	return k, nil
 }
 
-// ApplyLedger drops from k the secrets of the erasures that the ledger had at its last Refresh, whether or not they are purged.
+// ApplyLedger makes k withhold the secrets of the erasures that the ledger had at its last Refresh, whether or not they are purged.
 func (k *ChangeKeyring) ApplyLedger() {
 	unapplied := readState(k.repository, func(s *state) []Erasure {
 		if k.state != s {
@@ -168,19 +163,33 @@ func (k *ChangeKeyring) ApplyLedger() {
 	k.ApplyErasures(unapplied)
 }
 
-// ApplyErasures drops the secrets of erasures from k.
+// ApplyErasures makes k withhold the secrets of erasures. Its cost does not depend on the earlier ones.
 func (k *ChangeKeyring) ApplyErasures(erasures []Erasure) {
-	ranges := map[holder.Target][]pathRange{}
+	ranges := map[holder.Target][]keytree.Range{}
 	for _, e := range erasures {
 		appendPathRanges(ranges, k.backup, e)
 	}
 	for i := 0; i < len(k.trees) && len(ranges) > 0; i++ {
-		k.trees[i], _ = destroyRanges(k.trees[i], ranges[newTreeTarget(k.backup.ID, i)])
+		for _, erased := range ranges[newTreeTarget(k.backup.ID, i)] {
+			hash := subjectHash(erased.Start[:])
+			k.erased[i][hash] = append(k.erased[i][hash], erased)
+		}
 	}
+}
+
+// PruneNextTree removes the withheld secrets of one tree from memory, and takes the trees in turn.
+func (k *ChangeKeyring) PruneNextTree() {
+	index := k.prunedCount % keyTreeCount
+	k.trees[index], _ = k.trees[index].DestroyRanges(slices.Concat(slices.Collect(maps.Values(k.erased[index]))...))
+	k.erased[index] = map[subjectHash][]keytree.Range{}
+	k.prunedCount++
 }
 
 // DeriveSecret returns false if an erasure has destroyed the secret of subject at position.
 func (k *ChangeKeyring) DeriveSecret(subject holder.Subject, position txn.Position) (_ Secret, exists bool) {
 	treeIndex, path := locateChangeSecret(subject, position)
+	if slices.ContainsFunc(k.erased[treeIndex][subjectHash(path[:])], func(erased keytree.Range) bool { return erased.Contains(&path) }) {
+		return Secret{}, false
+	}
 	return deriveChangeSecret(k.trees[treeIndex], path)
 }

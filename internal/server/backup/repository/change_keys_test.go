@@ -47,12 +47,22 @@ func TestErasureDestroysTheChangeSecretsThatItMeans(t *testing.T) {
 		}
 		_, err = r.RecordErasures(singleTableCluster{}, []Commit{commit})
 		require.NoError(t, err)
+		trees := keyring.trees
 		keyring.ApplyLedger()
+		require.Equal(t, trees, keyring.trees, "the writer's work for an erasure must not depend on the size of the trees")
+		pruned, err := r.LoadChangeKeyring(r.FindBackup("main"))
+		require.NoError(t, err)
+		for range keyTreeCount {
+			pruned.PruneNextTree()
+		}
 		require.NoError(t, volumes.startProcess("owner", nil).Purge(wholeStore))
 
 		inspector := NewInspector([]Store{memoryStore{&volumes[0], nil}, memoryStore{&volumes[1], nil}})
 		for i, time := range []txn.Time{15, 25, 30, 35} {
 			_, exists := keyring.DeriveSecret(last.GetSubject(), txn.Position{Time: time})
+			require.Equal(t, test.expected[i], exists, "%s at %d", name, time)
+			treeIndex, path := locateChangeSecret(last.GetSubject(), txn.Position{Time: time})
+			_, exists = pruned.trees[treeIndex].DeriveKey(path)
 			require.Equal(t, test.expected[i], exists, "%s at %d", name, time)
 			stored, _, err := inspector.ListChangeSecrets("main", last.GetSubject(), txn.Position{Time: time})
 			require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/keytree"
 )
 
 // Share selects the directories of shards whose index is Index modulo Count. The nodes of a zone have one each.
@@ -38,7 +39,7 @@ func (r *Repository) Purge(share Share) error {
 	defer r.purgeMutex.Unlock()
 	var next purgeProgress
 	var targets []holder.Target
-	treeRanges := map[holder.Target][]pathRange{}
+	treeRanges := map[holder.Target][]keytree.Range{}
 	if err := r.appendAsOwner(func(s *state) (*batch, error) {
 		if next = (purgeProgress{s, share, len(s.erasures), s.removedCount, 0}); r.purged.state != s || r.purged.share != share {
 			r.purged = purgeProgress{}
@@ -83,7 +84,7 @@ func (r *Repository) Purge(share Share) error {
 	err := updateShards(r.copies, groups, func(s *shard, targets []holder.Target) (isChanged bool) {
 		for _, target := range targets {
 			e := s.getOrAddEntry(target)
-			if remaining, hadKeys := destroyRanges(e.tree, treeRanges[target]); hadKeys {
+			if remaining, hadKeys := e.tree.DestroyRanges(treeRanges[target]); hadKeys {
 				e.tree, isChanged = remaining, true
 			}
 		}
