@@ -82,7 +82,7 @@ func (l listing) findBackup(name string) (Backup, error) {
 		if index >= 0 {
 			part := region.Backups[index]
 			if problem, exists = part.Error, true; found.ID == "" {
-				found.Summary = part
+				found.Summary, found.End = part, nil
 			} else if problem == "" && (part.ID != found.ID || firstError == "" && part.Seal != found.Seal) {
 				problem = "the files belong to another backup of that name"
 			}
