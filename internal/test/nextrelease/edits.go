@@ -54,7 +54,7 @@ var edits = map[string][]edit{
 
 	// Backup files: four bytes follow the version.
 	"server/backup/archive/frame.go": {
-		{"uint32(clusterversion.GetActive()))}", `$0
+		{"[]byte(fileMagic), uint32(version))}", `$0
 			if binary.BigEndian.Uint32(b.data[len(fileMagic):]) >= 6 {
 				b.data = append(b.data, "next"...)
 			}`},

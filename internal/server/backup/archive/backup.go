@@ -70,6 +70,8 @@ type Manifest struct {
 	AddedLinks       []catalog.Declaration  `json:",omitempty"`
 	// IsPlaintext means that the manifest and its segments precede format version 4.
 	IsPlaintext bool `json:"-"`
+	// version is the format version of its file.
+	version clusterversion.Version
 }
 
 // Segment describes one file of rows of one home.
@@ -124,6 +126,7 @@ func (b *Backup) ReadManifest() (manifest Manifest, err error) {
 	}
 	err = b.useFile(name, func(r *fileReader) error {
 		err := r.readDescription(&manifest)
+		manifest.version = r.version
 		// No checksum covers the format version.
 		if manifest.IsPlaintext = r.isPlaintext; err == nil && r.isPlaintext != (!b.IsEncrypted && name == manifestFileName) {
 			return ErrCorrupt

@@ -33,7 +33,7 @@ import (
 
 const (
 	fileMagic = "domicile backup\n"
-	// A new file has the active cluster version. That also covers the encodings of keys, rows and personal values. Version 1 has no catalog file,
+	// A new file has the active cluster version, unless it is of a Rewrite. That also covers the encodings of keys, rows and personal values. Version 1 has no catalog file,
 	// and its release ignores the ledger. Version 2 has no Header.WriterID.
 	maxFormatVersion = uint32(clusterversion.Max)
 	// firstEncryptedVersion is the first format version with EncryptedValues.
@@ -68,11 +68,15 @@ type fileBuilder struct {
 
 // newFileBuilder starts a file whose first frame is description, as JSON.
 func newFileBuilder(description any) *fileBuilder {
+	return newVersionedFileBuilder(clusterversion.GetActive(), description)
+}
+
+func newVersionedFileBuilder(version clusterversion.Version, description any) *fileBuilder {
 	payload, err := json.Marshal(description)
 	if err != nil {
 		panic(fmt.Sprintf("archive: encode %T: %v", description, err))
 	}
-	b := &fileBuilder{data: binary.BigEndian.AppendUint32([]byte(fileMagic), uint32(clusterversion.GetActive()))}
+	b := &fileBuilder{data: binary.BigEndian.AppendUint32([]byte(fileMagic), uint32(version))}
 	b.appendFrame(payload)
 	return b
 }
@@ -92,6 +96,8 @@ type fileReader struct {
 	file         io.ReaderAt
 	offset, size int64
 	checksum     uint32
+	// version is set by readDescription.
+	version clusterversion.Version
 	// isPlaintext is set by readDescription for a version below firstEncryptedVersion.
 	isPlaintext bool
 	// hasChanges means that the file is a segment of a Chain.
@@ -136,6 +142,7 @@ func (r *fileReader) readDescription(description any) error {
 	if r.isPlaintext = version < firstEncryptedVersion; version < 1 || version > maxFormatVersion {
 		return fmt.Errorf("the file has format version %d, and %w", version, ErrUnknownVersion)
 	}
+	r.version = clusterversion.Version(version)
 	payload, err := r.readFrame()
 	if err == nil && json.Unmarshal(payload, description) != nil {
 		return ErrCorrupt

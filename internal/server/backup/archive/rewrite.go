@@ -33,9 +33,11 @@ type Rewrite struct {
 	segmentCount int
 }
 
-// NewRewrite starts the generation after that of current.
+// NewRewrite starts the generation after that of current. It keeps the format version, so that the release which has taken the
+// backup can still restore it.
 func (b *Backup) NewRewrite(current Manifest) *Rewrite {
 	next := current
+	next.version = max(current.version, firstEncryptedVersion)
 	next.Generation, next.Segments, next.IsPlaintext = current.Generation+1, nil, false
 	next.TableGenerations, next.AddedLinks = map[txn.RelationID]int{}, slices.Clone(current.AddedLinks)
 	maps.Copy(next.TableGenerations, current.TableGenerations)
@@ -50,7 +52,7 @@ func (r *Rewrite) Start() error {
 // NewSegment starts a further segment. The caller adds it to r.Segments once it is written.
 func (r *Rewrite) NewSegment() *SegmentBuilder {
 	r.segmentCount++
-	builder := r.backup.newSegmentBuilder(fmt.Sprintf("%s%06d", r.namePrefix, r.segmentCount), r.Seal)
+	builder := r.backup.newVersionedSegmentBuilder(r.version, fmt.Sprintf("%s%06d", r.namePrefix, r.segmentCount), r.Seal)
 	builder.temporaryName = r.namePrefix + "new"
 	return builder
 }
@@ -58,7 +60,7 @@ func (r *Rewrite) NewSegment() *SegmentBuilder {
 // Commit publishes r.Manifest. It fails if another Rewrite of the generation has committed.
 func (r *Rewrite) Commit() error {
 	// No manifest is deleted before its backup, so a delayed Commit cannot take the name of an earlier generation.
-	return r.backup.root.PublishFile(r.namePrefix+manifestFileName, fmt.Sprintf("%s.%d", manifestFileName, r.Generation), newFileBuilder(r.Manifest).data)
+	return r.backup.root.PublishFile(r.namePrefix+manifestFileName, fmt.Sprintf("%s.%d", manifestFileName, r.Generation), newVersionedFileBuilder(r.version, r.Manifest).data)
 }
 
 // Discard deletes the files of r, which must not have called Commit.

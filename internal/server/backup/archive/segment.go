@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -75,7 +76,12 @@ func (b *Backup) NewSubjectSegment(part, number int, seal txn.Seal) *SegmentBuil
 }
 
 func (b *Backup) newSegmentBuilder(name string, seal txn.Seal) *SegmentBuilder {
-	return &SegmentBuilder{backup: b, segment: Segment{Name: name}, blockBytes: targetBlockBytes, file: newFileBuilder(segmentDescription{b.ID, b.Region, name, seal, b.Lineage})}
+	return b.newVersionedSegmentBuilder(clusterversion.GetActive(), name, seal)
+}
+
+func (b *Backup) newVersionedSegmentBuilder(version clusterversion.Version, name string, seal txn.Seal) *SegmentBuilder {
+	file := newVersionedFileBuilder(version, segmentDescription{b.ID, b.Region, name, seal, b.Lineage})
+	return &SegmentBuilder{backup: b, segment: Segment{Name: name}, blockBytes: targetBlockBytes, file: file}
 }
 
 // Add appends a row, without its plaintext Values. Keys must ascend and have one home.
