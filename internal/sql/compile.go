@@ -19,8 +19,8 @@ import (
 type compiledStatement struct {
 	descriptor   descriptor
 	dependencies dependencies
-	// parameterTypes covers the client's parameters and then the lifted literals.
-	parameterTypes []value.Type
+	// describedTypes covers the client's parameters and then the lifted literals. parameterTypes has the GetArgumentType of each.
+	describedTypes, parameterTypes []value.Type
 	// convertedKinds is plan.Scope.ConvertedKinds.
 	convertedKinds []value.Kind
 	// literalKinds is plan.Scope.LiteralKinds.
@@ -88,7 +88,7 @@ func (e *Engine) compileStatement(c *catalog.Catalog, source descriptor) (s *com
 		scope := l.NewScope()
 		scope.Parameters, scope.DeclaredParameters, scope.LiteralCount = slices.Clone(declaredTypes), declaredTypes, literalCount
 		s.code, err = compileNode(l, scope, node, text)
-		s.parameterTypes, s.convertedKinds, s.numberCalls = scope.Parameters, scope.ConvertedKinds, scope.NumberCalls
+		s.describedTypes, s.convertedKinds, s.numberCalls = scope.Parameters, scope.ConvertedKinds, scope.NumberCalls
 		s.literalKinds = scope.LiteralKinds
 		return err
 	})
@@ -100,10 +100,12 @@ func (e *Engine) compileStatement(c *catalog.Catalog, source descriptor) (s *com
 			return nil, err
 		}
 	}
-	for i := range s.parameterTypes {
-		if s.parameterTypes[i].Kind == value.Unknown {
-			s.parameterTypes[i].Kind = value.Text
+	s.parameterTypes = make([]value.Type, len(s.describedTypes))
+	for i := range s.describedTypes {
+		if s.describedTypes[i].Kind == value.Unknown {
+			s.describedTypes[i].Kind = value.Text
 		}
+		s.parameterTypes[i] = s.describedTypes[i].GetArgumentType()
 	}
 	if slices.ContainsFunc(s.parameterTypes, func(t value.Type) bool { return !t.IsPersonal }) {
 		s.uncheckedInputError = linker.UncheckedInputError

@@ -13,6 +13,7 @@ import (
 //	fixed64  fingerprint of the dependencies; 0 in the cache key of the newest compilation
 //	varint   the number of trailing parameters that are lifted literals
 //	bytes    the declared value.Kind of each parameter, plus personalFlag if it is declared personal
+//	varints  the OID of the enum of each of those kinds that HasEnum, from cluster version 5
 //	rest     the canonical text
 type descriptor []byte
 
@@ -31,6 +32,11 @@ func newDescriptor(types []value.Type, literalCount int, text string) descriptor
 		}
 		w.PutByte(byte(declared.Kind))
 	})
+	for _, declared := range types {
+		if declared.Kind.HasEnum() {
+			w.PutInt(int64(declared.Modifier))
+		}
+	}
 	return append(descriptor(w), text...)
 }
 
@@ -60,6 +66,8 @@ func (d descriptor) decodeSource() (types []value.Type, literalCount int, text s
 		types[i] = value.Type{Kind: value.Kind(kind &^ personalFlag), IsPersonal: kind&personalFlag != 0}
 		if !types[i].Kind.IsValid() {
 			r.Fail()
+		} else if types[i].Kind.HasEnum() {
+			types[i].Modifier = int32(r.GetInt())
 		}
 	}
 	return types, literalCount, string(r.GetRemaining()), r.Err()

@@ -154,7 +154,7 @@ func (d *testDatabase) bindStatement(t *Transaction, c *catalog.Catalog, s *pars
 	}
 	arguments := make([]value.Value, len(prepared.ParameterTypes))
 	for i, parameterType := range prepared.ParameterTypes {
-		arguments[i], err = value.ParseText(parameterType, texts[i], nil)
+		arguments[i], err = value.ParseText(parameterType.GetArgumentType(), texts[i], nil)
 		require.NoError(d.t, err)
 	}
 	return t.Bind(prepared, arguments)

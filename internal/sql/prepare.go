@@ -57,22 +57,24 @@ var literalKinds = [...]value.Kind{
 }
 
 // Prepare compiles a statement of kind Query, DDL or Explain. parameterOIDs holds the types that the
-// client declared: an OID of 0, or a missing one, is inferred. DDL is checked only when it runs.
-func (e *Engine) Prepare(c *catalog.Catalog, s *parser.Statement, parameterOIDs []uint32) (*Prepared, error) {
+// client declared: an OID of 0, or a missing one, is inferred. Those at personalIndexes are declared personal.
+// DDL is checked only when it runs.
+func (e *Engine) Prepare(c *catalog.Catalog, s *parser.Statement, parameterOIDs []uint32, personalIndexes ...int) (*Prepared, error) {
 	if s.Kind != parser.Query && s.Kind != parser.DDL && s.Kind != parser.Explain {
 		return nil, sqlerr.NewUnsupported("this kind of statement")
 	}
 	declaredTypes := make([]value.Type, max(s.ParameterCount, len(parameterOIDs)))
 	for i, oid := range parameterOIDs {
 		var isKnown bool
-		if declaredTypes[i], isKnown = value.LookupOID(oid); !isKnown && c.FindEnum(value.Type{Kind: value.Enum, Modifier: int32(oid)}) == nil { // its context gives a label its type
+		if declaredTypes[i], isKnown = lookupParameterType(c, oid); !isKnown {
 			return nil, sqlerr.NewUnsupported("the type with OID %d of parameter $%d", oid, i+1)
 		}
 	}
-	types := make([]value.Type, 0, s.ParameterCount+len(s.Literals))
-	for _, declared := range declaredTypes[:s.ParameterCount] {
-		types = append(types, value.NewType(declared.Kind))
+	for _, index := range personalIndexes {
+		declaredTypes[index].IsPersonal = true
 	}
+	types := make([]value.Type, 0, s.ParameterCount+len(s.Literals))
+	types = append(types, declaredTypes[:s.ParameterCount]...)
 	for _, literal := range s.Literals {
 		types = append(types, value.NewType(literalKinds[literal.Type]))
 	}
@@ -90,7 +92,7 @@ func (e *Engine) Prepare(c *catalog.Catalog, s *parser.Statement, parameterOIDs 
 		return nil, &failure
 	}
 	// The client may declare more parameters than the text uses. Bind discards their values.
-	copy(declaredTypes, compiled.parameterTypes[:s.ParameterCount])
+	copy(declaredTypes, compiled.describedTypes[:s.ParameterCount])
 	for i := s.ParameterCount; i < len(declaredTypes); i++ {
 		if declaredTypes[i].Kind == value.Unknown {
 			return nil, sqlerr.New(sqlerr.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)
@@ -98,9 +100,52 @@ func (e *Engine) Prepare(c *catalog.Catalog, s *parser.Statement, parameterOIDs 
 	}
 	if len(declaredTypes) == s.ParameterCount {
 		// All connections then read the same memory.
-		declaredTypes = slices.Clip(compiled.parameterTypes[:s.ParameterCount])
+		declaredTypes = slices.Clip(compiled.describedTypes[:s.ParameterCount])
 	}
 	return e.newPrepared(c, s, declaredTypes, compiled), nil
+}
+
+func lookupParameterType(c *catalog.Catalog, oid uint32) (value.Type, bool) {
+	if typ, isBuiltin := value.LookupOID(oid); isBuiltin {
+		return typ, true
+	}
+	typ, isEnum := c.LookupEnumType(oid)
+	if c.ClusterVersion < 5 {
+		return value.Type{}, typ.Kind == value.Enum // its context gives a label its type
+	}
+	return typ, isEnum
+}
+
+// KeepParameterTypes returns p, a later plan of the statement of previous, with the parameter types that the client was told. As
+// in PostgreSQL, they stay when a column is widened. It returns false if the statement does not compile with them.
+func (e *Engine) KeepParameterTypes(p, previous *Prepared, personalIndexes []int) (*Prepared, bool) {
+	hasSameOID := func(a, b value.Type) bool { return a.OID() == b.OID() }
+	if slices.EqualFunc(p.ParameterTypes, previous.ParameterTypes, hasSameOID) {
+		return p, true
+	}
+	oids := make([]uint32, len(previous.ParameterTypes))
+	for i, described := range previous.ParameterTypes {
+		if !previous.describesEnumAsText(i) {
+			oids[i] = described.OID()
+		}
+	}
+	kept, err := e.Prepare(p.catalog, p.Statement, oids, personalIndexes...)
+	if err != nil {
+		return nil, false
+	}
+	kept.ParameterTypes = slices.Clone(kept.ParameterTypes)
+	for i, oid := range oids {
+		if oid == 0 {
+			kept.ParameterTypes[i] = kept.ParameterTypes[i].GetArgumentType()
+		}
+	}
+	return kept, slices.EqualFunc(kept.ParameterTypes, previous.ParameterTypes, hasSameOID)
+}
+
+// describesEnumAsText holds for a parameter that was described before cluster version 5. Declared as text, it would not compile.
+func (p *Prepared) describesEnumAsText(index int) bool {
+	return index < p.Statement.ParameterCount && p.ParameterTypes[index].Kind == value.Text &&
+		(p.source.literalKinds[index] != nil || p.source.describedTypes[index].Kind.HasEnum())
 }
 
 // emptyCatalog is the catalog of prepared DDL, whose compilation reads none. A transaction would otherwise retain

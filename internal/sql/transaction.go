@@ -120,7 +120,7 @@ func (t *Transaction) SetTimeZone(zone *time.Location) { t.environment.TimeZone 
 // SetDump sets eval.Context.IsDump for the later calls that run in mode ReadOnlyTransaction.
 func (t *Transaction) SetDump(isDump bool) { t.isDump = isDump }
 
-// Bind returns the call of p with arguments, which are plain values of p.ParameterTypes. Personal
+// Bind returns the call of p with arguments, which are plain values of the GetArgumentType of p.ParameterTypes. Personal
 // arguments and literals become references.
 func (t *Transaction) Bind(p *Prepared, arguments []value.Value) (*Call, error) {
 	if len(arguments) != len(p.ParameterTypes) {

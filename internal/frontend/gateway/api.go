@@ -58,6 +58,8 @@ type Statement struct {
 	Parsed *parser.Statement
 	// ParameterOIDs holds the types that the client declared; 0 means inferred.
 	ParameterOIDs []uint32
+	// PersonalIndexes lists the elements of ParameterOIDs that were declared personal.
+	PersonalIndexes []int
 	// Prepared is nil until the Session first describes or executes the statement. The Session
 	// replaces it when the catalog changes. After Describe, the parameters keep their types, and an
 	// execution fails with 0A000 if the result types would change, unless AllowsNewColumns is set.

@@ -112,18 +112,16 @@ func (s *session) compile(c *catalog.Catalog, statement *Statement) (*sql.Prepar
 			return nil, err
 		}
 	}
-	prepared, err := s.gateway.Engine.Prepare(c, statement.Parsed, statement.ParameterOIDs)
+	prepared, err := s.gateway.Engine.Prepare(c, statement.Parsed, statement.ParameterOIDs, statement.PersonalIndexes...)
 	if err != nil || !statement.isDescribed {
 		return prepared, err
 	}
 	if statement.ColumnQuery != nil && FindDeclassifiedParameter(previous, prepared) >= 0 {
 		return nil, ErrChangedColumns
 	}
-	if oids := listParameterOIDs(previous); !slices.Equal(listParameterOIDs(prepared), oids) {
-		// As in PostgreSQL, the parameters keep their types when a column is widened.
-		if prepared, err = s.gateway.Engine.Prepare(c, statement.Parsed, oids); err != nil {
-			return nil, newChangedPlanError()
-		}
+	prepared, isKept := s.gateway.Engine.KeepParameterTypes(prepared, previous, statement.PersonalIndexes)
+	if !isKept {
+		return nil, newChangedPlanError()
 	}
 	columns, expected := prepared.Columns, previous.Columns
 	if statement.RequiredColumns != nil {
@@ -185,14 +183,6 @@ const changedPlanRoutine = "RevalidateCachedQuery"
 
 // IsChangedPlanError reports whether err says that the result type of a prepared statement has changed.
 func IsChangedPlanError(err error) bool { return sqlerr.Convert(err).Routine == changedPlanRoutine }
-
-func listParameterOIDs(prepared *sql.Prepared) []uint32 {
-	oids := make([]uint32, len(prepared.ParameterTypes))
-	for i, parameterType := range prepared.ParameterTypes {
-		oids[i] = parameterType.OID()
-	}
-	return oids
-}
 
 // getCatalog returns the catalog that the next call of t sees: that of era, with t's own DDL.
 func (t *transaction) getCatalog(era *eraState) *catalog.Catalog {

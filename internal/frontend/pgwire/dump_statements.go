@@ -60,7 +60,8 @@ func (c *connection) runLock(node *pg_query.LockStmt) (string, error) {
 func (c *connection) runPrepare(parsed *parser.Statement) (string, error) {
 	node := parsed.Node.GetPrepareStmt()
 	var parameterOIDs []uint32
-	for _, name := range node.Argtypes {
+	var personalIndexes []int
+	for index, name := range node.Argtypes {
 		definitions, err := c.server.LoadCatalog()
 		if err != nil {
 			return "", err
@@ -69,12 +70,14 @@ func (c *connection) runPrepare(parsed *parser.Statement) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		parameterOIDs = append(parameterOIDs, typ.OID())
+		if parameterOIDs = append(parameterOIDs, typ.OID()); typ.IsPersonal {
+			personalIndexes = append(personalIndexes, index)
+		}
 	}
 	tokens, err := parser.ScanTokens(parsed.Text)
 	if err == nil {
 		keyword := tokens[slices.IndexFunc(tokens, func(token parser.Token) bool { return token.Kind == pg_query.Token_AS })]
-		err = c.defineStatement(node.Name, parsed.Text[keyword.End:], parameterOIDs)
+		err = c.defineStatement(node.Name, parsed.Text[keyword.End:], parameterOIDs, personalIndexes)
 	}
 	return "PREPARE", err
 }

@@ -100,14 +100,14 @@ func (c *connection) findPortal(name string) (*portal, error) {
 }
 
 func (c *connection) handleParse(m *pgproto3.Parse) error {
-	err := c.defineStatement(m.Name, m.Query, m.ParameterOIDs)
+	err := c.defineStatement(m.Name, m.Query, m.ParameterOIDs, nil)
 	if err == nil {
 		c.output.appendEmptyMessage(typeParseComplete)
 	}
 	return err
 }
 
-func (c *connection) defineStatement(name, query string, parameterOIDs []uint32) error {
+func (c *connection) defineStatement(name, query string, parameterOIDs []uint32, personalIndexes []int) error {
 	switch {
 	case name == "":
 		c.setStatement("", nil)
@@ -125,6 +125,7 @@ func (c *connection) defineStatement(name, query string, parameterOIDs []uint32)
 		return sqlerr.New(sqlerr.SyntaxError, "cannot insert multiple commands into a prepared statement")
 	}
 	s := newStatement(nil, append([]uint32(nil), parameterOIDs...))
+	s.PersonalIndexes = personalIndexes
 	if len(parsed) == 1 {
 		s.Parsed = parsed[0]
 		c.transaction.hasParsedScopeEnd = c.transaction.hasParsedScopeEnd || mayEndKeyScope(s.Parsed)

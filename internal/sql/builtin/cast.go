@@ -43,7 +43,7 @@ func (c Cast) Apply(env *Environment, v value.Value) (value.Value, error) {
 
 // CanCast reports whether ResolveCast succeeds.
 func CanCast(from, to value.Type, context CastContext) bool {
-	return context == Procedural || getLeastContext(from.Kind, to.Kind) <= context && (!from.Kind.HasEnum() || from.Kind != to.Kind || from.Modifier == to.Modifier)
+	return context == Procedural || getLeastContext(from.Kind, to.Kind) <= context && !from.IsOtherEnum(to)
 }
 
 // ResolveCast returns the conversion between two types. A value of kind Unknown is parsed as text.

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -137,7 +138,9 @@ func (e *execution) checkForeignKeyTypes(child, parent *catalog.Table, key *cata
 	}
 	for i, ordinal := range key.Columns {
 		source, target := child.Columns[ordinal], parent.Columns[key.ParentColumns[i]]
-		if getKeyEncoding(source.Type.Kind) != getKeyEncoding(target.Type.Kind) {
+		// DDL whose dry run fails is never logged, so a gateway need not wait for the finalization.
+		isOtherEnum := source.Type.IsOtherEnum(target.Type) && (e.ctx.ClusterVersion >= 5 || e.ctx.Mode != eval.Replay)
+		if isOtherEnum || getKeyEncoding(source.Type.Kind) != getKeyEncoding(target.Type.Kind) {
 			if builtin.CanCast(source.Type, target.Type, builtin.Implicit) && !e.ctx.IsVersion1 {
 				return sqlerr.NewUnsupported("a foreign key from type %s to type %s", source.Type.Kind, target.Type.Kind)
 			}

@@ -33,12 +33,7 @@ func (s *snapshot) lookupOID(oid uint32) (value.Type, bool) {
 	if typ, isBuiltin := value.LookupOID(oid); isBuiltin {
 		return typ, !typ.Kind.IsSinceVersion4() || !s.version.IsBeforeVersion4
 	}
-	for _, typ := range [...]value.Type{{Kind: value.Enum, Modifier: int32(oid)}, {Kind: value.Array + value.Enum, Modifier: int32(oid) - 1}} {
-		if s.catalog.FindEnum(typ) != nil {
-			return typ, true
-		}
-	}
-	return value.Type{}, false
+	return s.catalog.LookupEnumType(oid)
 }
 
 // getTypeName returns the schema and the name of typ in pg_type.

@@ -26,6 +26,13 @@ func (s *Scope) useObject(object *catalog.Object) {
 // coerceToEnum is coerce for an enum type or its array, whose labels are in the catalog.
 func (b *compiler) coerceToEnum(e *expr, target value.Type, context builtin.CastContext) *expr {
 	abortOnError(builtin.ResolveCast(e.typ.GetBase(), target, context))
+	isUntyped := e.typ.Kind == value.Unknown
+	if isUntyped && e.op == opParameter && b.scope.ClusterVersion >= 5 && !b.mayHaveSeveralTypes(e.slot) {
+		if parameter := &b.scope.Parameters[e.slot]; parameter.Kind == value.Unknown {
+			parameter.Kind, parameter.Modifier, b.hasChangedParameters = target.Kind, target.Modifier, true
+		}
+		return b.coerce(b.bindParameter(e.slot+1), target, context)
+	}
 	enum, source := b.scope.Catalog.FindEnum(target), textType
 	b.scope.useObject(enum)
 	convert := func(text value.Value) (value.Value, error) {
@@ -43,7 +50,6 @@ func (b *compiler) coerceToEnum(e *expr, target value.Type, context builtin.Cast
 	if target.Kind.IsArray() {
 		source.Kind += value.Array
 	}
-	isUntyped := e.typ.Kind == value.Unknown
 	if isUntyped && e.op == opParameter {
 		b.keepParameterUntyped(e.slot)
 	}
@@ -51,6 +57,19 @@ func (b *compiler) coerceToEnum(e *expr, target value.Type, context builtin.Cast
 	if isUntyped && call.op == opFunction && call.args[0].op == opConstant {
 		abortOnError(function.Call(nil, []value.Value{call.args[0].constant}))
 	} else if isUntyped && e.op == opParameter && !call.isPersonal() {
+		b.catalogLiterals = append(b.catalogLiterals, call)
+	}
+	return call
+}
+
+// readEnumParameter returns the parameter in slot, whose type is an enum or its array. The slot holds its text.
+func (b *compiler) readEnumParameter(slot int) *expr {
+	typ := b.scope.Parameters[slot]
+	if b.scope.Catalog.FindEnum(typ) == nil {
+		abort(sqlerr.UndefinedObject, "the type of parameter $%d does not exist", slot+1)
+	}
+	call := b.coerceToEnum(newNode(expr{op: opParameter, typ: typ.GetArgumentType(), slot: slot}), typ.GetBase(), builtin.Explicit)
+	if !call.isPersonal() {
 		b.catalogLiterals = append(b.catalogLiterals, call)
 	}
 	return call

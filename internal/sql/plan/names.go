@@ -318,7 +318,9 @@ func (b *compiler) bindParameter(number int) *expr {
 	if number >= 1 && number <= len(b.scope.Parameters) {
 		b.parameterUses[number-1].readCount++
 		typ := b.scope.Parameters[number-1]
-		if b.scope.LiteralKinds[number-1] != nil {
+		if typ.Kind.HasEnum() {
+			return b.readEnumParameter(number - 1)
+		} else if b.scope.LiteralKinds[number-1] != nil {
 			typ.Kind = value.Unknown
 		}
 		return newNode(expr{op: opParameter, typ: typ, slot: number - 1})

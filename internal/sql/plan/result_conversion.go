@@ -20,7 +20,7 @@ func (b *compiler) convertResult(outputs []namedExpr, into []Column) ([]*expr, [
 			exprs[i] = b.deferConversion(b.resolveUnknown(output.expr), i, into[i])
 		default:
 			if len(outputs) == len(into) { // otherwise the caller reports the column count
-				b.checkReturnedKind(output.expr.typ.Kind, into[i].Type.Kind, i)
+				b.checkReturnedType(output.expr.typ, into[i].Type, i)
 			}
 			exprs[i] = b.assign(output.expr, "variable", into[i], builtin.Procedural)
 		}
@@ -66,17 +66,19 @@ func (p *Plan) ConvertColumn(c *eval.Context, row []value.Value, index int) (val
 	return converted, err
 }
 
-// checkReturnedKind fails with 42804 unless RETURN QUERY may convert the column at index from actual to expected.
-func (b *compiler) checkReturnedKind(actual, expected value.Kind, index int) {
+// checkReturnedType fails with 42804 unless RETURN QUERY may convert the column at index from source to target.
+func (b *compiler) checkReturnedType(source, target value.Type, index int) {
 	if !b.scope.IsReturnQuery || b.scope.IsBeforeVersion3 {
 		return
 	}
+	actual, expected := source.Kind, target.Kind
 	if actual == value.Unknown {
 		actual = value.Text
 	}
 	// The system catalogs show region as text, and functions such as current_user return text instead of name.
 	isText := func(kind value.Kind) bool { return kind == value.Text || kind == value.Region || kind == value.Name }
-	if isRounding(actual, expected) || b.scope.RequiresExactTypes && actual != expected && (!isText(actual) || !isText(expected)) {
+	isOtherType := actual != expected && (!isText(actual) || !isText(expected)) || source.IsOtherEnum(target) && b.scope.ClusterVersion >= 5
+	if isRounding(actual, expected) || b.scope.RequiresExactTypes && isOtherType {
 		abortWith(sqlerr.New(sqlerr.DatatypeMismatch, "structure of query does not match function result type").
 			WithDetail("Returned type %s does not match expected type %s in column %d.", actual, expected, index+1))
 	}

@@ -178,7 +178,7 @@ func parseBinaryArray(t Type, data []byte) (Value, error) {
 		data = data[4:]
 		return word
 	}
-	elementType := NewType(t.Kind.GetElement())
+	elementType := t.GetElement().RemoveModifier()
 	dimensionCount, _, elementOID := readInt32(), readInt32(), uint32(readInt32())
 	length, lowerBound := int32(0), int32(1)
 	switch {

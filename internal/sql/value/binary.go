@@ -74,11 +74,19 @@ func appendBinaryRecord(buffer []byte, fields []Value) []byte {
 	return buffer
 }
 
-// ParseBinary is ParseText for the binary format. The result does not alias data.
+// ParseBinary is ParseColumnText for the binary format. The result does not alias data.
 func ParseBinary(t Type, data []byte) (Value, error) {
 	switch size := int(t.GetSize()); {
 	case t.Kind == Void:
 		return NewVoid(), nil
+	case t.Kind == Enum:
+		return ParseBinary(t.GetArgumentType(), data)
+	case t.Kind.HasEnum():
+		labels, err := parseBinaryArray(t, data)
+		if err != nil {
+			return Null, err
+		}
+		return ParseText(t.GetArgumentType(), labels.FormatText(nil), nil)
 	case t.Kind == Name:
 	case len(data) < size:
 		return Null, sqlerr.New(sqlerr.ProtocolViolation, "insufficient data left in message")

@@ -30,7 +30,9 @@ func ParseText(t Type, text string, zone *time.Location) (Value, error) {
 }
 
 // ParseColumnText is ParseText as COPY applies it: the modifier of t also gives the intervals in an array their unit.
+// The result has t.GetArgumentType().
 func ParseColumnText(t Type, text string, zone *time.Location) (Value, error) {
+	t = t.GetArgumentType()
 	return parseText(t, text, zone, func(scalar Type, text string, zone *time.Location) (Value, error) {
 		scalar.Modifier = t.Modifier
 		return parseScalar(scalar, text, zone)

@@ -181,6 +181,20 @@ func (t Type) RemoveModifier() Type {
 	return NewType(t.Kind)
 }
 
+// IsOtherEnum reports whether t and other are two enum types, or the arrays of two.
+func (t Type) IsOtherEnum(other Type) bool {
+	return t.Kind.HasEnum() && t.Kind == other.Kind && t.Modifier != other.Modifier
+}
+
+// GetArgumentType returns the type of the value that a client gives a parameter of type t. That is text for an enum and its
+// array, whose labels only a catalog can resolve.
+func (t Type) GetArgumentType() Type {
+	if t.Kind.HasEnum() {
+		return Type{Kind: Text, IsPersonal: t.IsPersonal}
+	}
+	return t
+}
+
 // OID returns the type OID that clients see. That of an enum's array follows the enum's.
 func (t Type) OID() uint32 {
 	if t.Kind.HasEnum() && t.Modifier != 0 {

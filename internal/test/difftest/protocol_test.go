@@ -26,6 +26,7 @@ func compareProtocolDetails(c *comparison) {
 		assert.Equal(c.t, c.listColumnSources(c.reference, query), c.listColumnSources(subject, query), query)
 	}
 	compareAttributeNumbers(c)
+	compareEnumParameters(c)
 	const voidOID, int4OID = 2278, 23
 	for _, query := range []string{"SELECT * FROM add_one($1, $2) AS result", "SELECT add_one($2, $1)", "SELECT * FROM abs($1, $2)"} {
 		var results [2][][][]byte

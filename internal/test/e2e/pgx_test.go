@@ -36,6 +36,15 @@ func checkPgx(t *testing.T, sqlURL string) {
 		require.WithinDuration(t, instant, row[len(expected)].(time.Time), 0)
 	}
 
+	for id, mode := range []pgx.QueryExecMode{pgx.QueryExecModeCacheStatement, pgx.QueryExecModeCacheDescribe, pgx.QueryExecModeDescribeExec} {
+		_, err := pool.Exec(ctx, "INSERT INTO trips VALUES ($1, $2, $3)", mode, id, "requested", []string{"accepted"})
+		require.NoError(t, err, mode)
+		var rowCount int
+		require.NoError(t, pool.QueryRow(ctx, "SELECT count(*) FROM trips WHERE state = ANY($1) AND state = $2 AND $2 < 'accepted'",
+			mode, []string{"requested", "completed"}, "requested").Scan(&rowCount), mode)
+		require.Equal(t, id+1, rowCount, mode)
+	}
+
 	const insert = "INSERT INTO accounts VALUES ('eu', $1, $2, 10)"
 	require.NoError(t, pgx.BeginFunc(ctx, pool, func(transaction pgx.Tx) error {
 		var batch pgx.Batch

@@ -58,7 +58,7 @@ func testStockClients(t *testing.T, cluster *devtest.Cluster) {
 	runCheck := func(name string, check func(*testing.T)) {
 		t.Run(name, func(t *testing.T) {
 			eu, us := connect(t, cluster, "eu-b"), connect(t, cluster, "us")
-			eu.query("DELETE FROM accounts; DELETE FROM samples")
+			eu.query("DELETE FROM accounts; DELETE FROM samples; DELETE FROM trips")
 			check(t)
 			eu.requireRows("251|2505|250", "SELECT count(*), sum(balance), count(*) FILTER (WHERE name = 'name ' || id) FROM accounts")
 			us.continueSession(eu)
@@ -101,6 +101,7 @@ func TestStockClients(t *testing.T) {
 	t.Run("protocol", func(t *testing.T) { testProtocolDetails(t, cluster) })
 	t.Run("oversized statements", func(t *testing.T) { testOversizedStatements(t, cluster) })
 	t.Run("import", func(t *testing.T) { testImport(t, cluster) })
+	t.Run("personal types of PREPARE", func(t *testing.T) { testPersonalTypesOfPrepare(t, cluster) })
 }
 
 func TestStockClientsWithTLS(t *testing.T) {

@@ -95,6 +95,21 @@ public class CheckJdbc {
         assertEqual("us,1,,5\n", output.toString());
     }
 
+    /** After getParameterMetaData, the driver declares the described types. */
+    static void checkEnums(Connection connection) throws Exception {
+        PreparedStatement insert = connection.prepareStatement("INSERT INTO trips VALUES (?, ?, ?)");
+        for (int id = 1; id <= 7; id++) {
+            insert.setInt(1, id);
+            insert.setObject(2, "requested", Types.OTHER);
+            insert.setObject(3, "{accepted}", Types.OTHER);
+            assertEqual("trip_state", insert.getParameterMetaData().getParameterTypeName(2));
+            assertEqual(1, insert.executeUpdate());
+        }
+        PreparedStatement query = connection.prepareStatement("SELECT count(*) FROM trips WHERE state = ANY(?)");
+        query.setArray(1, connection.createArrayOf("trip_state", new String[] {"requested", "completed"}));
+        assertEqual(List.of("7"), listColumn(query.executeQuery(), "count"));
+    }
+
     static void checkCancel(Connection connection) throws Exception {
         Statement statement = connection.createStatement();
         statement.setQueryTimeout(1);
@@ -119,7 +134,7 @@ public class CheckJdbc {
         }
         try (HikariDataSource pool = new HikariDataSource(config)) {
             for (Check check : List.<Check>of(CheckJdbc::checkTypes, CheckJdbc::checkBatchesAndSavepoints, CheckJdbc::checkFetchSize,
-                    CheckJdbc::checkCopy, CheckJdbc::checkCancel, CheckJdbc::checkMetadata)) {
+                    CheckJdbc::checkCopy, CheckJdbc::checkEnums, CheckJdbc::checkCancel, CheckJdbc::checkMetadata)) {
                 try (Connection connection = pool.getConnection()) {
                     check.run(connection);
                 }

@@ -39,6 +39,15 @@ async def check_copy(connection: asyncpg.Connection) -> None:
     assert_equal(b"us,1,,5\n", output.getvalue())
 
 
+async def check_enums(connection: asyncpg.Connection) -> None:
+    rows = [(1, "requested", ["requested", None]), (2, "completed", [])]
+    await connection.execute("INSERT INTO trips VALUES ($1, $2, $3)", *rows[0])
+    await connection.copy_records_to_table("trips", records=rows[1:])
+    found = await connection.fetch("SELECT * FROM trips WHERE state = ANY($1) ORDER BY id", ["requested", "completed"])
+    assert_equal(rows, [tuple(row) for row in found])
+    assert_equal(1, await connection.fetchval("SELECT id FROM trips WHERE state = $1 AND $1 < 'accepted'", "requested"))
+
+
 async def check_cancel(connection: asyncpg.Connection) -> None:
     with expect_error(asyncio.TimeoutError):
         await connection.execute("SELECT pg_sleep(3600)", timeout=1)
@@ -47,7 +56,7 @@ async def check_cancel(connection: asyncpg.Connection) -> None:
 
 async def main() -> None:
     async with asyncpg.create_pool(min_size=1, max_size=1, server_settings={"statement_timeout": "120s"}) as pool:
-        for check in check_types, check_batches_and_savepoints, check_cursor, check_copy, check_cancel:
+        for check in check_types, check_batches_and_savepoints, check_cursor, check_copy, check_enums, check_cancel:
             async with pool.acquire() as connection:
                 assert_equal("UTC", await connection.fetchval("SHOW TimeZone"))
                 await check(connection)

@@ -5,3 +5,5 @@ CREATE TABLE samples (
     PRIMARY KEY (home, id)
 );
 CREATE TABLE accounts (home region, id bigint, name personal.text, balance bigint NOT NULL CHECK (balance >= 0), PRIMARY KEY (home, id));
+CREATE TYPE trip_state AS ENUM ('requested', 'accepted', 'completed');
+CREATE TABLE trips (id int PRIMARY KEY, state trip_state, history trip_state[]);
