@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
@@ -69,4 +70,14 @@ func TestVersion2AppliesAStagedConstraint(t *testing.T) {
 	require.Contains(t, d.replayAsVersion2("INSERT INTO children VALUES (2, 9, 6)"), "ERROR 23503")
 	require.Equal(t, "DELETE 1", d.replayAsVersion2("DELETE FROM parents WHERE id = 1"))
 	require.Contains(t, d.mustExecute("SELECT count(*) FROM children"), "> 0")
+}
+
+func TestStagedForeignKeyIsEnforcedDespiteDisabledTriggers(t *testing.T) {
+	for _, write := range []string{"INSERT INTO children VALUES (2, 9)", "DELETE FROM parents"} {
+		for version, isWaiting := range map[clusterversion.Version]bool{4: false, 5: true} {
+			d := newStagedDatabaseAt(t, version, "ALTER TABLE children ENABLE TRIGGER ALL; ALTER TABLE parents ENABLE TRIGGER ALL; "+addCascadingKey,
+				stagedWriteSetup[0], stagedWriteSetup[1], "ALTER TABLE children DISABLE TRIGGER ALL; ALTER TABLE parents DISABLE TRIGGER ALL")
+			require.Equal(t, isWaiting, strings.Contains(d.executeScript(write), "is locked by a schema change"), "%s at version %d", write, version)
+		}
+	}
 }

@@ -54,8 +54,10 @@ type Table struct {
 	Subject txn.RelationID
 	Grants  Grants `json:",omitempty"`
 	Comment string `json:",omitempty"`
-	// SkipsForeignKeys is set by DISABLE TRIGGER ALL. Writes to the table then neither check nor cascade.
+	// SkipsForeignKeys is set by DISABLE TRIGGER ALL. Writes to the table then neither check nor cascade the keys that existed.
 	SkipsForeignKeys bool `json:",omitempty"`
+	// DisablingCount counts the statements DISABLE TRIGGER ALL from cluster version 5 on.
+	DisablingCount int `json:",omitempty"`
 	// DroppedPersonalCount counts the personal columns that have been dropped. Each home deletes their values.
 	DroppedPersonalCount int `json:",omitempty"`
 	// DroppedAttributeNumbers is sorted. It lacks the columns that program versions 1 and 2 dropped, which renumbered the others.
@@ -205,7 +207,17 @@ type ForeignKey struct {
 	IsOwnerLink bool `json:",omitempty"`
 	// IsNotSubject means that the user declared the key not to name the data subject.
 	IsNotSubject bool `json:",omitempty"`
+	// ChildExemption and ParentExemption are Table.GetExemption of the two tables when the key was added.
+	ChildExemption, ParentExemption int `json:",omitempty"`
 	Validity
+}
+
+// GetExemption returns the number that keeps a new key enabled in t until its next DISABLE TRIGGER ALL, or 0 if it needs none.
+func (t *Table) GetExemption() int {
+	if !t.SkipsForeignKeys {
+		return 0
+	}
+	return t.DisablingCount + 1
 }
 
 // FindColumn returns the ordinal of the named column, or -1.

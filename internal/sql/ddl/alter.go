@@ -157,6 +157,9 @@ func (b *tableBuilder) applyCommand(command *pg_query.AlterTableCmd, start int32
 		return b.validateConstraint(command.Name)
 	case pg_query.AlterTableType_AT_DisableTrigAll, pg_query.AlterTableType_AT_EnableTrigAll:
 		b.table.SkipsForeignKeys = command.Subtype == pg_query.AlterTableType_AT_DisableTrigAll
+		if b.table.SkipsForeignKeys && b.ctx.ClusterVersion >= 5 {
+			b.table.DisablingCount++
+		}
 		return b.setTriggersDisabled("", b.table.SkipsForeignKeys)
 	case pg_query.AlterTableType_AT_DisableTrig, pg_query.AlterTableType_AT_DisableTrigUser:
 		return b.setTriggersDisabled(command.Name, true)

@@ -55,6 +55,9 @@ func (b *tableBuilder) addForeignKey(definition constraint) error {
 		Validity: definition.getValidity(), OnDelete: onDelete, IsUpdateRestricted: onUpdate == catalog.Restrict,
 		IsDeferrable: definition.Deferrable, IsInitiallyDeferred: definition.Initdeferred,
 	}
+	if b.ctx.ClusterVersion >= 5 {
+		key.ChildExemption, key.ParentExemption = t.GetExemption(), parent.GetExemption()
+	}
 	if !key.IsUpdateRestricted {
 		key.OnUpdate = onUpdate
 	}

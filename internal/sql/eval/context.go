@@ -97,6 +97,8 @@ type Context struct {
 	ReadLastValue func(*Context, *catalog.Sequence) (lastValue int64, isCalled bool, err error)
 	// TriggerDepth counts the trigger functions and foreign key actions that are running.
 	TriggerDepth int
+	// ProposalCopies has, for each bit of value.Reference.Proposals in use, the rows that have received such a value.
+	ProposalCopies [][]value.Reference
 	// ListPendingNodes implements domicile.erasures.pending_nodes. Only mode ReadOnly may call it.
 	ListPendingNodes func(startedAt txn.Time) []string
 	// ListBucketOwners implements domicile.bucket_map. Only mode ReadOnly may call it.

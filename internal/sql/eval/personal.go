@@ -100,7 +100,8 @@ func DeriveReference(reference txn.Reference, inputs []value.Value) value.Value 
 		if !input.IsReference() {
 			continue
 		}
-		switch source := input.GetReference(); {
+		source := input.GetReference()
+		switch derived.Proposals |= source.Proposals; {
 		case source.Key == nil:
 		case derived.Key == nil:
 			derived.Key, derived.Subject = source.Key, source.Subject

@@ -14,6 +14,9 @@ type Trigger struct {
 	// Routine has only the fields that describe effects.
 	Routine
 	Fire table.TriggerFunc
+	// Matches is that of table.Trigger, and Condition describes its effects.
+	Matches   table.TriggerFunc
+	Condition Routine
 	// ReadsPersonal means that it reads a personal column of OLD or NEW.
 	ReadsPersonal bool
 	// AssignedOrdinals lists the columns that it may change in NEW.
@@ -28,7 +31,12 @@ func (b *compiler) bindTriggers(target *writeTarget, event catalog.TriggerEvents
 	}
 	target.table.AttachTriggers(event, func(owner *catalog.Table, definition *catalog.Trigger, event catalog.TriggerEvents) table.Trigger {
 		trigger := abortOnError(b.scope.ResolveTrigger(owner, definition))
-		if owner == target.table.Definition && definition.IsBefore {
+		isOfTarget := owner == target.table.Definition
+		firesOnSnapshot := isOfTarget && trigger.IsStable && b.scope.ClusterVersion >= 5
+		if isOfTarget && trigger.Matches != nil {
+			b.recordCall(&trigger.Condition)
+		}
+		if isOfTarget && definition.IsBefore || firesOnSnapshot {
 			b.recordCall(&trigger.Routine)
 		} else {
 			// It runs after the statement has read all of its rows.
@@ -44,7 +52,7 @@ func (b *compiler) bindTriggers(target *writeTarget, event catalog.TriggerEvents
 			x.addHome("any that trigger " + definition.Name + " uses")
 			x.dependencies = append(x.dependencies, "whatever trigger "+definition.Name+" reads")
 		}
-		return table.Trigger{Fire: trigger.Fire, NeedsPersonal: needsPersonal}
+		return table.Trigger{Fire: trigger.Fire, Matches: trigger.Matches, MatchesOnSnapshot: isOfTarget, FiresOnSnapshot: firesOnSnapshot, NeedsPersonal: needsPersonal}
 	})
 }
 

@@ -27,8 +27,11 @@ type trigger struct {
 	triggerKey
 	old, next plan.Variable
 	// condition is the WHEN clause, or nil.
-	condition     eval.Expr
-	operationSlot int
+	condition eval.Expr
+	// conditionCall describes the effects of condition. conditionOwner, unless it is nil, is the key of its requirements.
+	conditionCall  plan.Routine
+	conditionOwner *catalog.Routine
+	operationSlot  int
 	// constants holds the value of each other TG_ variable, by slot.
 	constants        []slotValue
 	readsPersonal    bool
@@ -73,6 +76,10 @@ func (l *Linker) resolveTrigger(table *catalog.Table, definition *catalog.Trigge
 	compiled := &plan.Trigger{
 		Routine: plan.Routine{Effects: r.effects}, Fire: (&callSite{routine: r}).fireTrigger, IsSecurityDefiner: function.IsSecurityDefiner,
 		ReadsPersonal: r.trigger.readsPersonal, AssignedOrdinals: r.trigger.assignedOrdinals,
+	}
+	if t := r.trigger; t.conditionOwner != nil {
+		l.addRequirement(catalog.Requirement{Routine: t.conditionOwner})
+		compiled.Matches, compiled.Condition = (&callSite{routine: r}).matchCondition, t.conditionCall
 	}
 	if r.body == nil {
 		// The trigger fires itself, so the rest of its body is not known yet.
@@ -124,6 +131,12 @@ func (b *bodyCompiler) compileTriggerCondition(t *trigger) {
 	if t.definition.Condition == "" {
 		return
 	}
+	if l := b.linker; l.ClusterVersion >= 5 {
+		// The clause runs with the privileges of the firing statement, even if the function is SECURITY DEFINER.
+		defer func(function *catalog.Routine) { l.current = function }(l.current)
+		t.conditionOwner = &catalog.Routine{Name: t.definition.Name}
+		l.current = t.conditionOwner
+	}
 	scope := *b.scope
 	scope.LiteralTimeZone, scope.DefinitionVersion = cmp.Or(t.definition.TimeZone, "UTC"), catalog.ResolveDefinitionVersion(t.definition.ClusterVersion)
 	tree, err := parser.ParseTree("SELECT " + t.definition.Condition)
@@ -136,6 +149,7 @@ func (b *bodyCompiler) compileTriggerCondition(t *trigger) {
 		return
 	}
 	t.condition = b.finishExpression(condition, nil)
+	t.conditionCall = plan.Routine{Effects: condition.Effects, Reads: condition.RoutineReads}
 }
 
 // recordRead notes a read of record, or of its field if fieldNames has one. t may be nil.
@@ -250,17 +264,27 @@ func (b *bodyCompiler) compileVariableSelector(row *variable) rowSelector {
 	}
 }
 
-// fireTrigger implements table.TriggerFunc.
-func (s *callSite) fireTrigger(c *eval.Context, event catalog.TriggerEvents, old, next []value.Value) (bool, error) {
+// matchCondition implements table.Trigger.Matches.
+func (s *callSite) matchCondition(c *eval.Context, _ catalog.TriggerEvents, old, next []value.Value) (bool, error) {
 	t, slots := s.trigger, c.PushValues(s.slotCount)
 	defer c.PopValues(slots)
 	loadRow(slots, t.old, old)
 	loadRow(slots, t.next, next)
-	if t.condition != nil {
-		if isMatch, err := c.EvaluateOnRow(t.condition, slots); err != nil || !isMatch.GetBool() {
+	isMatch, err := c.EvaluateOnRow(t.condition, slots)
+	return isMatch.GetBool(), err
+}
+
+// fireTrigger implements table.TriggerFunc. Before cluster version 5 it also evaluates the WHEN clause.
+func (s *callSite) fireTrigger(c *eval.Context, event catalog.TriggerEvents, old, next []value.Value) (bool, error) {
+	if s.trigger.condition != nil && s.trigger.conditionOwner == nil {
+		if isMatch, err := s.matchCondition(c, event, old, next); err != nil || !isMatch {
 			return true, err
 		}
 	}
+	t, slots := s.trigger, c.PushValues(s.slotCount)
+	defer c.PopValues(slots)
+	loadRow(slots, t.old, old)
+	loadRow(slots, t.next, next)
 	slots[t.operationSlot] = value.NewText(catalog.TriggerEventNames[event])
 	for _, constant := range t.constants {
 		slots[constant.slot] = constant.value

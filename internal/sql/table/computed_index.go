@@ -81,8 +81,16 @@ func (w *Writer) FindComputedConflict(values []value.Value, indexes []*catalog.I
 		if proposed, err = x.buildEntry(w.ctx, key.GetHome(), values); proposed.isExclusive {
 			existing, err = getRow(w.ctx, proposed.key, 0)
 		}
-		if existing != nil && err == nil {
-			return x.keyReader.followEntry(w.ctx, proposed.key, existing, flags|kv.ForWrite, w.table.newRow())
+		if existing == nil || err != nil {
+			continue
+		}
+		found, err := x.keyReader.followEntry(w.ctx, proposed.key, existing, flags|kv.ForWrite, w.table.newRow())
+		if err != nil || !found.Exists() || x.Predicate == "" || w.ctx.ClusterVersion < 5 {
+			return found, err
+		}
+		// If x has all columns of the primary key, a row outside its predicate has the same entry.
+		if _, isSelected, err := x.extendRow(w.ctx, w.table.decodeAll(w.ctx, found)); isSelected || err != nil {
+			return found, err
 		}
 	}
 	return Stored{}, err

@@ -112,8 +112,8 @@ func (f *foreignKey) isReferencing(childValues, keyValues []value.Value) bool {
 
 // pendingCheck is work that a write leaves for the end of its statement.
 type pendingCheck struct {
-	// fireTriggers is set instead of all other fields for the AFTER triggers of a row.
-	fireTriggers func(*eval.Context) error
+	// fireTrigger is set instead of all other fields for an AFTER trigger of a row.
+	fireTrigger func(*eval.Context) error
 
 	key       *foreignKey
 	keyValues []value.Value
@@ -127,16 +127,19 @@ type pendingCheck struct {
 
 // queueChecks queues the foreign key work for a change to a row of t.
 func (w *Writer) queueChecks(t *Table, old, next image) {
-	if t.Definition.SkipsForeignKeys {
-		return
-	}
 	for _, f := range t.childKeys {
+		if !f.isEnforced(w.ctx, t, f.ParentExemption) {
+			continue
+		}
 		if !hasDistinctKey(old, next, f.ParentColumns) && (!f.IsUpdateRestricted && f.OnUpdate == catalog.NoAction || w.ctx.IsBeforeVersion3 || !changesRepresentation(old, next, f.ParentColumns)) {
 			continue
 		}
 		check := pendingCheck{key: f, keyValues: selectColumns(old.values, f.ParentColumns)}
 		if !next.Exists() {
-			check.action = f.OnDelete
+			// The statement may insert the parent's key again, for another data subject.
+			if check.action = f.OnDelete; check.action == catalog.NoAction && t.ownerSet != 0 && f.leadsToOwner(w.ctx) {
+				check.action = catalog.Restrict
+			}
 		} else if f.IsUpdateRestricted {
 			check.action = catalog.Restrict
 		} else if check.action = f.OnUpdate; check.action != catalog.NoAction {
@@ -145,11 +148,29 @@ func (w *Writer) queueChecks(t *Table, old, next image) {
 		w.pending = append(w.pending, check)
 	}
 	for _, f := range t.parentKeys {
+		if !f.isEnforced(w.ctx, t, f.ChildExemption) {
+			continue
+		}
 		// A row whose primary key changes may move behind the cursor of the validation, and a deferred check no longer finds it.
 		if hasDistinctKey(next, old, f.Columns) || (f.IsValidating || f.IsDeferrable) && !bytes.Equal(old.Key, next.Key) && hasDistinctKey(next, image{}, f.Columns) {
 			w.pending = append(w.pending, pendingCheck{key: f, keyValues: selectColumns(next.values, f.Columns), childKey: next.Key})
 		}
 	}
+}
+
+// isEnforced reports whether writes to t enforce its side of f, which has exemption. A staged change may yet enable the triggers of t.
+func (f *foreignKey) isEnforced(ctx *eval.Context, t *Table, exemption int) bool {
+	return !t.Definition.SkipsForeignKeys || exemption == t.Definition.GetExemption() || f.IsValidating && ctx.ClusterVersion >= 5
+}
+
+// leadsToOwner reports whether an erasure finds the children only through their parent row and an owner link above it. They must
+// never lack that row. It is false before cluster version 5.
+func (f *foreignKey) leadsToOwner(ctx *eval.Context) bool {
+	if !f.NamesSubject() || ctx.ClusterVersion < 5 {
+		return false
+	}
+	owner, _ := ctx.Catalog.FindOwner(ctx.Catalog.GetTable(f.parent.Definition.Subject))
+	return owner != nil
 }
 
 // hasDistinctKey reports whether holder has a key without NULLs in ordinals that other lacks.
@@ -172,7 +193,7 @@ func (w *Writer) Finish() error {
 		w.pending = w.pending[1:]
 		var err error
 		switch {
-		case check.fireTriggers != nil:
+		case check.fireTrigger != nil:
 			if err := check.fireOrPostpone(w.ctx); err != nil {
 				return err
 			}
@@ -220,10 +241,16 @@ func (c pendingCheck) requireParent(ctx *eval.Context) error {
 	}
 	// A function that the statement called may have deleted the row or changed its reference since.
 	encoded, err := getRow(ctx, c.childKey, 0)
-	if encoded == nil || err != nil || !f.isReferencing(f.child.decodeAll(ctx, Stored{c.childKey, encoded}), c.keyValues) {
+	switch {
+	case err != nil:
 		return err
+	case encoded != nil && f.isReferencing(f.child.decodeAll(ctx, Stored{c.childKey, encoded}), c.keyValues):
+		return f.newMissingParentError(ctx, c.keyValues)
+	case f.IsDeferrable || f.IsValidating || ctx.ClusterVersion < 5:
+		return nil
 	}
-	return f.newMissingParentError(ctx, c.keyValues)
+	// It may also have changed the row's primary key, which queues no further check of this key.
+	return f.scanChildren(ctx, c.keyValues, 0, func(Stored) (bool, error) { return false, f.newMissingParentError(ctx, c.keyValues) })
 }
 
 func (c pendingCheck) requireNoChildren(ctx *eval.Context) error {
@@ -247,15 +274,22 @@ func (w *Writer) applyAction(check pendingCheck) error {
 	if err != nil {
 		return err
 	}
+	f := check.key
 	if check.action == catalog.SetNull || check.nextKeyValues != nil {
-		return w.updateChildren(check, children)
-	}
-	for _, child := range children {
-		if _, err := w.deleteRow(check.key.child, child, check.key.child.HasTriggers()); err != nil {
-			return err
+		err = w.updateChildren(check, children)
+	} else {
+		for i := 0; i < len(children) && err == nil; i++ {
+			_, err = w.deleteRow(f.child, children[i], f.child.HasTriggers())
 		}
 	}
-	return nil
+	if err != nil || !f.child.HasTriggers() || !f.leadsToOwner(w.ctx) {
+		return err
+	}
+	// A trigger may have skipped the action.
+	if check.action = catalog.Restrict; check.nextKeyValues != nil {
+		check.action = catalog.NoAction
+	}
+	return check.requireNoChildren(w.ctx)
 }
 
 // updateChildren writes with w itself, so that the checks of the updated rows follow the pending ones.
@@ -314,7 +348,7 @@ func (c pendingCheck) CheckCatalog(next *catalog.Catalog) error {
 	child := next.GetTable(f.child.Definition.ID)
 	if child == nil || next.IsDropped(f.childSearch.reader.getRelation()) ||
 		!slices.ContainsFunc(child.ForeignKeys, func(key catalog.ForeignKey) bool {
-			return key.Name == f.Name && key.Parent == f.Parent && key.ParentIndex == f.ParentIndex
+			return key.Name == f.Name && key.Parent == f.Parent && key.ParentIndex == f.ParentIndex && (key.IsDeferrable || next.ClusterVersion < 5)
 		}) {
 		return sqlerr.New(objectInUse, `cannot run this statement while foreign key "%s" has pending checks`, f.Name).WithHint("Run SET CONSTRAINTS ALL IMMEDIATE first.")
 	}

@@ -32,6 +32,9 @@ func (t *Table) checkSubjects(ctx *eval.Context, key txn.Key, values []value.Val
 				return nil, err
 			}
 		}
+		if len(ctx.ProposalCopies) > 0 {
+			ctx.RecordCopy(v.GetReference(), key, t.Definition.Subject)
+		}
 		if eval.CheckSubject(v, key, t.Definition.Subject) != nil {
 			copied = append(copied, ordinal)
 		} else if !hasNewOwner || v.GetReference().Key == nil {

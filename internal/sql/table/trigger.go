@@ -16,10 +16,16 @@ type TriggerFunc func(ctx *eval.Context, event catalog.TriggerEvents, old, next 
 // Trigger is a compiled trigger.
 type Trigger struct {
 	Fire TriggerFunc
+	// Matches evaluates the WHEN clause. It is nil if there is none, or if Fire does that.
+	Matches TriggerFunc
+	// MatchesOnSnapshot and FiresOnSnapshot give the STABLE functions in Matches and Fire the rows from the start of the statement.
+	MatchesOnSnapshot, FiresOnSnapshot bool
 	// NeedsPersonal means that the personal values of the old row must be available.
 	NeedsPersonal bool
 
 	isBefore bool
+	// precedesForeignKeys is set for an AFTER trigger whose name sorts before those with which PostgreSQL enforces foreign keys.
+	precedesForeignKeys bool
 	// updateOrdinals holds the columns of UPDATE OF.
 	updateOrdinals []int
 }
@@ -37,7 +43,7 @@ func (t *Table) AttachTriggers(event catalog.TriggerEvents, compile func(*catalo
 			continue
 		}
 		trigger := compile(t.Definition, definition, event)
-		trigger.isBefore = definition.IsBefore
+		trigger.isBefore, trigger.precedesForeignKeys = definition.IsBefore, definition.Name < "RI_ConstraintTrigger"
 		for _, name := range definition.UpdateColumns {
 			trigger.updateOrdinals = append(trigger.updateOrdinals, t.Definition.FindColumn(name))
 		}
@@ -70,18 +76,59 @@ func (t *Table) selectTriggers(event catalog.TriggerEvents, isBefore bool, assig
 	return selected
 }
 
-// fireTriggers runs triggers in order, until a BEFORE trigger skips the operation.
-func fireTriggers(ctx *eval.Context, triggers []Trigger, event catalog.TriggerEvents, old, next []value.Value) (bool, error) {
-	// The statements of a trigger see all writes so far, and are not rows of the COPY that fired it.
+// callTrigger runs function, which is part of a trigger. Its statements are not rows of the COPY that fired it.
+func callTrigger(ctx *eval.Context, function TriggerFunc, keepsSnapshot bool, event catalog.TriggerEvents, old, next []value.Value) (bool, error) {
 	isCopyRunning, snapshot := ctx.Copy.IsRunning, ctx.StatementSnapshot
-	ctx.Copy.IsRunning, ctx.StatementSnapshot = false, nil
 	defer func() { ctx.Copy.IsRunning, ctx.StatementSnapshot = isCopyRunning, snapshot }()
+	if ctx.Copy.IsRunning = false; !keepsSnapshot {
+		ctx.StatementSnapshot = nil
+	}
+	return function(ctx, event, old, next)
+}
+
+func (t *Trigger) isMatching(ctx *eval.Context, event catalog.TriggerEvents, old, next []value.Value) (bool, error) {
+	if t.Matches == nil {
+		return true, nil
+	}
+	return callTrigger(ctx, t.Matches, t.MatchesOnSnapshot, event, old, next)
+}
+
+// fireBeforeTriggers runs triggers in order, until one skips the operation.
+func fireBeforeTriggers(ctx *eval.Context, triggers []Trigger, event catalog.TriggerEvents, old, next []value.Value) (bool, error) {
 	for _, trigger := range triggers {
-		if proceeds, err := trigger.Fire(ctx, event, old, next); err != nil || trigger.isBefore && !proceeds {
+		if isMatch, err := trigger.isMatching(ctx, event, old, next); err != nil {
+			return false, err
+		} else if !isMatch {
+			continue
+		}
+		if proceeds, err := callTrigger(ctx, trigger.Fire, trigger.FiresOnSnapshot, event, old, next); err != nil || !proceeds {
 			return false, err
 		}
 	}
 	return true, nil
+}
+
+// proposeRow is fireBeforeTriggers for a write of next. It returns 42501 if they have copied a new personal value of next to
+// another data subject than that of the resulting row.
+func (t *Table) proposeRow(ctx *eval.Context, triggers []Trigger, event catalog.TriggerEvents, old, next []value.Value) (proceeds bool, _ error) {
+	if ctx.ClusterVersion < 5 || triggers == nil || t.personalColumns == nil {
+		return fireBeforeTriggers(ctx, triggers, event, old, next)
+	}
+	copies, err := ctx.TrackCopies(next, func() (err error) {
+		proceeds, err = fireBeforeTriggers(ctx, triggers, event, old, next)
+		return err
+	})
+	// The write itself refuses a key with NULL.
+	if !proceeds || copies == nil || hasNull(next, t.Definition.PrimaryKey) {
+		return proceeds, err
+	}
+	key, err := t.buildRowKey(ctx, next)
+	for i := 0; i < len(copies) && err == nil; i++ {
+		if eval.CheckSubject(value.NewReference(copies[i]), key, t.Definition.Subject) != nil {
+			err = t.checkSameOwner(ctx, copies[i], key, next)
+		}
+	}
+	return err == nil, err
 }
 
 // FireBeforeInsert must precede Insert and FindConflict. It may modify values, and returns false to skip the row.
@@ -93,7 +140,7 @@ func (w *Writer) FireBeforeInsert(values []value.Value) (bool, error) {
 	if err := w.table.replaceReferenceTexts(w.ctx, Stored{}, values, allColumnsSet); err != nil {
 		return false, err
 	}
-	return fireTriggers(w.ctx, w.table.selectTriggers(catalog.InsertEvent, true, Assignment{}), catalog.InsertEvent, nil, values)
+	return w.table.proposeRow(w.ctx, w.table.selectTriggers(catalog.InsertEvent, true, Assignment{}), catalog.InsertEvent, nil, values)
 }
 
 // loadPersonalValues reads the personal values of old, if a trigger of event needs them.
@@ -111,22 +158,26 @@ func (w *Writer) updateWithTriggers(old Stored, values []value.Value, assignment
 		return Stored{}, err
 	}
 	if triggers := t.selectTriggers(catalog.UpdateEvent, true, assignment); triggers != nil {
+		if err := w.checkBeforeTriggers(old, "updated"); err != nil {
+			return Stored{}, err
+		}
 		proposed := t.completeRow(w.ctx, old, values, assignment.columns)
 		// A trigger must see the value of a column that keeps it, and not the text of its reference.
 		if err := t.replaceReferenceTexts(w.ctx, old, proposed, assignment.columns); err != nil {
 			return Stored{}, err
 		}
 		values = slices.Clone(proposed)
-		if proceeds, err := fireTriggers(w.ctx, triggers, catalog.UpdateEvent, t.decodeAll(w.ctx, old), values); !proceeds {
+		if proceeds, err := t.proposeRow(w.ctx, triggers, catalog.UpdateEvent, t.decodeAll(w.ctx, old), values); !proceeds {
 			return Stored{}, err
 		}
 		applied = t.NewRowAssignment(slices.DeleteFunc(t.ListAllColumns(), func(ordinal int) bool {
 			return !assignment.isExplicit(ordinal) && values[ordinal] == proposed[ordinal]
 		}))
 	}
+	checkIndex := len(w.pending)
 	next, err := w.updateRow(old, values, applied)
 	if err == nil {
-		err = w.queueTriggers(t, catalog.UpdateEvent, assignment, old, next)
+		err = w.queueTriggers(t, checkIndex, catalog.UpdateEvent, assignment, old, next)
 	}
 	return next, err
 }
@@ -139,36 +190,65 @@ func (w *Writer) fireBeforeDelete(t *Table, old Stored) (bool, error) {
 	if err := t.loadPersonalValues(w.ctx, catalog.DeleteEvent, old); err != nil {
 		return false, err
 	}
-	return fireTriggers(w.ctx, t.selectTriggers(catalog.DeleteEvent, true, Assignment{}), catalog.DeleteEvent, t.decodeAll(w.ctx, old), nil)
+	triggers := t.selectTriggers(catalog.DeleteEvent, true, Assignment{})
+	if triggers == nil {
+		return true, nil
+	}
+	if err := w.checkBeforeTriggers(old, "deleted"); err != nil {
+		return false, err
+	}
+	return fireBeforeTriggers(w.ctx, triggers, catalog.DeleteEvent, t.decodeAll(w.ctx, old), nil)
 }
 
-// queueTriggers queues the AFTER triggers of a change from old to next, behind the foreign key work of that change.
-func (w *Writer) queueTriggers(t *Table, event catalog.TriggerEvents, assigned Assignment, old, next Stored) error {
+// checkBeforeTriggers keeps an outdated OLD from the BEFORE triggers, which may act on it and then skip the write.
+func (w *Writer) checkBeforeTriggers(old Stored, verb string) error {
+	if w.ctx.ClusterVersion < 5 {
+		return nil
+	}
+	return w.checkUnmodified(old, verb)
+}
+
+// queueTriggers queues the AFTER triggers whose conditions hold for a change from old to next. The foreign key work of that change
+// starts at checkIndex of pending.
+func (w *Writer) queueTriggers(t *Table, checkIndex int, event catalog.TriggerEvents, assigned Assignment, old, next Stored) error {
 	if t.triggers == nil {
 		return nil
 	}
-	triggers := t.selectTriggers(event, false, assigned)
-	if triggers == nil {
-		return nil
+	decodeRow := func(ctx *eval.Context, stored Stored) []value.Value {
+		if !stored.Exists() {
+			return nil
+		}
+		return t.decodeAll(ctx, stored)
 	}
-	w.pending = append(w.pending, pendingCheck{fireTriggers: func(ctx *eval.Context) error {
-		var rows [2][]value.Value
-		for i, stored := range [...]Stored{old, next} {
-			if stored.Exists() {
-				rows[i] = t.decodeAll(ctx, stored)
+	isQueued := false
+	for _, trigger := range t.selectTriggers(event, false, assigned) {
+		if trigger.Matches != nil {
+			if isMatch, err := trigger.isMatching(w.ctx, event, decodeRow(w.ctx, old), decodeRow(w.ctx, next)); err != nil {
+				return err
+			} else if !isMatch {
+				continue
 			}
 		}
-		_, err := fireTriggers(ctx, triggers, event, rows[0], rows[1])
-		return err
-	}})
+		firing := pendingCheck{fireTrigger: func(ctx *eval.Context) error {
+			_, err := callTrigger(ctx, trigger.Fire, trigger.FiresOnSnapshot, event, decodeRow(ctx, old), decodeRow(ctx, next))
+			return err
+		}}
+		if isQueued = true; !trigger.precedesForeignKeys || w.ctx.ClusterVersion < 5 {
+			checkIndex = len(w.pending)
+		}
+		w.pending, checkIndex = slices.Insert(w.pending, checkIndex, firing), checkIndex+1
+	}
+	if !isQueued {
+		return nil
+	}
 	return w.ctx.ReserveMemory(len(old.Row) + len(next.Row))
 }
 
-// fireOrPostpone runs the AFTER triggers of c, except that those of a COPY wait for its last row.
+// fireOrPostpone runs the AFTER trigger of c, except that one of a COPY waits for its last row.
 func (c pendingCheck) fireOrPostpone(ctx *eval.Context) error {
 	if !ctx.Copy.IsRunning {
-		return c.fireTriggers(ctx)
+		return c.fireTrigger(ctx)
 	}
-	ctx.Copy.PostponedChecks = append(ctx.Copy.PostponedChecks, eval.PostponedCheck{RowNumber: ctx.Copy.RowCount, Run: c.fireTriggers})
+	ctx.Copy.PostponedChecks = append(ctx.Copy.PostponedChecks, eval.PostponedCheck{RowNumber: ctx.Copy.RowCount, Run: c.fireTrigger})
 	return nil
 }

@@ -60,9 +60,10 @@ func (w *Writer) Insert(values []value.Value) (Stored, error) {
 		return Stored{}, err
 	}
 	encoded, _ := w.table.encodeRow(values, nil, allColumnsSet)
+	checkIndex := len(w.pending)
 	stored, err := w.applyChange(w.table, image{}, image{Stored{key, encoded}, values}, allColumnsSet)
 	if err == nil {
-		err = w.queueTriggers(w.table, catalog.InsertEvent, Assignment{}, Stored{}, stored)
+		err = w.queueTriggers(w.table, checkIndex, catalog.InsertEvent, Assignment{}, Stored{}, stored)
 	}
 	return stored, err
 }
@@ -128,10 +129,11 @@ func (w *Writer) deleteRow(t *Table, old Stored, mayBeModified bool) (Stored, er
 			return Stored{}, err
 		}
 	}
+	checkIndex := len(w.pending)
 	if _, err := w.applyChange(t, image{Stored: old}, image{}, allColumnsSet); err != nil {
 		return Stored{}, err
 	}
-	return old, w.queueTriggers(t, catalog.DeleteEvent, Assignment{}, old, Stored{})
+	return old, w.queueTriggers(t, checkIndex, catalog.DeleteEvent, Assignment{}, old, Stored{})
 }
 
 // FindConflict returns the row that the insertion of values would collide with, for ON CONFLICT, or

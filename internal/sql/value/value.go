@@ -175,6 +175,8 @@ type Reference struct {
 	Key txn.Key
 	// Subject is the table of the data subject of that row.
 	Subject txn.RelationID
+	// Proposals has a bit for each running BEFORE trigger whose NEW has a value that this one is or derives from, unless a row has that.
+	Proposals uint32
 }
 
 // NewReference returns a non-NULL value of a personal type. It copies reference.Key.
@@ -182,7 +184,7 @@ func NewReference(reference Reference) Value {
 	w := make(codec.Writer, 0, 24+len(reference.Key))
 	reference.Encode(&w)
 	w = append(w, reference.Key...)
-	return Value{kind: kindReference, data: viewString(w), number: int64(reference.Subject)}
+	return Value{kind: kindReference, data: viewString(w), number: int64(reference.Proposals)<<32 | int64(reference.Subject)}
 }
 
 // IsReference reports whether v holds a Reference.
@@ -191,7 +193,7 @@ func (v Value) IsReference() bool { return v.kind == kindReference }
 // GetReference returns the Reference that v holds. The caller must not modify its Key.
 func (v Value) GetReference() Reference {
 	r := codec.NewReader(v.GetBytes())
-	reference := Reference{Reference: txn.DecodeReference(&r), Subject: txn.RelationID(v.number)}
+	reference := Reference{Reference: txn.DecodeReference(&r), Subject: txn.RelationID(v.number), Proposals: uint32(v.number >> 32)}
 	reference.Key = r.GetRaw(len(r.GetRemaining()))
 	return reference
 }

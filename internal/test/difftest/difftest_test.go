@@ -38,6 +38,7 @@ var suites = map[string]func(*comparison){
 	"reports":        newScriptSuite("reports.sql"),
 	"objects":        newScriptSuite("objects.sql"),
 	"triggers":       newScriptSuite("triggers.sql"),
+	"trigger order":  newScriptSuite("trigger_order.sql"),
 	"validation":     newScriptSuite("validation.sql"),
 	"definitions":    newScriptSuite("definitions.sql"),
 	"unicode":        newScriptSuite("unicode.sql"),
@@ -52,7 +53,7 @@ func TestDomicileMatchesPostgres(t *testing.T) {
 		referenceURL := postgres.CreateDatabase()
 		t.Run(name, func(t *testing.T) {
 			// A block with both DDL and rows conflicts with all other DDL, so those suites run alone.
-			if name != "migrations" && name != "schema changes" && name != "objects" && name != "triggers" && name != "definitions" {
+			if name != "migrations" && name != "schema changes" && name != "objects" && name != "triggers" && name != "trigger order" && name != "definitions" {
 				t.Parallel()
 			}
 			runSuite(newComparison(t, referenceURL, func(region string) string { return cluster.GetNode(region).SQLURL }, true))
