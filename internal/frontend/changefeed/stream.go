@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -100,8 +101,8 @@ func (s *Service) OpenStream(ctx context.Context, options Options, notify func()
 	}
 	ctx, stream.cancel = context.WithCancel(ctx)
 	stream.group, ctx = errgroup.WithContext(ctx)
-	stream.group.Go(func() error { return stream.progress.saveRepeatedly(ctx) })
-	stream.group.Go(func() error { return stream.produceOutput(ctx, &listing, d) })
+	stream.group.Go(background.Guard(func() error { return stream.progress.saveRepeatedly(ctx) }))
+	stream.group.Go(background.Guard(func() error { return stream.produceOutput(ctx, &listing, d) }))
 	go func() {
 		_ = stream.group.Wait() // Close returns the error
 		close(stream.Output)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -23,14 +24,16 @@ const (
 func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { g.controlAdmission(ctx) })
-	workers.Go(func() { g.collectExpiredRows(ctx) })
 	workers.Go(func() { g.expireAdvisoryLocks(ctx) })
-	workers.Go(func() { g.reportPurges(ctx) })
-	workers.Go(func() { g.schemaChanges.RunPendingWork(ctx) })
-	workers.Go(func() { g.schemaChanges.SettleAbandonedStages(ctx) })
 	workers.Go(func() { g.runDeferredCalls(ctx) })
 	workers.Go(func() { g.removeUnusedReservations(ctx) })
-	workers.Go(func() { g.sweepQueuedResets(ctx) })
+	// Every replica would meet the same rows in these.
+	for name, run := range map[string]func(context.Context){
+		"expired rows": g.collectExpiredRows, "purge reports": g.reportPurges, "queued setval": g.sweepQueuedResets,
+		"schema change steps": g.schemaChanges.RunPendingWork, "abandoned schema changes": g.schemaChanges.SettleAbandonedStages,
+	} {
+		workers.Go(func() { background.Supervise(ctx, g.Logger, name, run) })
+	}
 	workers.Wait()
 }
 

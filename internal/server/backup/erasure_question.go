@@ -92,8 +92,8 @@ func (v repositoryView) newUndecidedError(request holder.Request, undecided []re
 			descriptions = append(descriptions, fmt.Sprintf("table %q of the backups %q has the holder %s", v.findTableName(c), names, describeHolder(c.Holder)))
 		}
 	}
-	if v.HasContinuousBackup() && len(undecided) > 1 {
-		descriptions = append(descriptions, "a continuous backup can erase the earlier holders that it has of one key only together")
+	if v.HasContinuousBackup() && request.Answer != holder.NoAnswer {
+		descriptions = append(descriptions, "a continuous backup can erase the earlier holders of a key only together, and after a take-over or a recovery all that it has")
 	}
 	return newQuestion(problem + ": " + strings.Join(descriptions, "; "))
 }

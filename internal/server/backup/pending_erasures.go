@@ -159,13 +159,18 @@ func (a *Agent) listUnconvertedBackups(view repositoryView) (unlisted, unconvert
 }
 
 // listChangeHolders returns repository.Commit.ChangeHolders for request, which is at or above position.
-func (a *Agent) listChangeHolders(view repositoryView, request holder.Request, position txn.Position) ([]repository.ChangeHolder, error) {
-	startTimes := map[string]txn.Time{}
+func (a *Agent) listChangeHolders(view repositoryView, request holder.Request, position txn.Position) (repository.ChangeHolders, error) {
+	periods := map[string]repository.InsertionPeriod{}
 	for _, entry := range slices.Concat(view.own, view.readOnly) {
-		startTimes[entry.id] = entry.startedAt
+		period := repository.InsertionPeriod{Start: entry.startedAt}
+		// A registration that replaces a lost one has no era, and no time of a restore.
+		if entry.restoredAt.Era != 0 {
+			period.End = entry.restoredAt.Time
+		}
+		periods[entry.id] = period
 	}
 	return view.ListChangeHolders(view, request, repository.HolderRows{
-		Catalog: view.catalog, Home: a.region, StartTimes: startTimes, GetRow: func(key txn.Key) (row.Row, error) {
+		Catalog: view.catalog, Home: a.region, Periods: periods, GetRow: func(key txn.Key) (row.Row, error) {
 			rows, _, err := a.Gateway.ReadPendingErasures(txn.NewPrefixSpan(key), position)
 			if len(rows) == 0 {
 				return nil, err

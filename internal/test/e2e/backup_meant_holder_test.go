@@ -91,3 +91,31 @@ func TestSuccessorErasesInATableThatWasSwappedInAfterItsTime(t *testing.T) {
 	waitUntil(t, "the backup is purged", func() bool { return len(scanForCanaries(t, c.getBackupPath(), "erased-")) == 0 })
 	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "kept-copy"))
 }
+
+func TestSuccessorKeepsTheArchivedHoldersThatItsAnswerSpares(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
+	c := startContinuousCluster(t, settings)
+	c.writer.query(ownerSchema)
+	c.runCommand("backup", "--name", "main", "--continuous")
+	c.reuseKeys("alice", 1, 2, 3)
+	c.reuseKeys("bob", 2)
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	c.destroy()
+
+	c = startContinuousCluster(t, settings)
+	c.runCommand("restore", "main", "--take-over")
+	c.reuseKeys("bob", 1, 3)
+	c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', 1)")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 1, 'current')")
+	// The archive has both holders of this key, at positions of another epoch.
+	c.writer.requireCode("55000", "CALL domicile.erase_reused_key('people', 'eu', 2, 'current')")
+	c.writer.requireCode("55000", "CALL domicile.erase_reused_key('people', 'eu', 2, 'former')")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 3, 'former')")
+	c.waitForErasure(3, "t|")
+	require.Empty(t, scanForCanaries(t, c.getBackupPath(), "canary-alice-3"))
+	for _, canary := range []string{"canary-alice-1", "canary-alice-2", "canary-bob-2"} {
+		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
+	}
+	c.writer.requireRows("NULL;canary-bob-2;canary-bob-3", "SELECT name FROM people WHERE home = 'eu' ORDER BY id")
+}

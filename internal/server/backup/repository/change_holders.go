@@ -10,7 +10,7 @@ import (
 )
 
 // The key store lists the holders that exist at the position of a continuous backup, and the holder rows list the later ones. Only
-// the last insertion of a key has a known position, so an erasure can divide the changes of a key only there.
+// the last insertion of a key has a known position, so an erasure can divide the changes of a key only there, and only in its own epoch.
 
 // ChangeHolder is a holder that the changes of a continuous backup may have, and its first part lacks.
 type ChangeHolder struct {
@@ -18,22 +18,48 @@ type ChangeHolder struct {
 	BackupID string
 }
 
+// InsertionPeriod bounds the holder.Insertion.Time of the holders that only the changes of a backup may have.
+type InsertionPeriod struct {
+	// Start is catalog.BackupSummary.StartedAt. End is the time of the cluster's restore if the backup is of an earlier cluster, or 0.
+	Start, End txn.Time
+}
+
+// hasEndedBefore reports whether b, which has period, certainly lacks a holder with insertion.
+func (s *state) hasEndedBefore(b Backup, period InsertionPeriod, insertion holder.Insertion) bool {
+	return b.Stamp.Epoch < s.epoch && (period.End != 0 && insertion.Time > period.End || s.raisedAt != 0 && insertion.Time > s.raisedAt)
+}
+
+// ChangeHolders is what the holder rows say about the key of an erasure.
+type ChangeHolders struct {
+	Holders []ChangeHolder
+	// EndedNumbers holds the Backup.Number of the continuous backups that had ended before the last holder was inserted.
+	EndedNumbers []uint64
+}
+
 // HolderRows is the access of ListChangeHolders to the erasing cluster.
 type HolderRows struct {
 	Catalog *catalog.Catalog
 	Home    txn.Home
-	// StartTimes holds catalog.BackupSummary.StartedAt by backup ID.
-	StartTimes map[string]txn.Time
+	// Periods is keyed by backup ID.
+	Periods map[string]InsertionPeriod
 	// GetRow returns a row of catalog.HolderRelation at or after the erasure, or nil.
 	GetRow func(txn.Key) (row.Row, error)
 }
 
 // ListChangeHolders returns Commit.ChangeHolders for request, by the backups that the ledger had at its last Refresh.
-func (r *Repository) ListChangeHolders(cluster Cluster, request holder.Request, rows HolderRows) (holders []ChangeHolder, _ error) {
+func (r *Repository) ListChangeHolders(cluster Cluster, request holder.Request, rows HolderRows) (found ChangeHolders, _ error) {
 	if !r.HasContinuousBackup() || request.IsRepetition() {
-		return nil, nil
+		return found, nil
 	}
 	backups := r.ListBackups()
+	hasEndedBefore := func(b Backup, insertion holder.Insertion) bool {
+		return readState(r, func(s *state) bool { return s.hasEndedBefore(b, rows.Periods[b.ID], insertion) })
+	}
+	for _, b := range backups {
+		if b.IsContinuous && hasEndedBefore(b, request.Last.Holder.Insertion) {
+			found.EndedNumbers = append(found.EndedNumbers, b.Number)
+		}
+	}
 	for _, subject := range cluster.ListRelatedSubjects(request, backups) {
 		source, exists := rows.Catalog.FindHolderSource(catalog.TableIdentity(subject.Table))
 		if !exists {
@@ -41,7 +67,7 @@ func (r *Repository) ListChangeHolders(cluster Cluster, request holder.Request, 
 		}
 		stored, err := rows.GetRow(source.BuildKey(rows.Home, []byte(subject.Key)))
 		if err != nil {
-			return nil, err
+			return found, err
 		}
 		insertions, target := catalog.ListInsertions(stored, 0), holder.Target{Holder: source.DecodeHolder([]byte(subject.Key), nil), Table: subject.Table}
 		if subject == request.Subject {
@@ -50,13 +76,14 @@ func (r *Repository) ListChangeHolders(cluster Cluster, request holder.Request, 
 		}
 		for _, target.Holder.Insertion = range slices.Backward(insertions) {
 			for _, b := range backups {
-				if startedAt, isKnown := rows.StartTimes[b.ID]; b.IsContinuous && isKnown && target.Holder.Insertion.Time >= startedAt {
-					holders = append(holders, ChangeHolder{target, b.ID})
+				period, isKnown := rows.Periods[b.ID]
+				if b.IsContinuous && isKnown && target.Holder.Insertion.Time >= period.Start && !hasEndedBefore(b, target.Holder.Insertion) {
+					found.Holders = append(found.Holders, ChangeHolder{target, b.ID})
 				}
 			}
 		}
 	}
-	return holders, nil
+	return found, nil
 }
 
 // addChangeHolders adds holders to stored, which has the targets of the key store with all their backups.
@@ -82,33 +109,50 @@ func (s *state) selectArchived(holders []Candidate) []Candidate {
 
 // sharesRange reports whether the changes of other lie in the range of target, although e does not select other.
 func (e *Erasure) sharesRange(target, other holder.Target) bool {
-	return target != e.Last && other != e.Last && other.GetSubject() == target.GetSubject() && !slices.Contains(e.Selected, other)
+	return target != e.Last && other != e.Last && e.sparesOtherHolder(target, other)
 }
 
-// reopenInseparableHolders makes the archived holders of a key undecided, other than the last, if e selects only some of them.
+func (e *Erasure) sparesOtherHolder(target, other holder.Target) bool {
+	return other.GetSubject() == target.GetSubject() && !slices.Contains(e.Selected, other)
+}
+
+// reopenInseparableHolders makes the holders undecided that e selects and spares although their changes share a range.
 // archived is a result of selectArchived.
-func (e *Erasure) reopenInseparableHolders(archived []Candidate) {
-	var reopened []Candidate
-	for _, c := range archived {
-		isInseparable := slices.ContainsFunc(archived, func(other Candidate) bool {
-			return slices.Contains(e.Selected, c.Target) && e.sharesRange(c.Target, other.Target) ||
-				slices.Contains(e.Spared, c.Target) && slices.Contains(e.Selected, other.Target) && e.sharesRange(other.Target, c.Target)
+func (s *state) reopenInseparableHolders(e *Erasure, archived []Candidate) {
+	isInseparable := func(selected, other Candidate) bool {
+		sharesEarlierEpoch := slices.ContainsFunc(selected.BackupNumbers, func(number uint64) bool {
+			b := s.getBackup(number)
+			return b.IsContinuous && b.Stamp.Epoch < s.epoch && slices.Contains(other.BackupNumbers, number)
 		})
-		if isInseparable && !slices.Contains(e.Erased, c.Target) {
-			reopened = append(reopened, c)
-		}
+		return slices.Contains(e.Selected, selected.Target) &&
+			(e.sharesRange(selected.Target, other.Target) || sharesEarlierEpoch && e.sparesOtherHolder(selected.Target, other.Target))
 	}
+	reopened := slices.DeleteFunc(slices.Clone(archived), func(c Candidate) bool {
+		return slices.Contains(e.Erased, c.Target) || !slices.ContainsFunc(archived, func(other Candidate) bool {
+			return isInseparable(c, other) || slices.Contains(e.Spared, c.Target) && isInseparable(other, c)
+		})
+	})
 	isReopened := func(target holder.Target) bool {
 		return slices.ContainsFunc(reopened, func(c Candidate) bool { return c.Target == target })
 	}
 	e.Selected, e.Spared, e.Undecided = slices.DeleteFunc(e.Selected, isReopened), slices.DeleteFunc(e.Spared, isReopened), append(e.Undecided, reopened...)
 }
 
+// erasesWholeKey reports whether e means the changes of subject at all positions. That holds for a key of which no other holder is
+// known, unless the caller has answered otherwise or is still being asked. It covers a UUID, and a value that names its owner before
+// the owner's insertion.
+func (e *Erasure) erasesWholeKey(subject holder.Subject) bool {
+	isOnlyHolder := e.Answer == holder.NoAnswer || e.Answer == holder.Current && subject == e.Subject && e.Last == holder.Target{}
+	return e.Answer == holder.Both || e.Undecided == nil && isOnlyHolder
+}
+
+// erasesOnlyLastHolder reports whether e spares the other holders of e.Subject.
+func (e *Erasure) erasesOnlyLastHolder() bool {
+	return !e.erasesWholeKey(e.Subject) && !slices.ContainsFunc(e.Selected, func(target holder.Target) bool { return target != e.Last && target.GetSubject() == e.Subject })
+}
+
 // listErasedRanges returns Erasure.Ranges. related is the result of Cluster.ListRelatedSubjects, and insertedAt the position of
 // the insertion of e.Last, or that of e if it is unknown. archived is a result of selectArchived.
-//
-// A key of which no other holder is known is erased whole, unless the caller has answered otherwise or is still being asked.
-// That covers a UUID, and a value that names its owner before the owner's insertion.
 func listErasedRanges(e Erasure, related []holder.Subject, insertedAt txn.Position, archived []Candidate) (ranges []ErasedRange) {
 	if e.IsRepetition() {
 		return nil
@@ -119,17 +163,14 @@ func listErasedRanges(e Erasure, related []holder.Subject, insertedAt txn.Positi
 			ranges = append(ranges, added)
 		}
 	}
-	isErasedWhole := func(subject holder.Subject) bool {
-		return e.Answer == holder.Both || e.Undecided == nil && (e.Answer == holder.NoAnswer || e.Answer == holder.Current && subject == e.Subject && !hasLast)
-	}
 	for _, subject := range related {
-		if isErasedWhole(subject) {
+		if e.erasesWholeKey(subject) {
 			addRange(subject, txn.Position{}, end)
 		}
 	}
 	for _, target := range e.Selected {
 		switch subject := target.GetSubject(); {
-		case isErasedWhole(subject):
+		case e.erasesWholeKey(subject):
 			addRange(subject, txn.Position{}, end)
 		case hasLast && target.Holder == e.Last.Holder && insertedAt != end:
 			addRange(subject, insertedAt, end)

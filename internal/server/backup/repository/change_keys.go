@@ -67,7 +67,9 @@ func appendPathRanges(ranges map[holder.Target][]keytree.Range, b Backup, e Eras
 		return
 	}
 	for _, erased := range e.Ranges {
-		if b.Stamp.Epoch < e.Stamp.Epoch {
+		if erased.Subject == e.Subject && slices.Contains(e.SparedBackups, b.Number) {
+			continue
+		} else if b.Stamp.Epoch < e.Stamp.Epoch {
 			erased.Start, erased.End = txn.Position{}, maxPosition
 		} else if !b.Stamp.Position.Less(erased.Start) {
 			// b has no change below its position, and a second boundary would double the size of the hole.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -20,6 +21,8 @@ type Erasure struct {
 	Decision
 	// Ranges is what it erases in the changes of continuous backups. It is nil if there are none.
 	Ranges []ErasedRange
+	// SparedBackups holds the Backup.Number of those in an earlier epoch that keep their changes of Subject.
+	SparedBackups []uint64
 }
 
 func (e Erasure) encode(w *codec.Writer) {
@@ -58,7 +61,7 @@ type Commit struct {
 	// InsertedBy is a position by which Request.Last had been inserted. Position always is one, and any other is exact.
 	InsertedBy txn.Position
 	// ChangeHolders is the result of ListChangeHolders.
-	ChangeHolders []ChangeHolder
+	ChangeHolders ChangeHolders
 	// LaterBackupID is that of a backup which is known to follow the erasure, although it has no position yet, or "".
 	LaterBackupID string
 	// EarlierID is another ID under which the ledger may have the erasure, which then keeps that stamp.
@@ -106,7 +109,7 @@ func (d *decider) decideErasure(commit Commit, stamp Stamp, isSuperseded bool) (
 			}
 		}
 	}
-	for _, c := range d.addChangeHolders(stored, commit.ChangeHolders) {
+	for _, c := range d.addChangeHolders(stored, commit.ChangeHolders.Holders) {
 		if numbers := d.selectUnerasedBackups(c.Target, c.BackupNumbers, stamp); numbers != nil {
 			candidates = append(candidates, Candidate{c.Target, numbers})
 		}
@@ -115,7 +118,9 @@ func (d *decider) decideErasure(commit Commit, stamp Stamp, isSuperseded bool) (
 	decided := Erasure{Stamp: stamp, Request: request, Decision: decision}
 	if d.hasContinuousBackup() {
 		archived := d.selectArchived(candidates)
-		decided.reopenInseparableHolders(archived)
+		if d.reopenInseparableHolders(&decided, archived); decided.erasesOnlyLastHolder() && clusterversion.GetActive() >= 5 {
+			decided.SparedBackups = commit.ChangeHolders.EndedNumbers
+		}
 		decided.Ranges = listErasedRanges(decided, related, txn.MinPosition(commit.InsertedBy, stamp.Position), archived)
 	}
 	return decided, nil

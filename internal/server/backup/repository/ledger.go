@@ -28,6 +28,8 @@ type batch struct {
 	Attempt *Attempt `json:",omitempty"`
 	// SettledThrough states that the ledger has every erasure that has committed in this epoch until that time.
 	SettledThrough txn.Time `json:",omitempty"`
+	// SparedBackups holds each Erasure.SparedBackups that is not nil, by its index in erasures, while the batch is encoded.
+	SparedBackups map[int][]uint64 `json:",omitempty"`
 
 	erasures []Erasure
 }
@@ -39,6 +41,12 @@ type epochStart struct {
 }
 
 func (b *batch) encode() []byte {
+	b.SparedBackups = map[int][]uint64{}
+	for i, e := range b.erasures {
+		if e.SparedBackups != nil {
+			b.SparedBackups[i] = e.SparedBackups
+		}
+	}
 	description, _ := json.Marshal(b) // it has only plain fields
 	var w codec.Writer
 	w.PutBytes(description)
@@ -50,6 +58,9 @@ func decodeBatch(payload []byte) (*batch, error) {
 	r, b := codec.NewReader(payload), &batch{}
 	err := json.Unmarshal(r.GetBytes(), b)
 	b.erasures = codec.GetList(&r, decodeErasure)
+	for i := range b.erasures {
+		b.erasures[i].SparedBackups = b.SparedBackups[i]
+	}
 	return b, errors.Join(err, r.Finish())
 }
 

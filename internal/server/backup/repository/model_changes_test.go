@@ -49,16 +49,16 @@ func (m *model) listChangeOperations() []weightedOperation {
 	}
 }
 
-func (c *modelCluster) listChangeHolders(store *kvtest.Store, request holder.Request) []ChangeHolder {
+func (c *modelCluster) listChangeHolders(store *kvtest.Store, request holder.Request) ChangeHolders {
 	if c.model.defect == noChangeHolders {
-		return nil
+		return ChangeHolders{}
 	}
-	startTimes := map[string]txn.Time{}
+	periods := map[string]InsertionPeriod{}
 	for _, summary := range mustSucceed(catalog.ListBackups(c.store)) {
-		startTimes[summary.ID] = summary.StartedAt
+		periods[summary.ID] = InsertionPeriod{Start: summary.StartedAt}
 	}
 	getRow := func(key txn.Key) (row.Row, error) { return store.Get(key, 0) }
-	return mustSucceed(c.repository.ListChangeHolders(c, request, HolderRows{Catalog: c.loadCatalog(), StartTimes: startTimes, GetRow: getRow}))
+	return mustSucceed(c.repository.ListChangeHolders(c, request, HolderRows{Catalog: c.loadCatalog(), Periods: periods, GetRow: getRow}))
 }
 
 // listValuelessTargets returns the holders that b registers because it is continuous, whether or not they have values.
