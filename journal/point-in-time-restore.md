@@ -24,7 +24,7 @@ Package `keytree` is a GGM tree over 80 bits of the subject's hash and the 160 b
 encrypted under a destroyed key is unreadable, whichever came first. The position must include its tie-break, because a busy subject is written again in the batch of its erasure.
 A tree is kept in its encoding, which a lookup walks directly. Nodes with pointers were estimated at 15 KB for each erasure, against 3 KB.
 
-The price is that the key store does not list the holders that only changes have. An erasure cannot ask about those, and erases them. An answer still spares a holder, because the position of the last insertion
+The price is that the key store does not list the holders that only changes have. The holder rows [list them instead](bugs/bug-f930-erasure-destroys-archive-of-other-holder.md). An answer still spares a holder, because the position of the last insertion
 divides the key's changes. Positions of another epoch are not comparable, so there an erasure destroys the whole subject.
 
 ## Other decisions
