@@ -27,8 +27,8 @@ const maxLockCount = 1024
 // attemptMask has the bits in which the sql.LockHolder.Session of two attempts on one deferred call may differ.
 const attemptMask = 1<<16 - 1
 
-// ErrOtherAttempt ends an attempt on a deferred call whose lock another attempt on that call holds. SQL cannot catch it.
-var ErrOtherAttempt = errors.New("another attempt on the deferred call holds the advisory lock")
+// ErrOtherAttempt ends an attempt on a deferred call if another holds its lock, or has finished it. SQL cannot catch it.
+var ErrOtherAttempt = errors.New("another attempt holds the advisory lock of the deferred call, or has finished that call")
 
 type lockID struct {
 	sql.LockName

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"regexp"
@@ -109,6 +110,15 @@ func (s *Service) readStates(ctx context.Context, home txn.Home, listing *slotLi
 		}
 	})
 	return cmp.Or(err, decodeErr)
+}
+
+// EncodeStates returns the result of pgcatalog.ListSlotsFunction.
+func (s *Service) EncodeStates(ctx context.Context) ([]byte, error) {
+	listing, err := s.listSlots(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(listing.states)
 }
 
 // findUsableSlot fails unless the slot exists and can be streamed.

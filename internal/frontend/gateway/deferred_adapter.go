@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/advisorylock"
 	"github.com/domicile-db/domicile/internal/frontend/deferred"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -97,8 +99,20 @@ func (s *deferredSession) PrepareTransaction(call *sql.DeferredCall, key txn.Key
 	// The routine is a client's code, and gets no privilege from running in the background.
 	statement := t.calls[1].Statement
 	statement.Parsed.IsInternal, statement.ParameterOIDs = false, parameterOIDs
-	s.prepared, t.isDeferred = t, true
+	s.prepared, s.deferredCallKey, t.isDeferred = t, key, true
 	return nil
+}
+
+// checkCallIsQueued ends an attempt on a deferred call that another has finished, so that it keeps no lock from later calls.
+func (s *session) checkCallIsQueued(readRow func(txn.Key) (row.Row, error)) error {
+	if s.deferredCallKey == nil {
+		return nil
+	}
+	entry, err := readRow(s.deferredCallKey)
+	if len(entry) == 0 && err == nil {
+		return advisorylock.ErrOtherAttempt
+	}
+	return err
 }
 
 func (s *deferredSession) FindHomes() (txn.HomeSet, error) {

@@ -37,7 +37,7 @@ type functionCall struct {
 	failure error
 	// otherCallCount counts the calls up to this one that are subject to maxOtherCallCount.
 	otherCallCount int32
-	// isReusable means that an equal call of a later attempt should return result.
+	// isReusable means that an equal call of a later attempt should return result and failure.
 	isReusable bool
 	// apply makes the call's change to the session's memory. It is nil if there is none.
 	apply func()
@@ -63,7 +63,7 @@ type effectBuffer struct {
 type functionLog struct {
 	calls []functionCall
 	// spareResults holds by key the results of discarded reusable calls, the earliest last.
-	spareResults map[string][]value.Value
+	spareResults map[string][]spareResult
 	// irreversibleKeys has the keys of the calls of an irreversibleFunction in all attempts.
 	irreversibleKeys []string
 	// publishedCalls is calls as of the last TryPublishResets. Every later attempt starts with those.
@@ -73,6 +73,12 @@ type functionLog struct {
 	// hasFailed means that a function has failed since the last rewind.
 	hasFailed     bool
 	resetLocation resetLocation
+}
+
+// spareResult has a failure only for an irreversibleFunction.
+type spareResult struct {
+	result  value.Value
+	failure error
 }
 
 // changesSequence reports whether key, a functionCall.key, is of nextval or setval.
@@ -92,7 +98,7 @@ func (l *functionLog) findPublishedCall(key string) *functionCall {
 
 // discardDraws keeps later attempts from taking the values that have been drawn so far, except through findPublishedCall.
 func (l *functionLog) discardDraws() {
-	maps.DeleteFunc(l.spareResults, func(key string, _ []value.Value) bool { return changesSequence(key) })
+	maps.DeleteFunc(l.spareResults, func(key string, _ []spareResult) bool { return changesSequence(key) })
 	for index := range l.calls {
 		if call := &l.calls[index]; call.kind == drawFunction {
 			call.isReusable = false
@@ -102,19 +108,19 @@ func (l *functionLog) discardDraws() {
 
 func (l *functionLog) addSpareResults(calls []functionCall) {
 	if l.spareResults == nil {
-		l.spareResults = map[string][]value.Value{}
+		l.spareResults = map[string][]spareResult{}
 	}
 	for _, call := range slices.Backward(calls) {
 		if call.isReusable {
-			l.spareResults[call.key] = append(l.spareResults[call.key], call.result)
+			l.spareResults[call.key] = append(l.spareResults[call.key], spareResult{call.result, call.failure})
 		}
 	}
 }
 
-func (l *functionLog) takeSpareResult(key string) (result value.Value, exists bool) {
+func (l *functionLog) takeSpareResult(key string) (spare spareResult, exists bool) {
 	results := l.spareResults[key]
 	if len(results) == 0 {
-		return value.Null, false
+		return spare, false
 	}
 	l.spareResults[key] = results[:len(results)-1]
 	return results[len(results)-1], true

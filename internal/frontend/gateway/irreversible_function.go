@@ -42,7 +42,10 @@ func (f *functionRunner) admitIrreversibleCall(call *eval.GatewayCall, key strin
 // checkDiscardedEffects returns err, or 40001 if the execution that counts lacks an irreversible call of a discarded one. That
 // execution must not have committed.
 func (s *session) checkDiscardedEffects(results []*sql.Result, err error) ([]*sql.Result, error) {
-	if e := s.effects; err == nil && e != nil && slices.ContainsFunc(e.irreversibleKeys, func(key string) bool { return len(e.spareResults[key]) > 0 }) {
+	hasActed := func(key string) bool {
+		return slices.ContainsFunc(s.effects.spareResults[key], func(spare spareResult) bool { return spare.failure == nil })
+	}
+	if err == nil && s.effects != nil && slices.ContainsFunc(s.effects.irreversibleKeys, hasActed) {
 		return nil, sqlerr.New(sqlerr.SerializationFailure, "a concurrent update has changed the rows on which a function has already acted")
 	}
 	return results, err

@@ -42,6 +42,8 @@ type session struct {
 	runsDeferredCall bool
 	// deferredCallID is the same in all attempts on that call.
 	deferredCallID int64
+	// deferredCallKey is the key of its entry in the queue.
+	deferredCallKey txn.Key
 	// mayReclassify is set if confirmReclassification must check the call in progress.
 	mayReclassify bool
 	// inheritedLockTickets is set in a session that writes the side effects of another.

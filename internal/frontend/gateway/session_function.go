@@ -42,7 +42,7 @@ func newFunctionCall(call *eval.GatewayCall) functionCall {
 		logged.kind = drawQueryFunction
 	case "current_setting", eval.TimeZoneFunction:
 		logged.kind = settingQueryFunction
-	case "pg_sleep", pgcatalog.StatisticsFunction, pgcatalog.ProcessIDFunction, eval.MeasurementFunction:
+	case "pg_sleep", pgcatalog.StatisticsFunction, pgcatalog.ProcessIDFunction, pgcatalog.ListSlotsFunction, eval.MeasurementFunction:
 		logged.kind = unrepeatedFunction
 	}
 	if isIrreversible(call) {
@@ -105,7 +105,9 @@ func (f *functionRunner) runFunction(call *eval.GatewayCall) (value.Value, error
 		logged.result, logged.failure = f.dispatchFunction(call, &logged)
 	}
 	if logged.failure != nil {
-		effects.hasFailed, logged.isReusable, logged.apply = true, false, nil
+		// A repeated irreversible call could succeed on the effect of a later one, which is not repeated.
+		_, isOutcome := errors.AsType[*sqlerr.Error](logged.failure)
+		effects.hasFailed, logged.isReusable, logged.apply = true, logged.isReusable && logged.kind == irreversibleFunction && isOutcome, nil
 	} else if logged.kind == drawFunction && (!call.IsFill || !effects.sequences.IsFillDiscarded(call.Order)) {
 		definition, drawn, order, countDraw := call.Sequence, logged.result.GetInt(), call.Order, logged.apply
 		logged.apply = func() {
@@ -158,12 +160,13 @@ func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functi
 	logged.isReusable = logged.kind == unrepeatedFunction || logged.kind == irreversibleFunction ||
 		logged.kind == drawFunction && !effects.sequences.HasReset(call.Sequence)
 	if logged.isReusable {
-		if result, exists := effects.takeSpareResult(logged.key); exists {
-			return result, nil
+		if spare, exists := effects.takeSpareResult(logged.key); exists {
+			return spare.result, spare.failure
 		}
 	}
 	if logged.kind == irreversibleFunction {
 		if err := f.admitIrreversibleCall(call, logged.key); err != nil {
+			logged.isReusable = false
 			return value.Null, err
 		}
 	}
@@ -195,7 +198,7 @@ func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functi
 		return value.Null, errAssumedAbsence
 	}
 	switch call.Function {
-	case pgcatalog.StatisticsFunction, pgcatalog.ProcessIDFunction, pgcatalog.CreateSlotFunction, pgcatalog.DropSlotFunction:
+	case pgcatalog.StatisticsFunction, pgcatalog.ProcessIDFunction, pgcatalog.CreateSlotFunction, pgcatalog.DropSlotFunction, pgcatalog.ListSlotsFunction:
 		return f.runServerFunction(call)
 	}
 	if call.Function == "pg_sleep" {
@@ -213,13 +216,13 @@ func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functi
 		return value.Null, sqlerr.NewUnsupported("%s outside a client's session", call.Function)
 	}
 	if !strings.Contains(call.Function, "_unlock") {
-		if err := f.authorizeEffect(false); err != nil {
+		if err := cmp.Or(f.authorizeEffect(false), f.checkCallIsQueued(f.gateway.guessRow)); err != nil {
 			return value.Null, err
 		}
 	}
 	if result, logged.apply, err = effects.locks.RunFunction(call.Function, call.Arguments); effects.locks.TakeAcquiredFlag() {
 		// The session reads what the previous holder wrote.
-		err = cmp.Or(err, f.advanceSnapshot(f.token, false))
+		err = cmp.Or(err, f.checkCallIsQueued(functionSession{f.session}.ReadRow), f.advanceSnapshot(f.token, false))
 	}
 	return result, err
 }

@@ -14,7 +14,7 @@ import (
 type StatisticsAccess interface {
 	// RecordAttempt is called with the outcome of each record that the session submits for the client.
 	RecordAttempt(attempt statementstats.Attempt)
-	// RunServerFunction runs pgcatalog.StatisticsFunction, ProcessIDFunction, CreateSlotFunction or DropSlotFunction. It may block for seconds.
+	// RunServerFunction runs pgcatalog.StatisticsFunction, ProcessIDFunction, or a function on slots. It may block for seconds.
 	RunServerFunction(call *eval.GatewayCall, writer EffectWriter) (value.Value, error)
 }
 

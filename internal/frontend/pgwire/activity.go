@@ -25,7 +25,7 @@ func (c *connection) RunServerFunction(call *eval.GatewayCall, writer gateway.Ef
 	switch call.Function {
 	case pgcatalog.ProcessIDFunction:
 		return value.NewInt(int64(c.cancelKey.ProcessID)), nil
-	case pgcatalog.CreateSlotFunction, pgcatalog.DropSlotFunction:
+	case pgcatalog.CreateSlotFunction, pgcatalog.DropSlotFunction, pgcatalog.ListSlotsFunction:
 		return c.runSlotFunction(call, writer)
 	}
 	var request pgcatalog.StatisticsRequest

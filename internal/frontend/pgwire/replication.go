@@ -99,12 +99,16 @@ func (c *connection) dropTemporarySlots() {
 	}
 }
 
-// runSlotFunction runs pgcatalog.CreateSlotFunction or pgcatalog.DropSlotFunction, whose caller has checked the privilege.
+// runSlotFunction runs pgcatalog.CreateSlotFunction, DropSlotFunction or ListSlotsFunction, whose caller has checked the privilege.
 func (c *connection) runSlotFunction(call *eval.GatewayCall, writer gateway.EffectWriter) (value.Value, error) {
-	name := call.Arguments[0].GetText()
 	if c.server.Feeds == nil {
 		return value.Null, sqlerr.NewUnsupported("%s on this server", call.Function)
-	} else if call.Function == pgcatalog.DropSlotFunction {
+	} else if call.Function == pgcatalog.ListSlotsFunction {
+		encoded, err := c.server.Feeds.EncodeStates(context.Background())
+		return value.NewBytea(encoded), err
+	}
+	name := call.Arguments[0].GetText()
+	if call.Function == pgcatalog.DropSlotFunction {
 		return value.NewVoid(), c.server.Feeds.DropSlot(context.Background(), writer, name)
 	} else if err := changefeed.CheckPlugin(call.Arguments[1].GetText()); err != nil {
 		return value.Null, err

@@ -41,6 +41,8 @@ type Budget struct {
 	DefinitionCount int
 	// These are not limits, but like the counts they carry over from each statement to the next.
 	RowIDCount, GatewayCallCount, PersonalDrawCount, SettingChangeCount int
+	// HasChangedSlots means that the transaction has created or dropped a replication slot. It is false before cluster version 5.
+	HasChangedSlots bool
 	Deferral
 	// ErasureCount counts the calls of domicile.erase.
 	ErasureCount int

@@ -1,7 +1,9 @@
 package pgcatalog
 
 import (
+	"encoding/json"
 	"maps"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -63,6 +65,9 @@ func listPublishedTableRows(s *snapshot) (rows []fields) {
 // fetchSlotRows lists the slots of the gateway's home. It omits one whose creation has not finished, which has no LSNs before
 // cluster version 5.
 func fetchSlotRows(c *eval.Context, _ *snapshot) (rows []fields, _ error) {
+	if c.HasChangedSlots {
+		return fetchCurrentSlotRows(c)
+	}
 	var registrations []catalog.SlotRegistration
 	err := c.Store.Scan(txn.NewPrefixSpan(catalog.BuildSlotRegistrationPrefix(c.Home)), 0, func(_ txn.Key, stored row.Row) (bool, error) {
 		registrations = append(registrations, catalog.DecodeSlotRegistration(stored))
@@ -72,7 +77,6 @@ func fetchSlotRows(c *eval.Context, _ *snapshot) (rows []fields, _ error) {
 		return nil, err
 	}
 	for _, registration := range registrations {
-		slot := fields{"slot_name": registration.Name, "datoid": databaseOID, "database": databaseName}
 		var state catalog.SlotState
 		stored, err := c.Store.Get(catalog.BuildSlotStatePrefix(c.Home).AppendString(registration.Name), 0)
 		if stored != nil {
@@ -82,21 +86,46 @@ func fetchSlotRows(c *eval.Context, _ *snapshot) (rows []fields, _ error) {
 			return nil, err
 		} else if state.SlotRegistration != registration {
 			if c.ClusterVersion < 5 {
-				rows = append(rows, slot)
+				rows = append(rows, describeRegistration(registration))
 			}
 			continue
 		}
-		rows = append(rows, slot)
-		maps.Copy(slot, fields{
-			"active": state.LeaseExpiry > c.Now, "temporary": state.SessionID != 0, "restart_lsn": state.Restart.LSN, "confirmed_flush_lsn": state.ConfirmedLSN,
-			"wal_status": "reserved", "copy_pending": state.Restart.UncopiedFrom != nil || !state.HasStarted() && c.ClusterVersion >= 5,
-		})
-		if state.IsLost {
-			slot["wal_status"] = "lost"
-		}
+		rows = append(rows, describeSlot(c, &state))
 	}
 	return rows, nil
 }
+
+// fetchCurrentSlotRows is fetchSlotRows for a transaction that has changed a slot. Its snapshot precedes that change.
+func fetchCurrentSlotRows(c *eval.Context) (rows []fields, _ error) {
+	encoded, err := c.CallGateway(eval.GatewayCall{Function: ListSlotsFunction})
+	var states map[string]*catalog.SlotState
+	if err == nil {
+		err = json.Unmarshal(encoded.GetBytes(), &states)
+	}
+	for _, name := range slices.Sorted(maps.Keys(states)) {
+		rows = append(rows, describeSlot(c, states[name]))
+	}
+	return rows, err
+}
+
+func describeRegistration(registration catalog.SlotRegistration) fields {
+	return fields{"slot_name": registration.Name, "datoid": databaseOID, "database": databaseName}
+}
+
+func describeSlot(c *eval.Context, state *catalog.SlotState) fields {
+	slot := describeRegistration(state.SlotRegistration)
+	maps.Copy(slot, fields{
+		"active": state.LeaseExpiry > c.Now, "temporary": state.SessionID != 0, "restart_lsn": state.Restart.LSN, "confirmed_flush_lsn": state.ConfirmedLSN,
+		"wal_status": "reserved", "copy_pending": state.Restart.UncopiedFrom != nil || !state.HasStarted() && c.ClusterVersion >= 5,
+	})
+	if state.IsLost {
+		slot["wal_status"] = "lost"
+	}
+	return slot
+}
+
+// ListSlotsFunction is the eval.GatewayCall that returns the current catalog.SlotState of each slot of the home, by name, as JSON.
+const ListSlotsFunction = "pg_replication_slots"
 
 // The names of the eval.GatewayCalls that change slots. Both take the slot's name. CreateSlotFunction also takes the plugin and
 // whether the slot is temporary, and returns its first LSN.
@@ -115,6 +144,7 @@ func CallSlotFunction(c *eval.Context, name string, arguments []value.Value) (va
 		return value.Null, sqlerr.NewUnsupported("a two-phase replication slot")
 	}
 	result, err := c.CallGateway(eval.GatewayCall{Function: name, Arguments: arguments})
+	c.HasChangedSlots = c.HasChangedSlots || err == nil && c.ClusterVersion >= 5
 	if name == CreateSlotFunction {
 		result = value.NewRecord([]value.Value{arguments[0], result})
 	}

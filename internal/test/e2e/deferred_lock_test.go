@@ -2,6 +2,9 @@ package e2e
 
 import (
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
@@ -43,4 +46,29 @@ func TestDeferredCallDoesNotLoseItsLockToItsOwnAttempt(t *testing.T) {
 	c.query("CALL domicile.defer('settle', 1); CALL domicile.defer('settle', 2)")
 	waitUntil(t, "the calls have run", func() bool { return c.query("SELECT count(*) FROM outcomes") == "2" })
 	c.requireRows("1|settled;2|skipped", "SELECT * FROM outcomes ORDER BY key")
+}
+
+// A second zone attempts the first call after 2 s, and so reaches the lock after the first attempt has committed.
+func TestDuplicateAttemptKeepsNoLockFromLaterCalls(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, RTT: devcluster.RTTNone}})
+	c := connect(t, cluster, "eu-a")
+	c.query(`CREATE TABLE outcomes (id int);
+		CREATE PROCEDURE run_job() LANGUAGE plpgsql AS $$ BEGIN
+			PERFORM pg_sleep(3);
+			IF pg_try_advisory_xact_lock(1) THEN PERFORM pg_sleep(1.8); INSERT INTO outcomes VALUES (1); END IF;
+		END $$`)
+	c.query("CALL domicile.defer('run_job')")
+	waitUntil(t, "the call has run", func() bool { return c.query("SELECT count(*) FROM outcomes") == "1" })
+	// The wait ends once the committed attempt has released the lock.
+	c.query("SELECT pg_advisory_xact_lock(1)")
+	refusalCount := 0
+	for range 20 {
+		if c.query("SELECT pg_try_advisory_xact_lock(1)") == "f" {
+			refusalCount++
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+	// A duplicate that races the commit may hold the lock for one round trip, but never for its sleep.
+	require.Less(t, refusalCount, 4)
 }

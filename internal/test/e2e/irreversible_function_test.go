@@ -129,3 +129,27 @@ func connectWithOptions(t *testing.T, cluster *devtest.Cluster, urlSuffix string
 	t.Cleanup(func() { _ = connection.PgConn().Conn().Close() })
 	return client{t: t, Conn: connection}
 }
+
+func TestTransactionKeepsAndSeesItsOwnSlotChanges(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, RTT: devcluster.RTTNone}})
+	c := connect(t, cluster, "eu")
+	c.query("CREATE TABLE consumers (slot_name text PRIMARY KEY)")
+	const creation, removal = "PERFORM pg_create_logical_replication_slot('a', 'pgoutput');", "PERFORM pg_drop_replication_slot('a');"
+
+	// The lock starts a second attempt, in which the drop would find the slot of the first.
+	c.query("DO $$ BEGIN BEGIN " + removal + " EXCEPTION WHEN undefined_object THEN NULL; END; " + creation +
+		" INSERT INTO consumers VALUES ('a'); PERFORM pg_advisory_xact_lock(1); END $$")
+	c.requireRows("a", slotNamesQuery)
+
+	const existence = "EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = 'a')"
+	c.query("DO $$ BEGIN IF " + existence + " THEN " + removal + " END IF; IF NOT " + existence + " THEN " + creation + " END IF; END $$")
+	c.requireRows("a", slotNamesQuery)
+
+	for _, text := range []string{
+		"BEGIN", "SELECT pg_create_logical_replication_slot('b', 'pgoutput')", "DELETE FROM consumers", "INSERT INTO consumers SELECT slot_name FROM pg_replication_slots", "COMMIT",
+	} {
+		c.query(text)
+	}
+	c.requireRows("a;b", "SELECT * FROM consumers ORDER BY 1")
+}
