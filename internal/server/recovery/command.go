@@ -58,6 +58,7 @@ type Command struct {
 	// participants and abandonedNodes are those of the accepted plan.
 	participants, abandonedNodes []string
 	omitsOptionalNodes           bool
+	hasResumedLogs               bool
 }
 
 // Run returns a nil error only once all nodes that answer are ready, and the digests of all regions agree.
@@ -84,6 +85,7 @@ func (c *Command) Run(ctx context.Context) (isChanged bool, _ error) {
 	if err := c.resumeLogs(ctx, plan); err != nil {
 		return true, fmt.Errorf("the recovery is incomplete: %w", err)
 	}
+	c.hasResumedLogs = true
 	if err := c.rebuildAndVerify(ctx, plan); err != nil {
 		return true, fmt.Errorf("the logs have resumed, but %w", err)
 	}
@@ -137,6 +139,7 @@ func (p *Plan) losesMoreThan(stated *Plan) bool {
 	}
 	return slices.ContainsFunc(p.ListPartialTransactions(), func(t Transaction) bool { return !statedIDs[t.ID] }) ||
 		slices.ContainsFunc(p.resumedRegions, func(region string) bool { return !slices.Contains(stated.resumedRegions, region) }) ||
+		slices.ContainsFunc(p.AbandonedNodes, func(name string) bool { return !slices.Contains(stated.AbandonedNodes, name) }) ||
 		slices.ContainsFunc(p.valueLosses, func(e ExecutorReport) bool {
 			return !stated.hasValueLoss(e)
 		})
@@ -201,6 +204,9 @@ func (c *Command) resumeLogs(ctx context.Context, accepted *Plan) error {
 		return err
 	}
 	if len(accepted.resumedRegions) > 0 {
+		if err := c.checkAdoptedNodes(ctx, accepted); err != nil {
+			return err
+		}
 		if err := c.Cluster.ExcludeAbandonedDisks(ctx, accepted.resumedRegions, accepted.participants); err != nil {
 			return suggestRepetition(err)
 		}
@@ -233,6 +239,18 @@ func (c *Command) resumeLogs(ctx context.Context, accepted *Plan) error {
 		return suggestRepetition(err)
 	}
 	return suggestRepetition(c.Cluster.ApplyAction(ctx, decided.participants, Action{Resumption: &resumption}))
+}
+
+// checkAdoptedNodes plans again before the exclusion, because accepted lacks the executors of the nodes that had no cluster ID.
+func (c *Command) checkAdoptedNodes(ctx context.Context, accepted *Plan) error {
+	if len(accepted.nodesWithoutID) == 0 {
+		return nil
+	}
+	plan, err := c.computePlan(ctx)
+	if err != nil {
+		return err
+	}
+	return c.checkUnchanged(plan, accepted)
 }
 
 func suggestRepetition(err error) error {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/domicile-db/domicile/internal/server/config"
 )
 
 const (
@@ -54,6 +56,9 @@ func (c *Command) takeInventory(ctx context.Context) (*Plan, error) {
 		reports = slices.DeleteFunc(reports, func(r Report) bool {
 			return c.omitsOptionalNodes && isOptional(r) || slices.Contains(c.abandonedNodes, r.Node)
 		})
+		if c.hasResumedLogs {
+			requiredNodes = c.omitRemovedNodes(requiredNodes, reports)
+		}
 		awaited := listAwaitedNodes(c.Regions, requiredNodes, reports)
 		if len(awaited) == 0 {
 			return buildPlan(c.Config, c.Regions, reports), nil
@@ -73,6 +78,16 @@ func (c *Command) takeInventory(ctx context.Context) (*Plan, error) {
 	}
 }
 
+// omitRemovedNodes returns names without the nodes that run no virtual node. A pending change of members may finish once the logs have resumed.
+func (c *Command) omitRemovedNodes(names []string, reports []Report) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return slices.ContainsFunc(c.Config.Nodes, func(node config.Node) bool {
+			hosts := findNewestPlacement(reports, node.Region).Hosts
+			return node.Name == name && hosts != nil && !slices.Contains(hosts, name)
+		})
+	})
+}
+
 // listAwaitedNodes returns those of requiredNodes without a report, and the nodes that do not run their current virtual nodes.
 func listAwaitedNodes(regions, requiredNodes []string, reports []Report) []string {
 	awaited := filterSlice(requiredNodes, func(name string) bool { return !hasReport(reports, name) })
@@ -80,7 +95,8 @@ func listAwaitedNodes(regions, requiredNodes []string, reports []Report) []strin
 		hasOldPlacement := slices.Contains(regions, r.Region) && slices.ContainsFunc(reports, func(other Report) bool {
 			return other.Region == r.Region && other.ClusterID == r.ClusterID && other.PlacementVersion > r.PlacementVersion
 		})
-		if r.IsStarting || hasOldPlacement {
+		// A new node receives no placement until it is a member, which needs the logs.
+		if r.IsStarting || hasOldPlacement && !r.isSpare(reports) {
 			awaited = append(awaited, r.Node)
 		}
 	}

@@ -75,11 +75,15 @@ func buildPlan(cluster *config.Cluster, namedRegions []string, reports []Report)
 	}
 	p.markTruncatedExecutors()
 	p.addExecutorObstacles()
+	for _, region := range p.resumedRegions {
+		p.addAbandonedRows(region)
+	}
 	p.addMirrorGaps()
 	return p
 }
 
 // addParticipants adds an obstacle unless the reports have exactly one cluster ID. The logs of two clusters are not comparable.
+// It also adds one for each host that the cluster file lacks, since the command could neither ask nor list that node.
 func (p *Plan) addParticipants() {
 	holders := map[string][]string{}
 	for _, report := range p.reports {
@@ -90,7 +94,7 @@ func (p *Plan) addParticipants() {
 		}
 	}
 	p.silentNodes = filterSlice(p.cluster.Nodes, func(node config.Node) bool {
-		return !hasReport(p.reports, node.Name) && slices.ContainsFunc(p.reports, func(r Report) bool { return r.ClusterID != "" && slices.Contains(r.Hosts, node.Name) })
+		return !hasReport(p.reports, node.Name) && slices.Contains(findNewestPlacement(p.reports, node.Region).Hosts, node.Name)
 	})
 	p.nodesWithoutID = holders[""]
 	delete(holders, "")
@@ -100,6 +104,13 @@ func (p *Plan) addParticipants() {
 	}
 	if len(descriptions) > 1 {
 		appendOnce(&p.Obstacles, "The nodes have different cluster IDs: %s. Stop those that run on the disk of another cluster.", strings.Join(descriptions, "; "))
+	}
+	for _, region := range p.cluster.Regions {
+		for _, name := range findNewestPlacement(p.reports, region).Hosts {
+			if _, err := p.cluster.FindNode(name); err != nil {
+				appendOnce(&p.Obstacles, "%s is a member of region %s, but the cluster file lacks it. Pass the current file to --config.", name, region)
+			}
+		}
 	}
 }
 

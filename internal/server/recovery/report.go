@@ -151,6 +151,21 @@ func hasReport(reports []Report, name string) bool {
 	return slices.ContainsFunc(reports, func(r Report) bool { return r.Node == name })
 }
 
+// findNewestPlacement returns the report of region with a cluster ID and the highest PlacementVersion, or the zero Report.
+func findNewestPlacement(reports []Report, region string) (newest Report) {
+	for _, r := range reports {
+		if r.Region == region && r.ClusterID != "" && (newest.ClusterID == "" || r.PlacementVersion > newest.PlacementVersion) {
+			newest = r
+		}
+	}
+	return newest
+}
+
+// isSpare reports whether r runs no virtual node, and has none in the newest placement among reports.
+func (r Report) isSpare(reports []Report) bool {
+	return len(r.Executors) == 0 && !slices.Contains(findNewestPlacement(reports, r.Region).Hosts, r.Node)
+}
+
 func filterSlice[T any](items []T, isSelected func(T) bool) (selected []T) {
 	for _, item := range items {
 		if isSelected(item) {

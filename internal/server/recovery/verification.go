@@ -23,7 +23,7 @@ func (p *Plan) findHighestSeal() (highest txn.Seal) {
 	return highest
 }
 
-// checkRecovered returns nil if all participants are ready, and have made the same writes through minSeal.
+// checkRecovered returns nil if all participants with a virtual node are ready, and have made the same writes through minSeal.
 func (p *Plan) checkRecovered(minSeal txn.Seal) error {
 	for _, g := range p.groups {
 		if g.lacksQuorum() {
@@ -31,7 +31,7 @@ func (p *Plan) checkRecovered(minSeal txn.Seal) error {
 		}
 	}
 	for _, report := range p.reports {
-		if report.UnreadyReason != "" {
+		if report.UnreadyReason != "" && !report.isSpare(p.reports) {
 			return fmt.Errorf("%s is not ready: %s", report.Node, report.UnreadyReason)
 		}
 	}
