@@ -47,8 +47,9 @@ func (e *export) getErasedValues(key txn.Key) personal.Values {
 	return e.erasedValues[string(key)]
 }
 
-// addValuesLocked sets the Values of added to those that its row refers to, as far as this node has them.
-func (e *export) addValuesLocked(reader *storage.VersionReader, added *archive.Row) error {
+// addValuesLocked sets the Values of added to those that its row refers to, as far as this node has them. It adds to
+// lostReferences those for which this node has txn.LostValue.
+func (e *export) addValuesLocked(reader *storage.VersionReader, added *archive.Row, lostReferences map[txn.Reference]bool) error {
 	if added.Key.GetHome() != e.region || !added.Row.HasReference() {
 		added.Values = nil
 		return nil
@@ -66,6 +67,8 @@ func (e *export) addValuesLocked(reader *storage.VersionReader, added *archive.R
 		}
 		if value, _ := available.Find(reference); !personal.IsLost(value) {
 			added.Values = added.Values.Append(reference, value)
+		} else if string(value) == txn.LostValue {
+			lostReferences[reference] = true
 		}
 	}
 	return nil
@@ -75,12 +78,13 @@ func (e *export) addValuesLocked(reader *storage.VersionReader, added *archive.R
 func (e *export) loadBatchLocked(rows []archive.Row, maxBytes int) (batch []archive.Row, err error) {
 	var recoveries []gateway.ValueRecovery
 	var rowIndexes []int
+	lostReferences := map[txn.Reference]bool{}
 	reader := e.watcher.OpenVersionReader()
 	defer reader.Close()
 	batch = make([]archive.Row, 0, min(len(rows), scanPageBytes/typicalRowBytes*2))
 	for i := 0; i < len(rows) && rows[i].Key.GetHome() == rows[0].Key.GetHome() && maxBytes > 0 && len(recoveries) < gateway.MaxRecoveryCount; i++ {
 		next := rows[i]
-		if err := e.addValuesLocked(reader, &next); err != nil {
+		if err := e.addValuesLocked(reader, &next, lostReferences); err != nil {
 			return nil, err
 		}
 		if next.Key.GetHome() == e.region {
@@ -94,18 +98,28 @@ func (e *export) loadBatchLocked(rows []archive.Row, maxBytes int) (batch []arch
 		return nil, err
 	}
 	for i, r := range recoveries {
-		holder := &batch[rowIndexes[i]]
-		if r.Status == gateway.ValueSuperseded {
-			return nil, errValueLost
-		}
-		if err := r.CheckFound(e.catalog, e.directory.Region, table.Stored{Key: holder.Key, Row: holder.Row}); err != nil {
+		if err := e.addRecoveredValue(&batch[rowIndexes[i]], r, lostReferences[r.Reference]); err != nil {
 			return nil, err
-		}
-		if _, isAdded := holder.Values.Find(r.Reference); !isAdded {
-			holder.Values = holder.Values.Append(r.Reference, r.Data)
 		}
 	}
 	return batch, nil
+}
+
+// addRecoveredValue adds the result of r to holder. isLost means that this node had txn.LostValue for it.
+func (e *export) addRecoveredValue(holder *archive.Row, r gateway.ValueRecovery, isLost bool) error {
+	if r.Status == gateway.ValueSuperseded {
+		if !isLost {
+			return errValueLost
+		}
+		// A recovery of the region had lost the value before it was overwritten.
+		r.Data = []byte(txn.LostValue)
+	} else if err := r.CheckFound(e.catalog, e.directory.Region, table.Stored{Key: holder.Key, Row: holder.Row}); err != nil {
+		return err
+	}
+	if _, isAdded := holder.Values.Find(r.Reference); !isAdded {
+		holder.Values = holder.Values.Append(r.Reference, r.Data)
+	}
+	return nil
 }
 
 // recoverValues asks the other zones for values that this node has lost, until no status is gateway.ValuePending.

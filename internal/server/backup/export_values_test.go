@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/storage/personal"
@@ -21,7 +22,7 @@ func TestExportDropsTheValuesOfARowWithoutReferences(t *testing.T) {
 		Key: txn.NewKey(0, 100).AppendInt(1), Row: row.Row{}.AppendNull(),
 		Values: personal.Values{}.Append(txn.Reference{Slot: 1}, []byte("canary")),
 	}
-	require.NoError(t, (&export{Agent: &Agent{}}).addValuesLocked(nil, &added))
+	require.NoError(t, (&export{Agent: &Agent{}}).addValuesLocked(nil, &added, nil))
 	require.Empty(t, added.Values)
 }
 
@@ -60,4 +61,29 @@ func TestExportWritesNoReplacedRowOfAnotherOwner(t *testing.T) {
 	keys, err := e.replaced.ListReplacedKeys()
 	require.NoError(t, err)
 	require.Len(t, keys, len(expected), "the values of the other rows must leave the memory")
+}
+
+func TestExportKeepsTheMarkerOfALostValueThatIsOverwritten(t *testing.T) {
+	store, err := storage.OpenReplaceable(storage.Options{FS: vfs.NewMem(), Directory: "data"})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
+	key, lost, dropped := txn.NewKey(0, 100).AppendInt(1), txn.Reference{Slot: 1}, txn.Reference{Slot: 2}
+	version := storage.Version{Row: row.Row{}.AppendReference(lost), Personal: personal.Values{}.Append(lost, []byte(txn.LostValue))}
+	require.NoError(t, store.WriteCheckpoint(storage.Checkpoint{Rows: []storage.KeyVersion{{Key: key, Version: version}}}))
+	e := &export{Agent: &Agent{}}
+	e.replaced, err = store.Watch(storage.WatchOptions{KeepsReplacedValues: true})
+	require.NoError(t, err)
+	defer e.replaced.Close()
+	require.NoError(t, store.WriteCheckpoint(storage.Checkpoint{Rows: []storage.KeyVersion{{Key: key}}}))
+
+	reader := e.replaced.OpenVersionReader()
+	defer reader.Close()
+	added, lostReferences := archive.Row{Key: key, Row: version.Row.AppendReference(dropped)}, map[txn.Reference]bool{}
+	require.NoError(t, e.addValuesLocked(reader, &added, lostReferences))
+	addSuperseded := func(reference txn.Reference) error {
+		return e.addRecoveredValue(&added, gateway.ValueRecovery{Key: key, Reference: reference, Status: gateway.ValueSuperseded}, lostReferences[reference])
+	}
+	require.NoError(t, addSuperseded(lost))
+	require.Equal(t, version.Personal, added.Values)
+	require.ErrorIs(t, addSuperseded(dropped), errValueLost)
 }
