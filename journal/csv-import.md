@@ -54,7 +54,7 @@ The format is RFC 4180, and values are written as for `COPY`. Omitted columns ge
 | Input | Result |
 |---|---|
 | A byte-order mark, of UTF-8 or UTF-16 | It selects the encoding |
-| CRLF or a mixture of CR and other line endings | The same rows as with LF: such an ending inside quotes becomes LF too. In a row that ends with LF it is kept |
+| CRLF or a mixture of CR and other line endings | The same rows as with LF: such an ending inside quotes becomes LF too. In a row that ends with LF it is kept. Since [F1124](bugs/bug-f1124-import-changes-line-breaks.md) that holds for CRLF too |
 | `""` | The empty string, not NULL |
 | An empty line | Skipped. Between the rows of a file with one column it is an error, unless `--null` is given |
 | A line of only spaces and delimiters | Skipped, unless it is a valid row, as when every column of the file may be NULL |

@@ -45,6 +45,10 @@ func newImportCommand() *cobra.Command {
 			case delimiter != "":
 				options.Delimiter = []rune(delimiter)[0]
 			}
+			// pgx would pass PGTZ to the server. Only url may name the zone of the file's timestamps.
+			if err := os.Unsetenv("PGTZ"); err != nil {
+				return err
+			}
 			if options.Connection, err = pgx.ParseConfig(url); err != nil {
 				return fmt.Errorf("--url: %w", err)
 			}

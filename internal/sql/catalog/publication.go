@@ -11,6 +11,9 @@ import (
 // PublicationObject is the kind of an Object with a Publication. Its Schema is PublicSchema.
 const PublicationObject ObjectKind = "publication"
 
+// ImportLedgerTable is the name of the table in which `domicile import` records its progress.
+const ImportLedgerTable = "domicile_imports"
+
 // The elements of Publication.Operations.
 const (
 	InsertOperation   = "insert"
@@ -47,8 +50,10 @@ func (s Slice) IsDisjointFrom(other Slice) bool {
 }
 
 // HasTable reports whether p publishes t. A global table has no home, so no slot follows it.
+// No user has created the ledger of an import, so subscribers lack it.
 func (p *Publication) HasTable(t *Table) bool {
-	return t.Kind != Global && (p.HasAllTables || slices.Contains(p.Tables, t.GetIdentity()))
+	isLedger := t.IsImportLedger && t.Name == ImportLedgerTable
+	return t.Kind != Global && (p.HasAllTables && !isLedger || slices.Contains(p.Tables, t.GetIdentity()))
 }
 
 // GetClassOID returns the OID of t in pg_class.

@@ -71,6 +71,8 @@ type Table struct {
 	// CreatedAt tells the table from one with the same ID in a backup, since a restore returns to earlier IDs. It is 0
 	// if program version 1 created the table.
 	CreatedAt txn.Time `json:",omitempty"`
+	// IsImportLedger means that the table was created as ImportLedgerTable, from cluster version 5 on.
+	IsImportLedger bool `json:",omitempty"`
 	// HolderGeneration is when the table last changed its HolderSource, or 0.
 	HolderGeneration txn.Time `json:",omitempty"`
 	// KeepsHolders means that the table still records holders, although its subjects have lost all personal columns.

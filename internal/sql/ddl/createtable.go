@@ -94,6 +94,7 @@ func (e *execution) createTable(statement *pg_query.CreateStmt) error {
 	if !e.ctx.IsVersion1 {
 		b.table.CreatedAt = e.ctx.Now
 	}
+	b.table.IsImportLedger = b.table.Name == catalog.ImportLedgerTable && e.ctx.ClusterVersion >= 5
 	for _, step := range []func() error{b.addPrimaryKey, b.applyHomeOption, b.addChecks, b.addSequences, b.addUniqueConstraints, b.addForeignKeys, b.checkRegionColumns, b.assignSubject} {
 		if err := step(); err != nil {
 			return err

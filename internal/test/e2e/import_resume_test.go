@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -93,6 +94,61 @@ func TestImportIsExactWhenItsFileOrTableChanges(t *testing.T) {
 	t.Run("a value over its length is found before any row is sent", func(t *testing.T) {
 		i := newImporter(t, cluster, "payments", formatNumberedLines("id,currency", "%d,EUR", 3000)+"1,EURO\n")
 		i.requireOutput("eu", false, "(SQLSTATE 22001) (no row was sent)")
+	})
+
+	t.Run("an invalid label or home is found before any row is sent", func(t *testing.T) {
+		c := connect(t, cluster, "eu")
+		c.query("CREATE TYPE state AS ENUM ('open', 'paid'); CREATE TABLE invoices (home region, id int, state state, history state[], PRIMARY KEY (home, id))")
+		content := formatNumberedLines("home,id,state,history", `eu,%d,paid,"{open,NULL}"`, 3000)
+		for row, expected := range map[string]string{
+			"eu,-1,canary,{}":        `column "state" has a value that is not a label of type state`,
+			`eu,-1,,"{open,canary}"`: `column "history" has a value that is not a label of type state`,
+			"canary,-1,paid,{paid}":  `column "home" has a value that is not a home (eu, us, world)`,
+		} {
+			newImporter(t, cluster, "invoices", content+row).requireOutput("eu", false, "line 3002: "+expected+" (no row was sent)")
+		}
+		newImporter(t, cluster, "invoices", content+"world,1,,").requireOutput("eu", true, "imported 3001 rows")
+	})
+
+	t.Run("the schema needs quotes", func(t *testing.T) {
+		connect(t, cluster, "eu").query(`CREATE SCHEMA "Billing"; CREATE SCHEMA "order"; CREATE TABLE "Billing".fees (id int); CREATE TABLE "order".fees (id int)`)
+		for _, table := range []string{`"Billing".fees`, `"order".fees`} {
+			i := newImporter(t, cluster, table, "id\n1\n")
+			i.requireOutput("eu", true, "imported 1 rows")
+			i.requireOutput("eu", true, "imported 0 rows")
+		}
+	})
+
+	t.Run("the environment does not change the zone of timestamps", func(t *testing.T) {
+		c := connect(t, cluster, "eu")
+		c.query("CREATE TABLE arrivals (at timestamptz)")
+		i := newImporter(t, cluster, "arrivals", "at\n2024-01-01 10:00\n")
+		for name, variable := range map[string]string{"zone": "PGTZ=Asia/Tokyo", "options": "PGOPTIONS=-c TimeZone=Asia/Tokyo"} {
+			command := i.newCommand("eu", "--name", name)
+			command.Env = append(command.Environ(), variable)
+			output, err := command.CombinedOutput()
+			require.NoError(t, err, "%s", output)
+		}
+		c.requireRows("2", "SELECT count(*) FROM arrivals WHERE at = '2024-01-01 10:00+00'")
+	})
+
+	t.Run("progress that was restored under other OIDs is not ignored", func(t *testing.T) {
+		c := connect(t, cluster, "eu")
+		c.query("CREATE SCHEMA original; CREATE SCHEMA restored; CREATE TABLE original.tips (amount int); CREATE TABLE restored.tips (amount int)")
+		content := formatNumberedLines("amount", "%d", 3000)
+		newImporter(t, cluster, "original.tips", content).requireOutput("eu", true, "imported 3000 rows")
+		i := newImporter(t, cluster, "restored.tips", "amount\n")
+		i.requireOutput("eu", true, "imported 0 rows")
+		c.query("INSERT INTO restored.tips SELECT * FROM original.tips; INSERT INTO restored.domicile_imports SELECT * FROM original.domicile_imports")
+
+		i.writeFile(content)
+		output, err := i.newCommand("eu").CombinedOutput()
+		require.Error(t, err, "%s", output)
+		statement := regexp.MustCompile("run (UPDATE .*) and repeat").FindSubmatch(output)
+		require.NotNil(t, statement, "%s", output)
+		c.query(string(statement[1]))
+		i.requireOutput("eu", true, "imported 0 rows")
+		c.requireRows("3000", "SELECT count(*) FROM restored.tips")
 	})
 
 	t.Run("TRUNCATE stops a running import", func(t *testing.T) {

@@ -121,6 +121,6 @@ func testImport(t *testing.T, cluster *devtest.Cluster) {
 		i := newImporter(t, cluster, "global.codes", "\ufeffCode;meaning\r\na;\"x\r\ny\"\r\nb;\"\"\r\nc;\r\n")
 		i.requireOutput("us", true, "imported 3 rows")
 		i.requireOutput("us", true, "imported 0 rows")
-		connect(t, cluster, "us").requireRows("a|x\ny;b|;c|NULL", "SELECT * FROM global.codes")
+		connect(t, cluster, "us").requireRows("a|x\r\ny;b|;c|NULL", "SELECT * FROM global.codes")
 	})
 }

@@ -233,6 +233,9 @@ func (f *file) readChunks(visit func(*chunk) error) error {
 			pending.copyData = appendCopyField(pending.copyData, each)
 			if f.columns[index].isPersonal {
 				each.text, hasPersonalValue = "", hasPersonalValue || !each.isNull
+			} else if r.hasCRLFEnding {
+				// Digests of chunkDigestVersion do not change if a file's line endings are converted.
+				each.text = strings.ReplaceAll(each.text, "\r\n", "\n")
 			}
 			sharedData = appendCopyField(sharedData, each)
 		}

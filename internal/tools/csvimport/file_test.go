@@ -48,7 +48,7 @@ func TestVariantsGiveTheSameRows(t *testing.T) {
 		"byte-order mark":  {content: "\ufeff" + cleanFile},
 		"UTF-16LE":         {content: encodeUTF16(unicode.LittleEndian)},
 		"UTF-16BE":         {content: encodeUTF16(unicode.BigEndian)},
-		"CRLF":             {content: strings.ReplaceAll(cleanFile, "\n", "\r\n")},
+		"CRLF":             {content: strings.NewReplacer("\nsecond", "\nsecond", "\n", "\r\n").Replace(cleanFile)},
 		"CR":               {content: strings.ReplaceAll(cleanFile, "\n", "\r")},
 		"blank rows":       {content: " \n,,,\n" + strings.ReplaceAll(cleanFile, "\nus", "\n,,,\n \t\n ,,,\nus") + ",\n"},
 		"header spaces":    {content: " home, id ,name,\tborn\n" + rows},
@@ -76,18 +76,29 @@ func TestBlankRowThatTheTableAcceptsIsKept(t *testing.T) {
 	require.Equal(t, "\\N\t\\N\teu\n", string(chunks[0].copyData))
 }
 
-func TestCarriageReturnInQuotesIsKeptIfLinesEndWithLF(t *testing.T) {
-	chunks, err := listChunks("home,id,name\neu,1,\"a\r\nb\nc\"\n", Options{})
-	require.NoError(t, err)
-	require.Equal(t, "eu\t1\ta\\r\\nb\\nc\n", string(chunks[0].copyData))
+func TestLineBreaksInQuotesAreKept(t *testing.T) {
+	for _, ending := range []string{"\r\n", "\n"} {
+		for _, lastEnding := range []string{ending, ""} {
+			chunks, err := listChunks("home,id,name"+ending+"eu,1,\"a\r\nb\nc\r\r\n\""+lastEnding, Options{})
+			require.NoError(t, err)
+			require.Equal(t, "eu\t1\t"+`a\r\nb\nc\r\r\n`+"\n", string(chunks[0].copyData), "%q, %q", ending, lastEnding)
+		}
+	}
 }
 
-func TestLastRowWithoutALineEndingIsReadLikeTheOthers(t *testing.T) {
-	for ending, expected := range map[string]string{"\r\n": `a\nb`, "\n": `a\r\nb`} {
-		chunks, err := listChunks("home,id,name"+ending+"eu,1,\"a\r\nb\"", Options{})
+// An import that an earlier release began would otherwise not resume.
+func TestDigestIgnoresAConversionOfAllLineEndings(t *testing.T) {
+	notes := &target{home: "eu", columns: []column{{name: "body", valueType: value.NewType(value.Text)}}}
+	var digests []string
+	for _, ending := range []string{"\r\n", "\n"} {
+		f, err := openFile(strings.NewReader(strings.ReplaceAll("body\n\"a\nb\"\n", "\n", ending)), &Options{}, notes)
 		require.NoError(t, err)
-		require.Equal(t, "eu\t1\t"+expected+"\n", string(chunks[0].copyData))
+		summaries, err := f.validate(t.Context())
+		require.NoError(t, err)
+		digests = append(digests, summaries[2].digest)
 	}
+	require.NotEmpty(t, digests[0])
+	require.Equal(t, digests[0], digests[1])
 }
 
 func TestUndecodableBytesAreRefused(t *testing.T) {

@@ -12,10 +12,14 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
 // The column digest holds a file ID, which starts with ledgerVersion, and then a chunk's digest. Version 1 had no file ID.
+// The file ID may end with ledgerOIDPrefix and ledger.oid.
 const ledgerVersion = "2:"
+
+const ledgerOIDPrefix = "@"
 
 // chunkDigestVersion starts a chunk's digest. It covers the chunk boundaries and the hash.
 const chunkDigestVersion = "1:"
@@ -29,12 +33,16 @@ type ledger struct {
 	importName string
 	// fileID tells the files of one name apart. It is the hash of the first version of the file, so corrections keep it.
 	fileID string
+	// oid is that of domicile_imports itself. An entry with another one was restored from a dump, which changes every OID.
+	oid uint32
 }
 
 // digestsByLine maps the first line of each chunk to its digest.
 type digestsByLine map[int]string
 
-func (l ledger) getTableName() string { return l.schema + ".domicile_imports" }
+func (l ledger) getTableName() string {
+	return builtin.QuoteIdentifier(l.schema) + "." + catalog.ImportLedgerTable
+}
 
 func (l ledger) createTable(ctx context.Context, connection *pgx.Conn) error {
 	var exists bool
@@ -57,8 +65,9 @@ func (l ledger) createTable(ctx context.Context, connection *pgx.Conn) error {
 
 // formatInsert returns the statement that inserts the entry of c. It gives 23502 unless condition holds.
 func (l ledger) formatInsert(c *chunk, condition string) string {
-	return fmt.Sprintf("INSERT INTO %s VALUES (%s, CASE WHEN %s THEN %d END, %s, %d, %d, '%s')",
-		l.getTableName(), builtin.QuoteLiteral(c.home), condition, l.tableOID, builtin.QuoteLiteral(l.importName), c.lines[0], len(c.lines), l.fileID+c.digest)
+	return fmt.Sprintf("INSERT INTO %s VALUES (%s, CASE WHEN %s THEN %d END, %s, %d, %d, '%s%s%d/%s')",
+		l.getTableName(), builtin.QuoteLiteral(c.home), condition, l.tableOID, builtin.QuoteLiteral(l.importName), c.lines[0], len(c.lines),
+		l.fileID, ledgerOIDPrefix, l.oid, c.digest)
 }
 
 // hasEntry reports whether c has committed.
@@ -70,12 +79,43 @@ func (l ledger) hasEntry(ctx context.Context, connection *pgx.Conn, c *chunk) (e
 
 func computeFileID(digests digestsByLine) string {
 	hash := sha256.Sum256([]byte(strings.Join(slices.Sorted(maps.Values(digests)), "")))
-	return fmt.Sprintf("%s%x/", ledgerVersion, hash[:8])
+	return fmt.Sprintf("%s%x", ledgerVersion, hash[:8])
 }
 
-// loadEntries returns the committed chunks, and sets l.fileID. It fails if one is not among expected, the file's chunks. Once a chunk
+// parseEntry splits a value of the column digest. ledgerOID is "" in an entry that does not record it.
+func parseEntry(entry string) (fileID, ledgerOID, digest string) {
+	prefix, digest, hasPrefix := strings.Cut(entry, "/")
+	if !hasPrefix {
+		return "", "", entry
+	}
+	fileID, ledgerOID, _ = strings.Cut(prefix, ledgerOIDPrefix)
+	return fileID, ledgerOID, digest
+}
+
+// checkRestoredEntries fails if one of expected, the file's chunks, committed under l.importName before a dump and its restore. Such
+// an entry shows neither its table, nor whether that has been truncated since.
+func (l *ledger) checkRestoredEntries(ctx context.Context, connection *pgx.Conn, expected digestsByLine) error {
+	rows, _ := connection.Query(ctx, "SELECT table_oid, first_line, digest FROM "+l.getTableName()+" WHERE name = $1", l.importName)
+	var tableOID int64
+	var line int
+	var entry string
+	_, err := pgx.ForEachRow(rows, []any{&tableOID, &line, &entry}, func() error {
+		if _, ledgerOID, digest := parseEntry(entry); digest != expected[line] || ledgerOID == "" || ledgerOID == fmt.Sprint(l.oid) {
+			return nil
+		}
+		condition := fmt.Sprintf("WHERE table_oid = %d AND name = %s", tableOID, builtin.QuoteLiteral(l.importName))
+		return fmt.Errorf("import %q committed rows of this file before the database was dumped and restored; if the table has those rows, "+
+			"run UPDATE %s SET table_oid = %d %s and repeat the command, and otherwise use another --name", l.importName, l.getTableName(), l.tableOID, condition)
+	})
+	return err
+}
+
+// loadEntries returns the committed chunks, and sets l.fileID and l.oid. It fails if one is not among expected, the file's chunks. Once a chunk
 // of the file has committed, it ignores the entries of other files outside homes: another region has begun its own file with this name meanwhile.
 func (l *ledger) loadEntries(ctx context.Context, connection *pgx.Conn, expected digestsByLine, homes map[string]bool) (digestsByLine, error) {
+	if err := connection.QueryRow(ctx, "SELECT $1::text::regclass::oid", l.getTableName()).Scan(&l.oid); err != nil {
+		return nil, err
+	}
 	rows, _ := connection.Query(ctx, "SELECT home, first_line, digest FROM "+l.getTableName()+" WHERE table_oid = $1 AND name = $2", l.tableOID, l.importName)
 	l.fileID = computeFileID(expected)
 	committed, isOwnFileID, foreignLines := digestsByLine{}, map[string]bool{}, map[string][]int{}
@@ -83,8 +123,7 @@ func (l *ledger) loadEntries(ctx context.Context, connection *pgx.Conn, expected
 	var line int
 	var home, entry string
 	if _, err := pgx.ForEachRow(rows, []any{&home, &line, &entry}, func() error {
-		fileID := entry[:strings.Index(entry, "/")+1]
-		switch digest := entry[len(fileID):]; {
+		switch fileID, _, digest := parseEntry(entry); {
 		case digest == expected[line]:
 			committed[line], isOwnFileID[fileID], l.fileID = digest, true, fileID
 		case homes[home]:
@@ -105,6 +144,9 @@ func (l *ledger) loadEntries(ctx context.Context, connection *pgx.Conn, expected
 		return nil, fmt.Errorf("line %d: the chunk that starts there differs from the one that import %q has committed; "+
 			"restore those lines and their line numbers, or use another --name if this is a new file",
 			slices.Min(differingLines), l.importName)
+	}
+	if len(committed) == 0 {
+		return committed, l.checkRestoredEntries(ctx, connection, expected)
 	}
 	return committed, nil
 }

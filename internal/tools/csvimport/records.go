@@ -26,6 +26,8 @@ type record struct {
 	fields []field
 	// followsEmptyLine means that an empty line was skipped before the record.
 	followsEmptyLine bool
+	// hasCRLFEnding describes the record's line ending, or without one that of the previous record.
+	hasCRLFEnding bool
 	// blankSuffixLength counts the last fields that are unquoted and hold at most white space.
 	blankSuffixLength int
 }
@@ -81,7 +83,7 @@ func (r *recordReader) readRecord() (record, error) {
 	}
 	r.source, r.sourceOffset, r.sourceLine = r.source[length:], r.sourceOffset+length, firstLine+len(lines)-1
 
-	result := record{fields: make([]field, len(texts))}
+	result := record{fields: make([]field, len(texts)), hasCRLFEnding: r.hasCRLFEnding}
 	result.line, _ = r.parser.FieldPos(0)
 	result.followsEmptyLine = result.line > firstLine
 	for index, text := range texts {
@@ -99,7 +101,7 @@ func (r *recordReader) readRecord() (record, error) {
 			return record{}, fmt.Errorf("line %d: field %d has an unquoted carriage return; quote the field, or end all lines alike", line, index+1)
 		case !isQuoted && text == r.nullText:
 			result.fields[index].isNull = true
-		case isQuoted && !r.hasCRLFEnding:
+		case isQuoted:
 			result.fields[index].text = restoreCarriageReturns(text, lines[line-firstLine:])
 		default:
 			result.fields[index].text = text

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -38,6 +40,11 @@ type session struct {
 
 func (s *session) connect(ctx context.Context) error {
 	config := s.options.Connection.Copy()
+	// This overrides the zone of the role, and one in the parameter options.
+	hasTimeZone := slices.ContainsFunc(slices.Collect(maps.Keys(config.RuntimeParams)), func(name string) bool { return strings.EqualFold(name, "timezone") })
+	if !hasTimeZone {
+		config.RuntimeParams["timezone"] = "UTC"
+	}
 	config.ValidateConnect = func(ctx context.Context, connection *pgconn.PgConn) error {
 		result := connection.ExecParams(ctx, "SELECT domicile.current_region()", nil, nil, nil, nil).Read()
 		if result.Err == nil && s.region != "" && string(result.Rows[0][0]) != s.region {

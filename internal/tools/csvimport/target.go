@@ -31,6 +31,47 @@ type column struct {
 	isHome, isPersonal, isKey, isNotNull bool
 	// keyPosition is the 1-based position in the primary key.
 	keyPosition int
+	// labels is nil unless the column is the home column, an enum or an array of one. It is a pointer, so that columns are comparable.
+	labels *labelSet
+}
+
+// labelSet is the valid texts of a column, or of its elements.
+type labelSet struct {
+	texts []string
+	// description completes "the column has a value that is not".
+	description string
+}
+
+// containsAll reports whether s has v, a text, or each element of v, an array of text.
+func (s *labelSet) containsAll(v value.Value) bool {
+	if v.GetKind() != value.Array {
+		return v.IsNull() || slices.Contains(s.texts, v.GetText())
+	}
+	return !slices.ContainsFunc(v.ListElements(), func(element value.Value) bool { return !s.containsAll(element) })
+}
+
+// loadLabels sets the labels of t.columns, and the valueType of those with an enum. typeOIDs has the type of each column.
+func (t *target) loadLabels(ctx context.Context, connection *pgx.Conn, typeOIDs []uint32) error {
+	for index, oid := range typeOIDs {
+		c, labels, err := &t.columns[index], &labelSet{}, error(nil)
+		if _, isBuiltIn := value.LookupOID(oid); c.isHome {
+			err = connection.QueryRow(ctx, "SELECT array_agg(home) FROM domicile.homes").Scan(&labels.texts)
+			labels.description = "a home (" + strings.Join(labels.texts, ", ") + ")"
+		} else if !isBuiltIn {
+			var isArray bool
+			err = connection.QueryRow(ctx, `SELECT 'a label of type ' || t.typname, t.oid <> $1, (SELECT array_agg(enumlabel::text) FROM pg_enum WHERE enumtypid = t.oid)
+				FROM pg_type t WHERE t.typtype = 'e' AND $1 IN (t.oid, t.typarray)`, oid).Scan(&labels.description, &isArray, &labels.texts)
+			if c.valueType = value.NewType(value.Text); isArray {
+				c.valueType = value.NewType(value.Array + value.Text)
+			}
+		} else {
+			continue
+		}
+		if c.labels = labels; err != nil {
+			return fmt.Errorf("read the valid values of column %q: %w", c.name, err)
+		}
+	}
+	return nil
 }
 
 func loadTarget(ctx context.Context, connection *pgx.Conn, table string) (*target, error) {
@@ -44,17 +85,20 @@ func loadTarget(ctx context.Context, connection *pgx.Conn, table string) (*targe
 	var t target
 	var c column
 	var typeOID uint32
+	var typeOIDs []uint32
 	var typmod int32
 	_, err := pgx.ForEachRow(rows, []any{
 		&t.oid, &t.schema, &t.name, &t.home, &t.gatewayRegion, &c.name, &typeOID, &typmod, &c.isHome, &c.isPersonal, &c.isNotNull, &c.keyPosition,
 	}, func() error {
 		c.valueType, _ = value.LookupOID(typeOID)
 		c.valueType.Modifier, c.isKey = typmod+1, c.keyPosition > 0
-		t.columns = append(t.columns, c)
+		t.columns, typeOIDs = append(t.columns, c), append(typeOIDs, typeOID)
 		return nil
 	})
 	if err == nil && len(t.columns) == 0 {
 		err = fmt.Errorf("table %q does not exist", table)
+	} else if err == nil {
+		err = t.loadLabels(ctx, connection, typeOIDs)
 	}
 	return &t, err
 }
@@ -116,13 +160,17 @@ func (c *column) checkField(f field) error {
 	switch kind := c.valueType.Kind; {
 	case f.isNull && c.isNotNull:
 		return fmt.Errorf("column %q must not be NULL", c.name)
-	case f.isNull || kind.IsText() && c.valueType.Modifier == 0:
+	case f.isNull || kind.IsText() && c.valueType.Modifier == 0 && c.labels == nil:
 		return nil
 	case hasAmbiguousDate(kind, f.text):
 		return fmt.Errorf("column %q needs a date that starts with its year, such as 2024-01-31", c.name)
 	}
-	if _, err := value.ParseText(c.valueType, f.text, time.UTC); err != nil {
+	parsed, err := value.ParseText(c.valueType, f.text, time.UTC)
+	if err != nil {
 		return fmt.Errorf("column %q has an invalid value for type %s (SQLSTATE %s)", c.name, c.valueType, sqlerr.Convert(err).Code)
+	}
+	if c.labels != nil && !c.labels.containsAll(parsed) {
+		return fmt.Errorf("column %q has a value that is not %s", c.name, c.labels.description)
 	}
 	return nil
 }
