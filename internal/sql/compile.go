@@ -38,6 +38,7 @@ type compiledStatement struct {
 	// internalCallError refuses the statement to a client, or is nil. Replay ignores it.
 	internalCallError error
 	requirements      []catalog.Requirement
+	expansion         plan.Expansion
 	// authorizedRoles caches the roles that met requirements last. authorizationCount picks the next element.
 	authorizedRoles    [4]atomic.Pointer[catalog.Role]
 	authorizationCount atomic.Uint32
@@ -117,6 +118,7 @@ func (e *Engine) compileStatement(c *catalog.Catalog, source descriptor) (s *com
 		return nil, s.uncheckedInputError
 	}
 	s.internalCallError, s.requirements = linker.InternalCallError, linker.ListRequirements()
+	s.expansion = linker.Expansion
 	s.dependencies.tables, s.dependencies.routines = linker.Tables, linker.Routines
 	s.dependencies.missingRoutines, s.dependencies.objects = linker.MissingRoutines, linker.Objects
 	s.dependencies.isWholeCatalog, s.dependencies.compiledVersion = linker.HasDeferredError, c.Version
@@ -131,7 +133,7 @@ func (e *Engine) cacheStatement(key descriptor, s *compiledStatement) {
 	if s.isDefinition() {
 		return
 	}
-	cost := statementOverhead + len(key)
+	cost := statementOverhead + len(key) + s.expansion.ViewBytes
 	for _, routine := range s.dependencies.routines {
 		cost += len(routine.Body)
 	}

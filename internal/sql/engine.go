@@ -26,7 +26,7 @@ import (
 
 const (
 	catalogCacheCapacity = 16
-	// statementCacheCapacity is in bytes of source text, those of called routines included. Compiled
+	// statementCacheCapacity is in bytes of source text, those of called routines and expanded views included. Compiled
 	// code is many times larger.
 	statementCacheCapacity = 4 << 20
 	// statementOverhead is the cost of a cached statement beyond its source text.

@@ -17,7 +17,7 @@ func (p *Prepared) ListPlanMemory() (plans []memory.Object) {
 		if compiled == nil || compiled.isDefinition() {
 			continue
 		}
-		tokenCount := parser.EstimateTokenCount(p.Statement.Text)
+		tokenCount := parser.EstimateTokenCount(p.Statement.Text) + compiled.expansion.ViewTokenCount
 		for _, routine := range compiled.dependencies.routines {
 			tokenCount += parser.EstimateTokenCount(routine.Body)
 		}

@@ -24,14 +24,17 @@ func listArrayFunctions() []*Function {
 		defineBinary("|| array_prepend", element, array, array, func(_ *Environment, a, b value.Value) (value.Value, error) {
 			return value.NewBoundedArray(slices.Insert(b.ListElements(), 0, a), getLowerBound(b))
 		}).acceptNull(),
-		defineBinary("@>", array, array, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return value.NewBool(countContained(b, a) == b.GetLength()), nil
+		defineBinary("@>", array, array, value.Bool, func(env *Environment, a, b value.Value) (value.Value, error) {
+			count, err := countContained(env, b, a)
+			return value.NewBool(count == b.GetLength()), err
 		}),
-		defineBinary("<@", array, array, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return value.NewBool(countContained(a, b) == a.GetLength()), nil
+		defineBinary("<@", array, array, value.Bool, func(env *Environment, a, b value.Value) (value.Value, error) {
+			count, err := countContained(env, a, b)
+			return value.NewBool(count == a.GetLength()), err
 		}),
-		defineBinary("&&", array, array, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return value.NewBool(countContained(a, b) > 0), nil
+		defineBinary("&&", array, array, value.Bool, func(env *Environment, a, b value.Value) (value.Value, error) {
+			count, err := countContained(env, a, b)
+			return value.NewBool(count > 0), err
 		}),
 		defineUnary("cardinality", array, integer, func(_ *Environment, a value.Value) (value.Value, error) {
 			return value.NewInt(int64(a.GetLength())), nil
@@ -45,17 +48,20 @@ func listArrayFunctions() []*Function {
 		defineBound("array_length", func(a value.Value) int { return a.GetLength() }),
 		defineBound("array_lower", func(a value.Value) int { return int(a.GetLowerBound()) }),
 		defineBound("array_upper", func(a value.Value) int { return int(a.GetLowerBound()) + a.GetLength() - 1 }),
-		defineBinary("array_position", array, element, integer, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			if index := slices.IndexFunc(a.ListElements(), newEqualityTest(b)); index >= 0 {
-				return value.NewInt(int64(index) + int64(a.GetLowerBound())), nil
+		defineBinary("array_position", array, element, integer, func(env *Environment, a, b value.Value) (value.Value, error) {
+			order := chargedOrder{env: env}
+			if index := slices.IndexFunc(a.ListElements(), order.newEqualityTest(b)); index >= 0 {
+				return value.NewInt(int64(index) + int64(a.GetLowerBound())), order.err
 			}
 			return value.Null, nil
 		}).acceptNull(),
-		defineBinary("array_remove", array, element, array, func(_ *Environment, a, b value.Value) (value.Value, error) {
+		defineBinary("array_remove", array, element, array, func(env *Environment, a, b value.Value) (value.Value, error) {
 			if a.IsNull() {
 				return a, nil
 			}
-			return value.NewBoundedArray(slices.DeleteFunc(a.ListElements(), newEqualityTest(b)), a.GetLowerBound())
+			order := chargedOrder{env: env}
+			remaining, err := value.NewBoundedArray(slices.DeleteFunc(a.ListElements(), order.newEqualityTest(b)), a.GetLowerBound())
+			return remaining, cmp.Or(order.err, err)
 		}).acceptNull(),
 		declare("array_to_string", text, array, text).withVolatility(Stable).withVariadic(joinElements),
 		declare("array_to_string", text, array, text, text).withVolatility(Stable).withVariadic(joinElements).acceptNull(),
@@ -71,8 +77,8 @@ func (f *Function) acceptNull() *Function {
 	return f
 }
 
-func newEqualityTest(expected value.Value) func(value.Value) bool {
-	return func(v value.Value) bool { return value.Compare(v, expected) == 0 }
+func (o *chargedOrder) newEqualityTest(expected value.Value) func(value.Value) bool {
+	return func(v value.Value) bool { return o.compare(v, expected) == 0 }
 }
 
 // getLowerBound returns 1 for NULL.
@@ -103,14 +109,15 @@ func concatenateArrays(_ *Environment, a, b value.Value) (value.Value, error) {
 }
 
 // countContained counts the elements of a that equal an element of b. NULL equals nothing.
-func countContained(a, b value.Value) (count int) {
-	sorted := slices.SortedFunc(slices.Values(b.ListElements()), value.Compare)
+func countContained(env *Environment, a, b value.Value) (count int, _ error) {
+	order := chargedOrder{env: env}
+	sorted := order.sortValues(b.ListElements())
 	for _, element := range a.ListElements() {
-		if _, isFound := slices.BinarySearchFunc(sorted, element, value.Compare); isFound && !element.IsNull() {
+		if _, isFound := slices.BinarySearchFunc(sorted, element, order.compare); isFound && !element.IsNull() {
 			count++
 		}
 	}
-	return count
+	return count, order.err
 }
 
 func joinElements(env *Environment, arguments []value.Value) (value.Value, error) {

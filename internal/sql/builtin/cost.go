@@ -1,7 +1,10 @@
 package builtin
 
-// The work of pattern matching, in steps of a transaction's budget. These rates are part of the program format.
+// The work of functions, in steps of a transaction's budget. These rates are part of the program format.
 const (
+	lowercasedBytesPerStep     = 256
+	comparisonsPerStep         = 8
+	jsonNodesPerStep           = 4
 	likeComparisonsPerStep     = 64
 	regexpTransitionsPerStep   = 64
 	regexpDivisionStepsPerStep = 8
@@ -11,6 +14,25 @@ const (
 	// them again.
 	maxChargedPatternCount = 32
 )
+
+// Meter lets a function fail in the middle of its work.
+type Meter interface {
+	// ChargeSteps fails once the budget is used up, or like CheckInterrupt.
+	ChargeSteps(count int) error
+	CheckInterrupt() error
+}
+
+// chargeSteps precedes work that can be much more than linear in the sizes of a call's arguments. It charges count and that of
+// addSteps at once. It only polls before cluster version 5, and for a personal value, whose size is not public.
+func (e *Environment) chargeSteps(count int) error {
+	switch {
+	case e == nil || e.Meter == nil:
+		return nil
+	case e.ClusterVersion < 5 || e.HasPersonalArguments:
+		return e.Meter.CheckInterrupt()
+	}
+	return e.Meter.ChargeSteps(count + e.TakeSteps())
+}
 
 // addSteps counts work that does not follow from the sizes of a call's arguments and result. e is nil at compile time.
 func (e *Environment) addSteps(count int) {

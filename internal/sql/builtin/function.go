@@ -33,6 +33,8 @@ type Environment struct {
 	// outside the Environment.
 	HasPersonalArguments bool
 	ProgramVersion
+	// Meter, unless nil, bounds the work within one call.
+	Meter Meter
 
 	personalRegexps *regexpCache
 	stepCount       int

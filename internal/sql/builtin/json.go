@@ -18,17 +18,14 @@ func listJSONFunctions() []*Function {
 
 func buildJSONObject(env *Environment, arguments []value.Value) (value.Value, error) {
 	// The arguments have the same rules as those of jsonb_build_object.
-	members, err := convertToMembers(env, arguments)
+	keys, err := listJSONKeys(env, arguments)
 	if err != nil {
 		return value.Null, err
 	}
-	parts := make([]string, len(members))
-	for index, member := range members {
-		if parts[index], err = formatJSONMember(env, member.Key, " : ", arguments[2*index+1]); err != nil {
-			return value.Null, err
-		}
-	}
-	return joinJSON("{", ", ", "}", parts)
+	text, err := joinJSON("{", ", ", "}", len(keys), func(index int) (string, error) {
+		return formatJSONMember(env, keys[index], " : ", arguments[2*index+1])
+	})
+	return value.NewJSON(text), err
 }
 
 func formatJSONMember(env *Environment, key, separator string, v value.Value) (string, error) {
@@ -40,9 +37,17 @@ func formatJSONMember(env *Environment, key, separator string, v value.Value) (s
 	return quotedKey + separator + text, err
 }
 
-func joinJSON(opener, separator, closer string, parts []string) (value.Value, error) {
-	text, err := joinStrings(separator, parts...)
-	return value.NewJSON(opener + text + closer), err
+// joinJSON joins partCount results of formatPart. It fails as soon as they exceed the size of a value.
+func joinJSON(opener, separator, closer string, partCount int, formatPart func(index int) (string, error)) (string, error) {
+	parts, size := make([]string, partCount), -int64(len(separator))
+	for index := range parts {
+		part, err := formatPart(index)
+		parts[index], size = part, size+int64(len(separator)+len(part))
+		if err := cmp.Or(err, value.CheckSize(size)); err != nil {
+			return "", err
+		}
+	}
+	return opener + strings.Join(parts, separator) + closer, nil
 }
 
 // listJSONBuilders returns the constructors of json that program version 4 has added.
@@ -51,14 +56,9 @@ func listJSONBuilders() []*Function {
 		text, err := formatJSON(env, a)
 		return value.NewJSON(text), cmp.Or(err, value.CheckSize(int64(len(text))))
 	}
-	buildJSONArray := func(env *Environment, arguments []value.Value) (_ value.Value, err error) {
-		parts := make([]string, len(arguments))
-		for index, argument := range arguments {
-			if parts[index], err = formatJSON(env, argument); err != nil {
-				return value.Null, err
-			}
-		}
-		return joinJSON("[", ", ", "]", parts)
+	buildJSONArray := func(env *Environment, arguments []value.Value) (value.Value, error) {
+		text, err := joinJSON("[", ", ", "]", len(arguments), func(index int) (string, error) { return formatJSON(env, arguments[index]) })
+		return value.NewJSON(text), err
 	}
 	return []*Function{
 		defineUnary("to_json array_to_json", anyKind, value.JSON, convert).withVolatility(Stable),
@@ -71,13 +71,9 @@ func listJSONBuilders() []*Function {
 
 func formatJSON(env *Environment, v value.Value) (text string, err error) {
 	if v.GetKind() == value.Array || v.GetKind() == value.Int2Vector {
-		parts := make([]string, v.GetLength())
-		for index := 0; err == nil && index < len(parts); index++ {
-			parts[index], err = formatJSON(env, v.GetElement(index))
-		}
-		return "[" + strings.Join(parts, ",") + "]", err
+		return joinJSON("[", ",", "]", v.GetLength(), func(index int) (string, error) { return formatJSON(env, v.GetElement(index)) })
 	}
-	if node := convertToNode(env, v); node.Kind != jsonb.Number && v.GetKind() != value.JSON {
+	if node := convertScalarToNode(env, v); node.Kind != jsonb.Number && v.GetKind() != value.JSON {
 		return node.Format()
 	}
 	return v.FormatText(nil), nil

@@ -41,8 +41,11 @@ func convertJSON(document value.Value, kind value.Kind) (value.Value, error) {
 
 // extractJSONPath also takes a jsonb value, whose normalized text is JSON.
 func extractJSONPath(env *Environment, document value.Value, path []value.Value, inPath bool, result value.Kind) (_ value.Value, err error) {
-	for ; len(path) > 0 && !document.IsNull(); path = path[1:] {
+	for repeatedStepCount := 0; len(path) > 0 && !document.IsNull(); path, repeatedStepCount = path[1:], document.CountReadSteps() {
 		env.addSteps(len(document.GetText()) / jsonBytesPerStep)
+		if err := env.chargeSteps(repeatedStepCount); err != nil {
+			return value.Null, err
+		}
 		if document, err = selectJSONChild(document, path[0], inPath); err != nil {
 			return value.Null, err
 		}
@@ -99,7 +102,7 @@ func newJSONExpansion(documentKind value.Kind, containerKind jsonb.Kind, childKi
 	if columnNames[0] == "value" {
 		first = 1
 	}
-	produce := func(arguments []value.Value, emit func(...value.Value) error) error {
+	produce := func(_ *Environment, arguments []value.Value, emit func(...value.Value) error) error {
 		if arguments[0].IsNull() {
 			return nil
 		}

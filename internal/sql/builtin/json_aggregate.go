@@ -53,11 +53,11 @@ func (a *jsonAccumulator) formatPart(arguments []value.Value) (string, error) {
 	if len(arguments) == 1 {
 		return formatJSON(a.env, arguments[0])
 	}
-	members, err := convertToMembers(a.env, arguments)
+	keys, err := listJSONKeys(a.env, arguments)
 	if err != nil {
 		return "", err
 	}
-	return formatJSONMember(a.env, members[0].Key, " : ", arguments[1])
+	return formatJSONMember(a.env, keys[0], " : ", arguments[1])
 }
 
 func (a *jsonAccumulator) Finish() (value.Value, error) {

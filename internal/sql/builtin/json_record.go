@@ -28,23 +28,28 @@ func (shape RecordShape) convertRecords(env *Environment, v value.Value) (value.
 	case v.GetKind() == value.Array:
 		return v.MapElements(func(element value.Value) (value.Value, error) { return shape.convertRecords(env, element) })
 	}
-	members := make([]string, len(shape))
-	for index, field := range v.GetFields() {
-		field, err := shape[index].Shape.convertRecords(env, field)
-		if err == nil {
-			members[index], err = formatJSONMember(env, shape[index].Name, ":", field)
-		}
+	fields := v.GetFields()
+	text, err := joinJSON("{", ",", "}", len(fields), func(index int) (string, error) {
+		field, err := shape[index].Shape.convertRecords(env, fields[index])
 		if err != nil {
-			return value.Null, err
+			return "", err
 		}
-	}
-	return joinJSON("{", ",", "}", members)
+		return formatJSONMember(env, shape[index].Name, ":", field)
+	})
+	return value.NewJSON(text), err
 }
 
 func convertRecordArguments(env *Environment, shapes []RecordShape, arguments []value.Value) (converted []value.Value, err error) {
 	converted = make([]value.Value, len(shapes))
+	var earlierSize int64
 	for index := 0; index < len(shapes) && err == nil; index++ {
-		converted[index], err = shapes[index].convertRecords(env, arguments[index])
+		// The encoding of an array is less than 4 times as long as its JSON text.
+		if err = value.CheckSize(earlierSize / 4); err == nil {
+			converted[index], err = shapes[index].convertRecords(env, arguments[index])
+		}
+		if shapes[index] != nil {
+			earlierSize += int64(len(converted[index].GetText()))
+		}
 	}
 	return converted, err
 }

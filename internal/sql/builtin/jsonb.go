@@ -1,19 +1,19 @@
 package builtin
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/sql/value/datetime"
-	"github.com/domicile-db/domicile/internal/sql/value/decimal"
 	"github.com/domicile-db/domicile/internal/sql/value/jsonb"
 )
 
 func listJSONBFunctions() []*Function {
 	const document = value.JSONB
-	contains := defineBinary("@>", document, document, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {
-		return value.NewBool(a.JSONB().Contains(b.JSONB())), nil
+	contains := defineBinary("@>", document, document, value.Bool, func(env *Environment, a, b value.Value) (value.Value, error) {
+		isContained, err := a.JSONB().Contains(b.JSONB(), func(unitCount int) error { return env.chargeSteps(unitCount / jsonNodesPerStep) })
+		return value.NewBool(isContained), err
 	})
 	isContained := commute(contains)
 	isContained.Name = "<@"
@@ -82,79 +82,26 @@ func buildArray(env *Environment, arguments []value.Value) (value.Value, error) 
 }
 
 func buildObject(env *Environment, arguments []value.Value) (value.Value, error) {
-	members, err := convertToMembers(env, arguments)
+	keys, err := listJSONKeys(env, arguments)
 	if err != nil {
 		return value.Null, err
 	}
-	return value.NewJSONB(jsonb.NewObject(members))
-}
-
-// convertToMembers converts alternating keys and values.
-func convertToMembers(env *Environment, arguments []value.Value) ([]jsonb.Node, error) {
-	if len(arguments)%2 != 0 {
-		return nil, sqlerr.New(sqlerr.InvalidParameterValue, "argument list must have even number of elements")
+	// Only the last value of each key is converted, since no other counts against the limits.
+	valuesByKey := map[string]value.Value{}
+	for index, key := range keys {
+		valuesByKey[key] = arguments[2*index+1]
 	}
-	nodes, err := ConvertToJSONNodes(env, arguments)
+	keys = slices.Sorted(maps.Keys(valuesByKey))
+	values := make([]value.Value, len(keys))
+	for index, key := range keys {
+		values[index] = valuesByKey[key]
+	}
+	members, err := convertToNodes(env, values, &jsonb.Size{})
 	if err != nil {
-		return nil, err
+		return value.Null, err
 	}
-	var members []jsonb.Node
-	for index := 0; index < len(nodes); index += 2 {
-		key, member := arguments[index], nodes[index+1]
-		if key.IsNull() || key.GetKind() == value.JSONB || key.GetKind() == value.JSON || key.GetKind() == value.Array {
-			return nil, sqlerr.New(sqlerr.InvalidParameterValue, "argument %d: key must not be null, an array or jsonb", index+1)
-		}
-		if member.Key = nodes[index].Text; key.GetKind().IsFloat() {
-			member.Key = key.FormatText(nil)
-		}
-		members = append(members, member)
+	for index, key := range keys {
+		members[index].Key = key
 	}
-	return members, nil
-}
-
-func isRecord(v value.Value) bool { return v.GetKind() == value.Record }
-
-// ConvertToJSONNodes converts each of values as to_jsonb does.
-func ConvertToJSONNodes(env *Environment, values []value.Value) ([]jsonb.Node, error) {
-	nodes := make([]jsonb.Node, len(values))
-	var size int64
-	for index, v := range values {
-		if isRecord(v) || v.GetKind() == value.Array && slices.ContainsFunc(v.ListElements(), isRecord) {
-			return nil, sqlerr.NewUnsupported("conversion of a record to jsonb")
-		}
-		size += int64(len(v.GetText()))
-		if err := value.CheckSize(size); err != nil {
-			return nil, err
-		}
-		nodes[index] = convertToNode(env, v)
-	}
-	return nodes, nil
-}
-
-func convertToNode(env *Environment, v value.Value) jsonb.Node {
-	switch kind := v.GetKind(); {
-	case v.IsNull():
-		return jsonb.Node{}
-	case kind == value.JSONB || kind == value.JSON:
-		return v.JSONB()
-	case kind == value.Array || kind == value.Int2Vector:
-		array := jsonb.Node{Kind: jsonb.Array}
-		for _, element := range v.ListElements() {
-			array.Children = append(array.Children, convertToNode(env, element))
-		}
-		return array
-	case kind == value.Bool:
-		return jsonb.Node{Kind: jsonb.Boolean, Text: castToText(env, v)}
-	case kind == value.Timestamp:
-		return jsonb.Node{Kind: jsonb.String, Text: string(v.GetTimestamp().AppendText(nil, datetime.StyleJSON, nil, false))}
-	case kind == value.Timestamptz:
-		return jsonb.Node{Kind: jsonb.String, Text: string(v.GetTimestamp().AppendText(nil, datetime.StyleJSON, env.TimeZone, true))}
-	case kind == value.Interval:
-		return jsonb.Node{Kind: jsonb.String, Text: v.FormatText(env.getTimeZone())}
-	case kind.IsNumber():
-		if number, err := decimal.Parse(v.FormatText(nil)); err == nil && number.GetForm() == decimal.Finite {
-			return jsonb.Node{Kind: jsonb.Number, Text: number.String()}
-		}
-	}
-	return jsonb.Node{Kind: jsonb.String, Text: v.FormatText(nil)}
+	return value.NewJSONB(jsonb.NewObject(members))
 }

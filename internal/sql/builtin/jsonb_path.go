@@ -26,8 +26,8 @@ func listJSONBPathFunctions() []*Function {
 	}
 	defineKeyTest := func(name string, isAny bool) *Function {
 		return defineBinary(name, document, path, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			node := a.JSONB()
-			isDecisive := func(key value.Value) bool { return !key.IsNull() && node.HasKey(key.GetText()) == isAny }
+			keys := a.JSONB().CollectKeys()
+			isDecisive := func(key value.Value) bool { return !key.IsNull() && keys[key.GetText()] == isAny }
 			return value.NewBool(slices.ContainsFunc(b.ListElements(), isDecisive) == isAny), nil
 		})
 	}

@@ -12,7 +12,7 @@ func resolveJSONBElements(name string, arguments []value.Type) (*SetFunction, er
 	if name == "jsonb_array_elements_text" {
 		result, convert = value.Text, convertNodeToText
 	}
-	produce := func(arguments []value.Value, emit func(...value.Value) error) error {
+	produce := func(_ *Environment, arguments []value.Value, emit func(...value.Value) error) error {
 		if arguments[0].IsNull() {
 			return nil
 		}

@@ -23,8 +23,8 @@ const maxJSONPathLength = 1024
 
 func listJSONPathQueries() []*Function {
 	define := func(name string, result value.Kind, convert func([]jsonb.Node) (value.Value, error)) *Function {
-		return defineBinary(name, value.JSONB, value.Text, result, func(_ *Environment, document, path value.Value) (value.Value, error) {
-			items, err := queryJSONPath(document, path.GetText())
+		return defineBinary(name, value.JSONB, value.Text, result, func(env *Environment, document, path value.Value) (value.Value, error) {
+			items, err := queryJSONPath(env, document, path.GetText())
 			if err != nil {
 				return value.Null, err
 			}
@@ -46,11 +46,11 @@ func listJSONPathQueries() []*Function {
 	}
 }
 
-func produceJSONPathItems(arguments []value.Value, emit func(...value.Value) error) error {
+func produceJSONPathItems(env *Environment, arguments []value.Value, emit func(...value.Value) error) error {
 	if slices.Contains(arguments, value.Null) {
 		return nil
 	}
-	items, err := queryJSONPath(arguments[0], arguments[1].GetText())
+	items, err := queryJSONPath(env, arguments[0], arguments[1].GetText())
 	for ; err == nil && len(items) > 0; items = items[1:] {
 		var item value.Value
 		if item, err = value.NewJSONB(items[0]); err == nil {
@@ -60,13 +60,16 @@ func produceJSONPathItems(arguments []value.Value, emit func(...value.Value) err
 	return err
 }
 
-func queryJSONPath(document value.Value, path string) ([]jsonb.Node, error) {
+func queryJSONPath(env *Environment, document value.Value, path string) ([]jsonb.Node, error) {
 	if len(path) > maxJSONPathLength {
 		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "JSON path exceeds %d bytes", maxJSONPathLength)
 	}
 	items := []jsonb.Node{document.JSONB()}
 	for match := jsonPathRootPattern.FindStringSubmatch(path); match != nil; match = jsonPathAccessorPattern.FindStringSubmatch(path) {
-		var err error
+		err := env.chargeSteps(len(items) / jsonNodesPerStep)
+		if err != nil {
+			return nil, err
+		}
 		if len(match) > 1 && match[1] != "" {
 			items, err = selectMembers(selectElements(items, "*"), match[1])
 		} else if len(match) > 1 {

@@ -39,6 +39,9 @@ func listPatternFunctions() []*Function {
 			return matchLike(env, text, pattern, true)
 		})
 		addMatcher("~~*", kind, value.Text, func(env *Environment, text, pattern string) (bool, error) {
+			if err := env.chargeSteps(len(text) / lowercasedBytesPerStep); err != nil {
+				return false, err
+			}
 			return matchLike(env, env.convertToLowercase(text), env.convertToLowercase(pattern), true)
 		})
 		addMatcher("~", kind, value.Text, func(env *Environment, text, pattern string) (bool, error) {

@@ -41,8 +41,11 @@ func ResolveOrderedSetAggregate(name string, element value.Type, directArguments
 	if f.Parameters = append([]value.Type{array, value.NewType(value.Bool)}, parameters[:len(directArguments)]...); parameters[0].Kind.IsArray() {
 		f.Result = array
 	}
-	return f.withVariadic(func(_ *Environment, arguments []value.Value) (value.Value, error) {
-		sorted := sortElements(arguments[0], arguments[1].GetBool())
+	return f.withVariadic(func(env *Environment, arguments []value.Value) (value.Value, error) {
+		sorted, err := sortElements(env, arguments[0], arguments[1].GetBool())
+		if err != nil {
+			return value.Null, err
+		}
 		computePercentile := func(fraction value.Value) (value.Value, error) {
 			if x := fraction.GetFloat(); x < 0 || x > 1 || math.IsNaN(x) {
 				return value.Null, sqlerr.New(sqlerr.NumericValueOutOfRange, "percentile value %s is not between 0 and 1", fraction.FormatText(nil))
@@ -53,7 +56,7 @@ func ResolveOrderedSetAggregate(name string, element value.Type, directArguments
 		}
 		switch {
 		case name == "mode":
-			return selectMode(sorted), nil
+			return selectMode(env, sorted)
 		case !f.Result.Kind.IsArray():
 			return computePercentile(arguments[2])
 		case len(sorted) == 0 || arguments[2].IsNull():
@@ -64,33 +67,25 @@ func ResolveOrderedSetAggregate(name string, element value.Type, directArguments
 }
 
 // sortElements omits NULLs. array is NULL for an empty group.
-func sortElements(array value.Value, isDescending bool) []value.Value {
-	if array.IsNull() {
-		return nil
-	}
-	sorted := slices.DeleteFunc(array.ListElements(), value.Value.IsNull)
-	// Equal values may print differently, and the result of an unstable sort may change with Go's release.
-	slices.SortStableFunc(sorted, func(a, b value.Value) int {
-		if isDescending {
-			a, b = b, a
-		}
-		return value.Compare(a, b)
-	})
-	return sorted
+func sortElements(env *Environment, array value.Value, isDescending bool) ([]value.Value, error) {
+	order := chargedOrder{env: env, isDescending: isDescending}
+	sorted := order.sortValues(slices.DeleteFunc(array.ListElements(), value.Value.IsNull))
+	return sorted, order.err
 }
 
 // selectMode returns the first of the most frequent values.
-func selectMode(sorted []value.Value) (mode value.Value) {
+func selectMode(env *Environment, sorted []value.Value) (mode value.Value, _ error) {
+	order := chargedOrder{env: env}
 	start, maxCount := 0, 0
 	for i, v := range sorted {
-		if value.Compare(v, sorted[start]) != 0 {
+		if order.compare(v, sorted[start]) != 0 {
 			start = i
 		}
 		if i-start+1 > maxCount {
 			mode, maxCount = sorted[start], i-start+1
 		}
 	}
-	return mode
+	return mode, order.err
 }
 
 func selectDiscretePercentile(sorted []value.Value, fraction float64) (value.Value, error) {

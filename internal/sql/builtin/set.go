@@ -13,7 +13,7 @@ type SetFunction struct {
 	ColumnNames []string
 	ColumnTypes []value.Type
 	// Produce passes each row to emit, which does not retain it. Arguments may be NULL.
-	Produce func(arguments []value.Value, emit func(...value.Value) error) error
+	Produce func(env *Environment, arguments []value.Value, emit func(...value.Value) error) error
 }
 
 // IsSetFunction reports whether ResolveSetFunction knows name.
@@ -60,7 +60,7 @@ func ResolveSetFunction(name string, arguments []value.Type) (*SetFunction, erro
 }
 
 // produceElements pads the shorter arrays with NULL.
-func produceElements(arrays []value.Value, emit func(...value.Value) error) error {
+func produceElements(_ *Environment, arrays []value.Value, emit func(...value.Value) error) error {
 	row := make([]value.Value, len(arrays))
 	for index := 0; slices.ContainsFunc(arrays, func(array value.Value) bool { return index < array.GetLength() }); index++ {
 		for position, array := range arrays {
@@ -75,14 +75,14 @@ func produceElements(arrays []value.Value, emit func(...value.Value) error) erro
 	return nil
 }
 
-func produceSubscripts(arguments []value.Value, emit func(...value.Value) error) (err error) {
+func produceSubscripts(_ *Environment, arguments []value.Value, emit func(...value.Value) error) (err error) {
 	for index := 0; err == nil && arguments[1].GetInt() == 1 && index < arguments[0].GetLength(); index++ {
 		err = emit(value.NewInt(int64(index) + int64(arguments[0].GetLowerBound())))
 	}
 	return err
 }
 
-func produceNumberedElements(arguments []value.Value, emit func(...value.Value) error) (err error) {
+func produceNumberedElements(_ *Environment, arguments []value.Value, emit func(...value.Value) error) (err error) {
 	for index := 0; err == nil && index < arguments[0].GetLength(); index++ {
 		err = emit(arguments[0].GetElement(index), value.NewInt(int64(index+1)))
 	}

@@ -134,6 +134,8 @@ type Context struct {
 	// outgrownStacks holds the earlier arrays of stack, in which running statements may still have values.
 	outgrownStacks [][]value.Value
 	probeDepth     int
+	// depth is the sum that MaxDepth bounds.
+	depth int
 }
 
 // Reset returns c to its zero value, but retains its memory for reuse.
@@ -179,6 +181,14 @@ func (c *Context) CheckWritable() error {
 		return newUnfetchedRowError("writing or locking")
 	}
 	return nil
+}
+
+// CheckInterrupt polls Interrupt, if it is set.
+func (c *Context) CheckInterrupt() error {
+	if c.Interrupt == nil {
+		return nil
+	}
+	return c.Interrupt()
 }
 
 // AddNotice queues a notice for the client.

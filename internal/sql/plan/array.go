@@ -113,6 +113,8 @@ func compareQuantified(
 	for index := range count {
 		if element := getElement(index); element.IsNull() || tested.IsNull() {
 			result = value.Null
+		} else if err := env.ChargeComparison(tested, element); err != nil {
+			return value.Null, err
 		} else if outcome, err := compare(env, tested, element); err != nil || outcome.GetBool() == isAny {
 			return outcome, err
 		}
@@ -184,7 +186,7 @@ func getNameByte(_ *builtin.Environment, name, subscript value.Value) (value.Val
 
 func getElement(_ *builtin.Environment, array, subscript value.Value) (value.Value, error) {
 	if index := subscript.GetInt() - int64(array.GetLowerBound()); index >= 0 && index < int64(array.GetLength()) {
-		return array.GetElement(int(index)), nil
+		return detachResult(array.GetElement(int(index)), array.GetSize()), nil
 	}
 	return value.Null, nil
 }

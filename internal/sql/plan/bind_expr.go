@@ -13,7 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-func (b *compiler) bindExpr(node *pg_query.Node) *expr {
+func (b *compiler) bindExprNode(node *pg_query.Node) *expr {
 	switch n := node.GetNode().(type) {
 	case *pg_query.Node_AConst:
 		return b.bindLiteral(n.AConst)
@@ -297,6 +297,13 @@ var recordFunction = &builtin.Function{
 	// Stable prevents folding, so that the fields remain visible to a null test.
 	Volatility: builtin.Stable,
 	Variadic: func(_ *builtin.Environment, fields []value.Value) (value.Value, error) {
+		var minSize int64
+		for _, field := range fields {
+			minSize += int64(len(field.GetText()))
+		}
+		if err := value.CheckSize(minSize); err != nil {
+			return value.Null, err
+		}
 		record := value.NewRecord(fields)
 		return record, value.CheckSize(int64(record.GetSize()))
 	},

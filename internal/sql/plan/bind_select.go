@@ -14,6 +14,8 @@ import (
 type query struct {
 	// firstRelationID is the lowest ID of the relations that the query defines.
 	firstRelationID int
+	// depth is the total of its depthBound.
+	depth int
 	// outer lists the columns that the query reads from the queries around it.
 	outer []*column
 	// isVolatile means that the query has a volatile call.
@@ -86,7 +88,7 @@ func (q *query) readOutputs() []namedExpr {
 	return outputs
 }
 
-func (b *compiler) bindQuery(statement *pg_query.SelectStmt) *query {
+func (b *compiler) bindQueryNode(statement *pg_query.SelectStmt) *query {
 	switch {
 	case statement.IntoClause != nil:
 		abortUnsupported("SELECT INTO")

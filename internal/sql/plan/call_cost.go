@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -20,6 +21,33 @@ const (
 
 // minRetainedBytes is the size of an argument from which a much smaller result is copied out of it.
 const minRetainedBytes = 4096
+
+// detachResult returns a result that does not retain a much larger argument, of argumentSize bytes.
+func detachResult(result value.Value, argumentSize int) value.Value {
+	if argumentSize >= minRetainedBytes && result.GetSize() < argumentSize/2 {
+		return result.Clone()
+	}
+	return result
+}
+
+// maxFoldedStepCount bounds the work of one call on constants at compile time, which no budget covers.
+const maxFoldedStepCount = 1 << 12
+
+var errTooCostlyToFold = errors.New("the call exceeds maxFoldedStepCount")
+
+// foldingMeter is the builtin.Meter of such a call.
+type foldingMeter struct{ stepCount int }
+
+// ChargeSteps implements builtin.Meter.
+func (m *foldingMeter) ChargeSteps(count int) error {
+	if m.stepCount += count; m.stepCount > maxFoldedStepCount {
+		return errTooCostlyToFold
+	}
+	return nil
+}
+
+// CheckInterrupt implements builtin.Meter.
+func (*foldingMeter) CheckInterrupt() error { return nil }
 
 var (
 	constantTimeArrayFunctions = []string{"[]", "cardinality", "array_length", "array_lower", "array_upper"}
@@ -74,9 +102,9 @@ func (b *compiler) generateChargedCall(e *expr) eval.Expr {
 	call := func(c *eval.Context, arguments []value.Value) (value.Value, error) {
 		result, err := function.Call(&c.Environment, arguments)
 		reportedCount := c.TakeSteps()
-		if err == nil && c.Interrupt != nil {
+		if err == nil {
 			// One pattern match or power can take a second on small arguments.
-			err = c.Interrupt()
+			err = c.CheckInterrupt()
 		}
 		if c.HasPersonalArguments || isVersion1 && err != nil {
 			return result, err
@@ -91,10 +119,7 @@ func (b *compiler) generateChargedCall(e *expr) eval.Expr {
 		if !isVersion1 {
 			stepCount += reportedCount
 		}
-		if largestSize >= minRetainedBytes && result.GetSize() < largestSize/2 {
-			result = result.Clone()
-		}
-		return result, cmp.Or(c.ChargeSteps(stepCount), err)
+		return detachResult(result, largestSize), cmp.Or(c.ChargeSteps(stepCount), err)
 	}
 	return func(c *eval.Context) (value.Value, error) { return callRoutine(c, args, call) }
 }

@@ -171,7 +171,7 @@ func (b *compiler) foldConstants(call *expr) *expr {
 		}
 		arguments[i], isLiteral = arg.constant, isLiteral || arg.isLiteral
 	}
-	result, err := call.function.Call(&builtin.Environment{ProgramVersion: b.scope.ProgramVersion}, arguments)
+	result, err := call.function.Call(&builtin.Environment{ProgramVersion: b.scope.ProgramVersion, Meter: &foldingMeter{}}, arguments)
 	if err != nil || result.GetSize() > maxFoldedSize {
 		return call
 	}

@@ -59,8 +59,11 @@ type compiler struct {
 	catalogLiterals []*expr
 	// literalTypes is set by ListLiteralTypes.
 	literalTypes *literalTypes
-	// expandedViewBytes is the length of the queries of the views bound so far.
-	expandedViewBytes int
+	// expandedViewBytes and expandedTokenCount measure the queries of the views bound so far.
+	expandedViewBytes, expandedTokenCount int
+	expansion                             *Expansion
+	// depth covers what has been bound of the current query.
+	depth depthBound
 	// uses lists the columns that the queries being bound have read.
 	uses []*column
 
@@ -119,7 +122,15 @@ type compiler struct {
 // compile calls bind until the types of the parameters are stable, and then calls the function
 // that its last call returned, which builds the result.
 func compile[T any](scope *Scope, bind func(*compiler) func() T) (result T, err error) {
+	var b *compiler
+	expansion := scope.Expansion
+	if expansion == nil {
+		expansion = &Expansion{}
+	}
+	bindingDepth := expansion.bindingDepth
 	defer func() {
+		expansion.bindingDepth = bindingDepth
+		expansion.ViewBytes, expansion.ViewTokenCount = expansion.ViewBytes+b.expandedViewBytes, expansion.ViewTokenCount+b.expandedTokenCount
 		switch failure := recover().(type) {
 		case nil:
 		case compileError:
@@ -131,8 +142,8 @@ func compile[T any](scope *Scope, bind func(*compiler) func() T) (result T, err 
 	var writes writeSet
 	personalDraws := map[int]bool{}
 	for range maxPassCount {
-		b := &compiler{
-			scope: scope, names: &namespace{level: &queryLevel{clause: "this expression"}},
+		b = &compiler{
+			scope: scope, expansion: expansion, names: &namespace{level: &queryLevel{clause: "this expression"}},
 			parameterUses: make([]parameterUse, len(scope.Parameters)), writes: writes, personalDraws: personalDraws,
 		}
 		build := bind(b)
@@ -198,6 +209,7 @@ type column struct {
 func (b *compiler) newRelation(name string, columns []Column) *relation {
 	r := &relation{id: b.relationCount, name: name, base: b.registerCount}
 	b.relationCount++
+	b.depth.operators += relationDepth
 	if b.registerCount += len(columns); b.registerCount > maxRegisterCount {
 		abort(sqlerr.ProgramLimitExceeded, "statement has more than %d columns in its relations", maxRegisterCount)
 	}
@@ -221,6 +233,7 @@ func (b *compiler) newTableRelation(name string, definition *catalog.Table) *rel
 // newTemporary returns a register for an intermediate value that derives from origins.
 func (b *compiler) newTemporary(typ value.Type, origins ...*expr) *column {
 	r := b.newRelation("", []Column{{Type: typ}})
+	b.depth.operators -= relationDepth // it has no operator
 	r.isInternal, r.columns[0].isUsed, r.columns[0].origins = true, true, origins
 	return r.columns[0]
 }

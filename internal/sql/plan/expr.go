@@ -82,6 +82,8 @@ type expr struct {
 
 	// size is the number of nodes in the tree, with a shared node counted for each use.
 	size int
+	// depth bounds the stack of its evaluation, in nodes.
+	depth int
 	// isVolatile means that the number of evaluations is observable.
 	isVolatile bool
 	generated  eval.Expr
@@ -91,9 +93,12 @@ type expr struct {
 
 // newNode completes e from its arguments.
 func newNode(e expr) *expr {
-	e.size = 1
+	e.size, e.depth = 1, 1
+	if e.subquery != nil {
+		e.depth += e.subquery.query.depth + len(e.args)
+	}
 	for _, arg := range e.args {
-		e.size += arg.size
+		e.size, e.depth = e.size+arg.size, max(e.depth, arg.depth+1)
 		e.isVolatile = e.isVolatile || arg.isVolatile
 	}
 	if e.size > maxExpressionSize {

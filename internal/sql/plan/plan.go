@@ -32,6 +32,7 @@ type Plan struct {
 	InlineBody *InlineBody
 
 	layout  frameLayout
+	depth   int
 	execute func(*eval.Context, Emit) (int64, error)
 	// conversions has the deferred conversion of each leading column, or nil. It reads the row from the Context's Slots.
 	conversions []eval.Expr
@@ -50,12 +51,16 @@ var ErrStop = errors.New("no more rows are needed")
 // Run executes p with the parameters or variables in c.Slots. It returns the number of rows that a
 // SELECT produced or a write changed. emit may be nil.
 func (p *Plan) Run(c *eval.Context, emit Emit) (int64, error) {
-	outer, err := p.layout.enter(c)
-	if err != nil {
-		return 0, err
+	if !c.TryEnterPlan(p.depth) {
+		return retryPastMaxDepth(c, func() (int64, error) { return p.Run(c, emit) })
 	}
-	rowCount, err := p.execute(c, emit)
-	p.layout.leave(c, outer)
+	var rowCount int64
+	outer, err := p.layout.enter(c)
+	if err == nil {
+		rowCount, err = p.execute(c, emit)
+		p.layout.leave(c, outer)
+	}
+	c.LeavePlan(p.depth)
 	return rowCount, err
 }
 
@@ -141,7 +146,7 @@ func compilePlan(scope *Scope, bind func(*compiler) func() *Plan) (*Plan, error)
 			p.conversions, p.Sources = b.generateConversions(), b.sources
 			b.summary.UsesPersonal = b.summary.UsesPersonal || p.ReturnsPersonal
 			p.Summary, p.layout, p.subplans, p.IsInterleaved = b.summary, b.getLayout(), b.subplans, b.isInterleaved
-			p.Locality = b.locality.getLocality(p.Effects)
+			p.Locality, p.depth = b.locality.getLocality(p.Effects), b.getPlanDepth()
 			return p
 		}
 	})
@@ -272,7 +277,7 @@ func compileExpression(scope *Scope, bind func(*compiler) *expr) (*Expression, e
 	return compile(scope, func(b *compiler) func() *Expression {
 		e := bind(b)
 		return func() *Expression {
-			evaluate := b.generate(e)
+			evaluate := countDepth(b.generate(e), b.getPlanDepth())
 			compiled, layout := &Expression{Summary: b.summary, Type: e.typ, Evaluate: evaluate}, b.getLayout()
 			if layout.registerCount == 0 && layout.cacheCount == 0 && len(layout.snapshotRelations) == 0 {
 				return compiled

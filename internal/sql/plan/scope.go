@@ -73,6 +73,8 @@ type Scope struct {
 	// ResolveTrigger compiles a trigger of a table. If it is nil, no trigger fires.
 	ResolveTrigger func(*catalog.Table, *catalog.Trigger) (*Trigger, error)
 
+	// Expansion is nil if the compilation is not part of a larger one.
+	Expansion *Expansion
 	// explanation is set by Explain.
 	explanation *Explanation
 	// Require receives each privilege that the statement needs, apart from those of its routines.

@@ -46,14 +46,17 @@ func (b *compiler) bindSetFunction(call *functionCall, outer []*column) *fromIte
 			if err := evaluateAll(c, evaluators, arguments); err != nil {
 				return err
 			}
+			argumentSize := MeasureRow(arguments)
 			emit := func(row ...value.Value) error {
-				copy(r.getValues(c), row)
+				for i, v := range row {
+					c.Row[r.base+i] = detachResult(v, argumentSize)
+				}
 				return produceRow(c, next)
 			}
 			if slices.ContainsFunc(arguments, value.Value.IsReference) {
 				return producePersonalElements(c, arguments, emit)
 			}
-			return function.Produce(arguments, emit)
+			return function.Produce(&c.Environment, arguments, emit)
 		})
 	}}
 }

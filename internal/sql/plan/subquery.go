@@ -73,7 +73,7 @@ func (b *compiler) bindSubquery(node *pg_query.Node) *query {
 	if clause := b.names.level.clause; clause == checkClause || clause == defaultClause {
 		abort(sqlerr.FeatureNotSupported, "cannot use subquery in %s", clause)
 	}
-	return b.bindQuery(node.GetSelectStmt())
+	return b.bindExpressionQuery(node.GetSelectStmt())
 }
 
 func (b *compiler) newSubqueryNode(s *subquery, typ value.Type, args []*expr) *expr {

@@ -25,7 +25,8 @@ func (b *compiler) bindViewQuery(view *catalog.View) *query {
 	if b.viewCount++; b.viewCount > maxViewCount {
 		abort(sqlerr.ProgramLimitExceeded, "statement expands more than %d views, or a view refers to itself", maxViewCount)
 	}
-	if b.expandedViewBytes += len(view.Query); b.expandedViewBytes > parser.MaxTextLength && b.scope.ClusterVersion >= 5 {
+	b.expandedTokenCount += parser.EstimateTokenCount(view.Query)
+	if b.expandedViewBytes += len(view.Query); b.expansion.ViewBytes+b.expandedViewBytes > parser.MaxTextLength && b.scope.ClusterVersion >= 5 {
 		abort(sqlerr.ProgramLimitExceeded, "statement expands views to more than %d bytes", parser.MaxTextLength)
 	}
 	node := abortOnError(parser.ParseTree(view.Query))

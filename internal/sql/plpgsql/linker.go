@@ -59,6 +59,7 @@ type Linker struct {
 	HasDeferredError bool
 	// UncheckedInputError is set if such a statement may receive a shared argument, which must then not be logged.
 	UncheckedInputError error
+	Expansion           plan.Expansion
 
 	catalog  *catalog.Catalog
 	system   []SystemRoutine
@@ -111,7 +112,7 @@ func Validate(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Ro
 func (l *Linker) NewScope() *plan.Scope {
 	return &plan.Scope{
 		Catalog: l.catalog, ProgramVersion: l.ProgramVersion, ResolveRoutine: l.resolveFunction, ResolveView: l.resolveView, ResolveTrigger: l.resolveTrigger,
-		Require: l.addRequirement, UseObject: l.addObject,
+		Require: l.addRequirement, UseObject: l.addObject, Expansion: &l.Expansion,
 	}
 }
 

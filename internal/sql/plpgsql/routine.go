@@ -13,8 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// maxCallDepth bounds nested calls. With the bounds on the nesting of statements and expressions, it
-// keeps a goroutine's stack far below the size at which the Go runtime ends the process.
+// maxCallDepth bounds nested calls. eval.MaxDepth bounds the plans that run within them.
 const maxCallDepth = 256
 
 func newCallDepthError() error {

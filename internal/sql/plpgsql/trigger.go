@@ -217,7 +217,7 @@ func (b *bodyCompiler) compileRowSelector(node *pg_query.Node) rowSelector {
 			return row, err
 		}
 	case node.GetCaseExpr() != nil:
-		return b.compileCaseSelector(node.GetCaseExpr(), node.GetCaseExpr().Args)
+		return b.compileCaseSelector(node.GetCaseExpr())
 	case node.GetColumnRef() != nil:
 		if found, rest := b.findVariable(convertName(node.GetColumnRef().Fields)); found != nil && len(rest) == 0 && found.IsNullable {
 			return b.compileVariableSelector(found)
@@ -227,24 +227,26 @@ func (b *bodyCompiler) compileRowSelector(node *pg_query.Node) rowSelector {
 	return nil
 }
 
-func (b *bodyCompiler) compileCaseSelector(syntax *pg_query.CaseExpr, branches []*pg_query.Node) rowSelector {
-	if len(branches) == 0 {
-		return b.compileRowSelector(syntax.Defresult)
-	}
-	branch := branches[0].GetCaseWhen()
-	test := branch.Expr
-	if syntax.Arg != nil {
-		test = pg_query.MakeAExprNode(pg_query.A_Expr_Kind_AEXPR_OP, []*pg_query.Node{pg_query.MakeStrNode("=")}, syntax.Arg, test, branch.Location)
-	}
-	condition, selectMatch, selectOther := b.compileCondition(test), b.compileRowSelector(branch.Result), b.compileCaseSelector(syntax, branches[1:])
-	return func(c *eval.Context) (*plan.Variable, error) {
-		isMatch, err := condition(c)
-		if err != nil {
-			return nil, err
-		} else if isMatch.GetBool() {
-			return selectMatch(c)
+func (b *bodyCompiler) compileCaseSelector(syntax *pg_query.CaseExpr) rowSelector {
+	conditions, selectors := make([]eval.Expr, len(syntax.Args)), make([]rowSelector, len(syntax.Args))
+	for i, node := range syntax.Args {
+		branch := node.GetCaseWhen()
+		test := branch.Expr
+		if syntax.Arg != nil {
+			test = pg_query.MakeAExprNode(pg_query.A_Expr_Kind_AEXPR_OP, []*pg_query.Node{pg_query.MakeStrNode("=")}, syntax.Arg, test, branch.Location)
 		}
-		return selectOther(c)
+		conditions[i], selectors[i] = b.compileCondition(test), b.compileRowSelector(branch.Result)
+	}
+	selectDefault := b.compileRowSelector(syntax.Defresult)
+	return func(c *eval.Context) (*plan.Variable, error) {
+		for i, condition := range conditions {
+			if isMatch, err := condition(c); err != nil {
+				return nil, err
+			} else if isMatch.GetBool() {
+				return selectors[i](c)
+			}
+		}
+		return selectDefault(c)
 	}
 }
 

@@ -32,6 +32,20 @@ func checkLimits(depth, nodeCount, textSize int) error {
 	return nil
 }
 
+// Size is a lower bound on the size of a document that is being built. The zero value is empty.
+type Size struct{ nodeCount, textSize int }
+
+// Add counts n and its descendants. It returns 54000 if Format would refuse the document.
+func (s *Size) Add(n Node) error {
+	s.nodeCount, s.textSize = s.nodeCount+1, s.textSize+len(n.Key)+len(n.Text)
+	for _, child := range n.Children {
+		if err := s.Add(child); err != nil {
+			return err
+		}
+	}
+	return checkLimits(0, s.nodeCount, s.textSize)
+}
+
 // Format returns the text that PostgreSQL prints for n, or 54000.
 func (n Node) Format() (string, error) {
 	var f formatter

@@ -90,41 +90,20 @@ func (n Node) HasKey(key string) bool {
 	})
 }
 
-// Contains implements the @> operator.
-func (n Node) Contains(other Node) bool {
-	if n.Kind == Array && other.IsScalar() {
-		other = Node{Kind: Array, Children: []Node{other}}
-	}
-	return containsNode(n, other)
-}
-
-func containsNode(n, other Node) bool {
-	if n.Kind != other.Kind || n.IsScalar() {
-		return compareNodes(n, other) == 0
-	}
-	if n.Kind == Array {
-		return containsElements(n.Children, other.Children)
-	}
-	for _, expected := range other.Children {
-		if member, isFound := n.GetMember(expected.Key); !isFound || !containsNode(member, expected) {
-			return false
+// CollectKeys returns the set of the keys for which HasKey holds.
+func (n Node) CollectKeys() map[string]bool {
+	keys := map[string]bool{}
+	if n.Kind == Object {
+		for _, member := range n.Children {
+			keys[member.Key] = true
 		}
 	}
-	return true
-}
-
-func containsElements(elements, expectedElements []Node) bool {
-	// Sorting keeps arrays of scalars from taking quadratic time.
-	sorted := slices.SortedFunc(slices.Values(elements), compareNodes)
-	for _, expected := range expectedElements {
-		if _, isFound := slices.BinarySearchFunc(sorted, expected, compareNodes); isFound {
-			continue
-		}
-		if expected.IsScalar() || !slices.ContainsFunc(elements, func(n Node) bool { return containsNode(n, expected) }) {
-			return false
+	for _, element := range n.getElements() {
+		if element.Kind == String {
+			keys[element.Text] = true
 		}
 	}
-	return true
+	return keys
 }
 
 // Concatenate implements the || operator.
@@ -152,7 +131,7 @@ func compareNodes(a, b Node) int {
 	}
 	switch a.Kind {
 	case Number:
-		return decimal.Compare(a.ToDecimal(), b.ToDecimal())
+		return compareNumbers(a.Text, b.Text)
 	case Array:
 		return slices.CompareFunc(a.Children, b.Children, compareNodes)
 	case Object:
@@ -164,6 +143,26 @@ func compareNodes(a, b Node) int {
 		})
 	}
 	return strings.Compare(a.Text, b.Text)
+}
+
+// compareNumbers orders the texts of two Numbers. It does not parse them, which takes milliseconds for a long one.
+func compareNumbers(a, b string) int {
+	a, isNegativeA := strings.CutPrefix(a, "-")
+	b, isNegativeB := strings.CutPrefix(b, "-")
+	switch {
+	case isNegativeA && isNegativeB:
+		a, b = b, a
+	case isNegativeA:
+		return -1
+	case isNegativeB:
+		return 1
+	}
+	integerA, fractionA, _ := strings.Cut(a, ".")
+	integerB, fractionB, _ := strings.Cut(b, ".")
+	if order := cmp.Or(cmp.Compare(len(integerA), len(integerB)), strings.Compare(integerA, integerB)); order != 0 {
+		return order
+	}
+	return strings.Compare(strings.TrimRight(fractionA, "0"), strings.TrimRight(fractionB, "0"))
 }
 
 // ToDecimal returns the value of a Number.
