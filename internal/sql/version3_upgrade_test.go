@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,4 +26,25 @@ func TestUpgradeFromVersion3CollatesChecks(t *testing.T) {
 	require.Equal(t, "CALL", d.executeInternal(NewVersion3Upgrade(5)))
 	require.Equal(t, expected, d.mustExecute(definitions))
 	t.Log(expected)
+}
+
+func TestUpgradeFromVersion3KeepsTheLogicOfChecks(t *testing.T) {
+	for _, check := range []string{
+		`(code ~ '^[a-z]+$' AND is_paid) IS NOT DISTINCT FROM is_sent`, `(NOT code = lower(code) OR is_paid) IN (is_sent, NULL)`, `(code ILIKE 'é' OR is_paid) = ANY (ARRAY[is_sent])`,
+		`(NOT code ~ '\w') IS NULL OR is_sent`, `lower(code COLLATE "default") = code`, `((is_paid OR is_sent) IS NULL) = (upper(code || 'x') <> 'ÉX')`,
+	} {
+		d := newTestDatabaseAt(t, 4)
+		d.mustReplayAsVersion3("CREATE TABLE orders (code text, is_paid boolean, is_sent boolean, CHECK (" + check + "))")
+		listOutcomes := func(execute func(string) string) (outcomes []bool) {
+			for _, code := range []string{"'a'", "'A'", "'É'", "'é'", "NULL"} {
+				for _, flags := range []string{"true, true", "true, false", "false, true", "false, false", "NULL, false"} {
+					outcomes = append(outcomes, strings.Contains(execute("INSERT INTO orders VALUES ("+code+", "+flags+")"), "23514"))
+				}
+			}
+			return outcomes
+		}
+		expected := listOutcomes(d.replayErasureAsVersion3)
+		require.Equal(t, "CALL", d.executeInternal(NewVersion3Upgrade(5)))
+		require.Equal(t, expected, listOutcomes(func(text string) string { return d.executeScript(text) }), check)
+	}
 }

@@ -31,6 +31,10 @@ func (x *Executor) requestBootstrap(now txn.Time) {
 		donor := placement.Location{Region: x.location.Region, Zone: (x.location.Zone + b.requestCount) % placement.ZonesPerRegion}
 		b.requestCount++
 		x.config.Send(message.Message{To: x.config.Topology.GetNode(donor), Kind: message.BootstrapRequest})
+		// During a move the donor only proposes its cancellation, which a cut can delay. A replica that has a checkpoint refuses.
+		if donor.Index = x.location.Index; donor.Zone != x.location.Zone {
+			x.config.Send(message.Message{To: x.config.Topology.GetNode(donor), Kind: message.BootstrapRequest})
+		}
 	}
 }
 
@@ -42,8 +46,11 @@ func (x *Executor) serveBootstrapRequest(now txn.Time, from txn.NodeID) {
 		return
 	}
 	reply, state, index := message.Message{To: from, Kind: message.BootstrapReply}, x.getMapState(), x.config.Topology.GetLocation(from).Index
-	if state.Owners.HasSet(index) || state.Origin.HasSet(index) {
+	isReplica := index == x.location.Index
+	if state.Owners.HasSet(index) || state.Origin.HasSet(index) || isReplica && state.Target.HasSet(index) {
 		x.config.Send(reply)
+		return
+	} else if isReplica {
 		return
 	}
 	if state.Phase == placement.Copying && state.Target.HasSet(index) {

@@ -203,6 +203,20 @@ func TestReplicaSetWithoutACheckpointCancelsTheMoveToItAndThenStarts(t *testing.
 	require.Equal(t, z.initial.getMapState().Version, z.added.moves.GetCompletedVersion())
 }
 
+func TestNodeWithoutACheckpointAsksItsReplicasDuringAMove(t *testing.T) {
+	z := newGrowingZone(t)
+	z.added.bootstrap.requestCount = 1
+	require.NoError(t, z.added.Tick(z.seal.Time))
+	replica := z.added.config.Topology.GetNode(placement.Location{Zone: 1, Index: 1})
+	require.True(t, slices.ContainsFunc(z.takeMessages(message.BootstrapRequest), func(m message.Message) bool { return m.To == replica }))
+
+	z.startCopying()
+	require.NoError(t, z.added.Step(z.seal.Time, message.Message{From: replica, Kind: message.BootstrapRequest}))
+	replies := z.takeMessages(message.BootstrapReply)
+	require.Len(t, replies, 1)
+	require.Empty(t, replies[0].Public, "the refusal leads to a snapshot")
+}
+
 func TestReplicaSetThatOwnsBucketsGetsNoBootstrap(t *testing.T) {
 	z := newGrowingZone(t)
 	z.enterPhase(placement.Copying)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
 )
@@ -31,4 +32,18 @@ func (w *writeCoordinator) rebindAfterUpgrade(t *transaction, era *eraState, ind
 	}
 	t.bound[index] = rebound
 	return nil
+}
+
+// checkUpgraded returns 57P03 until the upgrade from a release without a cluster version has reached this region. Version 4 would
+// give its checks and calls another meaning.
+func (g *Gateway) checkUpgraded() error {
+	if g.SkipsVersion4 == nil || !g.SkipsVersion4() || g.isUpgraded.Load() {
+		return nil
+	}
+	if _, c, err := g.LoadEra(g.Executor.GetHomeEra()); err == nil && c.ClusterVersion > clusterversion.First {
+		g.isUpgraded.Store(true)
+		return nil
+	}
+	return sqlerr.New(sqlerr.CannotConnectNow, "the upgrade from a release without a cluster version is being finalized").
+		WithHint("That needs a majority of the nodes and of the regions.")
 }

@@ -32,7 +32,9 @@ func (g *Gateway) runDeferredCalls(ctx context.Context) {
 // deferredGateway implements deferred.Gateway.
 type deferredGateway struct{ *Gateway }
 
-func (g deferredGateway) IsCaughtUp() bool { return g.Executor.IsCaughtUp() }
+func (g deferredGateway) IsCaughtUp() bool {
+	return g.Executor.IsCaughtUp() && g.checkUpgraded() == nil
+}
 
 func (g deferredGateway) GetFrontierTime() txn.Time { return g.getFrontier(g.region).Time }
 

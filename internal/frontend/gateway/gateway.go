@@ -53,6 +53,8 @@ type Config struct {
 	Purge *purge.Tracker
 	// RunBackupCommand implements domicile.backup_command. It must be set before the Gateway is used.
 	RunBackupCommand func(request string) (string, error)
+	// SkipsVersion4, if not nil, reports whether the cluster is upgraded from version 3 without serving clients at version 4.
+	SkipsVersion4 func() bool
 	// IsAdvancingSequences, if not nil, reports whether the region's counters may be below the values in a backup.
 	IsAdvancingSequences func() bool
 	// IsPurgedFromBackups, if not nil, reports whether the pending erasure at key has left the backups, given that the points of
@@ -85,6 +87,7 @@ type Gateway struct {
 	newestEra       atomic.Pointer[eraState]
 	limiter         *admission.Limiter
 	isBusy          atomic.Bool
+	isUpgraded      atomic.Bool
 	attemptCounters attemptCounters
 	sequences       *sequence.Allocator
 	schemaChanges   *schemachange.Coordinator

@@ -35,7 +35,7 @@ func (g *Gateway) getHomeHealth(home txn.Home) executor.HomeHealth {
 // CheckCaughtUp returns 57P03 while this node recovers, and so must answer no client.
 func (g *Gateway) CheckCaughtUp() error {
 	if g.Executor.IsReady() {
-		return g.checkPurged()
+		return cmp.Or(g.checkPurged(), g.checkUpgraded())
 	}
 	return sqlerr.New(sqlerr.CannotConnectNow, "this node is catching up with its region").WithHint("Connect to another node, or retry later.")
 }

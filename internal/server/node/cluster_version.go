@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -17,8 +16,8 @@ import (
 
 const (
 	initialVersionInterval = 200 * time.Millisecond
-	// version3UpgradeTimeout bounds the time for which upgradeFromVersion3 delays the readiness, as in a region that is cut off.
-	version3UpgradeTimeout = 15 * time.Second
+	// version3UpgradeWarningDelay is the time after which upgradeFromVersion3 logs what it awaits.
+	version3UpgradeWarningDelay = 15 * time.Second
 )
 
 // adoptClusterVersion returns only once version, or a higher one, is durable and active. Otherwise the process restarts, which
@@ -50,25 +49,27 @@ func registerVersionMetrics(registry *prometheus.Registry) {
 		func() float64 { return float64(clusterversion.Max) })
 }
 
-// checkInitialVersion fails until a new cluster has the version of the release that created it, and during upgradeFromVersion3.
+// checkInitialVersion fails until a new cluster has the version of the release that created it.
 func (h *host) checkInitialVersion() error {
 	if version := h.clusterID.GetInitialVersion(); version > clusterversion.GetActive() {
 		return fmt.Errorf("the new cluster has yet to commit cluster version %d", version)
 	}
-	if h.needsVersion3Upgrade() && time.Since(h.versionFileOpenedAt) < version3UpgradeTimeout {
-		return errors.New("the upgrade from a release without a cluster version is being finalized")
-	}
 	return nil
 }
 
+// skipsVersion4 reports whether the cluster comes from a release without a cluster version, and has had no client at version 4.
+func (h *host) skipsVersion4() bool {
+	return clusterversion.GetOrigin() == clusterversion.OriginVersion3 && !h.hasSeenVersion4Release.Load()
+}
+
 func (h *host) needsVersion3Upgrade() bool {
-	return clusterversion.GetOrigin() == clusterversion.OriginVersion3 && clusterversion.GetActive() == clusterversion.First && !h.hasSeenVersion4Release.Load()
+	return h.skipsVersion4() && clusterversion.GetActive() == clusterversion.First
 }
 
 // upgradeFromVersion3 finalizes an upgrade from a release without a cluster version, which no node can go back to. Version 4 would
 // change the meaning of stored checks and of calls. A cluster in which its release has run awaits the operator's finalization.
 func (h *host) upgradeFromVersion3(ctx context.Context) {
-	nextWarningAt := time.Now().Add(version3UpgradeTimeout)
+	nextWarningAt := time.Now().Add(version3UpgradeWarningDelay)
 	for h.needsVersion3Upgrade() && clock.SleepUnlessDone(ctx, initialVersionInterval) {
 		g, err := h.getGateway()
 		if err != nil {

@@ -41,13 +41,12 @@ type host struct {
 	memory   memoryBudget
 	logger   *slog.Logger
 	// credentials is nil without TLS and authentication.
-	credentials         *security.Credentials
-	directory           *membership.Directory
-	coordinator         *membership.Coordinator
-	clusterID           *clusterid.Agent
-	acceptor            *transport.Acceptor
-	versionFile         *clusterversion.File
-	versionFileOpenedAt time.Time
+	credentials *security.Credentials
+	directory   *membership.Directory
+	coordinator *membership.Coordinator
+	clusterID   *clusterid.Agent
+	acceptor    *transport.Acceptor
+	versionFile *clusterversion.File
 	// hasSeenVersion4Release is the last result of membership.Coordinator.DetectVersion4Release.
 	hasSeenVersion4Release atomic.Bool
 	// restartProcess is the argument of Run.
@@ -120,7 +119,6 @@ func (h *host) assemble(listener net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
-	h.versionFileOpenedAt = time.Now()
 	if h.versionFile, err = clusterversion.OpenFile(h.own.DataDirectory, h.hasData()); err != nil {
 		return err
 	}

@@ -348,7 +348,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.gateway = gateway.New(gateway.Config{
 		Self: n.self, Topology: n.topology, Engine: engine, Executor: n.executor.Handle, Runtime: gateway.SystemRuntime{}, Reads: n.reads, Memory: n.host.memory.newSessionPool(),
 		Send: n.router.Send, Stopped: stopped, Attempts: metrics.attempts, DeferredSteps: metrics.deferredSteps, ExpiredRows: metrics.expiredRows, Logger: n.logger,
-		Submitter: n.executor, IdempotencyKeyLifetime: cmp.Or(time.Duration(n.cluster.IdempotencyKeyLifetimeS)*time.Second, gateway.DefaultIdempotencyKeyLifetime),
+		SkipsVersion4: n.host.skipsVersion4, Submitter: n.executor, IdempotencyKeyLifetime: cmp.Or(time.Duration(n.cluster.IdempotencyKeyLifetimeS)*time.Second, gateway.DefaultIdempotencyKeyLifetime),
 	})
 	n.rowLockInbox.Handle = func(m message.Message) { n.logMalformedMessage(m, n.gateway.RowLocks.Receive(m)) }
 	n.statementWorkers = forwarding.NewWorkers()

@@ -39,15 +39,14 @@ func collateCheck(c *catalog.Catalog, t *catalog.Table, check *catalog.Check) er
 		return err
 	}
 	for _, operand := range listCollatedOperands(parsed.Stmts[0].Stmt) {
-		original, previous := operand.Node, check.Expression
-		collation := []*pg_query.Node{pg_query.MakeStrNode("C")}
-		operand.Node = &pg_query.Node_CollateClause{CollateClause: &pg_query.CollateClause{Arg: &pg_query.Node{Node: original}, Collname: collation}}
-		text, err := pg_query.Deparse(parsed)
-		if err != nil {
-			return err
+		original, previous, collated := operand.Node, check.Expression, &pg_query.Node{Node: operand.Node}
+		if clause := operand.GetCollateClause(); clause != nil {
+			collated = clause.Arg
 		}
+		operand.Node = &pg_query.Node_CollateClause{CollateClause: &pg_query.CollateClause{Arg: collated, Collname: []*pg_query.Node{pg_query.MakeStrNode("C")}}}
+		text, isExact := parser.DeparseExactly(parsed)
 		check.Expression = strings.TrimPrefix(text, expressionPrefix)
-		if plan.ValidateTable(c, t, builtin.ProgramVersion{ClusterVersion: c.ClusterVersion}) != nil { // the operand is no text
+		if !isExact || plan.ValidateTable(c, t, builtin.ProgramVersion{ClusterVersion: c.ClusterVersion}) != nil { // the operand is no text
 			operand.Node, check.Expression = original, previous
 		}
 	}
@@ -67,7 +66,8 @@ func listCollatedOperands(root *pg_query.Node) (operands []*pg_query.Node) {
 		case *pg_query.A_Expr:
 			name, operand = node.Name, node.Lexpr
 		}
-		if operand != nil && operand.GetCollateClause() == nil && builtin.DependsOnCollation(name[len(name)-1].GetString_().GetSval()) {
+		collation := getStrings(operand.GetCollateClause().GetCollname())
+		if operand != nil && (len(collation) == 0 || collation[len(collation)-1] == "default") && builtin.DependsOnCollation(name[len(name)-1].GetString_().GetSval()) {
 			operands = append(operands, operand)
 		}
 		return true

@@ -2,9 +2,11 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
@@ -78,4 +80,26 @@ func TestReplayAgreesWithReplicasOfVersion4(t *testing.T) {
 		require.EqualValues(t, clusterversion.First, readMetric(t, node, "domicile_cluster_version"))
 	}
 	requireEqualDigests(t, cluster)
+}
+
+// One zone of us gives the global log no majority, so eu cannot finalize the upgrade.
+func TestUpgradeFromVersion3ServesNoClientAtVersion4(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}}, Executable: devtest.BuildReleaseExecutable(t, "74db538")})
+	connect(t, cluster, "eu").query("CREATE TABLE users (email text CHECK (email = lower(email)))")
+	killAllNodes(t, cluster)
+	require.NoError(t, cluster.Down()) // the link proxy has the earlier release too
+	later := cluster.WithExecutable(devtest.BuildExecutable(t))
+	applyFault(t, later.Start, "eu")
+	applyFault(t, later.Start, "us-a") // it holds keys of eu
+	waitUntil(t, "eu has caught up, and refuses clients", func() bool {
+		connection, err := pgx.Connect(t.Context(), cluster.GetNode("eu").SQLURL)
+		if err == nil {
+			require.NoError(t, connection.Close(t.Context()))
+		}
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "is being finalized")
+	})
+	require.NoError(t, later.Up(newProgressContext(t)))
+	connect(t, cluster, "eu").query("INSERT INTO users VALUES ('joÃo')")
 }
