@@ -87,6 +87,9 @@ func (c *connection) tryBeginStagedRead() bool {
 	if !request.parse(c.input.unparsed) || c.server.isDraining.Load() || c.convertReceiveError(nil) != nil {
 		return false
 	}
+	if c.settings.current[searchPathIndex] == "" {
+		return false // Only the coroutine calls checkSearchPath.
+	}
 	s := c.findStagedStatement()
 	if s == nil || !c.tryLeaveBoundary() {
 		return false

@@ -176,6 +176,13 @@ func TestReadsThatDefineTheirStatementsAreStaged(t *testing.T) {
 	require.EqualValues(t, 2, g.servedCount.Load())
 }
 
+func TestNoReadIsStagedWhileSearchPathIsEmpty(t *testing.T) {
+	g, server := startDirectServer(t, serveRead)
+	read := encodeScript(t, "Query SELECT * FROM t")
+	exchangeInTurn(t, server.url, [][]byte{encodeScript(t, "Query SET search_path = ''"), read, encodeScript(t, "Query RESET search_path"), read})
+	require.EqualValues(t, 1, g.servedCount.Load())
+}
+
 func TestStagedReadAllocatesNothing(t *testing.T) {
 	g, server := startDirectServer(t, serveRead)
 	socket, buffer := connectRaw(t, server.url).Conn, make([]byte, 1024)
