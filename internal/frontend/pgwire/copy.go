@@ -216,22 +216,21 @@ func (c *connection) sendCopyRows(format *copyFormat, result *sql.Result) {
 		}
 		rows = slices.Concat([][]value.Value{names}, rows)
 	}
-	if isBinary {
-		// The signature is followed by zero flags and an empty extension area.
-		o.appendMessage(&pgproto3.CopyData{Data: append([]byte(binaryCopySignature), 0, 0, 0, 0, 0, 0, 0, 0)})
-	}
+	// The signature is followed by zero flags and an empty extension area. Clients expect a row or the trailer in the same message.
+	unsentBinaryHeader := append([]byte(binaryCopySignature), 0, 0, 0, 0, 0, 0, 0, 0)
 	for index, row := range rows {
+		offset := o.beginMessage(typeCopyData)
 		if isBinary {
-			o.appendRow(typeCopyData, row, result.Columns, formatCodes{pgproto3.BinaryFormat}, zone)
+			o.buffer, unsentBinaryHeader = append(o.buffer, unsentBinaryHeader...), nil
+			o.appendFields(row, result.Columns, formatCodes{pgproto3.BinaryFormat}, zone)
 		} else {
-			offset := o.beginMessage(typeCopyData)
 			o.buffer = format.appendLine(o.buffer, row, zone, format.hasHeader && index == 0)
-			o.endMessage(offset)
 		}
+		o.endMessage(offset)
 		o.flushIfFull()
 	}
 	if isBinary {
-		o.appendMessage(&pgproto3.CopyData{Data: []byte{0xFF, 0xFF}})
+		o.appendMessage(&pgproto3.CopyData{Data: append(unsentBinaryHeader, 0xFF, 0xFF)})
 	}
 	o.appendEmptyMessage(typeCopyDone)
 	o.appendCommandComplete("COPY " + strconv.Itoa(len(result.Rows)))

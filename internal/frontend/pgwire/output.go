@@ -183,15 +183,20 @@ func (o *output) appendRowDescription(columns []sql.Column, formats formatCodes)
 	o.endMessage(offset)
 }
 
-// appendRow appends a DataRow, or a CopyData of the binary COPY format, which has the same body.
+// appendRow appends a message of messageType whose body is row.
 func (o *output) appendRow(messageType byte, row []value.Value, columns []sql.Column, formats formatCodes, zone *time.Location) {
 	offset := o.beginMessage(messageType)
+	o.appendFields(row, columns, formats, zone)
+	o.endMessage(offset)
+}
+
+// appendFields appends the body of a DataRow, which is also a row of the binary COPY format.
+func (o *output) appendFields(row []value.Value, columns []sql.Column, formats formatCodes, zone *time.Location) {
 	buffer := binary.BigEndian.AppendUint16(o.buffer, uint16(len(row)))
 	for index, field := range row {
 		buffer = field.AppendWireField(buffer, columns[index].Type, value.Formats(formats).IsBinary(index), zone)
 	}
 	o.buffer = buffer
-	o.endMessage(offset)
 }
 
 func newErrorResponse(severity string, err *sqlerr.Error) *pgproto3.ErrorResponse {
