@@ -14,23 +14,22 @@ const UncompiledText = "<not compiled>"
 // RedactText returns the canonical text of s up to its first remaining literal. A query has parameters instead of literals,
 // except for positions and type modifiers, which are syntax. DDL and DO blocks keep all theirs.
 func RedactText(s *parser.Statement) string {
-	end := strings.IndexByte(s.Text, '\'')
-	if end < 0 {
-		end = len(s.Text)
-	}
 	hasLiftedNumbers := s.Kind == parser.Query || s.Kind == parser.Explain
-	for i := 1; i < end; i++ {
-		if hasLiftedNumbers && s.Text[i] != '$' || continuesIdentifier(s.Text[i-1]) {
+	isInQuotedName := false
+	for i, character := range []byte(s.Text) {
+		if character == '"' {
+			isInQuotedName = !isInQuotedName
+		}
+		if isInQuotedName {
 			continue
 		}
-		if isDollarQuote := s.Text[i] == '$' && i+1 < end && !isDigit(s.Text[i+1]); isDollarQuote || isDigit(s.Text[i]) {
-			end = i
+		startsToken := i > 0 && !continuesIdentifier(s.Text[i-1])
+		isDollarQuote := character == '$' && i+1 < len(s.Text) && !isDigit(s.Text[i+1])
+		if character == '\'' || startsToken && (isDollarQuote || isDigit(character) && !hasLiftedNumbers) {
+			return strings.TrimRight(s.Text[:i], "-+. ") + " " + ellipsis
 		}
 	}
-	if end == len(s.Text) {
-		return s.Text
-	}
-	return strings.TrimRight(s.Text[:end], "-+. ") + " " + ellipsis
+	return s.Text
 }
 
 // keywords holds the first words of the statements that the protocol layer runs, most frequent first.
