@@ -13,6 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
+	"github.com/domicile-db/domicile/internal/server/backup/volume"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
 )
@@ -136,6 +137,10 @@ func (a *Agent) createBackup(request *Request) error {
 		if !r.GetOwnership().HasOwner && !entry.isDeleted && !a.isLegacyBackup(entry) {
 			return fmt.Errorf("%s lacks the repository of backup %q: put it back, or delete that backup", a.Path, entry.name)
 		}
+	}
+	// Creating the backup's directory checks only a.Path.
+	if err := volume.CheckUnversioned(a.MirrorPath); err != nil {
+		return err
 	}
 	header := archive.Header{Name: request.Name, ID: request.ID, Lineage: lineage, WriterID: a.GetClusterID(), CreatedAt: request.CreatedAt, Regions: a.Topology.GetRegionNames()}
 	if request.IsContinuous {

@@ -143,13 +143,20 @@ func (d bucketDirectory) OpenDirectory(name string) (Directory, error) {
 	return d, nil
 }
 
-// CreateDirectory refuses a bucket that would keep the secrets of erased subjects. Object locks imply versioning.
-func (d bucketDirectory) CreateDirectory(name string) error {
+// checkUnversioned refuses a bucket that would keep the secrets of erased subjects. Object locks imply versioning.
+func (d bucketDirectory) checkUnversioned(name string) error {
 	versioning, err := d.client.GetBucketVersioning(context.Background(), &s3.GetBucketVersioningInput{Bucket: &d.Bucket})
 	if err != nil {
 		return d.convertError(name, err)
 	} else if versioning.Status != "" {
 		return fmt.Errorf("bucket %q has the versioning status %s, so it may keep erased data; use a bucket that has never had versioning", d.Bucket, versioning.Status)
+	}
+	return nil
+}
+
+func (d bucketDirectory) CreateDirectory(name string) error {
+	if err := d.checkUnversioned(name); err != nil {
+		return err
 	}
 	markerName := path.Join(name, directoryMarkerName)
 	if err := d.CreateFile(markerName, nil); err != nil {

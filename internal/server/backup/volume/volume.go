@@ -87,6 +87,18 @@ func Create(location string) error {
 	return createLocalDirectory(location)
 }
 
+// CheckUnversioned fails if location is in a bucket that has ever had versioning.
+func CheckUnversioned(location string) error {
+	if !IsBucket(location) {
+		return nil
+	}
+	d, err := newBucketDirectory(location)
+	if err != nil {
+		return err
+	}
+	return d.checkUnversioned(".")
+}
+
 // UseDirectory calls use with the directory at location.
 func UseDirectory(location string, use func(Directory) error) error {
 	d, err := Open(location)

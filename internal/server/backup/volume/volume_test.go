@@ -8,8 +8,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -28,10 +26,7 @@ func TestBucket(t *testing.T) {
 
 	require.ErrorContains(t, volume.Create(strings.Replace(location, "backups", "absent", 1)), "NoSuchBucket")
 	versioned := server.CreateBucket("versioned")
-	_, err := server.Client.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
-		Bucket: new("versioned"), VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
-	})
-	require.NoError(t, err)
+	server.EnableVersioning("versioned")
 	require.ErrorContains(t, volume.Create(versioned), "may keep erased data")
 	// The client of each region caches its credentials.
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")

@@ -17,6 +17,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -96,4 +97,12 @@ func (s *Server) CreateBucket(name string) string {
 	_, err := s.Client.CreateBucket(s.t.Context(), &s3.CreateBucketInput{Bucket: &name})
 	require.NoError(s.t, err)
 	return fmt.Sprintf("s3://%s?region=test&endpoint=%s", name, s.endpoint)
+}
+
+// EnableVersioning makes the bucket of that name keep the earlier versions of its objects.
+func (s *Server) EnableVersioning(name string) {
+	_, err := s.Client.PutBucketVersioning(s.t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: &name, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	require.NoError(s.t, err)
 }
