@@ -6,3 +6,4 @@
   allows 90 ms more. The run ends at that violation, and it reported no wrong result.
 - **Replay:** `go test ./internal/test/sim -run MirrorWithoutAQuorum -first-seed 800177 -long-cut-seeds 1`
 - **Other seeds:** 802730 of that test also took 10.21 s, so the excess is probably one fixed wait. Seed 802335 of `TestSlowMachinesMatchSerialExecution` took 100 ms with a timeout of 1 ms, which may have another cause.
+- **Test:** The expected failure `F771` runs the first seed.

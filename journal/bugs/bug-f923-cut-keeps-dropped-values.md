@@ -7,4 +7,4 @@
 - **Fix:** A pending transaction retains only the keys and spans that it declares. Snapshots, and the stale reads of a cut, keep a dropped relation with personal values for at most two fifths of the purge deadline, or 60 s.
 - **Limit:** The declared rows stay until the heal, since every replica must still execute the transaction on them. If their table had personal columns, later erasures wait for that. The erasure cannot name the rows of a dropped table.
 - **Cost:** With a purge deadline below 150 s, an old snapshot that reads the shared columns of such a table can get 72000 before it is 60 s old.
-- **Tests:** `TestTransactionInDoubtRetainsOnlyTheDroppedRowsThatItDeclares`, `TestOpenSnapshotKeepsOnlySharedDroppedRowsPastTheTimeout`.
+- **Tests:** `TestTransactionInDoubtRetainsOnlyTheDroppedRowsThatItDeclares`, `TestOpenSnapshotKeepsOnlySharedDroppedRowsPastTheTimeout`. The expected failure `F923` shows what remains.

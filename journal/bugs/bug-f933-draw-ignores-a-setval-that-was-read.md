@@ -7,4 +7,4 @@
 - **Fix:** After a client has raised its token to a position that another region assigned, a draw first waits for the other regions' logs up to that token. A position of the gateway's own region needs no wait, so tokens that a pool passes around within a region cost nothing.
 - **Cost:** Such a draw waits up to one way from the farthest region, and up to 1.5 s at the start of a cut.
 - **What remains:** A cut-off region cannot know of the call, so the only other answer is to refuse every draw with a recent token for the whole cut. A session that also holds a later position of the draw's region is not covered either, which needs a log that lags by more than a round trip.
-- **Test:** `TestDrawsFollowASetvalThatIsKnownToHaveCommitted`.
+- **Test:** `TestDrawsFollowASetvalThatIsKnownToHaveCommitted`. The expected failure `F933` shows what remains.

@@ -8,4 +8,4 @@
   `COLLATE "C"` to the operands in each check that depend on the collation. So a dump keeps the meaning too. Clients get 57P03 until then.
 - **What remains:** A catalog does not tell a check of `a83b7af` from an earlier one, and rows may have been validated under either rule. Marking all such checks `NOT VALID` would make
   updates of other columns fail. A stored result of `lower` still differs from a new one, as the changelog says.
-- **Tests:** `TestUpgradeFromVersion3CollatesChecks` and `TestUpgradeFromVersion3KeepsRowsChecksAndCalls`.
+- **Tests:** `TestUpgradeFromVersion3CollatesChecks` and `TestUpgradeFromVersion3KeepsRowsChecksAndCalls`. The expected failure `F938` shows what remains.

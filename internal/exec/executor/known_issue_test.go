@@ -3,7 +3,9 @@ package executor
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/test/knownissues"
 )
 
@@ -15,4 +17,17 @@ func TestKnownIssueF085(t *testing.T) {
 		violation = fmt.Sprintf("the history has %d MiB with a bound of %d MiB", byteCount>>20, maxBytes>>20)
 	}
 	knownissues.RequireViolation(t, "F085", violation, `^the history has \d+ MiB`)
+}
+
+func TestKnownIssueF923(t *testing.T) {
+	z := newDroppingZone(t)
+	z.advanceWithCheckpoints(time.Second)
+	z.leaveReaderInDoubt(txn.NewKey(0, personalRelation).AppendInt(5))
+	z.dropRelation(personalRelation)
+	z.advanceWithCheckpoints(2 * snapshotTimeout)
+	var violation string
+	if rowCount := z.countStoredRows(z.initial, personalRelation); rowCount > 0 {
+		violation = fmt.Sprintf("the node stores %d row of the dropped table", rowCount)
+	}
+	knownissues.RequireViolation(t, "F923", violation, `^the node stores 1 row`)
 }

@@ -5,8 +5,16 @@ var testCases = []testCase{
 	// Lost data.
 
 	// Wrong answers.
+	{"F934", joinLimitedLockingSubquery, nil, deterministic, `^an invoice is settled twice$`},
+	{"F949", callRoutineBelowFalseCondition, nil, deterministic, `^the routine ran 3 times`},
+	{"F867", lookUpIntervalTextInOtherStyle, nil, deterministic, `^the index hides a matching row$`},
+	{"F933", drawWithTokenOfCutOffSetval, threeRegions, race, `^us draws below a setval`},
+	{"F938", upgradeCheckThroughVersion4, oneRegion, deterministic, `^23514`},
 
 	// Residency and erasure.
+	{"F942", eraseAfterDeclarationDuringContinuousBackup, oneRegion, race, `^the erasure of a rider without cards is not acknowledged`},
+	{"F731", eraseRowsReadInDoubtAtSwitch, newLinkDelaySettings("eu", "us"), race, `^an erased value remains on eu-a-1$`},
+	{"F941", countActivityInCrossBorderWrite, nil, deterministic, `^the application_name of another session crossed a border$`},
 	{"F471", recoverFromZoneThatMissedErasure, oneRegion, deterministic, `^the recovered region returns an erased value$`},
 	{"F452", takeOverWithoutSubjectKey, oneRegion, deterministic, `^the successor returns an erased value$`},
 	{"F456", takeOverAfterUpgradeOfDrill, oneRegion, deterministic, `^an erased value remains in the backup$`},
@@ -17,11 +25,20 @@ var testCases = []testCase{
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
 	{"F060", lookUpErasedValueInOldSnapshot, nil, race, `^40001`},
+	newPackageCase("F923"),
 	{"F118", eraseSubjectInDoubt, twoRegions, race, `^55P03`},
 	{"F061", eraseLargeSubject, compressedRegion, deterministic, `^53200`},
 	{"F011", eraseAfterCopyAndSwap, oneRegion, deterministic, `^55000.*belonged to another subject`},
 
 	// Memory and availability.
+	{"F801", contendOnLoopWithGuard, lowMemoryRegion, race, `^53200`},
+	{"F802", commitAfterLogarithms, nil, race, `^COMMIT times out without a conflict$`},
+	{"F800", writeAboveIndexEntryInDoubt, twoRegions, race, `^55P03`},
+	{"F1126", insertWithDefaultFromTextNow, nil, deterministic, `^0A000.*now`},
+	{"F944", copyAcrossBorderAsCutBegins, twoRegions, race, `^COPY has no answer`},
+	{"F945", deadlockRowAndAdvisoryLock, nil, race, `^57014`},
+	{"F916", skipRowWithDependentLock, nil, race, `^55P03.*lock timeout`},
+	{"F856", routeReadsWhileNodeIsCutOff, twoNodesPerZone, race, `^55R01`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
@@ -33,10 +50,22 @@ var testCases = []testCase{
 	newPackageCase("F205"),
 
 	// False errors and misleading reports.
+	{"F915", lockAfterStatementWithRowLimit, nil, race, `^40001`},
+	{"F919", lockAfterConditionalDraw, nil, race, `^40001`},
+	{"F921", lockAfterHolderWithGlobalToken, nil, race, `^72000`},
+	{"F927", lockAfterReadOfCutOffHome, twoRegions, race, `^40001`},
+	{"F917", lockInOrderAcrossAdvance, nil, race, `^40P01`},
+	{"F918", shareLockBehindWaiter, nil, race, `^55P03`},
+	{"F865", violateDeferredKeyInWholeBlock, nil, deterministic, `^25P02`},
+	{"F952", copyDuringColumnConversion, nil, race, `^22P04.*concurrent schema change`},
+	{"F1127", convertColumnToTypeOfItsDefault, nil, deterministic, `^42804.*default for column`},
+	{"F818", readUpdatedPersonalValueAcrossSwitch, oneRegion, race, `^72000`},
+	{"F1017", cancelErasureDuringBackupCheck, twoRegions, race, `^the erasure was submitted after its cancel request$`},
 	{"F108", sendWholeTransactionWithSavepoint, nil, race, `^40001`},
 	{"F137", readResultBeforeSync, nil, deterministic, `^40001`},
 	{"F496", waitAfterSetvalInMigration, nil, deterministic, `^40P01`},
 	{"F317", resendBlockThatReadsDroppedColumn, nil, deterministic, `^42703`},
+	{"F931", prepareResendOfDroppedTable, nil, deterministic, `^42P01`},
 	{"F358", callRoutineInFailedReadWithClaimedKey, nil, deterministic, `^23505`},
 	{"F383", pollErasureAfterBackupIsUnmounted, oneRegion, deterministic, `^the status changed from committed to pending$`},
 	{"F401", pollStatusFromEmptyZone, newLinkDelaySettings("eu", "us", "br"), race, `^the status changed from committed to pending$`},
@@ -44,4 +73,11 @@ var testCases = []testCase{
 	{"F160", callReplacedFunctionInCut, threeRegions, race, `^55R01`},
 	{"F162", prepareStaleReadAfterDDLInCut, threeRegions, race, `^55R01`},
 	{"F130", copyForOverAMinute, oneRegion, race, `^72000`},
+	{"F925", timeOutInBlockWithAdvisoryLock, threeRegions, race, `^57014 took`},
+	{"F926", readActivityWhileNodeIsPaused, oneRegion, race, `^57014 took`},
+	{"F771", simulateReadOfStalledMirror, nil, race, `a call took 10\.\d+s with a timeout of 10s$`},
+	{"F951", sleepAfterSetConfigOfTimeout, nil, deterministic, `^a sleep of 1 s outlasts`},
+	{"F1030", readStatusWhileNodeIsAdded, oneRegion, race, `^the status reports no quorum`},
+	newPackageCase("F1032"),
+	{"F1033", readStatusWithTwoZonesDown, oneRegion, race, `^the status does not report the lost quorum$`},
 }

@@ -133,3 +133,14 @@ func (s session) probePersistentError(duration time.Duration, request, violation
 	})
 	return describeError(err)
 }
+
+// describeRaceErrors returns the first of errs that is a violation: one with violationCode, or one that load alone cannot cause.
+func describeRaceErrors(violationCode string, errs ...error) string {
+	for _, err := range errs {
+		code := getServerError(err).Code
+		if err != nil && (code == violationCode || code != "40003" && !slices.Contains(transientCodes, code)) {
+			return describeError(err)
+		}
+	}
+	return ""
+}
