@@ -3,6 +3,7 @@ package knownissues
 // testCases is in the order of docs/known-issues.md: worst first.
 var testCases = []testCase{
 	// Lost data.
+	{"F1180", eraseKeyOfAbandonedHistory, oneRegion, deterministic, `^the archive has lost the value of another holder$`},
 
 	// Wrong answers.
 	{"F934", joinLimitedLockingSubquery, nil, deterministic, `^an invoice is settled twice$`},
