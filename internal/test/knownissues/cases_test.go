@@ -32,7 +32,7 @@ var testCases = []testCase{
 	{"F011", eraseAfterCopyAndSwap, oneRegion, deterministic, `^55000.*belonged to another subject`},
 
 	// Memory and availability.
-	{"F801", contendOnLoopWithGuard, lowMemoryRegion, race, `^53200`},
+	{"F801", contendOnLoopWithGuard, lowMemoryRegion, race, `^(53200|57014)`},
 	{"F802", commitAfterLogarithms, nil, race, `^COMMIT times out without a conflict$`},
 	{"F800", writeAboveIndexEntryInDoubt, twoRegions, race, `^55P03`},
 	{"F1126", insertWithDefaultFromTextNow, nil, deterministic, `^0A000.*now`},

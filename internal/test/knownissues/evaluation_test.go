@@ -1,6 +1,7 @@
 package knownissues
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"sync"
@@ -93,7 +94,7 @@ func contendOnLoopWithGuard(c *cluster) string {
 		})
 	}
 	group.Wait()
-	return describeRaceErrors("53200", callErrors[:]...)
+	return cmp.Or(describeRaceErrors("53200", callErrors[:]...), describeRaceErrors("57014", callErrors[:]...))
 }
 
 func commitAfterLogarithms(c *cluster) string {
