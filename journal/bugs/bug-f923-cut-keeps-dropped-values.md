@@ -1,6 +1,6 @@
 # F923: a cut just after `DROP TABLE` kept that table's values until the heal
 
-- **Status:** Fixed.
+- **Status:** Fixed, except for the rows that a transaction in doubt declares ([F1241](bug-f1241-reader-in-doubt-keeps-truncated-values.md)).
 - **Found by** the tester of histories.
 - **Symptom:** A write to an unrelated table was in doubt from the era before the drop. All nodes kept the dropped values, even erased ones, and no erasure got `purged_at`.
 - **Cause:** The oldest pending transaction of a home held back the deletion of every relation that was dropped after its era.

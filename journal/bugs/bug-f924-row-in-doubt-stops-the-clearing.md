@@ -1,6 +1,6 @@
 # F924: a row in doubt stopped the removal of a dropped column from all later rows
 
-- **Status:** Fixed, from cluster version 5 on.
+- **Status:** Fixed from cluster version 5 on, except for the limit below. The known issues list that with F923, whose test shows only a dropped table.
 - **Found by** the tester of histories.
 - **Symptom:** In a cut, all nodes kept the dropped values of the rows after one whose update was in doubt.
 - **Cause:** The pass has one cursor, and its step got 55P03 until the heal.
