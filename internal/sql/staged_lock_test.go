@@ -59,3 +59,14 @@ func TestOnlyCallsOfAStagedChangeAwaitItsPublication(t *testing.T) {
 	stage.IsSinceVersion3, stage.StartedAt = false, 0
 	require.True(t, other.AwaitsPublication(staged, 1))
 }
+
+func TestStagedChangeLocksAllOrNoneOfItsTruncatedTables(t *testing.T) {
+	for _, lockedName := range []string{"riders", "other"} {
+		d := newTestDatabase(t)
+		d.mustExecute("CREATE TABLE plans (id int PRIMARY KEY); CREATE TABLE riders (plan_id int REFERENCES plans); CREATE TABLE other (id int)")
+		stage := d.buildStage(d.startTransaction("TRUNCATE plans, riders", Reconnaissance))
+		stage.LockedTables = []txn.RelationID{d.loadCatalog().FindTable("", lockedName).ID}
+		d.stageChange(stage)
+		require.Equal(t, lockedName == "riders", d.loadCatalog().FindTable("", "plans").IsLocked, lockedName)
+	}
+}

@@ -211,24 +211,33 @@ func (e *exporter) formatPostData() (_ string, err error) {
 		}
 	}
 	// The other keys of a table are ambiguous until its data subject is declared.
-	for _, isOwnerLink := range []bool{true, false} {
+	addKeys := func(isSelected func(*catalog.Table, *catalog.ForeignKey) bool) {
 		for _, t := range e.catalog.ListTables() {
 			for _, key := range t.ForeignKeys {
-				if key.IsOwnerLink == isOwnerLink && (!key.IsSubjectLink || key.Parent == t.ID) {
+				if isSelected(t, &key) && (!key.IsSubjectLink || key.Parent == t.ID) {
 					addConstraint(t, key.Name, e.formatForeignKey(t, key), "", key.Validity)
 				}
 			}
 		}
 	}
+	addKeys(func(_ *catalog.Table, key *catalog.ForeignKey) bool { return key.IsOwnerLink })
+	addKeys(func(t *catalog.Table, key *catalog.ForeignKey) bool {
+		return !key.IsOwnerLink && !e.followsDisabling(t, key)
+	})
+	for _, t := range e.catalog.ListTables() {
+		if t.SkipsForeignKeys {
+			s.addStatement("ALTER TABLE %s DISABLE TRIGGER ALL", formatTableName(t))
+		}
+	}
+	addKeys(func(t *catalog.Table, key *catalog.ForeignKey) bool {
+		return !key.IsOwnerLink && e.followsDisabling(t, key)
+	})
 	e.addRoutinesAndViews(&s)
 	e.addTriggers(&s)
 	e.addPublications(&s)
 	e.addPrivileges(&s)
 	e.addComments(&s)
 	for _, t := range e.catalog.ListTables() {
-		if t.SkipsForeignKeys {
-			validations.addStatement("ALTER TABLE %s DISABLE TRIGGER ALL, ENABLE TRIGGER USER", formatTableName(t))
-		}
 		for _, trigger := range t.Triggers {
 			if trigger.IsDisabled {
 				validations.addStatement("ALTER TABLE %s DISABLE TRIGGER %s", formatTableName(t), quoteIdentifier(trigger.Name))
@@ -236,6 +245,12 @@ func (e *exporter) formatPostData() (_ string, err error) {
 		}
 	}
 	return s.String() + validations.String(), err
+}
+
+// followsDisabling reports whether key, of t, is enforced on a side whose triggers are disabled.
+func (e *exporter) followsDisabling(t *catalog.Table, key *catalog.ForeignKey) bool {
+	parent := e.catalog.GetTable(key.Parent)
+	return t.SkipsForeignKeys && key.ChildExemption == t.GetExemption() || parent.SkipsForeignKeys && key.ParentExemption == parent.GetExemption()
 }
 
 func (e *exporter) addColumnOptions(s *script, t *catalog.Table, ordinal int) {

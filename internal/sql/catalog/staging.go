@@ -198,6 +198,12 @@ func loadStage(store kv.Store, base *Catalog, stage *Stage) (*Catalog, error) {
 		}
 		locked = slices.Concat(locked, []txn.RelationID{next.ID, next.CopiedFrom}, next.ListValidatingParents())
 	}
+	// A change feed sends the truncations of locked tables at the start of the stage, and the others at its end. A consumer with
+	// foreign keys needs them in one message.
+	if truncated := listTruncatedTables(base, stage.Next); base.ClusterVersion >= 5 &&
+		slices.ContainsFunc(truncated, func(id txn.RelationID) bool { return slices.Contains(locked, id) }) {
+		locked = append(locked, truncated...)
+	}
 	for _, id := range locked {
 		t := base.tables[id]
 		if t == nil {
@@ -216,6 +222,16 @@ func loadStage(store kv.Store, base *Catalog, stage *Stage) (*Catalog, error) {
 	visible.Version, visible.Stage = base.Version, stage
 	base.Version, stage.Base = stage.BaseVersion, base
 	return visible, nil
+}
+
+// listTruncatedTables returns the tables of base that have another ID in next.
+func listTruncatedTables(base, next *Catalog) (ids []txn.RelationID) {
+	for _, t := range base.sortedTables {
+		if replacement := next.FindTableByIdentity(t.GetIdentity()); replacement != nil && replacement.ID != t.ID {
+			ids = append(ids, t.ID)
+		}
+	}
+	return ids
 }
 
 // ListValidatingParents returns the tables that the pending work of t reads.

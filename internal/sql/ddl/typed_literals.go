@@ -32,6 +32,10 @@ func (b *tableBuilder) keepLiteralTypes(ordinal int, from value.Type) {
 		if !slices.Contains(b.listUsedColumns(stored.tree), t.Columns[ordinal].Name) {
 			return
 		}
+		if from.Kind == value.Varchar && !t.Columns[ordinal].Type.Kind.IsText() {
+			*text = castColumnToText(stored, t.Columns[ordinal].Name)
+			stored = parseStoredExpression(*text)
+		}
 		oldTypes, newTypes := plan.ListLiteralTypes(b.Catalog, previous, *text, timeZone), plan.ListLiteralTypes(b.Catalog, t, *text, timeZone)
 		parser.Walk(stored.tree, func(message proto.Message) bool {
 			if literal, isLiteral := message.(*pg_query.A_Const); isLiteral {
@@ -54,6 +58,25 @@ func (b *tableBuilder) keepLiteralTypes(ordinal int, from value.Type) {
 			addCasts(&index.Keys[position].Expression, index.TimeZone)
 		}
 	}
+}
+
+// castColumnToText returns stored with the cast to text that PostgreSQL keeps on a varchar column, which has no operators of its own.
+func castColumnToText(stored storedText, column string) string {
+	edits := map[int32]textEdit{}
+	parser.Walk(stored.tree, func(message proto.Message) bool {
+		switch node := message.(type) {
+		case *pg_query.ColumnRef:
+			if node.Fields[len(node.Fields)-1].GetString_().GetSval() == column {
+				edits[node.Location] = textEdit{len(node.Fields), parser.FormatName(column) + "::text"}
+			}
+		case *pg_query.TypeCast:
+			return node.Arg.GetColumnRef() == nil
+		case *pg_query.NullTest:
+			return node.Arg.GetColumnRef() == nil
+		}
+		return true
+	})
+	return stored.applyEdits(edits)
 }
 
 // formatTypedLiteral returns a string literal with a cast to typ, without its modifier.

@@ -17,6 +17,8 @@ type Trigger struct {
 	// Matches is that of table.Trigger, and Condition describes its effects.
 	Matches   table.TriggerFunc
 	Condition Routine
+	// ConditionRequirement stands for the privileges that Matches needs.
+	ConditionRequirement catalog.Requirement
 	// ReadsPersonal means that it reads a personal column of OLD or NEW.
 	ReadsPersonal bool
 	// AssignedOrdinals lists the columns that it may change in NEW.
@@ -35,6 +37,10 @@ func (b *compiler) bindTriggers(target *writeTarget, event catalog.TriggerEvents
 		firesOnSnapshot := isOfTarget && trigger.IsStable && b.scope.ClusterVersion >= 5
 		if isOfTarget && trigger.Matches != nil {
 			b.recordCall(&trigger.Condition)
+		}
+		// PostgreSQL performs a foreign key action as the table's owner.
+		if trigger.Matches != nil && (isOfTarget || !trigger.IsSecurityDefiner) {
+			b.addRequirement(trigger.ConditionRequirement)
 		}
 		if isOfTarget && definition.IsBefore || firesOnSnapshot {
 			b.recordCall(&trigger.Routine)

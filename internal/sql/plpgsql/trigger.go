@@ -78,8 +78,8 @@ func (l *Linker) resolveTrigger(table *catalog.Table, definition *catalog.Trigge
 		ReadsPersonal: r.trigger.readsPersonal, AssignedOrdinals: r.trigger.assignedOrdinals,
 	}
 	if t := r.trigger; t.conditionOwner != nil {
-		l.addRequirement(catalog.Requirement{Routine: t.conditionOwner})
 		compiled.Matches, compiled.Condition = (&callSite{routine: r}).matchCondition, t.conditionCall
+		compiled.ConditionRequirement = catalog.Requirement{Routine: t.conditionOwner}
 	}
 	if r.body == nil {
 		// The trigger fires itself, so the rest of its body is not known yet.

@@ -109,7 +109,7 @@ func fireBeforeTriggers(ctx *eval.Context, triggers []Trigger, event catalog.Tri
 }
 
 // proposeRow is fireBeforeTriggers for a write of next. It returns 42501 if they have copied a new personal value of next to
-// another data subject than that of the resulting row.
+// another data subject than that of the resulting row, even if they skip the write.
 func (t *Table) proposeRow(ctx *eval.Context, triggers []Trigger, event catalog.TriggerEvents, old, next []value.Value) (proceeds bool, _ error) {
 	if ctx.ClusterVersion < 5 || triggers == nil || t.personalColumns == nil {
 		return fireBeforeTriggers(ctx, triggers, event, old, next)
@@ -118,8 +118,11 @@ func (t *Table) proposeRow(ctx *eval.Context, triggers []Trigger, event catalog.
 		proceeds, err = fireBeforeTriggers(ctx, triggers, event, old, next)
 		return err
 	})
-	// The write itself refuses a key with NULL.
-	if !proceeds || copies == nil || hasNull(next, t.Definition.PrimaryKey) {
+	if !proceeds && old != nil {
+		next = old
+	}
+	// A row with NULL in its key has no subject, and is never stored.
+	if err != nil || copies == nil || hasNull(next, t.Definition.PrimaryKey) {
 		return proceeds, err
 	}
 	key, err := t.buildRowKey(ctx, next)
@@ -128,7 +131,7 @@ func (t *Table) proposeRow(ctx *eval.Context, triggers []Trigger, event catalog.
 			err = t.checkSameOwner(ctx, copies[i], key, next)
 		}
 	}
-	return err == nil, err
+	return proceeds && err == nil, err
 }
 
 // FireBeforeInsert must precede Insert and FindConflict. It may modify values, and returns false to skip the row.

@@ -137,6 +137,8 @@ func TestPurgeRemovesEveryDeadValueFromEveryFile(t *testing.T) {
 	c.erase(9)
 	c.waitForErasure(9, "t|")
 	c.requirePurged([]string{"canary-dropped"}, euZones...)
+	_, err := reader.tryQuery("SELECT name FROM dropped WHERE home = 'eu'")
+	require.Contains(t, []string{"72000", "40001"}, getCode(err), "the snapshot has lost the dropped rows")
 	reader.query("ROLLBACK")
 
 	// Every node crashes after the acknowledgement, at whichever step of the purge it has reached.

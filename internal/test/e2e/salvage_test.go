@@ -165,6 +165,8 @@ var salvageSchema = []string{
 	`CREATE TYPE car AS ENUM ('small', 'large'); CREATE TABLE obsolete (id int);
 	CREATE FUNCTION get_label(size car) RETURNS text IMMUTABLE STRICT COST 0.5 LANGUAGE sql AS $$ SELECT '\' || size::text $$;
 	CREATE PROCEDURE fill_obsolete() LANGUAGE plpgsql AS $$ BEGIN INSERT INTO obsolete VALUES (1); END $$`,
+	`CREATE TABLE cities (id int PRIMARY KEY); CREATE TABLE zones (skipped_id int REFERENCES cities, enforced_id int); ALTER TABLE zones DISABLE TRIGGER ALL`,
+	`ALTER TABLE zones ADD FOREIGN KEY (enforced_id) REFERENCES cities`,
 	`ALTER TYPE car RENAME TO car_size; DROP TABLE obsolete`,
 	`CREATE PUBLICATION everything FOR ALL TABLES; CREATE PUBLICATION "No Tables"; CREATE USER connector REPLICATION;
 	CREATE PUBLICATION half FOR TABLE riders, "../Shop".orders WITH (publish = 'insert, delete', slice = '2/2', copy_data)`,
@@ -276,6 +278,9 @@ func TestSalvageRoundTrip(t *testing.T) {
 	_, err = session.tryQuery("CALL fill_obsolete()")
 	require.Equal(t, "42P01", getCode(err))
 	require.Contains(t, eu.readFiles("post-data.sql"), "slice = '2/2', copy_data = true")
+	require.Contains(t, eu.readFiles("post-data.sql"), "IMMUTABLE COST 0.5 STRICT")
+	session.query("INSERT INTO zones VALUES (1, NULL)")
+	session.requireCode("23503", "INSERT INTO zones VALUES (NULL, 1)")
 	session.query("CALL domicile.erase('riders', 'eu', 2)")
 	session.requireRows("0", "SELECT count(token) FROM cards")
 }

@@ -120,7 +120,9 @@ func TestBothBuildsReplayTheTestDataAlike(t *testing.T) {
 				connect(t, cluster, zone).query("CREATE TABLE first_write (id int); INSERT INTO first_write VALUES (1)")
 				successCount := 0
 				for _, script := range listReplayScripts(t, "../../..", part, partCount) {
-					successCount += script.run(t, cluster, zone)
+					scriptSuccessCount := script.run(t, cluster, zone)
+					require.Positive(t, scriptSuccessCount, script.name)
+					successCount += scriptSuccessCount
 					requireEqualDigests(t, cluster)
 				}
 				require.Greater(t, successCount, minReplayedRequestCount)

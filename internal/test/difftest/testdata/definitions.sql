@@ -82,3 +82,12 @@ INSERT INTO d_limits VALUES (1, '99', 2, 'm', -1)
 ! ALTER TABLE d_limits ALTER w TYPE bigint
 ALTER TABLE d_limits ALTER n TYPE int
 ! INSERT INTO d_limits (id, n) VALUES (2, 1)
+
+-- A varchar column is compared as text, also after its conversion.
+CREATE TYPE d_status AS ENUM ('open', 'paid', 'void')
+CREATE TABLE d_invoices (status varchar(20) CHECK (status IN ('open', 'paid')), code varchar(5) CHECK (code <> '0' AND d_invoices.code > '10'), note varchar(5), CHECK (note <> 'a' OR code IS NOT NULL))
+INSERT INTO d_invoices VALUES ('open', '9', NULL)
+ALTER TABLE d_invoices ALTER status TYPE d_status USING status::d_status, ALTER code TYPE int USING code::int, ALTER note TYPE int USING note::int
+INSERT INTO d_invoices VALUES ('paid', 2, 1)
+! INSERT INTO d_invoices VALUES ('void', 2, 1)
+! INSERT INTO d_invoices VALUES ('paid', 0, 1)
