@@ -28,6 +28,7 @@ need a data subject at once. Stock `pg_dump` 15 is steered as follows.
 | No `CREATE SCHEMA global` | The schema is a member of `plpgsql` |
 | The home of a table without a home column | A storage option, `home` |
 | Stored SQL that resolves with an empty path | `public.` is inserted at the parse tree's offsets |
+| Definitions that keep their meaning | [Offsets in time literals](bugs/bug-f852-dumped-time-literal-shifts.md), and views that [hide later columns](bugs/bug-f849-dumped-view-sees-later-columns.md) |
 
 Loading the rows with the subject links unenforced was rejected, because backups record a row's holder through its parent.
 

@@ -7,6 +7,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/ddl"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/plpgsql"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -62,4 +63,15 @@ func (x *execution) describeView(c *catalog.Catalog, view *catalog.View) (descri
 		return cmp.Or(err, l.InternalCallError, l.UncheckedInputError)
 	})
 	return described, err
+}
+
+func init() { pgcatalog.BindStoredQuery = bindStoredQuery }
+
+func bindStoredQuery(c *catalog.Catalog, view *catalog.View) (literalTypes map[int32]value.Type, err error) {
+	_, err = plpgsql.Link(c, systemRoutines, func(l *plpgsql.Linker) (err error) {
+		l.ClusterVersion = c.ClusterVersion
+		literalTypes, err = plan.ListViewLiteralTypes(l.NewScope(), view)
+		return err
+	})
+	return literalTypes, err
 }

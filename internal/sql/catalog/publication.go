@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -59,4 +60,26 @@ func (p *Publication) HasTable(t *Table) bool {
 // GetClassOID returns the OID of t in pg_class.
 func (t *Table) GetClassOID() uint32 {
 	return cmp.Or(t.OID, FirstRelationOID+uint32(cmp.Or(t.KeylessID, t.ID)))
+}
+
+// dumpOptionsFormat is the first line of a publication's comment in a dump. pg_dump has no other way to write these options.
+const dumpOptionsFormat = "Options of Domicile: slice = %d/%d, copy_data = %t\n"
+
+// FormatDumpComment returns comment, preceded by the options of p that PostgreSQL lacks unless they have their defaults.
+func (p *Publication) FormatDumpComment(comment string) string {
+	if p.Slice.Count == 1 && !p.CopiesData {
+		return comment
+	}
+	return fmt.Sprintf(dumpOptionsFormat, p.Slice.Index+1, p.Slice.Count, p.CopiesData) + comment
+}
+
+// ParseDumpComment is the inverse of FormatDumpComment. It returns nil if text has no valid options, and otherwise a copy of p with them.
+func (p *Publication) ParseDumpComment(text string) (restored *Publication, comment string) {
+	restored = new(*p)
+	_, err := fmt.Sscanf(text, dumpOptionsFormat, &restored.Slice.Index, &restored.Slice.Count, &restored.CopiesData)
+	if restored.Slice.Index--; err != nil || restored.Slice.Index < 0 || restored.Slice.Index >= restored.Slice.Count || restored.Slice.Count > txn.BucketCount {
+		return nil, text
+	}
+	_, comment, _ = strings.Cut(text, "\n")
+	return restored, comment
 }

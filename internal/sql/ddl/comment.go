@@ -25,6 +25,7 @@ func (e *execution) setComment(statement *pg_query.CommentStmt) error {
 		if err == nil {
 			object.Comment = statement.Comment
 			e.change.PutObject(object)
+			err = e.restorePublicationOptions(object)
 		}
 		return err
 	}

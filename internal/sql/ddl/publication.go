@@ -49,6 +49,22 @@ func (e *execution) alterPublication(statement *pg_query.AlterPublicationStmt) e
 	return err
 }
 
+// restorePublicationOptions applies the options that a dump has put in the comment of object, if that is a publication.
+func (e *execution) restorePublicationOptions(object *catalog.Object) error {
+	if object.Kind != catalog.PublicationObject {
+		return nil
+	}
+	restored, comment := object.Publication.ParseDumpComment(object.Comment)
+	if restored == nil {
+		return nil
+	}
+	isLoadingDump, err := e.ctx.IsLoadingDump()
+	if isLoadingDump {
+		object.Publication, object.Comment = restored, comment
+	}
+	return err
+}
+
 func (e *execution) changePublishedTables(publication *catalog.Publication, action pg_query.AlterPublicationAction, nodes []*pg_query.Node) error {
 	if publication.Tables = slices.Clone(publication.Tables); action == pg_query.AlterPublicationAction_AP_SetObjects {
 		publication.Tables = nil

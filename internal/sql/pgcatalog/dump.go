@@ -3,23 +3,17 @@ package pgcatalog
 import (
 	"cmp"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
-
-	pg_query "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/sql/value/datetime"
 )
 
-// This file and dump_rows.go present the catalog to pg_dump, so that its output restores homes, personal types and data
+// The files dump*.go present the catalog to pg_dump, so that its output restores homes, personal types and data
 // subjects. journal/pg-dump.md explains each difference from what other clients see.
 
 // dump is the part of a snapshot that exists only for eval.Context.IsDump.
@@ -32,7 +26,14 @@ type dump struct {
 	err error
 }
 
+// BindStoredQuery binds the query of a view, and returns the types of its string literals by their offsets. Package sql sets it,
+// because the planner imports this package.
+var BindStoredQuery func(*catalog.Catalog, *catalog.View) (map[int32]value.Type, error)
+
 const firstExactTypmod = -2
+
+// selectPrefix makes a query of an expression.
+const selectPrefix = "SELECT "
 
 func newDump(c *eval.Context) *dump {
 	d := &dump{}
@@ -71,84 +72,57 @@ func (s *snapshot) formatType(typ value.Type) string {
 	}
 }
 
-// localTimePattern matches a date or a timestamp without an offset.
-var localTimePattern = regexp.MustCompile(`^\s*\d{4}-\d+-\d+([ T]+[\d:.]+)?\s*$`)
-
-// checkTimeZone sets d.err if a literal of query may be a timestamptz in timeZone. The restoring session has another zone.
-func (d *dump) checkTimeZone(query, timeZone, object string) {
-	zoneName := datetime.GetZoneName(getResult(value.LoadTimeZone(cmp.Or(timeZone, "UTC"))))
-	parser.Walk(getResult(parser.ParseTree(query)), func(message proto.Message) bool {
-		if constant, isConstant := message.(*pg_query.A_Const); isConstant && localTimePattern.MatchString(constant.GetSval().GetSval()) && zoneName != "UTC" {
-			d.err = cmp.Or[error](d.err, sqlerr.NewUnsupported("dumping %s, which has a date or time literal in the time zone %s,", object, zoneName).
-				WithHint("Define it again in a session whose time zone is UTC, or give the literal an offset."))
-		}
-		return true
-	})
+// refuse sets d.err, unless it is set, because cause keeps the dump from reproducing object.
+func (d *dump) refuse(object string, cause error) {
+	d.err = cmp.Or[error](d.err, sqlerr.NewUnsupported("dumping %s", object).WithDetail("Cause: %s.", sqlerr.Convert(cause).Message).WithHint("Define it again."))
 }
 
 // prepareTable returns t with the expressions that a dump shows.
 func (s *snapshot) prepareTable(t *catalog.Table) *catalog.Table {
 	t = t.Clone()
-	hasZonedColumn := slices.ContainsFunc(t.Columns, func(column catalog.Column) bool { return column.Type.Kind == value.Timestamptz })
-	prepare := func(expression *string, timeZone string, dependsOnZone bool) {
-		const prefix = "SELECT "
+	name := formatQualifiedName(t.Schema, t.Name)
+	// Each expression is bound as the query prefix + expression + suffix.
+	prepare := func(expression *string, timeZone, prefix, suffix string) {
 		if *expression == "" {
 			return
-		} else if dependsOnZone {
-			s.dump.checkTimeZone(prefix+*expression, timeZone, `an expression of table "`+t.Name+`"`)
 		}
-		*expression = strings.TrimPrefix(qualifyQuery(s.catalog, prefix+*expression), prefix)
+		query := s.addLiteralOffsets(&catalog.View{Query: prefix + *expression + suffix, TimeZone: timeZone}, `an expression of table "`+t.Name+`"`)
+		*expression = strings.TrimPrefix(qualifyQuery(s.catalog, selectPrefix+query[len(prefix):len(query)-len(suffix)]), selectPrefix)
 	}
 	for i, column := range t.Columns {
-		prepare(&t.Columns[i].Default, column.DefaultTimeZone, column.Type.Kind == value.Timestamptz)
+		prepare(&t.Columns[i].Default, column.DefaultTimeZone, selectPrefix+"CAST(", "\nAS "+s.formatType(column.Type.GetBase())+")")
 	}
 	for i, check := range t.Checks {
-		prepare(&t.Checks[i].Expression, check.TimeZone, hasZonedColumn)
+		prepare(&t.Checks[i].Expression, check.TimeZone, selectPrefix, "\nFROM "+name)
 	}
 	for i, trigger := range t.Triggers {
-		prepare(&t.Triggers[i].Condition, trigger.TimeZone, hasZonedColumn)
+		prepare(&t.Triggers[i].Condition, trigger.TimeZone, selectPrefix, "\nFROM "+name+" old, "+name+" new")
 	}
 	for i, original := range t.Indexes {
 		index := new(*original)
 		t.Indexes[i], index.Keys = index, slices.Clone(index.Keys)
-		prepare(&index.Predicate, index.TimeZone, hasZonedColumn)
+		prepare(&index.Predicate, index.TimeZone, selectPrefix, "\nFROM "+name)
 		for position := range index.Keys {
-			prepare(&index.Keys[position].Expression, index.TimeZone, hasZonedColumn)
+			prepare(&index.Keys[position].Expression, index.TimeZone, selectPrefix, "\nFROM "+name)
 		}
 	}
 	return t
 }
 
-// prepareView returns the view of object with a query that gives exactly its columns, under their names.
+// prepareView returns the view of object with a query that gives exactly its rows and columns, under their names.
 func (s *snapshot) prepareView(object *catalog.Object) *catalog.View {
 	view, description := new(*object.View), `view "`+object.Name+`"`
-	s.dump.checkTimeZone(view.Query, view.TimeZone, description)
-	view.Query = qualifyQuery(s.catalog, view.Query)
-	var names []string
-	for _, column := range view.Columns {
-		names = append(names, column.Name)
+	view.Query = qualifyQuery(s.catalog, s.addLiteralOffsets(object.View, description))
+	var err error
+	if view.Query, err = s.hideLaterColumns(view); err != nil {
+		s.dump.refuse(description+", which predates a column,", err)
 	}
-	var hasStar, comparesRows bool
-	parser.Walk(getResult(parser.ParseTree(view.Query)), func(message proto.Message) bool {
-		switch node := message.(type) {
-		case *pg_query.A_Star:
-			hasStar = true
-		case *pg_query.SelectStmt:
-			comparesRows = comparesRows || node.Larg != nil || len(node.DistinctClause) > 0
+	if view.HasAliases {
+		var names []string
+		for _, column := range view.Columns {
+			names = append(names, column.Name)
 		}
-		return true
-	})
-	// The view does not see the columns that were added after it, but its restored query would.
-	hasGrownStar := hasStar && (len(view.InputColumnCounts) > 0 || slices.ContainsFunc(s.catalog.ListTables(), func(t *catalog.Table) bool {
-		return slices.ContainsFunc(t.GetVisibleColumns(), func(column catalog.Column) bool { return column.Field >= view.CountVisibleFields(t) })
-	}))
-	switch columnList := joinQuoted(names, builtin.QuoteIdentifier); {
-	case hasGrownStar && (view.HasAliases || comparesRows):
-		s.dump.err = cmp.Or[error](s.dump.err, sqlerr.NewUnsupported("dumping %s, whose * predates a column,", description).WithHint("Define it again."))
-	case hasGrownStar:
-		view.Query = "SELECT " + columnList + " FROM (" + view.Query + ") original"
-	case view.HasAliases:
-		view.Query = "SELECT * FROM (" + view.Query + ") original (" + columnList + ")"
+		view.Query = "SELECT * FROM (" + view.Query + ") original (" + joinQuoted(names, builtin.QuoteIdentifier) + ")"
 	}
 	return view
 }

@@ -13,6 +13,7 @@ import (
 
 const (
 	defaultCatalogOID, extensionCatalogOID, schemaCatalogOID, routineCatalogOID = 2604, 3079, 2615, 1255
+	publicationCatalogOID                                                       = 6104
 	// dumpExtensionOID is that of catalog.DumpExtension. pg_dump skips extensions below catalog.FirstRelationOID.
 	dumpExtensionOID = firstHashedOID - 1
 )
@@ -121,7 +122,12 @@ func adaptAttributeRows(s *snapshot, rows []fields) []fields {
 // adaptConstraintRows shows an inline constraint as a CHECK, whose definition pg_dump copies into CREATE TABLE.
 func adaptConstraintRows(s *snapshot, rows []fields) (adapted []fields) {
 	for _, row := range rows {
-		if k := getObject[constraint](s, row["oid"].(uint32)); k.isInline {
+		k := getObject[constraint](s, row["oid"].(uint32))
+		if !k.isInline && k.foreignKey != nil && s.isInLinkedCycle(k) {
+			// pg_dump would break the cycle at any key, but only this kind is added after the rows.
+			row["confrelid"] = uint32(0)
+		}
+		if k.isInline {
 			if k.foreignKey != nil {
 				// pg_dump orders rows by this copy, and does not dump it, as if it were that of a partition.
 				copied := maps.Clone(row)
@@ -132,6 +138,22 @@ func adaptConstraintRows(s *snapshot, rows []fields) (adapted []fields) {
 		adapted = append(adapted, row)
 	}
 	return adapted
+}
+
+// isInLinkedCycle reports whether foreignKey is part of a cycle of foreign keys among the tables of listLinkedTables.
+func (s *snapshot) isInLinkedCycle(foreignKey *constraint) bool {
+	linkedOIDs, reached := s.listLinkedTables(), []*class{foreignKey.index.owner}
+	for i := 0; i < len(reached) && slices.Contains(linkedOIDs, foreignKey.index.owner.oid); i++ {
+		if reached[i] == foreignKey.owner {
+			return true
+		}
+		for _, k := range s.constraints {
+			if k.owner == reached[i] && k.foreignKey != nil && slices.Contains(linkedOIDs, k.index.owner.oid) && !slices.Contains(reached, k.index.owner) {
+				reached = append(reached, k.index.owner)
+			}
+		}
+	}
+	return false
 }
 
 func adaptIndexRows(s *snapshot, rows []fields) []fields {
@@ -171,7 +193,12 @@ func adaptExtensionRows(s *snapshot, rows []fields) []fields {
 	})
 }
 
-func adaptDescriptionRows(_ *snapshot, rows []fields) []fields {
+func adaptDescriptionRows(s *snapshot, rows []fields) []fields {
+	for _, object := range s.catalog.ListObjects(catalog.PublicationObject) {
+		if comment := object.Publication.FormatDumpComment(object.Comment); comment != "" {
+			rows = append(rows, fields{"objoid": object.OID, "classoid": publicationCatalogOID, "description": comment})
+		}
+	}
 	// pg_dump would remove PostgreSQL's own comment.
 	return append(rows, fields{"objoid": schemaOIDs[catalog.PublicSchema], "classoid": schemaCatalogOID, "description": "standard public schema"})
 }

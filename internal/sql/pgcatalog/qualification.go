@@ -64,10 +64,6 @@ func CheckQualified(c *catalog.Catalog, tree *pg_query.Node) error {
 
 // qualifyQuery returns query, a stored SELECT, in a form that has the same meaning with an empty search_path.
 func qualifyQuery(c *catalog.Catalog, query string) string {
-	type replacement struct {
-		start, end int32
-		text       string
-	}
 	var replacements []replacement
 	tree, tokens := getResult(parser.ParseTree(query)), getResult(parser.ScanTokens(query))
 	for _, unqualified := range listUnqualifiedNames(c, tree) {
@@ -78,6 +74,16 @@ func qualifyQuery(c *catalog.Catalog, query string) string {
 		token := tokens[slices.IndexFunc(tokens, func(token parser.Token) bool { return token.Start == argument.Location })]
 		replacements = append(replacements, replacement{token.Start, token.End, parser.QuoteString(formatQualifiedName(cmp.Or(schema, catalog.PublicSchema), name))})
 	}
+	return applyReplacements(query, replacements)
+}
+
+// replacement puts text in place of the bytes from start up to end.
+type replacement struct {
+	start, end int32
+	text       string
+}
+
+func applyReplacements(query string, replacements []replacement) string {
 	slices.SortFunc(replacements, func(a, b replacement) int { return cmp.Compare(b.start, a.start) })
 	for _, r := range replacements {
 		query = query[:r.start] + r.text + query[r.end:]

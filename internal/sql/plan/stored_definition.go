@@ -54,15 +54,18 @@ func (b *compiler) resolveOverridingRoutine(call *functionCall) *Routine {
 // literalTypes records the types that untyped literals get.
 type literalTypes struct {
 	offsets map[*expr]int32
-	// types is keyed by the offset in the stored text.
-	types map[int32]value.Type
+	// types is keyed by the offset in the stored text, which has a prefix of prefixLength when it is parsed.
+	types        map[int32]value.Type
+	prefixLength int32
+	// view is that of the text, or nil for an expression. The literals of the views that it reads are not recorded.
+	view *catalog.View
 }
 
 // bindLiteral is bindConstant, and notes the node for ListLiteralTypes.
 func (b *compiler) bindLiteral(node *pg_query.A_Const) *expr {
 	e := bindConstant(node)
-	if b.literalTypes != nil && node.GetSval() != nil {
-		b.literalTypes.offsets[e] = node.Location - int32(len(storedPrefix))
+	if b.literalTypes != nil && node.GetSval() != nil && b.scope.view == b.literalTypes.view {
+		b.literalTypes.offsets[e] = node.Location - b.literalTypes.prefixLength
 	}
 	return e
 }
@@ -80,13 +83,22 @@ func (b *compiler) recordLiteralType(e *expr, target value.Type) {
 // ListLiteralTypes returns the type of each string literal of text, a stored expression over the columns of t, by its offset. If
 // text does not compile, the result lacks the literals from the error on.
 func ListLiteralTypes(c *catalog.Catalog, t *catalog.Table, text, timeZone string) map[int32]value.Type {
-	recorded := &literalTypes{offsets: map[*expr]int32{}, types: map[int32]value.Type{}}
+	recorded := &literalTypes{offsets: map[*expr]int32{}, types: map[int32]value.Type{}, prefixLength: int32(len(storedPrefix))}
 	_, _ = compile(newDefinitionScope(c), func(b *compiler) func() bool {
 		b.literalTypes = recorded
 		b.bindRowExpression(b.newTableRelation(t.Name, t), storedExpression{text: text, timeZone: timeZone})
 		return func() bool { return true }
 	})
 	return recorded.types
+}
+
+// ListViewLiteralTypes binds the query of view in scope, and returns the type of each string literal by its offset.
+func ListViewLiteralTypes(scope *Scope, view *catalog.View) (map[int32]value.Type, error) {
+	return compile(scope, func(b *compiler) func() map[int32]value.Type {
+		b.literalTypes = &literalTypes{offsets: map[*expr]int32{}, types: map[int32]value.Type{}, view: view}
+		b.newQueryItem(b.bindViewQuery(view))
+		return func() map[int32]value.Type { return b.literalTypes.types }
+	})
 }
 
 // newDefinitionScope returns the scope in which DDL checks an expression that calls no routine.

@@ -177,9 +177,21 @@ func (w *Writer) validateRow(values []value.Value) (key txn.Key, copied []int, e
 // checkNotNull checks the assigned columns of values. The others are those of old, which passed before.
 func (t *Table) checkNotNull(ctx *eval.Context, old Stored, values []value.Value, assignment Assignment) error {
 	for _, ordinal := range t.notNullColumns {
-		if assignment.columns.contains(ordinal) && values[ordinal].IsNull() && (assignment.isExplicit(ordinal) || !t.mayBeErased(ctx, ordinal)) {
-			return t.newNotNullViolation(ctx, ordinal, t.completeRow(ctx, old, values, assignment.columns))
+		if !assignment.columns.contains(ordinal) || !values[ordinal].IsNull() {
+			continue
 		}
+		if t.mayBeErased(ctx, ordinal) {
+			if !assignment.isExplicit(ordinal) {
+				continue
+			}
+			// A dump has the rows of erased subjects.
+			if isLoadingDump, err := ctx.IsLoadingDump(); err != nil {
+				return err
+			} else if isLoadingDump {
+				continue
+			}
+		}
+		return t.newNotNullViolation(ctx, ordinal, t.completeRow(ctx, old, values, assignment.columns))
 	}
 	return nil
 }

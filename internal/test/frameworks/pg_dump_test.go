@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -129,13 +130,50 @@ func TestDumpKeepsHomesAndPersonalTypes(t *testing.T) {
 func TestDumpRefusesWhatItCannotReproduce(t *testing.T) {
 	t.Parallel()
 	databaseURL := startRegions(t, "eu").GetNode("eu").SQLURL
-	for expectedError, definitions := range map[string]string{
-		"in the time zone Asia/Tokyo": "SET TIME ZONE 'Asia/Tokyo'; CREATE TABLE events (at timestamptz CHECK (at > '2024-01-01'))",
-		"whose * predates a column":   "CREATE TABLE events (id int); CREATE VIEW kinds AS SELECT DISTINCT * FROM events; ALTER TABLE events ADD note text",
-	} {
-		runScript(t, databaseURL, "DROP TABLE IF EXISTS events CASCADE;"+definitions)
-		output, err := tryProgram(t, "", "pg_dump", databaseURL)
-		require.Error(t, err)
-		require.Contains(t, output, expectedError)
+	runScript(t, databaseURL, `CREATE TABLE events (id int PRIMARY KEY, kind text);
+		CREATE VIEW kinds AS SELECT kind, count(events) FROM events GROUP BY id; ALTER TABLE events ADD note text`)
+	output, err := tryProgram(t, "", "pg_dump", databaseURL)
+	require.Error(t, err)
+	require.Contains(t, output, `dumping view "kinds", which predates a column, is not supported`)
+}
+
+// The restoring sessions have a third time zone.
+func TestDumpKeepsTheMeaningOfDefinitions(t *testing.T) {
+	t.Parallel()
+	originalURL, restoredURL := startRegions(t, "eu").GetNode("eu").SQLURL, startRegions(t, "eu").GetNode("eu").SQLURL
+	postgresURL := pgtest.Start(t).CreateEmptyDatabase()
+	runScript(t, originalURL, readScript(t, "definitions.sql"))
+	dump, queries := "SET TIME ZONE 'America/Lima';\n"+runProgram(t, "", "pg_dump", "--no-owner", originalURL), readScript(t, "definitions_queries.sql")
+	expected := runScript(t, originalURL, queries)
+	for _, databaseURL := range []string{restoredURL, postgresURL} {
+		runScript(t, databaseURL, dump)
+		require.Equal(t, expected, runScript(t, databaseURL, queries))
 	}
+}
+
+func TestDumpRestoresErasedRowsCyclesAndPublications(t *testing.T) {
+	t.Parallel()
+	originalURL, restoredURL := startRegions(t, "eu").GetNode("eu").SQLURL, startRegions(t, "eu").GetNode("eu").SQLURL
+	// pg_dump breaks a cycle by the hashed OIDs of its tables.
+	for number := range 10 {
+		runScript(t, originalURL, strings.ReplaceAll(`
+			CREATE TABLE riders_# (home region, id int, name personal.text NOT NULL, address_id int, PRIMARY KEY (home, id));
+			CREATE TABLE addresses_# (home region, rider_id int, id int, street personal.text, PRIMARY KEY (home, rider_id, id), FOREIGN KEY (home, rider_id) REFERENCES riders_#);
+			ALTER TABLE riders_# ADD FOREIGN KEY (home, id, address_id) REFERENCES addresses_#;
+			INSERT INTO riders_# VALUES ('eu', 1, 'Ada'), ('eu', 2, 'off'), ('eu', 3, ''); INSERT INTO addresses_# VALUES ('eu', 1, 1, 'Main Street');
+			UPDATE riders_# SET address_id = 1 WHERE id = 1`, "#", strconv.Itoa(number)))
+	}
+	runScript(t, originalURL, `CALL domicile.erase('riders_0', 'eu', 1);
+		CREATE PUBLICATION half FOR ALL TABLES WITH (slice = '2/2', copy_data); COMMENT ON PUBLICATION half IS 'For the warehouse';
+		CREATE PUBLICATION copied FOR TABLE riders_0 WITH (copy_data); CREATE PUBLICATION plain FOR ALL TABLES`)
+	dump := runProgram(t, "", "pg_dump", originalURL)
+	require.NotContains(t, dump, "circular")
+	require.Contains(t, dump, "slice = 2/2, copy_data = true\nFor the warehouse'")
+	runScript(t, restoredURL, dump)
+	require.Equal(t, dump, runProgram(t, "", "pg_dump", restoredURL))
+
+	runScript(t, restoredURL, "ALTER PUBLICATION half SET (slice = '2/2')") // another slice would be refused
+	output, err := tryProgram(t, "INSERT INTO riders_0 VALUES ('eu', 4, NULL)", "psql", listScriptArguments(restoredURL)...)
+	require.Error(t, err)
+	require.Contains(t, output, "violates not-null constraint")
 }

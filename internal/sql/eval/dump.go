@@ -1,0 +1,22 @@
+package eval
+
+import (
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// IsLoadingDump reports whether the session has the settings with which the output of pg_dump starts. It is false before cluster version 5.
+func (c *Context) IsLoadingDump() (bool, error) {
+	if c.ClusterVersion < 5 {
+		return false, nil
+	}
+	for _, setting := range []struct{ name, text string }{{"check_function_bodies", "off"}, {"row_security", "off"}} {
+		current, err := c.ReadSetting([]value.Value{value.NewText(setting.name)})
+		if sqlerr.HasCode(err, sqlerr.FeatureNotSupported) {
+			return false, nil // the transaction has no session
+		} else if err != nil || current.GetText() != setting.text {
+			return false, err
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,37 @@
+-- Views whose inputs gain columns.
+CREATE TABLE riders (id int PRIMARY KEY, city text);
+CREATE TABLE trips (rider_id int, fare int);
+CREATE TABLE tiers (id int, tier text);
+INSERT INTO riders VALUES (1, 'Paris'), (2, 'Rome');
+INSERT INTO trips VALUES (1, 500), (1, 500);
+INSERT INTO tiers VALUES (1, 'gold');
+CREATE VIEW captured AS SELECT city FROM riders WHERE EXISTS (SELECT * FROM trips WHERE rider_id = id);
+CREATE VIEW joined_naturally AS SELECT tier FROM riders NATURAL JOIN tiers;
+CREATE VIEW ambiguous AS SELECT city, fare FROM riders JOIN trips ON rider_id = riders.id;
+CREATE VIEW whole_rows AS SELECT to_jsonb(riders) AS document FROM riders;
+CREATE VIEW starred_rows AS SELECT to_jsonb(r.*) AS document FROM riders r (number);
+CREATE VIEW distinct_rows AS SELECT DISTINCT * FROM trips;
+CREATE VIEW united AS SELECT * FROM riders WHERE id = 2 UNION SELECT * FROM tiers;
+CREATE VIEW ordered AS SELECT *, -id AS rank FROM riders ORDER BY 3 LIMIT 1;
+CREATE VIEW grouped AS SELECT r.*, count(t.fare) FROM riders r LEFT JOIN trips t ON t.rider_id = r.id GROUP BY r.id;
+CREATE VIEW joined_stars AS SELECT * FROM riders JOIN tiers USING (id);
+CREATE VIEW aliased_join AS SELECT j.city FROM (riders JOIN trips ON rider_id = riders.id) j;
+CREATE VIEW renamed (a, b) AS SELECT * FROM tiers;
+CREATE VIEW cities AS SELECT id FROM riders;
+CREATE VIEW view_reader AS SELECT to_jsonb(c) AS document, city FROM cities c JOIN riders USING (id);
+ALTER TABLE trips ADD id int, ADD city text;
+ALTER TABLE riders ADD updated_at date;
+ALTER TABLE tiers ADD updated_at date;
+CREATE OR REPLACE VIEW cities AS SELECT id, city FROM riders;
+INSERT INTO trips VALUES (1, 500, 7, 'Oslo');
+
+-- Literals that depend on the time zone.
+CREATE VIEW new_year AS SELECT timestamptz '2024-01-01' AS start;
+SET TIME ZONE 'Asia/Tokyo';
+CREATE TABLE events (id int, at timestamptz DEFAULT '2024-01-01', day date DEFAULT '2024-01-01', epoch bigint DEFAULT extract(epoch FROM timestamptz '2024-01-01'), is_late bool);
+CREATE TABLE fixes (epoch bigint CHECK (to_timestamp(epoch) >= '2024-01-01'));
+CREATE UNIQUE INDEX ON events (id) WHERE at > '2024-01-01 05:00';
+CREATE FUNCTION mark_late() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.is_late = true; RETURN NEW; END$$;
+CREATE TRIGGER mark_late BEFORE INSERT ON events FOR EACH ROW WHEN (NEW.at > '2024-01-01 05:00') EXECUTE FUNCTION mark_late();
+CREATE VIEW season AS SELECT timestamptz '2024/01/01' AS start, '20240101'::timestamptz AS compact, '{2024-01-01}'::timestamptz[] AS list, timestamp '2024-01-01' AS local, '2024-01-01' AS label;
+CREATE VIEW recent AS SELECT id FROM events, season WHERE at BETWEEN '2024-01-01' AND '2024-01-01 10:00 AM' OR at IN ('2025-01-01', '2026-01-01');
