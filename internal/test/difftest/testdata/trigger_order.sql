@@ -8,18 +8,18 @@ CREATE FUNCTION o_remove() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE F
 CREATE TRIGGER remove BEFORE INSERT ON o_items FOR EACH ROW EXECUTE FUNCTION o_remove()
 INSERT INTO o_items VALUES (2, 9), (3, 1)
 TABLE o_items
-CREATE TABLE o_nodes (id int PRIMARY KEY, list_id int CONSTRAINT o_list REFERENCES o_lists DEFERRABLE INITIALLY DEFERRED)
-! INSERT INTO o_nodes VALUES (1, 9); ALTER TABLE o_nodes ALTER CONSTRAINT o_list NOT DEFERRABLE; UPDATE o_nodes SET id = 2
-TABLE o_nodes
+CREATE TABLE ord_nodes (id int PRIMARY KEY, list_id int CONSTRAINT o_list REFERENCES o_lists DEFERRABLE INITIALLY DEFERRED)
+! INSERT INTO ord_nodes VALUES (1, 9); ALTER TABLE ord_nodes ALTER CONSTRAINT o_list NOT DEFERRABLE; UPDATE ord_nodes SET id = 2
+TABLE ord_nodes
 
 -- A BEFORE trigger never gets an outdated OLD.
-CREATE TABLE o_wallets (id int PRIMARY KEY, balance int); INSERT INTO o_wallets VALUES (1, 10), (2, 20)
-CREATE FUNCTION o_close() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE o_wallets SET balance = balance + OLD.balance WHERE id = 2 AND OLD.id = 1; RETURN NULL; END $$
-CREATE TRIGGER close BEFORE DELETE OR UPDATE OF id ON o_wallets FOR EACH ROW EXECUTE FUNCTION o_close()
-! DELETE FROM o_wallets
-! UPDATE o_wallets SET id = -id
-DELETE FROM o_wallets WHERE id = 1
-TABLE o_wallets
+CREATE TABLE ord_wallets (id int PRIMARY KEY, balance int); INSERT INTO ord_wallets VALUES (1, 10), (2, 20)
+CREATE FUNCTION o_close() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE ord_wallets SET balance = balance + OLD.balance WHERE id = 2 AND OLD.id = 1; RETURN NULL; END $$
+CREATE TRIGGER close BEFORE DELETE OR UPDATE OF id ON ord_wallets FOR EACH ROW EXECUTE FUNCTION o_close()
+! DELETE FROM ord_wallets
+! UPDATE ord_wallets SET id = -id
+DELETE FROM ord_wallets WHERE id = 1
+TABLE ord_wallets
 
 -- The WHEN clause of an AFTER trigger is evaluated with its row.
 CREATE TABLE o_log (id int PRIMARY KEY, entry text)
@@ -46,12 +46,12 @@ TABLE o_log; DELETE FROM o_log
 -- A STABLE function does not see the writes of its statement.
 CREATE TABLE o_seats (id int PRIMARY KEY, earlier bigint, is_first boolean DEFAULT false)
 CREATE FUNCTION o_count_seats() RETURNS bigint STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM o_seats); END $$
-CREATE FUNCTION o_number() RETURNS trigger STABLE LANGUAGE plpgsql AS $$ BEGIN NEW.earlier := (SELECT count(*) FROM o_seats); RETURN NEW; END $$
+CREATE FUNCTION ord_number() RETURNS trigger STABLE LANGUAGE plpgsql AS $$ BEGIN NEW.earlier := (SELECT count(*) FROM o_seats); RETURN NEW; END $$
 CREATE FUNCTION o_mark() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.is_first := true; RETURN NEW; END $$
 CREATE FUNCTION o_refuse() RETURNS trigger STABLE LANGUAGE plpgsql AS $$ BEGIN IF EXISTS (SELECT FROM o_seats WHERE id = NEW.id) THEN RAISE 'visible'; END IF; RETURN NULL; END $$
 CREATE TRIGGER mark BEFORE INSERT ON o_seats FOR EACH ROW WHEN (o_count_seats() = 0) EXECUTE FUNCTION o_mark()
 INSERT INTO o_seats VALUES (1), (2), (3) RETURNING *
-CREATE TRIGGER number BEFORE INSERT ON o_seats FOR EACH ROW EXECUTE FUNCTION o_number(); DROP TRIGGER mark ON o_seats
+CREATE TRIGGER number BEFORE INSERT ON o_seats FOR EACH ROW EXECUTE FUNCTION ord_number(); DROP TRIGGER mark ON o_seats
 INSERT INTO o_seats VALUES (4), (5) RETURNING *
 CREATE TRIGGER refuse AFTER INSERT ON o_seats FOR EACH ROW EXECUTE FUNCTION o_refuse(); DROP TRIGGER number ON o_seats
 INSERT INTO o_seats VALUES (6), (7)
@@ -69,8 +69,8 @@ ALTER TABLE o_cities DISABLE TRIGGER ALL
 DELETE FROM o_cities
 
 -- A row outside a partial index is no conflict in it.
-CREATE TABLE o_codes (id int PRIMARY KEY, is_active boolean, label text); INSERT INTO o_codes VALUES (1, false, 'old'), (2, true, 'old')
-CREATE UNIQUE INDEX ON o_codes (id, label) WHERE is_active
-! INSERT INTO o_codes VALUES (1, true, 'old') ON CONFLICT (id, label) WHERE is_active DO UPDATE SET label = 'new'
-INSERT INTO o_codes VALUES (2, true, 'old') ON CONFLICT (id, label) WHERE is_active DO UPDATE SET label = 'new'
-TABLE o_codes
+CREATE TABLE ord_codes (id int PRIMARY KEY, is_active boolean, label text); INSERT INTO ord_codes VALUES (1, false, 'old'), (2, true, 'old')
+CREATE UNIQUE INDEX ON ord_codes (id, label) WHERE is_active
+! INSERT INTO ord_codes VALUES (1, true, 'old') ON CONFLICT (id, label) WHERE is_active DO UPDATE SET label = 'new'
+INSERT INTO ord_codes VALUES (2, true, 'old') ON CONFLICT (id, label) WHERE is_active DO UPDATE SET label = 'new'
+TABLE ord_codes
