@@ -28,6 +28,7 @@ var superlinearOperations = []struct{ name, declarations, query string }{
 const (
 	objectArrays = `a jsonb := (SELECT jsonb_agg(jsonb_build_object('id', g, 'n', 1)) FROM generate_series(1, 700) g);
 		b jsonb := (SELECT jsonb_agg(jsonb_build_object('id', g)) FROM generate_series(1, 700) g);`
+	skewedRows       = "(SELECT ('[' || repeat('1,', 1000) || '1]')::jsonb j) s, generate_series(1, 256) g"
 	documentAndArray = "j jsonb := '[' || repeat('1,', 1000) || '1]'; a jsonb[] := (SELECT array_agg(to_jsonb(g)) FROM generate_series(1, 200) g);"
 )
 
@@ -59,6 +60,21 @@ func TestWorkWithinACallPollsTheInterrupt(t *testing.T) {
 			extraCount := d.countPolls(formatLoop(operation.declarations, operation.query, 1)) - d.countPolls(formatLoop(operation.declarations, "1", 1))
 			require.Greater(t, extraCount, 15, operation.name)
 		}
+	}
+}
+
+func TestSortChargesForOneLargeKeyFromVersion5(t *testing.T) {
+	const key = "CASE g WHEN 1 THEN j ELSE to_jsonb(g % 3) END"
+	for _, query := range []string{
+		"SELECT array_agg(g ORDER BY " + key + ") FROM " + skewedRows,
+		"SELECT ARRAY(SELECT g FROM " + skewedRows + " ORDER BY " + key + ")",
+	} {
+		earlier, later := newTestDatabaseAt(t, 4), newTestDatabase(t)
+		require.Less(t, earlier.countSteps(query), 5000, query)
+		require.Greater(t, later.countSteps(query), 30_000, query)
+		require.Contains(t, later.executeScript(query), "> {3,6,9,", query)
+		require.Contains(t, later.executeScript(query), ",254,1}", query)
+		require.Equal(t, earlier.executeScript(query), later.executeScript(query))
 	}
 }
 

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -36,23 +37,27 @@ func (o *chargedOrder) compare(a, b value.Value) int {
 	return value.Compare(a, b)
 }
 
-// sortValues is a stable merge sort, which overwrites values. The comparisons of Go's sorts, and so their steps, may change with its release.
+// sortValues sorts values stably, and returns them.
 func (o *chargedOrder) sortValues(values []value.Value) []value.Value {
-	merged := make([]value.Value, 0, len(values))
-	for runLength := 1; runLength < len(values) && o.err == nil; runLength *= 2 {
-		o.err = o.env.chargeSteps(len(values) / comparisonsPerStep)
-		for runs := range slices.Chunk(values, 2*runLength) {
+	o.err = o.env.chargeSteps(len(values) / comparisonsPerStep * bits.Len(uint(len(values))))
+	MergeSort(values, o.compare)
+	return values
+}
+
+// MergeSort is a stable sort whose comparisons are fixed, so that they can be charged. Those of Go's sorts may change with its release.
+func MergeSort[T any](items []T, compare func(a, b T) int) {
+	merged := make([]T, 0, len(items))
+	for runLength := 1; runLength < len(items); runLength *= 2 {
+		for runs := range slices.Chunk(items, 2*runLength) {
 			left, right := runs[:min(runLength, len(runs))], runs[min(runLength, len(runs)):]
-			for len(left) > 0 && len(right) > 0 {
-				if o.compare(left[0], right[0]) <= 0 {
+			for merged = merged[:0]; len(left) > 0 && len(right) > 0; {
+				if compare(left[0], right[0]) <= 0 {
 					merged, left = append(merged, left[0]), left[1:]
 				} else {
 					merged, right = append(merged, right[0]), right[1:]
 				}
 			}
-			merged = append(append(merged, left...), right...)
+			copy(runs, append(merged, left...))
 		}
-		values, merged = merged, values[:0]
 	}
-	return values
 }

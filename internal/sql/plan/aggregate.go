@@ -384,7 +384,11 @@ func (t *groupTable) produceGroups(c *eval.Context, next consumer) error {
 }
 
 func (a *aggregator) finish(c *eval.Context, state *aggregateState) (value.Value, error) {
-	slices.SortStableFunc(state.unsorted, func(x, y []value.Value) int { return compareByKeys(a.order, x, y) })
+	if isSorted, err := sortSkewedRows(c, a.order, state.unsorted, func(row []value.Value) []value.Value { return row }); err != nil {
+		return value.Null, err
+	} else if !isSorted {
+		slices.SortStableFunc(state.unsorted, func(x, y []value.Value) int { return compareByKeys(a.order, x, y) })
+	}
 	for _, inputs := range state.unsorted {
 		if err := state.accumulator.Add(inputs[:len(a.function.Parameters)]); err != nil {
 			return value.Null, a.redactError(err)

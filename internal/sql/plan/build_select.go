@@ -259,7 +259,11 @@ func (r *rowBuffer) sort(c *eval.Context, keys []sortKey, retainedCount int) err
 	for i := range indexes {
 		indexes[i] = i
 	}
-	slices.SortFunc(indexes, func(i, j int) int { return cmp.Or(compareByKeys(keys, r.getRow(i), r.getRow(j)), i-j) })
+	if isSorted, err := sortSkewedRows(c, keys, indexes, r.getRow); err != nil {
+		return err
+	} else if !isSorted {
+		slices.SortFunc(indexes, func(i, j int) int { return cmp.Or(compareByKeys(keys, r.getRow(i), r.getRow(j)), i-j) })
+	}
 	indexes = indexes[:min(len(indexes), retainedCount)]
 	unsorted, byteCount := *r, 0
 	r.fullChunks, r.values, r.rowCount = nil, make([]value.Value, 0, min(len(indexes), chunkRowCount)*len(r.registers)), 0
