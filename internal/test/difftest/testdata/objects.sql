@@ -116,7 +116,7 @@ COMMENT ON TABLE o_users IS 'table'; COMMENT ON COLUMN public.o_users.amount IS 
 SELECT relname, obj_description(oid, 'pg_class'), obj_description(oid, 'pg_type'), col_description(oid, 5) FROM pg_class WHERE relname IN ('o_users', 'o_open', 'o_all')
 COMMENT ON TABLE o_users IS NULL; SELECT description, objsubid, classoid FROM pg_description WHERE description IN ('table', 'column', 'index', 'view', 'key')
 ! COMMENT ON COLUMN o_users.missing IS 'x'
-DROP TABLE o_users CASCADE; SELECT viewname FROM pg_views WHERE schemaname = 'public'
+DROP TABLE o_users CASCADE; SELECT viewname FROM pg_views WHERE schemaname = 'public' AND viewname LIKE 'o\_%'
 CREATE SCHEMA o_tools; CREATE SCHEMA IF NOT EXISTS public; CREATE TABLE o_tools.o_books (id serial PRIMARY KEY); INSERT INTO o_tools.o_books DEFAULT VALUES RETURNING id, 'o_tools.o_books'::regclass::text
 ! CREATE SCHEMA o_tools
 ! DROP SCHEMA o_tools
