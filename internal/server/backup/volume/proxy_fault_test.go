@@ -75,6 +75,16 @@ func TestBucketBehindAFaultyProxy(t *testing.T) {
 			})
 		}
 	}
+	for name, fault := range map[string]s3test.Fault{"page": s3test.NewStatusFault(http.StatusOK), "empty": func(http.ResponseWriter, *http.Request, http.Handler) {}} {
+		runCase("deletion-200-"+name, func(t *testing.T, proxy *s3test.Proxy, d volume.Directory) {
+			proxy.SetFault(http.MethodDelete, "", math.MaxInt64, fault)
+			require.ErrorContains(t, d.RemoveFile("child/stored"), "not that of an S3 server")
+		})
+		runCase("versioning-200-"+name, func(t *testing.T, proxy *s3test.Proxy, d volume.Directory) {
+			proxy.SetFault(http.MethodGet, "versioning=", math.MaxInt64, fault)
+			require.ErrorContains(t, d.CreateDirectory("monday"), "not that of an S3 server")
+		})
+	}
 	runCase("false-collision", func(t *testing.T, proxy *s3test.Proxy, d volume.Directory) {
 		proxy.SetFault(http.MethodPut, "", 1, s3test.NewStatusFault(http.StatusPreconditionFailed))
 		require.NoError(t, d.CreateFile("created", storedContent))

@@ -3,6 +3,7 @@ package volume
 import (
 	"bytes"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -95,12 +96,20 @@ func (c bufferingClient) Do(request *http.Request) (*http.Response, error) {
 	body, err := io.ReadAll(watchedBody{response.Body, timer})
 	if err = errors.Join(err, response.Body.Close()); err != nil {
 		return nil, err
-	} else if request.Method == http.MethodDelete && response.StatusCode < http.StatusMultipleChoices && len(body) > 0 {
-		// The SDK ignores this body, and the object may have an erased secret.
+	} else if response.StatusCode < http.StatusMultipleChoices && isForeignSuccess(request, response.StatusCode, body) {
 		return nil, errForeignResponse
 	}
 	response.Body = io.NopCloser(bytes.NewReader(body))
 	return response, nil
+}
+
+// isForeignSuccess covers the requests for which the SDK accepts any body, and whose false success would keep an erased secret.
+func isForeignSuccess(request *http.Request, status int, body []byte) bool {
+	if request.Method == http.MethodDelete {
+		return status != http.StatusNoContent
+	}
+	var root struct{ XMLName xml.Name }
+	return request.URL.Query().Has("versioning") && (xml.Unmarshal(body, &root) != nil || root.XMLName.Local != "VersioningConfiguration")
 }
 
 var errIdle = fmt.Errorf("the request has transferred nothing for %v", idleTimeout)
