@@ -1,8 +1,8 @@
 # F1017: with a backup, a canceled erasure is still submitted
 
-- **Status:** Open.
-- **Found by** the tester of the promises that the histories omit.
-- **Symptom:** The cancel request arrived during the check for a reused key. The client got 40003 2.2 s later, and the values were erased.
-- **Cause:** `checkErasedHolders` uses `context.Background()`, and no check of the deadline follows it. By the code, the wait after the commit ignores a cancel too.
-- **Possible fix:** End both contexts on a cancel, and check the deadline before the submission.
-- **Test:** The expected failure `F1017`.
+- **Status:** Fixed.
+- **Found by** the tester of the remaining promises.
+- **Symptom:** The client got 40003 over 2 s after its cancel request, and the values were erased.
+- **Cause:** The waits for the backups had only a timeout, and the submission followed without a check of the deadline.
+- **Fix:** `newCancelableContext` ends the check before the submission, which gives 57014, and the wait after the commit, which gives 40003.
+- **Test:** `TestCancelEndsTheBackupCheckOfAnErasure`, which covers only the first wait.

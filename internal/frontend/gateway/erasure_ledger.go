@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -47,7 +49,23 @@ func (c *requestContext) newBackupContext() (context.Context, context.CancelFunc
 	if !c.deadline.IsZero() {
 		timeout = c.getRemainingTime()
 	}
-	return context.WithTimeout(context.Background(), timeout)
+	return c.newCancelableContext(timeout)
+}
+
+// cancelPollInterval is the longest that a context of newCancelableContext outlasts a cancel request.
+const cancelPollInterval = 50 * time.Millisecond
+
+// newCancelableContext returns a context that ends after timeout, or when the call in progress is canceled.
+func (c *requestContext) newCancelableContext(timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	go func() {
+		for clock.SleepUnlessDone(ctx, cancelPollInterval) {
+			if c.isCanceled.Load() {
+				cancel()
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 func (s *session) awaitErasureRecord(span txn.Span, outcome shard.Outcome) error {

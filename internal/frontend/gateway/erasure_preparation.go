@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -102,9 +101,12 @@ func (w *writeCoordinator) checkErasedHolders(t *transaction, recorder *workspac
 	if !w.deadline.IsZero() {
 		timeout = min(timeout, w.getRemainingTime()/2)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	ctx, cancel := w.newCancelableContext(timeout)
 	defer cancel()
-	if refusal, isRefusal := errors.AsType[*sqlerr.Error](w.gateway.PrepareErasures(ctx, erasures)); isRefusal {
+	checkErr := w.gateway.PrepareErasures(ctx, erasures)
+	if err := w.checkDeadline(); err != nil {
+		return err
+	} else if refusal, isRefusal := errors.AsType[*sqlerr.Error](checkErr); isRefusal {
 		return refusal
 	}
 	return nil
