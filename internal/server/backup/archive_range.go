@@ -100,6 +100,11 @@ func readChainEnd(chain archive.Chain) (ArchiveEnd, error) {
 		return ArchiveEnd{}, err
 	}
 	var damage error
+	if number == 0 {
+		if damage = chain.CheckMarker(); damage != nil && !archive.IsDamage(damage) {
+			return ArchiveEnd{}, damage
+		}
+	}
 	for ; ; number-- {
 		last, err := chain.ReadIncrement(number)
 		switch {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
@@ -144,7 +145,7 @@ func (a *Agent) createBackup(request *Request) error {
 	}
 	header := archive.Header{Name: request.Name, ID: request.ID, Lineage: lineage, WriterID: a.GetClusterID(), CreatedAt: request.CreatedAt, Regions: a.Topology.GetRegionNames()}
 	if request.IsContinuous {
-		header.IsContinuous, header.HistoryID = true, a.GetHistoryID()
+		header.IsContinuous, header.HistoryID, header.HasChainMarkers = true, a.GetHistoryID(), clusterversion.GetActive() >= 5
 	}
 	if err := a.directory.Create(header); err != nil {
 		return err
@@ -231,6 +232,11 @@ func (a *Agent) recordErasuresThrough(seal txn.Seal, id string) error {
 // completeBackup writes the manifest first, so that a backup which the ledger calls complete has all its files.
 func (a *Agent) completeBackup(request *Request) error {
 	return a.useBackup(request, func(b *archive.Backup) error {
+		for home := range a.listOwnHomes().All() {
+			if err := b.OpenChain(home, request.Seal).CreateMarker(); err != nil {
+				return err
+			}
+		}
 		if err := b.Complete(request.Seal, request.Segments, request.PartBuckets...); err != nil {
 			return err
 		}

@@ -74,6 +74,10 @@ func TestDamagedIncrementsLeaveOnlyTheEarlierTimes(t *testing.T) {
 	c.destroy()
 
 	c = startContinuousCluster(t, settings)
+	chainPath, movedPath := c.getBackupPath("eu", "week", "changes-0"), filepath.Join(t.TempDir(), "moved")
+	require.NoError(t, os.Rename(chainPath, movedPath))
+	c.requireRefusal("changes-0", "restore", "week")
+	require.NoError(t, os.Rename(movedPath, chainPath))
 	paths := listDescriptions()
 	for _, path := range []string{paths[len(paths)-1], paths[len(paths)/2]} {
 		require.NoError(t, os.WriteFile(path, make([]byte, 100), 0o600))

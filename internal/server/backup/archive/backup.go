@@ -53,6 +53,8 @@ type Header struct {
 	// IsContinuous means that the nodes append the later changes to its chains, for as long as the cluster has HistoryID.
 	IsContinuous bool   `json:",omitempty"`
 	HistoryID    string `json:",omitempty"`
+	// HasChainMarkers is unset before format version 5.
+	HasChainMarkers bool `json:",omitempty"`
 }
 
 // Manifest lists a region's segments. It has no node names: a restore does not depend on who wrote them.

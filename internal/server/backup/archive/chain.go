@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	chainPrefix = "changes-"
+	chainPrefix     = "changes-"
+	chainMarkerName = "start"
 	// incrementsPerDirectory keeps the listings short that find the end of a Chain.
 	incrementsPerDirectory    = 1000
 	maxConcurrentListingCount = 32
@@ -84,6 +85,29 @@ func (c Chain) getDirectory() string { return fmt.Sprint(chainPrefix, c.home) }
 
 func (c Chain) formatName(number uint64) string {
 	return fmt.Sprintf("%s/%09d/%012d", c.getDirectory(), number/incrementsPerDirectory, number)
+}
+
+func (c Chain) formatMarkerName() string {
+	return path.Join(path.Dir(c.formatName(0)), chainMarkerName)
+}
+
+// CreateMarker must precede the manifest. The marker tells a Chain without increments from one whose directory is missing.
+func (c Chain) CreateMarker() error {
+	if !c.backup.HasChainMarkers {
+		return nil
+	} else if err := c.backup.root.CreateFile(c.formatMarkerName(), nil); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// CheckMarker fails with fs.ErrNotExist if c has lost the file of CreateMarker.
+func (c Chain) CheckMarker() error {
+	if !c.backup.HasChainMarkers {
+		return nil
+	}
+	_, err := c.backup.root.ReadInfo(c.formatMarkerName())
+	return c.backup.addPath(c.getDirectory(), err)
 }
 
 // ReadIncrement fails with fs.ErrNotExist if c has no such number.
