@@ -43,6 +43,7 @@ type job struct {
 	missingValues                        []MissingValues
 	legacyOffsets                        archive.LedgerOffsets
 	unreadableBackups                    []UnreadableBackup
+	exhaustedSequences                   []string
 	sequenceBounds                       []SequenceBound
 	tentativeErasures, undecidedErasures []string
 }
@@ -132,7 +133,7 @@ func (r *jobRunner) controlJob(request *Request) (Response, error) {
 	return Response{
 		IsDone: true, RowCount: j.rowCount.Load(), Token: j.token, Segments: j.segments, LegacyOffsets: j.legacyOffsets, IsStageCommitted: j.isStageCommitted,
 		MissingValues: j.missingValues, SequenceBounds: j.sequenceBounds, TentativeErasures: j.tentativeErasures, UndecidedErasures: j.undecidedErasures,
-		PartBuckets: j.partBuckets, UnreadableBackups: j.unreadableBackups,
+		PartBuckets: j.partBuckets, UnreadableBackups: j.unreadableBackups, ExhaustedSequences: j.exhaustedSequences,
 	}, nil
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -28,6 +29,8 @@ type sequenceState struct {
 	counters map[string]row.Row
 	// ignoresQueue omits the calls of setval that the region has yet to publish.
 	ignoresQueue bool
+	// versions holds the result of catalog.Catalog.ReadSequenceVersion by CounterID. Only readClusterSequences sets it.
+	versions map[int64]catalog.Version
 }
 
 func (a *Agent) newSequenceState(c *catalog.Catalog) *sequenceState {
@@ -52,9 +55,13 @@ func (a *Agent) readClusterSequences() (*sequenceState, error) {
 		return nil, err
 	}
 	s := a.newSequenceState(c)
+	s.versions = map[int64]catalog.Version{}
 	for _, sequence := range c.ListSequences() {
 		key := sql.BuildCounterKey(txn.Global, sequence.CounterID)
 		s.counters[string(key)], _ = global.Get(key, 0) // a snapshot is in memory
+		if s.versions[sequence.CounterID], err = c.ReadSequenceVersion(workspace.NewBuffer(global), sequence); err != nil {
+			return nil, err
+		}
 	}
 	return s, nil
 }
@@ -106,50 +113,52 @@ func (s *sequenceState) countSkippedValues(sequence *catalog.Sequence, bounds []
 	return count
 }
 
-// visitBounds calls visit with what the sequences of s must skip because of the counters in newer of the sequences that satisfy
-// isSelected. last and home are as in SequenceBound.
-func (s *sequenceState) visitBounds(newer *sequenceState, isSelected func(*catalog.Sequence) bool, visit func(_ *catalog.Sequence, last int64, home txn.Home)) {
-	newerSequences := slices.DeleteFunc(newer.catalog.ListSequences(), func(other *catalog.Sequence) bool { return !isSelected(other) })
-	for _, sequence := range s.catalog.ListSequences() {
-		if isSelected(sequence) {
-			if last, exists := s.findLastValue(sequence, s.getReset(sequence).CountReservedValues(s.region, newer.getCounter(s.region, sequence))); exists {
-				visit(sequence, last, s.region)
-			}
-		}
-		for _, other := range newerSequences {
-			if !s.isSameSequence(sequence, newer, other) {
-				continue
-			}
-			otherReset := newer.getReset(other)
-			if other.CounterID == sequence.CounterID && otherReset == s.getReset(sequence) {
-				continue
-			}
-			// A setval or RESTART skips the keys of loaded rows, and may have given values to other regions.
-			usedCount := max(otherReset.CountReservedValues(s.region, newer.getCounter(s.region, other)), otherReset.FindFloorIndex(other, s.region, s.regionCount))
-			last, exists := newer.findLastValue(other, usedCount)
-			if !exists {
-				last = otherReset.Base - (1-otherReset.SkippedCount)*other.Increment
-				exists = last == otherReset.Base || (last < otherReset.Base) == (other.Increment > 0)
-			}
-			if exists {
-				visit(sequence, last, txn.Global)
-			}
-		}
+// findResetBound returns the last value that the current setval or RESTART of sequence has skipped, or that the region has drawn
+// since. Such a reset skips the keys of loaded rows, and may have given values to other regions.
+func (s *sequenceState) findResetBound(sequence *catalog.Sequence) (last int64, exists bool) {
+	reset := s.getReset(sequence)
+	drawnCount := reset.CountReservedValues(s.region, s.getCounter(s.region, sequence))
+	if !s.leavesValues(sequence, reset) {
+		// No table has keys up to there and still uses the sequence, so the reset was a mistake.
+		return s.findLastValue(sequence, drawnCount)
+	} else if last, exists = s.findLastValue(sequence, max(drawnCount, reset.FindFloorIndex(sequence, s.region, s.regionCount))); exists {
+		return last, true
 	}
+	last = reset.Base - (1-reset.SkippedCount)*sequence.Increment
+	return last, last == reset.Base || (last < reset.Base) == (sequence.Increment > 0)
 }
 
-// isSameSequence reports whether other, a sequence of newer, is sequence or has replaced it.
-func (s *sequenceState) isSameSequence(sequence *catalog.Sequence, newer *sequenceState, other *catalog.Sequence) bool {
-	owner, otherOwner := s.catalog.GetTable(sequence.OwnerTable), newer.catalog.GetTable(other.OwnerTable)
+// leavesValues reports whether any region has a value of sequence after reset.
+func (s *sequenceState) leavesValues(sequence *catalog.Sequence, reset sql.Reservation) bool {
+	for region := range txn.Home(s.regionCount) {
+		if _, exists := sequence.FindValue(region, s.regionCount, reset.Base, max(reset.SkippedCount, reset.GetFloor(region)), 0); exists {
+			return true
+		}
+	}
+	return false
+}
+
+// listExhaustedSequences returns the names of the sequences in which bounds skip all values of the region.
+func (s *sequenceState) listExhaustedSequences(bounds []SequenceBound) (names []string) {
+	for _, sequence := range s.catalog.ListSequences() {
+		if count := s.countSkippedValues(sequence, bounds); count > 0 && count == s.countValues(sequence, func(int64) bool { return true }) {
+			names = append(names, catalog.FormatName(sequence.Schema, sequence.Name))
+		}
+	}
+	return names
+}
+
+// isSameSequence reports whether other, a sequence of a newer catalog, is sequence or has replaced it.
+func isSameSequence(sequence, other *catalog.SequenceEntry) bool {
 	switch {
 	case (sequence.Increment > 0) != (other.Increment > 0):
 		return false
-	case sequence.CounterID == other.CounterID || sequence.Schema == other.Schema && sequence.Name == other.Name:
+	case sequence.CounterID == other.CounterID || sequence.Name == other.Name && sequence.Schema == other.Schema:
 		return true
-	case owner == nil || otherOwner == nil:
+	case sequence.OwnerName == "" || other.OwnerName == "":
 		return sequence.ID == other.ID
 	}
-	return sequence.OwnerField == other.OwnerField && (owner.GetIdentity() == otherOwner.GetIdentity() || owner.GetSummary().Name == otherOwner.GetSummary().Name)
+	return sequence.OwnerField == other.OwnerField && (sequence.OwnerIdentity == other.OwnerIdentity || sequence.OwnerName == other.OwnerName)
 }
 
 // importCounters writes counters, the homed rows of the sequences of p, advanced past the bounds of the request.

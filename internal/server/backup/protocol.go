@@ -145,6 +145,8 @@ type Response struct {
 	// SequenceBounds and UnreadableBackups are set once a FindSequenceBounds is done.
 	SequenceBounds    []SequenceBound
 	UnreadableBackups []UnreadableBackup `json:",omitempty"`
+	// ExhaustedSequences names the sequences in which SequenceBounds skips all values of the region.
+	ExhaustedSequences []string `json:",omitempty"`
 
 	Backups []Summary
 	// DeletedByOwner holds the names in ReadOnly whose owner has deleted them.

@@ -27,7 +27,7 @@ func (a *Agent) skipBackedUpValues(ctx context.Context, listing Response) error 
 			newest = b
 		}
 	}
-	j := &job{request: &Request{Newer: map[string]string{}, Until: newest.Seal.Time - 1}}
+	j := &job{request: &Request{Newer: map[string]string{}}}
 	for _, b := range own {
 		// The position of an unreadable backup may be unknown.
 		if b.IsContinuous || b.ID == "" || b.ID == newest.ID || b.Error != "" && b.CreatedAt.After(newest.CreatedAt) {
@@ -36,7 +36,11 @@ func (a *Agent) skipBackedUpValues(ctx context.Context, listing Response) error 
 	}
 	if len(j.request.Newer) == 0 {
 		return nil
-	} else if err := a.findSequenceBounds(ctx, j); err != nil {
+	}
+	target, err := a.readClusterSequences()
+	if err != nil {
+		return err
+	} else if err := a.readNewerBackups(ctx, j, boundReader{target: target, restoredTime: newest.Seal.Time - 1, isRecovery: true}); err != nil {
 		return err
 	}
 	for _, unreadable := range j.unreadableBackups {
@@ -46,6 +50,9 @@ func (a *Agent) skipBackedUpValues(ctx context.Context, listing Response) error 
 	}
 	for _, unreadable := range j.unreadableBackups {
 		a.Logger.Warn("cannot read all of a backup, so sequences may repeat its keys", "backup", unreadable.Name, "error", unreadable.Error)
+	}
+	for _, name := range j.exhaustedSequences {
+		a.Logger.Warn("a backup has used all values of a sequence; restart it or raise its limit", "sequence", name)
 	}
 	return a.advanceSequences(j.sequenceBounds)
 }

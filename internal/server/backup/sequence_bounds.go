@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -36,8 +35,14 @@ func (a *Agent) findSequenceBounds(ctx context.Context, j *job) (err error) {
 	if err != nil {
 		return err
 	}
+	return a.readNewerBackups(ctx, j, boundReader{target: target, restoredTime: restoredTime})
+}
+
+// readNewerBackups reads each backup with a copy of template.
+func (a *Agent) readNewerBackups(ctx context.Context, j *job, template boundReader) error {
+	template.targetEntries = template.target.catalog.ListSequenceEntries()
 	for _, name := range slices.Sorted(maps.Keys(j.request.Newer)) {
-		r := &boundReader{target: target, restoredTime: restoredTime}
+		r := template
 		if name == j.request.Name {
 			r.restoredSeal = j.request.Seal
 		}
@@ -48,18 +53,23 @@ func (a *Agent) findSequenceBounds(ctx context.Context, j *job) (err error) {
 			continue
 		}
 		if failure := cmp.Or(err, r.damage); failure != nil {
-			isDamaged := err == nil || archive.IsDamage(err) && !errors.Is(err, archive.ErrUnknownVersion)
+			// No later release writes a backup of a cluster that runs this one.
+			isDamaged := err == nil || archive.IsDamage(err) && (r.isRecovery || !errors.Is(err, archive.ErrUnknownVersion))
 			j.unreadableBackups = append(j.unreadableBackups, UnreadableBackup{Name: name, Error: failure.Error(), IsDamaged: isDamaged})
 		}
 	}
+	j.exhaustedSequences = template.target.listExhaustedSequences(j.sequenceBounds)
 	return context.Cause(ctx)
 }
 
 // boundReader collects what the sequences of target must skip because of one backup. A setval or DDL hides the values that were
 // drawn before it, so each state of a continuous backup counts that has followed the restored one.
 type boundReader struct {
-	target       *sequenceState
-	restoredTime txn.Time
+	target        *sequenceState
+	targetEntries []catalog.SequenceEntry
+	restoredTime  txn.Time
+	// isRecovery means that target is the cluster that wrote the backup. Then it may have any prefix of the backup's history.
+	isRecovery bool
 	// restoredSeal is zero unless target is a position of this backup.
 	restoredSeal txn.Seal
 
@@ -68,11 +78,9 @@ type boundReader struct {
 	// damage is the first error of a file that the reader has passed over.
 	damage error
 
-	// current is the backup after the changes so far. Its catalog lacks those of catalogEra if isCatalogStale is set.
-	current        sequenceState
-	catalogRows    *workspace.Buffer
-	catalogEra     txn.Era
-	isCatalogStale bool
+	// current and sequences are the backup after the changes so far. current has no catalog.
+	current   sequenceState
+	sequences *catalog.SequenceTracker
 	// isLater means that current follows the restored state.
 	isLater bool
 }
@@ -108,7 +116,7 @@ func (r *boundReader) readBackup(ctx context.Context, b *archive.Backup) error {
 	if b.IsContinuous {
 		err = r.readChain(ctx, chain)
 	}
-	r.addBounds(nil)
+	r.addCounterBounds(func(int64) bool { return true })
 	return err
 }
 
@@ -125,7 +133,9 @@ func (r *boundReader) readSegments(ctx context.Context, b *archive.Backup, manif
 	if err != nil {
 		return err
 	}
-	r.catalogRows, r.isCatalogStale = newCatalogStore(rows), true
+	if r.sequences, err = catalog.NewSequenceTracker(newCatalogStore(rows)); err != nil {
+		return fmt.Errorf("cannot load its catalog: %w", errors.Join(archive.ErrCorrupt, err))
+	}
 	r.current = sequenceState{region: r.target.region, regionCount: r.target.regionCount, counters: map[string]row.Row{}}
 	for _, segment := range manifest.Segments {
 		if segment.Home != r.target.region && !isGlobal(segment.Home) || !mayHaveCounters(segment) {
@@ -164,9 +174,7 @@ func (r *boundReader) readChain(ctx context.Context, chain archive.Chain) error 
 		slices.SortStableFunc(changes, func(a, b archive.Row) int {
 			return cmp.Or(newBoundary(&a).Seal.Compare(newBoundary(&b).Seal), cmp.Compare(rankCatalogLast(a.Key), rankCatalogLast(b.Key)))
 		})
-		for i := range changes {
-			r.applyChange(&changes[i])
-		}
+		r.applyChanges(changes)
 		err = cmp.Or(r.skipDamage(readErr), context.Cause(ctx))
 	}
 	return err
@@ -184,55 +192,90 @@ func rankCatalogLast(key txn.Key) int {
 	return 0
 }
 
-func (r *boundReader) applyChange(change *archive.Row) {
-	key, isFirstOfCatalog := change.Key, isCatalogRow(change.Key) && change.Position.Era != r.catalogEra
-	// A draw only raises the region's counter.
-	if isDraw := !isGlobal(key.GetHome()) && key.GetRelation() == sql.BuildCounterKey(0, 0).GetRelation(); isFirstOfCatalog {
-		r.addBounds(nil)
-	} else if !isDraw && !isCatalogRow(key) {
-		r.addBounds(key)
-	}
-	seal := newBoundary(change).Seal
-	r.isLater = r.isLater || seal == r.restoredSeal || r.followsRestore(seal, change.Position.Time)
-	if stored := append(row.Row(nil), change.Row...); isCatalogRow(key) {
-		_ = r.catalogRows.Put(slices.Clone(key), stored) // it only stores the row
-		r.catalogEra, r.isCatalogStale = change.Position.Era, true
-	} else {
-		r.current.counters[string(key)] = stored
+func (r *boundReader) applyChanges(changes []archive.Row) {
+	for len(changes) > 0 {
+		count, key := 1, changes[0].Key
+		if isCatalogRow(key) {
+			for count < len(changes) && isCatalogRow(changes[count].Key) && changes[count].Position.Era == changes[0].Position.Era {
+				count++
+			}
+			r.applyCatalogChanges(changes[:count])
+		} else {
+			// A draw only raises the region's counter.
+			if isGlobal(key.GetHome()) || key.GetRelation() != sql.BuildCounterKey(0, 0).GetRelation() {
+				changedID, _ := txn.DecodeIntElement(key.PartitionValue())
+				r.addCounterBounds(func(counterID int64) bool { return counterID == changedID })
+			}
+			r.current.counters[string(key)] = append(row.Row(nil), changes[0].Row...)
+		}
+		for i := range count {
+			seal := newBoundary(&changes[i]).Seal
+			r.isLater = r.isLater || seal == r.restoredSeal || r.followsRestore(seal, changes[i].Position.Time)
+		}
+		changes = changes[count:]
 	}
 }
 
-// addBounds adds those of the current state if it is later than the restored one. Unless key is nil, it considers only the sequence
-// with that row.
-func (r *boundReader) addBounds(key txn.Key) {
+// applyCatalogChanges adds the bounds of only the sequences that changes affect, since a later state has those of the others.
+func (r *boundReader) applyCatalogChanges(changes []archive.Row) {
+	writes := make([]workspace.Write, len(changes))
+	for i, change := range changes {
+		writes[i] = workspace.Write{Key: slices.Clone(change.Key), Row: append(row.Row(nil), change.Row...)}
+	}
+	version := r.sequences.Version
+	replaced, err := r.sequences.ApplyWrites(writes)
+	if err != nil {
+		r.damage = cmp.Or(r.damage, fmt.Errorf("cannot load its catalog: %w", err))
+	}
+	r.addBounds(replaced, version, func(counterID int64) bool {
+		return slices.ContainsFunc(replaced, func(entry catalog.SequenceEntry) bool { return entry.CounterID == counterID })
+	})
+}
+
+// addCounterBounds is addBounds for the current sequences that satisfy isSelected.
+func (r *boundReader) addCounterBounds(isSelected func(counterID int64) bool) {
+	if r.isLater {
+		r.addBounds(r.sequences.ListEntries(isSelected), r.sequences.Version, isSelected)
+	}
+}
+
+// addBounds adds those of the current counters, if they are later than the restored ones: of each sequence of target that satisfies
+// isSelected, and of the resets of newer, which are sequences of the backup's catalog with version.
+func (r *boundReader) addBounds(newer []catalog.SequenceEntry, version catalog.Version, isSelected func(counterID int64) bool) {
 	if !r.isLater {
 		return
 	}
-	if r.isCatalogStale {
-		if loaded, err := catalog.Load(r.catalogRows); err != nil {
-			r.damage = cmp.Or(r.damage, fmt.Errorf("cannot load its catalog: %w", err))
-		} else {
-			r.current.catalog = loaded
+	s := r.target
+	for i := range r.targetEntries {
+		entry := &r.targetEntries[i]
+		if sequence := &entry.Sequence; isSelected(sequence.CounterID) {
+			if last, exists := s.findLastValue(sequence, s.getReset(sequence).CountReservedValues(s.region, r.current.getCounter(s.region, sequence))); exists {
+				r.addBound(sequence, last, s.region)
+			}
 		}
-		r.isCatalogStale = false
+		for j := range newer {
+			if isSameSequence(entry, &newer[j]) {
+				r.addResetBounds(&entry.Sequence, &newer[j].Sequence, version)
+			}
+		}
 	}
-	if r.current.catalog == nil {
-		return
-	}
-	isSelected := func(sequence *catalog.Sequence) bool {
-		return key == nil || bytes.HasPrefix(key, sql.BuildCounterKey(key.GetHome(), sequence.CounterID)) ||
-			bytes.HasPrefix(key, sql.BuildCounterBacklogKey(key.GetHome(), sequence.CounterID))
-	}
-	catalogs := []*catalog.Catalog{r.current.catalog}
-	if stage := r.current.catalog.Stage; stage != nil {
-		catalogs = append(catalogs, stage.Next)
-	}
-	for _, c := range catalogs {
-		// The region draws from the published setval until the queued ones are published too.
-		for _, ignoresQueue := range []bool{false, true} {
-			newer := r.current
-			newer.catalog, newer.ignoresQueue = c, ignoresQueue
-			r.target.visitBounds(&newer, isSelected, r.addBound)
+}
+
+// addResetBounds advances sequence past the current reset of other, which is of the backup's catalog with version.
+func (r *boundReader) addResetBounds(sequence, other *catalog.Sequence, version catalog.Version) {
+	reset, newer := r.target.getReset(sequence), r.current
+	// The region draws from the published setval until the queued ones are published too.
+	for _, newer.ignoresQueue = range []bool{false, true} {
+		// A reset that a recovered cluster has itself replaced is not among its lost commits.
+		isKnown := r.isRecovery && version < r.target.versions[sequence.CounterID]
+		if other.CounterID == sequence.CounterID {
+			otherReset := newer.getReset(other)
+			isKnown = otherReset == reset || r.isRecovery && otherReset.Generation < reset.Generation
+		}
+		if isKnown {
+			continue
+		} else if last, exists := newer.findResetBound(other); exists {
+			r.addBound(sequence, last, txn.Global)
 		}
 	}
 }

@@ -21,6 +21,11 @@ func (c *Cluster) findSequenceBounds(ctx context.Context, regions clientSet, req
 	responses, err := c.runJobs(ctx, regions, backup.FindSequenceBounds, request, "reading newer backups")
 	for i, response := range responses {
 		request.SequenceBounds = append(request.SequenceBounds, response.SequenceBounds...)
+		for _, name := range response.ExhaustedSequences {
+			if c.Progress != nil {
+				fmt.Fprintf(c.Progress, "warning: later commits have used all values of sequence %s in region %s, so restart it or raise its limit\n", name, regions[i].Region)
+			}
+		}
 		for _, unreadable := range response.UnreadableBackups {
 			description := fmt.Sprintf("region %s cannot read all of backup %q, so sequences may repeat its keys: %s", regions[i].Region, unreadable.Name, unreadable.Error)
 			if !unreadable.IsDamaged && !ignoresUnreadable {

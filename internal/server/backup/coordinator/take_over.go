@@ -30,6 +30,14 @@ func (c *Cluster) TakeOver(ctx context.Context, ignoresUnreadable bool) error {
 		if len(foreign) > 0 && !registry.IsRestored {
 			return fmt.Errorf("cannot take over the backups %q: this cluster has no record of a restore", slices.Sorted(maps.Keys(foreign)))
 		}
+		if !ignoresUnreadable {
+			// takeOverBackups reads the backups again after the fence, and prints the warnings.
+			silent, request := *c, existing.newTakeOverRequest()
+			silent.Progress = nil
+			if err := silent.findSequenceBounds(ctx, regions, &request, false); err != nil {
+				return err
+			}
+		}
 		return c.takeOverBackups(ctx, regions, ignoresUnreadable)
 	})
 }
@@ -69,20 +77,9 @@ func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet, ignore
 			return err
 		}
 	}
-	request := backup.Request{JobID: rand.Text(), Until: registry.RestoredTime, Inherited: existing.selectBackups(func(other Backup) bool {
-		return other.ID != "" && other.Lineage == registry.Lineage && other.ID != registry.Registered[other.Name] && !other.IsDeleted
-	})}
-	// A backup that was running during the restore may have drawn further values.
-	request.Newer = existing.selectBackups(func(other Backup) bool {
-		if !slices.Contains(registry.ReadOnly, other.Name) {
-			return request.Inherited[other.Name] != "" || other.ID == "" && registry.Registered[other.Name] == ""
-		}
-		// The position is zero if the manifest is unreadable.
-		return request.Inherited[other.Name] != "" || other.mayHaveLaterKeys(registry.Lineage) ||
-			registry.RestoredTime < cmp.Or(other.Seal.Time, txn.ConvertTime(other.CreatedAt))
-	})
+	request := existing.newTakeOverRequest()
 	if err := c.findSequenceBounds(ctx, regions, &request, ignoresUnreadable); err != nil {
-		return err
+		return fmt.Errorf("the take-over has begun, so no cluster can take backups and erasures get 40003 until it is repeated: %w", err)
 	}
 	if _, err := regions.runCommand(ctx, backup.AdvanceSequences, request); err != nil {
 		return err
@@ -102,6 +99,24 @@ func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet, ignore
 		}
 	}
 	return err
+}
+
+// newTakeOverRequest selects the backups that the cluster inherits, and those whose keys its sequences must skip.
+func (l listing) newTakeOverRequest() backup.Request {
+	registry := l.getRegistry()
+	request := backup.Request{JobID: rand.Text(), Until: registry.RestoredTime, Inherited: l.selectBackups(func(other Backup) bool {
+		return other.ID != "" && other.Lineage == registry.Lineage && other.ID != registry.Registered[other.Name] && !other.IsDeleted
+	})}
+	// A backup that was running during the restore may have drawn further values.
+	request.Newer = l.selectBackups(func(other Backup) bool {
+		if !slices.Contains(registry.ReadOnly, other.Name) {
+			return request.Inherited[other.Name] != "" || other.ID == "" && registry.Registered[other.Name] == ""
+		}
+		// The position is zero if the manifest is unreadable.
+		return request.Inherited[other.Name] != "" || other.mayHaveLaterKeys(registry.Lineage) ||
+			registry.RestoredTime < cmp.Or(other.Seal.Time, txn.ConvertTime(other.CreatedAt))
+	})
+	return request
 }
 
 // listLedgerNumbers returns backup.Request.LedgerNumbers for a restore of the backup name that follows l.
