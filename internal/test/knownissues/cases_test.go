@@ -61,7 +61,6 @@ var testCases = []testCase{
 	{"F952", copyDuringColumnConversion, nil, race, `^22P04.*concurrent schema change`},
 	{"F1127", convertColumnToTypeOfItsDefault, nil, deterministic, `^42804.*default for column`},
 	{"F818", readUpdatedPersonalValueAcrossSwitch, oneRegion, race, `^72000`},
-	{"F1017", cancelErasureDuringBackupCheck, twoRegions, race, `^the erasure was submitted after its cancel request$`},
 	{"F108", sendWholeTransactionWithSavepoint, nil, race, `^40001`},
 	{"F137", readResultBeforeSync, nil, deterministic, `^40001`},
 	{"F496", waitAfterSetvalInMigration, nil, deterministic, `^40P01`},

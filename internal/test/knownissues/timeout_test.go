@@ -35,26 +35,6 @@ func readActivityWhileNodeIsPaused(c *cluster) string {
 	return s.probeLateTimeout("SELECT count(*) FROM pg_stat_activity", 100*time.Millisecond, 800*time.Millisecond)
 }
 
-// The check for a reused key takes a round trip to us, and the cancel request arrives during it.
-func cancelErasureDuringBackupCheck(c *cluster) string {
-	const linkDelay = 800 * time.Millisecond
-	s := insertRidersInEveryHome(c)
-	us := c.openSession("us")
-	us.continueSession(s)
-	us.runSQL("UPDATE riders SET name = 'Ada' WHERE home = 'us'")
-	c.createBackup()
-	require.NoError(c.t, c.Delay(c.t.Context(), "us", linkDelay))
-	time.Sleep(3 * linkDelay)
-	timer := time.AfterFunc(linkDelay/4, func() { _ = s.CancelRequest(c.t.Context()) }) // After a failure, the erasure succeeds.
-	defer timer.Stop()
-	startedAt := time.Now()
-	_, err := s.trySQL("CALL domicile.erase('riders', 'us', 1)")
-	if getServerError(err).Code == "40003" && time.Since(startedAt) > 2*linkDelay {
-		return "the erasure was submitted after its cancel request"
-	}
-	return describeRaceErrors("", err)
-}
-
 func copyAcrossBorderAsCutBegins(c *cluster) string {
 	s, writer := insertRidersInEveryHome(c), c.openSessionWithTimeout("eu", 2*time.Second)
 	s.runSQL(formatUpdate("eu", "us"))
