@@ -126,11 +126,25 @@ func (call *DeferredCall) resolveRoutine(c *catalog.Catalog, env *builtin.Enviro
 			continue
 		}
 		var err error
-		if arguments[i], err = env.ParseText(inputs[i].Type, argument.FormatText(env.TimeZone), env.TimeZone); err != nil {
+		if typ, text := inputs[i].Type, argument.FormatText(env.TimeZone); typ.Kind.HasEnum() && c.ClusterVersion >= 5 {
+			arguments[i], err = value.NewText(text), checkLabels(c, typ, text)
+		} else {
+			arguments[i], err = env.ParseText(typ, text, env.TimeZone)
+		}
+		if err != nil {
 			return nil, nil, err
 		}
 	}
 	return routine, arguments, nil
+}
+
+// checkLabels fails unless text is a value of typ, an enum or its array.
+func checkLabels(c *catalog.Catalog, typ value.Type, text string) error {
+	labels, err := value.ParseText(value.NewType(typ.Kind-value.Enum+value.Text), text, nil)
+	if err == nil {
+		_, err = c.FindEnum(typ).ConvertLabels(labels)
+	}
+	return err
 }
 
 func formatRoutineName(schema, name string) string {

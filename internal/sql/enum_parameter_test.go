@@ -88,3 +88,14 @@ func TestReturnQueryRefusesAnotherEnumFromVersion5(t *testing.T) {
 		require.Contains(t, d.sequenceScript("SELECT list_states()"), expected)
 	}
 }
+
+func TestDeferredRoutineTakesEnumsFromVersion5(t *testing.T) {
+	d := newEnumDatabase(t, 4)
+	d.mustExecute("CREATE PROCEDURE pay(s state, h state[]) LANGUAGE sql AS 'INSERT INTO payments VALUES (s, h)'")
+	const deferral = "CALL domicile.defer('pay', 'paid'::state, '{requested,NULL}')"
+	require.Contains(t, d.executeScript(deferral), "ERROR 0A000")
+	d.raiseClusterVersion(5)
+	d.mustExecute(deferral)
+	require.Contains(t, d.executeScript("CALL domicile.defer('pay', 'missing', '{}')"), "ERROR 22P02")
+	require.Contains(t, d.executeScript("CALL domicile.defer('pay', 'paid', '{missing}')"), "ERROR 22P02")
+}

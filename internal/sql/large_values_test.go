@@ -78,6 +78,13 @@ func TestSortChargesForOneLargeKeyFromVersion5(t *testing.T) {
 	}
 }
 
+func TestAggregateChargesForALargeStateFromVersion5(t *testing.T) {
+	for _, call := range []string{"max(n)", "sum(n)", "variance(n)", "avg(n) OVER ()"} {
+		query := "SELECT " + call + " FROM (SELECT CASE g WHEN 1 THEN round(1e6, 4000) ELSE g END n FROM generate_series(1, 300) g) s"
+		require.Greater(t, newTestDatabase(t).countSteps(query), newTestDatabaseAt(t, 4).countSteps(query)+10_000, call)
+	}
+}
+
 // The flag that selects a quadratic call is set between reconnaissance and replay.
 func TestReplayAbortsWithinACall(t *testing.T) {
 	d := newTestDatabase(t)

@@ -40,8 +40,30 @@ func (a *Aggregate) StartGroup(env *Environment) Accumulator {
 	accumulator := a.NewAccumulator()
 	if collector, isJSON := accumulator.(*jsonAccumulator); isJSON {
 		collector.env = env
+	} else if len(a.Parameters) == 1 && a.Parameters[0].Kind == value.Numeric {
+		return &numericAccumulator{Accumulator: accumulator, env: env}
 	}
 	return accumulator
+}
+
+// numericAccumulator charges each row for the largest input so far, whose digits the state may keep.
+type numericAccumulator struct {
+	Accumulator
+	env          *Environment
+	maxStepCount int
+}
+
+func (a *numericAccumulator) Add(arguments []value.Value) error {
+	stepCount := 0
+	if arguments[0].IsLarge() {
+		stepCount = arguments[0].CountReadSteps() // already charged
+	}
+	if a.maxStepCount = max(a.maxStepCount, stepCount); a.maxStepCount > stepCount {
+		if err := a.env.chargeSteps(a.maxStepCount - stepCount); err != nil {
+			return err
+		}
+	}
+	return a.Accumulator.Add(arguments)
 }
 
 // CollectsInputs reports whether the state of a grows with its inputs, whose order its result shows.

@@ -35,17 +35,8 @@ func (b *compiler) coerceToEnum(e *expr, target value.Type, context builtin.Cast
 	}
 	enum, source := b.scope.Catalog.FindEnum(target), textType
 	b.scope.useObject(enum)
-	convert := func(text value.Value) (value.Value, error) {
-		if index := enum.FindLabel(text.GetText()); index >= 0 {
-			return value.NewEnum(enum.Labels[index].Text, enum.Labels[index].SortKey), nil
-		}
-		return value.Null, sqlerr.New(sqlerr.InvalidTextRepresentation, `invalid input value for enum %s: "%s"`, enum.Name, text)
-	}
 	function := &builtin.Function{Result: target, IsStrict: true, Unary: func(_ *builtin.Environment, v value.Value) (value.Value, error) {
-		if target.Kind.IsArray() {
-			return v.MapElements(convert)
-		}
-		return convert(v)
+		return enum.ConvertLabels(v)
 	}}
 	if target.Kind.IsArray() {
 		source.Kind += value.Array

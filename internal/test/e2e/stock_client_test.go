@@ -101,6 +101,7 @@ func TestStockClients(t *testing.T) {
 	t.Run("protocol", func(t *testing.T) { testProtocolDetails(t, cluster) })
 	t.Run("oversized statements", func(t *testing.T) { testOversizedStatements(t, cluster) })
 	t.Run("import", func(t *testing.T) { testImport(t, cluster) })
+	t.Run("deferred enums", func(t *testing.T) { testDeferredEnumArguments(t, cluster) })
 	t.Run("personal types of PREPARE", func(t *testing.T) { testPersonalTypesOfPrepare(t, cluster) })
 }
 
