@@ -67,11 +67,11 @@ func (x *execution) describeView(c *catalog.Catalog, view *catalog.View) (descri
 
 func init() { pgcatalog.BindStoredQuery = bindStoredQuery }
 
-func bindStoredQuery(c *catalog.Catalog, view *catalog.View) (literalTypes map[int32]value.Type, err error) {
+func bindStoredQuery(c *catalog.Catalog, view *catalog.View) (binding pgcatalog.QueryBinding, err error) {
 	_, err = plpgsql.Link(c, systemRoutines, func(l *plpgsql.Linker) (err error) {
 		l.ClusterVersion = c.ClusterVersion
-		literalTypes, err = plan.ListViewLiteralTypes(l.NewScope(), view)
+		binding, err = plan.BindStoredQuery(l.NewScope(), view)
 		return err
 	})
-	return literalTypes, err
+	return binding, err
 }

@@ -277,6 +277,10 @@ func (e *exporter) addColumnOptions(s *script, t *catalog.Table, ordinal int) {
 func (e *exporter) addTriggers(s *script) {
 	for _, t := range e.catalog.ListTables() {
 		for _, trigger := range t.Triggers {
+			var err error
+			if trigger.Condition, err = pgcatalog.FormatTriggerCondition(e.catalog, t, &trigger); err != nil {
+				e.report.addProblem("Trigger %s may have another meaning in post-data.sql, so check its WHEN clause: %v.", quoteIdentifier(trigger.Name), err)
+			}
 			s.addInTimeZone(trigger.TimeZone, "%s", pgcatalog.FormatTrigger(&trigger, formatTableName(t), formatQualifiedName(trigger.FunctionSchema, trigger.FunctionName)))
 			if trigger.Comment != "" {
 				s.addStatement("COMMENT ON TRIGGER %s ON %s IS %s", quoteIdentifier(trigger.Name), formatTableName(t), parser.QuoteString(trigger.Comment))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -52,14 +53,15 @@ func (e *exporter) addView(s *script, object *catalog.Object, isAdded map[*catal
 			e.addView(s, other, isAdded)
 		}
 	}
-	if slices.ContainsFunc(e.catalog.ListTables(), func(t *catalog.Table) bool { return view.CountVisibleFields(t) < t.FieldCount }) {
-		e.report.addProblem("View %s is older than some columns of its tables. In post-data.sql, replace each * and NATURAL JOIN of its query with the columns that it had.", formatObjectName(object))
+	query, err := pgcatalog.FormatViewQuery(e.catalog, object)
+	if err != nil {
+		e.report.addProblem("View %s may have another meaning in post-data.sql, so check its query: %v.", formatObjectName(object), err)
 	}
 	var names []string
 	for _, column := range view.Columns {
 		names = append(names, quoteIdentifier(column.Name))
 	}
-	s.addInTimeZone(view.TimeZone, "CREATE VIEW %s (%s) AS %s", formatObjectName(object), strings.Join(names, ", "), view.Query)
+	s.addInTimeZone(view.TimeZone, "CREATE VIEW %s (%s) AS %s", formatObjectName(object), strings.Join(names, ", "), query)
 }
 
 func (e *exporter) addPublications(s *script) {

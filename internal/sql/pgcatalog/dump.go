@@ -26,9 +26,15 @@ type dump struct {
 	err error
 }
 
-// BindStoredQuery binds the query of a view, and returns the types of its string literals by their offsets. Package sql sets it,
-// because the planner imports this package.
-var BindStoredQuery func(*catalog.Catalog, *catalog.View) (map[int32]value.Type, error)
+// QueryBinding describes a stored query by the offsets in its text.
+type QueryBinding struct {
+	// LiteralTypes has the type of each string literal, and RoutineCalls the calls that are not built in.
+	LiteralTypes map[int32]value.Type
+	RoutineCalls []int32
+}
+
+// BindStoredQuery binds the query of a view. Package sql sets it, because the planner imports this package.
+var BindStoredQuery func(*catalog.Catalog, *catalog.View) (QueryBinding, error)
 
 const firstExactTypmod = -2
 
@@ -77,17 +83,40 @@ func (d *dump) refuse(object string, cause error) {
 	d.err = cmp.Or[error](d.err, sqlerr.NewUnsupported("dumping %s", object).WithDetail("Cause: %s.", sqlerr.Convert(cause).Message).WithHint("Define it again."))
 }
 
+// prepareExpression returns the form in a dump of stored.Query, an expression of t that prefix and suffix make a query.
+func (s *snapshot) prepareExpression(t *catalog.Table, stored catalog.View, prefix, suffix string) string {
+	stored.Query = prefix + stored.Query + suffix
+	query := s.fixBinding(stored, `an expression of table "`+t.Name+`"`)
+	return strings.TrimPrefix(qualifyQuery(s.catalog, selectPrefix+query[len(prefix):len(query)-len(suffix)]), selectPrefix)
+}
+
+func (s *snapshot) prepareCondition(t *catalog.Table, trigger *catalog.Trigger) string {
+	if trigger.Condition == "" {
+		return ""
+	}
+	stored := catalog.View{Query: trigger.Condition, TimeZone: trigger.TimeZone, ClusterVersion: trigger.ClusterVersion}
+	return s.prepareExpression(t, stored, selectPrefix, formatTriggerSuffix(t))
+}
+
+// fixBinding returns the query of view, a definition of object, with the calls and the literals that it has in this cluster.
+func (s *snapshot) fixBinding(view catalog.View, object string) string {
+	var err error
+	if view.Query, err = qualifyBoundCalls(s.catalog, &view); err != nil {
+		s.dump.refuse(object, err)
+	}
+	return s.addLiteralOffsets(&view, object)
+}
+
 // prepareTable returns t with the expressions that a dump shows.
 func (s *snapshot) prepareTable(t *catalog.Table) *catalog.Table {
 	t = t.Clone()
 	name := formatQualifiedName(t.Schema, t.Name)
-	// Each expression is bound as the query prefix + expression + suffix.
 	prepare := func(expression *string, timeZone, prefix, suffix string) {
-		if *expression == "" {
-			return
+		if *expression != "" {
+			// These expressions call no routine.
+			qualified := strings.TrimPrefix(qualifyBuiltinCalls(selectPrefix+*expression, listAmbiguousCalls(s.catalog, selectPrefix+*expression)), selectPrefix)
+			*expression = s.prepareExpression(t, catalog.View{Query: qualified, TimeZone: timeZone}, prefix, suffix)
 		}
-		query := s.addLiteralOffsets(&catalog.View{Query: prefix + *expression + suffix, TimeZone: timeZone}, `an expression of table "`+t.Name+`"`)
-		*expression = strings.TrimPrefix(qualifyQuery(s.catalog, selectPrefix+query[len(prefix):len(query)-len(suffix)]), selectPrefix)
 	}
 	for i, column := range t.Columns {
 		prepare(&t.Columns[i].Default, column.DefaultTimeZone, selectPrefix+"CAST(", "\nAS "+s.formatType(column.Type.GetBase())+")")
@@ -95,8 +124,8 @@ func (s *snapshot) prepareTable(t *catalog.Table) *catalog.Table {
 	for i, check := range t.Checks {
 		prepare(&t.Checks[i].Expression, check.TimeZone, selectPrefix, "\nFROM "+name)
 	}
-	for i, trigger := range t.Triggers {
-		prepare(&t.Triggers[i].Condition, trigger.TimeZone, selectPrefix, "\nFROM "+name+" old, "+name+" new")
+	for i := range t.Triggers {
+		t.Triggers[i].Condition = s.prepareCondition(t, &t.Triggers[i])
 	}
 	for i, original := range t.Indexes {
 		index := new(*original)
@@ -112,7 +141,7 @@ func (s *snapshot) prepareTable(t *catalog.Table) *catalog.Table {
 // prepareView returns the view of object with a query that gives exactly its rows and columns, under their names.
 func (s *snapshot) prepareView(object *catalog.Object) *catalog.View {
 	view, description := new(*object.View), `view "`+object.Name+`"`
-	view.Query = qualifyQuery(s.catalog, s.addLiteralOffsets(object.View, description))
+	view.Query = qualifyQuery(s.catalog, s.fixBinding(*view, description))
 	var err error
 	if view.Query, err = s.hideLaterColumns(view); err != nil {
 		s.dump.refuse(description+", which predates a column,", err)

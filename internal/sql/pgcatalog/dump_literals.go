@@ -47,10 +47,11 @@ func (s *snapshot) addLiteralOffsets(view *catalog.View, object string) string {
 	if len(candidates) == 0 {
 		return view.Query
 	}
-	types, err := BindStoredQuery(s.catalog, view)
+	binding, err := BindStoredQuery(s.catalog, view)
 	if err != nil {
 		s.dump.refuse(object+", which has a date or time literal without an offset,", err)
 	}
+	types := binding.LiteralTypes
 	var replacements []replacement
 	for _, token := range getResult(parser.ScanTokens(view.Query)) {
 		if text, isCandidate := candidates[token.Start]; isCandidate && slices.Contains(zonedTypes, types[token.Start]) {

@@ -77,6 +77,26 @@ func qualifyQuery(c *catalog.Catalog, query string) string {
 	return applyReplacements(query, replacements)
 }
 
+// listAmbiguousCalls returns the calls in query that have no schema and the name of a routine. They may still be built in.
+func listAmbiguousCalls(c *catalog.Catalog, query string) (calls []*pg_query.FuncCall) {
+	parser.Walk(getResult(parser.ParseTree(query)), func(message proto.Message) bool {
+		if call, isCall := message.(*pg_query.FuncCall); isCall && len(call.Funcname) == 1 && c.FindRoutine("", call.Funcname[0].GetString_().GetSval()) != nil {
+			calls = append(calls, call)
+		}
+		return true
+	})
+	return calls
+}
+
+// qualifyBuiltinCalls returns query with the schema pg_catalog before each of calls.
+func qualifyBuiltinCalls(query string, calls []*pg_query.FuncCall) string {
+	var replacements []replacement
+	for _, call := range calls {
+		replacements = append(replacements, replacement{call.Location, call.Location, CatalogSchema + "."})
+	}
+	return applyReplacements(query, replacements)
+}
+
 // replacement puts text in place of the bytes from start up to end.
 type replacement struct {
 	start, end int32

@@ -20,6 +20,8 @@ type functionCall struct {
 	args         []*expr
 	// argumentNames is parallel to args, with "" for a positional argument.
 	argumentNames []string
+	// location is the offset of the name in the parsed text.
+	location int32
 }
 
 func isBuiltinSchema(schema string) bool { return schema == "" || schema == "pg_catalog" }
@@ -70,7 +72,7 @@ func (b *compiler) bindFunctionCall(node *pg_query.FuncCall) *expr {
 }
 
 func (b *compiler) bindArguments(node *pg_query.FuncCall) *functionCall {
-	call := &functionCall{}
+	call := &functionCall{location: node.Location}
 	call.schema, call.name = splitQualifiedName(node.Funcname)
 	b.refuseUnsupportedFunction(call.schema, call.name, node)
 	switch {
@@ -148,6 +150,7 @@ func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 	}
 	if b.scope.ResolveRoutine != nil {
 		if routine := abortOnError(b.scope.ResolveRoutine(call.describe())); routine != nil {
+			b.recordRoutineCall(call)
 			return nil, routine
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -45,7 +46,9 @@ func (b *compiler) resolveOverridingRoutine(call *functionCall) *Routine {
 	if err != nil && !sqlerr.HasCode(err, sqlerr.WrongObjectType) { // a procedure gets no call of a function
 		abortWith(err)
 	}
-	if routine == nil && b.scope.Catalog.FindRoutine("", call.name) != nil {
+	if routine != nil {
+		b.recordRoutineCall(call)
+	} else if b.scope.Catalog.FindRoutine("", call.name) != nil {
 		call.schema = "pg_catalog"
 	}
 	return routine
@@ -59,6 +62,15 @@ type literalTypes struct {
 	prefixLength int32
 	// view is that of the text, or nil for an expression. The literals of the views that it reads are not recorded.
 	view *catalog.View
+	// routineCalls has the offsets of the calls in the query of view that are not built in.
+	routineCalls []int32
+}
+
+// recordRoutineCall notes call, which a routine has accepted, for BindStoredQuery.
+func (b *compiler) recordRoutineCall(call *functionCall) {
+	if b.literalTypes != nil && b.scope.view == b.literalTypes.view {
+		b.literalTypes.routineCalls = append(b.literalTypes.routineCalls, call.location)
+	}
 }
 
 // bindLiteral is bindConstant, and notes the node for ListLiteralTypes.
@@ -92,12 +104,14 @@ func ListLiteralTypes(c *catalog.Catalog, t *catalog.Table, text, timeZone strin
 	return recorded.types
 }
 
-// ListViewLiteralTypes binds the query of view in scope, and returns the type of each string literal by its offset.
-func ListViewLiteralTypes(scope *Scope, view *catalog.View) (map[int32]value.Type, error) {
-	return compile(scope, func(b *compiler) func() map[int32]value.Type {
+// BindStoredQuery binds the query of view in scope.
+func BindStoredQuery(scope *Scope, view *catalog.View) (pgcatalog.QueryBinding, error) {
+	return compile(scope, func(b *compiler) func() pgcatalog.QueryBinding {
 		b.literalTypes = &literalTypes{offsets: map[*expr]int32{}, types: map[int32]value.Type{}, view: view}
 		b.newQueryItem(b.bindViewQuery(view))
-		return func() map[int32]value.Type { return b.literalTypes.types }
+		return func() pgcatalog.QueryBinding {
+			return pgcatalog.QueryBinding{LiteralTypes: b.literalTypes.types, RoutineCalls: b.literalTypes.routineCalls}
+		}
 	})
 }
 

@@ -35,3 +35,9 @@ CREATE FUNCTION mark_late() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.is_l
 CREATE TRIGGER mark_late BEFORE INSERT ON events FOR EACH ROW WHEN (NEW.at > '2024-01-01 05:00') EXECUTE FUNCTION mark_late();
 CREATE VIEW season AS SELECT timestamptz '2024/01/01' AS start, '20240101'::timestamptz AS compact, '{2024-01-01}'::timestamptz[] AS list, timestamp '2024-01-01' AS local, '2024-01-01' AS label;
 CREATE VIEW recent AS SELECT id FROM events, season WHERE at BETWEEN '2024-01-01' AND '2024-01-01 10:00 AM' OR at IN ('2025-01-01', '2026-01-01');
+
+-- Built-in calls beside routines of their names.
+CREATE TABLE receipts (amount numeric DEFAULT 1 CHECK (to_char(amount, '9'::text) <> ''), label text DEFAULT to_char(1.5, '9'::text));
+CREATE FUNCTION to_char(amount numeric, currency text) RETURNS text LANGUAGE sql AS 'SELECT amount || currency';
+CREATE FUNCTION age(born date) RETURNS int LANGUAGE sql AS 'SELECT 1';
+CREATE VIEW ages AS SELECT age(timestamp '2020-01-02', timestamp '2020-01-01') AS built_in, age(date '2020-01-01') AS own, to_char(1.5, ' EUR'::text);
