@@ -94,7 +94,10 @@ func (c *Command) parseCreation(tokens []string) error {
 	}
 	c.ExportsSnapshot = !slices.Contains(tokens[2:], "noexport_snapshot") && !slices.Contains(tokens[2:], "nothing")
 	for _, token := range tokens[2:] {
-		if !slices.Contains([]string{"export_snapshot", "noexport_snapshot", "snapshot", "export", "nothing"}, token) {
+		if token == "use" || token == "use_snapshot" {
+			return sqlerr.NewUnsupported("the table synchronization of a subscription with copy_data = true (USE_SNAPSHOT)").
+				WithHint("Create the publication WITH (copy_data), and the subscription again WITH (copy_data = false). The slot then sends the existing rows.")
+		} else if !slices.Contains([]string{"export_snapshot", "noexport_snapshot", "snapshot", "export", "nothing"}, token) {
 			return sqlerr.NewUnsupported(`the option "%s" of %s`, token, CreateSlot)
 		}
 	}

@@ -30,6 +30,8 @@ type decoder struct {
 	// publications is those of the stream's start. Each also applies to the catalogs that lack its name.
 	publications []*catalog.Object
 	relations    map[txn.RelationID]*relation
+	// uniqueIndexes is empty before cluster version 5, since every gateway must send the same order.
+	uniqueIndexes map[txn.RelationID]uniqueIndex
 	// startLSN is the lowest commit LSN to send.
 	startLSN value.LSN
 	// point follows the last finished transaction, and publishedLSN the last that had a published change.
@@ -53,6 +55,9 @@ type openTransaction struct {
 	// commitLSN is 0 until the transaction has its numbers.
 	changeLSN, commitLSN value.LSN
 	isPublished          bool
+	// A buffered transaction has transfers, and any other contestedIndexes.
+	transfers        []transfer
+	contestedIndexes []uniqueIndex
 }
 
 func (d *decoder) decodePage(ctx context.Context, page *changelog.Page) error {
@@ -63,30 +68,56 @@ func (d *decoder) decodePage(ctx context.Context, page *changelog.Page) error {
 				return err
 			}
 		}
-		r := d.relations[change.Key.GetRelation()]
+		t, r := &d.transaction, d.relations[change.Key.GetRelation()]
 		if r == nil {
+			if t.commitLSN == 0 {
+				d.noteTransfer(change)
+			}
 			continue
 		}
-		if operation, _ := classifyChange(change); slices.Contains(r.operations, operation) && d.point.HasCopied(change.Key) {
+		if d.isPublished(r, change) {
 			d.buffered = append(d.buffered, change)
 		}
-		t := &d.transaction
 		t.changeCount, t.changeBytes = t.changeCount+1, t.changeBytes+len(change.Row)+len(change.Previous)
 		if t.changeCount > maxBufferedCount || t.changeBytes > maxBufferedBytes {
-			d.flushChanges(ctx, reservedLSNCount)
+			if err := d.flushLargeTransaction(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	if page.Through.Key != nil {
 		return nil
 	}
-	err := d.advancePosition(ctx, page.Through.Position)
+	if err := d.advancePosition(ctx, page.Through.Position); err != nil {
+		return err
+	}
 	d.finishTransaction(ctx)
-	return err
+	return nil
+}
+
+func (d *decoder) isPublished(r *relation, change *changelog.Change) bool {
+	operation, _ := classifyChange(change)
+	return slices.Contains(r.operations, operation) && !r.isRewritten && d.point.HasCopied(change.Key)
+}
+
+func (d *decoder) flushLargeTransaction(ctx context.Context) error {
+	if d.transaction.commitLSN == 0 {
+		if d.assignLSNs(d.position.Time, reservedLSNCount); d.transaction.commitLSN >= d.startLSN {
+			if err := d.sendReleases(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	d.flushChanges(ctx, reservedLSNCount)
+	return nil
 }
 
 // advancePosition ends the open transaction, and applies the steps and schema changes up to position. No change has the position
 // of a step.
 func (d *decoder) advancePosition(ctx context.Context, position txn.Position) error {
+	if err := d.orderBufferedChanges(ctx); err != nil {
+		return err
+	}
 	d.finishTransaction(ctx)
 	for ; len(d.steps) > 0 && !position.Less(d.steps[0].Position); d.steps = d.steps[1:] {
 		if err := d.advanceEra(ctx, d.steps[0].Position); err != nil {
@@ -163,7 +194,9 @@ func (d *decoder) flushChanges(ctx context.Context, lsnCount int) {
 	}
 	if len(d.buffered) > 0 && d.publishTransaction() {
 		for _, change := range d.buffered {
-			d.sendChange(ctx, d.relations[change.Key.GetRelation()], change)
+			if _, rest := d.splitRelease(change); rest != nil {
+				d.sendChange(ctx, d.relations[change.Key.GetRelation()], rest)
+			}
 		}
 	}
 	clear(d.buffered)
@@ -180,7 +213,7 @@ func (d *decoder) finishTransaction(ctx context.Context) {
 			d.appendCommit(t.commitLSN)
 		}
 	}
-	d.point.Position = d.position
+	d.point.Position, d.transaction.transfers = d.position, nil
 }
 
 // sendFragment passes the buffer to the connection, and makes point a candidate for the slot's restart point. It fails only if ctx ends,

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -46,7 +45,7 @@ func (d *decoder) planStep(ctx context.Context) error {
 			return err
 		}
 		defer gateway.HoldSnapshot(seal.Time)()
-		if d.copiedRows, step.CopyEnd, err = d.scanRows(ctx, seal, d.findKeyspaceEnd(), true); err != nil {
+		if d.copiedRows, step.CopyEnd, err = d.scanRows(ctx, seal, txn.Span{Start: d.point.UncopiedFrom, End: d.findKeyspaceEnd()}); err != nil {
 			return err
 		}
 	}
@@ -114,15 +113,15 @@ func (r *relation) isCopied() bool {
 	return r != nil && slices.Contains(r.operations, catalog.InsertOperation)
 }
 
-// listCopiedSpans returns the keys of the published tables from UncopiedFrom on, and below end.
-func (d *decoder) listCopiedSpans(end txn.Key) (spans []txn.Span) {
+// listCopiedSpans returns the keys of the published tables within bounds.
+func (d *decoder) listCopiedSpans(bounds txn.Span) (spans []txn.Span) {
 	for _, id := range slices.Sorted(maps.Keys(d.relations)) {
 		span := txn.NewPrefixSpan(txn.NewKey(d.stream.service.Home, id))
-		if bytes.Compare(span.Start, d.point.UncopiedFrom) < 0 {
-			span.Start = d.point.UncopiedFrom
+		if bytes.Compare(span.Start, bounds.Start) < 0 {
+			span.Start = bounds.Start
 		}
-		if bytes.Compare(end, span.End) < 0 {
-			span.End = end
+		if bytes.Compare(bounds.End, span.End) < 0 {
+			span.End = bounds.End
 		}
 		if d.relations[id].isCopied() && bytes.Compare(span.Start, span.End) < 0 {
 			spans = append(spans, span)
@@ -131,14 +130,14 @@ func (d *decoder) listCopiedSpans(end txn.Key) (spans []txn.Span) {
 	return spans
 }
 
-// scanRows returns the slot's rows in listCopiedSpans(end) at seal, as insertions in key order. It stops before the key resume, which is
-// end unless isLimited is set.
-func (d *decoder) scanRows(ctx context.Context, seal txn.Seal, end txn.Key, isLimited bool) (rows []changelog.Change, resume txn.Key, _ error) {
+// scanRows returns the slot's rows in listCopiedSpans(bounds) at seal, as insertions in key order. It stops before the key resume,
+// which is bounds.End unless the rows exceed the size of a step.
+func (d *decoder) scanRows(ctx context.Context, seal txn.Seal, bounds txn.Span) (rows []changelog.Change, resume txn.Key, _ error) {
 	rows = []changelog.Change{}
 	scannedCount, scannedBytes := 0, 0
-	for _, span := range d.listCopiedSpans(end) {
+	for _, span := range d.listCopiedSpans(bounds) {
 		for span.Start != nil {
-			if isLimited && (scannedCount >= maxStepRowCount || scannedBytes >= maxStepBytes) {
+			if scannedCount >= maxStepRowCount || scannedBytes >= maxStepBytes {
 				return rows, span.Start, nil
 			}
 			page, next, err := d.stream.service.Gateway.ReadOrderedPage(ctx, span, seal)
@@ -154,48 +153,5 @@ func (d *decoder) scanRows(ctx context.Context, seal txn.Seal, end txn.Key, isLi
 			span.Start = next
 		}
 	}
-	return rows, end, nil
-}
-
-// reconstructRows returns the rows of a step that an earlier connection has stored. Its snapshot may have expired, so it reads the current
-// rows, and undoes the later changes.
-func (d *decoder) reconstructRows(ctx context.Context, step catalog.SlotStep) ([]changelog.Change, error) {
-	service, spans := d.stream.service, d.listCopiedSpans(step.CopyEnd)
-	seal, err := d.fetchSealAbove(step.Position)
-	if err != nil || len(spans) == 0 {
-		return nil, err
-	}
-	release := service.Gateway.HoldSnapshot(seal.Time)
-	rows, _, err := d.scanRows(ctx, seal, step.CopyEnd, false)
-	if release(); err != nil {
-		return nil, err
-	}
-	request := changelog.Request{Home: service.Home, After: changelog.Cursor{Position: step.Position}, Buckets: d.stream.buckets}
-	for _, span := range spans {
-		request.Relations = append(request.Relations, span.Start.GetRelation())
-	}
-	copied, earlierRows := txn.Span{Start: spans[0].Start, End: spans[len(spans)-1].End}, map[string]row.Row{}
-	for reader := service.Changes.OpenReader(request); request.After.Less(changelog.NewSealCursor(seal)); {
-		page, err := reader.Next(ctx)
-		if err != nil {
-			return nil, err
-		}
-		for _, change := range page.Changes {
-			if _, isKnown := earlierRows[string(change.Key)]; !isKnown && copied.Contains(change.Key) {
-				earlierRows[string(change.Key)] = bytes.Clone(change.Previous)
-			}
-		}
-		request.After = page.Through
-	}
-	rows = slices.DeleteFunc(rows, func(current changelog.Change) bool {
-		_, isChanged := earlierRows[string(current.Key)]
-		return isChanged
-	})
-	for key, earlier := range earlierRows {
-		if earlier != nil {
-			rows = append(rows, changelog.Change{Key: txn.Key(key), Row: earlier})
-		}
-	}
-	slices.SortFunc(rows, func(a, b changelog.Change) int { return bytes.Compare(a.Key, b.Key) })
-	return rows, nil
+	return rows, bounds.End, nil
 }

@@ -38,7 +38,7 @@ type progress struct {
 	// state is what the next save stores.
 	state    catalog.SlotState
 	restarts []pendingRestart
-	// respondedAt is when the client last sent a status update or accepted data.
+	// respondedAt is when the client last sent a status update or made room in a full socket buffer.
 	respondedAt time.Time
 }
 

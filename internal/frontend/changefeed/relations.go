@@ -3,6 +3,7 @@ package changefeed
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -17,6 +18,8 @@ type relation struct {
 	unstaged *catalog.Table
 	// operations is empty unless the table is published.
 	operations []string
+	// isRewritten means that the changes only repeat the rows in the form of a staged change, which a subscriber runs itself.
+	isRewritten bool
 	// isDescribed is set once the client has its Relation message.
 	isDescribed bool
 }
@@ -33,7 +36,7 @@ func (d *decoder) loadRelations(ctx context.Context) error {
 	isStaged := func(t *catalog.Table) bool {
 		return outcome != current && (t == nil || t.IsLocked || current.ClusterVersion < 5)
 	}
-	d.relations = map[txn.RelationID]*relation{}
+	d.relations, d.uniqueIndexes = map[txn.RelationID]*relation{}, map[txn.RelationID]uniqueIndex{}
 	for _, t := range current.ListTables() {
 		if !isStaged(t) {
 			d.addRelation(&relation{Table: t, definitions: current})
@@ -54,9 +57,41 @@ func (d *decoder) addRelation(r *relation) {
 			r.operations = append(r.operations, publication.Operations...)
 		}
 	}
-	if r.MayHaveRowsIn(d.stream.service.Home) {
-		d.relations[r.ID] = r
+	if !r.MayHaveRowsIn(d.stream.service.Home) {
+		return
 	}
+	d.relations[r.ID], r.isRewritten = r, d.isOnlyRewritten(r)
+	for _, index := range r.Indexes {
+		if index.IsUnique && !index.IsPersonal && len(r.operations) > 0 && d.history.GetCatalog().ClusterVersion >= 5 {
+			d.uniqueIndexes[index.ID] = uniqueIndex{index, r}
+		}
+	}
+}
+
+// isOnlyRewritten returns r.isRewritten. It follows from the pending work of r, since no statement of a stage uses a table with such work.
+func (d *decoder) isOnlyRewritten(r *relation) bool {
+	current := d.history.GetCatalog()
+	if r.definitions == current || current.ClusterVersion < 5 {
+		return false
+	}
+	pending := current.Stage.Next.GetTable(r.ID)
+	// The stage may also have created or truncated the table.
+	if pending == nil || current.Stage.Base.GetTable(cmp.Or(pending.CopiedFrom, pending.ID)) == nil {
+		return false
+	}
+	isFilled := func(column catalog.Column) bool { return column.FillExpression != "" }
+	if pending.CopiedFrom == 0 {
+		// A subscriber can repeat a conversion, but not a volatile default.
+		return slices.ContainsFunc(pending.Columns, isFilled) &&
+			!slices.ContainsFunc(pending.Columns, func(column catalog.Column) bool { return isFilled(column) && column.ConvertedFrom == nil })
+	}
+	// A primary key may move rows to another home, or beyond an initial copy.
+	if pending.Kind == catalog.HomedByColumn || d.point.UncopiedFrom != nil {
+		return false
+	}
+	// It also changes their slices and their references. Sending the rows again needs both operations.
+	benefitsFromResending := d.stream.isSliced() || slices.ContainsFunc(pending.Columns, func(column catalog.Column) bool { return isFilled(column) || column.Type.IsPersonal })
+	return !benefitsFromResending || !slices.Contains(r.operations, catalog.TruncateOperation) || !slices.Contains(r.operations, catalog.InsertOperation)
 }
 
 // findStoredColumn returns the column that has the value of the one at ordinal, in a row with fieldCount fields. A row that a

@@ -86,6 +86,8 @@ func (s *Service) OpenStream(ctx context.Context, options Options, notify func()
 	}
 	state.Slice, state.Owner, state.LeaseExpiry = publications[0].Publication.Slice, rand.Uint64(), s.Gateway.ReadClock().Add(leaseDuration)
 	if listing.catalog.ClusterVersion >= 5 {
+		// Other publications may have a table whose truncation the slot has not waited for.
+		state.Restart.AwaitsOtherSlots = state.Restart.AwaitsOtherSlots || state.Restart.NextRelationID != 0 && !slices.Equal(state.PublicationNames, options.PublicationNames)
 		state.PublicationNames = options.PublicationNames
 	}
 	if err := s.storeState(&listing, &state); err != nil {
@@ -135,6 +137,8 @@ func listBuckets(slice catalog.Slice) (buckets placement.BucketSet) {
 	return buckets
 }
 
+func (s *Stream) isSliced() bool { return s.buckets != placement.GetAllBuckets() }
+
 func (s *Stream) produceOutput(ctx context.Context, listing *slotListing, d *decoder) (err error) {
 	if d.history, err = cataloghistory.Open(ctx, s.service.Changes, listing.global, listing.seal.Era, d.position.Era); err != nil {
 		return err
@@ -183,10 +187,7 @@ func (s *Stream) sendFragment(ctx context.Context, fragment Fragment) (buffer []
 
 // ReleaseFragment follows the write of fragment to the client, and takes its Messages.
 func (s *Stream) ReleaseFragment(fragment Fragment) {
-	if len(fragment.Messages) > 0 {
-		s.service.sentBytes.Add(int64(len(fragment.Messages)))
-		s.progress.confirmLSN(0)
-	}
+	s.service.sentBytes.Add(int64(len(fragment.Messages)))
 	select {
 	case s.freeBuffers <- fragment.Messages[:0]:
 	default:
@@ -195,6 +196,9 @@ func (s *Stream) ReleaseFragment(fragment Fragment) {
 
 // ConfirmLSN handles a status update, which says that the client has stored the transactions that commit below flushedLSN.
 func (s *Stream) ConfirmLSN(flushedLSN value.LSN) { s.progress.confirmLSN(flushedLSN) }
+
+// NoteClientRead says that the client has made room in a full socket buffer. Any other write succeeds for a hung client too.
+func (s *Stream) NoteClientRead() { s.progress.confirmLSN(0) }
 
 // BuildKeepalive returns a CopyData message that may follow a Fragment with nextLSN.
 func (s *Stream) BuildKeepalive(nextLSN value.LSN) []byte {

@@ -25,22 +25,27 @@ func (d *decoder) sendTruncations(ctx context.Context, eraStart txn.Seal, previo
 		previousIDs[r.GetIdentity()] = id
 	}
 	var truncated []*relation
-	isAnyReplaced := false
+	needsWait := false
 	for _, r := range d.relations {
 		// ADD PRIMARY KEY can move rows to a home that had none, and so has no truncation of its own.
 		if id, hadRows := previousIDs[r.GetIdentity()]; id != r.ID && r.isReplaced() {
-			if isAnyReplaced = true; hadRows {
+			if needsWait = true; hadRows {
 				truncated = append(truncated, r)
 			}
+		} else if r.isReplaced() && len(r.operations) > 0 && len(previous[id].operations) == 0 && d.point.NextRelationID != 0 {
+			// The slot has not waited at the truncation of a table that it did not publish then.
+			needsWait = true
 		}
 	}
-	if !isAnyReplaced {
+	if !needsWait {
 		return nil
 	}
 	if d.position = (txn.Position{Era: eraStart.Era}); truncated != nil {
 		d.assignLSNs(eraStart.Time, 1)
 	}
-	truncated = slices.DeleteFunc(truncated, func(r *relation) bool { return !slices.Contains(r.operations, catalog.TruncateOperation) })
+	truncated = slices.DeleteFunc(truncated, func(r *relation) bool {
+		return !slices.Contains(r.operations, catalog.TruncateOperation) || r.isRewritten
+	})
 	slices.SortFunc(truncated, func(a, b *relation) int { return int(a.ID) - int(b.ID) })
 	if len(truncated) > 0 {
 		if d.point.TruncationEra = eraStart.Era; d.publishTransaction() {

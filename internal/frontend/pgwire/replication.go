@@ -151,14 +151,20 @@ func (c *connection) streamChanges(ctx context.Context, options changefeed.Optio
 
 // relayStream returns nil once stream has failed, or the client has sent CopyDone.
 func (c *connection) relayStream(stream *changefeed.Stream) error {
+	// A client that has stopped reading may still send status updates.
+	c.polled.SetNonBlockingWrite(true)
+	defer c.polled.SetNonBlockingWrite(false)
 	var nextLSN value.LSN
 	for keepaliveAt := time.Now(); !c.output.hasFailed; {
-		if time.Since(keepaliveAt) >= keepaliveInterval {
+		if time.Since(keepaliveAt) >= keepaliveInterval && !c.polled.HasUnwritten() {
 			c.output.buffer, keepaliveAt = append(c.output.buffer, stream.BuildKeepalive(nextLSN)...), time.Now()
 		}
 		c.output.flushBuffer()
 		if isDone, err := c.receiveStatusUpdates(stream); isDone || err != nil {
 			return err
+		} else if c.polled.HasUnwritten() {
+			c.flushUnwritten(stream)
+			continue
 		}
 		select {
 		case fragment, isOpen := <-stream.Output:
@@ -173,6 +179,15 @@ func (c *connection) relayStream(stream *changefeed.Stream) error {
 		}
 	}
 	return nil
+}
+
+// flushUnwritten waits at most statusPollInterval for space in the socket's buffer.
+func (c *connection) flushUnwritten(stream *changefeed.Stream) {
+	defer time.AfterFunc(statusPollInterval, c.task.Wake).Stop()
+	writtenLength, err := c.polled.FlushOrPark()
+	if c.output.hasFailed = c.output.hasFailed || err != nil; writtenLength > 0 {
+		stream.NoteClientRead()
+	}
 }
 
 // parkUntilWake suspends the connection's task for at most timeout.

@@ -272,10 +272,7 @@ func (s *Socket) Write(buffer []byte) (writtenLength int, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.unwritten != nil {
-		writtenLength, err = s.sendLocked(s.unwritten)
-		if s.unwritten, writtenLength = s.unwritten[writtenLength:], 0; len(s.unwritten) == 0 {
-			s.unwritten = nil
-		}
+		_, err = s.sendUnwrittenLocked()
 	}
 	if err == nil {
 		writtenLength, err = s.sendLocked(buffer)
@@ -283,6 +280,27 @@ func (s *Socket) Write(buffer []byte) (writtenLength int, err error) {
 	if errors.Is(err, ErrWouldBlock) {
 		s.unwritten = append(s.unwritten, buffer[writtenLength:]...)
 		return len(buffer), nil
+	}
+	return writtenLength, err
+}
+
+// FlushOrPark sends what a non-blocking Write has left. If the kernel accepts nothing, it parks the writer's task until there is space or
+// that task is woken. Only a non-blocking writer may call it.
+func (s *Socket) FlushOrPark() (writtenLength int, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if writtenLength, err = s.sendUnwrittenLocked(); !errors.Is(err, ErrWouldBlock) {
+		return writtenLength, err
+	} else if writtenLength == 0 {
+		s.waitForSpaceLocked()
+	}
+	return writtenLength, nil
+}
+
+func (s *Socket) sendUnwrittenLocked() (writtenLength int, err error) {
+	writtenLength, err = s.sendLocked(s.unwritten)
+	if s.unwritten = s.unwritten[writtenLength:]; len(s.unwritten) == 0 {
+		s.unwritten = nil
 	}
 	return writtenLength, err
 }

@@ -71,7 +71,8 @@ func TestChangeFeedFollowsStagedChanges(t *testing.T) {
 	})
 	c.createSlot("copy")
 	copier := newFeedConsumer(&feedreplica.Replica{}, "copy", "copied")
-	c.runDuringLock(`ALTER TABLE fares ALTER amount TYPE bigint USING amount * 100`, "fares", func() {
+	// The new column's default makes the slots send the conversion as updates.
+	c.runDuringLock(`ALTER TABLE fares ALTER amount TYPE bigint USING amount * 100, ADD COLUMN token uuid DEFAULT gen_random_uuid()`, "fares", func() {
 		// A copy during the conversion would send rows without an amount.
 		require.NoError(t, c.consumeUntil(copier, func() bool { return copier.TransactionCount > 0 }))
 		require.Equal(t, []string{"1|500", "2|700"}, copier.Replica.ListRows("fares", "id", "amount"))
