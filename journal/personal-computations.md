@@ -179,7 +179,7 @@ text, whose JSON, HTML and URL escapes are decoded.
 A coincidence is never refused, and stays shared where the statement needs it so:
 
 - a value with fewer than five digits or letters, or a round number such as 250000. A syllable or an ideograph counts as two letters, except inside a longer word;
-- a single word of up to 15 letters that is a whole argument or array element, if the personal value is that word too. So a rider named Florence can live in Florence.
+- a single word of up to 15 letters that is a whole argument or array element, if the personal value is that word too, and the gateway has [evidence of a coincidence](bugs/bug-f939-repeated-word-leaves-its-home.md).
   This excludes scripts that join a full name without spaces, such as Chinese, Japanese, Korean and Thai;
 - a match whose chance exceeds 1 in 1,000, given the number of values of its length in the transaction. In a load of 100,000 rows, about 8 digits
   are protected within one statement or `COPY` row, and 13 between them. For eight timestamps or more, their range gives that chance.

@@ -53,6 +53,8 @@ type Engine struct {
 	// dependencies are unchanged.
 	statements *cache.Cache[*compiledStatement]
 	executions sync.Pool
+	// independentArguments has the result of recordIndependence, by buildIndependenceKey.
+	independentArguments *cache.Cache[argumentSet]
 	// compileMemory counts the bytes of maxReplayCompileBytes.
 	compileMemory *semaphore.Weighted
 	// version1, version2 and version3 compile and cache the statements of programs of those versions.
@@ -68,6 +70,8 @@ func NewEngine(regionNames []string) *Engine {
 	}
 	return &Engine{
 		SeesVersion4Roles: clusterversion.GetOrigin() == clusterversion.OriginVersion4,
+
+		independentArguments: cache.New[argumentSet](independenceCacheCapacity),
 
 		compileMemory: compileMemory,
 		regionNames:   slices.Clone(regionNames),

@@ -13,7 +13,7 @@ func (t *Transaction) Fork(interrupt func() error, runAtGateway func(*eval.Gatew
 	fork := &Transaction{engine: t.engine, environment: t.environment, oracle: t.oracle.Fork(), attempt: t.attempt, isDump: t.isDump}
 	fork.environment.Interrupt, fork.environment.RunAtGateway, fork.environment.FetchTransactionStatus = interrupt, runAtGateway, nil
 	fork.attempt.store, fork.attempt.savepoints, fork.attempt.detachedPartitions = nil, nil, nil
-	fork.attempt.copy = eval.Copy{}
+	fork.attempt.copy, fork.attempt.erasures = eval.Copy{}, nil
 	return fork
 }
 

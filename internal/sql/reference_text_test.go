@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -10,6 +11,30 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
+
+func TestUpsertKeepsReferenceDespiteTriggers(t *testing.T) {
+	const upsert = "INSERT INTO people VALUES ('eu', %d, $1) ON CONFLICT (home, id) DO UPDATE SET name = excluded.name"
+	for _, events := range []string{"BEFORE UPDATE", "BEFORE INSERT OR UPDATE", "AFTER INSERT"} {
+		d := newTestDatabaseAt(t, 4)
+		d.mustExecute(`CREATE TABLE people (home region, id int, name personal.text, updated_at timestamptz, PRIMARY KEY (home, id));
+			CREATE FUNCTION set_time() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.updated_at := now(); RETURN NEW; END $$;
+			CREATE TRIGGER set_time ` + events + " ON people FOR EACH ROW EXECUTE FUNCTION set_time()")
+		d.mustExecute("INSERT INTO people VALUES ('eu', 1, 'canary-1'), ('eu', 2, 'canary-2')")
+		reference := regexp.MustCompile(`ref:eu:\S+`).FindString(d.mustExecute("SELECT domicile.ref(name) FROM people"))
+		d.home = 1
+		assert.Contains(t, d.executeScript(fmt.Sprintf(upsert, 1), reference), "ERROR 42501: a reference", events)
+		d.raiseClusterVersion(5)
+		assert.Equal(t, "INSERT 0 1", d.executeScript(fmt.Sprintf(upsert, 1), reference), events)
+		for _, otherID := range []int{2, 3} {
+			assert.Contains(t, d.executeScript(fmt.Sprintf(upsert, otherID), reference), "ERROR 42501: a reference", events)
+		}
+		d.home = 0
+		d.mustExecute(`CREATE FUNCTION normalize_name() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.name := upper(NEW.name); RETURN NEW; END $$;
+			CREATE TRIGGER normalize_name BEFORE INSERT ON people FOR EACH ROW EXECUTE FUNCTION normalize_name()`)
+		assert.Contains(t, d.executeScript(fmt.Sprintf(upsert, 3), reference), "ERROR 42501: a reference", events)
+		assert.Equal(t, "name:text\n> canary-1\n> canary-2\nSELECT 2", d.mustExecute("SELECT name FROM people"), events)
+	}
+}
 
 func TestReferenceIsNeverStoredAsAValue(t *testing.T) {
 	for home, region := range testRegions[:2] {

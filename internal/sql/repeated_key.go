@@ -48,7 +48,9 @@ func (t *Transaction) CheckLockKeys(calls []*Call) error {
 		}
 	}
 	repeatedIndexes := map[*Call][]int{}
-	for _, match := range equality.FindMatches(append(statements, equality.Statement{Personal: t.personalValues})) {
+	matches := equality.FindMatches(append(statements, equality.Statement{Personal: t.personalValues}))
+	t.engine.markRepeatedWords(calls, matches)
+	for _, match := range matches {
 		if call := calls[match.StatementIndex]; !match.IsCoincidence && t.engine.needsConcealment(call, match) {
 			repeatedIndexes[call] = append(repeatedIndexes[call], match.ArgumentIndex)
 		}

@@ -21,7 +21,7 @@ const maxOptionalArgumentCount = 256
 // calls must not be logged.
 func (t *Transaction) ConcealRepeatedValues(calls []*Call) (isChanged bool, err error) {
 	for _, call := range calls {
-		if err := call.Prepared.source.uncheckedInputError; err != nil {
+		if err := cmp.Or(call.Prepared.source.uncheckedInputError, t.checkTriggerFunction(call)); err != nil {
 			return false, err
 		}
 	}
@@ -45,7 +45,10 @@ func (t *Transaction) ConcealRepeatedValues(calls []*Call) (isChanged bool, err 
 	if personalCount < len(t.personalValues) {
 		statements = append(statements, equality.Statement{Personal: t.personalValues})
 	}
-	for matches := equality.FindMatches(statements); len(matches) > 0; {
+	matches := equality.FindMatches(statements)
+	t.engine.recordIndependence(calls, matches, personalCount < len(t.personalValues))
+	t.engine.markRepeatedWords(calls, matches)
+	for len(matches) > 0 {
 		statementIndex := matches[0].StatementIndex
 		call, indexes := calls[statementIndex], []int(nil)
 		for ; len(matches) > 0 && matches[0].StatementIndex == statementIndex; matches = matches[1:] {

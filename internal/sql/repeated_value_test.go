@@ -99,6 +99,9 @@ func TestCoincidencesAreAccepted(t *testing.T) {
 
 func TestSingleWordsMatchByCoincidence(t *testing.T) {
 	d := newCardsDatabase(t)
+	d.mustExecute("UPDATE p SET card = $1, note = $2 RETURNING card, note", "Ada", "Rome")
+	d.mustExecute("CALL set_both('Ada', 'Rome')")
+	d.mustExecute("UPDATE p SET card = c, note = ('{Rome}'::text[])[1] FROM unnest('{Ada}'::text[]) c")
 	for _, word := range []string{"Florence", "Łucznica", "Вероника", "Fifteenlettered", "अमरावती"} {
 		assert.Contains(t, d.executeScript("UPDATE p SET card = $1, note = $2 RETURNING card, note", word, word), word+" | "+word)
 		d.mustExecute("CALL set_both('" + word + "', '" + strings.ToUpper(word) + " ')")

@@ -84,6 +84,7 @@ type attempt struct {
 	store                     kv.Store
 	savepoints                *eval.UndoLog
 	detachedPartitions        eval.PartitionSet
+	erasures                  *eval.ErasureLog
 	copy                      eval.Copy
 }
 
@@ -101,6 +102,8 @@ type Call struct {
 	zone        *time.Location
 	// personalArguments has the plain value of each personal parameter, as the client wrote it.
 	personalArguments []value.Value
+	// triggerFunction is the trigger function that the call has defined, unless check_function_bodies was off.
+	triggerFunction *catalog.Routine
 	expectation
 	// modifications is part of the expectation if the call follows a lockingCursor, and else has no relations.
 	modifications modificationDigest
@@ -192,7 +195,7 @@ func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call 
 		x.Savepoints.Store, x.Store = store, x.Savepoints
 	}
 	x.Random, x.Budget, x.resultBytes, x.hasWrites = t.attempt.random, t.attempt.budget, t.attempt.resultBytes, t.attempt.hasWrites
-	x.DetachedPartitions, x.Copy, x.Portal = t.attempt.detachedPartitions, t.attempt.copy, call.Portal
+	x.DetachedPartitions, x.Erasures, x.Copy, x.Portal = t.attempt.detachedPartitions, t.attempt.erasures, t.attempt.copy, call.Portal
 	if x.StatementTime = 0; call.Prepared.ReadsStatementTime() {
 		x.StatementTime = call.StatementTime
 	}
@@ -231,13 +234,14 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	tagCount, err := x.runStatement(s, collectRows)
 	t.attempt = attempt{
 		catalog: x.Catalog, committedCatalog: x.committedCatalog, store: store, detachedPartitions: x.DetachedPartitions, copy: x.Copy,
-		isDeferredCall: x.IsDeferredCall,
-		random:         x.Random, budget: x.Budget, resultBytes: x.resultBytes, hasWrites: x.hasWrites, savepoints: x.Savepoints,
+		isDeferredCall: x.IsDeferredCall, erasures: x.Erasures,
+		random: x.Random, budget: x.Budget, resultBytes: x.resultBytes, hasWrites: x.hasWrites, savepoints: x.Savepoints,
 	}
 	var result *Result
 	if err == nil {
 		result = call.Prepared.newResult(tagCount, &x.definition, x.takeRows(), x.Notices)
 		t.trackLockedRows(x, call, result, modificationCount)
+		t.recordTriggerFunction(x, call, c)
 		if t.oracle.HasCopies() {
 			result.oracle = &t.oracle
 		}

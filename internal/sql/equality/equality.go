@@ -22,12 +22,14 @@ const (
 	maxEmbeddedLength  = 128
 	// maxNearMatchCount bounds the comparisons of one text with long values whose ends match. The next one counts as equal.
 	maxNearMatchCount = 256
+	// minWordsPerCoincidence exceeds the number of personal single words in a typical row.
+	minWordsPerCoincidence = 16
 )
 
 // Statement holds the plain arguments of one statement. References and NULLs are ignored.
 type Statement struct {
 	Personal, Shared []value.Value
-	// AllowsSingleWords makes the match of two single words a coincidence, as for a person named Florence who lives in Florence.
+	// AllowsSingleWords reports the match of two single words in Match.Words, since a person named Florence may live in Florence.
 	// It is for arguments, and not for keys or for parts of a statement's text.
 	AllowsSingleWords bool
 }
@@ -35,8 +37,25 @@ type Statement struct {
 // Match identifies an element of Statement.Shared that equals or contains a personal value.
 type Match struct {
 	StatementIndex, ArgumentIndex int
-	// IsCoincidence means that chance explains the match.
+	// IsCoincidence means that chance explains the match, apart from Words.
 	IsCoincidence bool
+	// Words holds the keys of the matched single words that the transaction alone does not show to be coincidences. See HasWord.
+	Words []string
+}
+
+// HasWord reports whether v, or an element of it, has the key word.
+func HasWord(v value.Value, word string) bool {
+	return slices.ContainsFunc(appendSpellings(nil, v), func(s spelling) bool { return s.computeKey() == word })
+}
+
+// clearRareWords empties Match.Words if so few of the personal single words are repeated that no column copies them.
+func (p *personalSet) clearRareWords(matches []Match) {
+	if len(p.repeatedWords)*minWordsPerCoincidence > len(p.isSingleWord) {
+		return
+	}
+	for i := range matches {
+		matches[i].Words = nil
+	}
 }
 
 // personalSet indexes the personal values of a transaction.
@@ -47,6 +66,8 @@ type personalSet struct {
 	isSequentialUUID map[string]bool
 	// isSingleWord is set for the keys that only single words have.
 	isSingleWord map[string]bool
+	// repeatedWords holds those of them that a shared value equals.
+	repeatedWords map[string]bool
 	// embeddedKeys maps the folded text of each value that is searched inside others to its key.
 	embeddedKeys      map[string]string
 	hasEmbeddedLength [maxEmbeddedLength + 1]bool
@@ -165,7 +186,7 @@ func FindMatches(statements []Statement) (matches []Match) {
 	}
 	personal := personalSet{
 		entropies: make(map[string]int, personalCount), embeddedKeys: make(map[string]string, personalCount),
-		isSequentialUUID: map[string]bool{}, isSingleWord: map[string]bool{},
+		isSequentialUUID: map[string]bool{}, isSingleWord: map[string]bool{}, repeatedWords: map[string]bool{},
 	}
 	spellings := make([]spelling, 0, 2)
 	for _, statement := range statements {
@@ -179,34 +200,41 @@ func FindMatches(statements []Statement) (matches []Match) {
 	numbers := numberMatches{}
 	for statementIndex, statement := range statements {
 		for argumentIndex, v := range statement.Shared {
-			isFound, isCoincidence := false, true
+			isFound, isCoincidence, words := false, true, []string(nil)
 			for _, s := range appendSpellings(spellings, v) {
 				sharedKey := s.computeKey()
 				for _, key := range [...]string{sharedKey, personal.findEmbeddedKey(s.text)} {
 					entropy, isPersonal := personal.entropies[key]
 					entropy = min(entropy, len(s.text)) // padding zeros that the shared value lacks are no evidence
-					if isFound = isFound || isPersonal; entropy < minEntropy || entropy < minEmbeddedEntropy && personal.isSequentialUUID[key] {
-						continue
+					isWord := statement.AllowsSingleWords && key == sharedKey && personal.isSingleWord[key] && s.isSingleWord()
+					if isWord {
+						personal.repeatedWords[key] = true
 					}
-					if statement.AllowsSingleWords && key == sharedKey && personal.isSingleWord[key] && s.isSingleWord() {
+					if isFound = isFound || isPersonal; entropy < minEntropy || entropy < minEmbeddedEntropy && personal.isSequentialUUID[key] {
 						continue
 					}
 					if pairs == nil {
 						pairs = countPairs(statements)
 					}
 					pairCount := pairs.getCount(statementIndex, key, key != sharedKey)
-					isCoincidence = isCoincidence && (pairCount > maxChance*math.Pow10(entropy) || isTimestamp(v) && pairs.timestamps.explainsMatches(pairCount))
+					isExplained := pairCount > maxChance*math.Pow10(entropy) || isTimestamp(v) && pairs.timestamps.explainsMatches(pairCount)
+					if isWord && !isExplained {
+						words = append(words, key)
+						continue
+					}
+					isCoincidence = isCoincidence && isExplained
 					if entropy >= minEmbeddedEntropy && !s.isDate && len(key) <= maxNumberLength && isDigits(key) {
 						numbers.addMatch(key, key != sharedKey, len(matches))
 					}
 				}
 			}
 			if isFound {
-				matches = append(matches, Match{statementIndex, argumentIndex, isCoincidence})
+				matches = append(matches, Match{statementIndex, argumentIndex, isCoincidence, words})
 			}
 		}
 	}
 	numbers.markRepetitions(matches, statements, pairs)
+	personal.clearRareWords(matches)
 	return matches
 }
 

@@ -90,7 +90,9 @@ type Context struct {
 	Savepoints *UndoLog
 	// DetachedPartitions holds the partitions that the transaction may have taken from their data subject.
 	DetachedPartitions PartitionSet
-	Copy               Copy
+	// Erasures is nil until the transaction calls domicile.erase.
+	Erasures *ErasureLog
+	Copy     Copy
 	// IsDump marks the transaction of pg_dump. The system catalogs then show homes and personal types, and no result has a reference.
 	IsDump bool
 	// ReadLastValue returns the state of a sequence for pg_dump. It is set with IsDump.

@@ -187,7 +187,7 @@ func (c *Context) ComputeUnchecked(site Site, inputs []value.Value, run func() (
 			return value.Null, err
 		}
 	}
-	return DeriveReference(reference, inputs), nil
+	return c.deriveValue(reference, inputs), nil
 }
 
 func (c *Context) appendMemoKey(key codec.Writer, site Site, inputs []value.Value) codec.Writer {

@@ -76,7 +76,7 @@ func (u *UndoLog) RollBack(c *Context, index int) error {
 	}
 	if u == c.Savepoints && !c.IsBeforeVersion3 {
 		// Unlike after an EXCEPTION block, no variable holds a value from the time when a row had another subject.
-		maps.DeleteFunc(c.DetachedPartitions, func(_ string, index int) bool { return index >= mark.detachedCount })
+		maps.DeleteFunc(c.DetachedPartitions, func(_ string, detachment Detachment) bool { return detachment.index >= mark.detachedCount })
 	}
 	c.Modifications.truncateEntries(mark.modificationCount)
 	c.DeletedSubjects, c.Deferral = mark.deletedSubjects, mark.deferral

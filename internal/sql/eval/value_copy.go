@@ -39,7 +39,7 @@ func (c *Context) CopyValue(source value.Value, target txn.Key) (value.Value, er
 	if added != nil {
 		entry.foreignCopy = added
 	}
-	return DeriveReference(entry.result.GetReference().Reference, inputs), nil
+	return c.deriveValue(entry.result.GetReference().Reference, inputs), nil
 }
 
 func (o *Oracle) addCopyTarget(target txn.Key) {

@@ -50,11 +50,11 @@ func (b *compiler) markSources(e *expr, visited map[*column]bool) {
 			parameter.IsPersonal, b.hasChangedParameters = true, true
 		}
 	case opVariable:
-		abortWith(sqlerr.New(sqlerr.InsufficientPrivilege, `"%s" is not declared personal, but flows into or meets a personal value`, e.name).
+		abortWith(sqlerr.New(sqlerr.InsufficientPrivilege, `"%s" `+sharedVariableMessage, e.name).
 			WithHint("Declare it with a type of schema personal."))
 	case opConstant:
 		if e.isLiteral && b.scope.IsDefinition && !e.constant.IsNull() {
-			abortWith(sqlerr.New(sqlerr.InsufficientPrivilege, "a literal in a definition cannot flow into or meet a personal value").
+			abortWith(sqlerr.New(sqlerr.InsufficientPrivilege, storedLiteralMessage).
 				WithDetail("Definitions are stored in every region.").WithHint("Pass the value as a parameter of a personal type."))
 		}
 	case opColumn:
@@ -214,4 +214,17 @@ func evaluateResolved(c *eval.Context, body eval.Expr, arguments []value.Value) 
 	result, err := body(c)
 	c.Slots, c.HasPersonalArguments = slots, false
 	return result, eval.RedactError(err)
+}
+
+const (
+	storedLiteralMessage  = "a literal in a definition cannot flow into or meet a personal value"
+	sharedVariableMessage = "is not declared personal, but flows into or meets a personal value"
+)
+
+// FindSharedOperand reports whether err refuses a literal or a shared variable that meets a personal value. name is "" for a literal.
+func FindSharedOperand(err *sqlerr.Error) (name string, isFound bool) {
+	if quoted, isVariable := strings.CutSuffix(err.Message, `" `+sharedVariableMessage); isVariable {
+		return strings.TrimPrefix(quoted, `"`), true
+	}
+	return "", err.Message == storedLiteralMessage
 }

@@ -58,7 +58,10 @@ func (b *compiler) bindTriggers(target *writeTarget, event catalog.TriggerEvents
 			x.addHome("any that trigger " + definition.Name + " uses")
 			x.dependencies = append(x.dependencies, "whatever trigger "+definition.Name+" reads")
 		}
-		return table.Trigger{Fire: trigger.Fire, Matches: trigger.Matches, MatchesOnSnapshot: isOfTarget, FiresOnSnapshot: firesOnSnapshot, NeedsPersonal: needsPersonal}
+		return table.Trigger{
+			Fire: trigger.Fire, Matches: trigger.Matches, MatchesOnSnapshot: isOfTarget, FiresOnSnapshot: firesOnSnapshot,
+			NeedsPersonal: needsPersonal, ReadsPersonal: trigger.ReadsPersonal,
+		}
 	})
 }
 

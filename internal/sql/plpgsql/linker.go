@@ -66,6 +66,8 @@ type Linker struct {
 	compiled map[*catalog.Routine]*routine
 	// knownEffects holds the effects that earlier passes of Link found.
 	knownEffects map[*catalog.Routine]plan.Effects
+	// knownTriggers holds what earlier passes found in the triggers that fire themselves.
+	knownTriggers map[triggerKey]rowUsage
 	// triggerFunctions holds a copy of the function of each trigger, which is its key in the other maps. All passes share it.
 	triggerFunctions map[triggerKey]*catalog.Routine
 	needsPass        bool
@@ -81,8 +83,12 @@ type Linker struct {
 // before the effects of its callee are known, so Link repeats compile until they stop growing.
 func Link(c *catalog.Catalog, system []SystemRoutine, compile func(*Linker) error) (*Linker, error) {
 	knownEffects, triggerFunctions := map[*catalog.Routine]plan.Effects{}, map[triggerKey]*catalog.Routine{}
+	knownTriggers := map[triggerKey]rowUsage{}
 	for {
-		l := &Linker{catalog: c, system: system, compiled: map[*catalog.Routine]*routine{}, knownEffects: knownEffects, triggerFunctions: triggerFunctions}
+		l := &Linker{
+			catalog: c, system: system, compiled: map[*catalog.Routine]*routine{},
+			knownEffects: knownEffects, knownTriggers: knownTriggers, triggerFunctions: triggerFunctions,
+		}
 		if err := compile(l); err != nil || !l.needsPass {
 			return l, err
 		}

@@ -33,7 +33,14 @@ type trigger struct {
 	conditionOwner *catalog.Routine
 	operationSlot  int
 	// constants holds the value of each other TG_ variable, by slot.
-	constants        []slotValue
+	constants []slotValue
+	rowUsage
+	// literalError is set by recordLiteralError.
+	literalError *sqlerr.Error
+}
+
+// rowUsage says what a trigger does with the fields of OLD and NEW.
+type rowUsage struct {
 	readsPersonal    bool
 	assignedOrdinals []int
 }
@@ -81,9 +88,16 @@ func (l *Linker) resolveTrigger(table *catalog.Table, definition *catalog.Trigge
 		compiled.Matches, compiled.Condition = (&callSite{routine: r}).matchCondition, t.conditionCall
 		compiled.ConditionRequirement = catalog.Requirement{Routine: t.conditionOwner}
 	}
-	if r.body == nil {
-		// The trigger fires itself, so the rest of its body is not known yet.
+	switch known := l.knownTriggers[key]; {
+	case r.body == nil && l.ClusterVersion < 5:
 		compiled.ReadsPersonal = table.HasPersonalColumn()
+	case r.body == nil:
+		// The trigger fires itself, so only an earlier pass has seen the rest of its body.
+		compiled.ReadsPersonal, compiled.AssignedOrdinals = known.readsPersonal, known.assignedOrdinals
+	case r.isRecursive && l.ClusterVersion >= 5:
+		found := r.trigger.rowUsage
+		l.needsPass = l.needsPass || found.readsPersonal != known.readsPersonal || len(found.assignedOrdinals) != len(known.assignedOrdinals)
+		l.knownTriggers[key] = found
 	}
 	l.describeVolatility(r, &compiled.Routine)
 	return compiled, nil

@@ -24,8 +24,10 @@ func Erase(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, 
 		return err
 	}
 	ctx.ErasureCount++
+	ctx.MarkErased(id.AppendKey(txn.NewKey(owner, subject.ID)))
 	return VisitOwnedSpans(ctx, c, subject, owner, id, visitPartition, func(definition *catalog.Table, span txn.Span) error {
 		t := newTable(definition)
+		ctx.MarkErased(span.Start)
 		if eraser, isEraser := ctx.Store.(kv.BlindEraser); isEraser && t.isErasureRowLocal() && eraser.TryEraseBlindly(span) {
 			return nil
 		}

@@ -118,9 +118,17 @@ func (w *Writer) detachFromOwner(t *Table, old image, isDeleted bool) error {
 			return err
 		}
 	}
+	var ownerKeys []txn.Key
+	var isOrphan bool
+	if ctx.ClusterVersion >= 5 {
+		var err error
+		if ownerKeys, isOrphan, err = listSubjectKeys(ctx, old.Key, old.Row); err != nil {
+			return err
+		}
+	}
 	id := old.values[t.keyColumns[0]]
 	return VisitOwnedSpans(ctx, ctx.Catalog, t.Definition, old.Key.GetHome(), id, nil, func(definition *catalog.Table, span txn.Span) error {
-		ctx.MarkDetached(span.Start)
+		ctx.MarkDetached(span.Start, ownerKeys, isOrphan)
 		err := ctx.Store.Erase(span)
 		if err != nil || isDeleted || definition.ID == t.Definition.ID {
 			return err
@@ -134,22 +142,39 @@ func (w *Writer) detachFromOwner(t *Table, old image, isDeleted bool) error {
 	})
 }
 
-// checkNotDetached returns 42501 if the row of source may have had another data subject when source was read from it.
+// listSubjectKeys is catalog.Catalog.ListSubjectKeys, with ownRow as the row at key unless it is nil. isOrphan means that the
+// keys end at a row that does not exist.
+func listSubjectKeys(ctx *eval.Context, key txn.Key, ownRow row.Row) (keys []txn.Key, isOrphan bool, err error) {
+	keys, err = ctx.Catalog.ListSubjectKeys(key, func(rowKey txn.Key) (row.Row, error) {
+		if ownRow != nil && bytes.Equal(rowKey, key) {
+			return ownRow, nil
+		}
+		stored, err := getRow(ctx, rowKey, 0)
+		isOrphan = stored == nil
+		return stored, err
+	})
+	return keys, isOrphan, err
+}
+
+// isDetachedValue reports whether the row of source may have had another data subject when source was read from it.
 // A value that the row holds now belongs to its present subject.
-func checkNotDetached(ctx *eval.Context, source value.Reference) error {
+func isDetachedValue(ctx *eval.Context, source value.Reference) (bool, error) {
 	if !ctx.DetachedPartitions.ContainsRow(source.Key) {
-		return nil
+		return false, nil
 	}
 	stored, err := getRow(ctx, source.Key, 0)
 	if err != nil {
-		return err
+		return false, err
 	}
 	for reference := range stored.IterateReferences() {
 		if reference == source.Reference {
-			return nil
+			return false, nil
 		}
 	}
-	return eval.NewOtherSubjectError()
+	if ctx.ClusterVersion < 5 {
+		return false, eval.NewOtherSubjectError()
+	}
+	return true, nil
 }
 
 // checkSubjectKey returns 0A000 if moving old to key would rename a data subject. Backups and older snapshots would

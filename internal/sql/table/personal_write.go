@@ -27,20 +27,22 @@ func (t *Table) checkSubjects(ctx *eval.Context, key txn.Key, values []value.Val
 		if !v.IsReference() {
 			return nil, sqlerr.New(sqlerr.InternalError, `personal column "%s" received a plain value`, t.Definition.Columns[ordinal].Name)
 		}
-		if ctx.DetachedPartitions != nil {
-			if err := checkNotDetached(ctx, v.GetReference()); err != nil {
-				return nil, err
-			}
+		if err := ctx.AdmitValue(v.GetReference()); err != nil {
+			return nil, err
+		}
+		isDetached, err := isDetachedValue(ctx, v.GetReference())
+		if err != nil {
+			return nil, err
 		}
 		if len(ctx.ProposalCopies) > 0 {
 			ctx.RecordCopy(v.GetReference(), key, t.Definition.Subject)
 		}
 		if eval.CheckSubject(v, key, t.Definition.Subject) != nil {
 			copied = append(copied, ordinal)
-		} else if !hasNewOwner || v.GetReference().Key == nil {
+		} else if !isDetached && (!hasNewOwner || v.GetReference().Key == nil) {
 			continue
 		}
-		if err := t.checkSameOwner(ctx, v.GetReference(), key, values); err != nil {
+		if err := t.checkSameOwner(ctx, v.GetReference(), isDetached, key, values); err != nil {
 			return nil, err
 		}
 	}
@@ -48,12 +50,12 @@ func (t *Table) checkSubjects(ctx *eval.Context, key txn.Key, values []value.Val
 }
 
 // checkSameOwner returns 42501 unless owner links lead from the row of source and from values, which are
-// yet to be written at key, to the same data subject.
-func (t *Table) checkSameOwner(ctx *eval.Context, source value.Reference, key txn.Key, values []value.Value) error {
+// yet to be written at key, to the same data subject. isDetached is the result of isDetachedValue.
+func (t *Table) checkSameOwner(ctx *eval.Context, source value.Reference, isDetached bool, key txn.Key, values []value.Value) error {
 	if ctx.IsVersion1 || source.Subject == eval.SeveralSubjects || source.Key.GetHome() != key.GetHome() {
 		return eval.NewOtherSubjectError()
 	}
-	sourceKeys, err := ctx.Catalog.ListSubjectKeys(source.Key, func(rowKey txn.Key) (row.Row, error) { return getRow(ctx, rowKey, 0) })
+	sourceKeys, isOrphan, err := listSubjectKeys(ctx, source.Key, nil)
 	if err != nil {
 		return err
 	}
@@ -64,10 +66,17 @@ func (t *Table) checkSameOwner(ctx *eval.Context, source value.Reference, key tx
 		ownerFields, _ := t.encodeRow(values, nil, t.ownerSet)
 		return ownerFields, nil
 	})
-	if err == nil && (sourceKeys == nil || !bytes.Equal(sourceKeys[len(sourceKeys)-1], targetKeys[len(targetKeys)-1])) {
-		return eval.NewOtherSubjectError()
+	if err != nil {
+		return err
 	}
-	return err
+	// Without its owner, the row of source has only its former subject.
+	isOrphan = isOrphan && ctx.ClusterVersion >= 5 && ctx.DetachedPartitions.ContainsRow(source.Key)
+	if !isOrphan && !eval.HaveSameSubject(sourceKeys, targetKeys) {
+		return eval.NewOtherSubjectError()
+	} else if isOrphan || isDetached {
+		return ctx.CheckFormerSubject(source.Key, targetKeys)
+	}
+	return nil
 }
 
 // copyValues gives the values at ordinals new references, for the row at key.

@@ -22,6 +22,8 @@ type Trigger struct {
 	MatchesOnSnapshot, FiresOnSnapshot bool
 	// NeedsPersonal means that the personal values of the old row must be available.
 	NeedsPersonal bool
+	// ReadsPersonal means that it reads a personal column of old or next.
+	ReadsPersonal bool
 
 	isBefore bool
 	// precedesForeignKeys is set for an AFTER trigger whose name sorts before those with which PostgreSQL enforces foreign keys.
@@ -128,7 +130,7 @@ func (t *Table) proposeRow(ctx *eval.Context, triggers []Trigger, event catalog.
 	key, err := t.buildRowKey(ctx, next)
 	for i := 0; i < len(copies) && err == nil; i++ {
 		if eval.CheckSubject(value.NewReference(copies[i]), key, t.Definition.Subject) != nil {
-			err = t.checkSameOwner(ctx, copies[i], key, next)
+			err = t.checkSameOwner(ctx, copies[i], false, key, next)
 		}
 	}
 	return proceeds && err == nil, err
@@ -139,11 +141,14 @@ func (w *Writer) FireBeforeInsert(values []value.Value) (bool, error) {
 	if w.table.triggers == nil {
 		return true, nil
 	}
-	// A trigger could turn the text of a reference into one that Insert does not recognize.
-	if err := w.table.replaceReferenceTexts(w.ctx, Stored{}, values, allColumnsSet); err != nil {
-		return false, err
+	triggers := w.table.selectTriggers(catalog.InsertEvent, true, Assignment{})
+	// A trigger that reads the text of a reference could turn it into one that Insert does not recognize.
+	if w.ctx.ClusterVersion < 5 || slices.ContainsFunc(triggers, func(trigger Trigger) bool { return trigger.ReadsPersonal }) {
+		if err := w.table.replaceReferenceTexts(w.ctx, Stored{}, values, allColumnsSet); err != nil {
+			return false, err
+		}
 	}
-	return w.table.proposeRow(w.ctx, w.table.selectTriggers(catalog.InsertEvent, true, Assignment{}), catalog.InsertEvent, nil, values)
+	return w.table.proposeRow(w.ctx, triggers, catalog.InsertEvent, nil, values)
 }
 
 // loadPersonalValues reads the personal values of old, if a trigger of event needs them.
