@@ -1,6 +1,6 @@
 # F930: an erasure destroys another holder's values in a continuous backup
 
-- **Status:** Fixed from cluster version 5, apart from [F1180](bug-f1180-erasure-reaches-holder-of-abandoned-history.md).
+- **Status:** Fixed from cluster version 5. [F1180](bug-f1180-erasure-reaches-holder-of-abandoned-history.md) is the same after a restore.
 - **Found by** the tester of the admitted limits.
 - **Symptom:** Alice had key 42 during a continuous backup, and Bob after her. His erasure asked nothing, and destroyed her archived values.
 - **Cause:** The key store lists only the holders of a backup's first part. Without a question, the erasure destroyed the key's secrets at all positions.

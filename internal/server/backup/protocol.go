@@ -105,6 +105,8 @@ type Request struct {
 	// Inherited maps the names of the earlier cluster's backups to their IDs.
 	Inherited map[string]string
 	TakesOver bool
+	// IgnoresUnreadableBackups lets a take-over omit the holders of a continuous backup that it cannot read.
+	IgnoresUnreadableBackups bool `json:",omitempty"`
 	// LedgerNumbers holds, by region, a Summary.LedgerNumber from before Import.
 	LedgerNumbers map[string]uint64
 	// LegacyOffsets holds Response.LegacyOffsets by region.

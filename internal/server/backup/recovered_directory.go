@@ -119,7 +119,7 @@ func (a *Agent) runRecoveryChecks(ctx context.Context) {
 			continue
 		}
 		r.updateIfCurrent(generation, func() { r.isAdvancingSequences.Store(false) })
-		_, err = callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.checkRepository(listing) })
+		_, err = callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.checkRepository(ctx, listing) })
 		// An operator who has deleted every backup by force has given the directory up.
 		if err == nil || listing.DirectoryError != "" && hadRegistration && !hasRegistration {
 			r.updateIfCurrent(generation, func() {
@@ -152,14 +152,14 @@ func (r *recoveryChecks) updateIfCurrent(generation int64, update func()) {
 	}
 }
 
-// checkRepository raises the epoch and repairs the registry, if the cluster owns a repository in the directory of listing.
-func (a *Agent) checkRepository(listing Response) error {
+// checkRepository raises the epoch, repairs the registry and registers the lost holders, if the cluster owns a repository in the directory of listing.
+func (a *Agent) checkRepository(ctx context.Context, listing Response) error {
 	if listing.DirectoryError != "" && a.directory.IsUnused(a.Self) {
 		return nil
 	} else if listing.DirectoryError != "" {
 		return errors.New(listing.DirectoryError)
 	}
-	global, _, err := a.loadFreshEra()
+	global, c, err := a.loadFreshEra()
 	if err != nil {
 		return err
 	}
@@ -168,6 +168,9 @@ func (a *Agent) checkRepository(listing Response) error {
 		return err
 	} else if err := r.RaiseEpoch(txn.Time(a.recovery.recoveredAt.Load()), executor.ReadClock()); err != nil {
 		return err
+	} else if err := a.repairRegistry(); err != nil {
+		return err
 	}
-	return a.repairRegistry()
+	// The cluster may have any prefix of a backup's changes.
+	return a.registerAbandonedHolders(ctx, r, c, 0, false)
 }

@@ -70,6 +70,11 @@ func (a *Agent) repeatErasures(ctx context.Context, j *job) error {
 			return err
 		}
 	}
+	if j.request.TakesOver {
+		if err := a.registerAbandonedHolders(ctx, view.Repository, c, findRestoredTime(global, c), j.request.IgnoresUnreadableBackups); err != nil {
+			return err
+		}
+	}
 	erasures, cursor := view.ListErasuresToRepeat(readCursor(global, a.directory.Region))
 	legacy, err := a.followLegacyBackup(ctx, j, global, c)
 	if erasures = append(erasures, legacy...); err != nil {

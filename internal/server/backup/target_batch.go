@@ -23,7 +23,11 @@ func newTargetBatch(backupID string, register func([]holder.Target) error) *targ
 }
 
 func (b *targetBatch) addBinding(binding rowcipher.Binding) error {
-	for _, target := range binding.ListSecretTargets(b.backupID) {
+	return b.addTargets(binding.ListSecretTargets(b.backupID))
+}
+
+func (b *targetBatch) addTargets(targets []holder.Target) error {
+	for _, target := range targets {
 		b.targets[target] = struct{}{}
 	}
 	if len(b.targets) < maxBatchTargetCount {

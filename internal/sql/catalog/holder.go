@@ -120,13 +120,19 @@ func (c *Catalog) ReadTarget(subjectKey txn.Key, getRow func(txn.Key) (row.Row, 
 	return holder.Target{Holder: source.DecodeHolder(partitionValue, stored), Table: holder.Table(t.GetIdentity())}, err
 }
 
+// DecodeHolderKey returns the fields of the HolderSource in holderKey, a result of BuildKey.
+func DecodeHolderKey(holderKey txn.Key) (originalID txn.RelationID, generation txn.Time) {
+	elements := holderKey[len(holderKey.PartitionPrefix()):]
+	first, _ := txn.DecodeIntElement(elements)
+	second, _ := txn.DecodeIntElement(elements[txn.MeasureElement(elements):])
+	return txn.RelationID(first), txn.Time(second)
+}
+
 // FindHeldKey returns the key of the subject of the holder row at holderKey. It returns nil if c has no table of that generation.
 func (c *Catalog) FindHeldKey(holderKey txn.Key) txn.Key {
-	elements := holderKey[len(holderKey.PartitionPrefix()):]
-	originalID, _ := txn.DecodeIntElement(elements)
-	generation, _ := txn.DecodeIntElement(elements[txn.MeasureElement(elements):])
+	originalID, generation := DecodeHolderKey(holderKey)
 	for _, t := range c.sortedTables {
-		if int64(t.GetIdentity().OriginalID) == originalID && int64(t.HolderGeneration) == generation {
+		if t.GetIdentity().OriginalID == originalID && t.HolderGeneration == generation {
 			return append(txn.NewKey(holderKey.GetHome(), t.ID), holderKey.PartitionValue()...)
 		}
 	}

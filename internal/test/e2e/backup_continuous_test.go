@@ -251,6 +251,9 @@ func TestContinuousBackupEndsWithARecovery(t *testing.T) {
 		return strings.Contains(output, "'domicile recover' has run")
 	})
 	c.writer.query("CALL domicile.erase('events', 'eu', 3)")
+	c.writer.query("INSERT INTO events VALUES ('eu', 2, 'another holder')")
+	c.writer.requireCode("55000", "CALL domicile.erase('events', 'eu', 2)")
+	c.writer.query("CALL domicile.erase_reused_key('events', 'eu', 2, 'current')")
 	c.destroy()
 
 	c = startContinuousCluster(t, settings)

@@ -87,7 +87,8 @@ func TestSuccessorErasesInATableThatWasSwappedInAfterItsTime(t *testing.T) {
 
 	c = startContinuousCluster(t, settings)
 	c.runCommand("restore", "main", "--until", restoredTime, "--take-over")
-	c.writer.query("CALL domicile.erase('riders', 'eu', 1)")
+	c.writer.requireCode("55000", "CALL domicile.erase('riders', 'eu', 1)")
+	c.writer.query("CALL domicile.erase_reused_key('riders', 'eu', 1, 'both')")
 	waitUntil(t, "the backup is purged", func() bool { return len(scanForCanaries(t, c.getBackupPath(), "erased-")) == 0 })
 	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "kept-copy"))
 }
@@ -118,4 +119,38 @@ func TestSuccessorKeepsTheArchivedHoldersThatItsAnswerSpares(t *testing.T) {
 		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
 	}
 	c.writer.requireRows("NULL;canary-bob-2;canary-bob-3", "SELECT name FROM people WHERE home = 'eu' ORDER BY id")
+}
+
+func TestSuccessorAsksAboutTheHoldersThatFollowItsTime(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
+	c := startContinuousCluster(t, settings)
+	c.writer.query(ownerSchema)
+	c.runCommand("backup", "--name", "main", "--continuous")
+	c.reuseKeys("carol", 9)
+	restoredTime := c.writer.readCommitTime()
+	c.reuseKeys("alice", 1, 2, 3, 4)
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	c.destroy()
+
+	c = startContinuousCluster(t, settings)
+	c.runCommand("restore", "main", "--until", restoredTime)
+	c.reuseKeys("bob", 1, 2, 4, 5)
+	c.writer.query("CALL domicile.erase('people', 'eu', 4)")
+	c.runCommand("backup", "take-over")
+	c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', 1)")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 1, 'current')")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 2, 'both')")
+	// Each of these keys has had one holder.
+	for _, id := range []string{"3", "5", "9"} {
+		c.writer.query("CALL domicile.erase('people', 'eu', " + id + ")")
+	}
+	waitUntil(t, "the backup is purged", func() bool {
+		return len(scanForCanaries(t, c.getBackupPath(), "canary-alice-2", "canary-alice-3", "canary-carol-9")) == 0
+	})
+	for _, canary := range []string{"canary-alice-1", "canary-alice-4"} {
+		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
+	}
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 4, 'former')")
+	waitUntil(t, "the drill's erasure is answered", func() bool { return len(scanForCanaries(t, c.getBackupPath(), "canary-alice-4")) == 0 })
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -294,7 +295,8 @@ func TestSalvageReadsTheDataDirectoriesOfEachRelease(t *testing.T) {
 		var state releasedState
 		require.NoError(t, json.Unmarshal([]byte(readText(t, filepath.Join(cluster.GetDirectory(), releasedStateFile))), &state))
 		export := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu"))
-		require.NotContains(t, export.report, "rows.csv", commit)
+		listingLines := regexp.MustCompile(`.*rows\.csv.*`).FindAllString(export.report, -1)
+		require.Equal(t, r.orphanReport, strings.Join(strings.Fields(strings.Join(listingLines, " ")), " "), commit)
 		require.Equal(t, r.ranks, export.readRows("eu", "ranks"), commit)
 		people := export.readRows("eu", "people")
 		require.Contains(t, people, "canary-new-phone", commit)

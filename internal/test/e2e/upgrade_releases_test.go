@@ -94,7 +94,9 @@ var releases = map[string]release{
 	},
 	"a83b7af": {
 		archive: "testdata/a83b7af.tar.xz", ranks: "1|1|1;2|2|2", updatedRanks: "3;4", restoreOutput: "restored", isSinceVersion4: true,
-		setup: append(slices.Clip(version4Schema), `CREATE PUBLICATION events FOR TABLE events`, `SELECT pg_create_logical_replication_slot('released', 'pgoutput')`),
+		// The trigger on charges has skipped a cascaded deletion.
+		orphanReport: "eu public.charges 0 0 1 0 see rows.csv",
+		setup:        append(slices.Clip(version4Schema), `CREATE PUBLICATION events FOR TABLE events`, `SELECT pg_create_logical_replication_slot('released', 'pgoutput')`),
 		logTail: slices.Concat(listVersion4Statements(7), version4Migrations, []string{
 			`UPDATE people SET phone = 'canary-new-phone' WHERE home = 'eu' AND id = 2`,
 			`SELECT setval('tickets_id_seq', 500); INSERT INTO tickets (note) VALUES ('second')`,

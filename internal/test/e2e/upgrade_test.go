@@ -59,6 +59,8 @@ type release struct {
 	ranks, updatedRanks string
 	// restoreOutput is a part of what a restore of the backup prints.
 	restoreOutput string
+	// orphanReport is the line that a salvage prints for the only table with rows in rows.csv, or "".
+	orphanReport string
 	// isSinceVersion4 means that eu has grown, and that the cluster has a slot and a continuous backup.
 	isSinceVersion4 bool
 }

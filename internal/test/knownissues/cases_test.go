@@ -3,7 +3,7 @@ package knownissues
 // testCases is in the order of docs/known-issues.md: worst first.
 var testCases = []testCase{
 	// Lost data.
-	{"F1180", eraseKeyOfAbandonedHistory, oneRegion, deterministic, `^the archive has lost the value of another holder$`},
+	{"F1300", restoreWithoutLastIncrements, oneRegion, deterministic, `^the restore exits 0 with 0 rows$`},
 
 	// Wrong answers.
 	{"F1122", insertAndDeleteOutboxRow, nil, deterministic, `^the consumer has \[2\]$`},
@@ -63,6 +63,7 @@ var testCases = []testCase{
 	{"F917", lockInOrderAcrossAdvance, nil, race, `^40P01`},
 	{"F918", shareLockBehindWaiter, nil, race, `^55P03`},
 	{"F865", violateDeferredKeyInWholeBlock, nil, deterministic, `^25P02`},
+	{"F853", restoreDumpWithDisclosedCopy, oneRegion, deterministic, `42501`},
 	{"F952", copyDuringColumnConversion, nil, race, `^22P04.*concurrent schema change`},
 	{"F1127", convertColumnToTypeOfItsDefault, nil, deterministic, `^42804.*default for column`},
 	{"F818", readUpdatedPersonalValueAcrossSwitch, oneRegion, race, `^72000`},

@@ -45,22 +45,23 @@ func (c *Cluster) TakeOver(ctx context.Context, ignoresUnreadable bool) error {
 // finishRestore applies the erasures that the earlier cluster has made during a restore.
 func (c *Cluster) finishRestore(ctx context.Context, regions clientSet, options RestoreOptions) error {
 	if !options.TakesOver {
-		return c.repeatErasures(ctx, regions, false)
+		return c.repeatErasures(ctx, regions, backup.Request{})
 	} else if err := c.takeOverBackups(ctx, regions, options.IgnoresUnreadableBackups); err != nil {
 		return fmt.Errorf("the restore is complete, but its take-over is not; run 'domicile backup take-over': %w", err)
 	}
 	return nil
 }
 
-func (c *Cluster) repeatErasures(ctx context.Context, regions clientSet, takesOver bool) error {
-	if _, err := c.runJobs(ctx, regions, backup.RepeatErasures, &backup.Request{JobID: rand.Text(), TakesOver: takesOver}, "applying later erasures"); err != nil {
+func (c *Cluster) repeatErasures(ctx context.Context, regions clientSet, request backup.Request) error {
+	request.JobID = rand.Text()
+	if _, err := c.runJobs(ctx, regions, backup.RepeatErasures, &request, "applying later erasures"); err != nil {
 		return fmt.Errorf("the cluster may have values that the earlier cluster has erased, until 'domicile backup take-over' succeeds: %w", err)
 	}
 	return nil
 }
 
 func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet, ignoresUnreadable bool) error {
-	if err := c.repeatErasures(ctx, regions, true); err != nil {
+	if err := c.repeatErasures(ctx, regions, backup.Request{TakesOver: true, IgnoresUnreadableBackups: ignoresUnreadable}); err != nil {
 		return err
 	}
 	// The earlier cluster can no longer change the backups.

@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
+	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/server/backup/repository"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+// An erasure finds the holders of a continuous backup's changes in the cluster's holder rows. A restore or a recovery can abandon
+// a part of those changes, and their holder rows with it. The key store must list those holders before the cluster records an erasure.
+
+// registerAbandonedHolders registers the holders that the continuous backups of earlier epochs have gained after keptTime. The
+// cluster has every commit through that time, and the catalog c.
+func (a *Agent) registerAbandonedHolders(ctx context.Context, r *repository.Repository, c *catalog.Catalog, keptTime txn.Time, ignoresUnreadable bool) error {
+	for _, entry := range r.ListBackups() {
+		// An erasure of version 4 cannot spare a holder in such a backup.
+		if !entry.IsContinuous || entry.Phase != repository.Complete || r.IsInCurrentEpoch(entry) || clusterversion.GetActive() < 5 {
+			continue
+		}
+		targets := newTargetBatch(entry.ID, func(targets []holder.Target) error { return r.RegisterTargets(entry, targets) })
+		converter := newHolderRowConverter(c, entry.Tables)
+		var registrationErr error
+		readErr := a.useBackup(&Request{Name: entry.Name, ID: entry.ID}, func(b *archive.Backup) error {
+			return visitChangesAfter(ctx, b.OpenChain(a.region, entry.Stamp.Position.GetSeal()), keptTime, func(change archive.Row) error {
+				registrationErr = targets.addTargets(converter.listTargets(change))
+				return registrationErr
+			})
+		})
+		if err := cmp.Or(registrationErr, context.Cause(ctx), targets.flushTargets()); err != nil {
+			return err
+		}
+		// No restore returns the values of a backup that is absent or damaged.
+		if readErr != nil && !ignoresUnreadable && !archive.IsDamage(readErr) && !errors.Is(readErr, archive.ErrNoBackup) && !errors.Is(readErr, archive.ErrEmpty) {
+			return fmt.Errorf("cannot read the holders of backup %q: %w", entry.Name, readErr)
+		}
+	}
+	return nil
+}
+
+// visitChangesAfter visits at least the changes of chain that follow time. It skips damaged increments.
+func visitChangesAfter(ctx context.Context, chain archive.Chain, time txn.Time, visit func(archive.Row) error) error {
+	number, err := chain.FindLastNumber()
+	for ; number > 0 && err == nil; number-- {
+		var changes []archive.Row
+		increment, readErr := chain.ReadIncrement(number)
+		if readErr == nil && increment.MaxTime <= time {
+			return nil
+		} else if readErr == nil {
+			changes, readErr = chain.ReadChanges(increment)
+		}
+		if !archive.IsDamage(readErr) {
+			err = cmp.Or(readErr, context.Cause(ctx))
+		}
+		for i := 0; i < len(changes) && err == nil; i++ {
+			err = visit(changes[i])
+		}
+	}
+	return err
+}
+
+// holderRowConverter holds targets without a key and an insertion, by the original ID of the table whose holder rows they use.
+type holderRowConverter map[txn.RelationID][]holder.Target
+
+// newHolderRowConverter covers tables, which are those of a backup. Each may have had its source in c, or been its own.
+func newHolderRowConverter(c *catalog.Catalog, tables []catalog.BackupTable) holderRowConverter {
+	converter, isAdded := holderRowConverter{}, map[holder.Target]bool{}
+	for _, t := range tables {
+		source, _ := c.FindHolderSource(t.TableIdentity)
+		for _, identity := range []catalog.TableIdentity{t.TableIdentity, cmp.Or(source.Table, t.TableIdentity)} {
+			if target := (holder.Target{Holder: holder.ID{Table: holder.Table(identity)}, Table: holder.Table(t.TableIdentity)}); !isAdded[target] {
+				converter[identity.OriginalID], isAdded[target] = append(converter[identity.OriginalID], target), true
+			}
+		}
+	}
+	return converter
+}
+
+// listTargets returns those of the holder that change inserts, or nil.
+func (h holderRowConverter) listTargets(change archive.Row) (targets []holder.Target) {
+	if change.Key.GetRelation() != catalog.HolderRelation || len(change.Row) == 0 {
+		return nil
+	}
+	originalID, generation := catalog.DecodeHolderKey(change.Key)
+	for _, target := range h[originalID] {
+		source := catalog.HolderSource{Table: catalog.TableIdentity(target.Holder.Table), Generation: generation}
+		target.Holder = source.DecodeHolder(change.Key.PartitionValue(), change.Row)
+		targets = append(targets, target)
+	}
+	return targets
+}
