@@ -12,6 +12,7 @@ import (
 func (t *Transaction) Fork(interrupt func() error, runAtGateway func(*eval.GatewayCall) (value.Value, error)) *Transaction {
 	fork := &Transaction{engine: t.engine, environment: t.environment, oracle: t.oracle.Fork(), attempt: t.attempt, isDump: t.isDump}
 	fork.environment.Interrupt, fork.environment.RunAtGateway, fork.environment.FetchTransactionStatus = interrupt, runAtGateway, nil
+	fork.environment.GetSetting = nil
 	fork.attempt.store, fork.attempt.savepoints, fork.attempt.detachedPartitions = nil, nil, nil
 	fork.attempt.copy, fork.attempt.erasures = eval.Copy{}, nil
 	return fork

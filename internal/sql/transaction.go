@@ -32,6 +32,8 @@ type Environment struct {
 	FetchTransactionStatus func(id string) (string, error)
 	// RunAtGateway implements the functions that belong to a session, such as nextval.
 	RunAtGateway func(*eval.GatewayCall) (value.Value, error)
+	// GetSetting, if set, serves the checks that a replay does not repeat. Each call of RunAtGateway has a counterpart in the replay.
+	GetSetting func(name string) string
 }
 
 // RunMode says why a gateway runs a call.

@@ -4,9 +4,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/sql/catalog"
-	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/plpgsql"
-	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // CREATE FUNCTION does not name the table of a trigger function, and its text reaches every region before CREATE TRIGGER checks
@@ -18,11 +16,8 @@ func (t *Transaction) recordTriggerFunction(x *execution, call *Call, previous *
 		return
 	}
 	// A dump or a salvage export has only bodies that all regions of their cluster have stored.
-	if x.RunAtGateway != nil {
-		setting, err := x.RunAtGateway(&eval.GatewayCall{Function: "current_setting", Arguments: []value.Value{value.NewText("check_function_bodies")}})
-		if err == nil && setting.GetText() == "off" {
-			return
-		}
+	if getSetting := t.environment.GetSetting; getSetting != nil && getSetting("check_function_bodies") == "off" {
+		return
 	}
 	for _, routine := range x.Catalog.ListRoutines() {
 		if existing := previous.FindRoutine(routine.Schema, routine.Name); routine.IsTrigger && (existing == nil || existing.Body != routine.Body) {

@@ -302,6 +302,6 @@ func (s *session) newEnvironment() sql.Environment {
 	return sql.Environment{
 		Now: g.ReadClock(), Seed: g.Uint64(), TimeZone: s.settings.TimeZone, Role: s.settings.Role,
 		Home: g.region, ReferenceOwner: g.newReferenceOwner(), Interrupt: s.checkInterrupt, FetchTransactionStatus: s.onTransactionStatus,
-		RunAtGateway: s.functions.onFunctionCall,
+		RunAtGateway: s.functions.onFunctionCall, GetSetting: s.functions.onSettingQuery,
 	}
 }

@@ -74,9 +74,13 @@ type functionRunner struct {
 	requestedSleepTime time.Duration
 	// onFunctionCall is runFunction, bound once.
 	onFunctionCall func(*eval.GatewayCall) (value.Value, error)
+	// onSettingQuery is getSetting, bound once.
+	onSettingQuery func(name string) string
 }
 
-func (f *functionRunner) initialize(s *session) { f.session, f.onFunctionCall = s, f.runFunction }
+func (f *functionRunner) initialize(s *session) {
+	f.session, f.onFunctionCall, f.onSettingQuery = s, f.runFunction, f.getSetting
+}
 
 // runFunction implements sql.Environment.RunAtGateway.
 func (f *functionRunner) runFunction(call *eval.GatewayCall) (value.Value, error) {

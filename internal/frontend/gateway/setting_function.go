@@ -16,6 +16,14 @@ type SettingAccess interface {
 	SaveSettings() (restore func())
 }
 
+// getSetting implements sql.Environment.GetSetting. It returns "" for an unknown name, and outside a client's session.
+func (f *functionRunner) getSetting(name string) (text string) {
+	if access := f.settings.Access; access != nil {
+		text, _ = access.GetSetting(name)
+	}
+	return text
+}
+
 // runSettingFunction runs current_setting or set_config.
 func (f *functionRunner) runSettingFunction(call *eval.GatewayCall, logged *functionCall) (value.Value, error) {
 	access, name := f.settings.Access, call.Arguments[0].GetText()

@@ -35,6 +35,9 @@ func TestTriggersAndRepeatedWordsKeepPersonalValuesAtHome(t *testing.T) {
 	const defineFunction = "CREATE FUNCTION set_default() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.COLUMN := 'LITERAL'; RETURN NEW; END $$;"
 	requireOutput("eu", "42501", strings.NewReplacer("COLUMN", "name", "LITERAL", "refusedcanary").Replace(defineFunction))
 	requireOutput("eu", "^$", strings.NewReplacer("COLUMN", "city", "LITERAL", "shared-literal").Replace(defineFunction))
+	// The check skips the bodies of a dump, and leaves the later effects of its transaction intact.
+	requireOutput("eu", "^$", "SET check_function_bodies = off;"+strings.NewReplacer("set_default", "dumped", "COLUMN", "name").Replace(defineFunction))
+	requireOutput("eu", "^kept\nkept$", `CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1' \; SELECT set_config('application_name', 'kept', false); SHOW application_name;`)
 
 	requireOutput("eu", "42501", "INSERT INTO riders VALUES ('eu', 1, 'Refusedcanary', 'Refusedcanary');")
 	requireOutput("eu", "^$", `
