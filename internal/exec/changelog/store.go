@@ -31,10 +31,12 @@ type Config struct {
 	Directory string
 	// MaxBytes bounds the files, whatever the consumers still need.
 	MaxBytes int64
-	// MaxValueAge is how long the personal values of a change stay in memory.
+	// MaxValueAge is how long the personal values of a change stay in memory after they are appended or loaded.
 	MaxValueAge time.Duration
-	// MaxSavedValueAge is the age of the oldest values that a checkpoint saves. The purge may wait that long for them.
+	// MaxSavedValueAge is the age of the oldest change whose values a checkpoint saves. The purge may wait that long for them.
 	MaxSavedValueAge time.Duration
+	// ReadClock returns the time from which that age is measured. It is needed only with ValueConsumer.
+	ReadClock func() txn.Time
 	// ValueConsumer says which values must survive a restart. It may be nil, and must be set before Start.
 	ValueConsumer Consumer
 	// Cipher encrypts those, unless it is nil.
@@ -144,7 +146,7 @@ func (s *Store) Sync(state []byte) error {
 		err = errors.Join(err, syncPath(path))
 	}
 	if err == nil {
-		err = errors.Join(writeMarks(s.Directory, marks), s.saveValues(time.Now().Add(-s.MaxSavedValueAge)))
+		err = errors.Join(writeMarks(s.Directory, marks), s.saveValues())
 	}
 	if err != nil {
 		s.failure.CompareAndSwap(nil, &err)
@@ -192,7 +194,6 @@ func (s *Store) runWriter(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
-			s.saveValuesAtStop()
 			return
 		case <-ticker.C:
 			s.dropConsumedSegments()
@@ -210,15 +211,6 @@ func (s *Store) runWriter(ctx context.Context) {
 			steps[i] = nil
 		}
 		s.enforceLimits()
-	}
-}
-
-func (s *Store) saveValuesAtStop() {
-	// Without marks, a start either discards the logs or uses the file that this process has not read.
-	if s.marks == nil || s.GetFailure() != nil {
-		return
-	} else if err := s.saveValues(time.Time{}); err != nil {
-		s.Logger.Warn("cannot save the personal values that a continuous backup lacks", "error", err)
 	}
 }
 

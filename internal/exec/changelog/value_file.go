@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,9 +20,10 @@ import (
 )
 
 // A checkpoint drops the personal values that its rows have replaced, and a restart does not replay their changes. So each
-// checkpoint, and a clean stop, saves those that Config.ValueConsumer still needs in one file, which a start loads into memory.
+// checkpoint saves those that Config.ValueConsumer still needs in one file, which a start loads into memory.
 // An erasure may have followed any of them. So the node reports no purge above the oldest saved change, and saves no change below
-// a purge that it has reported.
+// a purge that it has reported. The reports can stall, so the age of a change also bounds its time in the file. That age comes
+// from its position, which no restart renews.
 
 // valueFilePrefix is followed by the ID of the key, if the file is encrypted.
 const valueFilePrefix = "values"
@@ -125,9 +125,9 @@ func (b *block) getSealBefore() txn.Seal {
 	return txn.Seal{Era: b.first.Position.Era, Time: b.first.Position.Time - 1}
 }
 
-// selectValues encodes the values of l that were appended after minTime, and that the consumer needs. It returns nil if there are
+// selectValues encodes the values of l whose changes are not before minTime, and that the consumer needs. It returns nil if there are
 // none, and otherwise a seal below their changes, at which it holds the purge.
-func (s *Store) selectValues(home txn.Home, l *homeLog, minTime time.Time) (encoded []byte, after txn.Seal) {
+func (s *Store) selectValues(home txn.Home, l *homeLog, minTime txn.Time) (encoded []byte, after txn.Seal) {
 	consumed, isNeeded := s.ValueConsumer(home)
 	f := &s.valueFile
 	f.mutex.Lock()
@@ -139,7 +139,7 @@ func (s *Store) selectValues(home txn.Home, l *homeLog, minTime time.Time) (enco
 		b := l.findBlock(retained.blockNumber)
 		if b == nil {
 			continue
-		} else if !isNeeded || consumed.Covers(b.last.Position) || retained.appendedAt.Before(minTime) || b.getSealBefore().Less(f.reported) {
+		} else if !isNeeded || consumed.Covers(b.last.Position) || b.first.Position.Time < minTime || b.getSealBefore().Less(f.reported) {
 			saved.valueFloor = txn.MaxSeal(saved.valueFloor, b.last.Position.GetSeal())
 			continue
 		}
@@ -155,8 +155,8 @@ func (s *Store) selectValues(home txn.Home, l *homeLog, minTime time.Time) (enco
 	return saved.encode(), after
 }
 
-// saveValues replaces the file by one with the values that were appended after minTime. Only one home has any.
-func (s *Store) saveValues(minTime time.Time) error {
+// saveValues replaces the file by one with the values of the changes within MaxSavedValueAge. Only one home has any.
+func (s *Store) saveValues() error {
 	if s.ValueConsumer == nil || clusterversion.GetActive() < 5 {
 		return nil
 	}
@@ -164,7 +164,7 @@ func (s *Store) saveValues(minTime time.Time) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	for home, l := range s.iterateLogs {
-		data, after := s.selectValues(home, l, minTime)
+		data, after := s.selectValues(home, l, s.ReadClock().Add(-s.MaxSavedValueAge))
 		if data == nil {
 			continue
 		}

@@ -42,10 +42,12 @@ func (n *testNode) restartAndListValueTimes(frontier txn.Time) []txn.Time {
 	return listValueTimes(changes)
 }
 
+// startSavingNode returns a node whose clock is at time 10.
 func startSavingNode(t *testing.T, maxSavedValueAge time.Duration) *testNode {
 	n := startNode(t, 1<<30, placement.GetAllBuckets())
 	n.runOnWriter(func() {
 		n.ValueConsumer, n.MaxSavedValueAge, n.Cipher = n.consumers[0], maxSavedValueAge, filecipher.New(filecipher.GenerateKey())
+		n.ReadClock = func() txn.Time { return 10 }
 	})
 	return n
 }
@@ -76,18 +78,43 @@ func TestCheckpointSavesTheUnconsumedValuesAndHoldsThePurge(t *testing.T) {
 	require.Equal(t, purged, n.LimitPurge(purged))
 }
 
-func TestOnlyAStopSavesOldValues(t *testing.T) {
-	for version, expected := range map[clusterversion.Version][]txn.Time{4: nil, 5: {1, 2}} {
-		restoreVersion := clusterversion.OverrideActive(version)
-		n := startSavingNode(t, -time.Hour)
+func TestRestartDoesNotRenewTheAgeOfSavedValues(t *testing.T) {
+	defer clusterversion.OverrideActive(5)()
+	n := startSavingNode(t, time.Hour)
+	n.recordValues(1, 3)
+	n.writeCheckpoint("state")
+	n.runOnWriter(func() { n.ReadClock = func() txn.Time { return txn.Time(3).Add(time.Hour) } })
+	require.Equal(t, []txn.Time{1, 2, 3}, n.restartAndListValueTimes(3), "a start after a long stop must load all values for the archive")
+	n.writeCheckpoint("state")
+	require.Equal(t, []txn.Time{3}, n.restartAndListValueTimes(3))
+	n.runOnWriter(func() { n.ReadClock = func() txn.Time { return txn.Time(4).Add(time.Hour) } })
+	n.writeCheckpoint("state")
+	require.NoFileExists(t, n.getValuePath())
+}
+
+func TestStopDoesNotSaveValuesThatACheckpointHasOmitted(t *testing.T) {
+	defer clusterversion.OverrideActive(5)()
+	var valuePath string
+	directory := t.TempDir()
+	// The cleanup of the subtest stops the Store.
+	t.Run("node", func(t *testing.T) {
+		n := startSavingNode(t, 0)
+		n.runOnWriter(func() { n.Directory = directory })
+		valuePath = n.getValuePath()
 		n.recordValues(1, 2)
 		n.writeCheckpoint("state")
-		require.NoFileExists(t, n.getValuePath())
-		n.recordValues(3, 3)
-		n.runOnWriter(n.saveValuesAtStop)
-		require.Equal(t, expected, n.restartAndListValueTimes(2))
-		restoreVersion()
-	}
+		require.NoFileExists(t, valuePath)
+	})
+	require.NoFileExists(t, valuePath)
+}
+
+func TestVersion4SavesNoValues(t *testing.T) {
+	defer clusterversion.OverrideActive(4)()
+	n := startSavingNode(t, time.Hour)
+	n.recordValues(1, 2)
+	n.writeCheckpoint("state")
+	require.NoFileExists(t, n.getValuePath())
+	require.Empty(t, n.restartAndListValueTimes(2))
 }
 
 func TestDamagedValueFileIsDeleted(t *testing.T) {

@@ -40,6 +40,10 @@ func (d Deadline) GetKeyDestructionAge() time.Duration { return time.Duration(d)
 // GetMaxArchiveWait returns how long a node keeps the replaced values that a continuous backup lacks.
 func (d Deadline) GetMaxArchiveWait() time.Duration { return time.Duration(d) * 4 / 5 }
 
+// GetMaxSavedValueAge returns how long a node's files keep those values. The node may stop just before its next checkpoint, so
+// the sum with GetMaxCheckpointInterval and GetKeyDestructionAge must be below d.
+func (d Deadline) GetMaxSavedValueAge() time.Duration { return time.Duration(d) / 4 }
+
 // GetWarningAge returns the age from which an unpurged erasure is logged.
 func (d Deadline) GetWarningAge() time.Duration { return time.Duration(d) * 3 / 5 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
+	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/frontend/changefeed"
 	"github.com/domicile-db/domicile/internal/server/backup"
@@ -25,7 +26,8 @@ func (n *node) openChangeLog() {
 	n.changes = changelog.NewStore(changelog.Config{
 		Directory: filepath.Join(n.directory, changeLogDirectoryName), Select: n.selectRecording, Logger: n.logger,
 		MaxBytes:    int64(cmp.Or(n.cluster.ChangeRetentionMiB, defaultChangeRetentionMiB)) << 20,
-		MaxValueAge: n.getPurgeDeadline().GetMaxArchiveWait(), MaxSavedValueAge: n.getPurgeDeadline().GetMaxCheckpointInterval(), Cipher: n.cipher,
+		MaxValueAge: n.getPurgeDeadline().GetMaxArchiveWait(), MaxSavedValueAge: n.getPurgeDeadline().GetMaxSavedValueAge(), Cipher: n.cipher,
+		ReadClock: executor.ReadClock,
 	})
 	n.changeClient = changelog.NewClient(n.self, n.changes, n.listChangeSources, n.router.Send)
 }
