@@ -122,7 +122,8 @@ func (cp *checkpointer) takeCheckpoint() *Checkpoint {
 // captureProgress returns the part of a checkpoint that depends on no bucket, for the replica set at setIndex.
 func (cp *checkpointer) captureProgress(setIndex int) *Checkpoint {
 	c := &Checkpoint{sequences: cp.listSequences(), encodeHistory: cp.history.Capture(), encodeOutcomes: cp.outcomes.captureOutcomes(setIndex)}
-	c.header.PutByte(byte(clusterversion.GetActive()))
+	version := clusterversion.GetActive()
+	c.header.PutByte(byte(version))
 	c.header.PutString(cp.describeLayout(setIndex))
 	for _, f := range cp.followers.all {
 		c.header.PutUint(f.sequence)
@@ -134,6 +135,9 @@ func (cp *checkpointer) captureProgress(setIndex int) *Checkpoint {
 	c.dependencies = cp.shards.Dependencies.ListInherited()
 	for _, dependency := range c.dependencies {
 		dependency.Encode(&c.header)
+	}
+	if version >= 5 {
+		codec.PutList(&c.header, cp.dropped.unpurged, personalDrop.encode)
 	}
 	c.joinedRound = cp.backlog.transfers.GetJoinedRound()
 	return c
@@ -219,6 +223,9 @@ func (cp *checkpointer) restoreProgress(r *codec.Reader) error {
 		cp.digests.AddRefusedHomes(txn.HomeSet(r.GetUint()))
 		cp.shards.Dependencies.Restore(r)
 		cp.durableDependencies = cp.shards.Dependencies.ListInherited()
+	}
+	if version >= 5 {
+		cp.dropped.unpurged = codec.GetList(r, decodePersonalDrop)
 	}
 	cp.outcomes.restoreOutcomes(r)
 	cp.history = globallog.DecodeHistory(r, cp.config.Topology)

@@ -2,7 +2,6 @@ package executor
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -22,7 +21,7 @@ type Relations struct {
 }
 
 // droppedRelations tracks the deletion of the rows of dropped tables and indexes, which DDL cannot
-// touch. Checkpoints delete them like any other row, with their personal values. Nothing of this is
+// touch. Checkpoints delete them like any other row, with their personal values. Only personalDrops.unpurged is
 // stored: after a restart every dropped relation is scanned once more.
 type droppedRelations struct {
 	homes [txn.Global]homeDiscards
@@ -36,15 +35,15 @@ type homeDiscards struct {
 	// isDiscarded has all that were dropped through listedEra, and none that was dropped after newestEra.
 	isDiscarded          map[txn.RelationID]bool
 	listedEra, newestEra txn.Era
-	// guardedEras holds the era in which each relation that the DroppedRowGuard needs was first listed.
-	guardedEras map[txn.RelationID]txn.Era
+	// guardedStarts holds the start of the earliest known era without each relation that the DroppedRowGuard needs.
+	guardedStarts map[txn.RelationID]txn.Seal
 	// retained is the parts of the discarded relations that a transaction from before the drop may still use. It is sorted and disjoint.
 	retained []txn.Span
 }
 
-// DroppedRowGuard reports whether a reader outside the executor needs the rows in home of a relation that was dropped by era.
-// global is of that era or a later one. It must not block, and delays the purge while it returns true.
-type DroppedRowGuard func(global *globallog.Snapshot, home txn.Home, era txn.Era) bool
+// DroppedRowGuard reports whether a reader outside the executor needs the rows in home of a relation that was dropped by start,
+// which is that of an era. global is of that era or a later one. It must not block, and delays the purge while it returns true.
+type DroppedRowGuard func(global *globallog.Snapshot, home txn.Home, start txn.Seal) bool
 
 // SetDroppedRowGuard must precede the first checkpoint. It outlasts Reload.
 func (x *Executor) SetDroppedRowGuard(isNeeded DroppedRowGuard) { x.config.droppedRowGuard = isNeeded }
@@ -84,7 +83,7 @@ func (cp *checkpointer) queueDroppedRelations() {
 			if relations := cp.listRelations(era); relations != nil {
 				isComplete := true
 				for _, relation := range relations.Dropped {
-					isComplete = cp.tryDiscardRelation(home, relation, era) && isComplete
+					isComplete = cp.tryDiscardRelation(home, relation, cp.history.GetStart(era)) && isComplete
 				}
 				if isComplete {
 					h.listedEra = era
@@ -108,19 +107,22 @@ func (cp *checkpointer) listRelations(era txn.Era) *Relations {
 	return relations
 }
 
-// tryDiscardRelation takes a relation that does not exist in era, and fails while the DroppedRowGuard needs it. The caller then calls releaseRetainedSpans.
-func (cp *checkpointer) tryDiscardRelation(home txn.Home, relation txn.RelationID, era txn.Era) bool {
-	h := &cp.dropped.homes[home]
+// tryDiscardRelation takes a relation that does not exist in the era of start, and fails while the DroppedRowGuard needs it. The caller then calls releaseRetainedSpans.
+func (cp *checkpointer) tryDiscardRelation(home txn.Home, relation txn.RelationID, start txn.Seal) bool {
+	h, era := &cp.dropped.homes[home], start.Era
 	if h.isDiscarded[relation] {
 		return true
 	} else if h.isDiscarded == nil {
-		h.isDiscarded, h.guardedEras = map[txn.RelationID]bool{}, map[txn.RelationID]txn.Era{}
+		h.isDiscarded, h.guardedStarts = map[txn.RelationID]bool{}, map[txn.RelationID]txn.Seal{}
 	}
-	h.guardedEras[relation] = cmp.Or(h.guardedEras[relation], era)
-	if isNeeded := cp.config.droppedRowGuard; isNeeded != nil && isNeeded(cp.history.GetSnapshot(max(era, cp.history.GetOldestEra())), home, h.guardedEras[relation]) {
+	if earlier, exists := h.guardedStarts[relation]; exists {
+		start = txn.MinSeal(start, earlier)
+	}
+	if isNeeded := cp.config.droppedRowGuard; isNeeded != nil && isNeeded(cp.history.GetSnapshot(max(era, cp.history.GetOldestEra())), home, start) {
+		h.guardedStarts[relation] = start
 		return false
 	}
-	delete(h.guardedEras, relation)
+	delete(h.guardedStarts, relation)
 	h.isDiscarded[relation], h.newestEra, h.retained = true, max(h.newestEra, era), append(h.retained, getRelationSpan(home, relation))
 	cp.shards.DiscardRelation(home, relation, era)
 	return true

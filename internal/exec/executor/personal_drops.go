@@ -3,6 +3,7 @@ package executor
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 )
@@ -17,12 +18,23 @@ type personalDrop struct {
 	precedingSeal, start txn.Seal
 }
 
+func (d personalDrop) encode(w *codec.Writer) {
+	w.PutUint(uint64(d.relation))
+	d.precedingSeal.Encode(w)
+	d.start.Encode(w)
+}
+
+func decodePersonalDrop(r *codec.Reader) personalDrop {
+	return personalDrop{relation: txn.RelationID(r.GetUint()), precedingSeal: txn.DecodeSeal(r), start: txn.DecodeSeal(r)}
+}
+
 // personalDrops tracks the dropped relations that hold back the purge of the region's home.
 type personalDrops struct {
 	// observed is the relations in observedEra, or nil.
 	observed    *Relations
 	observedEra txn.Era
-	// unpurged is the drops through observedEra whose rows may still be stored, oldest first.
+	// unpurged is the observed drops whose rows may still be stored. Checkpoints have it from cluster version 5, because the
+	// history forgets the era of a drop, and a restart must not renew its age.
 	unpurged []personalDrop
 	// purgePoint is that of the newest checkpoint, as far as it precedes those.
 	purgePoint purge.Point
@@ -59,9 +71,13 @@ func (d *personalDrops) addDrops(relations *Relations, start txn.Seal) {
 			previous.Shared, drop.precedingSeal = d.observed.Shared, txn.Seal{Era: d.observedEra, Time: start.Time}
 		}
 	}
+	isListed := map[txn.RelationID]bool{}
+	for _, listed := range d.unpurged {
+		isListed[listed.relation] = true
+	}
 	for _, drop.relation = range relations.Dropped {
 		_, wasDropped := slices.BinarySearch(previous.Dropped, drop.relation)
-		if _, wasShared := slices.BinarySearch(previous.Shared, drop.relation); !wasDropped && !wasShared {
+		if _, wasShared := slices.BinarySearch(previous.Shared, drop.relation); !wasDropped && !wasShared && !isListed[drop.relation] {
 			d.unpurged = append(d.unpurged, drop)
 		}
 	}
@@ -74,7 +90,7 @@ func (cp *checkpointer) discardOverduePersonalDrops() {
 	cp.observeDrops(frontier.Era)
 	for _, drop := range cp.dropped.unpurged {
 		if drop.start.Era <= frontier.Era && frontier.Time.Sub(drop.start.Time) >= cp.moves.AbsenceTimeout {
-			cp.tryDiscardRelation(home, drop.relation, drop.start.Era)
+			cp.tryDiscardRelation(home, drop.relation, drop.start)
 		}
 	}
 }

@@ -1,17 +1,20 @@
 package executor
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/storage/storagetest"
 )
@@ -201,11 +204,48 @@ func TestOpenSnapshotDoesNotDelayTheOldOwnersDeletion(t *testing.T) {
 
 func TestDroppedRowGuardOutlastsABootstrap(t *testing.T) {
 	z := newDroppingZone(t)
-	z.added.SetDroppedRowGuard(func(*globallog.Snapshot, txn.Home, txn.Era) bool { return true })
+	z.added.SetDroppedRowGuard(func(*globallog.Snapshot, txn.Home, txn.Seal) bool { return true })
 	z.startCopying()
 	z.advanceWithCheckpoints(time.Second)
 	z.dropRelation(personalRelation)
 	z.advanceWithCheckpoints(snapshotTimeout + time.Second)
 	require.Positive(t, z.countStoredRows(z.added, personalRelation))
 	require.False(t, z.isPurged(z.added, z.seal))
+}
+
+func TestRestartDoesNotRenewTheAgeOfADrop(t *testing.T) {
+	for _, version := range []clusterversion.Version{4, 5} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			defer clusterversion.OverrideActive(version)()
+			z := newDroppingZone(t)
+			x := z.initial
+			var guardedStart txn.Seal
+			x.SetDroppedRowGuard(func(_ *globallog.Snapshot, home txn.Home, start txn.Seal) bool {
+				if home == 0 {
+					guardedStart = start
+				}
+				return true
+			})
+			z.advanceWithCheckpoints(time.Second)
+			z.dropRelation(personalRelation)
+			expectedStart := z.seal
+			z.advanceWithCheckpoints(time.Second)
+			z.openEra()
+			if version < 5 {
+				// A checkpoint of this version has only the history, which will forget the era of the drop.
+				expectedStart = z.seal
+			}
+			z.advance(shard.MaxSnapshotAge+2*time.Second, nil)
+			require.Equal(t, z.seal.Era, x.history.GetOldestEra())
+			for range 2 {
+				built, err := x.TakeCheckpoint().Build()
+				require.NoError(t, err)
+				require.NoError(t, x.Reload(z.seal.Time, built.State, built.PersonalState))
+				guardedStart = txn.Seal{}
+				x.checkpoints.queueDroppedRelations()
+				require.Equal(t, expectedStart, guardedStart)
+				require.Len(t, x.checkpoints.dropped.unpurged, 1)
+			}
+		})
+	}
 }

@@ -97,15 +97,14 @@ type Agent struct {
 	awaitedReplies sync.Map
 	recovery       recoveryChecks
 	// archivers is replaced by runArchivers.
-	archivers       atomic.Pointer[map[chainID]*archiver]
-	droppedRowHolds droppedRowHolds
+	archivers atomic.Pointer[map[chainID]*archiver]
 }
 
 // NewAgent returns an Agent. The caller must call Run.
 func NewAgent(config Config) *Agent {
 	a := &Agent{Config: config, region: config.Topology.GetLocation(config.Self).Region}
 	a.directory, a.purger.agent = archive.Directory{Path: config.Path, Region: config.Topology.GetHomeName(a.region)}, a
-	a.purger.marks, a.droppedRowHolds.startedAt = map[string]observedMark{}, map[txn.Era]time.Time{}
+	a.purger.marks = map[string]observedMark{}
 	a.ownLineage.Store(new(""))
 	a.recordRequests.SetLimit(maxRecordRequestCount)
 	a.resumeRecoveryChecks()

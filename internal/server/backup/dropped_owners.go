@@ -1,34 +1,28 @@
 package backup
 
 import (
-	"sync"
-	"time"
-
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/exec/purge"
 )
-
-// droppedRowHolds holds, by era, when IsDroppedRowNeeded first delayed the deletion of the relations that were dropped by then.
-type droppedRowHolds struct {
-	mutex     sync.Mutex
-	startedAt map[txn.Era]time.Time
-}
 
 // IsDroppedRowNeeded is an executor.DroppedRowGuard. A dropped table may have the owners of changes that are not archived yet,
 // which pastRowReader reads. Its rows wait for the archive as long as the values of those changes do.
-func (a *Agent) IsDroppedRowNeeded(global *globallog.Snapshot, home txn.Home, era txn.Era) bool {
+func (a *Agent) IsDroppedRowNeeded(global *globallog.Snapshot, home txn.Home, start txn.Seal) bool {
 	if home != a.region || ListArchivedHomes(global, a.region, a.Topology.GetWorld()) == 0 {
 		return false
 	}
-	holds := &a.droppedRowHolds
-	holds.mutex.Lock()
-	defer holds.mutex.Unlock()
-	if archived, isNeeded := a.FindArchivedSeal(home); !isNeeded || archived.Era >= era {
-		delete(holds.startedAt, era)
-		return false
+	archived, isNeeded := a.FindArchivedSeal(home)
+	return isNeeded && shouldAwaitArchive(archived, start, executor.ReadClock(), a.Deadline)
+}
+
+// shouldAwaitArchive reports whether rows that were dropped by start must stay at now, if the archive ends at archived.
+func shouldAwaitArchive(archived, start txn.Seal, now txn.Time, deadline purge.Deadline) bool {
+	droppedAt := start.Time
+	// A home that was cut off enters the era after its start. The end of an era has a time above every clock reading.
+	if archived.Time <= now {
+		droppedAt = max(droppedAt, archived.Time)
 	}
-	if _, exists := holds.startedAt[era]; !exists {
-		holds.startedAt[era] = time.Now()
-	}
-	return time.Since(holds.startedAt[era]) < a.Deadline.GetMaxArchiveWait()
+	return archived.Era < start.Era && now.Sub(droppedAt) < deadline.GetMaxArchiveWait()
 }
