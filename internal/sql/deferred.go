@@ -227,7 +227,11 @@ func deferCall(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	}
 	call.schema, call.name = parser.SplitQualifiedName(arguments[0].GetText())
 	_, converted, err := call.resolveRoutine(c.Catalog, &c.Environment)
-	if err != nil {
+	if sqlerr.HasCode(err, sqlerr.UndefinedFunction) {
+		failure := *sqlerr.Convert(err)
+		failure.HasUncheckedArguments = true
+		return value.Null, &failure
+	} else if err != nil {
 		return value.Null, err
 	}
 	call.arguments = converted

@@ -33,6 +33,9 @@ type Error struct {
 	// IsRaised marks an error of RAISE or ASSERT. Its Code is the routine's choice, and so says
 	// nothing about the state of the server.
 	IsRaised bool
+	// HasUncheckedArguments marks the failure of a call whose arguments may be meant for personal parameters. A gateway must not
+	// log the transaction that it ends. It is not encoded.
+	HasUncheckedArguments bool
 	// Notices holds the notices of the failed statement, which the client receives before the error.
 	Notices []*Error
 }

@@ -103,7 +103,7 @@ func (s *session) addEarlierResults(t *transaction, calls []Call, failure error)
 		return s.runBeforeError(calls[:timedOutIndex], failure)
 	}
 	index := slices.Index(t.bound[len(t.bound)-len(calls):], nil)
-	if index < 0 && (t.isGlobal || sqlerr.HasCode(failure, sqlerr.InsufficientPrivilege)) {
+	if index < 0 && (t.isGlobal || isAccessRefusal(failure)) {
 		index = len(calls) - 1 // these failures come from the dry run
 	}
 	if index <= 0 || !slices.Contains(statementErrorClasses, string(sqlerr.Convert(failure).Code[:2])) {

@@ -40,8 +40,14 @@ func (g *guessedRows) mayHaveCaused(failure error) bool {
 		return g.hasPendingWrite || !b.lowestFrontier.Covers(b.newestVersion) ||
 			b.assumedAbsenceCount > 0 && b.assumedAbsenceCount <= maxRecheckedAbsenceCount
 	}
-	return errors.Is(failure, errChangedEffects) || sqlerr.HasCode(failure, sqlerr.InsufficientPrivilege) ||
+	return errors.Is(failure, errChangedEffects) || isAccessRefusal(failure) ||
 		sqlerr.HasCode(failure, sqlerr.FeatureNotSupported) || sqlerr.HasCode(failure, sqlerr.ObjectNotInPrerequisiteState)
+}
+
+// isAccessRefusal reports whether failure keeps a transaction out of the logs for the sake of privileges or personal values.
+func isAccessRefusal(failure error) bool {
+	sqlError, isSQL := errors.AsType[*sqlerr.Error](failure)
+	return isSQL && (sqlError.Code == sqlerr.InsufficientPrivilege || sqlError.HasUncheckedArguments)
 }
 
 // runConfirmedDryRun is dryRun. An error that it returns is never sequenced, so one that may be due to wrong guesses must

@@ -193,6 +193,9 @@ func (w *writeCoordinator) classifyFailure(t *transaction, failure error) error 
 	if sql.IsCatalogConflict(failure) {
 		return failure // the dry run saw one whole era, and no later one restores its catalog
 	}
+	if sqlError.HasUncheckedArguments {
+		return failure
+	}
 	if !sqlError.IsRaised {
 		switch sqlError.Code {
 		case sqlerr.SerializationFailure:

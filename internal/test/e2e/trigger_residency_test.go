@@ -38,6 +38,8 @@ func TestTriggersAndRepeatedWordsKeepPersonalValuesAtHome(t *testing.T) {
 	// The check skips the bodies of a dump, and leaves the later effects of its transaction intact.
 	requireOutput("eu", "^$", "SET check_function_bodies = off;"+strings.NewReplacer("set_default", "dumped", "COLUMN", "name").Replace(defineFunction))
 	requireOutput("eu", "^kept\nkept$", `CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1' \; SELECT set_config('application_name', 'kept', false); SHOW application_name;`)
+	requireOutput("eu", "42883", "CALL domicile.defer('misspelled_routine', 1, 'refusedcanary');")
+	requireOutput("eu", "^1\n.*42883$", `SELECT 1 \; CALL domicile.defer('get_one', 'refusedcanary');`)
 
 	requireOutput("eu", "42501", "INSERT INTO riders VALUES ('eu', 1, 'Refusedcanary', 'Refusedcanary');")
 	requireOutput("eu", "^$", `
