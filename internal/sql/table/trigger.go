@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -111,7 +112,8 @@ func fireBeforeTriggers(ctx *eval.Context, triggers []Trigger, event catalog.Tri
 }
 
 // proposeRow is fireBeforeTriggers for a write of next. It returns 42501 if they have copied a new personal value of next to
-// another data subject than that of the resulting row, even if they skip the write.
+// another data subject than that of the resulting row, even if they skip the write. A skipped row that would have been a new subject
+// binds its values to none.
 func (t *Table) proposeRow(ctx *eval.Context, triggers []Trigger, event catalog.TriggerEvents, old, next []value.Value) (proceeds bool, _ error) {
 	if ctx.ClusterVersion < 5 || triggers == nil || t.personalColumns == nil {
 		return fireBeforeTriggers(ctx, triggers, event, old, next)
@@ -128,6 +130,12 @@ func (t *Table) proposeRow(ctx *eval.Context, triggers []Trigger, event catalog.
 		return proceeds, err
 	}
 	key, err := t.buildRowKey(ctx, next)
+	if err == nil && !proceeds && old == nil && t.Definition.Subject == t.Definition.ID && t.ownerColumns == nil &&
+		!slices.ContainsFunc(copies, func(copied value.Reference) bool { return copied.Key.GetHome() != key.GetHome() }) {
+		if subjectRows, err := collectRows(ctx, txn.NewPrefixSpan(key.PartitionPrefix()), 0, 1); err != nil || subjectRows == nil {
+			return false, err
+		}
+	}
 	for i := 0; i < len(copies) && err == nil; i++ {
 		if eval.CheckSubject(value.NewReference(copies[i]), key, t.Definition.Subject) != nil {
 			err = t.checkSameOwner(ctx, copies[i], false, key, next)
