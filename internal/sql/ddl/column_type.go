@@ -40,7 +40,9 @@ func (b *tableBuilder) changeType(command columnCommand) error {
 	switch {
 	case b.ctx.ClusterVersion < 5 || from.Kind == to.Kind && !from.Kind.HasEnum():
 	case command.column.ConvertedFrom != nil:
-		b.keepLiteralTypes(command.ordinal, from)
+		if err := b.keepLiteralTypes(command.ordinal, from); err != nil {
+			return err
+		}
 	case from.Kind.IsInteger():
 		b.revalidateWidenedChecks(command.Name)
 	}

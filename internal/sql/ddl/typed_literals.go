@@ -7,6 +7,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
@@ -16,7 +17,8 @@ import (
 
 // keepLiteralTypes follows the conversion of the column with the given ordinal from type from. It adds a cast to each literal of
 // the default, the checks and the indexes that the column has given its type, and that would otherwise be parsed as the new one.
-func (b *tableBuilder) keepLiteralTypes(ordinal int, from value.Type) {
+// It returns 42P17 if an index would have to cast an enum to text.
+func (b *tableBuilder) keepLiteralTypes(ordinal int, from value.Type) (err error) {
 	t, previous := b.table, b.table.Clone()
 	previous.Columns[ordinal].Type = from
 	if column := &t.Columns[ordinal]; column.Default != "" {
@@ -24,7 +26,7 @@ func (b *tableBuilder) keepLiteralTypes(ordinal int, from value.Type) {
 			column.Default = b.formatTypedLiteral(stored.tree.GetAConst(), from)
 		}
 	}
-	addCasts := func(text *string, timeZone string) {
+	addCasts := func(text *string, timeZone string, isInIndex bool) {
 		if *text == "" {
 			return
 		}
@@ -33,8 +35,13 @@ func (b *tableBuilder) keepLiteralTypes(ordinal int, from value.Type) {
 			return
 		}
 		if from.Kind == value.Varchar && !t.Columns[ordinal].Type.Kind.IsText() {
-			*text = castColumnToText(stored, t.Columns[ordinal].Name)
-			stored = parseStoredExpression(*text)
+			textWithCasts := castColumnToText(stored, t.Columns[ordinal].Name)
+			if isInIndex && textWithCasts != *text && t.Columns[ordinal].Type.Kind.HasEnum() {
+				// As in PostgreSQL. ON CONFLICT could not infer such an index from its former definition.
+				err = sqlerr.New(invalidObjectDefinition, "functions in an index expression or predicate must be marked IMMUTABLE").
+					WithDetail(`An index uses column "%s" as text.`, t.Columns[ordinal].Name).WithHint("Drop the index, and create it again after the conversion.")
+			}
+			*text, stored = textWithCasts, parseStoredExpression(textWithCasts)
 		}
 		oldTypes, newTypes := plan.ListLiteralTypes(b.Catalog, previous, *text, timeZone), plan.ListLiteralTypes(b.Catalog, t, *text, timeZone)
 		parser.Walk(stored.tree, func(message proto.Message) bool {
@@ -49,15 +56,16 @@ func (b *tableBuilder) keepLiteralTypes(ordinal int, from value.Type) {
 		*text = stored.applyEdits(edits)
 	}
 	for i := range t.Checks {
-		addCasts(&t.Checks[i].Expression, t.Checks[i].TimeZone)
+		addCasts(&t.Checks[i].Expression, t.Checks[i].TimeZone, false)
 	}
 	listIndexExpressions(t) // it copies the indexes
 	for _, index := range slices.DeleteFunc(slices.Clone(t.Indexes), func(index *catalog.Index) bool { return !index.IsComputed() }) {
-		addCasts(&index.Predicate, index.TimeZone)
+		addCasts(&index.Predicate, index.TimeZone, true)
 		for position := range index.Keys {
-			addCasts(&index.Keys[position].Expression, index.TimeZone)
+			addCasts(&index.Keys[position].Expression, index.TimeZone, true)
 		}
 	}
+	return err
 }
 
 // castColumnToText returns stored with the cast to text that PostgreSQL keeps on a varchar column, which has no operators of its own.

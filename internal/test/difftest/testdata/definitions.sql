@@ -91,3 +91,9 @@ ALTER TABLE d_invoices ALTER status TYPE d_status USING status::d_status, ALTER 
 INSERT INTO d_invoices VALUES ('paid', 2, 1)
 ! INSERT INTO d_invoices VALUES ('void', 2, 1)
 ! INSERT INTO d_invoices VALUES ('paid', 0, 1)
+CREATE TABLE d_bills (rider_id int, status varchar(10), previous varchar(10))
+CREATE UNIQUE INDEX d_open_bills ON d_bills (rider_id) WHERE status = 'open' AND previous IS NULL
+INSERT INTO d_bills VALUES (1, 'open')
+! ALTER TABLE d_bills ALTER status TYPE d_status USING status::d_status
+ALTER TABLE d_bills ALTER previous TYPE d_status USING previous::d_status
+INSERT INTO d_bills VALUES (1, 'open') ON CONFLICT (rider_id) WHERE status = 'open' AND previous IS NULL DO NOTHING
