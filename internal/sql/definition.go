@@ -65,13 +65,18 @@ func (x *execution) describeView(c *catalog.Catalog, view *catalog.View) (descri
 	return described, err
 }
 
-func init() { pgcatalog.BindStoredQuery = bindStoredQuery }
+func init() {
+	pgcatalog.BindStoredQuery, pgcatalog.TraceView = linkViewBinder(plan.BindStoredQuery), linkViewBinder(plan.TraceView)
+}
 
-func bindStoredQuery(c *catalog.Catalog, view *catalog.View) (binding pgcatalog.QueryBinding, err error) {
-	_, err = plpgsql.Link(c, systemRoutines, func(l *plpgsql.Linker) (err error) {
-		l.ClusterVersion = c.ClusterVersion
-		binding, err = plan.BindStoredQuery(l.NewScope(), view)
-		return err
-	})
-	return binding, err
+// linkViewBinder returns a function that calls bind with a scope that has the routines of a catalog.
+func linkViewBinder[T any](bind func(*plan.Scope, *catalog.View) (T, error)) func(*catalog.Catalog, *catalog.View) (T, error) {
+	return func(c *catalog.Catalog, view *catalog.View) (result T, err error) {
+		_, err = plpgsql.Link(c, systemRoutines, func(l *plpgsql.Linker) (err error) {
+			l.ClusterVersion = c.ClusterVersion
+			result, err = bind(l.NewScope(), view)
+			return err
+		})
+		return result, err
+	}
 }

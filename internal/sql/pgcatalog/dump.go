@@ -143,7 +143,7 @@ func (s *snapshot) prepareView(object *catalog.Object) *catalog.View {
 	view, description := new(*object.View), `view "`+object.Name+`"`
 	view.Query = qualifyQuery(s.catalog, s.fixBinding(*view, description))
 	var err error
-	if view.Query, err = s.hideLaterColumns(view); err != nil {
+	if view.Query, err = hideLaterColumns(s.catalog, view); err != nil {
 		s.dump.refuse(description+", which predates a column,", err)
 	}
 	if view.HasAliases {

@@ -34,7 +34,7 @@ func FormatViewQuery(c *catalog.Catalog, object *catalog.Object) (string, error)
 	view := *object.View
 	query, callError := qualifyBoundCalls(c, &view)
 	view.Query = qualifyQuery(c, query)
-	rewritten, err := (&snapshot{catalog: c}).hideLaterColumns(&view)
+	rewritten, err := hideLaterColumns(c, &view)
 	if err == nil && rewritten != view.Query {
 		query = rewritten
 	}

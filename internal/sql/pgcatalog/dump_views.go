@@ -2,211 +2,239 @@ package pgcatalog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
-// A view does not see the columns that its inputs have gained since, but its restored query would. So a dump expands each *
-// over such an input, renames the columns that a name could refer to, and otherwise reads the input through a subquery.
+// A view does not see the columns that its inputs have gained since, but its restored query would. So a dump lists the visible
+// columns in place of each * and whole row over such an input, and renames the hidden ones if a name would refer to one. It edits
+// only those parts of the text, and accepts a result only if the planner binds it to the same columns as the original.
+
+// ViewTrace is what the names in the query of a view refer to.
+type ViewTrace struct {
+	// Columns has the names and the types of the result.
+	Columns []catalog.Column
+	// Reads lists the uses of columns of tables, views and WITH queries, in binding order.
+	Reads []ColumnRead
+	// PartialRows has each * and whole-row reference that omits hidden columns, by its offset in the text.
+	PartialRows map[int32]PartialRow
+}
+
+// ColumnRead identifies a column. InputIndex numbers the names in the query's FROM clauses in binding order.
+type ColumnRead struct{ InputIndex, Ordinal int }
+
+// PartialRow is the visible columns of a * or of a whole-row reference.
+type PartialRow struct {
+	// ColumnPaths has the name of each column, after its qualifier if it has one.
+	ColumnPaths [][]string
+	// RecordName is the name of the relation of a whole-row reference, and "" for a * that expands to a list.
+	RecordName string
+	// NotNullColumn is set if the relation of a whole-row reference is outer-joined. It is NULL only if the join has found no row.
+	NotNullColumn string
+}
+
+// TraceView plans the query of a view. Package sql sets it, because the planner imports this package.
+var TraceView func(*catalog.Catalog, *catalog.View) (ViewTrace, error)
+
+// formatSQL returns a list of columns, or an expression whose record has the names of those columns. The operand of IS NULL is a row
+// constructor instead, whose test does not need the values of personal columns.
+func (r PartialRow) formatSQL(isNullTestOperand bool) string {
+	var references []string
+	alias := "visible_row"
+	for _, path := range r.ColumnPaths {
+		var parts []string
+		for _, name := range path {
+			parts = append(parts, builtin.QuoteIdentifier(name))
+		}
+		references = append(references, strings.Join(parts, "."))
+	}
+	list, condition := " "+strings.Join(references, ", ")+" ", ""
+	if r.RecordName == "" {
+		return list
+	} else if isNullTestOperand {
+		return " ROW(" + list + ")"
+	}
+	for strings.Contains(list, alias) {
+		alias += "_"
+	}
+	if r.NotNullColumn != "" {
+		condition = " WHERE " + builtin.QuoteIdentifier(r.NotNullColumn) + " IS NOT NULL"
+	}
+	return fmt.Sprintf("(SELECT %s AS %s FROM (SELECT%s) %[1]s%[4]s)", alias, builtin.QuoteIdentifier(r.RecordName), list, condition)
+}
 
 // grownInput is a table or a view in a FROM clause that has columns which the query does not see.
 type grownInput struct {
-	// node holds the RangeVar, and name is that by which the query refers to it.
-	node *pg_query.Node
-	name string
-	// columnNames has all columns, and visibleNames and hiddenNames divide them.
-	columnNames, visibleNames, hiddenNames []string
-	needsAliases, needsSubquery            bool
+	relation *pg_query.RangeVar
+	// columnNames has the name in the query of each column, or "" for a hidden one.
+	columnNames []string
 }
 
-// findGrownInput returns nil unless node names a relation with a column that view does not see.
-func (s *snapshot) findGrownInput(view *catalog.View, node *pg_query.Node) *grownInput {
-	relation := node.GetRangeVar()
-	if relation.GetSchemaname() == "" {
-		return nil
-	}
-	input := &grownInput{node: node, name: cmp.Or(relation.GetAlias().GetAliasname(), relation.Relname)}
-	addColumn := func(name string, isHidden bool) {
-		if aliases := relation.GetAlias().GetColnames(); len(input.columnNames) < len(aliases) {
-			name = aliases[len(input.columnNames)].GetString_().GetSval()
+// listGrownInputs returns the grown inputs of tree, the query of view.
+func listGrownInputs(c *catalog.Catalog, view *catalog.View, tree *pg_query.Node) (inputs []grownInput) {
+	parser.Walk(tree, func(message proto.Message) bool {
+		relation, _ := message.(*pg_query.RangeVar)
+		if relation.GetSchemaname() == "" {
+			return true
 		}
-		if input.columnNames = append(input.columnNames, name); isHidden {
-			input.hiddenNames = append(input.hiddenNames, name)
-		} else {
-			input.visibleNames = append(input.visibleNames, name)
+		input, aliases := grownInput{relation: relation}, relation.GetAlias().GetColnames()
+		addColumn := func(name string, isHidden bool) {
+			if isHidden {
+				name = ""
+			} else if len(aliases) > 0 {
+				name, aliases = aliases[0].GetString_().GetSval(), aliases[1:]
+			}
+			input.columnNames = append(input.columnNames, name)
 		}
-	}
-	if object := s.catalog.FindObject(catalog.ViewObject, relation.Schemaname, relation.Relname); object != nil {
-		for ordinal, column := range object.View.Columns {
-			addColumn(column.Name, view.IsInputColumnHidden(object, ordinal))
+		if object := c.FindObject(catalog.ViewObject, relation.Schemaname, relation.Relname); object != nil {
+			for ordinal, column := range object.View.Columns {
+				addColumn(column.Name, view.IsInputColumnHidden(object, ordinal))
+			}
+		} else if t := c.FindRelationOwner(relation.Schemaname, relation.Relname); t != nil {
+			for _, column := range t.GetVisibleColumns() {
+				addColumn(column.Name, column.Field >= view.CountVisibleFields(t))
+			}
 		}
-	} else if t := s.catalog.FindRelationOwner(relation.Schemaname, relation.Relname); t != nil {
-		for _, column := range t.GetVisibleColumns() {
-			addColumn(column.Name, column.Field >= view.CountVisibleFields(t))
+		if slices.Contains(input.columnNames, "") {
+			inputs = append(inputs, input)
 		}
-	}
-	if input.hiddenNames == nil {
-		return nil
-	}
-	return input
-}
-
-// viewRewriter changes the parse tree of a view's query.
-type viewRewriter struct {
-	inputs []*grownInput
-	// existenceTests has the queries of EXISTS, whose columns have no effect.
-	existenceTests map[*pg_query.SelectStmt]bool
-	// starTargets has each * that is a whole element of a select list.
-	starTargets map[*pg_query.ColumnRef]bool
-	isChanged   bool
-	aliasCount  int
-}
-
-// listInputs returns the grown inputs among items, the elements of a FROM clause, and among the operands of their joins.
-func (r *viewRewriter) listInputs(items ...*pg_query.Node) (inputs []*grownInput) {
-	for _, item := range items {
-		if join := item.GetJoinExpr(); join != nil {
-			inputs = append(inputs, r.listInputs(join.Larg, join.Rarg)...)
-		} else if index := slices.IndexFunc(r.inputs, func(input *grownInput) bool { return input.node == item }); index >= 0 {
-			inputs = append(inputs, r.inputs[index])
-		}
-	}
+		return true
+	})
 	return inputs
 }
 
-// splitColumnReference returns the names of reference without its *, and whether it ends with one.
-func splitColumnReference(reference *pg_query.ColumnRef) (names []string, isStar bool) {
-	for _, field := range reference.GetFields() {
-		if isStar = field.GetAStar() != nil; !isStar {
-			names = append(names, field.GetString_().GetSval())
-		}
-	}
-	return names, isStar
+// parsedQuery is the text of a query with its parse tree and its tokens.
+type parsedQuery struct {
+	text   string
+	tree   *pg_query.Node
+	tokens []parser.Token
 }
 
-// expandStars replaces each * of the select list of statement that stands for one grown input by its visible columns.
-func (r *viewRewriter) expandStars(statement *pg_query.SelectStmt) {
-	var targets []*pg_query.Node
-	inputs := r.listInputs(statement.FromClause...)
-	for _, target := range statement.TargetList {
-		reference := target.GetResTarget().GetVal().GetColumnRef()
-		names, isStar := splitColumnReference(reference)
-		index := slices.IndexFunc(inputs, func(input *grownInput) bool {
-			if len(names) > 0 {
-				return input.name == names[len(names)-1]
+func parseQuery(text string) parsedQuery {
+	return parsedQuery{text, getResult(parser.ParseTree(text)), getResult(parser.ScanTokens(text))}
+}
+
+// findToken returns the index of the token that starts at offset.
+func (q parsedQuery) findToken(offset int32) int {
+	index, _ := slices.BinarySearchFunc(q.tokens, offset, func(token parser.Token, offset int32) int { return cmp.Compare(token.Start, offset) })
+	return index
+}
+
+func (q parsedQuery) hasToken(index int, kind pg_query.Token) bool {
+	return index < len(q.tokens) && q.tokens[index].Kind == kind
+}
+
+// expandTableCommands returns the text with SELECT * FROM in place of each TABLE, whose * has no offset.
+func (q parsedQuery) expandTableCommands() string {
+	var replacements []replacement
+	parser.Walk(q.tree, func(message proto.Message) bool {
+		if statement, _ := message.(*pg_query.SelectStmt); len(statement.GetTargetList()) == 1 && statement.TargetList[0].GetResTarget().GetLocation() < 0 {
+			index := q.findToken(statement.FromClause[0].GetRangeVar().GetLocation())
+			for !q.hasToken(index, pg_query.Token_TABLE) {
+				index--
 			}
-			return len(statement.FromClause) == 1 && input.node == statement.FromClause[0]
-		})
-		switch {
-		case !isStar:
-		case r.existenceTests[statement]:
-			r.starTargets[reference] = true
-		case index >= 0:
-			for _, name := range inputs[index].visibleNames {
-				fields := []*pg_query.Node{pg_query.MakeStrNode(inputs[index].name), pg_query.MakeStrNode(name)}
-				targets = append(targets, pg_query.MakeResTargetNodeWithVal(pg_query.MakeColumnRefNode(fields, 0), 0))
-			}
-			r.isChanged = true
-			continue
-		case len(names) == 0:
-			requireSubqueries(inputs)
+			replacements = append(replacements, replacement{q.tokens[index].Start, q.tokens[index].End, "SELECT * FROM"})
 		}
-		targets = append(targets, target)
-	}
-	statement.TargetList = targets
-}
-
-func requireSubqueries(inputs []*grownInput) {
-	for _, input := range inputs {
-		input.needsSubquery = true
-	}
-}
-
-// noteName marks the inputs for which name, which is not qualified, may be a hidden column or the whole row.
-func (r *viewRewriter) noteName(name string) {
-	for _, input := range r.inputs {
-		input.needsAliases = input.needsAliases || slices.Contains(input.hiddenNames, name)
-		input.needsSubquery = input.needsSubquery || input.name == name && !slices.Contains(input.visibleNames, name)
-	}
-}
-
-// visitNode expands the stars of message, and marks the inputs whose hidden columns it could use.
-func (r *viewRewriter) visitNode(message proto.Message) bool {
-	switch node := message.(type) {
-	case *pg_query.SubLink:
-		query := node.Subselect.GetSelectStmt()
-		r.existenceTests[query] = node.SubLinkType == pg_query.SubLinkType_EXISTS_SUBLINK && query.DistinctClause == nil && query.GroupClause == nil
-	case *pg_query.SelectStmt:
-		r.expandStars(node)
-	case *pg_query.ColumnRef:
-		if names, isStar := splitColumnReference(node); isStar && len(names) > 0 && !r.starTargets[node] {
-			requireSubqueries(slices.DeleteFunc(slices.Clone(r.inputs), func(input *grownInput) bool { return input.name != names[len(names)-1] }))
-		} else if !isStar && len(names) == 1 {
-			r.noteName(names[0])
-		}
-	case *pg_query.JoinExpr:
-		for _, input := range r.listInputs(node.Larg, node.Rarg) {
-			input.needsAliases, input.needsSubquery = input.needsAliases || node.IsNatural, input.needsSubquery || node.Alias != nil
-		}
-		for _, name := range node.UsingClause {
-			r.noteName(name.GetString_().GetSval())
-		}
-	}
-	return true
-}
-
-// rewriteInput applies the marks of input to its node.
-func (r *viewRewriter) rewriteInput(input *grownInput) {
-	relation, alias := input.node.GetRangeVar(), &pg_query.Alias{Aliasname: input.name}
-	if input.needsSubquery {
-		query := &pg_query.SelectStmt{FromClause: []*pg_query.Node{{Node: input.node.Node}}, Op: pg_query.SetOperation_SETOP_NONE, LimitOption: pg_query.LimitOption_LIMIT_OPTION_DEFAULT}
-		for _, name := range input.visibleNames {
-			query.TargetList = append(query.TargetList, pg_query.MakeResTargetNodeWithVal(pg_query.MakeColumnRefNode([]*pg_query.Node{pg_query.MakeStrNode(name)}, 0), 0))
-		}
-		subquery := &pg_query.Node{Node: &pg_query.Node_SelectStmt{SelectStmt: query}}
-		input.node.Node, r.isChanged = &pg_query.Node_RangeSubselect{RangeSubselect: &pg_query.RangeSubselect{Subquery: subquery, Alias: alias}}, true
-	} else if input.needsAliases {
-		for _, name := range input.columnNames {
-			if slices.Contains(input.hiddenNames, name) {
-				r.aliasCount++
-				name = fmt.Sprintf("unused_column_%d", r.aliasCount)
-			}
-			alias.Colnames = append(alias.Colnames, pg_query.MakeStrNode(name))
-		}
-		relation.Alias, r.isChanged = alias, true
-	}
-}
-
-// hideLaterColumns returns a query that means with the current columns what that of view, which qualifyQuery has returned, means with its own.
-func (s *snapshot) hideLaterColumns(view *catalog.View) (string, error) {
-	parsed := getResult(pg_query.Parse(view.Query))
-	r := &viewRewriter{existenceTests: map[*pg_query.SelectStmt]bool{}, starTargets: map[*pg_query.ColumnRef]bool{}}
-	parser.Walk(parsed, func(message proto.Message) bool {
-		if node, isNode := message.(*pg_query.Node); isNode {
-			if input := s.findGrownInput(view, node); input != nil {
-				r.inputs = append(r.inputs, input)
-			}
-		}
-		_, namesAliases := message.(*pg_query.LockingClause)
-		return !namesAliases
+		return true
 	})
-	parser.Walk(parsed, r.visitNode)
-	for _, input := range r.inputs {
-		r.rewriteInput(input)
+	return applyReplacements(q.text, replacements)
+}
+
+// replaceAlias returns the edit that gives input, whose name has its schema, an alias with unused names for its hidden columns.
+func (q parsedQuery) replaceAlias(input grownInput, inputIndex int) replacement {
+	first, alias := q.findToken(input.relation.Location), input.relation.Alias
+	last := first + 2
+	if q.hasToken(last+1, pg_query.Token_ASCII_42) || q.hasToken(first-1, pg_query.Token_ASCII_40) && q.hasToken(first-2, pg_query.Token_ONLY) {
+		last++ // name * or ONLY (name)
 	}
-	if !r.isChanged {
+	start := q.tokens[last].End
+	if q.hasToken(last+1, pg_query.Token_AS) {
+		last++
+	}
+	if alias != nil {
+		last++
+	}
+	if len(alias.GetColnames()) > 0 {
+		last += 2*len(alias.Colnames) + 1
+	}
+	var names []string
+	for ordinal, name := range input.columnNames {
+		names = append(names, cmp.Or(name, fmt.Sprintf("unused_column_%d_%d", inputIndex+1, ordinal+1)))
+	}
+	name := builtin.QuoteIdentifier(cmp.Or(alias.GetAliasname(), input.relation.Relname))
+	return replacement{start, q.tokens[last].End, " " + name + " (" + joinQuoted(names, builtin.QuoteIdentifier) + ")"}
+}
+
+// rewrite returns the text with the columns of rows listed, and with the hidden columns of renamedInputs renamed.
+func (q parsedQuery) rewrite(rows map[int32]PartialRow, renamedInputs []grownInput) string {
+	var replacements []replacement
+	for index, input := range renamedInputs {
+		replacements = append(replacements, q.replaceAlias(input, index))
+	}
+	isNullTestOperand := map[*pg_query.ColumnRef]bool{}
+	parser.Walk(q.tree, func(message proto.Message) bool {
+		if test, isTest := message.(*pg_query.NullTest); isTest {
+			isNullTestOperand[test.Arg.GetColumnRef()] = true
+		}
+		reference, isReference := message.(*pg_query.ColumnRef)
+		if !isReference {
+			return true
+		}
+		first, fields := q.findToken(reference.Location), reference.Fields
+		if row, isPartial := rows[reference.Location]; isPartial {
+			replacements = append(replacements, replacement{reference.Location, q.tokens[first+2*len(fields)-2].End, row.formatSQL(isNullTestOperand[reference])})
+		} else if len(fields) == 3 && slices.ContainsFunc(renamedInputs, func(input grownInput) bool {
+			return input.relation.Schemaname == fields[0].GetString_().GetSval() && input.relation.Relname == fields[1].GetString_().GetSval()
+		}) {
+			replacements = append(replacements, replacement{reference.Location, q.tokens[first+2].Start, ""}) // an alias has no schema
+		}
+		return false
+	})
+	return applyReplacements(q.text, replacements)
+}
+
+// verifyQuery returns an error unless query, with all columns visible, plans with the columns of view and the reads of expected.
+func verifyQuery(c *catalog.Catalog, view *catalog.View, query string, expected ViewTrace) error {
+	actual, err := TraceView(c, &catalog.View{Query: query, TimeZone: view.TimeZone, ClusterVersion: view.ClusterVersion})
+	switch {
+	case err != nil:
+		return err
+	case len(actual.Columns) != len(view.Columns) ||
+		!slices.EqualFunc(actual.Columns, expected.Columns, func(a, b catalog.Column) bool { return a.Name == b.Name && a.Type == b.Type }):
+		return errors.New("the rewritten query has other result columns")
+	case !slices.Equal(actual.Reads, expected.Reads):
+		return errors.New("the rewritten query reads other columns")
+	}
+	return nil
+}
+
+// hideLaterColumns returns a query that means with the current columns what that of view, which qualifyQuery has returned, means
+// with its own. After an error it returns view.Query.
+func hideLaterColumns(c *catalog.Catalog, view *catalog.View) (string, error) {
+	query, original := parseQuery(view.Query), *view
+	if listGrownInputs(c, view, query.tree) == nil {
 		return view.Query, nil
 	}
-	query, err := pg_query.Deparse(parsed)
-	if err == nil {
-		// A subquery has no primary key for GROUP BY, and an alias has no schema.
-		_, err = BindStoredQuery(s.catalog, &catalog.View{Query: query, ClusterVersion: view.ClusterVersion})
+	original.Query = query.expandTableCommands()
+	query = parseQuery(original.Query)
+	expected, err := TraceView(c, &original)
+	if err != nil {
+		return view.Query, err
 	}
-	return cmp.Or(query, view.Query), err
+	for _, renamedInputs := range [][]grownInput{nil, listGrownInputs(c, view, query.tree)} {
+		rewritten := query.rewrite(expected.PartialRows, renamedInputs)
+		if err = verifyQuery(c, view, rewritten, expected); err == nil {
+			return rewritten, nil
+		}
+	}
+	return view.Query, err
 }

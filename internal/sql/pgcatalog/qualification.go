@@ -23,20 +23,13 @@ type unqualifiedName struct {
 }
 
 // listUnqualifiedNames returns the names of relations, routines and enums in tree that lack their schema, in the order of the text.
-func listUnqualifiedNames(c *catalog.Catalog, tree *pg_query.Node) (names []unqualifiedName) {
-	isCommonTable := map[string]bool{}
-	parser.Walk(tree, func(message proto.Message) bool {
-		if common, isCommon := message.(*pg_query.CommonTableExpr); isCommon {
-			isCommonTable[common.Ctename] = true
-		}
-		return true
-	})
+func listUnqualifiedNames(c *catalog.Catalog, tree *pg_query.Node, isCommonTable func(*pg_query.RangeVar) bool) (names []unqualifiedName) {
 	parser.Walk(tree, func(message proto.Message) bool {
 		switch node := message.(type) {
 		case *pg_query.LockingClause:
 			return false // it names aliases
 		case *pg_query.RangeVar:
-			if node.Schemaname == "" && !isCommonTable[node.Relname] && !IsPostgresRelation("", node.Relname) {
+			if node.Schemaname == "" && !isCommonTable(node) && !IsPostgresRelation("", node.Relname) {
 				names = append(names, unqualifiedName{node.Location, node.Relname, "relation", sqlerr.UndefinedTable})
 			}
 		case *pg_query.FuncCall:
@@ -56,17 +49,56 @@ func listUnqualifiedNames(c *catalog.Catalog, tree *pg_query.Node) (names []unqu
 
 // CheckQualified returns PostgreSQL's error for the first name in tree that an empty search_path does not resolve.
 func CheckQualified(c *catalog.Catalog, tree *pg_query.Node) error {
-	for _, unqualified := range listUnqualifiedNames(c, tree) {
+	// The scope of a WITH query is ignored: the dumps of earlier releases omit the schema of a table that has its name.
+	isCommonName := map[string]bool{}
+	parser.Walk(tree, func(message proto.Message) bool {
+		if common, isCommon := message.(*pg_query.CommonTableExpr); isCommon {
+			isCommonName[common.Ctename] = true
+		}
+		return true
+	})
+	for _, unqualified := range listUnqualifiedNames(c, tree, func(name *pg_query.RangeVar) bool { return isCommonName[name.Relname] }) {
 		return sqlerr.New(unqualified.code, `%s "%s" does not exist`, unqualified.noun, unqualified.name).WithHint("search_path is empty, so qualify the name.")
 	}
 	return nil
+}
+
+// markCommonTableReferences adds to references each name in tree that refers to a WITH query. visibleNames has those around tree.
+func markCommonTableReferences(tree proto.Message, visibleNames []string, references map[*pg_query.RangeVar]bool) {
+	parser.Walk(tree, func(message proto.Message) bool {
+		switch node := message.(type) {
+		case *pg_query.RangeVar:
+			references[node] = slices.Contains(visibleNames, node.Relname)
+		case *pg_query.WithClause:
+			return false // the case of its statement has visited it
+		case *pg_query.SelectStmt:
+			if node.WithClause == nil || message == tree {
+				return true
+			}
+			names := slices.Clip(visibleNames)
+			for _, common := range node.WithClause.Ctes {
+				names = append(names, common.GetCommonTableExpr().Ctename)
+			}
+			for index, common := range node.WithClause.Ctes {
+				if node.WithClause.Recursive {
+					index = len(node.WithClause.Ctes)
+				}
+				markCommonTableReferences(common, names[:len(visibleNames)+index], references)
+			}
+			markCommonTableReferences(node, names, references)
+			return false
+		}
+		return true
+	})
 }
 
 // qualifyQuery returns query, a stored SELECT, in a form that has the same meaning with an empty search_path.
 func qualifyQuery(c *catalog.Catalog, query string) string {
 	var replacements []replacement
 	tree, tokens := getResult(parser.ParseTree(query)), getResult(parser.ScanTokens(query))
-	for _, unqualified := range listUnqualifiedNames(c, tree) {
+	references := map[*pg_query.RangeVar]bool{}
+	markCommonTableReferences(tree, nil, references)
+	for _, unqualified := range listUnqualifiedNames(c, tree, func(name *pg_query.RangeVar) bool { return references[name] }) {
 		replacements = append(replacements, replacement{unqualified.offset, unqualified.offset, catalog.PublicSchema + "."})
 	}
 	for _, argument := range parser.ListSequenceArguments(tree) {

@@ -134,7 +134,7 @@ func extractArrayConstraint(conjunct *expr, r *relation, unavailable []*relation
 
 // bindIndirection binds subscripts, slices and field selections.
 func (b *compiler) bindIndirection(node *pg_query.A_Indirection) *expr {
-	e := b.bindExpr(node.Arg)
+	e := b.bindIndirectionArgument(node)
 	for i, step := range node.Indirection {
 		switch {
 		case step.GetString_() != nil:
@@ -234,16 +234,21 @@ func (b *compiler) newNamedRecord(columns []namedExpr) *expr {
 	return &record
 }
 
+// findNotNullField returns the index of the first field of record that is a shared NOT NULL column of a table, or -1.
+func findNotNullField(record *expr) int {
+	return slices.IndexFunc(record.args, func(field *expr) bool {
+		return field.op == opColumn && !field.isPersonal() && field.column.relation.definition != nil &&
+			field.column.relation.definition.Columns[field.column.getOrdinal()].IsNotNull
+	})
+}
+
 // newWholeRow returns the record of entry, which is NULL where an outer join has found no row of it.
 func (b *compiler) newWholeRow(entry *rangeEntry) *expr {
 	record := b.newNamedRecord(entry.columns)
 	if !entry.isNullable {
 		return record
 	}
-	witness := slices.IndexFunc(record.args, func(field *expr) bool {
-		return field.op == opColumn && !field.isPersonal() && field.column.relation.definition != nil &&
-			field.column.relation.definition.Columns[field.column.getOrdinal()].IsNotNull
-	})
+	witness := findNotNullField(record)
 	if witness < 0 || entry.isJoin {
 		abortUnsupported(`a whole-row reference to "%s", which is outer-joined and is not a table with a NOT NULL column,`, entry.name)
 	}

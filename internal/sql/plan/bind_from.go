@@ -116,6 +116,7 @@ func (b *compiler) bindFromNode(node *pg_query.Node, lateral nameList) (item *fr
 	switch n := node.Node.(type) {
 	case *pg_query.Node_RangeVar:
 		item = b.bindRelationName(n.RangeVar)
+		b.traceInput(item.relation)
 		return item, nameRelation(item.relation, n.RangeVar.Alias)
 	case *pg_query.Node_RangeSubselect:
 		if n.RangeSubselect.Alias == nil {
@@ -291,7 +292,7 @@ func (b *compiler) bindJoin(node *pg_query.JoinExpr, lateral nameList) (*fromIte
 		}
 	}
 	if node.Alias != nil {
-		names = nameEntry(rangeEntry{columns: names.columns, isJoin: true}, node.Alias)
+		names = nameEntry(rangeEntry{columns: names.columns, isJoin: true, hasHiddenColumns: hasHiddenColumns(names.entries)}, node.Alias)
 	}
 	return item, names
 }

@@ -59,6 +59,8 @@ type compiler struct {
 	catalogLiterals []*expr
 	// literalTypes is set by ListLiteralTypes.
 	literalTypes *literalTypes
+	// tracer is set by TraceView.
+	tracer *viewTracer
 	// expandedViewBytes and expandedTokenCount measure the queries of the views bound so far.
 	expandedViewBytes, expandedTokenCount int
 	expansion                             *Expansion
@@ -181,6 +183,8 @@ type relation struct {
 	isInternal bool
 	// isQueryResult means that each column has the value of its only origin.
 	isQueryResult bool
+	// hasHiddenColumns marks an input of a view that has gained a column since the definition of the view.
+	hasHiddenColumns bool
 }
 
 // column is one register.
@@ -293,6 +297,7 @@ func (b *compiler) recordUse(e *expr) *expr {
 		used.isUsed, used.isNamed = true, true
 		used.valueUseCount++
 		b.uses = append(b.uses, used)
+		b.traceRead(used)
 	}
 	return e
 }

@@ -34,6 +34,8 @@ type rangeEntry struct {
 	isScalar bool
 	// isNullable is set on the side of an outer join that may have no row, and isJoin for the alias of a join.
 	isNullable, isJoin bool
+	// hasHiddenColumns is relation.hasHiddenColumns, for any of the relations of a join.
+	hasHiddenColumns bool
 }
 
 // nameList is the names that a FROM item defines.
@@ -92,7 +94,7 @@ func (b *compiler) bindInClause(clause string, node *pg_query.Node) *expr {
 
 // nameRelation returns the names of r, with alias applied if it is not nil.
 func nameRelation(r *relation, alias *pg_query.Alias) nameList {
-	entry := rangeEntry{name: r.name}
+	entry := rangeEntry{name: r.name, hasHiddenColumns: r.hasHiddenColumns}
 	if r.definition != nil && alias == nil {
 		entry.schema = r.definition.Schema
 	} else if alias == nil {
@@ -222,7 +224,7 @@ func (b *compiler) bindColumnReference(node *pg_query.Node) *expr {
 	if endsWithStar(node) {
 		if fields := node.GetColumnRef().Fields; len(fields) > 1 {
 			if entry := b.findEntry(listStrings(fields[:len(fields)-1])); entry != nil {
-				return b.newWholeRow(entry)
+				return b.bindWholeRow(node, entry)
 			}
 		}
 		return b.newNamedRecord(b.findStarColumns(node))
@@ -244,7 +246,7 @@ func (b *compiler) bindColumnReference(node *pg_query.Node) *expr {
 	if entry := b.findEntry(path); entry != nil && entry.isScalar {
 		return b.recordUse(entry.columns[0].expr)
 	} else if entry != nil {
-		return b.newWholeRow(entry)
+		return b.bindWholeRow(node, entry)
 	}
 	b.refuseSystemColumn(path[len(path)-1])
 	b.refuseMissingColumn(path[len(path)-1])
@@ -270,9 +272,11 @@ func (b *compiler) findStarColumns(node *pg_query.Node) []namedExpr {
 		if len(b.names.entries) == 0 {
 			abort(sqlerr.SyntaxError, "SELECT * with no tables specified is not valid")
 		}
+		b.traceStar(node, b.names.columns, b.names.entries...)
 		return b.names.columns
 	}
 	if entry := b.findEntry(qualifier); entry != nil {
+		b.traceStar(node, entry.columns, *entry)
 		return entry.columns
 	}
 	variable := abortOnError(b.findVariable(qualifier))
