@@ -47,3 +47,15 @@ Holder rows, the transactional `setval`, stage metrics and the frameworks' SQL a
 
 The invariants held in all six. No difference exceeds the noise, and both builds miss the latency limits at this rate. Backups and `COPY` did get slower: see
 [format 4](backup-format-4.md) and [holder rows](holder-rows.md).
+
+## The fixes since `a83b7af`
+
+These are three alternating runs on an otherwise idle 32-core AMD EPYC VM: six regions, 18 nodes, `domicile bench --rate 5000 --riders 100000 --warmup 5s --duration 25s`, each build with its own generator.
+
+| Build | Server µs for one, with its reads | Local p50, ms | Local p99, ms | Local read p99, ms | Cross-border p50, ms |
+|---|---|---|---|---|---|
+| `a83b7af` | 2,083; 1,946; 2,102 | 13.1; 13.0; 14.1 | 23.6; 21.0; 24.4 | 10.0; 7.4; 9.2 | 260; 259; 262 |
+| `526c73eb` | 1,951; 1,997; 1,995 | 12.5; 13.1; 12.7 | 20.2; 21.3; 20.3 | 6.8; 7.3; 6.9 | 257; 259; 258 |
+
+The invariants held in all six. The fixes cost nothing measurable: the host withheld more CPU time from the first and last run of `a83b7af`, which explains their higher figures.
+That workload has no backup, slot, trigger or interactive transaction, so the fixes to those are not timed. Each bug's file states its other costs.
