@@ -22,6 +22,7 @@ var superlinearOperations = []struct{ name, declarations, query string }{
 	{"array position", documentAndArray, "array_position(a, j)"},
 	{"array removal", documentAndArray, "array_remove(a, j)"},
 	{"array overlap", documentAndArray, "a && ARRAY[j]"},
+	{"greatest", documentAndArray, "greatest(j, " + strings.Repeat("a[1], ", 200) + "a[2])"},
 	{"ILIKE ANY", "s text := repeat('a', 100000); p text[] := (SELECT array_agg(g::text) FROM generate_series(1, 200) g);", "s ILIKE ANY(p)"},
 }
 
@@ -35,7 +36,7 @@ const (
 func TestWorkWithinACallIsChargedFromVersion5(t *testing.T) {
 	earlier, later := newTestDatabaseAt(t, 4), newTestDatabase(t)
 	// These are the counts of release a83b7af.
-	earlierCounts := []int{13384, 16477, 22556, 1103, 1011, 1103, 1178, 1151, 1256}
+	earlierCounts := []int{13384, 16477, 22556, 1103, 1011, 1103, 1178, 1151, 0, 1256}
 	for index, operation := range superlinearOperations {
 		script := formatLoop(operation.declarations, operation.query, 1)
 		require.Equal(t, earlierCounts[index], earlier.countSteps(script), operation.name)
@@ -127,6 +128,40 @@ func TestBuildersFailBeforeTheyHoldAllMembers(t *testing.T) {
 		require.True(t, sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded), "%.20s: %v", query, err)
 		require.Less(t, readMemoryStatistics().TotalAlloc-before.TotalAlloc, uint64(1<<30), "%.20s", query)
 	}
+}
+
+func TestBuffersOfRepeatedValuesAreRefusedEarly(t *testing.T) {
+	const source = "(SELECT repeat('x', 20000000) AS v, ARRAY[repeat('x', 20000000)] AS a OFFSET 0) s"
+	d, texts := newTestDatabase(t), "v"+strings.Repeat(", v", 299)
+	d.mustExecute("CREATE TABLE wide (id int PRIMARY KEY, " + strings.ReplaceAll(joinStatements(300, "c%d text"), ";", ",") + "); INSERT INTO wide VALUES (1)")
+	for _, statement := range []string{
+		"INSERT INTO wide SELECT 2, " + texts + " FROM " + source,
+		"UPDATE wide SET " + strings.ReplaceAll(joinStatements(300, "c%d = v"), ";", ",") + " FROM " + source + " WHERE id = 1",
+		"SELECT count(*) FROM (SELECT " + texts + " FROM " + source + " UNION SELECT " + texts + " FROM " + source + ") u",
+		"SELECT count(*) FROM " + source + ", unnest(a" + strings.Repeat(", a", 299) + ")",
+	} {
+		before := readMemoryStatistics()
+		err := d.startTransaction(statement, Reconnaissance).err
+		require.True(t, sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded), "%.30s: %v", statement, err)
+		require.Less(t, readMemoryStatistics().TotalAlloc-before.TotalAlloc, uint64(4<<30), "%.30s", statement)
+	}
+}
+
+func TestOverlapWithALongListCostsAboutAsMuchAsBefore(t *testing.T) {
+	for _, operator := range []string{"&&", "<@"} {
+		script := formatLoop("list int[] := (SELECT array_agg(g) FROM generate_series(1, 1000) g);", "ARRAY[i, 0] "+operator+" list", 100)
+		require.Less(t, newTestDatabase(t).countSteps(script), 2*newTestDatabaseAt(t, 4).countSteps(script), operator)
+	}
+	require.Contains(t, newTestDatabase(t).executeScript(`SELECT concat(a <@ '{5,3,1,1,NULL}', a @> '{1}', a && '{NULL,7,7,7,7}', a || 2 <@ '{5,3,1,1,7}', a || NULL::int <@ '{5,3,1,1,NULL}')
+		FROM (SELECT ARRAY[1, 3, 1] a OFFSET 0) s`), "ttfff")
+}
+
+func TestBuiltJSONHasTheLimitsOfAnInputFromVersion5(t *testing.T) {
+	for _, call := range []string{"json_build_array(j)", "json_build_object('a', j)", "row_to_json(s)", "to_json(ARRAY[j])"} {
+		query := "SELECT length(" + call + "::text) FROM (SELECT (repeat('[', 1000) || '1' || repeat(']', 1000))::json j OFFSET 0) s"
+		require.True(t, sqlerr.HasCode(newTestDatabase(t).startTransaction(query, ReadOnly).err, sqlerr.ProgramLimitExceeded), call)
+	}
+	require.NoError(t, newTestDatabaseAt(t, 4).startTransaction("SELECT json_build_array((repeat('[', 1000) || '1' || repeat(']', 1000))::json) IS NULL", ReadOnly).err)
 }
 
 func TestPartOfAValueDoesNotRetainIt(t *testing.T) {

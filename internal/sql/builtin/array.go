@@ -108,12 +108,26 @@ func concatenateArrays(_ *Environment, a, b value.Value) (value.Value, error) {
 	return value.NewBoundedArray(append(a.ListElements(), b.ListElements()...), a.GetLowerBound())
 }
 
-// countContained counts the elements of a that equal an element of b. NULL equals nothing.
+// countContained counts the elements of a that equal an element of b. NULL equals nothing. It sorts only the shorter
+// array, since the other may be a long list that each row is tested against.
 func countContained(env *Environment, a, b value.Value) (count int, _ error) {
-	order := chargedOrder{env: env}
-	sorted := order.sortValues(b.ListElements())
-	for _, element := range a.ListElements() {
-		if _, isFound := slices.BinarySearchFunc(sorted, element, order.compare); isFound && !element.IsNull() {
+	order, isSortingA := chargedOrder{env: env}, a.GetLength() < b.GetLength()
+	if !isSortingA {
+		a, b = b, a
+	}
+	sorted := order.sortValues(a.ListElements())
+	// matchCounts holds the matches of a value at its first index in sorted.
+	matchCounts := make([]int, len(sorted))
+	for _, element := range b.ListElements() {
+		if index, isFound := slices.BinarySearchFunc(sorted, element, order.compare); isFound && !element.IsNull() {
+			matchCounts[index]++
+		}
+	}
+	for index, matchCount := range matchCounts {
+		if !isSortingA {
+			count += matchCount
+		} else if matchCount > 0 || index > 0 && matchCounts[index-1] > 0 && order.compare(sorted[index-1], sorted[index]) == 0 {
+			matchCounts[index] = 1
 			count++
 		}
 	}

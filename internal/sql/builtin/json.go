@@ -25,7 +25,18 @@ func buildJSONObject(env *Environment, arguments []value.Value) (value.Value, er
 	text, err := joinJSON("{", ", ", "}", len(keys), func(index int) (string, error) {
 		return formatJSONMember(env, keys[index], " : ", arguments[2*index+1])
 	})
-	return value.NewJSON(text), err
+	return newBuiltJSON(env, text, err)
+}
+
+// maxShallowJSONSize is too small for a text that exceeds the limits of a document.
+const maxShallowJSONSize = 1000
+
+// newBuiltJSON returns text, which a builder has formatted with formatErr. From cluster version 5, it has the limits of an input.
+func newBuiltJSON(env *Environment, text string, formatErr error) (value.Value, error) {
+	if formatErr != nil || len(text) <= maxShallowJSONSize || env == nil || env.ClusterVersion < 5 {
+		return value.NewJSON(text), formatErr
+	}
+	return value.ParseText(value.NewType(value.JSON), text, nil)
 }
 
 func formatJSONMember(env *Environment, key, separator string, v value.Value) (string, error) {
@@ -54,11 +65,11 @@ func joinJSON(opener, separator, closer string, partCount int, formatPart func(i
 func listJSONBuilders() []*Function {
 	convert := func(env *Environment, a value.Value) (value.Value, error) {
 		text, err := formatJSON(env, a)
-		return value.NewJSON(text), cmp.Or(err, value.CheckSize(int64(len(text))))
+		return newBuiltJSON(env, text, cmp.Or(err, value.CheckSize(int64(len(text)))))
 	}
 	buildJSONArray := func(env *Environment, arguments []value.Value) (value.Value, error) {
 		text, err := joinJSON("[", ", ", "]", len(arguments), func(index int) (string, error) { return formatJSON(env, arguments[index]) })
-		return value.NewJSON(text), err
+		return newBuiltJSON(env, text, err)
 	}
 	return []*Function{
 		defineUnary("to_json array_to_json", anyKind, value.JSON, convert).withVolatility(Stable),

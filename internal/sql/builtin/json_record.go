@@ -36,7 +36,7 @@ func (shape RecordShape) convertRecords(env *Environment, v value.Value) (value.
 		}
 		return formatJSONMember(env, shape[index].Name, ":", field)
 	})
-	return value.NewJSON(text), err
+	return newBuiltJSON(env, text, err)
 }
 
 func convertRecordArguments(env *Environment, shapes []RecordShape, arguments []value.Value) (converted []value.Value, err error) {

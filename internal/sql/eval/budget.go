@@ -6,6 +6,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // Limits of one transaction. Replicas must agree on them, so they are part of the log format.
@@ -140,6 +141,16 @@ func (c *Context) ReserveMemory(byteCount int) error {
 		return c.Store.ReportMemory(c.MemoryBytes)
 	}
 	return nil
+}
+
+// CheckBufferSize fails if the statement has no memory for a buffer of byteCount bytes that joins several values. One large value
+// may be in it many times. A buffer up to the size of one value is free, as is any in the replay of a record before cluster version 5.
+func (c *Context) CheckBufferSize(byteCount int) error {
+	if byteCount <= value.MaxSize || c.Mode == Replay && c.ClusterVersion < 5 {
+		return nil
+	}
+	defer c.ReleaseMemory(byteCount)
+	return c.ReserveMemory(byteCount)
 }
 
 // ReleaseMemory undoes ReserveMemory.

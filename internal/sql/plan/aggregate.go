@@ -340,6 +340,9 @@ func (t *groupTable) accumulate(c *eval.Context, a *aggregator, stateIndex int, 
 		key := t.distinct.scratch[:0].AppendInt(int64(stateIndex))
 		for _, input := range inputs {
 			key = input.AppendKey(key)
+			if err := c.CheckBufferSize(len(key)); err != nil {
+				return err
+			}
 		}
 		t.distinct.scratch = key
 		if _, isNew, err := t.distinct.add(c, key); !isNew || err != nil {

@@ -277,10 +277,12 @@ func (b *compiler) bindMinMax(node *pg_query.MinMaxExpr) *expr {
 		sign = -1
 	}
 	args, typ := b.unify(strings.ToUpper(name), b.bindAll(node.Args))
-	selectExtreme := func(_ *builtin.Environment, arguments []value.Value) (value.Value, error) {
+	selectExtreme := func(env *builtin.Environment, arguments []value.Value) (value.Value, error) {
 		var extreme value.Value
 		for _, candidate := range arguments {
-			if extreme.IsNull() || !candidate.IsNull() && sign*value.Compare(candidate, extreme) > 0 {
+			if err := env.ChargeComparison(candidate, extreme); err != nil {
+				return value.Null, err
+			} else if extreme.IsNull() || !candidate.IsNull() && sign*value.Compare(candidate, extreme) > 0 {
 				extreme = candidate
 			}
 		}

@@ -328,6 +328,9 @@ func (t *keyTable) encodeKey(c *eval.Context, exprs []eval.Expr) (key txn.Key, h
 			return nil, false, err
 		}
 		key, hasNull = v.AppendKey(key), hasNull || v.IsNull()
+		if err := c.CheckBufferSize(len(key)); err != nil {
+			return nil, false, err
+		}
 	}
 	t.scratch = key
 	return key, hasNull, nil

@@ -46,10 +46,17 @@ func (b *compiler) bindSetFunction(call *functionCall, outer []*column) *fromIte
 			if err := evaluateAll(c, evaluators, arguments); err != nil {
 				return err
 			}
-			argumentSize := MeasureRow(arguments)
+			// A row has at most one copy of each argument.
+			var totalSize, largestSize int
+			for _, argument := range arguments {
+				totalSize, largestSize = totalSize+len(argument.GetText()), max(largestSize, argument.GetSize())
+			}
+			if err := c.CheckBufferSize(totalSize); err != nil {
+				return err
+			}
 			emit := func(row ...value.Value) error {
 				for i, v := range row {
-					c.Row[r.base+i] = detachResult(v, argumentSize)
+					c.Row[r.base+i] = detachResult(v, largestSize)
 				}
 				return produceRow(c, next)
 			}

@@ -148,6 +148,16 @@ func estimateLength(values []value.Value, fieldColumns []int) int {
 	return length
 }
 
+// measureColumns returns the size of the given columns of values.
+func measureColumns(values []value.Value, columns columnSet) (size int) {
+	for ordinal := range values {
+		if columns.contains(ordinal) {
+			size += len(values[ordinal].GetText())
+		}
+	}
+	return size
+}
+
 // splitField returns the encoding of the first field of stored, and the rest.
 func splitField(stored row.Row) (first, rest row.Row) {
 	if len(stored) == 0 {

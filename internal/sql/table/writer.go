@@ -203,6 +203,9 @@ func (t *Table) mayBeErased(ctx *eval.Context, ordinal int) bool {
 }
 
 func (w *Writer) checkColumns(old Stored, values []value.Value, assignment Assignment) error {
+	if err := w.ctx.CheckBufferSize(measureColumns(values, assignment.columns)); err != nil {
+		return err
+	}
 	t, assigned := w.table, assignment.columns
 	if err := t.checkNotNull(w.ctx, old, values, assignment); err != nil {
 		return err
