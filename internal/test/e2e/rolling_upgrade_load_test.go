@@ -65,6 +65,10 @@ func startUpgradeLoad(t *testing.T, cluster *devtest.Cluster, finalizedTag strin
 		load.goroutines.Go(func() { load.runWorker(w) })
 	}
 	for _, statement := range version4Schema {
+		if finalizedTag == nextTag {
+			// This cluster starts at version 5, which refuses a foreign key between two enum types.
+			statement = strings.Replace(statement, "color color REFERENCES states", "color color", 1)
+		}
 		setup.query(statement)
 	}
 	for _, zone := range []string{"eu-a", "eu-c", "us-b"} {

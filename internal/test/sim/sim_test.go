@@ -95,13 +95,9 @@ func TestPlantedDefectsAreCaught(t *testing.T) {
 	} {
 		t.Run(expected, func(t *testing.T) {
 			t.Parallel()
-			// In some schedules a defect does no harm, and any change to the system changes the schedules.
-			var err error
-			for seed := uint64(2); seed < 8 && err == nil; seed++ {
-				_, err = sim.Run(sim.Options{Seed: seed, RegionCount: 2, NodesPerZone: 1, PartitionCount: 1, LoadDuration: 8 * time.Second, Defect: defect})
-			}
-			require.Error(t, err)
-			require.Regexp(t, expected, err.Error())
+			requireFailingSeed(t, expected, func(index uint64) sim.Options {
+				return sim.Options{Seed: 2 + index, RegionCount: 2, NodesPerZone: 1, PartitionCount: 1, LoadDuration: 8 * time.Second, Defect: defect}
+			})
 		})
 	}
 }
