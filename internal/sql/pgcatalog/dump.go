@@ -28,8 +28,8 @@ type dump struct {
 
 // QueryBinding describes a stored query by the offsets in its text.
 type QueryBinding struct {
-	// LiteralTypes has the type of each string literal, and RoutineCalls the calls that are not built in.
-	LiteralTypes map[int32]value.Type
+	// LiteralTypes has the types of each string literal, and RoutineCalls the calls that are not built in.
+	LiteralTypes map[int32][]value.Type
 	RoutineCalls []int32
 }
 

@@ -2,6 +2,7 @@ package pgcatalog
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -32,6 +33,28 @@ func formatWithOffset(typ value.Type, text string, zone *time.Location) string {
 	return formatIn(zone)
 }
 
+// rewriteLiteral returns a text that each of types reads in every zone as it reads text in zone. It returns "" if text is one.
+func rewriteLiteral(types []value.Type, text string, zone *time.Location) (string, error) {
+	index := slices.IndexFunc(types, func(typ value.Type) bool { return slices.Contains(zonedTypes, typ) })
+	if index < 0 {
+		return "", nil
+	}
+	rewritten := formatWithOffset(types[index], text, zone)
+	if rewritten == "" || !slices.ContainsFunc(types, func(typ value.Type) bool { return typ != types[index] }) {
+		return rewritten, nil
+	}
+	// A date or a timestamp ignores the offset, so it needs the local time.
+	rewritten = getResult(value.ParseText(types[index], text, zone)).FormatText(zone)
+	for _, typ := range types {
+		expected, expectedError := value.ParseText(typ, text, zone)
+		actual, actualError := value.ParseText(typ, rewritten, zone)
+		if expectedError != nil || actualError != nil || actual.FormatText(zone) != expected.FormatText(zone) {
+			return "", fmt.Errorf("a literal is read both as %s and as %s", types[index], typ)
+		}
+	}
+	return rewritten, nil
+}
+
 // addLiteralOffsets returns the query of view, a definition of object, with an offset in each literal of zonedTypes. The
 // restoring session may have any time zone.
 func (s *snapshot) addLiteralOffsets(view *catalog.View, object string) string {
@@ -48,15 +71,17 @@ func (s *snapshot) addLiteralOffsets(view *catalog.View, object string) string {
 		return view.Query
 	}
 	binding, err := BindStoredQuery(s.catalog, view)
-	if err != nil {
-		s.dump.refuse(object+", which has a date or time literal without an offset,", err)
-	}
-	types := binding.LiteralTypes
 	var replacements []replacement
 	for _, token := range getResult(parser.ScanTokens(view.Query)) {
-		if text, isCandidate := candidates[token.Start]; isCandidate && slices.Contains(zonedTypes, types[token.Start]) {
-			replacements = append(replacements, replacement{token.Start, token.End, parser.QuoteString(formatWithOffset(types[token.Start], text, zone))})
+		if text, isCandidate := candidates[token.Start]; isCandidate {
+			rewritten, literalError := rewriteLiteral(binding.LiteralTypes[token.Start], text, zone)
+			if err = cmp.Or(err, literalError); rewritten != "" {
+				replacements = append(replacements, replacement{token.Start, token.End, parser.QuoteString(rewritten)})
+			}
 		}
+	}
+	if err != nil {
+		s.dump.refuse(object+", which has a date or time literal without an offset,", err)
 	}
 	return applyReplacements(view.Query, replacements)
 }

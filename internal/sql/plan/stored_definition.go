@@ -58,7 +58,7 @@ func (b *compiler) resolveOverridingRoutine(call *functionCall) *Routine {
 type literalTypes struct {
 	offsets map[*expr]int32
 	// types is keyed by the offset in the stored text, which has a prefix of prefixLength when it is parsed.
-	types        map[int32]value.Type
+	types        map[int32][]value.Type
 	prefixLength int32
 	// view is that of the text, or nil for an expression. The literals of the views that it reads are not recorded.
 	view *catalog.View
@@ -82,32 +82,36 @@ func (b *compiler) bindLiteral(node *pg_query.A_Const) *expr {
 	return e
 }
 
-// recordLiteralType keeps the first target to which e is coerced.
+// recordLiteralType notes that e is coerced to target. BETWEEN and IN may coerce one literal to several types.
 func (b *compiler) recordLiteralType(e *expr, target value.Type) {
 	if b.literalTypes == nil {
 		return
 	}
 	if offset, isLiteral := b.literalTypes.offsets[e]; isLiteral {
-		b.literalTypes.types[offset] = cmp.Or(b.literalTypes.types[offset], target.GetBase().RemoveModifier())
+		b.literalTypes.types[offset] = append(b.literalTypes.types[offset], target.GetBase().RemoveModifier())
 	}
 }
 
-// ListLiteralTypes returns the type of each string literal of text, a stored expression over the columns of t, by its offset. If
+// ListLiteralTypes returns the first type of each string literal of text, a stored expression over the columns of t, by its offset. If
 // text does not compile, the result lacks the literals from the error on.
 func ListLiteralTypes(c *catalog.Catalog, t *catalog.Table, text, timeZone string) map[int32]value.Type {
-	recorded := &literalTypes{offsets: map[*expr]int32{}, types: map[int32]value.Type{}, prefixLength: int32(len(storedPrefix))}
+	recorded := &literalTypes{offsets: map[*expr]int32{}, types: map[int32][]value.Type{}, prefixLength: int32(len(storedPrefix))}
 	_, _ = compile(newDefinitionScope(c), func(b *compiler) func() bool {
 		b.literalTypes = recorded
 		b.bindRowExpression(b.newTableRelation(t.Name, t), storedExpression{text: text, timeZone: timeZone})
 		return func() bool { return true }
 	})
-	return recorded.types
+	firstTypes := map[int32]value.Type{}
+	for offset, types := range recorded.types {
+		firstTypes[offset] = types[0]
+	}
+	return firstTypes
 }
 
 // BindStoredQuery binds the query of view in scope.
 func BindStoredQuery(scope *Scope, view *catalog.View) (pgcatalog.QueryBinding, error) {
 	return compile(scope, func(b *compiler) func() pgcatalog.QueryBinding {
-		b.literalTypes = &literalTypes{offsets: map[*expr]int32{}, types: map[int32]value.Type{}, view: view}
+		b.literalTypes = &literalTypes{offsets: map[*expr]int32{}, types: map[int32][]value.Type{}, view: view}
 		b.newQueryItem(b.bindViewQuery(view))
 		return func() pgcatalog.QueryBinding {
 			return pgcatalog.QueryBinding{LiteralTypes: b.literalTypes.types, RoutineCalls: b.literalTypes.routineCalls}

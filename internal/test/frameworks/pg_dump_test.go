@@ -135,6 +135,11 @@ func TestDumpRefusesWhatItCannotReproduce(t *testing.T) {
 	output, err := tryProgram(t, "", "pg_dump", databaseURL)
 	require.Error(t, err)
 	require.Contains(t, output, `dumping view "kinds", which predates a column, is not supported`)
+
+	runScript(t, databaseURL, `DROP VIEW kinds; CREATE VIEW offers AS SELECT '2024-01-01' BETWEEN now() AND 'z'::text`)
+	output, err = tryProgram(t, "", "pg_dump", databaseURL)
+	require.Error(t, err)
+	require.Contains(t, output, "a literal is read both as")
 }
 
 // The restoring sessions have a third time zone.

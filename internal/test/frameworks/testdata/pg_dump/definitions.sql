@@ -49,6 +49,8 @@ CREATE UNIQUE INDEX ON events (id) WHERE at > '2024-01-01 05:00';
 CREATE FUNCTION mark_late() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.is_late = true; RETURN NEW; END$$;
 CREATE TRIGGER mark_late BEFORE INSERT ON events FOR EACH ROW WHEN (NEW.at > '2024-01-01 05:00') EXECUTE FUNCTION mark_late();
 CREATE VIEW season AS SELECT timestamptz '2024/01/01' AS start, '20240101'::timestamptz AS compact, '{2024-01-01}'::timestamptz[] AS list, timestamp '2024-01-01' AS local, '2024-01-01' AS label;
+CREATE VIEW two_types AS SELECT '2024-01-01' BETWEEN date '2024-01-01' AND timestamptz '2024-01-01 03:00' AS date_first, '2024-01-01' BETWEEN timestamptz '2023-12-31' AND date '2023-12-31' AS date_last;
+CREATE VIEW united_times AS SELECT '2024-01-01' AS at UNION SELECT timestamptz '2024-01-02' UNION ALL SELECT coalesce(NULL, '2024-01-03', timestamptz '2024-01-02');
 CREATE VIEW recent AS SELECT id FROM events, season WHERE at BETWEEN '2024-01-01' AND '2024-01-01 10:00 AM' OR at IN ('2025-01-01', '2026-01-01');
 
 -- Built-in calls beside routines of their names.

@@ -30,6 +30,8 @@ SELECT * FROM table_command ORDER BY 1, 2;
 SELECT * FROM constructed ORDER BY 1, 2;
 SELECT * FROM new_year ORDER BY 1;
 SELECT * FROM season ORDER BY 1;
+SELECT * FROM two_types;
+SELECT * FROM united_times ORDER BY 1;
 SELECT * FROM recent ORDER BY 1;
 SELECT * FROM events ORDER BY 1;
 INSERT INTO receipts DEFAULT VALUES RETURNING *;
