@@ -11,6 +11,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/kv/kvtest"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -39,6 +40,8 @@ type testDatabase struct {
 	role             string
 	// isInternal makes statements the gateway's own.
 	isInternal bool
+	// readCommittedRow is Environment.ReadCommittedRow.
+	readCommittedRow func(txn.Key) (row.Row, txn.Position, error)
 }
 
 func newTestDatabase(t testing.TB) *testDatabase { return newTestDatabaseAt(t, clusterversion.Max) }
@@ -126,8 +129,8 @@ func (run *dryRun) runCall(c *catalog.Catalog, call *Call, mode RunMode) {
 func (d *testDatabase) runStatements(script string, mode RunMode, arguments ...string) *dryRun {
 	d.serial++
 	run := &dryRun{store: d.cloneStore(d.home), Transaction: d.gateway.NewTransaction(Environment{
-		RunAtGateway: answerGatewayCall,
-		Now:          testNow, Seed: d.serial, Role: d.role, Home: d.home, ReferenceOwner: txn.ID{Origin: 1, Serial: d.serial},
+		RunAtGateway: answerGatewayCall, ReadCommittedRow: d.readCommittedRow,
+		Now: testNow, Seed: d.serial, Role: d.role, Home: d.home, ReferenceOwner: txn.ID{Origin: 1, Serial: d.serial},
 	})}
 	var statements []*parser.Statement
 	statements, run.err = parser.Parse(script)

@@ -14,7 +14,7 @@ func (t *Transaction) Fork(interrupt func() error, runAtGateway func(*eval.Gatew
 	fork.environment.Interrupt, fork.environment.RunAtGateway, fork.environment.FetchTransactionStatus = interrupt, runAtGateway, nil
 	fork.environment.GetSetting = nil
 	fork.attempt.store, fork.attempt.savepoints, fork.attempt.detachedPartitions = nil, nil, nil
-	fork.attempt.copy, fork.attempt.erasures = eval.Copy{}, nil
+	fork.attempt.copy, fork.attempt.erasures, fork.environment.ReadCommittedRow = eval.Copy{}, nil, nil
 	return fork
 }
 

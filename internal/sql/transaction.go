@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -32,6 +33,8 @@ type Environment struct {
 	FetchTransactionStatus func(id string) (string, error)
 	// RunAtGateway implements the functions that belong to a session, such as nextval.
 	RunAtGateway func(*eval.GatewayCall) (value.Value, error)
+	// ReadCommittedRow implements eval.Context.ReadCommittedRow.
+	ReadCommittedRow func(txn.Key) (row.Row, txn.Position, error)
 	// GetSetting, if set, serves the checks that a replay does not repeat. Each call of RunAtGateway has a counterpart in the replay.
 	GetSetting func(name string) string
 }
@@ -193,6 +196,7 @@ func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call 
 	x.Now, x.TimeZone, x.Role, x.Home = environment.Now, call.zone, call.role, environment.Home
 	x.Interrupt, x.Oracle, x.Slots = environment.Interrupt, &t.oracle, call.arguments
 	x.FetchTransactionStatus, x.RunAtGateway = environment.FetchTransactionStatus, environment.RunAtGateway
+	x.ReadCommittedRow = environment.ReadCommittedRow
 	if x.Savepoints = t.attempt.savepoints; x.Savepoints != nil {
 		x.Savepoints.Store, x.Store = store, x.Savepoints
 	}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -54,6 +55,8 @@ type session struct {
 	backoffEnd time.Time
 	// onTransactionStatus is fetchTransactionStatus, bound once.
 	onTransactionStatus func(id string) (string, error)
+	// onCommittedRowRead is readCommittedRow, bound once.
+	onCommittedRowRead func(txn.Key) (row.Row, txn.Position, error)
 
 	reader    snapshotReader
 	writer    writeCoordinator
@@ -64,6 +67,7 @@ func newSession(g *Gateway, settings *Settings) *session {
 	s := &session{}
 	s.taskWaiter = taskWaiter{gateway: g, task: settings.Task, wakeup: make(chan struct{}, 1)}
 	s.settings, s.checkInterrupt, s.onTransactionStatus = settings, s.pollInterrupt, s.fetchTransactionStatus
+	s.onCommittedRowRead = s.readCommittedRow
 	s.reader.initialize(s)
 	s.writer.initialize(s)
 	s.functions.initialize(s)
@@ -302,6 +306,6 @@ func (s *session) newEnvironment() sql.Environment {
 	return sql.Environment{
 		Now: g.ReadClock(), Seed: g.Uint64(), TimeZone: s.settings.TimeZone, Role: s.settings.Role,
 		Home: g.region, ReferenceOwner: g.newReferenceOwner(), Interrupt: s.checkInterrupt, FetchTransactionStatus: s.onTransactionStatus,
-		RunAtGateway: s.functions.onFunctionCall, GetSetting: s.functions.onSettingQuery,
+		RunAtGateway: s.functions.onFunctionCall, ReadCommittedRow: s.onCommittedRowRead, GetSetting: s.functions.onSettingQuery,
 	}
 }

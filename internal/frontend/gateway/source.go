@@ -115,12 +115,26 @@ func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 		}
 		return src.era.global.Get(key, flags)
 	}
+	found, err := src.getHomedVersion(key, flags)
+	return found.Row, err
+}
+
+// readCommittedRow implements sql.Environment.ReadCommittedRow for a key outside home Global.
+func (s *session) readCommittedRow(key txn.Key) (row.Row, txn.Position, error) {
+	if s.source == nil || !s.source.isDryRun {
+		return nil, txn.Position{}, nil
+	}
+	found, err := s.source.getHomedVersion(key, 0)
+	return found.Row, found.Position, err
+}
+
+func (src *source) getHomedVersion(key txn.Key, flags kv.Flags) (shard.KeyVersion, error) {
 	request, err := src.newRequest(txn.Span{Start: key}, flags)
 	if err != nil {
-		return nil, err
+		return shard.KeyVersion{}, err
 	}
 	if flags&kv.ForErasureCheck != 0 && (src.snapshot == nil || !request.Position.Less(request.Barrier.GetLastPosition())) {
-		return nil, nil
+		return shard.KeyVersion{}, nil
 	}
 	if flags&kv.ExpectAbsent != 0 && src.pages.isAbsent(src.session.gateway.getOwner(&request), &request) {
 		// An observation is better than an assumption.
@@ -130,20 +144,20 @@ func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	if !isKnown {
 		page, err := src.readPoint(&request)
 		if err != nil {
-			return nil, err
+			return shard.KeyVersion{}, err
 		}
 		src.guesses.observePoint(key, &page)
 		if len(page.Rows) > 0 {
 			found = page.Rows[0]
 		}
 		if err := src.chargeMemory(src.guesses.add(&request, found)); err != nil {
-			return nil, err
+			return shard.KeyVersion{}, err
 		}
 	}
 	if found.Row != nil {
 		err = src.retainValues(&found, flags)
 	}
-	return found.Row, err
+	return found, err
 }
 
 // scanCursor is one node's part of a scan.

@@ -55,7 +55,11 @@ func decodePendingErasures(rows []storage.KeyVersion) []pendingErasure {
 		}
 		for index, request := range requests {
 			id := buildErasureIDPrefix(decoded) + strconv.Itoa(index)
-			erasures[i].commits = append(erasures[i].commits, repository.Commit{ID: id, Position: stored.Position, Request: request, InsertedBy: stored.Position})
+			commit := repository.Commit{ID: id, Position: stored.Position, Request: request, InsertedBy: stored.Position}
+			if positions := decoded.InsertionPositions; index < len(positions) && positions[index] != (txn.Position{}) {
+				commit.InsertedBy, commit.IsInsertedAtPosition = txn.MinPosition(positions[index], stored.Position), positions[index] == erasure.OwnPosition
+			}
+			erasures[i].commits = append(erasures[i].commits, commit)
 		}
 	}
 	return erasures

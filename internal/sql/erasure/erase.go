@@ -100,6 +100,10 @@ func runRequest(c *eval.Context, arguments []value.Value, request holder.Request
 	if request.Last, err = findLastHolder(c, home, request.Subject); err != nil {
 		return err
 	}
+	insertedAt, err := requireCheckedHolder(c, home, request)
+	if err != nil {
+		return err
+	}
 	request.ReachedTables = listReachedTables(c.Catalog, named.TableIdentity)
 	isUndecided := children.unmatched != nil && (request.Answer == holder.NoAnswer || request.Answer == holder.Both)
 	if isUndecided && !c.IsDeferredCall {
@@ -108,12 +112,12 @@ func runRequest(c *eval.Context, arguments []value.Value, request holder.Request
 	if request.Erased, err = eraseSelectedHolders(c, home, request); err != nil {
 		return err
 	}
-	if err := addRequest(c, home, request); err != nil || !isUndecided {
+	if err := addRequest(c, home, request, insertedAt); err != nil || !isUndecided {
 		return err
 	}
 	// A deferred call has no caller to ask.
 	request.Answer, request.Erased = holder.Unconfirmed, nil
-	return addRequest(c, home, request)
+	return addRequest(c, home, request, insertedAt)
 }
 
 // listReachedTables returns holder.Request.ReachedTables for an erasure in the table with identity.

@@ -92,7 +92,7 @@ func (p Repetition) applyToSubject(c *eval.Context, home txn.Home, t *catalog.Ta
 			request.Answer = holder.Unconfirmed
 		}
 	}
-	return addRequest(c, home, request)
+	return addRequest(c, home, request, txn.Position{})
 }
 
 // listUnreachedTables returns the tables in which an erasure in t may leave values of p, because c lacks a subject key that p has followed.

@@ -38,6 +38,9 @@ type Row struct {
 	// Requests has an element for each call of the transaction, in order. It is nil before program version 4, and in a purged
 	// row unless AwaitsTakeOver is true.
 	Requests []holder.Request
+	// InsertionPositions has, at the index of each of Requests, the position of the insertion of its Last. A later insertion of the
+	// key replaces the holder row that has it. An element is zero or absent if that is unknown, as before cluster version 5.
+	InsertionPositions []txn.Position
 	// isReopened means that a take-over has made the row pending again.
 	isReopened bool
 }
@@ -64,6 +67,7 @@ const (
 	LegacyField
 	requestsField
 	isReopenedField
+	insertionPositionsField
 	fieldCount
 )
 
@@ -81,6 +85,10 @@ func DecodeRow(stored row.Row) Row {
 		r := codec.NewReader(fields[requestsField].Bytes)
 		e.Requests = codec.GetList(&r, holder.DecodeRequest)
 	}
+	if fields[insertionPositionsField].Tag != row.TagNull {
+		r := codec.NewReader(fields[insertionPositionsField].Bytes)
+		e.InsertionPositions = codec.GetList(&r, txn.DecodePosition)
+	}
 	return e
 }
 
@@ -97,9 +105,16 @@ func (e Row) Encode() row.Row {
 	var w codec.Writer
 	codec.PutList(&w, e.Requests, holder.Request.Encode)
 	if stored = stored.AppendNull().AppendString(string(w)); e.isReopened {
-		return stored.AppendInt(1)
+		stored = stored.AppendInt(1)
+	} else if e.InsertionPositions != nil {
+		stored = stored.AppendInt(0)
 	}
-	return stored
+	if e.InsertionPositions == nil {
+		return stored
+	}
+	var positions codec.Writer
+	codec.PutList(&positions, e.InsertionPositions, txn.Position.Encode)
+	return stored.AppendString(string(positions))
 }
 
 // AwaitsTakeOver reports whether a drill has made the erasure, so that the repository may lack it.
@@ -121,7 +136,8 @@ func (e Row) BuildKey(home txn.Home, relation txn.RelationID) txn.Key {
 var DrillKey = txn.NewKey(txn.Global, catalog.LineageRelation).AppendInt(3)
 
 // addRequest adds request to the transaction's pending row of its arguments. Home world holds no personal value and has no gateway.
-func addRequest(c *eval.Context, home txn.Home, request holder.Request) error {
+// insertedAt is its element of Row.InsertionPositions.
+func addRequest(c *eval.Context, home txn.Home, request holder.Request, insertedAt txn.Position) error {
 	if home == c.GetWorld() {
 		return nil
 	}
@@ -135,6 +151,12 @@ func addRequest(c *eval.Context, home txn.Home, request holder.Request) error {
 	if err != nil {
 		return err
 	}
-	e.Requests = append(DecodeRow(stored).Requests, request)
+	earlier := DecodeRow(stored)
+	e.Requests, e.InsertionPositions = append(earlier.Requests, request), earlier.InsertionPositions
+	if insertedAt != (txn.Position{}) {
+		e.InsertionPositions = make([]txn.Position, len(earlier.Requests), len(e.Requests))
+		copy(e.InsertionPositions, earlier.InsertionPositions)
+		e.InsertionPositions = append(e.InsertionPositions, insertedAt)
+	}
 	return c.PutSystemRow(key, e.Encode())
 }

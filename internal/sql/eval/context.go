@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
@@ -68,6 +69,9 @@ type Context struct {
 	FetchTransactionStatus func(id string) (string, error)
 	// RunAtGateway implements CallGateway. A replay has none.
 	RunAtGateway func(*GatewayCall) (value.Value, error)
+	// ReadCommittedRow returns the row that a dry run has read at a key, without its own writes, and the position of its writer. It
+	// returns nil in any other execution. A replay has none.
+	ReadCommittedRow func(txn.Key) (row.Row, txn.Position, error)
 	// StatementSnapshot reads the rows as they were when the running statement started, or the statement that
 	// called the running STABLE routine. It is nil if Store gives the same rows.
 	StatementSnapshot kv.Store

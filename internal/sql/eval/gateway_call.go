@@ -66,6 +66,14 @@ func (c *Context) CallGateway(call GatewayCall) (value.Value, error) {
 	})
 }
 
+// ComputeInLastDryRun is Compute without inputs, except that every dry run calls run again.
+func (c *Context) ComputeInLastDryRun(site Site, run func() (Outcome, error)) (value.Value, error) {
+	if c.Mode == Reconnaissance {
+		delete(c.Oracle.memo, string(c.appendMemoKey(nil, site, nil)))
+	}
+	return c.Compute(site, nil, run)
+}
+
 // SettingCache holds the first outcome of current_setting for each name and missing_ok.
 type SettingCache map[settingQuery]settingOutcome
 

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"regexp"
 	"testing"
@@ -153,4 +154,50 @@ func TestSuccessorAsksAboutTheHoldersThatFollowItsTime(t *testing.T) {
 	}
 	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 4, 'former')")
 	waitUntil(t, "the drill's erasure is answered", func() bool { return len(scanForCanaries(t, c.getBackupPath(), "canary-alice-4")) == 0 })
+}
+
+func TestRemoteErasureChecksTheHolderThatItClears(t *testing.T) {
+	t.Parallel()
+	c := startContinuousCluster(t, devcluster.Settings{Regions: []string{"eu", "us"}, RTT: devcluster.RTTZalenta, BackupDirectory: t.TempDir()})
+	c.writer.query(ownerSchema)
+	c.runCommand("backup", "--name", "main", "--continuous")
+	c.reuseKeys("alice", 1, 2, 3)
+	c.writer.query("DELETE FROM people WHERE home = 'eu'")
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	foreign := connect(t, c.Cluster, "us-a")
+	for _, id := range []string{"1", "2", "3"} {
+		// The mirror in us lacks this insertion at the dry run.
+		c.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', " + id + ", 'bob')")
+		foreign.requireCode("55000", "CALL domicile.erase('people', 'eu', "+id+")")
+	}
+	c.writer.requireRows("bob;bob;bob", "SELECT name FROM people WHERE home = 'eu'")
+}
+
+func TestInsertionInTheErasingTransactionKeepsTheSparedHolder(t *testing.T) {
+	t.Parallel()
+	c := startContinuousCluster(t, devcluster.Settings{Regions: []string{"eu", "us"}, BackupDirectory: t.TempDir()})
+	c.writer.query(ownerSchema)
+	c.runCommand("backup", "--name", "main", "--continuous")
+	c.reuseKeys("alice", 1, 2, 3, 4, 5)
+	c.reuseKeys("bob", 1, 2, 3, 4)
+	c.writer.query("DELETE FROM people WHERE home = 'eu'")
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	const erase, insert = "CALL domicile.erase_reused_key('people', 'eu', %d, '%s');", "INSERT INTO people (home, id) VALUES ('eu', %[1]d);"
+	c.writer.query(fmt.Sprintf(erase+insert, 1, "current"))
+	c.writer.query(fmt.Sprintf(erase+insert, 2, "former"))
+	connect(t, c.Cluster, "us-a").query(fmt.Sprintf(erase+insert, 3, "current"))
+	for _, statement := range []string{"BEGIN", fmt.Sprintf(erase, 4, "former"), fmt.Sprintf(insert, 4), "COMMIT"} {
+		c.writer.query(statement)
+	}
+	c.writer.query(fmt.Sprintf(insert, 5) + fmt.Sprintf(erase, 5, "current"))
+	// The purge of a later erasure implies that of the earlier ones.
+	c.reuseKeys("carol", 6)
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	c.writer.query("CALL domicile.erase('people', 'eu', 6)")
+	waitUntil(t, "the backup is purged", func() bool {
+		return len(scanForCanaries(t, c.getBackupPath(), "canary-bob-1", "canary-alice-2", "canary-bob-3", "canary-alice-4", "canary-carol-6")) == 0
+	})
+	for _, canary := range []string{"canary-alice-1", "canary-bob-2", "canary-alice-3", "canary-bob-4", "canary-alice-5"} {
+		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
+	}
 }

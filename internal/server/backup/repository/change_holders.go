@@ -152,8 +152,8 @@ func (e *Erasure) erasesOnlyLastHolder() bool {
 }
 
 // listErasedRanges returns Erasure.Ranges. related is the result of Cluster.ListRelatedSubjects, and insertedAt the position of
-// the insertion of e.Last, or that of e if it is unknown. archived is a result of selectArchived.
-func listErasedRanges(e Erasure, related []holder.Subject, insertedAt txn.Position, archived []Candidate) (ranges []ErasedRange) {
+// the insertion of e.Last if isExact is true, and else that of e. archived is a result of selectArchived.
+func listErasedRanges(e Erasure, related []holder.Subject, insertedAt txn.Position, isExact bool, archived []Candidate) (ranges []ErasedRange) {
 	if e.IsRepetition() {
 		return nil
 	}
@@ -172,7 +172,7 @@ func listErasedRanges(e Erasure, related []holder.Subject, insertedAt txn.Positi
 		switch subject := target.GetSubject(); {
 		case e.erasesWholeKey(subject):
 			addRange(subject, txn.Position{}, end)
-		case hasLast && target.Holder == e.Last.Holder && insertedAt != end:
+		case hasLast && target.Holder == e.Last.Holder && isExact:
 			addRange(subject, insertedAt, end)
 		case !slices.Contains(e.Erased, target) && slices.ContainsFunc(archived, func(c Candidate) bool { return e.sharesRange(target, c.Target) }):
 			// Only full backups have target.

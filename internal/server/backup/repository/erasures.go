@@ -60,6 +60,8 @@ type Commit struct {
 	holder.Request
 	// InsertedBy is a position by which Request.Last had been inserted. Position always is one, and any other is exact.
 	InsertedBy txn.Position
+	// IsInsertedAtPosition means that the erasing transaction has inserted Request.Last, so that Position is exact too.
+	IsInsertedAtPosition bool
 	// ChangeHolders is the result of ListChangeHolders.
 	ChangeHolders ChangeHolders
 	// LaterBackupID is that of a backup which is known to follow the erasure, although it has no position yet, or "".
@@ -121,7 +123,8 @@ func (d *decider) decideErasure(commit Commit, stamp Stamp, isSuperseded bool) (
 		if d.reopenInseparableHolders(&decided, archived); decided.erasesOnlyLastHolder() && clusterversion.GetActive() >= 5 {
 			decided.SparedBackups = commit.ChangeHolders.EndedNumbers
 		}
-		decided.Ranges = listErasedRanges(decided, related, txn.MinPosition(commit.InsertedBy, stamp.Position), archived)
+		insertedAt := txn.MinPosition(commit.InsertedBy, stamp.Position)
+		decided.Ranges = listErasedRanges(decided, related, insertedAt, insertedAt != stamp.Position || commit.IsInsertedAtPosition, archived)
 	}
 	return decided, nil
 }
