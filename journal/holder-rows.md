@@ -82,7 +82,7 @@ a name only raises the question, and never selects a holder.
 |---|---|
 | The table was renamed | It is the same table. Erase by its new name |
 | The table was dropped | Erase by its last name, or by its name in the backup. If several have had that name, add the `#` suffix that the error shows |
-| Another table has had one of its names before it, as in a copy and swap | They are related, unless the other still has the name that it has in the backup |
+| Another table has had one of its names before it, as in a copy and swap | They are related, unless the other still has the name that it has in the backup. A continuous backup counts as having every table that is created after its start |
 | Its key prefix referenced a table that is now dropped | They are related |
 | A table under its key prefix has replaced one that belonged to no subject, and their key columns have the same name | The replaced table is related to the subject's |
 | Any other table that belongs to it has replaced one that belonged to no subject | Nothing says whose rows those are. Until you delete the backup, `domicile.erase` and `'both'` get 55000. Erase those rows by their own keys, and pass `'current'` |

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -40,6 +41,36 @@ func TestTablesAreRelatedIfOneMayHaveReplacedTheOther(t *testing.T) {
 		d.mustExecute(testCase.script)
 		d.mustExecute(fmt.Sprintf("CALL domicile.erase('%s', 'eu', '1')", testCase.erasedTable))
 		assert.ElementsMatch(t, expected, d.takeRequests()[0].Related, testCase.script)
+	}
+}
+
+func TestTableThatOnlyChangesHaveIsRelatedBeforeItIsArchived(t *testing.T) {
+	for _, testCase := range []struct {
+		version                      clusterversion.Version
+		state                        int64
+		isBackupAfterSwap, isRelated bool
+	}{
+		{5, catalog.ContinuousBackupState, false, true},
+		{5, catalog.ContinuousBackupState, true, false},
+		{5, 0, false, false},
+		{4, catalog.ContinuousBackupState, false, false},
+	} {
+		d := newTestDatabaseAt(t, testCase.version)
+		d.registerBackupInState("week", "id", testCase.state)
+		d.mustExecute("CREATE TABLE riders" + holderColumns)
+		d.mustExecute("INSERT INTO riders VALUES (1, 'canary-old')")
+		d.mustExecute("ALTER TABLE riders RENAME TO old; CREATE TABLE riders" + holderColumns)
+		if testCase.isBackupAfterSwap {
+			d.registerBackupInState("week", "id", testCase.state)
+		}
+		var expected []holder.Subject
+		if testCase.isRelated {
+			expected = append(expected, d.readTarget("old", 1).GetSubject())
+		}
+		assert.ElementsMatch(t, expected, d.requestErasure("riders", "").Related, testCase)
+		assert.True(t, d.hasName("old"), testCase)
+		d.requestErasure("riders", "both")
+		assert.Equal(t, !testCase.isRelated, d.hasName("old"), testCase)
 	}
 }
 

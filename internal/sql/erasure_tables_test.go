@@ -30,8 +30,10 @@ func TestErasureDetectsASwapInASummaryWithoutIdentities(t *testing.T) {
 }
 
 // registerBackup lists a backup of the present catalog.
-func (d *testDatabase) registerBackup(name, id string) {
-	registration := row.Row{}.AppendString(name).AppendString(id).AppendInt(0).AppendInt(0).AppendInt(0)
+func (d *testDatabase) registerBackup(name, id string) { d.registerBackupInState(name, id, 0) }
+
+func (d *testDatabase) registerBackupInState(name, id string, state int64) {
+	registration := row.Row{}.AppendString(name).AppendString(id).AppendInt(0).AppendInt(0).AppendInt(state)
 	stored := catalog.AppendBackupSummary(registration, testNow, d.loadCatalog().ListBackupTables())
 	require.NoError(d.t, d.store.Put(txn.NewKey(txn.Global, catalog.BackupRelation).AppendString(name), stored))
 }

@@ -40,6 +40,9 @@ type BackupSummary struct {
 	unfilledFields []byte
 }
 
+// IsGrowing reports whether the cluster appends its changes to b.
+func (b BackupSummary) IsGrowing() bool { return b.mayHaveChanges && !b.IsInherited }
+
 // TableField is a Column.Field of a table.
 type TableField struct {
 	OriginalID txn.RelationID

@@ -96,7 +96,7 @@ func runRequest(c *eval.Context, arguments []value.Value, request holder.Request
 	request.Subject = holder.Subject{Table: holder.Table(named.TableIdentity), Key: string(key.AppendKey(nil))}
 	request.Related = ListRelatedSubjects(c.Catalog, request, listBackupTables(c.Catalog, backups))[1:]
 	children := findReplacedChildren(c.Catalog, backups, request)
-	request.Related = appendSubjects(c.Catalog, request.Related, children.matched, key)
+	request.Related = appendSubjects(c.Catalog, request.Related, append(children.matched, listLivePredecessors(c.Catalog, named, backups)...), key)
 	if request.Last, err = findLastHolder(c, home, request.Subject); err != nil {
 		return err
 	}

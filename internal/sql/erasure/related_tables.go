@@ -53,6 +53,30 @@ func listRelatedTables(c *catalog.Catalog, named catalog.TableSummary, backups [
 	return append(related, c.ListDroppedTablesIn(predecessors)...)
 }
 
+// listLivePredecessors returns the live tables that named may have replaced since a growing one of backups. The ledger lists such
+// a table only once its first value is archived.
+func listLivePredecessors(c *catalog.Catalog, named catalog.TableSummary, backups []catalog.BackupSummary) (related []catalog.TableSummary) {
+	if c.ClusterVersion < 5 || !slices.ContainsFunc(backups, catalog.BackupSummary.IsGrowing) {
+		return nil
+	}
+	predecessors := c.FindPossiblePredecessors(named)
+	for _, live := range c.ListTables() {
+		if live.GetIdentity() == named.TableIdentity || !predecessors[live.GetIdentity()] {
+			continue
+		}
+		summary := live.GetSummary()
+		hasCurrentName := func(t catalog.BackupTable) bool {
+			return t.TableIdentity == summary.TableIdentity && t.Name == summary.Name
+		}
+		if slices.ContainsFunc(backups, func(b catalog.BackupSummary) bool {
+			return b.IsGrowing() && !slices.ContainsFunc(c.ListCachedTables(b), hasCurrentName)
+		}) {
+			related = append(related, summary)
+		}
+	}
+	return related
+}
+
 // appendSubjects appends key in each of tables that can have it, unless subjects has that already.
 func appendSubjects(c *catalog.Catalog, subjects []holder.Subject, tables []catalog.TableSummary, key value.Value) []holder.Subject {
 	for _, t := range tables {

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
 func TestUncheckedErasureStaysPendingOnAnUndecidedBackup(t *testing.T) {
@@ -108,4 +110,36 @@ func TestRestoreAppliesOnlyTheErasuresThatADeferredCallCommitted(t *testing.T) {
 	c = startBackupCluster(t, settings)
 	c.runCommand("restore", "nightly")
 	c.writer.requireRows(expectedIDs, erasedQuery)
+}
+
+func TestQuestionAfterTheCommitErasesTheLastHolderAndStaysPending(t *testing.T) {
+	t.Parallel()
+	c := startContinuousCluster(t, devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()})
+	c.runCommand("backup", "--name", "main", "--continuous")
+	c.writer.query("CREATE TABLE people" + subjectColumns)
+	c.writer.query("INSERT INTO people VALUES ('eu', 1, 'canary-old-1')")
+	c.writer.query("ALTER TABLE people RENAME TO people_old; CREATE TABLE people" + subjectColumns)
+	// The archive need not have the replaced table yet.
+	c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', 1)")
+	c.writer.query("INSERT INTO people VALUES ('eu', 2, 'canary-new-2'), ('eu', 3, 'canary-new-3')")
+	c.waitUntilRestorable(c.writer.readCommitTime())
+
+	// The check precedes the insertion of the other holder.
+	_, err := c.writer.tryQuery("INSERT INTO people_old VALUES ('eu', 2, 'canary-old-2'); CALL domicile.erase('people', 'eu', 2)")
+	require.Equal(t, "40003", getCode(err), err)
+	c.writer.requireRows("NULL;canary-old-2", "SELECT name FROM people WHERE id = 2 UNION ALL SELECT name FROM people_old WHERE id = 2")
+	// The purge of a later erasure implies that the purge point covers the earlier one.
+	c.erase(3)
+	c.waitForErasure(3, "t|")
+	c.waitForErasure(2, "f|backup:main")
+	c.writer.requireRows("2", "SELECT subject_id FROM domicile.erasures WHERE acknowledged_at IS NULL")
+	waitUntil(t, "the backup has only the other holder", func() bool {
+		return len(scanForCanaries(t, c.getBackupPath(), "canary-new-2")) == 0 && len(scanForCanaries(t, c.getBackupPath(), "canary-old-2")) > 0
+	})
+
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 2, 'both')")
+	waitUntil(t, "every erasure is purged", func() bool {
+		return c.writer.query("SELECT count(*) FROM domicile.erasures WHERE purged_at IS NULL") == "0"
+	})
+	require.Empty(t, scanForCanaries(t, c.getBackupPath(), "canary-old-2"))
 }
