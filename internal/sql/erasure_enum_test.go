@@ -43,3 +43,27 @@ func TestErasureFindsTheEnumKeyOfAReplacedTableByItsLabel(t *testing.T) {
 	d.mustExecute("CALL domicile.erase('officers', 'eu', 'clerk'::requester)")
 	require.Empty(t, d.takeRequests()[0].Related)
 }
+
+func TestBothReachesAKeyThatOnlyTheReplacedTableCanHave(t *testing.T) {
+	for _, testCase := range []struct{ oldType, newType, key, expectedCode string }{
+		{"requester", "officer", "'clerk'", "22P02"}, {"text", "int", "'clerk'", "22P02"}, {"bigint", "int", "'5000000000'", "22003"},
+	} {
+		for _, version := range []clusterversion.Version{4, 5} {
+			d := newTestDatabaseAt(t, version)
+			d.mustExecute(officerSchema + "; CREATE TABLE members (id " + testCase.oldType + " PRIMARY KEY, name personal.text)")
+			d.mustExecute("INSERT INTO members VALUES (" + testCase.key + ", 'canary-name')")
+			d.registerBackup("first", "id")
+			d.mustExecute("ALTER TABLE members RENAME TO old; CREATE TABLE members (id " + testCase.newType + " PRIMARY KEY, name personal.text)")
+			call := "CALL domicile.erase_reused_key('members', 'eu', " + testCase.key
+			require.Contains(t, d.executeScript(call+", 'current')"), "ERROR")
+			if version < 5 {
+				require.Contains(t, d.executeScript(call+", 'both')"), "ERROR")
+				continue
+			}
+			require.Contains(t, d.executeScript(call+", 'current')"), testCase.expectedCode)
+			d.mustExecute(call + ", 'both')")
+			require.False(t, d.hasName("old"))
+			require.Equal(t, d.loadCatalog().FindTable("", "old").GetIdentity().OriginalID, d.takeRequests()[0].Erased[0].Table.OriginalID)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 // eval.GatewayCall, such as nextval, fail in it.
 func (t *Transaction) NewTrial() *Transaction {
 	environment := t.environment
+	environment.ReadCommittedRow = nil
 	environment.RunAtGateway = func(call *eval.GatewayCall) (value.Value, error) {
 		return value.Null, sqlerr.NewUnsupported("%s in a trial run", call.Function)
 	}

@@ -4,7 +4,7 @@
 - **Symptom:** after `users` became `staff`, an erasure in a new `users` removed a live staff member's value from the backup. With the earlier fixes, a swap by renames kept an erased value there instead, and a deferred erasure failed for good.
 - **Cause:** both are the same DDL, and each fix guessed which was meant.
 - **Fix:** the erasure [never guesses](../erasure-identity.md). It gets 55000, and `erase_reused_key` takes the answer. A deferred one commits, and stays pending on the backup. A table that is dropped and created again still counts as one, so its keys are [reused keys](bug-f015-reused-key.md).
-- **Test:** `TestErasureRemovesExactlyItsSubjectAfterRandomMigrations`, `TestErasureReachesExactlyItsSubjectInABackup` and `TestDeferredErasureStaysPendingOnAnUndecidedBackup`. Four cases of the second expected a plain erasure to succeed. They now expect 55000, answer it, and require the same restored values. The bug's original script does not answer, so it now ends at the 55000, before its check.
+- **Test:** `TestErasureRemovesExactlyItsSubjectAfterRandomMigrations`, `TestErasureReachesExactlyItsSubjectInABackup` and `TestUncheckedErasureStaysPendingOnAnUndecidedBackup`. Four cases of the second expected a plain erasure to succeed. They now expect 55000, answer it, and require the same restored values. The bug's original script does not answer, so it now ends at the 55000, before its check.
 - **A regression of `422ea6a`,** found by the `corrections` tester: after an older restore, a swap and a drop, `'former'` deleted the lost key of a table that it did not reach. It now gets 55000, which names that table for a call of its own. Test: `TestFormerHolderInASwappedTableNeedsItsOwnErasure`.
 - **Cost:** after a name is reused, `domicile.erase` is refused for every key of that table until the older backups are deleted. A transaction cannot tell a key that the old table never had from a deleted one. Each erasure reads the list of backups. The history has a row for each rename, drop and changed link, which never expires.
 

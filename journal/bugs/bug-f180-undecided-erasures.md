@@ -6,7 +6,7 @@
 |---|---|---|---|
 | Deciding 24,000 undecided erasures kept an unrelated one from `purged_at` for over 305 s | Each decision scanned all earlier pending erasures | The gateway scans once for each `mark_purged` | `TestPurgeReportDecidesErasuresWithoutAScan` |
 | An erasure stayed pending on a new backup with the deleted one's name | Backups were compared by name | It stores their IDs | `TestUndecidedErasureIgnoresANewBackupOfTheSameName` |
-| After a rename of its table, `erase_reused_key` could not decide an erasure | Tables were compared by name | It compares their identities | `TestDeferredErasureStaysPendingOnAnUndecidedBackup` |
+| After a rename of its table, `erase_reused_key` could not decide an erasure | Tables were compared by name | It compares their identities | `TestUncheckedErasureStaysPendingOnAnUndecidedBackup` |
 
 **Cost:** none. The work is still quadratic, with one scan for up to 256 decisions.
 

@@ -26,12 +26,9 @@ func (a *Agent) previewErasures(v repositoryView, requests []holder.Request, pos
 			return err
 		}
 	}
-	commits := make([]repository.Commit, len(requests))
-	for i, request := range requests {
-		holders, err := a.listChangeHolders(v, request, position)
-		if commits[i] = (repository.Commit{Request: request, ChangeHolders: holders}); err != nil {
-			return err
-		}
+	commits, err := a.buildUncommittedErasures(v, requests, position)
+	if err != nil {
+		return err
 	}
 	erasures, err := v.PreviewErasures(v, commits)
 	for _, e := range erasures {
@@ -47,6 +44,18 @@ func (a *Agent) previewErasures(v repositoryView, requests []holder.Request, pos
 		}
 	}
 	return err
+}
+
+// buildUncommittedErasures returns the input of the rule for requests, whose commit follows position.
+func (a *Agent) buildUncommittedErasures(v repositoryView, requests []holder.Request, position txn.Position) ([]repository.Commit, error) {
+	commits := make([]repository.Commit, len(requests))
+	for i, request := range requests {
+		holders, err := a.listChangeHolders(v, request, position)
+		if commits[i] = (repository.Commit{Request: request, ChangeHolders: holders}); err != nil {
+			return nil, err
+		}
+	}
+	return commits, nil
 }
 
 var errHoldersUnregistered = errors.New("a backup has yet to register its holders")

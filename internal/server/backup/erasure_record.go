@@ -119,7 +119,11 @@ func (a *Agent) prepareOwnErasures(tentative gateway.TentativeErasures, linkTime
 	if unlisted, _, err := a.listUnconvertedBackups(view); len(requests) > 0 && (err != nil || len(unlisted) > 0) {
 		return errors.Join(fmt.Errorf("the repository lacks the backups %q", unlisted), err)
 	}
-	return view.RecordAttempt(view, repository.Attempt{Transaction: tentative.Transaction, Number: tentative.AttemptNumber, CommitDeadline: tentative.CommitDeadline}, requests)
+	commits, err := a.buildUncommittedErasures(view, requests, index[a.region].GetLastPosition())
+	if err != nil {
+		return err
+	}
+	return view.RecordAttempt(view, repository.Attempt{Transaction: tentative.Transaction, Number: tentative.AttemptNumber, CommitDeadline: tentative.CommitDeadline}, commits)
 }
 
 func listRequests(tentative gateway.TentativeErasures) (requests []holder.Request) {

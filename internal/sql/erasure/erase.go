@@ -83,6 +83,13 @@ func runRequest(c *eval.Context, arguments []value.Value, request holder.Request
 		return err
 	}
 	named, home, key, err := ResolveNamedTable(c, schema, name, arguments[1], arguments[2])
+	var replaced []catalog.TableSummary
+	if sqlerr.HasCode(err, sqlerr.InvalidTextRepresentation) || sqlerr.HasCode(err, sqlerr.NumericValueOutOfRange) {
+		if replaced, err = listReplacedTablesWithKey(c, named, request.Answer, arguments, err); err == nil {
+			named, replaced = replaced[0], replaced[1:]
+			home, key, err = table.ResolveSubject(c, named, arguments[1], arguments[2])
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -96,7 +103,7 @@ func runRequest(c *eval.Context, arguments []value.Value, request holder.Request
 	request.Subject = holder.Subject{Table: holder.Table(named.TableIdentity), Key: string(key.AppendKey(nil))}
 	request.Related = ListRelatedSubjects(c.Catalog, request, listBackupTables(c.Catalog, backups))[1:]
 	children := findReplacedChildren(c.Catalog, backups, request)
-	request.Related = appendSubjects(c.Catalog, request.Related, append(children.matched, listLivePredecessors(c.Catalog, named, backups)...), key)
+	request.Related = appendSubjects(c.Catalog, request.Related, slices.Concat(children.matched, listLivePredecessors(c.Catalog, named, backups), replaced), key)
 	if request.Last, err = findLastHolder(c, home, request.Subject); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package erasure
 import (
 	"cmp"
 
+	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -25,6 +26,27 @@ func ResolveNamedTable(c *eval.Context, schema, name string, homeName, id value.
 		}
 	}
 	return named, home, key, err
+}
+
+// listReplacedTablesWithKey returns the tables that are related to named and that arguments suit, since only holder.Both selects
+// their holders when named cannot have the key. It returns keyErr for another answer, or if there is none.
+func listReplacedTablesWithKey(c *eval.Context, named catalog.TableSummary, answer holder.Answer, arguments []value.Value, keyErr error) (tables []catalog.TableSummary, _ error) {
+	if answer != holder.Both || c.ClusterVersion < 5 {
+		return nil, keyErr
+	}
+	backups, err := catalog.ListBackups(c.Store)
+	if err != nil {
+		return nil, err
+	}
+	for _, t := range append(listRelatedTables(c.Catalog, named, listBackupTables(c.Catalog, backups)), listLivePredecessors(c.Catalog, named, backups)...) {
+		if _, _, err := table.ResolveSubject(c, t, arguments[1], arguments[2]); err == nil {
+			tables = catalog.AppendNewSummary(tables, t)
+		}
+	}
+	if tables == nil {
+		return nil, keyErr
+	}
+	return tables, nil
 }
 
 // resolveDroppedTables returns the dropped tables that had name at their end, or have it in a backup. It returns

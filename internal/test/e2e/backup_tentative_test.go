@@ -3,6 +3,10 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,7 +58,7 @@ func TestRestoreOmitsAndListsTheTentativeErasuresThatThePurgeHasNotSettled(t *te
 			}
 		}
 		attempt := repository.Attempt{Transaction: txn.ID{Origin: 1, Serial: uint64(id)}, Number: number, CommitDeadline: executor.ReadClock().Add(timeout)}
-		require.NoError(t, r.RecordAttempt(unrelatedTables{}, attempt, []holder.Request{request}))
+		require.NoError(t, r.RecordAttempt(unrelatedTables{}, attempt, []repository.Commit{{Request: request}}))
 	}
 	recordAttempt(2, 1, 24*time.Hour)
 	recordAttempt(1, 1, 0)
@@ -81,4 +85,34 @@ func TestRestoreOmitsAndListsTheTentativeErasuresThatThePurgeHasNotSettled(t *te
 			drill.writer.requireRows("canary-1-name|canary-1-note;"+expected, "SELECT name, body FROM people p JOIN notes ON person_id = p.id ORDER BY p.id")
 		})
 	}
+}
+
+func TestTentativeErasureSelectsAHolderThatOnlyChangesHave(t *testing.T) {
+	t.Parallel()
+	c := startContinuousCluster(t, devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()})
+	c.writer.query(ownerSchema)
+	c.writer.query("CREATE PROCEDURE forget() LANGUAGE plpgsql AS $$ BEGIN CALL domicile.erase_reused_key('people', 'eu', 1, 'former'); END $$")
+	c.runCommand("backup", "--name", "main", "--continuous")
+	c.reuseKeys("alice", 1)
+	c.reuseKeys("bob", 1)
+	c.writer.query("CALL domicile.defer('forget')")
+	c.waitForErasure(1, "t|")
+	c.destroy()
+
+	// A cluster that is lost before it records the commit leaves the ledger without its last batches.
+	for c.countTentativeErasures("main") == 0 {
+		paths, err := filepath.Glob(c.getBackupPath("eu", "*", "ledger", "????????????"))
+		require.NoError(t, err)
+		slices.SortFunc(paths, func(a, b string) int { return strings.Compare(filepath.Base(b), filepath.Base(a)) })
+		for _, path := range paths {
+			if filepath.Base(path) == filepath.Base(paths[0]) {
+				require.NoError(t, os.Remove(path))
+			}
+		}
+	}
+	r, b := c.openRepository("main")
+	tentative := r.ListTentativeErasures(b)[0]
+	require.Len(t, tentative.Selected, 1)
+	require.NotEqual(t, tentative.Last, tentative.Selected[0])
+	require.NotEmpty(t, tentative.Ranges)
 }

@@ -373,12 +373,8 @@ type Attempt struct {
 	CommitDeadline txn.Time
 }
 
-// RecordAttempt replaces the tentative erasures of the earlier attempts by requests, which may be empty.
-func (r *Repository) RecordAttempt(cluster Cluster, attempt Attempt, requests []holder.Request) error {
-	commits := make([]Commit, len(requests))
-	for i, request := range requests {
-		commits[i].Request = request
-	}
+// RecordAttempt replaces the tentative erasures of the earlier attempts by commits, which have no position yet and may be empty.
+func (r *Repository) RecordAttempt(cluster Cluster, attempt Attempt, commits []Commit) error {
 	return r.appendAsOwner(func(s *state) (*batch, error) {
 		if s.attempts[attempt.Transaction].Number >= attempt.Number {
 			return nil, nil

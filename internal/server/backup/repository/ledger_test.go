@@ -69,11 +69,11 @@ func TestTakeOverFencesTheFormerOwnerAndAbandonsItsBackup(t *testing.T) {
 func TestTentativeErasureEndsOnlyWithItsOutcome(t *testing.T) {
 	f := newFaultFixture(t)
 	r := f.startProcess("owner", nil)
-	recordAttempt := func(serial uint64, number int, requests ...holder.Request) {
+	recordAttempt := func(serial uint64, number int, requests ...Commit) {
 		require.NoError(t, r.RecordAttempt(singleTableCluster{}, Attempt{txn.ID{Serial: serial}, number, 50}, requests))
 	}
 	countTentative := func() int { return len(r.ListTentativeErasures(r.FindBackup("first"))) }
-	request := newCommit(erasedTarget, 0).Request
+	request := newCommit(erasedTarget, 0)
 	recordAttempt(1, 2)
 	recordAttempt(1, 1, request)
 	require.Zero(t, countTentative(), "a delayed attempt follows its cancellation")

@@ -261,7 +261,7 @@ func (m *model) runDeferredErasure(c *modelCluster) {
 	store := c.runCall(sql.InternalCall{Text: call})
 	commit, attempt := c.listCommits(store)[0], Attempt{Transaction: txn.ID{Serial: uint64(m.clock)}, Number: 1, CommitDeadline: m.clock}
 	if m.defect != noTentativeEntry {
-		mustSucceed(0, c.useRepository(func(r *Repository) error { return r.RecordAttempt(c, attempt, []holder.Request{commit.Request}) }))
+		mustSucceed(0, c.useRepository(func(r *Repository) error { return r.RecordAttempt(c, attempt, []Commit{commit}) }))
 	}
 	if m.counts["deferred calls"]++; m.random.IntN(2) == 0 {
 		m.logStep(c, "%s -- deferred", call)
