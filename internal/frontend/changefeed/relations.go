@@ -71,7 +71,8 @@ func (d *decoder) addRelation(r *relation) {
 // isOnlyRewritten returns r.isRewritten. It follows from the pending work of r, since no statement of a stage uses a table with such work.
 func (d *decoder) isOnlyRewritten(r *relation) bool {
 	current := d.history.GetCatalog()
-	if r.definitions == current || current.ClusterVersion < 5 {
+	// An initial copy reads its remaining rows in the new form, so the earlier ones must be sent in that form too.
+	if r.definitions == current || current.ClusterVersion < 5 || d.point.UncopiedFrom != nil {
 		return false
 	}
 	pending := current.Stage.Next.GetTable(r.ID)
@@ -85,8 +86,8 @@ func (d *decoder) isOnlyRewritten(r *relation) bool {
 		return slices.ContainsFunc(pending.Columns, isFilled) &&
 			!slices.ContainsFunc(pending.Columns, func(column catalog.Column) bool { return isFilled(column) && column.ConvertedFrom == nil })
 	}
-	// A primary key may move rows to another home, or beyond an initial copy.
-	if pending.Kind == catalog.HomedByColumn || d.point.UncopiedFrom != nil {
+	// A primary key may move rows to another home.
+	if pending.Kind == catalog.HomedByColumn {
 		return false
 	}
 	// It also changes their slices and their references. Sending the rows again needs both operations.

@@ -135,6 +135,35 @@ func TestSubscriberRepeatsRewritesItself(t *testing.T) {
 	}
 }
 
+func TestConversionDuringTheInitialCopyUpdatesTheCopiedRows(t *testing.T) {
+	t.Parallel()
+	const rowCount = 4000 // five steps, which exceed the sockets' buffers
+	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu"}})
+	c.query(`CREATE TABLE fares (id int PRIMARY KEY, amount numeric, note text); CREATE PUBLICATION copied FOR TABLE fares WITH (copy_data)`)
+	for start := 0; start < rowCount; start += 500 {
+		c.query(fmt.Sprintf(`INSERT INTO fares SELECT id, 12, repeat('x', 10000) FROM generate_series(%d, %d) id`, start, start+499))
+	}
+	c.createSlot("copying")
+	connection, amounts := c.startStream("copying", "copied"), map[string]string{}
+	storeAmount := func(message pglogrepl.Message) {
+		switch m := message.(type) {
+		case *pglogrepl.InsertMessage:
+			amounts[string(m.Tuple.Columns[0].Data)] = string(m.Tuple.Columns[1].Data)
+		case *pglogrepl.UpdateMessage:
+			amounts[string(m.NewTuple.Columns[0].Data)] = string(m.NewTuple.Columns[1].Data)
+		}
+	}
+	receiveTransaction(t, connection, storeAmount)
+	require.Equal(t, "12", amounts["0"])
+	c.query(`ALTER TABLE fares ALTER amount TYPE bigint USING amount * 100`)
+	for len(amounts) < rowCount {
+		receiveTransaction(t, connection, storeAmount)
+	}
+	for id, amount := range amounts {
+		require.Equal(t, "1200", amount, "row %s", id)
+	}
+}
+
 func TestSubscriberAppliesAStagedTruncation(t *testing.T) {
 	t.Parallel()
 	s := startSubscription(t, `CREATE TABLE riders (id int PRIMARY KEY); CREATE TABLE plans (id int PRIMARY KEY);

@@ -10,6 +10,7 @@ var testCases = []testCase{
 	{"F935", publishRowOfWorld, nil, deterministic, `^the consumer has \[eu\]$`},
 	{"F1320", addPrimaryKeyAfterDeletion, nil, deterministic, `^the consumer has \[1 1\]$`},
 	{"F1321", convertColumnAfterDeletion, nil, deterministic, `^the consumer has \[1200\]$`},
+	{"F1392", convertTwoColumns, nil, deterministic, `^the consumer has \[1200\]$`},
 	{"F937", synchronizeTableOfSubscription, nil, deterministic, `^0A000.*copy_data = true`},
 	{"F934", joinLimitedLockingSubquery, nil, deterministic, `^an invoice is settled twice$`},
 	{"F949", callRoutineBelowFalseCondition, nil, deterministic, `^the routine ran 3 times`},

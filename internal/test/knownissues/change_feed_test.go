@@ -75,6 +75,12 @@ func convertColumnAfterDeletion(c *cluster) string {
 		"DELETE FROM feed_fares WHERE amount IS NULL; ALTER TABLE feed_fares ALTER amount TYPE bigint USING amount * 100"), "12")
 }
 
+func convertTwoColumns(c *cluster) string {
+	c.openSession("eu").runSQL("CREATE TABLE feed_tolls (id int PRIMARY KEY, amount numeric, tax numeric)")
+	return describeConsumerRows(c.followTable("feed_tolls", "amount", "insert, update, delete", "INSERT INTO feed_tolls VALUES (1, 12, 1)",
+		"ALTER TABLE feed_tolls ALTER amount TYPE bigint USING amount * 100; ALTER TABLE feed_tolls ALTER tax TYPE bigint USING tax * 100"), "12")
+}
+
 // These are the first commands of PostgreSQL's table synchronization.
 func synchronizeTableOfSubscription(c *cluster) string {
 	connection := c.openReplication()
