@@ -47,6 +47,8 @@ type decoder struct {
 	// position is that of transaction, if it has changes, and otherwise that of point.
 	position txn.Position
 	buffered []*changelog.Change
+
+	lastReread rereadPage
 }
 
 type openTransaction struct {

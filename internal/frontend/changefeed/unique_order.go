@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -96,20 +97,37 @@ func (d *decoder) noteTransfer(change *changelog.Change) {
 	}
 }
 
-// rereadTransaction visits the changes of the open transaction to some relations.
+// rereadPage is the last page that rereadTransaction has read. Its request was for relations and buckets, within the transaction at position.
+type rereadPage struct {
+	changelog.Page
+	position  txn.Position
+	relations []txn.RelationID
+	buckets   placement.BucketSet
+}
+
+// rereadTransaction visits the changes of the open transaction to some relations. One page serves all later transactions that it covers.
 func (d *decoder) rereadTransaction(ctx context.Context, ids []txn.RelationID, buckets placement.BucketSet, visit func(*changelog.Change)) error {
-	home := d.stream.service.Home
+	home, last, end := d.stream.service.Home, &d.lastReread, changelog.Cursor{Position: d.position}
+	ids = slices.Sorted(slices.Values(ids))
+	visitPage := func() {
+		i := sort.Search(len(last.Changes), func(i int) bool { return !last.Changes[i].Position.Less(d.position) })
+		for ; i < len(last.Changes) && last.Changes[i].Position == d.position; i++ {
+			visit(&last.Changes[i])
+		}
+	}
+	if last.position.Less(d.position) && !last.Through.Less(end) && last.buckets == buckets && slices.Equal(last.relations, ids) {
+		visitPage()
+		return nil
+	}
 	cursor := changelog.Cursor{Position: d.position, Key: txn.NewKey(home, 0)}
-	reader := d.stream.service.Changes.OpenReader(changelog.Request{Home: home, After: cursor, Buckets: buckets, Relations: slices.Sorted(slices.Values(ids))})
-	for len(ids) > 0 && cursor.Less(changelog.Cursor{Position: d.position}) {
+	reader := d.stream.service.Changes.OpenReader(changelog.Request{Home: home, After: cursor, Buckets: buckets, Relations: ids})
+	for len(ids) > 0 && cursor.Less(end) {
 		page, err := reader.Next(ctx)
 		if err != nil {
 			return err
 		}
-		for i := 0; i < len(page.Changes) && page.Changes[i].Position == d.position; i++ {
-			visit(&page.Changes[i])
-		}
-		cursor = page.Through
+		*last, cursor = rereadPage{page, d.position, ids, buckets}, page.Through
+		visitPage()
 	}
 	return nil
 }
@@ -130,6 +148,20 @@ func (d *decoder) listContestedIndexes() (ids []txn.RelationID) {
 	return ids
 }
 
+// rereadTransfers sets the transfers of the open transaction from all buckets. It requests every unique index, so that the page
+// also serves transactions of other tables.
+func (d *decoder) rereadTransfers(ctx context.Context) error {
+	contestedIDs := d.listContestedIndexes()
+	if d.transaction.transfers = nil; len(contestedIDs) == 0 {
+		return nil
+	}
+	return d.rereadTransaction(ctx, slices.Collect(maps.Keys(d.uniqueIndexes)), placement.GetAllBuckets(), func(entry *changelog.Change) {
+		if slices.Contains(contestedIDs, entry.Key.GetRelation()) {
+			d.noteTransfer(entry)
+		}
+	})
+}
+
 // orderBufferedChanges follows the last change of a transaction. It moves each donor before its receiver, and breaks each cycle by
 // splitting one update. It keeps the key order otherwise.
 func (d *decoder) orderBufferedChanges(ctx context.Context) error {
@@ -138,8 +170,7 @@ func (d *decoder) orderBufferedChanges(ctx context.Context) error {
 		return nil
 	} else if d.stream.isSliced() {
 		// An entry need not be in the bucket of its rows.
-		t.transfers = nil
-		if err := d.rereadTransaction(ctx, d.listContestedIndexes(), placement.GetAllBuckets(), d.noteTransfer); err != nil {
+		if err := d.rereadTransfers(ctx); err != nil {
 			return err
 		}
 	}

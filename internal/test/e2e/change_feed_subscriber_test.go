@@ -104,18 +104,23 @@ func TestSliceSendsTheReleaseOfAUniqueValueFirst(t *testing.T) {
 	c.query(`CREATE TABLE cars (id int PRIMARY KEY, plate int UNIQUE); CREATE PUBLICATION half FOR TABLE cars WITH (slice = '1/2');
 		INSERT INTO cars SELECT id, id * 1000 FROM generate_series(1, 100) id`)
 	c.createSlot("half")
-	c.query(`UPDATE cars SET id = -id`)
-	takenPlates, releaseCount := map[string]bool{}, 0
-	receiveTransaction(t, c.startStream("half", "half"), func(message pglogrepl.Message) {
-		switch m := message.(type) {
-		case *pglogrepl.InsertMessage:
-			takenPlates[string(m.Tuple.Columns[1].Data)] = true
-		case *pglogrepl.DeleteMessage:
-			releaseCount++
-			require.NotContains(t, takenPlates, string(m.OldTuple.Columns[0].Data)+"000")
-		}
-	})
-	require.Positive(t, releaseCount)
+	// One page has the index entries of both transactions.
+	c.query(`UPDATE cars SET id = -id WHERE id > 50`)
+	c.query(`UPDATE cars SET id = -id WHERE id > 0`)
+	connection := c.startStream("half", "half")
+	for range 2 {
+		takenPlates, releaseCount := map[string]bool{}, 0
+		receiveTransaction(t, connection, func(message pglogrepl.Message) {
+			switch m := message.(type) {
+			case *pglogrepl.InsertMessage:
+				takenPlates[string(m.Tuple.Columns[1].Data)] = true
+			case *pglogrepl.DeleteMessage:
+				releaseCount++
+				require.NotContains(t, takenPlates, string(m.OldTuple.Columns[0].Data)+"000")
+			}
+		})
+		require.Positive(t, releaseCount)
+	}
 }
 
 func TestSubscriberRepeatsRewritesItself(t *testing.T) {
