@@ -42,6 +42,7 @@ type regionReset struct{ generation, floor int64 }
 type regionCounter struct{ generation, reservedCount int64 }
 
 var sequenceRoutines = []plpgsql.SystemRoutine{
+	// This occurs only in logged programs.
 	defineInternalRoutine("reserve_values", value.Bytea, homedEffects, reserveValues, "counter_id", "count"),
 	defineInternalRoutine("allocate_values", value.Bytea, homedEffects, allocateValues, "mode", "counter_id", "count", "generation", "min_index"),
 	defineInternalRoutine("enqueue_resets", value.Void, homedEffects, enqueueResets, "call_count", "data"),
@@ -151,11 +152,6 @@ func (r Reservation) FindFloorIndex(sequence *catalog.Sequence, region txn.Home,
 		found, exists := sequence.FindValue(region, regionCount, base, r.SkippedCount, int64(index))
 		return !exists || hasFirst && (found == first || (found > first) == (sequence.Increment > 0))
 	}))
-}
-
-// NewReservation returns the query that reserves count values in the gateway's home.
-func NewReservation(counterID, count int64) InternalCall {
-	return newIntegerCall("SELECT domicile.reserve_values($1, $2)", counterID, count)
 }
 
 func reserveValues(c *eval.Context, arguments []value.Value) (value.Value, error) {

@@ -48,6 +48,7 @@ type counterBacklog struct {
 }
 
 // NewAllocation returns the query that reserves between 1 and count consecutive indexes in the gateway's region, subject to skip.
+// With a count of 0, AllocateNext only applies skip.
 func NewAllocation(mode AllocationMode, counterID, count int64, skip CounterSkip) InternalCall {
 	return newIntegerCall("SELECT domicile.allocate_values($1, $2, $3, $4, $5)", int64(mode), counterID, count, skip.Generation, skip.Index)
 }

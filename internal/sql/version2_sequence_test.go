@@ -18,7 +18,7 @@ func TestVersion2KeepsTheRowsOfASequence(t *testing.T) {
 		_, err := setCounter(&x.Context, NewCounterReset(1, base, true).Arguments)
 		require.NoError(t, err)
 		for range 2 {
-			_, err = reserveValues(&x.Context, NewReservation(1, 3).Arguments)
+			_, err = reserveValues(&x.Context, newIntegerCall("SELECT domicile.reserve_values($1, $2)", 1, 3).Arguments)
 			require.NoError(t, err)
 		}
 	}

@@ -198,15 +198,12 @@ func (a *Agent) advanceSequences(bounds []SequenceBound) error {
 		return err
 	}
 	for _, sequence := range s.catalog.ListSequences() {
-		// The first reservation is empty, and reads the counter.
-		for skippedCount, count := s.countSkippedValues(sequence, bounds), int64(0); skippedCount > 0; {
-			result, _, err := a.Gateway.WriteWithValues(txn.Position{}, sql.NewReservation(sequence.CounterID, count), nil)
-			if err != nil {
-				return err
-			}
-			if count = skippedCount - sql.DecodeReservation(result.GetBytes()).Index - count; count <= 0 {
-				break
-			}
+		// Every node of a recovery makes this call, so it sets a minimum instead of adding a distance.
+		skip := sql.CounterSkip{Generation: s.getReset(sequence).GetCounterGeneration(s.region), Index: s.countSkippedValues(sequence, bounds)}
+		if skip.Index == 0 {
+			continue
+		} else if _, _, err := a.Gateway.WriteWithValues(txn.Position{}, sql.NewAllocation(sql.AllocateNext, sequence.CounterID, 0, skip), nil); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -23,6 +25,8 @@ import (
 // buildRestoreRows returns the global rows that end the restore of p.
 func (a *Agent) buildRestoreRows(request *Request, p *restorePoint) []workspace.Write {
 	c, restoredAt := p.catalog, request.Token.GetSeal()
+	// Without a homed row, the token is that of a global write, which has no time.
+	restoredAt.Time = cmp.Or(restoredAt.Time, executor.ReadClock())
 	writes := []workspace.Write{
 		{Key: restoreKey, Row: row.Row{}.AppendInt(int64(restoredAt.Era)).AppendInt(int64(restoredAt.Time))},
 		{Key: erasure.DrillKey, Row: drillRow},

@@ -5,6 +5,7 @@ import (
 	"os"
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -200,4 +201,24 @@ func TestInsertionInTheErasingTransactionKeepsTheSparedHolder(t *testing.T) {
 	for _, canary := range []string{"canary-alice-1", "canary-bob-2", "canary-alice-3", "canary-bob-4", "canary-alice-5"} {
 		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
 	}
+}
+
+func TestSuccessorWithoutRowsSparesAnArchivedHolder(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
+	c := startContinuousCluster(t, settings)
+	c.writer.query(ownerSchema)
+	c.runCommand("backup", "--name", "main", "--continuous")
+	restoredTime := time.Now().Format(time.RFC3339Nano)
+	c.writer.query("SELECT pg_sleep(1)")
+	c.reuseKeys("alice", 1)
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	c.destroy()
+
+	c = startContinuousCluster(t, settings)
+	c.runCommand("restore", "main", "--until", restoredTime, "--take-over")
+	c.reuseKeys("bob", 1)
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 1, 'current')")
+	c.waitForErasure(1, "t|")
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-alice-1"))
 }

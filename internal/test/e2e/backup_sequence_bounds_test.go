@@ -101,7 +101,7 @@ func TestRecoverKeepsTheResetsThatTheClusterHas(t *testing.T) {
 		_, err := session.tryQuery("SELECT nextval('lost')")
 		return err == nil
 	})
-	session.requireRows("1|8|t", "SELECT nextval('restarted'), nextval('rewound'), nextval('lost') >= 50000")
+	session.requireRows("1|8|t", "SELECT nextval('restarted'), nextval('rewound'), nextval('lost') BETWEEN 50000 AND 60000")
 }
 
 func raiseFormatVersion(t *testing.T, path string) {

@@ -67,6 +67,7 @@ var testCases = []testCase{
 	{"F865", violateDeferredKeyInWholeBlock, nil, deterministic, `^25P02`},
 	{"F853", restoreDumpWithDisclosedCopy, oneRegion, deterministic, `42501`},
 	{"F889", upsertReferenceThroughReadingTrigger, nil, deterministic, `^42501.*a reference cannot be stored`},
+	{"F1364", restoreDumpInParallel, oneRegion, deterministic, `cannot truncate`},
 	{"F952", copyDuringColumnConversion, nil, race, `^22P04.*concurrent schema change`},
 	{"F1127", convertColumnToTypeOfItsDefault, nil, deterministic, `^42804.*default for column`},
 	{"F818", readUpdatedPersonalValueAcrossSwitch, oneRegion, race, `^72000`},
