@@ -47,7 +47,10 @@ func (t *Transaction) ConcealRepeatedValues(calls []*Call) (isChanged bool, err 
 	}
 	matches := equality.FindMatches(statements)
 	t.engine.recordIndependence(calls, matches, personalCount < len(t.personalValues))
-	t.engine.markRepeatedWords(calls, matches)
+	// All regions of a dump's cluster have stored its shared words.
+	if len(matches) > 0 && !t.isLoadingDump() {
+		t.engine.markRepeatedWords(calls, matches)
+	}
 	for len(matches) > 0 {
 		statementIndex := matches[0].StatementIndex
 		call, indexes := calls[statementIndex], []int(nil)

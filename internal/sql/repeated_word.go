@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -44,7 +46,16 @@ func buildIndependenceKey(personal argumentID, sharedTextHash uint64) (key [24]b
 	return key
 }
 
-func (call *Call) computeTextHash() uint64 { return xxhash.Sum64String(call.Prepared.Statement.Text) }
+// computeTextHash is the same for all rows of a COPY.
+func (call *Call) computeTextHash() uint64 {
+	return xxhash.Sum64String(strings.Replace(call.Prepared.Statement.Text, LastCopyRowAlias, CopyRowAlias, 1))
+}
+
+// isLoadingDump is eval.Context.IsLoadingDump at the gateway, in any cluster version.
+func (t *Transaction) isLoadingDump() bool {
+	getSetting := t.environment.GetSetting
+	return getSetting != nil && getSetting("check_function_bodies") == "off" && getSetting("row_security") == "off"
+}
 
 // iteratePersonalArguments yields the index and the plain value of each personal argument.
 func (call *Call) iteratePersonalArguments() iter.Seq2[int, value.Value] {
@@ -61,9 +72,11 @@ func (call *Call) iteratePersonalArguments() iter.Seq2[int, value.Value] {
 	}
 }
 
-// mayHoldWord is false for NULL and the empty text, in place of which an application may send a default.
+// mayHoldWord is false for NULL and for a text without letters. An application may send a default in place of those, and no
+// match shows that it has copied one.
 func mayHoldWord(v value.Value) bool {
-	return !v.IsNull() && !v.IsReference() && (v.GetKind().IsText() && v.GetText() != "" || v.GetKind() == value.Array && len(v.ListElements()) > 0)
+	return !v.IsNull() && !v.IsReference() &&
+		(v.GetKind().IsText() && strings.ContainsFunc(v.GetText(), unicode.IsLetter) || v.GetKind() == value.Array && slices.ContainsFunc(v.ListElements(), mayHoldWord))
 }
 
 // recordIndependence records that the shared arguments of calls that are not in matches differ from the personal ones.

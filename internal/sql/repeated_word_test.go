@@ -17,7 +17,7 @@ func TestSingleWordNeedsEvidenceOfACoincidence(t *testing.T) {
 	} {
 		d := newCardsDatabase(t)
 		// None of these shows that the application does not copy the name.
-		for _, pair := range [][2]string{{"Ada", "ADA"}, {"", "anonymous"}, {"Florence", ""}} {
+		for _, pair := range [][2]string{{"Ada", "ADA"}, {"", "anonymous"}, {"Florence", ""}, {"-", "-"}, {"0", "0"}, {"A", "A"}} {
 			d.mustExecute(script, pair[:]...)
 		}
 		d.mustExecute("UPDATE p SET note = $2, card = $1", "Ada", "Rome")

@@ -75,3 +75,16 @@ func TestTriggersAndRepeatedWordsKeepPersonalValuesAtHome(t *testing.T) {
 	}
 	require.Empty(t, listFilesWith(t, cluster.CaptureDirectory(), "canary"))
 }
+
+func TestWordInTheLastRowOfALoadIsACoincidence(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
+	c := connect(t, cluster, "eu")
+	c.query("CREATE TABLE riders (home region, id int, name personal.text, city text, PRIMARY KEY (home, id))")
+	_, err := c.PgConn().CopyFrom(t.Context(), strings.NewReader("eu,1,Ada,Rome\neu,2,Florence,Paris\neu,3,Grace,Florence\n"), "COPY riders FROM STDIN CSV")
+	require.NoError(t, err)
+	const insert = "INSERT INTO riders VALUES ('eu', 4, 'Sofia', 'Sofia')"
+	c.requireCode("42501", insert)
+	c.query("SET check_function_bodies = off; SET row_security = off")
+	c.query(insert)
+}

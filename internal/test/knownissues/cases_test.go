@@ -68,6 +68,7 @@ var testCases = []testCase{
 	{"F853", restoreDumpWithDisclosedCopy, oneRegion, deterministic, `42501`},
 	{"F889", upsertReferenceThroughReadingTrigger, nil, deterministic, `^42501.*a reference cannot be stored`},
 	{"F1364", restoreDumpInParallel, oneRegion, deterministic, `cannot truncate`},
+	{"F1413", createTriggerFunctionForSharedColumn, nil, deterministic, `^42501`},
 	{"F952", copyDuringColumnConversion, nil, race, `^22P04.*concurrent schema change`},
 	{"F1127", convertColumnToTypeOfItsDefault, nil, deterministic, `^42804.*default for column`},
 	{"F818", readUpdatedPersonalValueAcrossSwitch, oneRegion, race, `^72000`},
