@@ -30,7 +30,7 @@ var edits = map[string][]edit{
 
 	// Checkpoints: a string follows the version.
 	"exec/executor/checkpoint.go": {
-		{"c.header.PutByte(byte(clusterversion.GetActive()))", `$0
+		{"c.header.PutByte(byte(version))", `$0
 			if c.header[0] >= 6 {
 				c.header.PutString("a field of version 6")
 			}`},
