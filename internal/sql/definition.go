@@ -66,7 +66,7 @@ func (x *execution) describeView(c *catalog.Catalog, view *catalog.View) (descri
 }
 
 func init() {
-	pgcatalog.BindStoredQuery, pgcatalog.TraceView = linkViewBinder(plan.BindStoredQuery), linkViewBinder(plan.TraceView)
+	pgcatalog.BindStoredQuery, pgcatalog.HideLaterColumns = linkViewBinder(plan.BindStoredQuery), linkViewBinder(plan.HideLaterColumns)
 }
 
 // linkViewBinder returns a function that calls bind with a scope that has the routines of a catalog.

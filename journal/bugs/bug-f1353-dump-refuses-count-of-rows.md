@@ -1,6 +1,6 @@
 # F1353: `pg_dump` fails for a view with `count(t.*)` after its table has gained a column
 
-- **Status:** Fixed.
+- **Status:** Fixed. The fix of [F1431](bug-f1431-dump-turns-parenthesized-star-into-row.md) has replaced this one.
 - **Found by** the tester of the fixes to imports and dumps.
 - **Symptom:** The whole dump got 0A000. That was a regression of the fix of F849.
 - **Cause:** The dump guessed from the parse tree what each name meant, and put a subquery in place of the table. A subquery has no primary key, no schema and no `NOT NULL` column.

@@ -31,15 +31,19 @@ func DeparseExactly(tree *pg_query.ParseResult) (string, bool) {
 	return "", false
 }
 
-// markGroupings returns a copy of tree in which each operation is the argument of groupingMarker.
+// markGroupings returns a copy of tree in which each operation, and each operand of a subscript or a cast, is the argument of groupingMarker.
 func markGroupings(tree *pg_query.ParseResult) *pg_query.ParseResult {
 	var operations []*pg_query.Node
 	tree = proto.CloneOf(tree)
 	Walk(tree, func(message proto.Message) bool {
 		if node, isNode := message.(*pg_query.Node); isNode {
-			switch node.Node.(type) {
-			case *pg_query.Node_AExpr, *pg_query.Node_BoolExpr, *pg_query.Node_NullTest, *pg_query.Node_BooleanTest, *pg_query.Node_CollateClause:
+			switch n := node.Node.(type) {
+			case *pg_query.Node_AExpr, *pg_query.Node_BoolExpr, *pg_query.Node_NullTest, *pg_query.Node_BooleanTest, *pg_query.Node_CollateClause, *pg_query.Node_SubLink:
 				operations = append(operations, node)
+			case *pg_query.Node_AIndirection:
+				operations = append(operations, n.AIndirection.Arg)
+			case *pg_query.Node_TypeCast:
+				operations = append(operations, n.TypeCast.Arg) // 't'::boolean would become true
 			}
 		}
 		return true

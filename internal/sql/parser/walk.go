@@ -32,6 +32,20 @@ func Walk(root proto.Message, visit func(proto.Message) bool) {
 	}
 }
 
+// AreEqualTrees reports whether a and b differ only in their locations.
+func AreEqualTrees(a, b *pg_query.Node) bool {
+	a, b = proto.CloneOf(a), proto.CloneOf(b)
+	for _, tree := range []*pg_query.Node{a, b} {
+		Walk(tree, func(message proto.Message) bool {
+			if field := message.ProtoReflect().Descriptor().Fields().ByName("location"); field != nil {
+				message.ProtoReflect().Clear(field)
+			}
+			return true
+		})
+	}
+	return proto.Equal(a, b)
+}
+
 // constantPair is the locations of two equal constants at corresponding positions of two trees.
 type constantPair [2]int32
 

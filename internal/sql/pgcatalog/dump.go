@@ -36,6 +36,9 @@ type QueryBinding struct {
 // BindStoredQuery binds the query of a view. Package sql sets it, because the planner imports this package.
 var BindStoredQuery func(*catalog.Catalog, *catalog.View) (QueryBinding, error)
 
+// HideLaterColumns is plan.HideLaterColumns. Package sql sets it too.
+var HideLaterColumns func(*catalog.Catalog, *catalog.View) (string, error)
+
 const firstExactTypmod = -2
 
 // selectPrefix makes a query of an expression.
@@ -136,6 +139,16 @@ func (s *snapshot) prepareTable(t *catalog.Table) *catalog.Table {
 		}
 	}
 	return t
+}
+
+// hideLaterColumns returns a query that means with the current columns what that of view means with its own. After an error it
+// returns view.Query.
+func hideLaterColumns(c *catalog.Catalog, view *catalog.View) (string, error) {
+	if len(view.InputColumnCounts) == 0 && !slices.ContainsFunc(c.ListTables(), func(t *catalog.Table) bool { return view.CountVisibleFields(t) < t.FieldCount }) {
+		return view.Query, nil
+	}
+	query, err := HideLaterColumns(c, view)
+	return cmp.Or(query, view.Query), err
 }
 
 // prepareView returns the view of object with a query that gives exactly its rows and columns, under their names.

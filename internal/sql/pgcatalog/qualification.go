@@ -3,6 +3,8 @@ package pgcatalog
 import (
 	"cmp"
 	"slices"
+	"unicode"
+	"unicode/utf8"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -138,7 +140,15 @@ type replacement struct {
 func applyReplacements(query string, replacements []replacement) string {
 	slices.SortFunc(replacements, func(a, b replacement) int { return cmp.Compare(b.start, a.start) })
 	for _, r := range replacements {
+		if r.start > 0 && isNameByte(query[r.start-1]) {
+			r.text = " " + r.text // FROM"t" must not become FROMpublic."t"
+		}
 		query = query[:r.start] + r.text + query[r.end:]
 	}
 	return query
+}
+
+// isNameByte reports whether b can be the last byte of a keyword or of a name without quotes.
+func isNameByte(b byte) bool {
+	return b >= utf8.RuneSelf || b == '_' || b == '$' || unicode.IsLetter(rune(b)) || unicode.IsDigit(rune(b))
 }

@@ -134,7 +134,7 @@ func extractArrayConstraint(conjunct *expr, r *relation, unavailable []*relation
 
 // bindIndirection binds subscripts, slices and field selections.
 func (b *compiler) bindIndirection(node *pg_query.A_Indirection) *expr {
-	e := b.bindIndirectionArgument(node)
+	e := b.bindExpr(node.Arg)
 	for i, step := range node.Indirection {
 		switch {
 		case step.GetString_() != nil:

@@ -48,6 +48,9 @@ func (b *compiler) bindExprNode(node *pg_query.Node) *expr {
 	case *pg_query.Node_SqlvalueFunction:
 		return b.bindValueFunction(n.SqlvalueFunction)
 	case *pg_query.Node_SubLink:
+		if record := b.bindPartialRow(n.SubLink); record != nil {
+			return record
+		}
 		return b.bindSubLink(n.SubLink)
 	case *pg_query.Node_SetToDefault:
 		abort(sqlerr.SyntaxError, "DEFAULT is not allowed in this context")

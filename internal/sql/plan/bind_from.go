@@ -109,6 +109,7 @@ func (b *compiler) bindFromItem(node *pg_query.Node, lateral nameList) (item *fr
 	volatileCount := b.volatileCount
 	outer := b.collectOuterUses(func() { item, names = b.bindFromNode(node, lateral) })
 	item.isRepeatable = len(outer) == 0 && b.volatileCount == volatileCount
+	b.traceInput(node, item, names)
 	return item, names
 }
 
@@ -116,7 +117,6 @@ func (b *compiler) bindFromNode(node *pg_query.Node, lateral nameList) (item *fr
 	switch n := node.Node.(type) {
 	case *pg_query.Node_RangeVar:
 		item = b.bindRelationName(n.RangeVar)
-		b.traceInput(item.relation)
 		return item, nameRelation(item.relation, n.RangeVar.Alias)
 	case *pg_query.Node_RangeSubselect:
 		if n.RangeSubselect.Alias == nil {
@@ -292,7 +292,7 @@ func (b *compiler) bindJoin(node *pg_query.JoinExpr, lateral nameList) (*fromIte
 		}
 	}
 	if node.Alias != nil {
-		names = nameEntry(rangeEntry{columns: names.columns, isJoin: true, hasHiddenColumns: hasHiddenColumns(names.entries)}, node.Alias)
+		names = nameEntry(rangeEntry{columns: names.columns, isJoin: true}, node.Alias)
 	}
 	return item, names
 }

@@ -116,6 +116,7 @@ func (b *compiler) bindQueryNode(statement *pg_query.SelectStmt) *query {
 	for i, output := range q.outputs.columns {
 		output.origins = []*expr{q.targets[i].expr}
 	}
+	b.traceQuery(statement, q)
 	return q
 }
 

@@ -59,8 +59,8 @@ type compiler struct {
 	catalogLiterals []*expr
 	// literalTypes is set by ListLiteralTypes.
 	literalTypes *literalTypes
-	// tracer is set by TraceView.
-	tracer *viewTracer
+	// trace is set by traceView.
+	trace *viewTrace
 	// expandedViewBytes and expandedTokenCount measure the queries of the views bound so far.
 	expandedViewBytes, expandedTokenCount int
 	expansion                             *Expansion
@@ -183,8 +183,6 @@ type relation struct {
 	isInternal bool
 	// isQueryResult means that each column has the value of its only origin.
 	isQueryResult bool
-	// hasHiddenColumns marks an input of a view that has gained a column since the definition of the view.
-	hasHiddenColumns bool
 }
 
 // column is one register.
@@ -201,6 +199,8 @@ type column struct {
 	indexUseCount int
 	// isNamed means that the text of the statement reads the column.
 	isNamed bool
+	// isHidden marks a column that an input of a view has gained since the definition of the view.
+	isHidden bool
 	// mayHoldFailure means that the register may hold a value.NewFailure, whose error a read returns.
 	mayHoldFailure bool
 	// meetsPersonal means that markPersonal has visited the origins.
@@ -297,7 +297,6 @@ func (b *compiler) recordUse(e *expr) *expr {
 		used.isUsed, used.isNamed = true, true
 		used.valueUseCount++
 		b.uses = append(b.uses, used)
-		b.traceRead(used)
 	}
 	return e
 }

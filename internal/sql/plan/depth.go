@@ -59,7 +59,9 @@ func bindPastMaxDepth[N, T any](b *compiler, node N, bind func(*compiler, N) T) 
 }
 
 func (b *compiler) bindExpr(node *pg_query.Node) *expr {
+	b.simplifyFieldSelection(node)
 	e := bindNested(b, node, (*compiler).bindExprNode)
+	b.traceExpr(node, e)
 	b.depth.expression = max(b.depth.expression, e.depth)
 	return e
 }

@@ -34,8 +34,8 @@ type rangeEntry struct {
 	isScalar bool
 	// isNullable is set on the side of an outer join that may have no row, and isJoin for the alias of a join.
 	isNullable, isJoin bool
-	// hasHiddenColumns is relation.hasHiddenColumns, for any of the relations of a join.
-	hasHiddenColumns bool
+	// input is set in a traced query.
+	input *tracedInput
 }
 
 // nameList is the names that a FROM item defines.
@@ -94,7 +94,7 @@ func (b *compiler) bindInClause(clause string, node *pg_query.Node) *expr {
 
 // nameRelation returns the names of r, with alias applied if it is not nil.
 func nameRelation(r *relation, alias *pg_query.Alias) nameList {
-	entry := rangeEntry{name: r.name, hasHiddenColumns: r.hasHiddenColumns}
+	entry := rangeEntry{name: r.name}
 	if r.definition != nil && alias == nil {
 		entry.schema = r.definition.Schema
 	} else if alias == nil {
@@ -272,11 +272,11 @@ func (b *compiler) findStarColumns(node *pg_query.Node) []namedExpr {
 		if len(b.names.entries) == 0 {
 			abort(sqlerr.SyntaxError, "SELECT * with no tables specified is not valid")
 		}
-		b.traceStar(node, b.names.columns, b.names.entries...)
+		b.traceStar(node, b.names.nameList)
 		return b.names.columns
 	}
 	if entry := b.findEntry(qualifier); entry != nil {
-		b.traceStar(node, entry.columns, *entry)
+		b.traceStar(node, nameList{[]rangeEntry{*entry}, entry.columns})
 		return entry.columns
 	}
 	variable := abortOnError(b.findVariable(qualifier))

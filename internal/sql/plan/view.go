@@ -59,7 +59,7 @@ func (b *compiler) findViewItem(name *pg_query.RangeVar) *fromItem {
 	}
 	for i, output := range item.relation.columns {
 		if output.Name = object.View.Columns[i].Name; b.scope.view != nil && b.scope.view.IsInputColumnHidden(object, i) {
-			output.Name, item.relation.hasHiddenColumns = catalog.RowIDColumn, true // no name refers to it
+			output.Name, output.isHidden = catalog.RowIDColumn, true // no name refers to it
 		}
 	}
 	return item
@@ -77,7 +77,7 @@ func (b *compiler) addViewTable(row *relation) {
 	fieldCount := b.scope.view.CountVisibleFields(row.definition)
 	for ordinal, stored := range row.definition.Columns {
 		if stored.Field >= fieldCount {
-			row.columns[ordinal].Name, row.hasHiddenColumns = catalog.RowIDColumn, true // no name refers to it
+			row.columns[ordinal].Name, row.columns[ordinal].isHidden = catalog.RowIDColumn, stored.Name != catalog.RowIDColumn // no name refers to it
 		}
 	}
 }

@@ -131,7 +131,7 @@ func TestDumpRefusesWhatItCannotReproduce(t *testing.T) {
 	t.Parallel()
 	databaseURL := startRegions(t, "eu").GetNode("eu").SQLURL
 	runScript(t, databaseURL, `CREATE TABLE events (id int PRIMARY KEY, kind text);
-		CREATE VIEW kinds AS SELECT events::text AS label FROM events GROUP BY events; ALTER TABLE events ADD note text`)
+		CREATE VIEW kinds AS SELECT s::text FROM (SELECT * FROM events a FULL JOIN events b USING (id), events c) s; ALTER TABLE events ADD note text`)
 	output, err := tryProgram(t, "", "pg_dump", databaseURL)
 	require.Error(t, err)
 	require.Contains(t, output, `dumping view "kinds", which predates a column, is not supported`)

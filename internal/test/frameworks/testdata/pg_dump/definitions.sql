@@ -33,6 +33,11 @@ CREATE VIEW with_schemas AS SELECT * FROM public.riders JOIN public.cards ON rid
 CREATE VIEW merged AS SELECT * FROM ONLY (riders) NATURAL FULL JOIN tiers AS t (id, "Tier");
 CREATE VIEW table_command AS TABLE riders UNION TABLE tiers;
 CREATE VIEW constructed AS SELECT ROW(r.*)::text AS constructor, r::text FROM riders r;
+CREATE VIEW parenthesized_star AS SELECT to_jsonb(s) AS document FROM (SELECT DISTINCT(r.*) FROM"riders" r) s;
+CREATE VIEW aliased_star AS SELECT to_jsonb(s) AS document FROM (SELECT r.* AS rider FROM riders r) s;
+CREATE VIEW grouped_rows AS SELECT t::text AS label, count(*) FROM trips t GROUP BY t;
+CREATE VIEW repeated_rows AS SELECT DISTINCT to_jsonb(t) FROM trips t ORDER BY to_jsonb(t);
+CREATE VIEW duplicate_names AS SELECT j::text FROM (trips JOIN cards ON fare > card_id) j;
 ALTER TABLE cards ADD city text;
 ALTER TABLE trips ADD id int, ADD city text;
 ALTER TABLE riders ADD updated_at date;
