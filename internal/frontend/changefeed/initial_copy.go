@@ -28,22 +28,24 @@ const (
 
 // planStep stores the next step, if one is due. It must follow a page that ends a transaction.
 func (d *decoder) planStep(ctx context.Context) error {
-	gateway, storedCount := d.stream.service.Gateway, d.stream.progress.countSteps()
-	isCopying := d.point.UncopiedFrom != nil
+	gateway, state := d.stream.service.Gateway, d.stream.progress.advanceState()
+	isCopying, endsCopy := d.point.UncopiedFrom != nil, d.point.AwaitsCopyConfirmation && state.Restart.AwaitsCopyConfirmation
 	isIdle := d.point.LSN < value.ConvertToLSN(d.position.Time.Add(-idleStepInterval))
-	if len(d.steps) > 0 || storedCount >= maxStepCount || !isCopying && !isIdle {
+	if len(d.steps) > 0 || len(state.Steps) >= maxStepCount || !isCopying && !endsCopy && !isIdle {
 		return nil
 	}
 	seal, err := d.fetchSealAbove(d.position)
 	if err != nil {
 		return err
 	}
-	step := catalog.SlotStep{Position: seal.GetLastPosition()}
-	if isCopying {
+	step := catalog.SlotStep{Position: seal.GetLastPosition(), EndsCopy: endsCopy}
+	if isCopying || endsCopy {
 		// The step must scan the tables that are published at seal. Some rows of a locked one may have its new fields, and others not.
 		if _, current, err := gateway.LoadEra(seal.Era); err != nil || current.Version != d.history.GetCatalog().Version || current.HasWritingStage() {
 			return err
 		}
+	}
+	if isCopying {
 		defer gateway.HoldSnapshot(seal.Time)()
 		if d.copiedRows, step.CopyEnd, err = d.scanRows(ctx, seal, txn.Span{Start: d.point.UncopiedFrom, End: d.findKeyspaceEnd()}); err != nil {
 			return err
@@ -65,7 +67,11 @@ func (d *decoder) fetchSealAbove(position txn.Position) (txn.Seal, error) {
 
 // applyStep follows the transactions below step.
 func (d *decoder) applyStep(ctx context.Context, step catalog.SlotStep) (err error) {
-	if d.point.UncopiedFrom == nil {
+	if step.EndsCopy {
+		d.point.AwaitsCopyConfirmation = false
+		d.finishTransaction(ctx)
+		return nil
+	} else if d.point.UncopiedFrom == nil {
 		if lsn := value.ConvertToLSN(step.Position.Time); lsn > d.point.LSN {
 			// An earlier step that no transaction has followed no longer affects any LSN.
 			if d.point.LSN == value.ConvertToLSN(d.idlePosition.Time) {
@@ -93,7 +99,7 @@ func (d *decoder) applyStep(ctx context.Context, step catalog.SlotStep) (err err
 	d.finishTransaction(ctx)
 	// The tables that were created after the step was planned lie beyond CopyEnd.
 	if d.point.UncopiedFrom = step.CopyEnd; bytes.Compare(step.CopyEnd, d.findKeyspaceEnd()) >= 0 {
-		d.point.UncopiedFrom = nil
+		d.point.UncopiedFrom, d.point.AwaitsCopyConfirmation = nil, d.history.GetCatalog().ClusterVersion >= 5
 	}
 	d.sendFragment(ctx)
 	return nil

@@ -73,8 +73,6 @@ func (p *progress) advanceState() catalog.SlotState {
 	return *state
 }
 
-func (p *progress) countSteps() int { return len(p.advanceState().Steps) }
-
 // addStep returns once step is stored.
 func (p *progress) addStep(ctx context.Context, step catalog.SlotStep) error {
 	p.mutex.Lock()

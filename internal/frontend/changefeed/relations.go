@@ -72,7 +72,7 @@ func (d *decoder) addRelation(r *relation) {
 func (d *decoder) isOnlyRewritten(r *relation) bool {
 	current := d.history.GetCatalog()
 	// An initial copy reads its remaining rows in the new form, so the earlier ones must be sent in that form too.
-	if r.definitions == current || current.ClusterVersion < 5 || d.point.UncopiedFrom != nil {
+	if r.definitions == current || current.ClusterVersion < 5 || d.point.IsCopyPending() {
 		return false
 	}
 	pending := current.Stage.Next.GetTable(r.ID)

@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -30,6 +31,8 @@ type RestartPoint struct {
 	LSN value.LSN
 	// UncopiedFrom is the first key that the initial copy has not reached. It is nil if there is no copy, or that has ended.
 	UncopiedFrom txn.Key `json:",omitempty"`
+	// AwaitsCopyConfirmation follows the last rows of the initial copy, up to the SlotStep with EndsCopy. It needs cluster version 5.
+	AwaitsCopyConfirmation bool `json:",omitempty"`
 	// TruncationEra is that of the last truncation that the slot has sent.
 	TruncationEra txn.Era `json:",omitempty"`
 	// The slot has sent each truncation that gave a table an ID below NextRelationID. It is 0 before cluster version 5.
@@ -51,11 +54,16 @@ func (p *RestartPoint) HasCopied(key txn.Key) bool {
 	return p.UncopiedFrom == nil || bytes.Compare(key, p.UncopiedFrom) < 0
 }
 
+// IsCopyPending reports whether the client may have yet to apply rows of the initial copy.
+func (p *RestartPoint) IsCopyPending() bool { return p.UncopiedFrom != nil || p.AwaitsCopyConfirmation }
+
 // SlotStep is an event that a gateway has inserted into a slot's stream. The LSNs skip ahead to the time of Position.
 type SlotStep struct {
 	Position txn.Position
 	// During the initial copy, the step sends the rows from RestartPoint.UncopiedFrom up to CopyEnd, as of Position.
 	CopyEnd txn.Key `json:",omitempty"`
+	// EndsCopy means that the client has confirmed all rows of the initial copy before Position.
+	EndsCopy bool `json:",omitempty"`
 }
 
 // SlotState is the progress of a replication slot.
@@ -85,6 +93,11 @@ type SlotState struct {
 
 // HasStarted reports whether a connection has ever streamed the slot.
 func (s *SlotState) HasStarted() bool { return s.Slice.Count > 0 }
+
+// IsCopyPending is RestartPoint.IsCopyPending for the transactions that follow all steps of s.
+func (s *SlotState) IsCopyPending() bool {
+	return s.Restart.IsCopyPending() && !slices.ContainsFunc(s.Steps, func(step SlotStep) bool { return step.EndsCopy })
+}
 
 // AuthorizeReplication returns 42501 unless an encoded principal.Principal may use replication slots.
 func (c *Catalog) AuthorizeReplication(encodedPrincipal string) error {

@@ -116,7 +116,7 @@ func describeSlot(c *eval.Context, state *catalog.SlotState) fields {
 	slot := describeRegistration(state.SlotRegistration)
 	maps.Copy(slot, fields{
 		"active": state.LeaseExpiry > c.Now, "temporary": state.SessionID != 0, "restart_lsn": state.Restart.LSN, "confirmed_flush_lsn": state.ConfirmedLSN,
-		"wal_status": "reserved", "copy_pending": state.Restart.UncopiedFrom != nil || !state.HasStarted() && c.ClusterVersion >= 5,
+		"wal_status": "reserved", "copy_pending": state.IsCopyPending() || !state.HasStarted() && c.ClusterVersion >= 5,
 	})
 	if state.IsLost {
 		slot["wal_status"] = "lost"

@@ -169,6 +169,25 @@ func TestConversionDuringTheInitialCopyUpdatesTheCopiedRows(t *testing.T) {
 	}
 }
 
+// A subscriber that has been converted while copy_pending was true may have applied the copied rows afterwards.
+func TestConversionIsSentUntilTheInitialCopyIsConfirmed(t *testing.T) {
+	t.Parallel()
+	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu"}})
+	c.query(`CREATE TABLE fares (id int PRIMARY KEY, amount numeric); CREATE PUBLICATION copied FOR TABLE fares WITH (copy_data); INSERT INTO fares VALUES (1, 12)`)
+	c.createSlot("copying")
+	consumer := newFeedConsumer(&feedreplica.Replica{}, "copying", "copied")
+	require.NoError(t, c.consumeUntil(consumer, func() bool { return consumer.TransactionCount > 0 }))
+	c.requireRows("t", `SELECT copy_pending FROM pg_replication_slots`)
+	c.query(`ALTER TABLE fares ALTER amount TYPE bigint USING amount * 100`)
+	consumer.IsConfirming = true
+	consumeTogether(t, map[*feedCluster]*feedreplica.Consumer{c: consumer})
+	require.Equal(t, []string{"1200"}, consumer.Replica.ListRows("fares", "amount"))
+
+	c.query(`ALTER TABLE fares ALTER amount TYPE numeric USING amount / 100`)
+	require.NoError(t, c.consumeThrough(consumer, c.fetchCurrentLSN()))
+	require.Equal(t, []string{"1200"}, consumer.Replica.ListRows("fares", "amount"))
+}
+
 func TestSubscriberAppliesAStagedTruncation(t *testing.T) {
 	t.Parallel()
 	s := startSubscription(t, `CREATE TABLE riders (id int PRIMARY KEY); CREATE TABLE plans (id int PRIMARY KEY);
