@@ -195,19 +195,24 @@ func measureChanges(changes []Change) (byteCount int) {
 func (r *Reader) takePage(through Cursor) Page {
 	lists := make([][]Change, len(r.sources))
 	for i, s := range r.sources {
-		count := sort.Search(len(s.changes), func(index int) bool { return through.Less(s.changes[index].GetCursor()) })
-		lists[i], s.changes = s.changes[:count:count], s.changes[count:]
+		lists[i], s.changes = SplitChanges(s.changes, through)
 	}
 	r.request.After = through
-	return Page{Buckets: r.request.Buckets, Through: through, Changes: mergeChanges(lists)}
+	return Page{Buckets: r.request.Buckets, Through: through, Changes: MergeChanges(lists)}
 }
 
-// mergeChanges merges one or more sorted lists.
-func mergeChanges(lists [][]Change) []Change {
+// SplitChanges returns the sorted changes that through covers, and the rest.
+func SplitChanges(changes []Change, through Cursor) (covered, rest []Change) {
+	count := sort.Search(len(changes), func(index int) bool { return through.Less(changes[index].GetCursor()) })
+	return changes[:count:count], changes[count:]
+}
+
+// MergeChanges merges one or more sorted lists.
+func MergeChanges(lists [][]Change) []Change {
 	if len(lists) == 1 {
 		return lists[0]
 	}
-	left, right := mergeChanges(lists[:len(lists)/2]), mergeChanges(lists[len(lists)/2:])
+	left, right := MergeChanges(lists[:len(lists)/2]), MergeChanges(lists[len(lists)/2:])
 	merged := make([]Change, 0, len(left)+len(right))
 	for len(left) > 0 && len(right) > 0 {
 		if right[0].GetCursor().Less(left[0].GetCursor()) {

@@ -43,12 +43,19 @@ type decoder struct {
 	// idlePosition is that of the last step without rows that has advanced the LSN.
 	idlePosition txn.Position
 
+	// worldSource is nil unless the slot has that home. pageHomes is the homes whose changes the current page has.
+	homeSource, worldSource *homeSource
+	pageHomes               []txn.Home
+	// deferrals is the stored ones whose changes have not all been read. deferredThrough ends the last whose changes have started.
+	deferrals       []catalog.WorldDeferral
+	deferredThrough txn.Position
+
 	transaction openTransaction
 	// position is that of transaction, if it has changes, and otherwise that of point.
 	position txn.Position
 	buffered []*changelog.Change
 
-	lastReread rereadPage
+	lastRereads map[txn.Home]*rereadPage
 }
 
 type openTransaction struct {
@@ -222,5 +229,7 @@ func (d *decoder) finishTransaction(ctx context.Context) {
 // which the next read then reports.
 func (d *decoder) sendFragment(ctx context.Context) {
 	d.buffer = d.stream.sendFragment(ctx, Fragment{Messages: d.buffer, NextLSN: d.point.LSN})
-	d.stream.progress.addRestartPoint(d.point, d.publishedLSN)
+	if d.deferredThrough.Less(d.point.Position) {
+		d.stream.progress.addRestartPoint(d.point, d.publishedLSN)
+	}
 }

@@ -111,7 +111,7 @@ func (d *decoder) findKeyspaceEnd() txn.Key {
 	for id := range d.relations {
 		highestID = max(highestID, id)
 	}
-	return txn.NewKey(d.stream.service.Home, highestID+1)
+	return txn.NewKey(slices.Max(d.listHomes()), highestID+1)
 }
 
 // isCopied is false if r is nil.
@@ -121,16 +121,11 @@ func (r *relation) isCopied() bool {
 
 // listCopiedSpans returns the keys of the published tables within bounds.
 func (d *decoder) listCopiedSpans(bounds txn.Span) (spans []txn.Span) {
-	for _, id := range slices.Sorted(maps.Keys(d.relations)) {
-		span := txn.NewPrefixSpan(txn.NewKey(d.stream.service.Home, id))
-		if bytes.Compare(span.Start, bounds.Start) < 0 {
-			span.Start = bounds.Start
-		}
-		if bytes.Compare(bounds.End, span.End) < 0 {
-			span.End = bounds.End
-		}
-		if d.relations[id].isCopied() && bytes.Compare(span.Start, span.End) < 0 {
-			spans = append(spans, span)
+	for _, home := range d.listHomes() {
+		for _, id := range slices.Sorted(maps.Keys(d.relations)) {
+			if r, span := d.relations[id], txn.NewPrefixSpan(txn.NewKey(home, id)).Intersect(bounds); r.isCopied() && r.MayHaveRowsIn(home) && !span.IsEmpty() {
+				spans = append(spans, span)
+			}
 		}
 	}
 	return spans

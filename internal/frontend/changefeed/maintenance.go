@@ -3,6 +3,7 @@ package changefeed
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -63,7 +64,7 @@ func (s *Service) MaintainSlots(ctx context.Context) {
 			summary.lostCount++
 			continue
 		}
-		summary.consumed = txn.MinSeal(summary.consumed, changelog.Cursor{Position: state.Restart.Position}.GetCompleteSeal())
+		summary.consumed = txn.MinSeal(summary.consumed, findWorldCursor(state.Restart.Position, state.WorldDeferrals).GetCompleteSeal())
 		if summary.lowestLSN == 0 || state.Restart.LSN < summary.lowestLSN {
 			summary.lowestLSN = state.Restart.LSN
 		}
@@ -77,7 +78,13 @@ func (s *Service) lacksChanges(ctx context.Context, state *catalog.SlotState) bo
 	if state.HasStarted() {
 		slice = state.Slice
 	}
-	return s.Changes.IsNotRetained(ctx, changelog.Request{Home: s.Home, After: changelog.Cursor{Position: state.Restart.Position}, Buckets: listBuckets(slice)})
+	return slices.ContainsFunc(s.listHomes(&state.Restart), func(home txn.Home) bool {
+		request := changelog.Request{Home: home, After: changelog.Cursor{Position: state.Restart.Position}, Buckets: listBuckets(slice)}
+		if home != s.Home {
+			request.After = findWorldCursor(state.Restart.Position, state.WorldDeferrals)
+		}
+		return s.Changes.IsNotRetained(ctx, request)
+	})
 }
 
 func (s *Service) loadSummary() slotSummary {
@@ -89,7 +96,7 @@ func (s *Service) loadSummary() slotSummary {
 
 // FindConsumed is a changelog.Consumer.
 func (s *Service) FindConsumed(home txn.Home) (consumed txn.Seal, isNeeded bool) {
-	return s.loadSummary().consumed, home == s.Home || home == txn.Global
+	return s.loadSummary().consumed, home == s.Home || home == txn.Global || home == s.getWorld() && SendsWorld(s.Home)
 }
 
 // Statistics describes the slots of a home as of the last MaintainSlots.

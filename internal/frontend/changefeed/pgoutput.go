@@ -18,9 +18,10 @@ const postgresEpoch txn.Time = 946_684_800_000_000
 
 // encoder builds CopyData messages, each with one XLogData that holds a message of pgoutput's protocol version 1.
 type encoder struct {
-	regionNames []string
-	isBinary    bool
-	buffer      []byte
+	// homeNames is regionNames and that of world.
+	regionNames, homeNames []string
+	isBinary               bool
+	buffer                 []byte
 	// lengthOffset locates the length of the open CopyData.
 	lengthOffset int
 	// commitTime is that of the current transaction.
@@ -173,7 +174,7 @@ func (e *encoder) putTuple(r *relation, key txn.Key, stored row.Row, isIdentityO
 		switch {
 		case isIdentityOnly && !r.isInIdentity(ordinal):
 		case ordinal == homeOrdinal:
-			datum = value.NewText(e.regionNames[key.GetHome()])
+			datum = value.NewText(e.homeNames[key.GetHome()])
 		case field.Tag != row.TagReference:
 			datum = value.ConvertField(column.Type, &field)
 		case column.Type.Kind == value.Text:

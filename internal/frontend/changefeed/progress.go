@@ -69,6 +69,9 @@ func (p *progress) advanceState() catalog.SlotState {
 	for len(state.Steps) > 0 && !state.Restart.Position.Less(state.Steps[0].Position) {
 		state.Steps = state.Steps[1:]
 	}
+	for len(state.WorldDeferrals) > 0 && state.WorldDeferrals[0].Through.Less(state.Restart.Position) {
+		state.WorldDeferrals = state.WorldDeferrals[1:]
+	}
 	state.ConfirmedLSN = max(state.ConfirmedLSN, state.Restart.LSN)
 	return *state
 }

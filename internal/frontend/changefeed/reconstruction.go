@@ -61,16 +61,22 @@ func collectRows(span txn.Span, maxKeyBytes int, fill func(*keyWindow) error) (r
 }
 
 // reconstructRows returns the rows of a stored step.
-func (d *decoder) reconstructRows(ctx context.Context, step catalog.SlotStep) ([]changelog.Change, error) {
-	return collectRows(txn.Span{Start: d.point.UncopiedFrom, End: step.CopyEnd}, maxWindowBytes, func(window *keyWindow) error {
-		return d.fillWindow(ctx, step.Position, window)
-	})
+func (d *decoder) reconstructRows(ctx context.Context, step catalog.SlotStep) (rows []changelog.Change, _ error) {
+	for _, home := range d.listHomes() {
+		span := txn.Span{Start: d.point.UncopiedFrom, End: step.CopyEnd}.Intersect(buildHomeSpan(home))
+		homeRows, err := collectRows(span, maxWindowBytes, func(window *keyWindow) error { return d.fillWindow(ctx, step.Position, window) })
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, homeRows...)
+	}
+	return rows, nil
 }
 
 // fillWindow adds the rows as of position. Each scan has its own snapshot, and follows the changes below that.
 func (d *decoder) fillWindow(ctx context.Context, position txn.Position, window *keyWindow) error {
 	service := d.stream.service
-	request := changelog.Request{Home: service.Home, After: changelog.Cursor{Position: position}, Buckets: d.stream.buckets}
+	request := changelog.Request{Home: window.span.Start.GetHome(), After: changelog.Cursor{Position: position}, Buckets: d.stream.buckets}
 	for _, span := range d.listCopiedSpans(window.span) {
 		request.Relations = append(request.Relations, span.Start.GetRelation())
 	}

@@ -36,6 +36,7 @@ func (d *decoder) loadRelations(ctx context.Context) error {
 	isStaged := func(t *catalog.Table) bool {
 		return outcome != current && (t == nil || t.IsLocked || current.ClusterVersion < 5)
 	}
+	d.point.NextRelationID = current.GetSlotRelationID()
 	d.relations, d.uniqueIndexes = map[txn.RelationID]*relation{}, map[txn.RelationID]uniqueIndex{}
 	for _, t := range current.ListTables() {
 		if !isStaged(t) {
@@ -47,7 +48,6 @@ func (d *decoder) loadRelations(ctx context.Context) error {
 			d.addRelation(&relation{Table: t, definitions: outcome, unstaged: current.Stage.Base.GetTable(t.ID)})
 		}
 	}
-	d.point.NextRelationID = current.GetSlotRelationID()
 	return nil
 }
 
@@ -57,7 +57,7 @@ func (d *decoder) addRelation(r *relation) {
 			r.operations = append(r.operations, publication.Operations...)
 		}
 	}
-	if !r.MayHaveRowsIn(d.stream.service.Home) {
+	if !slices.ContainsFunc(d.listHomes(), r.MayHaveRowsIn) {
 		return
 	}
 	d.relations[r.ID], r.isRewritten = r, d.isOnlyRewritten(r)

@@ -98,8 +98,10 @@ func (s *Service) OpenStream(ctx context.Context, options Options, notify func()
 		openEra: listing.seal.Era, notify: notify, progress: progress{service: s, options: options, state: state, respondedAt: time.Now()},
 	}
 	d := &decoder{
-		encoder: encoder{regionNames: s.RegionNames, isBinary: options.IsBinary}, stream: stream, publications: publications,
+		encoder: encoder{regionNames: s.RegionNames, homeNames: append(slices.Clip(s.RegionNames), txn.WorldName), isBinary: options.IsBinary},
+		stream:  stream, publications: publications,
 		startLSN: max(options.StartLSN, state.ConfirmedLSN), point: state.Restart, position: state.Restart.Position, steps: slices.Clone(state.Steps),
+		deferrals: state.WorldDeferrals, lastRereads: map[txn.Home]*rereadPage{},
 	}
 	ctx, stream.cancel = context.WithCancel(ctx)
 	stream.group, ctx = errgroup.WithContext(ctx)
@@ -149,9 +151,9 @@ func (s *Stream) produceOutput(ctx context.Context, listing *slotListing, d *dec
 	if err := d.awaitOtherSlots(ctx); err != nil {
 		return err
 	}
-	reader := s.service.Changes.OpenReader(changelog.Request{Home: s.service.Home, After: changelog.Cursor{Position: d.position}, Buckets: s.buckets})
+	d.homeSource = d.openSource(s.service.Home, changelog.Cursor{Position: d.position})
 	for {
-		page, err := reader.Next(ctx)
+		page, err := d.readPage(ctx)
 		if err == nil {
 			err = d.decodePage(ctx, &page)
 		}

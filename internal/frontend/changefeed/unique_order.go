@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -23,8 +24,9 @@ type uniqueIndex struct {
 	table *relation
 }
 
-// rowIdentity is the table and the encoded primary key fields of a row.
+// rowIdentity is the home, the table and the other encoded primary key fields of a row.
 type rowIdentity struct {
+	home    txn.Home
 	tableID txn.RelationID
 	fields  string
 }
@@ -45,14 +47,14 @@ func getEncodedField(stored row.Row, index int) row.Row {
 }
 
 // identifyRow takes a row or an index entry, in which findField locates the column at an ordinal.
-func (r *relation) identifyRow(stored row.Row, findField func(ordinal int) int) rowIdentity {
+func (r *relation) identifyRow(key txn.Key, stored row.Row, findField func(ordinal int) int) rowIdentity {
 	var fields []byte
 	for _, ordinal := range r.PrimaryKey {
 		if ordinal != r.GetHomeColumn() {
 			fields = append(fields, getEncodedField(stored, findField(ordinal))...)
 		}
 	}
-	return rowIdentity{r.ID, string(fields)}
+	return rowIdentity{key.GetHome(), r.ID, string(fields)}
 }
 
 func (r *relation) findRowField(ordinal int) int { return r.Columns[ordinal].Field }
@@ -67,7 +69,7 @@ func (x uniqueIndex) decodeTransfer(entry *changelog.Change) transfer {
 	}
 	ordinals = slices.DeleteFunc(ordinals, func(ordinal int) bool { return ordinal == x.table.GetHomeColumn() })
 	findField := func(ordinal int) int { return slices.Index(ordinals, ordinal) }
-	return transfer{x.table.identifyRow(entry.Previous, findField), x.table.identifyRow(entry.Row, findField)}
+	return transfer{x.table.identifyRow(entry.Key, entry.Previous, findField), x.table.identifyRow(entry.Key, entry.Row, findField)}
 }
 
 // isAffectedBy reports whether change may add or remove an entry of x.
@@ -107,8 +109,17 @@ type rereadPage struct {
 
 // rereadTransaction visits the changes of the open transaction to some relations. One page serves all later transactions that it covers.
 func (d *decoder) rereadTransaction(ctx context.Context, ids []txn.RelationID, buckets placement.BucketSet, visit func(*changelog.Change)) error {
-	home, last, end := d.stream.service.Home, &d.lastReread, changelog.Cursor{Position: d.position}
-	ids = slices.Sorted(slices.Values(ids))
+	for _, home := range d.pageHomes {
+		if err := d.rereadHome(ctx, home, slices.Sorted(slices.Values(ids)), buckets, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *decoder) rereadHome(ctx context.Context, home txn.Home, ids []txn.RelationID, buckets placement.BucketSet, visit func(*changelog.Change)) error {
+	last, end := cmp.Or(d.lastRereads[home], &rereadPage{}), changelog.Cursor{Position: d.position}
+	d.lastRereads[home] = last
 	visitPage := func() {
 		i := sort.Search(len(last.Changes), func(i int) bool { return !last.Changes[i].Position.Less(d.position) })
 		for ; i < len(last.Changes) && last.Changes[i].Position == d.position; i++ {
@@ -180,7 +191,7 @@ func (d *decoder) orderBufferedChanges(ctx context.Context) error {
 	byPrevious, byRow := map[rowIdentity]*changelog.Change{}, map[rowIdentity]*changelog.Change{}
 	for _, change := range d.buffered {
 		r := d.relations[change.Key.GetRelation()]
-		byPrevious[r.identifyRow(change.Previous, r.findRowField)], byRow[r.identifyRow(change.Row, r.findRowField)] = change, change
+		byPrevious[r.identifyRow(change.Key, change.Previous, r.findRowField)], byRow[r.identifyRow(change.Key, change.Row, r.findRowField)] = change, change
 	}
 	donors := map[*changelog.Change][]*changelog.Change{}
 	for _, moved := range t.transfers {

@@ -42,7 +42,9 @@ func (n *node) selectRecording(source workspace.Source) (selection changelog.Sel
 	region := n.topology.GetLocation(n.self).Region
 	selection.Homes = backup.ListArchivedHomes(global, region, n.topology.GetWorld())
 	if selection.HasValues = selection.Homes != 0; changefeed.CountSlots(global, region) > 0 {
-		selection.Homes = selection.Homes.With(region)
+		if selection.Homes = selection.Homes.With(region); changefeed.SendsWorld(region) {
+			selection.Homes = selection.Homes.With(n.topology.GetWorld())
+		}
 	}
 	return selection
 }

@@ -66,6 +66,10 @@ type SlotStep struct {
 	EndsCopy bool `json:",omitempty"`
 }
 
+// WorldDeferral says that a slot sends the changes of home world in (After, Through] once it has sent those of its region through
+// Through. The catalog is constant in that interval. A RestartPoint at Through precedes the deferred changes.
+type WorldDeferral struct{ After, Through txn.Position }
+
 // SlotState is the progress of a replication slot.
 type SlotState struct {
 	// SlotRegistration equals the slot's global row, unless the slot has been dropped.
@@ -84,6 +88,8 @@ type SlotState struct {
 	ConfirmedLSN value.LSN
 	// Steps is those above Restart, in order.
 	Steps []SlotStep `json:",omitempty"`
+	// WorldDeferrals is those that do not end below Restart, in order.
+	WorldDeferrals []WorldDeferral `json:",omitempty"`
 	// Owner identifies the connection that streams the slot until LeaseExpiry.
 	Owner       uint64
 	LeaseExpiry txn.Time

@@ -91,12 +91,15 @@ func (w *Workload) CompareFeeds(ctx context.Context) (err error) {
 
 func (w *Workload) compareFeed(ctx context.Context, f *feed) error {
 	var lsnText string
-	expected := map[string][]string{}
+	expected, otherHome := map[string][]string{}, f.home
+	if f.home == w.regions[0] {
+		otherHome = history.WorldHome
+	}
 	err := w.retryUntilDone(ctx, w.gateways[f.home][0], w.findFinalToken(), isUnavailable, func(c *connection) error {
 		var statements []*statement
 		for table, columns := range feedColumns {
 			selected := strings.NewReplacer(" ", ", ", "secret", "domicile.ref(secret)").Replace(columns)
-			statements = append(statements, newStatement("SELECT "+selected+" FROM "+table+" WHERE home = $1", f.home).withConsumer(func(rows [][]string) error {
+			statements = append(statements, newStatement("SELECT "+selected+" FROM "+table+" WHERE home IN ($1, $2)", f.home, otherHome).withConsumer(func(rows [][]string) error {
 				expected[table] = nil
 				for _, row := range rows {
 					expected[table] = append(expected[table], strings.Join(row, "|"))
