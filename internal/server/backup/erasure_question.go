@@ -10,14 +10,17 @@ import (
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// previewErasures returns the question that one of requests would raise after its commit, which follows position.
-func (a *Agent) previewErasures(v repositoryView, requests []holder.Request, position txn.Position) error {
-	if requests = slices.DeleteFunc(slices.Clone(requests), holder.Request.IsRepetition); v.Repository == nil || len(requests) == 0 {
+// previewErasures returns the question that one of tentative would raise after its commit, which follows position.
+func (a *Agent) previewErasures(v repositoryView, tentative gateway.TentativeErasures, position txn.Position) error {
+	requests := slices.DeleteFunc(listRequests(tentative), holder.Request.IsRepetition)
+	if v.Repository == nil || len(requests) == 0 {
 		return nil
 	}
 	if slices.ContainsFunc(slices.Concat(v.own, v.readOnly), func(entry registration) bool { return entry.isContinuous || entry.isInherited() }) {
@@ -26,11 +29,11 @@ func (a *Agent) previewErasures(v repositoryView, requests []holder.Request, pos
 			return err
 		}
 	}
-	commits, err := a.buildUncommittedErasures(v, requests, position)
+	commits, err := a.buildUncommittedErasures(v, tentative, position)
 	if err != nil {
 		return err
 	}
-	erasures, err := v.PreviewErasures(v, commits)
+	erasures, err := v.PreviewErasures(v, slices.DeleteFunc(commits, repository.Commit.IsRepetition))
 	for _, e := range erasures {
 		if e.Undecided != nil {
 			return v.newUndecidedError(e.Request, e.Undecided)
@@ -46,12 +49,13 @@ func (a *Agent) previewErasures(v repositoryView, requests []holder.Request, pos
 	return err
 }
 
-// buildUncommittedErasures returns the input of the rule for requests, whose commit follows position.
-func (a *Agent) buildUncommittedErasures(v repositoryView, requests []holder.Request, position txn.Position) ([]repository.Commit, error) {
-	commits := make([]repository.Commit, len(requests))
-	for i, request := range requests {
-		holders, err := a.listChangeHolders(v, request, position)
-		if commits[i] = (repository.Commit{Request: request, ChangeHolders: holders}); err != nil {
+// buildUncommittedErasures returns the input of the rule for tentative, whose commit follows position.
+func (a *Agent) buildUncommittedErasures(v repositoryView, tentative gateway.TentativeErasures, position txn.Position) (commits []repository.Commit, _ error) {
+	for _, stored := range tentative.Rows {
+		commits = append(commits, listCommits(erasure.DecodeRow(stored), repository.MaxPosition)...)
+	}
+	for i := range commits {
+		if err := a.addChangeFacts(v, &commits[i], position); err != nil {
 			return nil, err
 		}
 	}
@@ -102,7 +106,7 @@ func (v repositoryView) newUndecidedError(request holder.Request, undecided []re
 		}
 	}
 	if v.HasContinuousBackup() && request.Answer != holder.NoAnswer {
-		descriptions = append(descriptions, "a continuous backup can erase the earlier holders of a key only together, and after a take-over or a recovery all that it has")
+		descriptions = append(descriptions, "a continuous backup can erase the earlier holders of a key only together, and all that it has after a take-over, a recovery or a change of the table's subject links")
 	}
 	return newQuestion(problem + ": " + strings.Join(descriptions, "; "))
 }

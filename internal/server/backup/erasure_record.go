@@ -106,7 +106,7 @@ func (a *Agent) prepareOwnErasures(tentative gateway.TentativeErasures, linkTime
 	}
 	requests := listRequests(tentative)
 	a.awaitLateLinks(view, requests, linkTimeout)
-	if err := a.previewErasures(view, requests, index[a.region].GetLastPosition()); isPreview(tentative) || isQuestion(err) {
+	if err := a.previewErasures(view, tentative, index[a.region].GetLastPosition()); isPreview(tentative) || isQuestion(err) {
 		return err
 	} else if err != nil && view.hasAmbiguousRequest(requests) {
 		return err
@@ -119,7 +119,7 @@ func (a *Agent) prepareOwnErasures(tentative gateway.TentativeErasures, linkTime
 	if unlisted, _, err := a.listUnconvertedBackups(view); len(requests) > 0 && (err != nil || len(unlisted) > 0) {
 		return errors.Join(fmt.Errorf("the repository lacks the backups %q", unlisted), err)
 	}
-	commits, err := a.buildUncommittedErasures(view, requests, index[a.region].GetLastPosition())
+	commits, err := a.buildUncommittedErasures(view, tentative, index[a.region].GetLastPosition())
 	if err != nil {
 		return err
 	}

@@ -49,20 +49,24 @@ func decodePendingErasures(rows []storage.KeyVersion) []pendingErasure {
 	erasures := make([]pendingErasure, len(rows))
 	for i, stored := range rows {
 		decoded := erasure.DecodeRow(stored.Row)
-		requests := decoded.Requests
-		if erasures[i].KeyVersion, erasures[i].isLegacy = stored, requests == nil; requests == nil && legacy.DecodeErasure(stored.Row).IsUndecided() {
-			requests = append(requests, legacy.DecodeErasure(stored.Row).BuildOpenRequest())
+		if erasures[i].KeyVersion, erasures[i].isLegacy = stored, decoded.Requests == nil; decoded.Requests == nil && legacy.DecodeErasure(stored.Row).IsUndecided() {
+			decoded.Requests = append(decoded.Requests, legacy.DecodeErasure(stored.Row).BuildOpenRequest())
 		}
-		for index, request := range requests {
-			id := buildErasureIDPrefix(decoded) + strconv.Itoa(index)
-			commit := repository.Commit{ID: id, Position: stored.Position, Request: request, InsertedBy: stored.Position}
-			if positions := decoded.InsertionPositions; index < len(positions) && positions[index] != (txn.Position{}) {
-				commit.InsertedBy, commit.IsInsertedAtPosition = txn.MinPosition(positions[index], stored.Position), positions[index] == erasure.OwnPosition
-			}
-			erasures[i].commits = append(erasures[i].commits, commit)
-		}
+		erasures[i].commits = listCommits(decoded, stored.Position)
 	}
 	return erasures
+}
+
+// listCommits returns one for each request of e, which commits at position.
+func listCommits(e erasure.Row, position txn.Position) (commits []repository.Commit) {
+	for index, request := range e.Requests {
+		commit := repository.Commit{ID: buildErasureIDPrefix(e) + strconv.Itoa(index), Position: position, Request: request, InsertedBy: position}
+		if positions := e.InsertionPositions; index < len(positions) && positions[index] != (txn.Position{}) {
+			commit.InsertedBy, commit.IsInsertedAtPosition = txn.MinPosition(positions[index], position), positions[index] == erasure.OwnPosition
+		}
+		commits = append(commits, commit)
+	}
+	return commits
 }
 
 func checkRecorded(erasures []pendingErasure) error {
@@ -113,13 +117,12 @@ func (a *Agent) recordPendingErasures(view repositoryView, erasures []pendingEra
 			lackingBackups[i], commits[i].EarlierID = nil, commits[i].ID+provisionalSuffix
 		}
 	}
-	for i := 0; i < len(commits) && view.HasContinuousBackup(); i++ {
+	for i := 0; i < len(commits); i++ {
 		if view.HasErasure(commits[i].ID) {
 			continue
-		} else if commits[i].ChangeHolders, err = a.listChangeHolders(view, commits[i].Request, commits[i].Position); err != nil {
+		} else if err := a.addChangeFacts(view, &commits[i], commits[i].Position); err != nil {
 			return err
 		}
-		a.tryLowerInsertedBy(&commits[i])
 	}
 	outcomes, err := view.RecordErasures(view, commits)
 	if a.findInsertionPositions(commits, outcomes) {
@@ -162,6 +165,16 @@ func (a *Agent) listUnconvertedBackups(view repositoryView) (unlisted, unconvert
 	return unlisted, unconverted, err
 }
 
+// addChangeFacts gives commit, which is at or above position, what the rule needs for the changes of continuous backups.
+func (a *Agent) addChangeFacts(view repositoryView, commit *repository.Commit, position txn.Position) (err error) {
+	if !view.HasContinuousBackup() {
+		return nil
+	}
+	a.tryLowerInsertedBy(commit, position)
+	commit.ChangeHolders, err = a.listChangeHolders(view, commit.Request, position)
+	return err
+}
+
 // listChangeHolders returns repository.Commit.ChangeHolders for request, which is at or above position.
 func (a *Agent) listChangeHolders(view repositoryView, request holder.Request, position txn.Position) (repository.ChangeHolders, error) {
 	periods := map[string]repository.InsertionPeriod{}
@@ -187,16 +200,16 @@ func (a *Agent) listChangeHolders(view repositoryView, request holder.Request, p
 // findInsertionPositions lowers InsertedBy of the commits that await a backup, and reports whether it has changed one.
 func (a *Agent) findInsertionPositions(commits []repository.Commit, outcomes []repository.Outcome) (isChanged bool) {
 	for i := range commits {
-		isChanged = outcomes[i].AwaitedBackup != "" && a.tryLowerInsertedBy(&commits[i]) || isChanged
+		isChanged = outcomes[i].AwaitedBackup != "" && a.tryLowerInsertedBy(&commits[i], commits[i].Position) || isChanged
 	}
 	return isChanged
 }
 
-func (a *Agent) tryLowerInsertedBy(commit *repository.Commit) bool {
+func (a *Agent) tryLowerInsertedBy(commit *repository.Commit, erasedAt txn.Position) bool {
 	if commit.Last == (holder.Target{}) {
 		return false
 	}
-	position, isKnown := a.readInsertionPosition(commit.Last.Holder, commit.Position)
+	position, isKnown := a.readInsertionPosition(commit.Last.Holder, erasedAt)
 	if isKnown {
 		commit.InsertedBy = position
 	}

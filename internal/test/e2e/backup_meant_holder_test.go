@@ -222,3 +222,26 @@ func TestSuccessorWithoutRowsSparesAnArchivedHolder(t *testing.T) {
 	c.waitForErasure(1, "t|")
 	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-alice-1"))
 }
+
+// The rows of profiles are older than its holder rows, since the table was a child of people.
+func TestAnswerKeepsTheChangesOfAHolderWithoutAHolderRow(t *testing.T) {
+	t.Parallel()
+	c := startContinuousCluster(t, devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()})
+	c.writer.query(ownerSchema)
+	c.writer.query("CREATE TABLE profiles (home region, id bigint, bio personal.text, PRIMARY KEY (home, id), CONSTRAINT link FOREIGN KEY (home, id) REFERENCES people)")
+	const insertProfile = "INSERT INTO people (home, id) VALUES ('eu', 1); INSERT INTO profiles VALUES ('eu', 1, '%s')"
+	c.writer.query(fmt.Sprintf(insertProfile, "canary-alice"))
+	c.runCommand("backup", "--name", "monday")
+	c.writer.query("DELETE FROM profiles; DELETE FROM people")
+	c.writer.query(fmt.Sprintf(insertProfile, "bob"))
+	c.writer.query("ALTER TABLE profiles RENAME CONSTRAINT link TO link_not_data_subject")
+	c.runCommand("backup", "--name", "main", "--continuous")
+	c.writer.query("UPDATE profiles SET bio = 'canary-bob'")
+	c.reuseKeys("carol", 2)
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-alice"))
+	c.writer.query("CALL domicile.erase_reused_key('profiles', 'eu', 1, 'backups:monday')")
+	c.erase(2)
+	waitUntil(t, "the backups are purged", func() bool { return len(scanForCanaries(t, c.getBackupPath(), "canary-alice", "canary-carol")) == 0 })
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-bob"))
+}

@@ -89,17 +89,31 @@ func TestRestoreOmitsAndListsTheTentativeErasuresThatThePurgeHasNotSettled(t *te
 
 func TestTentativeErasureSelectsAHolderThatOnlyChangesHave(t *testing.T) {
 	t.Parallel()
-	c := startContinuousCluster(t, devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()})
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
+	c := startContinuousCluster(t, settings)
 	c.writer.query(ownerSchema)
-	c.writer.query("CREATE PROCEDURE forget() LANGUAGE plpgsql AS $$ BEGIN CALL domicile.erase_reused_key('people', 'eu', 1, 'former'); END $$")
+	c.writer.query(`CREATE PROCEDURE forget() LANGUAGE plpgsql AS $$ BEGIN
+		CALL domicile.erase_reused_key('people', 'eu', 1, 'former'); CALL domicile.erase_reused_key('people', 'eu', 2, 'current'); END $$`)
 	c.runCommand("backup", "--name", "main", "--continuous")
-	c.reuseKeys("alice", 1)
-	c.reuseKeys("bob", 1)
+	c.reuseKeys("alice", 1, 2)
+	firstHoldersAt := c.writer.readCommitTime()
+	c.reuseKeys("bob", 1, 2)
+	lastHoldersAt := c.writer.readCommitTime()
+	c.waitUntilRestorable(lastHoldersAt)
+	keyStores, err := filepath.Glob(c.getBackupPath("eu", "*", "keys"))
+	require.NoError(t, err)
+	require.Len(t, keyStores, 2)
+	unpurged := filepath.Join(t.TempDir(), "keys")
+	require.NoError(t, os.CopyFS(unpurged, os.DirFS(keyStores[0])))
 	c.writer.query("CALL domicile.defer('forget')")
 	c.waitForErasure(1, "t|")
 	c.destroy()
 
-	// A cluster that is lost before it records the commit leaves the ledger without its last batches.
+	// A cluster that is lost before it records the commit leaves the ledger without its last batches, and has destroyed no secret.
+	for _, path := range keyStores {
+		require.NoError(t, os.RemoveAll(path))
+		require.NoError(t, os.CopyFS(path, os.DirFS(unpurged)))
+	}
 	for c.countTentativeErasures("main") == 0 {
 		paths, err := filepath.Glob(c.getBackupPath("eu", "*", "ledger", "????????????"))
 		require.NoError(t, err)
@@ -110,9 +124,12 @@ func TestTentativeErasureSelectsAHolderThatOnlyChangesHave(t *testing.T) {
 			}
 		}
 	}
-	r, b := c.openRepository("main")
-	tentative := r.ListTentativeErasures(b)[0]
-	require.Len(t, tentative.Selected, 1)
-	require.NotEqual(t, tentative.Last, tentative.Selected[0])
-	require.NotEmpty(t, tentative.Ranges)
+	for until, expected := range map[string]string{firstHoldersAt: "NULL;canary-alice-2", lastHoldersAt: "canary-bob-1;NULL"} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			drill := startContinuousCluster(t, settings)
+			drill.runCommand("restore", "main", "--until", until)
+			drill.writer.requireRows(expected, "SELECT name FROM people WHERE home = 'eu' ORDER BY id")
+		})
+	}
 }

@@ -107,9 +107,20 @@ func (s *state) selectArchived(holders []Candidate) []Candidate {
 	})
 }
 
+// addUndatedHolder adds last, whose insertion has no known position, to archived. Each continuous backup of the epoch of stamp may have it.
+func (s *state) addUndatedHolder(archived []Candidate, last holder.Target, stamp Stamp) []Candidate {
+	var holders []ChangeHolder
+	for _, b := range s.listBackups() {
+		if b.IsContinuous && b.Stamp.Epoch == stamp.Epoch && b.Stamp.Less(stamp) {
+			holders = append(holders, ChangeHolder{last, b.ID})
+		}
+	}
+	return s.addChangeHolders(archived, holders)
+}
+
 // sharesRange reports whether the changes of other lie in the range of target, although e does not select other.
 func (e *Erasure) sharesRange(target, other holder.Target) bool {
-	return target != e.Last && other != e.Last && e.sparesOtherHolder(target, other)
+	return (e.isInsertionUnknown || target != e.Last && other != e.Last) && e.sparesOtherHolder(target, other)
 }
 
 func (e *Erasure) sparesOtherHolder(target, other holder.Target) bool {

@@ -24,7 +24,8 @@ const (
 	subjectHashLength = 10
 )
 
-var maxPosition = txn.Position{Era: math.MaxUint32, Time: math.MaxInt64, TieBreak: math.MaxUint64}
+// MaxPosition is the Commit.Position of an erasure that has yet to commit.
+var MaxPosition = txn.Position{Era: math.MaxUint32, Time: math.MaxInt64, TieBreak: math.MaxUint64}
 
 // locateChangeSecret returns the tree and the leaf of the secret of subject at position.
 func locateChangeSecret(subject holder.Subject, position txn.Position) (treeIndex int, _ keytree.Path) {
@@ -70,7 +71,7 @@ func appendPathRanges(ranges map[holder.Target][]keytree.Range, b Backup, e Eras
 		if erased.Subject == e.Subject && slices.Contains(e.SparedBackups, b.Number) {
 			continue
 		} else if b.Stamp.Epoch < e.Stamp.Epoch {
-			erased.Start, erased.End = txn.Position{}, maxPosition
+			erased.Start, erased.End = txn.Position{}, MaxPosition
 		} else if !b.Stamp.Position.Less(erased.Start) {
 			// b has no change below its position, and a second boundary would double the size of the hole.
 			erased.Start = txn.Position{}

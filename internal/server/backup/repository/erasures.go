@@ -23,6 +23,8 @@ type Erasure struct {
 	Ranges []ErasedRange
 	// SparedBackups holds the Backup.Number of those in an earlier epoch that keep their changes of Subject.
 	SparedBackups []uint64
+	// isInsertionUnknown means that no position divides the changes of Last from those of the earlier holders. It is not stored.
+	isInsertionUnknown bool
 }
 
 func (e Erasure) encode(w *codec.Writer) {
@@ -119,12 +121,15 @@ func (d *decider) decideErasure(commit Commit, stamp Stamp, isSuperseded bool) (
 	decision := decideHolders(request, candidates, isSuperseded, func(number uint64) string { return d.getBackup(number).ID })
 	decided := Erasure{Stamp: stamp, Request: request, Decision: decision}
 	if d.hasContinuousBackup() {
-		archived := d.selectArchived(candidates)
+		archived, insertedAt := d.selectArchived(candidates), txn.MinPosition(commit.InsertedBy, stamp.Position)
+		isExact := insertedAt != stamp.Position || commit.IsInsertedAtPosition
+		if decided.isInsertionUnknown = !isExact && request.Last != (holder.Target{}) && clusterversion.GetActive() >= 5; decided.isInsertionUnknown {
+			archived = d.addUndatedHolder(archived, request.Last, stamp)
+		}
 		if d.reopenInseparableHolders(&decided, archived); decided.erasesOnlyLastHolder() && clusterversion.GetActive() >= 5 {
 			decided.SparedBackups = commit.ChangeHolders.EndedNumbers
 		}
-		insertedAt := txn.MinPosition(commit.InsertedBy, stamp.Position)
-		decided.Ranges = listErasedRanges(decided, related, insertedAt, insertedAt != stamp.Position || commit.IsInsertedAtPosition, archived)
+		decided.Ranges = listErasedRanges(decided, related, insertedAt, isExact, archived)
 	}
 	return decided, nil
 }
@@ -162,12 +167,15 @@ func (d *decider) findAwaitedBackup(commit Commit) string {
 	return ""
 }
 
-// decideUncommitted applies the rule to erasures that will follow every backup.
+// decideUncommitted applies the rule to erasures that will follow every backup and every change of this epoch.
 func (d *decider) decideUncommitted(commits []Commit) ([]Erasure, error) {
-	erasures := make([]Erasure, len(commits))
+	erasures, stamp := make([]Erasure, len(commits)), Stamp{d.epoch, MaxPosition}
+	if clusterversion.GetActive() < 5 {
+		stamp = Stamp{Epoch: d.epoch + 1}
+	}
 	for i, commit := range commits {
 		var err error
-		if erasures[i], err = d.decideErasure(commit, Stamp{Epoch: d.epoch + 1}, false); err != nil {
+		if erasures[i], err = d.decideErasure(commit, stamp, false); err != nil {
 			return nil, err
 		}
 	}

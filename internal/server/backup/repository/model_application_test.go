@@ -201,6 +201,8 @@ func (m *model) eraseSubject(c *modelCluster) {
 		if call = m.formatAnswer(arguments, subject, preview.Undecided); m.hasChanges && c.previewErasure(call).Undecided != nil {
 			m.counts["inseparable holders"]++
 			return
+		} else if m.hasChanges {
+			m.checkTentativeChanges(c.previewErasure(call), subject)
 		}
 	}
 	m.logStep(c, "%s -- entity %d", call, subject)

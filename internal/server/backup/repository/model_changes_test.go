@@ -1,11 +1,13 @@
 package repository
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/kv/kvtest"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -16,13 +18,13 @@ import (
 // These histories have continuous backups, in one epoch.
 
 func TestRandomHistoriesWithChangesNeitherLoseNorLeakAValue(t *testing.T) {
-	t.Parallel()
+	t.Cleanup(clusterversion.OverrideActive(clusterversion.Max))
 	counts := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*historyCount/3; seed++ {
 		require.Empty(t, runHistory(seed, "", counts, true), "seed %d", seed)
 	}
 	t.Log(counts)
-	for _, event := range []string{"acknowledgements", "refusals", "inseparable holders", "archived values", "swept rows"} {
+	for _, event := range []string{"acknowledgements", "refusals", "inseparable holders", "archived values", "swept rows", "tentative omissions"} {
 		require.Greater(t, counts[event], 10, event)
 	}
 }
@@ -34,6 +36,7 @@ const (
 )
 
 func TestRandomHistoriesWithChangesFindPlantedDefects(t *testing.T) {
+	t.Cleanup(clusterversion.OverrideActive(clusterversion.Max))
 	for planted, startSeed := range map[defect]uint64{noChangeHolders: 4, sweepIgnoresChanges: 32, noValuelessHolders: 706} {
 		t.Run(string(planted), func(t *testing.T) {
 			t.Parallel()
@@ -102,4 +105,28 @@ func (b *modelBackup) readChange(value storedValue) valueAccess {
 		_, exists := b.changeKeyring.DeriveSecret(target.GetSubject(), txn.Position{Era: b.cluster.era, Time: value.writtenAt})
 		return !exists
 	})}
+}
+
+// checkTentativeChanges checks that tentative makes a restore omit the changes of subject, and no others.
+func (m *model) checkTentativeChanges(tentative Erasure, subject entity) {
+	for _, b := range m.backups {
+		if b.changeKeyring == nil {
+			continue
+		}
+		restored := *b
+		restored.changeKeyring = mustSucceed(m.reader.LoadChangeKeyring(b.Backup))
+		restored.changeKeyring.ApplyErasures([]Erasure{tentative})
+		for _, value := range b.values {
+			if !value.isChange || !b.readChange(value).isRestorable {
+				continue
+			}
+			entities, isOmitted := m.values[value.writtenAt].entities, !restored.readChange(value).isRestorable
+			isPermitted := slices.ContainsFunc(entities, func(other entity) bool { return m.permittedThrough[other] >= value.writtenAt })
+			if isOmitted != slices.Contains(entities, subject) && !isPermitted {
+				panic(violation(fmt.Sprintf("tentative erasure of entity %d: %s has isOmitted=%t for the value of time %d", subject, b.Name, isOmitted, value.writtenAt)))
+			} else if isOmitted {
+				m.counts["tentative omissions"]++
+			}
+		}
+	}
 }

@@ -109,6 +109,9 @@ func (c *modelCluster) listCommits(store *kvtest.Store) (commits []Commit) {
 				ID: string(key) + strconv.Itoa(index), Request: request, ChangeHolders: c.listChangeHolders(store, request),
 				Position: txn.Position{Era: c.era, Time: c.model.clock}, InsertedBy: txn.Position{Era: c.era, Time: request.Last.Holder.Insertion.Time},
 			})
+			if c.model.hidesInsertions {
+				commits[len(commits)-1].InsertedBy = MaxPosition
+			}
 		}
 	}
 	return commits

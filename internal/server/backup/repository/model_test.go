@@ -126,6 +126,8 @@ type model struct {
 	clock  txn.Time
 	// hasChanges selects the histories of model_changes_test.go.
 	hasChanges bool
+	// hidesInsertions withholds Commit.InsertedBy, as for holders without a holder row.
+	hidesInsertions bool
 
 	volumes        volumePair
 	reader         *Repository
@@ -150,7 +152,7 @@ type model struct {
 // runHistory returns the violation and the steps before it, or "".
 func runHistory(seed uint64, planted defect, counts map[string]int, hasChanges bool) (failure string) {
 	m := &model{
-		hasChanges: hasChanges, random: rand.New(rand.NewPCG(seed, 0)), defect: planted, counts: counts, runningBackups: map[*modelCluster]*modelBackup{},
+		hasChanges: hasChanges, hidesInsertions: hasChanges && seed%3 == 2, random: rand.New(rand.NewPCG(seed, 0)), defect: planted, counts: counts, runningBackups: map[*modelCluster]*modelBackup{},
 		values: map[txn.Time]valueOrigin{}, populations: map[holder.Table]holder.Table{}, intendedEntities: map[string]entity{}, permittedThrough: map[entity]txn.Time{},
 	}
 	defer func() {
