@@ -47,6 +47,7 @@ func TestErasureFindsTheEnumKeyOfAReplacedTableByItsLabel(t *testing.T) {
 func TestBothReachesAKeyThatOnlyTheReplacedTableCanHave(t *testing.T) {
 	for _, testCase := range []struct{ oldType, newType, key, expectedCode string }{
 		{"requester", "officer", "'clerk'", "22P02"}, {"text", "int", "'clerk'", "22P02"}, {"bigint", "int", "'5000000000'", "22003"},
+		{"text", "date", "'clerk'", "22007"}, {"text", "date", "'2027-02-30'", "22008"}, {"bigint", "text", "42", "42804"},
 	} {
 		for _, version := range []clusterversion.Version{4, 5} {
 			d := newTestDatabaseAt(t, version)

@@ -7,6 +7,7 @@
 - **Cause:** The position that divides the two holders was that of the holder row, read when the erasure entered the ledger. Carol's insertion had replaced that row, and an unknown position meant all positions.
 - **Fix:** The dry run reads the position with the holder row, and the memo entry of [F1310](bug-f1310-erasure-checks-stale-holder.md) carries it to the pending row. A marker stands for the transaction's own position.
 - **Cost:** A field of about 20 bytes in the pending row.
-- **Limits:** A holder without a holder row has no position. That concerns a row that is older than its table's holder generation, as after the table has lost the foreign key of its key prefix. This case was read, and not run.
+- **Holders without a holder row** have no position, as when a row is older than its table's holder generation. An answer that selected an earlier holder destroyed their changes too, even if only a full backup had that one.
+  Such a holder now shares its range with the earlier ones: their erasure leaves the changes alone if no continuous backup has them, and an answer that divides them gets 55000 otherwise.
 - **Rejected:** A question after the commit would have had no answer that erases only Bob. The snapshot below the erasure expires within a minute.
-- **Tests:** `TestPendingErasureHasThePositionOfItsLastHolder`, `TestInsertionInTheErasingTransactionKeepsTheSparedHolder`.
+- **Tests:** `TestPendingErasureHasThePositionOfItsLastHolder`, `TestInsertionInTheErasingTransactionKeepsTheSparedHolder`, `TestAnswerKeepsTheChangesOfAHolderWithoutAHolderRow`, and every third history with changes.

@@ -6,4 +6,4 @@
 - **Cause:** `RecordAttempt` built its input from the requests alone, without the holder rows that the check and the record pass to the rule.
 - **Fix:** The check and the tentative entry build their input with one function. The ledger's format is unchanged, and holder rows list earlier holders only from cluster version 5.
 - **Cost:** Under a continuous backup, a deferred erasure reads its holder rows once more.
-- **Test:** `TestTentativeErasureSelectsAHolderThatOnlyChangesHave` cuts the ledger back to the entry. It runs no restore.
+- **Test:** `TestTentativeErasureSelectsAHolderThatOnlyChangesHave` cuts the ledger back to the entry. It then restores.

@@ -73,12 +73,28 @@ type BackupTable struct {
 // MayHaveValues reports whether t, or a table that belongs to it as a subject, has a personal column.
 func (t BackupTable) MayHaveValues() bool { return t.HasPersonalColumn || t.HasSubjects }
 
+// hasSubjects returns BackupTable.HasSubjects.
+func (c *Catalog) hasSubjects(t *Table) bool {
+	return c.appendLinks(nil, t) == nil && c.ErasesPersonalColumn(t)
+}
+
+// ListTablesReplacedDuring returns the tables with subjects that have lost their name while b was growing. Its changes may have
+// their values, although its summary lacks them.
+func (c *Catalog) ListTablesReplacedDuring(b BackupSummary) (tables []BackupTable) {
+	for i := 0; i < len(c.history) && b.IsGrowing(); i++ {
+		if event := &c.history[i]; (event.Kind == TableRenamed || event.Kind == TableDropped) && event.HasValues && event.Time >= b.StartedAt {
+			tables = append(tables, BackupTable{TableSummary: event.Table, HasSubjects: true})
+		}
+	}
+	return tables
+}
+
 // ListBackupTables returns the tables of a backup that has the catalog c.
 func (c *Catalog) ListBackupTables() (tables []BackupTable) {
 	for _, t := range c.sortedTables {
 		backedUp := BackupTable{
 			TableSummary: c.SummarizeTable(t), FieldCount: t.FieldCount, HasPersonalColumn: t.HasPersonalColumn(),
-			HasSubjects: c.appendLinks(nil, t) == nil && c.ErasesPersonalColumn(t), DeclaredAt: c.FindDeclarationTime(t.GetIdentity()),
+			HasSubjects: c.hasSubjects(t), DeclaredAt: c.FindDeclarationTime(t.GetIdentity()),
 			FormerNames: c.ListFormerNames(t.GetIdentity()),
 		}
 		if owner, ownerColumn := c.FindOwner(t); owner != nil {

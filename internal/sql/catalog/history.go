@@ -122,6 +122,7 @@ type HistoryEvent struct {
 	// OwnerColumn is the name of the column at Link.OwnerField.
 	OwnerColumn string `json:",omitempty"`
 	// IsParentDropped means that the drop of Link.Parent ended Link. HasValues means that Link.Child then reached a personal column.
+	// For TableRenamed and TableDropped, it is BackupTable.HasSubjects from cluster version 5.
 	IsParentDropped bool           `json:",omitempty"`
 	HasValues       bool           `json:",omitempty"`
 	Index           *RetainedIndex `json:",omitempty"`
@@ -230,17 +231,18 @@ func (ch *Change) RecordHistory(committed, before *Catalog, now txn.Time, isDecl
 	}
 	for _, previous := range before.sortedTables {
 		summary, current := before.SummarizeTable(previous), after.identities[previous.GetIdentity()]
+		hasSubjects := current != previous && before.ClusterVersion >= 5 && before.hasSubjects(previous)
 		switch {
 		case current == previous || summary.KeyKind == value.Unknown:
 			continue
 		case current == nil:
 			summary.Name = cmp.Or(committed.identities[summary.TableIdentity], previous).GetSummary().Name
-			ch.events = append(ch.events, HistoryEvent{Kind: TableDropped, Time: now, Table: summary})
+			ch.events = append(ch.events, HistoryEvent{Kind: TableDropped, Time: now, Table: summary, HasValues: hasSubjects})
 			for _, link := range previous.DroppedLinks {
 				ch.events = append(ch.events, HistoryEvent{Kind: LinkRemoved, Time: now, Link: link})
 			}
 		case current.Name != previous.Name:
-			ch.events = append(ch.events, HistoryEvent{Kind: TableRenamed, Time: now, Table: summary})
+			ch.events = append(ch.events, HistoryEvent{Kind: TableRenamed, Time: now, Table: summary, HasValues: hasSubjects})
 		}
 		if isDeclaration {
 			addLinkEvents(LinkWithdrawn, summary.TableIdentity, before, after)

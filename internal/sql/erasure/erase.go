@@ -84,7 +84,7 @@ func runRequest(c *eval.Context, arguments []value.Value, request holder.Request
 	}
 	named, home, key, err := ResolveNamedTable(c, schema, name, arguments[1], arguments[2])
 	var replaced []catalog.TableSummary
-	if sqlerr.HasCode(err, sqlerr.InvalidTextRepresentation) || sqlerr.HasCode(err, sqlerr.NumericValueOutOfRange) {
+	if err != nil && named.OriginalID != 0 {
 		if replaced, err = listReplacedTablesWithKey(c, named, request.Answer, arguments, err); err == nil {
 			named, replaced = replaced[0], replaced[1:]
 			home, key, err = table.ResolveSubject(c, named, arguments[1], arguments[2])
@@ -100,10 +100,13 @@ func runRequest(c *eval.Context, arguments []value.Value, request holder.Request
 	var encodedKey codec.Writer
 	key.Encode(&encodedKey)
 	request.TableName, request.KeyText, request.KeyValue = catalog.FormatName(schema, name), arguments[2].FormatText(time.UTC), string(encodedKey)
-	request.Subject = holder.Subject{Table: holder.Table(named.TableIdentity), Key: string(key.AppendKey(nil))}
+	request.Subject = newSubject(named, key)
 	request.Related = ListRelatedSubjects(c.Catalog, request, listBackupTables(c.Catalog, backups))[1:]
 	children := findReplacedChildren(c.Catalog, backups, request)
-	request.Related = appendSubjects(c.Catalog, request.Related, slices.Concat(children.matched, listLivePredecessors(c.Catalog, named, backups), replaced), key)
+	request.Related = appendSubjects(c.Catalog, request.Related, slices.Concat(children.matched, listLivePredecessors(c.Catalog, named, backups), replaced), request)
+	if err := checkSpellings(c, home, named, request); err != nil {
+		return err
+	}
 	if request.Last, err = findLastHolder(c, home, request.Subject); err != nil {
 		return err
 	}
@@ -170,7 +173,7 @@ func eraseSelectedHolders(c *eval.Context, home txn.Home, request holder.Request
 		if request.Answer == holder.ListedHolders && !slices.Contains(request.Holders, last.Holder) {
 			continue
 		}
-		if err := eraseLiveRows(c, home, subject.Table, request); err != nil {
+		if err := eraseLiveRows(c, home, subject, request); err != nil {
 			return nil, err
 		}
 		if last != (holder.Target{}) {
@@ -180,13 +183,18 @@ func eraseSelectedHolders(c *eval.Context, home txn.Home, request holder.Request
 	return erased, nil
 }
 
-// eraseLiveRows erases the key of request in the table with identity, unless that is dropped.
-func eraseLiveRows(c *eval.Context, home txn.Home, identity holder.Table, request holder.Request) error {
-	t := c.Catalog.FindTableByIdentity(catalog.TableIdentity(identity))
+// eraseLiveRows erases subject, which has one of the keys of request, unless its table is dropped.
+func eraseLiveRows(c *eval.Context, home txn.Home, subject holder.Subject, request holder.Request) error {
+	t := c.Catalog.FindTableByIdentity(catalog.TableIdentity(subject.Table))
 	if t == nil || !t.MayHaveRowsIn(home) {
 		return nil
 	}
 	key, _ := convertKeyByLabel(c.Catalog, decodeKey(request), t.GetSummary())
+	for _, other := range listKeys(c.Catalog, request, t.GetSummary()) {
+		if newSubject(t.GetSummary(), other) == subject {
+			key = other
+		}
+	}
 	return table.Erase(c, c.Catalog, t, value.NewText(c.GetHomeName(home)), key, nil)
 }
 

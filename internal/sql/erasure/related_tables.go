@@ -19,7 +19,7 @@ import (
 func ListRelatedSubjects(c *catalog.Catalog, request holder.Request, backups [][]catalog.BackupTable) []holder.Subject {
 	subjects := append([]holder.Subject{request.Subject}, request.Related...)
 	named, _ := c.FindLastSummary(catalog.TableSummary{TableIdentity: catalog.TableIdentity(request.Subject.Table), Name: request.TableName})
-	return appendSubjects(c, subjects, listRelatedTables(c, named, backups), decodeKey(request))
+	return appendSubjects(c, subjects, listRelatedTables(c, named, backups), request)
 }
 
 // listRelatedTables may list a table twice, and may list named.
@@ -65,11 +65,11 @@ func listLivePredecessors(c *catalog.Catalog, named catalog.TableSummary, backup
 			continue
 		}
 		summary := live.GetSummary()
-		hasCurrentName := func(t catalog.BackupTable) bool {
-			return t.TableIdentity == summary.TableIdentity && t.Name == summary.Name
+		hasKeptName := func(t catalog.BackupTable) bool {
+			return t.TableIdentity == summary.TableIdentity && t.Name == summary.Name && slices.Equal(t.FormerNames, c.ListFormerNames(t.TableIdentity))
 		}
 		if slices.ContainsFunc(backups, func(b catalog.BackupSummary) bool {
-			return b.IsGrowing() && !slices.ContainsFunc(c.ListCachedTables(b), hasCurrentName)
+			return b.IsGrowing() && !slices.ContainsFunc(c.ListCachedTables(b), hasKeptName)
 		}) {
 			related = append(related, summary)
 		}
@@ -77,12 +77,13 @@ func listLivePredecessors(c *catalog.Catalog, named catalog.TableSummary, backup
 	return related
 }
 
-// appendSubjects appends key in each of tables that can have it, unless subjects has that already.
-func appendSubjects(c *catalog.Catalog, subjects []holder.Subject, tables []catalog.TableSummary, key value.Value) []holder.Subject {
+// appendSubjects appends the keys of request in each of tables, unless subjects has them already.
+func appendSubjects(c *catalog.Catalog, subjects []holder.Subject, tables []catalog.TableSummary, request holder.Request) []holder.Subject {
 	for _, t := range tables {
-		converted, exists := convertKeyByLabel(c, key, t)
-		if subject := (holder.Subject{Table: holder.Table(t.TableIdentity), Key: string(converted.AppendKey(nil))}); exists && !slices.Contains(subjects, subject) {
-			subjects = append(subjects, subject)
+		for _, key := range listKeys(c, request, t) {
+			if subject := newSubject(t, key); !slices.Contains(subjects, subject) {
+				subjects = append(subjects, subject)
+			}
 		}
 	}
 	return subjects

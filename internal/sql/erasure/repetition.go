@@ -45,7 +45,7 @@ func (p Repetition) Apply(c *eval.Context, home txn.Home) error {
 		if !p.mayHaveSubject(c.Catalog, t, subjects) {
 			continue
 		}
-		for _, subject := range appendSubjects(c.Catalog, nil, []catalog.TableSummary{t.GetSummary()}, decodeKey(p.Request)) {
+		for _, subject := range appendSubjects(c.Catalog, nil, []catalog.TableSummary{t.GetSummary()}, p.Request) {
 			if err := p.applyToSubject(c, home, t, subject); err != nil {
 				return err
 			}
@@ -85,7 +85,7 @@ func (p Repetition) applyToSubject(c *eval.Context, home txn.Home, t *catalog.Ta
 	}
 	if slices.Contains(p.Selected, last) {
 		request.Answer, request.Erased = holder.Repeated, []holder.Target{last}
-		if err := eraseLiveRows(c, home, subject.Table, request); err != nil {
+		if err := eraseLiveRows(c, home, subject, request); err != nil {
 			return err
 		}
 		if request.ReachedTables = p.listUnreachedTables(c.Catalog, t); len(request.ReachedTables) > 0 {

@@ -21,7 +21,8 @@ type replacedChildren struct {
 func findReplacedChildren(c *catalog.Catalog, backups []catalog.BackupSummary, request holder.Request) (children replacedChildren) {
 	var descendants []descendant
 	for _, backup := range backups {
-		for _, t := range c.ListCachedTables(backup) {
+		tables := slices.Concat(c.ListCachedTables(backup), c.ListTablesReplacedDuring(backup))
+		for _, t := range tables {
 			last, isLive := c.FindLastSummary(t.TableSummary)
 			if !t.HasSubjects || isLive && last.Name == t.Name {
 				continue
@@ -34,7 +35,7 @@ func findReplacedChildren(c *catalog.Catalog, backups []catalog.BackupSummary, r
 			}
 			for _, d := range descendants[1+len(request.Related):] {
 				successor, _ := c.FindLastSummary(catalog.TableSummary{TableIdentity: d.identity})
-				switch related := listRelatedTables(c, successor, [][]catalog.BackupTable{c.ListCachedTables(backup)}); {
+				switch related := listRelatedTables(c, successor, [][]catalog.BackupTable{tables}); {
 				case !catalog.ContainsSummary(related, t.TableIdentity):
 				case d.hasSubjectKey && successor.KeyColumn == last.KeyColumn:
 					children.matched = catalog.AppendNewSummary(children.matched, last)
