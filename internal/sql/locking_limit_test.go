@@ -16,8 +16,9 @@ const (
 )
 
 // newJobQueue returns a database with 60 jobs of 3 tenants.
-func newJobQueue(t *testing.T) *testDatabase {
-	d := newTestDatabase(t)
+func newJobQueue(t *testing.T) *testDatabase { return createJobQueue(newTestDatabase(t)) }
+
+func createJobQueue(d *testDatabase) *testDatabase {
 	d.mustExecute(`CREATE TABLE jobs (id int PRIMARY KEY, tenant int, state int, payload text);
 		CREATE TABLE tenants (tenant int PRIMARY KEY); CREATE TABLE audits (job_id int);
 		CREATE FUNCTION audit_job(p int) RETURNS int LANGUAGE sql AS 'INSERT INTO audits VALUES (p) RETURNING job_id';
@@ -35,10 +36,9 @@ func assertClaimedCount(t *testing.T, statement, expected string) {
 
 func TestWriteKeepsTheLimitOfItsLockingSubquery(t *testing.T) {
 	for statement, expected := range map[string]string{
-		"DELETE FROM jobs j USING " + tenantJobs + " WHERE d.id = j.id RETURNING audit_job(j.id)":                                                                 "6",
-		"WITH d AS MATERIALIZED " + firstJobs + " DELETE FROM jobs j WHERE " + isDueJob + " RETURNING audit_job(j.id)":                                            "3",
-		"UPDATE jobs j SET state = 1 FROM (SELECT tenant FROM jobs ORDER BY tenant, id LIMIT 2 FOR UPDATE) d WHERE d.tenant = j.tenant RETURNING audit_job(j.id)": "20",
-		"WITH d AS " + firstJobs + " INSERT INTO jobs SELECT * FROM jobs j WHERE " + isDueJob + " ON CONFLICT (id) DO UPDATE SET state = 1":                       "3",
+		"DELETE FROM jobs j USING " + tenantJobs + " WHERE d.id = j.id RETURNING audit_job(j.id)":                                           "6",
+		"WITH d AS MATERIALIZED " + firstJobs + " DELETE FROM jobs j WHERE " + isDueJob + " RETURNING audit_job(j.id)":                      "3",
+		"WITH d AS " + firstJobs + " INSERT INTO jobs SELECT * FROM jobs j WHERE " + isDueJob + " ON CONFLICT (id) DO UPDATE SET state = 1": "3",
 	} {
 		assertClaimedCount(t, statement, expected)
 	}
@@ -69,8 +69,6 @@ func TestRepeatedLockingSubqueryKeepsItsLimit(t *testing.T) {
 		{"WITH d AS " + firstJobs, "jobs j WHERE " + isDueJob, "3"},
 		{"", "jobs j WHERE EXISTS (SELECT 1 FROM " + firstJobs + " d WHERE d.id = j.id)", "3"},
 		{"", "jobs j, " + tenantJobs + " WHERE d.id = j.id", "6"},
-		{"", "(SELECT tenant FROM jobs ORDER BY tenant, id LIMIT 2 FOR UPDATE) d JOIN jobs j USING (tenant)", "20"},
-		{"WITH d AS (SELECT tenant FROM jobs ORDER BY tenant, id LIMIT 2 FOR UPDATE)", "d JOIN jobs j USING (tenant)", "20"},
 	} {
 		assertClaimedCount(t, c.with+" SELECT claim_job(j.id) FROM "+c.from, c.expected)
 		assertClaimedCount(t, "DO $$ DECLARE n int; BEGIN FOR n IN "+c.with+" SELECT j.id FROM "+c.from+" LOOP PERFORM claim_job(n); END LOOP; END $$", c.expected)
@@ -91,4 +89,21 @@ func TestLockingSubqueryRefusesARowThatItsStatementHasModified(t *testing.T) {
 		d, convert := newJobQueue(t), func(program []byte) []byte { return append([]byte{3}, program[1:]...) }
 		assert.NotContains(t, d.replayConverted(d.gateway.version3, convert, statement), "0A000", statement)
 	}
+}
+
+// PostgreSQL returns the modified row or replaces it by a further one, depending on its plan.
+func TestJoinedLockingSubqueryWithLimitRefusesAModifiedRow(t *testing.T) {
+	const batch = "(SELECT tenant FROM jobs ORDER BY tenant, id LIMIT 2 FOR UPDATE)"
+	for _, statement := range []string{
+		"SELECT claim_job(j.id) FROM " + batch + " d JOIN jobs j USING (tenant)",
+		"WITH d AS " + batch + " SELECT claim_job(j.id) FROM d JOIN jobs j USING (tenant)",
+		"UPDATE jobs j SET state = 1 FROM " + batch + " d WHERE d.tenant = j.tenant RETURNING audit_job(j.id)",
+		"DO $$ DECLARE n int; BEGIN FOR n IN SELECT j.id FROM " + batch + " d JOIN jobs j USING (tenant) LOOP PERFORM claim_job(n); END LOOP; END $$",
+	} {
+		assert.Contains(t, newJobQueue(t).sequenceScript(statement), "0A000", statement)
+		d := createJobQueue(newTestDatabaseAt(t, 4))
+		d.mustExecute(statement)
+		assert.Contains(t, d.mustExecute("SELECT concat('claimed ', count(*), ' jobs') FROM jobs WHERE state = 1"), "claimed 20 jobs", statement)
+	}
+	assertClaimedCount(t, "SELECT claim_job(j.id) FROM "+firstJobs+" d JOIN jobs j USING (id)", "3")
 }

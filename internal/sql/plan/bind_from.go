@@ -54,6 +54,8 @@ type fromItem struct {
 	pushCondition func(conjunct *expr) bool
 	// pushedConditions lists those that it has accepted.
 	pushedConditions []*expr
+	// runsSideEffects means that producing the rows of this item, of any kind, may call a routine with side effects.
+	runsSideEffects bool
 	// isRepeatable means that each run of build's operator in one statement produces the same rows.
 	isRepeatable bool
 
@@ -106,10 +108,11 @@ func checkJoinedCount(items ...*fromItem) {
 
 // bindFromItem binds node, which sees the names in lateral if it is LATERAL or a function.
 func (b *compiler) bindFromItem(node *pg_query.Node, lateral nameList) (item *fromItem, names nameList) {
-	volatileCount := b.volatileCount
+	volatileCount, sideEffectCount := b.volatileCount, b.sideEffectCount
 	outer := b.collectOuterUses(func() { item, names = b.bindFromNode(node, lateral) })
 	item.isRepeatable = len(outer) == 0 && b.volatileCount == volatileCount
 	b.traceInput(node, item, names)
+	item.runsSideEffects = b.sideEffectCount > sideEffectCount
 	return item, names
 }
 

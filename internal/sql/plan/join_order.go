@@ -16,6 +16,9 @@ const (
 // replica must build the same plan.
 type joinPlanner struct {
 	*compiler
+	// relations lists those of the whole clause, and isSingleItem means that it has no join.
+	relations    []*relation
+	isSingleItem bool
 	// pending holds the relations whose registers are not set at the point being planned. All others are constants.
 	pending []*relation
 	// order is the ORDER BY that the first table may satisfy, or nil once that table is chosen.
@@ -28,12 +31,13 @@ func (b *compiler) buildFrom(items []*fromItem, conjuncts []*expr, order *orderi
 	if len(items) == 0 {
 		return b.buildFilter(newSingleRow(), conjuncts), false
 	}
-	p := &joinPlanner{compiler: b, pending: listRelations(items...), order: order}
+	p := &joinPlanner{compiler: b, relations: listRelations(items...), pending: listRelations(items...), order: order}
+	p.isSingleItem = len(items) == 1 && items[0].relation != nil
 	if len(p.pending) > 1 {
 		markJoinedQueries(items...)
 	}
 	if order != nil {
-		order.isOnlyTable = len(items) == 1 && items[0].relation != nil
+		order.isOnlyTable = p.isSingleItem
 	}
 	return p.buildInnerJoins(items, conjuncts), p.isSorted
 }
@@ -82,6 +86,7 @@ func (p *joinPlanner) buildInnerJoins(items []*fromItem, conjuncts []*expr) *ope
 	if len(items) == 1 && items[0].table != nil {
 		return p.buildItem(items[0], conjuncts)
 	}
+	oneTime, conjuncts := p.selectOneTimeConditions(items, conjuncts)
 	// A volatile conjunct must run once for each joined row. A personal one waits for all shared
 	// conditions, so that a row of another home that they reject does not fail the statement.
 	final, conjuncts := partition(conjuncts, func(conjunct *expr) bool { return conjunct.isVolatile || conjunct.isPersonal() })
@@ -103,7 +108,7 @@ func (p *joinPlanner) buildInnerJoins(items []*fromItem, conjuncts []*expr) *ope
 		}
 		joinedRelations = append(joinedRelations, listRelations(item)...)
 	}
-	return p.buildFilter(joined, final)
+	return p.buildOneTimeFilter(p.buildFilter(joined, final), oneTime)
 }
 
 // selectPersonalKeys returns those of the postponed conjuncts that are needed to find the rows of

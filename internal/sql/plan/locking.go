@@ -185,7 +185,8 @@ func (q *query) mayBeLockedFirst() bool { return q.isJoined && q.limit != nil &&
 // buildLockingRefusal is buildLocking for a query that cannot omit rows. It fails with 0A000 at a modified row instead, unless an
 // earlier run of q with the same outer values has returned that row. The runs then count as one.
 func (b *compiler) buildLockingRefusal(q *query, input *operator) *operator {
-	mayBeModified, isClientQuery := b.needsSnapshot && !q.mayBeLockedFirst(), b.scope.ResolveVariable == nil && b.writes.target == nil
+	isExempt := q.mayBeLockedFirst() && b.scope.ClusterVersion < 5
+	mayBeModified, isClientQuery := b.needsSnapshot && !isExempt, b.scope.ResolveVariable == nil && b.writes.target == nil
 	if len(q.lockedKeys) == 0 || b.scope.IsBeforeVersion4 || !mayBeModified && !isClientQuery {
 		return input
 	}

@@ -25,8 +25,8 @@ func (p *joinPlanner) pushIntoVolatileItems(items []*fromItem, conjuncts []*expr
 			others := subtractRelations(p.pending, own)
 			var pushed []*expr
 			pushed, conjuncts = partition(conjuncts, func(conjunct *expr) bool {
-				return slices.Contains(item.pushedConditions, conjunct) ||
-					conjunct.readsAny(own) && !conjunct.readsAny(others) && !conjunct.contains(isSubplan) && item.pushCondition(conjunct)
+				isLocal := conjunct.readsAny(own) && !conjunct.readsAny(others) || p.isSingleItem && p.scope.ClusterVersion >= 5
+				return slices.Contains(item.pushedConditions, conjunct) || isLocal && !conjunct.contains(isSubplan) && item.pushCondition(conjunct)
 			})
 			item.pushedConditions = append(item.pushedConditions, pushed...)
 		}

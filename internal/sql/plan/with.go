@@ -80,6 +80,9 @@ func (b *compiler) newCommonTableItem(common *commonTable) *fromItem {
 	}
 	common.referenceCount++
 	b.commonTableUseCount++
+	if common.query.hasSideEffects && b.scope.ClusterVersion >= 5 {
+		b.sideEffectCount++
+	}
 	b.hasCursors = b.hasCursors || b.isLazy(common)
 	// A query that reads a correlated common table is correlated too.
 	b.uses = append(b.uses, common.query.outer...)
