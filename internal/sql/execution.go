@@ -103,6 +103,9 @@ func (x *execution) runStatement(s *compiledStatement, sink rowSink) (tagCount i
 	defer recoverAsError(&err)
 	x.statement, x.sink, x.rowCount, x.encodedRows, x.definition = s, sink, 0, x.encodedRows[:0], definitionResult{}
 	x.Notices, x.MemoryBytes = nil, 0
+	if x.ClusterVersion >= 5 {
+		x.TakeSteps() // a reconnaissance has an execution for each statement, so a replay must carry no steps over either
+	}
 	if err := x.ChargeStep(); err != nil {
 		return 0, err
 	}

@@ -148,7 +148,11 @@ func newTextConversion(from, to value.Type) UnaryFunc {
 		to.Modifier = 0
 	}
 	return func(env *Environment, v value.Value) (value.Value, error) {
-		return env.ParseText(to, v.FormatText(env.getTimeZone()), env.getTimeZone())
+		text := v.FormatText(env.getTimeZone())
+		if result, isKeyword, err := env.parseClockKeyword(text, to.Kind); isKeyword {
+			return result, err
+		}
+		return env.ParseText(to, text, env.getTimeZone())
 	}
 }
 

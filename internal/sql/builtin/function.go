@@ -80,6 +80,8 @@ type Function struct {
 	// IsStrict means that the result is NULL if any argument is NULL. The caller of Unary, Binary or
 	// Variadic checks this.
 	IsStrict bool
+	// HasVariableCost marks a function of fixed-size values that reports its work to the Environment. The caller must take those steps.
+	HasVariableCost bool
 	// HasCollationC marks a result of WithCollationC.
 	HasCollationC bool
 	// PinnedVersion, unless 0, is the cluster version of the results: see WithDefinitionVersion.
@@ -92,6 +94,8 @@ type Function struct {
 	repeatsLastParameter bool
 	// isSinceVersion4 is set if earlier programs may resolve a call to this overload, but not run it.
 	isSinceVersion4 bool
+	// isStableSinceVersion5 is set if Volatility applies only to earlier programs: see WithVolatilityOfVersion.
+	isStableSinceVersion5 bool
 	// declaredParameters is Parameters before anyKind was replaced.
 	declaredParameters []value.Type
 }
@@ -172,6 +176,11 @@ func (f *Function) withVariadic(implementation VariadicFunc) *Function {
 
 func (f *Function) withVolatility(volatility Volatility) *Function {
 	f.Volatility = volatility
+	return f
+}
+
+func (f *Function) withVariableCost() *Function {
+	f.HasVariableCost = true
 	return f
 }
 

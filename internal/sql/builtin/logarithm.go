@@ -15,10 +15,10 @@ func listLogarithms() []*Function {
 		return wrapNumeric(result, err)
 	}
 	return []*Function{
-		defineBinary("log", value.Numeric, value.Numeric, value.Numeric, computeNumericLog),
+		defineBinary("log", value.Numeric, value.Numeric, value.Numeric, computeNumericLog).withVariableCost(),
 		defineUnary("log log10", value.Numeric, value.Numeric, func(env *Environment, a value.Value) (value.Value, error) {
 			return computeNumericLog(env, value.NewNumeric(decimal.New(10, 0)), a)
-		}),
+		}).withVariableCost(),
 		defineUnary("log log10", value.Float8, value.Float8, func(env *Environment, a value.Value) (value.Value, error) {
 			x := a.GetFloat()
 			if err := decimal.CheckLnArgument(getSign(x)); err != nil || math.IsNaN(x) || isInfinite(x) {
@@ -26,6 +26,6 @@ func listLogarithms() []*Function {
 			}
 			env.addSteps(1)
 			return value.NewFloat(floatmath.Log10(x)), nil
-		}),
+		}).withVariableCost(),
 	}
 }

@@ -24,7 +24,7 @@ func defineNumericSeries(name string, apply func(decimal.Decimal) (decimal.Decim
 		result, err := apply(a.GetNumeric())
 		env.addSteps(decimal.CountSeriesSteps(a.GetNumeric(), result))
 		return wrapNumeric(result, err)
-	})
+	}).withVariableCost()
 }
 
 func raiseNumeric(env *Environment, a, b value.Value) (value.Value, error) {
@@ -41,7 +41,7 @@ func listNumericFunctions() []*Function {
 		defineNumericBinary("*", decimal.Multiply),
 		defineNumericBinary("/", decimal.Divide),
 		defineNumericBinary("% mod", decimal.Modulo),
-		defineBinary("^ power pow", value.Numeric, value.Numeric, value.Numeric, raiseNumeric),
+		defineBinary("^ power pow", value.Numeric, value.Numeric, value.Numeric, raiseNumeric).withVariableCost(),
 		defineUnary("+", value.Numeric, value.Numeric, returnArgument),
 		defineNumericUnary("ceil ceiling", decimal.Decimal.Ceil),
 		defineNumericUnary("floor", decimal.Decimal.Floor),
@@ -61,10 +61,10 @@ func listNumericFunctions() []*Function {
 		defineBinary("round", value.Numeric, value.Int4, value.Numeric, func(env *Environment, a, b value.Value) (value.Value, error) {
 			env.addSteps(decimal.CountRoundSteps(int32(b.GetInt())))
 			return wrapNumeric(a.GetNumeric().Round(int32(b.GetInt())))
-		}),
+		}).withVariableCost(),
 		defineBinary("trunc", value.Numeric, value.Int4, value.Numeric, func(env *Environment, a, b value.Value) (value.Value, error) {
 			env.addSteps(decimal.CountRoundSteps(int32(b.GetInt())))
 			return value.NewNumeric(a.GetNumeric().Truncate(int32(b.GetInt()))), nil
-		}),
+		}).withVariableCost(),
 	}
 }

@@ -17,6 +17,13 @@ func defineConstant(names string, constant value.Value) *Function {
 	return defineNullary(names, constant.GetKind(), Immutable, func(*Environment) (value.Value, error) { return constant, nil })
 }
 
+// defineServerName defines a constant that PostgreSQL allows in no index, since a dump may be loaded where it differs.
+func defineServerName(names, text string) *Function {
+	f := defineConstant(names, value.NewText(text))
+	f.isStableSinceVersion5 = true
+	return f
+}
+
 func listSessionFunctions() []*Function {
 	defineLocalClock := func(name string, kind value.Kind) *Function {
 		return defineNullary(name, kind, Stable, func(env *Environment) (value.Value, error) {
@@ -24,9 +31,9 @@ func listSessionFunctions() []*Function {
 		})
 	}
 	return []*Function{
-		defineConstant("version", value.NewText("PostgreSQL 15.0 (Domicile)")),
-		defineConstant("current_database current_catalog", value.NewText("domicile")),
-		defineConstant("current_schema", value.NewText("public")),
+		defineServerName("version", "PostgreSQL 15.0 (Domicile)"),
+		defineServerName("current_database current_catalog", "domicile"),
+		defineServerName("current_schema", "public"),
 		defineNullary("current_user current_role user", value.Text, Stable, func(env *Environment) (value.Value, error) {
 			return value.NewText(principal.Decode(env.Role).GetCurrentUser()), nil
 		}),

@@ -32,13 +32,13 @@ func listTrigonometricFunctions() []*Function {
 			}
 			env.addSteps(1)
 			return value.NewFloat(apply(a.GetFloat())), nil
-		})
+		}).withVariableCost()
 	}
 	defineAtan2 := func(name string, convert func(float64) float64) *Function {
 		return defineBinary(name, value.Float8, value.Float8, value.Float8, func(env *Environment, y, x value.Value) (value.Value, error) {
 			env.addSteps(1)
 			return value.NewFloat(convert(floatmath.Atan2(y.GetFloat(), x.GetFloat()))), nil
-		})
+		}).withVariableCost()
 	}
 	defineConversion := func(name string, convert func(float64) float64) *Function {
 		return defineUnary(name, value.Float8, value.Float8, func(_ *Environment, a value.Value) (value.Value, error) {

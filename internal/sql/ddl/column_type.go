@@ -86,7 +86,7 @@ func (b *tableBuilder) convertColumn(command columnCommand, to value.Type) error
 	if earlier := b.ctx.Catalog.GetTable(t.ID); earlier == nil || earlier.HasPendingRewrite() {
 		return t.NewUnfilledError("changing the type of a column")
 	}
-	if column.Default != "" && !builtin.CanCast(column.Type, to, builtin.Assignment) && !strings.EqualFold(column.Default, "null") {
+	if column.Default != "" && !strings.EqualFold(column.Default, "null") && !b.canCastDefault(column, to) {
 		return sqlerr.New(sqlerr.DatatypeMismatch, `default for column "%s" cannot be cast automatically to type %s`, column.Name, to)
 	}
 	text := parser.FormatName(column.Name)
@@ -111,6 +111,18 @@ func (b *tableBuilder) convertColumn(command columnCommand, to value.Type) error
 	var err error
 	column.FillEnvironment, err = b.captureEnvironment(text, to)
 	return err
+}
+
+// canCastDefault reports whether the default of column can be assigned to the type to. As in PostgreSQL, that depends on the type of
+// its expression, which for a string literal is that of the column.
+func (b *tableBuilder) canCastDefault(column *catalog.Column, to value.Type) bool {
+	from := column.Type
+	if b.ctx.ClusterVersion >= 5 {
+		if typ, err := plan.InferDefaultType(b.Catalog, column); err == nil && typ.Kind != value.Unknown {
+			from = typ
+		}
+	}
+	return builtin.CanCast(from, to, builtin.Assignment)
 }
 
 // refuseConversion returns 0A000 if other rows, or the home's keyed hashes, depend on the values or the field of the column.

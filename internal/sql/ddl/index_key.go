@@ -20,6 +20,10 @@ func (e *execution) resolveIndexKeys(t *catalog.Table, index *catalog.Index, sta
 	if err != nil {
 		return err
 	}
+	// Unlike all other expressions, one such as current_date needs no parentheses.
+	if e.ctx.ClusterVersion >= 5 && slices.ContainsFunc(statement.IndexParams, func(node *pg_query.Node) bool { return node.GetIndexElem().Expr.GetSqlvalueFunction() != nil }) {
+		return plan.NewMutableIndexError()
+	}
 	expressions, predicate := e.splitIndexDefinition(tokens)
 	for position, node := range statement.IndexParams {
 		element := node.GetIndexElem()

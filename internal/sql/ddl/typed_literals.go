@@ -7,7 +7,6 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
@@ -35,13 +34,13 @@ func (b *tableBuilder) keepLiteralTypes(ordinal int, from value.Type) (err error
 			return
 		}
 		if from.Kind == value.Varchar && !t.Columns[ordinal].Type.Kind.IsText() {
-			textWithCasts := castColumnToText(stored, t.Columns[ordinal].Name)
-			if isInIndex && textWithCasts != *text && t.Columns[ordinal].Type.Kind.HasEnum() {
-				// As in PostgreSQL. ON CONFLICT could not infer such an index from its former definition.
-				err = sqlerr.New(invalidObjectDefinition, "functions in an index expression or predicate must be marked IMMUTABLE").
-					WithDetail(`An index uses column "%s" as text.`, t.Columns[ordinal].Name).WithHint("Drop the index, and create it again after the conversion.")
-			}
-			*text, stored = textWithCasts, parseStoredExpression(textWithCasts)
+			*text = castColumnToText(stored, t.Columns[ordinal].Name)
+			stored = parseStoredExpression(*text)
+		}
+		if isInIndex && from.Kind.IsText() && t.Columns[ordinal].Type.Kind.HasEnum() && b.hasCastToText(stored, t.Columns[ordinal].Name) {
+			// As in PostgreSQL. ON CONFLICT could not infer such an index from its former definition.
+			err = plan.NewMutableIndexError().
+				WithDetail(`An index uses column "%s" as text.`, t.Columns[ordinal].Name).WithHint("Drop the index, and create it again after the conversion.")
 		}
 		oldTypes, newTypes := plan.ListLiteralTypes(b.Catalog, previous, *text, timeZone), plan.ListLiteralTypes(b.Catalog, t, *text, timeZone)
 		parser.Walk(stored.tree, func(message proto.Message) bool {
@@ -66,6 +65,19 @@ func (b *tableBuilder) keepLiteralTypes(ordinal int, from value.Type) (err error
 		}
 	}
 	return err
+}
+
+// hasCastToText reports whether stored casts column to a string type.
+func (e *execution) hasCastToText(stored storedText, column string) (hasCast bool) {
+	parser.Walk(stored.tree, func(message proto.Message) bool {
+		if cast, isCast := message.(*pg_query.TypeCast); isCast {
+			names := getStrings(cast.Arg.GetColumnRef().GetFields())
+			target, err := e.resolveType(cast.TypeName)
+			hasCast = hasCast || err == nil && target.Kind.IsText() && len(names) > 0 && names[len(names)-1] == column
+		}
+		return true
+	})
+	return hasCast
 }
 
 // castColumnToText returns stored with the cast to text that PostgreSQL keeps on a varchar column, which has no operators of its own.

@@ -77,6 +77,8 @@ func (e *expr) isComparison() bool {
 // or must hold one large operand while it computes another.
 func (b *compiler) hasVariableCost(e *expr) bool {
 	switch {
+	case e.function.HasVariableCost && b.scope.ClusterVersion >= 5:
+		return true
 	case slices.ContainsFunc(e.args, func(arg *expr) bool { return arg.typ.Kind.IsArray() }):
 		return !slices.Contains(constantTimeArrayFunctions, e.name)
 	case e.typ.Kind == value.Numeric && slices.Contains([]string{"^", "power", "pow", "exp", "ln", "sqrt"}, e.name):

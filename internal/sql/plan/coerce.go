@@ -132,7 +132,7 @@ func (b *compiler) assign(e *expr, targetKind string, target Column, context bui
 // newCall applies function to args, which have its parameter types. If one of them is personal, so is
 // the result, and so are the parameters that flow into the others.
 func (b *compiler) newCall(name string, function *builtin.Function, args ...*expr) *expr {
-	function = b.applyDefinitionVersion(name, b.applyCollation(function, args...))
+	function = b.applyDefinitionVersion(name, b.applyCollation(function, args...)).WithVolatilityOfVersion(b.scope.ProgramVersion, listTypes(args))
 	e := newNode(expr{
 		op: opFunction, typ: function.Result, name: name, function: function, args: args,
 		isVolatile: function.Volatility == builtin.Volatile,

@@ -53,14 +53,21 @@ func CheckConversion(c *catalog.Catalog, t *catalog.Table, text, timeZone string
 
 const invalidObjectDefinition sqlerr.Code = "42P17"
 
+// NewMutableIndexError returns the error for an index whose entries would not be a function of their rows.
+func NewMutableIndexError() *sqlerr.Error {
+	return sqlerr.New(invalidObjectDefinition, "functions in an index expression or predicate must be marked IMMUTABLE")
+}
+
+func isMutableCall(e *expr) bool {
+	return e.op == opRoutine || e.op == opFunction && e.function.Volatility != builtin.Immutable
+}
+
 // CheckIndexExpression validates an expression of an index of t, and returns its type. result is boolean for a predicate.
 func CheckIndexExpression(c *catalog.Catalog, t *catalog.Table, text, timeZone string, result value.Type) (value.Type, error) {
 	return checkRowExpression(c, t, text, timeZone, func(b *compiler, e *expr) {
 		switch {
-		case e.contains(func(node *expr) bool {
-			return node.op == opRoutine || node.op == opFunction && node.function.Volatility != builtin.Immutable
-		}):
-			abort(invalidObjectDefinition, "functions in an index expression or predicate must be marked IMMUTABLE")
+		case e.contains(isMutableCall):
+			abortWith(NewMutableIndexError())
 		case result == boolType:
 			b.coerceForClause(e, boolType, "WHERE")
 		case !e.typ.Kind.IsIndexable():
@@ -77,14 +84,21 @@ func CheckIndexExpression(c *catalog.Catalog, t *catalog.Table, text, timeZone s
 func (p *joinPlanner) listExpressionConstraints(item *fromItem, index *catalog.Index, conjuncts []*expr) (constraints []*constraint, isUsable bool) {
 	// A call whose results have changed since the index was built equals no call of the statement.
 	version := catalog.ResolveDefinitionVersion(index.ClusterVersion)
-	if index.Predicate != "" && !includesConjuncts(conjuncts, p.bindRowExpression(item.relation, storedExpression{index.Predicate, index.TimeZone, version})) {
-		return nil, false
+	// An index from before cluster version 5 may have a mutable call, whose result in this session differs from that in the entries.
+	if index.Predicate != "" {
+		predicate := p.bindRowExpression(item.relation, storedExpression{index.Predicate, index.TimeZone, version})
+		if predicate.contains(isMutableCall) || !includesConjuncts(conjuncts, predicate) {
+			return nil, false
+		}
 	}
 	for position, key := range index.Keys {
 		if key.Expression == "" {
 			continue
 		}
 		indexed := p.bindRowExpression(item.relation, storedExpression{key.Expression, index.TimeZone, version})
+		if indexed.contains(isMutableCall) {
+			continue
+		}
 		for _, conjunct := range conjuncts {
 			if conjunct.op != opFunction || commutedComparisons[conjunct.name] == "" || conjunct.isVolatile || conjunct.isPersonal() {
 				continue

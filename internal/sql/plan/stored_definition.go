@@ -108,6 +108,14 @@ func ListLiteralTypes(c *catalog.Catalog, t *catalog.Table, text, timeZone strin
 	return firstTypes
 }
 
+// InferDefaultType returns the type of the default of column before it is assigned to that column.
+func InferDefaultType(c *catalog.Catalog, column *catalog.Column) (value.Type, error) {
+	return compile(newDefinitionScope(c), func(b *compiler) func() value.Type {
+		bound := b.bindStored(defaultClause, storedExpression{text: column.Default, timeZone: column.DefaultTimeZone}, nameList{}, func(e *expr) *expr { return e })
+		return func() value.Type { return bound.typ }
+	})
+}
+
 // BindStoredQuery binds the query of view in scope.
 func BindStoredQuery(scope *Scope, view *catalog.View) (pgcatalog.QueryBinding, error) {
 	return compile(scope, func(b *compiler) func() pgcatalog.QueryBinding {

@@ -44,10 +44,10 @@ func (x *index) extendRow(ctx *eval.Context, values []value.Value) (extended []v
 		return values, true, nil
 	}
 	// An entry must not depend on the session, whose time zone also selects the style of an interval's text.
-	// It must not depend on a later upgrade either.
-	zone, version := ctx.TimeZone, ctx.ProgramVersion
-	ctx.TimeZone, ctx.ProgramVersion = nil, version.WithClusterVersion(catalog.ResolveDefinitionVersion(x.ClusterVersion))
-	defer func() { ctx.TimeZone, ctx.ProgramVersion = zone, version }()
+	// It must not depend on a later upgrade either, or on the clock, which a cast of the text 'now' reads.
+	zone, now, version := ctx.TimeZone, ctx.Now, ctx.ProgramVersion
+	ctx.TimeZone, ctx.Now, ctx.ProgramVersion = nil, 0, version.WithClusterVersion(catalog.ResolveDefinitionVersion(x.ClusterVersion))
+	defer func() { ctx.TimeZone, ctx.Now, ctx.ProgramVersion = zone, now, version }()
 	extended, isSelected = append(slices.Clip(values), make([]value.Value, len(x.Keys))...), true
 	if x.Predicate != "" {
 		var result value.Value

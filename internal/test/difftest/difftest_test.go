@@ -42,6 +42,7 @@ var suites = map[string]func(*comparison){
 	"validation":      newScriptSuite("validation.sql"),
 	"definitions":     newScriptSuite("definitions.sql"),
 	"one-time filter": newScriptSuite("one_time_filter.sql"),
+	"conversions":     newScriptSuite("conversions.sql"),
 	"unicode":         newScriptSuite("unicode.sql"),
 }
 
@@ -54,7 +55,7 @@ func TestDomicileMatchesPostgres(t *testing.T) {
 		referenceURL := postgres.CreateDatabase()
 		t.Run(name, func(t *testing.T) {
 			// A block with both DDL and rows conflicts with all other DDL, so those suites run alone.
-			if name != "migrations" && name != "schema changes" && name != "objects" && name != "triggers" && name != "trigger order" && name != "definitions" {
+			if name != "migrations" && name != "schema changes" && name != "objects" && name != "triggers" && name != "trigger order" && name != "definitions" && name != "conversions" {
 				t.Parallel()
 			}
 			runSuite(newComparison(t, referenceURL, func(region string) string { return cluster.GetNode(region).SQLURL }, true))

@@ -1,0 +1,60 @@
+-- The text of an interval depends on the session.
+CREATE TABLE passes (id int PRIMARY KEY, duration interval, durations interval[], label text); INSERT INTO passes VALUES (1, '1 day 2 hours', '{2 hours}', '')
+! CREATE INDEX ON passes ((duration::text))
+! CREATE INDEX ON passes ((duration::varchar(20)))
+! CREATE INDEX ON passes (text(duration))
+! CREATE INDEX ON passes ((durations::text))
+! CREATE INDEX ON passes (((durations::text[])[1]))
+! CREATE INDEX ON passes ((duration::name))
+! CREATE INDEX ON passes ((label || duration))
+! CREATE INDEX ON passes ((label || interval '1 day'::text))
+! CREATE INDEX ON passes (id) WHERE duration::text = '1 day'
+! CREATE INDEX ON passes (version())
+! CREATE INDEX ON passes ((label || current_database()))
+! CREATE INDEX ON passes (current_date)
+! CREATE INDEX ON passes (id, current_user, lower(label))
+! CREATE INDEX ON passes ((current_date))
+! CREATE INDEX ON passes (current_schema)
+! CREATE INDEX ON passes (localtimestamp(2))
+CREATE INDEX ON passes ((duration + interval '1 day'), extract(epoch FROM duration))
+CREATE FUNCTION format_one_day() RETURNS text LANGUAGE sql AS $$ SELECT interval '1 day'::text $$; CREATE VIEW pass_texts AS SELECT interval '2 days'::text AS label
+SET IntervalStyle = iso_8601
+SELECT format_one_day(), label FROM pass_texts
+SELECT duration::text FROM passes WHERE duration::text = 'P1DT2H'
+RESET IntervalStyle
+SELECT format_one_day(), label FROM pass_texts
+
+-- A cast of text reads the clock.
+CREATE TABLE check_ins (id int PRIMARY KEY, day date DEFAULT ('now'::text)::date, seen_at timestamptz DEFAULT ('now'::text)::timestamp(3) with time zone, local_at timestamp DEFAULT ('now'::text)::timestamp(0), clock time DEFAULT ('now'::text)::time(2))
+SET TimeZone = 'Pacific/Kiritimati'
+INSERT INTO check_ins (id) VALUES (1) RETURNING day = current_date, seen_at = current_timestamp(3), local_at = localtimestamp(0), clock = localtime(2)
+SELECT k, k::date - current_date, k::timestamp = k::date, k::timestamptz = k::date, k::timestamptz = now() FROM unnest(ARRAY['now', ' Today ', 'TOMORROW', 'yesterday']) k
+SELECT 'now'::text::date = current_date, 'now'::varchar::time = localtime, date('today'::text) = current_date, 'now'::char(5)::timestamp = localtimestamp
+ALTER TABLE check_ins ADD due_on date DEFAULT ('tomorrow'::text)::date
+SELECT due_on - day BETWEEN 1 AND 2 FROM check_ins
+RESET TimeZone
+! SELECT 'now'::text::interval
+! SELECT 'nowhere'::text::date
+
+-- A conversion casts the expression of a default, and not the column's type.
+CREATE TYPE crate_size AS ENUM ('small', 'large'); CREATE TYPE crate_color AS ENUM ('small')
+CREATE TABLE crates (id int PRIMARY KEY, a text DEFAULT 'small'::crate_size, b text DEFAULT 'small', c text DEFAULT 'small'::text, d text DEFAULT 'small'::crate_color, e text DEFAULT 1 + 2, f varchar(5) DEFAULT 1.5, g text DEFAULT true)
+ALTER TABLE crates ALTER a TYPE crate_size USING a::crate_size
+! ALTER TABLE crates ALTER b TYPE crate_size USING b::crate_size
+! ALTER TABLE crates ALTER c TYPE crate_size USING c::crate_size
+! ALTER TABLE crates ALTER d TYPE crate_size USING d::crate_size
+ALTER TABLE crates ALTER e TYPE bigint USING e::bigint, ALTER f TYPE int USING f::numeric
+! ALTER TABLE crates ALTER g TYPE int USING 1
+ALTER TABLE crates ALTER g TYPE boolean USING g::boolean
+INSERT INTO crates (id) VALUES (1) RETURNING *
+ALTER TABLE crates ALTER a TYPE text
+ALTER TABLE crates ALTER a TYPE crate_size USING a::crate_size
+INSERT INTO crates (id) VALUES (2) RETURNING *
+
+-- An index that casts a column to text prevents its conversion to an enum.
+CREATE TABLE crate_orders (id int PRIMARY KEY, rider_id int, a varchar(10), b varchar(10), c varchar(10))
+CREATE UNIQUE INDEX ON crate_orders (rider_id) WHERE ((a)::text = 'small'::text); CREATE INDEX ON crate_orders (lower(CAST(b AS text))); CREATE INDEX ON crate_orders (c) WHERE c IS NOT NULL
+! ALTER TABLE crate_orders ALTER a TYPE crate_size USING a::crate_size
+! ALTER TABLE crate_orders ALTER b TYPE crate_size USING b::crate_size
+ALTER TABLE crate_orders ALTER c TYPE crate_size USING c::crate_size
+INSERT INTO crate_orders VALUES (1, 1, 'small'), (2, 1, 'small') ON CONFLICT (rider_id) WHERE a = 'small' DO NOTHING
