@@ -2,6 +2,7 @@ package difftest
 
 import (
 	"flag"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,7 +56,7 @@ func TestDomicileMatchesPostgres(t *testing.T) {
 		referenceURL := postgres.CreateDatabase()
 		t.Run(name, func(t *testing.T) {
 			// A block with both DDL and rows conflicts with all other DDL, so those suites run alone.
-			if name != "migrations" && name != "schema changes" && name != "objects" && name != "triggers" && name != "trigger order" && name != "definitions" && name != "conversions" {
+			if !slices.Contains([]string{"migrations", "schema changes", "objects", "triggers", "trigger order", "definitions", "conversions", "evaluation"}, name) {
 				t.Parallel()
 			}
 			runSuite(newComparison(t, referenceURL, func(region string) string { return cluster.GetNode(region).SQLURL }, true))

@@ -38,18 +38,18 @@ RESET TimeZone
 
 -- A conversion casts the expression of a default, and not the column's type.
 CREATE TYPE crate_size AS ENUM ('small', 'large'); CREATE TYPE crate_color AS ENUM ('small')
-CREATE TABLE crates (id int PRIMARY KEY, a text DEFAULT 'small'::crate_size, b text DEFAULT 'small', c text DEFAULT 'small'::text, d text DEFAULT 'small'::crate_color, e text DEFAULT 1 + 2, f varchar(5) DEFAULT 1.5, g text DEFAULT true)
-ALTER TABLE crates ALTER a TYPE crate_size USING a::crate_size
-! ALTER TABLE crates ALTER b TYPE crate_size USING b::crate_size
-! ALTER TABLE crates ALTER c TYPE crate_size USING c::crate_size
-! ALTER TABLE crates ALTER d TYPE crate_size USING d::crate_size
-ALTER TABLE crates ALTER e TYPE bigint USING e::bigint, ALTER f TYPE int USING f::numeric
-! ALTER TABLE crates ALTER g TYPE int USING 1
-ALTER TABLE crates ALTER g TYPE boolean USING g::boolean
-INSERT INTO crates (id) VALUES (1) RETURNING *
-ALTER TABLE crates ALTER a TYPE text
-ALTER TABLE crates ALTER a TYPE crate_size USING a::crate_size
-INSERT INTO crates (id) VALUES (2) RETURNING *
+CREATE TABLE hampers (id int PRIMARY KEY, a text DEFAULT 'small'::crate_size, b text DEFAULT 'small', c text DEFAULT 'small'::text, d text DEFAULT 'small'::crate_color, e text DEFAULT 1 + 2, f varchar(5) DEFAULT 1.5, g text DEFAULT true)
+ALTER TABLE hampers ALTER a TYPE crate_size USING a::crate_size
+! ALTER TABLE hampers ALTER b TYPE crate_size USING b::crate_size
+! ALTER TABLE hampers ALTER c TYPE crate_size USING c::crate_size
+! ALTER TABLE hampers ALTER d TYPE crate_size USING d::crate_size
+ALTER TABLE hampers ALTER e TYPE bigint USING e::bigint, ALTER f TYPE int USING f::numeric
+! ALTER TABLE hampers ALTER g TYPE int USING 1
+ALTER TABLE hampers ALTER g TYPE boolean USING g::boolean
+INSERT INTO hampers (id) VALUES (1) RETURNING *
+ALTER TABLE hampers ALTER a TYPE text
+ALTER TABLE hampers ALTER a TYPE crate_size USING a::crate_size
+INSERT INTO hampers (id) VALUES (2) RETURNING *
 
 -- An index that casts a column to text prevents its conversion to an enum.
 CREATE TABLE crate_orders (id int PRIMARY KEY, rider_id int, a varchar(10), b varchar(10), c varchar(10))
