@@ -289,6 +289,19 @@ func TestStoredValuesFollowReferences(t *testing.T) {
 	}
 }
 
+func TestDiscardedValueReplacesAStoredOne(t *testing.T) {
+	fs := vfs.NewMem()
+	store, key, reference := openTestStore(t, fs), listTestKeys()[0], txn.Reference{Slot: 1}
+	fields := row.Row{}.AppendReference(reference)
+	for _, values := range []personal.Values{personal.Values{}.Append(reference, formatValue(reference)), personal.BuildDiscarded(fields)} {
+		require.NoError(t, store.WriteCheckpoint(Checkpoint{Rows: []KeyVersion{{key, Version{Row: fields, Personal: values}}}}))
+		version, err := store.Get(key)
+		require.NoError(t, err)
+		require.Equal(t, values, version.Personal)
+	}
+	model{}.requireNoOrphanValue(t, fs)
+}
+
 func TestOpenRefusesIncompatibleDirectories(t *testing.T) {
 	for _, subdirectory := range []string{"rows", "personal"} {
 		fs := vfs.NewMem()

@@ -8,3 +8,7 @@ const (
 	// transaction creates, the value LostValue.
 	LostSection = "\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x01" + LostValue
 )
+
+// DiscardedValue replaces each personal value of a row that no erasure can reach, and that a node keeps only for the replay of a
+// transaction in doubt. No encoded value equals it.
+const DiscardedValue = LostValue + LostValue

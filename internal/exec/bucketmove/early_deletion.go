@@ -1,6 +1,8 @@
 package bucketmove
 
 import (
+	"slices"
+
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -29,6 +31,11 @@ type earlyDeletion struct {
 	// deletion is the pass in progress. isFinished is set once one has ended.
 	deletion   *rowDeletion
 	isFinished bool
+	// movedBuckets is those that the node has given away, and awaitedSpans the union of the newest reports. movedBuckets is nil before those.
+	movedBuckets *placement.BucketSet
+	awaitedSpans []txn.Span
+	// isValueless is set while the retained rows are known to have no personal value.
+	isValueless bool
 
 	switchedAt, tickedAt txn.Time
 	reports              map[txn.NodeID]awaitedReport
@@ -106,6 +113,7 @@ func (m *Mover) tryStartEarlyDeletion(now txn.Time) {
 		}
 		buckets.AddAll(&moved)
 	}
+	d.movedBuckets, d.awaitedSpans = &buckets, shard.MergeSpans(slices.Clone(spans))
 	retained := shard.MergeSpans(append(spans, m.Shards.ListDeclaredSpans(home, buckets, era)...))
 	if d.isStarted {
 		retained = intersectSpans(retained, d.retainedSpans)
@@ -121,6 +129,17 @@ func (m *Mover) tryStartEarlyDeletion(now txn.Time) {
 	m.closeExports(func(x *bucketExport) bool { return x.header.home == home })
 	m.updateShards(&m.homes[home])
 }
+
+// ListRetainedRows returns the rows that an early deletion leaves, and where a destination still awaits rows.
+func (m *Mover) ListRetainedRows() (_ shard.RowSelection, awaitedSpans []txn.Span) {
+	if d := &m.early; d.isStarted && d.movedBuckets != nil {
+		return shard.RowSelection{Buckets: d.movedBuckets, Spans: d.retainedSpans}, d.awaitedSpans
+	}
+	return shard.RowSelection{}, nil
+}
+
+// SetRetainedRowsValueless says whether the result of ListRetainedRows has no personal value, so that the purge need not wait for it.
+func (m *Mover) SetRetainedRowsValueless(isValueless bool) { m.early.isValueless = isValueless }
 
 // lacksRows reports whether this node may have deleted a row that it has given away in spans, which are sorted and disjoint.
 func (m *Mover) lacksRows(home txn.Home, spans []txn.Span) bool {

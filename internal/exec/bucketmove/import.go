@@ -144,6 +144,12 @@ func (m *Mover) installPage(h *homeMove, i *bucketImport, p *page) {
 	rows := slices.DeleteFunc(p.rows, func(row storage.KeyVersion) bool {
 		return !i.awaited.Overlaps(txn.Span{Start: row.Key}) || m.IsDiscarded(row.Key)
 	})
+	for index := range rows {
+		// The source has relied on the reports of the other two zones. They have the values, and the backfill copies them.
+		if rows[index].Personal.HasDiscarded() {
+			rows[index].Personal = rows[index].Personal.RemoveLost()
+		}
+	}
 	m.Shards.WriteForeignRows(h.home, rows)
 	for _, row := range rows {
 		m.Counters.CopiedRowCount++

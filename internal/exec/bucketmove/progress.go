@@ -67,7 +67,7 @@ func (m *Mover) findPurgeLimit(h *homeMove) *txn.Seal {
 	if h.deletion != nil {
 		limits = append(limits, h.purgeLimit)
 	}
-	if isDeleted := m.early.isFinished && len(m.early.retainedSpans) == 0; m.state.Phase == placement.Switched && m.isSource() && !isDeleted {
+	if isDeleted := m.early.isFinished && (len(m.early.retainedSpans) == 0 || m.early.isValueless); m.state.Phase == placement.Switched && m.isSource() && !isDeleted {
 		limits = append(limits, txn.Seal{Era: m.state.SwitchEra})
 	}
 	if limits == nil {

@@ -166,7 +166,7 @@ func (x *Executor) tickMoves(now txn.Time) error {
 	if x.isAwaitingSnapshot() || !x.recovery.mayFollowLogs() {
 		return nil
 	}
-	err := x.moves.Tick(now)
+	err := errors.Join(x.moves.Tick(now), x.checkpoints.tickDiscards())
 	if errors.Is(err, storage.ErrCorrupt) || errors.Is(err, bucketmove.ErrMissedSwitch) {
 		return x.RequireSnapshot(err)
 	}

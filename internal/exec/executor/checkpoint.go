@@ -39,6 +39,9 @@ type checkpointer struct {
 	digests  *digestcheck.Checker
 
 	dropped droppedRelations
+	// movedValues and droppedValues remove the personal values of retained rows. discardFailure is their last error.
+	movedValues, droppedValues valueDiscard
+	discardFailure             error
 	// isRequested is set from RequestCheckpoint until the next checkpoint starts.
 	isRequested bool
 	// isBootstrapUnsaved is set from a bootstrap until the first durable checkpoint. The node does not count as caught up meanwhile.
@@ -60,9 +63,11 @@ type Checkpoint struct {
 	snapshot       *shard.Snapshot
 	// droppedSpans is the rows to delete from stored. Build leaves those that did not fit.
 	droppedSpans []txn.Span
-	stored       storage.Reader
-	joinedRound  uint64
-	moveProgress bucketmove.Progress
+	// valuelessDrops is the retained rows of dropped relations that have no personal value.
+	valuelessDrops []txn.Span
+	stored         storage.Reader
+	joinedRound    uint64
+	moveProgress   bucketmove.Progress
 }
 
 // IsCheckpointUrgent reports whether so many rows have changed, or await deletion, that a checkpoint
@@ -107,6 +112,7 @@ func (x *Executor) TakeCheckpoint() *Checkpoint {
 
 func (cp *checkpointer) takeCheckpoint() *Checkpoint {
 	cp.queueDroppedRelations()
+	valuelessDrops := cp.updateDiscards()
 	cp.shards.SetPurgeLimit(cp.moves.FindPurgeLimit())
 	snapshot := cp.shards.TakeSnapshot()
 	if snapshot == nil {
@@ -115,6 +121,7 @@ func (cp *checkpointer) takeCheckpoint() *Checkpoint {
 	cp.globalRecorder.MarkCheckpoint()
 	c := cp.captureProgress(cp.location.Index)
 	c.snapshot, c.droppedSpans, c.stored, c.moveProgress = snapshot, cp.dropped.spans, cp.config.Storage, cp.moves.CaptureProgress()
+	c.valuelessDrops = valuelessDrops
 	cp.moves.Encode(&c.moves)
 	return c
 }
@@ -178,7 +185,7 @@ func (cp *checkpointer) finishCheckpoint(c *Checkpoint) {
 		cp.backlog.transfers.FinishCheckpoint(c.joinedRound)
 		cp.moves.FinishCheckpoint(c.moveProgress)
 		cp.durable, cp.durableDependencies, cp.dropped.spans = c.sequences, c.dependencies, c.droppedSpans
-		cp.isBootstrapUnsaved = false
+		cp.isBootstrapUnsaved, cp.dropped.valuelessSpans = false, c.valuelessDrops
 	}
 }
 

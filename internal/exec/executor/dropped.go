@@ -134,13 +134,18 @@ func (cp *checkpointer) releaseRetainedSpans(home txn.Home) {
 	if len(h.retained) == 0 {
 		return
 	}
-	needed := cp.shards.ListDeclaredSpans(home, allBuckets, h.newestEra)
-	if h.newestEra > cp.getMapState().SwitchEra {
-		needed = append(needed, cp.moves.ListRequestableSpans(home)...)
-	}
+	needed := append(cp.shards.ListDeclaredSpans(home, allBuckets, h.newestEra), cp.listRequestableDrops(home)...)
 	released := txn.SubtractSpans(sortSpans(h.retained), shard.MergeSpans(needed))
 	h.retained = txn.SubtractSpans(h.retained, released)
 	cp.dropped.addSpans(released)
+}
+
+// listRequestableDrops returns where a new owner may still ask for rows of discarded relations, for a transaction between the switch and the drop.
+func (cp *checkpointer) listRequestableDrops(home txn.Home) []txn.Span {
+	if cp.dropped.homes[home].newestEra <= cp.getMapState().SwitchEra {
+		return nil
+	}
+	return cp.moves.ListRequestableSpans(home)
 }
 
 // forgetListedRelations must follow a copy of homes other than region, which may hold rows of relations that this node has already deleted once.

@@ -3,9 +3,7 @@ package executor
 import (
 	"fmt"
 	"testing"
-	"time"
 
-	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/test/knownissues"
 )
 
@@ -20,14 +18,13 @@ func TestKnownIssueF085(t *testing.T) {
 }
 
 func TestKnownIssueF923(t *testing.T) {
-	z := newDroppingZone(t)
-	z.advanceWithCheckpoints(time.Second)
-	z.leaveReaderInDoubt(txn.NewKey(0, personalRelation).AppendInt(5))
+	z := newZoneWithValues(t)
+	z.leaveInDoubt(buildScanFootprint(liveRelation, 5))
 	z.dropRelation(personalRelation)
 	z.advanceWithCheckpoints(2 * snapshotTimeout)
 	var violation string
-	if rowCount := z.countStoredRows(z.initial, personalRelation); rowCount > 0 {
-		violation = fmt.Sprintf("the node stores %d row of the dropped table", rowCount)
+	if ids := z.listIDsWithValues(z.initial, personalRelation); ids != nil {
+		violation = fmt.Sprintf("the node stores the values of rows %v of the dropped table", ids)
 	}
-	knownissues.RequireViolation(t, "F923", violation, `^the node stores 1 row`)
+	knownissues.RequireViolation(t, "F923", violation, `^the node stores the values of rows \[5\]`)
 }

@@ -36,6 +36,8 @@ type personalDrops struct {
 	// unpurged is the observed drops whose rows may still be stored. Checkpoints have it from cluster version 5, because the
 	// history forgets the era of a drop, and a restart must not renew its age.
 	unpurged []personalDrop
+	// valuelessSpans is their retained rows that have no personal value in the durable checkpoint.
+	valuelessSpans []txn.Span
 	// purgePoint is that of the newest checkpoint, as far as it precedes those.
 	purgePoint purge.Point
 }
@@ -101,13 +103,18 @@ func (cp *checkpointer) advanceDroppedPurgePoint() {
 	if cp.config.ListRelations != nil && !cp.observeDrops(point.Through.Era) {
 		return
 	}
-	d.unpurged = slices.DeleteFunc(d.unpurged, func(drop personalDrop) bool {
-		h, span := &d.homes[home], getRelationSpan(home, drop.relation)
-		return h.isDiscarded[drop.relation] && !overlapsSpans(d.spans, span) && !overlapsSpans(h.retained, span)
-	})
+	h := &d.homes[home]
+	isDeletedOutside := func(retained []txn.Span, drop personalDrop) bool {
+		span := getRelationSpan(home, drop.relation)
+		return h.isDiscarded[drop.relation] && !overlapsSpans(d.spans, span) && !overlapsSpans(retained, span)
+	}
+	d.unpurged = slices.DeleteFunc(d.unpurged, func(drop personalDrop) bool { return isDeletedOutside(h.retained, drop) })
+	retainedWithValues := txn.SubtractSpans(h.retained, d.valuelessSpans)
 	for _, drop := range d.unpurged {
-		// The last point precedes every drop that has been observed since.
-		point.Through = txn.MinSeal(point.Through, txn.MaxSeal(drop.precedingSeal, d.purgePoint.Through))
+		if !isDeletedOutside(retainedWithValues, drop) {
+			// The last point precedes every drop that has been observed since.
+			point.Through = txn.MinSeal(point.Through, txn.MaxSeal(drop.precedingSeal, d.purgePoint.Through))
+		}
 	}
 	d.purgePoint = point
 }

@@ -79,11 +79,15 @@ func (z *droppingZone) advanceWithCheckpoints(duration time.Duration) {
 	}
 }
 
-// leaveReaderInDoubt appends a cross-border transaction that reads key, and that the log of its other home does not certify.
 func (z *droppingZone) leaveReaderInDoubt(key txn.Key) {
+	z.leaveInDoubt(txn.Footprint{Keys: []txn.KeyAccess{{Key: key, Mode: txn.Read}}})
+}
+
+// leaveInDoubt appends a cross-border transaction that the log of its other home does not certify.
+func (z *droppingZone) leaveInDoubt(footprint txn.Footprint) {
 	record := txn.Record{Header: txn.Header{ID: txn.ID{Origin: 2, Serial: 1000}, Homes: txn.NewHomeSet(0, 1), View: txn.InitialView}}
 	record.Position = txn.NewCrossBorderPosition(txn.Seal{Era: z.seal.Era, Time: z.seal.Time + 1}, record.ID)
-	record.Footprint.Keys = []txn.KeyAccess{{Key: key, Mode: txn.Read}}
+	record.Footprint = footprint
 	z.silentHomes = txn.NewHomeSet(1)
 	z.advance(time.Second, nil, txn.Entry{Record: record.Encode()})
 	require.Positive(z.t, z.initial.GetStatistics().PendingCount)

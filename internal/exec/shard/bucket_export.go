@@ -92,6 +92,14 @@ func (e *Engine) ListDeclaredSpans(home txn.Home, buckets placement.BucketSet, e
 	return append(e.listPendingSpans(selected, era, true), engine.listPendingSpans(selected, era, true)...)
 }
 
+// ListWrittenSpans returns where the unfinished transactions of home below era may write. The home's frontier has entered era.
+func (e *Engine) ListWrittenSpans(home txn.Home, era txn.Era) []txn.Span {
+	engine := e.lockHome(home)
+	defer engine.mutex.Unlock()
+	selected := SelectBucketRows(home, placement.GetAllBuckets())
+	return append(e.listPendingSpans(selected, era, false), engine.listPendingSpans(selected, era, false)...)
+}
+
 func (e *scheduler) listPendingSpans(selected RowSelection, era txn.Era, withReads bool) (spans []txn.Span) {
 	for t := range e.iteratePending {
 		if t.position.Era >= era {

@@ -24,6 +24,9 @@ func (s *versionStore) supplyValues(supplied *storage.KeyVersion) error {
 		return err
 	}
 	version := newest.GetVersion()
+	if version.Personal.HasDiscarded() {
+		return nil
+	}
 	values := slices.Concat(version.Personal.RemoveLost(), supplied.Personal, version.Personal).SelectReferenced(version.Row)
 	if len(values.ListMissing(version.Row)) < len(version.Personal.ListMissing(version.Row)) {
 		version.Personal = values

@@ -45,8 +45,8 @@ func (src *source) raiseGuess(owner txn.NodeID, request *shard.ReadRequest, fron
 }
 
 // readAcrossSwitch answers a request whose snapshot lies below a switch of owners, and whose barrier above it. The earlier
-// owner has the snapshot, but executes no later erasure. So its page counts only if the current owners still have every
-// personal value in it. Otherwise the result is tooOld.
+// owner has the snapshot, but executes no later erasure. So its page counts only if the current owners show that none has reached
+// a row with personal values. Otherwise the result is tooOld.
 func (src *source) readAcrossSwitch(owner txn.NodeID, request shard.ReadRequest, tooOld shard.ReadResult) (shard.ReadResult, error) {
 	g, barrier := src.session.gateway, request.Barrier
 	if err := src.session.awaitEra(barrier.Era); err != nil || g.getZoneMap(barrier.Era).FirstEra <= request.Position.Era {
@@ -55,14 +55,31 @@ func (src *source) readAcrossSwitch(owner txn.NodeID, request shard.ReadRequest,
 	request.Barrier = txn.Seal{}
 	page, err := src.awaitPage(owner, &request)
 	for i := 0; i < len(page.Rows) && err == nil; i++ {
-		if found := &page.Rows[i]; len(found.Personal) > 0 {
-			var newest shard.ReadResult
-			check := shard.ReadRequest{Span: txn.Span{Start: found.Key}, Position: barrier.GetLastPosition(), Barrier: barrier, WithPersonal: true}
-			newest, err = (&source{session: src.session}).awaitPage(g.getOwner(&check), &check)
-			if len(newest.Rows) == 0 || !bytes.Equal(newest.Rows[0].Personal, found.Personal) {
+		if len(page.Rows[i].Personal) > 0 {
+			var isUnerased bool
+			if isUnerased, err = src.checkUnerased(&page.Rows[i], request.Position, barrier); !isUnerased {
 				return tooOld, err
 			}
 		}
 	}
 	return page, err
+}
+
+// checkUnerased asks the current owner of found, a row at snapshot, for the version closest to that which it can have. An erasure
+// through barrier has removed the values of that version, and an update or a deletion has not.
+func (src *source) checkUnerased(found *shard.KeyVersion, snapshot txn.Position, barrier txn.Seal) (bool, error) {
+	g := src.session.gateway
+	owners := g.getZoneMap(barrier.Era)
+	check := shard.ReadRequest{Span: txn.Span{Start: found.Key}, Position: snapshot, Barrier: barrier, WithPersonal: true}
+	if owners.GetKeyOwner(found.Key) != g.getZoneMap(snapshot.Era).GetKeyOwner(found.Key) {
+		check.Position = txn.Position{Era: owners.FirstEra}
+	}
+	// A source without a snapshot reads a later version if that one has been collected.
+	page, err := (&source{session: src.session}).awaitPage(g.getOwner(&check), &check)
+	if err != nil || len(page.Rows) == 0 {
+		return false, err
+	}
+	current := &page.Rows[0]
+	return bytes.Equal(current.Personal, found.Personal) ||
+		current.Position.Era < owners.FirstEra && current.Row.HasReference() && current.Personal.ListMissing(current.Row) == nil, nil
 }

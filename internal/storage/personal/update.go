@@ -46,7 +46,7 @@ func (u *Update) AddRow(key txn.Key, r row.Row, values Values, previousRow row.R
 		return Locator{}, nil
 	}
 	var stored Values
-	if len(r) > 0 && previous != (Locator{}) && mayKeepStoredValue(r, values, previousRow) {
+	if len(r) > 0 && previous != (Locator{}) && mayKeepStoredValue(r, values, previousRow) && !values.HasDiscarded() {
 		var err error
 		stored, err = u.store.Get(key, previous)
 		if err != nil {

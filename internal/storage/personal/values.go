@@ -53,8 +53,11 @@ func (v Values) Find(reference txn.Reference) ([]byte, bool) {
 	return nil, false
 }
 
-// IsLost reports whether value is txn.LostValue, or the empty one that a scrub of the log leaves. Another zone may have the real one.
-func IsLost(value []byte) bool { return len(value) == 0 || string(value) == txn.LostValue }
+// IsLost reports whether value is txn.LostValue, txn.DiscardedValue, or the empty one that a scrub of the log leaves. Another zone
+// may have the real one.
+func IsLost(value []byte) bool {
+	return len(value) == 0 || string(value) == txn.LostValue || string(value) == txn.DiscardedValue
+}
 
 // ListMissing returns the references of stored for which v has no value, or one for which IsLost holds.
 func (v Values) ListMissing(stored row.Row) (missing []txn.Reference) {
@@ -100,6 +103,34 @@ func (v Values) MarkMissing(stored row.Row) Values {
 		marked = marked.Append(reference, []byte(txn.LostValue))
 	}
 	return marked
+}
+
+// BuildDiscarded returns txn.DiscardedValue for each reference of stored.
+func BuildDiscarded(stored row.Row) (discarded Values) {
+	for reference := range stored.IterateReferences() {
+		discarded = discarded.Append(reference, []byte(txn.DiscardedValue))
+	}
+	return discarded
+}
+
+// IsDiscarded reports whether v has txn.DiscardedValue for each reference of stored.
+func (v Values) IsDiscarded(stored row.Row) bool {
+	for reference := range stored.IterateReferences() {
+		if value, _ := v.Find(reference); string(value) != txn.DiscardedValue {
+			return false
+		}
+	}
+	return true
+}
+
+// HasDiscarded reports whether any value of v is txn.DiscardedValue.
+func (v Values) HasDiscarded() bool {
+	for _, value := range v.All() {
+		if string(value) == txn.DiscardedValue {
+			return true
+		}
+	}
+	return false
 }
 
 // String keeps the values out of logs and error messages.

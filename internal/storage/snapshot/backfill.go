@@ -54,7 +54,7 @@ func (e *Endpoint) resetBackfill() {
 }
 
 func (e *Endpoint) isRowIncomplete(stored *storage.KeyVersion) bool {
-	return stored.Key.GetHome() == e.home && len(stored.Personal.ListMissing(stored.Row)) > 0
+	return stored.Key.GetHome() == e.home && len(stored.Personal.ListMissing(stored.Row)) > 0 && !stored.Personal.HasDiscarded()
 }
 
 // queueIncompleteRows adds to the next pass a span that covers those of rows which lack a value.

@@ -74,6 +74,18 @@ func TestBackfillCopiesEachValueFromTheZoneThatHasIt(t *testing.T) {
 	}
 }
 
+func TestBackfillSkipsDiscardedValues(t *testing.T) {
+	h, stored := newHarness(t, 0), newRowWithValue(1, 1, canary)
+	discarded := newRowWithValue(1, 1, txn.DiscardedValue)
+	h.roles[receiver] = snapshot.Source
+	for node, written := range map[txn.NodeID]storage.KeyVersion{1: stored, 2: discarded, 3: stored} {
+		require.NoError(t, h.endpoints[node].WriteCheckpoint(storage.Checkpoint{Rows: []storage.KeyVersion{written}}))
+	}
+	require.True(t, h.endpoints[2].HasAllValues())
+	h.runBackfill()
+	require.Equal(t, discarded, h.listRows(2)[0])
+}
+
 // The sources' checkpoints are those of a release that recorded nothing about missing values.
 func TestReceiverKeepsTheValuesThatAnEarlierReleaseLostInItsSource(t *testing.T) {
 	h, expected := newHarness(t, 0), []storage.KeyVersion{newRowWithValue(3, 3, canary), newRowWithValue(6, 6, canary)}
