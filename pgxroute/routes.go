@@ -113,11 +113,11 @@ func (t *routeTable) addNode(node *nodePools, buckets []int) {
 	}
 }
 
-// isHealthy runs a statement, since a node that is catching up answers a ping.
+// isHealthy reads the catalog, since a node that is catching up answers a ping, and one that is cut off from its region a constant.
 func (n *nodePools) isHealthy(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	_, err := n.probe.Exec(ctx, "SELECT 1")
+	_, err := n.probe.Exec(ctx, "SELECT FROM pg_catalog.pg_database")
 	return err == nil
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/release"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -133,7 +135,19 @@ func (n *node) buildReport() status.Report {
 	return report
 }
 
-func (n *node) serveStatus(w http.ResponseWriter, _ *http.Request) {
+// isUnused reports whether no request depends on the virtual node id. Only the initial ones run logs.
+func (n *node) isUnused(id txn.NodeID) bool {
+	location := n.topology.GetLocation(id)
+	state := n.executor.GetBucketMaps().GetState(location.Region)
+	return location.Index >= n.topology.GetInitialZoneSize(location.Region) && !state.Owners.HasSet(location.Index) &&
+		(state.Phase != placement.Switched || !state.Origin.HasSet(location.Index))
+}
+
+func (n *node) serveStatus(w http.ResponseWriter, request *http.Request) {
+	ctx, cancel := context.WithTimeout(request.Context(), status.CollectionTimeout)
+	defer cancel()
+	silentSpares := make(chan []string, 1)
+	go func() { silentSpares <- n.host.coordinator.ListSilentSpares(ctx) }()
 	var ids []txn.NodeID
 	for region := range n.topology.GetRegions().All() {
 		ids = append(ids, n.topology.ListRegionNodes(region)...)
@@ -142,7 +156,9 @@ func (n *node) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	nodes := make([]status.Node, len(ids))
 	for i, id := range ids {
 		entry := n.host.directory.GetHost(id)
-		nodes[i] = status.Node{Name: n.host.formatNodeName(id), Region: entry.Region, Zone: entry.Zone, Report: status.Report{State: status.Unreachable}}
+		nodes[i] = status.Node{
+			Name: n.host.formatNodeName(id), Region: entry.Region, Zone: entry.Zone, IsUnused: n.isUnused(id), Report: status.Report{State: status.Unreachable},
+		}
 		if report, hasAnswered := reports[id]; hasAnswered {
 			nodes[i].Report = report
 		}
@@ -152,6 +168,9 @@ func (n *node) serveStatus(w http.ResponseWriter, _ *http.Request) {
 		for _, member := range n.host.directory.GetPlacement(region).ListRetiredMembers() {
 			cluster.AddUnpurgedNode(member.Name, member.DescribeOldFiles())
 		}
+	}
+	for _, name := range <-silentSpares {
+		cluster.AddSilentSpare(name)
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")

@@ -124,6 +124,9 @@ func summarizeRegion(name string, nodes []Node) Region {
 		erasures[node.Zone] = append(erasures[node.Zone], node.Erasures)
 		tops = append(tops, node.Top)
 		region.InDoubt = mergeReplicas(region.InDoubt, node.InDoubt)
+		if node.IsUnused {
+			continue
+		}
 		for _, link := range node.Links {
 			index := slices.IndexFunc(region.Links, func(known Link) bool { return known.Home == link.Home })
 			if index < 0 {

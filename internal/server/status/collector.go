@@ -18,6 +18,8 @@ const (
 	// A node that has answered none of requestCount requests, requestInterval apart, is Unreachable.
 	requestCount    = 4
 	requestInterval = 500 * time.Millisecond
+	// CollectionTimeout is the longest time of Collector.CollectReports.
+	CollectionTimeout = requestCount * requestInterval
 	// maxWaitingRequests bounds the requests that wait for Run. Further ones are dropped.
 	maxWaitingRequests = 64
 )

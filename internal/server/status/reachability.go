@@ -9,7 +9,11 @@ import (
 func (c *Cluster) describeReachability() (problems []string) {
 	collector := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == c.CollectedBy })
 	if collector >= 0 && c.isIsolated(c.Nodes[collector].Zone) {
-		return []string{c.CollectedBy + ": this node reaches no other zone, so it cannot tell the state of any region. Ask a node of another zone"}
+		problems = []string{c.CollectedBy + ": this node reaches no other zone, so it cannot tell the state of any region. Ask a node of another zone"}
+		if len(c.Regions) == 1 {
+			problems = append(problems, c.Regions[0].Name+": no quorum, unless its other two zones reach each other")
+		}
+		return problems
 	}
 	var silentRegions []string
 	for _, region := range c.Regions {
@@ -26,7 +30,11 @@ func (c *Cluster) describeReachability() (problems []string) {
 		return append(problems, fmt.Sprintf("%s: cut off from a majority of the regions, unless all nodes of %s are down", c.Nodes[collector].Region, abbreviateNames(silentRegions)))
 	}
 	for _, name := range silentRegions {
-		problems = append(problems, fmt.Sprintf("%s: down, or cut off from %s", name, c.CollectedBy))
+		if collector >= 0 && slices.ContainsFunc(c.Nodes[collector].Links, func(link Link) bool { return link.Home == name && link.IsCurrent }) {
+			problems = append(problems, fmt.Sprintf("%s: no answer to %s, but its log is current there", name, c.CollectedBy))
+		} else {
+			problems = append(problems, fmt.Sprintf("%s: down, or cut off from %s", name, c.CollectedBy))
+		}
 	}
 	return problems
 }
@@ -45,7 +53,7 @@ func isUnreachable(node Node) bool { return node.State == Unreachable }
 func lacksQuorum(nodes []Node, isMissing func(Node) bool) bool {
 	zoneSizes, missingCounts := map[string]int{}, make([]int, len(nodes))
 	for _, node := range nodes {
-		if isMissing(node) {
+		if isMissing(node) && !node.IsUnused {
 			missingCounts[zoneSizes[node.Zone]]++
 		}
 		zoneSizes[node.Zone]++
@@ -57,4 +65,9 @@ func lacksQuorum(nodes []Node, isMissing func(Node) bool) bool {
 // omits it if it runs no other.
 func (c *Cluster) AddUnpurgedNode(name, effect string) {
 	c.Problems, c.IsHealthy = append(c.Problems, name+": its old files "+effect+"; if it is down, start it, or remove it with --disk-destroyed"), false
+}
+
+// AddSilentSpare adds the warning of a member that runs no virtual node, and does not answer.
+func (c *Cluster) AddSilentSpare(name string) {
+	c.Warnings = append(c.Warnings, fmt.Sprintf("%s: this spare gives no answer to %s, so it may not replace a node that fails", name, c.CollectedBy))
 }

@@ -78,5 +78,7 @@ type Node struct {
 	Name   string `json:"name"`
 	Region string `json:"region"`
 	Zone   string `json:"zone"`
+	// IsUnused means that the virtual node owns no bucket and runs no log, as while it is added. No request depends on it.
+	IsUnused bool `json:"is_unused,omitempty"`
 	Report
 }

@@ -23,10 +23,10 @@ func TestSummarizeListsEachKindOfProblem(t *testing.T) {
 		"eu: 2 transactions in doubt, for up to 9 s":                       {State: Ready, InDoubt: Backlog{2, 9, false}},
 		"eu: an erasure is unpurged after 61 s, past the deadline of 60 s": {State: Ready, Erasures: Backlog{1, 61, false}},
 	} {
-		nodes := []Node{{"e", "eu", "y", Report{State: Ready, Erasures: Backlog{1, 59, false}}}}
+		nodes := []Node{{Name: "e", Region: "eu", Zone: "y", Report: Report{State: Ready, Erasures: Backlog{1, 59, false}}}}
 		require.True(t, Summarize("e", nodes, time.Minute).IsHealthy)
 		for _, name := range []string{"a", "b", "c", "d"} {
-			nodes = append(nodes, Node{name, "eu", "x", report})
+			nodes = append(nodes, Node{Name: name, Region: "eu", Zone: "x", Report: report})
 		}
 		cluster := Summarize("e", nodes, time.Minute)
 		require.Equal(t, []string{expected}, cluster.Problems)

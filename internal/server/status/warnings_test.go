@@ -9,7 +9,8 @@ import (
 
 func TestErasuresOfARegionThatWasDownGetWarnings(t *testing.T) {
 	listWarnings := func(br Report) []string {
-		return Summarize("eu-a", []Node{{"eu-a", "eu", "eu-a", Report{State: Ready, Links: []Link{{Home: "br"}}}}, {"br-a", "br", "br-a", br}}, time.Minute).Warnings
+		eu := Node{Name: "eu-a", Region: "eu", Zone: "eu-a", Report: Report{State: Ready, Links: []Link{{Home: "br"}}}}
+		return Summarize("eu-a", []Node{eu, {Name: "br-a", Region: "br", Zone: "br-a", Report: br}}, time.Minute).Warnings
 	}
 	require.Equal(t, []string{"br: its erasures cannot be counted. If it is down, the unpurged ones miss the deadline of 1m0s"}, listWarnings(Report{State: Unreachable}))
 	restarted := Report{State: Ready, Links: []Link{{Home: "eu"}}, MissedDeadline: &MissedDeadline{SecondsAgo: 3600, UnpurgedSeconds: 300}}

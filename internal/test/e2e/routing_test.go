@@ -84,6 +84,10 @@ func TestRoutedReadsAreNotForwardedAndSurviveANode(t *testing.T) {
 	_, err := setup.tryQuery("INSERT INTO by_text SELECT 'eu', node FROM domicile.bucket_map")
 	require.Equal(t, "0A000", getCode(err))
 
+	require.NoError(t, cluster.Cut(t.Context(), "eu-b-2", ""))
+	require.EventuallyWithT(t, func(t *assert.CollectT) { forEachRow(t, selectFormat) }, time.Minute, 100*time.Millisecond)
+	require.NoError(t, cluster.Heal(t.Context()))
+
 	_, err = cluster.Kill("eu-b-1")
 	require.NoError(t, err)
 	require.EventuallyWithT(t, func(t *assert.CollectT) { forEachRow(t, selectFormat) }, time.Minute, 100*time.Millisecond)

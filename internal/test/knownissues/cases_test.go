@@ -20,7 +20,6 @@ var testCases = []testCase{
 
 	// Residency and erasure.
 	{"F942", eraseAfterDeclarationDuringContinuousBackup, oneRegion, race, `^the erasure of a rider without cards is not acknowledged`},
-	{"F731", eraseRowsReadInDoubtAtSwitch, newLinkDelaySettings("eu", "us"), race, `^an erased value remains on eu-a-1$`},
 	{"F941", countActivityInCrossBorderWrite, nil, deterministic, `^the application_name of another session crossed a border$`},
 	{"F471", recoverFromZoneThatMissedErasure, oneRegion, deterministic, `^the recovered region returns an erased value$`},
 	{"F452", takeOverWithoutSubjectKey, oneRegion, deterministic, `^the successor returns an erased value$`},
@@ -46,7 +45,6 @@ var testCases = []testCase{
 	{"F944", copyAcrossBorderAsCutBegins, twoRegions, race, `^COPY has no answer`},
 	{"F945", deadlockRowAndAdvisoryLock, nil, race, `^57014`},
 	{"F916", skipRowWithDependentLock, nil, race, `^55P03.*lock timeout`},
-	{"F856", routeReadsWhileNodeIsCutOff, twoNodesPerZone, race, `^55R01`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
@@ -71,7 +69,7 @@ var testCases = []testCase{
 	{"F1413", createTriggerFunctionForSharedColumn, nil, deterministic, `^42501`},
 	{"F952", copyDuringColumnConversion, nil, race, `^22P04.*concurrent schema change`},
 	{"F1127", convertColumnToTypeOfItsDefault, nil, deterministic, `^42804.*default for column`},
-	{"F818", readUpdatedPersonalValueAcrossSwitch, oneRegion, race, `^72000`},
+	{"F818", readDeletedRowAcrossSwitch, oneRegion, race, `^72000`},
 	{"F108", sendWholeTransactionWithSavepoint, nil, race, `^40001`},
 	{"F137", readResultBeforeSync, nil, deterministic, `^40001`},
 	{"F496", waitAfterSetvalInMigration, nil, deterministic, `^40P01`},
@@ -88,7 +86,4 @@ var testCases = []testCase{
 	{"F926", readActivityWhileNodeIsPaused, oneRegion, race, `^57014 took`},
 	{"F771", simulateReadOfStalledMirror, nil, race, `a call took 10\.\d+s with a timeout of 10s$`},
 	{"F951", sleepAfterSetConfigOfTimeout, nil, deterministic, `^a sleep of 1 s outlasts`},
-	{"F1030", readStatusWhileNodeIsAdded, oneRegion, race, `^the status reports no quorum`},
-	newPackageCase("F1032"),
-	{"F1033", readStatusWithTwoZonesDown, oneRegion, race, `^the status does not report the lost quorum$`},
 }

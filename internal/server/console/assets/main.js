@@ -46,6 +46,9 @@ function renderPlots(cluster) {
  * @returns {void}
  */
 function renderHealth(summary, problems, warnings) {
+  // A selection keeps a list as it is, which would contradict a new summary.
+  const selected = getSelection()?.anchorNode ?? null;
+  if (getElement("health").textContent !== summary && ["problems", "warnings"].some((id) => getElement(id).contains(selected))) getSelection()?.empty();
   getElement("health").className = `badge ${problems.length > 0 ? "bad" : warnings.length > 0 ? "warning" : "good"}`;
   getElement("health").textContent = summary;
   renderElement("problems", problems.map((problem) => createElement("li", "", problem)));
@@ -96,6 +99,10 @@ async function pollCluster() {
 
 regionSelect.addEventListener("change", () => {
   location.replace(`#${regionSelect.value}`);
+  if (newest) renderPlots(newest);
+});
+addEventListener("hashchange", () => {
+  regionSelect.selectedIndex = Math.max([...regionSelect.options].findIndex((option) => location.hash === `#${option.value}`), 0);
   if (newest) renderPlots(newest);
 });
 // A poll between the press and the release may move the button, which prevents the click. A keyboard gives only the click.

@@ -13,12 +13,14 @@ export const createCell = (...children) => createElement("td", "", ...children);
  * @param {string} id
  * @param {string[]} headings
  * @param {HTMLElement[][]} rows
+ * @param {string} [note] a last row, which says what rows lacks
  * @returns {void}
  */
-export function renderRows(id, headings, rows) {
+export function renderRows(id, headings, rows, note = rows.length > 0 ? undefined : "none") {
+  const noteCell = Object.assign(createElement("td", "note", note ?? ""), { colSpan: headings.length });
   renderElement(id, [
     createElement("thead", "", createElement("tr", "", ...headings.map((heading) => createElement("th", "", heading)))),
-    createElement("tbody", "", ...(rows.length > 0 ? rows : [[createElement("td", "note", "none")]]).map((cells) => createElement("tr", "", ...cells))),
+    createElement("tbody", "", ...(note ? [...rows, [noteCell]] : rows).map((cells) => createElement("tr", "", ...cells))),
   ]);
 }
 
@@ -68,7 +70,9 @@ export function renderRegions(cluster, selectedName) {
   renderTable("regions", ["Region", "Zones", "", "", "Serving", "Connections"], cluster.regions, (region) => {
     const nodes = cluster.nodes.filter((node) => node.region === region.name);
     const processes = [...Map.groupBy(nodes, getProcessName).values()];
-    const servingCount = processes.filter((hosted) => hosted.every((node) => node.state === "ready" || node.state === "degraded")).length;
+    /** @type {(node: ClusterNode) => boolean} */
+    const isServing = (node) => node.state === "ready" || node.state === "degraded";
+    const servingCount = processes.filter((hosted) => hosted.some(isServing) && hosted.every((node) => isServing(node) || node.is_unused)).length;
     // A node that does not answer this one may still serve its own clients.
     const unknownCount = nodes.filter((node) => node.state === "unreachable").length;
     /** @type {(text: string) => string} */

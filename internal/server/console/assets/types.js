@@ -14,6 +14,7 @@
  * @property {string} name
  * @property {string} region
  * @property {string} zone
+ * @property {boolean} [is_unused]
  * @property {string} state
  * @property {string} [problem]
  * @property {string} release
