@@ -116,7 +116,7 @@ func (r *ledgerRun) executeRequest(region txn.Home, request sqlRequest) []string
 func (r *ledgerRun) loadAccounts() {
 	r.runUntil(r.isRecovered)
 	// checkSchema and checkZone require the tables of schema.
-	r.executeRequest(0, sqlRequest{calls: r.buildCalls(schema + ";" + r.generator.SchemaSQL), createsSchema: true})
+	r.executeRequest(0, sqlRequest{calls: r.buildSchemaCalls(schema + ";" + r.generator.SchemaSQL), createsSchema: true})
 	r.runUntil(func() bool {
 		return !slices.ContainsFunc(r.hosts, func(h *gatewayHost) bool { return !h.checkSchema() })
 	})

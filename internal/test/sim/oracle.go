@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/message"
@@ -263,6 +264,10 @@ func (s *serialState) addVersion(write workspace.Write, deltas []row.Delta) {
 // findAbortStatus returns the status with which record aborts when it is given the exact serial rows as inputs, or 0.
 func (s *serialState) findAbortStatus(record *txn.Record) shard.Status {
 	if record.Homes.Contains(txn.Global) {
+		// A program starts with its cluster version, which the first attempt to create the schema raises.
+		if version := clusterversion.Version(record.Program[0]); version == clusterversion.First && s.simulation.loadCatalog(s).ClusterVersion > version {
+			return shard.StatusStaleGuess
+		}
 		return 0
 	}
 	inputs := s.loadInputs(record)

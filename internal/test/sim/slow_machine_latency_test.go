@@ -83,7 +83,7 @@ func runWithImpairedNode(t *testing.T, layout paceLayout, selectNode func(*simul
 
 func (r *paceRun) createAccounts() {
 	r.runUntil(r.isRecovered)
-	r.executeRequest(0, sqlRequest{calls: r.buildCalls(schema), createsSchema: true})
+	r.executeRequest(0, sqlRequest{calls: r.buildSchemaCalls(schema), createsSchema: true})
 	r.runUntil(func() bool {
 		return !slices.ContainsFunc(r.hosts, func(h *gatewayHost) bool { return !h.checkSchema() })
 	})

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -218,6 +220,18 @@ func (s *simulation) askForStatus(t *sqlTransaction, ticket string) {
 	})
 }
 
+// buildSchemaCalls returns the DDL of text, and gives the catalog the active cluster version.
+func (s *simulation) buildSchemaCalls(text string) []sqlCall {
+	calls, version := s.buildCalls(text), clusterversion.GetActive()
+	if version == clusterversion.First {
+		return calls
+	}
+	raise := sql.NewClusterVersionRaise(version)
+	statement, err := parser.ParseInternal(raise.Text)
+	s.check(err)
+	return append(calls, sqlCall{statement, raise.Arguments})
+}
+
 // createSchema runs the DDL through any node, again and again until the global log has it.
 func (s *simulation) createSchema() {
 	const retryInterval = 250 * time.Millisecond
@@ -226,6 +240,6 @@ func (s *simulation) createSchema() {
 			return
 		}
 	}
-	s.pickNode().startSQLTransaction(&sqlTransaction{sqlRequest: sqlRequest{calls: s.buildCalls(schema), createsSchema: true}})
+	s.pickNode().startSQLTransaction(&sqlTransaction{sqlRequest: sqlRequest{calls: s.buildSchemaCalls(schema), createsSchema: true}})
 	s.scheduleUnlessDraining(retryInterval, s.createSchema)
 }
