@@ -16,9 +16,10 @@ import (
 // the gateway's region, atomically with its other writes, and any gateway of the region then publishes the queue.
 // No reservation uses the queue's row, so a transaction in doubt blocks no draw.
 //
-//	in a region, by CounterID       in JSON, the resets that may be unpublished, by ascending Serial
-//	in a region, by CounterID, 0    a counterBacklog in JSON
-//	in Global, by CounterID, region the CounterReset.Serial that was published last
+//	in a region, by CounterID          in JSON, the resets that may be unpublished, by ascending Serial
+//	in a region, by CounterID, 0       a counterBacklog in JSON
+//	in Global, by CounterID, region    the CounterReset.Serial that was published last
+//	in Global, by CounterID, region, 0 in JSON, a list of ResetAnnouncement
 const counterBacklogRelation txn.RelationID = 24
 
 // AnyCallCount disables the check of callCount in NewResetPublication.
@@ -40,6 +41,8 @@ type CounterReset struct {
 	Serial int64
 	// StartedAt is now() of the transaction that queued the reset.
 	StartedAt txn.Time
+	// AnnouncementID, unless it is 0, is the ID of the ResetAnnouncement that the publication removes.
+	AnnouncementID int64 `json:",omitempty"`
 }
 
 // BuildCounterBacklogKey returns the key of the row in which region queues the resets of a sequence.
@@ -213,6 +216,9 @@ func publishResets(c *eval.Context, arguments []value.Value) (value.Value, error
 			if err := putSystemRow(c, buildPublishedSerialKey(reset.Region, reset.CounterID), row.Row{}.AppendInt(reset.Serial)); err != nil {
 				return err
 			}
+		}
+		if err := removeAnnouncement(c, reset); err != nil {
+			return err
 		}
 		return updateGlobalCounter(c, reset.CounterID, reset.applyTo)
 	})

@@ -52,6 +52,8 @@ type Submission struct {
 	Speculation *workspace.Speculation
 	// Token is the session token, which the position will exceed. Its era must be known to this node.
 	Token txn.Position
+	// MaxExpiry, unless it is 0, makes a record that needs a later Expiry end with shard.StatusNotSequenced.
+	MaxExpiry txn.Time
 	// IsHomeSequenced lets the record's one home assign the position even if it is another region.
 	IsHomeSequenced bool
 	// LateCount is the number of earlier attempts that ended with shard.StatusNotSequenced.
@@ -129,7 +131,7 @@ func (u *submitter) submit(now txn.Time, request *Submission) txn.ID {
 	record, s := &request.Record, &submission{section: request.Section, copies: request.Copies, submittedAt: now, done: request.Done}
 	id, reported := u.register(s)
 	record.ID, record.Reported = id, reported
-	if u.completeHeader(now, request) {
+	if u.completeHeader(now, request) && (request.MaxExpiry == 0 || record.Expiry <= request.MaxExpiry) {
 		s.header, s.encoded, s.missing = record.Header, record.Encode(), record.Homes
 		s.attachResolution(request)
 		if transmission, isTracked := u.track(now, s); isTracked {

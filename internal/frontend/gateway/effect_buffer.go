@@ -73,6 +73,7 @@ type functionLog struct {
 	// hasFailed means that a function has failed since the last rewind.
 	hasFailed     bool
 	resetLocation resetLocation
+	announcement  resetAnnouncement
 }
 
 // spareResult has a failure only for an irreversibleFunction.

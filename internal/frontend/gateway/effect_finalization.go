@@ -95,6 +95,9 @@ func (f *functionRunner) trackPendingWrite(ticket *txnstatus.Ticket, counterIDs 
 // check of the session's holds.
 func (w *writeCoordinator) listRecordCalls(t *transaction, era *eraState) ([]*sql.Call, error) {
 	var trailing []sql.InternalCall
+	if w.needsAnnouncement(t, era) {
+		w.assignAnnouncementID()
+	}
 	if w.commitsResets(t) {
 		trailing = append(trailing, w.effects.newResetCall(t.isGlobal, len(w.effects.calls)))
 	}

@@ -13,22 +13,27 @@ import (
 // A homed record commits its calls of setval before they are published. In between, nothing acknowledges its transaction, and
 // draws read the queues, since a client may have read the transaction's rows.
 
-// ReadQueuedResets reads this zone's replicas, so it waits for the log of another region only after a token from
-// elsewhere.
+// ReadQueuedResets reads this zone's replicas, so it waits for the log of another region only as awaitAnnouncedResets does.
 func (s functionSession) ReadQueuedResets(counterID int64) (queued []sql.CounterReset, err error) {
 	g := s.gateway
-	if _, err := s.loadWriteEra(false); err != nil { // it sets confirmedSeal
+	era, err := s.loadWriteEra(false) // it sets confirmedSeal
+	if err != nil {
 		return nil, err
 	}
+	requiredRegions := txn.NewHomeSet(g.region)
 	var localReads, remoteReads []speculativeRead
 	for region := range g.Topology.GetRegions().All() {
-		if err := s.awaitForeignToken(region); err != nil {
+		if isRequired, err := s.awaitAnnouncedResets(era, region, counterID); err != nil {
 			return nil, err
+		} else if isRequired {
+			requiredRegions = requiredRegions.With(region)
 		}
 		key, position := sql.BuildCounterBacklogKey(region, counterID), g.getFrontier(region).GetLastPosition()
 		if region == g.region {
 			position = txn.MaxPosition(position, txn.MaxPosition(s.token, s.reader.confirmedSeal.GetLastPosition()))
-		} else if g.checkNotDiverged(txn.NewHomeSet(region)) != nil {
+		} else if err := g.checkNotDiverged(txn.NewHomeSet(region)); err != nil && requiredRegions.Contains(region) {
+			return nil, err
+		} else if err != nil {
 			continue
 		}
 		read := speculativeRead{request: shard.ReadRequest{Span: txn.Span{Start: key}, Position: position, Mode: shard.ReadGuessing}}
@@ -43,7 +48,7 @@ func (s functionSession) ReadQueuedResets(counterID int64) (queued []sql.Counter
 	}
 	for _, read := range append(localReads, remoteReads...) {
 		page, err := s.completeQueueRead(&read)
-		if sqlerr.HasCode(err, sqlerr.HomeUnavailable) && read.request.Span.Start.GetHome() != g.region {
+		if sqlerr.HasCode(err, sqlerr.HomeUnavailable) && !requiredRegions.Contains(read.request.Span.Start.GetHome()) {
 			continue
 		} else if err != nil {
 			return nil, err
@@ -57,13 +62,13 @@ func (s functionSession) ReadQueuedResets(counterID int64) (queued []sql.Counter
 	return queued, nil
 }
 
-// awaitForeignToken returns once this node has the log of region up to s.foreignToken, whose session may have read a transaction
-// with a queued setval there. A draw must stay available in a cut, so it does not wait for a log that is unavailableAfter behind.
+// awaitForeignToken replaces awaitAnnouncedResets before cluster version 5, when any token may cover a queued reset. It waits for
+// the log of region up to s.foreignToken, unless that log is unavailableAfter behind: a draw must stay available in a cut.
 func (s *session) awaitForeignToken(region txn.Home) error {
 	g := s.gateway
 	isDone := func() bool {
 		frontier := g.getFrontier(region)
-		return region == g.region || frontier.Covers(s.foreignToken) || g.ReadClock().HasElapsed(frontier.Time, unavailableAfter)
+		return frontier.Covers(s.foreignToken) || g.ReadClock().HasElapsed(frontier.Time, unavailableAfter)
 	}
 	if !isDone() {
 		s.releaseSlot()

@@ -57,10 +57,14 @@ func (w *writeCoordinator) declareResetRows(dryRun *guess) error {
 
 // newResetCall returns the call that commits the buffered calls of setval. callCount is as in sql.NewResetPublication.
 func (e *effectBuffer) newResetCall(isGlobal bool, callCount int) sql.InternalCall {
-	if isGlobal {
-		return sql.NewResetPublication(callCount, e.sequences.ListResets())
+	resets := e.sequences.ListResets()
+	for index := range resets {
+		resets[index].AnnouncementID = e.announcement.ID
 	}
-	return sql.NewResetEnqueue(callCount, e.sequences.ListResets())
+	if isGlobal {
+		return sql.NewResetPublication(callCount, resets)
+	}
+	return sql.NewResetEnqueue(callCount, resets)
 }
 
 // noteRecordedResets follows the submission of a record of t that has committed, or still may.
@@ -113,6 +117,7 @@ func (s functionSession) TryPublishResets() (bool, error) {
 	}
 	e := s.effects
 	_, err := s.writeSideEffects(txn.Global, e.newResetCall(true, sql.AnyCallCount))
+	e.announcement = resetAnnouncement{} // the publication may have removed it
 	if ticket := findTicket(err); ticket != nil {
 		err = newPendingResetError(ticket)
 		s.functions.trackPendingWrite(ticket, e.sequences.ListResetCounterIDs())

@@ -22,8 +22,8 @@ const maxTokenLead = time.Second
 type session struct {
 	requestContext
 	token txn.Position
-	// foreignToken is the highest token that the client may have brought from another region.
-	foreignToken txn.Position
+	// importedToken is the highest token that the client has set. foreignToken is the highest that another region has assigned.
+	importedToken, foreignToken txn.Position
 	// interactive is the open transaction, if there is one.
 	interactive *interactiveTransaction
 	rowLocks    heldRowLocks
@@ -105,6 +105,9 @@ func (s *session) AdvanceToken(token txn.Position) error {
 	s.startCall()
 	t, previous := s.interactive, s.token
 	defer func() {
+		if !s.token.Less(token) {
+			s.importedToken = txn.MaxPosition(s.importedToken, token)
+		}
 		if previous.Less(token) && s.token == token && !s.gateway.hasAssignedPosition(token) {
 			s.foreignToken = token
 		}

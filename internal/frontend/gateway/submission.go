@@ -88,6 +88,11 @@ func (w *writeCoordinator) awaitPreconditions(t *transaction, attempt *writeAtte
 			return err
 		}
 	}
+	if w.needsAnnouncement(t, attempt.guess.era) {
+		if err := w.announceResets(attempt); err != nil {
+			return err
+		}
+	}
 	if err := w.checkClassification(t, attempt.guess.era); err != nil {
 		return convertRestart(err)
 	}

@@ -182,17 +182,10 @@ func TestSetvalRepeatsNoValueByItself(t *testing.T) {
 		observer := connect(t, cluster, "eu-b")
 		require.NoError(t, cluster.Delay(t.Context(), "us", 200*time.Millisecond))
 		for index, suffix := range []string{"BEGIN; INSERT INTO seeds VALUES (1);", "INSERT INTO seeds VALUES (1);"} {
-			base, ticket := (index+1)*1000, ""
+			base := (index + 1) * 1000
 			isAppliedQuery := fmt.Sprint("SELECT nextval('numbers') > ", base)
-			waitUntil(t, "a setval has an unknown outcome", func() bool {
-				eu.requireRows("f", isAppliedQuery)
-				eu.query("SET statement_timeout = 300")
-				_, err := eu.tryQuery(fmt.Sprintf("SELECT setval('numbers', %d), nextval('numbers'); %s", base, suffix))
-				require.Error(t, err)
-				eu.query("ROLLBACK; RESET statement_timeout")
-				ticket = getTicket(err)
-				return ticket != ""
-			})
+			text := fmt.Sprintf("SELECT setval('numbers', %d), nextval('numbers'); %s", base, suffix)
+			ticket := eu.fetchTicketByTimeout(text, func() { eu.requireRows("f", isAppliedQuery) })
 			// The block never commits. The other transaction commits together with its setval, or neither does.
 			status := observer.awaitFinalStatus(ticket)
 			commitCount := map[string]string{"committed": "1", "aborted": "0"}[status]

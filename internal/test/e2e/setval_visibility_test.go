@@ -71,12 +71,8 @@ func TestDrawsFollowASetvalThatIsKnownToHaveCommitted(t *testing.T) {
 	// commitWithUnknownOutcome returns the ID of a transaction that has committed, and whose publication has timed out.
 	commitWithUnknownOutcome := func(writer client, setting string) (ticket string) {
 		waitUntil(writer.t, "the transaction has committed", func() bool {
-			writer.query("SET statement_timeout = 500;" + setting)
-			_, err := writer.tryQuery(transaction + "1000500000)")
-			require.Error(writer.t, err)
-			writer.query("RESET statement_timeout")
-			ticket = getTicket(err)
-			return ticket != "" && (writer.query("SELECT id FROM seeds WHERE home = 'eu'") == "1" || writer.awaitFinalStatus(ticket) == "committed")
+			ticket = writer.fetchTicketByTimeout(transaction+"1000500000)", func() { writer.query(setting + "; SHOW statement_timeout") })
+			return writer.query("SELECT id FROM seeds WHERE home = 'eu'") == "1" || writer.awaitFinalStatus(ticket) == "committed"
 		})
 		return ticket
 	}
@@ -113,13 +109,13 @@ func TestDrawsFollowASetvalThatIsKnownToHaveCommitted(t *testing.T) {
 		var writer, eu client
 		waitUntil(t, "a transaction is in doubt", func() bool {
 			writer, eu, _ = openSessions(t)
-			writer.query("SET statement_timeout = 150")
-			_, err := writer.tryQuery("INSERT INTO seeds VALUES ('us', 1);" + transaction + "500000)")
-			if getTicket(err) == "" {
-				return false
-			}
+			writer.fetchTicketByTimeout("INSERT INTO seeds VALUES ('us', 1);"+transaction+"500000)", func() {})
 			require.NoError(t, cluster.Cut(t.Context(), "eu", ""))
-			_, err = eu.tryQuery("SELECT FROM seeds WHERE home = 'eu' AND id = 1")
+			// The record's position is in the era of the announcement, which may not have started.
+			var err error
+			for deadline := time.Now().Add(3 * time.Second); err == nil && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+				_, err = eu.tryQuery("SELECT FROM seeds WHERE home = 'eu' AND id = 1")
+			}
 			return getCode(err) == "55P03"
 		})
 		connect(t, cluster, "eu-c").requireRows("t", draw+" < 500000")
