@@ -52,7 +52,7 @@ These are the details at `25b616ad`, which the manual summarizes.
 |---|---|
 | Scope | Only rows of the gateway's home are locked. Plain writes and transactions that are sent whole neither take locks nor wait, so they can still give a holder 40001. A transaction that can no longer write, as after a sort on a personal value, takes none either |
 | Cost | One round trip within the region, after the statement has run. A statement that had to wait runs again, as do the earlier ones |
-| Waiting | Waiters are served in order, until `lock_timeout` or `statement_timeout`. The one that would close a cycle gets 40P01. A cycle through an advisory lock ends only at a timeout |
+| Waiting | Only a holder blocks a request. Waiters are served in order, until `lock_timeout` or `statement_timeout`. The one that would close a cycle gets 40P01. A cycle through an advisory lock is [found after 1 s](bugs/bug-f945-row-and-advisory-deadlock.md) |
 | `NOWAIT`, `SKIP LOCKED` | 55P03; the locked rows are omitted |
 | Faults | The leader of the region's log holds the locks in memory. A new one [restores them](bugs/bug-f710-leader-change-loses-row-locks.md). If it or a gateway is silent for 1.5 s, two transactions may hold one lock. One of them can then get 40001, as without locks |
 | The snapshot stays | In mode `stale`, after any session's DDL, and once the transaction has used a cursor, erased a subject or written a `global` table. A conflict then gives 40001 |

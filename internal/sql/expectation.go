@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -24,6 +25,8 @@ type expectation struct {
 	isDigestOutdated bool
 	// partial may be nil.
 	partial *partialResult
+	// holdsLockedRows means that later calls decide which rows of the result a fetch omits.
+	holdsLockedRows bool
 	// returned samples the references that digest covers, in row order.
 	returned []returnedReference
 }
@@ -36,22 +39,33 @@ func (e *expectation) invalidateDigest() { e.digest, e.returned, e.isDigestOutda
 func (t *Transaction) ExpectResult(call *Call, result *Result) {
 	call.expectation, t.isInteractive = t.newResultExpectation(call, result), true
 	call.partial = newPartialResult(call, result)
-	result.partial = call.partial
+	result.partial, call.holdsLockedRows = call.partial, result.cursor != nil
 }
 
 // ReproducesResults restarts t, a Fork, and reports whether each of calls has in c the result that ExpectResult has received.
 func (t *Transaction) ReproducesResults(c *catalog.Catalog, store kv.Store, calls []*Call) bool {
 	t.Restart()
-	return !slices.ContainsFunc(calls, func(call *Call) bool { return !t.ReproducesResult(c, store, call) })
+	return !slices.ContainsFunc(calls, func(call *Call) bool {
+		isReproduced, _ := t.ReproducesResult(c, store, call)
+		return !isReproduced
+	})
 }
 
 // ReproducesResult runs call as the next of t, and reports whether it has the outcome that ExpectResult or ExpectFailure has received.
-func (t *Transaction) ReproducesResult(c *catalog.Catalog, store kv.Store, call *Call) bool {
+// Its error is one that describes the server and not the data, such as 55R01.
+func (t *Transaction) ReproducesResult(c *catalog.Catalog, store kv.Store, call *Call) (bool, error) {
 	result, err := t.Run(c, store, t.CopyCall(call), Reconnaissance)
-	if err != nil {
-		return call.IsExpectedFailure(err)
+	if failure, isSQL := errors.AsType[*sqlerr.Error](err); isSQL && isServerCondition(failure) {
+		return false, failure
+	} else if err != nil {
+		return call.IsExpectedFailure(err), nil
 	}
-	return t.newResultExpectation(call, result).plainDigest == call.plainDigest
+	return t.newResultExpectation(call, result).plainDigest == call.plainDigest || call.hasFetchedRowsOf(result), nil
+}
+
+func isServerCondition(failure *sqlerr.Error) bool {
+	return !failure.IsRaised && (failure.Code == sqlerr.HomeUnavailable || failure.Code == sqlerr.LockNotAvailable ||
+		slices.Contains([]sqlerr.Code{"53", "57", "72", "XX"}, failure.Code[:2]))
 }
 
 func (t *Transaction) newResultExpectation(call *Call, result *Result) expectation {

@@ -22,6 +22,8 @@ type partialResult struct {
 	fetchedRowCount int
 	// isSuspended is false until MarkFetched, so a commit that precedes the sending of rows verifies them all.
 	isSuspended bool
+	// isClosed means that the client can fetch no further row.
+	isClosed bool
 }
 
 // newPartialResult returns nil if the client gets all of result at once.
@@ -53,6 +55,34 @@ func (r *Result) MarkFetched(rowCount int, isSuspended bool) {
 			p.prefixDigests = nil
 		}
 	}
+}
+
+// MarkClosed records that the portal of r no longer exists.
+func (r *Result) MarkClosed() {
+	if r.partial != nil {
+		r.partial.isClosed = true
+	}
+}
+
+// HasUnsentRows reports whether the client may still fetch rows of the result that ExpectResult has received with call.
+func (call *Call) HasUnsentRows() bool {
+	if p := call.partial; p != nil {
+		return !p.isClosed && max(p.fetchedRowCount, int(call.Portal.RowLimit)) < len(p.prefixDigests)-1
+	}
+	return call.holdsLockedRows
+}
+
+// hasFetchedRowsOf reports whether result starts with all rows that the client has fetched from a closed portal.
+func (e *expectation) hasFetchedRowsOf(result *Result) bool {
+	p := e.partial
+	if p == nil || !p.isClosed || !p.isSuspended || e.isDigestOutdated || len(result.Rows) < p.fetchedRowCount {
+		return false
+	}
+	digest := computeNoticeDigest(result.Notices)
+	for _, row := range result.Rows[:p.fetchedRowCount] {
+		digest = extendDigest(digest, row)
+	}
+	return digest == p.prefixDigests[p.fetchedRowCount]
 }
 
 func (e *expectation) encodeDigest(w *codec.Writer) {

@@ -2,22 +2,12 @@ package sql
 
 import (
 	"slices"
-
-	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // RestartOnSnapshot is Restart for calls that run on a snapshot again.
 func (t *Transaction) RestartOnSnapshot() {
 	t.Restart()
 	t.hasRestarted = false
-}
-
-// ReplaceGateway replaces Environment.RunAtGateway until restore is called.
-func (t *Transaction) ReplaceGateway(runAtGateway func(*eval.GatewayCall) (value.Value, error)) (restore func()) {
-	original := t.environment.RunAtGateway
-	t.environment.RunAtGateway = runAtGateway
-	return func() { t.environment.RunAtGateway = original }
 }
 
 // Rebind returns call with p, a plan of its statement in another catalog. It fails with 40001

@@ -1,8 +1,8 @@
 # F916: `SKIP LOCKED` waits for the locks that follow from the row that it skips
 
-- **Status:** Open.
+- **Status:** Fixed.
 - **Found by** the tester of client histories.
 - **Symptom:** A routine took a job with `SKIP LOCKED`, and then locked that job's account. A second worker waited for the first one's account until `lock_timeout`. Two separate statements work.
 - **Cause:** `acquireLocks` continues after a busy row, with the later locks of a run that will be discarded.
-- **Possible fix:** Answer `Skipped` instead of waiting once `BusyRows` has a row.
-- **Test:** The expected failure `F916`.
+- **Fix:** A request with a busy row neither waits nor fails at a later lock. It gets `Skipped`, and its statement runs again.
+- **Test:** `TestSkippedRequestWaitsForNoLaterLock`.

@@ -55,6 +55,8 @@ type Session interface {
 	AwaitDetached(work func())
 	// GetToken returns the session token.
 	GetToken() txn.Position
+	// GetRowLockOwner returns the owner of the session's row locks. It is zero if there are none, and before cluster version 5.
+	GetRowLockOwner() txn.ID
 	// GetPendingWrites returns the session's writes that the token may not cover, or nil.
 	GetPendingWrites() *PendingWrites
 	// IsAttemptCertain reports whether the calls of the current attempt so far depend on no guessed row.

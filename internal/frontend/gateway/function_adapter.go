@@ -72,6 +72,13 @@ func (s functionSession) PauseLockWait(duration time.Duration, start time.Time) 
 
 func (s functionSession) AwaitDetached(work func()) { s.awaitDetached(work) }
 
+func (s functionSession) GetRowLockOwner() txn.ID {
+	if len(s.rowLocks.locks) == 0 || !s.detectsMixedDeadlocks() {
+		return txn.ID{}
+	}
+	return s.rowLocks.owner.GetID()
+}
+
 func (s functionSession) GetPendingWrites() *advisorylock.PendingWrites {
 	return s.effects.pendingWrites
 }

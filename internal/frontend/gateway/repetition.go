@@ -34,31 +34,42 @@ func (r *functionRepeater) repeatFunction(call *eval.GatewayCall) (value.Value, 
 // canRepeatCalls reports whether t.calls is complete, and their results are all that depends on the snapshot of t.
 func (t *interactiveTransaction) canRepeatCalls() bool {
 	return t.schema == nil && !t.isGlobal && !t.hasUndoneGlobalWrites && t.writeRefusal == nil && !t.source.isOutdated &&
-		!slices.ContainsFunc(t.calls, func(call Call) bool { return call.Portal.IsPartial() }) &&
-		!slices.ContainsFunc(t.bound, func(bound *sql.Call) bool { return bound.Prepared.Erases })
+		!slices.ContainsFunc(t.bound, func(bound *sql.Call) bool { return bound.Prepared.Erases || bound.HasUnsentRows() })
 }
 
-// tryRepeatCalls runs the calls of t on t.recorder, which is empty. It reports whether they have the results that the client has seen.
-func (s *session) tryRepeatCalls(t *interactiveTransaction) bool {
-	src, repeater := t.source, newFunctionRepeater(t.calls)
+// repeatCalls runs the calls of t on t.recorder, which is empty. It returns 40001 unless they have the results that the client has
+// seen, or the error that keeps one from running. Their draws may differ, as at the commit, which verifies the original ones again.
+func (s *session) repeatCalls(t *interactiveTransaction) error {
+	src, effects := t.source, s.getEffects()
 	defer src.finishCalls()
-	defer t.sql.ReplaceGateway(repeater.repeatFunction)()
+	// The log has the function calls of the running request, which are not settled.
+	runningLog, restoreSequences := effects.functionLog, effects.sequences.SaveValues()
+	defer func() {
+		effects.functionLog, s.functions.verification = runningLog, callVerification{}
+		restoreSequences()
+	}()
+	effects.functionLog, s.source = functionLog{}, src
 	t.sql.RestartOnSnapshot()
+	s.functions.startVerification(&t.transaction)
 	for i, bound := range t.bound {
 		src.running = runningCalls{transaction: t.sql, catalog: src.era.catalog, calls: t.calls[i:], bound: t.bound[i:]}
-		if src.recordOrigins = mayWrite(bound.Prepared); !t.sql.ReproducesResult(src.era.catalog, t.recorder, bound) {
-			return false
+		src.recordOrigins, s.functions.verification.expected = mayWrite(bound.Prepared), t.calls[i].functionCalls
+		isReproduced, err := t.sql.ReproducesResult(src.era.catalog, t.recorder, bound)
+		if err != nil {
+			return err
+		} else if effects.calls = nil; !isReproduced || s.functions.verification.finishStatement() != nil {
+			return newConflictError()
 		}
 	}
-	return len(*repeater) == 0
+	return nil
 }
 
-// tryRepeatCallsAt is tryRepeatCalls on a snapshot at position, which has the catalog of t. It undoes the writes of the running
+// repeatCallsAt is repeatCalls on a snapshot at position, which has the catalog of t. It undoes the writes of the running
 // call. If it fails, t keeps its snapshot and those writes.
-func (s *session) tryRepeatCallsAt(t *interactiveTransaction, position txn.Position) bool {
+func (s *session) repeatCallsAt(t *interactiveTransaction, position txn.Position) error {
 	era, err := s.loadEra(position.Era)
 	if err != nil {
-		return false
+		return err
 	}
 	src, recorder, restoreAttempt, storeBytes := t.source, t.recorder, t.sql.SaveAttempt(), s.storeMemory.GetUsedBytes()
 	before := *src
@@ -67,16 +78,24 @@ func (s *session) tryRepeatCallsAt(t *interactiveTransaction, position txn.Posit
 	// A value may have been overwritten. The repeated calls take new samples.
 	src.samples = &valueSamples{}
 	s.replaceRecorder(t)
-	isRepeated := s.tryRepeatCalls(t)
-	if src.running, src.recordOrigins = before.running, before.recordOrigins; isRepeated {
-		t.startedAt, t.restoreAttempt = t.startedAt.Add(position.Time.Sub(before.snapshot.position.Time)), t.sql.SaveAttempt()
-		s.snapshotTime.Store(int64(max(position.Time, 1)))
-		return true
+	err = s.repeatCalls(t)
+	if src.running, src.recordOrigins = before.running, before.recordOrigins; err == nil {
+		t.restoreAttempt = t.sql.SaveAttempt()
+		s.advanceSnapshotTime(t, position)
+		return nil
 	}
 	restoreAttempt()
 	src.snapshot, src.era, src.newest, src.samples, t.recorder = before.snapshot, before.era, before.newest, before.samples, recorder
 	_ = s.storeMemory.Resize(storeBytes)
-	return false
+	return err
+}
+
+// advanceSnapshotTime follows a move of the snapshot of t to position. A global position has the time 0, which gives no age.
+func (s *session) advanceSnapshotTime(t *interactiveTransaction, position txn.Position) {
+	if previous := txn.Time(s.snapshotTime.Load()); position.Time > previous {
+		t.startedAt = t.startedAt.Add(min(position.Time.Sub(previous), s.gateway.measureSince(t.startedAt)))
+		s.snapshotTime.Store(int64(position.Time))
+	}
 }
 
 // replaceRecorder discards the writes of t.

@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"cmp"
+	"context"
 	"maps"
 	"slices"
 
@@ -83,8 +83,10 @@ func (s *session) runLockingCall(t *interactiveTransaction, bound *sql.Call) (_ 
 		bound.RowLocks.SkippedRows = slices.Compact(skipped)
 		if s.rewindFunctions(earlierCallCount); position == t.source.snapshot.position && !mayWrite(bound.Prepared) {
 			restoreAttempt()
-		} else if !t.canRepeatCalls() || !s.tryRepeatCallsAt(t, position) {
-			return nil, cmp.Or(s.checkDeadline(), newConflictError())
+		} else if !t.canRepeatCalls() {
+			return nil, newConflictError()
+		} else if err := s.repeatCallsAt(t, position); err != nil {
+			return nil, err
 		}
 	}
 }
@@ -112,6 +114,18 @@ func (s *session) acquireRowLocks(locks []txn.RowLock) (rowlock.Result, error) {
 		return rowlock.Result{Status: rowlock.Granted}, nil
 	}
 	s.releaseSlot()
+	ctx, endWait := context.WithCancelCause(context.Background())
+	defer endWait(nil)
+	if s.effects != nil && s.effects.locks.HasHolds() && s.detectsMixedDeadlocks() {
+		owner, advisoryLocks := s.rowLocks.owner, s.effects.locks
+		owner.RequestBlockers()
+		go func() {
+			endWait(advisoryLocks.WatchRowWait(ctx, func() []txn.ID {
+				result, _ := owner.GetResult()
+				return result.Blockers
+			}))
+		}()
+	}
 	for {
 		if err := s.checkDeadline(); err != nil {
 			return rowlock.Result{}, err
@@ -127,6 +141,8 @@ func (s *session) acquireRowLocks(locks []txn.RowLock) (rowlock.Result, error) {
 				WithHint("Retry with backoff.")
 		case result.Status != rowlock.Waiting || isLeaderSilent:
 			return result, nil
+		case ctx.Err() != nil:
+			return result, context.Cause(ctx)
 		case g.hasStopped():
 			return result, newShutdownError()
 		}
@@ -135,6 +151,13 @@ func (s *session) acquireRowLocks(locks []txn.RowLock) (rowlock.Result, error) {
 		}
 		s.parkUntil(s.getWaitDeadline(5 * pollInterval))
 	}
+}
+
+// detectsMixedDeadlocks reports whether the open transaction records its waits for a search of cycles through both row locks and
+// advisory locks.
+func (s *session) detectsMixedDeadlocks() bool {
+	t := s.interactive
+	return t != nil && t.source != nil && t.source.era.catalog.ClusterVersion >= 5
 }
 
 // keepLocks takes h.locks followed by those that a call has acquired.

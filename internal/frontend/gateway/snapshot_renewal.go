@@ -7,7 +7,7 @@ func (s *session) tryRenewSnapshot(t *interactiveTransaction) bool {
 		return false
 	}
 	catalogPosition := t.source.era.getCatalogPosition()
-	return s.openSnapshot(t, nil) == nil && t.source.era.getCatalogPosition() == catalogPosition && s.tryRepeatCalls(t)
+	return s.openSnapshot(t, nil) == nil && t.source.era.getCatalogPosition() == catalogPosition && s.repeatCalls(t) == nil
 }
 
 // canRenewSnapshot reports whether the calls of t and their results are all that depends on its snapshot.

@@ -84,7 +84,7 @@ func (c *connection) declareCursor(p *portal) (*sql.Result, error) {
 		cursor.result, cursor.suspensionTime = &sql.Result{Columns: cursor.result.Columns, Rows: cursor.result.Rows, Tag: cursor.result.Tag}, time.Time{}
 	}
 	cursor.result.MarkFetched(0, true)
-	c.portals[name] = cursor
+	c.portals[name], c.transaction.suspendedPortals = cursor, append(c.transaction.suspendedPortals, cursor)
 	return &sql.Result{Tag: "DECLARE CURSOR"}, nil
 }
 

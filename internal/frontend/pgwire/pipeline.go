@@ -175,7 +175,7 @@ func (c *connection) runPipeline() error {
 	start := requeststats.ReadClock()
 	c.startCalls(start)
 	c.transaction.hasDDL = c.transaction.hasDDL || p.hasDDL
-	c.transaction.hasNonCopyCall = c.transaction.hasNonCopyCall || hasNonCopyEntry(p.entries)
+	c.reportClosedPortals()
 	var results []*sql.Result
 	err := c.reportHeldMemory()
 	if err == nil {

@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -152,6 +153,23 @@ func (p *portal) markSuspended() {
 	}
 }
 
+// reportClosedPortals tells the open transaction which results have no further fetch, and so no longer depend on its snapshot.
+func (c *connection) reportClosedPortals() {
+	if len(c.transaction.suspendedPortals) == 0 {
+		return
+	}
+	isOpen := map[*portal]bool{}
+	for _, p := range c.portals {
+		isOpen[p] = true
+	}
+	c.transaction.suspendedPortals = slices.DeleteFunc(c.transaction.suspendedPortals, func(p *portal) bool {
+		if !isOpen[p] {
+			p.result.MarkClosed()
+		}
+		return !isOpen[p]
+	})
+}
+
 // listNextOrigins returns the origins of the personal values in the rows that the next Execute sends.
 func (p *portal) listNextOrigins(rowLimit uint32) []sql.PersonalOrigin {
 	return p.result.SliceOrigins(p.sentRowCount, p.sentRowCount+cmp.Or(int(rowLimit), len(p.result.Rows)))
@@ -185,6 +203,9 @@ func (c *connection) sendPortalRows(p *portal, rowLimit uint32) {
 	p.sentRowCount += len(rows)
 	p.result.MarkFetched(p.sentRowCount, isSuspended)
 	if isSuspended || p.hasReachedRowLimit {
+		if p.suspensionTime.IsZero() {
+			c.transaction.suspendedPortals = append(c.transaction.suspendedPortals, p)
+		}
 		p.markSuspended()
 		c.output.appendEmptyMessage(typePortalSuspended)
 		return

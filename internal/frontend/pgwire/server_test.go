@@ -110,6 +110,7 @@ func TestSettingsReachGateway(t *testing.T) {
 	initial := gateway.Settings{ReadMode: gateway.ReadStale, StatementTimeout: 1500 * time.Millisecond, TimeZone: zone, Role: principal.Principal{User: "alice", IsUnregistered: true}.Encode()}
 	changed, exempt := initial, initial
 	changed.ReadMode, changed.StatementTimeout, exempt.StatementTimeout = gateway.ReadSession, time.Minute, 0
+	exempt.InDoubtTimeout = initial.StatementTimeout
 	for _, step := range []struct {
 		text     string
 		expected gateway.Settings

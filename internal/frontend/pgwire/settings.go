@@ -155,13 +155,13 @@ func (s *settingStore) deriveEffectiveSettings() {
 	s.isChangedSinceReport = true
 }
 
-// setTimeoutExemption suspends or restores statement_timeout, which does not apply to COPY. If the transaction has other
-// statements and no DDL, it still bounds the wait for a commit that is in doubt.
+// setTimeoutExemption suspends or restores statement_timeout, which does not apply to COPY. If the transaction has no DDL,
+// it still bounds the wait for a commit that is in doubt.
 func (c *connection) setTimeoutExemption(isExempt bool) {
 	effective, timeout := &c.settings.effective, c.settings.statementTimeout
 	if effective.StatementTimeout, effective.InDoubtTimeout = timeout, 0; isExempt {
 		effective.StatementTimeout = 0
-		if c.transaction.hasNonCopyCall && !c.transaction.hasDDL {
+		if !c.transaction.hasDDL {
 			effective.InDoubtTimeout = timeout
 		}
 	}

@@ -37,8 +37,10 @@ type transaction struct {
 	copyDuration time.Duration
 	// skippedCopyRowCount counts the rows of the last COPY FROM that a trigger has skipped.
 	skippedCopyRowCount int
-	// hasCopyFrom, hasNonCopyCall and hasDDL describe the calls that have left the pipeline.
-	hasCopyFrom, hasNonCopyCall, hasDDL bool
+	// hasCopyFrom and hasDDL describe the calls that have left the pipeline.
+	hasCopyFrom, hasDDL bool
+	// suspendedPortals holds portals until reportClosedPortals finds them closed.
+	suspendedPortals []*portal
 	// endsIdempotencyKey is set by a write that may not reach the gateway. hasFailedAsWritable is set while a
 	// block that is not READ ONLY is failed: its client may have had a write still to send.
 	endsIdempotencyKey, hasFailedAsWritable bool

@@ -1,63 +1,56 @@
 package rowlock
 
-import "github.com/domicile-db/domicile/internal/base/txn"
+import (
+	"slices"
 
-// deadlockSearch looks for target among the owners that a claim waits for. It examines each claim of a row once for each strength.
-type deadlockSearch struct {
-	target    *ownerState
-	isVisited map[*ownerState]bool
-	// pending has the visited owners whose own waits are not examined yet.
-	pending []*ownerState
-	// scannedCounts has the length of the prefix of a row's holders and waiters whose conflicts with a strength are visited.
-	scannedCounts map[rowStrength]int
-	// stepCount counts the examined claims.
-	stepCount int
-}
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
 
 type rowStrength struct {
 	row      *lockedRow
 	strength txn.LockStrength
 }
 
+// listBlockers returns the owners that w waits for at r, directly or through others. It examines each holder of a row once for each strength.
+func (t *table) listBlockers(r *lockedRow, w waiter) (blockers []*ownerState) {
+	isVisited, isScanned := map[*ownerState]bool{}, map[rowStrength]bool{}
+	visitHolders := func(r *lockedRow, w waiter) {
+		key := rowStrength{r, w.strength}
+		if isScanned[key] {
+			return
+		}
+		isScanned[key] = !w.isHolder // a holder's scan omits its own claim, so it stands for no other
+		for _, holder := range r.holders {
+			if t.examinedClaimCount++; holder.blocks(w.claim) && !isVisited[holder.owner] {
+				blockers, isVisited[holder.owner] = append(blockers, holder.owner), true
+			}
+		}
+	}
+	visitHolders(r, w)
+	for index := 0; index < len(blockers); index++ {
+		if o := blockers[index]; o.awaited != nil {
+			visitHolders(o.awaited, o.wait)
+		}
+	}
+	return blockers
+}
+
 // causesDeadlock reports whether w, which is not in the queue of r yet, would wait for its own owner.
 func (t *table) causesDeadlock(r *lockedRow, w waiter) bool {
-	if !w.owner.isAwaited() {
-		return false
-	}
-	s := deadlockSearch{target: w.owner, isVisited: map[*ownerState]bool{}, scannedCounts: map[rowStrength]int{}}
-	s.visitBlockers(r, w)
-	for index := 0; index < len(s.pending) && !s.isVisited[s.target]; index++ {
-		s.visitBlockers(s.pending[index].awaited, s.pending[index].wait)
-	}
-	t.examinedClaimCount += s.stepCount
-	return s.isVisited[s.target]
+	return w.owner.isAwaited() && slices.Contains(t.listBlockers(r, w), w.owner)
 }
 
 // isAwaited reports whether a row of o has a queue.
 func (o *ownerState) isAwaited() bool {
-	for _, r := range o.heldRows {
-		if len(r.waiters) > 0 {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(o.heldRows, func(r *lockedRow) bool { return len(r.waiters) > 0 })
 }
 
-func (s *deadlockSearch) visitBlockers(r *lockedRow, w waiter) {
-	key, index := rowStrength{r, w.strength}, 0
-	if !w.isHolder { // a holder's scan omits its own claim, so it stands for no other
-		index = s.scannedCounts[key]
-		defer func() { s.scannedCounts[key] = index }()
-	}
-	for ; ; index++ {
-		other, exists := r.getClaimAhead(w, index)
-		if !exists {
-			return
-		}
-		if s.stepCount++; other.blocks(w.claim) && !s.isVisited[other.owner] {
-			if s.isVisited[other.owner] = true; other.owner.awaited != nil {
-				s.pending = append(s.pending, other.owner)
-			}
+// listFinalBlockers returns Result.Blockers for o, which is in a queue.
+func (t *table) listFinalBlockers(o *ownerState) (ids []txn.ID) {
+	for _, blocker := range t.listBlockers(o.awaited, o.wait) {
+		if blocker.awaited == nil {
+			ids = append(ids, blocker.owner)
 		}
 	}
+	return ids
 }

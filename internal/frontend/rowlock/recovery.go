@@ -43,7 +43,7 @@ func (t *table) tryFinishRecovery(now time.Time) {
 	t.recovery = nil
 	for _, o := range t.expiryOrder {
 		for _, lock := range o.locks[:o.heldCount] {
-			if r, c := t.openRow(lock), (claim{o, lock.Strength}); r != nil && !t.isBlocked(r, r.newWaiter(c)) {
+			if r, c := t.openRow(lock), (claim{o, lock.Strength}); r != nil && !t.isBlocked(r, c) {
 				r.addHolder(c)
 			}
 		}

@@ -153,11 +153,21 @@ func (o *Owner) SetLocks(locks []txn.RowLock, wake func()) {
 		heldCount++
 	}
 	o.sequence, o.locks, o.heldCount = o.sequence+1, append(o.locks[:0], locks...), heldCount
-	o.wake, o.result, o.unansweredCount = wake, Result{}, 0
+	o.wake, o.result, o.unansweredCount, o.needsBlockers = wake, Result{}, 0, false
 	encoded := o.encode()
 	o.service.mutex.Unlock()
 	o.service.sendRequest(encoded)
 }
+
+// RequestBlockers makes the repetitions of the last SetLocks ask for Result.Blockers. It needs cluster version 5.
+func (o *Owner) RequestBlockers() {
+	o.service.mutex.Lock()
+	defer o.service.mutex.Unlock()
+	o.needsBlockers = true
+}
+
+// GetID returns the argument of NewOwner.
+func (o *Owner) GetID() txn.ID { return o.owner }
 
 // GetResult returns the result of the last SetLocks, and whether the leader has left maxUnansweredCount repetitions of it unanswered.
 func (o *Owner) GetResult() (_ Result, isLeaderSilent bool) {

@@ -47,17 +47,15 @@ type ownerState struct {
 }
 
 type lockedRow struct {
-	hash       txn.RowHash
-	relation   txn.RelationID
-	holders    []claim
-	waiters    []waiter
-	nextSerial uint64
+	hash     txn.RowHash
+	relation txn.RelationID
+	holders  []claim
+	waiters  []waiter
 }
 
-// waiter is a claim in the queue of a row, which is sorted by serial. A holder passes the queue, which may be waiting for it.
+// waiter is a claim in the queue of a row. As in PostgreSQL, only a holder blocks a claim, so a weaker one may pass the queue.
 type waiter struct {
 	claim
-	serial   uint64
 	isHolder bool
 }
 
@@ -80,28 +78,15 @@ func (c claim) blocks(other claim) bool {
 	return c.owner != other.owner && c.strength.ConflictsWith(other.strength)
 }
 
-// newWaiter returns the waiter that c would be at the end of the queue.
 func (r *lockedRow) newWaiter(c claim) waiter {
-	return waiter{claim: c, serial: r.nextSerial, isHolder: findClaim(r.holders, c.owner) >= 0}
+	return waiter{claim: c, isHolder: findClaim(r.holders, c.owner) >= 0}
 }
 
-// getClaimAhead indexes the holders of r, followed by the waiters that precede w.
-func (r *lockedRow) getClaimAhead(w waiter, index int) (_ claim, exists bool) {
-	if index < len(r.holders) {
-		return r.holders[index], true
-	} else if index -= len(r.holders); w.isHolder || index >= len(r.waiters) {
-		return claim{}, false
-	}
-	return r.waiters[index].claim, r.waiters[index].serial < w.serial
-}
-
-func (t *table) isBlocked(r *lockedRow, w waiter) bool {
-	for index := 0; ; index++ {
+func (t *table) isBlocked(r *lockedRow, c claim) bool {
+	return slices.ContainsFunc(r.holders, func(holder claim) bool {
 		t.examinedClaimCount++
-		if other, exists := r.getClaimAhead(w, index); !exists || other.blocks(w.claim) {
-			return exists
-		}
-	}
+		return holder.blocks(c)
+	})
 }
 
 func (t *table) handleRequest(now time.Time, q request) {
@@ -120,6 +105,7 @@ func (t *table) handleRequest(now time.Time, q request) {
 	if q.sequence > o.sequence {
 		t.replaceRequest(o, q)
 	} else if q.sequence == o.sequence {
+		o.needsBlockers = o.needsBlockers || q.needsBlockers
 		t.addReply(o)
 	}
 }
@@ -140,21 +126,33 @@ func (t *table) expireOwners(now time.Time) {
 }
 
 func (t *table) addReply(o *ownerState) {
-	if len(o.locks) > 0 {
-		t.replies = append(t.replies, reply{owner: o.owner, sequence: o.sequence, Result: o.result})
+	if len(o.locks) == 0 {
+		return
 	}
+	p := reply{owner: o.owner, sequence: o.sequence, Result: o.result}
+	if o.needsBlockers && o.awaited != nil {
+		p.Blockers = t.listFinalBlockers(o)
+	}
+	t.replies = append(t.replies, p)
 }
 
 // replaceRequest releases or weakens the locks of o that q lacks, and then acquires the others.
 func (t *table) replaceRequest(o *ownerState, q request) {
-	strengths := make(map[txn.RowHash]txn.LockStrength, len(q.locks))
-	for _, lock := range q.locks {
+	if o.awaited != nil {
+		o.leaveQueue() // the row still has the holder that o has waited for
+	}
+	o.request, o.nextIndex, o.result = q, 0, Result{}
+	t.releaseOtherLocks(o, q.locks)
+	t.acquireLocks(o)
+}
+
+// releaseOtherLocks releases or weakens the locks of o that kept lacks.
+func (t *table) releaseOtherLocks(o *ownerState, kept []txn.RowLock) {
+	strengths := make(map[txn.RowHash]txn.LockStrength, len(kept))
+	for _, lock := range kept {
 		strengths[lock.Row] = max(strengths[lock.Row], lock.Strength)
 	}
 	var changedRows []*lockedRow
-	if o.awaited != nil {
-		changedRows = append(changedRows, o.leaveQueue())
-	}
 	o.heldRows = slices.DeleteFunc(o.heldRows, func(r *lockedRow) bool {
 		index, strength := findClaim(r.holders, o), strengths[r.hash]
 		if strength < r.holders[index].strength {
@@ -162,15 +160,13 @@ func (t *table) replaceRequest(o *ownerState, q request) {
 		}
 		if strength == 0 {
 			lastCommit := &t.lastCommits[r.hash%commitSlotCount]
-			r.holders, *lastCommit = slices.Delete(r.holders, index, index+1), txn.MaxPosition(*lastCommit, q.commit)
+			r.holders, *lastCommit = slices.Delete(r.holders, index, index+1), txn.MaxPosition(*lastCommit, o.commit)
 		}
 		return strength == 0
 	})
-	o.request, o.nextIndex, o.result = q, 0, Result{}
 	for _, r := range changedRows {
 		t.resumeWaiters(r)
 	}
-	t.acquireLocks(o)
 }
 
 func (o *ownerState) leaveQueue() *lockedRow {
@@ -186,7 +182,7 @@ func (t *table) resumeWaiters(r *lockedRow) {
 	blockedStrength := txn.LockForUpdate + 1
 	for index := 0; index < len(r.waiters); {
 		w := r.waiters[index]
-		if (w.isHolder || w.strength < blockedStrength) && !t.isBlocked(r, w) {
+		if (w.isHolder || w.strength < blockedStrength) && !t.isBlocked(r, w.claim) {
 			w.owner.leaveQueue().addHolder(w.claim)
 			t.acquireLocks(w.owner)
 		} else if index++; !w.isHolder {
@@ -229,28 +225,34 @@ func (t *table) acquireLocks(o *ownerState) {
 	if t.recovery != nil {
 		return
 	}
-	for ; o.nextIndex < len(o.locks); o.nextIndex++ {
+	for mayHoldLaterLocks := !o.result.HasWaited; o.nextIndex < len(o.locks); o.nextIndex++ {
 		lock := o.locks[o.nextIndex]
 		r := t.openRow(lock)
 		if r == nil {
 			continue
 		}
 		switch w := r.newWaiter(claim{o, lock.Strength}); {
-		case !t.isBlocked(r, w):
+		case !t.isBlocked(r, w.claim):
 			r.addHolder(w.claim)
 		case lock.Policy == txn.LockSkip:
 			o.result.BusyRows = append(o.result.BusyRows, lock.Row)
+		case o.result.BusyRows != nil:
+			// The statement runs again without the busy rows, and may then not select this one.
 		case lock.Policy == txn.LockNoWait:
 			o.result.Status = Refused
 			return
 		case len(r.waiters) >= MaxWaiterCount && !w.isHolder && clusterversion.GetActive() >= 5:
 			o.result.Status = Overloaded
 			return
+		case mayHoldLaterLocks:
+			// An earlier run of the statement has acquired those. A wait that kept them would break the order of its locks.
+			t.releaseOtherLocks(o, o.locks[:max(o.nextIndex, o.heldCount)])
+			mayHoldLaterLocks, o.nextIndex = false, o.nextIndex-1
 		case t.causesDeadlock(r, w):
 			o.result.Status = Deadlocked
 			return
 		default:
-			r.waiters, r.nextSerial = append(r.waiters, w), r.nextSerial+1
+			r.waiters = append(r.waiters, w)
 			o.awaited, o.wait, o.result.HasWaited = r, w, true
 			return
 		}
@@ -274,7 +276,7 @@ func (t *table) listBusyRows(o *ownerState) (hashes []txn.RowHash) {
 	}
 	for relation, strength := range strengths {
 		for hash, r := range t.relations[relation] {
-			if t.isBlocked(r, r.newWaiter(claim{o, strength})) {
+			if t.isBlocked(r, claim{o, strength}) {
 				hashes = append(hashes, hash)
 			}
 		}

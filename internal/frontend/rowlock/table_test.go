@@ -120,3 +120,55 @@ func TestFullQueueRefusesWaitersFromClusterVersion5(t *testing.T) {
 		require.Equal(t, expected, locks.getResult(MaxWaiterCount+1).Status)
 	}
 }
+
+func TestSkippedRequestWaitsForNoLaterLock(t *testing.T) {
+	for _, policy := range []txn.LockWaitPolicy{txn.LockWait, txn.LockNoWait} {
+		locks, now := newTable(), time.Now()
+		locks.handleRequest(now, newUpdateRequest(0, 1, 1, 2))
+		q := newUpdateRequest(1, 1, 1, 2)
+		q.locks[0].Policy, q.locks[1].Policy = txn.LockSkip, policy
+		locks.handleRequest(now, q)
+		require.Equal(t, Skipped, locks.getResult(1).Status)
+	}
+}
+
+func TestRepeatedStatementWaitsWithoutItsLaterLocks(t *testing.T) {
+	locks, now := newTable(), time.Now()
+	locks.handleRequest(now, newUpdateRequest(0, 1, 9, 2))
+	locks.handleRequest(now, newUpdateRequest(1, 1, 1, 2))
+	locks.handleRequest(now, newUpdateRequest(2, 1, 9))
+	repeated := newUpdateRequest(0, 2, 9, 1, 2)
+	repeated.heldCount = 1
+	locks.handleRequest(now, repeated)
+	require.Equal(t, []Status{Waiting, Granted, Waiting}, []Status{locks.getResult(0).Status, locks.getResult(1).Status, locks.getResult(2).Status})
+	locks.handleRequest(now, request{owner: txn.ID{Serial: 1}, sequence: 2})
+	require.Equal(t, Granted, locks.getResult(0).Status)
+}
+
+func TestSharedLockPassesAWaiter(t *testing.T) {
+	for _, policy := range []txn.LockWaitPolicy{txn.LockWait, txn.LockNoWait, txn.LockSkip} {
+		locks, now := newTable(), time.Now()
+		for serial, clause := range []txn.LockClause{{Strength: txn.LockForShare}, {Strength: txn.LockForUpdate}, {Strength: txn.LockForShare, Policy: policy}} {
+			q := newUpdateRequest(uint64(serial), 1, 7)
+			q.locks[0].LockClause = clause
+			locks.handleRequest(now, q)
+		}
+		require.Equal(t, []Status{Waiting, Granted}, []Status{locks.getResult(1).Status, locks.getResult(2).Status})
+	}
+}
+
+func TestOnlyARequestThatAsksGetsItsFinalBlockers(t *testing.T) {
+	locks, now := newTable(), time.Now()
+	locks.handleRequest(now, newUpdateRequest(1, 1, 1))
+	locks.handleRequest(now, newUpdateRequest(2, 1, 2, 1))
+	for _, expected := range [][]txn.ID{nil, {{Serial: 1}}} {
+		q := newUpdateRequest(3, 1, 2)
+		q.needsBlockers = expected != nil
+		decoded, err := decodeRequest(q.encode())
+		require.NoError(t, err)
+		locks.handleRequest(now, decoded)
+		p, err := decodeReply(locks.replies[len(locks.replies)-1].encode())
+		require.NoError(t, err)
+		require.Equal(t, expected, p.Blockers)
+	}
+}

@@ -31,6 +31,8 @@ type request struct {
 	locks  []txn.RowLock
 	// heldCount is the length of the prefix of locks that a leader has already granted.
 	heldCount int
+	// needsBlockers asks for Result.Blockers, from cluster version 5 on.
+	needsBlockers bool
 }
 
 func (q *request) encode() (w codec.Writer) {
@@ -43,7 +45,9 @@ func (q *request) encode() (w codec.Writer) {
 		w.PutByte(byte(lock.Strength))
 		w.PutByte(byte(lock.Policy))
 	})
-	w.PutUint(uint64(q.heldCount))
+	if w.PutUint(uint64(q.heldCount)); q.needsBlockers {
+		w.PutBool(true)
+	}
 	return w
 }
 
@@ -57,6 +61,7 @@ func decodeRequest(encoded []byte) (request, error) {
 		}
 	})
 	q.heldCount = int(min(r.GetUint(), uint64(len(q.locks))))
+	q.needsBlockers = len(r.GetRemaining()) > 0 && r.GetBool()
 	return q, r.Finish()
 }
 
@@ -95,6 +100,9 @@ type Result struct {
 	LastCommit txn.Position
 	// BusyRows is set with Skipped. It has the rows with a conflict, and others of their relations that would have one.
 	BusyRows []txn.RowHash
+	// Blockers is set with Waiting, after RequestBlockers. It has the owners that the request waits for, directly or
+	// through others, and that wait for no row themselves.
+	Blockers []txn.ID
 }
 
 type reply struct {
@@ -110,6 +118,9 @@ func (p *reply) encode() (w codec.Writer) {
 	w.PutBool(p.HasWaited)
 	p.LastCommit.Encode(&w)
 	codec.PutList(&w, p.BusyRows, txn.RowHash.Encode)
+	if p.Blockers != nil {
+		codec.PutList(&w, p.Blockers, txn.ID.Encode)
+	}
 	return w
 }
 
@@ -117,5 +128,8 @@ func decodeReply(encoded []byte) (reply, error) {
 	r := codec.NewReader(encoded)
 	p := reply{owner: txn.DecodeID(&r), sequence: r.GetUint()}
 	p.Result = Result{Status: Status(r.GetByte()), HasWaited: r.GetBool(), LastCommit: txn.DecodePosition(&r), BusyRows: codec.GetList(&r, txn.DecodeRowHash)}
+	if len(r.GetRemaining()) > 0 {
+		p.Blockers = codec.GetList(&r, txn.DecodeID)
+	}
 	return p, r.Finish()
 }

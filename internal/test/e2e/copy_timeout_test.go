@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -21,22 +20,25 @@ func TestWriteBesideCopyTimesOutInACut(t *testing.T) {
 	administrator.query("INSERT INTO totals VALUES ('eu', 1, 0), ('br', 1, 0)")
 	const update = "UPDATE totals SET amount = 1 WHERE home IN ('eu', 'br') AND id = 1"
 
-	for _, format := range []string{"%s; COPY (SELECT 1) TO STDOUT", "%s; COPY samples FROM STDIN", "COPY samples FROM STDIN; %s"} {
+	for text, rows := range map[string]string{
+		update + "; COPY (SELECT 1) TO STDOUT": "1\n", update + "; COPY samples FROM STDIN": "1\n", "COPY samples FROM STDIN; " + update: "1\n",
+		"COPY totals FROM STDIN": "eu\t2\t0\nbr\t2\t0\n",
+	} {
 		writer := connect(t, cluster, "eu-a")
 		writer.query("SET statement_timeout = '2s'")
 		// A gateway that notices the cut first refuses the write.
 		for code := ""; code != "40003"; {
 			require.NoError(t, cluster.Heal(t.Context()))
 			waitUntil(t, "both homes commit", func() bool {
-				_, err := administrator.tryQuery(update)
+				_, err := administrator.tryQuery(update + "; DELETE FROM totals WHERE home IN ('eu', 'br') AND id = 2")
 				return err == nil
 			})
 			require.NoError(t, cluster.Cut(t.Context(), "eu", ""))
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			_, err := writer.PgConn().CopyFrom(ctx, strings.NewReader("1\n"), fmt.Sprintf(format, update))
+			_, err := writer.PgConn().CopyFrom(ctx, strings.NewReader(rows), text)
 			cancel()
 			code = getCode(err)
-			require.Contains(t, []string{"40003", "55R01", "57014"}, code, format)
+			require.Contains(t, []string{"40003", "55R01", "57014"}, code, text)
 		}
 	}
 }

@@ -133,15 +133,11 @@ func TestRowLocks(t *testing.T) {
 		var waiter errgroup.Group
 		var owner string
 		waiter.Go(func() (err error) {
-			owner, err = b.tryQuery("BEGIN; SELECT owner" + first + "FOR UPDATE")
+			owner, err = b.tryQuery("BEGIN; SELECT owner FROM wallets WHERE home = 'eu' ORDER BY id DESC FOR UPDATE")
 			return err
 		})
 		eraser := connect(t, cluster, "eu-c-1")
-		waitUntil(t, "the waiter is queued", func() bool {
-			_, err := eraser.tryQuery("BEGIN; SELECT" + first + "FOR SHARE NOWAIT")
-			eraser.query("ROLLBACK")
-			return getCode(err) == "55P03"
-		})
+		eraser.waitUntilLocked("SELECT" + second)
 		eraser.query("CALL domicile.erase('wallets', 'eu', 1)")
 		a.query("ROLLBACK")
 		require.Equal(t, "40001", getCode(waiter.Wait()), "the snapshot precedes the erasure")
