@@ -200,6 +200,7 @@ func listCurrentSchemas(c *call) (any, error) {
 				schemas = append(schemas, t.FormatDumpMarker())
 			}
 		}
+		slices.Sort(schemas[1:]) // the order of creation differs after a restore
 	}
 	return schemas, nil
 }

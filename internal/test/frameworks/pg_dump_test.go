@@ -182,3 +182,17 @@ func TestDumpRestoresErasedRowsCyclesAndPublications(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, output, "violates not-null constraint")
 }
+
+func TestParallelRestoreAddsTablesAfterTheirPublication(t *testing.T) {
+	t.Parallel()
+	originalURL, restoredURL := startRegions(t, "eu").GetNode("eu").SQLURL, startRegions(t, "eu").GetNode("eu").SQLURL
+	for number := range 4 {
+		runScript(t, originalURL, strings.ReplaceAll(`CREATE TABLE users_# (id int PRIMARY KEY, name personal.text); INSERT INTO users_# VALUES (1, 'Ada');
+			CREATE PUBLICATION changes_# FOR TABLE users_# WITH (copy_data)`, "#", strconv.Itoa(number)))
+	}
+	archivePath := filepath.Join(t.TempDir(), "users.dump")
+	runProgram(t, "", "pg_dump", "--format=custom", "--file", archivePath, originalURL)
+	require.Regexp(t, `PUBLICATION TABLE public changes_0 users_0 \w+\n;\tdepends on: \d+ \d+\n`, runProgram(t, "", "pg_restore", "--list", "--verbose", archivePath))
+	runProgram(t, "", "pg_restore", "--jobs=4", "--exit-on-error", "--dbname", restoredURL, archivePath)
+	require.Equal(t, runProgram(t, "", "pg_dump", originalURL), runProgram(t, "", "pg_dump", restoredURL))
+}
