@@ -82,6 +82,7 @@ func (e *exporter) writeHome(ctx context.Context, home txn.Home) error {
 		name := parser.QuoteString(e.topology.GetHomeName(home))
 		script += fmt.Sprintf("DO $$ BEGIN IF domicile.current_region() <> %[1]s THEN RAISE EXCEPTION 'run this script at a gateway of region %%', %[1]s; END IF; END $$;\n", name)
 	}
+	var loadCommands string
 	for _, t := range e.listTablesParentsFirst() {
 		if t.Kind == catalog.HomedByColumn && home == txn.Global || t.Kind != catalog.HomedByColumn && home != t.Home {
 			continue
@@ -90,9 +91,11 @@ func (e *exporter) writeHome(ctx context.Context, home txn.Home) error {
 		if err != nil {
 			return fmt.Errorf("export table %s of home %s: %w", formatTableName(t), e.topology.GetHomeName(home), err)
 		}
-		script += commands
+		if loadCommands += commands; commands != "" {
+			script += formatIdentityCheck(t)
+		}
 	}
-	return e.writeFile(filepath.Join(e.topology.GetHomeName(home), loadFileName), script)
+	return e.writeFile(filepath.Join(e.topology.GetHomeName(home), loadFileName), script+loadCommands)
 }
 
 // listTablesParentsFirst orders the tables so that each follows the parents of its subject links.

@@ -87,6 +87,7 @@ func (e *exporter) addTable(s *script, t *catalog.Table) {
 		options = fmt.Sprintf(" WITH (%s = %s)", catalog.HomeOption, parser.QuoteString(e.topology.GetHomeName(t.Home)))
 	}
 	s.addStatement("CREATE TABLE %s (\n    %s\n)%s", formatTableName(t), strings.Join(elements, ",\n    "), options)
+	s.addStatement("COMMENT ON TABLE %s IS %s", formatTableName(t), parser.QuoteString(formatIdentity(t)))
 	for _, index := range t.Indexes {
 		if e.isSubjectLinkTarget(t, index) {
 			addIndex(s, t, index)

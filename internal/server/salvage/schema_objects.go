@@ -99,7 +99,7 @@ func (e *exporter) addComments(s *script) {
 	}
 	for _, t := range e.catalog.ListTables() {
 		name := formatTableName(t)
-		addComment(t.Comment, "TABLE "+name)
+		s.addStatement("COMMENT ON TABLE %s IS %s", name, parser.QuoteString(t.Comment)) // it replaces formatIdentity, and '' removes that
 		for _, column := range t.Columns {
 			addComment(column.Comment, "COLUMN "+name+"."+quoteIdentifier(column.Name))
 		}

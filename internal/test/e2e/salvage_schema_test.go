@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/audit"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+func TestSalvageLoadsNoRowsIntoTheSchemaOfALaterExport(t *testing.T) {
+	t.Parallel()
+	regions := []string{"eu", "us", "br"}
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: regions}})
+	eu, us := connect(t, cluster, "eu"), connect(t, cluster, "us")
+	eu.query("CREATE TABLE riders (home region, id int, name personal.text, phone personal.text, PRIMARY KEY (home, id))")
+	eu.query("CREATE TABLE cities (home region, name text, PRIMARY KEY (home, name))")
+	eu.query("INSERT INTO riders VALUES ('eu', 1, 'canary-name', 'canary-phone'); INSERT INTO cities VALUES ('eu', 'control-city')")
+	us.continueSession(eu)
+	us.requireRows("1", "SELECT count(*) FROM riders")
+	applyFault(t, cluster.Kill, "eu")
+	waitUntil(t, "us commits the migration", func() bool {
+		_, err := us.tryQuery("ALTER TABLE riders DROP IF EXISTS phone; ALTER TABLE riders ADD IF NOT EXISTS tier text")
+		return err == nil
+	})
+	us.query("INSERT INTO riders VALUES ('us', 2, NULL, 'basic')")
+	applyFault(t, cluster.Kill, "us")
+	applyFault(t, cluster.Kill, "br")
+	newest, outdated := runSalvage(t, cluster, "us", listDataDirectories(cluster, "us-")), runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-"))
+
+	target := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: regions, Capture: true}})
+	newest.runScript(target, "eu", "schema.sql")
+	output, err := outdated.buildCommand(target, "eu", "eu/load.sql").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "table public.riders differs from that of this export")
+	eu = connect(t, target, "eu")
+	eu.requireRows("0|0", "SELECT (SELECT count(*) FROM riders), (SELECT count(*) FROM cities)")
+
+	runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-", "us-")).runScript(target, "eu", "eu/load.sql")
+	require.NotContains(t, newest.runScript(target, "eu", "post-data.sql"), "ERROR")
+	eu = connect(t, target, "eu")
+	eu.requireRows("canary-name|NULL|NULL", "SELECT name, tier, obj_description('riders'::regclass, 'pg_class') FROM riders")
+	us = connect(t, target, "us")
+	us.continueSession(eu)
+	us.requireRows("control-city", "SELECT name FROM cities")
+	require.NoError(t, target.Down())
+	for _, directory := range []string{target.GetNode("us").DataDirectory, target.CaptureDirectory()} {
+		for text, isShared := range map[string]bool{"canary": false, "control-city": true} {
+			paths, err := audit.ListFilesWith(directory, text)
+			require.NoError(t, err)
+			require.Equal(t, isShared, len(paths) > 0, "%s: %v", text, paths)
+		}
+	}
+}
