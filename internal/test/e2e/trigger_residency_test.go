@@ -11,6 +11,9 @@ import (
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
+// unmarkedDumpSettings are those of a dump of cluster version 4.
+const unmarkedDumpSettings = "SET check_function_bodies = off; SET row_security = off; SET search_path = public;"
+
 func TestTriggersAndRepeatedWordsKeepPersonalValuesAtHome(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, Capture: true, CheckpointInterval: time.Second}})
@@ -35,8 +38,9 @@ func TestTriggersAndRepeatedWordsKeepPersonalValuesAtHome(t *testing.T) {
 	const defineFunction = "CREATE FUNCTION set_default() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.COLUMN := 'LITERAL'; RETURN NEW; END $$;"
 	requireOutput("eu", "42501", strings.NewReplacer("COLUMN", "name", "LITERAL", "refusedcanary").Replace(defineFunction))
 	requireOutput("eu", "^$", strings.NewReplacer("COLUMN", "city", "LITERAL", "shared-literal").Replace(defineFunction))
+	requireOutput("eu", "42501", "SET check_function_bodies = off;"+strings.NewReplacer("set_default", "unchecked", "COLUMN", "name", "LITERAL", "refusedcanary").Replace(defineFunction))
 	// The check skips the bodies of a dump, and leaves the later effects of its transaction intact.
-	requireOutput("eu", "^$", "SET check_function_bodies = off;"+strings.NewReplacer("set_default", "dumped", "COLUMN", "name").Replace(defineFunction))
+	requireOutput("eu", "^$", unmarkedDumpSettings+strings.NewReplacer("set_default", "dumped", "COLUMN", "name").Replace(defineFunction))
 	requireOutput("eu", "^kept\nkept$", `CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1' \; SELECT set_config('application_name', 'kept', false); SHOW application_name;`)
 	requireOutput("eu", "42883", "CALL domicile.defer('misspelled_routine', 1, 'refusedcanary');")
 	requireOutput("eu", "^1\n.*42883$", `SELECT 1 \; CALL domicile.defer('get_one', 'refusedcanary');`)
@@ -86,5 +90,7 @@ func TestWordInTheLastRowOfALoadIsACoincidence(t *testing.T) {
 	const insert = "INSERT INTO riders VALUES ('eu', 4, 'Sofia', 'Sofia')"
 	c.requireCode("42501", insert)
 	c.query("SET check_function_bodies = off; SET row_security = off")
+	c.requireCode("42501", insert)
+	c.query(unmarkedDumpSettings)
 	c.query(insert)
 }
