@@ -104,9 +104,9 @@ func (c *Coordinator) FinalizeUpgrade(ctx context.Context, request Finalization,
 }
 
 // DetectVersion4Release reports whether the release whose highest cluster version is 4 has run on a member. It fails unless one
-// such member or a majority of all answers.
+// such member or a majority of all answers. If all that answer started on empty disks, it assumes so.
 func (c *Coordinator) DetectVersion4Release(ctx context.Context) (bool, error) {
-	members, answerCount := c.collectBuilds(ctx).Members, 0
+	members, answerCount, hasVersion3Origin := c.collectBuilds(ctx).Members, 0, false
 	for _, member := range members {
 		if member.Build == nil {
 			continue
@@ -114,11 +114,12 @@ func (c *Coordinator) DetectVersion4Release(ctx context.Context) (bool, error) {
 		if answerCount++; member.Build.Origin == "" {
 			return true, nil
 		}
+		hasVersion3Origin = hasVersion3Origin || member.Build.Origin == clusterversion.OriginVersion3
 	}
 	if 2*answerCount <= len(members) {
 		return false, fmt.Errorf("%d of %d members have answered, expected a majority", answerCount, len(members))
 	}
-	return false, nil
+	return !hasVersion3Origin, nil
 }
 
 // collectBuilds exchanges with every member, including those that it learns of from the replies.

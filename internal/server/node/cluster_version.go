@@ -57,9 +57,12 @@ func (h *host) checkInitialVersion() error {
 	return nil
 }
 
-// skipsVersion4 reports whether the cluster comes from a release without a cluster version, and has had no client at version 4.
+// skipsVersion4 reports whether the cluster may come from a release without a cluster version, and have had no client at version 4.
+// A node that started on an empty disk learns that from its peers.
 func (h *host) skipsVersion4() bool {
-	return clusterversion.GetOrigin() == clusterversion.OriginVersion3 && !h.hasSeenVersion4Release.Load()
+	origin := clusterversion.GetOrigin()
+	mayComeFromVersion3 := origin == clusterversion.OriginVersion3 || origin == clusterversion.OriginEmpty && h.clusterID.GetInitialVersion() == 0
+	return mayComeFromVersion3 && !h.hasSeenVersion4Release.Load()
 }
 
 func (h *host) needsVersion3Upgrade() bool {
@@ -72,7 +75,7 @@ func (h *host) upgradeFromVersion3(ctx context.Context) {
 	nextWarningAt := time.Now().Add(version3UpgradeWarningDelay)
 	for h.needsVersion3Upgrade() && clock.SleepUnlessDone(ctx, initialVersionInterval) {
 		g, err := h.getGateway()
-		if err != nil {
+		if err != nil || h.clusterID.FormatID() == "" && clusterversion.GetOrigin() == clusterversion.OriginEmpty {
 			continue
 		}
 		hasVersion4Release, err := h.coordinator.DetectVersion4Release(ctx)

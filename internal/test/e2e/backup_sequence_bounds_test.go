@@ -174,6 +174,7 @@ func TestRestoreNamesTheNewerBackupsThatItCannotRead(t *testing.T) {
 	c.requireRefusal(refusal, "restore", "older")
 	output := c.runCommand("restore", "older", "--ignore-unreadable-backups")
 	require.Contains(t, output, `warning: region eu cannot read all of backup "later-release"`)
+	require.Contains(t, output, `erasures stay pending until backup "later-release" is readable or deleted`)
 	c.requireRefusal(refusal, "backup", "take-over")
 	require.NoError(t, os.RemoveAll(c.getBackupPath("eu", "later-release")))
 	require.Contains(t, c.runCommand("backup", "take-over"), `warning: region eu cannot read all of backup "damaged"`)

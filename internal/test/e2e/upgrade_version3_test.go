@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -82,7 +83,7 @@ func TestReplayAgreesWithReplicasOfVersion4(t *testing.T) {
 	requireEqualDigests(t, cluster)
 }
 
-// One zone of us gives the global log no majority, so eu cannot finalize the upgrade.
+// One zone of us gives the global log no majority, so eu cannot finalize the upgrade. eu-c-1 has an empty disk.
 func TestUpgradeFromVersion3ServesNoClientAtVersion4(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}}, Executable: devtest.BuildReleaseExecutable(t, "74db538")})
@@ -90,16 +91,19 @@ func TestUpgradeFromVersion3ServesNoClientAtVersion4(t *testing.T) {
 	killAllNodes(t, cluster)
 	require.NoError(t, cluster.Down()) // the link proxy has the earlier release too
 	later := cluster.WithExecutable(devtest.BuildExecutable(t))
+	require.NoError(t, os.RemoveAll(cluster.GetNode("eu-c-1").DataDirectory))
 	applyFault(t, later.Start, "eu")
 	applyFault(t, later.Start, "us-a") // it holds keys of eu
-	waitUntil(t, "eu has caught up, and refuses clients", func() bool {
-		connection, err := pgx.Connect(t.Context(), cluster.GetNode("eu").SQLURL)
-		if err == nil {
-			require.NoError(t, connection.Close(t.Context()))
-		}
-		require.Error(t, err)
-		return strings.Contains(err.Error(), "is being finalized")
-	})
+	for _, node := range []string{"eu-a-1", "eu-c-1"} {
+		waitUntil(t, node+" has caught up, and refuses clients", func() bool {
+			connection, err := pgx.Connect(t.Context(), cluster.GetNode(node).SQLURL)
+			if err == nil {
+				require.NoError(t, connection.Close(t.Context()))
+			}
+			require.Error(t, err)
+			return strings.Contains(err.Error(), "is being finalized")
+		})
+	}
 	require.NoError(t, later.Up(newProgressContext(t)))
-	connect(t, cluster, "eu").query("INSERT INTO users VALUES ('joÃo')")
+	connect(t, cluster, "eu-c-1").query("INSERT INTO users VALUES ('joÃo')")
 }

@@ -32,6 +32,9 @@ func (c *Cluster) findSequenceBounds(ctx context.Context, regions clientSet, req
 				return fmt.Errorf("%s\nmake it readable, or repeat with --ignore-unreadable-backups and advance the sequences with setval before clients connect", description)
 			} else if c.Progress != nil {
 				fmt.Fprintln(c.Progress, "warning:", description)
+				if !unreadable.IsDamaged {
+					fmt.Fprintf(c.Progress, "warning: after a take-over, erasures stay pending until backup %q is readable or deleted\n", unreadable.Name)
+				}
 			}
 		}
 	}
