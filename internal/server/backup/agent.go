@@ -98,6 +98,8 @@ type Agent struct {
 	recovery       recoveryChecks
 	// archivers is replaced by runArchivers.
 	archivers atomic.Pointer[map[chainID]*archiver]
+	// ownerIndexes is keyed by backup ID, and replaced by runOwnerIndexes.
+	ownerIndexes atomic.Pointer[map[string]*ownerIndex]
 }
 
 // NewAgent returns an Agent. The caller must call Run.
@@ -115,12 +117,12 @@ func NewAgent(config Config) *Agent {
 func (a *Agent) Run(ctx context.Context) error {
 	var repairer sync.WaitGroup
 	defer repairer.Wait()
-	if err := a.deleteMergeDirectory(); err != nil {
-		a.Logger.Warn("cannot delete the temporary files of an interrupted restore", "error", err)
+	if err := a.deleteTemporaryStores(); err != nil {
+		a.Logger.Warn("cannot delete the temporary files of an earlier process", "error", err)
 	}
 	for name, run := range map[string]func(context.Context){
 		"archivers": a.runArchivers, "rewrites": a.runRewrites, "registry repairs": a.runRegistryRepairs, "recovery checks": a.runRecoveryChecks,
-		"directory marker": a.markDirectory, "holder sweep": func(ctx context.Context) { a.Gateway.SweepHolderRows(ctx, a.selectUnusedKeys) },
+		"owner indexes": a.runOwnerIndexes, "directory marker": a.markDirectory, "holder sweep": func(ctx context.Context) { a.Gateway.SweepHolderRows(ctx, a.selectUnusedKeys) },
 	} {
 		repairer.Go(func() { background.Supervise(ctx, a.Logger, "backup "+name, run) })
 	}

@@ -4,32 +4,19 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
-	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/server/backup/rowcipher"
-	"github.com/domicile-db/domicile/internal/storage/lsm"
 )
 
-const (
-	// mergeDirectoryName is in Config.DataDirectory while a restore merges changes.
-	mergeDirectoryName = "restore-merge"
-	mergeFormatVersion = 1
-	maxMergeBatchBytes = 64 << 20
-	filterWordCount    = 1 << 22
-)
+const filterWordCount = 1 << 22
 
 // An entry of a changeMerge has the key of a row, followed by one of these, or by firstFieldSuffix plus the number of a field.
 const (
@@ -44,14 +31,8 @@ const (
 
 // changeMerge reduces the changes of a restore to the last version of each row, in a temporary store. That holds only ciphertexts.
 type changeMerge struct {
-	directory string
-	store     *lsm.Store
-	keyring   *repository.ChangeKeyring
-	// batch holds the entries that the store lacks.
-	batch      map[string][]byte
-	batchBytes int
-	// committer writes one batch while the next is filled.
-	committer errgroup.Group
+	*temporaryStore
+	keyring *repository.ChangeKeyring
 	// filter has a bit set for each changed key, which spares most other rows a lookup.
 	filter []uint64
 	// queue holds the rows that await their decryption.
@@ -59,25 +40,15 @@ type changeMerge struct {
 	queuedBytes int
 }
 
-func (a *Agent) deleteMergeDirectory() error {
-	return os.RemoveAll(filepath.Join(a.DataDirectory, mergeDirectoryName))
-}
-
-func (a *Agent) openChangeMerge() (_ *changeMerge, err error) {
-	m, parent := &changeMerge{batch: map[string][]byte{}, filter: make([]uint64, filterWordCount)}, filepath.Join(a.DataDirectory, mergeDirectoryName)
-	if err := os.MkdirAll(parent, 0o700); err != nil {
-		return nil, err
-	} else if m.directory, err = os.MkdirTemp(parent, ""); err != nil {
-		return nil, err
-	}
-	m.store, err = lsm.Open(lsm.Options{FS: vfs.Default, Directory: m.directory, Logger: a.Logger}, mergeFormatVersion)
-	return m, err
+func (a *Agent) openChangeMerge() (*changeMerge, error) {
+	store, err := a.openTemporaryStore()
+	return &changeMerge{temporaryStore: store, filter: make([]uint64, filterWordCount)}, err
 }
 
 // close does nothing if m is nil.
 func (m *changeMerge) close() {
 	if m != nil {
-		_ = errors.Join(m.committer.Wait(), m.store.Close(), os.RemoveAll(m.directory)) // the next start deletes the rest
+		m.temporaryStore.close()
 	}
 }
 
@@ -93,32 +64,8 @@ func parseEntryKey(entryKey []byte) (_ txn.Key, suffix uint32) {
 }
 
 func (m *changeMerge) putEntry(key txn.Key, suffix uint32, entry []byte) error {
-	const overheadBytes = 64
-	m.batch[string(buildEntryKey(key, suffix))] = entry
-	if m.batchBytes += overheadBytes + len(key) + len(entry); m.batchBytes < maxMergeBatchBytes {
-		return nil
-	}
-	return m.startCommit()
+	return m.addEntry(buildEntryKey(key, suffix), entry)
 }
-
-func (m *changeMerge) startCommit() error {
-	if err := m.committer.Wait(); err != nil {
-		return err
-	}
-	entries, byteCount := m.batch, m.batchBytes
-	m.batch, m.batchBytes = map[string][]byte{}, 0
-	m.committer.Go(background.Guard(func() error {
-		batch := lsm.NewBatch(len(entries), byteCount)
-		for key, entry := range entries {
-			batch.Set([]byte(key), entry)
-		}
-		return m.store.Commit(&batch)
-	}))
-	return nil
-}
-
-// commitEntries returns once the store has all entries.
-func (m *changeMerge) commitEntries() error { return cmp.Or(m.startCommit(), m.committer.Wait()) }
 
 func (m *changeMerge) locateFilterBit(key txn.Key) (word *uint64, mask uint64) {
 	hash := xxhash.Sum64(key)

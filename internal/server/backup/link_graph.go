@@ -40,6 +40,19 @@ func (g linkGraph) getRelation(identity catalog.TableIdentity) txn.RelationID {
 	return g.absentIDs[identity]
 }
 
+// getIdentity is the inverse of getRelation.
+func (g linkGraph) getIdentity(relation txn.RelationID) catalog.TableIdentity {
+	if t := g.catalog.GetTable(relation); t != nil {
+		return t.GetIdentity()
+	}
+	for identity, id := range g.absentIDs {
+		if id == relation {
+			return identity
+		}
+	}
+	return catalog.TableIdentity{}
+}
+
 func (g linkGraph) listLinks(child txn.RelationID) []catalog.Link {
 	return append(slices.Clip(g.ownLinks[child]), g.addedLinks[child]...)
 }

@@ -171,7 +171,9 @@ func (a *Agent) addChangeFacts(view repositoryView, commit *repository.Commit, p
 		return nil
 	}
 	a.tryLowerInsertedBy(commit, position)
-	commit.ChangeHolders, err = a.listChangeHolders(view, commit.Request, position)
+	if commit.ChangeHolders, err = a.listChangeHolders(view, commit.Request, position); err == nil {
+		commit.OwnedChanges, err = a.listOwnedChanges(view, commit.Request)
+	}
 	return err
 }
 

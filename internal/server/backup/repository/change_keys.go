@@ -62,10 +62,10 @@ func decodeErasedRange(r *codec.Reader) ErasedRange {
 	return ErasedRange{holder.DecodeSubject(r), txn.DecodePosition(r), txn.DecodePosition(r)}
 }
 
-// appendPathRanges adds to ranges, which is keyed by the targets of the trees of b, what e destroys in those.
-func appendPathRanges(ranges map[holder.Target][]keytree.Range, b Backup, e Erasure) {
+// listRanges returns Ranges in the positions of b.
+func (e *Erasure) listRanges(b Backup) (ranges []ErasedRange) {
 	if !b.IsContinuous || !b.Stamp.Less(e.Stamp) {
-		return
+		return nil
 	}
 	for _, erased := range e.Ranges {
 		if erased.Subject == e.Subject && slices.Contains(e.SparedBackups, b.Number) {
@@ -76,6 +76,20 @@ func appendPathRanges(ranges map[holder.Target][]keytree.Range, b Backup, e Eras
 			// b has no change below its position, and a second boundary would double the size of the hole.
 			erased.Start = txn.Position{}
 		}
+		ranges = append(ranges, erased)
+	}
+	return ranges
+}
+
+// appendPathRanges adds to ranges, which is keyed by the targets of the trees of b, what e destroys in those.
+func appendPathRanges(ranges map[holder.Target][]keytree.Range, b Backup, e Erasure) {
+	erasedRanges := e.listRanges(b)
+	for _, owned := range e.OwnedRanges {
+		if owned.BackupNumber == b.Number {
+			erasedRanges = append(erasedRanges, owned.ErasedRange)
+		}
+	}
+	for _, erased := range erasedRanges {
 		treeIndex, start := locateChangeSecret(erased.Subject, erased.Start)
 		_, end := locateChangeSecret(erased.Subject, erased.End)
 		target := newTreeTarget(b.ID, treeIndex)

@@ -23,6 +23,8 @@ type Erasure struct {
 	Ranges []ErasedRange
 	// SparedBackups holds the Backup.Number of those in an earlier epoch that keep their changes of Subject.
 	SparedBackups []uint64
+	// OwnedRanges is what it erases in the changes that belong to the subjects of Ranges through a later subject key.
+	OwnedRanges []BackupRange
 	// isInsertionUnknown means that no position divides the changes of Last from those of the earlier holders. It is not stored.
 	isInsertionUnknown bool
 }
@@ -66,6 +68,8 @@ type Commit struct {
 	IsInsertedAtPosition bool
 	// ChangeHolders is the result of ListChangeHolders.
 	ChangeHolders ChangeHolders
+	// OwnedChanges holds those of each result of Cluster.ListRelatedSubjects.
+	OwnedChanges []OwnedChange
 	// LaterBackupID is that of a backup which is known to follow the erasure, although it has no position yet, or "".
 	LaterBackupID string
 	// EarlierID is another ID under which the ledger may have the erasure, which then keeps that stamp.
@@ -130,6 +134,7 @@ func (d *decider) decideErasure(commit Commit, stamp Stamp, isSuperseded bool) (
 			decided.SparedBackups = commit.ChangeHolders.EndedNumbers
 		}
 		decided.Ranges = listErasedRanges(decided, related, insertedAt, isExact, archived)
+		decided.OwnedRanges = d.listOwnedRanges(decided, commit.OwnedChanges)
 	}
 	return decided, nil
 }

@@ -30,6 +30,8 @@ type batch struct {
 	SettledThrough txn.Time `json:",omitempty"`
 	// SparedBackups holds each Erasure.SparedBackups that is not nil, by its index in erasures, while the batch is encoded.
 	SparedBackups map[int][]uint64 `json:",omitempty"`
+	// OwnedRanges does the same for the encoding of each Erasure.OwnedRanges.
+	OwnedRanges map[int][]byte `json:",omitempty"`
 
 	erasures []Erasure
 }
@@ -41,10 +43,15 @@ type epochStart struct {
 }
 
 func (b *batch) encode() []byte {
-	b.SparedBackups = map[int][]uint64{}
+	b.SparedBackups, b.OwnedRanges = map[int][]uint64{}, map[int][]byte{}
 	for i, e := range b.erasures {
 		if e.SparedBackups != nil {
 			b.SparedBackups[i] = e.SparedBackups
+		}
+		if e.OwnedRanges != nil {
+			var w codec.Writer
+			codec.PutList(&w, e.OwnedRanges, BackupRange.encode)
+			b.OwnedRanges[i] = w
 		}
 	}
 	description, _ := json.Marshal(b) // it has only plain fields
@@ -60,6 +67,10 @@ func decodeBatch(payload []byte) (*batch, error) {
 	b.erasures = codec.GetList(&r, decodeErasure)
 	for i := range b.erasures {
 		b.erasures[i].SparedBackups = b.SparedBackups[i]
+		if owned := codec.NewReader(b.OwnedRanges[i]); b.OwnedRanges[i] != nil {
+			b.erasures[i].OwnedRanges = codec.GetList(&owned, decodeBackupRange)
+			err = errors.Join(err, owned.Finish())
+		}
 	}
 	return b, errors.Join(err, r.Finish())
 }
