@@ -29,6 +29,7 @@ type changeEncrypter struct {
 	// keyring is nil for home world, which has no personal values.
 	keyring *repository.ChangeKeyring
 	history *cataloghistory.History
+	dropped *droppedRows
 	// era is that of history. graph has its catalog, and stagedGraph that with its staged change, if there is one.
 	era                txn.Era
 	graph, stagedGraph linkGraph
@@ -38,8 +39,8 @@ type changeEncrypter struct {
 	newTables []catalog.BackupTable
 }
 
-func (a *Agent) newChangeEncrypter(ctx context.Context, b repository.Backup, era txn.Era) (x *changeEncrypter, err error) {
-	x = &changeEncrypter{Agent: a, baseTables: b.Tables}
+func (a *Agent) newChangeEncrypter(ctx context.Context, b repository.Backup, era txn.Era, dropped *droppedRows) (x *changeEncrypter, err error) {
+	x = &changeEncrypter{Agent: a, dropped: dropped, baseTables: b.Tables}
 	newestEra := max(era, a.Runner.GetHomeEra())
 	global, _, err := a.Gateway.LoadEra(newestEra)
 	if err != nil {
@@ -104,7 +105,7 @@ func (x *changeEncrypter) selectGraph(relation txn.RelationID) linkGraph {
 func (x *changeEncrypter) encryptPage(ctx context.Context, page *changelog.Page, increment *archive.Increment) ([]archive.Row, error) {
 	tables := &increment.Tables
 	rows := make([]archive.Row, 0, len(page.Changes))
-	owners := &pastRowReader{Agent: x.Agent, page: page}
+	owners := &pastRowReader{Agent: x.Agent, page: page, incrementStart: increment.After, dropped: x.dropped}
 	defer owners.close()
 	var valueRows []valueRow
 	for i := range page.Changes {
@@ -188,25 +189,9 @@ func (r *valueRow) selectNewValues(change *changelog.Change) {
 	}
 }
 
-// discardValues replaces each new value of r by txn.LostValue.
-func (r *valueRow) discardValues() {
-	references := r.missing
-	for reference := range r.Values.All() {
-		references = append(references, reference)
-	}
-	r.Values, r.missing, r.isLost = nil, nil, true
-	for _, reference := range references {
-		r.Values = r.Values.Append(reference, []byte(txn.LostValue))
-	}
-}
-
 func (x *changeEncrypter) bindSubjects(ctx context.Context, r *valueRow, graph linkGraph, owners *pastRowReader, tables *[]archive.ChainTable) error {
 	keys, err := graph.followLinks(r.Key, prependRow(r.Row, func(key txn.Key) (row.Row, error) { return owners.readRow(ctx, key, r.Position) }))
-	if errors.Is(err, errOwnerDropped) {
-		// No erasure of the unknown owner could reach the values.
-		keys = graph.followSubjectLinks(r.Key)
-		r.discardValues()
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	for _, key := range keys {

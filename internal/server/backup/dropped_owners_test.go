@@ -17,10 +17,10 @@ func TestDroppedRowsAwaitTheArchiveFromTheTimeOfTheDrop(t *testing.T) {
 		archived     txn.Seal
 		expectedHold time.Duration
 	}{
-		"unknown after a restart":       {txn.Seal{}, 80 * time.Second},
-		"stalled before the drop":       {txn.Seal{Era: 2, Time: start.Time.Add(-time.Minute)}, 80 * time.Second},
-		"stalled at the end of an era":  {changelog.GetEraEnd(2), 80 * time.Second},
-		"home has entered the era late": {txn.Seal{Era: 2, Time: start.Time.Add(time.Minute)}, 140 * time.Second},
+		"unknown after a restart":       {txn.Seal{}, 25 * time.Second},
+		"stalled before the drop":       {txn.Seal{Era: 2, Time: start.Time.Add(-time.Minute)}, 25 * time.Second},
+		"stalled at the end of an era":  {changelog.GetEraEnd(2), 25 * time.Second},
+		"home has entered the era late": {txn.Seal{Era: 2, Time: start.Time.Add(time.Minute)}, 85 * time.Second},
 		"past the drop":                 {start, 0},
 	} {
 		end := start.Time.Add(test.expectedHold)

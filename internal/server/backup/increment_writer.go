@@ -36,13 +36,19 @@ type incrementWriter struct {
 	reader    *changelog.Reader
 	encrypter *changeEncrypter
 	next      *archive.IncrementBuilder
+	dropped   droppedRows
 }
 
 var errRecovered = errors.New("'domicile recover' has run")
 
 // run returns nil once the chain has ended, or its home has made no progress for incrementInterval.
 func (w *incrementWriter) run(ctx context.Context) error {
+	defer w.dropped.close()
 	for w.last.Load().EndReason == "" {
+		// The read of a long chain may exceed streamTimeout.
+		if err := w.dropped.loadRelations(ctx, w.Agent, w.backup, w.last.Load().Number); err != nil {
+			return err
+		}
 		startedAt := time.Now()
 		w.next = w.chain.NewIncrement(*w.last.Load())
 		err := w.fillIncrement(ctx)
@@ -50,7 +56,10 @@ func (w *incrementWriter) run(ctx context.Context) error {
 		if historyErr := w.checkHistory(); historyErr != nil {
 			err = historyErr
 		}
-		if errors.Is(err, errRecovered) || errors.Is(err, changelog.ErrNotRetained) {
+		if errors.Is(err, errRelationNotLoaded) {
+			w.reader = nil
+			continue
+		} else if errors.Is(err, errRecovered) || errors.Is(err, changelog.ErrNotRetained) {
 			w.next = w.chain.NewIncrement(*w.last.Load())
 			w.next.EndReason = err.Error()
 		} else if err != nil || w.next.Through.Compare(w.next.After) == 0 || ctx.Err() != nil {
@@ -60,6 +69,9 @@ func (w *incrementWriter) run(ctx context.Context) error {
 			return err
 		} else if lostCount := w.next.Loss.ChangeCount - w.last.Load().Loss.ChangeCount; lostCount > 0 {
 			w.Logger.Warn("a continuous backup lacks personal values that had left the nodes", "backup", w.name, "changes", lostCount)
+		}
+		if w.next.EndReason == "" {
+			w.dropped.closeIfPassed(w.encrypter.graph.catalog)
 		}
 		if w.noteIncrement(w.next.Increment); w.next.CountBytes() < maxIncrementBytes && !clock.SleepUnlessDone(ctx, incrementInterval-time.Since(startedAt)) {
 			break
@@ -97,7 +109,7 @@ func (w *incrementWriter) openStreams(ctx context.Context) (err error) {
 		return err
 	}
 	w.reader = w.Changes.OpenReader(changelog.Request{Home: w.home, After: w.next.After, Buckets: placement.GetAllBuckets(), HasValues: w.home == w.region})
-	w.encrypter, err = w.newChangeEncrypter(ctx, w.repository.FindBackup(w.backupID), w.next.After.Position.Era)
+	w.encrypter, err = w.newChangeEncrypter(ctx, w.repository.FindBackup(w.backupID), w.next.After.Position.Era, &w.dropped)
 	if err == nil && w.home == w.region {
 		w.encrypter.keyring, err = w.repository.LoadChangeKeyring(w.repository.FindBackup(w.backupID))
 	}

@@ -3,7 +3,6 @@ package backup
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -12,13 +11,15 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/changelog"
 )
 
-var errOwnerDropped = errors.New("the table of the row's owner was dropped or truncated, and its rows are deleted")
-
 // pastRowReader reads rows as of the positions of one page. Only a row whose owner has an owner column needs that.
 type pastRowReader struct {
 	*Agent
 	page *changelog.Page
-	// live is set by the first read. changes has those from the start of page through live.seal, by relation and key.
+	// incrementStart precedes page. dropped has the backup's rows as of then.
+	incrementStart changelog.Cursor
+	dropped        *droppedRows
+	// live is set by the first read. changes has those from the start of page through live.seal, by relation and key. Those of a
+	// dropped relation begin at incrementStart.
 	live    liveSnapshot
 	release func()
 	changes map[txn.RelationID]map[string][]changelog.Change
@@ -48,7 +49,7 @@ func (p *pastRowReader) readRow(ctx context.Context, key txn.Key, position txn.P
 	stored, _, err := p.live.readRow(ctx, key)
 	if stored == nil && err == nil && p.live.catalog.IsDropped(key.GetRelation()) {
 		// IsDroppedRowNeeded has stopped waiting for the archive.
-		return nil, errOwnerDropped
+		return p.dropped.readRow(key)
 	}
 	return stored, err
 }
@@ -72,9 +73,12 @@ func (p *pastRowReader) loadChanges(ctx context.Context, key txn.Key) error {
 				changelog.Change{Position: change.Position, Row: bytes.Clone(change.Row), Previous: bytes.Clone(change.Previous)})
 		}
 	}
-	for i := range p.page.Changes {
-		addChange(&p.page.Changes[i])
+	request := changelog.Request{Home: key.GetHome(), After: p.incrementStart, Buckets: placement.GetAllBuckets(), Relations: []txn.RelationID{relation}}
+	if !p.live.catalog.IsDropped(relation) {
+		request.After = p.page.Through
+		for i := range p.page.Changes {
+			addChange(&p.page.Changes[i])
+		}
 	}
-	request := changelog.Request{Home: key.GetHome(), After: p.page.Through, Buckets: placement.GetAllBuckets(), Relations: []txn.RelationID{relation}}
 	return p.visitChanges(ctx, request, p.live.seal, addChange)
 }

@@ -32,10 +32,12 @@ func (a *Agent) openRowHistory(b *archive.Backup) (*rowHistory, error) {
 		return nil, err
 	}
 	h := &rowHistory{backup: b, chain: b.OpenChain(a.region, seal), finders: map[txn.RelationID]*archive.RowFinder{}}
-	if h.last, err = h.chain.ReadIncrement(0); err == nil {
-		h.temporaryStore, err = a.openTemporaryStore()
+	if h.last, err = h.chain.ReadIncrement(0); err != nil {
+		return nil, err
+	} else if h.temporaryStore, err = a.openTemporaryStore(); err != nil {
+		return nil, err
 	}
-	return h, err
+	return h, nil
 }
 
 // readNextChanges advances last. It fails with fs.ErrNotExist at the end of the chain.

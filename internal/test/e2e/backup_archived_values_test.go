@@ -49,24 +49,39 @@ func TestContinuousBackupHasTheValuesOfTruncatedOwners(t *testing.T) {
 	c.writer.requireRows("NULL;kept-shop", "SELECT shop FROM payments WHERE home = 'eu' ORDER BY card_id")
 }
 
-func TestContinuousBackupContinuesAfterTruncatedOwnersArePurged(t *testing.T) {
+// The nodes return after the deadline, and delete the cards before the archive has the payments. The backup's first part has
+// the owner of card 1, and its changes have that of card 2.
+func TestContinuousBackupReadsPurgedOwnersFromItself(t *testing.T) {
 	t.Parallel()
-	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir(), PurgeDeadline: 10 * time.Second}
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir(), PurgeDeadline: 15 * time.Second}
 	cluster := devtest.Start(t, devtest.Options{Settings: settings})
 	c := backupCluster{purgeCluster{Cluster: cluster, t: t, writer: connect(t, cluster, "eu-a")}}
-	paidAt, resume := c.truncateOwnersOfUnarchivedRows()
+	c.writer.query(ownerSchema)
+	c.writer.query("ALTER TABLE cards ADD label personal.text")
+	c.writer.query("INSERT INTO people (home, id) VALUES ('eu', 1), ('eu', 2); INSERT INTO cards VALUES ('eu', 1, 2), ('eu', 2, 2), ('eu', 9, 2); UPDATE cards SET label = 'truncated-card' WHERE id = 9")
+	c.runCommand("backup", "--name", "main", "--continuous")
+	c.writer.query("DELETE FROM cards WHERE id = 2")
+	c.writer.query("INSERT INTO cards VALUES ('eu', 2, 1)")
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	resume := c.stallArchive()
+	c.writer.query("INSERT INTO payments VALUES ('eu', 1, 1, 'kept-shop'), ('eu', 2, 1, 'erased-shop')")
+	paidAt := c.writer.readCommitTime()
+	c.writer.query("TRUNCATE cards CASCADE")
+	waitForCheckpoints(t, c.Cluster, 1)
+	applyFault(t, c.Stop, "eu")
+	time.Sleep(settings.PurgeDeadline * 4 / 5)
+	applyFault(t, c.Start, "eu")
 	for _, zone := range euZones {
-		waitUntil(t, "the payments are purged", func() bool { return len(c.findCanaries(zone, "kept-shop")) == 0 })
+		waitUntil(t, "the cards are purged", func() bool { return len(c.findCanaries(zone, "truncated-card")) == 0 })
 	}
 	resume()
-	c.writer.query("INSERT INTO people (home, id) VALUES ('eu', 3)")
-	c.waitUntilRestorable(c.writer.readCommitTime())
-	require.Contains(t, c.runCommand("backup", "list"), "lacks the personal values of 2 changes from "+paidAt+" to "+paidAt)
-	c.destroy()
-
-	c = startContinuousCluster(t, settings)
-	require.Regexp(t, `(?s)warning: 2 values of payments.shop .*restored backup main`, c.runCommand("restore", "main", "--until", paidAt))
-	c.writer.requireRows("2", "SELECT count(*) FROM payments WHERE home = 'eu'")
+	c.waitUntilRestorable(paidAt)
+	require.NotContains(t, c.runCommand("backup", "list"), "lacks")
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "erased-shop"))
+	c.writer = connect(t, cluster, "eu-a")
+	c.erase(1)
+	waitUntil(t, "the backup is purged", func() bool { return len(scanForCanaries(t, c.getBackupPath(), "erased-shop")) == 0 })
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "kept-shop"))
 }
 
 // A cluster of two regions encrypts its personal files.
