@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/holder"
@@ -17,9 +18,9 @@ import (
 // An erasure finds the holders of a continuous backup's changes in the cluster's holder rows. A restore or a recovery can abandon
 // a part of those changes, and their holder rows with it. The key store must list those holders before the cluster records an erasure.
 
-// registerAbandonedHolders registers the holders that the continuous backups of earlier epochs have gained after keptTime. The
-// cluster has every commit through that time, and the catalog c.
-func (a *Agent) registerAbandonedHolders(ctx context.Context, r *repository.Repository, c *catalog.Catalog, keptTime txn.Time, ignoresUnreadable bool) error {
+// registerAbandonedHolders registers the holders that the continuous backups of earlier epochs have gained after kept, and
+// ends their chains. The cluster has every commit through that seal, and the catalog c.
+func (a *Agent) registerAbandonedHolders(ctx context.Context, r *repository.Repository, c *catalog.Catalog, kept txn.Seal, ignoresUnreadable bool) error {
 	for _, entry := range r.ListBackups() {
 		// An erasure of version 4 cannot spare a holder in such a backup.
 		if !entry.IsContinuous || entry.Phase != repository.Complete || r.IsInCurrentEpoch(entry) || clusterversion.GetActive() < 5 {
@@ -29,7 +30,12 @@ func (a *Agent) registerAbandonedHolders(ctx context.Context, r *repository.Repo
 		converter := newHolderRowConverter(c, entry.Tables)
 		var registrationErr error
 		readErr := a.useBackup(&Request{Name: entry.Name, ID: entry.ID}, func(b *archive.Backup) error {
-			return visitChangesAfter(ctx, b.OpenChain(a.region, entry.Stamp.Position.GetSeal()), keptTime, func(change archive.Row) error {
+			chain := b.OpenChain(a.region, entry.Stamp.Position.GetSeal())
+			recordedNumber, _ := r.ReadChainEnd(entry, a.region) // the registration meets the same error
+			if err := endChain(chain, recordedNumber, findLedgerEndReason(r, entry.ID)); err != nil {
+				return err
+			}
+			return visitChangesAfter(ctx, chain, kept, func(change archive.Row) error {
 				registrationErr = targets.addTargets(converter.listTargets(change))
 				return registrationErr
 			})
@@ -45,13 +51,34 @@ func (a *Agent) registerAbandonedHolders(ctx context.Context, r *repository.Repo
 	return nil
 }
 
-// visitChangesAfter visits at least the changes of chain that follow time. It skips damaged increments.
-func visitChangesAfter(ctx context.Context, chain archive.Chain, time txn.Time, visit func(archive.Row) error) error {
+// endChain appends an increment with reason, so that a writer which has checked the ledger before the new epoch cannot append its
+// own. It leaves a chain with a damaged end as it is. recordedNumber is as for readChainEnd.
+func endChain(chain archive.Chain, recordedNumber uint64, reason string) error {
+	for {
+		end, err := readChainEnd(chain, recordedNumber)
+		if err != nil || end.Reason != "" {
+			return err
+		}
+		last, err := chain.ReadLast()
+		if err != nil || last.EndReason != "" {
+			return err
+		}
+		next := chain.NewIncrement(last)
+		next.EndReason = reason
+		if err := next.Commit(); !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+}
+
+// visitChangesAfter visits at least the changes of chain that follow kept. It skips damaged increments.
+func visitChangesAfter(ctx context.Context, chain archive.Chain, kept txn.Seal, visit func(archive.Row) error) error {
 	number, err := chain.FindLastNumber()
 	for ; number > 0 && err == nil; number-- {
 		var changes []archive.Row
 		increment, readErr := chain.ReadIncrement(number)
-		if readErr == nil && increment.MaxTime <= time {
+		// A change of a later era can have an earlier time.
+		if readErr == nil && increment.MaxTime <= kept.Time && increment.Through.Position.Era <= kept.Era {
 			return nil
 		} else if readErr == nil {
 			changes, readErr = chain.ReadChanges(increment)

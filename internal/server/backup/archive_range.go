@@ -11,6 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/server/backup/repository"
 )
 
 // ArchiveEnd describes the ends of chains of a continuous backup.
@@ -82,19 +83,25 @@ func (a *Agent) readArchiveEnd(b *archive.Backup) (end *ArchiveEnd, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	r := a.openRepository(b.Lineage)
+	if r.FindBackup(b.ID).Phase == repository.Unknown {
+		_ = r.Refresh() // a restore meets the same error, and a listing must work without the repository
+	}
 	for _, chain := range chains {
-		found, err := readChainEnd(chain)
+		recordedNumber, _ := r.ReadChainEnd(r.FindBackup(b.ID), chain.GetHome())
+		found, err := readChainEnd(chain, recordedNumber)
 		if err != nil {
 			return nil, err
 		}
-		found.Reason = cmp.Or(found.Reason, findLedgerEndReason(a.openRepository(b.Lineage), b.ID))
+		found.Reason = cmp.Or(found.Reason, findLedgerEndReason(r, b.ID))
 		end = end.Merge(found)
 	}
 	return end, nil
 }
 
-// readChainEnd passes over damaged increments at the end of chain, so that the earlier ones can be restored.
-func readChainEnd(chain archive.Chain) (ArchiveEnd, error) {
+// readChainEnd passes over damaged increments at the end of chain, so that the earlier ones can be restored. chain is known to have
+// had the increment recordedNumber.
+func readChainEnd(chain archive.Chain, recordedNumber uint64) (ArchiveEnd, error) {
 	number, err := chain.FindLastNumber()
 	if err != nil {
 		return ArchiveEnd{}, err
@@ -104,6 +111,10 @@ func readChainEnd(chain archive.Chain) (ArchiveEnd, error) {
 		if damage = chain.CheckMarker(); damage != nil && !archive.IsDamage(damage) {
 			return ArchiveEnd{}, damage
 		}
+	}
+	if number < recordedNumber && damage == nil {
+		// The error of this increment names the first missing file.
+		number++
 	}
 	for ; ; number-- {
 		last, err := chain.ReadIncrement(number)

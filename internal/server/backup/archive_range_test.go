@@ -155,7 +155,7 @@ func TestDamageToAnyByteOfTheLastIncrementLeavesTheEarlierTimes(t *testing.T) {
 	}
 	for _, content := range contents {
 		require.NoError(t, os.WriteFile(formatPath(3), content, 0o600))
-		end, err := readChainEnd(chain)
+		end, err := readChainEnd(chain, 0)
 		require.NoError(t, err)
 		require.Equal(t, txn.Seal{Era: 1, Time: 20}, end.Seal)
 		require.Contains(t, end.Damage, formatPath(3))
@@ -169,7 +169,7 @@ func TestUnreadableIncrementIsNotTakenForDamage(t *testing.T) {
 	chain, formatPath := createBusyChain(t, 3)
 	require.NoError(t, os.Remove(formatPath(3)))
 	require.NoError(t, os.Symlink(filepath.Base(formatPath(3)), formatPath(3)))
-	_, err := readChainEnd(chain)
+	_, err := readChainEnd(chain, 0)
 	require.ErrorIs(t, err, syscall.ELOOP)
 	_, err = findChainBoundary(chain, 20, txn.Seal{Era: 1, Time: 30})
 	require.ErrorIs(t, err, syscall.ELOOP)

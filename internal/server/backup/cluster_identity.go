@@ -14,7 +14,7 @@ import (
 var (
 	// lineageKey has archive.Header.Lineage, which the cluster's first backup creates and a restore copies.
 	lineageKey = catalog.LineageKey
-	// restoreKey has the era and the time of a seal that covers the restore of the cluster.
+	// restoreKey has the era and the time of a seal that covers the restore of the cluster. From cluster version 5, restorePoint.era follows.
 	restoreKey = txn.NewKey(txn.Global, catalog.LineageRelation).AppendInt(1)
 	// drillRow is the row at erasure.DrillKey.
 	drillRow = row.Row{}.AppendInt(1)
@@ -57,6 +57,14 @@ func readRestoreSeal(global *globallog.Snapshot) txn.Seal {
 		}
 	}
 	return seal
+}
+
+// readRestoredEra returns the restorePoint.era of the cluster's restore, or 0 if that is unknown.
+func readRestoredEra(global *globallog.Snapshot) txn.Era {
+	stored, _ := global.Get(restoreKey, 0) // a snapshot is in memory
+	var skipped, era row.Field
+	stored.DecodeNext(&skipped).DecodeNext(&skipped).DecodeNext(&era)
+	return txn.Era(era.Int)
 }
 
 // findRestoredTime returns Response.RestoredTime.

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"slices"
 	"sort"
 
@@ -134,16 +133,19 @@ func (x *ownerIndexBuilder) loadVersions(ctx context.Context, hasEnded func() bo
 		}
 		return err
 	}
+	var lastNumber uint64
 	for err = addCatalog(seal.Era); err == nil && x.end == repository.MaxPosition; {
-		isEnded := hasEnded()
-		var changes []archive.Row
-		if changes, err = x.readNextChanges(ctx); errors.Is(err, fs.ErrNotExist) && x.isAtEnd() {
-			if err = nil; isEnded {
+		if x.last.Number == lastNumber {
+			isEnded := hasEnded()
+			if lastNumber, err = x.chain.FindLastNumber(); err == nil && x.last.Number == lastNumber && isEnded {
 				return cmp.Or(x.checkEndedChain(), x.commitEntries())
+			} else if x.last.Number == lastNumber && !clock.SleepUnlessDone(ctx, rewritePollInterval) {
+				return context.Cause(ctx)
 			}
-			clock.SleepUnlessDone(ctx, rewritePollInterval)
 			continue
 		}
+		var changes []archive.Row
+		changes, err = x.readNextChanges(ctx)
 		definitions := slices.DeleteFunc(slices.Clone(changes), func(change archive.Row) bool {
 			return !isGlobal(change.Key.GetHome()) || change.Key.GetRelation() != catalog.RelationID
 		})
@@ -160,12 +162,6 @@ func (x *ownerIndexBuilder) loadVersions(ctx context.Context, hasEnded func() bo
 		}
 	}
 	return cmp.Or(err, x.commitEntries())
-}
-
-// isAtEnd tells the end of the chain from a missing file.
-func (x *ownerIndexBuilder) isAtEnd() bool {
-	lastNumber, err := x.chain.FindLastNumber()
-	return err == nil && lastNumber <= x.last.Number
 }
 
 // checkEndedChain fails if the cluster may have given a row an owner after the end of the chain, and before its declaration.

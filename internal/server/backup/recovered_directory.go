@@ -172,5 +172,5 @@ func (a *Agent) checkRepository(ctx context.Context, listing Response) error {
 		return err
 	}
 	// The cluster may have any prefix of a backup's changes.
-	return a.registerAbandonedHolders(ctx, r, c, 0, false)
+	return a.registerAbandonedHolders(ctx, r, c, txn.Seal{}, false)
 }

@@ -21,7 +21,9 @@ import (
 type restorePoint struct {
 	backup *archive.Backup
 	// time separates the backups that the restored history includes from the later ones.
-	time    txn.Time
+	time txn.Time
+	// era is the last of which it has a change.
+	era     txn.Era
 	catalog *catalog.Catalog
 	// changedRows holds, by key, those of its rows that have changed since the backup's own position. A deleted one is nil.
 	changedRows map[string]row.Row
@@ -33,11 +35,11 @@ func isRestorePointRow(key txn.Key) bool { return isGlobal(key.GetHome()) || sql
 
 // loadRestorePoint returns b at request.Seal if b is continuous. It passes the other changes until then to merge, which may be nil.
 func (a *Agent) loadRestorePoint(ctx context.Context, b *archive.Backup, request *Request, merge *changeMerge) (p *restorePoint, err error) {
-	p = &restorePoint{backup: b, changedRows: map[string]row.Row{}}
+	p = &restorePoint{backup: b, era: request.Seal.Era, changedRows: map[string]row.Row{}}
 	if !b.IsContinuous {
 		var seal txn.Seal
 		p.catalog, seal, err = loadCatalog(b)
-		p.time = seal.Time
+		p.time, p.era = seal.Time, seal.Era
 		return p, err
 	}
 	chains, err := a.listChains(b)

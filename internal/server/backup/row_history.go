@@ -40,7 +40,7 @@ func (a *Agent) openRowHistory(b *archive.Backup) (*rowHistory, error) {
 	return h, nil
 }
 
-// readNextChanges advances last. It fails with fs.ErrNotExist at the end of the chain.
+// readNextChanges advances last.
 func (h *rowHistory) readNextChanges(ctx context.Context) (changes []archive.Row, _ error) {
 	next, err := h.chain.ReadSuccessor(h.last)
 	if err == nil {

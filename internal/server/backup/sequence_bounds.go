@@ -103,7 +103,7 @@ func (r *boundReader) readBackup(ctx context.Context, b *archive.Backup) error {
 	chain := b.OpenChain(r.target.region, manifest.Seal)
 	r.isLater = !b.IsContinuous || r.restoredSeal == txn.Seal{} && manifest.Seal.Time > r.restoredTime
 	if b.IsContinuous {
-		end, err := readChainEnd(chain)
+		end, err := readChainEnd(chain, 0)
 		if err != nil {
 			return err
 		} else if !r.isLater && end.Damage == "" && !r.followsRestore(end.Seal, end.Time) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/background"
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -27,10 +28,11 @@ func (a *Agent) buildRestoreRows(request *Request, p *restorePoint) []workspace.
 	c, restoredAt := p.catalog, request.Token.GetSeal()
 	// Without a homed row, the token is that of a global write, which has no time.
 	restoredAt.Time = cmp.Or(restoredAt.Time, executor.ReadClock())
-	writes := []workspace.Write{
-		{Key: restoreKey, Row: row.Row{}.AppendInt(int64(restoredAt.Era)).AppendInt(int64(restoredAt.Time))},
-		{Key: erasure.DrillKey, Row: drillRow},
+	restoreRow := row.Row{}.AppendInt(int64(restoredAt.Era)).AppendInt(int64(restoredAt.Time))
+	if clusterversion.GetActive() >= 5 {
+		restoreRow = restoreRow.AppendInt(int64(p.era))
 	}
+	writes := []workspace.Write{{Key: restoreKey, Row: restoreRow}, {Key: erasure.DrillKey, Row: drillRow}}
 	if len(c.ListTables()) > 0 {
 		key, stored := c.EncodeRestoreEvent(0, c.NewRestoreEvent(catalog.RestorePoint{RestoredAt: restoredAt.Time, BackupTime: p.time}))
 		writes = append(writes, workspace.Write{Key: key, Row: stored})
@@ -75,7 +77,7 @@ func (a *Agent) repeatErasures(ctx context.Context, j *job) error {
 		}
 	}
 	if j.request.TakesOver {
-		if err := a.registerAbandonedHolders(ctx, view.Repository, c, findRestoredTime(global, c), j.request.IgnoresUnreadableBackups); err != nil {
+		if err := a.registerAbandonedHolders(ctx, view.Repository, c, txn.Seal{Era: readRestoredEra(global), Time: findRestoredTime(global, c)}, j.request.IgnoresUnreadableBackups); err != nil {
 			return err
 		}
 	}

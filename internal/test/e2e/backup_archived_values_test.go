@@ -49,11 +49,11 @@ func TestContinuousBackupHasTheValuesOfTruncatedOwners(t *testing.T) {
 	c.writer.requireRows("NULL;kept-shop", "SELECT shop FROM payments WHERE home = 'eu' ORDER BY card_id")
 }
 
-// The nodes return after the deadline, and delete the cards before the archive has the payments. The backup's first part has
-// the owner of card 1, and its changes have that of card 2.
+// The nodes delete the cards before the archive has the payments, as after a long stop of all zones. The backup's first part
+// has the owner of card 1, and its changes have that of card 2.
 func TestContinuousBackupReadsPurgedOwnersFromItself(t *testing.T) {
 	t.Parallel()
-	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir(), PurgeDeadline: 15 * time.Second}
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir(), PurgeDeadline: 40 * time.Second, CheckpointInterval: time.Second}
 	cluster := devtest.Start(t, devtest.Options{Settings: settings})
 	c := backupCluster{purgeCluster{Cluster: cluster, t: t, writer: connect(t, cluster, "eu-a")}}
 	c.writer.query(ownerSchema)
@@ -66,11 +66,8 @@ func TestContinuousBackupReadsPurgedOwnersFromItself(t *testing.T) {
 	resume := c.stallArchive()
 	c.writer.query("INSERT INTO payments VALUES ('eu', 1, 1, 'kept-shop'), ('eu', 2, 1, 'erased-shop')")
 	paidAt := c.writer.readCommitTime()
+	require.NotEmpty(t, c.findCanaries("eu-a", "truncated-card"))
 	c.writer.query("TRUNCATE cards CASCADE")
-	waitForCheckpoints(t, c.Cluster, 1)
-	applyFault(t, c.Stop, "eu")
-	time.Sleep(settings.PurgeDeadline * 4 / 5)
-	applyFault(t, c.Start, "eu")
 	for _, zone := range euZones {
 		waitUntil(t, "the cards are purged", func() bool { return len(c.findCanaries(zone, "truncated-card")) == 0 })
 	}
@@ -78,7 +75,6 @@ func TestContinuousBackupReadsPurgedOwnersFromItself(t *testing.T) {
 	c.waitUntilRestorable(paidAt)
 	require.NotContains(t, c.runCommand("backup", "list"), "lacks")
 	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "erased-shop"))
-	c.writer = connect(t, cluster, "eu-a")
 	c.erase(1)
 	waitUntil(t, "the backup is purged", func() bool { return len(scanForCanaries(t, c.getBackupPath(), "erased-shop")) == 0 })
 	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "kept-shop"))

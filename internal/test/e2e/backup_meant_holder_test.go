@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
@@ -139,7 +140,16 @@ func TestSuccessorAsksAboutTheHoldersThatFollowItsTime(t *testing.T) {
 	c.runCommand("restore", "main", "--until", restoredTime)
 	c.reuseKeys("bob", 1, 2, 4, 5)
 	c.writer.query("CALL domicile.erase('people', 'eu', 4)")
+	// A writer of the earlier cluster has checked the ledger, and commits after the take-over.
+	_, entry := c.openRepository("main")
+	b, err := archive.Directory{Path: c.getBackupPath("eu"), Region: "eu"}.Open("main", entry.ID)
+	require.NoError(t, err)
+	defer b.Close()
+	chain := b.OpenChain(0, entry.Stamp.Position.GetSeal())
+	last, err := chain.ReadLast()
+	require.NoError(t, err)
 	c.runCommand("backup", "take-over")
+	require.ErrorIs(t, chain.NewIncrement(last).Commit(), os.ErrExist)
 	c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', 1)")
 	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 1, 'current')")
 	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 2, 'both')")

@@ -64,7 +64,7 @@ func TestDamagedIncrementsLeaveOnlyTheEarlierTimes(t *testing.T) {
 	}
 	intactCount := len(listDescriptions())
 	c.writer.query("INSERT INTO payments VALUES ('eu', 2)")
-	waitUntil(t, "the chain has doubled", func() bool { return len(listDescriptions()) > 2*intactCount+2 })
+	waitUntil(t, "the chain has doubled", func() bool { return len(listDescriptions()) > 2*intactCount+4 })
 
 	// An interrupted command leaves an empty directory.
 	require.NoError(t, os.Mkdir(c.getBackupPath("eu", "monday"), 0o700))
@@ -79,6 +79,12 @@ func TestDamagedIncrementsLeaveOnlyTheEarlierTimes(t *testing.T) {
 	c.requireRefusal("changes-0", "restore", "week")
 	require.NoError(t, os.Rename(movedPath, chainPath))
 	paths := listDescriptions()
+	// The repository may lack the end of the very last increment.
+	for _, path := range paths[len(paths)-2:] {
+		require.NoError(t, os.Remove(path))
+	}
+	c.requireRefusal(filepath.Base(paths[len(paths)-2]), "restore", "week")
+	paths = paths[:len(paths)-2]
 	for _, path := range []string{paths[len(paths)-1], paths[len(paths)/2]} {
 		require.NoError(t, os.WriteFile(path, make([]byte, 100), 0o600))
 		require.Contains(t, c.runCommand("backup", "list"), "restorable from")

@@ -110,6 +110,9 @@ func (c Chain) CheckMarker() error {
 	return c.backup.addPath(c.getDirectory(), err)
 }
 
+// GetHome returns the home whose changes c has.
+func (c Chain) GetHome() txn.Home { return c.home }
+
 // ReadIncrement fails with fs.ErrNotExist if c has no such number.
 func (c Chain) ReadIncrement(number uint64) (found Increment, err error) {
 	if number == 0 {

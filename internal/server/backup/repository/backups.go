@@ -167,7 +167,13 @@ func (r *Repository) AbandonPredecessors(id string) error {
 }
 
 // DeleteBackup lets the purge destroy the secrets that only this backup needs.
-func (r *Repository) DeleteBackup(id string) error { return r.removeBackup(id, Abandoned, Deleted) }
+func (r *Repository) DeleteBackup(id string) error {
+	err := r.removeBackup(id, Abandoned, Deleted)
+	for i := 0; i < len(r.copies) && err == nil && r.FindBackup(id).IsContinuous; i++ {
+		err = r.deleteChainEnds(r.copies[i], func(chainEnd) bool { return false })
+	}
+	return err
+}
 
 func (r *Repository) removeBackup(id string, maxPhase, phase Phase) error {
 	return r.appendAsOwner(func(s *state) (*batch, error) {

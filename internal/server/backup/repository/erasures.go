@@ -235,12 +235,16 @@ func (d *decider) decideCommits(commits []Commit, isAdded map[string]bool, outco
 		}
 		// During a take-over, the erasure may be from the time when another cluster was the owner.
 		stamp, isSuperseded := Stamp{d.epoch, commit.Position}, commit.IsFromDrill || d.isTakingOver
+		var earlierRanges []BackupRange
 		if index, exists := d.erasureIndexes[commit.EarlierID]; exists {
+			// The holders that the earlier entry has selected are no longer candidates.
+			earlierRanges = d.listOwnedRanges(d.erasures[index], commit.OwnedChanges)
 			stamp, isSuperseded = d.erasures[index].Stamp, isSuperseded || len(d.erasures[index].Undecided) > 0
 		}
 		erasure, err := d.decideErasure(commit, stamp, isSuperseded)
 		if failure = cmp.Or(failure, err); err == nil {
 			erasure.ID, isAdded[commit.ID] = commit.ID, true
+			erasure.OwnedRanges = compactRanges(append(erasure.OwnedRanges, earlierRanges...))
 			erasures = append(erasures, erasure)
 		}
 	}

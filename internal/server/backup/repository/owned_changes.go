@@ -52,5 +52,14 @@ func (s *state) listOwnedRanges(e Erasure, changes []OwnedChange) (ranges []Back
 			}
 		}
 	}
-	return slices.Compact(ranges)
+	return compactRanges(ranges)
+}
+
+// compactRanges removes the repeated elements of ranges.
+func compactRanges(ranges []BackupRange) []BackupRange {
+	isListed := map[BackupRange]bool{}
+	return slices.DeleteFunc(ranges, func(r BackupRange) (isRepeated bool) {
+		isRepeated, isListed[r] = isListed[r], true
+		return isRepeated
+	})
 }
