@@ -5,7 +5,7 @@
 - **Symptom:** With the backup volume absent and two restarts, a node kept a truncated value for 89 s, with a deadline of 40 s.
 - **Cause:** The hold counted from the first time that the process had asked about the table. That was also a checkpoint or more after the drop, which used up the slack.
 - **Fix:** It counts from the start of the drop's era, or from the end of the archive if the home was still in an earlier era then. The history forgets old eras, so checkpoints of version 5 list the unpurged drops with their times.
-- **Cost:** About 25 bytes of a checkpoint for each such drop. If all zones stop before the archive has passed a drop, and stay down for the whole hold, the first checkpoint may delete the owners before the archive reads them. `backup list` then shows the loss.
-- **Limit:** A node that stops during the hold keeps the rows until it returns or its key is destroyed, which can be seven fifths of the deadline after the drop. No `purged_at` is set meanwhile.
+- **Cost:** About 25 bytes of a checkpoint for each such drop.
+- **Stopped nodes:** With a hold of four fifths of the deadline, a node that stopped at its end kept the rows for seven fifths. Since the fix of [F1423](bug-f1423-long-stop-loses-values-of-truncated-owner.md) the hold is one quarter, so the node's key is destroyed within the deadline.
 - **Rejected:** Counting from the end of the archive alone needs nothing stored, but a node that starts without the volume does not know that end.
 - **Tests:** `TestRestartDoesNotRenewTheAgeOfADrop`, `TestDroppedRowsAwaitTheArchiveFromTheTimeOfTheDrop`.

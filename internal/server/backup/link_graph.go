@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
@@ -51,6 +52,14 @@ func (g linkGraph) getIdentity(relation txn.RelationID) catalog.TableIdentity {
 		}
 	}
 	return catalog.TableIdentity{}
+}
+
+// convertSubjectKeys takes a result of followLinks.
+func (g linkGraph) convertSubjectKeys(keys []txn.Key) (subjects []holder.Subject) {
+	for _, key := range keys {
+		subjects = append(subjects, holder.Subject{Table: holder.Table(g.getIdentity(key.GetRelation())), Key: string(key.PartitionValue())})
+	}
+	return subjects
 }
 
 func (g linkGraph) listLinks(child txn.RelationID) []catalog.Link {

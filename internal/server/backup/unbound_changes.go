@@ -83,7 +83,7 @@ func (a *Agent) getOwnerIndex(id string) *ownerIndex {
 // isIndexed reports whether an erasure reaches all changes of tables in the backup id through the links of live.
 func (a *Agent) isIndexed(id string, live *catalog.Catalog, tables []catalog.TableIdentity) bool {
 	index := a.getOwnerIndex(id)
-	return tables == nil || index != nil && slices.Equal(index.declarations, listIndexedDeclarations(live, tables))
+	return tables == nil || index != nil && slices.Equal(index.tables, tables) && slices.Equal(index.declarations, listIndexedDeclarations(live, tables))
 }
 
 // markUnboundOwners adds to isAwaited the tables whose erasures may miss changes of the continuous backup of entry. base is its catalog.
@@ -141,9 +141,7 @@ func (a *Agent) runOwnerIndexes(ctx context.Context) {
 		next := map[string]*ownerIndex{}
 		maps.DeleteFunc(states, func(entry registration, _ *rewriteState) bool { return !slices.Contains(view.own, entry) })
 		for _, entry := range view.own {
-			if !view.recordsErasures() || entry.isDeleted || !view.FindBackup(entry.id).IsContinuous {
-				continue
-			} else if states[entry] == nil {
+			if states[entry] == nil {
 				states[entry] = &rewriteState{}
 			}
 			if index := a.attemptOwnerIndex(ctx, view, entry, states[entry]); index != nil {
@@ -157,7 +155,9 @@ func (a *Agent) runOwnerIndexes(ctx context.Context) {
 // attemptOwnerIndex returns a new index of the backup of entry if that needs one and it can be built, and else the present one or nil.
 func (a *Agent) attemptOwnerIndex(ctx context.Context, view repositoryView, entry registration, state *rewriteState) *ownerIndex {
 	present, startedAt := a.getOwnerIndex(entry.id), time.Now()
-	if state.isCurrent && state.catalogVersion == view.catalog.Version || startedAt.Before(state.retryAt) || view.FindBackup(entry.id).Phase != repository.Complete {
+	if state.isCurrent && state.catalogVersion == view.catalog.Version || startedAt.Before(state.retryAt) || !view.recordsErasures() {
+		return present
+	} else if b := view.FindBackup(entry.id); !b.IsContinuous || b.Phase != repository.Complete || entry.isDeleted {
 		return present
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -150,6 +150,12 @@ func TestRestoreSkipsTheValuesBeyondTheEndOfALaggingHome(t *testing.T) {
 			require.NoError(t, os.Remove(path))
 		}
 	}
+	// A lagging writer has not recorded those increments in the repository either.
+	chainEnds, err := filepath.Glob(c.getBackupPath("*", "_*", "chains", "*-[12]-*"))
+	require.NoError(t, err)
+	for _, path := range chainEnds {
+		require.NoError(t, os.Remove(path))
+	}
 
 	c = startContinuousCluster(t, settings)
 	c.runCommand("restore", "week")
