@@ -48,7 +48,7 @@ func (a *Agent) buildOwnerIndex(ctx context.Context, b *archive.Backup, live *ca
 	if x.rowHistory, err = a.openRowHistory(b); err != nil {
 		return nil, err
 	}
-	defer x.rowHistory.close()
+	defer x.close()
 	if err := x.loadVersions(ctx, hasEnded); err != nil {
 		return nil, err
 	} else if x.index.temporaryStore, err = a.openTemporaryStore(); err != nil {
