@@ -30,3 +30,22 @@ func TestRunWithoutGuardsCoversWhatADeclineSkips(t *testing.T) {
 		}
 	}
 }
+
+func TestTrialEndsALoopThatOnlyItsGuardEnds(t *testing.T) {
+	for _, body := range []string{"NULL", "IF v < 0 THEN PERFORM count(*) FROM generate_series(1, 2000); END IF", "BEGIN INSERT INTO e VALUES (v); EXCEPTION WHEN OTHERS THEN NULL; END"} {
+		d := newTestDatabase(t)
+		d.mustExecute(`CREATE TABLE a (id int PRIMARY KEY, points int, n int); CREATE TABLE e (n int PRIMARY KEY);
+			CREATE PROCEDURE redeem() LANGUAGE plpgsql AS $$ DECLARE v int; BEGIN LOOP
+				UPDATE a SET points = points - 1, n = n + 1 WHERE id = 1 AND points > 0 RETURNING n INTO v;
+				EXIT WHEN NOT FOUND; ` + body + `; END LOOP; END $$`)
+		d.mustExecute("INSERT INTO a VALUES (1, 2, 0)")
+		run := d.startTransaction("CALL redeem()", Reconnaissance)
+		trial := run.NewTrial()
+		trial.RestartTrial(run.Transaction)
+		call, err := trial.Bind(run.calls[0].Prepared, nil)
+		require.NoError(t, err)
+		_, err = trial.Run(d.loadCatalog(), d.cloneStore(d.home), call, ReconnaissanceWithoutGuards)
+		require.Error(t, err, body)
+		require.InDelta(t, 4096, trial.attempt.budget.StepCount, 100, body)
+	}
+}

@@ -16,3 +16,13 @@ func (t *Transaction) NewTrial() *Transaction {
 	}
 	return t.engine.NewTransaction(environment)
 }
+
+// A run of a trial may take 2^extraTrialStepExponent times the steps that a replay may, and at least 2^minTrialStepExponent.
+const extraTrialStepExponent, minTrialStepExponent = 2, 12
+
+// RestartTrial is Restart for a trial of original. The run fails once it has taken many more steps than the last one of original,
+// since a loop may never end on other rows or without its guards.
+func (t *Transaction) RestartTrial(original *Transaction) {
+	t.Restart()
+	t.attempt.budget.ReplayLimitExponent = max(original.attempt.budget.GetStepExponent()+extraTrialStepExponent, minTrialStepExponent)
+}

@@ -2,6 +2,7 @@ package workspace
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"sort"
 
@@ -12,18 +13,53 @@ import (
 // maxTailCount bounds the tails of a record, whose rows no input limit counts.
 const maxTailCount = 64
 
+// maxCoveredRowCount bounds the stored rows in a span for inserts. More are not the work of concurrent transactions since the guess.
+const maxCoveredRowCount = 32
+
+func findElementOffset(key txn.Key, elementIndex int) int {
+	offset := txn.KeyPrefixLength
+	for range elementIndex {
+		offset += txn.MeasureElement(key[offset:])
+	}
+	return offset
+}
+
+func hasElementAfter(key txn.Key, elementIndex int) bool {
+	return findElementOffset(key, elementIndex+1) < len(key)
+}
+
 // buildSpan returns the tail or the window of c that starts at the value in key.
 func (c counter) buildSpan(key txn.Key) (_ txn.Span, isInteger bool) {
-	start := txn.KeyPrefixLength
-	for range c.elementIndex {
-		start += txn.MeasureElement(key[start:])
-	}
+	start := findElementOffset(key, c.elementIndex)
 	value, isInteger := txn.DecodeIntElement(key[start:])
 	prefix := key[:start:start]
 	if last, fits := row.AddChecked(value, c.windowLength); fits && c.windowLength > 0 {
 		prefix = prefix.AppendInt(last)
 	}
 	return txn.Span{Start: slices.Clip(key[:start+txn.MeasureElement(key[start:])]), End: prefix.GetPrefixEnd()}, isInteger
+}
+
+// OmitOccupiedSpans returns m without the counters of each relation in which a inserts a key below the rows of others. m may have been
+// learned from the highest entry of an index, and while a transaction is pending, its span would block all those rows.
+func (m Movement) OmitOccupiedSpans(a *Accesses, scan ScanFunc) Movement {
+	isScanned := map[string]bool{}
+	for group, access := range a.iterateGroupedKeys {
+		c, isCounter := m.counters[group]
+		if !isCounter || group.role != roleInsert {
+			continue
+		}
+		// A last element that is only ever inserted numbers the rows of its prefix, which is the common case and needs no scan.
+		_, movesDeletions := m.counters[accessGroup{group.relation, roleDelete}]
+		span, isInteger := c.buildSpan(access.Key)
+		if !isInteger || !movesDeletions && !hasElementAfter(access.Key, c.elementIndex) || isScanned[string(span.Start)] {
+			continue
+		}
+		if isScanned[string(span.Start)] = true; len(isScanned) > maxTailCount || !hasFewRowsAbove(span, maxCoveredRowCount, scan) {
+			m.counters = maps.Clone(m.counters)
+			maps.DeleteFunc(m.counters, func(other accessGroup, _ counter) bool { return other.relation == group.relation })
+		}
+	}
+	return m
 }
 
 // listSpans returns the tails or else the windows of the keys of a.

@@ -82,6 +82,10 @@ func (m Movement) Learn(earlier, latest *Accesses, scan ScanFunc) (_ Movement, i
 	}) {
 		moves := matchKeys(removed[group], added[group])
 		learned, isCounter := m.counters[group]
+		// If the deleted key rises too, an update moves an index entry. The entries above it are those of other rows.
+		deletions := accessGroup{group.relation, roleDelete}
+		deletionMoves := matchKeys(removed[deletions], added[deletions])
+		isUpdatedColumn := deletionMoves.count > 0 && deletionMoves.elementIndex == moves.elementIndex && hasElementAfter(deletionMoves.destination, moves.elementIndex)
 		switch {
 		case len(removed[group]) == 0:
 			continue
@@ -89,8 +93,8 @@ func (m Movement) Learn(earlier, latest *Accesses, scan ScanFunc) (_ Movement, i
 			isCounter = false
 		case moves.elementIndex == 0 && latest.hasGroup(accessGroup{group.relation, roleDelete}):
 			isCounter = false // an update of an indexed column has moved an entry to another partition
-		case isCounter && learned == (counter{elementIndex: moves.elementIndex}) && group.role == roleInsert:
-		case (group.role == roleRow || group.role == roleInsert) && moves.isAtEndOfPrefix(group.role, scan):
+		case isCounter && learned == (counter{elementIndex: moves.elementIndex}) && group.role == roleInsert && !isUpdatedColumn:
+		case (group.role == roleRow || group.role == roleInsert) && !isUpdatedColumn && moves.isAtEndOfPrefix(group.role, scan):
 			learned, isCounter = counter{elementIndex: moves.elementIndex}, true
 		default:
 			isCounter = moves.elementIndex > 0 && moves.maxStep <= maxWindowStep
@@ -212,10 +216,16 @@ func (m counterMoves) isAtEndOfPrefix(role accessRole, scan ScanFunc) bool {
 		remainingCount = maxAppendedPartitionRowCount
 	}
 	tail, _ := counter{elementIndex: m.elementIndex}.buildSpan(m.destination)
-	tail.Start = tail.Start.GetPrefixEnd()
-	err := scan(tail, 0, func(txn.Key, row.Row) (bool, error) {
-		remainingCount--
-		return remainingCount >= 0, nil
+	return hasFewRowsAbove(tail, remainingCount, scan)
+}
+
+// hasFewRowsAbove reports whether span, the result of counter.buildSpan, has at most maxRowCount rows above its first value.
+func hasFewRowsAbove(span txn.Span, maxRowCount int, scan ScanFunc) bool {
+	span.Start = span.Start.GetPrefixEnd()
+	rowCount := 0
+	err := scan(span, 0, func(txn.Key, row.Row) (bool, error) {
+		rowCount++
+		return rowCount <= maxRowCount, nil
 	})
-	return err == nil && remainingCount >= 0
+	return err == nil && rowCount <= maxRowCount
 }

@@ -102,6 +102,33 @@ func TestOnlyKeysAtTheEndOfTheirPrefixGetTails(t *testing.T) {
 	}
 }
 
+// recordEarnings inserts the entry of a driver into an index by city and earnings. If isUpdate is set, it deletes the previous one.
+func recordEarnings(t *testing.T, driver, earnings int64, isUpdate bool) *workspace.Accesses {
+	recorder := workspace.NewRecorder(mapSource{}, 0, txn.ID{})
+	if isUpdate {
+		require.NoError(t, recorder.Put(buildKey(1, earnings-5, driver), nil))
+	}
+	require.NoError(t, recorder.Put(buildKey(1, earnings, driver), row.Row{0}))
+	return recorder.GetAccesses()
+}
+
+func TestUpdatedIndexColumnGetsNoTail(t *testing.T) {
+	movement, _ := workspace.Movement{}.Learn(recordEarnings(t, 7, 1000, true), recordEarnings(t, 7, 1020, true), mapSource{}.Scan)
+	require.Empty(t, buildWithTails(recordEarnings(t, 1, 10, true), movement).Footprint.Spans)
+}
+
+func TestSpanOfTheHighestEntryIsOmittedBelowOtherRows(t *testing.T) {
+	rows := mapSource{}
+	for driver := range int64(1000) {
+		rows[string(buildKey(1, driver, driver))] = row.Row{0}
+	}
+	for _, isUpdate := range []bool{false, true} {
+		movement, _ := workspace.Movement{}.Learn(recordEarnings(t, 7, 1000, isUpdate), recordEarnings(t, 7, 1020, isUpdate), rows.Scan)
+		assert.False(t, movement.OmitOccupiedSpans(recordEarnings(t, 1, 10, isUpdate), rows.Scan).HasCounters(), isUpdate)
+		assert.True(t, movement.OmitOccupiedSpans(recordEarnings(t, 7, 1040, isUpdate), rows.Scan).HasCounters(), isUpdate)
+	}
+}
+
 func TestKeepHomesDropsTheHomeOfAProbe(t *testing.T) {
 	recorder := workspace.NewRecorder(mapSource{}, 0, txn.ID{})
 	require.NoError(t, recorder.Probe(func() error { return recorder.Put(txn.NewKey(1, 1), nil) }))

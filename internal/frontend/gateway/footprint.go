@@ -57,7 +57,10 @@ func (w *writeCoordinator) declareFootprint(t *transaction, f *footprintState, g
 	isPassStep := (hint != nil || f.staleCount > 0) && sql.IsPassStep(t.getHintKey())
 	var movement workspace.Movement
 	if hint != nil && !isPassStep && !guess.erases {
-		movement = hint.movement
+		if movement = hint.movement; isSlow && movement.HasCounters() {
+			// Only such an attempt can stay pending through a cut.
+			movement = movement.OmitOccupiedSpans(latest, (&source{session: w.session}).Scan)
+		}
 	}
 	isRowPending := guess.rows.hasPendingWrite || guess.rows.hasPendingAdd
 	mayLackBranch := !movement.IsScattered() && hint != nil && !isPassStep && !guess.erases && !t.skipsUntakenBranches &&

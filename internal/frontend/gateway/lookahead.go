@@ -35,7 +35,7 @@ func (w *writeCoordinator) startTrial(t *transaction) *trial {
 }
 
 func (r *trial) runCalls(mode sql.RunMode) {
-	r.sql.Restart()
+	r.sql.RestartTrial(r.original.sql)
 	for i, bound := range r.original.bound {
 		call, err := r.sql.Bind(bound.Prepared, r.original.calls[i].getArguments())
 		if err == nil {
@@ -58,6 +58,7 @@ func (w *writeCoordinator) coverBranches(t *transaction, guess *guess, declared 
 	if r == nil {
 		return 0
 	}
+	defer w.callMemory.ShrinkTo(w.callMemory.GetUsedBytes()) // only a few keys outlast the trial
 	r.runCalls(sql.ReconnaissanceWithoutGuards)
 	accesses := r.recorder.GetAccesses()
 	if accesses.CountKeys() > maxFirstKeyCount {

@@ -98,7 +98,7 @@ func probeOnce(c *eval.Context, key *statement, code statement) error {
 	c.Slots, state.isProbing, state.returnedRows = slots, true, nil
 	err := c.Probe(func() error {
 		const firstStep = eval.MaxStepCount - maxProbeStepCount
-		c.StepCount = firstStep
+		c.StepCount, c.ReplayLimitExponent = firstStep, 0 // the limit of a trial counts only its own steps
 		_, err := code(c)
 		state.probeStepCount += c.StepCount - firstStep
 		if isStatementError(err) {
