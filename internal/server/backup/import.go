@@ -221,6 +221,9 @@ func (a *Agent) importGlobalRows(ctx context.Context, j *job, b *archive.Backup)
 		}
 		return err
 	}))
+	if err == nil && !b.IsEncrypted { // it was taken before version 4
+		finalWrites, err = collateVersion3Checks(finalWrites)
+	}
 	if err != nil {
 		return err
 	}
