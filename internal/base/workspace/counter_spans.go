@@ -55,7 +55,7 @@ func (m Movement) OmitOccupiedSpans(a *Accesses, scan ScanFunc) Movement {
 			continue
 		}
 		if isScanned[string(span.Start)] = true; len(isScanned) > maxTailCount || !hasFewRowsAbove(span, maxCoveredRowCount, scan) {
-			m.counters = maps.Clone(m.counters)
+			m.counters, m.scatteredCountdown = maps.Clone(m.counters), scatteredGuessCount // a lookahead finds single keys instead
 			maps.DeleteFunc(m.counters, func(other accessGroup, _ counter) bool { return other.relation == group.relation })
 		}
 	}

@@ -82,19 +82,15 @@ func (m Movement) Learn(earlier, latest *Accesses, scan ScanFunc) (_ Movement, i
 	}) {
 		moves := matchKeys(removed[group], added[group])
 		learned, isCounter := m.counters[group]
-		// If the deleted key rises too, an update moves an index entry. The entries above it are those of other rows.
-		deletions := accessGroup{group.relation, roleDelete}
-		deletionMoves := matchKeys(removed[deletions], added[deletions])
-		isUpdatedColumn := deletionMoves.count > 0 && deletionMoves.elementIndex == moves.elementIndex && hasElementAfter(deletionMoves.destination, moves.elementIndex)
 		switch {
 		case len(removed[group]) == 0:
 			continue
-		case moves.count < min(len(removed[group]), len(added[group])):
+		case moves.count < min(len(removed[group]), len(added[group])), raisesIndexedColumn(group.relation, removed, added):
 			isCounter = false
 		case moves.elementIndex == 0 && latest.hasGroup(accessGroup{group.relation, roleDelete}):
 			isCounter = false // an update of an indexed column has moved an entry to another partition
-		case isCounter && learned == (counter{elementIndex: moves.elementIndex}) && group.role == roleInsert && !isUpdatedColumn:
-		case (group.role == roleRow || group.role == roleInsert) && !isUpdatedColumn && moves.isAtEndOfPrefix(group.role, scan):
+		case isCounter && learned == (counter{elementIndex: moves.elementIndex}) && group.role == roleInsert:
+		case (group.role == roleRow || group.role == roleInsert) && moves.isAtEndOfPrefix(group.role, scan):
 			learned, isCounter = counter{elementIndex: moves.elementIndex}, true
 		default:
 			isCounter = moves.elementIndex > 0 && moves.maxStep <= maxWindowStep
@@ -111,6 +107,14 @@ func (m Movement) Learn(earlier, latest *Accesses, scan ScanFunc) (_ Movement, i
 	isExplained = isExplained && !hasOtherBounds(earlier, latest)
 	next.HasSufficed = m.HasSufficed || isExplained
 	return next, isExplained
+}
+
+// raisesIndexedColumn reports whether the deleted and the inserted key of relation have risen in the same element, which the primary
+// key follows. An update then moves one index entry, and a span from it would hold the entries of other rows.
+func raisesIndexedColumn(relation txn.RelationID, removed, added map[accessGroup][]txn.Key) bool {
+	deletions, insertions := accessGroup{relation, roleDelete}, accessGroup{relation, roleInsert}
+	from, to := matchKeys(removed[deletions], added[deletions]), matchKeys(removed[insertions], added[insertions])
+	return min(from.count, to.count) > 0 && from.elementIndex == to.elementIndex && hasElementAfter(to.destination, to.elementIndex)
 }
 
 // hasOtherBounds reports whether two guesses add different amounts to one key.
