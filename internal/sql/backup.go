@@ -26,7 +26,8 @@ func IsBackedUp(c *catalog.Catalog, relation txn.RelationID) bool {
 	if _, index := c.GetIndex(relation); index != nil {
 		return !index.IsPersonal
 	}
-	return relation != advisoryLockRelation && relation != placementRelation && relation != catalog.SlotRelation && relation != catalog.BackupRelation && !c.IsDropped(relation)
+	return relation != advisoryLockRelation && relation != placementRelation && relation != catalog.SlotRelation && relation != txn.OrderedChangeRelation &&
+		relation != catalog.BackupRelation && !c.IsDropped(relation)
 }
 
 var (

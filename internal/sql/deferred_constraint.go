@@ -34,17 +34,24 @@ func compileSetConstraints(statement *pg_query.ConstraintsSetStmt) code {
 
 // CheckDeferredKeys ends a dry run whose last call was last, as a replay does.
 func (t *Transaction) CheckDeferredKeys(store kv.Store, last *Call) error {
-	if !t.attempt.budget.HasDeferredChecks() {
+	if !hasCommitWork(&t.attempt.budget) {
 		return nil
 	}
 	x := t.acquireExecution(t.attempt.catalog, store, last, eval.Reconnaissance)
 	defer t.engine.releaseExecution(x)
-	err := x.checkDeferredKeys()
+	err := x.runCommitWork()
 	t.attempt.budget = x.Budget
 	return err
 }
 
-func (x *execution) checkDeferredKeys() (err error) {
+func hasCommitWork(budget *eval.Budget) bool {
+	return budget.HasDeferredChecks() || budget.RowChanges.NeedsOrder()
+}
+
+func (x *execution) runCommitWork() (err error) {
 	defer recoverAsError(&err)
-	return x.RunDeferredChecks(true)
+	if err := x.RunDeferredChecks(true); err != nil {
+		return err
+	}
+	return x.WriteRowChanges()
 }

@@ -234,8 +234,8 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 		if hasDigest {
 			err = x.verifyDigest(digest, tagCount, err)
 		}
-		if err == nil && remainingCount == 1 && x.HasDeferredChecks() {
-			err = x.checkDeferredKeys()
+		if err == nil && remainingCount == 1 && hasCommitWork(&x.Budget) {
+			err = x.runCommitWork()
 		}
 		if err != nil {
 			return err

@@ -206,6 +206,7 @@ func enterChange(c *eval.Context, arguments []value.Value) (value.Value, error) 
 		}
 		c.Catalog = c.Catalog.Stage.Base
 	}
+	c.RowChanges.ListsAdds = c.ClusterVersion >= 5
 	c.Store, c.IsStaged = globalWriteFilter{Store: c.Store, refusesRows: !c.IsBeforeVersion3}, true // a gateway's Store buffers them, and needs no filter in later calls
 	return value.Null, nil
 }

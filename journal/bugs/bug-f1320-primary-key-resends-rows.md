@@ -1,8 +1,10 @@
 # F1320: some forms of ADD PRIMARY KEY are sent as a truncation and insertions
 
-- **Status:** Open. It is the remainder of F858 and F1121.
+- **Status:** Fixed from cluster version 5 on, within the limits below. It was the remainder of F858 and F1121.
 - **Found by** the author of the fixes of the change feed.
 - **Symptom:** A consumer whose publication lacks `truncate` gets each row twice, and one that lacks `insert` loses them. A subscriber with a foreign key to the table stops. The [manual](../../docs/change-feed.md#rewrites) lists the forms.
 - **Cause:** The change log has only the insertions into the new relation. It shows neither which rows the transaction itself has changed, nor the earlier home or bucket of a row.
-- **Considered:** Sending the truncation despite the publication would empty an archive. Ending the stream with an error would also stop it for an empty table. Neither was built. A fix needs the earlier key of each copied row in the change log.
-- **Test:** The expected-failure case F1320.
+- **Fix:** The slot omits the copied rows, and sends [the list of the statements' changes](bug-f1122-outbox-row-is-never-sent.md). It sends a truncation and insertions only if rows may move to another slot or a copy is pending, and the publication has both operations.
+  Without those, the slots wait for each other as after a truncation, and an initial copy that would repeat rows ends with 55000.
+- **Limits:** A subscriber with a foreign key to the table refuses that truncation, with an error. Without the truncation, a consumer of only some homes or slices keeps the rows that have left them, and lacks those that have entered.
+- **Test:** `TestSubscriberRepeatsRewritesBesideStatements`, `TestAddedPrimaryKeyNeedsNoTruncation` and `TestAddedPrimaryKeyEndsAnInitialCopyThatCannotTruncate`.

@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/storage/personal"
@@ -229,6 +230,11 @@ func (e *homeEngine) addToRow(position txn.Position, key txn.Key, hash versionlo
 
 // writeRow stores a row at position, with the values that it refers to if this is its home.
 func (e *homeEngine) writeRow(position txn.Position, key txn.Key, hash versionlog.Hash, value row.Row, values *personal.Index) error {
+	if key.GetRelation() == txn.OrderedChangeRelation {
+		e.digest.addWrite(position, key, value, nil)
+		e.rows.recorder.RecordChange(&changelog.Change{Position: position, Key: key, Row: value})
+		return nil
+	}
 	// The version that it supersedes must be in memory, because the next checkpoint overwrites it.
 	superseded, err := e.rows.load(key, hash)
 	if err != nil {

@@ -30,8 +30,6 @@ type decoder struct {
 	// publications is those of the stream's start. Each also applies to the catalogs that lack its name.
 	publications []*catalog.Object
 	relations    map[txn.RelationID]*relation
-	// uniqueIndexes is empty before cluster version 5, since every gateway must send the same order.
-	uniqueIndexes map[txn.RelationID]uniqueIndex
 	// startLSN is the lowest commit LSN to send.
 	startLSN value.LSN
 	// point follows the last finished transaction, and publishedLSN the last that had a published change.
@@ -43,9 +41,8 @@ type decoder struct {
 	// idlePosition is that of the last step without rows that has advanced the LSN.
 	idlePosition txn.Position
 
-	// worldSource is nil unless the slot has that home. pageHomes is the homes whose changes the current page has.
+	// worldSource is nil unless the slot has that home.
 	homeSource, worldSource *homeSource
-	pageHomes               []txn.Home
 	// deferrals is the stored ones whose changes have not all been read. deferredThrough ends the last whose changes have started.
 	deferrals       []catalog.WorldDeferral
 	deferredThrough txn.Position
@@ -53,9 +50,7 @@ type decoder struct {
 	transaction openTransaction
 	// position is that of transaction, if it has changes, and otherwise that of point.
 	position txn.Position
-	buffered []*changelog.Change
-
-	lastRereads map[txn.Home]*rereadPage
+	buffered []rowChange
 }
 
 type openTransaction struct {
@@ -64,9 +59,7 @@ type openTransaction struct {
 	// commitLSN is 0 until the transaction has its numbers.
 	changeLSN, commitLSN value.LSN
 	isPublished          bool
-	// A buffered transaction has transfers, and any other contestedIndexes.
-	transfers        []transfer
-	contestedIndexes []uniqueIndex
+	ordered              orderedChanges
 }
 
 func (d *decoder) decodePage(ctx context.Context, page *changelog.Page) error {
@@ -77,21 +70,13 @@ func (d *decoder) decodePage(ctx context.Context, page *changelog.Page) error {
 				return err
 			}
 		}
-		t, r := &d.transaction, d.relations[change.Key.GetRelation()]
-		if r == nil {
-			if t.commitLSN == 0 {
-				d.noteTransfer(change)
-			}
-			continue
-		}
-		if d.isPublished(r, change) {
-			d.buffered = append(d.buffered, change)
-		}
-		t.changeCount, t.changeBytes = t.changeCount+1, t.changeBytes+len(change.Row)+len(change.Previous)
-		if t.changeCount > maxBufferedCount || t.changeBytes > maxBufferedBytes {
-			if err := d.flushLargeTransaction(ctx); err != nil {
+		if change.Key.GetRelation() == txn.OrderedChangeRelation {
+			if err := d.collectOrderedChanges(change); err != nil {
 				return err
 			}
+		} else if r := d.relations[change.Key.GetRelation()]; r != nil {
+			d.addOrderedChanges(ctx)
+			d.addChange(ctx, d.selectRemainder(r, change))
 		}
 	}
 	if page.Through.Key != nil {
@@ -104,29 +89,22 @@ func (d *decoder) decodePage(ctx context.Context, page *changelog.Page) error {
 	return nil
 }
 
-func (d *decoder) isPublished(r *relation, change *changelog.Change) bool {
-	operation, _ := classifyChange(change)
-	return slices.Contains(r.operations, operation) && !r.isRewritten && d.point.HasCopied(change.Key)
-}
-
-func (d *decoder) flushLargeTransaction(ctx context.Context) error {
-	if d.transaction.commitLSN == 0 {
-		if d.assignLSNs(d.position.Time, reservedLSNCount); d.transaction.commitLSN >= d.startLSN {
-			if err := d.sendReleases(ctx); err != nil {
-				return err
-			}
-		}
+// addChange numbers a change of the open transaction, and buffers it if it has a relation and is published.
+func (d *decoder) addChange(ctx context.Context, change rowChange) {
+	if operation, _ := classifyChange(change.Change); change.relation != nil && slices.Contains(change.relation.operations, operation) && d.point.HasCopied(change.Key) {
+		d.buffered = append(d.buffered, change)
 	}
-	d.flushChanges(ctx, reservedLSNCount)
-	return nil
+	t := &d.transaction
+	t.changeCount, t.changeBytes = t.changeCount+1, t.changeBytes+len(change.Row)+len(change.Previous)
+	if t.changeCount > maxBufferedCount || t.changeBytes > maxBufferedBytes {
+		d.flushChanges(ctx, reservedLSNCount)
+	}
 }
 
 // advancePosition ends the open transaction, and applies the steps and schema changes up to position. No change has the position
 // of a step.
 func (d *decoder) advancePosition(ctx context.Context, position txn.Position) error {
-	if err := d.orderBufferedChanges(ctx); err != nil {
-		return err
-	}
+	d.addOrderedChanges(ctx)
 	d.finishTransaction(ctx)
 	for ; len(d.steps) > 0 && !position.Less(d.steps[0].Position); d.steps = d.steps[1:] {
 		if err := d.advanceEra(ctx, d.steps[0].Position); err != nil {
@@ -188,11 +166,11 @@ func (d *decoder) publishTransaction() (isSent bool) {
 	return isSent
 }
 
-func (d *decoder) sendChange(ctx context.Context, r *relation, change *changelog.Change) {
+func (d *decoder) sendChange(ctx context.Context, change rowChange) {
 	t := &d.transaction
 	t.changeLSN = min(t.changeLSN+1, t.commitLSN-1)
-	d.describeRelation(r)
-	if d.appendChange(t.changeLSN, r, change); len(d.buffer) >= fragmentBytes {
+	d.describeRelation(change.relation)
+	if d.appendChange(t.changeLSN, change); len(d.buffer) >= fragmentBytes {
 		d.sendFragment(ctx)
 	}
 }
@@ -203,9 +181,7 @@ func (d *decoder) flushChanges(ctx context.Context, lsnCount int) {
 	}
 	if len(d.buffered) > 0 && d.publishTransaction() {
 		for _, change := range d.buffered {
-			if _, rest := d.splitRelease(change); rest != nil {
-				d.sendChange(ctx, d.relations[change.Key.GetRelation()], rest)
-			}
+			d.sendChange(ctx, change)
 		}
 	}
 	clear(d.buffered)
@@ -222,7 +198,7 @@ func (d *decoder) finishTransaction(ctx context.Context) {
 			d.appendCommit(t.commitLSN)
 		}
 	}
-	d.point.Position, d.transaction.transfers = d.position, nil
+	d.point.Position = d.position
 }
 
 // sendFragment passes the buffer to the connection, and makes point a candidate for the slot's restart point. It fails only if ctx ends,

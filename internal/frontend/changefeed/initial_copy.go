@@ -93,7 +93,7 @@ func (d *decoder) applyStep(ctx context.Context, step catalog.SlotStep) (err err
 	}
 	for i := range rows {
 		if r := d.relations[rows[i].Key.GetRelation()]; r.isCopied() && d.publishTransaction() {
-			d.sendChange(ctx, r, &rows[i])
+			d.sendChange(ctx, rowChange{relation: r, Change: &rows[i]})
 		}
 	}
 	d.finishTransaction(ctx)

@@ -27,6 +27,8 @@ type encoder struct {
 	// commitTime is that of the current transaction.
 	commitTime txn.Time
 	fields     []row.Field
+	// described has the last Relation message of each OID.
+	described map[uint32]*relation
 }
 
 func (e *encoder) putByte(v byte)     { e.buffer = append(e.buffer, v) }
@@ -96,10 +98,10 @@ func (e *encoder) appendCommit(commitLSN value.LSN) {
 
 // describeRelation appends the Type and Relation messages of r, unless the client has them.
 func (e *encoder) describeRelation(r *relation) {
-	if r.isDescribed {
+	if e.described[r.GetClassOID()] == r {
 		return
 	}
-	r.isDescribed = true
+	e.described[r.GetClassOID()] = r
 	columns := r.GetVisibleColumns()
 	for _, column := range columns {
 		if enum := r.definitions.FindEnum(column.Type); enum != nil {
@@ -142,22 +144,32 @@ func classifyChange(change *changelog.Change) (operation string, messageType byt
 	return catalog.UpdateOperation, 'U'
 }
 
-func (e *encoder) appendChange(lsn value.LSN, r *relation, change *changelog.Change) {
-	_, messageType := classifyChange(change)
+// rowChange is the content of an Insert, Update or Delete message.
+type rowChange struct {
+	*changelog.Change
+	relation *relation
+	// unconverted, unless it is nil, is the definition of Previous. An update leaves the columns that were converted since unchanged.
+	unconverted *catalog.Table
+}
+
+func (e *encoder) appendChange(lsn value.LSN, change rowChange) {
+	r := change.relation
+	_, messageType := classifyChange(change.Change)
 	e.beginMessage(lsn, messageType)
 	e.putUint32(r.GetClassOID())
 	if change.Row == nil || change.Previous != nil && !r.HasPrimaryKey() {
 		e.putChoice(r.HasPrimaryKey(), 'K', 'O')
-		e.putTuple(r, change.Key, change.Previous, true)
+		e.putTuple(change, change.Previous, true)
 	}
 	if change.Row != nil {
 		e.putByte('N')
-		e.putTuple(r, change.Key, change.Row, false)
+		e.putTuple(change, change.Row, false)
 	}
 	e.endMessage()
 }
 
-func (e *encoder) putTuple(r *relation, key txn.Key, stored row.Row, isIdentityOnly bool) {
+func (e *encoder) putTuple(change rowChange, stored row.Row, isIdentityOnly bool) {
+	r, key := change.relation, change.Key
 	for e.fields = e.fields[:0]; len(stored) > 0; {
 		e.fields = append(e.fields, row.Field{})
 		stored = stored.DecodeNext(&e.fields[len(e.fields)-1])
@@ -165,6 +177,10 @@ func (e *encoder) putTuple(r *relation, key txn.Key, stored row.Row, isIdentityO
 	columns, homeOrdinal := r.GetVisibleColumns(), r.GetHomeColumn()
 	e.putUint16(len(columns))
 	for ordinal := range columns {
+		if !isIdentityOnly && change.unconverted != nil && r.isConverted(change.unconverted, ordinal) && !slices.Contains(r.PrimaryKey, ordinal) {
+			e.putByte('u')
+			continue
+		}
 		column, field, datum := r.findStoredColumn(ordinal, len(e.fields)), row.Field{}, value.Null
 		if column.Field < len(e.fields) {
 			field = e.fields[column.Field]

@@ -101,7 +101,7 @@ func (s *Service) OpenStream(ctx context.Context, options Options, notify func()
 		encoder: encoder{regionNames: s.RegionNames, homeNames: append(slices.Clip(s.RegionNames), txn.WorldName), isBinary: options.IsBinary},
 		stream:  stream, publications: publications,
 		startLSN: max(options.StartLSN, state.ConfirmedLSN), point: state.Restart, position: state.Restart.Position, steps: slices.Clone(state.Steps),
-		deferrals: state.WorldDeferrals, lastRereads: map[txn.Home]*rereadPage{},
+		deferrals: state.WorldDeferrals,
 	}
 	ctx, stream.cancel = context.WithCancel(ctx)
 	stream.group, ctx = errgroup.WithContext(ctx)

@@ -44,7 +44,7 @@ func (d *decoder) sendTruncations(ctx context.Context, eraStart txn.Seal, previo
 		d.assignLSNs(eraStart.Time, 1)
 	}
 	truncated = slices.DeleteFunc(truncated, func(r *relation) bool {
-		return !slices.Contains(r.operations, catalog.TruncateOperation) || r.isRewritten
+		return !slices.Contains(r.operations, catalog.TruncateOperation) || r.hasNewKey() && !r.isResent
 	})
 	slices.SortFunc(truncated, func(a, b *relation) int { return int(a.ID) - int(b.ID) })
 	if len(truncated) > 0 {
@@ -127,7 +127,8 @@ func (d *decoder) findLaggingSlot(ctx context.Context) (string, error) {
 	return "", nil
 }
 
-// mayTruncateLater reports whether other may have yet to send a truncation of r that precedes the position.
+// mayTruncateLater reports whether other may have yet to send a truncation of r that precedes the position, or the changes before an
+// ADD PRIMARY KEY, whose rows may have moved to this slot.
 func (d *decoder) mayTruncateLater(other *catalog.SlotState, r *relation) bool {
 	if other.IsLost || other.Restart.Position.Era >= d.position.Era {
 		return false
@@ -136,6 +137,6 @@ func (d *decoder) mayTruncateLater(other *catalog.SlotState, r *relation) bool {
 	}
 	return r.ID >= other.Restart.NextRelationID && (other.PublicationNames == nil || slices.ContainsFunc(other.PublicationNames, func(name string) bool {
 		object := r.definitions.FindObject(catalog.PublicationObject, "", name)
-		return object == nil || object.Publication.HasTable(r.Table) && slices.Contains(object.Publication.Operations, catalog.TruncateOperation)
+		return object == nil || object.Publication.HasTable(r.Table) && (r.KeylessID != 0 || slices.Contains(object.Publication.Operations, catalog.TruncateOperation))
 	}))
 }

@@ -39,7 +39,6 @@ func (d *decoder) listHomes() []txn.Home { return d.stream.service.listHomes(&d.
 
 // homeSource has the changes of one home in (taken, through].
 type homeSource struct {
-	home           txn.Home
 	reader         *changelog.Reader
 	changes        []changelog.Change
 	taken, through changelog.Cursor
@@ -47,7 +46,7 @@ type homeSource struct {
 
 func (d *decoder) openSource(home txn.Home, after changelog.Cursor) *homeSource {
 	reader := d.stream.service.Changes.OpenReader(changelog.Request{Home: home, After: after, Buckets: d.stream.buckets})
-	return &homeSource{home: home, reader: reader, taken: after, through: after}
+	return &homeSource{reader: reader, taken: after, through: after}
 }
 
 // fillBuffer returns once through is above taken.
@@ -80,10 +79,9 @@ func (d *decoder) takePage(ctx context.Context, limit txn.Position, sources ...*
 		}
 	}
 	lists := make([][]changelog.Change, len(sources))
-	d.pageHomes = d.pageHomes[:0]
 	for i, s := range sources {
 		lists[i], s.changes = changelog.SplitChanges(s.changes, through)
-		s.taken, d.pageHomes = through, append(d.pageHomes, s.home)
+		s.taken = through
 	}
 	return changelog.Page{Through: through, Changes: changelog.MergeChanges(lists)}, nil
 }

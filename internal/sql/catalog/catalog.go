@@ -74,7 +74,8 @@ type Catalog struct {
 	// adoptedBackupTimes is the result of indexAdoptedBackups.
 	adoptedBackupTimes map[txn.Time]txn.Time
 
-	backupTables backupTableCache
+	backupTables    backupTableCache
+	publishedTables publishedTableCache
 }
 
 // NewEmpty returns the catalog of a new database.

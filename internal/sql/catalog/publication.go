@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -55,6 +56,27 @@ func (s Slice) IsDisjointFrom(other Slice) bool {
 func (p *Publication) HasTable(t *Table) bool {
 	isLedger := t.IsImportLedger && t.Name == ImportLedgerTable
 	return t.Kind != Global && (p.HasAllTables && !isLedger || slices.Contains(p.Tables, t.GetIdentity()))
+}
+
+type publishedTableCache struct {
+	once sync.Once
+	ids  map[txn.RelationID]bool
+}
+
+// IsPublished reports whether any publication has the table id.
+func (c *Catalog) IsPublished(id txn.RelationID) bool {
+	cache := &c.publishedTables
+	cache.once.Do(func() {
+		cache.ids = map[txn.RelationID]bool{}
+		for _, object := range c.ListObjects(PublicationObject) {
+			for _, t := range c.sortedTables {
+				if object.Publication.HasTable(t) {
+					cache.ids[t.ID] = true
+				}
+			}
+		}
+	})
+	return cache.ids[id]
 }
 
 // GetClassOID returns the OID of t in pg_class.

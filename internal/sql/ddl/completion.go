@@ -108,6 +108,9 @@ func parseExpression(text string) (*pg_query.Node, error) {
 // CompleteTable does all pending work of t, a table of ctx.Catalog, in the running transaction, and
 // publishes t in ctx.Catalog.
 func CompleteTable(ctx *eval.Context, t *catalog.Table) error {
+	if ctx.ClusterVersion >= 5 && t.HasPendingRewrite() && ctx.Catalog.IsPublished(t.ID) {
+		ctx.RowChanges.NoteRewrite()
+	}
 	for _, home := range append(ctx.ListHomesByName(), txn.Global) {
 		var cursor []byte
 		for isDone := !t.MayHaveRowsIn(home); !isDone; isDone = cursor == nil {

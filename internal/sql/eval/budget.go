@@ -59,6 +59,7 @@ type Budget struct {
 	Nonce uint32
 	// DeletedSubjects holds the keys of the data subjects that the transaction has deleted.
 	DeletedSubjects KeySet
+	RowChanges      RowChanges
 	// ReleasedKeyBytes is positive once the transaction has recorded the deletion of a data subject, which WrittenBytes omits.
 	// With ReleaseBatchCount, it selects the row of the next such record. MaxBackupStart and LastBackupHash are fields of all.
 	ReleasedKeyBytes, ReleaseBatchCount int

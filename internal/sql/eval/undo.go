@@ -33,6 +33,7 @@ type undoMark struct {
 	catalog                                                    *catalog.Catalog
 	deletedSubjects                                            KeySet
 	deferral                                                   Deferral
+	rowChanges                                                 RowChanges
 }
 
 // GetDepth returns the number of marks. A nil UndoLog has none.
@@ -45,7 +46,7 @@ func (u *UndoLog) GetDepth() int {
 
 // PushMark marks the current rows and the catalog of c.
 func (u *UndoLog) PushMark(c *Context) {
-	u.marks = append(u.marks, undoMark{len(u.entries), c.ErasureCount, len(c.DetachedPartitions), c.Modifications.CountEntries(), c.Catalog, c.DeletedSubjects, c.Deferral})
+	u.marks = append(u.marks, undoMark{len(u.entries), c.ErasureCount, len(c.DetachedPartitions), c.Modifications.CountEntries(), c.Catalog, c.DeletedSubjects, c.Deferral, c.RowChanges})
 }
 
 // ReleaseMarks keeps only the first depth marks.
@@ -79,7 +80,7 @@ func (u *UndoLog) RollBack(c *Context, index int) error {
 		maps.DeleteFunc(c.DetachedPartitions, func(_ string, detachment Detachment) bool { return detachment.index >= mark.detachedCount })
 	}
 	c.Modifications.truncateEntries(mark.modificationCount)
-	c.DeletedSubjects, c.Deferral = mark.deletedSubjects, mark.deferral
+	c.DeletedSubjects, c.Deferral, c.RowChanges = mark.deletedSubjects, mark.deferral, mark.rowChanges
 	u.entries, u.marks, c.Catalog = u.entries[:mark.entryCount], u.marks[:index+1], mark.catalog
 	return nil
 }

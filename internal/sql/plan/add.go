@@ -177,6 +177,9 @@ func (call *addCall) release() {
 }
 
 func (a *boundedAdd) execute(c *eval.Context, emit Emit) (int64, error) {
+	if c.RowChanges.ListsAdds && c.Catalog.IsPublished(a.table.Definition.ID) {
+		return a.ordinary(c, emit)
+	}
 	call := addCalls.Get().(*addCall)
 	defer call.release()
 	call.deltas = slices.Grow(call.deltas[:0], len(a.sums))

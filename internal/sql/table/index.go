@@ -92,6 +92,14 @@ func (x *index) replaceEntry(ctx *eval.Context, home txn.Home, oldValues, newVal
 			return err
 		}
 	}
+	if x.IsUnique && x.table.listsChanges(ctx) {
+		if oldEntry.isExclusive {
+			ctx.RowChanges.NoteKey(oldEntry.key)
+		}
+		if newEntry.isExclusive {
+			ctx.RowChanges.CheckKey(newEntry.key)
+		}
+	}
 	if newValues == nil {
 		return nil
 	}

@@ -283,6 +283,9 @@ func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stor
 	if err != nil {
 		return Stored{}, err
 	}
+	if t.listsChanges(w.ctx) {
+		t.listChange(w.ctx, old.Stored, next.Stored)
+	}
 	if next.Exists() {
 		if err := putRow(w.ctx, next.Key, next.Row); err != nil {
 			return Stored{}, err

@@ -83,16 +83,17 @@ func (r *Replica) replaceRow(relation *pglogrepl.RelationMessage, previous, next
 		return fmt.Errorf("%w: a change precedes its Relation message", ErrInconsistent)
 	}
 	rows := r.tables[relation.RelationID]
+	var previousRow map[string]string
 	if previous != nil {
-		identity, _ := decodeTuple(relation, previous)
+		identity, _ := decodeTuple(relation, previous, nil)
 		if len(rows[identity]) == 0 {
 			return fmt.Errorf("%w: it changes the absent row %s of %s", ErrInconsistent, identity, relation.RelationName)
-		} else if rows[identity] = rows[identity][1:]; len(rows[identity]) == 0 {
+		} else if previousRow, rows[identity] = rows[identity][0], rows[identity][1:]; len(rows[identity]) == 0 {
 			delete(rows, identity)
 		}
 	}
 	if next != nil {
-		identity, row := decodeTuple(relation, next)
+		identity, row := decodeTuple(relation, next, previousRow)
 		if rows[identity] = append(rows[identity], row); len(rows[identity]) > 1 && relation.ReplicaIdentity != 'f' {
 			return fmt.Errorf("%w: it inserts the row %s of %s twice", ErrInconsistent, identity, relation.RelationName)
 		}
@@ -100,12 +101,17 @@ func (r *Replica) replaceRow(relation *pglogrepl.RelationMessage, previous, next
 	return nil
 }
 
-func decodeTuple(relation *pglogrepl.RelationMessage, tuple *pglogrepl.TupleData) (identity string, row map[string]string) {
+// decodeTuple takes the unchanged columns from previous.
+func decodeTuple(relation *pglogrepl.RelationMessage, tuple *pglogrepl.TupleData, previous map[string]string) (identity string, row map[string]string) {
 	row = make(map[string]string, len(tuple.Columns))
 	for i, column := range relation.Columns {
-		if field := tuple.Columns[i]; field.DataType != pglogrepl.TupleDataTypeNull {
-			if row[column.Name] = string(field.Data); column.Flags != 0 {
-				identity += fmt.Sprintf("%d=%q ", i, field.Data)
+		text, hasValue := previous[column.Name]
+		if field := tuple.Columns[i]; field.DataType != pglogrepl.TupleDataTypeToast {
+			text, hasValue = string(field.Data), field.DataType != pglogrepl.TupleDataTypeNull
+		}
+		if hasValue {
+			if row[column.Name] = text; column.Flags != 0 {
+				identity += fmt.Sprintf("%d=%q ", i, text)
 			}
 		}
 	}

@@ -1,0 +1,91 @@
+package changefeed
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/changelog"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+// A transaction whose writes in key order would mislead a subscriber also has the changes of its statements: see eval.RowChanges. Those
+// precede the writes of their home in the change log. They are sent first, and then what each write adds to them: see selectRemainder.
+
+// orderedChanges is the state of the open transaction, if it has rows of txn.OrderedChangeRelation.
+type orderedChanges struct {
+	// unsent is those of one home.
+	unsent  []indexedChange
+	layouts map[string]*catalog.Table
+	// lastChanges has the last one of each key.
+	lastChanges map[string]*catalog.OrderedChange
+}
+
+type indexedChange struct {
+	catalog.OrderedChange
+	index int
+}
+
+func (d *decoder) collectOrderedChanges(part *changelog.Change) error {
+	o := &d.transaction.ordered
+	if o.layouts == nil {
+		o.layouts, o.lastChanges = map[string]*catalog.Table{}, map[string]*catalog.OrderedChange{}
+	}
+	return catalog.DecodeOrderedChanges(part.Row, o.layouts, func(index int, change catalog.OrderedChange) {
+		o.unsent = append(o.unsent, indexedChange{change, index})
+	})
+}
+
+// addOrderedChanges follows the last row of txn.OrderedChangeRelation in a home.
+func (d *decoder) addOrderedChanges(ctx context.Context) {
+	o := &d.transaction.ordered
+	if len(o.unsent) == 0 {
+		return
+	}
+	slices.SortFunc(o.unsent, func(a, b indexedChange) int { return cmp.Compare(a.index, b.index) })
+	relations := map[*catalog.Table]*relation{}
+	for i := range o.unsent {
+		change := &o.unsent[i].OrderedChange
+		r, isResolved := relations[change.Table]
+		if !isResolved {
+			r = d.resolveLayout(change.Table)
+			relations[change.Table] = r
+		}
+		if r == nil {
+			d.addChange(ctx, rowChange{Change: &changelog.Change{}})
+			continue
+		}
+		o.lastChanges[change.Key.ViewString()] = change
+		d.addChange(ctx, rowChange{relation: r, Change: &changelog.Change{Key: change.Key, Row: change.Row, Previous: change.Previous}})
+	}
+	o.unsent = nil
+}
+
+// resolveLayout returns the relation that describes the changes of a statement. It returns nil if its transaction has then truncated or
+// dropped the table, or if the slot sends the table's writes instead.
+func (d *decoder) resolveLayout(layout *catalog.Table) *relation {
+	r := d.findRelation(layout.ID)
+	hasSameField := func(a, b catalog.Column) bool { return a.Field == b.Field }
+	if r == nil || r.isResent {
+		return nil
+	} else if r.ID == layout.ID && slices.EqualFunc(r.Columns, layout.Columns, hasSameField) {
+		return r
+	}
+	earlier := *r.Table
+	earlier.Kind, earlier.Columns, earlier.PrimaryKey, earlier.PrimaryKeyName = layout.Kind, layout.Columns, layout.PrimaryKey, layout.PrimaryKeyName
+	return &relation{Table: &earlier, definitions: r.definitions, operations: r.operations}
+}
+
+// findRelation also takes the ID that a table had before the ADD PRIMARY KEY of the stage.
+func (d *decoder) findRelation(id txn.RelationID) *relation {
+	if r := d.relations[id]; r != nil {
+		return r
+	}
+	for _, r := range d.relations {
+		if r.hasNewKey() && r.KeylessID == id {
+			return r
+		}
+	}
+	return nil
+}

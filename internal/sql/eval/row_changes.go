@@ -1,0 +1,77 @@
+package eval
+
+import (
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+// maxRowChangeBytes bounds RowChanges. Only the deleted rows of tables without a primary key can reach it, since MaxWrittenBytes omits those.
+const maxRowChangeBytes = 4 * MaxWrittenBytes
+
+// RowChanges lists the changes that the statements of a transaction make to published tables, other than bounded adds. The change log has
+// one write for each key, in key order. Where that would mislead a change feed, the commit also writes this list:
+//
+//   - A key is inserted and deleted, in either order.
+//   - A unique value moves between rows.
+//   - A table is rewritten, which the feed must tell from the statements' changes.
+//
+// A copy is a savepoint.
+type RowChanges struct {
+	changes   []catalog.OrderedChange
+	byteCount int
+	// toggledKeys has the rows that have been inserted or deleted, and the unique index entries that have been deleted.
+	toggledKeys KeySet
+	needsOrder  bool
+	// ListsAdds makes bounded adds on published tables ordinary updates, since a rewrite may follow.
+	ListsAdds bool
+}
+
+// Add appends change, and retains its slices.
+func (l *RowChanges) Add(change catalog.OrderedChange) {
+	if change.Row == nil || change.Previous == nil {
+		l.CheckKey(change.Key)
+		l.NoteKey(change.Key)
+	}
+	if l.byteCount += len(change.Row) + len(change.Previous); l.byteCount <= maxRowChangeBytes {
+		l.changes = append(l.changes, change)
+	}
+}
+
+// NoteKey follows the deletion of an entry of a unique index.
+func (l *RowChanges) NoteKey(key txn.Key) {
+	if !l.needsOrder {
+		l.toggledKeys.Add(key)
+	}
+}
+
+// CheckKey follows the insertion of such an entry.
+func (l *RowChanges) CheckKey(key txn.Key) {
+	l.needsOrder = l.needsOrder || l.toggledKeys.Contains(key)
+}
+
+// NoteRewrite precedes the rewrite of a published table.
+func (l *RowChanges) NoteRewrite() { l.needsOrder = true }
+
+// NeedsOrder reports whether the commit must call WriteRowChanges.
+func (l *RowChanges) NeedsOrder() bool { return l.needsOrder }
+
+// WriteRowChanges ends a transaction. Its writes do not count toward MaxWrittenBytes.
+func (c *Context) WriteRowChanges() error {
+	list, store := c.RowChanges, c.Store
+	if !list.needsOrder {
+		return nil
+	} else if list.byteCount > maxRowChangeBytes {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the transaction changes more than %d MiB of published rows, which a change feed needs in order", maxRowChangeBytes>>20).
+			WithHint("Delete the rows of tables without a primary key in a transaction of their own.")
+	}
+	if c.Savepoints != nil {
+		store = c.Savepoints.Store // an UndoLog would read each key
+	}
+	for _, write := range catalog.EncodeOrderedChanges(list.changes, c.Now, c.Nonce) {
+		if err := store.Put(write.Key, write.Row); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,52 @@
+package table
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+)
+
+// omittedRow is the earlier row of an update, which a change feed does not send if the table has a primary key.
+var omittedRow = row.Row(nil).AppendNull()
+
+// listsChanges reports whether the running write to t belongs in ctx.RowChanges.
+func (t *Table) listsChanges(ctx *eval.Context) bool {
+	return ctx.ClusterVersion >= 5 && ctx.CompletedTable != t.Definition.ID && ctx.Catalog.IsPublished(t.Definition.ID)
+}
+
+// listChange adds the replacement of old by next to ctx.RowChanges. A new key is a deletion and an insertion.
+func (t *Table) listChange(ctx *eval.Context, old, next Stored) {
+	definition, previous := t.Definition, old.Row
+	if bytes.Equal(old.Key, next.Key) {
+		if definition.HasPrimaryKey() {
+			previous = omittedRow
+		}
+		ctx.RowChanges.Add(catalog.OrderedChange{Table: definition, Key: next.Key, Row: next.Row, Previous: previous})
+		return
+	}
+	if old.Exists() {
+		if definition.HasPrimaryKey() {
+			previous = t.selectKeyFields(previous)
+		}
+		ctx.RowChanges.Add(catalog.OrderedChange{Table: definition, Key: old.Key, Previous: previous})
+	}
+	if next.Exists() {
+		ctx.RowChanges.Add(catalog.OrderedChange{Table: definition, Key: next.Key, Row: next.Row})
+	}
+}
+
+// selectKeyFields returns stored with NULL outside its primary key.
+func (t *Table) selectKeyFields(stored row.Row) (selected row.Row) {
+	for number := 0; len(stored) > 0; number++ {
+		var field row.Row
+		if field, stored = splitField(stored); number < len(t.fieldColumns) && slices.Contains(t.keyColumns, t.fieldColumns[number]) {
+			selected = append(selected, field...)
+		} else {
+			selected = selected.AppendNull()
+		}
+	}
+	return selected
+}
