@@ -5,6 +5,6 @@
 - **Symptom:** The dump succeeds, and its restore gets 42501.
 - **Cause:** The check for repeated values sees both values in one row, and `COPY` cannot call `disclose`.
 - **Rejected:** Skipping the check in a session with the settings of a dump. The manual tells users to give the columns of a dump personal types before the load, which is when the check finds a forgotten copy.
-- **Also open:** A subject link that is `NOT VALID` and has orphans fails the restore with 23503, and a `global` table fails a restore into PostgreSQL with 3F000.
+- **Related:** An orphan under a subject link that is `NOT VALID` failed the restore with 23503. The dump now fails, through the `extcondition` of its table (`TestDumpFailsForARowWithoutItsSubject`). A `global` table fails a restore into PostgreSQL with 3F000, as the manual says.
 - **Fix:** That of [F1436](bug-f1436-dump-of-postgresql-copies-names-abroad.md). The dump records which columns were personal, so an edited table keeps the check, and the catalog needs no record of disclosures.
 - **Tests:** `TestLoadOfADumpSharesOnlyWhatWasShared`.

@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -187,10 +188,31 @@ func adaptExtensionRows(s *snapshot, rows []fields) []fields {
 	if oids == nil {
 		return rows
 	}
+	conditions := make([]string, len(oids))
+	for _, k := range s.constraints {
+		if k.isInline && k.foreignKey != nil && k.isNotValid {
+			index := slices.Index(oids, k.owner.oid)
+			conditions[index] = cmp.Or(conditions[index], "WHERE true") + " AND " + formatOrphanCheck(k)
+		}
+	}
 	return append(rows, fields{
 		"oid": dumpExtensionOID, "extname": catalog.DumpExtension, "extnamespace": schemaOIDs[CatalogSchema], "extversion": "1.0",
-		"extconfig": oids, "extcondition": make([]string, len(oids)),
+		"extconfig": oids, "extcondition": conditions,
 	})
+}
+
+// formatOrphanCheck returns a condition that is true for each row that satisfies link, and fails for any other. A restore would
+// refuse that row, when the original may be gone. A query can raise an error with its own text only through a cast.
+func formatOrphanCheck(link *constraint) string {
+	child, parent := link.owner.table, link.index.owner.table
+	var columns, equations []string
+	for i, ordinal := range link.foreignKey.Columns {
+		columns = append(columns, formatQualifiedName(child.Schema, child.Name)+"."+parser.QuoteIdentifier(child.Columns[ordinal].Name))
+		equations = append(equations, "parent."+parser.QuoteIdentifier(parent.Columns[link.foreignKey.ParentColumns[i]].Name)+" = "+columns[i])
+	}
+	message := parser.QuoteString("no restore could load a row without its data subject; delete the rows that violate " + link.name)
+	return fmt.Sprintf("CASE WHEN NOT (ROW(%s) IS NOT NULL) OR EXISTS (SELECT FROM %s parent WHERE %s) THEN true ELSE CAST(%s || left(%s::text, 0) AS boolean) END",
+		strings.Join(columns, ", "), formatQualifiedName(parent.Schema, parent.Name), strings.Join(equations, " AND "), message, columns[0])
 }
 
 func adaptDescriptionRows(s *snapshot, rows []fields) []fields {

@@ -196,3 +196,21 @@ func TestParallelRestoreAddsTablesAfterTheirPublication(t *testing.T) {
 	runProgram(t, "", "pg_restore", "--jobs=4", "--exit-on-error", "--dbname", restoredURL, archivePath)
 	require.Equal(t, runProgram(t, "", "pg_dump", originalURL), runProgram(t, "", "pg_dump", restoredURL))
 }
+
+func TestDumpFailsForARowWithoutItsSubject(t *testing.T) {
+	t.Parallel()
+	databaseURL := startRegions(t, "eu").GetNode("eu").SQLURL
+	runScript(t, databaseURL, `CREATE TABLE riders (home region, id int, name personal.text, PRIMARY KEY (home, id));
+		CREATE TABLE parent (home region, "Rider" int, id int, PRIMARY KEY (home, "Rider", id));
+		INSERT INTO riders VALUES ('eu', 1, 'Ada'); INSERT INTO parent VALUES ('eu', 1, 1), ('eu', 9, 2);
+		ALTER TABLE parent ADD FOREIGN KEY (home, "Rider") REFERENCES riders NOT VALID; ALTER TABLE parent ADD token personal.text`)
+	for _, option := range []string{"--table=parent", "--inserts"} {
+		output, err := tryProgram(t, "", "pg_dump", option, databaseURL)
+		require.Error(t, err, option)
+		require.Contains(t, output, `"no restore could load a row without its data subject`)
+	}
+	runProgram(t, "", "pg_dump", "--schema-only", databaseURL)
+	runScript(t, databaseURL, "DELETE FROM parent WHERE id = 2")
+	runScript(t, databaseURL, "DROP TABLE parent, riders;"+runProgram(t, "", "pg_dump", databaseURL))
+	require.Equal(t, "eu|1|1|\n", runScript(t, databaseURL, "TABLE parent"))
+}
