@@ -9,5 +9,6 @@
 - **Cost:** A field of about 20 bytes in the pending row.
 - **Holders without a holder row** have no position, as when a row is older than its table's holder generation. An answer that selected an earlier holder destroyed their changes too, even if only a full backup had that one.
   Such a holder now shares its range with the earlier ones: their erasure leaves the changes alone if no continuous backup has them, and an answer that divides them gets 55000 otherwise.
+  The holders that only the changes have are now also read from the holder rows of a former parent. Without those, a plain erasure asked nothing and destroyed all of them.
 - **Rejected:** A question after the commit would have had no answer that erases only Bob. The snapshot below the erasure expires within a minute.
-- **Tests:** `TestPendingErasureHasThePositionOfItsLastHolder`, `TestInsertionInTheErasingTransactionKeepsTheSparedHolder`, `TestAnswerKeepsTheChangesOfAHolderWithoutAHolderRow`, and every third history with changes.
+- **Tests:** `TestPendingErasureHasThePositionOfItsLastHolder`, `TestInsertionInTheErasingTransactionKeepsTheSparedHolder`, `TestAnswerKeepsTheChangesOfAHolderWithoutAHolderRow`, `TestErasureAsksAboutTheArchivedHoldersOfAWithdrawnLink`, and every third history with changes.

@@ -53,6 +53,28 @@ func (c *Catalog) FindHolderSource(identity TableIdentity) (HolderSource, bool) 
 	return HolderSource{}, false
 }
 
+// HolderSourcePeriod is a source whose insertions before End were holders of a table's keys.
+type HolderSourcePeriod struct {
+	HolderSource
+	End txn.Time
+}
+
+// ListHolderSources returns the result of FindHolderSource, and from cluster version 5 those of the subject links that the table has lost.
+func (c *Catalog) ListHolderSources(identity TableIdentity) (periods []HolderSourcePeriod) {
+	if source, exists := c.FindHolderSource(identity); exists {
+		periods = append(periods, HolderSourcePeriod{source, txn.NoDeadline})
+	}
+	for i := 0; i < len(c.history) && c.ClusterVersion >= 5; i++ {
+		event := &c.history[i]
+		if event.Kind != LinkRemoved && event.Kind != LinkWithdrawn || event.Link.Child != identity || event.Link.OwnerField >= 0 || !event.HasValues {
+			continue
+		} else if source, exists := c.FindHolderSource(event.Link.Parent); exists {
+			periods = append(periods, HolderSourcePeriod{source, event.Time})
+		}
+	}
+	return periods
+}
+
 // RecordsHolders reports whether an insertion into t writes a row of HolderRelation. A UUID has only one holder.
 func (c *Catalog) RecordsHolders(t *Table) bool {
 	return t.hasReusableSubjectKeys() && (t.KeepsHolders || t.MayHoldValues() ||

@@ -255,3 +255,31 @@ func TestAnswerKeepsTheChangesOfAHolderWithoutAHolderRow(t *testing.T) {
 	waitUntil(t, "the backups are purged", func() bool { return len(scanForCanaries(t, c.getBackupPath(), "canary-alice", "canary-carol")) == 0 })
 	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-bob"))
 }
+
+func TestErasureAsksAboutTheArchivedHoldersOfAWithdrawnLink(t *testing.T) {
+	t.Parallel()
+	c := startContinuousCluster(t, devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()})
+	c.writer.query(ownerSchema)
+	c.writer.query("CREATE TABLE profiles (home region, id bigint, bio personal.text, PRIMARY KEY (home, id), CONSTRAINT link FOREIGN KEY (home, id) REFERENCES people)")
+	c.runCommand("backup", "--name", "main", "--continuous")
+	const insertProfiles = "INSERT INTO people (home, id) VALUES ('eu', 1), ('eu', 2); INSERT INTO profiles VALUES ('eu', 1, 'canary-%s-1'), ('eu', 2, 'canary-%[1]s-2')"
+	c.writer.query(fmt.Sprintf(insertProfiles, "alice"))
+	c.writer.query("DELETE FROM profiles; DELETE FROM people")
+	c.writer.query(fmt.Sprintf(insertProfiles, "bob"))
+	c.writer.query("ALTER TABLE profiles RENAME CONSTRAINT link TO link_not_data_subject")
+	c.writer.query("DELETE FROM profiles WHERE id = 2")
+	c.writer.query("INSERT INTO profiles VALUES ('eu', 2, 'canary-carol-2')")
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-carol-2"))
+	c.writer.requireCode("55000", "CALL domicile.erase('profiles', 'eu', 1)")
+	c.writer.requireCode("55000", "CALL domicile.erase_reused_key('profiles', 'eu', 1, 'current')")
+	c.writer.requireCode("55000", "CALL domicile.erase('profiles', 'eu', 2)")
+	c.writer.query("CALL domicile.erase_reused_key('profiles', 'eu', 2, 'current')")
+	c.writer.query("CALL domicile.erase_reused_key('profiles', 'eu', 1, 'both')")
+	waitUntil(t, "the backup is purged", func() bool {
+		return len(scanForCanaries(t, c.getBackupPath(), "canary-alice-1", "canary-bob-1", "canary-carol-2")) == 0
+	})
+	for _, canary := range []string{"canary-alice-2", "canary-bob-2"} {
+		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
+	}
+}

@@ -61,20 +61,11 @@ func (r *Repository) ListChangeHolders(cluster Cluster, request holder.Request, 
 		}
 	}
 	for _, subject := range cluster.ListRelatedSubjects(request, backups) {
-		source, exists := rows.Catalog.FindHolderSource(catalog.TableIdentity(subject.Table))
-		if !exists {
-			continue
-		}
-		stored, err := rows.GetRow(source.BuildKey(rows.Home, []byte(subject.Key)))
+		targets, err := rows.listTargets(subject, request.Last)
 		if err != nil {
 			return found, err
 		}
-		insertions, target := catalog.ListInsertions(stored, 0), holder.Target{Holder: source.DecodeHolder([]byte(subject.Key), nil), Table: subject.Table}
-		if subject == request.Subject {
-			// The key may have been inserted again since the erasure.
-			insertions = insertions[max(slices.Index(insertions, request.Last.Holder.Insertion), 0):]
-		}
-		for _, target.Holder.Insertion = range slices.Backward(insertions) {
+		for _, target := range targets {
 			for _, b := range backups {
 				period, isKnown := rows.Periods[b.ID]
 				if b.IsContinuous && isKnown && target.Holder.Insertion.Time >= period.Start && !hasEndedBefore(b, target.Holder.Insertion) {
@@ -84,6 +75,27 @@ func (r *Repository) ListChangeHolders(cluster Cluster, request holder.Request, 
 		}
 	}
 	return found, nil
+}
+
+// listTargets returns the holders of subject that the holder rows have, except those that have followed last.
+func (rows HolderRows) listTargets(subject holder.Subject, last holder.Target) (targets []holder.Target, _ error) {
+	for _, source := range rows.Catalog.ListHolderSources(catalog.TableIdentity(subject.Table)) {
+		stored, err := rows.GetRow(source.BuildKey(rows.Home, []byte(subject.Key)))
+		if err != nil {
+			return nil, err
+		}
+		insertions, target := catalog.ListInsertions(stored, 0), holder.Target{Holder: source.DecodeHolder([]byte(subject.Key), nil), Table: subject.Table}
+		if subject == last.GetSubject() {
+			// The key may have been inserted again since the erasure.
+			insertions = insertions[max(slices.Index(insertions, last.Holder.Insertion), 0):]
+		}
+		for _, target.Holder.Insertion = range slices.Backward(insertions) {
+			if target.Holder.Insertion.Time <= source.End {
+				targets = append(targets, target)
+			}
+		}
+	}
+	return targets, nil
 }
 
 // addChangeHolders adds holders to stored, which has the targets of the key store with all their backups.
