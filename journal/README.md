@@ -147,4 +147,5 @@ The entries describe their own time, and many end with the exact rules and corne
 - [The final check](final-check.md): each promise with its evidence and its exceptions.
 - [The fault test's checker](fault-checker.md)
 - [How many clusters the tests run at once](test-load.md)
+- [A test for where features meet](mixed-features-test.md)
 - [The gateway in the simulation](gateway-simulation.md)
