@@ -235,7 +235,9 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 			err = x.verifyDigest(digest, tagCount, err)
 		}
 		if err == nil && remainingCount == 1 && hasCommitWork(&x.Budget) {
-			err = x.runCommitWork()
+			if err = x.runCommitWork(); err != nil && encodeResults && x.ClusterVersion >= 5 {
+				x.encodeResult(tagCount, !hasDigest) // the error is that of the commit
+			}
 		}
 		if err != nil {
 			return err

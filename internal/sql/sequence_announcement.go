@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/plpgsql"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -43,6 +44,12 @@ func NewResetAnnouncement(announcement ResetAnnouncement, counterIDs []int64) In
 	encoded, _ := json.Marshal(counterIDs)
 	call.Arguments = append(call.Arguments, value.NewBytea(encoded))
 	return call
+}
+
+func defineAnnouncementRoutine() plpgsql.SystemRoutine {
+	routine := defineInternalRoutine("announce_resets", value.Void, globalEffects, announceResets, "id", "expiry", "data")
+	routine.IsSinceVersion5 = true
+	return routine
 }
 
 func announceResets(c *eval.Context, arguments []value.Value) (value.Value, error) {

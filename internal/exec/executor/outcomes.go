@@ -149,7 +149,8 @@ func (o *outcomeTracker) serveStatusRequest(m message.Message) error {
 		return err
 	}
 	answer, err := o.getTransactionStatus(&ticket)
-	if err == nil {
+	// A node that has not caught up since its start may lack an outcome that it has already reported.
+	if err == nil && (answer.State != txnstatus.Pending || o.IsCaughtUp()) {
 		o.config.Send(txnstatus.NewReply(m.From, requestID, answer))
 	}
 	return err

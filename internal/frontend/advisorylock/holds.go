@@ -171,7 +171,20 @@ func (l *Locks) releaseHolds(isUnused func(lockID) bool) {
 	}
 	l.mutex.Unlock()
 	token, pending := l.session.GetToken(), l.session.GetPendingWrites()
-	l.session.AwaitDetached(func() { l.releaseAfter(token, pending, released...) })
+	isReleased := make(chan struct{})
+	l.isReleased = isReleased
+	l.session.AwaitDetached(func() {
+		defer close(isReleased)
+		l.releaseAfter(token, pending, released...)
+	})
+}
+
+// AwaitReleases waits for the last release, if that has outlasted its call.
+func (l *Locks) AwaitReleases() {
+	if isReleased := l.isReleased; isReleased != nil {
+		l.isReleased = nil
+		l.session.AwaitDetached(func() { <-isReleased })
+	}
 }
 
 // releaseAfter sequences the release of holds after token and pending, which may be nil. If that takes long or fails, the

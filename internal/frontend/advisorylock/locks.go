@@ -85,6 +85,8 @@ type Locks struct {
 	stopRenewal context.CancelFunc
 	// validUntil is nil while no lock is held.
 	validUntil atomic.Pointer[time.Time]
+	// isReleased, unless it is nil, is closed when the last release has ended.
+	isReleased chan struct{}
 	// hasAcquired is set by each hold that a function adds.
 	hasAcquired bool
 	// failedWaits holds the errors of the waits that followed DiscardAttempt. A later attempt gets them instead of waiting.

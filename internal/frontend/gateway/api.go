@@ -114,7 +114,7 @@ type Session interface {
 	// Execute runs calls in order. Outside Begin they are one atomic transaction; inside, they join
 	// the open one, which the caller must roll back after an error, whole or to a savepoint.
 	// On an error it returns the
-	// results of the calls before the failing one; an error of the transaction as a whole has none.
+	// results of the calls before the failing one; an error of the transaction as a whole has none, or all if it follows them.
 	Execute(calls []Call) ([]*sql.Result, error)
 	// BeginRead starts read outside Begin, or returns false and changes nothing. It never parks, and does not retain read.
 	// A nil Statement.Prepared is set as by Describe if the read is served. Until the read has ended, only PollRead, Cancel and
@@ -127,7 +127,8 @@ type Session interface {
 	Begin()
 	// Commit ends the interactive transaction, whether or not it succeeds.
 	Commit() error
-	// Rollback discards the interactive transaction, if there is one.
+	// Rollback discards the interactive transaction, if there is one. After a failed call, the release of its advisory locks may
+	// outlast that call's timeout. A second Rollback then waits for it.
 	Rollback()
 	// TakeIdempotencyKeyUse reports whether a write has used Settings.IdempotencyKey since the last call.
 	// The caller then clears the key when the transaction ends, whatever its outcome.

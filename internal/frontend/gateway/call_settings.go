@@ -5,6 +5,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
 // applyCallSettings precedes each run of call, and restore follows it.
@@ -24,6 +25,10 @@ func (c *requestContext) applyCallSettings(call *Call) (restore func()) {
 // deadline does not count the time of a call that has no timeout.
 func (c *requestContext) substituteSettings(call *Call) (restore func()) {
 	own := call.Settings
+	if c.hasChangedTimeout && own == nil && call.Statement.Parsed.Kind != parser.DDL && !call.Statement.Parsed.IsCopyRow {
+		own = &Settings{StatementTimeout: c.settings.StatementTimeout}
+		c.extendTimeout(own.StatementTimeout)
+	}
 	if call.inheritedAccess != nil {
 		access := c.settings.Access
 		c.settings.Access = call.inheritedAccess
@@ -48,6 +53,15 @@ func (c *requestContext) substituteSettings(call *Call) (restore func()) {
 		if own.Access != nil {
 			c.settings.Access, c.settings.LockTimeout = access, lockTimeout
 		}
+	}
+}
+
+// extendTimeout makes timeout, which is 0 for none, that of the whole request if it is longer.
+func (c *requestContext) extendTimeout(timeout time.Duration) {
+	if timeout == 0 {
+		c.deadline = time.Time{}
+	} else if !c.deadline.IsZero() && timeout > c.timeout {
+		c.deadline, c.timeout = c.deadline.Add(timeout-c.timeout), timeout
 	}
 }
 

@@ -24,6 +24,7 @@ func (c clientSession) Describe(statement *Statement) error {
 		}
 	}
 	if t := c.interactive; t != nil && err != nil {
+		c.hasFailed = true
 		return c.expectCatalogError(t, statement, t.convertOutdatedError(err))
 	}
 	return err
@@ -49,6 +50,7 @@ func (c clientSession) Execute(calls []Call) ([]*sql.Result, error) {
 		results = nil
 	}
 	c.releaseLocks()
+	c.hasFailed = failure != nil
 	return results, failure
 }
 
@@ -68,10 +70,16 @@ func (c clientSession) Commit() error {
 
 // Rollback implements Session.
 func (c clientSession) Rollback() {
+	t := c.interactive
 	c.session.Rollback()
 	c.writer.finishCopy(nil)
-	c.startCall()
-	c.releaseLocks()
+	// Without a savepoint, a rollback follows a failed call at once, and delays its error.
+	if t == nil || t.sql.HasSavepoint() || !c.hasFailed {
+		c.startCall()
+	}
+	if c.releaseLocks(); t == nil && c.effects != nil {
+		c.effects.locks.AwaitReleases()
+	}
 }
 
 // Discard implements Session.

@@ -56,7 +56,9 @@ func (s functionSession) QueryInternal(token txn.Position, timeout time.Duration
 	return values, err
 }
 
-func (s functionSession) GuessRow(key txn.Key) (row.Row, error) { return s.gateway.guessRow(key) }
+func (s functionSession) GuessRow(key txn.Key) (row.Row, error) {
+	return s.newNestedSession(internalTimeout).guessRow(key)
+}
 
 func (s functionSession) ReadRow(key txn.Key) (row.Row, error) {
 	rows, _, err := s.reader.readExecutedRows(txn.NewPrefixSpan(key), s.token)

@@ -77,5 +77,8 @@ func (w EffectWriter) WriteEffect(home txn.Home, call sql.InternalCall) (value.V
 	return values[0], nil
 }
 
+// CheckDeadline fails once the call in progress has ended.
+func (w EffectWriter) CheckDeadline() error { return w.session.checkDeadline() }
+
 // Pause waits for duration, or fails once the call in progress has ended.
 func (w EffectWriter) Pause(duration time.Duration) error { return w.session.functions.pause(duration) }

@@ -141,7 +141,7 @@ func (w *writeCoordinator) dryRun(t *transaction, mode sql.RunMode, src *source)
 			failure = t.sql.CheckDeferredKeys(store, t.bound[i])
 		}
 		restoreSettings()
-		t.calls[i].hasTimedOut = failure != nil && t.calls[i].Settings != nil && isTimeoutError(failure)
+		t.calls[i].hasTimedOut = failure != nil && (t.calls[i].Settings != nil || w.hasChangedTimeout) && isTimeoutError(failure)
 		if failure == nil && !t.isInteractive {
 			// This stands for the real result, which cannot be refused.
 			failure = w.chargeResult(&result.recorder.Resolver, guessedResult)

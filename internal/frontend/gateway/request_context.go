@@ -40,13 +40,18 @@ type callState struct {
 	// isEraProvisional is set from tryStartEraConfirmation, for provisionalEra, until finishEraConfirmation.
 	isEraProvisional bool
 	provisionalEra   txn.Era
+	// hasFailed is set once a client's Execute or Describe has returned an error.
+	hasFailed bool
+	// timeout is the one that deadline follows from, or 0. hasChangedTimeout is set by a set_config of statement_timeout.
+	timeout           time.Duration
+	hasChangedTimeout bool
 	// failureRetryCount counts the calls of takeFailureRetry, and pollCount those of pollInterrupt.
 	failureRetryCount, pollCount int
 }
 
 // startCall starts the timeout of one call from the protocol layer.
 func (c *requestContext) startCall() {
-	c.callState, c.settings.ArrivalMark = callState{arrivalMark: c.settings.ArrivalMark}, 0
+	c.callState, c.settings.ArrivalMark = callState{arrivalMark: c.settings.ArrivalMark, timeout: c.settings.StatementTimeout}, 0
 	c.isCanceled.Store(false)
 	if c.settings.StatementTimeout > 0 {
 		c.deadline = c.gateway.Now().Add(c.settings.StatementTimeout - c.declinedReadTime)

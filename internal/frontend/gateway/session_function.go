@@ -220,7 +220,7 @@ func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functi
 		return value.Null, sqlerr.NewUnsupported("%s outside a client's session", call.Function)
 	}
 	if !strings.Contains(call.Function, "_unlock") {
-		if err := cmp.Or(f.authorizeEffect(false), f.checkCallIsQueued(f.gateway.guessRow)); err != nil {
+		if err := cmp.Or(f.authorizeEffect(false), f.checkCallIsQueued(functionSession{f.session}.GuessRow)); err != nil {
 			return value.Null, err
 		}
 	}
@@ -321,7 +321,11 @@ func (s *session) writeSideEffects(home txn.Home, calls ...sql.InternalCall) ([]
 
 // guessRow returns the newest version of a row that this zone has executed.
 func (g *Gateway) guessRow(key txn.Key) (row.Row, error) {
-	s := newSession(g, &Settings{StatementTimeout: internalTimeout})
+	return newSession(g, &Settings{StatementTimeout: internalTimeout}).guessRow(key)
+}
+
+// guessRow is Gateway.guessRow as one call of s.
+func (s *session) guessRow(key txn.Key) (row.Row, error) {
 	s.startCall()
 	return (&source{session: s}).Get(key, 0)
 }

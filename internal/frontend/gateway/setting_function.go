@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -38,6 +39,7 @@ func (f *functionRunner) runSettingFunction(call *eval.GatewayCall, logged *func
 		if err := access.ChangeSetting(name, call.Arguments[1].GetText(), call.Arguments[2].GetBool()); err != nil {
 			return value.Null, err
 		}
+		f.hasChangedTimeout = f.hasChangedTimeout || strings.EqualFold(name, "statement_timeout")
 		logged.apply, logged.undoSetting = access.SaveSettings(), undo
 	}
 	text, err := access.GetSetting(name)

@@ -32,8 +32,12 @@ func (c *connection) RunServerFunction(call *eval.GatewayCall, writer gateway.Ef
 	if err := json.Unmarshal([]byte(call.Arguments[0].GetText()), &request); err != nil {
 		return value.Null, err
 	}
-	reply, err := json.Marshal(c.server.AskRegion(request))
-	return value.NewText(string(reply)), err
+	reply, err := c.server.AskRegion(request, writer.CheckDeadline)
+	if err != nil {
+		return value.Null, err
+	}
+	encoded, err := json.Marshal(reply)
+	return value.NewText(string(encoded)), err
 }
 
 // AnswerStatisticsRequest applies request to this server. The requester has checked the privileges.

@@ -93,6 +93,11 @@ func (c *connection) bindExecute(node *pg_query.ExecuteStmt) (*portal, error) {
 		return nil, sqlerr.New(sqlerr.SyntaxError, "wrong number of parameters for prepared statement %q", node.Name).
 			WithDetail("Expected %d parameters but got %d.", len(types), len(node.Params))
 	}
+	if len(types) > 0 {
+		if err := c.applyTimeZoneChange(); err != nil {
+			return nil, err
+		}
+	}
 	p := &portal{statement: s, isSimpleQuery: true, arguments: make([]value.Value, len(types))}
 	for index, parameter := range node.Params {
 		// Any other argument would need an assignment cast.

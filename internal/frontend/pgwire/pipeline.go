@@ -168,9 +168,15 @@ func (c *connection) exemptCopyCalls(calls []gateway.Call, entries []pipelineEnt
 // merges their responses into the output. If a call fails, it leaves the connection as if the
 // messages after that call had been skipped.
 func (c *connection) runPipeline() error {
+	_, err := c.runQueuedCalls(false)
+	return err
+}
+
+// runQueuedCalls is runPipeline. If a COMMIT follows the calls, an error after all their results is that of the COMMIT.
+func (c *connection) runQueuedCalls(precedesCommit bool) (isCommitError bool, _ error) {
 	p := &c.pipeline
 	if len(p.calls) == 0 {
-		return nil
+		return false, nil
 	}
 	start := requeststats.ReadClock()
 	c.startCalls(start)
@@ -199,6 +205,10 @@ func (c *connection) runPipeline() error {
 	succeededCount, stagedEnd := len(entries), len(staged.buffer)
 	if err != nil {
 		c.noteFailedCalls(calls)
+	}
+	isCommitError = err != nil && precedesCommit && !c.transaction.isInteractive && len(results) == len(entries)
+	hasFailedCall := err != nil && !isCommitError
+	if hasFailedCall {
 		succeededCount = min(len(results), len(entries)-1)
 		stagedEnd = entries[succeededCount].outputOffset
 		if index := slices.IndexFunc(segments, func(s segment) bool { return s.end > succeededCount }); index >= 0 {
@@ -224,7 +234,7 @@ func (c *connection) runPipeline() error {
 		return nil
 	})
 	c.output.appendStaged(&staged, copied, stagedEnd)
-	if err != nil {
+	if hasFailedCall {
 		c.sendPostponedDescription(entries[succeededCount].portal)
 		for _, notice := range sqlerr.Convert(err).Notices {
 			c.sendNotice(notice)
@@ -237,7 +247,7 @@ func (c *connection) runPipeline() error {
 		clear(calls)
 		p.calls, p.entries = calls[:0], entries[:0]
 	}
-	return err
+	return isCommitError, err
 }
 
 func (c *connection) sendResult(entry pipelineEntry, result *sql.Result) {

@@ -65,7 +65,7 @@ type Server struct {
 	// Statements counts their statements and write conflicts.
 	Statements statementstats.Statistics
 	// AskRegion and ProcessIDBase, if they are set before Serve, extend the statistics views to the other servers of the region.
-	AskRegion     func(pgcatalog.StatisticsRequest) pgcatalog.StatisticsReply
+	AskRegion     func(_ pgcatalog.StatisticsRequest, checkDeadline func() error) (pgcatalog.StatisticsReply, error)
 	ProcessIDBase uint32
 
 	gateway  gateway.SessionOpener
@@ -90,7 +90,10 @@ func NewServer(opener gateway.SessionOpener, logger *slog.Logger) *Server {
 		logger = slog.New(slog.DiscardHandler)
 	}
 	s := NewRefusingServer(nil, logger)
-	s.gateway, s.statementAccount, s.AskRegion = opener, opener.NewSharedAccount(), s.AnswerStatisticsRequest
+	s.gateway, s.statementAccount = opener, opener.NewSharedAccount()
+	s.AskRegion = func(request pgcatalog.StatisticsRequest, _ func() error) (pgcatalog.StatisticsReply, error) {
+		return s.AnswerStatisticsRequest(request), nil
+	}
 	// After a restart, an ID that an operator has just read is unlikely to name another session.
 	s.lastProcessID = mathrand.Uint32()
 	return s

@@ -31,6 +31,8 @@ type transaction struct {
 	// needed before the commit, so a block that arrives whole is a one-shot transaction too.
 	isInteractive         bool
 	isMultiStatementQuery bool
+	// awaitsRelease is set in a failed block that the gateway has rolled back, and whose locks it may still be releasing.
+	awaitsRelease bool
 	// hasWrite is set once an interactive transaction has run a statement that may write.
 	hasWrite bool
 	// copyDuration is the time for which the gateway has run requests with a COPY.
@@ -71,10 +73,10 @@ func (c *connection) beginInteractive() {
 // completes only if it succeeds.
 func (c *connection) commitTransaction(isImplicit bool) error {
 	c.hasRunCommit = true
-	err := c.runPipeline()
+	isCommitError, err := c.runQueuedCalls(!isImplicit)
 	if err != nil {
-		if sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) {
-			// The transaction may have committed, so it must not appear to await a ROLLBACK.
+		if isCommitError || sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) {
+			// The transaction has ended or may have committed, so it must not appear to await a ROLLBACK.
 			c.rollBackTransaction()
 		}
 		return err
@@ -134,9 +136,9 @@ func (c *connection) abortTransaction() {
 		c.transaction.status = statusFailed
 		return
 	}
-	status := c.transaction.status
+	status, awaitsRelease := c.transaction.status, c.transaction.isInteractive || c.transaction.awaitsRelease
 	if c.rollBackTransaction(); status != statusIdle {
-		c.transaction.status = statusFailed
+		c.transaction.status, c.transaction.awaitsRelease = statusFailed, awaitsRelease
 	}
 }
 
@@ -174,6 +176,9 @@ func (c *connection) runTransactionControl(node *pg_query.TransactionStmt) (stri
 		}
 		if node.Kind == pg_query.TransactionStmtKind_TRANS_STMT_COMMIT && c.transaction.status != statusFailed {
 			return "COMMIT", c.commitTransaction(false)
+		}
+		if c.transaction.awaitsRelease {
+			c.session.Rollback()
 		}
 		c.rollBackTransaction()
 		return "ROLLBACK", nil

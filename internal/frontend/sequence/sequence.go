@@ -26,6 +26,8 @@ const (
 	maxReservedCount  = 4096
 	// sequenceCacheCapacity bounds the sequences with reserved values. Eviction skips those values.
 	sequenceCacheCapacity = 4096
+	// deadlinePollInterval is how long a wait for another session's reservation may outlast the statement's timeout.
+	deadlinePollInterval = 10 * time.Millisecond
 
 	sequenceLimitExceeded sqlerr.Code = "2200H"
 )
@@ -184,7 +186,7 @@ func (s *State) lockReservedValues(counterID int64) (*reservedValues, error) {
 		select {
 		case r.semaphore <- struct{}{}:
 			return r, nil
-		case <-time.After(rapidDrawInterval):
+		case <-time.After(deadlinePollInterval):
 			if err := s.session.CheckDeadline(); err != nil {
 				return nil, err
 			}

@@ -22,6 +22,7 @@ const (
 	ProcessIDsPerNode = 1 << 20
 	// A node that has answered none of sendCount requests, resendInterval apart, is silent.
 	sendCount, resendInterval = 4, 250 * time.Millisecond
+	deadlinePollInterval      = 5 * time.Millisecond
 	// maxWaitingRequestCount bounds the requests that wait for Run. Further ones are dropped, and resent.
 	maxWaitingRequestCount = 256
 	// maxRememberedRequestCount bounds the IDs by which a node recognizes a request that was resent.
@@ -106,8 +107,8 @@ func (r *Region) Receive(m message.Message) error {
 	return nil
 }
 
-// Ask returns the merged replies of the nodes that request concerns.
-func (r *Region) Ask(request pgcatalog.StatisticsRequest) (merged pgcatalog.StatisticsReply) {
+// Ask returns the merged replies of the nodes that request concerns. It returns the error of checkDeadline, which it calls while it waits.
+func (r *Region) Ask(request pgcatalog.StatisticsRequest, checkDeadline func() error) (merged pgcatalog.StatisticsReply, _ error) {
 	awaited := r.topology.ListRegionNodes(r.location.Region)
 	if rank := int(request.ProcessID / ProcessIDsPerNode); request.ProcessID != 0 {
 		awaited = slices.DeleteFunc(awaited, func(node txn.NodeID) bool { return r.topology.GetLocation(node).GetRank() != rank })
@@ -115,6 +116,8 @@ func (r *Region) Ask(request pgcatalog.StatisticsRequest) (merged pgcatalog.Stat
 	id, replies := rand.Uint64(), make(chan envelope, len(awaited))
 	r.replies.Store(id, replies)
 	defer r.replies.Delete(id)
+	ticker := time.NewTicker(deadlinePollInterval)
+	defer ticker.Stop()
 	for round := 0; round < sendCount && len(awaited) > 0; round++ {
 		for _, node := range awaited {
 			r.sendEnvelope(node, message.StatisticsRequest, id, request)
@@ -123,6 +126,10 @@ func (r *Region) Ask(request pgcatalog.StatisticsRequest) (merged pgcatalog.Stat
 			select {
 			case <-timeout:
 				timeout = nil
+			case <-ticker.C:
+				if err := checkDeadline(); err != nil {
+					return pgcatalog.StatisticsReply{}, err
+				}
 			case received := <-replies:
 				var reply pgcatalog.StatisticsReply
 				if index := slices.Index(awaited, received.from); index >= 0 && json.Unmarshal(received.content, &reply) == nil {
@@ -135,7 +142,7 @@ func (r *Region) Ask(request pgcatalog.StatisticsRequest) (merged pgcatalog.Stat
 	}
 	slices.SortFunc(merged.Sessions, func(a, b pgcatalog.SessionActivity) int { return cmp.Compare(a.ProcessID, b.ProcessID) })
 	merged.SilentNodeCount = len(awaited)
-	return merged
+	return merged, nil
 }
 
 // maxRegionStatementCount is the default of PostgreSQL's pg_stat_statements.max.

@@ -2,6 +2,7 @@ package statementstats
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -83,7 +84,9 @@ func TestResentSignalIsAppliedOnce(t *testing.T) {
 			return reply
 		})
 	}()
-	require.Zero(t, region.Ask(pgcatalog.StatisticsRequest{Action: pgcatalog.CancelSession, ProcessID: 7}).SilentNodeCount)
+	reply, askError := region.Ask(pgcatalog.StatisticsRequest{Action: pgcatalog.CancelSession, ProcessID: 7}, func() error { return nil })
+	require.NoError(t, askError)
+	require.Zero(t, reply.SilentNodeCount)
 	require.EqualValues(t, 1, signalCount.Load())
 }
 
@@ -112,4 +115,12 @@ func BenchmarkRequest(b *testing.B) {
 			recordRequest()
 		}
 	})
+}
+
+func TestAskStopsAtTheDeadline(t *testing.T) {
+	requestCount := 0
+	region := NewRegion(1, placement.NewUniformTopology([]string{"eu"}, 1, 1), func(message.Message) { requestCount++ })
+	_, err := region.Ask(pgcatalog.StatisticsRequest{Action: pgcatalog.CancelSession, ProcessID: 7}, func() error { return os.ErrDeadlineExceeded })
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.Less(t, requestCount, sendCount)
 }

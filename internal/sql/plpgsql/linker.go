@@ -35,6 +35,8 @@ type SystemRoutine struct {
 	ScanView ViewFunc
 	// IsViewSinceVersion4 hides the view from earlier programs.
 	IsViewSinceVersion4 bool
+	// IsSinceVersion5 hides a function or a procedure from earlier programs.
+	IsSinceVersion5 bool
 }
 
 // RoutineName is the name in a call. Schema is "" if the name is not qualified.
@@ -169,7 +171,7 @@ func (l *Linker) compileVariant(definition *catalog.Routine, t *trigger) (*routi
 // findRoutine returns the named routine, compiled, or nil.
 func (l *Linker) findRoutine(schema, name string) (*routine, error) {
 	for _, system := range l.system {
-		if system.ScanView == nil && system.Definition.Schema == schema && system.Definition.Name == name {
+		if system.ScanView == nil && system.Definition.Schema == schema && system.Definition.Name == name && (!system.IsSinceVersion5 || l.ClusterVersion >= 5) {
 			if system.IsInternal {
 				l.InternalCallError = sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for routine %s.%s", schema, name)
 			}

@@ -25,6 +25,7 @@ func TestSetConfigAppliesAtOnce(t *testing.T) {
 		expected string
 	}{
 		"query string":    {[]string{"BEGIN; " + setZone + "; " + insert + "; COMMIT"}, inTokyo},
+		"EXECUTE":         {[]string{"PREPARE book (timestamptz) AS INSERT INTO bookings VALUES ($1)", setZone + "; EXECUTE book ('2024-01-01 10:00')"}, inTokyo},
 		"between writes":  {[]string{insert + "; " + setZone + "; " + insert}, inTokyo + ";" + inUTC},
 		"anonymous block": {[]string{"DO $$ BEGIN PERFORM set_config('TimeZone', 'Asia/Tokyo', true); END $$; " + insert}, inTokyo},
 		"routine":         {[]string{"CALL book('Asia/Tokyo', '2024-01-01 10:00')"}, inTokyo},

@@ -72,6 +72,8 @@ type node struct {
 	logsWakeAt txn.Time
 	// pausedUntil is the simulated time before which the process handles no message and no timer.
 	pausedUntil txn.Time
+	// throttleTimes has the start of each pause of throttledProcess.
+	throttleTimes []txn.Time
 	// lateSyncAt is when the last job of the defect AcknowledgeBeforeSync is synced.
 	lateSyncAt txn.Time
 	// unansweredCount is the number of this boot's submissions that have no outcome.

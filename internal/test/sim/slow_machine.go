@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
 
 // machineFault is a way in which one machine is slow, as in 'domicile dev'.
 type machineFault uint8
@@ -27,9 +31,17 @@ func (n *node) startMachineFault(fault machineFault) {
 	n.throttleProcess()
 }
 
+// measureThrottledTime returns for how long the process has been stopped since start.
+func (n *node) measureThrottledTime(start txn.Time) (total time.Duration) {
+	for _, stoppedAt := range n.throttleTimes {
+		total += max(min(stoppedAt.Add(throttlePause), n.simulation.now).Sub(max(stoppedAt, start)), 0)
+	}
+	return total
+}
+
 func (n *node) throttleProcess() {
 	if n.machineFault == throttledProcess {
-		n.pausedUntil = n.simulation.now.Add(throttlePause)
+		n.pausedUntil, n.throttleTimes = n.simulation.now.Add(throttlePause), append(n.throttleTimes, n.simulation.now)
 		n.simulation.schedule(throttlePeriod, n.throttleProcess)
 	}
 }

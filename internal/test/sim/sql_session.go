@@ -98,6 +98,8 @@ type sqlSession struct {
 	statements map[*parser.Statement]*gateway.Statement
 	// transaction is nil while the session is idle.
 	transaction *sqlTransaction
+	// isInterrupted is set by a cancel request since the start of the last request.
+	isInterrupted bool
 }
 
 // startSQLTransaction drops t if n is down, does not know the schema yet or has no idle connection.
@@ -142,7 +144,7 @@ func (h *gatewayHost) acquireSession() *sqlSession {
 }
 
 func (c *sqlSession) interrupt() {
-	if c.session != nil {
+	if c.isInterrupted = true; c.session != nil {
 		c.session.Cancel()
 	}
 }
@@ -229,8 +231,12 @@ func (c *sqlSession) executeCalls(calls []sqlCall) error {
 func (c *sqlSession) runRequest(request []gateway.Call) (formatted [][]string, err error) {
 	if len(request) == 1 && !c.transaction.isInteractive {
 		mark := c.settings.ArrivalMark
+		c.isInterrupted = false
 		if fields := c.readDirectly(&request[0]); fields != nil {
 			return [][]string{fields}, nil
+		} else if c.isInterrupted {
+			// As in package pgwire, no Execute follows. It would forget the cancel request, and start a new timeout.
+			return nil, sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to user request")
 		}
 		c.settings.ArrivalMark = mark
 	}
@@ -267,7 +273,8 @@ func (c *sqlSession) readDirectly(call *gateway.Call) []string {
 
 func (c *sqlSession) checkTimeout(requestedAt txn.Time) {
 	t, n := c.transaction, c.host.node
-	if duration := n.simulation.now.Sub(requestedAt); !t.isDDL() && duration > t.timeout+maxTimeoutExcess {
+	duration := n.simulation.now.Sub(requestedAt)
+	if !t.isDDL() && duration-n.measureThrottledTime(requestedAt.Add(t.timeout)) > t.timeout+maxTimeoutExcess {
 		n.check(fmt.Errorf("%v a call took %v with a timeout of %v", t, duration, t.timeout))
 	}
 }
