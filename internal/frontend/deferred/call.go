@@ -43,9 +43,9 @@ func (q *callQueue) advanceCall(ctx context.Context, entry Entry) callStep {
 		if !q.pacer.acquireTurn(ctx, entry.Key) {
 			return stepPostponed
 		}
-		attempt = &callAttempt{mayCompute: true}
+		attempt = &callAttempt{mayCompute: true, hasTurn: true}
 		step, err = q.attemptCall(attempt, entry)
-		q.pacer.releaseTurn(attempt.runTime)
+		q.pacer.releaseTurn(attempt, 0)
 	}
 	if errors.Is(err, ErrUnpublished) {
 		return stepPostponed
@@ -116,8 +116,10 @@ func (q *callQueue) runCall(a *callAttempt, call *sql.DeferredCall, key txn.Key)
 	if target := q.selectQueue(homes); target != q.awaited {
 		return stepRequeued, q.config.Gateway.WriteInternal(sql.NewRequeue(key, target))
 	}
+	// The commit may wait for another region or for a lock, which must delay no other call.
+	q.pacer.releaseTurn(a, time.Since(startedAt))
 	// The transaction gets the whole timeout, as a client's does.
-	a.mayCompute, a.runTime = true, time.Since(startedAt)
+	a.mayCompute = true
 	a.session.RestartTimeout()
 	return stepCompleted, a.session.CommitTransaction()
 }

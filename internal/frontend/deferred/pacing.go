@@ -16,9 +16,9 @@ import (
 const (
 	// maxCheapRunTime is how long a dry run may compute without a turn.
 	maxCheapRunTime = 3 * time.Millisecond
-	// pauseFactor is the mean time from the end of an expensive dry run to the next turn, in durations of that
-	// run. The three zones then use half of an executor.
-	pauseFactor = 5
+	// pauseFactor is the mean time from the end of an expensive dry run to the next turn, in durations of that run. It
+	// covers the two further runs of the commit. The three zones then use about a third of an executor.
+	pauseFactor = 7
 	// maxWaiterCount bounds the slots that wait for a turn, so that the others stay free for cheap calls.
 	maxWaiterCount = maxRunningCallCount / 4
 
@@ -75,9 +75,13 @@ func (p *callPacer) acquireTurn(ctx context.Context, key txn.Key) bool {
 	}
 }
 
-// releaseTurn takes the duration of the call's dry run if the call was submitted, and else 0. The pause is
-// random, so that zones that work on one share do not keep starting the same call.
-func (p *callPacer) releaseTurn(runTime time.Duration) {
+// releaseTurn ends the turn of a, if it has one. It takes the duration of the dry run if the call is about to be submitted, and else 0.
+// The pause is random, so that zones that work on one share do not keep starting the same call.
+func (p *callPacer) releaseTurn(a *callAttempt, runTime time.Duration) {
+	if !a.hasTurn {
+		return
+	}
+	a.hasTurn = false
 	pause := pauseFactor * runTime
 	time.AfterFunc(pause/2+rand.N(pause+1), func() { <-p.turn })
 }
@@ -130,8 +134,7 @@ type callAttempt struct {
 	// busyTime is the part of the time since startedAt in which the routine has run.
 	startedAt, lastPollAt time.Time
 	busyTime              time.Duration
-	// runTime is the duration of the dry run, once the call proceeds to be sequenced.
-	runTime time.Duration
+	hasTurn               bool
 }
 
 // checkRunTime is the attempt's sql.Environment.Interrupt. Only a run that computes polls it.
