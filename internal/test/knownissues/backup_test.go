@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -53,29 +52,4 @@ func eraseOwnerBetweenBackupAndDeclaration(c *cluster) string {
 		return "an erased value remains in the backup"
 	}
 	return ""
-}
-
-func eraseAfterDeclarationDuringContinuousBackup(c *cluster) string {
-	s := c.openSession("eu")
-	insertRiders(s)
-	s.runSQL(createCards)
-	c.waitUntil("a continuous backup has started", func() bool {
-		_, err := c.tryCommand("backup", "--dir", c.GetDirectory(), "--continuous", "--name", fmt.Sprintf("backup-%d", time.Now().UnixMilli()))
-		return err == nil
-	})
-	s.runSQL("INSERT INTO cards VALUES ('eu', 7, 2, 'Bob')")
-	time.Sleep(probeTimeout) // The backup archives the card.
-	if violation := s.probeSQL(declareCardOwner); strings.HasPrefix(violation, "55000") {
-		return ""
-	} else if violation != "" {
-		return violation
-	}
-	_, err := c.openSessionWithTimeout("eu", probeTimeout).trySQL(eraseFirstRider)
-	if getServerError(err).Code != "40003" {
-		return describeRaceErrors("", err)
-	}
-	if pollCondition(purgeDeadline, func() bool { return s.runSQL("SELECT count(acknowledged_at) FROM domicile.erasures") != "0" }) {
-		return ""
-	}
-	return "the erasure of a rider without cards is not acknowledged by the purge deadline"
 }

@@ -2,25 +2,15 @@ package knownissues
 
 // testCases is in the order of docs/known-issues.md: worst first.
 var testCases = []testCase{
-	// Lost data.
-	{"F1300", restoreWithoutLastIncrements, oneRegion, deterministic, `^the restore exits 0 with 0 rows$`},
-
-	// Wrong answers.
-	{"F1122", insertAndDeleteOutboxRow, nil, deterministic, `^the consumer has \[2\]$`},
-	{"F935", publishRowOfWorld, nil, deterministic, `^the consumer has \[eu\]$`},
-	{"F1320", addPrimaryKeyAfterDeletion, nil, deterministic, `^the consumer has \[1 1\]$`},
-	{"F1321", convertColumnAfterDeletion, nil, deterministic, `^the consumer has \[1200\]$`},
-	{"F1392", convertTwoColumns, nil, deterministic, `^the consumer has \[1200\]$`},
+	// Lost data and wrong answers.
+	{"F1230", restoreBeforeLoadUpToSequenceLimit, oneRegion, deterministic, `^the sequence repeats a key of the newer backup$`},
+	{"F1320", addPrimaryKeyWithHome, nil, deterministic, `^the consumer has \[1\]$`},
 	{"F937", synchronizeTableOfSubscription, nil, deterministic, `^0A000.*copy_data = true`},
-	{"F934", joinLimitedLockingSubquery, nil, deterministic, `^an invoice is settled twice$`},
-	{"F949", callRoutineBelowFalseCondition, nil, deterministic, `^the routine ran 3 times`},
-	{"F867", lookUpIntervalTextInOtherStyle, nil, deterministic, `^the index hides a matching row$`},
 	{"F933", drawWithTokenOfCutOffSetval, threeRegions, race, `^us draws below a setval`},
 	{"F938", upgradeCheckThroughVersion4, oneRegion, deterministic, `^23514`},
 
 	// Residency and erasure.
-	{"F942", eraseAfterDeclarationDuringContinuousBackup, oneRegion, race, `^the erasure of a rider without cards is not acknowledged`},
-	{"F941", countActivityInCrossBorderWrite, nil, deterministic, `^the application_name of another session crossed a border$`},
+	{"F942", eraseAfterDeclarationFollowingContinuousBackup, oneRegion, deterministic, `^the erasure of a rider without cards is not acknowledged`},
 	{"F471", recoverFromZoneThatMissedErasure, oneRegion, deterministic, `^the recovered region returns an erased value$`},
 	{"F452", takeOverWithoutSubjectKey, oneRegion, deterministic, `^the successor returns an erased value$`},
 	{"F456", takeOverAfterUpgradeOfDrill, oneRegion, deterministic, `^an erased value remains in the backup$`},
@@ -39,9 +29,7 @@ var testCases = []testCase{
 
 	// Memory and availability.
 	{"F801", contendOnLoopWithGuard, lowMemoryRegion, race, `^(53200|57014)`},
-	{"F802", commitAfterLogarithms, nil, race, `^COMMIT times out without a conflict$`},
 	{"F800", writeAboveIndexEntryInDoubt, twoRegions, race, `^55P03`},
-	{"F1126", insertWithDefaultFromTextNow, nil, deterministic, `^0A000.*now`},
 	{"F944", copyAcrossBorderAsCutBegins, twoRegions, race, `^COPY has no answer`},
 	{"F945", deadlockRowAndAdvisoryLock, nil, race, `^57014`},
 	{"F916", skipRowWithDependentLock, nil, race, `^55P03.*lock timeout`},
@@ -63,12 +51,9 @@ var testCases = []testCase{
 	{"F917", lockInOrderAcrossAdvance, nil, race, `^40P01`},
 	{"F918", shareLockBehindWaiter, nil, race, `^55P03`},
 	{"F865", violateDeferredKeyInWholeBlock, nil, deterministic, `^25P02`},
-	{"F853", restoreDumpWithDisclosedCopy, oneRegion, deterministic, `42501`},
 	{"F889", upsertReferenceThroughReadingTrigger, nil, deterministic, `^42501.*a reference cannot be stored`},
 	{"F1364", restoreDumpInParallel, oneRegion, deterministic, `cannot truncate`},
 	{"F1413", createTriggerFunctionForSharedColumn, nil, deterministic, `^42501`},
-	{"F952", copyDuringColumnConversion, nil, race, `^22P04.*concurrent schema change`},
-	{"F1127", convertColumnToTypeOfItsDefault, nil, deterministic, `^42804.*default for column`},
 	{"F818", readDeletedRowAcrossSwitch, oneRegion, race, `^72000`},
 	{"F108", sendWholeTransactionWithSavepoint, nil, race, `^40001`},
 	{"F137", readResultBeforeSync, nil, deterministic, `^40001`},

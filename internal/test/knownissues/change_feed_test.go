@@ -51,34 +51,11 @@ func describeConsumerRows(actual []string, expected ...string) string {
 	return fmt.Sprintf("the consumer has %v", actual)
 }
 
-func insertAndDeleteOutboxRow(c *cluster) string {
-	c.openSession("eu").runSQL("CREATE TABLE feed_outbox (id int PRIMARY KEY)")
-	return describeConsumerRows(c.followTable("feed_outbox", "id", "insert",
-		"INSERT INTO feed_outbox VALUES (1); DELETE FROM feed_outbox", "INSERT INTO feed_outbox VALUES (2)"), "1", "2")
-}
-
-func publishRowOfWorld(c *cluster) string {
-	c.openSession("eu").runSQL("CREATE TABLE feed_accounts (home region, id int, PRIMARY KEY (home, id))")
-	return describeConsumerRows(c.followTable("feed_accounts", "home", "insert", "INSERT INTO feed_accounts VALUES ('eu', 1), ('world', 1)"), "eu", "world")
-}
-
-func addPrimaryKeyAfterDeletion(c *cluster) string {
-	c.openSession("eu").runSQL("CREATE TABLE feed_payments (id int, cents int)")
-	return describeConsumerRows(c.followTable("feed_payments", "id", "insert, update, delete", "INSERT INTO feed_payments VALUES (1, 5)",
-		"DELETE FROM feed_payments WHERE id IS NULL; ALTER TABLE feed_payments ADD PRIMARY KEY (id)"), "1")
-}
-
-// A subscriber that runs the conversion next needs the earlier value.
-func convertColumnAfterDeletion(c *cluster) string {
-	c.openSession("eu").runSQL("CREATE TABLE feed_fares (id int PRIMARY KEY, amount numeric)")
-	return describeConsumerRows(c.followTable("feed_fares", "amount", "insert, update, delete", "INSERT INTO feed_fares VALUES (1, 12)",
-		"DELETE FROM feed_fares WHERE amount IS NULL; ALTER TABLE feed_fares ALTER amount TYPE bigint USING amount * 100"), "12")
-}
-
-func convertTwoColumns(c *cluster) string {
-	c.openSession("eu").runSQL("CREATE TABLE feed_tolls (id int PRIMARY KEY, amount numeric, tax numeric)")
-	return describeConsumerRows(c.followTable("feed_tolls", "amount", "insert, update, delete", "INSERT INTO feed_tolls VALUES (1, 12, 1)",
-		"ALTER TABLE feed_tolls ALTER amount TYPE bigint USING amount * 100; ALTER TABLE feed_tolls ALTER tax TYPE bigint USING tax * 100"), "12")
+// The key moves the row from the gateway's home to us.
+func addPrimaryKeyWithHome(c *cluster) string {
+	c.openSession("eu").runSQL("CREATE TABLE feed_payments (home region NOT NULL, id int)")
+	return describeConsumerRows(c.followTable("feed_payments", "id", "insert, update, delete", "INSERT INTO feed_payments VALUES ('us', 1)",
+		"ALTER TABLE feed_payments ADD PRIMARY KEY (home, id)"))
 }
 
 // These are the first commands of PostgreSQL's table synchronization.

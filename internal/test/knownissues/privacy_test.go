@@ -117,18 +117,3 @@ func restartIsolatedNodeAfterErasure(c *cluster) string {
 	c.applyToNodes(c.Start, "eu-a-1")
 	return probePurge(c, "eu-a-1", canary)
 }
-
-func countActivityInCrossBorderWrite(c *cluster) string {
-	const applicationName = "canary-application"
-	s := c.openSession("eu")
-	c.openSession("eu").runSQL("SET application_name = '" + applicationName + "'")
-	s.runSQL("CREATE TABLE session_counts (home region, n bigint, PRIMARY KEY (home, n))")
-	violation := s.probeSQL("INSERT INTO session_counts SELECT 'us', count(*) FROM pg_stat_activity")
-	if strings.HasPrefix(violation, "0A000") {
-		return ""
-	}
-	if pollCondition(time.Minute, func() bool { return c.containsText(c.CaptureDirectory(), applicationName) }) {
-		return "the application_name of another session crossed a border"
-	}
-	return violation
-}
