@@ -30,8 +30,8 @@ type Command struct {
 	// Name is "" for a statement of SQL.
 	Name string
 	Options
-	// IsTemporary and ExportsSnapshot are for CreateSlot, and Waits for DropSlot.
-	IsTemporary, ExportsSnapshot, Waits bool
+	// IsTemporary, UsesSnapshot and ExportsSnapshot are for CreateSlot, and Waits for DropSlot.
+	IsTemporary, UsesSnapshot, ExportsSnapshot, Waits bool
 }
 
 // splitTokens returns the words, identifiers and strings of text, without punctuation. Unquoted ones are in lower case.
@@ -95,8 +95,7 @@ func (c *Command) parseCreation(tokens []string) error {
 	c.ExportsSnapshot = !slices.Contains(tokens[2:], "noexport_snapshot") && !slices.Contains(tokens[2:], "nothing")
 	for _, token := range tokens[2:] {
 		if token == "use" || token == "use_snapshot" {
-			return sqlerr.NewUnsupported("the table synchronization of a subscription with copy_data = true (USE_SNAPSHOT)").
-				WithHint("Create the publication WITH (copy_data), and the subscription again WITH (copy_data = false). The slot then sends the existing rows.")
+			c.UsesSnapshot, c.ExportsSnapshot = true, false
 		} else if !slices.Contains([]string{"export_snapshot", "noexport_snapshot", "snapshot", "export", "nothing"}, token) {
 			return sqlerr.NewUnsupported(`the option "%s" of %s`, token, CreateSlot)
 		}

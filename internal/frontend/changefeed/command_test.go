@@ -10,7 +10,8 @@ import (
 
 func TestParseCommand(t *testing.T) {
 	for text, expected := range map[string]Command{
-		``:                               {},
+		``: {},
+		`CREATE_REPLICATION_SLOT a LOGICAL pgoutput USE_SNAPSHOT`: {Name: CreateSlot, Options: Options{SlotName: "a"}, UsesSnapshot: true},
 		`SELECT 1`:                       {},
 		` identify_system ; `:            {Name: IdentifySystem},
 		`DROP_REPLICATION_SLOT "a" WAIT`: {Name: DropSlot, Options: Options{SlotName: "a"}, Waits: true},
@@ -25,14 +26,14 @@ func TestParseCommand(t *testing.T) {
 		require.Equal(t, expected, actual, text)
 	}
 	for text, code := range map[string]sqlerr.Code{
-		`IDENTIFY_SYSTEM now`:                                     sqlerr.SyntaxError,
-		`CREATE_REPLICATION_SLOT a`:                               sqlerr.SyntaxError,
-		`CREATE_REPLICATION_SLOT a TEMPORARY`:                     sqlerr.SyntaxError,
-		`CREATE_REPLICATION_SLOT a LOGICAL pgoutput USE_SNAPSHOT`: sqlerr.FeatureNotSupported,
-		`START_REPLICATION 0/0`:                                   sqlerr.FeatureNotSupported,
-		`START_REPLICATION SLOT a LOGICAL 0/100000000`:            sqlerr.SyntaxError,
-		`START_REPLICATION SLOT a LOGICAL 0/0 (proto_version)`:    sqlerr.SyntaxError,
-		`START_REPLICATION SLOT a LOGICAL 0/0 (two_phase 'on')`:   sqlerr.FeatureNotSupported,
+		`IDENTIFY_SYSTEM now`:                                   sqlerr.SyntaxError,
+		`CREATE_REPLICATION_SLOT a`:                             sqlerr.SyntaxError,
+		`CREATE_REPLICATION_SLOT a TEMPORARY`:                   sqlerr.SyntaxError,
+		`CREATE_REPLICATION_SLOT a LOGICAL pgoutput TWO_PHASE`:  sqlerr.FeatureNotSupported,
+		`START_REPLICATION 0/0`:                                 sqlerr.FeatureNotSupported,
+		`START_REPLICATION SLOT a LOGICAL 0/100000000`:          sqlerr.SyntaxError,
+		`START_REPLICATION SLOT a LOGICAL 0/0 (proto_version)`:  sqlerr.SyntaxError,
+		`START_REPLICATION SLOT a LOGICAL 0/0 (two_phase 'on')`: sqlerr.FeatureNotSupported,
 		`BASE_BACKUP`: sqlerr.FeatureNotSupported,
 	} {
 		_, err := ParseCommand(text)

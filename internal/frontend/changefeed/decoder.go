@@ -32,6 +32,8 @@ type decoder struct {
 	relations    map[txn.RelationID]*relation
 	// startLSN is the lowest commit LSN to send.
 	startLSN value.LSN
+	// endPosition bounds the pages.
+	endPosition txn.Position
 	// point follows the last finished transaction, and publishedLSN the last that had a published change.
 	point        catalog.RestartPoint
 	publishedLSN value.LSN
@@ -70,7 +72,9 @@ func (d *decoder) decodePage(ctx context.Context, page *changelog.Page) error {
 				return err
 			}
 		}
-		if change.Key.GetRelation() == txn.OrderedChangeRelation {
+		if change.Key.GetHome() != d.stream.service.Home && !d.point.HasWorld {
+			continue // the page was read in an earlier era
+		} else if change.Key.GetRelation() == txn.OrderedChangeRelation {
 			if err := d.collectOrderedChanges(change); err != nil {
 				return err
 			}

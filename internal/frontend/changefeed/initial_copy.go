@@ -30,7 +30,7 @@ const (
 func (d *decoder) planStep(ctx context.Context) error {
 	gateway, state := d.stream.service.Gateway, d.stream.progress.advanceState()
 	isCopying, endsCopy := d.point.UncopiedFrom != nil, d.point.AwaitsCopyConfirmation && state.Restart.AwaitsCopyConfirmation
-	isIdle := d.point.LSN < value.ConvertToLSN(d.position.Time.Add(-idleStepInterval))
+	isIdle := d.point.LSN.GetTime() < d.position.Time.Add(-idleStepInterval)
 	if len(d.steps) > 0 || len(state.Steps) >= maxStepCount || !isCopying && !endsCopy && !isIdle {
 		return nil
 	}

@@ -168,42 +168,50 @@ func (e *encoder) appendChange(lsn value.LSN, change rowChange) {
 	e.endMessage()
 }
 
-func (e *encoder) putTuple(change rowChange, stored row.Row, isIdentityOnly bool) {
-	r, key := change.relation, change.Key
+// decodeFields precedes decodeColumn.
+func (e *encoder) decodeFields(stored row.Row) {
 	for e.fields = e.fields[:0]; len(stored) > 0; {
 		e.fields = append(e.fields, row.Field{})
 		stored = stored.DecodeNext(&e.fields[len(e.fields)-1])
 	}
-	columns, homeOrdinal := r.GetVisibleColumns(), r.GetHomeColumn()
+}
+
+// decodeColumn returns what a consumer gets of the column at ordinal in the row at key, and the type that it was stored with.
+func (e *encoder) decodeColumn(r *relation, key txn.Key, ordinal int) (value.Value, value.Type) {
+	column, field := r.findStoredColumn(ordinal, len(e.fields)), row.Field{}
+	if column.Field < len(e.fields) {
+		field = e.fields[column.Field]
+	} else {
+		row.Row(column.MissingField).DecodeNext(&field)
+	}
+	switch {
+	case ordinal == r.GetHomeColumn():
+		return value.NewText(e.homeNames[key.GetHome()]), column.Type
+	case field.Tag != row.TagReference:
+		return value.ConvertField(column.Type, &field), column.Type
+	case column.Type.Kind == value.Text:
+		return value.NewText(eval.FormatReference(e.regionNames, value.Reference{Reference: field.Reference, Key: key})), column.Type
+	}
+	return value.Null, column.Type
+}
+
+func (e *encoder) putTuple(change rowChange, stored row.Row, isIdentityOnly bool) {
+	r := change.relation
+	columns := r.GetVisibleColumns()
+	e.decodeFields(stored)
 	e.putUint16(len(columns))
 	for ordinal := range columns {
-		if !isIdentityOnly && change.unconverted != nil && r.isConverted(change.unconverted, ordinal) && !slices.Contains(r.PrimaryKey, ordinal) {
+		switch datum, storedType := e.decodeColumn(r, change.Key, ordinal); {
+		case !isIdentityOnly && change.unconverted != nil && r.isConverted(change.unconverted, ordinal) && !slices.Contains(r.PrimaryKey, ordinal):
 			e.putByte('u')
-			continue
-		}
-		column, field, datum := r.findStoredColumn(ordinal, len(e.fields)), row.Field{}, value.Null
-		if column.Field < len(e.fields) {
-			field = e.fields[column.Field]
-		} else {
-			row.Row(column.MissingField).DecodeNext(&field)
-		}
-		switch {
-		case isIdentityOnly && !r.isInIdentity(ordinal):
-		case ordinal == homeOrdinal:
-			datum = value.NewText(e.homeNames[key.GetHome()])
-		case field.Tag != row.TagReference:
-			datum = value.ConvertField(column.Type, &field)
-		case column.Type.Kind == value.Text:
-			datum = value.NewText(eval.FormatReference(e.regionNames, value.Reference{Reference: field.Reference, Key: key}))
-		}
-		if datum.IsNull() {
+		case datum.IsNull() || isIdentityOnly && !r.isInIdentity(ordinal):
 			e.putByte('n')
-			continue
+		default:
+			// The client would read the bytes of an earlier type as the described one.
+			isBinary := e.isBinary && storedType.Kind == columns[ordinal].Type.Kind
+			e.putChoice(isBinary, 'b', 't')
+			e.buffer = datum.AppendWireField(e.buffer, storedType, isBinary, time.UTC)
 		}
-		// The client would read the bytes of an earlier type as the described one.
-		isBinary := e.isBinary && column.Type.Kind == columns[ordinal].Type.Kind
-		e.putChoice(isBinary, 'b', 't')
-		e.buffer = datum.AppendWireField(e.buffer, column.Type, isBinary, time.UTC)
 	}
 }
 

@@ -35,7 +35,11 @@ func (d *decoder) loadRelations(ctx context.Context) error {
 	isStaged := func(t *catalog.Table) bool {
 		return outcome != current && (t == nil || t.IsLocked || current.ClusterVersion < 5)
 	}
-	d.point.NextRelationID = current.GetSlotRelationID()
+	service, applied := d.stream.service, d.publications
+	if d.stream.Output == nil {
+		applied = nil // those of a TableSync are no client's
+	}
+	d.point.NextRelationID, d.point.HasWorld = current.GetSlotRelationID(), service.readsWorld(current, applied) || service.readsWorld(outcome, applied)
 	d.relations, d.described = map[txn.RelationID]*relation{}, map[uint32]*relation{}
 	for _, t := range current.ListTables() {
 		if !isStaged(t) {

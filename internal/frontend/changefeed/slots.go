@@ -193,7 +193,7 @@ func (s *Service) CreateSlot(ctx context.Context, writer gateway.EffectWriter, n
 		time.AfterFunc(shard.MaxSnapshotAge, s.Gateway.HoldSnapshot(listing.seal.Time))
 	}
 	start := catalog.RestartPoint{Position: listing.seal.GetLastPosition(), LSN: value.ConvertToLSN(listing.seal.Time), NextRelationID: listing.catalog.GetSlotRelationID()}
-	start.AwaitsOtherSlots = start.NextRelationID != 0
+	start.AwaitsOtherSlots, start.HasWorld = start.NextRelationID != 0, s.readsWorld(listing.catalog, nil)
 	state := catalog.SlotState{
 		SlotRegistration: registration, Generation: listing.generation, SessionID: uint64(session), SessionNode: s.Gateway.Self, Restart: start, ConfirmedLSN: start.LSN,
 	}

@@ -3,6 +3,7 @@ package changefeed
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -42,7 +43,7 @@ type Fragment struct {
 
 // Stream sends the changes of one slot to one client. It reads at most two pages ahead of that client.
 type Stream struct {
-	// Output is closed when the Stream fails, and Close then returns the error.
+	// Output is closed when the Stream fails, and Close then returns the error. It is nil for a TableSync.
 	Output  chan Fragment
 	service *Service
 	name    string
@@ -78,6 +79,8 @@ func (s *Service) OpenStream(ctx context.Context, options Options, notify func()
 		return nil, err
 	}
 	switch slice := publications[0].Publication.Slice; {
+	case state.SynchronizesTable && slice.Count > 1:
+		return nil, newSyncRefusal("from a publication with a slice")
 	case state.HasStarted() && state.Slice != slice:
 		return nil, sqlerr.New(sqlerr.InvalidParameterValue, `replication slot "%s" has started with slice %v, and publication "%s" has slice %v`,
 			state.Name, state.Slice, publications[0].Name, slice)
@@ -93,16 +96,9 @@ func (s *Service) OpenStream(ctx context.Context, options Options, notify func()
 	if err := s.storeState(&listing, &state); err != nil {
 		return nil, err
 	}
-	stream := &Stream{
-		Output: make(chan Fragment, maxQueuedCount), freeBuffers: make(chan []byte, maxQueuedCount), service: s, name: state.Name, buckets: listBuckets(state.Slice),
-		openEra: listing.seal.Era, notify: notify, progress: progress{service: s, options: options, state: state, respondedAt: time.Now()},
-	}
-	d := &decoder{
-		encoder: encoder{regionNames: s.RegionNames, homeNames: append(slices.Clip(s.RegionNames), txn.WorldName), isBinary: options.IsBinary},
-		stream:  stream, publications: publications,
-		startLSN: max(options.StartLSN, state.ConfirmedLSN), point: state.Restart, position: state.Restart.Position, steps: slices.Clone(state.Steps),
-		deferrals: state.WorldDeferrals,
-	}
+	d := s.newDecoder(&listing, state, options, publications)
+	stream := d.stream
+	stream.Output, stream.freeBuffers, stream.notify = make(chan Fragment, maxQueuedCount), make(chan []byte, maxQueuedCount), notify
 	ctx, stream.cancel = context.WithCancel(ctx)
 	stream.group, ctx = errgroup.WithContext(ctx)
 	stream.group.Go(background.Guard(func() error { return stream.progress.saveRepeatedly(ctx) }))
@@ -113,6 +109,19 @@ func (s *Service) OpenStream(ctx context.Context, options Options, notify func()
 		notify()
 	}()
 	return stream, nil
+}
+
+// newDecoder returns one that starts at the restart point of state, with a Stream that has no Output.
+func (s *Service) newDecoder(listing *slotListing, state catalog.SlotState, options Options, publications []*catalog.Object) *decoder {
+	stream := &Stream{
+		service: s, name: state.Name, buckets: listBuckets(state.Slice), openEra: listing.seal.Era,
+		progress: progress{service: s, options: options, state: state, respondedAt: time.Now()},
+	}
+	return &decoder{
+		encoder: encoder{regionNames: s.RegionNames, homeNames: append(slices.Clip(s.RegionNames), txn.WorldName), isBinary: options.IsBinary},
+		stream:  stream, publications: publications, startLSN: max(options.StartLSN, state.ConfirmedLSN), endPosition: txn.Position{Era: math.MaxUint32},
+		point: state.Restart, position: state.Restart.Position, steps: slices.Clone(state.Steps), deferrals: state.WorldDeferrals,
+	}
 }
 
 // resolvePublications returns at least one object. All have the same slice.
@@ -141,38 +150,44 @@ func listBuckets(slice catalog.Slice) (buckets placement.BucketSet) {
 
 func (s *Stream) isSliced() bool { return s.buckets != placement.GetAllBuckets() }
 
-func (s *Stream) produceOutput(ctx context.Context, listing *slotListing, d *decoder) (err error) {
-	if d.history, err = cataloghistory.Open(ctx, s.service.Changes, listing.global, listing.seal.Era, d.position.Era); err != nil {
+func (s *Stream) produceOutput(ctx context.Context, listing *slotListing, d *decoder) error {
+	err := d.startReading(ctx, listing)
+	for err == nil {
+		var endsTransaction bool
+		if endsTransaction, err = d.decodeNextPage(ctx); err == nil && endsTransaction {
+			err = d.planStep(ctx)
+		}
+	}
+	return err
+}
+
+func (d *decoder) startReading(ctx context.Context, listing *slotListing) (err error) {
+	service := d.stream.service
+	if d.history, err = cataloghistory.Open(ctx, service.Changes, listing.global, listing.seal.Era, d.position.Era); err != nil {
 		return err
 	}
 	if err := d.loadRelations(ctx); err != nil {
 		return err
 	}
-	if err := d.awaitOtherSlots(ctx); err != nil {
-		return err
+	d.homeSource = d.openSource(service.Home, changelog.Cursor{Position: d.position})
+	return d.awaitOtherSlots(ctx)
+}
+
+func (d *decoder) decodeNextPage(ctx context.Context) (endsTransaction bool, _ error) {
+	page, err := d.readPage(ctx)
+	if err == nil {
+		err = d.decodePage(ctx, &page)
 	}
-	d.homeSource = d.openSource(s.service.Home, changelog.Cursor{Position: d.position})
-	for {
-		page, err := d.readPage(ctx)
-		if err == nil {
-			err = d.decodePage(ctx, &page)
-		}
-		if err != nil {
-			return err
-		}
-		if d.sendFragment(ctx); page.Through.Key != nil {
-			continue
-		}
-		if err := d.planStep(ctx); err != nil {
-			return err
-		}
+	if err == nil {
+		d.sendFragment(ctx)
 	}
+	return page.Through.Key == nil, err
 }
 
 // sendFragment waits while Output is full, and returns the buffer for the next Messages.
 func (s *Stream) sendFragment(ctx context.Context, fragment Fragment) (buffer []byte) {
 	// After one Fragment has been dropped, no later one may be sent.
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || s.Output == nil {
 		return fragment.Messages[:0]
 	}
 	select {
@@ -214,13 +229,19 @@ func (s *Stream) Close(ctx context.Context) error {
 	s.cancel()
 	err := s.group.Wait()
 	s.progress.state.IsLost = errors.Is(err, changelog.ErrNotRetained)
-	switch saveErr := s.progress.saveState(ctx, false); {
-	case s.progress.state.IsLost:
+	if saveErr := s.progress.saveState(ctx, false); errors.Is(err, context.Canceled) {
+		return saveErr
+	}
+	return s.convertError(err)
+}
+
+// convertError describes the errors of the change log.
+func (s *Stream) convertError(err error) error {
+	switch {
+	case errors.Is(err, changelog.ErrNotRetained):
 		return newLostError(s.name, notRetainedDetail)
 	case errors.Is(err, changelog.ErrUnavailable):
 		return sqlerr.New(sqlerr.HomeUnavailable, `no reachable node of home "%s" has the next changes of the slot`, s.service.RegionNames[s.service.Home])
-	case errors.Is(err, context.Canceled):
-		return saveErr
 	}
 	return err
 }

@@ -3,13 +3,13 @@ package changefeed
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // The slots of the first region also have the changes of home world, merged by position. That home stalls while the region is cut
@@ -20,16 +20,24 @@ const (
 	deferralDuration = 5 * time.Second
 )
 
-var unlimitedPosition = txn.Position{Era: math.MaxUint32}
-
 // SendsWorld reports whether the slots of region have the changes of home world, from cluster version 5 on.
 func SendsWorld(region txn.Home) bool { return region == 0 }
 
 func (s *Service) getWorld() txn.Home { return s.Gateway.Topology.GetWorld() }
 
-// listHomes returns the homes of a slot in key order. point has the cluster version.
+// readsWorld reports whether a slot reads world under definitions. That depends on all publications, since every slot must assign the
+// same LSNs, and on those that the slot applies before their creation.
+func (s *Service) readsWorld(definitions *catalog.Catalog, applied []*catalog.Object) bool {
+	return SendsWorld(s.Home) && definitions.ClusterVersion >= 5 && slices.ContainsFunc(definitions.ListTables(), func(t *catalog.Table) bool {
+		return t.MayHaveRowsIn(s.getWorld()) && (definitions.IsPublished(t.ID) || slices.ContainsFunc(applied, func(object *catalog.Object) bool {
+			return definitions.FindObject(object.Kind, "", object.Name) == nil && object.Publication.HasTable(t)
+		}))
+	})
+}
+
+// listHomes returns the homes of a slot in key order.
 func (s *Service) listHomes(point *catalog.RestartPoint) []txn.Home {
-	if SendsWorld(s.Home) && point.NextRelationID != 0 {
+	if point.HasWorld {
 		return []txn.Home{s.Home, s.getWorld()}
 	}
 	return []txn.Home{s.Home}
@@ -90,10 +98,11 @@ func (d *decoder) takePage(ctx context.Context, limit txn.Position, sources ...*
 func (d *decoder) readPage(ctx context.Context) (changelog.Page, error) {
 	service, own := d.stream.service, d.homeSource
 	if !SendsWorld(service.Home) {
-		return d.takePage(ctx, unlimitedPosition, own)
-	} else if len(d.listHomes()) == 1 {
-		// The next era may have cluster version 5.
-		return d.takePage(ctx, txn.Position{Era: own.taken.Position.Era + 1}, own)
+		return d.takePage(ctx, d.endPosition, own)
+	} else if !d.point.HasWorld {
+		// The next era may publish rows of world.
+		d.worldSource = nil
+		return d.takePage(ctx, txn.MinPosition(txn.Position{Era: own.taken.Position.Era + 1}, d.endPosition), own)
 	}
 	if d.worldSource == nil {
 		d.worldSource = d.openSource(service.getWorld(), findWorldCursor(own.taken.Position, d.deferrals))
@@ -108,7 +117,7 @@ func (d *decoder) readPage(ctx context.Context) (changelog.Page, error) {
 		}
 	}
 	if len(d.deferrals) == 0 {
-		return d.takePage(ctx, unlimitedPosition, own, world)
+		return d.takePage(ctx, d.endPosition, own, world)
 	}
 	deferral := d.deferrals[0]
 	if own.taken.Less(changelog.Cursor{Position: deferral.After}) {
@@ -137,18 +146,21 @@ func (d *decoder) isWorldStillStalled(ctx context.Context, deferral catalog.Worl
 }
 
 // deferWorld stores or extends the last deferral, which starts at after. It does nothing if the client may have later transactions
-// in another order, or if the deferred changes would meet another catalog or another state of the initial copy.
+// in another order, or if the deferred changes would meet another catalog or another state of the initial copy, or during a TableSync.
 func (d *decoder) deferWorld(ctx context.Context, after txn.Position) error {
 	service := d.stream.service
 	isCopying := d.point.UncopiedFrom != nil && len(d.listCopiedSpans(buildHomeSpan(service.getWorld()))) > 0
-	if d.point.LSN < d.startLSN || isCopying || len(d.deferrals) == 0 && len(d.stream.progress.advanceState().WorldDeferrals) >= maxStepCount {
+	// The commit LSN of any later or deferred transaction is above both. Some clients confirm the end of a transaction plus one.
+	mayBeAhead := d.startLSN > max(d.point.LSN+1, value.ConvertToLSN(after.Time))
+	if mayBeAhead || isCopying || len(d.deferrals) == 0 && len(d.stream.progress.advanceState().WorldDeferrals) >= maxStepCount {
 		return nil
 	}
 	seal, err := d.fetchSealAbove(d.position)
 	if err != nil {
 		return err
 	}
-	if _, current, err := service.Gateway.LoadEra(seal.Era); err != nil || current.Version != d.history.GetCatalog().Version {
+	// This listing is not older than seal.
+	if listing, err := service.listSlots(ctx); err != nil || listing.catalog.Version != d.history.GetCatalog().Version || listing.hasSyncSlot() {
 		return err
 	}
 	seal.Time = seal.Time.Add(deferralDuration)

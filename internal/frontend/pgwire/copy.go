@@ -37,6 +37,8 @@ func (c *connection) runCopy(parsed *parser.Statement) (*sql.Result, error) {
 	}
 	if node.IsFrom {
 		return c.copyIntoTable(node, format)
+	} else if c.transaction.tableSync != nil && node.Relation != nil {
+		return c.copySyncedTable(node, format)
 	}
 	query, err := c.prepareGeneratedStatement(queryText, nil)
 	if err == nil {

@@ -46,7 +46,7 @@ func (c *connection) runReplicationCommand(text string) (isCommand bool, _ error
 	if err := c.server.Feeds.Authorize(c.settings.effective.Role); err != nil {
 		return true, err
 	}
-	if c.transaction.status != statusIdle || c.transaction.isInteractive || len(c.pipeline.entries) > 0 {
+	if !command.UsesSnapshot && (c.transaction.status != statusIdle || c.transaction.isInteractive || len(c.pipeline.entries) > 0) {
 		return true, sqlerr.New(sqlerr.ActiveSQLTransaction, "%s cannot run inside a transaction", command.Name)
 	}
 	switch ctx, feeds := context.Background(), c.server.Feeds; command.Name {
@@ -83,14 +83,20 @@ func newCanceledError() error {
 }
 
 func (c *connection) createSlot(command *changefeed.Command, writer gateway.EffectWriter) (catalog.RestartPoint, error) {
-	var session changefeed.SessionID
-	if command.IsTemporary {
-		if c.slotSession == 0 {
-			c.slotSession = c.server.Feeds.RegisterSession()
-		}
-		session = c.slotSession
+	if command.UsesSnapshot {
+		return c.createSyncSlot(command)
 	}
-	return c.server.Feeds.CreateSlot(context.Background(), writer, command.SlotName, session, command.ExportsSnapshot)
+	return c.server.Feeds.CreateSlot(context.Background(), writer, command.SlotName, c.getSlotSession(command), command.ExportsSnapshot)
+}
+
+// getSlotSession returns 0 unless command creates a temporary slot.
+func (c *connection) getSlotSession(command *changefeed.Command) changefeed.SessionID {
+	if !command.IsTemporary {
+		return 0
+	} else if c.slotSession == 0 {
+		c.slotSession = c.server.Feeds.RegisterSession()
+	}
+	return c.slotSession
 }
 
 func (c *connection) dropTemporarySlots() {

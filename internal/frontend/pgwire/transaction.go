@@ -7,6 +7,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/changefeed"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
@@ -33,6 +34,8 @@ type transaction struct {
 	isMultiStatementQuery bool
 	// awaitsRelease is set in a failed block that the gateway has rolled back, and whose locks it may still be releasing.
 	awaitsRelease bool
+	// tableSync is set by USE_SNAPSHOT.
+	tableSync *changefeed.TableSync
 	// hasWrite is set once an interactive transaction has run a statement that may write.
 	hasWrite bool
 	// copyDuration is the time for which the gateway has run requests with a COPY.

@@ -37,6 +37,8 @@ type RestartPoint struct {
 	TruncationEra txn.Era `json:",omitempty"`
 	// The slot has sent each truncation that gave a table an ID below NextRelationID. It is 0 before cluster version 5.
 	NextRelationID txn.RelationID `json:",omitempty"`
+	// HasWorld means that the slot reads home world in the era of Position.
+	HasWorld bool `json:",omitempty"`
 	// AwaitsOtherSlots means that another slot may have yet to send a truncation that precedes Position.
 	AwaitsOtherSlots bool `json:",omitempty"`
 }
@@ -79,6 +81,8 @@ type SlotState struct {
 	// SessionID, unless it is 0, makes the slot temporary. It identifies a connection to SessionNode.
 	SessionID   uint64     `json:",omitempty"`
 	SessionNode txn.NodeID `json:",omitempty"`
+	// SynchronizesTable means that the slot was created with USE_SNAPSHOT.
+	SynchronizesTable bool `json:",omitempty"`
 	// Slice is that of the publications with which the slot was first started.
 	Slice Slice
 	// PublicationNames is those of the last connection, from cluster version 5 on.

@@ -62,6 +62,37 @@ func listPublishedTableRows(s *snapshot) (rows []fields) {
 	return rows
 }
 
+// ListPublicationTables implements pg_get_publication_tables. No table has a column list or a row filter.
+func ListPublicationTables(c *eval.Context, arguments []value.Value) (rows [][]value.Value, _ error) {
+	s, err := loadSnapshot(c)
+	if err != nil || arguments[0].IsNull() {
+		return nil, err
+	}
+	publication := s.catalog.FindObject(catalog.PublicationObject, "", arguments[0].GetText())
+	if publication == nil {
+		return nil, sqlerr.New(sqlerr.UndefinedObject, `publication "%s" does not exist`, arguments[0].GetText())
+	}
+	for _, t := range s.catalog.ListTables() {
+		if publication.Publication.HasTable(t) {
+			rows = append(rows, []value.Value{convertField(value.NewType(value.OID), t.GetClassOID()), value.Null, value.Null})
+		}
+	}
+	return rows, nil
+}
+
+// ReplicaIdentityIndex is pg_get_replica_identity_index.
+var ReplicaIdentityIndex = &Function{
+	Parameters: []value.Type{value.NewType(value.RegClass)}, Result: value.NewType(value.RegClass),
+	evaluate: describeObject(func(c *call, table *class) any {
+		for _, index := range c.listClasses(indexKind) {
+			if index.isPrimary && index.owner == table {
+				return value.NewOIDAlias(index.oid, c.formatAlias(value.RegClass, index.oid))
+			}
+		}
+		return nil
+	}),
+}
+
 // fetchSlotRows lists the slots of the gateway's home. It omits one whose creation has not finished, which has no LSNs before
 // cluster version 5.
 func fetchSlotRows(c *eval.Context, _ *snapshot) (rows []fields, _ error) {

@@ -205,7 +205,8 @@ func (b *compiler) isAggregate(schema, name string) bool {
 // refuseUnsupportedFunction fails with 0A000 if call can only be of a function of PostgreSQL that is not implemented.
 func (b *compiler) refuseUnsupportedFunction(schema, name string, call *pg_query.FuncCall) {
 	if !b.scope.IsVersion1 && isBuiltinSchema(schema) && builtin.IsMissingFunction(name, len(call.Args)) && b.scope.Catalog.FindRoutine(schema, name) == nil &&
-		!b.isVersion4Builtin(schema, name) && !b.isTriggerDepthFunction(schema, name) && (statisticsFunctions[name] == nil || b.scope.IsBeforeVersion4) {
+		!b.isVersion4Builtin(schema, name) && !b.isTriggerDepthFunction(schema, name) && !b.isReplicationFunction(schema, name, len(call.Args)) &&
+		(statisticsFunctions[name] == nil || b.scope.IsBeforeVersion4) {
 		abortUnsupported("function %s", name)
 	}
 }

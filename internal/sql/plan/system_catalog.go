@@ -78,8 +78,14 @@ func (b *compiler) resolveCatalogCall(call *functionCall) (*expr, *Routine) {
 	case call.name == optionsFunction && len(call.args) == 1 && b.mayUseVersion4Name(call.schema, call.name):
 		parameters := []Column{{"options_array", value.NewType(value.Array + value.Text)}}
 		return nil, &Routine{Parameters: parameters, Columns: []Column{{"option_name", textType}, {"option_value", textType}}, ReturnsSet: true, Rows: splitOptions}
+	case call.name == publicationTablesFunction && b.isReplicationFunction(call.schema, call.name, len(call.args)):
+		columns := []Column{{"relid", value.NewType(value.OID)}, {"attrs", value.NewType(value.Int2Vector)}, {"qual", textType}}
+		return nil, &Routine{Parameters: []Column{{"pubname", textType}}, Columns: columns, ReturnsSet: true, Rows: pgcatalog.ListPublicationTables}
 	}
 	function := abortOnError(pgcatalog.ResolveFunction(call.name, listTypes(call.args)))
+	if call.name == identityIndexFunction && b.isReplicationFunction(call.schema, call.name, len(call.args)) {
+		function = pgcatalog.ReplicaIdentityIndex
+	}
 	if function == nil {
 		return nil, nil
 	}
@@ -88,6 +94,13 @@ func (b *compiler) resolveCatalogCall(call *functionCall) (*expr, *Routine) {
 		routine.Parameters = append(routine.Parameters, Column{call.name, typ})
 	}
 	return b.newCatalogCall(call.name, call.args, routine), nil
+}
+
+// A PostgreSQL subscription calls these before it copies a table.
+const publicationTablesFunction, identityIndexFunction = "pg_get_publication_tables", "pg_get_replica_identity_index"
+
+func (b *compiler) isReplicationFunction(schema, name string, argumentCount int) bool {
+	return (name == publicationTablesFunction || name == identityIndexFunction) && argumentCount == 1 && b.scope.ClusterVersion >= 5 && b.mayUseVersion4Name(schema, name)
 }
 
 const optionsFunction = "pg_options_to_table"

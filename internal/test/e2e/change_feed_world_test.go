@@ -3,6 +3,7 @@ package e2e
 import (
 	"testing"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
@@ -46,4 +47,41 @@ func TestSlotsOfTheFirstRegionHaveTheRowsOfWorld(t *testing.T) {
 	fromEU.IsConfirming = true
 	require.NoError(t, eu.consumeThrough(fromEU, us.fetchCurrentLSN()))
 	require.Equal(t, []string{"eu|1", "eu|2", "us|1", "world|2"}, merged.ListRows("accounts", "home", "id"))
+}
+
+func TestSlotReadsWorldOnlyWhileAPublicationMayHaveItsRows(t *testing.T) {
+	t.Parallel()
+	eu := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu", "us", "br"}})
+	eu.query(`DROP PUBLICATION everything; CREATE PUBLICATION growing FOR TABLE notes`)
+	eu.createSlot("growing")
+	eu.query(`INSERT INTO accounts VALUES ('world', 1, NULL, 0)`)
+	eu.query(`ALTER PUBLICATION growing ADD TABLE accounts`)
+	eu.query(`INSERT INTO accounts VALUES ('world', 2, NULL, 0)`)
+	eu.query(`ALTER PUBLICATION growing DROP TABLE accounts`)
+	eu.query(`INSERT INTO notes VALUES (1)`)
+	// A slot that reads world could not defer it for a consumer that is ahead of that home.
+	require.NoError(t, eu.Cut(t.Context(), "eu", ""))
+	consumer := newFeedConsumer(&feedreplica.Replica{}, "growing", "growing")
+	require.NoError(t, eu.consumeUntil(consumer, func() bool { return consumer.TransactionCount == 2 }))
+	require.Equal(t, []string{"2"}, consumer.Replica.ListRows("accounts", "id"))
+	consumer.AppliedLSN = eu.fetchCurrentLSN()
+	waitUntil(t, "the consumer has a later row", func() bool {
+		eu.query(`INSERT INTO notes VALUES (2)`)
+		return eu.consumeThrough(consumer, eu.fetchCurrentLSN()) != nil || consumer.TransactionCount > 2
+	})
+	require.Greater(t, consumer.TransactionCount, 2)
+}
+
+func TestSlotDefersWorldForAConsumerThatConfirmsOneByteMore(t *testing.T) {
+	t.Parallel()
+	eu := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu", "us", "br"}})
+	eu.createSlot("rounding")
+	eu.query(`INSERT INTO accounts VALUES ('eu', 1, NULL, 0), ('world', 1, NULL, 0)`)
+	connection := eu.startStream("rounding", "everything")
+	consumer := newFeedConsumer(&feedreplica.Replica{}, "rounding", "everything")
+	consumer.AppliedLSN = receiveTransaction(t, connection, func(pglogrepl.Message) {}) + 1
+	require.NoError(t, connection.Close(t.Context()))
+	require.NoError(t, eu.Cut(t.Context(), "eu", ""))
+	eu.query(`INSERT INTO notes VALUES (1)`)
+	require.NoError(t, eu.consumeUntil(consumer, func() bool { return consumer.TransactionCount > 0 }))
 }

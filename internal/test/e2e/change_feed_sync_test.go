@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+)
+
+func TestSubscriptionWithDefaultOptionsCopiesExistingRows(t *testing.T) {
+	t.Parallel()
+	s := startSubscription(t, `CREATE TABLE prices (id int PRIMARY KEY, label text); CREATE TABLE events (number int)`, "")
+	s.subscriber.query(`DROP SUBSCRIPTION subscriber`)
+	s.publisher.query(`INSERT INTO prices VALUES (1, E'a\tb\\'), (2, NULL)`)
+	s.subscriber.query(`CREATE SUBSCRIPTION subscriber CONNECTION '` + s.publisher.GetNode("eu-a").SQLURL + `' PUBLICATION followed`)
+	// A row that the copy and the stream both have is repeated, since this table has no key.
+	eventCount := 0
+	waitUntil(t, "all tables are synchronized", func() bool {
+		eventCount++
+		s.publisher.query(fmt.Sprintf(`INSERT INTO events VALUES (%d)`, eventCount))
+		return s.subscriber.query(`SELECT bool_and(srsubstate = 'r') FROM pg_subscription_rel`) == "t"
+	})
+	s.requireReplicated(`UPDATE prices SET label = 'c' WHERE id = 2`, `SELECT * FROM prices ORDER BY id`)
+	s.requireReplicated(`INSERT INTO events VALUES (0)`, `SELECT * FROM events ORDER BY number`)
+}
+
+func TestSynchronizationCopiesWhatItsSlotWouldHaveSent(t *testing.T) {
+	t.Parallel()
+	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu", "us"}})
+	c.query(`CREATE USER connector REPLICATION; CREATE PUBLICATION half FOR TABLE accounts WITH (slice = '1/2')`)
+	c.query(`INSERT INTO accounts VALUES ('eu', 1, '` + feedCanary + `', 1), ('eu', 2, NULL, 2), ('us', 3, NULL, 3), ('world', 4, NULL, 4)`)
+	reference := c.query(`SELECT domicile.ref(name) FROM accounts WHERE home = 'eu' AND id = 1`)
+	connection := c.openReplication("&user=connector")
+	runCommand := func(text string) error { return connection.Exec(t.Context(), text).Close() }
+	const creation = `CREATE_REPLICATION_SLOT synced LOGICAL pgoutput (SNAPSHOT 'use')`
+	require.Equal(t, "25001", getCode(runCommand(creation)))
+	require.NoError(t, runCommand(`BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ`))
+	require.NoError(t, runCommand(creation))
+	c.query(`UPDATE accounts SET balance = 0; DELETE FROM accounts WHERE home = 'eu' AND id = 2; INSERT INTO accounts VALUES ('eu', 5, NULL, 5)`)
+	var copied bytes.Buffer
+	_, err := connection.CopyTo(t.Context(), &copied, `COPY public.accounts (balance, name, home) TO STDOUT`)
+	require.NoError(t, err)
+	require.Equal(t, "1\t"+reference+"\teu\n2\t\\N\teu\n4\t\\N\tworld\n", copied.String())
+	c.query(`TRUNCATE notes`)
+	_, err = connection.CopyTo(t.Context(), &copied, `COPY notes TO STDOUT`)
+	require.Equal(t, "40001", getCode(err))
+	require.NoError(t, runCommand(`ROLLBACK`))
+	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '1'", "publication_names 'half'"}}
+	require.Equal(t, "0A000", getCode(pglogrepl.StartReplication(t.Context(), connection, "synced", 0, options)))
+}
