@@ -90,6 +90,12 @@ func (p *progress) removeStep(position txn.Position) {
 	p.state.Steps = slices.DeleteFunc(slices.Clone(p.state.Steps), func(step catalog.SlotStep) bool { return step.Position == position })
 }
 
+func (p *progress) hasTimedOut() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(p.respondedAt) > clientTimeout
+}
+
 func (p *progress) saveRepeatedly(ctx context.Context) error {
 	for {
 		select {
@@ -97,10 +103,7 @@ func (p *progress) saveRepeatedly(ctx context.Context) error {
 			return ctx.Err()
 		case <-time.After(saveInterval):
 		}
-		p.mutex.Lock()
-		silence := time.Since(p.respondedAt)
-		p.mutex.Unlock()
-		if silence > clientTimeout {
+		if p.hasTimedOut() {
 			return sqlerr.New(sqlerr.QueryCanceled, "the replication client has sent no status update for %v", clientTimeout)
 		}
 		if err := p.saveState(ctx, true); err != nil {

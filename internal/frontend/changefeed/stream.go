@@ -217,6 +217,9 @@ func (s *Stream) ConfirmLSN(flushedLSN value.LSN) { s.progress.confirmLSN(flushe
 // NoteClientRead says that the client has made room in a full socket buffer. Any other write succeeds for a hung client too.
 func (s *Stream) NoteClientRead() { s.progress.confirmLSN(0) }
 
+// HasClientTimedOut reports whether the client has neither sent a status update nor read for clientTimeout.
+func (s *Stream) HasClientTimedOut() bool { return s.progress.hasTimedOut() }
+
 // BuildKeepalive returns a CopyData message that may follow a Fragment with nextLSN.
 func (s *Stream) BuildKeepalive(nextLSN value.LSN) []byte {
 	var e encoder

@@ -169,7 +169,9 @@ func (c *connection) relayStream(stream *changefeed.Stream) error {
 		if isDone, err := c.receiveStatusUpdates(stream); isDone || err != nil {
 			return err
 		} else if c.polled.HasUnwritten() {
+			// No error can reach a client that does not read, so the connection ends without one.
 			c.flushUnwritten(stream)
+			c.output.hasFailed = c.output.hasFailed || stream.HasClientTimedOut()
 			continue
 		}
 		select {
