@@ -41,9 +41,10 @@ var listPartitionValues = sync.OnceValue(func() *[txn.BucketCount]int64 {
 
 // orderedPart is a row of txn.OrderedChangeRelation. Each table's layout follows the first use of its index.
 type orderedPart struct {
-	key          txn.Key
-	number       int64
-	tableIndexes map[*Table]int
+	key    txn.Key
+	number int64
+	// tableIndexes is keyed by encoded layout. Which statements share one *Table depends on the node's cache of plans.
+	tableIndexes map[string]int
 	encoded      codec.Writer
 }
 
@@ -54,12 +55,12 @@ func EncodeOrderedChanges(changes []OrderedChange, startedAt txn.Time, nonce uin
 		bucket txn.Bucket
 	}
 	var parts []*orderedPart
-	lastParts := map[location]*orderedPart{}
+	lastParts, layouts := map[location]*orderedPart{}, map[*Table]string{}
 	for index, change := range changes {
 		at := location{change.Key.GetHome(), change.Key.GetBucket()}
 		part := lastParts[at]
 		if part == nil || len(part.encoded) >= maxOrderedPartBytes {
-			next := &orderedPart{tableIndexes: map[*Table]int{}}
+			next := &orderedPart{tableIndexes: map[string]int{}}
 			if part != nil {
 				next.number = part.number + 1
 			}
@@ -67,7 +68,10 @@ func EncodeOrderedChanges(changes []OrderedChange, startedAt txn.Time, nonce uin
 			next.key = txn.NewKey(at.home, txn.OrderedChangeRelation).AppendInt(partitionValue).AppendInt(int64(startedAt)).AppendInt(int64(nonce)).AppendInt(next.number)
 			part, parts, lastParts[at] = next, append(parts, next), next
 		}
-		part.appendChange(index, &change)
+		if layouts[change.Table] == "" {
+			layouts[change.Table] = string(change.Table.encodeLayout())
+		}
+		part.appendChange(index, &change, layouts[change.Table])
 	}
 	writes := make([]workspace.Write, len(parts))
 	for i, part := range parts {
@@ -76,15 +80,15 @@ func EncodeOrderedChanges(changes []OrderedChange, startedAt txn.Time, nonce uin
 	return writes
 }
 
-func (p *orderedPart) appendChange(index int, change *OrderedChange) {
+func (p *orderedPart) appendChange(index int, change *OrderedChange, layout string) {
 	w := &p.encoded
 	w.PutUint(uint64(index))
-	if tableIndex, isKnown := p.tableIndexes[change.Table]; isKnown {
+	if tableIndex, isKnown := p.tableIndexes[layout]; isKnown {
 		w.PutUint(uint64(tableIndex))
 	} else {
 		w.PutUint(uint64(len(p.tableIndexes)))
-		w.PutBytes(change.Table.encodeLayout())
-		p.tableIndexes[change.Table] = len(p.tableIndexes)
+		w.PutString(layout)
+		p.tableIndexes[layout] = len(p.tableIndexes)
 	}
 	w.PutBytes(change.Key)
 	w.PutBytes(change.Row)
