@@ -283,3 +283,43 @@ func TestErasureAsksAboutTheArchivedHoldersOfAWithdrawnLink(t *testing.T) {
 		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
 	}
 }
+
+// The full backup has alice under all keys. The continuous one lacks her under key 1, and has her and bob under keys 2 and 3.
+func TestSuccessorKeepsTheChangesOfAKeyWithAnUnselectedHolder(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
+	c := startContinuousCluster(t, settings)
+	c.writer.query(ownerSchema)
+	c.reuseKeys("alice", 1, 2, 3)
+	c.runCommand("backup", "--name", "monday")
+	c.writer.query("DELETE FROM people WHERE id = 1")
+	c.runCommand("backup", "--name", "main", "--continuous")
+	c.writer.query("UPDATE people SET name = 'canary-alice-changed' WHERE id = 2")
+	c.reuseKeys("bob", 1, 2, 3)
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	c.destroy()
+
+	c = startContinuousCluster(t, settings)
+	c.runCommand("restore", "monday")
+	c.writer.query("CALL domicile.erase('people', 'eu', 2)")
+	require.Contains(t, c.runCommand("backup", "take-over"), "stays pending")
+	c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', 1)")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 1, 'current')")
+	waitUntil(t, "the backups are purged", func() bool { return len(scanForCanaries(t, c.getBackupPath(), "canary-alice-1", "canary-alice-2")) == 0 })
+	for _, canary := range []string{"canary-bob-1", "canary-bob-2", "canary-alice-changed"} {
+		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
+	}
+
+	// No answer may acknowledge the drill's erasure while the changes have a value of alice.
+	for _, answer := range []string{"current", "former"} {
+		c.writer.requireCode("55000", "CALL domicile.erase_reused_key('people', 'eu', 2, '"+answer+"')")
+	}
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 2, 'holders:')")
+	require.Contains(t, c.runCommand("backup", "take-over"), "stays pending")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 2, 'both')")
+	waitUntil(t, "all erasures are purged", func() bool {
+		return c.writer.query("SELECT count(*) FROM domicile.erasures WHERE home = 'eu' AND purged_at IS NULL") == "0"
+	})
+	require.Empty(t, scanForCanaries(t, c.getBackupPath(), "canary-alice-changed", "canary-bob-2"))
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-bob-3"))
+}

@@ -68,7 +68,7 @@ func (e *Erasure) listRanges(b Backup) (ranges []ErasedRange) {
 		return nil
 	}
 	for _, erased := range e.Ranges {
-		if erased.Subject == e.Subject && slices.Contains(e.SparedBackups, b.Number) {
+		if e.keepsChanges(b, erased.Subject) {
 			continue
 		} else if b.Stamp.Epoch < e.Stamp.Epoch {
 			erased.Start, erased.End = txn.Position{}, MaxPosition

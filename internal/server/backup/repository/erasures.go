@@ -23,6 +23,8 @@ type Erasure struct {
 	Ranges []ErasedRange
 	// SparedBackups holds the Backup.Number of those in an earlier epoch that keep their changes of Subject.
 	SparedBackups []uint64
+	// Kept holds the further exceptions to Ranges, from cluster version 5.
+	Kept []KeptChanges
 	// OwnedRanges is what it erases in the changes that belong to the subjects of Ranges through a later subject key.
 	OwnedRanges []BackupRange
 	// isInsertionUnknown means that no position divides the changes of Last from those of the earlier holders. It is not stored.
@@ -134,6 +136,9 @@ func (d *decider) decideErasure(commit Commit, stamp Stamp, isSuperseded bool) (
 			decided.SparedBackups = commit.ChangeHolders.EndedNumbers
 		}
 		decided.Ranges = listErasedRanges(decided, related, insertedAt, isExact, archived)
+		if clusterversion.GetActive() >= 5 {
+			decided.Kept = d.listKeptChanges(decided, archived)
+		}
 		decided.OwnedRanges = d.listOwnedRanges(decided, commit.OwnedChanges)
 	}
 	return decided, nil
@@ -148,7 +153,8 @@ func (s *state) selectUnerasedBackups(target holder.Target, numbers []uint64, st
 	for _, number := range numbers {
 		b := s.getBackup(number)
 		mayHaveLaterValues := b.IsContinuous && b.Stamp.Epoch == erasedThrough.Epoch && !b.Stamp.Less(asFormerThrough) && erasedThrough.Less(stamp)
-		if b.Phase != Unknown && !b.IsRemoved() && b.Stamp.Less(stamp) && (!b.Stamp.Less(erasedThrough) || mayHaveLaterValues) {
+		isKept := slices.Contains(s.keptBackups[target], number) || slices.Contains(s.keptBackups[root], number)
+		if b.Phase != Unknown && !b.IsRemoved() && b.Stamp.Less(stamp) && (!b.Stamp.Less(erasedThrough) || mayHaveLaterValues || isKept) {
 			selected = append(selected, number)
 		}
 	}
@@ -309,7 +315,7 @@ func (s *state) listUndecided(index int) (undecided []Candidate) {
 				lacksTable := len(e.Erased) > 0 && slices.ContainsFunc(e.ReachedTables, func(t holder.Table) bool { return !slices.Contains(other.ReachedTables, t) })
 				return e.Stamp.Less(other.Stamp) && (!lacksTable || other.Answer == holder.ListedHolders)
 			}
-			return slices.Contains(other.Selected, c.Target) || slices.Contains(other.Spared, c.Target)
+			return slices.Contains(other.Selected, c.Target) || slices.Contains(other.Spared, c.Target) && !s.isKeptFor(e, c)
 		})
 		if c.BackupNumbers = s.selectUnerasedBackups(c.Target, c.BackupNumbers, e.Stamp); !isAnswered && (c.BackupNumbers != nil || e.Answer == holder.Unconfirmed) {
 			undecided = append(undecided, c)

@@ -30,10 +30,31 @@ type batch struct {
 	SettledThrough txn.Time `json:",omitempty"`
 	// SparedBackups holds each Erasure.SparedBackups that is not nil, by its index in erasures, while the batch is encoded.
 	SparedBackups map[int][]uint64 `json:",omitempty"`
-	// OwnedRanges does the same for the encoding of each Erasure.OwnedRanges.
-	OwnedRanges map[int][]byte `json:",omitempty"`
+	// OwnedRanges and Kept do the same for those fields.
+	OwnedRanges encodedLists `json:",omitempty"`
+	Kept        encodedLists `json:",omitempty"`
 
 	erasures []Erasure
+}
+
+// encodedLists holds the lists of a batch's erasures that are not empty, by index. JSON would alter their binary keys.
+type encodedLists map[int][]byte
+
+func putEncodedList[T any](lists encodedLists, index int, list []T, encode func(T, *codec.Writer)) {
+	if len(list) > 0 {
+		var w codec.Writer
+		codec.PutList(&w, list, encode)
+		lists[index] = w
+	}
+}
+
+func decodeList[T any](encoded []byte, list *[]T, decode func(*codec.Reader) T) error {
+	if encoded == nil {
+		return nil
+	}
+	r := codec.NewReader(encoded)
+	*list = codec.GetList(&r, decode)
+	return r.Finish()
 }
 
 // epochStart raises the epoch. RaisedAt is 0 unless it follows a recovery.
@@ -43,16 +64,13 @@ type epochStart struct {
 }
 
 func (b *batch) encode() []byte {
-	b.SparedBackups, b.OwnedRanges = map[int][]uint64{}, map[int][]byte{}
+	b.SparedBackups, b.OwnedRanges, b.Kept = map[int][]uint64{}, encodedLists{}, encodedLists{}
 	for i, e := range b.erasures {
 		if e.SparedBackups != nil {
 			b.SparedBackups[i] = e.SparedBackups
 		}
-		if e.OwnedRanges != nil {
-			var w codec.Writer
-			codec.PutList(&w, e.OwnedRanges, BackupRange.encode)
-			b.OwnedRanges[i] = w
-		}
+		putEncodedList(b.OwnedRanges, i, e.OwnedRanges, BackupRange.encode)
+		putEncodedList(b.Kept, i, e.Kept, KeptChanges.encode)
 	}
 	description, _ := json.Marshal(b) // it has only plain fields
 	var w codec.Writer
@@ -67,10 +85,7 @@ func decodeBatch(payload []byte) (*batch, error) {
 	b.erasures = codec.GetList(&r, decodeErasure)
 	for i := range b.erasures {
 		b.erasures[i].SparedBackups = b.SparedBackups[i]
-		if owned := codec.NewReader(b.OwnedRanges[i]); b.OwnedRanges[i] != nil {
-			b.erasures[i].OwnedRanges = codec.GetList(&owned, decodeBackupRange)
-			err = errors.Join(err, owned.Finish())
-		}
+		err = errors.Join(err, decodeList(b.OwnedRanges[i], &b.erasures[i].OwnedRanges, decodeBackupRange), decodeList(b.Kept[i], &b.erasures[i].Kept, decodeKeptChanges))
 	}
 	return b, errors.Join(err, r.Finish())
 }

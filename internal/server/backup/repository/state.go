@@ -35,6 +35,8 @@ type state struct {
 	erasedThrough  map[holder.Target]Stamp
 	// erasedAsFormerThrough is erasedThrough for the erasures at which the target was not the last holder of its key.
 	erasedAsFormerThrough map[holder.Target]Stamp
+	// keptBackups holds the Backup.Number of those that still have the changes of an erased target.
+	keptBackups map[holder.Target][]uint64
 	// indexesByKey has the indexes of the erasures that name a target with a given holder.ID.Key.
 	indexesByKey map[string][]int
 	// attempts holds the last attempt of each deferred call that is not settled.
@@ -51,6 +53,7 @@ func newState() *state {
 	return &state{
 		lastOwnNumbers: map[string]uint64{}, erasureIndexes: map[string]int{}, erasedThrough: map[holder.Target]Stamp{},
 		erasedAsFormerThrough: map[holder.Target]Stamp{}, indexesByKey: map[string][]int{}, attempts: map[txn.ID]attemptState{},
+		keptBackups: map[holder.Target][]uint64{},
 	}
 }
 
@@ -148,6 +151,7 @@ func (s *state) addErasure(e Erasure) {
 	index := len(s.erasures)
 	s.erasures, s.erasureIndexes[e.ID] = append(s.erasures, e), index
 	for _, target := range e.Selected {
+		s.updateKeptBackups(e, target)
 		s.erasedThrough[target] = maxStamp(s.erasedThrough[target], e.Stamp)
 		if target.Holder != e.Last.Holder {
 			s.erasedAsFormerThrough[target] = maxStamp(s.erasedAsFormerThrough[target], e.Stamp)
