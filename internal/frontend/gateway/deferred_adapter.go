@@ -102,7 +102,7 @@ func (s *deferredSession) PrepareTransaction(call *sql.DeferredCall, key txn.Key
 	statement := t.calls[1].Statement
 	statement.Parsed.IsInternal, statement.ParameterOIDs = false, parameterOIDs
 	s.prepared, s.deferredCallKey, t.isDeferred = t, key, true
-	return nil
+	return s.writer.bindCall(t, era, 1)
 }
 
 // checkCallIsQueued ends an attempt on a deferred call that another has finished, so that it keeps no lock from later calls.

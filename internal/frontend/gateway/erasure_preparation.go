@@ -78,6 +78,29 @@ func (w *writeCoordinator) prepareErasures(t *transaction, recorder *workspace.R
 	return cmp.Or(w.storeTentativeErasures(next), w.checkDeadline())
 }
 
+// excludeErasures takes an attempt with several homes, whose statements may erase. It fails if the dry run has erased. Otherwise
+// it takes the pending erasures out of the footprint, so that a replay which erases is retried.
+func (w *writeCoordinator) excludeErasures(t *transaction, attempt *writeAttempt) error {
+	recorder, footprint := attempt.guess.recorder, &attempt.request.Record.Footprint
+	var checkedKeys []txn.KeyAccess
+	hasErased := false
+	recorder.VisitWrites(func(write workspace.Write) {
+		if isPendingErasure(write.Key) {
+			checkedKeys, hasErased = append(checkedKeys, txn.KeyAccess{Key: write.Key, Mode: txn.Write}), hasErased || write.Row != nil
+		}
+	})
+	if hasErased {
+		return newErasureScopeError(t)
+	}
+	// This cancels the tentative erasures of an earlier attempt.
+	if err := w.prepareErasures(t, recorder, footprint); err != nil {
+		return err
+	}
+	restrictErasures(footprint, checkedKeys)
+	attempt.homes, attempt.guess.erases, attempt.request.IsHomeSequenced = footprint.CollectHomes(), false, false
+	return nil
+}
+
 // maxHolderCheckDuration bounds the wait of checkErasedHolders for a repository that does not answer.
 const maxHolderCheckDuration = 10 * time.Second
 

@@ -42,7 +42,9 @@ func (w *writeCoordinator) buildSubmission(t *transaction, history *attemptHisto
 		return err
 	}
 	if guess.erases && homes.Count() > 1 {
-		return newErasureScopeError(t)
+		if err := w.excludeErasures(t, attempt); err != nil {
+			return err
+		}
 	} else if guess.erases {
 		if err := w.prepareErasures(t, guess.recorder, &request.Record.Footprint); err != nil {
 			return err

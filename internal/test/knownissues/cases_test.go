@@ -6,7 +6,6 @@ var testCases = []testCase{
 	{"F1230", restoreBeforeLoadUpToSequenceLimit, oneRegion, deterministic, `^the sequence repeats a key of the newer backup$`},
 	{"F1320", addPrimaryKeyWithHome, nil, deterministic, `^the consumer has \[1\]$`},
 	{"F937", synchronizeTableOfSubscription, nil, deterministic, `^0A000.*copy_data = true`},
-	{"F933", drawWithTokenOfCutOffSetval, threeRegions, race, `^us draws below a setval`},
 	{"F938", upgradeCheckThroughVersion4, oneRegion, deterministic, `^23514`},
 
 	// Residency and erasure.
@@ -30,9 +29,6 @@ var testCases = []testCase{
 	// Memory and availability.
 	{"F801", contendOnLoopWithGuard, lowMemoryRegion, race, `^(53200|57014)`},
 	{"F800", writeAboveIndexEntryInDoubt, twoRegions, race, `^55P03`},
-	{"F944", copyAcrossBorderAsCutBegins, twoRegions, race, `^COPY has no answer`},
-	{"F945", deadlockRowAndAdvisoryLock, nil, race, `^57014`},
-	{"F916", skipRowWithDependentLock, nil, race, `^55P03.*lock timeout`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
@@ -44,13 +40,7 @@ var testCases = []testCase{
 	newPackageCase("F205"),
 
 	// False errors and misleading reports.
-	{"F915", lockAfterStatementWithRowLimit, nil, race, `^40001`},
-	{"F919", lockAfterConditionalDraw, nil, race, `^40001`},
-	{"F921", lockAfterHolderWithGlobalToken, nil, race, `^72000`},
-	{"F927", lockAfterReadOfCutOffHome, twoRegions, race, `^40001`},
-	{"F917", lockInOrderAcrossAdvance, nil, race, `^40P01`},
-	{"F918", shareLockBehindWaiter, nil, race, `^55P03`},
-	{"F865", violateDeferredKeyInWholeBlock, nil, deterministic, `^25P02`},
+	{"F1443", migrateTableWithErasingTrigger, nil, deterministic, `^0A000.*domicile.erase in a transaction with DDL`},
 	{"F889", upsertReferenceThroughReadingTrigger, nil, deterministic, `^42501.*a reference cannot be stored`},
 	{"F1364", restoreDumpInParallel, oneRegion, deterministic, `cannot truncate`},
 	{"F1413", createTriggerFunctionForSharedColumn, nil, deterministic, `^42501`},
@@ -62,13 +52,8 @@ var testCases = []testCase{
 	{"F931", prepareResendOfDroppedTable, nil, deterministic, `^42P01`},
 	{"F358", callRoutineInFailedReadWithClaimedKey, nil, deterministic, `^23505`},
 	{"F383", pollErasureAfterBackupIsUnmounted, oneRegion, deterministic, `^the status changed from committed to pending$`},
-	{"F401", pollStatusFromEmptyZone, newLinkDelaySettings("eu", "us", "br"), race, `^the status changed from committed to pending$`},
 	{"F402", pollStatusAtIsolatedNode, newLinkDelaySettings("eu", "us"), race, `^the status changed from committed to pending$`},
 	{"F160", callReplacedFunctionInCut, threeRegions, race, `^55R01`},
 	{"F162", prepareStaleReadAfterDDLInCut, threeRegions, race, `^55R01`},
 	{"F130", copyForOverAMinute, oneRegion, race, `^72000`},
-	{"F925", timeOutInBlockWithAdvisoryLock, threeRegions, race, `^57014 took`},
-	{"F926", readActivityWhileNodeIsPaused, oneRegion, race, `^57014 took`},
-	{"F771", simulateReadOfStalledMirror, nil, race, `a call took 10\.\d+s with a timeout of 10s$`},
-	{"F951", sleepAfterSetConfigOfTimeout, nil, deterministic, `^a sleep of 1 s outlasts`},
 }

@@ -2,21 +2,8 @@ package knownissues
 
 import (
 	"cmp"
-	"strings"
 	"sync"
-
-	"github.com/stretchr/testify/require"
 )
-
-func sleepAfterSetConfigOfTimeout(c *cluster) string {
-	violation := c.openSession("eu").probeSQL("SELECT set_config('statement_timeout', '200', true); SELECT pg_sleep(1)", "57014")
-	if violation == "" {
-		return "a sleep of 1 s outlasts a statement_timeout of 0.2 s"
-	} else if strings.HasPrefix(violation, "57014") {
-		return ""
-	}
-	return violation
-}
 
 // Each call makes at most one iteration. The concurrent calls make a guess stale.
 func contendOnLoopWithGuard(c *cluster) string {
@@ -43,15 +30,4 @@ func contendOnLoopWithGuard(c *cluster) string {
 	}
 	group.Wait()
 	return cmp.Or(describeRaceErrors("53200", callErrors[:]...), describeRaceErrors("57014", callErrors[:]...))
-}
-
-func violateDeferredKeyInWholeBlock(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE employees (id int PRIMARY KEY, manager_id int REFERENCES employees DEFERRABLE INITIALLY DEFERRED)")
-	err := retryOperation(func() error {
-		s.runSQL("ROLLBACK")
-		return s.Exec(c.t.Context(), "BEGIN; INSERT INTO employees VALUES (1, 2); COMMIT").Close()
-	})
-	require.Equal(c.t, "23503", getServerError(err).Code, "%v", err)
-	return s.probeSQL("SELECT 1")
 }

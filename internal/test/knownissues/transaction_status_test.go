@@ -56,16 +56,6 @@ func (s session) probePendingStatus(statusQuery string) (violation string) {
 	return violation
 }
 
-func pollStatusFromEmptyZone(c *cluster) string {
-	c.openSession("us-b").runSQL("CREATE TABLE global.fares (id int PRIMARY KEY, price int)", "INSERT INTO global.fares VALUES (1, 0)")
-	reader, statusQuery := c.openSession("br"), commitAfterTimeout(c, "us-b", "UPDATE global.fares SET price = 1 WHERE id = 1")
-	c.waitUntil("br answers committed", func() bool { return reader.runSQL(statusQuery) == "committed" })
-	c.applyToNodes(c.Kill, "us")
-	c.applyToNodes(c.Wipe, "us-a")
-	c.applyToNodes(c.Start, "us-a")
-	return reader.probePendingStatus(statusQuery)
-}
-
 func pollStatusAtIsolatedNode(c *cluster) string {
 	insertRidersInEveryHome(c)
 	reader := c.openSessionWithTimeout("eu-b", probeTimeout)

@@ -25,3 +25,13 @@ func upsertReferenceThroughReadingTrigger(c *cluster) string {
 	_, err := s.trySQL("INSERT INTO passengers VALUES ('eu', 1, '" + reference + "') ON CONFLICT (home, id) DO UPDATE SET name = excluded.name")
 	return describeError(err)
 }
+
+func migrateTableWithErasingTrigger(c *cluster) string {
+	s := c.openSession("eu")
+	s.runSQL(`CREATE TABLE members (home region, id bigint, name personal.text, is_closed boolean, PRIMARY KEY (home, id));
+		CREATE FUNCTION erase_member() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN CALL domicile.erase('members', NEW.home, NEW.id); RETURN NULL; END $$;
+		CREATE TRIGGER erase_member AFTER UPDATE ON members FOR EACH ROW WHEN (NEW.is_closed) EXECUTE FUNCTION erase_member()`)
+	s.runSQL("INSERT INTO members (home, id) VALUES ('eu', 1)")
+	_, err := s.trySQL("ALTER TABLE members ADD COLUMN tier int; UPDATE members SET tier = 1 WHERE home = 'eu'")
+	return describeError(err)
+}
