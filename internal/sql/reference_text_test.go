@@ -36,6 +36,21 @@ func TestUpsertKeepsReferenceDespiteTriggers(t *testing.T) {
 	}
 }
 
+func TestUpsertKeepsReferenceInAColumnThatNoTriggerReads(t *testing.T) {
+	d := newTestDatabase(t)
+	d.mustExecute(`CREATE TABLE people (home region, id int, name personal.text, email personal.text, PRIMARY KEY (home, id));
+		CREATE FUNCTION normalize_email() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.email := lower(NEW.email); RETURN NEW; END $$;
+		CREATE TRIGGER normalize_email BEFORE INSERT ON people FOR EACH ROW EXECUTE FUNCTION normalize_email()`)
+	d.mustExecute("INSERT INTO people VALUES ('eu', 1, 'canary-1', 'canary-2')")
+	reference := regexp.MustCompile(`ref:eu:\S+`).FindString(d.mustExecute("SELECT domicile.ref(name) FROM people"))
+	const upsert = "INSERT INTO people VALUES (%s) ON CONFLICT (home, id) DO UPDATE SET name = excluded.name, email = excluded.email"
+	assert.Equal(t, "INSERT 0 1", d.executeScript(fmt.Sprintf(upsert, "'eu', 1, $1, 'CANARY-3'"), reference))
+	for _, values := range []string{"'eu', 2, $1, NULL", "'eu', 1, NULL, $1"} {
+		assert.Contains(t, d.executeScript(fmt.Sprintf(upsert, values), reference), "ERROR 42501: a reference", values)
+	}
+	assert.Contains(t, d.mustExecute("SELECT name, email FROM people"), "> canary-1 | canary-3\nSELECT 1")
+}
+
 func TestReferenceIsNeverStoredAsAValue(t *testing.T) {
 	for home, region := range testRegions[:2] {
 		t.Run(region, func(t *testing.T) {

@@ -133,7 +133,7 @@ func (b *tableBuilder) dropColumn(command columnCommand) error {
 		return sqlerr.NewUnsupported(`dropping column "%s" of the primary key`, column.Name)
 	}
 	object, cascades := "column "+column.Name+" of table "+b.table.Name, command.Behavior == pg_query.DropBehavior_DROP_CASCADE
-	if err := b.dropDependentTriggers(b.table, cascades, object, newColumnDependency(column.Name)); err != nil {
+	if err := b.dropDependentTriggers(b.table, cascades, object, b.newColumnDependency(column.Name)); err != nil {
 		return err
 	}
 	b.table.ForeignKeys = slices.DeleteFunc(b.table.ForeignKeys, func(key catalog.ForeignKey) bool { return slices.Contains(key.Columns, ordinal) })

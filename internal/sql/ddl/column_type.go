@@ -25,7 +25,7 @@ func (b *tableBuilder) changeType(command columnCommand) error {
 	}
 	err = refuseClauses(
 		clause{from.IsPersonal != to.IsPersonal, "changing whether a column is personal"},
-		clause{slices.ContainsFunc(b.table.Triggers, newColumnDependency(command.Name)), "changing the type of a column that a trigger definition uses"},
+		clause{slices.ContainsFunc(b.table.Triggers, b.newColumnDependency(command.Name)), "changing the type of a column that a trigger definition uses"},
 		clause{definition.CollClause != nil, "COLLATE in a column definition"},
 		clause{command.column.ConvertedFrom != nil, "changing the type of a column twice in one statement"},
 	)

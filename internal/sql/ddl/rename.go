@@ -104,7 +104,7 @@ func (b *tableBuilder) renameColumn(name, newName string) error {
 		return sqlerr.New(sqlerr.DuplicateColumn, `column "%s" of relation "%s" already exists`, newName, t.Name)
 	}
 	t.Columns[ordinal].Name = newName
-	renameTriggerColumn(t, name, newName)
+	b.renameTriggerColumn(t, name, newName)
 	return b.rewriteChecks(name, newName)
 }
 

@@ -224,8 +224,8 @@ func (b *tableBuilder) setTriggersDisabled(name string, isDisabled bool) (err er
 	return err
 }
 
-// listColumnTokens returns the tokens of condition, a stored WHEN clause, that name column in OLD.column or NEW.column.
-func listColumnTokens(condition, column string) (matches []parser.Token) {
+// listColumnTokens returns the tokens of condition, a stored WHEN clause, that name column in OLD.column, NEW.column or (row).column.
+func (e *execution) listColumnTokens(condition, column string) (matches []parser.Token) {
 	if condition == "" {
 		return nil
 	}
@@ -242,25 +242,30 @@ func listColumnTokens(condition, column string) (matches []parser.Token) {
 	for i, token := range tokens {
 		if starts[token.Start] {
 			matches = append(matches, tokens[i+2])
+		} else if e.ctx.ClusterVersion >= 5 && token.Kind == ')' && i+2 < len(tokens) && tokens[i+1].Kind == '.' {
+			selection, _ := parseExpression("new." + condition[tokens[i+2].Start:tokens[i+2].End])
+			if slices.Equal(getStrings(selection.GetColumnRef().GetFields()), []string{"new", column}) {
+				matches = append(matches, tokens[i+2])
+			}
 		}
 	}
 	return matches
 }
 
 // newColumnDependency returns the predicate for the triggers that name column in UPDATE OF or WHEN.
-func newColumnDependency(column string) func(catalog.Trigger) bool {
+func (e *execution) newColumnDependency(column string) func(catalog.Trigger) bool {
 	return func(trigger catalog.Trigger) bool {
-		return slices.Contains(trigger.UpdateColumns, column) || listColumnTokens(trigger.Condition, column) != nil
+		return slices.Contains(trigger.UpdateColumns, column) || e.listColumnTokens(trigger.Condition, column) != nil
 	}
 }
 
-func renameTriggerColumn(t *catalog.Table, name, newName string) {
+func (e *execution) renameTriggerColumn(t *catalog.Table, name, newName string) {
 	for i := range t.Triggers {
 		trigger := &t.Triggers[i]
 		if index := slices.Index(trigger.UpdateColumns, name); index >= 0 {
 			trigger.UpdateColumns = slices.Replace(slices.Clone(trigger.UpdateColumns), index, index+1, newName)
 		}
-		for _, token := range slices.Backward(listColumnTokens(trigger.Condition, name)) {
+		for _, token := range slices.Backward(e.listColumnTokens(trigger.Condition, name)) {
 			trigger.Condition = trigger.Condition[:token.Start] + parser.FormatName(newName) + trigger.Condition[token.End:]
 		}
 	}

@@ -19,8 +19,9 @@ type Trigger struct {
 	Condition Routine
 	// ConditionRequirement stands for the privileges that Matches needs.
 	ConditionRequirement catalog.Requirement
-	// ReadsPersonal means that it reads a personal column of OLD or NEW.
-	ReadsPersonal bool
+	// ReadsPersonal means that it reads a personal column of OLD or NEW. From cluster version 5 on, PersonalOrdinals lists those.
+	ReadsPersonal    bool
+	PersonalOrdinals []int
 	// AssignedOrdinals lists the columns that it may change in NEW.
 	AssignedOrdinals  []int
 	IsSecurityDefiner bool
@@ -60,7 +61,7 @@ func (b *compiler) bindTriggers(target *writeTarget, event catalog.TriggerEvents
 		}
 		return table.Trigger{
 			Fire: trigger.Fire, Matches: trigger.Matches, MatchesOnSnapshot: isOfTarget, FiresOnSnapshot: firesOnSnapshot,
-			NeedsPersonal: needsPersonal, ReadsPersonal: trigger.ReadsPersonal,
+			NeedsPersonal: needsPersonal, PersonalOrdinals: trigger.PersonalOrdinals,
 		}
 	})
 }

@@ -39,7 +39,8 @@ type trigger struct {
 
 // rowUsage says what a trigger does with the fields of OLD and NEW.
 type rowUsage struct {
-	readsPersonal    bool
+	// personalOrdinals lists the personal columns that it reads.
+	personalOrdinals []int
 	assignedOrdinals []int
 }
 
@@ -80,7 +81,7 @@ func (l *Linker) resolveTrigger(table *catalog.Table, definition *catalog.Trigge
 	}
 	compiled := &plan.Trigger{
 		Routine: plan.Routine{Effects: r.effects}, Fire: (&callSite{routine: r}).fireTrigger, IsSecurityDefiner: function.IsSecurityDefiner,
-		ReadsPersonal: r.trigger.readsPersonal, AssignedOrdinals: r.trigger.assignedOrdinals,
+		ReadsPersonal: r.trigger.personalOrdinals != nil, PersonalOrdinals: r.trigger.personalOrdinals, AssignedOrdinals: r.trigger.assignedOrdinals,
 	}
 	if t := r.trigger; t.conditionOwner != nil {
 		compiled.Matches, compiled.Condition = (&callSite{routine: r}).matchCondition, t.conditionCall
@@ -91,10 +92,10 @@ func (l *Linker) resolveTrigger(table *catalog.Table, definition *catalog.Trigge
 		compiled.ReadsPersonal = table.HasPersonalColumn()
 	case r.body == nil:
 		// The trigger fires itself, so only an earlier pass has seen the rest of its body.
-		compiled.ReadsPersonal, compiled.AssignedOrdinals = known.readsPersonal, known.assignedOrdinals
+		compiled.ReadsPersonal, compiled.PersonalOrdinals, compiled.AssignedOrdinals = known.personalOrdinals != nil, known.personalOrdinals, known.assignedOrdinals
 	case r.isRecursive && l.ClusterVersion >= 5:
 		found := r.trigger.rowUsage
-		l.needsPass = l.needsPass || found.readsPersonal != known.readsPersonal || len(found.assignedOrdinals) != len(known.assignedOrdinals)
+		l.needsPass = l.needsPass || len(found.personalOrdinals) != len(known.personalOrdinals) || len(found.assignedOrdinals) != len(known.assignedOrdinals)
 		l.knownTriggers[key] = found
 	}
 	l.describeVolatility(r, &compiled.Routine)
@@ -167,9 +168,11 @@ func (b *bodyCompiler) compileTriggerCondition(t *trigger) {
 // recordRead notes a read of record, or of its field if fieldNames has one. t may be nil.
 func (t *trigger) recordRead(record *variable, fieldNames qualifiedName) {
 	if t != nil && (record.Slot == t.old.Slot || record.Slot == t.next.Slot) {
-		t.readsPersonal = t.readsPersonal || slices.ContainsFunc(record.Fields, func(field plan.Variable) bool {
-			return field.Type.IsPersonal && (len(fieldNames) == 0 || field.Name == fieldNames[0])
-		})
+		for ordinal, field := range record.Fields {
+			if field.Type.IsPersonal && (len(fieldNames) == 0 || field.Name == fieldNames[0]) && !slices.Contains(t.personalOrdinals, ordinal) {
+				t.personalOrdinals = append(t.personalOrdinals, ordinal)
+			}
+		}
 	}
 }
 

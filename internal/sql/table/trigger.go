@@ -23,8 +23,8 @@ type Trigger struct {
 	MatchesOnSnapshot, FiresOnSnapshot bool
 	// NeedsPersonal means that the personal values of the old row must be available.
 	NeedsPersonal bool
-	// ReadsPersonal means that it reads a personal column of old or next.
-	ReadsPersonal bool
+	// PersonalOrdinals lists the personal columns that it reads of old or next.
+	PersonalOrdinals []int
 
 	isBefore bool
 	// precedesForeignKeys is set for an AFTER trigger whose name sorts before those with which PostgreSQL enforces foreign keys.
@@ -151,10 +151,15 @@ func (w *Writer) FireBeforeInsert(values []value.Value) (bool, error) {
 	}
 	triggers := w.table.selectTriggers(catalog.InsertEvent, true, Assignment{})
 	// A trigger that reads the text of a reference could turn it into one that Insert does not recognize.
-	if w.ctx.ClusterVersion < 5 || slices.ContainsFunc(triggers, func(trigger Trigger) bool { return trigger.ReadsPersonal }) {
-		if err := w.table.replaceReferenceTexts(w.ctx, Stored{}, values, allColumnsSet); err != nil {
-			return false, err
+	readColumns := allColumnsSet
+	if w.ctx.ClusterVersion >= 5 {
+		readColumns = newColumnSet()
+		for _, trigger := range triggers {
+			readColumns |= newColumnSet(trigger.PersonalOrdinals...)
 		}
+	}
+	if err := w.table.replaceReferenceTexts(w.ctx, Stored{}, values, readColumns); err != nil {
+		return false, err
 	}
 	return w.table.proposeRow(w.ctx, triggers, catalog.InsertEvent, nil, values)
 }

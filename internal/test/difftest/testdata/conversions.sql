@@ -58,3 +58,15 @@ CREATE UNIQUE INDEX ON crate_orders (rider_id) WHERE ((a)::text = 'small'::text)
 ! ALTER TABLE crate_orders ALTER b TYPE crate_size USING b::crate_size
 ALTER TABLE crate_orders ALTER c TYPE crate_size USING c::crate_size
 INSERT INTO crate_orders VALUES (1, 1, 'small'), (2, 1, 'small') ON CONFLICT (rider_id) WHERE a = 'small' DO NOTHING
+
+-- A WHEN clause depends on a field that it selects from a row in parentheses.
+CREATE TABLE tolls (id int PRIMARY KEY, fare int, "Tip" int); CREATE TABLE toll_audits (id int); INSERT INTO tolls VALUES (1, 900, 0)
+CREATE FUNCTION audit_toll() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO toll_audits VALUES (NEW.id); RETURN NEW; END $$
+CREATE TRIGGER audit_fare AFTER UPDATE ON tolls FOR EACH ROW WHEN ((NEW).fare <> ((OLD)) . FARE AND NEW.fare > 0 AND (NEW)."Tip" = 0) EXECUTE FUNCTION audit_toll()
+! ALTER TABLE tolls DROP "Tip"
+! ALTER TABLE tolls ALTER "Tip" TYPE text
+ALTER TABLE tolls RENAME fare TO fare_cents
+ALTER TABLE tolls RENAME "Tip" TO tip
+UPDATE tolls SET fare_cents = 901
+ALTER TABLE tolls ADD fare numeric
+UPDATE tolls SET fare_cents = 902; SELECT count(*) FROM toll_audits
