@@ -48,3 +48,18 @@ func TestUpgradeFromVersion3KeepsTheLogicOfChecks(t *testing.T) {
 		require.Equal(t, expected, listOutcomes(func(text string) string { return d.executeScript(text) }), check)
 	}
 }
+
+// A cluster that has run at version 4 cannot tell which rules have validated a check.
+func TestUpdateMayKeepAValueThatVersion3Validated(t *testing.T) {
+	d := newTestDatabaseAt(t, 4)
+	d.mustReplayAsVersion3("CREATE TABLE users (id int PRIMARY KEY, email text CHECK (email = lower(email)), balance int CHECK (balance >= 0))")
+	d.mustReplayAsVersion3("INSERT INTO users VALUES (1, 'joÃo', 0)")
+	const save = "UPDATE users SET email = 'joÃo', balance = 1"
+	require.Contains(t, d.sequenceScript(save), "ERROR 23514")
+	d.raiseClusterVersion(5)
+	d.mustExecute(save)
+	d.mustExecute("INSERT INTO users VALUES (1, 'ana', 2) ON CONFLICT (id) DO UPDATE SET email = users.email, balance = 2")
+	for _, statement := range []string{"UPDATE users SET email = 'joÕo'", "UPDATE users SET email = email, balance = -1", "INSERT INTO users VALUES (2, 'joÃo', 0)"} {
+		require.Contains(t, d.executeScript(statement), "ERROR 23514", statement)
+	}
+}

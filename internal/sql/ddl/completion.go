@@ -35,7 +35,7 @@ func CompleteStep(ctx *eval.Context, t, unstaged *catalog.Table, home txn.Home, 
 				catalog.ResolveDefinitionVersion(check.ClusterVersion))
 		}
 	}
-	completion := table.Completion{Table: table.Open(ctx.Catalog, t), Unstaged: unstaged, Check: func(index int, values []value.Value) (bool, error) {
+	completion := table.Completion{Table: table.Open(ctx.Catalog, t), Unstaged: unstaged, Check: func(index int, values, _ []value.Value) (bool, error) {
 		if conditions[index] == nil {
 			return true, nil
 		}

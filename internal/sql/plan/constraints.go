@@ -135,9 +135,11 @@ func (b *compiler) generateChecks(checks *checkSet) func(*eval.Context) table.Ch
 		return func(*eval.Context) table.Check { return acceptRow }
 	}
 	return func(c *eval.Context) table.Check {
-		return func(index int, values []value.Value) (bool, error) {
+		return func(index int, values, old []value.Value) (bool, error) {
 			if conditions[index] == nil || c.IgnoresGuards {
 				return true, nil
+			} else if old != nil {
+				return checks.keepsEarlierViolation(index, values, old), nil
 			}
 			copy(row.getValues(c), values)
 			result, err := conditions[index](c)
@@ -149,4 +151,13 @@ func (b *compiler) generateChecks(checks *checkSet) func(*eval.Context) table.Ch
 	}
 }
 
-func acceptRow(int, []value.Value) (bool, error) { return true, nil }
+// keepsEarlierViolation reports whether the update of old to values leaves all inputs of the constraint at index as they were validated.
+// The result can differ all the same if that was before version 4, which has changed the case mappings.
+func (s *checkSet) keepsEarlierViolation(index int, values, old []value.Value) bool {
+	check := &s.row.definition.Checks[index]
+	return check.ClusterVersion == 0 && check.Validity == catalog.Validity{} && !s.conditions[index].contains(func(e *expr) bool {
+		return isMutableCall(e) || e.op == opColumn && e.column.relation == s.row && values[e.column.getOrdinal()] != old[e.column.getOrdinal()]
+	})
+}
+
+func acceptRow(int, []value.Value, []value.Value) (bool, error) { return true, nil }

@@ -198,7 +198,7 @@ func (c *Completion) validateRow(ctx *eval.Context, values []value.Value) error 
 		}
 	}
 	for i, check := range definition.Checks {
-		if isSatisfied, err := c.Check(i, values); err != nil {
+		if isSatisfied, err := c.Check(i, values, nil); err != nil {
 			return err
 		} else if !isSatisfied {
 			err := sqlerr.New(sqlerr.CheckViolation, `check constraint "%s" of relation "%s" is violated by some row`, check.Name, definition.Name)

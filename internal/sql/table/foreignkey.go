@@ -320,7 +320,7 @@ func (w *Writer) updateChildren(check pendingCheck, children []Stored) error {
 }
 
 func (f *foreignKey) newChildCheck(ctx *eval.Context) Check {
-	return func(index int, values []value.Value) (bool, error) {
+	return func(index int, values, _ []value.Value) (bool, error) {
 		result, err := f.childChecks[index].evaluate(ctx, f.child, values)
 		return result.IsNull() || result.GetBool(), ConvertStagedError(ctx, f.child.Definition, f.child.Definition.Checks[index].IsValidating, err)
 	}

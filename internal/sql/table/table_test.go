@@ -135,7 +135,7 @@ func TestCheckViolationHidesPersonalValues(t *testing.T) {
 	d := newDatabase(t, "CREATE TABLE accounts (id bigint PRIMARY KEY, owner personal.text, balance bigint CHECK (balance >= 0))")
 	require.True(t, d.openTable("accounts").IsAddable(2))
 	err := d.write(eu, func(x *transaction) error {
-		writer := x.openTable("accounts").NewWriter(x.ctx, func(_ int, values []value.Value) (bool, error) { return values[2].GetInt() >= 0, nil })
+		writer := x.openTable("accounts").NewWriter(x.ctx, func(_ int, values, _ []value.Value) (bool, error) { return values[2].GetInt() >= 0, nil })
 		_, err := writer.Insert(x.convertValues(1, personalText("Ada"), -1))
 		return err
 	})

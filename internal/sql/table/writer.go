@@ -14,8 +14,9 @@ import (
 )
 
 // Check evaluates the CHECK constraint Definition.Checks[index] on a typed row. It returns false only
-// if the result is false, not if it is NULL.
-type Check func(index int, values []value.Value) (bool, error)
+// if the result is false, not if it is NULL. old is nil, or the row that an update replaces after a result of false. A violation
+// that the update has merely kept may then pass.
+type Check func(index int, values, old []value.Value) (bool, error)
 
 // Writer performs the writes of one execution of one statement, which ends with Finish. It retains
 // no values slice. It must not be used during a Scan.
@@ -211,7 +212,10 @@ func (w *Writer) checkColumns(old Stored, values []value.Value, assignment Assig
 		return err
 	}
 	for i := range t.Definition.Checks {
-		isSatisfied, err := w.check(i, values)
+		isSatisfied, err := w.check(i, values, nil)
+		if !isSatisfied && err == nil && old.Exists() && w.ctx.ClusterVersion >= 5 {
+			isSatisfied, err = w.check(i, values, t.decodeAll(w.ctx, old))
+		}
 		if err != nil {
 			return err
 		}
