@@ -244,7 +244,7 @@ func findNotNullField(record *expr) int {
 
 // newWholeRow returns the record of entry, which is NULL where an outer join has found no row of it.
 func (b *compiler) newWholeRow(entry *rangeEntry) *expr {
-	record := b.newNamedRecord(entry.columns)
+	record := b.newNamedRecord(entry.listRowFields())
 	if !entry.isNullable {
 		return record
 	}

@@ -201,6 +201,8 @@ type column struct {
 	isNamed bool
 	// isHidden marks a column that an input of a view has gained since the definition of the view.
 	isHidden bool
+	// fieldName is the name of a hidden column in a whole row, or "" if a whole row omits it.
+	fieldName string
 	// mayHoldFailure means that the register may hold a value.NewFailure, whose error a read returns.
 	mayHoldFailure bool
 	// meetsPersonal means that markPersonal has visited the origins.

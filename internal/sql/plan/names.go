@@ -30,6 +30,9 @@ type rangeEntry struct {
 	columns      []namedExpr
 	// systemColumns are not part of * or of the whole row.
 	systemColumns []namedExpr
+	// laterColumns are hidden columns that are part of the whole row. omitsLaterColumn means that there are others.
+	laterColumns     []namedExpr
+	omitsLaterColumn bool
 	// isScalar is set for a function with one column, whose name stands for that column and not for a row.
 	isScalar bool
 	// isNullable is set on the side of an outer join that may have no row, and isJoin for the alias of a join.
@@ -37,6 +40,9 @@ type rangeEntry struct {
 	// input is set in a traced query.
 	input *tracedInput
 }
+
+// listRowFields returns the columns of the whole row of e.
+func (e *rangeEntry) listRowFields() []namedExpr { return slices.Concat(e.columns, e.laterColumns) }
 
 // nameList is the names that a FROM item defines.
 type nameList struct {
@@ -103,6 +109,10 @@ func nameRelation(r *relation, alias *pg_query.Alias) nameList {
 	for _, register := range r.columns {
 		if register.Name != catalog.RowIDColumn {
 			entry.columns = append(entry.columns, namedExpr{register.Name, register.newRead()})
+		} else if register.fieldName != "" {
+			entry.laterColumns = append(entry.laterColumns, namedExpr{register.fieldName, register.newRead()})
+		} else if register.isHidden {
+			entry.omitsLaterColumn = true
 		}
 	}
 	if last := len(entry.columns) - 1; r.hasTableOID {

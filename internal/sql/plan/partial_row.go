@@ -14,7 +14,7 @@ import (
 //
 //	(SELECT x FROM (SELECT r.a, r.b) x [WHERE x.a IS NOT NULL])
 //
-// It has the condition if r is outer-joined. A dump writes it for a whole row that has hidden columns. A view binds it as it
+// It has the condition if r is outer-joined. A dump writes it for a whole row that omits a hidden column. A view binds it as it
 // binds a whole row, so the restored view has the plan of the original.
 
 // findWitnessIndex returns the index of a column of entry that is NULL only where an outer join has found no row of it, or -1.
@@ -23,7 +23,7 @@ func findWitnessIndex(entry *rangeEntry) int {
 		return -1
 	}
 	var record expr
-	for _, named := range entry.columns {
+	for _, named := range entry.listRowFields() {
 		record.args = append(record.args, named.expr)
 	}
 	return findNotNullField(&record)
@@ -103,6 +103,6 @@ func (b *compiler) findPartialEntry(fields []*pg_query.Node) *rangeEntry {
 		return nil
 	}
 	partial := *entry
-	partial.columns = columns
+	partial.columns, partial.laterColumns = columns, nil
 	return &partial
 }

@@ -59,7 +59,7 @@ func (b *compiler) findViewItem(name *pg_query.RangeVar) *fromItem {
 	}
 	for i, output := range item.relation.columns {
 		if output.Name = object.View.Columns[i].Name; b.scope.view != nil && b.scope.view.IsInputColumnHidden(object, i) {
-			output.Name, output.isHidden = catalog.RowIDColumn, true // no name refers to it
+			b.hideLaterColumn(output)
 		}
 	}
 	return item
@@ -76,10 +76,19 @@ func (b *compiler) addViewTable(row *relation) {
 	b.viewTables[b.scope.view] = append(b.viewTables[b.scope.view], row)
 	fieldCount := b.scope.view.CountVisibleFields(row.definition)
 	for ordinal, stored := range row.definition.Columns {
-		if stored.Field >= fieldCount {
-			row.columns[ordinal].Name, row.columns[ordinal].isHidden = catalog.RowIDColumn, stored.Name != catalog.RowIDColumn // no name refers to it
+		if stored.Field >= fieldCount && stored.Name != catalog.RowIDColumn {
+			b.hideLaterColumn(row.columns[ordinal])
 		}
 	}
+}
+
+// hideLaterColumn hides a column that an input of the view has gained from each name and *. As in PostgreSQL, a whole row has it,
+// unless it is personal, which would change the view's type, or the view is from before cluster version 5.
+func (b *compiler) hideLaterColumn(later *column) {
+	if b.scope.DefinitionVersion >= 5 && !later.Type.IsPersonal {
+		later.fieldName = later.Name
+	}
+	later.Name, later.isHidden = catalog.RowIDColumn, true
 }
 
 // ViewDescription is what binding the query of a view has found.
@@ -117,8 +126,9 @@ func DescribeView(scope *Scope, view *catalog.View) (description ViewDescription
 			key := row.definition.FormatViewKey()
 			described.FieldCounts[key] = row.definition.FieldCount
 			for _, ordinal := range row.listUsedOrdinals() {
-				used := row.definition.Columns[ordinal]
-				described.Inputs = append(described.Inputs, fmt.Sprintf("%s %d %s", key, used.Field, used.Type))
+				if used := row.definition.Columns[ordinal]; !row.columns[ordinal].isHidden {
+					described.Inputs = append(described.Inputs, fmt.Sprintf("%s %d %s", key, used.Field, used.Type))
+				}
 			}
 		}
 		return func() *catalog.View {

@@ -15,7 +15,7 @@ import (
 )
 
 // HideLaterColumns returns a query that, with all columns visible, has the plan of view, which does not see the columns that its
-// inputs have gained. The query lists the visible columns in place of each * and whole row. If that is not enough, its aliases also
+// inputs have gained. The query lists the visible columns in place of each *, and the fields of each whole row that omits one. If that is not enough, its aliases also
 // rename the hidden and the duplicate columns, which makes it depend on their order. After an error it returns view.Query.
 func HideLaterColumns(scope *Scope, view *catalog.View) (string, error) {
 	query, err := rewriteView(scope, view, false)
@@ -68,6 +68,8 @@ type inputSpelling struct {
 	qualifier, visibleNames []string
 	// isChanged means that a * or a whole row of the input would have other columns in the rewritten query.
 	isChanged bool
+	// aliasNames has the name of each column, hidden or not, if the input gets an alias.
+	aliasNames []string
 }
 
 func newViewRewriter(trace *viewTrace, renamesColumns bool) *viewRewriter {
@@ -75,6 +77,11 @@ func newViewRewriter(trace *viewTrace, renamesColumns bool) *viewRewriter {
 	usedText := strings.ToLower(trace.view.Query)
 	for _, input := range trace.inputs {
 		usedText += strings.Join(input.columnNames, " ")
+	}
+	for _, row := range trace.wholeRows {
+		for _, later := range row.entry.laterColumns {
+			usedText += " " + later.name
+		}
 	}
 	for strings.Contains(usedText, r.unusedPrefix) {
 		r.unusedPrefix += "_"
@@ -106,6 +113,7 @@ func (r *viewRewriter) nameInput(input *tracedInput, index int, isRenamed bool) 
 		}
 	}
 	if isRenamed {
+		spelling.aliasNames = allNames
 		setAlias(input.node, &pg_query.Alias{Aliasname: spelling.qualifier[0], Colnames: newStringNodes(allNames)})
 	}
 	return spelling
@@ -142,6 +150,21 @@ func (r *viewRewriter) listTargets(names nameList) (targets []*pg_query.Node) {
 	return targets
 }
 
+// listRowTargets is listTargets for the whole row of entry.
+func (r *viewRewriter) listRowTargets(entry rangeEntry) []*pg_query.Node {
+	targets, spelling := r.listTargets(nameList{[]rangeEntry{entry}, entry.columns}), r.spellings[entry.input]
+	for _, later := range entry.laterColumns {
+		name := later.name
+		if spelling.aliasNames != nil {
+			name = spelling.aliasNames[later.expr.column.getOrdinal()]
+		}
+		target := pg_query.MakeResTargetNodeWithVal(newReferenceNode(append(slices.Clip(spelling.qualifier), name)...), 0)
+		setTargetName(target.GetResTarget(), later.name)
+		targets = append(targets, target)
+	}
+	return targets
+}
+
 // setTargetName gives target an alias unless it is a reference to a column called name.
 func setTargetName(target *pg_query.ResTarget, name string) {
 	if fields := target.Val.GetColumnRef().GetFields(); fields == nil || fields[len(fields)-1].GetString_().GetSval() != name {
@@ -156,14 +179,14 @@ func (r *viewRewriter) rewriteTree() {
 		}
 	}
 	for node, row := range r.wholeRows {
-		if !r.isChanged(row.entry) {
+		if !row.entry.omitsLaterColumn && r.spellings[row.entry.input].aliasNames == nil {
 			continue
 		}
 		witnessName := ""
 		if row.witnessIndex >= 0 {
-			witnessName = row.entry.columns[row.witnessIndex].name
+			witnessName = row.entry.listRowFields()[row.witnessIndex].name
 		}
-		query := newPartialRowQuery(r.unusedPrefix+"row", r.listTargets(nameList{[]rangeEntry{row.entry}, row.entry.columns}), witnessName)
+		query := newPartialRowQuery(r.unusedPrefix+"row", r.listRowTargets(row.entry), witnessName)
 		node.Node = &pg_query.Node_SubLink{SubLink: &pg_query.SubLink{SubLinkType: pg_query.SubLinkType_EXPR_SUBLINK, Subselect: query}}
 	}
 	for target, name := range r.targetNames {

@@ -70,3 +70,16 @@ ALTER TABLE tolls RENAME "Tip" TO tip
 UPDATE tolls SET fare_cents = 901
 ALTER TABLE tolls ADD fare numeric
 UPDATE tolls SET fare_cents = 902; SELECT count(*) FROM toll_audits
+
+-- A whole row in a view has the columns that its input gains later, unlike a *.
+CREATE TABLE fares (id int PRIMARY KEY, cents int); CREATE TABLE fare_notes (note text); INSERT INTO fares VALUES (1, 900), (2, 900); INSERT INTO fare_notes VALUES ('a')
+CREATE VIEW fare_ids AS SELECT id FROM fares
+CREATE VIEW fare_rows AS SELECT id, to_jsonb(f) AS document, to_json(f.*)::text AS star, f::text AS whole, f IS NOT NULL AS is_complete, ROW(f.*)::text AS expanded, (f).cents FROM fares f
+CREATE VIEW fare_summary AS SELECT jsonb_agg(f ORDER BY id) AS documents, (SELECT to_jsonb(n) FROM fare_notes n) AS note, (SELECT max(i::text) FROM fare_ids i) AS of_view, (SELECT max(s::text) FROM (SELECT * FROM fares) s) AS of_subquery FROM fares f
+CREATE VIEW joined_fares AS SELECT n, to_jsonb(f) AS document FROM generate_series(1, 3) n LEFT JOIN fares f ON f.id = n
+ALTER TABLE fares ADD tip int, ADD n text DEFAULT 'x'; ALTER TABLE fare_notes ADD author text; CREATE OR REPLACE VIEW fare_ids AS SELECT id, cents FROM fares
+UPDATE fares SET tip = 100 WHERE id = 1
+SELECT * FROM fare_rows; SELECT * FROM fare_summary; SELECT * FROM joined_fares
+ALTER TABLE fares RENAME tip TO gratuity
+ALTER TABLE fares DROP n
+SELECT * FROM fare_rows; SELECT * FROM fare_summary; SELECT * FROM joined_fares
