@@ -6,5 +6,5 @@
 - **Cause:** A later column was hidden from the whole row too.
 - **Fix:** A whole row has the later shared columns, and the view does not depend on them. A dump writes a partial row only if the row omits a column or the input needs an alias.
 - **Kept:** An earlier view keeps its columns until it is replaced, so that an upgrade shows its readers no further data. A later personal column is omitted, since it would make the result personal.
-- **What remains:** A partial row in a loaded dump gains no further columns. In a `WHEN` clause, `ROW(NEW.*)` has later columns, unlike in PostgreSQL.
+- **What remains:** A partial row in a loaded dump gains no further columns.
 - **Tests:** The suite `conversions` in `difftest`, `sql/testdata/version4/whole_rows.txt` and `TestGeneratedViewsKeepTheirRowsInAnExport`.
