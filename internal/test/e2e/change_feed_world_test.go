@@ -58,18 +58,17 @@ func TestSlotReadsWorldOnlyWhileAPublicationMayHaveItsRows(t *testing.T) {
 	eu.query(`ALTER PUBLICATION growing ADD TABLE accounts`)
 	eu.query(`INSERT INTO accounts VALUES ('world', 2, NULL, 0)`)
 	eu.query(`ALTER PUBLICATION growing DROP TABLE accounts`)
-	eu.query(`INSERT INTO notes VALUES (1)`)
-	// A slot that reads world could not defer it for a consumer that is ahead of that home.
+	// While a slot with USE_SNAPSHOT exists, one that still read world would wait for the heal.
+	connection := eu.openReplication("")
+	for _, text := range []string{`BEGIN`, `CREATE_REPLICATION_SLOT synced LOGICAL pgoutput USE_SNAPSHOT`, `COMMIT`} {
+		require.NoError(t, connection.Exec(t.Context(), text).Close())
+	}
 	require.NoError(t, eu.Cut(t.Context(), "eu", ""))
+	eu.query(`INSERT INTO notes VALUES (1)`)
 	consumer := newFeedConsumer(&feedreplica.Replica{}, "growing", "growing")
-	require.NoError(t, eu.consumeUntil(consumer, func() bool { return consumer.TransactionCount == 2 }))
+	require.NoError(t, eu.consumeThrough(consumer, eu.fetchCurrentLSN()))
 	require.Equal(t, []string{"2"}, consumer.Replica.ListRows("accounts", "id"))
-	consumer.AppliedLSN = eu.fetchCurrentLSN()
-	waitUntil(t, "the consumer has a later row", func() bool {
-		eu.query(`INSERT INTO notes VALUES (2)`)
-		return eu.consumeThrough(consumer, eu.fetchCurrentLSN()) != nil || consumer.TransactionCount > 2
-	})
-	require.Greater(t, consumer.TransactionCount, 2)
+	require.Equal(t, []string{"1"}, consumer.Replica.ListRows("notes", "id"))
 }
 
 func TestSlotDefersWorldForAConsumerThatConfirmsOneByteMore(t *testing.T) {
