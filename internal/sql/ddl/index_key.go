@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -126,11 +127,14 @@ func (e *execution) checkIndexExpressions(t *catalog.Table, index *catalog.Index
 	return err
 }
 
-// listSharedOrdinals returns the columns of t that the expression text reads. None may be personal.
-func (*execution) listSharedOrdinals(t *catalog.Table, text, clauseNoun string) (ordinals []int, err error) {
+// listSharedOrdinals returns the columns of t that the expression text reads. None may be personal, and it may not read the whole row.
+func (e *execution) listSharedOrdinals(t *catalog.Table, text, clauseNoun string) (ordinals []int, err error) {
 	node, err := parseExpression(text)
 	if err != nil {
 		return nil, err
+	}
+	if e.ctx.ClusterVersion >= 5 && hasWholeRowReference(t, node) {
+		return nil, sqlerr.NewUnsupported("a whole-row reference in %s", clauseNoun)
 	}
 	for _, name := range (&tableBuilder{table: t}).listUsedColumns(node) {
 		if ordinals = append(ordinals, t.FindColumn(name)); t.Columns[t.FindColumn(name)].Type.IsPersonal {
@@ -138,6 +142,18 @@ func (*execution) listSharedOrdinals(t *catalog.Table, text, clauseNoun string) 
 		}
 	}
 	return ordinals, nil
+}
+
+// hasWholeRowReference reports whether expression has a * or the name of t in place of a column. The planner expands some of those.
+func hasWholeRowReference(t *catalog.Table, expression *pg_query.Node) (hasReference bool) {
+	parser.Walk(expression, func(message proto.Message) bool {
+		if reference, isColumn := message.(*pg_query.ColumnRef); isColumn {
+			last := reference.Fields[len(reference.Fields)-1]
+			hasReference = hasReference || last.GetAStar() != nil || last.GetString_().GetSval() == t.Name && t.FindColumn(t.Name) < 0
+		}
+		return true
+	})
+	return hasReference
 }
 
 // normalizeOperatorClass removes the operator class of key if it is the default one of kind.
