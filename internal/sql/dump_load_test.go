@@ -86,9 +86,11 @@ func TestOnlyUnchangedTablesOfADumpSkipTheCheckForRepeatedValues(t *testing.T) {
 func TestSettingsOfADumpKeepNotNullForARoleThatCannotErase(t *testing.T) {
 	d := newTestDatabase(t)
 	d.mustExecute(`CREATE TABLE riders (id int PRIMARY KEY, name personal.text NOT NULL);
-		CREATE ROLE clerk; CREATE ROLE eraser IN ROLE domicile_erase; GRANT ALL ON riders TO clerk, eraser`)
+		CREATE ROLE clerk; CREATE ROLE eraser IN ROLE domicile_erase; GRANT ALL ON riders TO clerk, eraser;
+		CREATE PROCEDURE add_rider() LANGUAGE sql SECURITY DEFINER AS $$ INSERT INTO riders VALUES (2, NULL) $$; GRANT EXECUTE ON PROCEDURE add_rider TO clerk`)
 	d.settings, d.role = buildDumpSettings("public"), "clerk"
 	require.Contains(t, d.executeScript("INSERT INTO riders VALUES (1, NULL)"), "ERROR 23502")
+	require.Contains(t, d.executeScript("CALL add_rider()"), "ERROR 23502")
 	d.role = "eraser"
 	d.mustExecute("INSERT INTO riders VALUES (1, NULL)")
 }

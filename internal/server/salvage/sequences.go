@@ -14,7 +14,8 @@ func formatSequenceOptions(s *catalog.Sequence) string {
 	return fmt.Sprintf("START %d INCREMENT %d MINVALUE %d MAXVALUE %d", s.Start, s.Increment, s.Min, s.Max)
 }
 
-// addSequenceValue continues sequence past every value that a region has reserved, or that its column holds.
+// addSequenceValue continues sequence past every value that a region has reserved. If a counter may be outdated, that
+// includes the values that its column holds.
 func (e *exporter) addSequenceValue(s *script, sequence *catalog.Sequence) error {
 	name := formatQualifiedName(sequence.Schema, sequence.Name)
 	isUncertain := false
@@ -34,8 +35,9 @@ func (e *exporter) addSequenceValue(s *script, sequence *catalog.Sequence) error
 			}
 		}
 	}
-	lastValue, isCalled, err := sql.FindLastValue(sequence, e.topology.GetRegions(), readRow, used...)
-	if isUncertain {
+	lastValue, isCalled, err := sql.FindLastValue(sequence, e.topology.GetRegions(), readRow)
+	if isUncertain && err == nil {
+		lastValue, isCalled, err = sql.FindLastValue(sequence, e.topology.GetRegions(), readRow, used...)
 		e.report.addProblem("The counter of sequence %s may be outdated, so it may repeat values that its own column does not hold.", name)
 	}
 	if isCalled {

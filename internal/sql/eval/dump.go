@@ -3,13 +3,14 @@ package eval
 import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/principal"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // IsLoadingDump reports whether the session has the settings with which the output of pg_dump starts, and its role may erase, as the
-// rows of a dump may have been. It is false before cluster version 5.
+// rows of a dump may have been. It is false before cluster version 5, and in a SECURITY DEFINER routine, whose caller has chosen the settings.
 func (c *Context) IsLoadingDump() (bool, error) {
-	if c.ClusterVersion < 5 {
+	if c.ClusterVersion < 5 || principal.Decode(c.Role).IsDefiner {
 		return false, nil
 	}
 	if role, err := c.Catalog.ResolvePrincipal(c.Role); err != nil || !c.Catalog.HasPrivilegesOf(role, catalog.EraseRole) {

@@ -54,3 +54,18 @@ func TestSalvageLoadsNoRowsIntoTheSchemaOfALaterExport(t *testing.T) {
 		}
 	}
 }
+
+func TestSalvageKeepsAnIntactCounterBelowAnExplicitKey(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}}
+	cluster := devtest.Start(t, devtest.Options{Settings: settings})
+	c := connect(t, cluster, "eu")
+	c.query("CREATE TABLE products (id serial PRIMARY KEY)")
+	c.query("INSERT INTO products VALUES (DEFAULT), (2147483647)")
+	applyFault(t, cluster.Kill, "eu")
+	export, target := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-")), devtest.Start(t, devtest.Options{Settings: settings})
+	for _, script := range []string{"schema.sql", "eu/load.sql", "post-data.sql"} {
+		require.NotContains(t, export.runScript(target, "eu", script), "ERROR")
+	}
+	connect(t, target, "eu").requireRows("t", "INSERT INTO products DEFAULT VALUES RETURNING id > 1")
+}

@@ -4,6 +4,7 @@ package knownissues
 var testCases = []testCase{
 	// Lost data and wrong answers.
 	{"F1230", restoreBeforeLoadUpToSequenceLimit, oneRegion, deterministic, `^the sequence repeats a key of the newer backup$`},
+	{"F1487", salvageRowWithValueAbroad, twoRegions, deterministic, `^the column loses NOT NULL$`},
 	{"F1320", addPrimaryKeyWithHome, nil, deterministic, `^the consumer has \[1\]$`},
 	{"F937", synchronizeTableOfSubscription, nil, deterministic, `^0A000.*copy_data = true`},
 	{"F938", upgradeCheckThroughVersion4, oneRegion, deterministic, `^23514`},
@@ -18,6 +19,7 @@ var testCases = []testCase{
 	{"F058", eraseSourceOfCopyBehindAnother, twoRegions, race, `^an erased value remains on eu-a`},
 	{"F055", eraseOwnerBetweenBackupAndDeclaration, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F940", createRoutineBeforeItsTable, nil, deterministic, `^the literal crossed a border$`},
+	{"F1467", repeatValueReturnedInJSON, nil, deterministic, `^us reads the personal value$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
 	{"F060", lookUpErasedValueInOldSnapshot, nil, race, `^40001`},
