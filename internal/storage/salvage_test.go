@@ -95,3 +95,30 @@ func TestSalvageVerifiesEachValue(t *testing.T) {
 	}
 	require.NoError(t, salvage.Close())
 }
+
+// The reference makes each entry a list of two strings, like a state. One key in 4,096 then gives it a state's checksum.
+func TestSalvageFindsAnEntryThatResemblesAState(t *testing.T) {
+	const value, rowCount = "value", 30_000
+	var checkpoint Checkpoint
+	var references []txn.Reference
+	for id := range uint64(rowCount) {
+		reference := txn.Reference{Owner: txn.ID{Origin: 1, Serial: id << 16}, Slot: 1}
+		values := personal.Values{}.Append(reference, []byte(value))
+		values[2] = byte(len(values) - 3)
+		for reference = range values.All() {
+			references = append(references, reference)
+		}
+		version := Version{Row: row.Row{}.AppendReference(reference), Personal: values}
+		checkpoint.Rows = append(checkpoint.Rows, KeyVersion{txn.NewKey(0, 1).AppendInt(int64(id)), version})
+	}
+	store := openReplaceable(t, vfs.NewMem())
+	require.NoError(t, store.WriteCheckpoint(checkpoint))
+	salvage, err := store.ResetKeepingValues()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, salvage.Close()) }()
+	for i, reference := range references {
+		found, _, err := salvage.FindValue(checkpoint.Rows[i].Key, reference)
+		require.NoError(t, err)
+		require.Equal(t, value, string(found), i)
+	}
+}

@@ -168,8 +168,9 @@ func (s *Salvage) addFile(name string, cipher *filecipher.Cipher) (err error) {
 		if encoded == nil {
 			return false
 		}
-		values, _ := f.listValues(encoded)
-		if !values.isWellFormed() {
+		rowValues, stateValues := f.listValues(encoded)
+		values := slices.Concat(rowValues, stateValues)
+		if len(values) == 0 {
 			return false
 		}
 		var extent codec.Writer
@@ -228,18 +229,22 @@ func (v Values) isWellFormed() bool {
 	return r.Err() == nil
 }
 
-// listValues returns the values of an encoded slot, which holds a row's entry or the state. That is a list of Values.
-func (f *salvageFile) listValues(encoded []byte) (values Values, isState bool) {
+// listValues returns the values of an encoded slot, which holds a row's entry or the state. That is a list of Values. A few
+// entries also have the form and the checksum of a state, so both results may be set.
+func (f *salvageFile) listValues(encoded []byte) (rowValues, stateValues Values) {
+	if contents := Values(encoded[slotHeaderBytes:]); contents.isWellFormed() {
+		rowValues = contents
+	}
 	r := codec.NewReader(encoded[slotHeaderBytes:])
 	for len(r.GetRemaining()) > 0 {
 		if list := Values(r.GetBytes()); list.isWellFormed() {
-			values = append(values, list...)
+			stateValues = append(stateValues, list...)
 		}
 	}
-	if r.Err() == nil && f.isEntryOf(nil, encoded) {
-		return values, true
+	if r.Err() != nil || !f.isEntryOf(nil, encoded) {
+		return rowValues, nil
 	}
-	return encoded[slotHeaderBytes:], false
+	return rowValues, stateValues
 }
 
 // checksumTableIndexes maps the high byte of each element of checksumTable, which is unique, to its index.
@@ -277,8 +282,11 @@ func (s *Salvage) FindValue(key txn.Key, reference txn.Reference) (found, unveri
 		if err != nil {
 			return false, err
 		}
-		value, _ := slot.values.Find(reference)
-		isVerified := slot.isVerified || slices.ContainsFunc(savedSeeds, func(seed uint32) bool { return hasValidChecksum(slot.encoded, seed) })
+		value, isVerified := slot.stateValues.Find(reference)
+		if !isVerified {
+			value, _ = slot.rowValues.Find(reference)
+		}
+		isVerified = isVerified || slot.isVerified || slices.ContainsFunc(savedSeeds, func(seed uint32) bool { return hasValidChecksum(slot.encoded, seed) })
 		switch f := &s.files[slot.extent.fileIndex]; {
 		case IsLost(value):
 		case isVerified || f.cipher != nil && savedSeeds == nil || bytes.Equal(value, unverified) || f.isEntryOf(key, slot.encoded):
@@ -293,10 +301,10 @@ func (s *Salvage) FindValue(key txn.Key, reference txn.Reference) (found, unveri
 
 // salvagedSlot is the decoded slot at extent.
 type salvagedSlot struct {
-	extent  slotExtent
-	encoded []byte
-	values  Index
-	// isVerified is set for a valid state, and for an entry that is valid for the seed in its slot.
+	extent                 slotExtent
+	encoded                []byte
+	rowValues, stateValues Index
+	// isVerified is set for an entry that is valid for the seed in its slot.
 	isVerified bool
 }
 
@@ -311,9 +319,11 @@ func (s *Salvage) readSlot(extent slotExtent) (*salvagedSlot, error) {
 		if encoded == nil {
 			return nil, fmt.Errorf("offset %d of %s: %w", extent.offset, f.name, ErrInvalidSlot)
 		}
-		values, isState := f.listValues(encoded)
-		isVerified := isState || len(padding) >= seedBytes && hasValidChecksum(encoded, binary.BigEndian.Uint32(padding))
-		s.lastSlot = salvagedSlot{extent: extent, encoded: encoded, values: NewIndex([]Values{values}), isVerified: isVerified}
+		rowValues, stateValues := f.listValues(encoded)
+		isVerified := len(padding) >= seedBytes && hasValidChecksum(encoded, binary.BigEndian.Uint32(padding))
+		s.lastSlot = salvagedSlot{
+			extent: extent, encoded: encoded, rowValues: NewIndex([]Values{rowValues}), stateValues: NewIndex([]Values{stateValues}), isVerified: isVerified,
+		}
 	}
 	return &s.lastSlot, nil
 }

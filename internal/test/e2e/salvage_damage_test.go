@@ -202,7 +202,7 @@ func TestSalvageCombinesCheckpointsThatAreAllDamaged(t *testing.T) {
 	export := runSalvage(t, cluster, "eu", directories)
 	require.Equal(t, 3, strings.Count(export.report, "is damaged in"))
 	require.NotContains(t, export.report, "may be missing")
-	require.Equal(t, expected, export.readRows("eu", "riders"))
+	require.Equal(t, expected, export.readRows("eu", "riders"), export.readFiles("rows.csv"))
 
 	for _, directory := range directories {
 		manifests, err := filepath.Glob(filepath.Join(directory, "rows", "MANIFEST-*"))

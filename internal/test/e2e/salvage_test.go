@@ -288,8 +288,9 @@ func TestSalvageRoundTrip(t *testing.T) {
 
 func TestSalvageReadsTheDataDirectoriesOfEachRelease(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, devtest.Options{Settings: upgradeSettings}) // the start writes the cluster file
 	for commit, r := range releases {
+		// The start writes the cluster file. An archive may add nodes to it, so no cluster serves two.
+		cluster := devtest.Start(t, devtest.Options{Settings: upgradeSettings})
 		changeAllDisks(t, cluster, func(directory string) { require.NoError(t, os.RemoveAll(directory)) })
 		runTar(t, "-xJf", r.archive, "-C", cluster.GetDirectory())
 		var state releasedState
