@@ -6,4 +6,4 @@
 - **Cause:** Every slot of the first region read `world`, whose change log then has a gap.
 - **Fix:** They read it only in the eras in which some publication may have its rows.
 - **Limits:** That includes publications that the slot does not use, since the slots of a home must assign the same LSNs. A slot that publishes such a table has really missed changes, or cannot know.
-- **Test:** `TestSlotReadsWorldOnlyWhileAPublicationMayHaveItsRows`.
+- **Test:** `TestSlotReadsWorldOnlyWhileAPublicationMayHaveItsRows`. The expected failure `F1484` shows what remains.

@@ -6,8 +6,8 @@ var testCases = []testCase{
 	{"F1230", restoreBeforeLoadUpToSequenceLimit, oneRegion, deterministic, `^the sequence repeats a key of the newer backup$`},
 	{"F1487", salvageRowWithValueAbroad, twoRegions, deterministic, `^the column loses NOT NULL$`},
 	{"F1320", addPrimaryKeyWithHome, nil, deterministic, `^the consumer has \[1\]$`},
-	{"F937", synchronizeTableOfSubscription, nil, deterministic, `^0A000.*copy_data = true`},
-	{"F938", upgradeCheckThroughVersion4, oneRegion, deterministic, `^23514`},
+	{"F938", copyRowThatVersion3Validated, oneRegion, deterministic, `^23514`},
+	{"F1520", updateLaterColumnUnderExpandedRowCondition, nil, deterministic, `^P0001`},
 
 	// Residency and erasure.
 	{"F942", eraseAfterDeclarationFollowingContinuousBackup, oneRegion, deterministic, `^the erasure of a rider without cards is not acknowledged`},
@@ -29,8 +29,9 @@ var testCases = []testCase{
 	{"F011", eraseAfterCopyAndSwap, oneRegion, deterministic, `^55000.*belonged to another subject`},
 
 	// Memory and availability.
-	{"F801", contendOnLoopWithGuard, lowMemoryRegion, race, `^(53200|57014)`},
-	{"F800", writeAboveIndexEntryInDoubt, twoRegions, race, `^55P03`},
+	{"F1484", cutOffFirstRegionPastRetentionOfWorld, shortRetentionRegions, race, `^55000`},
+	{"F850", exchangeUniqueValuesBetweenSlices, nil, deterministic, `^the consumer has a unique value twice$`},
+	{"F936", truncateBesideAnUnreadSlot, nil, deterministic, `^the consumer has \[\]$`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},

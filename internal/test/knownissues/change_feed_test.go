@@ -57,11 +57,3 @@ func addPrimaryKeyWithHome(c *cluster) string {
 	return describeConsumerRows(c.followTable("feed_payments", "id", "insert, update, delete", "INSERT INTO feed_payments VALUES ('us', 1)",
 		"ALTER TABLE feed_payments ADD PRIMARY KEY (home, id)"))
 }
-
-// These are the first commands of PostgreSQL's table synchronization.
-func synchronizeTableOfSubscription(c *cluster) string {
-	connection := c.openReplication()
-	defer func() { _ = connection.Close(context.Background()) }()
-	_, err := session{connection, c}.trySQL("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ", `CREATE_REPLICATION_SLOT "feed_sync" LOGICAL pgoutput (SNAPSHOT 'use')`)
-	return describeError(err)
-}
