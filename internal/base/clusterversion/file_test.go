@@ -92,3 +92,16 @@ func TestOriginOutlivesTheFirstStart(t *testing.T) {
 		}
 	}
 }
+
+func TestMarkOfAVersion4ClusterOutlastsARestart(t *testing.T) {
+	t.Cleanup(func() { processOrigin.Store(Origin("")) })
+	for hasData, expected := range map[bool]Origin{false: OriginVersion4Cluster, true: OriginVersion3} {
+		directory := t.TempDir()
+		file, err := OpenFile(directory, hasData)
+		require.NoError(t, err)
+		require.NoError(t, file.MarkVersion4Cluster())
+		_, err = OpenFile(directory, true)
+		require.NoError(t, err)
+		require.Equal(t, expected, GetOrigin())
+	}
+}

@@ -24,6 +24,8 @@ const (
 	OriginVersion3 Origin = "version 3"
 	// OriginVersion4 means that the release whose Max is 4 had used the directory.
 	OriginVersion4 Origin = "version 4"
+	// OriginVersion4Cluster replaces OriginEmpty once the peers have shown that the cluster has served clients at version 4.
+	OriginVersion4Cluster Origin = "empty, in a cluster of version 4"
 )
 
 // processOrigin holds an Origin. Only OpenFile sets it.
@@ -58,4 +60,16 @@ func (f *File) storeOrigin(hasData bool) (err error) {
 		return err
 	}
 	return filesync.WriteChecksummedFile(filepath.Join(f.directory, originFileName), []byte(f.origin))
+}
+
+// MarkVersion4Cluster durably gives a directory with OriginEmpty the origin OriginVersion4Cluster.
+func (f *File) MarkVersion4Cluster() error {
+	if GetOrigin() != OriginEmpty {
+		return nil
+	}
+	if err := filesync.WriteChecksummedFile(filepath.Join(f.directory, originFileName), []byte(OriginVersion4Cluster)); err != nil {
+		return err
+	}
+	processOrigin.Store(OriginVersion4Cluster)
+	return nil
 }

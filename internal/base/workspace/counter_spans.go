@@ -39,13 +39,13 @@ func (c counter) buildSpan(key txn.Key) (_ txn.Span, isInteger bool) {
 	return txn.Span{Start: slices.Clip(key[:start+txn.MeasureElement(key[start:])]), End: prefix.GetPrefixEnd()}, isInteger
 }
 
-// OmitOccupiedSpans returns m without the counters of each relation in which a inserts a key below the rows of others. m may have been
-// learned from the highest entry of an index, and while a transaction is pending, its span would block all those rows.
+// OmitOccupiedSpans returns m without the counters of each relation in which a has a tail that holds the rows of others. m may have been
+// learned from the highest entry of an index, and while a transaction is pending, that tail would block all those rows.
 func (m Movement) OmitOccupiedSpans(a *Accesses, scan ScanFunc) Movement {
 	isScanned := map[string]bool{}
 	for group, access := range a.iterateGroupedKeys {
 		c, isCounter := m.counters[group]
-		if !isCounter || group.role != roleInsert {
+		if !isCounter || group.role != roleInsert || c.windowLength > 0 {
 			continue
 		}
 		// A last element that is only ever inserted numbers the rows of its prefix, which is the common case and needs no scan.

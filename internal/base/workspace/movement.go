@@ -85,11 +85,11 @@ func (m Movement) Learn(earlier, latest *Accesses, scan ScanFunc) (_ Movement, i
 		switch {
 		case len(removed[group]) == 0:
 			continue
-		case moves.count < min(len(removed[group]), len(added[group])), raisesIndexedColumn(group.relation, removed, added):
+		case moves.count < min(len(removed[group]), len(added[group])):
 			isCounter = false
 		case moves.elementIndex == 0 && latest.hasGroup(accessGroup{group.relation, roleDelete}):
 			isCounter = false // an update of an indexed column has moved an entry to another partition
-		case isCounter && learned == (counter{elementIndex: moves.elementIndex}) && group.role == roleInsert:
+		case isCounter && learned == (counter{elementIndex: moves.elementIndex}) && group.role == roleInsert && !raisesIndexedColumn(group.relation, removed, added):
 		case (group.role == roleRow || group.role == roleInsert) && moves.isAtEndOfPrefix(group.role, scan):
 			learned, isCounter = counter{elementIndex: moves.elementIndex}, true
 		default:
@@ -110,7 +110,7 @@ func (m Movement) Learn(earlier, latest *Accesses, scan ScanFunc) (_ Movement, i
 }
 
 // raisesIndexedColumn reports whether the deleted and the inserted key of relation have risen in the same element, which the primary
-// key follows. An update then moves one index entry, and a span from it would hold the entries of other rows.
+// key follows. An update then moves one index entry, which need not stay the highest.
 func raisesIndexedColumn(relation txn.RelationID, removed, added map[accessGroup][]txn.Key) bool {
 	deletions, insertions := accessGroup{relation, roleDelete}, accessGroup{relation, roleInsert}
 	from, to := matchKeys(removed[deletions], added[deletions]), matchKeys(removed[insertions], added[insertions])

@@ -112,9 +112,14 @@ func recordEarnings(t *testing.T, driver, earnings int64, isUpdate bool) *worksp
 	return recorder.GetAccesses()
 }
 
-func TestUpdatedIndexColumnGetsNoSpan(t *testing.T) {
-	movement, _ := workspace.Movement{}.Learn(recordEarnings(t, 7, 1000, true), recordEarnings(t, 7, 1020, true), mapSource{}.Scan)
-	require.True(t, !movement.HasCounters() && movement.IsScattered())
+func TestUpdatedIndexColumnGetsASpanOnlyAboveOtherRows(t *testing.T) {
+	rows := mapSource{}
+	for driver := range int64(1000) {
+		rows[string(buildKey(1, driver, driver))] = row.Row{0}
+	}
+	movement, _ := workspace.Movement{}.Learn(recordEarnings(t, 7, 1000, true), recordEarnings(t, 7, 1020, true), rows.Scan)
+	assert.True(t, movement.OmitOccupiedSpans(recordEarnings(t, 7, 1040, true), rows.Scan).HasCounters())
+	assert.False(t, movement.OmitOccupiedSpans(recordEarnings(t, 1, 10, true), rows.Scan).HasCounters())
 }
 
 func TestSpanOfTheHighestEntryIsOmittedBelowOtherRows(t *testing.T) {

@@ -35,8 +35,8 @@ func (h *host) adoptClusterVersion(version clusterversion.Version) {
 
 func describeBuild() membership.Build {
 	build := membership.Build{Release: release.GetVersion(), ClusterVersion: clusterversion.GetActive(), SupportedVersions: clusterversion.GetSupported()}
-	if clusterversion.GetOrigin() != clusterversion.OriginVersion4 {
-		build.Origin = clusterversion.GetOrigin()
+	if origin := clusterversion.GetOrigin(); origin != clusterversion.OriginVersion4 && origin != clusterversion.OriginVersion4Cluster {
+		build.Origin = origin
 	}
 	return build
 }
@@ -79,7 +79,11 @@ func (h *host) upgradeFromVersion3(ctx context.Context) {
 			continue
 		}
 		hasVersion4Release, err := h.coordinator.DetectVersion4Release(ctx)
-		h.hasSeenVersion4Release.Store(hasVersion4Release)
+		if hasVersion4Release {
+			// A later start may be cut off from the nodes that have shown it.
+			err = h.versionFile.MarkVersion4Cluster()
+		}
+		h.hasSeenVersion4Release.Store(hasVersion4Release && err == nil)
 		if err == nil && h.needsVersion3Upgrade() {
 			if err = g.UpgradeFromVersion3(clusterversion.Max); err == nil {
 				h.adoptClusterVersion(clusterversion.Max)
