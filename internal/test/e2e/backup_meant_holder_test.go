@@ -305,7 +305,9 @@ func TestSuccessorKeepsTheChangesOfAKeyWithAnUnselectedHolder(t *testing.T) {
 	require.Contains(t, c.runCommand("backup", "take-over"), "stays pending")
 	c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', 1)")
 	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 1, 'current')")
-	waitUntil(t, "the backups are purged", func() bool { return len(scanForCanaries(t, c.getBackupPath(), "canary-alice-1", "canary-alice-2")) == 0 })
+	waitUntil(t, "the backups are purged", func() bool {
+		return len(scanForCanaries(t, c.getBackupPath(), "canary-alice-1", "canary-alice-2")) == 0
+	})
 	for _, canary := range []string{"canary-bob-1", "canary-bob-2", "canary-alice-changed"} {
 		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
 	}
