@@ -98,8 +98,6 @@ type Agent struct {
 	recovery       recoveryChecks
 	// archivers is replaced by runArchivers.
 	archivers atomic.Pointer[map[chainID]*archiver]
-	// ownerIndexes is keyed by backup ID, and replaced by runOwnerIndexes.
-	ownerIndexes atomic.Pointer[map[string]*ownerIndex]
 }
 
 // NewAgent returns an Agent. The caller must call Run.
@@ -122,7 +120,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 	for name, run := range map[string]func(context.Context){
 		"archivers": a.runArchivers, "rewrites": a.runRewrites, "registry repairs": a.runRegistryRepairs, "recovery checks": a.runRecoveryChecks,
-		"owner indexes": a.runOwnerIndexes, "directory marker": a.markDirectory, "holder sweep": func(ctx context.Context) { a.Gateway.SweepHolderRows(ctx, a.selectUnusedKeys) },
+		"directory marker": a.markDirectory, "holder sweep": func(ctx context.Context) { a.Gateway.SweepHolderRows(ctx, a.selectUnusedKeys) },
 	} {
 		repairer.Go(func() { background.Supervise(ctx, a.Logger, "backup "+name, run) })
 	}

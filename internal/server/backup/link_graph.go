@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
@@ -39,27 +38,6 @@ func (g linkGraph) getRelation(identity catalog.TableIdentity) txn.RelationID {
 		g.absentIDs[identity] = math.MaxUint32 - txn.RelationID(len(g.absentIDs))
 	}
 	return g.absentIDs[identity]
-}
-
-// getIdentity is the inverse of getRelation.
-func (g linkGraph) getIdentity(relation txn.RelationID) catalog.TableIdentity {
-	if t := g.catalog.GetTable(relation); t != nil {
-		return t.GetIdentity()
-	}
-	for identity, id := range g.absentIDs {
-		if id == relation {
-			return identity
-		}
-	}
-	return catalog.TableIdentity{}
-}
-
-// convertSubjectKeys takes a result of followLinks.
-func (g linkGraph) convertSubjectKeys(keys []txn.Key) (subjects []holder.Subject) {
-	for _, key := range keys {
-		subjects = append(subjects, holder.Subject{Table: holder.Table(g.getIdentity(key.GetRelation())), Key: string(key.PartitionValue())})
-	}
-	return subjects
 }
 
 func (g linkGraph) listLinks(child txn.RelationID) []catalog.Link {

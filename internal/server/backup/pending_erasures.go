@@ -171,9 +171,7 @@ func (a *Agent) addChangeFacts(view repositoryView, commit *repository.Commit, p
 		return nil
 	}
 	a.tryLowerInsertedBy(commit, position)
-	if commit.ChangeHolders, err = a.listChangeHolders(view, commit.Request, position); err == nil {
-		commit.OwnedChanges, err = a.listOwnedChanges(view, commit.Request)
-	}
+	commit.ChangeHolders, err = a.listChangeHolders(view, commit.Request, position)
 	return err
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
-	"github.com/domicile-db/domicile/internal/server/backup/repository"
 )
 
 // rowHistory reads the shared fields of some rows as of any position of a continuous backup. Its user selects the changes.
@@ -64,27 +63,17 @@ func (h *rowHistory) addVersion(change *archive.Row) error {
 	w.PutBytes(change.Key)
 	change.Position.Encode(&w)
 	w.PutBytes(change.Row)
-	w.PutBytes(change.Encrypted.Binding)
 	return h.addEntry(buildVersionKey(change.Key, change.Position), w)
 }
 
 func decodeVersion(entry []byte) *archive.Row {
 	r := codec.NewReader(bytes.Clone(entry))
-	return &archive.Row{Key: r.GetBytes(), Position: txn.DecodePosition(&r), Row: r.GetBytes(), Encrypted: archive.EncryptedValues{Binding: r.GetBytes()}}
+	return &archive.Row{Key: r.GetBytes(), Position: txn.DecodePosition(&r), Row: r.GetBytes()}
 }
 
-// visitVersions calls visit with each argument of addVersion.
-func (h *rowHistory) visitVersions(visit func(*archive.Row) error) error {
-	return h.store.Scan([]byte{0}, []byte{byte(txn.Global)}, false, func(_, entry []byte) (bool, error) { return true, visit(decodeVersion(entry)) })
-}
-
-// findVersion returns the version of key at or before position, or the one after it if isNext is set. It returns nil if there is none.
-func (h *rowHistory) findVersion(key txn.Key, position txn.Position, isNext bool) (found *archive.Row, _ error) {
-	start, end := buildVersionKey(key, txn.Position{}), append(buildVersionKey(key, position), 0)
-	if isNext {
-		start, end = end, append(buildVersionKey(key, repository.MaxPosition), 0, 0)
-	}
-	err := h.store.Scan(start, end, !isNext, func(_, entry []byte) (bool, error) {
+// findVersion returns the version of key at or before position, or nil.
+func (h *rowHistory) findVersion(key txn.Key, position txn.Position) (found *archive.Row, _ error) {
+	err := h.store.Scan(buildVersionKey(key, txn.Position{}), append(buildVersionKey(key, position), 0), true, func(_, entry []byte) (bool, error) {
 		found = decodeVersion(entry)
 		return false, nil
 	})
@@ -93,7 +82,7 @@ func (h *rowHistory) findVersion(key txn.Key, position txn.Position, isNext bool
 
 // readRow returns the row at key that the transaction at position has left, or nil.
 func (h *rowHistory) readRow(key txn.Key, position txn.Position) (row.Row, error) {
-	if version, err := h.findVersion(key, position, false); err != nil || version != nil && len(version.Row) == 0 {
+	if version, err := h.findVersion(key, position); err != nil || version != nil && len(version.Row) == 0 {
 		return nil, err
 	} else if version != nil {
 		return version.Row, nil

@@ -83,13 +83,7 @@ func (e *Erasure) listRanges(b Backup) (ranges []ErasedRange) {
 
 // appendPathRanges adds to ranges, which is keyed by the targets of the trees of b, what e destroys in those.
 func appendPathRanges(ranges map[holder.Target][]keytree.Range, b Backup, e Erasure) {
-	erasedRanges := e.listRanges(b)
-	for _, owned := range e.OwnedRanges {
-		if owned.BackupNumber == b.Number {
-			erasedRanges = append(erasedRanges, owned.ErasedRange)
-		}
-	}
-	for _, erased := range erasedRanges {
+	for _, erased := range e.listRanges(b) {
 		treeIndex, start := locateChangeSecret(erased.Subject, erased.Start)
 		_, end := locateChangeSecret(erased.Subject, erased.End)
 		target := newTreeTarget(b.ID, treeIndex)

@@ -25,8 +25,6 @@ type Erasure struct {
 	SparedBackups []uint64
 	// Kept holds the further exceptions to Ranges, from cluster version 5.
 	Kept []KeptChanges
-	// OwnedRanges is what it erases in the changes that belong to the subjects of Ranges through a later subject key.
-	OwnedRanges []BackupRange
 	// isInsertionUnknown means that no position divides the changes of Last from those of the earlier holders. It is not stored.
 	isInsertionUnknown bool
 }
@@ -70,8 +68,6 @@ type Commit struct {
 	IsInsertedAtPosition bool
 	// ChangeHolders is the result of ListChangeHolders.
 	ChangeHolders ChangeHolders
-	// OwnedChanges holds those of each result of Cluster.ListRelatedSubjects.
-	OwnedChanges []OwnedChange
 	// LaterBackupID is that of a backup which is known to follow the erasure, although it has no position yet, or "".
 	LaterBackupID string
 	// EarlierID is another ID under which the ledger may have the erasure, which then keeps that stamp.
@@ -139,7 +135,6 @@ func (d *decider) decideErasure(commit Commit, stamp Stamp, isSuperseded bool) (
 		if clusterversion.GetActive() >= 5 {
 			decided.Kept = d.listKeptChanges(decided, archived)
 		}
-		decided.OwnedRanges = d.listOwnedRanges(decided, commit.OwnedChanges)
 	}
 	return decided, nil
 }
@@ -241,16 +236,12 @@ func (d *decider) decideCommits(commits []Commit, isAdded map[string]bool, outco
 		}
 		// During a take-over, the erasure may be from the time when another cluster was the owner.
 		stamp, isSuperseded := Stamp{d.epoch, commit.Position}, commit.IsFromDrill || d.isTakingOver
-		var earlierRanges []BackupRange
 		if index, exists := d.erasureIndexes[commit.EarlierID]; exists {
-			// The holders that the earlier entry has selected are no longer candidates.
-			earlierRanges = d.listOwnedRanges(d.erasures[index], commit.OwnedChanges)
 			stamp, isSuperseded = d.erasures[index].Stamp, isSuperseded || len(d.erasures[index].Undecided) > 0
 		}
 		erasure, err := d.decideErasure(commit, stamp, isSuperseded)
 		if failure = cmp.Or(failure, err); err == nil {
 			erasure.ID, isAdded[commit.ID] = commit.ID, true
-			erasure.OwnedRanges = compactRanges(append(erasure.OwnedRanges, earlierRanges...))
 			erasures = append(erasures, erasure)
 		}
 	}

@@ -30,9 +30,8 @@ type batch struct {
 	SettledThrough txn.Time `json:",omitempty"`
 	// SparedBackups holds each Erasure.SparedBackups that is not nil, by its index in erasures, while the batch is encoded.
 	SparedBackups map[int][]uint64 `json:",omitempty"`
-	// OwnedRanges and Kept do the same for those fields.
-	OwnedRanges encodedLists `json:",omitempty"`
-	Kept        encodedLists `json:",omitempty"`
+	// Kept does the same for that field.
+	Kept encodedLists `json:",omitempty"`
 
 	erasures []Erasure
 }
@@ -64,12 +63,11 @@ type epochStart struct {
 }
 
 func (b *batch) encode() []byte {
-	b.SparedBackups, b.OwnedRanges, b.Kept = map[int][]uint64{}, encodedLists{}, encodedLists{}
+	b.SparedBackups, b.Kept = map[int][]uint64{}, encodedLists{}
 	for i, e := range b.erasures {
 		if e.SparedBackups != nil {
 			b.SparedBackups[i] = e.SparedBackups
 		}
-		putEncodedList(b.OwnedRanges, i, e.OwnedRanges, BackupRange.encode)
 		putEncodedList(b.Kept, i, e.Kept, KeptChanges.encode)
 	}
 	description, _ := json.Marshal(b) // it has only plain fields
@@ -85,7 +83,7 @@ func decodeBatch(payload []byte) (*batch, error) {
 	b.erasures = codec.GetList(&r, decodeErasure)
 	for i := range b.erasures {
 		b.erasures[i].SparedBackups = b.SparedBackups[i]
-		err = errors.Join(err, decodeList(b.OwnedRanges[i], &b.erasures[i].OwnedRanges, decodeBackupRange), decodeList(b.Kept[i], &b.erasures[i].Kept, decodeKeptChanges))
+		err = errors.Join(err, decodeList(b.Kept[i], &b.erasures[i].Kept, decodeKeptChanges))
 	}
 	return b, errors.Join(err, r.Finish())
 }

@@ -33,12 +33,11 @@ const (
 	noChangeHolders     defect = "an erasure ignores the holders that only changes have"
 	sweepIgnoresChanges defect = "the sweep ignores the changes"
 	noValuelessHolders  defect = "a continuous backup registers only the holders with values"
-	noOwnedChanges      defect = "an erasure ignores the changes that precede a subject key"
 )
 
 func TestRandomHistoriesWithChangesFindPlantedDefects(t *testing.T) {
 	t.Cleanup(clusterversion.OverrideActive(clusterversion.Max))
-	for planted, startSeed := range map[defect]uint64{noChangeHolders: 4, sweepIgnoresChanges: 32, noValuelessHolders: 706, noOwnedChanges: 22} {
+	for planted, startSeed := range map[defect]uint64{noChangeHolders: 4, sweepIgnoresChanges: 32, noValuelessHolders: 706} {
 		t.Run(string(planted), func(t *testing.T) {
 			t.Parallel()
 			requireDefectFound(t, planted, startSeed, true)
@@ -63,24 +62,6 @@ func (c *modelCluster) listChangeHolders(store *kvtest.Store, request holder.Req
 	}
 	getRow := func(key txn.Key) (row.Row, error) { return store.Get(key, 0) }
 	return mustSucceed(c.repository.ListChangeHolders(c, request, HolderRows{Catalog: c.loadCatalog(), Periods: periods, GetRow: getRow}))
-}
-
-// listOwnedChanges returns those of all subjects. Every write of the application replaces the value of its row.
-func (c *modelCluster) listOwnedChanges() (changes []OwnedChange) {
-	for _, b := range c.model.backups {
-		for _, value := range b.values {
-			if !value.isChange || !c.model.bindsOwnersLate || len(value.targets) == 1 || c.model.defect == noOwnedChanges {
-				continue
-			}
-			change := OwnedChange{BackupID: b.ID, Owner: value.targets[1].GetSubject(), Subject: value.targets[0].GetSubject()}
-			if value.targets[0].Holder != value.targets[1].Holder {
-				change.Position = txn.Position{Era: c.era, Time: value.writtenAt}
-				change.OwnedFrom, change.OwnedUntil = change.Position, txn.Position{Era: c.era, Time: value.writtenAt + 1}
-			}
-			changes = append(changes, change)
-		}
-	}
-	return changes
 }
 
 // listValuelessTargets returns the holders that b registers because it is continuous, whether or not they have values.
@@ -120,9 +101,6 @@ func (m *model) archiveChanges() {
 }
 
 func (b *modelBackup) readChange(value storedValue) valueAccess {
-	if b.cluster.model.bindsOwnersLate {
-		value.targets = value.targets[:1]
-	}
 	return valueAccess{isRestorable: !slices.ContainsFunc(value.targets, func(target holder.Target) bool {
 		_, exists := b.changeKeyring.DeriveSecret(target.GetSubject(), txn.Position{Era: b.cluster.era, Time: value.writtenAt})
 		return !exists

@@ -106,7 +106,7 @@ func (c *modelCluster) listCommits(store *kvtest.Store) (commits []Commit) {
 		}
 		for index, request := range erasure.DecodeRow(stored).Requests {
 			commits = append(commits, Commit{
-				ID: string(key) + strconv.Itoa(index), Request: request, ChangeHolders: c.listChangeHolders(store, request), OwnedChanges: c.listOwnedChanges(),
+				ID: string(key) + strconv.Itoa(index), Request: request, ChangeHolders: c.listChangeHolders(store, request),
 				Position: txn.Position{Era: c.era, Time: c.model.clock}, InsertedBy: txn.Position{Era: c.era, Time: request.Last.Holder.Insertion.Time},
 			})
 			if c.model.hidesInsertions {

@@ -85,12 +85,6 @@ func (m *model) recordErasures(c *modelCluster) {
 		}
 		e.IsFromDrill = e.IsFromDrill && m.defect != takeOverSelectsHolder
 		e.ChangeHolders = c.listChangeHolders(e.store, e.Request)
-		if m.bindsOwnersLate && e.EarlierID == "" && e.Position.Time%2 == 0 {
-			// The erasure enters the ledger before the index of the owners is complete.
-			provisional := e.Commit
-			provisional.ID, provisional.OwnedChanges, e.EarlierID = e.ID+"?", nil, e.ID+"?"
-			mustSucceed(c.repository.RecordErasures(c, []Commit{provisional}))
-		}
 		var outcomes []Outcome
 		mustSucceed(0, m.owner.useRepository(func(r *Repository) (err error) {
 			outcomes, err = r.RecordErasures(c, []Commit{e.Commit})

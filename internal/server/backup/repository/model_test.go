@@ -128,8 +128,6 @@ type model struct {
 	hasChanges bool
 	// hidesInsertions withholds Commit.InsertedBy, as for holders without a holder row.
 	hidesInsertions bool
-	// bindsOwnersLate binds each change only to its own subject, as before the declaration of the subject keys.
-	bindsOwnersLate bool
 
 	volumes        volumePair
 	reader         *Repository
@@ -154,8 +152,7 @@ type model struct {
 // runHistory returns the violation and the steps before it, or "".
 func runHistory(seed uint64, planted defect, counts map[string]int, hasChanges bool) (failure string) {
 	m := &model{
-		hasChanges: hasChanges, hidesInsertions: hasChanges && seed%3 == 2, bindsOwnersLate: hasChanges && seed%4 == 2,
-		random: rand.New(rand.NewPCG(seed, 0)), defect: planted, counts: counts, runningBackups: map[*modelCluster]*modelBackup{},
+		hasChanges: hasChanges, hidesInsertions: hasChanges && seed%3 == 2, random: rand.New(rand.NewPCG(seed, 0)), defect: planted, counts: counts, runningBackups: map[*modelCluster]*modelBackup{},
 		values: map[txn.Time]valueOrigin{}, populations: map[holder.Table]holder.Table{}, intendedEntities: map[string]entity{}, permittedThrough: map[entity]txn.Time{},
 	}
 	defer func() {
