@@ -8,5 +8,5 @@
   After each increment, the writer also puts an empty object with its number into both copies of the repository. A chain below that number is damaged too.
 - **Rejected:** A second file in the backup's directory, which a copy that is cut off would lack too. The chain's own files prove nothing: they are those of a writer that was lost earlier.
 - **Cost:** For each increment, one creation, listing and deletion in each copy of the repository.
-- **Limit:** The number lags by one increment if the writer is lost between the two writes. If both copies of the repository are as old as the chain, the directory is a valid earlier state.
+- **Limit:** The number lags if the writer is lost between the two writes, or while both copies are stalled (F1591). If both copies of the repository are as old as the chain, the directory is a valid earlier state.
 - **Tests:** `TestDamagedIncrementsLeaveOnlyTheEarlierTimes`, `TestEndingAChainDoesNotHideAMissingIncrement`.

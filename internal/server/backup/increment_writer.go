@@ -70,8 +70,7 @@ func (w *incrementWriter) run(ctx context.Context) error {
 		} else if lostCount := w.next.Loss.ChangeCount - w.last.Load().Loss.ChangeCount; lostCount > 0 {
 			w.Logger.Warn("a continuous backup lacks personal values that had left the nodes", "backup", w.name, "changes", lostCount)
 		}
-		// The next increment repeats it, and the purge reports an unwritable copy.
-		_ = w.repository.RecordChainEnd(w.repository.FindBackup(w.backupID), w.home, w.next.Number)
+		w.repository.RecordChainEnd(w.repository.FindBackup(w.backupID), w.home, w.next.Number)
 		if w.next.EndReason == "" {
 			w.dropped.closeIfPassed(w.encrypter.graph.catalog)
 		}

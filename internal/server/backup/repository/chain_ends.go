@@ -1,11 +1,11 @@
 package repository
 
 import (
-	"errors"
 	"fmt"
 	"path"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -34,18 +34,46 @@ func (e chainEnd) isOfChain(b Backup, home txn.Home) bool {
 	return e.backupNumber == b.Number && e.home == home
 }
 
-// RecordChainEnd follows the creation of the increment lastNumber in the chain of home in b.
-func (r *Repository) RecordChainEnd(b Backup, home txn.Home, lastNumber uint64) (err error) {
+// chainEndWriter identifies the goroutine that writes the ends of one chain to one copy.
+type chainEndWriter struct {
+	backupNumber uint64
+	home         txn.Home
+	copyIndex    int
+}
+
+// RecordChainEnd follows the creation of the increment lastNumber in the chain of home in b. It writes in the background, so a
+// stalled copy delays neither the caller nor the other copy.
+func (r *Repository) RecordChainEnd(b Backup, home txn.Home, lastNumber uint64) {
 	if clusterversion.GetActive() < 5 {
-		return nil
+		return
 	}
-	for _, store := range r.copies {
-		createErr := store.Create(path.Join(chainEndDirectory, fmt.Sprintf(chainEndFormat, b.Number, home, lastNumber)), nil)
-		if err = errors.Join(err, createErr); createErr == nil {
-			err = errors.Join(err, r.deleteChainEnds(store, func(e chainEnd) bool { return e.isOfChain(b, home) && e.lastNumber < lastNumber }))
+	r.chainEndMutex.Lock()
+	defer r.chainEndMutex.Unlock()
+	for copyIndex := range r.copies {
+		writer := chainEndWriter{b.Number, home, copyIndex}
+		pendingNumber, isRunning := r.pendingChainEnds[writer]
+		if r.pendingChainEnds[writer] = max(pendingNumber, lastNumber); !isRunning {
+			go r.writeChainEnds(writer, b, lastNumber)
 		}
 	}
-	return err
+}
+
+// writeChainEnds writes lastNumber, and then the element of pendingChainEnds until that stops growing.
+func (r *Repository) writeChainEnds(writer chainEndWriter, b Backup, lastNumber uint64) {
+	for store, isPending := r.copies[writer.copyIndex], true; isPending; {
+		// The next increment repeats a failed write, and the purge reports an unwritable copy.
+		_ = background.Call(func() error {
+			if err := store.Create(path.Join(chainEndDirectory, fmt.Sprintf(chainEndFormat, b.Number, writer.home, lastNumber)), nil); err != nil {
+				return err
+			}
+			return r.deleteChainEnds(store, func(e chainEnd) bool { return e.isOfChain(b, writer.home) && e.lastNumber < lastNumber })
+		})
+		r.chainEndMutex.Lock()
+		if isPending, lastNumber = lastNumber < r.pendingChainEnds[writer], r.pendingChainEnds[writer]; !isPending {
+			delete(r.pendingChainEnds, writer)
+		}
+		r.chainEndMutex.Unlock()
+	}
 }
 
 // deleteChainEnds deletes those of store that isObsolete accepts, and those of removed backups.

@@ -100,7 +100,7 @@ func (s memoryStore) Create(name string, data []byte) error {
 	if err := s.runStep("write", directory, func(objects map[string][]byte) error {
 		s.volume.temporaryCount++
 		temporaryElement = fmt.Sprint(element, temporarySeparator, s.volume.temporaryCount)
-		objects[temporaryElement] = slices.Clone(data)
+		objects[temporaryElement] = append([]byte{}, data...)
 		return nil
 	}); err != nil {
 		return err

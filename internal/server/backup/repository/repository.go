@@ -78,13 +78,17 @@ type Repository struct {
 	// recordCalls has a *recordCall as a key for each running RecordErasures.
 	recordCalls sync.Map
 
+	chainEndMutex sync.Mutex
+	// pendingChainEnds has the highest argument of RecordChainEnd for each running writer.
+	pendingChainEnds map[chainEndWriter]uint64
+
 	purgeMutex sync.Mutex
 	purged     purgeProgress
 }
 
 // New returns the repository whose two copies are in first and second. It writes only while clusterID owns it.
 func New(first, second Store, clusterID string) *Repository {
-	return &Repository{copies: copies{first, second}, clusterID: clusterID, state: newState()}
+	return &Repository{copies: copies{first, second}, clusterID: clusterID, state: newState(), pendingChainEnds: map[chainEndWriter]uint64{}}
 }
 
 // Open is New for the repository of lineage in the backup directory at path. Its second copy is in mirrorPath, or in path
