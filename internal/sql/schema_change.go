@@ -70,6 +70,7 @@ var schemaChangeRoutines = []plpgsql.SystemRoutine{
 	defineInternalRoutine("complete_table_with_seed", value.Void, stepEffects, completeTable, "table_id", "seed"),
 	defineInternalRoutine("clear_dropped_fields", value.Bytea, homedEffects, clearDroppedFields, "table_id"),
 	defineInternalRoutine("clear_dropped_span", value.Bytea, homedEffects, clearDroppedSpan, "data"),
+	defineInternalRoutine("clear_dropped_rows", value.Void, homedEffects, clearDroppedRows, "table_id", "data"),
 }
 
 // NewStaging returns the call that stages a change, or fails with 40001 if its base is outdated.

@@ -92,12 +92,13 @@ const (
 	stageStepText        = "SELECT domicile.advance_change($1, $2)"
 	clearingStepText     = "SELECT domicile.clear_dropped_fields($1)"
 	spanClearingStepText = "SELECT domicile.clear_dropped_span($1)"
+	rowClearingStepText  = "CALL domicile.clear_dropped_rows($1, $2)"
 )
 
-// IsPassStep reports whether text is that of NewStageStep, NewClearingStep or NewSpanClearingStep. Writers do a pass's work on the
+// IsPassStep reports whether text is that of NewStageStep, or of a step that clears dropped columns. Writers do a pass's work on the
 // rows that they change, so they can add only reads to the footprint of a step.
 func IsPassStep(text string) bool {
-	return text == stageStepText || text == clearingStepText || text == spanClearingStepText
+	return text == stageStepText || text == clearingStepText || text == spanClearingStepText || text == rowClearingStepText
 }
 
 // NewStageStep returns the query that does the next step of the change id in home. It returns the
@@ -215,4 +216,21 @@ func clearDroppedSpan(c *eval.Context, arguments []value.Value) (value.Value, er
 		return value.NewBytea(span.End), err
 	}
 	return value.NewBytea(table.BuildRemainingSpan(c.Home, t.ID, cursor).Start), err
+}
+
+// NewRowClearingStep returns the call that does the work of NewClearingStep on the rows of the table id at keys, and stores no
+// Progress. It needs cluster version 5.
+func NewRowClearingStep(id txn.RelationID, keys []txn.Key) InternalCall {
+	var w codec.Writer
+	codec.PutList(&w, keys, func(key txn.Key, w *codec.Writer) { w.PutBytes(key) })
+	return InternalCall{rowClearingStepText, []value.Value{value.NewInt(int64(id)), value.NewBytea(w)}}
+}
+
+func clearDroppedRows(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	t := c.Catalog.GetTable(txn.RelationID(arguments[0].GetInt()))
+	if t == nil {
+		return value.Null, newCatalogConflictError()
+	}
+	keys := codec.GetList(new(codec.NewReader(arguments[1].GetBytes())), func(r *codec.Reader) txn.Key { return r.GetBytes() })
+	return value.Null, table.FindDroppedFields(t).ClearRows(c, keys)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/takeover"
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
@@ -22,6 +23,9 @@ type Entry struct {
 
 // Gateway is what the queues need from their node's gateway. It must be goroutine-safe.
 type Gateway interface {
+	takeover.Prober
+	// GetReplica returns the node of zone that stores this node's buckets, or this node if there is none.
+	GetReplica(zone int) txn.NodeID
 	// IsCaughtUp reports whether the node has caught up with the logs.
 	IsCaughtUp() bool
 	// IsHomeCurrent reports whether the log of home is reaching this node.

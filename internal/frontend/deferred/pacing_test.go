@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/takeover"
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
@@ -59,7 +60,7 @@ func TestExpensiveCallHoldsNoTurnWhileItCommits(t *testing.T) {
 		})
 		t.Cleanup(node.Wait)
 		g.deferCalls(callCount, nil)
-		time.Sleep(4 * takeoverDelay)
+		time.Sleep(4 * takeover.Delay)
 		require.EqualValues(t, callCount, g.submittedCount.Load())
 	})
 }

@@ -8,11 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/takeover"
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
@@ -22,9 +21,6 @@ const (
 	queuePollInterval = 200 * time.Millisecond
 	// maxRunningCallCount bounds the calls that one callQueue runs.
 	maxRunningCallCount = 128
-	// takeoverDelay is how long the oldest call of a zone's share may wait before the next zone runs that
-	// share. The third zone waits twice as long.
-	takeoverDelay = 2 * time.Second
 	// retryDelay is how long a call waits after a transient error.
 	retryDelay = time.Second
 	// backlogAge is the age at the start of a complete pass from which a call belongs to the backlog without a
@@ -59,7 +55,8 @@ type callQueue struct {
 	*homeCalls
 	isBacklog bool
 	// heads is indexed by the zone whose share it describes.
-	heads [placement.ZonesPerRegion]shareHead
+	heads   [placement.ZonesPerRegion]shareHead
+	monitor *takeover.Monitor
 
 	// slots has an element for each running call.
 	slots   chan struct{}
@@ -68,13 +65,16 @@ type callQueue struct {
 
 // shareHead is the oldest entry of a share. While it changes, some node is working on the share.
 type shareHead struct {
-	key   txn.Key
-	since time.Time
+	key       txn.Key
+	writtenAt txn.Time
+	// idleDuration is the time from since to the last pass that found key.
+	since        time.Time
+	idleDuration time.Duration
 }
 
 // runCallQueue runs one part of calls, whenever their home is reachable, until ctx ends.
 func runCallQueue(ctx context.Context, calls *homeCalls, isBacklog bool) {
-	q := &callQueue{homeCalls: calls, isBacklog: isBacklog, slots: make(chan struct{}, maxRunningCallCount)}
+	q := &callQueue{homeCalls: calls, isBacklog: isBacklog, monitor: takeover.NewMonitor(calls.config.Gateway), slots: make(chan struct{}, maxRunningCallCount)}
 	defer q.workers.Wait()
 	for q.config.WaitForTick(ctx, queuePollInterval) {
 		if isBacklog && !q.hasBacklog.Swap(false) {
@@ -95,10 +95,12 @@ func (q *callQueue) isRunnable() bool {
 	return g.IsCaughtUp() && g.IsHomeCurrent(q.config.Region) && g.IsHomeCurrent(q.awaited)
 }
 
-// runPass starts every call of this zone's share, and of the shares that have stalled.
+// runPass starts every call of this zone's share, and of the shares that it takes over.
 func (q *callQueue) runPass(ctx context.Context) error {
-	var isSeen, isTaken [placement.ZonesPerRegion]bool
+	var isSeen [placement.ZonesPerRegion]bool
 	return q.config.Gateway.ScanOwnBuckets(ctx, sql.NewCallQueueSpan(q.config.Region, q.awaited), func(entries []Entry) error {
+		// A pass may outlast the slowness of a node, so each page decides again.
+		var isDecided, isTaken [placement.ZonesPerRegion]bool
 		for _, entry := range entries {
 			isInBacklog := q.isInBacklog(entry)
 			if isInBacklog {
@@ -107,9 +109,13 @@ func (q *callQueue) runPass(ctx context.Context) error {
 			if isInBacklog != q.isBacklog {
 				continue
 			}
-			share := int(xxhash.Sum64(entry.Key) % placement.ZonesPerRegion)
+			share := takeover.ComputeShare(entry.Key)
 			if !isSeen[share] {
-				isSeen[share], isTaken[share] = true, q.observeHead(share, entry.Key)
+				isSeen[share] = true
+				q.observeHead(share, entry)
+			}
+			if !isDecided[share] {
+				isDecided[share], isTaken[share] = true, q.isShareDue(share)
 			}
 			if isTaken[share] {
 				if err := q.startCall(ctx, entry); err != nil {
@@ -121,14 +127,23 @@ func (q *callQueue) runPass(ctx context.Context) error {
 	})
 }
 
-// observeHead notes the oldest entry of a share, and reports whether this node runs the share now.
-func (q *callQueue) observeHead(share int, key txn.Key) bool {
+// observeHead notes the oldest entry of a share.
+func (q *callQueue) observeHead(share int, entry Entry) {
 	head := &q.heads[share]
-	if !bytes.Equal(head.key, key) {
-		*head = shareHead{key: bytes.Clone(key), since: time.Now()}
+	if !bytes.Equal(head.key, entry.Key) {
+		*head = shareHead{key: bytes.Clone(entry.Key), writtenAt: entry.Position.Time, since: time.Now()}
 	}
-	rank := (q.config.Zone - share + placement.ZonesPerRegion) % placement.ZonesPerRegion
-	return time.Since(head.since) >= time.Duration(rank)*takeoverDelay
+	head.idleDuration = time.Since(head.since)
+}
+
+// isShareDue reports whether this node runs share now.
+func (q *callQueue) isShareDue(share int) bool {
+	var predecessors []txn.NodeID
+	for zone := share; zone != q.config.Zone; zone = (zone + 1) % placement.ZonesPerRegion {
+		predecessors = append(predecessors, q.config.Gateway.GetReplica(zone))
+	}
+	head := &q.heads[share]
+	return q.monitor.IsDue(predecessors, q.config.Gateway.GetFrontierTime().Sub(head.writtenAt), head.idleDuration)
 }
 
 // startCall waits for a free slot, and runs the call of entry in it unless it is running or postponed.

@@ -24,12 +24,17 @@ type fakeGateway struct {
 	failures     map[string]error
 	isCompleted  map[string]bool
 	attemptCount int
+	outliers     []txn.NodeID
 }
 
 func (g *fakeGateway) IsCaughtUp() bool            { return true }
 func (g *fakeGateway) IsHomeCurrent(txn.Home) bool { return true }
 func (g *fakeGateway) IsRestoring() bool           { return false }
 func (g *fakeGateway) GetFrontierTime() txn.Time   { return txn.Time(time.Now().UnixMicro()) }
+
+func (g *fakeGateway) SuspectNode(txn.NodeID)         {}
+func (g *fakeGateway) ListOutliers() []txn.NodeID     { return g.outliers }
+func (g *fakeGateway) GetReplica(zone int) txn.NodeID { return txn.NodeID(zone + 1) }
 
 func (g *fakeGateway) ScanOwnBuckets(_ context.Context, _ txn.Span, visit func([]Entry) error) error {
 	return visit(g.listPendingEntries())
@@ -117,6 +122,33 @@ func TestBlockedCallsDelayNoNewCall(t *testing.T) {
 			require.LessOrEqual(t, g.unblockCalls(), 3*(blockedCount+(secondCount+1)*(maxRunningCallCount+10)), "the retries are not paced")
 			time.Sleep(3 * time.Second)
 			require.Zero(t, len(g.listPendingEntries()))
+		})
+	}
+}
+
+// Zone 0 completes only the oldest call of its share, once a second, and so never stalls.
+func TestOneZoneTakesOverTheShareOfASlowNode(t *testing.T) {
+	for _, outliers := range [][]txn.NodeID{nil, {1}} {
+		synctest.Test(t, func(t *testing.T) {
+			g := &fakeGateway{failures: map[string]error{}, isCompleted: map[string]bool{}, outliers: outliers}
+			steps := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "steps"}, []string{"outcome"})
+			for _, zone := range []int{1, 2} {
+				var node sync.WaitGroup
+				config := Config{Gateway: g, Zone: zone, Homes: txn.NewHomeSet(0), Steps: steps, WaitForTick: waitForFakeTick}
+				node.Go(func() { RunQueues(t.Context(), config) })
+				t.Cleanup(node.Wait)
+			}
+			const callCount = 300
+			g.deferCalls(callCount, nil)
+			for range 5 {
+				time.Sleep(time.Second)
+				if pending := g.listPendingEntries(); len(pending) > 0 {
+					require.NoError(t, (&fakeSession{gateway: g, key: string(pending[0].Key)}).CommitTransaction())
+				}
+			}
+			pendingCount := len(g.listPendingEntries())
+			require.Equal(t, outliers != nil, pendingCount == 0, "%d calls are pending with outliers %v", pendingCount, outliers)
+			require.Equal(t, callCount-pendingCount, g.unblockCalls(), "a call ran twice")
 		})
 	}
 }

@@ -31,11 +31,18 @@ func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 	for name, run := range map[string]func(context.Context){
 		"expired rows": g.collectExpiredRows, "purge reports": g.reportPurges, "queued setval": g.sweepQueuedResets,
 		"schema change steps": g.schemaChanges.RunPendingWork, "abandoned schema changes": g.schemaChanges.SettleAbandonedStages,
+		"dropped values": g.schemaChanges.SweepDroppedValues,
 	} {
 		workers.Go(func() { background.Supervise(ctx, g.Logger, name, run) })
 	}
 	workers.Wait()
 }
+
+// SuspectNode implements takeover.Prober.
+func (g *Gateway) SuspectNode(node txn.NodeID) { g.Reads.SuspectNode(g.ReadClock(), node, 0) }
+
+// ListOutliers implements takeover.Prober.
+func (g *Gateway) ListOutliers() []txn.NodeID { return g.Reads.ListOutliers() }
 
 // scanOwnBuckets calls visit with each page of the newest executed rows of span that this node stores.
 // It sends no message and waits for no transaction.

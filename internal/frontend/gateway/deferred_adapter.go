@@ -38,6 +38,15 @@ func (g deferredGateway) IsCaughtUp() bool {
 
 func (g deferredGateway) GetFrontierTime() txn.Time { return g.getFrontier(g.region).Time }
 
+func (g deferredGateway) GetReplica(zone int) txn.NodeID {
+	for _, node := range g.Topology.ListBucketReplicas(g.Self) {
+		if g.Topology.GetLocation(node).Zone == zone {
+			return node
+		}
+	}
+	return g.Self
+}
+
 func (g deferredGateway) IsRestoring() bool { return g.isRestoring() }
 
 func (g deferredGateway) ScanOwnBuckets(ctx context.Context, span txn.Span, visit func([]deferred.Entry) error) error {

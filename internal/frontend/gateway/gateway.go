@@ -91,6 +91,8 @@ type Gateway struct {
 	attemptCounters attemptCounters
 	sequences       *sequence.Allocator
 	schemaChanges   *schemachange.Coordinator
+	// unpurgedTables is the result of ListUnpurgedTables.
+	unpurgedTables atomic.Pointer[[]string]
 	// movementHints is keyed by transaction.getHintKey. hasMovementHints spares the lookup while it is empty.
 	movementHints     *cache.Cache[*movementHint]
 	hasMovementHints  atomic.Bool

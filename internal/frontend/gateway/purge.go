@@ -52,7 +52,7 @@ func (g *Gateway) reportPurges(ctx context.Context) {
 // passOverErasures returns the time that it spent other than waiting for its transactions.
 func (g *Gateway) passOverErasures(ctx context.Context) time.Duration {
 	confirmed, startedAt, canWrite := g.Purge.GetConfirmedPoint(), g.Now(), g.IsHomeCurrent(g.region)
-	if !g.areDroppedColumnsPurged(confirmed) {
+	if !g.noteUnpurgedTables(confirmed) {
 		confirmed = purge.Point{}
 	}
 	backlog := purge.Backlog{IsComplete: canWrite}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -55,6 +56,15 @@ func (g schemaGateway) ReadExpiryClock() txn.Time {
 }
 
 func (g schemaGateway) GuessRow(key txn.Key) (row.Row, error) { return g.guessRow(key) }
+
+func (g schemaGateway) ScanOwnRows(ctx context.Context, span txn.Span, visit func(txn.Key, row.Row) error) error {
+	return g.scanOwnBuckets(ctx, span, func(rows []shard.KeyVersion) (err error) {
+		for i := 0; i < len(rows) && err == nil; i++ {
+			err = visit(rows[i].Key, rows[i].Row)
+		}
+		return err
+	})
+}
 
 func (g schemaGateway) SubtractQuarantined(spans []txn.Span) []txn.Span {
 	var written []txn.Span

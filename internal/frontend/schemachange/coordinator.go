@@ -3,11 +3,13 @@
 package schemachange
 
 import (
+	"context"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/takeover"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -15,6 +17,7 @@ import (
 
 // Gateway is what a Coordinator needs from its node. Its methods are goroutine-safe.
 type Gateway interface {
+	takeover.Prober
 	IsCaughtUp() bool
 	// IsHomeCurrent reports whether records can be sent to home, which may be txn.Global.
 	IsHomeCurrent(home txn.Home) bool
@@ -30,6 +33,8 @@ type Gateway interface {
 	ReadExpiryClock() txn.Time
 	// GuessRow returns the newest version of a row that the zone has executed.
 	GuessRow(key txn.Key) (row.Row, error)
+	// ScanOwnRows calls visit with the newest executed version of each row of span that this node stores.
+	ScanOwnRows(ctx context.Context, span txn.Span, visit func(txn.Key, row.Row) error) error
 	// SubtractQuarantined returns the parts of spans that no transaction in doubt, and none that waits for one, may write. Both lists are sorted and disjoint.
 	SubtractQuarantined(spans []txn.Span) []txn.Span
 	// QueryInternal sequences calls after token. It returns the one value of each query among them, and the new token.

@@ -2,6 +2,7 @@ package schemachange
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -10,23 +11,27 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/takeover"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
 const (
 	workPollInterval = 50 * time.Millisecond
-	// takeoverDelay is how long a node waits, for each node before it in its region, for a pass
-	// over rows to advance before it runs the steps itself.
-	takeoverDelay = 2 * time.Second
-	// maxTakeoverRank bounds that wait in a large region.
-	maxTakeoverRank = 8
+	// maxPredecessorCount bounds the wait for a takeover in a large region.
+	maxPredecessorCount = 8
+	// maxTurnDuration is how long one pass may hold up another.
+	maxTurnDuration = takeover.Delay / 2
 )
 
 // worker does the region's passes over rows for the schema changes of all gateways.
 type worker struct {
 	*Coordinator
-	delay time.Duration
+	// predecessors lists the nodes that run the steps unless they stall or are slow.
+	predecessors []txn.NodeID
+	monitor      *takeover.Monitor
+	// unavailableSince is when the steps of the staged change began to fail with 55R01, or zero.
+	unavailableSince time.Time
 	// observed holds the last Progress of each pass that this node is watching, by its key.
 	observed map[string]observation
 	// uncleared holds, for each table whose pass over its dropped columns has been blocked, the spans that clearUnblockedRows has not cleared.
@@ -35,8 +40,9 @@ type worker struct {
 
 type observation struct {
 	stored row.Row
-	since  time.Time
-	isDone bool
+	// startedAt is when the pass was first seen, and since when another node last advanced it.
+	startedAt, since time.Time
+	isDone           bool
 }
 
 // forEachEra calls visit with the start and the catalog of the region's era, periodically until ctx ends.
@@ -54,25 +60,40 @@ func (c *Coordinator) forEachEra(ctx context.Context, interval time.Duration, vi
 // RunPendingWork does the region's pending work on staged changes, and deletes the values of dropped
 // personal columns.
 func (c *Coordinator) RunPendingWork(ctx context.Context) {
-	rank := min(slices.Index(c.Topology.ListRegionNodes(c.Region), c.Self), maxTakeoverRank)
-	w := &worker{Coordinator: c, delay: time.Duration(rank) * takeoverDelay}
+	nodes := c.Topology.ListRegionNodes(c.Region)
+	rank := min(max(slices.Index(nodes, c.Self), 0), maxPredecessorCount)
+	w := &worker{Coordinator: c, predecessors: slices.Clone(nodes[:rank]), monitor: takeover.NewMonitor(c.Gateway)}
 	var version catalog.Version
 	var tables []*catalog.Table
 	c.forEachEra(ctx, workPollInterval, func(token txn.Position, current *catalog.Catalog) {
 		if w.observed == nil || current.Version != version {
 			version, w.observed, w.uncleared = current.Version, map[string]observation{}, map[txn.RelationID][]txn.Span{}
+			w.unavailableSince = time.Time{}
 			tables = slices.DeleteFunc(slices.Clone(current.ListTables()), func(t *catalog.Table) bool { return t.DroppedPersonalCount == 0 || !t.MayHaveRowsIn(c.Region) })
 		}
 		if stage := current.Stage; stage != nil && stage.Home != c.Region && c.listWorkingHomes(stage).Contains(c.Region) {
-			err := w.advancePass(ctx, token, sql.BuildStageProgressKey(c.Region), stage.ID, sql.NewStageStep(stage.ID, c.Region))
-			if err != nil && !isStepRepeatable(err) && !sqlerr.HasCode(err, sqlerr.AdminShutdown) && c.Gateway.IsHomeCurrent(c.Region) {
-				_, _, _ = c.Gateway.QueryInternal(token, c.StepTimeout, sql.NewStageFailure(stage.ID, c.Region, sqlerr.Convert(err))) // or the step fails again
-			}
+			w.advanceStage(ctx, token, stage.ID)
 		}
 		for _, t := range tables {
 			w.advanceClearing(ctx, token, current, t)
 		}
 	})
+}
+
+// advanceStage does some of the region's work on the staged change id, and records a lasting error as the failure of that change.
+func (w *worker) advanceStage(ctx context.Context, token txn.Position, id int64) {
+	err := w.advancePass(ctx, token, sql.BuildStageProgressKey(w.Region), id, sql.NewStageStep(id, w.Region))
+	isFailure := err != nil && !isStepRepeatable(err) && !sqlerr.HasCode(err, sqlerr.AdminShutdown) && w.Gateway.IsHomeCurrent(w.Region)
+	if !isFailure || !sqlerr.HasCode(err, sqlerr.HomeUnavailable) {
+		w.unavailableSince = time.Time{}
+	} else {
+		// A node that resumes from a pause finds every home silent for a moment.
+		w.unavailableSince = cmp.Or(w.unavailableSince, time.Now())
+		isFailure = time.Since(w.unavailableSince) >= takeover.Delay
+	}
+	if isFailure {
+		_, _, _ = w.Gateway.QueryInternal(token, w.StepTimeout, sql.NewStageFailure(id, w.Region, sqlerr.Convert(err))) // or the step fails again
+	}
 }
 
 // advanceClearing deletes some values of the dropped personal columns of t, a table of current. The next poll continues after an error.
@@ -90,7 +111,7 @@ func (w *worker) clearUnblockedRows(ctx context.Context, token txn.Position, t *
 		progress := sql.DecodeProgress(w.observed[string(sql.BuildClearingProgressKey(w.Region, t.ID))].stored, int64(t.DroppedPersonalCount))
 		w.uncleared[t.ID] = []txn.Span{progress.BuildUnclearedSpan(w.Region, t.ID)}
 	}
-	for start := time.Now(); time.Since(start) < takeoverDelay/2 && ctx.Err() == nil; {
+	for start := time.Now(); time.Since(start) < maxTurnDuration && ctx.Err() == nil; {
 		unblocked := w.Gateway.SubtractQuarantined(w.uncleared[t.ID])
 		if len(unblocked) == 0 {
 			return
@@ -115,11 +136,13 @@ func (w *worker) advancePass(ctx context.Context, token txn.Position, key txn.Ke
 		return nil
 	}
 	if last.since.IsZero() || !bytes.Equal(stored, last.stored) {
-		last = observation{stored: stored, since: time.Now(), isDone: sql.DecodeProgress(stored, id).State != sql.StageRunning}
+		last = observation{stored: stored, startedAt: cmp.Or(last.startedAt, time.Now()), since: time.Now(), isDone: sql.DecodeProgress(stored, id).State != sql.StageRunning}
 		w.observed[string(key)] = last
 	}
-	// The loop returns now and then, so that a long pass does not hold up another.
-	for start := time.Now(); !last.isDone && time.Since(last.since) >= w.delay && time.Since(start) < takeoverDelay/2 && ctx.Err() == nil; {
+	isDue := func() bool {
+		return w.monitor.IsDue(w.predecessors, time.Since(last.startedAt), time.Since(last.since))
+	}
+	for start := time.Now(); !last.isDone && isDue() && time.Since(start) < maxTurnDuration && ctx.Err() == nil; {
 		values, _, err := w.Gateway.QueryInternal(token, w.StepTimeout, step)
 		if err != nil {
 			return err

@@ -2,14 +2,17 @@ package schemachange
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/takeover"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -51,4 +54,51 @@ func TestBlockedPassClearsEachUnblockedSpanOnceFromVersion5(t *testing.T) {
 		}
 		require.Equal(t, expected, g.cleared)
 	}
+}
+
+// advancingGateway finds another Progress at each read, and fails each call with 55R01.
+type advancingGateway struct {
+	isolatedGateway
+	outliers  []txn.NodeID
+	readCount int64
+}
+
+func (g *advancingGateway) SuspectNode(txn.NodeID)     {}
+func (g *advancingGateway) ListOutliers() []txn.NodeID { return g.outliers }
+
+func (g *advancingGateway) GuessRow(txn.Key) (row.Row, error) {
+	g.readCount++
+	return row.Row{}.AppendInt(7).AppendInt(int64(sql.StageRunning)).AppendInt(g.readCount).AppendString(""), nil
+}
+
+func (g *advancingGateway) QueryInternal(token txn.Position, _ time.Duration, calls ...sql.InternalCall) ([]value.Value, txn.Position, error) {
+	g.submitted = append(g.submitted, calls...)
+	return nil, token, g.CheckReachable(0)
+}
+
+func TestAdvancingPassIsTakenOverOnlyFromASlowNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &advancingGateway{}
+		w := &worker{Coordinator: newTestCoordinator(g), observed: map[string]observation{}, predecessors: []txn.NodeID{1}, monitor: takeover.NewMonitor(g)}
+		for _, g.outliers = range [][]txn.NodeID{nil, {1}} {
+			for range 5 {
+				w.advanceStage(t.Context(), txn.Position{}, 7)
+				time.Sleep(time.Second)
+			}
+			require.Equal(t, g.outliers != nil, len(g.submitted) > 0)
+		}
+	})
+}
+
+func TestOnlyALastingUnavailabilityFailsAChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &advancingGateway{isolatedGateway: isolatedGateway{isWorldCurrent: true}}
+		w := &worker{Coordinator: newTestCoordinator(g), observed: map[string]observation{}}
+		w.advanceStage(t.Context(), txn.Position{}, 7)
+		require.Equal(t, []sql.InternalCall{sql.NewStageStep(7, w.Region)}, g.submitted)
+		time.Sleep(takeover.Delay)
+		w.advanceStage(t.Context(), txn.Position{}, 7)
+		require.Len(t, g.submitted, 3)
+		require.Contains(t, g.submitted[2].Text, "fail_change")
+	})
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"math"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -40,7 +41,7 @@ func (n *node) newBackupAgent(registry *prometheus.Registry) *backup.Agent {
 
 // listPendingHolders returns pending_nodes of an erasure whose transaction started at startedAt.
 func (n *node) listPendingHolders(startedAt txn.Time) []string {
-	return append(n.purge.ListPendingNodes(executor.ReadClock(), startedAt), n.backups.ListPendingBackups(startedAt)...)
+	return slices.Concat(n.purge.ListPendingNodes(executor.ReadClock(), startedAt), n.backups.ListPendingBackups(startedAt), n.gateway.ListUnpurgedTables())
 }
 
 func (h *host) listBackupAgents() (agents []*backup.Agent) {

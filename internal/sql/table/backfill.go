@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -248,17 +249,51 @@ func (x *index) backfillRow(ctx *eval.Context, current *image) error {
 // ClearDroppedFields rewrites those of the first rows in span that refer to a value of a dropped personal column,
 // which makes it an overwritten value. It returns a cursor like that of Completion.RunStep, or nil at the end of span.
 func ClearDroppedFields(ctx *eval.Context, definition *catalog.Table, span txn.Span) ([]byte, error) {
-	t := newTable(definition)
-	return visitFirstRows(ctx, span, 0, BackfillRowCount, func(stored Stored) error {
-		cleared := stored.Row
-		for field, ordinal := range t.fieldColumns {
-			if ordinal == nullField && getField(cleared, field).Tag == row.TagReference {
-				cleared = replaceField(cleared, field, value.Null)
-			}
+	fields := FindDroppedFields(definition)
+	return visitFirstRows(ctx, span, 0, BackfillRowCount, func(stored Stored) error { return fields.clearRow(ctx, stored) })
+}
+
+// DroppedFields lists the fields of a table's rows that belong to no column.
+type DroppedFields []int
+
+// FindDroppedFields returns those of definition.
+func FindDroppedFields(definition *catalog.Table) (fields DroppedFields) {
+	for field, ordinal := range newTable(definition).fieldColumns {
+		if ordinal == nullField {
+			fields = append(fields, field)
 		}
-		if bytes.Equal(cleared, stored.Row) {
-			return nil
+	}
+	return fields
+}
+
+// HasValues reports whether stored refers to a personal value in one of f.
+func (f DroppedFields) HasValues(stored row.Row) bool {
+	return slices.ContainsFunc(f, func(field int) bool { return getField(stored, field).Tag == row.TagReference })
+}
+
+// ClearRows is ClearDroppedFields for the rows at keys, which may be absent.
+func (f DroppedFields) ClearRows(ctx *eval.Context, keys []txn.Key) error {
+	for _, key := range keys {
+		encoded, err := getRow(ctx, key, 0)
+		if err == nil {
+			err = f.clearRow(ctx, Stored{key, encoded})
 		}
-		return putRow(ctx, stored.Key, cleared)
-	})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f DroppedFields) clearRow(ctx *eval.Context, stored Stored) error {
+	cleared := stored.Row
+	for _, field := range f {
+		if getField(cleared, field).Tag == row.TagReference {
+			cleared = replaceField(cleared, field, value.Null)
+		}
+	}
+	if bytes.Equal(cleared, stored.Row) {
+		return nil
+	}
+	return putRow(ctx, stored.Key, cleared)
 }
