@@ -176,6 +176,12 @@ func (t schemaTransaction) GetStartTime() txn.Time { return t.open.sql.GetStartT
 func (t schemaTransaction) CountSavepoints() int { return t.open.sql.CountSavepoints() }
 
 func (t schemaTransaction) RunInternalCall(internal sql.InternalCall) error {
+	// The call does the pending work of DDL that ran before the transaction became READ ONLY.
+	if original := t.settings; original.IsReadOnly {
+		writable := *original
+		writable.IsReadOnly, t.settings = false, &writable
+		defer func() { t.settings = original }()
+	}
 	call, err := parseInternalCall(internal)
 	if err == nil {
 		_, err = t.runRecoverableCall(t.open, call)

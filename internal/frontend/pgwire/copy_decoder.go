@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -27,6 +28,8 @@ type copyDecoder struct {
 	// fields is the memory of the last result of readRow. The bytes of fields come from free, and are never reused.
 	fields [][]byte
 	free   []byte
+	// lineEnding is the last byte of the first line's ending, or 0 before it. Only '\r' makes a lone carriage return end a line.
+	lineEnding byte
 }
 
 // allocateBytes returns length new bytes. Short results share an allocation.
@@ -63,7 +66,9 @@ func (d *copyDecoder) readHeader(columns []sql.Column) error {
 	if d.format.hasHeader {
 		headerFormat := *d.format
 		headerFormat.columnOptions = nil
-		fields, err := (&copyDecoder{format: &headerFormat, input: d.input}).readRow()
+		header := copyDecoder{format: &headerFormat, input: d.input}
+		fields, err := header.readRow()
+		d.lineEnding = header.lineEnding
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		} else if d.format.matchesHeader {
@@ -148,19 +153,33 @@ func (d *copyDecoder) readRawField(maxSize int) (raw []byte, terminator byte, er
 			isEscaped = character == f.escape
 		case !f.isCSV && character == '\\':
 			isEscaped = true
-		case character == f.delimiter || character == '\n':
+		case character == f.delimiter:
 			return raw, character, nil
-		case character == '\r':
-			if next, err := d.input.ReadByte(); err != nil {
-				return nil, 0, refuseEOF(err)
-			} else if next != '\n' {
-				return nil, 0, newCopyFormatError("unescaped carriage return found in data")
-			}
-			return raw, '\n', nil
+		case character == '\n' || character == '\r':
+			return raw, '\n', d.readLineEnding(character)
 		}
 		raw = append(raw, character)
 	}
 	return nil, 0, newCopyRowSizeError()
+}
+
+// readLineEnding consumes the line ending that starts with first. LF and CRLF may be mixed, but neither with CR.
+func (d *copyDecoder) readLineEnding(first byte) error {
+	last := first
+	if first == '\r' && d.lineEnding != '\r' {
+		if next, err := d.input.Peek(1); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		} else if err == nil && next[0] == '\n' {
+			last, _ = d.input.ReadByte() // it is buffered
+		}
+	}
+	switch d.lineEnding = cmp.Or(d.lineEnding, last); {
+	case last == d.lineEnding:
+		return nil
+	case last == '\r':
+		return newCopyFormatError("unescaped carriage return found in data")
+	}
+	return newCopyFormatError("unescaped newline found in data")
 }
 
 // unquoteCSVField decodes raw in place.

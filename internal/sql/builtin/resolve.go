@@ -153,8 +153,30 @@ func (f *Function) expandParameters(argumentCount int) []value.Type {
 	return slices.Concat(f.Parameters, slices.Repeat(f.Parameters[declaredCount-1:], argumentCount-declaredCount))
 }
 
+// anyKindName stands for anyKind in messages, and version4AnyKindName did below cluster version 5.
+const (
+	anyKindName         = `"any"`
+	version4AnyKindName = "%!v(PANIC=String method: runtime error: index out of range [127] with length 127)"
+)
+
 func (f *Function) newUnimplementedError() error {
-	return sqlerr.NewUnsupported(`"%s" with parameter types %v`, f.Name, f.Parameters)
+	names := make([]string, len(f.Parameters))
+	for index, parameter := range f.Parameters {
+		if names[index] = anyKindName; parameter.Kind != anyKind {
+			names[index] = parameter.String()
+		}
+	}
+	return sqlerr.NewUnsupported(`"%s" with parameter types %v`, f.Name, names)
+}
+
+// ConvertToVersion4Error returns the form that err, an error of ResolveFunction, has below cluster version 5.
+func ConvertToVersion4Error(err error) error {
+	if !sqlerr.HasCode(err, sqlerr.FeatureNotSupported) {
+		return err
+	}
+	converted := *sqlerr.Convert(err)
+	converted.Message = strings.ReplaceAll(converted.Message, anyKindName, version4AnyKindName)
+	return &converted
 }
 
 func instantiate(f *Function, arguments []value.Type) (*Function, error) {

@@ -20,6 +20,11 @@ func (e *execution) truncateTables(statement *pg_query.TruncateStmt) error {
 	if err := e.recordTruncations(tables); err != nil {
 		return err
 	}
+	if e.ctx.ClusterVersion >= 5 {
+		if err := e.ctx.DiscardSatisfiedChecks(tables); err != nil {
+			return err
+		}
+	}
 	for _, listed := range tables {
 		t := e.Catalog.GetTable(listed.ID).Publish()
 		t.DroppedPersonalCount, t.KeylessID = 0, 0

@@ -14,6 +14,8 @@ type DeferredCheck interface {
 	Run(c *Context) error
 	// CheckCatalog fails if Run would be wrong after the DDL that has led to next.
 	CheckCatalog(next *catalog.Catalog) error
+	// IsSatisfiedByTruncation reports whether the check only searches one of tables for rows that must not exist.
+	IsSatisfiedByTruncation(tables []*catalog.Table) bool
 }
 
 // ConstraintMode is the effect of SET CONSTRAINTS on one name, or on all constraints if Name is "".
@@ -65,12 +67,28 @@ func (c *Context) CheckDeferredCatalog(next *catalog.Catalog) (err error) {
 	return err
 }
 
+// DiscardSatisfiedChecks removes the queued checks that the truncation of tables satisfies.
+func (c *Context) DiscardSatisfiedChecks(tables []*catalog.Table) error {
+	checks := c.takeChecks()
+	for _, check := range slices.Backward(checks) {
+		if !check.IsSatisfiedByTruncation(tables) {
+			c.AddDeferredCheck(check)
+		}
+	}
+	return c.ChargeSteps(len(checks))
+}
+
+// takeChecks empties the queue, and returns its checks, newest first.
+func (d *Deferral) takeChecks() (checks []DeferredCheck) {
+	for ; d.checks != nil; d.checks = d.checks.rest {
+		checks = append(checks, d.checks.top)
+	}
+	return checks
+}
+
 // RunDeferredChecks runs the queued checks that are no longer deferred, or all of them atCommit, in the order of their writes.
 func (c *Context) RunDeferredChecks(atCommit bool) error {
-	var checks []DeferredCheck
-	for ; c.checks != nil; c.checks = c.checks.rest {
-		checks = append(checks, c.checks.top)
-	}
+	checks := c.takeChecks()
 	for _, check := range slices.Backward(checks) {
 		if !atCommit && check.IsDeferred(c) {
 			c.AddDeferredCheck(check)

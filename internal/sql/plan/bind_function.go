@@ -141,6 +141,9 @@ func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 		if function, builtinError = builtin.ResolveFunction(call.name, listTypes(call.args)); builtinError == nil {
 			builtinError = function.CheckVersion(b.scope.ProgramVersion)
 		}
+		if builtinError != nil && b.scope.ClusterVersion < 5 {
+			builtinError = builtin.ConvertToVersion4Error(builtinError)
+		}
 		if builtinError == nil {
 			if function.Volatility == builtin.Volatile && !b.scope.IsBeforeVersion3 {
 				return b.bindDraw(call.name, function), nil

@@ -340,6 +340,11 @@ func (c pendingCheck) Run(ctx *eval.Context) error {
 	return ConvertStagedError(ctx, c.key.child.Definition, c.key.IsValidating, require(ctx))
 }
 
+// IsSatisfiedByTruncation implements eval.DeferredCheck. PostgreSQL queues such a check on the parent, and so refuses to truncate that.
+func (c pendingCheck) IsSatisfiedByTruncation(tables []*catalog.Table) bool {
+	return c.childKey == nil && catalog.ContainsTable(tables, c.key.child.Definition.ID) && !catalog.ContainsTable(tables, c.key.Parent)
+}
+
 const objectInUse sqlerr.Code = "55006"
 
 // CheckCatalog implements eval.DeferredCheck. Run needs the constraint, and the relations that it searches.
