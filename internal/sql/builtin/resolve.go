@@ -153,7 +153,7 @@ func (f *Function) expandParameters(argumentCount int) []value.Type {
 	return slices.Concat(f.Parameters, slices.Repeat(f.Parameters[declaredCount-1:], argumentCount-declaredCount))
 }
 
-// anyKindName stands for anyKind in messages, and version4AnyKindName did below cluster version 5.
+// anyKindName stands for the kinds from anyKind on in messages, and version4AnyKindName did below cluster version 5.
 const (
 	anyKindName         = `"any"`
 	version4AnyKindName = "%!v(PANIC=String method: runtime error: index out of range [127] with length 127)"
@@ -162,7 +162,7 @@ const (
 func (f *Function) newUnimplementedError() error {
 	names := make([]string, len(f.Parameters))
 	for index, parameter := range f.Parameters {
-		if names[index] = anyKindName; parameter.Kind != anyKind {
+		if names[index] = anyKindName; parameter.Kind < anyKind {
 			names[index] = parameter.String()
 		}
 	}
