@@ -173,10 +173,10 @@ func (d *copyDecoder) readLineEnding(first byte) error {
 			last, _ = d.input.ReadByte() // it is buffered
 		}
 	}
-	switch d.lineEnding = cmp.Or(d.lineEnding, last); {
-	case last == d.lineEnding:
+	switch d.lineEnding = cmp.Or(d.lineEnding, last); last {
+	case d.lineEnding:
 		return nil
-	case last == '\r':
+	case '\r':
 		return newCopyFormatError("unescaped carriage return found in data")
 	}
 	return newCopyFormatError("unescaped newline found in data")
