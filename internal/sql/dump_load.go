@@ -1,10 +1,12 @@
 package sql
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
 // The gateway's checks keep a value that is personal from becoming a shared one. They do not apply to what was shared already in
@@ -38,10 +40,20 @@ func (t *Transaction) isLoadingUnmarkedDump(calls []*Call) bool {
 	return t.findDumpSearchPath() == unmarkedDumpSearchPath && !slices.ContainsFunc(calls, func(call *Call) bool { return !call.mayDisclose() })
 }
 
-// findRestoringCalls returns the elements of calls that insert rows of a dump into tables whose personal columns are unchanged.
+// qualifiedInsertPattern matches the insertions of pg_dump, and those that stand for its COPY.
+var qualifiedInsertPattern = regexp.MustCompile(`^\s*INSERT INTO (?:(?:"[^"]*")+|[^\s".(]+)\.`)
+
+// writesUnlikeADump reports whether call may write rows other than by an insertion into a table with a qualified name.
+func (call *Call) writesUnlikeADump() bool {
+	statement := call.Prepared.Statement
+	return call.Prepared.WritesHomed && statement.Kind != parser.DDL && !statement.IsInternal && !qualifiedInsertPattern.MatchString(statement.Text)
+}
+
+// findRestoringCalls returns the elements of calls that insert rows of a dump into tables whose personal columns are unchanged. The settings
+// outlast the dump in its session, so it returns none if calls write rows in a form that no dump has.
 func (t *Transaction) findRestoringCalls(calls []*Call) map[*Call]bool {
 	searchPath := t.findDumpSearchPath()
-	if !strings.Contains(searchPath, catalog.DumpMarker) {
+	if !strings.Contains(searchPath, catalog.DumpMarker) || slices.ContainsFunc(calls, (*Call).writesUnlikeADump) {
 		return nil
 	}
 	restoring, isMarked := map[*Call]bool{}, map[*compiledStatement]bool{}

@@ -51,7 +51,7 @@ func buildDumpSettings(searchPath string) map[string]string {
 }
 
 func TestOnlyUnchangedTablesOfADumpSkipTheCheckForRepeatedValues(t *testing.T) {
-	const copiedWord, copiedValue = "INSERT INTO riders VALUES (1, 'Florence', 'Florence')", "INSERT INTO riders VALUES (2, 'Ada Lovelace', 'Ada Lovelace')"
+	const copiedWord, copiedValue = "INSERT INTO public.riders VALUES (1, 'Florence', 'Florence')", "INSERT INTO public.riders VALUES (2, 'Ada Lovelace', 'Ada Lovelace')"
 	createRiders := func(nameType string) (*testDatabase, string) {
 		d := newTestDatabase(t)
 		d.mustExecute("CREATE TABLE riders (id int PRIMARY KEY, name " + nameType + ", label text, phone personal.text)")
@@ -78,6 +78,10 @@ func TestOnlyUnchangedTablesOfADumpSkipTheCheckForRepeatedValues(t *testing.T) {
 		}
 		require.Equal(t, test.loadsWords, !strings.Contains(d.executeScript(copiedWord), repetitionRefusal), "%+v", test)
 		require.Equal(t, test.loadsValues, !strings.Contains(d.executeScript(copiedValue), repetitionRefusal), "%+v", test)
+		unqualified := "INSERT INTO riders VALUES (4, 'Ada Lovelace', 'Ada Lovelace')"
+		require.Contains(t, d.executeScript(unqualified), repetitionRefusal, "%+v", test)
+		updated := "INSERT INTO public.riders VALUES (5, 'Ada Lovelace'); UPDATE public.riders SET label = 'Ada Lovelace' WHERE id = 5"
+		require.Contains(t, d.executeScript(updated), repetitionRefusal, "%+v", test)
 		d.settings = nil
 		require.Contains(t, d.executeScript(strings.Replace(copiedWord, "1", "3", 1)), repetitionRefusal, "%+v", test)
 	}

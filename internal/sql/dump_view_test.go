@@ -76,6 +76,8 @@ func TestExportedViewsIgnoreLaterColumns(t *testing.T) {
 		"SELECT (rider).city FROM (SELECT r AS rider FROM riders r) s",
 		"SELECT r.*::text FROM riders r",
 		`SELECT * FROM"riders"`,
+		`SELECT *, count(*) OVER "byCity", rank() OVER ("byCity" ORDER BY id) FROM riders WINDOW "byCity" AS (PARTITION BY city)`,
+		"SELECT city::pg_catalog.bpchar FROM riders",
 		"SELECT to_jsonb(s) FROM (SELECT * FROM riders, (SELECT 1 AS n, 2 AS n) d) s",
 		"SELECT j::text FROM (riders JOIN cards ON true) j",
 		"SELECT * FROM (riders JOIN cards ON true) j (a, b, c, d)",

@@ -13,7 +13,7 @@ const groupingMarker = "domicile_grouping_marker"
 // DeparseExactly returns a text that parses to tree again, or false if it finds none. pg_query.Deparse alone omits some
 // parentheses around operands, as in (a AND b) IS NULL.
 func DeparseExactly(tree *pg_query.ParseResult) (string, bool) {
-	for _, candidate := range []*pg_query.ParseResult{tree, markGroupings(tree)} {
+	for _, candidate := range []*pg_query.ParseResult{tree, markGroupings(tree), quoteLocalNames(markGroupings(tree))} {
 		text, err := pg_query.Deparse(candidate)
 		if err != nil {
 			continue
@@ -29,6 +29,22 @@ func DeparseExactly(tree *pg_query.ParseResult) (string, bool) {
 		}
 	}
 	return "", false
+}
+
+// quoteLocalNames quotes the names of windows and of arguments in tree, which pg_query.Deparse writes as they are. It returns tree.
+func quoteLocalNames(tree *pg_query.ParseResult) *pg_query.ParseResult {
+	Walk(tree, func(message proto.Message) bool {
+		switch n := message.(type) {
+		case *pg_query.WindowDef:
+			if n.Name != "" {
+				n.Name = QuoteIdentifier(n.Name)
+			}
+		case *pg_query.NamedArgExpr:
+			n.Name = QuoteIdentifier(n.Name)
+		}
+		return true
+	})
+	return tree
 }
 
 // markGroupings returns a copy of tree in which each operation, and each operand of a subscript or a cast, is the argument of groupingMarker.

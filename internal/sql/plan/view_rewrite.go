@@ -38,7 +38,7 @@ func rewriteView(scope *Scope, view *catalog.View, renamesColumns bool) (string,
 	tree.Stmts[0].Stmt.Node = &pg_query.Node_SelectStmt{SelectStmt: expected.statement}
 	query, isExact := parser.DeparseExactly(tree)
 	if !isExact {
-		return "", errors.New("the rewritten query cannot be formatted")
+		query = view.Query // it may need no rewrite
 	}
 	actual, err := traceView(scope, &catalog.View{Query: query, TimeZone: view.TimeZone, ClusterVersion: view.ClusterVersion})
 	if err == nil && !slices.Equal(actual.digests, expected.digests) {
