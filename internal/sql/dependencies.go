@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -45,10 +46,8 @@ func (d *dependencies) areDefinitionsCurrent(c *catalog.Catalog) bool {
 			return false
 		}
 	}
-	for _, routine := range d.routines {
-		if current := c.FindRoutine(routine.Schema, routine.Name); current == nil || current.Version != routine.Version {
-			return false
-		}
+	if d.hasChangedRoutine(c) {
+		return false
 	}
 	for _, object := range d.objects {
 		if current := c.FindObject(object.Kind, object.Schema, object.Name); current == nil || current.Version != object.Version {
@@ -62,6 +61,18 @@ func (d *dependencies) areDefinitionsCurrent(c *catalog.Catalog) bool {
 	}
 	d.verifiedVersion.Store(uint64(c.Version))
 	return true
+}
+
+func (d *dependencies) hasChangedRoutine(c *catalog.Catalog) bool {
+	return slices.ContainsFunc(d.routines, func(routine *catalog.Routine) bool {
+		current := c.FindRoutine(routine.Schema, routine.Name)
+		return current == nil || current.Version != routine.Version
+	})
+}
+
+// HasChangedRoutine reports whether c has dropped or replaced a routine that p calls.
+func (p *Prepared) HasChangedRoutine(c *catalog.Catalog) bool {
+	return p.compiled.dependencies.hasChangedRoutine(c)
 }
 
 // computeFingerprint returns a hash, never 0, that does not depend on the order of the lists.

@@ -1,6 +1,6 @@
 # F800: a learned tail lets one transaction in doubt block most rows of an index
 
-- **Status:** Fixed.
+- **Status:** Fixed, except for [F1613](bug-f1613-learned-tail-blocks-a-unique-index.md).
 - **Found by** the tester of the write and read paths.
 - **Symptom:** Sessions had contended for the highest entry of an index on `(home, city, earnings)`. In a later cut, one call for the lowest entry was in doubt, and 4,999 of 5,000 rows got 55P03. `74db538` is not affected.
 - **Cause:** `Movement.Learn` takes an updated index column after the first for a counter that numbers rows. The hint never lapses, and `buildFootprint` declares a write from each later call's entry to the end of its prefix.

@@ -21,7 +21,7 @@ import (
 
 const (
 	// The relations from firstSharedRelation on have no personal values.
-	personalRelation, liveRelation, firstSharedRelation txn.RelationID = 1, 2, 100
+	personalRelation, liveRelation, firstSharedRelation = txn.FirstUserRelationID + 1, txn.FirstUserRelationID + 2, txn.FirstUserRelationID + 100
 
 	droppedRowCount = 64
 	snapshotTimeout = 8 * time.Second

@@ -106,9 +106,7 @@ func (cp *checkpointer) planDiscard(rows retainedRows) *discardPass {
 		}
 		// The transaction has values of its own, and may store them there.
 		p.mayLeaveValues = p.mayLeaveValues || rows.Overlaps(span)
-		if cp.dropped.homes[home].isDiscarded[span.Start.GetRelation()] {
-			continue
-		}
+		// That includes a dropped relation, whose changes a continuous backup still archives.
 		var partitionValue []byte
 		if _, isOnePartition := span.GetBucket(); isOnePartition {
 			partitionValue = span.Start.PartitionValue()
@@ -118,11 +116,13 @@ func (cp *checkpointer) planDiscard(rows retainedRows) *discardPass {
 	return p
 }
 
-// mayHoldValues is false if span lies in a relation that has no personal column in a catalog from era on.
+// mayHoldValues is false if span lies in a system relation, or in one that has no personal column in a catalog from era on.
 func (cp *checkpointer) mayHoldValues(span txn.Span, era txn.Era) bool {
 	d, relation := &cp.dropped, span.Start.GetRelation()
-	if d.observed == nil || d.observedEra < era || txn.SubtractSpans([]txn.Span{span}, []txn.Span{getRelationSpan(cp.location.Region, relation)}) != nil {
+	if txn.SubtractSpans([]txn.Span{span}, []txn.Span{getRelationSpan(cp.location.Region, relation)}) != nil {
 		return true
+	} else if relation < txn.FirstUserRelationID || d.observed == nil || d.observedEra < era {
+		return relation >= txn.FirstUserRelationID
 	}
 	_, isShared := slices.BinarySearch(d.observed.Shared, relation)
 	return !isShared

@@ -59,8 +59,7 @@ func TestDroppedRowsInDoubtKeepOnlyTheValuesThatMayBeCopied(t *testing.T) {
 		isPurgeCompleted bool
 	}{
 		"shared table": {firstSharedRelation, nil, true}, "live personal table": {liveRelation, []int64{5}, false},
-		// The transaction's own values are still in its record.
-		"dropped table": {personalRelation, nil, false},
+		"system relation": {txn.FirstUserRelationID - 1, nil, true}, "dropped table": {personalRelation, []int64{5}, false},
 	} {
 		t.Run("the transaction writes a "+name, func(t *testing.T) {
 			z := newZoneWithValues(t)

@@ -222,7 +222,7 @@ func (w *writeCoordinator) bindCall(t *transaction, era *eraState, index int) er
 		return nil
 	} else if bound != nil && t.isInteractive && bound.Prepared.IsOutdatedByUpgrade(t.getCatalog(era)) {
 		return w.rebindAfterUpgrade(t, era, index)
-	} else if bound != nil && (t.isInteractive || t.isDeferred) {
+	} else if bound != nil && (t.isInteractive || t.isDeferred && bound.Prepared.HasChangedRoutine(t.getCatalog(era))) {
 		// The text and the types of a deferred call follow from the earlier definition of its routine.
 		return newConflictError()
 	}

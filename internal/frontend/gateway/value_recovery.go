@@ -52,7 +52,7 @@ func (r *ValueRecovery) applyPage(page *shard.ReadResult) {
 	case page.Provenance.HasPendingWrite && page.Provenance.Interval.High == nil:
 		r.Status = ValuePending
 	default:
-		if data, _ := page.Rows[0].Personal.Find(r.Reference); string(data) == txn.LostValue {
+		if data, _ := page.Rows[0].Personal.Find(r.Reference); string(data) == txn.LostValue || string(data) == txn.DiscardedValue {
 			r.Data = []byte(txn.LostValue)
 		} else if len(data) > 0 {
 			r.Status, r.Data = ValueFound, slices.Clone(data)

@@ -36,9 +36,12 @@ func (e *exporter) addSequenceValue(s *script, sequence *catalog.Sequence) error
 		}
 	}
 	lastValue, isCalled, err := sql.FindLastValue(sequence, e.topology.GetRegions(), readRow)
-	if isUncertain && err == nil {
-		lastValue, isCalled, err = sql.FindLastValue(sequence, e.topology.GetRegions(), readRow, used...)
+	lastUsed, isUsed, _ := sql.FindLastValue(sequence, e.topology.GetRegions(), readRow, used...) // it reads the same rows
+	if isUncertain {
+		lastValue, isCalled = lastUsed, isUsed
 		e.report.addProblem("The counter of sequence %s may be outdated, so it may repeat values that its own column does not hold.", name)
+	} else if lastUsed != lastValue || isUsed != isCalled {
+		e.report.addProblem("The column of sequence %s holds %d, which is past its counter. If a setval is among the lost commits, repeat it.", name, lastUsed)
 	}
 	if isCalled {
 		s.addStatement("SELECT setval(%s, %d)", parser.QuoteString(name), lastValue)

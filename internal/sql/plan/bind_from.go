@@ -355,6 +355,7 @@ func (b *compiler) bindValuesRows(lists []*pg_query.Node, allowsDefault bool) []
 }
 
 func (b *compiler) bindValues(lists []*pg_query.Node) *fromItem {
+	sideEffectCount := b.sideEffectCount
 	rows := b.bindValuesRows(lists, false)
 	columns := make([]Column, len(rows[0]))
 	for i := range columns {
@@ -366,7 +367,9 @@ func (b *compiler) bindValues(lists []*pg_query.Node) *fromItem {
 		}
 		columns[i] = Column{"column" + strconv.Itoa(i+1), typ}
 	}
-	return b.newValuesItem(rows, columns, nil)
+	item := b.newValuesItem(rows, columns, nil)
+	item.runsSideEffects = b.sideEffectCount > sideEffectCount
+	return item
 }
 
 func selectColumn(rows [][]*expr, index int) []*expr {

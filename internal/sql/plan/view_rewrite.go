@@ -179,7 +179,9 @@ func (r *viewRewriter) rewriteTree() {
 		}
 	}
 	for node, row := range r.wholeRows {
-		if !row.entry.omitsLaterColumn && r.spellings[row.entry.input].aliasNames == nil {
+		// PostgreSQL names the fields of a table's whole row without the aliases of its columns.
+		hasColumnAliases := row.entry.laterColumns != nil && row.entry.input.node.GetRangeVar().GetAlias().GetColnames() != nil
+		if !row.entry.omitsLaterColumn && !hasColumnAliases && r.spellings[row.entry.input].aliasNames == nil {
 			continue
 		}
 		witnessName := ""

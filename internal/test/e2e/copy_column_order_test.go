@@ -53,7 +53,7 @@ func TestCopyUsesTheColumnOrderOfTheTableThatItWrites(t *testing.T) {
 			"ALTER TABLE transfers RENAME payer TO sender; ALTER TABLE transfers RENAME payee TO payer; ALTER TABLE transfers RENAME sender TO payee", "22P04", ""},
 		{"a truncated table", copyAll, "TRUNCATE transfers", "", "1|2"},
 		{"a widened column", copyAll, "ALTER TABLE transfers ALTER payer TYPE bigint", "", "1|2"},
-		{"a converted column", copyAll, "ALTER TABLE transfers ALTER payer TYPE text", "", "1|2"},
+		{"a converted column", copyAll, "ALTER TABLE transfers ALTER payer TYPE numeric USING payer / 100.0", "22P04", ""},
 		{"a replaced column", copyAll, "ALTER TABLE transfers DROP payee, ADD payee int", "22P04", ""},
 		{"another column count", copyAll, "ALTER TABLE transfers RENAME payer TO sender; ALTER TABLE transfers ADD payer int", "22P04", ""},
 		{"a type that refuses its field", copyAll, "DROP TABLE transfers; CREATE TABLE transfers (payer uuid, payee int)", "22P02", ""},

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -64,4 +65,17 @@ func TestOnlyAnErasureThatRunsExcludesOtherHomes(t *testing.T) {
 	c.requireRows("1|Ada", "SELECT balance, name FROM riders WHERE home = 'eu'")
 	c.query("UPDATE riders SET balance = 0 WHERE home = 'eu'")
 	c.requireRows("0|NULL", "SELECT balance, name FROM riders WHERE home = 'eu'")
+}
+
+func TestSlowDeferredCallOutlastsTruncationsOfItsTable(t *testing.T) {
+	t.Parallel()
+	c := connect(t, devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}}), "eu")
+	c.query(`CREATE TABLE staging (id int); CREATE TABLE reports (row_count bigint);
+		CREATE PROCEDURE report() LANGUAGE sql AS $$ SELECT pg_sleep(3); INSERT INTO reports SELECT count(*) FROM staging $$`)
+	c.query("CALL domicile.defer('report')")
+	waitUntil(t, "the call has run", func() bool {
+		c.query("TRUNCATE staging")
+		time.Sleep(time.Second)
+		return c.query("SELECT count(*) FROM reports") == "1"
+	})
 }

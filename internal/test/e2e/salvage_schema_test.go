@@ -64,6 +64,7 @@ func TestSalvageKeepsAnIntactCounterBelowAnExplicitKey(t *testing.T) {
 	c.query("INSERT INTO products VALUES (DEFAULT), (2147483647)")
 	applyFault(t, cluster.Kill, "eu")
 	export, target := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-")), devtest.Start(t, devtest.Options{Settings: settings})
+	require.Contains(t, export.report, "holds 2147483647, which is past its counter")
 	for _, script := range []string{"schema.sql", "eu/load.sql", "post-data.sql"} {
 		require.NotContains(t, export.runScript(target, "eu", script), "ERROR")
 	}

@@ -7,6 +7,7 @@ var testCases = []testCase{
 	{"F1487", salvageRowWithValueAbroad, twoRegions, deterministic, `^the column loses NOT NULL$`},
 	{"F1320", addPrimaryKeyWithHome, nil, deterministic, `^the consumer has \[1\]$`},
 	{"F938", copyRowThatVersion3Validated, oneRegion, deterministic, `^23514`},
+	{"F1611", updateRowThatViolatesCheckOnClock, nil, deterministic, `^the update commits$`},
 	{"F1520", updateLaterColumnUnderExpandedRowCondition, nil, deterministic, `^P0001`},
 
 	// Residency and erasure.
@@ -32,6 +33,7 @@ var testCases = []testCase{
 	{"F1484", cutOffFirstRegionPastRetentionOfWorld, shortRetentionRegions, race, `^55000`},
 	{"F850", exchangeUniqueValuesBetweenSlices, nil, deterministic, `^the consumer has a unique value twice$`},
 	{"F936", truncateBesideAnUnreadSlot, nil, deterministic, `^the consumer has \[\]$`},
+	{"F1613", writeAboveIndexEntryInDoubt, twoRegions, race, `^55P03`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
@@ -43,10 +45,12 @@ var testCases = []testCase{
 	newPackageCase("F205"),
 
 	// False errors and misleading reports.
+	{"F1604", eraseBesideUntakenForeignBranch, nil, deterministic, `^0A000.*another home`},
 	{"F1443", migrateTableWithErasingTrigger, nil, deterministic, `^0A000.*domicile.erase in a transaction with DDL`},
 	{"F889", upsertReferenceThroughReadingTrigger, nil, deterministic, `^42501.*a reference cannot be stored`},
 	{"F1364", restoreDumpInParallel, oneRegion, deterministic, `cannot truncate`},
 	{"F1413", createTriggerFunctionForSharedColumn, nil, deterministic, `^42501`},
+	{"F952", copyDuringColumnConversion, nil, race, `^22P04.*concurrent schema change`},
 	{"F818", readDeletedRowAcrossSwitch, oneRegion, race, `^72000`},
 	{"F108", sendWholeTransactionWithSavepoint, nil, race, `^40001`},
 	{"F137", readResultBeforeSync, nil, deterministic, `^40001`},

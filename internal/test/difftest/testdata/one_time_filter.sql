@@ -49,3 +49,4 @@ SELECT n, (SELECT count(c) FROM (SELECT id, charge_fee(id) c FROM fee_accounts) 
 SELECT n, (SELECT count(*) FROM charge_fee(n) WHERE n = 2) FROM generate_series(1, 3) n; SELECT * FROM fee_accounts
 WITH w AS (SELECT id, charge_fee(id) c FROM fee_accounts) SELECT (SELECT count(*) FROM w WHERE EXISTS (SELECT FROM fee_runs WHERE is_enabled)), (SELECT count(*) FROM w); SELECT * FROM fee_accounts
 DO $$ DECLARE is_due boolean := false; BEGIN PERFORM * FROM (SELECT id, charge_fee(id) c FROM fee_accounts) q WHERE is_due; END $$; SELECT * FROM fee_accounts
+SELECT * FROM (VALUES (7, charge_fee(1))) v WHERE EXISTS (SELECT FROM fee_runs WHERE is_enabled); SELECT * FROM fee_accounts
