@@ -25,6 +25,7 @@ var testCases = []testCase{
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
 	{"F060", lookUpErasedValueInOldSnapshot, nil, race, `^40001`},
 	newPackageCase("F923"),
+	{"F1441", eraseDuringPassOverUnlinkedTable, oneRegion, deterministic, `^the purge waits for table:notes$`},
 	{"F118", eraseSubjectInDoubt, twoRegions, race, `^55P03`},
 	{"F061", eraseLargeSubject, compressedRegion, deterministic, `^53200`},
 	{"F011", eraseAfterCopyAndSwap, oneRegion, deterministic, `^55000.*belonged to another subject`},
