@@ -77,6 +77,14 @@ func TestBothRefusesTwoSpellingsWithHolders(t *testing.T) {
 	require.True(t, d.hasNameAt("old", "042") && !d.hasNameAt("old", "42"))
 }
 
+func TestListedBackupsRefuseTwoSpellingsWithHolders(t *testing.T) {
+	const call = "CALL domicile.erase_reused_key('riders', 'eu', '042', 'backups:first')"
+	require.Contains(t, newRetypedDatabase(t, 5, "text", []string{"42", "042"}, "bigint", nil).executeScript(call), "ERROR 55000")
+	require.Contains(t, newRetypedDatabase(t, 5, "bigint", []string{"42"}, "text", []string{"42", "042"}).executeScript(call), "ERROR 55000")
+	newRetypedDatabase(t, 5, "text", []string{"43", "042"}, "bigint", nil).mustExecute(call)
+	newRetypedDatabase(t, 4, "text", []string{"42", "042"}, "bigint", nil).mustExecute(call)
+}
+
 func TestErasureAsksAboutAReplacedChildBeforeItIsArchived(t *testing.T) {
 	for _, replacement := range []string{"DROP TABLE %s;", "ALTER TABLE %s RENAME TO old_%[1]s;"} {
 		for _, testCase := range []struct {

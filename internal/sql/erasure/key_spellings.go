@@ -31,10 +31,10 @@ func newSubject(t catalog.TableSummary, key value.Value) holder.Subject {
 	return holder.Subject{Table: holder.Table(t.TableIdentity), Key: string(key.AppendKey(nil))}
 }
 
-// checkSpellings refuses holder.Both if it may select the holder of another key than the caller's. That is so if a related table
-// has holders of two keys of request, or if a related key converts back to another key of named that has a holder.
+// checkSpellings refuses holder.Both and holder.ListedBackups if they may select the holder of another key than the caller's. That is
+// so if a related table has holders of two keys of request, or if a related key converts back to another key of named that has a holder.
 func checkSpellings(c *eval.Context, home txn.Home, named catalog.TableSummary, request holder.Request) error {
-	if request.Answer != holder.Both || c.ClusterVersion < 5 {
+	if request.Answer != holder.Both && request.Answer != holder.ListedBackups || c.ClusterVersion < 5 {
 		return nil
 	}
 	for _, subject := range request.Related {
@@ -44,12 +44,12 @@ func checkSpellings(c *eval.Context, home txn.Home, named catalog.TableSummary, 
 			continue
 		}
 		if first, last := newSubject(t, keys[0]), newSubject(t, keys[len(keys)-1]); first != last {
-			if err := refuseIfAllHeld(c, home, t, keys[0], first, last); err != nil {
+			if err := refuseIfAllHeld(c, home, request.Answer, t, keys[0], first, last); err != nil {
 				return err
 			}
 		}
 		if key, exists := convertKeyByLabel(c.Catalog, keys[0], named); exists && newSubject(named, key) != request.Subject {
-			if err := refuseIfAllHeld(c, home, named, key, newSubject(named, key)); err != nil {
+			if err := refuseIfAllHeld(c, home, request.Answer, named, key, newSubject(named, key)); err != nil {
 				return err
 			}
 		}
@@ -58,13 +58,13 @@ func checkSpellings(c *eval.Context, home txn.Home, named catalog.TableSummary, 
 }
 
 // refuseIfAllHeld returns the error of checkSpellings for otherKey of t, unless one of subjects has no holder.
-func refuseIfAllHeld(c *eval.Context, home txn.Home, t catalog.TableSummary, otherKey value.Value, subjects ...holder.Subject) error {
+func refuseIfAllHeld(c *eval.Context, home txn.Home, answer holder.Answer, t catalog.TableSummary, otherKey value.Value, subjects ...holder.Subject) error {
 	for _, subject := range subjects {
 		if last, err := findLastHolder(c, home, subject); err != nil || last == (holder.Target{}) {
 			return err
 		}
 	}
 	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `'%s' may select the subject with the key "%s" of table "%s", which is another spelling of subject_id`,
-		holder.Both, otherKey.FormatText(time.UTC), t.Name).
+		answer, otherKey.FormatText(time.UTC), t.Name).
 		WithHint("Call domicile.erase for the list of holders, and domicile.erase_reused_key with '%s:ID,...'.", holder.ListedHolders)
 }
