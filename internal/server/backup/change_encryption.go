@@ -71,6 +71,9 @@ func (x *changeEncrypter) enterEra(ctx context.Context, era txn.Era, tables *[]a
 			}
 		}
 	}
+	if c.ClusterVersion >= 5 {
+		updateUnboundFlags(tables, c)
+	}
 	for _, t := range c.ListBackupTables() {
 		if slices.ContainsFunc(x.baseTables, func(other catalog.BackupTable) bool {
 			return other.TableIdentity == t.TableIdentity && other.MayHaveValues()

@@ -31,6 +31,8 @@ type lateLinks struct {
 	backupTime    txn.Time
 	// added is archive.Manifest.AddedLinks of a generation whose predecessors are known to be destroyed.
 	added []catalog.Declaration
+	// lastIncrement is the last intact one of a continuous backup of an earlier epoch, or nil until markAbandonedOwners has read it.
+	lastIncrement *archive.Increment
 
 	// The remaining fields are valid for the cluster's catalog with liveVersion.
 	liveVersion catalog.Version
@@ -62,42 +64,6 @@ func markAncestors(isMarked map[catalog.TableIdentity]bool, links []catalog.Foll
 			markAncestors(isMarked, links, link.Parent)
 		}
 	}
-}
-
-// markUnboundOwners adds to isAwaited the tables whose erasures follow a link that changes of the continuous backup of entry
-// may lack. Nothing encrypts those again. base is the backup's catalog.
-func (a *Agent) markUnboundOwners(isAwaited map[catalog.TableIdentity]bool, entry registration, base, live *catalog.Catalog) error {
-	if !slices.ContainsFunc(live.GetHistory(), func(event catalog.HistoryEvent) bool {
-		return event.Kind == catalog.LinkAdded && event.Time > base.FindDeclarationTime(event.Link.Child)
-	}) {
-		return nil
-	}
-	last, err := a.findLastIncrement(entry)
-	// The changes that the chain has yet to get may be of any table.
-	mayGrow, links := entry.isContinuous && last.EndReason == "", live.ListFollowedLinks()
-	for _, link := range links {
-		var bound archive.ChainTable
-		if index := slices.IndexFunc(last.Tables, func(t archive.ChainTable) bool { return t.TableIdentity == link.Child }); index >= 0 {
-			bound = last.Tables[index]
-		}
-		if (mayGrow || bound.HasValues) && live.FindDeclarationTime(link.Child) > max(bound.DeclaredAt, base.FindDeclarationTime(link.Child)) {
-			markAncestors(isAwaited, links, link.Parent)
-		}
-	}
-	return err
-}
-
-// findLastIncrement returns the end of the chain of the region's home, which may be outdated while that grows.
-func (a *Agent) findLastIncrement(entry registration) (last archive.Increment, _ error) {
-	archivers, _ := a.listArchivers()
-	if c := archivers[chainID{entry.id, a.region}]; c != nil && c.last.Load() != nil {
-		return *c.last.Load(), nil
-	}
-	err := a.useBackup(&Request{Name: entry.name, ID: entry.id}, func(b *archive.Backup) (err error) {
-		last, err = b.OpenChain(a.region, txn.Seal{}).ReadLast()
-		return err
-	})
-	return last, err
 }
 
 // updateLinks returns the entry of the backup id after update, for the cluster's catalog live. It returns false if update
@@ -166,6 +132,9 @@ func (a *Agent) listBackupsLackingLinks(view repositoryView, request holder.Requ
 		if err == nil && b.IsContinuous {
 			isAwaited := map[catalog.TableIdentity]bool{}
 			err = a.markUnboundOwners(isAwaited, entry, links.backupCatalog, view.catalog)
+			if err == nil && !view.IsInCurrentEpoch(b) {
+				err = a.markAbandonedOwners(isAwaited, view, entry)
+			}
 			maps.Copy(isAwaited, links.isAwaited)
 			links.isAwaited = isAwaited
 		}

@@ -62,3 +62,38 @@ func TestErasureAwaitsTheChangesThatPrecedeASubjectKey(t *testing.T) {
 	c.runCommand("backup", "delete", "main")
 	waitUntil(t, "the erasures are acknowledged", func() bool { return c.writer.query(countErasures) == "3 3" })
 }
+
+func TestSuccessorAwaitsTheChangesThatPrecedeAnAbandonedSubjectKey(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
+	c := startContinuousCluster(t, settings)
+	for _, name := range []string{"people", "guests"} {
+		c.writer.query(fmt.Sprintf("CREATE TABLE %s (home region, id bigint, name personal.text, PRIMARY KEY (home, id))", name))
+	}
+	c.runCommand("backup", "--name", "main", "--continuous")
+	c.writer.query("INSERT INTO people VALUES ('eu', 1, 'Alice'); INSERT INTO guests VALUES ('eu', 1, 'Bob')")
+	restoredTime := c.writer.readCommitTime()
+	// Only the value of the card precedes its subject key.
+	for _, statement := range []string{
+		"CREATE TABLE cards (home region, id bigint, person_id bigint, token personal.text, PRIMARY KEY (home, id))",
+		"CREATE TABLE badges (home region, id bigint, guest_id bigint, token personal.text, PRIMARY KEY (home, id))",
+		"INSERT INTO cards VALUES ('eu', 7, 1, 'canary-card')",
+		"ALTER TABLE cards ADD CONSTRAINT cards_data_subject FOREIGN KEY (home, person_id) REFERENCES people",
+		"ALTER TABLE badges ADD CONSTRAINT badges_data_subject FOREIGN KEY (home, guest_id) REFERENCES guests",
+		"INSERT INTO badges VALUES ('eu', 7, 1, 'canary-badge')",
+	} {
+		c.writer.query(statement)
+	}
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	c.destroy()
+
+	c = startContinuousCluster(t, settings)
+	c.runCommand("restore", "main", "--until", restoredTime, "--take-over")
+	c.writer.query("CALL domicile.erase('guests', 'eu', 1)")
+	c.writer.query("SET statement_timeout = '4s'")
+	c.writer.requireCode("40003", "CALL domicile.erase('people', 'eu', 1)")
+	c.runCommand("backup", "delete", "main")
+	waitUntil(t, "the erasures are acknowledged", func() bool {
+		return c.writer.query("SELECT count(acknowledged_at) FROM domicile.erasures WHERE home = 'eu'") == "2"
+	})
+}

@@ -68,6 +68,9 @@ type ChainTable struct {
 	DeclaredAt txn.Time
 	// HasValues means that a change has values of the table, or of one that belongs to it.
 	HasValues bool
+	// HasUnboundChanges means that the catalog at the end of the Increment gives the table's subjects changes that are not bound to
+	// them. It is set from cluster version 5.
+	HasUnboundChanges bool `json:",omitempty"`
 }
 
 // Chain is the consecutive increments of one home in a continuous backup. Any node may append to it: a writer creates the next
