@@ -55,7 +55,7 @@ type Session interface {
 	AwaitDetached(work func())
 	// GetToken returns the session token.
 	GetToken() txn.Position
-	// GetRowLockOwner returns the owner of the session's row locks. It is zero if there are none, and before cluster version 5.
+	// GetRowLockOwner returns the owner of the session's row locks. It is zero until the block requests one, and before cluster version 5.
 	GetRowLockOwner() txn.ID
 	// GetPendingWrites returns the session's writes that the token may not cover, or nil.
 	GetPendingWrites() *PendingWrites

@@ -75,7 +75,8 @@ func (s functionSession) PauseLockWait(duration time.Duration, start time.Time) 
 func (s functionSession) AwaitDetached(work func()) { s.awaitDetached(work) }
 
 func (s functionSession) GetRowLockOwner() txn.ID {
-	if len(s.rowLocks.locks) == 0 || !s.detectsMixedDeadlocks() {
+	// rowLocks.locks lacks those that the running statement has acquired before its repetition.
+	if s.rowLocks.owner == nil || !s.detectsMixedDeadlocks() {
 		return txn.ID{}
 	}
 	return s.rowLocks.owner.GetID()

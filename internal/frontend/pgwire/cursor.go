@@ -81,6 +81,7 @@ func (c *connection) declareCursor(p *portal) (*sql.Result, error) {
 			return nil, newHoldError()
 		}
 		// As in PostgreSQL, all rows count as read. They no longer depend on the transaction.
+		cursor.result.MarkFetched(len(cursor.result.Rows), false)
 		cursor.result, cursor.suspensionTime = &sql.Result{Columns: cursor.result.Columns, Rows: cursor.result.Rows, Tag: cursor.result.Tag}, time.Time{}
 	}
 	cursor.result.MarkFetched(0, true)

@@ -80,6 +80,12 @@ func TestSnapshotAdvancesAfterARowLock(t *testing.T) {
 			s.query(incrementAndCommit)
 		})
 	}
+	run("after a cursor WITH HOLD", func(_ *testing.T, holder, s client) {
+		s.query("BEGIN; DECLARE held CURSOR WITH HOLD FOR " + formatAccountQuery(2) + "; FETCH ALL held; CLOSE held")
+		commitHolder(holder, 3, 5)
+		s.requireRows("1", lockAccount)
+		s.query(incrementAndCommit)
+	})
 	run("not past a change of a fetched row", func(_ *testing.T, holder, s client) {
 		s.query("BEGIN")
 		s.queryWithRowLimit("", listOthers)
@@ -172,4 +178,30 @@ func TestDeadlockOfRowAndAdvisoryLocks(t *testing.T) {
 			require.Equal(t, len(sessions)-test.expectedDeadlockCount, counts[getCode(nil)], counts)
 		})
 	}
+}
+
+func TestDeadlockOfARepeatedRoutine(t *testing.T) {
+	t.Parallel()
+	cluster := startAccountCluster(t)
+	lockAccount := formatAccountQuery(1) + " FOR UPDATE"
+	worker, other := connect(t, cluster, "eu"), connect(t, cluster, "eu")
+	worker.query(`CREATE FUNCTION lock_by_balance() RETURNS void LANGUAGE plpgsql AS $$ DECLARE lock_key int; BEGIN
+		lock_key := (` + lockAccount + `); PERFORM pg_advisory_xact_lock(lock_key); END $$`)
+	worker.query("SET lock_timeout = '15s'")
+	worker.query("BEGIN;" + formatAccountQuery(2))
+	// The first run of the routine has the outdated balance, so only its repetition waits for the advisory lock.
+	other.query("SET lock_timeout = '15s'")
+	other.query("BEGIN;" + lockAccount)
+	other.query("UPDATE accounts SET balance = 1 WHERE home = 'eu' AND id = 1; COMMIT")
+	other.query("BEGIN; SELECT pg_advisory_xact_lock(1)")
+	codes := make(chan string, 2)
+	runAndRollBack := func(session client, text string) {
+		_, err := session.tryQuery(text)
+		_, _ = session.tryQuery("ROLLBACK")
+		codes <- getCode(err)
+	}
+	go runAndRollBack(worker, "SELECT lock_by_balance()")
+	connect(t, cluster, "eu").waitUntilLocked(formatAccountQuery(1))
+	runAndRollBack(other, lockAccount)
+	require.ElementsMatch(t, []string{"40P01", getCode(nil)}, []string{<-codes, <-codes})
 }
