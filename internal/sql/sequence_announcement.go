@@ -52,12 +52,21 @@ func defineAnnouncementRoutine() plpgsql.SystemRoutine {
 	return routine
 }
 
+// NewResetWithdrawal returns the global call that removes the announcement with announcementID for the sequences with counterIDs.
+func NewResetWithdrawal(announcementID int64, counterIDs []int64) InternalCall {
+	return NewResetAnnouncement(ResetAnnouncement{ID: announcementID}, counterIDs)
+}
+
+// announceResets performs a withdrawal if the expiry is 0.
 func announceResets(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	added := ResetAnnouncement{ID: arguments[0].GetInt(), Expiry: txn.Time(arguments[1].GetInt())}
 	var counterIDs []int64
 	err := json.Unmarshal(arguments[2].GetBytes(), &counterIDs)
 	for index := 0; index < len(counterIDs) && err == nil; index++ {
 		err = updateAnnouncements(c, c.Home, counterIDs[index], func(earlier []ResetAnnouncement) []ResetAnnouncement {
+			if added.Expiry == 0 {
+				return excludeAnnouncement(earlier, added.ID)
+			}
 			kept := []ResetAnnouncement{added}
 			// An expired one is still needed in a region that lacks the log up to its Expiry.
 			var expired ResetAnnouncement
@@ -85,8 +94,12 @@ func removeAnnouncement(c *eval.Context, reset CounterReset) error {
 		return nil
 	}
 	return updateAnnouncements(c, reset.Region, reset.CounterID, func(announcements []ResetAnnouncement) []ResetAnnouncement {
-		return slices.DeleteFunc(announcements, func(announcement ResetAnnouncement) bool { return announcement.ID == reset.AnnouncementID })
+		return excludeAnnouncement(announcements, reset.AnnouncementID)
 	})
+}
+
+func excludeAnnouncement(announcements []ResetAnnouncement, announcementID int64) []ResetAnnouncement {
+	return slices.DeleteFunc(announcements, func(announcement ResetAnnouncement) bool { return announcement.ID == announcementID })
 }
 
 func updateAnnouncements(c *eval.Context, region txn.Home, counterID int64, update func([]ResetAnnouncement) []ResetAnnouncement) error {

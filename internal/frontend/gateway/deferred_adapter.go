@@ -66,6 +66,7 @@ func (g deferredGateway) OpenSession(call *sql.DeferredCall, token txn.Position,
 	s.checkInterrupt, s.runsDeferredCall, s.deferredCallID = checkInterrupt, true, call.ComputeID()
 	s.startCall()
 	s.observe(token)
+	s.importedToken = token // the call follows every setval that the session that queued it had seen
 	return &deferredSession{session: s}
 }
 

@@ -60,6 +60,7 @@ func (f *functionRunner) finalizeEffects(failure error) error {
 		failure = f.finalizeResets(failure)
 	}
 	e.sequences.EmptyBuffer(failure == nil || e.resetLocation == resetsPublished)
+	f.finishAnnouncement()
 	e.functionLog = functionLog{}
 	e.locks.SettleCounts()
 	if ticket := findTicket(failure); ticket != nil && (e.locks.HasHolds() || counterIDs != nil) {

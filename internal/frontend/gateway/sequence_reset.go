@@ -67,13 +67,15 @@ func (e *effectBuffer) newResetCall(isGlobal bool, callCount int) sql.InternalCa
 	return sql.NewResetEnqueue(callCount, resets)
 }
 
-// noteRecordedResets follows the submission of a record of t that has committed, or still may.
-func (w *writeCoordinator) noteRecordedResets(t *transaction) {
+// noteRecordedResets follows the submission of a record of t that has committed, or still may. In that case it has a ticket.
+func (w *writeCoordinator) noteRecordedResets(t *transaction, ticket *txnstatus.Ticket) {
 	if !w.commitsResets(t) {
 		return
 	}
 	if w.effects.resetLocation = resetsInHomedRecord; t.isGlobal {
 		w.effects.resetLocation = resetsInGlobalRecord
+	} else {
+		w.effects.announcement.noteHomedRecord(ticket)
 	}
 }
 
@@ -117,7 +119,7 @@ func (s functionSession) TryPublishResets() (bool, error) {
 	}
 	e := s.effects
 	_, err := s.writeSideEffects(txn.Global, e.newResetCall(true, sql.AnyCallCount))
-	e.announcement = resetAnnouncement{} // the publication may have removed it
+	s.finishAnnouncement() // the publication may have removed it
 	if ticket := findTicket(err); ticket != nil {
 		err = newPendingResetError(ticket)
 		s.functions.trackPendingWrite(ticket, e.sequences.ListResetCounterIDs())

@@ -22,7 +22,8 @@ const maxTokenLead = time.Second
 type session struct {
 	requestContext
 	token txn.Position
-	// importedToken is the highest token that the client has set. foreignToken is the highest that another region has assigned.
+	// importedToken is the highest token that the client has set, or the position of a deferred call's entry.
+	// foreignToken is the highest that another region has assigned.
 	importedToken, foreignToken txn.Position
 	// interactive is the open transaction, if there is one.
 	interactive *interactiveTransaction

@@ -106,7 +106,7 @@ func (w *writeCoordinator) runAttempt(t *transaction, history *attemptHistory) (
 	}
 	outcome, err := w.submit(attempt.request, attempt.homes)
 	if err != nil || outcome.Status == shard.StatusCommitted {
-		w.noteRecordedResets(t)
+		w.noteRecordedResets(t, findTicket(err))
 	}
 	if err != nil {
 		t.reachedCallCount = allFunctionCalls

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/exec/txnstatus"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
@@ -77,13 +78,19 @@ func TestDrawsFollowASetvalThatIsKnownToHaveCommitted(t *testing.T) {
 		return ticket
 	}
 	// A region that lacks the log of eu follows the call only if the token has the era of the publication.
-	getTokenEra := func(session client) string { return session.query("SHOW domicile.session_token")[:10] }
+	// That is above the era of the homed record, which already covers the announcement.
+	assertPublicationEra := func(session client, ticket string) {
+		record, isValid := txnstatus.ParseTicket(ticket)
+		require.True(session.t, isValid, ticket)
+		require.NotZero(session.t, record.Position.Era)
+		assert.Greater(session.t, session.getTokenPosition().Era, record.Position.Era)
+	}
 
 	t.Run("by its status", func(t *testing.T) {
 		writer, eu, us := openSessions(t)
-		earlierEra := getTokenEra(eu)
-		require.Equal(t, "committed", eu.awaitFinalStatus(commitWithUnknownOutcome(writer, "")))
-		assert.Greater(t, getTokenEra(eu), earlierEra)
+		ticket := commitWithUnknownOutcome(writer, "")
+		require.Equal(t, "committed", eu.awaitFinalStatus(ticket))
+		assertPublicationEra(eu, ticket)
 		us.continueSession(eu)
 		us.requireRows("1000500001", draw)
 		eu.requireRows("2000000001", draw)
@@ -91,15 +98,14 @@ func TestDrawsFollowASetvalThatIsKnownToHaveCommitted(t *testing.T) {
 
 	t.Run("by a resend", func(t *testing.T) {
 		writer, eu, us := openSessions(t)
-		earlierEra := getTokenEra(eu)
-		commitWithUnknownOutcome(writer, setKey)
+		ticket := commitWithUnknownOutcome(writer, setKey)
 		waitUntil(t, "the resend is acknowledged", func() bool {
 			eu.query(setKey)
 			_, err := eu.tryQuery(transaction + "1000500000)")
 			require.Error(t, err)
 			return getCode(err) == "23505"
 		})
-		assert.Greater(t, getTokenEra(eu), earlierEra)
+		assertPublicationEra(eu, ticket)
 		us.continueSession(eu)
 		us.requireRows("1000500001", draw)
 		eu.requireRows("2000000001", draw)
