@@ -12,7 +12,7 @@ func lockRowThenAdvisoryKeyInRoutine(c *cluster) string {
 			PERFORM FROM ordered_jobs WHERE home = 'eu' AND id = 1 FOR UPDATE; PERFORM pg_advisory_xact_lock(15620); END $$`,
 		"INSERT INTO ordered_jobs VALUES ('eu', 1)")
 	waiter.continueSession(holder)
-	holder.runSQL("BEGIN", "SELECT FROM ordered_jobs WHERE home = 'eu' AND id = 1 FOR UPDATE")
+	holder.runSQL("BEGIN", "SELECT id FROM ordered_jobs WHERE home = 'eu' AND id = 1 FOR UPDATE")
 	waiterError := make(chan error, 1)
 	go func() {
 		_, err := waiter.trySQL("BEGIN", "SELECT take_ordered_job()")
