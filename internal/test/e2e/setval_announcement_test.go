@@ -101,9 +101,14 @@ func TestUnusedAnnouncementStopsNoDrawInALaterCut(t *testing.T) {
 func (c client) fetchTicketByTimeout(text string, reset func()) (ticket string) {
 	c.t.Helper()
 	c.query("CREATE SEQUENCE IF NOT EXISTS latency_probe")
-	startedAt := time.Now()
-	c.query("SELECT setval('latency_probe', 1)")
-	timeout := time.Since(startedAt) * 3 / 4
+	// The first timeout must be below the latency of a global write, and a single measurement can be twice as high.
+	const probeCount = 3
+	timeout := progressTimeout
+	for range probeCount {
+		startedAt := time.Now()
+		c.query("SELECT setval('latency_probe', 1)")
+		timeout = min(timeout, time.Since(startedAt)*2/3)
+	}
 	waitUntil(c.t, "a setval has an unknown outcome", func() bool {
 		reset()
 		c.query(fmt.Sprint("SET statement_timeout = ", timeout.Milliseconds()+1))
