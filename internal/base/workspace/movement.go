@@ -125,10 +125,10 @@ func hasOtherBounds(earlier, latest *Accesses) bool {
 	})
 }
 
-// iterateGroupedKeys yields the keys of a, and the ends of its scans.
+// iterateGroupedKeys yields the keys of a other than ordered changes, and the ends of its scans.
 func (a *Accesses) iterateGroupedKeys(yield func(accessGroup, txn.KeyAccess) bool) {
 	for i, access := range a.keys.accesses {
-		if !yield(accessGroup{access.Key.GetRelation(), a.roles[i]}, access) {
+		if !access.Key.IsOrderedChange() && !yield(accessGroup{access.Key.GetRelation(), a.roles[i]}, access) {
 			return
 		}
 	}

@@ -68,9 +68,11 @@ type Effect struct {
 // Replay is the kv.Store of a shard. It fails with kv.ErrStaleGuess when an execution leaves its
 // footprint. It can be reused through Reset.
 type Replay struct {
-	// Buffer holds the writes to keys that only a span declares.
+	// Buffer holds the writes to keys that only a span declares, and to undeclared keys of txn.OrderedChangeRelation.
 	Buffer
 	declared declaredRows
+	// writableBuckets is nil until mayWriteBucketOf needs it.
+	writableBuckets map[homeBucket]bool
 	// AmbiguousIndex is the index in Footprint.Keys that caused ErrAmbiguousAdd.
 	AmbiguousIndex int
 	// ErasedSpans lists the arguments of Erase.
@@ -150,7 +152,7 @@ func (r *Replay) Put(key txn.Key, value row.Row) error {
 		}
 		return nil
 	}
-	if err := r.declared.checkSpanAccess(key, txn.Write); err != nil {
+	if err := r.declared.checkSpanAccess(key, txn.Write); err != nil && !(key.IsOrderedChange() && r.mayWriteBucketOf(key)) {
 		return err
 	}
 	return r.Buffer.Put(key, value)

@@ -69,7 +69,8 @@ func (o *Observations) Speculate(record *txn.Record, era txn.Era, global Source,
 	store := &speculativeStore{inputs: inputs, uses: uses}
 	store.Reset(record, &store.inputs, global)
 	results, isCommit, err := evaluate(store)
-	if err != nil || !isCommit {
+	// A write set has only declared keys.
+	if err != nil || !isCommit || store.HasWrites() {
 		return nil
 	}
 	for i, effect := range store.GetEffects() {

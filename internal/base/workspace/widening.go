@@ -35,7 +35,7 @@ func (a *Accesses) Widen(latest *Accesses, level Widening, mayCrossPartitions bo
 	}
 	widenAround := func(key txn.Key, mode txn.Mode) {
 		origins := abandoned[string(key[:txn.KeyPrefixLength])]
-		if len(origins) == 0 {
+		if len(origins) == 0 || key.IsOrderedChange() {
 			return
 		}
 		prefix, isTail := findWidestSharedPrefix(key, origins), false

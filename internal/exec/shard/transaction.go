@@ -147,7 +147,7 @@ func (e *homeEngine) addPlaceholders(t *transaction) error {
 		newest := e.rows.log.Find(access.Key, t.keys[i].hash)
 		if newest == nil {
 			// A placeholder keeps its row in memory, and nothing has bounded the size of these rows yet.
-			if loadedBytes > e.LargeInputBytes {
+			if loadedBytes > e.LargeInputBytes && !access.Key.IsOrderedChange() {
 				t.coveringSpans = coverKey(t.coveringSpans, access.Key)
 				continue
 			}

@@ -230,7 +230,7 @@ func (e *homeEngine) addToRow(position txn.Position, key txn.Key, hash versionlo
 
 // writeRow stores a row at position, with the values that it refers to if this is its home.
 func (e *homeEngine) writeRow(position txn.Position, key txn.Key, hash versionlog.Hash, value row.Row, values *personal.Index) error {
-	if key.GetRelation() == txn.OrderedChangeRelation {
+	if key.IsOrderedChange() {
 		e.digest.addWrite(position, key, value, nil)
 		e.rows.recorder.RecordChange(&changelog.Change{Position: position, Key: key, Row: value})
 		return nil

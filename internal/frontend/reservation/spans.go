@@ -35,7 +35,7 @@ func BuildSpans(footprint *txn.Footprint, scope Scope) []txn.Span {
 		spans = append(spans, span)
 	}
 	for _, access := range footprint.Keys {
-		if _, isInSpan := footprint.FindSpan(access.Key); !isInSpan && (access.Mode != txn.Add || scope != ScopeKeys) {
+		if _, isInSpan := footprint.FindSpan(access.Key); !isInSpan && !access.Key.IsOrderedChange() && (access.Mode != txn.Add || scope != ScopeKeys) {
 			addSpan(txn.Span{Start: access.Key, End: access.Key.GetSuccessor()})
 		}
 	}
