@@ -104,7 +104,7 @@ func (s *Service) advanceSyncSlot(ctx context.Context, name, principal string) (
 	}
 	time.AfterFunc(shard.MaxSnapshotAge, s.Gateway.HoldSnapshot(seal.Time))
 	if err := d.skipThrough(ctx, &listing, seal); ctx.Err() != nil {
-		return nil, sqlerr.New(sqlerr.LockNotAvailable, "the new slot has waited %v for a schema change, a transaction in doubt, home world or the truncation of another slot", creationTimeout)
+		return nil, sqlerr.New(sqlerr.LockNotAvailable, "the new slot has waited %v for a schema change, a transaction in doubt, home world or the truncations of other slots", creationTimeout)
 	} else if err != nil {
 		return nil, err
 	} else if d.history.GetCatalog().HasWritingStage() {
@@ -130,6 +130,19 @@ func (d *decoder) skipThrough(ctx context.Context, listing *slotListing, seal tx
 		_, err = d.decodeNextPage(ctx)
 	}
 	return err
+}
+
+// AbandonSlot drops the slot of t, unless it has been created again or is streamed. If that fails, MaintainSlots does.
+func (t *TableSync) AbandonSlot(ctx context.Context) {
+	service, registration := t.decoder.stream.service, t.decoder.stream.progress.state.SlotRegistration
+	listing, err := service.listSlots(ctx)
+	if state := listing.states[registration.Name]; err != nil || state.SlotRegistration != registration || service.isActive(&state) {
+		return
+	}
+	service.abandonCreation(&listing, registration)
+	if listing, err = service.listSlots(ctx); err == nil {
+		service.dropAbandonedSlots(ctx, &listing)
+	}
 }
 
 // FindTable returns a published table of the snapshot.

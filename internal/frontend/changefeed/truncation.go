@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
@@ -16,6 +17,9 @@ import (
 const (
 	slotPollInterval = 200 * time.Millisecond
 	slotLogInterval  = 30 * time.Second
+	// syncTruncationTimeout ends the wait of a TableSync. Its subscriber has locked a table meanwhile, which the awaited truncation may
+	// need. It is below the 5 s after which PostgreSQL starts another attempt.
+	syncTruncationTimeout = 2 * time.Second
 )
 
 // sendTruncations follows loadRelations, which has replaced previous. A table that has a new ID has lost all its rows.
@@ -69,11 +73,15 @@ func (d *decoder) awaitOtherSlots(ctx context.Context) error {
 	if !d.point.AwaitsOtherSlots && d.point.NextRelationID != 0 {
 		return nil
 	}
-	for loggedAt := time.Now(); ; {
+	startedAt := time.Now()
+	for loggedAt := startedAt; ; {
 		obstacle, err := d.findLaggingSlot(ctx)
 		if obstacle == "" || err != nil {
 			d.point.AwaitsOtherSlots = false
 			return err
+		}
+		if d.stream.Output == nil && time.Since(startedAt) > syncTruncationTimeout {
+			return sqlerr.New(sqlerr.LockNotAvailable, "the new slot has waited %v for %s to confirm a truncation", syncTruncationTimeout, obstacle)
 		}
 		if time.Since(loggedAt) > slotLogInterval {
 			loggedAt = time.Now()

@@ -39,6 +39,7 @@ func (c *connection) setReplicationMode(mode string) error {
 
 // runReplicationCommand returns false if text is SQL.
 func (c *connection) runReplicationCommand(text string) (isCommand bool, _ error) {
+	c.transaction.isSyncUnused = false
 	command, err := changefeed.ParseCommand(text)
 	if command.Name == "" || err != nil {
 		return err != nil, err
@@ -100,6 +101,9 @@ func (c *connection) getSlotSession(command *changefeed.Command) changefeed.Sess
 }
 
 func (c *connection) dropTemporarySlots() {
+	if c.transaction.isSyncUnused {
+		c.transaction.tableSync.AbandonSlot(context.Background())
+	}
 	if c.slotSession != 0 {
 		c.server.Feeds.EndSession(context.Background(), c.slotSession)
 	}

@@ -24,7 +24,7 @@ func (c *connection) createSyncSlot(command *changefeed.Command) (catalog.Restar
 	if err != nil {
 		return catalog.RestartPoint{}, err
 	}
-	c.transaction.tableSync = sync
+	c.transaction.tableSync, c.transaction.isSyncUnused = sync, true
 	return sync.Start, c.importSnapshot(sync.Start.Position.String())
 }
 

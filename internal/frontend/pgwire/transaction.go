@@ -36,6 +36,8 @@ type transaction struct {
 	awaitsRelease bool
 	// tableSync is set by USE_SNAPSHOT.
 	tableSync *changefeed.TableSync
+	// isSyncUnused is set until a query follows USE_SNAPSHOT. The client may have gone before it received the result.
+	isSyncUnused bool
 	// hasWrite is set once an interactive transaction has run a statement that may write.
 	hasWrite bool
 	// copyDuration is the time for which the gateway has run requests with a COPY.

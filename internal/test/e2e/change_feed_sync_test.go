@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
@@ -51,4 +52,44 @@ func TestSynchronizationCopiesWhatItsSlotWouldHaveSent(t *testing.T) {
 	require.NoError(t, runCommand(`ROLLBACK`))
 	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '1'", "publication_names 'half'"}}
 	require.Equal(t, "0A000", getCode(pglogrepl.StartReplication(t.Context(), connection, "synced", 0, options)))
+}
+
+// createSyncSlot returns a connection in the transaction of USE_SNAPSHOT.
+func (c *feedCluster) createSyncSlot(t *testing.T, name string) (*pgconn.PgConn, error) {
+	connection := c.openReplication("")
+	require.NoError(t, connection.Exec(t.Context(), `BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ`).Close())
+	return connection, connection.Exec(t.Context(), `CREATE_REPLICATION_SLOT `+name+` LOGICAL pgoutput (SNAPSHOT 'use')`).Close()
+}
+
+func TestSyncSlotEndsWithAConnectionThatNeverUsedIt(t *testing.T) {
+	t.Parallel()
+	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu"}})
+	used, err := c.createSyncSlot(t, "synced_used")
+	require.NoError(t, err)
+	require.NoError(t, used.Exec(t.Context(), `SELECT 1`).Close())
+	require.NoError(t, used.Close(t.Context()))
+	replaced, err := c.createSyncSlot(t, "synced_again")
+	require.NoError(t, err)
+	c.query(`SELECT pg_drop_replication_slot('synced_again')`)
+	c.query(`SELECT pg_create_logical_replication_slot('synced_again', 'pgoutput')`)
+	require.NoError(t, replaced.Close(t.Context()))
+	unused, err := c.createSyncSlot(t, "synced_unused")
+	require.NoError(t, err)
+	require.NoError(t, unused.Close(t.Context()))
+	waitUntil(t, "only the unused slot is dropped", func() bool {
+		return c.query(`SELECT string_agg(slot_name::text, ',' ORDER BY slot_name) FROM pg_replication_slots WHERE slot_name LIKE 'synced%'`) == "synced_again,synced_used"
+	})
+}
+
+func TestSyncSlotStopsWaitingForTheTruncationOfAnotherSlot(t *testing.T) {
+	t.Parallel()
+	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu", "us"}})
+	other, err := pgconn.Connect(t.Context(), c.GetNode("us-a").SQLURL)
+	require.NoError(t, err)
+	defer func() { _ = other.Close(t.Context()) }()
+	require.NoError(t, other.Exec(t.Context(), `SELECT pg_create_logical_replication_slot('unread', 'pgoutput')`).Close())
+	require.NoError(t, other.Exec(t.Context(), `TRUNCATE accounts`).Close())
+	_, err = c.createSyncSlot(t, "synced")
+	require.Equal(t, "55P03", getCode(err))
+	require.ErrorContains(t, err, "waited 2s for unread of us")
 }
