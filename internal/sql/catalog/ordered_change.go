@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"errors"
+	"iter"
 	"sync"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -41,43 +42,53 @@ var listPartitionValues = sync.OnceValue(func() *[txn.BucketCount]int64 {
 
 // orderedPart is a row of txn.OrderedChangeRelation. Each table's layout follows the first use of its index.
 type orderedPart struct {
-	key    txn.Key
-	number int64
 	// tableIndexes is keyed by encoded layout. Which statements share one *Table depends on the node's cache of plans.
 	tableIndexes map[string]int
 	encoded      codec.Writer
 }
 
-// EncodeOrderedChanges returns the writes that hold changes, for the transaction with startedAt and nonce.
-func EncodeOrderedChanges(changes []OrderedChange, startedAt txn.Time, nonce uint32) []workspace.Write {
+// EncodeOrderedChanges yields the writes that hold changes, for the transaction with startedAt and nonce. It encodes one at a time
+// in a single buffer, so that the caller can charge each to its memory account before the next exists.
+func EncodeOrderedChanges(changes []OrderedChange, startedAt txn.Time, nonce uint32) iter.Seq[workspace.Write] {
+	return func(yield func(workspace.Write) bool) {
+		part, layouts := orderedPart{tableIndexes: map[string]int{}}, map[*Table]string{}
+		for _, indexes := range groupByBucket(changes) {
+			home, bucket := changes[indexes[0]].Key.GetHome(), changes[indexes[0]].Key.GetBucket()
+			partitionValue := listPartitionValues()[(bucket+txn.BucketCount-home.GetBucketOffset())%txn.BucketCount]
+			for number := int64(0); len(indexes) > 0; number++ {
+				clear(part.tableIndexes)
+				for part.encoded = part.encoded[:0]; len(indexes) > 0 && len(part.encoded) < maxOrderedPartBytes; indexes = indexes[1:] {
+					change := &changes[indexes[0]]
+					if layouts[change.Table] == "" {
+						layouts[change.Table] = string(change.Table.encodeLayout())
+					}
+					part.appendChange(indexes[0], change, layouts[change.Table])
+				}
+				key := txn.NewKey(home, txn.OrderedChangeRelation).AppendInt(partitionValue).AppendInt(int64(startedAt)).AppendInt(int64(nonce)).AppendInt(number)
+				stored := codec.Writer{byte(row.TagBytes)}
+				if stored.PutBytes(part.encoded); !yield(workspace.Write{Key: key, Row: row.Row(stored)}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// groupByBucket returns the ascending indexes of the changes in each bucket of each home, in the order of the first.
+func groupByBucket(changes []OrderedChange) (groups [][]int) {
 	type location struct {
 		home   txn.Home
 		bucket txn.Bucket
 	}
-	var parts []*orderedPart
-	lastParts, layouts := map[location]*orderedPart{}, map[*Table]string{}
+	groupIndexes := map[location]int{}
 	for index, change := range changes {
 		at := location{change.Key.GetHome(), change.Key.GetBucket()}
-		part := lastParts[at]
-		if part == nil || len(part.encoded) >= maxOrderedPartBytes {
-			next := &orderedPart{tableIndexes: map[string]int{}}
-			if part != nil {
-				next.number = part.number + 1
-			}
-			partitionValue := listPartitionValues()[(at.bucket+txn.BucketCount-at.home.GetBucketOffset())%txn.BucketCount]
-			next.key = txn.NewKey(at.home, txn.OrderedChangeRelation).AppendInt(partitionValue).AppendInt(int64(startedAt)).AppendInt(int64(nonce)).AppendInt(next.number)
-			part, parts, lastParts[at] = next, append(parts, next), next
+		if _, exists := groupIndexes[at]; !exists {
+			groupIndexes[at], groups = len(groups), append(groups, nil)
 		}
-		if layouts[change.Table] == "" {
-			layouts[change.Table] = string(change.Table.encodeLayout())
-		}
-		part.appendChange(index, &change, layouts[change.Table])
+		groups[groupIndexes[at]] = append(groups[groupIndexes[at]], index)
 	}
-	writes := make([]workspace.Write, len(parts))
-	for i, part := range parts {
-		writes[i], part.encoded = workspace.Write{Key: part.key, Row: row.Row(nil).AppendString(string(part.encoded))}, nil
-	}
-	return writes
+	return groups
 }
 
 func (p *orderedPart) appendChange(index int, change *OrderedChange, layout string) {

@@ -1,6 +1,8 @@
 package catalog_test
 
 import (
+	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,8 +20,34 @@ func TestOrderedChangesDependOnlyOnTheContentOfTables(t *testing.T) {
 	listChanges := func(second *catalog.Table) []catalog.OrderedChange {
 		return []catalog.OrderedChange{{Table: table, Key: key, Row: stored}, {Table: second, Key: key, Previous: stored}}
 	}
-	writes := catalog.EncodeOrderedChanges(listChanges(table), 1, 2)
-	require.Equal(t, writes, catalog.EncodeOrderedChanges(listChanges(table.Clone()), 1, 2))
+	writes := slices.Collect(catalog.EncodeOrderedChanges(listChanges(table), 1, 2))
+	require.Equal(t, writes, slices.Collect(catalog.EncodeOrderedChanges(listChanges(table.Clone()), 1, 2)))
 	require.Len(t, writes, 1)
 	require.Equal(t, key.GetBucket(), writes[0].Key.GetBucket())
+}
+
+func TestEncodingOrderedChangesAllocatesTheirSizeOnce(t *testing.T) {
+	const changeCount, rowBytes = 1024, 64 << 10
+	table, deleted := &catalog.Table{}, make([]byte, rowBytes)
+	changes := make([]catalog.OrderedChange, changeCount)
+	for i := range changes {
+		changes[i] = catalog.OrderedChange{Table: table, Key: txn.NewKey(0, txn.FirstUserRelationID).AppendInt(int64(i % 8)), Previous: deleted}
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	writes := slices.Collect(catalog.EncodeOrderedChanges(changes, 1, 2))
+	runtime.ReadMemStats(&after)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(changeCount*rowBytes*3/2))
+	decodedKeys, writtenKeys := map[int]txn.Key{}, map[string]bool{}
+	for _, write := range writes {
+		writtenKeys[string(write.Key)] = true
+		require.NoError(t, catalog.DecodeOrderedChanges(write.Row, map[string]*catalog.Table{}, func(index int, change catalog.OrderedChange) {
+			require.Equal(t, write.Key.GetBucket(), change.Key.GetBucket())
+			decodedKeys[index] = change.Key
+		}))
+	}
+	require.Len(t, writtenKeys, len(writes))
+	for i, change := range changes {
+		require.Equal(t, change.Key, decodedKeys[i])
+	}
 }

@@ -65,10 +65,11 @@ func (c *Context) WriteRowChanges() error {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the transaction changes more than %d MiB of published rows, which a change feed needs in order", maxRowChangeBytes>>20).
 			WithHint("Delete the rows of tables without a primary key in a transaction of their own.")
 	}
+	c.RowChanges.changes = nil // a gateway keeps the Budget of its dry run until the record has executed
 	if c.Savepoints != nil {
 		store = c.Savepoints.Store // an UndoLog would read each key
 	}
-	for _, write := range catalog.EncodeOrderedChanges(list.changes, c.Now, c.Nonce) {
+	for write := range catalog.EncodeOrderedChanges(list.changes, c.Now, c.Nonce) {
 		if err := store.Put(write.Key, write.Row); err != nil {
 			return err
 		}
