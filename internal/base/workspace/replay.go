@@ -152,7 +152,7 @@ func (r *Replay) Put(key txn.Key, value row.Row) error {
 		}
 		return nil
 	}
-	if err := r.declared.checkSpanAccess(key, txn.Write); err != nil && !(key.IsOrderedChange() && r.mayWriteBucketOf(key)) {
+	if err := r.declared.checkSpanAccess(key, txn.Write); err != nil && (!key.IsOrderedChange() || !r.mayWriteBucketOf(key)) {
 		return err
 	}
 	return r.Buffer.Put(key, value)
