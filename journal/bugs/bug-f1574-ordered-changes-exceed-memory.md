@@ -7,4 +7,4 @@
 - **Fix:** The parts are encoded one at a time in one buffer, with the same bytes, and each is charged before the next. The dry run then releases its list.
 - **Tried:** The new encoding alone reached 1,605 MiB.
 - **Remains:** The gateway holds the encoded list of its dry run while it replays the record, and the deleted rows in the list are not charged.
-- **Test:** `TestEncodingOrderedChangesAllocatesTheirSizeOnce`.
+- **Test:** `TestEncodingOrderedChangesAllocatesTheirSizeOnce`, and the expected failure `deleteLargeTableWithOrderedChanges`, which depends on the timing of the garbage collector.

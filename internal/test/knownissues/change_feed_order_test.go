@@ -1,0 +1,98 @@
+package knownissues
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/feedreplica"
+)
+
+// The slot sends one change for each row, so a subscriber with the unique index refuses the first.
+func exchangeUniqueValuesBeforePublication(c *cluster) string {
+	s := c.openSession("eu")
+	s.runSQL("CREATE TABLE feed_seats (id int PRIMARY KEY, number int UNIQUE)")
+	s.runSQL("SELECT pg_create_logical_replication_slot('feed_seats', 'pgoutput')")
+	s.runSQL("INSERT INTO feed_seats VALUES (1, 1), (2, 2)")
+	s.runSQL("UPDATE feed_seats SET number = NULL WHERE id = 2; UPDATE feed_seats SET number = 2 WHERE id = 1; UPDATE feed_seats SET number = 1 WHERE id = 2")
+	s.runSQL("CREATE PUBLICATION feed_seats FOR TABLE feed_seats")
+	if c.countUpdates("feed_seats") < 3 {
+		return "the slot omits the update that releases the unique value"
+	}
+	return ""
+}
+
+// countUpdates returns the number of Update messages in the first two transactions of the slot and the publication with name.
+func (c *cluster) countUpdates(name string) (updateCount int) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), setupTimeout)
+	defer cancel()
+	connection := c.openReplication()
+	defer func() { _ = connection.Close(ctx) }()
+	options := pglogrepl.StartReplicationOptions{PluginArgs: []string{"proto_version '1'", "publication_names '" + name + "'"}}
+	require.NoError(c.t, pglogrepl.StartReplication(ctx, connection, name, 0, options))
+	for commitCount := 0; commitCount < 2; {
+		received, err := connection.ReceiveMessage(ctx)
+		require.NoError(c.t, err)
+		require.IsType(c.t, &pgproto3.CopyData{}, received)
+		if data := received.(*pgproto3.CopyData).Data; data[0] == pglogrepl.XLogDataByteID {
+			record, err := pglogrepl.ParseXLogData(data[1:])
+			require.NoError(c.t, err)
+			if messageType := pglogrepl.MessageType(record.WALData[0]); messageType == pglogrepl.MessageTypeCommit {
+				commitCount++
+			} else if messageType == pglogrepl.MessageTypeUpdate {
+				updateCount++
+			}
+		}
+	}
+	return updateCount
+}
+
+func cutOffFirstRegionBesideSyncSlot(c *cluster) string {
+	const streamTimeout = 10 * time.Second
+	s, connection := c.openSession("eu"), c.openReplication()
+	defer func() { _ = connection.Close(context.Background()) }()
+	s.runSQL("CREATE TABLE feed_trips (home region, id int, PRIMARY KEY (home, id)); CREATE PUBLICATION feed_trips FOR TABLE feed_trips")
+	for _, command := range []string{"CREATE_REPLICATION_SLOT feed_trips LOGICAL pgoutput", "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ",
+		"CREATE_REPLICATION_SLOT synced LOGICAL pgoutput USE_SNAPSHOT", "COMMIT"} {
+		require.NoError(c.t, connection.Exec(c.t.Context(), command).Close())
+	}
+	c.isolateNodes("eu")
+	s.runSQL("INSERT INTO feed_trips VALUES ('eu', 1)")
+	consumer, startedAt := feedreplica.Consumer{Replica: &feedreplica.Replica{}, Slot: "feed_trips", Publication: "feed_trips", Canary: "personal value"}, time.Now()
+	require.NoError(c.t, consumer.StreamUntil(c.t.Context(), connection, func() bool {
+		return consumer.TransactionCount > 0 || time.Since(startedAt) > streamTimeout
+	}))
+	return describeConsumerRows(consumer.Replica.ListRows("feed_trips", "id"), "1")
+}
+
+var oneGiBRegion = &devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: 1024}
+
+func deleteLargeTableWithOrderedChanges(c *cluster) string {
+	s := c.openSession("eu-a")
+	s.runSQL("CREATE TABLE events (id int, body text); CREATE TABLE outbox (id int PRIMARY KEY); CREATE PUBLICATION everything FOR ALL TABLES")
+	for range 5 {
+		s.runSQL("INSERT INTO events SELECT g, repeat('x', 53000) FROM generate_series(1, 1000) g")
+	}
+	s.runSQL("DELETE FROM events; INSERT INTO outbox VALUES (1); DELETE FROM outbox")
+	if peakMiB := c.readPeakMemoryMiB("eu-a"); peakMiB > c.GetSettings().MemoryMiB*3/2 {
+		return fmt.Sprintf("the gateway used %d MiB", peakMiB)
+	}
+	return ""
+}
+
+func (c *cluster) readPeakMemoryMiB(selector string) int {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.GetNode(selector).PID))
+	require.NoError(c.t, err)
+	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	var peakKiB int
+	_, err = fmt.Sscan(rest, &peakKiB)
+	require.NoError(c.t, err)
+	return peakKiB >> 10
+}
