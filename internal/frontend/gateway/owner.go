@@ -79,7 +79,8 @@ func (src *source) checkUnerased(found *shard.KeyVersion, snapshot txn.Position,
 	if err != nil || len(page.Rows) == 0 {
 		return false, err
 	}
+	// The rows of a remote reply have no positions, but that of a point read's page is its row's.
 	current := &page.Rows[0]
 	return bytes.Equal(current.Personal, found.Personal) ||
-		current.Position.Era < owners.FirstEra && current.Row.HasReference() && current.Personal.ListMissing(current.Row) == nil, nil
+		page.Position.Era < owners.FirstEra && current.Row.HasReference() && current.Personal.ListMissing(current.Row) == nil, nil
 }

@@ -42,9 +42,12 @@ func TestGrowthGivesNoFalseAlarmAndKeepsOpenSnapshots(t *testing.T) {
 	err = c.Restart(newProgressContext(t), added)
 	require.NoError(t, err)
 
-	reader := connect(t, c.Cluster, "eu-b-1")
-	reader.query("BEGIN READ ONLY")
-	reader.query("SELECT count(*) FROM users WHERE home = 'eu'")
+	// In zone eu-a, the new owner is another process.
+	reader, remoteReader := connect(t, c.Cluster, "eu-b-1"), connect(t, c.Cluster, "eu-a-1")
+	for _, session := range []client{reader, remoteReader} {
+		session.query("BEGIN READ ONLY")
+		session.query("SELECT count(*) FROM users WHERE home = 'eu'")
+	}
 	c.writer.query("UPDATE users SET name = 'before' WHERE home = 'eu' AND id <= 20")
 	var growth errgroup.Group
 	ctx := newProgressContext(t)
@@ -67,12 +70,23 @@ func TestGrowthGivesNoFalseAlarmAndKeepsOpenSnapshots(t *testing.T) {
 	c.writer.query("DELETE FROM users WHERE home = 'eu' AND id BETWEEN 31 AND 40")
 	c.writer.query("DO $$ BEGIN FOR id IN 41..60 LOOP CALL domicile.erase('users', 'eu', id); END LOOP; END $$")
 	reader.requireRows(strings.Repeat("first;", 39)+"first", "SELECT name FROM users WHERE home = 'eu' AND id <= 40")
-	for id := 41; id <= 60; id++ {
-		reader.query("SAVEPOINT erased")
-		_, err := reader.tryQuery(fmt.Sprintf("SELECT name FROM users WHERE home = 'eu' AND id = %d", id))
-		require.Contains(t, []string{"40001", "72000"}, getCode(err), id)
-		reader.query("ROLLBACK TO erased")
+	requireErased := func(reader client) {
+		for id := 41; id <= 60; id++ {
+			reader.query("SAVEPOINT erased")
+			_, err := reader.tryQuery(fmt.Sprintf("SELECT name FROM users WHERE home = 'eu' AND id = %d", id))
+			require.Contains(t, []string{"40001", "72000"}, getCode(err), id)
+			reader.query("ROLLBACK TO erased")
+		}
 	}
+	requireErased(reader)
+	requireErased(remoteReader)
+	// After its restart, the new owner has only the newest versions, whose values do not show the erasure.
+	c.writer.query("UPDATE users SET name = 'renewed' WHERE home = 'eu' AND id > 40")
+	_, err = c.Kill(added)
+	require.NoError(t, err)
+	require.NoError(t, c.Restart(newProgressContext(t), added))
+	requireErased(remoteReader)
+	remoteReader.query("ROLLBACK")
 	reader.query("ROLLBACK")
 	require.NoError(t, growth.Wait())
 	require.False(t, slices.ContainsFunc(c.readClusterStatus("eu-a-1").Nodes, func(node status.Node) bool { return node.IsUnused }))

@@ -66,7 +66,8 @@ func startUpgradeLoad(t *testing.T, cluster *devtest.Cluster, finalizedTag strin
 	}
 	for _, statement := range version4Schema {
 		if finalizedTag == nextTag {
-			// This cluster starts at version 5, which refuses a foreign key between two enum types.
+			// This cluster starts at version 5, which refuses a foreign key between two enum types, and an index on an interval's text.
+			statement = strings.Replace(statement, "((wait::text))", "(wait)", 1)
 			statement = strings.Replace(statement, "color color REFERENCES states", "color color", 1)
 		}
 		setup.query(statement)
