@@ -58,4 +58,14 @@ These are three alternating runs on an otherwise idle 32-core AMD EPYC VM: six r
 | `526c73eb` | 1,951; 1,997; 1,995 | 12.5; 13.1; 12.7 | 20.2; 21.3; 20.3 | 6.8; 7.3; 6.9 | 257; 259; 258 |
 
 The invariants held in all six. The fixes cost nothing measurable: the host withheld more CPU time from the first and last run of `a83b7af`, which explains their higher figures.
+
+The same benchmark, with the fixes through `2a56c76d`:
+
+| Build | CPU time of a whole run, s | Local p50, ms | Local p99, ms | Cross-border p50, ms |
+|---|---|---|---|---|
+| `a83b7af` | 887; 716; 673 | 13.7; 12.8; 12.9 | 24.8; 20.4; 20.6 | 262; 259; 259 |
+| `2a56c76d` | 738; 689; 682 | 12.8; 13.1; 12.8 | 20.6; 21.2; 20.6 | 259; 259; 258 |
+
+All six exited 0, and the builds again differ by less than the runs of one.
+
 That workload has no backup, slot, trigger or interactive transaction, so the fixes to those are not timed. Each bug's file states its other costs.

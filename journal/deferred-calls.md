@@ -156,6 +156,6 @@ nothing and is listed for 30 days. To try it again, defer it again.
 | Unreachable homes | Their queues are not read, so they delay no other call |
 | Concurrency | At most 128 new calls for each node and queue |
 | Blocked calls | Those that got 55P03 or 55R01, or are left over after 10 s, are retried in turn in 128 further slots, each at most once a second |
-| Expensive calls | A node runs one call that computes for more than 3 ms at a time, and then pauses five times as long as it computed. Cheaper calls overtake these |
+| Expensive calls | A node runs one call that computes for more than 3 ms at a time, and then pauses seven times as long as it computed. Cheaper calls overtake these |
 | Loss of a node | The three zones divide each queue. If a share makes no progress for 2 s the next zone runs it, and the third after 4 s |
 | Metric | `domicile_deferred_steps_total{outcome}`; `duplicated` counts records that lost a race and changed nothing, and `postponed` expensive calls that found 32 others waiting |

@@ -11,7 +11,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
-	"github.com/domicile-db/domicile/internal/sql/erasure"
 )
 
 // A subject key may be declared after a backup, whose rows are then not bound to their new owners. Until reencryption.go has
@@ -138,7 +137,7 @@ func (a *Agent) listBackupsLackingLinks(view repositoryView, request holder.Requ
 			maps.Copy(isAwaited, links.isAwaited)
 			links.isAwaited = isAwaited
 		}
-		isLacking := len(links.isAwaited) > 0 && slices.ContainsFunc(erasure.ListRelatedSubjects(view.catalog, request, nil), func(subject holder.Subject) bool {
+		isLacking := len(links.isAwaited) > 0 && slices.ContainsFunc(view.ListRelatedSubjects(request, view.ListBackups()), func(subject holder.Subject) bool {
 			return links.isAwaited[catalog.TableIdentity(subject.Table)]
 		})
 		if err != nil {

@@ -97,3 +97,35 @@ func TestSuccessorAwaitsTheChangesThatPrecedeAnAbandonedSubjectKey(t *testing.T)
 		return c.writer.query("SELECT count(acknowledged_at) FROM domicile.erasures WHERE home = 'eu'") == "2"
 	})
 }
+
+func TestSuccessorAwaitsAnAbandonedSubjectKeyOfAReplacingTable(t *testing.T) {
+	t.Parallel()
+	const createPeople = "CREATE TABLE %[1]s (home region, id bigint, name personal.text, PRIMARY KEY (home, id)); INSERT INTO %[1]s VALUES ('eu', 1, 'Alice')"
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
+	c := startContinuousCluster(t, settings)
+	c.runCommand("backup", "--name", "main", "--continuous")
+	c.writer.query(fmt.Sprintf(createPeople, "people"))
+	c.writer.query("INSERT INTO people VALUES ('eu', 3, 'Carol')")
+	restoredTime := c.writer.readCommitTime()
+	for _, statement := range []string{
+		fmt.Sprintf(createPeople, "new_people"),
+		"DROP TABLE people; ALTER TABLE new_people RENAME TO people",
+		"CREATE TABLE cards (home region, id bigint, person_id bigint, token personal.text, PRIMARY KEY (home, id))",
+		"INSERT INTO cards VALUES ('eu', 7, 1, 'canary-card')",
+		"ALTER TABLE cards ADD CONSTRAINT cards_data_subject FOREIGN KEY (home, person_id) REFERENCES people",
+		"INSERT INTO people VALUES ('eu', 2, 'Bob')",
+	} {
+		c.writer.query(statement)
+	}
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	c.destroy()
+
+	c = startContinuousCluster(t, settings)
+	c.runCommand("restore", "main", "--until", restoredTime, "--take-over")
+	c.writer.query("SET statement_timeout = '4s'")
+	c.writer.requireCode("40003", "CALL domicile.erase_reused_key('people', 'eu', 1, 'both')")
+	c.runCommand("backup", "delete", "main")
+	waitUntil(t, "the erasure is acknowledged", func() bool {
+		return c.writer.query("SELECT count(acknowledged_at) FROM domicile.erasures WHERE home = 'eu'") == "1"
+	})
+}

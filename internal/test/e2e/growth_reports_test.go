@@ -79,10 +79,10 @@ func TestGrowthGivesNoFalseAlarmAndKeepsOpenSnapshots(t *testing.T) {
 		}
 	}
 	requireErased(reader)
-	requireErased(remoteReader)
 	// After its restart, the new owner has only the newest versions, whose values do not show the erasure.
 	c.writer.query("UPDATE users SET name = 'renewed' WHERE home = 'eu' AND id > 40")
-	_, err = c.Kill(added)
+	time.Sleep(3 * time.Second) // The new owner collects replaced versions in the background.
+	_, err = c.Stop(added)
 	require.NoError(t, err)
 	require.NoError(t, c.Restart(newProgressContext(t), added))
 	requireErased(remoteReader)

@@ -1,12 +1,12 @@
 package knownissues
 
 // startSuccessor stops c, and restores its backup with name into a cluster that takes over.
-func (c *cluster) startSuccessor(name string) *cluster {
+func (c *cluster) startSuccessor(name string, restoreFlags ...string) *cluster {
 	c.applyToNodes(c.Kill, "eu")
 	settings := *oneRegion
 	settings.BackupDirectory = c.getBackupPath()
 	successor := startCluster(c.t, &settings)
-	successor.runCommand("restore", name, "--take-over")
+	successor.runCommand(append([]string{"restore", name, "--take-over"}, restoreFlags...)...)
 	return successor
 }
 

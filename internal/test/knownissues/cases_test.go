@@ -12,6 +12,7 @@ var testCases = []testCase{
 
 	// Residency and erasure.
 	{"F942", eraseAfterDeclarationFollowingContinuousBackup, oneRegion, deterministic, `^the erasure of a rider without cards is not acknowledged`},
+	{"F1595", eraseBeforeAbandonedSubjectKeyOfVersion4, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F471", recoverFromZoneThatMissedErasure, oneRegion, deterministic, `^the recovered region returns an erased value$`},
 	{"F452", takeOverWithoutSubjectKey, oneRegion, deterministic, `^the successor returns an erased value$`},
 	{"F456", takeOverAfterUpgradeOfDrill, oneRegion, deterministic, `^an erased value remains in the backup$`},
@@ -32,13 +33,17 @@ var testCases = []testCase{
 
 	// Memory and availability.
 	{"F1484", cutOffFirstRegionPastRetentionOfWorld, shortRetentionRegions, race, `^55000`},
+	{"F1573", exchangeUniqueValuesBeforePublication, oneRegion, deterministic, `^the slot omits the update`},
 	{"F850", exchangeUniqueValuesBetweenSlices, nil, deterministic, `^the consumer has a unique value twice$`},
+	{"F1575", cutOffFirstRegionBesideSyncSlot, twoRegions, deterministic, `^the consumer has \[\]$`},
 	{"F936", truncateBesideAnUnreadSlot, nil, deterministic, `^the consumer has \[\]$`},
 	{"F1613", writeAboveIndexEntryInDoubt, twoRegions, race, `^55P03`},
+	{"F1560", killGatewayAfterAnnouncement, threeRegions, race, `^55R01`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
 	{"F195", replaceNodesOnBothSidesOfCut, threeRegions, race, `^55R01.*"world"`},
+	{"F1574", deleteLargeTableWithOrderedChanges, oneGiBRegion, race, `^the gateway used \d+ MiB`},
 	newPackageCase("F085"),
 	{"F084", replayLargeInsert, lowMemoryRegion, race, `^the replica used \d+ MiB`},
 	{"F271", loopWithLimitOutsideLockingQuery, compressedRegion, deterministic, `^53200`},
@@ -53,6 +58,7 @@ var testCases = []testCase{
 	{"F1413", createTriggerFunctionForSharedColumn, nil, deterministic, `^42501`},
 	{"F952", copyDuringColumnConversion, nil, race, `^22P04.*concurrent schema change`},
 	{"F818", readDeletedRowAcrossSwitch, oneRegion, race, `^72000`},
+	{"F1562", lockRowThenAdvisoryKeyInRoutine, nil, deterministic, `^40P01`},
 	{"F108", sendWholeTransactionWithSavepoint, nil, race, `^40001`},
 	{"F137", readResultBeforeSync, nil, deterministic, `^40001`},
 	{"F496", waitAfterSetvalInMigration, nil, deterministic, `^40P01`},
