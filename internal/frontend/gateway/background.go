@@ -47,8 +47,13 @@ func (g *Gateway) ListOutliers() []txn.NodeID { return g.Reads.ListOutliers() }
 // scanOwnBuckets calls visit with each page of the newest executed rows of span that this node stores.
 // It sends no message and waits for no transaction.
 func (g *Gateway) scanOwnBuckets(ctx context.Context, span txn.Span, visit func([]shard.KeyVersion) error) error {
+	return g.scanOwnPages(ctx, shard.ReadRequest{Span: span}, visit)
+}
+
+// scanOwnPages is scanOwnBuckets for the Span and WithPersonal of request.
+func (g *Gateway) scanOwnPages(ctx context.Context, request shard.ReadRequest, visit func([]shard.KeyVersion) error) error {
 	s := newSession(g, &Settings{})
-	request := shard.ReadRequest{Span: span, Mode: shard.ReadGuessing, Limit: localPageRowCount}
+	request.Mode, request.Limit = shard.ReadGuessing, localPageRowCount
 	for request.Span.Start != nil && ctx.Err() == nil && slices.Contains(g.listOwners(&request), g.Self) {
 		page, err := (&source{session: s}).readPage(g.Self, &request)
 		if err == nil {

@@ -57,10 +57,10 @@ func (g schemaGateway) ReadExpiryClock() txn.Time {
 
 func (g schemaGateway) GuessRow(key txn.Key) (row.Row, error) { return g.guessRow(key) }
 
-func (g schemaGateway) ScanOwnRows(ctx context.Context, span txn.Span, visit func(txn.Key, row.Row) error) error {
-	return g.scanOwnBuckets(ctx, span, func(rows []shard.KeyVersion) (err error) {
+func (g schemaGateway) ScanOwnRows(ctx context.Context, span txn.Span, visit func(key txn.Key, stored row.Row, valueBytes int) error) error {
+	return g.scanOwnPages(ctx, shard.ReadRequest{Span: span, WithPersonal: true}, func(rows []shard.KeyVersion) (err error) {
 		for i := 0; i < len(rows) && err == nil; i++ {
-			err = visit(rows[i].Key, rows[i].Row)
+			err = visit(rows[i].Key, rows[i].Row, len(rows[i].Personal))
 		}
 		return err
 	})

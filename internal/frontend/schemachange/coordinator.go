@@ -33,8 +33,8 @@ type Gateway interface {
 	ReadExpiryClock() txn.Time
 	// GuessRow returns the newest version of a row that the zone has executed.
 	GuessRow(key txn.Key) (row.Row, error)
-	// ScanOwnRows calls visit with the newest executed version of each row of span that this node stores.
-	ScanOwnRows(ctx context.Context, span txn.Span, visit func(txn.Key, row.Row) error) error
+	// ScanOwnRows calls visit with the newest executed version of each row of span that this node stores, and the size of its personal values.
+	ScanOwnRows(ctx context.Context, span txn.Span, visit func(key txn.Key, stored row.Row, valueBytes int) error) error
 	// SubtractQuarantined returns the parts of spans that no transaction in doubt, and none that waits for one, may write. Both lists are sorted and disjoint.
 	SubtractQuarantined(spans []txn.Span) []txn.Span
 	// QueryInternal sequences calls after token. It returns the one value of each query among them, and the new token.

@@ -23,9 +23,12 @@ import (
 const (
 	// sweepInterval is the time between two searches for unfinished passes. The pass over a small table ends within it.
 	sweepInterval = time.Second
-	// maxSweepStepCount bounds the concurrent steps of one node, and maxSweepStepBytes the rows of one step.
+	// maxSweepStepCount bounds the concurrent steps of one node. A step ends when its rows reach maxSweepStepBytes,
+	// with their personal values, which it rewrites too.
 	maxSweepStepCount = 4
-	maxSweepStepBytes = 1 << 20
+	maxSweepStepBytes = 128 << 10
+	// A row above maxSweepRowBytes is left to the pass, whose steps are bounded by their bytes at that size.
+	maxSweepRowBytes = 16 << 10
 )
 
 // sweepID identifies the values that a table has dropped so far.
@@ -81,11 +84,12 @@ func (c *Coordinator) sweepShare(ctx context.Context, token txn.Position, t *cat
 		}
 	}
 	fields := table.FindDroppedFields(t)
-	err := c.Gateway.ScanOwnRows(ctx, span, func(key txn.Key, stored row.Row) error {
-		if takeover.ComputeShare(key) != share || !fields.HasValues(stored) {
+	err := c.Gateway.ScanOwnRows(ctx, span, func(key txn.Key, stored row.Row, valueBytes int) error {
+		rowBytes := len(key) + len(stored) + valueBytes
+		if takeover.ComputeShare(key) != share || rowBytes > maxSweepRowBytes || !fields.HasValues(stored) {
 			return nil
 		}
-		keys, byteCount = append(keys, slices.Clone(key)), byteCount+len(key)+len(stored)
+		keys, byteCount = append(keys, slices.Clone(key)), byteCount+rowBytes
 		if len(keys) < table.BackfillRowCount && byteCount < maxSweepStepBytes {
 			return nil
 		}
