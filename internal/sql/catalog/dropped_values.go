@@ -26,7 +26,7 @@ func (c *Catalog) MayMissDroppedValues(t *Table) bool {
 	return false
 }
 
-// mayLackLink reports whether child may ever have lost a link, or has a foreign key that may name its subject and is no link.
+// mayLackLink reports whether child may ever have lost a link or left one unenforced, or has a foreign key that may name its subject and is no link.
 func (c *Catalog) mayLackLink(child *Table) bool {
 	identity := child.GetIdentity()
 	isLoss := func(event HistoryEvent) bool {
@@ -35,5 +35,14 @@ func (c *Catalog) mayLackLink(child *Table) bool {
 	isAmbiguous := func(key ForeignKey) bool {
 		return key.IgnoresName() || c.isUndeclared(child, key) && c.tables[key.Parent].GetSummary().KeyKind != value.Unknown
 	}
-	return c.PredatesHistory(identity) || slices.ContainsFunc(c.history, isLoss) || slices.ContainsFunc(child.ForeignKeys, isAmbiguous)
+	mayHaveOrphans := func(key ForeignKey) bool {
+		return key.NamesSubject() && (key.IsDeferrable || c.mayHaveSkippedForeignKeys(child) || c.mayHaveSkippedForeignKeys(c.tables[key.Parent]))
+	}
+	return c.PredatesHistory(identity) || slices.ContainsFunc(c.history, isLoss) ||
+		slices.ContainsFunc(child.ForeignKeys, isAmbiguous) || slices.ContainsFunc(child.ForeignKeys, mayHaveOrphans)
+}
+
+// mayHaveSkippedForeignKeys reports whether t may have had DISABLE TRIGGER ALL, which is counted only from cluster version 5.
+func (c *Catalog) mayHaveSkippedForeignKeys(t *Table) bool {
+	return t.SkipsForeignKeys || t.DisablingCount > 0 || c.ClusterVersion < 5
 }

@@ -27,3 +27,26 @@ func TestOnlyALostLinkHidesDroppedValuesFromErasures(t *testing.T) {
 		require.Equal(t, expected, d.catalog.MayMissDroppedValues(d.findTable("stops")), script)
 	}
 }
+
+func TestUnenforcedLinkHidesDroppedValuesFromErasures(t *testing.T) {
+	const schema = `CREATE TABLE people (home region, id bigint, name personal.text, PRIMARY KEY (home, id));
+		CREATE TABLE rides (home region, person_id bigint, id bigint, PRIMARY KEY (home, person_id, id), FOREIGN KEY (home, person_id) REFERENCES people);
+		CREATE TABLE stops (home region, person_id bigint, ride_id bigint, address personal.text, PRIMARY KEY (home, person_id, ride_id),
+			FOREIGN KEY (home, person_id, ride_id) REFERENCES rides)`
+	for _, scripts := range [][]string{
+		{"ALTER TABLE rides DISABLE TRIGGER ALL"},
+		{"ALTER TABLE stops DISABLE TRIGGER ALL", "ALTER TABLE stops ENABLE TRIGGER ALL"},
+	} {
+		d := newDatabase(t, schema)
+		require.NoError(t, d.executeScript("ALTER TABLE stops DROP COLUMN address"))
+		for _, script := range scripts {
+			require.NoError(t, d.executeScript(script))
+		}
+		require.True(t, d.catalog.MayMissDroppedValues(d.findTable("stops")), scripts)
+	}
+
+	d := newDatabase(t, schema)
+	require.NoError(t, d.executeScript("ALTER TABLE stops DROP COLUMN address"))
+	d.catalog.ClusterVersion = 4
+	require.True(t, d.catalog.MayMissDroppedValues(d.findTable("stops")), "cluster version 4 does not count DISABLE TRIGGER ALL")
+}
