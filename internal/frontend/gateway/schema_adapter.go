@@ -66,6 +66,14 @@ func (g schemaGateway) ScanOwnRows(ctx context.Context, span txn.Span, visit fun
 	})
 }
 
+func (g schemaGateway) OmitPendingKeys(keys []txn.Key) []txn.Key {
+	src := &source{session: newSession(g.Gateway, &Settings{})}
+	return slices.DeleteFunc(keys, func(key txn.Key) bool {
+		page, err := src.readPage(g.Self, &shard.ReadRequest{Span: txn.Span{Start: key}, Mode: shard.ReadGuessing, Limit: 1})
+		return err != nil || page.Provenance.HasPendingWrite
+	})
+}
+
 func (g schemaGateway) SubtractQuarantined(spans []txn.Span) []txn.Span {
 	var written []txn.Span
 	if quarantine := g.Executor.GetQuarantine(); quarantine != nil {

@@ -35,6 +35,8 @@ type Gateway interface {
 	GuessRow(key txn.Key) (row.Row, error)
 	// ScanOwnRows calls visit with the newest executed version of each row of span that this node stores, and the size of its personal values.
 	ScanOwnRows(ctx context.Context, span txn.Span, visit func(key txn.Key, stored row.Row, valueBytes int) error) error
+	// OmitPendingKeys deletes from keys, which this node stores, those that have a pending write or cannot be read.
+	OmitPendingKeys(keys []txn.Key) []txn.Key
 	// SubtractQuarantined returns the parts of spans that no transaction in doubt, and none that waits for one, may write. Both lists are sorted and disjoint.
 	SubtractQuarantined(spans []txn.Span) []txn.Span
 	// QueryInternal sequences calls after token. It returns the one value of each query among them, and the new token.

@@ -75,13 +75,9 @@ func (c *Coordinator) sweepShare(ctx context.Context, token txn.Position, t *cat
 	var keys []txn.Key
 	var byteCount int
 	startStep := func() {
-		unblocked := c.omitQuarantinedKeys(keys, span)
-		if keys, byteCount = nil, 0; len(unblocked) > 0 {
-			steps.Go(func() error {
-				_, _, err := c.Gateway.QueryInternal(token, c.StepTimeout, sql.NewRowClearingStep(t.ID, unblocked))
-				return err
-			})
-		}
+		stepKeys := keys
+		keys, byteCount = nil, 0
+		steps.Go(func() error { return c.runSweepStep(token, t, span, stepKeys) })
 	}
 	fields := table.FindDroppedFields(t)
 	err := c.Gateway.ScanOwnRows(ctx, span, func(key txn.Key, stored row.Row, valueBytes int) error {
@@ -100,6 +96,15 @@ func (c *Coordinator) sweepShare(ctx context.Context, token txn.Position, t *cat
 		startStep()
 	}
 	return cmp.Or(steps.Wait(), err)
+}
+
+// runSweepStep leaves a row with a pending write to the pass. Its writer may turn out to be in doubt,
+// and a step that waits for it blocks all its other rows.
+func (c *Coordinator) runSweepStep(token txn.Position, t *catalog.Table, span txn.Span, keys []txn.Key) (err error) {
+	if keys = c.Gateway.OmitPendingKeys(c.omitQuarantinedKeys(keys, span)); len(keys) > 0 {
+		_, _, err = c.Gateway.QueryInternal(token, c.StepTimeout, sql.NewRowClearingStep(t.ID, keys))
+	}
+	return err
 }
 
 // omitQuarantinedKeys deletes from keys, which lie in span, those that a transaction in doubt may write.

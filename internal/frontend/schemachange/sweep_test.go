@@ -1,7 +1,9 @@
 package schemachange
 
 import (
+	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -23,12 +25,17 @@ const sweptRowCount = 300
 type sweptGateway struct {
 	Gateway
 	valueBytes int
+	pendingKey txn.Key
 	mutex      sync.Mutex
 	steps      [][]txn.Key
 }
 
 func (*sweptGateway) CheckReachable(txn.Home) error                   { return nil }
 func (*sweptGateway) SubtractQuarantined(spans []txn.Span) []txn.Span { return spans }
+
+func (g *sweptGateway) OmitPendingKeys(keys []txn.Key) []txn.Key {
+	return slices.DeleteFunc(keys, func(key txn.Key) bool { return bytes.Equal(key, g.pendingKey) })
+}
 
 func (g *sweptGateway) ScanOwnRows(_ context.Context, _ txn.Span, visit func(txn.Key, row.Row, int) error) (err error) {
 	for id := int64(0); id < sweptRowCount && err == nil; id++ {
@@ -66,4 +73,12 @@ func TestSweepOmitsLargeRows(t *testing.T) {
 	g := &sweptGateway{valueBytes: maxSweepRowBytes}
 	g.sweepAllShares(t)
 	require.Empty(t, g.steps)
+}
+
+func TestSweepOmitsRowsWithPendingWrites(t *testing.T) {
+	g := &sweptGateway{pendingKey: txn.NewKey(2, 1024).AppendInt(7)}
+	g.sweepAllShares(t)
+	keys := slices.Concat(g.steps...)
+	require.Len(t, keys, sweptRowCount-1)
+	require.NotContains(t, keys, g.pendingKey)
 }
