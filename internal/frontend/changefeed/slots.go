@@ -177,17 +177,23 @@ func newLostError(name, detail string) error {
 // CreateSlot returns the point above which the new slot has every change. It completes a creation that was interrupted. The slot is
 // temporary unless session is 0. If exportsSnapshot is set, the snapshot at that point stays readable for shard.MaxSnapshotAge.
 func (s *Service) CreateSlot(ctx context.Context, writer gateway.EffectWriter, name string, session SessionID, exportsSnapshot bool) (catalog.RestartPoint, error) {
+	state, err := s.createSlotState(ctx, writer, name, session, exportsSnapshot)
+	return state.Restart, err
+}
+
+// createSlotState is CreateSlot, and returns the state that it has stored.
+func (s *Service) createSlotState(ctx context.Context, writer gateway.EffectWriter, name string, session SessionID, exportsSnapshot bool) (catalog.SlotState, error) {
 	if !slotNamePattern.MatchString(name) {
-		return catalog.RestartPoint{}, sqlerr.New(invalidName, "a replication slot name must have 1 to 63 lower case letters, digits and underscores")
+		return catalog.SlotState{}, sqlerr.New(invalidName, "a replication slot name must have 1 to 63 lower case letters, digits and underscores")
 	}
 	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
 	defer cancel()
 	duplicate := sqlerr.New(sqlerr.DuplicateObject, `replication slot "%s" already exists`, name)
 	listing, registration, err := s.registerSlot(ctx, writer, name, duplicate)
 	if err != nil {
-		return catalog.RestartPoint{}, err
+		return catalog.SlotState{}, err
 	} else if _, exists := listing.states[name]; exists {
-		return catalog.RestartPoint{}, duplicate
+		return catalog.SlotState{}, duplicate
 	}
 	if exportsSnapshot {
 		time.AfterFunc(shard.MaxSnapshotAge, s.Gateway.HoldSnapshot(listing.seal.Time))
@@ -197,7 +203,7 @@ func (s *Service) CreateSlot(ctx context.Context, writer gateway.EffectWriter, n
 	state := catalog.SlotState{
 		SlotRegistration: registration, Generation: listing.generation, SessionID: uint64(session), SessionNode: s.Gateway.Self, Restart: start, ConfirmedLSN: start.LSN,
 	}
-	return start, swapRow(writer.WriteEffect, s.buildStateKey(name), listing.storedRows[name], state.Encode(), duplicate)
+	return state, swapRow(writer.WriteEffect, s.buildStateKey(name), listing.storedRows[name], state.Encode(), duplicate)
 }
 
 // registerSlot writes the global row of a slot unless that exists, and returns a listing that has it. The slot exists only once it

@@ -40,13 +40,13 @@ func (s *Service) CreateSyncSlot(ctx context.Context, name string, session Sessi
 	} else if err := listing.checkEqualLSNs(listing.seal); err != nil {
 		return nil, err
 	}
-	writer := s.Gateway.NewEffectWriter()
-	if _, err := s.CreateSlot(ctx, writer, name, session, false); err != nil {
+	created, err := s.createSlotState(ctx, s.Gateway.NewEffectWriter(), name, session, false)
+	if err != nil {
 		return nil, err
 	}
-	sync, err := s.advanceSyncSlot(ctx, name, principal)
+	sync, err := s.advanceSyncSlot(ctx, created.SlotRegistration, principal)
 	if err != nil {
-		_ = s.DropSlot(ctx, writer, name) // a subscription also drops it before its next attempt
+		s.abandonSlot(ctx, created.SlotRegistration) // a subscription also drops it before its next attempt
 	}
 	return sync, err
 }
@@ -79,7 +79,8 @@ func (l *slotListing) hasSyncSlot() bool {
 }
 
 // advanceSyncSlot numbers the transactions of convergenceInterval without sending them, and makes their end the start of the slot.
-func (s *Service) advanceSyncSlot(ctx context.Context, name, principal string) (*TableSync, error) {
+func (s *Service) advanceSyncSlot(ctx context.Context, registration catalog.SlotRegistration, principal string) (*TableSync, error) {
+	name := registration.Name
 	ctx, cancel := context.WithTimeout(ctx, creationTimeout)
 	defer cancel()
 	listing, err := s.listSlots(ctx)
@@ -89,6 +90,8 @@ func (s *Service) advanceSyncSlot(ctx context.Context, name, principal string) (
 	state, err := listing.findUsableSlot(name)
 	if err != nil {
 		return nil, err
+	} else if state.SlotRegistration != registration {
+		return nil, newMissingError(name)
 	}
 	createdAt := state.Restart.Position.GetSeal()
 	state.Slice, state.SynchronizesTable = catalog.Slice{Count: 1}, true
@@ -134,14 +137,17 @@ func (d *decoder) skipThrough(ctx context.Context, listing *slotListing, seal tx
 
 // AbandonSlot drops the slot of t, unless it has been created again or is streamed. If that fails, MaintainSlots does.
 func (t *TableSync) AbandonSlot(ctx context.Context) {
-	service, registration := t.decoder.stream.service, t.decoder.stream.progress.state.SlotRegistration
-	listing, err := service.listSlots(ctx)
-	if state := listing.states[registration.Name]; err != nil || state.SlotRegistration != registration || service.isActive(&state) {
+	t.decoder.stream.service.abandonSlot(ctx, t.decoder.stream.progress.state.SlotRegistration)
+}
+
+func (s *Service) abandonSlot(ctx context.Context, registration catalog.SlotRegistration) {
+	listing, err := s.listSlots(ctx)
+	if state := listing.states[registration.Name]; err != nil || state.SlotRegistration != registration || s.isActive(&state) {
 		return
 	}
-	service.abandonCreation(&listing, registration)
-	if listing, err = service.listSlots(ctx); err == nil {
-		service.dropAbandonedSlots(ctx, &listing)
+	s.abandonCreation(&listing, registration)
+	if listing, err = s.listSlots(ctx); err == nil {
+		s.dropAbandonedSlots(ctx, &listing)
 	}
 }
 

@@ -93,3 +93,23 @@ func TestSyncSlotStopsWaitingForTheTruncationOfAnotherSlot(t *testing.T) {
 	require.Equal(t, "55P03", getCode(err))
 	require.ErrorContains(t, err, "waited 2s for unread of us")
 }
+
+func TestFailedSyncSlotLeavesALaterSlotOfItsName(t *testing.T) {
+	t.Parallel()
+	const countSlots = `SELECT count(*) FROM pg_replication_slots WHERE slot_name = 'synced'`
+	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu"}})
+	creationErrors := make(chan error, 1)
+	go func() {
+		_, err := c.createSyncSlot(t, "synced")
+		creationErrors <- err
+	}()
+	// The creation takes a second after its slot has appeared.
+	waitUntil(t, "the slot exists", func() bool { return c.query(countSlots) == "1" })
+	waitUntil(t, "the slot is dropped", func() bool {
+		_, err := c.tryQuery(`SELECT pg_drop_replication_slot('synced')`)
+		return err == nil
+	})
+	c.query(`SELECT pg_create_logical_replication_slot('synced', 'pgoutput')`)
+	t.Logf("the first creation: %v", <-creationErrors)
+	c.requireRows("1", countSlots)
+}

@@ -15,7 +15,8 @@ func TestRowInDoubtDoesNotKeepTheDroppedValuesOfLaterRows(t *testing.T) {
 	c, zones := startPurgeCluster(t, "eu", "br"), []string{"eu-b", "eu-c"}
 	c.writer.query("CREATE TABLE riders (home region, id bigint, phone personal.text, balance bigint DEFAULT 0, PRIMARY KEY (home, id))")
 	c.writer.query("INSERT INTO riders (home, id, phone) SELECT 'eu', n, 'phone' FROM generate_series(1, 3999) n")
-	c.writer.query(fmt.Sprintf("INSERT INTO riders (home, id, phone) VALUES ('eu', 4000, '%s')", dropped))
+	// The sweep leaves a row of this size to the pass.
+	c.writer.query(fmt.Sprintf("INSERT INTO riders (home, id, phone) VALUES ('eu', 4000, '%s' || repeat('x', 20000))", dropped))
 	waitUntil(t, "eu-b stores the value", func() bool { return len(c.findCanaries("eu-b", dropped)) > 0 })
 	payer := connect(t, c.Cluster, "eu-b")
 	payer.continueSession(c.writer)

@@ -42,6 +42,7 @@ func TestPurgedAtCoversCopiesAndDroppedColumns(t *testing.T) {
 
 	// Without its foreign key the erasure does not reach the table, whose rewrite comes to this subject last.
 	c.insertPerson(3)
+	c.writer.query("UPDATE notes SET body = body || repeat('x', 20000) WHERE home = 'eu' AND person_id = 3") // The sweep omits so large a row.
 	for batch := range 8 {
 		c.writer.query(fmt.Sprintf("INSERT INTO notes SELECT 'eu', 0, %d + i, NULL FROM generate_series(1, 5000) i", 10+5000*batch))
 	}
