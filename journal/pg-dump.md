@@ -25,6 +25,7 @@ need a data subject at once. Stock `pg_dump` 15 is steered as follows.
 | Keys inside `CREATE TABLE` | Primary keys and subject links have `contype` `c`, whose definitions it copies there |
 | The rows of parents before those of children | It sorts rows by table name, and `pg_depend` cannot name them. It does follow foreign keys among the configuration tables of an extension, so the linked tables belong to a built-in extension `domicile` |
 | An owner link before the table's other keys | Rows in `pg_depend` |
+| The [origin of the dump](bugs/bug-f1436-dump-of-postgresql-copies-names-abroad.md) | Further names in `current_schemas`, which become its `search_path` |
 | No `CREATE SCHEMA global` | The schema is a member of `plpgsql` |
 | The home of a table without a home column | A storage option, `home` |
 | Stored SQL that resolves with an empty path | `public.` is inserted at the parse tree's offsets |

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +44,51 @@ func TestOnlyTheLoadOfADumpRestoresErasedRowsAndOptionsFromClusterVersion5(t *te
 		require.Equal(t, !test.isRestored, sqlerr.HasCode(runStatement("INSERT INTO riders VALUES (1, NULL, 5)"), sqlerr.NotNullViolation), "%+v", test)
 		require.True(t, sqlerr.HasCode(runStatement("INSERT INTO riders VALUES (2, NULL, NULL)"), sqlerr.NotNullViolation), "%+v", test)
 	}
+}
+
+func buildDumpSettings(searchPath string) map[string]string {
+	return map[string]string{"check_function_bodies": "off", "row_security": "off", "search_path": searchPath}
+}
+
+func TestOnlyUnchangedTablesOfADumpSkipTheCheckForRepeatedValues(t *testing.T) {
+	const copiedWord, copiedValue = "INSERT INTO riders VALUES (1, 'Florence', 'Florence')", "INSERT INTO riders VALUES (2, 'Ada Lovelace', 'Ada Lovelace')"
+	createRiders := func(nameType string) (*testDatabase, string) {
+		d := newTestDatabase(t)
+		d.mustExecute("CREATE TABLE riders (id int PRIMARY KEY, name " + nameType + ", label text, phone personal.text)")
+		d.mustExecute("CREATE ROLE clerk; GRANT ALL ON riders TO clerk")
+		return d, "public, domicile_dump, " + d.loadCatalog().ListTables()[0].FormatDumpMarker()
+	}
+	_, unchangedPath := createRiders("personal.text")
+	_, changedPath := createRiders("text")
+	for _, test := range []struct {
+		searchPath, role        string
+		loadsWords, loadsValues bool
+	}{
+		{"", "", false, false},
+		{`"$user", public`, "", false, false},
+		{changedPath, "", false, false},
+		{unchangedPath, "", true, true},
+		{unchangedPath, "clerk", false, false},
+		{"public", "", true, false},
+		{"public", "clerk", false, false},
+	} {
+		d, _ := createRiders("personal.text")
+		if d.settings = buildDumpSettings(test.searchPath); test.role != "" {
+			d.role = test.role
+		}
+		require.Equal(t, test.loadsWords, !strings.Contains(d.executeScript(copiedWord), repetitionRefusal), "%+v", test)
+		require.Equal(t, test.loadsValues, !strings.Contains(d.executeScript(copiedValue), repetitionRefusal), "%+v", test)
+		d.settings = nil
+		require.Contains(t, d.executeScript(strings.Replace(copiedWord, "1", "3", 1)), repetitionRefusal, "%+v", test)
+	}
+}
+
+func TestSettingsOfADumpKeepNotNullForARoleThatCannotErase(t *testing.T) {
+	d := newTestDatabase(t)
+	d.mustExecute(`CREATE TABLE riders (id int PRIMARY KEY, name personal.text NOT NULL);
+		CREATE ROLE clerk; CREATE ROLE eraser IN ROLE domicile_erase; GRANT ALL ON riders TO clerk, eraser`)
+	d.settings, d.role = buildDumpSettings("public"), "clerk"
+	require.Contains(t, d.executeScript("INSERT INTO riders VALUES (1, NULL)"), "ERROR 23502")
+	d.role = "eraser"
+	d.mustExecute("INSERT INTO riders VALUES (1, NULL)")
 }

@@ -40,6 +40,8 @@ type testDatabase struct {
 	role             string
 	// isInternal makes statements the gateway's own.
 	isInternal bool
+	// settings holds the results of Environment.GetSetting.
+	settings map[string]string
 	// readCommittedRow is Environment.ReadCommittedRow.
 	readCommittedRow func(txn.Key) (row.Row, txn.Position, error)
 }
@@ -129,7 +131,7 @@ func (run *dryRun) runCall(c *catalog.Catalog, call *Call, mode RunMode) {
 func (d *testDatabase) runStatements(script string, mode RunMode, arguments ...string) *dryRun {
 	d.serial++
 	run := &dryRun{store: d.cloneStore(d.home), Transaction: d.gateway.NewTransaction(Environment{
-		RunAtGateway: answerGatewayCall, ReadCommittedRow: d.readCommittedRow,
+		RunAtGateway: d.answerSessionCall, ReadCommittedRow: d.readCommittedRow, GetSetting: func(name string) string { return d.settings[name] },
 		Now: testNow, Seed: d.serial, Role: d.role, Home: d.home, ReferenceOwner: txn.ID{Origin: 1, Serial: d.serial},
 	})}
 	var statements []*parser.Statement
@@ -194,6 +196,14 @@ func (d *testDatabase) replayRun(run *dryRun) (*kvtest.Store, []*Result, error) 
 		d.store.Begin(d.home)
 	}
 	return store, results, err
+}
+
+// answerSessionCall is answerGatewayCall with d.settings.
+func (d *testDatabase) answerSessionCall(call *eval.GatewayCall) (value.Value, error) {
+	if call.Function == "current_setting" && d.settings != nil {
+		return value.NewText(d.settings[call.Arguments[0].GetText()]), nil
+	}
+	return answerGatewayCall(call)
 }
 
 // answerGatewayCall is a gateway without sessions or statistics.

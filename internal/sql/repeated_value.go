@@ -21,7 +21,7 @@ const maxOptionalArgumentCount = 256
 // calls must not be logged.
 func (t *Transaction) ConcealRepeatedValues(calls []*Call) (isChanged bool, err error) {
 	for _, call := range calls {
-		if err := cmp.Or(call.Prepared.source.uncheckedInputError, t.checkTriggerFunction(call)); err != nil {
+		if err := cmp.Or(call.Prepared.source.uncheckedInputError, t.checkRoutineLiterals(call)); err != nil {
 			return false, err
 		}
 	}
@@ -33,22 +33,25 @@ func (t *Transaction) ConcealRepeatedValues(calls []*Call) (isChanged bool, err 
 		return false, err
 	}
 	statements := make([]equality.Statement, len(calls), len(calls)+1)
-	personalCount := 0
+	personalCount, restoringCalls := 0, t.findRestoringCalls(calls)
 	for i, call := range calls {
 		if t.engine.revealsInteger(call.Prepared) {
 			return false, sqlerr.New(sqlerr.InsufficientPrivilege, "the statement would show other regions that a personal number is an integer").
 				WithHint("Give the number a type, as in 2::bigint or 2::numeric.")
 		}
 		statements[i] = equality.Statement{Personal: call.personalArguments, Shared: call.listPublicValues(), AllowsSingleWords: !call.Prepared.source.keepsLiterals()}
-		personalCount += len(call.personalArguments)
+		if personalCount += len(call.personalArguments); restoringCalls[call] {
+			statements[i].Personal = nil
+		}
 	}
 	if personalCount < len(t.personalValues) {
 		statements = append(statements, equality.Statement{Personal: t.personalValues})
 	}
 	matches := equality.FindMatches(statements)
-	t.engine.recordIndependence(calls, matches, personalCount < len(t.personalValues))
-	// All regions of a dump's cluster have stored its shared words.
-	if len(matches) > 0 && !t.isLoadingDump() {
+	if len(restoringCalls) == 0 { // their arguments were not compared
+		t.engine.recordIndependence(calls, matches, personalCount < len(t.personalValues))
+	}
+	if len(matches) > 0 && !t.isLoadingUnmarkedDump(calls) {
 		t.engine.markRepeatedWords(calls, matches)
 	}
 	for len(matches) > 0 {

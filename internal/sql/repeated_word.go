@@ -32,6 +32,13 @@ func (s *argumentSet) containsIndex(index int) bool {
 	return index < maxOptionalArgumentCount && s[index/64]&(1<<(index%64)) != 0
 }
 
+func uniteArgumentSets(a, b argumentSet) argumentSet {
+	for i := range a {
+		a[i] |= b[i]
+	}
+	return a
+}
+
 // argumentID identifies an argument across transactions and catalogs. The zero value stands for the personal values that an
 // interactive transaction has read.
 type argumentID struct {
@@ -49,12 +56,6 @@ func buildIndependenceKey(personal argumentID, sharedTextHash uint64) (key [24]b
 // computeTextHash is the same for all rows of a COPY.
 func (call *Call) computeTextHash() uint64 {
 	return xxhash.Sum64String(strings.Replace(call.Prepared.Statement.Text, LastCopyRowAlias, CopyRowAlias, 1))
-}
-
-// isLoadingDump is eval.Context.IsLoadingDump at the gateway, in any cluster version.
-func (t *Transaction) isLoadingDump() bool {
-	getSetting := t.environment.GetSetting
-	return getSetting != nil && getSetting("check_function_bodies") == "off" && getSetting("row_security") == "off"
 }
 
 // iteratePersonalArguments yields the index and the plain value of each personal argument.
@@ -83,13 +84,11 @@ func mayHoldWord(v value.Value) bool {
 // hasReadValues means that the transaction has further personal values.
 func (e *Engine) recordIndependence(calls []*Call, matches []equality.Match, hasReadValues bool) {
 	isAlwaysPresent, unmatched := map[argumentID]bool{{}: hasReadValues}, map[uint64]argumentSet{}
+	// A call that has a personal argument is evidence about its own shared ones, even if another call of its statement lacks it.
+	unmatchedInCall := map[argumentID]argumentSet{}
 	for callIndex, call := range calls {
 		textHash := call.computeTextHash()
-		for index, plain := range call.iteratePersonalArguments() {
-			wasPresent, isKnown := isAlwaysPresent[argumentID{textHash, index}]
-			isAlwaysPresent[argumentID{textHash, index}] = (wasPresent || !isKnown) && mayHoldWord(plain)
-		}
-		indexes := unmatched[textHash]
+		var indexes argumentSet
 		for index, argument := range call.arguments[:min(len(call.arguments), maxOptionalArgumentCount)] {
 			if len(matches) > 0 && matches[0].StatementIndex == callIndex && matches[0].ArgumentIndex == index {
 				matches = matches[1:]
@@ -101,7 +100,14 @@ func (e *Engine) recordIndependence(calls []*Call, matches []equality.Match, has
 			matches = matches[1:]
 		}
 		if indexes != (argumentSet{}) {
-			unmatched[textHash] = indexes
+			unmatched[textHash] = uniteArgumentSets(unmatched[textHash], indexes)
+		}
+		for index, plain := range call.iteratePersonalArguments() {
+			personal, isPresent := argumentID{textHash, index}, mayHoldWord(plain)
+			wasPresent, isKnown := isAlwaysPresent[personal]
+			if isAlwaysPresent[personal] = (wasPresent || !isKnown) && isPresent; isPresent {
+				unmatchedInCall[personal] = uniteArgumentSets(unmatchedInCall[personal], indexes)
+			}
 		}
 	}
 	if len(isAlwaysPresent)*len(unmatched) > maxIndependencePairCount {
@@ -111,6 +117,8 @@ func (e *Engine) recordIndependence(calls []*Call, matches []equality.Match, has
 		for textHash, indexes := range unmatched {
 			if isPresent {
 				e.addIndependentArguments(buildIndependenceKey(personal, textHash), indexes)
+			} else if textHash == personal.textHash {
+				e.addIndependentArguments(buildIndependenceKey(personal, textHash), unmatchedInCall[personal])
 			}
 		}
 	}
@@ -119,10 +127,7 @@ func (e *Engine) recordIndependence(calls []*Call, matches []equality.Match, has
 // addIndependentArguments may lose a concurrent addition, which the next such transaction repeats.
 func (e *Engine) addIndependentArguments(key [24]byte, indexes argumentSet) {
 	known, _ := e.independentArguments.GetBytes(key[:])
-	for i := range indexes {
-		indexes[i] |= known[i]
-	}
-	if indexes != known {
+	if indexes = uniteArgumentSets(indexes, known); indexes != known {
 		e.independentArguments.Put(string(key[:]), indexes, 1)
 	}
 }

@@ -66,3 +66,15 @@ func TestWordThatWasReadNeedsEvidenceOfACoincidence(t *testing.T) {
 	require.NoError(t, writeAfterRead("Rome"))
 	require.NoError(t, writeAfterRead("Florence"))
 }
+
+func TestRowWithoutANameLeavesTheEvidenceOfOtherRows(t *testing.T) {
+	formatScript := func(pairs ...string) (script string) {
+		for index, pair := range pairs {
+			script += fmt.Sprintf("INSERT INTO p VALUES ('eu', %d, %s);", index+2, pair)
+		}
+		return script
+	}
+	const florence, nameless = "'Florence', 'Florence'", "'-', 'Oslo'"
+	assert.Contains(t, newCardsDatabase(t).executeScript(formatScript(florence, nameless)), repetitionRefusal)
+	newCardsDatabase(t).mustExecute(formatScript(florence, nameless, "'Ada', 'Rome'"))
+}

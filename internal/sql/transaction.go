@@ -107,8 +107,8 @@ type Call struct {
 	zone        *time.Location
 	// personalArguments has the plain value of each personal parameter, as the client wrote it.
 	personalArguments []value.Value
-	// triggerFunction is the trigger function that the call has defined, unless check_function_bodies was off.
-	triggerFunction *catalog.Routine
+	// uncheckedRoutine is the routine that the call has defined, if its literals may not have been checked.
+	uncheckedRoutine *catalog.Routine
 	expectation
 	// modifications is part of the expectation if the call follows a lockingCursor, and else has no relations.
 	modifications modificationDigest
@@ -247,7 +247,7 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	if err == nil {
 		result = call.Prepared.newResult(tagCount, &x.definition, x.takeRows(), x.Notices)
 		t.trackLockedRows(x, call, result, modificationCount)
-		t.recordTriggerFunction(x, call, c)
+		t.recordUncheckedRoutine(x, call, c)
 		if t.oracle.HasCopies() {
 			result.oracle = &t.oracle
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sql/value/datetime"
 )
@@ -229,7 +230,9 @@ func normalizeDateStyle(text string) (string, error) {
 // normalizeSearchPath accepts the paths that resolve every name as the default one does, and the empty one.
 func normalizeSearchPath(text string) (string, error) {
 	schemas := splitList(strings.ReplaceAll(text, `"`, ""))
-	isUnknown := func(schema string) bool { return schema != "public" && schema != "$user" && schema != "pg_catalog" }
+	isUnknown := func(schema string) bool {
+		return schema != "public" && schema != "$user" && schema != "pg_catalog" && !strings.HasPrefix(schema, catalog.DumpMarker)
+	}
 	if len(schemas) > 0 && !slices.Contains(schemas, "public") || slices.ContainsFunc(schemas, isUnknown) {
 		return "", errUnsupportedValue
 	}

@@ -21,11 +21,12 @@ func (e *exporter) addRoutinesAndViews(s *script) {
 	for _, view := range e.catalog.ListObjects(catalog.ViewObject) {
 		e.addView(s, view, isAdded)
 	}
-	s.addStatement("SET check_function_bodies = off")
+	// These are the settings of a dump, with which a gateway accepts every body.
+	s.addStatement("SET check_function_bodies = off; SET row_security = off; SET search_path = public")
 	for _, r := range e.catalog.ListRoutines() {
 		s.addStatement("CREATE OR REPLACE %s LANGUAGE %s%s AS %s", e.formatSignature(r), r.Language, formatRoutineOptions(r), parser.QuoteString(r.Body))
 	}
-	s.addStatement("RESET check_function_bodies")
+	s.addStatement("RESET check_function_bodies; RESET row_security; RESET search_path")
 }
 
 // formatSignature has the current names of the types, unlike catalog.Routine.Source.

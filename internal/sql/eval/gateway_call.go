@@ -21,6 +21,8 @@ type GatewayCall struct {
 	Arguments []value.Value
 	// Measurement is set for MeasurementFunction. Unlike Arguments, it may differ in a replay.
 	Measurement value.Value
+	// ReduceResult, if set, removes what the caller does not need from a result that may be logged.
+	ReduceResult func(value.Value) value.Value
 	// Catalog, MayBeReplayed and Order are set by CallGateway.
 	Catalog       *catalog.Catalog
 	MayBeReplayed bool
@@ -59,6 +61,9 @@ func (c *Context) CallGateway(call GatewayCall) (value.Value, error) {
 			return Outcome{}, sqlerr.NewUnsupported("%s outside a session", call.Function)
 		}
 		result, err := c.RunAtGateway(&call)
+		if call.ReduceResult != nil && call.MayBeReplayed && err == nil {
+			result = call.ReduceResult(result)
+		}
 		if call.Function == "current_setting" && call.MayBeReplayed && err == nil {
 			c.Oracle.addSettingValue(result)
 		}

@@ -192,7 +192,16 @@ func listCurrentSchemas(c *call) (any, error) {
 	if c.arguments[0].GetBool() {
 		return []string{CatalogSchema, catalog.PublicSchema}, nil
 	}
-	return []string{catalog.PublicSchema}, nil
+	schemas := []string{catalog.PublicSchema}
+	if c.context.IsDump && c.catalog.ClusterVersion >= 5 {
+		schemas = append(schemas, catalog.DumpMarker)
+		for _, t := range c.catalog.ListTables() {
+			if t.HasPersonalColumn() {
+				schemas = append(schemas, t.FormatDumpMarker())
+			}
+		}
+	}
+	return schemas, nil
 }
 
 // hasContainerPrivilege is for the database and the schemas, which every role may use and only a superuser may change.

@@ -41,6 +41,8 @@ type Relation struct {
 	listRows func(*snapshot) []fields
 	// fetchRows replaces listRows in a statistics view.
 	fetchRows func(*eval.Context, *snapshot) ([]fields, error)
+	// fetchColumns is a fetchRows whose rows are valid only in usedColumns.
+	fetchColumns func(c *eval.Context, s *snapshot, usedColumns []string) ([]fields, error)
 }
 
 // fields is a row by column name. An element is nil, a value.Value, a slice for an array or a vector,
@@ -157,8 +159,8 @@ func FindRelation(schema, name string, version builtin.ProgramVersion) *Relation
 	return nil
 }
 
-// ListRows returns the rows of r in the catalog of c. The caller must not modify them.
-func (r *Relation) ListRows(c *eval.Context) ([][]value.Value, error) {
+// ListRows returns the rows of r in the catalog of c. The caller must not modify them, and may read only usedColumns.
+func (r *Relation) ListRows(c *eval.Context, usedColumns []string) ([][]value.Value, error) {
 	if r.isOnlyForDump && !c.IsDump {
 		return nil, sqlerr.NewUnsupported(`the system relation "%s"`, r.name)
 	}
@@ -166,7 +168,10 @@ func (r *Relation) ListRows(c *eval.Context) ([][]value.Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.fetchRows != nil {
+	if r.fetchColumns != nil {
+		fetched, err := r.fetchColumns(c, s, usedColumns)
+		return r.convertRows(s, fetched), err
+	} else if r.fetchRows != nil {
 		fetched, err := r.fetchRows(c, s)
 		return r.convertRows(s, fetched), err
 	}

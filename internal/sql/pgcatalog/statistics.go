@@ -23,22 +23,23 @@ func defineStatisticsViews() []*Relation {
 	activity := defineView(CatalogSchema, "pg_stat_activity", nil, `datid:oid datname:name pid:int4 leader_pid:int4=null usesysid:oid=null usename:name
 		application_name:text client_addr:inet client_hostname:text client_port:int4=null backend_start,xact_start,query_start,state_change:timestamptz
 		wait_event_type,wait_event,state:text backend_xid,backend_xmin,query_id:int8=null query,backend_type:text`)
-	statements.fetchRows, activity.fetchRows = fetchStatementRows, fetchActivityRows
+	statements.fetchColumns, activity.fetchColumns = fetchStatementRows, fetchActivityRows
 	return []*Relation{statements, activity}
 }
 
 // IsFromGateways reports whether the rows of r are statistics, and not a function of the catalog.
-func (r *Relation) IsFromGateways() bool { return r.fetchRows != nil }
+func (r *Relation) IsFromGateways() bool { return r.fetchRows != nil || r.fetchColumns != nil }
 
 // fetchStatistics returns the region's reply, and a function that reports whether the reader may see the details of a role.
-func fetchStatistics(c *eval.Context, action StatisticsAction) (reply StatisticsReply, isVisible func(role string) bool, err error) {
+func fetchStatistics(c *eval.Context, action StatisticsAction, usedColumns []string) (reply StatisticsReply, isVisible func(role string) bool, err error) {
 	reader, err := c.Catalog.ResolvePrincipal(c.Role)
 	if err != nil {
 		return reply, nil, err
 	}
 	seesAll := c.Catalog.HasPrivilegesOf(reader, catalog.ReadAllStatsRole)
-	reply, err = askRegion(c, StatisticsRequest{Action: action})
-	return reply, func(role string) bool { return seesAll || c.Catalog.HasPrivilegesOf(reader, role) }, err
+	isVisible = func(role string) bool { return seesAll || c.Catalog.HasPrivilegesOf(reader, role) }
+	reply, err = askRegion(c, StatisticsRequest{Action: action}, replyProjection{usedColumns, reader.Name, isVisible})
+	return reply, isVisible, err
 }
 
 // findRoleOID returns the field for NULL if the role was dropped, or is a user that a node without authentication has admitted.
@@ -51,8 +52,8 @@ func convertToMilliseconds[T time.Duration | float64](nanoseconds T) value.Value
 	return value.NewFloat(float64(nanoseconds) / float64(time.Millisecond))
 }
 
-func fetchStatementRows(c *eval.Context, s *snapshot) (rows []fields, err error) {
-	reply, isVisible, err := fetchStatistics(c, ListStatements)
+func fetchStatementRows(c *eval.Context, s *snapshot, usedColumns []string) (rows []fields, err error) {
+	reply, isVisible, err := fetchStatistics(c, ListStatements, usedColumns)
 	for _, statement := range reply.Statements {
 		mean, deviation := statement.computeMoments()
 		row := fields{
@@ -72,8 +73,8 @@ func convertToTimestamp(microseconds int64) any {
 	return selectIf(microseconds != 0, time.UnixMicro(microseconds).UTC().Format(time.RFC3339Nano))
 }
 
-func fetchActivityRows(c *eval.Context, s *snapshot) (rows []fields, err error) {
-	reply, isVisible, err := fetchStatistics(c, ListSessions)
+func fetchActivityRows(c *eval.Context, s *snapshot, usedColumns []string) (rows []fields, err error) {
+	reply, isVisible, err := fetchStatistics(c, ListSessions, usedColumns)
 	for _, session := range reply.Sessions {
 		row := fields{
 			"datid": databaseOID, "datname": databaseName, "pid": session.ProcessID, "usesysid": s.findRoleOID(session.User), "usename": value.NewText(session.User),
@@ -109,7 +110,7 @@ func ResetStatementStatistics(c *eval.Context, _ string, arguments []value.Value
 		request.Role = role.Name
 	}
 	if (filters[0] == 0 || request.Role != "") && (filters[1] == 0 || filters[1] == databaseOID) {
-		_, err = askRegion(c, request)
+		_, err = askRegion(c, request, replyProjection{})
 	}
 	return value.NewVoid(), err
 }
@@ -135,7 +136,7 @@ func SignalBackend(c *eval.Context, name string, arguments []value.Value) (value
 		request.Action = TerminateSession
 	}
 	if err = authorizeSignal(c, session.User); err == nil {
-		_, err = askRegion(c, request)
+		_, err = askRegion(c, request, replyProjection{})
 	}
 	if err != nil || timeout == 0 {
 		return value.NewBool(true), err
@@ -148,7 +149,8 @@ func findSession(c *eval.Context, processID int64) (*SessionActivity, error) {
 	if processID <= 0 {
 		return nil, nil
 	}
-	reply, err := askRegion(c, StatisticsRequest{Action: ListSessions, ProcessID: uint32(processID)})
+	projection := replyProjection{usedColumns: []string{"pid", "usename"}, isVisible: func(string) bool { return false }}
+	reply, err := askRegion(c, StatisticsRequest{Action: ListSessions, ProcessID: uint32(processID)}, projection)
 	if err != nil || len(reply.Sessions) == 0 {
 		return nil, err
 	}

@@ -95,14 +95,18 @@ type SessionActivity struct {
 }
 
 // askRegion sends request to the gateways. A replay takes the reply from the memo. It warns about silent nodes if request
-// concerns them all, and fails with 55R01 if it concerns one.
-func askRegion(c *eval.Context, request StatisticsRequest) (reply StatisticsReply, err error) {
+// concerns them all, and fails with 55R01 if it concerns one. The reply may lack what projection does not read.
+func askRegion(c *eval.Context, request StatisticsRequest, projection replyProjection) (reply StatisticsReply, err error) {
 	if request.HasEffect() && c.Mode == eval.Reconnaissance {
 		// Such a run may have guessed the rows that select the target, and the effect cannot be undone.
 		return reply, sqlerr.NewUnsupported("signaling a session or resetting statistics in a transaction that writes")
 	}
 	argument := value.NewText(string(getResult(json.Marshal(request))))
-	encoded, err := c.CallGateway(eval.GatewayCall{Function: StatisticsFunction, Arguments: []value.Value{argument}})
+	reduceResult := func(encoded value.Value) value.Value {
+		var whole StatisticsReply
+		return value.NewText(string(getResult(json.Marshal(projection.projectReply(getResult(&whole, json.Unmarshal([]byte(encoded.GetText()), &whole)))))))
+	}
+	encoded, err := c.CallGateway(eval.GatewayCall{Function: StatisticsFunction, Arguments: []value.Value{argument}, ReduceResult: reduceResult})
 	if err == nil {
 		err = json.Unmarshal([]byte(encoded.GetText()), &reply)
 	}

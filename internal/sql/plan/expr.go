@@ -62,11 +62,13 @@ type expr struct {
 	constant value.Value
 	// isLiteral marks a constant that is written in the statement, or was computed from one that is.
 	isLiteral bool
-	slot      int
-	column    *column
-	function  *builtin.Function
-	routine   *Routine
-	subquery  *subquery
+	// isColumnValue is Variable.IsColumnValue.
+	isColumnValue bool
+	slot          int
+	column        *column
+	function      *builtin.Function
+	routine       *Routine
+	subquery      *subquery
 	// argumentTypes tells the overloads of function apart, since a widened integer is otherwise equal to its operand.
 	argumentTypes []value.Type
 	// fieldNames is parallel to the args of a row constructor, if its fields have names.

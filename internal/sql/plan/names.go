@@ -308,7 +308,7 @@ const nullableRecordName = "nullable record"
 
 func (b *compiler) readVariable(variable *Variable) *expr {
 	if len(variable.Fields) == 0 {
-		return newNode(expr{op: opVariable, typ: variable.Type, name: variable.Name, slot: variable.Slot})
+		return newNode(expr{op: opVariable, typ: variable.Type, name: variable.Name, slot: variable.Slot, isColumnValue: variable.IsColumnValue})
 	}
 	record := b.newNamedRecord(b.readFields(variable))
 	if !variable.IsNullable || b.scope.IsNullTest {

@@ -3,6 +3,7 @@ package plan
 import (
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
@@ -39,7 +40,7 @@ func (b *compiler) markPersonal(e *expr) {
 }
 
 func (b *compiler) markSources(e *expr, visited map[*column]bool) {
-	if e.isPersonal() {
+	if e.isPersonal() || e.isColumnValue {
 		return
 	}
 	b.markDraw(e)
@@ -53,7 +54,7 @@ func (b *compiler) markSources(e *expr, visited map[*column]bool) {
 		abortWith(sqlerr.New(sqlerr.InsufficientPrivilege, `"%s" `+sharedVariableMessage, e.name).
 			WithHint("Declare it with a type of schema personal."))
 	case opConstant:
-		if e.isLiteral && b.scope.IsDefinition && !e.constant.IsNull() {
+		if e.isLiteral && b.scope.IsDefinition && !e.constant.IsNull() && (!b.scope.IsLiteralCheck || strings.ContainsFunc(e.constant.String(), isLetterOrDigit)) {
 			abortWith(sqlerr.New(sqlerr.InsufficientPrivilege, storedLiteralMessage).
 				WithDetail("Definitions are stored in every region.").WithHint("Pass the value as a parameter of a personal type."))
 		}
@@ -79,6 +80,10 @@ func (b *compiler) markSources(e *expr, visited map[*column]bool) {
 	for _, source := range sources {
 		b.markSources(source, visited)
 	}
+}
+
+func isLetterOrDigit(character rune) bool {
+	return unicode.IsLetter(character) || unicode.IsDigit(character)
 }
 
 // newBranch returns condition as a shared boolean. If it is personal, other regions learn whether it is true.

@@ -43,6 +43,8 @@ type Scope struct {
 	// IsDefinition marks text that the catalog stores, such as a routine body. Its literals are
 	// public, so one that meets a personal value is refused.
 	IsDefinition bool
+	// IsLiteralCheck means that the code never runs. It accepts a literal without a letter or a digit, which holds no personal data.
+	IsLiteralCheck bool
 	// IsStored marks the body of a routine that is in the catalog already. It may have the locking options
 	// that an earlier release accepted.
 	IsStored bool
@@ -94,6 +96,8 @@ type Variable struct {
 	Fields []Variable
 	// IsNullable marks a record that is NULL while Slot is.
 	IsNullable bool
+	// IsColumnValue lets the variable meet a personal value, as a shared column may.
+	IsColumnValue bool
 }
 
 // Column is a result column, or the target of an assignment.

@@ -36,8 +36,12 @@ func (b *compiler) findSystemRelation(name *pg_query.RangeVar) *fromItem {
 	r.schema, b.systemRelations = system.Schema, append(b.systemRelations, name)
 	item := &fromItem{relation: r, build: func() *operator {
 		base, ordinals := r.base, r.listUsedOrdinals()
+		var usedColumns []string
+		for _, ordinal := range ordinals {
+			usedColumns = append(usedColumns, columns[ordinal].Name)
+		}
 		return newOperator("Catalog Scan on "+name.Relname, func(c *eval.Context, next consumer) error {
-			rows, err := system.ListRows(c)
+			rows, err := system.ListRows(c, usedColumns)
 			for i := 0; err == nil && i < len(rows); i++ {
 				for _, ordinal := range ordinals {
 					if c.Row[base+ordinal] = tableOID; ordinal < len(rows[i]) {

@@ -113,7 +113,7 @@ func (b *bodyCompiler) fail(err error) statement {
 	if b.err == nil {
 		b.err = dropPosition(err)
 	}
-	b.routine.trigger.recordLiteralError(dropPosition(err))
+	b.recordLiteralError(dropPosition(err))
 	return nil
 }
 

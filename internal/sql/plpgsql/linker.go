@@ -74,6 +74,8 @@ type Linker struct {
 	depth            int
 	// newDefinition is the routine that is being created, or the DO block. It is nil for other statements.
 	newDefinition *catalog.Routine
+	// literalCheck is set by CheckLiterals.
+	literalCheck *literalCheck
 	// current is the routine being compiled, or nil for the statement itself. It is the key of requirements.
 	current      *catalog.Routine
 	requirements map[*catalog.Routine][]catalog.Requirement
@@ -118,7 +120,7 @@ func Validate(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Ro
 func (l *Linker) NewScope() *plan.Scope {
 	return &plan.Scope{
 		Catalog: l.catalog, ProgramVersion: l.ProgramVersion, ResolveRoutine: l.resolveFunction, ResolveView: l.resolveView, ResolveTrigger: l.resolveTrigger,
-		Require: l.addRequirement, UseObject: l.addObject, Expansion: &l.Expansion,
+		Require: l.addRequirement, UseObject: l.addObject, Expansion: &l.Expansion, IsLiteralCheck: l.literalCheck != nil,
 	}
 }
 

@@ -35,8 +35,6 @@ type trigger struct {
 	// constants holds the value of each other TG_ variable, by slot.
 	constants []slotValue
 	rowUsage
-	// literalError is set by recordLiteralError.
-	literalError *sqlerr.Error
 }
 
 // rowUsage says what a trigger does with the fields of OLD and NEW.

@@ -12,34 +12,67 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/plan"
 )
 
-// CheckTriggerLiterals compiles function, which no trigger calls, for each table of c that it may be meant for. It returns 42501
-// if a literal could then meet a personal value, and ignores all other errors.
-func CheckTriggerLiterals(c *catalog.Catalog, system []SystemRoutine, function *catalog.Routine, version builtin.ProgramVersion) error {
-	tokens, err := parser.ScanTokens(function.Body)
+// literalCheck is the state of a Linker that only looks for literals of routine that meet personal values.
+type literalCheck struct {
+	routine *catalog.Routine
+	// err is the first error that refuses a literal, or a variable that may hold one.
+	err *sqlerr.Error
+}
+
+// CheckLiterals compiles routine in c. If it is a trigger function, no trigger calls it, and it is compiled for each table that it
+// may be meant for. CheckLiterals returns 42501 if a literal could then meet a personal value, and ignores all other errors.
+func CheckLiterals(c *catalog.Catalog, system []SystemRoutine, routine *catalog.Routine, version builtin.ProgramVersion) error {
+	tokens, err := parser.ScanTokens(routine.Body)
 	if err != nil || !slices.ContainsFunc(tokens, parser.Token.IsLiteral) {
 		return err
 	}
-	for _, table := range listCandidateTables(c, listRowFields(function.Body, tokens)) {
-		var t *trigger
+	findError := func(table *catalog.Table) *sqlerr.Error {
+		check := &literalCheck{routine: routine}
 		_, _ = Link(c, system, func(l *Linker) error {
-			l.ProgramVersion, t = version, &trigger{triggerKey: triggerKey{table, &catalog.Trigger{IsBefore: true}}}
-			_, err := l.compileVariant(function, t)
+			var t *trigger
+			if l.ProgramVersion, l.literalCheck = version, check; table != nil {
+				t = &trigger{triggerKey: triggerKey{table, &catalog.Trigger{IsBefore: true}}}
+			}
+			_, err := l.compileVariant(routine, t)
 			return err
 		})
-		if t.literalError != nil {
-			return t.literalError.WithDetail(`Every region stores function "%s", whose NEW and OLD match the columns of table "%s".`, function.Name, table.Name).
+		return check.err
+	}
+	if !routine.IsTrigger {
+		if failure := findError(nil); failure != nil {
+			return failure.WithDetail(`Every region stores routine "%s".`, routine.Name)
+		}
+		return nil
+	}
+	for _, table := range listCandidateTables(c, listRowFields(routine.Body, tokens)) {
+		if failure := findError(table); failure != nil {
+			return failure.WithDetail(`Every region stores function "%s", whose NEW and OLD match the columns of table "%s".`, routine.Name, table.Name).
 				WithHint("If the function is for another table, create it in one transaction with its trigger.")
 		}
 	}
 	return nil
 }
 
-// recordLiteralError keeps the first error that refuses a literal, or a variable that may hold one. A shared field of OLD or NEW
-// is no such variable, so a function with to_jsonb(NEW) can be created for other tables. t may be nil.
-func (t *trigger) recordLiteralError(failure *sqlerr.Error) {
-	if name, isFound := plan.FindSharedOperand(failure); isFound && t != nil && t.literalError == nil && t.table.FindColumn(name) < 0 {
-		t.literalError = failure
+// recordLiteralError implements literalCheck.err. The shared fields in a whole OLD or NEW hold no literal, so a function with
+// to_jsonb(NEW) can be created for other tables.
+func (b *bodyCompiler) recordLiteralError(failure *sqlerr.Error) {
+	check, t := b.linker.literalCheck, b.routine.trigger
+	if check == nil || check.routine != b.routine.definition || check.err != nil {
+		return
 	}
+	name, isFound := plan.FindSharedOperand(failure)
+	if declared, _ := b.findVariable([]string{name}); isFound && (declared != nil || t == nil || t.table.FindColumn(name) < 0) {
+		check.err = failure
+	}
+}
+
+// markRowFields returns resolved, which is record or a field of it, as a literalCheck sees it.
+func (b *bodyCompiler) markRowFields(record *variable, resolved *plan.Variable) *plan.Variable {
+	if t := b.routine.trigger; b.linker.literalCheck == nil || resolved == nil || t == nil || record.Slot != t.old.Slot && record.Slot != t.next.Slot {
+		return resolved
+	}
+	resolved.IsColumnValue = len(resolved.Fields) == 0
+	return resolved
 }
 
 // listRowFields returns each name that follows "NEW." or "OLD." in body, once.

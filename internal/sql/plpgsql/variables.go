@@ -76,7 +76,8 @@ func (b *bodyCompiler) resolveVariable(name []string) (*plan.Variable, error) {
 	if found != nil && !b.scope.IsNullTest {
 		b.routine.trigger.recordRead(found, rest)
 	}
-	return b.resolveField(found, rest)
+	resolved, err := b.resolveField(found, rest)
+	return b.markRowFields(found, resolved), err
 }
 
 // resolveField returns found, or its field if rest names one. found may be nil.
