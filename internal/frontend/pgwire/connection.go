@@ -462,6 +462,11 @@ func (c *connection) runSimpleStatement(parsed *parser.Statement) error {
 		}
 		return c.executePortal(p, 0)
 	}
+	if check, err := c.prepareEmptinessCheck(parsed); err != nil {
+		return err
+	} else if check != nil {
+		return c.executePortal(&portal{statement: check, isSimpleQuery: true, tag: "TRUNCATE TABLE"}, 0)
+	}
 	s := newStatement(parsed, nil)
 	if len(parsed.Text) > maxUntrackedQueryLength {
 		c.statementMemory.simpleStatements = append(c.statementMemory.simpleStatements, s)

@@ -2,10 +2,12 @@ package pgwire
 
 import (
 	"slices"
+	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -54,6 +56,26 @@ func (c *connection) runLock(node *pg_query.LockStmt) (string, error) {
 		}
 	}
 	return "LOCK TABLE", nil
+}
+
+// prepareEmptinessCheck returns the statement that replaces parsed if that is a TRUNCATE of pg_restore --jobs for a table that
+// another references, and else nil. pg_restore truncates each table that it has created, and DDL cannot see that it is empty.
+func (c *connection) prepareEmptinessCheck(parsed *parser.Statement) (*statement, error) {
+	node := parsed.Node.GetTruncateStmt()
+	if len(node.GetRelations()) != 1 || node.Behavior == pg_query.DropBehavior_DROP_CASCADE || node.RestartSeqs || c.transaction.status != statusInBlock ||
+		c.settings.effective.IsReadOnly || !strings.Contains(c.settings.current[searchPathIndex], catalog.DumpMarker) {
+		return nil, nil
+	}
+	definitions, err := c.server.LoadCatalog()
+	if err != nil {
+		return nil, err
+	}
+	relation := node.Relations[0].GetRangeVar()
+	if t := definitions.FindTable(relation.Schemaname, relation.Relname); t == nil || len(definitions.ListChildren(t.ID)) == 0 {
+		return nil, nil
+	}
+	return c.prepareGeneratedStatement("DO "+parser.QuoteString("BEGIN IF EXISTS (SELECT FROM "+formatTableName(relation)+") THEN "+
+		"RAISE feature_not_supported USING MESSAGE = 'cannot truncate a table referenced in a foreign key constraint'; END IF; END"), nil)
 }
 
 // runPrepare defines a prepared statement, as a Parse message does.

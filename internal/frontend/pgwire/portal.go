@@ -27,6 +27,8 @@ type portal struct {
 	isSimpleQuery bool
 	// isDescriptionPostponed is set by postponeDescription.
 	isDescriptionPostponed bool
+	// tag, if set, replaces the command tag of a result without rows.
+	tag string
 	// copyFormat is set if the rows are the output of COPY TO.
 	copyFormat *copyFormat
 	// isCursor is set if DECLARE created the portal, whose result then awaits FETCH.
@@ -159,7 +161,7 @@ func (p *portal) listNextOrigins(rowLimit uint32) []sql.PersonalOrigin {
 
 func (c *connection) startPortalResult(p *portal, result *sql.Result, rowLimit uint32) {
 	if _, returnsRows := p.statement.getColumns(); !returnsRows {
-		c.output.appendCommandComplete(result.Tag)
+		c.output.appendCommandComplete(cmp.Or(p.tag, result.Tag))
 		return
 	}
 	if p.isSimpleQuery {

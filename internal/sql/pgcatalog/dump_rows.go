@@ -13,7 +13,7 @@ import (
 
 const (
 	defaultCatalogOID, extensionCatalogOID, schemaCatalogOID, routineCatalogOID = 2604, 3079, 2615, 1255
-	publicationCatalogOID                                                       = 6104
+	publicationCatalogOID, publicationMemberCatalogOID                          = 6104, 6106
 	// dumpExtensionOID is that of catalog.DumpExtension. pg_dump skips extensions below catalog.FirstRelationOID.
 	dumpExtensionOID = firstHashedOID - 1
 )
@@ -212,6 +212,10 @@ func adaptDependencyRows(s *snapshot, rows []fields) []fields {
 	rows = append(rows, fields{"classid": schemaCatalogOID, "objid": schemaOIDs[catalog.GlobalSchema], "refclassid": extensionCatalogOID, "refobjid": plpgsqlExtensionOID, "deptype": "e"})
 	for _, oid := range s.listLinkedTables() {
 		add(classCatalogOID, oid, extensionCatalogOID, dumpExtensionOID)
+	}
+	for _, member := range listPublicationMemberRows(s) {
+		add(publicationMemberCatalogOID, uint32(member["oid"].(int)), publicationCatalogOID, member["prpubid"].(uint32))
+		add(publicationMemberCatalogOID, uint32(member["oid"].(int)), classCatalogOID, member["prrelid"].(uint32))
 	}
 	for _, k := range s.constraints {
 		if k.foreignKey != nil && k.isInline {

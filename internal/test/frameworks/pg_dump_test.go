@@ -182,3 +182,26 @@ func TestDumpRestoresErasedRowsCyclesAndPublications(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, output, "violates not-null constraint")
 }
+
+func TestParallelRestoreLoadsSubjectsAndPublications(t *testing.T) {
+	t.Parallel()
+	originalURL, restoredURL := startRegions(t, "eu", "us").GetNode("eu").SQLURL, startRegions(t, "eu", "us").GetNode("eu").SQLURL
+	runScript(t, originalURL, readScript(t, "rides.sql"))
+	for number := range 4 {
+		runScript(t, originalURL, strings.ReplaceAll(`
+			CREATE TABLE users_# (home region, id int, name personal.text, PRIMARY KEY (home, id));
+			CREATE TABLE orders_# (home region, user_id int, id int, note personal.text, PRIMARY KEY (home, user_id, id), FOREIGN KEY (home, user_id) REFERENCES users_#);
+			CREATE TABLE items_# (home region, user_id int, order_id int, label personal.text, PRIMARY KEY (home, user_id, order_id), FOREIGN KEY (home, user_id, order_id) REFERENCES orders_#);
+			INSERT INTO users_# VALUES ('eu', 1, 'Ada'); INSERT INTO orders_# VALUES ('eu', 1, 1, 'gift'); INSERT INTO items_# VALUES ('eu', 1, 1, 'book');
+			CREATE PUBLICATION changes_# FOR TABLE users_#, items_# WITH (copy_data)`, "#", strconv.Itoa(number)))
+	}
+	archivePath := filepath.Join(t.TempDir(), "rides.dump")
+	runProgram(t, "", "pg_dump", "--format=custom", "--file", archivePath, originalURL)
+	require.Regexp(t, `PUBLICATION TABLE public changes_0 users_0 \w+\n;\tdepends on: \d+ \d+\n`, runProgram(t, "", "pg_restore", "--list", "--verbose", archivePath))
+	runProgram(t, "", "pg_restore", "--jobs=4", "--exit-on-error", "--dbname", restoredURL, archivePath)
+	require.Equal(t, runProgram(t, "", "pg_dump", originalURL), runProgram(t, "", "pg_dump", restoredURL))
+
+	output, err := tryProgram(t, "SET search_path = public, domicile_dump; BEGIN; TRUNCATE ONLY users_0; COMMIT", "psql", listScriptArguments(restoredURL)...)
+	require.Error(t, err)
+	require.Contains(t, output, "cannot truncate a table referenced")
+}
