@@ -20,6 +20,8 @@ type orderedChanges struct {
 	layouts map[string]*catalog.Table
 	// lastChanges has the last one of each key.
 	lastChanges map[string]*catalog.OrderedChange
+	// revertedKeys has the rows that a rollback has written again.
+	revertedKeys map[string]bool
 }
 
 type indexedChange struct {
@@ -30,10 +32,14 @@ type indexedChange struct {
 func (d *decoder) collectOrderedChanges(part *changelog.Change) error {
 	o := &d.transaction.ordered
 	if o.layouts == nil {
-		o.layouts, o.lastChanges = map[string]*catalog.Table{}, map[string]*catalog.OrderedChange{}
+		o.layouts, o.lastChanges, o.revertedKeys = map[string]*catalog.Table{}, map[string]*catalog.OrderedChange{}, map[string]bool{}
 	}
 	return catalog.DecodeOrderedChanges(part.Row, o.layouts, func(index int, change catalog.OrderedChange) {
-		o.unsent = append(o.unsent, indexedChange{change, index})
+		if change.Row == nil && change.Previous == nil {
+			o.revertedKeys[string(change.Key)] = true
+		} else {
+			o.unsent = append(o.unsent, indexedChange{change, index})
+		}
 	})
 }
 

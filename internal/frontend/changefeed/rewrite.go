@@ -70,6 +70,8 @@ func (d *decoder) selectRemainder(r *relation, write *changelog.Change) rowChang
 	switch last := d.transaction.ordered.lastChanges[write.Key.ViewString()]; {
 	case last != nil:
 		previous, earlier = last.Row, last.Table
+	case !r.isRewritten && d.transaction.ordered.revertedKeys[write.Key.ViewString()] && bytes.Equal(write.Row, write.Previous):
+		return rowChange{Change: write}
 	case !r.isRewritten || r.isResent:
 		return rowChange{relation: r, Change: write}
 	case r.hasNewKey():

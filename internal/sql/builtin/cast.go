@@ -31,6 +31,8 @@ type Cast struct {
 	// Convert is nil if values need no change. It maps NULL to NULL.
 	Convert    UnaryFunc
 	Volatility Volatility
+	// MayReadClock is that of Function.
+	MayReadClock bool
 }
 
 // Apply converts v.
@@ -56,7 +58,7 @@ func ResolveCast(from, to value.Type, context CastContext) (Cast, error) {
 		}
 		return Cast{}, sqlerr.New(code, "cannot cast type %s to %s", from.Kind, to.Kind)
 	}
-	var cast Cast
+	cast := Cast{MayReadClock: from.Kind.IsText() && acceptsClockKeywords(to.Kind)}
 	if from.Kind != to.Kind && (dependsOnTimeZone(from.Kind) || dependsOnTimeZone(to.Kind)) {
 		cast.Volatility = Stable
 	}

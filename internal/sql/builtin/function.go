@@ -82,6 +82,8 @@ type Function struct {
 	IsStrict bool
 	// HasVariableCost marks a function of fixed-size values that reports its work to the Environment. The caller must take those steps.
 	HasVariableCost bool
+	// MayReadClock marks a cast that is immutable except for keywords such as now, from cluster version 5 on.
+	MayReadClock bool
 	// HasCollationC marks a result of WithCollationC.
 	HasCollationC bool
 	// PinnedVersion, unless 0, is the cluster version of the results: see WithDefinitionVersion.

@@ -26,6 +26,7 @@ type OrderedChange struct {
 	Table *Table
 	Key   txn.Key
 	// Row is nil for a deletion, and Previous for an insertion. Previous has only the fields that a change feed sends.
+	// Both are nil for a write that a rollback has reverted.
 	Row, Previous row.Row
 }
 

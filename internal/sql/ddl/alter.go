@@ -263,7 +263,7 @@ func (b *tableBuilder) dropOwnIndex(index *catalog.Index, object string, cascade
 	if err != nil {
 		return err
 	}
-	b.table = removeIndex(b.Catalog.GetIndex(index.ID))
+	b.table = b.removeIndex(b.Catalog.GetIndex(index.ID))
 	return b.deleteGlobalRows(b.table, index.ID)
 }
 

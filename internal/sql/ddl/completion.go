@@ -109,7 +109,7 @@ func parseExpression(text string) (*pg_query.Node, error) {
 // publishes t in ctx.Catalog.
 func CompleteTable(ctx *eval.Context, t *catalog.Table) error {
 	if ctx.ClusterVersion >= 5 && t.HasPendingRewrite() && ctx.Catalog.IsPublished(t.ID) {
-		ctx.RowChanges.NoteRewrite()
+		ctx.RowChanges.RequireOrder()
 	}
 	for _, home := range append(ctx.ListHomesByName(), txn.Global) {
 		var cursor []byte

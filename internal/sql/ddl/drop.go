@@ -118,7 +118,7 @@ func (e *execution) dropIndexes(statement *pg_query.DropStmt) error {
 		if err := e.deleteGlobalRows(t, index.ID); err != nil {
 			return err
 		}
-		e.change.PutTable(removeIndex(e.Catalog.GetIndex(index.ID)))
+		e.change.PutTable(e.removeIndex(e.Catalog.GetIndex(index.ID)))
 		return e.saveDrop()
 	})
 }

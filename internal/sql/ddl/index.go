@@ -110,7 +110,10 @@ func checkHomePrefix(t *catalog.Table, index *catalog.Index) error {
 }
 
 // removeIndex returns a copy of t without index.
-func removeIndex(t *catalog.Table, index *catalog.Index) *catalog.Table {
+func (e *execution) removeIndex(t *catalog.Table, index *catalog.Index) *catalog.Table {
+	if e.ctx.ClusterVersion >= 5 && index.IsUnique && e.Catalog.IsPublished(t.ID) {
+		e.ctx.RowChanges.RequireOrder()
+	}
 	t = t.Clone()
 	t.Indexes = slices.DeleteFunc(t.Indexes, func(candidate *catalog.Index) bool { return candidate == index })
 	return t

@@ -100,6 +100,9 @@ func (b *tableBuilder) setTriggerCondition(trigger *catalog.Trigger, condition *
 	// WHEN is a reserved word, so its first occurrence starts the clause.
 	keyword := b.tokens[slices.IndexFunc(b.tokens, func(token parser.Token) bool { return token.Kind == pg_query.Token_WHEN })]
 	trigger.Condition, trigger.TimeZone = b.extractExpression(keyword.Start, int32(len(b.Text)), '('), b.getTimeZoneName()
+	if b.ctx.ClusterVersion >= 5 {
+		trigger.Condition = expandRowStars(trigger.Condition, b.table)
+	}
 	trigger.ClusterVersion = b.Catalog.GetDefinitionVersion()
 	var hasSubquery, readsOld, readsNew bool
 	parser.Walk(condition, func(message proto.Message) bool {

@@ -13,7 +13,8 @@ const maxRowChangeBytes = 4 * MaxWrittenBytes
 // one write for each key, in key order. Where that would mislead a change feed, the commit also writes this list:
 //
 //   - A key is inserted and deleted, in either order.
-//   - A unique value moves between rows.
+//   - A unique value moves between rows, or may move while its index is dropped.
+//   - A rollback to a savepoint has written a row again, which the feed must tell from an update.
 //   - A table is rewritten, which the feed must tell from the statements' changes.
 //
 // A copy is a savepoint.
@@ -22,7 +23,9 @@ type RowChanges struct {
 	byteCount int
 	// toggledKeys has the rows that have been inserted or deleted, and the unique index entries that have been deleted.
 	toggledKeys KeySet
-	needsOrder  bool
+	// revertedRows has a change without rows for each write that an UndoLog has reverted. It outlasts a rollback.
+	revertedRows []catalog.OrderedChange
+	needsOrder   bool
 	// ListsAdds makes bounded adds on published tables ordinary updates, since a rewrite may follow.
 	ListsAdds bool
 }
@@ -50,26 +53,39 @@ func (l *RowChanges) CheckKey(key txn.Key) {
 	l.needsOrder = l.needsOrder || l.toggledKeys.Contains(key)
 }
 
-// NoteRewrite precedes the rewrite of a published table.
-func (l *RowChanges) NoteRewrite() { l.needsOrder = true }
+// RequireOrder precedes the rewrite of a published table, and the removal of its unique index.
+func (l *RowChanges) RequireOrder() { l.needsOrder = true }
+
+// noteRevertedWrite follows the write that restores the row at key, which is a key of definitions.
+func (l *RowChanges) noteRevertedWrite(definitions *catalog.Catalog, key txn.Key) {
+	if definitions.IsPublished(key.GetRelation()) {
+		l.revertedRows = append(l.revertedRows, catalog.OrderedChange{Table: definitions.GetTable(key.GetRelation()), Key: key})
+	}
+}
+
+// rollBack returns to the earlier copy savepoint.
+func (l *RowChanges) rollBack(savepoint RowChanges) {
+	savepoint.revertedRows = l.revertedRows
+	*l = savepoint
+}
 
 // NeedsOrder reports whether the commit must call WriteRowChanges.
-func (l *RowChanges) NeedsOrder() bool { return l.needsOrder }
+func (l *RowChanges) NeedsOrder() bool { return l.needsOrder || len(l.revertedRows) > 0 }
 
 // WriteRowChanges ends a transaction. Its writes do not count toward MaxWrittenBytes.
 func (c *Context) WriteRowChanges() error {
 	list, store := c.RowChanges, c.Store
-	if !list.needsOrder {
+	if !list.NeedsOrder() {
 		return nil
 	} else if list.byteCount > maxRowChangeBytes {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the transaction changes more than %d MiB of published rows, which a change feed needs in order", maxRowChangeBytes>>20).
 			WithHint("Delete the rows of tables without a primary key in a transaction of their own.")
 	}
-	c.RowChanges.changes = nil // a gateway keeps the Budget of its dry run until the record has executed
+	c.RowChanges.changes, c.RowChanges.revertedRows = nil, nil // a gateway keeps the Budget of its dry run until the record has executed
 	if c.Savepoints != nil {
 		store = c.Savepoints.Store // an UndoLog would read each key
 	}
-	for write := range catalog.EncodeOrderedChanges(list.changes, c.Now, c.Nonce) {
+	for write := range catalog.EncodeOrderedChanges(append(list.changes, list.revertedRows...), c.Now, c.Nonce) {
 		if err := store.Put(write.Key, write.Row); err != nil {
 			return err
 		}

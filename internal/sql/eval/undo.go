@@ -74,13 +74,17 @@ func (u *UndoLog) RollBack(c *Context, index int) error {
 		if err != nil {
 			return err
 		}
+		if c.ClusterVersion >= 5 && (entry.previous != nil || entry.deltas != nil) {
+			c.RowChanges.noteRevertedWrite(mark.catalog, entry.key)
+		}
 	}
 	if u == c.Savepoints && !c.IsBeforeVersion3 {
 		// Unlike after an EXCEPTION block, no variable holds a value from the time when a row had another subject.
 		maps.DeleteFunc(c.DetachedPartitions, func(_ string, detachment Detachment) bool { return detachment.index >= mark.detachedCount })
 	}
 	c.Modifications.truncateEntries(mark.modificationCount)
-	c.DeletedSubjects, c.Deferral, c.RowChanges = mark.deletedSubjects, mark.deferral, mark.rowChanges
+	c.RowChanges.rollBack(mark.rowChanges)
+	c.DeletedSubjects, c.Deferral = mark.deletedSubjects, mark.deferral
 	u.entries, u.marks, c.Catalog = u.entries[:mark.entryCount], u.marks[:index+1], mark.catalog
 	return nil
 }

@@ -53,7 +53,7 @@ func (b *compiler) coerce(e *expr, target value.Type, context builtin.CastContex
 			return newNode(expr{op: opConstant, typ: target, constant: converted, isLiteral: e.isLiteral})
 		}
 	}
-	function := &builtin.Function{Result: target, Volatility: cast.Volatility, IsStrict: true, Unary: cast.Convert}
+	function := &builtin.Function{Result: target, Volatility: cast.Volatility, MayReadClock: cast.MayReadClock, IsStrict: true, Unary: cast.Convert}
 	return b.newCall(castName, function, e)
 }
 

@@ -113,7 +113,7 @@ func (b *compiler) bindChecks(definition *catalog.Table, assigned []int) *checkS
 		})
 		isAffected := assigned == nil || check.Validity != catalog.Validity{} || condition.contains(func(e *expr) bool {
 			return e.op == opColumn && slices.Contains(assigned, e.column.getOrdinal()) ||
-				e.op == opFunction && e.function.Volatility != builtin.Immutable
+				e.op == opFunction && e.function.Volatility != builtin.Immutable || b.scope.ClusterVersion >= 5 && isClockCast(e)
 		})
 		if isAffected {
 			checks.conditions[i] = condition
@@ -156,7 +156,7 @@ func (b *compiler) generateChecks(checks *checkSet) func(*eval.Context) table.Ch
 func (s *checkSet) keepsEarlierViolation(index int, values, old []value.Value) bool {
 	check := &s.row.definition.Checks[index]
 	return check.ClusterVersion == 0 && check.Validity == catalog.Validity{} && !s.conditions[index].contains(func(e *expr) bool {
-		return isMutableCall(e) || e.op == opColumn && e.column.relation == s.row && values[e.column.getOrdinal()] != old[e.column.getOrdinal()]
+		return isMutableCall(e) || isClockCast(e) || e.op == opColumn && e.column.relation == s.row && values[e.column.getOrdinal()] != old[e.column.getOrdinal()]
 	})
 }
 

@@ -62,11 +62,16 @@ func isMutableCall(e *expr) bool {
 	return e.op == opRoutine || e.op == opFunction && e.function.Volatility != builtin.Immutable
 }
 
+func isClockCast(e *expr) bool { return e.op == opFunction && e.function.MayReadClock }
+
+// isConstantClockCast reports whether e is such a cast of a constant, which is folded unless it needs the clock or fails.
+func isConstantClockCast(e *expr) bool { return isClockCast(e) && e.args[0].op == opConstant }
+
 // CheckIndexExpression validates an expression of an index of t, and returns its type. result is boolean for a predicate.
 func CheckIndexExpression(c *catalog.Catalog, t *catalog.Table, text, timeZone string, result value.Type) (value.Type, error) {
 	return checkRowExpression(c, t, text, timeZone, func(b *compiler, e *expr) {
 		switch {
-		case e.contains(isMutableCall):
+		case e.contains(isMutableCall), c.ClusterVersion >= 5 && e.contains(isConstantClockCast):
 			abortWith(NewMutableIndexError())
 		case result == boolType:
 			b.coerceForClause(e, boolType, "WHERE")

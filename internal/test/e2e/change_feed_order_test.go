@@ -50,6 +50,13 @@ func TestSlotSendsTheChangesOfStatementsInOrder(t *testing.T) {
 	// A bounded add is in no list, and follows it.
 	requireMessages("+4|e -4| =eu|1||11", `UPDATE accounts SET balance = balance + 1 WHERE home = 'eu' AND id = 1; INSERT INTO outbox VALUES (4, 'e'); DELETE FROM outbox WHERE id = 4`)
 	requireMessages("+eu|2|ref|0 -eu|2||", `INSERT INTO accounts VALUES ('eu', 2, '`+feedCanary+`', 0); DELETE FROM accounts WHERE home = 'eu' AND id = 2`)
+	// A rollback writes the earlier row again, which is no update.
+	requireMessages("+6|f", `BEGIN`, `SAVEPOINT a`, `SAVEPOINT b`, `UPDATE outbox SET event = 'undone'`, `ROLLBACK TO b`, `ROLLBACK TO a`, `INSERT INTO outbox VALUES (6, 'f')`, `COMMIT`)
+	requireMessages("=6|f", `DO $$ BEGIN UPDATE outbox SET event = event WHERE id = 6;
+		BEGIN DELETE FROM outbox; UPDATE accounts SET balance = balance + 1 WHERE home = 'eu' AND id = 1; RAISE 'failure'; EXCEPTION WHEN others THEN NULL; END; END $$`)
+	requireMessages("=eu|1||13", `DO $$ BEGIN UPDATE accounts SET balance = balance + 2 WHERE home = 'eu' AND id = 1;
+		BEGIN UPDATE accounts SET balance = 0 WHERE home = 'eu' AND id = 1; RAISE 'failure'; EXCEPTION WHEN others THEN NULL; END; END $$`)
+	requireMessages("-6|", `BEGIN; SAVEPOINT s; DELETE FROM outbox; ROLLBACK TO s; COMMIT`, `DELETE FROM outbox WHERE id = 6`)
 	requireMessages("+5|shared-event -5|", `INSERT INTO outbox VALUES (5, 'shared-' || 'event'); DELETE FROM outbox WHERE id = 5`)
 	waitForCheckpoints(t, c.Cluster, 2)
 	var fileNames []string
@@ -67,6 +74,9 @@ func TestSubscriberExchangesUniqueValuesByUpdatesAlone(t *testing.T) {
 	const listCars = `SELECT * FROM cars ORDER BY id`
 	s.requireReplicated(`INSERT INTO cars VALUES (1, 'a'), (2, 'b')`, listCars)
 	s.requireReplicated(`UPDATE cars SET plate = NULL WHERE id = 1; UPDATE cars SET plate = 'a' WHERE id = 2; UPDATE cars SET plate = 'b' WHERE id = 1`, listCars)
+	s.requireReplicated(`ALTER TABLE cars DROP CONSTRAINT cars_plate_key;
+		UPDATE cars SET plate = NULL WHERE id = 1; UPDATE cars SET plate = 'b' WHERE id = 2; UPDATE cars SET plate = 'a' WHERE id = 1; CREATE UNIQUE INDEX plates ON cars (plate)`, listCars)
+	s.requireReplicated(`BEGIN; DROP INDEX plates; UPDATE cars SET plate = 'c' WHERE id = 2; UPDATE cars SET plate = 'b' WHERE id = 1; COMMIT`, listCars)
 }
 
 // As with PostgreSQL, a subscriber runs a rewrite after the statements that precede it, and before those that follow.

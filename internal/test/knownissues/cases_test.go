@@ -7,9 +7,6 @@ var testCases = []testCase{
 	{"F1487", salvageRowWithValueAbroad, twoRegions, deterministic, `^the column loses NOT NULL$`},
 	{"F1320", addPrimaryKeyWithHome, nil, deterministic, `^the consumer has \[1\]$`},
 	{"F938", copyRowThatVersion3Validated, oneRegion, deterministic, `^23514`},
-	{"F1611", updateRowThatViolatesCheckOnClock, nil, deterministic, `^the update commits$`},
-	{"F1651", rollBackUpdateOfPublishedRow, oneRegion, deterministic, `^the slot sends an update that was rolled back$`},
-	{"F1520", updateLaterColumnUnderExpandedRowCondition, nil, deterministic, `^P0001`},
 
 	// Residency and erasure.
 	{"F942", eraseAfterDeclarationFollowingContinuousBackup, oneRegion, deterministic, `^the erasure of a rider without cards is not acknowledged`},
@@ -35,7 +32,6 @@ var testCases = []testCase{
 	// Memory and availability.
 	{"F1484", cutOffFirstRegionPastRetentionOfWorld, shortRetentionRegions, race, `^55000`},
 	{"F1573", exchangeUniqueValuesBeforePublication, oneRegion, deterministic, `^the slot omits the update`},
-	{"F1652", exchangeUniqueValuesWithoutTheirConstraint, oneRegion, deterministic, `^the slot omits the update`},
 	{"F850", exchangeUniqueValuesBetweenSlices, nil, deterministic, `^the consumer has a unique value twice$`},
 	{"F1575", cutOffFirstRegionBesideSyncSlot, twoRegions, deterministic, `^the consumer has \[\]$`},
 	{"F936", truncateBesideAnUnreadSlot, nil, deterministic, `^the consumer has \[\]$`},

@@ -96,29 +96,3 @@ func (c *cluster) readPeakMemoryMiB(selector string) int {
 	require.NoError(c.t, err)
 	return peakKiB >> 10
 }
-
-func rollBackUpdateOfPublishedRow(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE feed_seats (id int PRIMARY KEY, number int); CREATE PUBLICATION feed_seats FOR TABLE feed_seats")
-	s.runSQL("SELECT pg_create_logical_replication_slot('feed_seats', 'pgoutput')")
-	s.runSQL("INSERT INTO feed_seats VALUES (1, 1)")
-	s.runSQL("BEGIN; SAVEPOINT s; UPDATE feed_seats SET number = 2; ROLLBACK TO s; INSERT INTO feed_seats VALUES (2, 2); COMMIT")
-	if c.countUpdates("feed_seats") > 0 {
-		return "the slot sends an update that was rolled back"
-	}
-	return ""
-}
-
-func exchangeUniqueValuesWithoutTheirConstraint(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE feed_seats (id int PRIMARY KEY, number int CONSTRAINT one_number UNIQUE); CREATE PUBLICATION feed_seats FOR TABLE feed_seats")
-	s.runSQL("SELECT pg_create_logical_replication_slot('feed_seats', 'pgoutput')")
-	s.runSQL("INSERT INTO feed_seats VALUES (1, 1), (2, 2)")
-	s.runSQL(`ALTER TABLE feed_seats DROP CONSTRAINT one_number;
-		UPDATE feed_seats SET number = NULL WHERE id = 2; UPDATE feed_seats SET number = 2 WHERE id = 1; UPDATE feed_seats SET number = 1 WHERE id = 2;
-		ALTER TABLE feed_seats ADD CONSTRAINT one_number UNIQUE (number)`)
-	if c.countUpdates("feed_seats") < 3 {
-		return "the slot omits the update that releases the unique value"
-	}
-	return ""
-}

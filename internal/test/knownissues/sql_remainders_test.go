@@ -19,12 +19,3 @@ func copyRowThatVersion3Validated(c *cluster) string {
 	c.runCommand("upgrade", "finalize")
 	return c.openSession("eu").probeSQL("INSERT INTO users SELECT 2, email FROM users", "23514")
 }
-
-func updateLaterColumnUnderExpandedRowCondition(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE toll_gates (id int PRIMARY KEY)", "INSERT INTO toll_gates VALUES (1)",
-		"CREATE FUNCTION refuse_gate_change() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'the trigger has fired'; END $$",
-		"CREATE TRIGGER refuse_change BEFORE UPDATE ON toll_gates FOR EACH ROW WHEN (ROW(OLD.*) IS DISTINCT FROM ROW(NEW.*)) EXECUTE FUNCTION refuse_gate_change()",
-		"ALTER TABLE toll_gates ADD lane_count int")
-	return s.probeSQL("UPDATE toll_gates SET lane_count = 2", "P0001")
-}

@@ -83,3 +83,22 @@ SELECT * FROM fare_rows; SELECT * FROM fare_summary; SELECT * FROM joined_fares
 ALTER TABLE fares RENAME tip TO gratuity
 ALTER TABLE fares DROP n
 SELECT * FROM fare_rows; SELECT * FROM fare_summary; SELECT * FROM joined_fares
+
+-- A cast of a clock keyword is not immutable, so an index refuses it, and an update tests its constraint again.
+CREATE TABLE vouchers (id int PRIMARY KEY, note text, expires timestamp CHECK (expires >= ('now'::text)::timestamp), keyword text, starts time CHECK (starts = keyword::time))
+! CREATE INDEX ON vouchers (id) WHERE expires > ('now'::text)::timestamp
+! CREATE INDEX ON vouchers ((expires::date - ('today'::text)::date))
+INSERT INTO vouchers VALUES (1, NULL, localtimestamp, NULL, NULL), (2, NULL, NULL, 'now', localtime)
+! UPDATE vouchers SET note = 'used' WHERE id = 1
+! UPDATE vouchers SET note = 'used' WHERE id = 2
+
+-- A * in a row constructor of a WHEN clause has the columns of the trigger's creation.
+CREATE TABLE gates (id int PRIMARY KEY, "Lane" int); INSERT INTO gates VALUES (1, 1)
+CREATE TRIGGER audit_star AFTER UPDATE ON gates FOR EACH ROW WHEN (ROW(OLD.*) IS DISTINCT FROM ROW(NEW . *) AND ((NEW.*), 2 * 3) IS DISTINCT FROM ((OLD).*, 6)) EXECUTE FUNCTION audit_toll()
+CREATE TRIGGER audit_whole AFTER UPDATE ON gates FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*) EXECUTE FUNCTION audit_toll()
+ALTER TABLE gates ADD height int
+UPDATE gates SET height = 2; SELECT count(*) FROM toll_audits
+ALTER TABLE gates RENAME "Lane" TO lane
+UPDATE gates SET lane = 2; SELECT count(*) FROM toll_audits
+! ALTER TABLE gates DROP lane
+ALTER TABLE gates DROP height

@@ -1,0 +1,69 @@
+package ddl
+
+import (
+	"slices"
+	"strings"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+)
+
+// expandRowStars replaces each OLD.* and NEW.* that is a field of a row constructor in condition, a WHEN clause, by the columns of t.
+// Unlike a whole row, it must not gain later columns.
+func expandRowStars(condition string, t *catalog.Table) string {
+	// The condition is part of a parsed statement.
+	node, _ := parseExpression(condition)
+	tokens, _ := parser.ScanTokens(condition)
+	records := map[int32]string{}
+	parser.Walk(node, func(message proto.Message) bool {
+		if constructor, isRow := message.(*pg_query.RowExpr); isRow {
+			for _, field := range constructor.Args {
+				if record := findExpandedRecord(field); record != nil {
+					records[record.Location-int32(len(expressionPrefix))] = record.Fields[0].GetString_().GetSval()
+				}
+			}
+		}
+		return true
+	})
+	for i, token := range slices.Backward(tokens) {
+		if record := records[token.Start]; (record == "old" || record == "new") && len(t.GetVisibleColumns()) > 0 {
+			var fields []string
+			for _, column := range t.GetVisibleColumns() {
+				fields = append(fields, record+"."+parser.FormatName(column.Name))
+			}
+			first, last := findFieldTokens(tokens, i)
+			condition = condition[:tokens[first].Start] + strings.Join(fields, ", ") + condition[tokens[last].End:]
+		}
+	}
+	return condition
+}
+
+// findExpandedRecord returns the reference in field if that has the form name.* or (name).*, and else nil.
+func findExpandedRecord(field *pg_query.Node) *pg_query.ColumnRef {
+	reference, selection := field.GetColumnRef(), field.GetAIndirection()
+	if selection != nil {
+		reference = selection.Arg.GetColumnRef()
+	}
+	if names := slices.Concat(reference.GetFields(), selection.GetIndirection()); reference == nil || len(names) != 2 || names[1].GetAStar() == nil {
+		return nil
+	}
+	return reference
+}
+
+// findFieldTokens returns the range of such a field, with its parentheses. index is that of its name.
+func findFieldTokens(tokens []parser.Token, index int) (first, last int) {
+	first, last = index, index
+	for ; tokens[last].Kind != '*'; last++ {
+		if tokens[last].Kind == ')' {
+			first--
+		}
+	}
+	// The constructor's own parenthesis follows ROW, or a comma is inside it.
+	for tokens[first-1].Kind == '(' && tokens[last+1].Kind == ')' && (first < 2 || tokens[first-2].Kind != pg_query.Token_ROW) {
+		first, last = first-1, last+1
+	}
+	return first, last
+}
