@@ -95,7 +95,8 @@ func (d *decoder) decodePage(ctx context.Context, page *changelog.Page) error {
 
 // addChange numbers a change of the open transaction, and buffers it if it has a relation and is published.
 func (d *decoder) addChange(ctx context.Context, change rowChange) {
-	if operation, _ := classifyChange(change.Change); change.relation != nil && slices.Contains(change.relation.operations, operation) && d.point.HasCopied(change.Key) {
+	awaitsCopy := change.relation.isCopied() && !d.point.HasCopied(change.Key)
+	if operation, _ := classifyChange(change.Change); change.relation != nil && slices.Contains(change.relation.operations, operation) && !awaitsCopy {
 		d.buffered = append(d.buffered, change)
 	}
 	t := &d.transaction

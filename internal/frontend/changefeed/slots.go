@@ -78,6 +78,8 @@ type slotListing struct {
 	states     map[string]catalog.SlotState
 	// storedRows also has the states that an interrupted drop has left.
 	storedRows map[string]row.Row
+	// syncEnd is not below any change that a dropped slot with SynchronizesTable has sent.
+	syncEnd txn.Position
 }
 
 func (s *Service) listSlots(ctx context.Context) (slotListing, error) {
@@ -104,7 +106,9 @@ func (s *Service) readStates(ctx context.Context, home txn.Home, listing *slotLi
 			}
 			state, err := catalog.DecodeSlotState(stored.Row)
 			decodeErr, listing.storedRows[state.Name] = errors.Join(decodeErr, err), bytes.Clone(stored.Row)
-			if registration, _ := listing.global.Get(catalog.BuildSlotRegistrationPrefix(home).AppendString(state.Name), 0); bytes.Equal(registration, state.EncodeRegistration()) {
+			if state.Name == syncEndName {
+				listing.syncEnd = state.Restart.Position
+			} else if registration, _ := listing.global.Get(catalog.BuildSlotRegistrationPrefix(home).AppendString(state.Name), 0); bytes.Equal(registration, state.EncodeRegistration()) {
 				listing.states[state.Name] = state
 			}
 		}
@@ -241,13 +245,18 @@ func (s *Service) DropSlot(ctx context.Context, writer gateway.EffectWriter, nam
 	} else if state := listing.states[name]; s.isActive(&state) {
 		return newActiveError(name)
 	}
-	return s.deleteSlot(writer, &listing, name)
+	return s.deleteSlot(ctx, writer, &listing, name)
 }
 
-func (s *Service) deleteSlot(writer gateway.EffectWriter, listing *slotListing, name string) error {
+func (s *Service) deleteSlot(ctx context.Context, writer gateway.EffectWriter, listing *slotListing, name string) error {
 	registration, _ := listing.global.Get(s.buildRegistrationKey(name), 0)
 	if registration == nil {
 		return newMissingError(name)
+	}
+	if listing.states[name].SynchronizesTable {
+		if err := s.storeSyncEnd(ctx, writer); err != nil {
+			return err
+		}
 	}
 	if err := swapRow(writer.WriteEffect, s.buildRegistrationKey(name), registration, nil, newMissingError(name)); err != nil {
 		return err

@@ -2,6 +2,7 @@ package changefeed
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -22,6 +24,9 @@ import (
 // convergenceInterval is the time after which the LSNs of a new slot equal those of older ones. Those are ahead of the clock only by
 // 4 ms for each large transaction that has just committed.
 const convergenceInterval = time.Second
+
+// syncEndName is that of the state that holds slotListing.syncEnd. No slot has it.
+const syncEndName = ""
 
 // TableSync is the snapshot at the start of a slot that was created with USE_SNAPSHOT.
 type TableSync struct {
@@ -68,14 +73,28 @@ func (l *slotListing) checkEqualLSNs(start txn.Seal) error {
 	return nil
 }
 
-// hasSyncSlot reports whether a table synchronization may be in progress, which excludes a deferral.
-func (l *slotListing) hasSyncSlot() bool {
+// hasSyncAbove reports whether a table synchronization may have numbered a change above position, which excludes a deferral from there.
+func (l *slotListing) hasSyncAbove(position txn.Position) bool {
 	for _, state := range l.states {
 		if state.SynchronizesTable && !state.IsLost {
 			return true
 		}
 	}
-	return false
+	return position.Less(l.syncEnd)
+}
+
+// storeSyncEnd precedes the drop of a slot with SynchronizesTable, since its subscriber's main slot may be far behind it.
+func (s *Service) storeSyncEnd(ctx context.Context, writer gateway.EffectWriter) error {
+	for conflict := errors.New("another drop has stored its position"); ; {
+		listing, err := s.listSlots(ctx)
+		if err != nil {
+			return err
+		}
+		end := catalog.SlotState{Restart: catalog.RestartPoint{Position: listing.seal.GetLastPosition()}}
+		if err := swapRow(writer.WritePreparation, s.buildStateKey(syncEndName), listing.storedRows[syncEndName], end.Encode(), conflict); !errors.Is(err, conflict) {
+			return err
+		}
+	}
 }
 
 // advanceSyncSlot numbers the transactions of convergenceInterval without sending them, and makes their end the start of the slot.

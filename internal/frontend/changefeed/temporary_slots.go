@@ -28,7 +28,7 @@ func (s *Service) EndSession(ctx context.Context, id SessionID) {
 func (s *Service) dropAbandonedSlots(ctx context.Context, listing *slotListing) {
 	for _, state := range listing.states {
 		if _, isOpen := s.sessions.Load(SessionID(state.SessionID)); state.SessionID != 0 && state.SessionNode == s.Gateway.Self && !isOpen && ctx.Err() == nil {
-			_ = s.deleteSlot(s.Gateway.NewEffectWriter(), listing, state.Name) // MaintainSlots repeats it
+			_ = s.deleteSlot(ctx, s.Gateway.NewEffectWriter(), listing, state.Name) // MaintainSlots repeats it
 		}
 	}
 }

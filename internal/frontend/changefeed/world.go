@@ -146,7 +146,7 @@ func (d *decoder) isWorldStillStalled(ctx context.Context, deferral catalog.Worl
 }
 
 // deferWorld stores or extends the last deferral, which starts at after. It does nothing if the client may have later transactions
-// in another order, or if the deferred changes would meet another catalog or another state of the initial copy, or during a TableSync.
+// in another order, or if the deferred changes would meet another catalog or another state of the initial copy, or a TableSync may have sent them.
 func (d *decoder) deferWorld(ctx context.Context, after txn.Position) error {
 	service := d.stream.service
 	isCopying := d.point.UncopiedFrom != nil && len(d.listCopiedSpans(buildHomeSpan(service.getWorld()))) > 0
@@ -160,7 +160,7 @@ func (d *decoder) deferWorld(ctx context.Context, after txn.Position) error {
 		return err
 	}
 	// This listing is not older than seal.
-	if listing, err := service.listSlots(ctx); err != nil || listing.catalog.Version != d.history.GetCatalog().Version || listing.hasSyncSlot() {
+	if listing, err := service.listSlots(ctx); err != nil || listing.catalog.Version != d.history.GetCatalog().Version || listing.hasSyncAbove(after) {
 		return err
 	}
 	seal.Time = seal.Time.Add(deferralDuration)

@@ -16,6 +16,8 @@ import (
 //
 //	Global  (home, name)   (ID, name)
 //	home    (0, name)      (SlotState as JSON)
+//
+// From cluster version 5 on, the state with the empty name has the position at which a slot with SynchronizesTable was last dropped.
 const SlotRelation txn.RelationID = 48
 
 // SlotRegistration is the global row of a slot. ID distinguishes it from dropped slots of the same name.

@@ -113,3 +113,44 @@ func TestFailedSyncSlotLeavesALaterSlotOfItsName(t *testing.T) {
 	t.Logf("the first creation: %v", <-creationErrors)
 	c.requireRows("1", countSlots)
 }
+
+// The subscriber skips the transactions of its main slot that are below the start of the other slot, since its copy has them.
+func TestLaggingSlotKeepsTheLSNsOfAFinishedSynchronization(t *testing.T) {
+	t.Parallel()
+	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu"}, NodesPerZone: 2})
+	c.selectZone("eu-a-1")
+	c.createSlot("lagging")
+	connection := c.startStream("lagging", "everything")
+	const largeTransactionCount = 8 // more than the sockets' buffers
+	for range largeTransactionCount {
+		c.query(`INSERT INTO notes SELECT NULL, repeat('x', 10000) FROM generate_series(1, 500)`)
+	}
+	c.query(`INSERT INTO accounts VALUES ('world', 1, NULL, 0)`)
+	creator, err := c.createSyncSlot(t, "synced")
+	require.NoError(t, err)
+	require.NoError(t, creator.Exec(t.Context(), `COMMIT`).Close())
+	copiedLSN, err := pglogrepl.ParseLSN(c.query(`SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = 'synced'`))
+	require.NoError(t, err)
+	c.query(`SELECT pg_drop_replication_slot('synced')`)
+	applyFault(t, c.Kill, "eu-a-2")
+	for range largeTransactionCount {
+		receiveTransaction(t, connection, func(pglogrepl.Message) {})
+	}
+	require.LessOrEqual(t, receiveTransaction(t, connection, func(pglogrepl.Message) {}), copiedLSN)
+}
+
+func TestInitialCopyHidesNoChangeOfATableThatItOmits(t *testing.T) {
+	t.Parallel()
+	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu"}})
+	c.query(`CREATE PUBLICATION copied FOR TABLE accounts WITH (copy_data); CREATE PUBLICATION removals FOR TABLE notes WITH (publish = 'delete')`)
+	c.query(`INSERT INTO accounts VALUES ('eu', 1, NULL, 0); INSERT INTO notes VALUES (1)`)
+	c.createSlot("partial")
+	c.query(`DELETE FROM notes`)
+	deletionCount := 0
+	receiveTransaction(t, c.startStream("partial", "copied,removals"), func(message pglogrepl.Message) {
+		if message.Type() == pglogrepl.MessageTypeDelete {
+			deletionCount++
+		}
+	})
+	require.Equal(t, 1, deletionCount)
+}
