@@ -73,7 +73,11 @@ type Record struct {
 	Reported SerialRange
 	// Program is the statements and their arguments, in the SQL engine's encoding.
 	Program []byte
-	// InputLimit is the last field of the encoding, which omits NoInputLimit.
+	// HolderLimits lists the exceptions to DefaultHolderLimit. Both apply only if HasHolderLimits is set, which needs cluster
+	// version 5. An execution that exceeds one has left its footprint.
+	HolderLimits    []HolderLimit
+	HasHolderLimits bool
+	// InputLimit is omitted from the encoding if it is NoInputLimit, and no HolderLimits follow.
 	InputLimit InputLimit
 	// IsResolved is set if the record has committed, and Footprint.Keys and Program are the two parts of its WriteSet.
 	IsResolved bool
@@ -82,9 +86,10 @@ type Record struct {
 // MeasureMaxLength returns an upper bound on the length of the encoding, whatever Header and Reported become.
 func (record *Record) MeasureMaxLength() int {
 	// Keys are shorter than 16 KiB, so their lengths take at most 2 bytes, like a bucket.
-	const fixedBytes, bucketBytes, keyBytes, spanBytes, boundBytes, slotBytes = 160, 2, 4, 5, 23, 5
+	const fixedBytes, bucketBytes, keyBytes, spanBytes, boundBytes, slotBytes, holderLimitBytes = 160, 2, 4, 5, 23, 5, 21
 	f := &record.Footprint
 	length := fixedBytes + bucketBytes*min(len(f.Keys)+len(f.Spans), BucketCount) + slotBytes*len(record.PersonalSlots) + len(record.Program)
+	length += holderLimitBytes * len(record.HolderLimits)
 	for i := range f.Keys {
 		length += keyBytes + len(f.Keys[i].Key) + boundBytes*len(f.Keys[i].Bounds)
 	}
@@ -113,6 +118,9 @@ func (record *Record) Encode() []byte {
 	w.PutUint(record.Reported.End - record.Reported.Start)
 	if record.IsResolved {
 		w.PutByte(resolvedMarker)
+	} else if record.HasHolderLimits {
+		w.PutByte(byte(record.InputLimit) | hasHolderLimitsBit)
+		codec.PutList(&w, record.HolderLimits, HolderLimit.encode)
 	} else if record.InputLimit != NoInputLimit {
 		w.PutByte(byte(record.InputLimit))
 	}
@@ -127,6 +135,8 @@ type RecordDecoder struct {
 	bounds  []AddBound
 	spans   []SpanAccess
 	slots   []uint32
+
+	holderLimits []HolderLimit
 }
 
 // PrefetchBuffers prefetches the first maxBytes of the lists that most calls of Decode write.
@@ -180,12 +190,19 @@ func (d *RecordDecoder) Decode(data []byte, record *Record) error {
 	record.Reported.End = record.ID.Serial - r.GetUint()
 	record.Reported.Start = record.Reported.End - r.GetUint()
 	record.InputLimit, record.IsResolved = NoInputLimit, IsResolvedRecord(r.GetRemaining())
-	if record.IsResolved {
+	if record.HasHolderLimits, record.HolderLimits = false, nil; record.IsResolved {
 		r.GetByte()
 	} else if len(r.GetRemaining()) > 0 {
-		record.InputLimit = InputLimit(r.GetByte())
-		if record.InputLimit == NoInputLimit || record.InputLimit > maxInputLimit {
+		limit := r.GetByte()
+		record.InputLimit, record.HasHolderLimits = InputLimit(limit&^hasHolderLimitsBit), limit&hasHolderLimitsBit != 0
+		if limit == 0 || record.InputLimit > maxInputLimit {
 			r.Fail()
+		}
+		if record.HasHolderLimits {
+			record.HolderLimits = takeList(&r, &d.holderLimits)
+			for i := range record.HolderLimits {
+				record.HolderLimits[i] = decodeHolderLimit(&r)
+			}
 		}
 	}
 	return r.Finish()

@@ -112,6 +112,7 @@ func (r Resolution) GetByteCount() int { return len(r.Record) + len(r.ReadSet) +
 func (record *Record) BuildResolved(writes *WriteSet, statusBucket Bucket) *Record {
 	resolved := *record
 	resolved.IsResolved, resolved.Position, resolved.InputLimit = true, Position{}, NoInputLimit
+	resolved.HasHolderLimits, resolved.HolderLimits = false, nil
 	resolved.Footprint, resolved.Program = Footprint{Keys: writes.Keys}, writes.Assignments
 	resolved.Buckets = resolved.Footprint.CollectBuckets()
 	if index, isPresent := slices.BinarySearch(resolved.Buckets, statusBucket); !isPresent {

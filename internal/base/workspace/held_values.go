@@ -25,6 +25,60 @@ type HeldValues struct {
 // GetHeldValues returns the values of the writes so far, those in a Probe included.
 func (r *Recorder) GetHeldValues() *HeldValues { return &r.held }
 
+// ListHolderLimits returns the txn.Record.HolderLimits of the writes so far. They allow twice as many rows, since a widened
+// footprint is meant to cover rows that other transactions add.
+func (r *Recorder) ListHolderLimits() (limits []txn.HolderLimit) {
+	addLimit := func(reference txn.Reference, holderCount int) {
+		if 2*holderCount > txn.DefaultHolderLimit {
+			limits = append(limits, txn.HolderLimit{Reference: reference, RowCount: uint32(2 * holderCount)})
+		}
+	}
+	for reference := range r.IterateStoredValues {
+		holderCount, _ := r.stored.Get(reference)
+		addLimit(reference, holderCount)
+	}
+	for _, stored := range r.held.Stored {
+		addLimit(stored.Source, stored.HolderCount)
+	}
+	return limits
+}
+
+// tryCountHolders takes a write of next at key, and reports whether the holder limits of the record allow it.
+func (r *Replay) tryCountHolders(key txn.Key, next row.Row) bool {
+	record := r.declared.record
+	if !record.HasHolderLimits || key.IsOrderedChange() || !next.HasReference() {
+		return true
+	}
+	if r.remainingHolders.CountKeys() == 0 {
+		for _, limit := range record.HolderLimits {
+			r.remainingHolders.Put(hashReference(limit.Reference), limit.RowCount)
+		}
+	}
+	previous, _ := r.findWrite(key)
+	if index, isDeclared := record.Footprint.FindKey(key); isDeclared {
+		previous.Row = r.declared.effects[index].Row
+	}
+	for reference := range next.IterateReferences() {
+		if previous.Row.RefersTo(reference) {
+			continue
+		}
+		remainingCount, isCounted := r.remainingHolders.Get(hashReference(reference))
+		if !isCounted {
+			remainingCount = txn.DefaultHolderLimit
+		} else if remainingCount == 0 {
+			return false
+		}
+		r.remainingHolders.Put(hashReference(reference), remainingCount-1)
+	}
+	return true
+}
+
+// hashReference has a third of the size of reference, since a write may hold millions. It is part of the record format.
+func hashReference(reference txn.Reference) uint64 {
+	const oddMultiplier = 0x9E3779B97F4A7C15
+	return reference.Owner.Serial*oddMultiplier + uint64(reference.Owner.Origin)<<32 + uint64(reference.Slot)
+}
+
 // countHeldValues takes a write of next at key. previous is the transaction's earlier write there, or nil.
 func (r *Recorder) countHeldValues(key txn.Key, previous, next row.Row) error {
 	held, hasStoredValue, storedCount := &r.held, false, len(r.held.Stored)

@@ -87,7 +87,7 @@ type Recorder struct {
 	referenceOwner txn.ID
 	accesses       Accesses
 	trace          trace
-	stored         smallmap.Map[txn.Reference, struct{}]
+	stored         smallmap.Map[txn.Reference, int] // the number of rows that hold each
 	// chargedAccessCount is the number of keys and spans in accesses that Memory has been charged for.
 	chargedAccessCount int
 	longScans          []longScan
@@ -175,6 +175,7 @@ func (r *Recorder) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
 // Put implements kv.Store. It is the gateway's residency check: a value can enter a personal
 // section only by being stored in a row of the gateway's own home.
 func (r *Recorder) Put(key txn.Key, value row.Row) error {
+	previous, _ := r.findWrite(key)
 	for reference := range value.IterateReferences() {
 		if reference.Owner != r.referenceOwner {
 			continue
@@ -183,14 +184,16 @@ func (r *Recorder) Put(key txn.Key, value row.Row) error {
 			return sqlerr.New(sqlerr.InsufficientPrivilege, "cannot write a personal value to a row of another home").
 				WithHint("Send personal values to a gateway in the home region of the row.")
 		}
-		r.stored.Put(reference, struct{}{})
+		if !previous.Row.RefersTo(reference) {
+			holderCount, _ := r.stored.Get(reference)
+			r.stored.Put(reference, holderCount+1)
+		}
 	}
 	role := roleInsert
 	if value == nil {
 		role = roleDelete
 	}
 	r.accesses.mergeKey(txn.KeyAccess{Key: key, Mode: txn.Write}, role, nil)
-	previous, _ := r.findWrite(key)
 	if err := cmp.Or(r.chargeMemory(key, len(value)), r.countHeldValues(key, previous.Row, value)); err != nil {
 		return err
 	}

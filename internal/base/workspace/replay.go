@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/smallmap"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -81,6 +82,8 @@ type Replay struct {
 	BlindSpanIndexes []int
 	// deltas holds the Deltas of the effects.
 	deltas []row.Delta
+	// remainingHolders is the number of further rows that may hold each value. Its keys are from hashReference.
+	remainingHolders smallmap.Map[uint64, uint32]
 }
 
 // Reset prepares r to execute record on inputs and on global, the Global home in the record's era.
@@ -139,7 +142,7 @@ func areValuesLogged(record *txn.Record, key txn.Key, written row.Row) bool {
 // Put implements kv.Store.
 func (r *Replay) Put(key txn.Key, value row.Row) error {
 	record := r.declared.record
-	if !areValuesLogged(record, key, value) {
+	if !areValuesLogged(record, key, value) || !r.tryCountHolders(key, value) {
 		return kv.ErrStaleGuess
 	}
 	if index, isDeclared := record.Footprint.FindKey(key); isDeclared {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -33,7 +34,7 @@ func newValueLimitError() error {
 }
 
 // limitHeldValues returns 54000 if the values that latest writes exceed the limit in this region's home. It adds the values of other homes to
-// request.Copies, so that those measure them.
+// request.Copies, so that those measure them, and keeps the replay from storing a value that was not measured in many rows.
 func (w *writeCoordinator) limitHeldValues(t *transaction, request *executor.Submission, latest *guess) error {
 	held := latest.recorder.GetHeldValues()
 	if t.restoredValues != nil || sql.IsPassStep(t.getHintKey()) {
@@ -41,6 +42,9 @@ func (w *writeCoordinator) limitHeldValues(t *transaction, request *executor.Sub
 	}
 	if held.NewBytes > maxHeldValueBytes {
 		return newValueLimitError()
+	}
+	if clusterversion.GetActive() >= 5 && !t.isGlobal {
+		request.Record.HasHolderLimits, request.Record.HolderLimits = true, latest.recorder.ListHolderLimits()
 	}
 	hasFewRows := held.RowCount <= maxUnmeasuredRowCount &&
 		!slices.ContainsFunc(held.Stored, func(c txn.ValueCopy) bool { return c.HolderCount > maxUnmeasuredHolderCount })
