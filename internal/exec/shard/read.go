@@ -350,7 +350,8 @@ func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bo
 		var isKnown bool
 		if !p.request.WithPersonal && p.request.Mode != ReadGuessing && !p.request.Position.Less(newest.GetPosition()) {
 			found.Version = newest.GetSharedVersion()
-		} else if found.Version, isKnown = p.rows.readSnapshot(newest, p.request.Position); !isKnown {
+		} else if found.Version, isKnown = p.rows.readSnapshot(newest, p.request.Position); !isKnown ||
+			p.request.WithPersonal && p.rows.mayOmitValues(newest, &found.Version, p.request.Position) {
 			p.result = ReadResult{Status: ReadTooOld}
 			return false
 		}

@@ -54,6 +54,8 @@ type generations struct {
 	collectedTime txn.Time
 	// foldedTime is the time through which some adds have no version of their own in the log. A restart raises collectedTime to it.
 	foldedTime txn.Time
+	// omittedValuesPosition is that of the newest write that superseded a version whose personal values were not loaded.
+	omittedValuesPosition txn.Position
 }
 
 func (s *versionStore) openRelation(key txn.Key) *relationState {

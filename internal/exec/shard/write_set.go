@@ -28,6 +28,8 @@ type writeSet struct {
 	values           personal.Index
 	// nextIndex is the first write that is not installed.
 	nextIndex int
+	// supersededValueBytes is the size of the personal values that the installed writes have left in the version log.
+	supersededValueBytes int
 }
 
 // buildWriteSet returns the writes in replay, whose effects it refers to. A Job may call it.
@@ -119,7 +121,11 @@ func (e *homeEngine) installInSlices(t *transaction, result evaluation) {
 			return nil
 		}
 		sliceEnd = writes.findSliceEnd(e.SliceKeyCount)
-		e.awaitSlice(t, e.listMissingBases(t, writes, sliceEnd))
+		if e.omitsSupersededValues(writes) {
+			e.awaitSlice(t, nil)
+		} else {
+			e.awaitSlice(t, e.listMissingBases(t, writes, sliceEnd))
+		}
 		return nil
 	}
 	t.nextStep = installSlice
@@ -178,13 +184,14 @@ func (e *homeEngine) applyWrites(t *transaction, writes *writeSet, end int) (err
 	if e.home == e.region && writes.getLength() > 1 && writes.nextIndex == 0 && end > 0 {
 		e.addPartlyInstalled(t)
 	}
+	loader := supersededLoader{home: e, writer: t, writes: writes, sliceEnd: end}
 	for ; writes.nextIndex < end && err == nil; writes.nextIndex++ {
 		if index := writes.nextIndex; index >= len(writes.effects) {
 			write := &writes.spanWrites[index-len(writes.effects)]
-			err = e.writeRow(t.position, write.Key, e.rows.log.ComputeHash(write.Key), write.Row, &writes.values)
+			err = e.replaceRow(&loader, write.Key, e.rows.log.ComputeHash(write.Key), write.Row)
 			*write = workspace.Write{}
 		} else if e.isLocalEffect(t, writes, index) {
-			err = e.applyEffect(t, t.record.Footprint.Keys[index].Key, &t.keys[index], &writes.effects[index], &writes.values)
+			err = e.applyEffect(t, t.record.Footprint.Keys[index].Key, &t.keys[index], &writes.effects[index], &loader)
 		}
 	}
 	if err != nil || end < writes.getLength() {
@@ -200,7 +207,7 @@ func (e *homeEngine) applyWrites(t *transaction, writes *writeSet, end int) (err
 }
 
 // applyEffect replaces t's placeholder at key, if it has one, by effect.
-func (e *homeEngine) applyEffect(t *transaction, key txn.Key, state *keyState, effect *workspace.Effect, values *personal.Index) (err error) {
+func (e *homeEngine) applyEffect(t *transaction, key txn.Key, state *keyState, effect *workspace.Effect, loader *supersededLoader) (err error) {
 	e.rows.latch.beginWrite()
 	defer e.rows.latch.endWrite()
 	c := state.chain
@@ -210,7 +217,7 @@ func (e *homeEngine) applyEffect(t *transaction, key txn.Key, state *keyState, e
 		t.placeholderCount--
 	}
 	if effect.IsWritten {
-		err = e.writeRow(t.position, key, state.hash, effect.Row, values)
+		err = e.replaceRow(loader, key, state.hash, effect.Row)
 	} else {
 		err = e.addToRow(t.position, key, state.hash, effect.Deltas)
 	}
@@ -226,6 +233,18 @@ func (e *homeEngine) applyEffect(t *transaction, key txn.Key, state *keyState, e
 func (e *homeEngine) addToRow(position txn.Position, key txn.Key, hash versionlog.Hash, deltas []row.Delta) error {
 	e.digest.addWrite(position, key, nil, deltas)
 	return e.rows.add(key, hash, position, deltas)
+}
+
+// replaceRow is writeRow for a write of the slice of loader.
+func (e *homeEngine) replaceRow(loader *supersededLoader, key txn.Key, hash versionlog.Hash, value row.Row) error {
+	if e.omitsSupersededValues(loader.writes) {
+		e.rows.latch.beginWrite()
+		defer e.rows.latch.endWrite()
+	}
+	if err := loader.load(key, hash); err != nil {
+		return err
+	}
+	return e.writeRow(loader.writer.position, key, hash, value, &loader.writes.values)
 }
 
 // writeRow stores a row at position, with the values that it refers to if this is its home.
