@@ -19,4 +19,4 @@ showed it. The stored values of a single row are exempt again.
 **Tests.** `TestLimitsOfPersonalValues`.
 
 **Cost.** A write with stored values that has over four such rows, or scans a range, reads them once more. From abroad two such rows in one home suffice. Then its position is 1 ms plus 10 µs for each value later, and it may write
-200,000 values. The measurement precedes the position, so values that grow in between are not counted.
+200,000 values. The measurement precedes the position, so values that grow in between are not counted: see [F1800](bug-f1800-personal-value-grows-before-position.md).

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
 )
 
 // A sequenced transaction cannot be refused, so an Engine bounds its memory by postponing transactions behind their
@@ -31,9 +32,11 @@ type Limits struct {
 }
 
 func (l Limits) applyDefaults() Limits {
+	// One home may take all writes, and its version log has a limited address space.
+	homeBytes := min(l.CacheBytes, versionlog.MaxCapacityBytes)
 	return Limits{
 		CacheBytes: cmp.Or(l.CacheBytes, DefaultCacheBytes), OutboxBytes: cmp.Or(l.OutboxBytes, 64<<20), LargeInputBytes: cmp.Or(l.LargeInputBytes, 1<<20),
-		UnsavedBytes: cmp.Or(l.UnsavedBytes, max(l.CacheBytes/3, 32<<20)), HistoryBytes: cmp.Or(l.HistoryBytes, max(l.CacheBytes/2, 128<<20)),
+		UnsavedBytes: cmp.Or(l.UnsavedBytes, max(homeBytes/3, 32<<20)), HistoryBytes: cmp.Or(l.HistoryBytes, max(homeBytes/2, 128<<20)),
 		PendingBytes: cmp.Or(l.PendingBytes, max(l.CacheBytes/16, 64<<20)),
 	}
 }

@@ -1,0 +1,3 @@
+# F1803: values that other transactions add before a bulk update's position are not counted
+
+- **Status:** Open.
