@@ -49,6 +49,7 @@ var sequenceRoutines = []plpgsql.SystemRoutine{
 	defineInternalRoutine("dequeue_resets", value.Void, homedEffects, dequeueResets, "counter_id"),
 	defineInternalRoutine("publish_resets", value.Void, globalEffects, publishResets, "call_count", "data"),
 	defineAnnouncementRoutine(),
+	defineLostDrawRoutine(),
 	// The remaining routines occur only in logged programs before version 4.
 	defineInternalRoutine("set_counter", value.Void, globalEffects, setCounter, "counter_id", "base", "skipped_count"),
 	defineInternalRoutine("reserve_values_from", value.Bytea, homedEffects, reserveValues, "counter_id", "count", "generation", "min_index"),

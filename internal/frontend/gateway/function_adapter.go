@@ -41,7 +41,7 @@ const sequenceAdvancePollInterval = 50 * time.Millisecond
 func (s functionSession) RunSideEffect(home txn.Home, call sql.InternalCall) ([]value.Value, error) {
 	for g, startedAt := s.gateway, s.gateway.Now(); home == g.region && g.IsAdvancingSequences != nil && g.IsAdvancingSequences(); {
 		if g.measureSince(startedAt) > internalTimeout {
-			return nil, sqlerr.New(sqlerr.HomeUnavailable, "after 'domicile recover', the sequences of region %q wait until its newest backup is read", g.Topology.GetHomeName(home)).
+			return nil, sqlerr.New(sqlerr.HomeUnavailable, "after 'domicile recover', the sequences of region %q wait until they have skipped the lost values, and those of its newest backup", g.Topology.GetHomeName(home)).
 				WithHint("Run 'domicile backup list'. Mount the backups again, or delete them.")
 		}
 		if err := s.functions.pause(sequenceAdvancePollInterval); err != nil {

@@ -55,7 +55,7 @@ type Config struct {
 	RunBackupCommand func(request string) (string, error)
 	// SkipsVersion4, if not nil, reports whether the cluster is upgraded from version 3 without serving clients at version 4.
 	SkipsVersion4 func() bool
-	// IsAdvancingSequences, if not nil, reports whether the region's counters may be below the values in a backup.
+	// IsAdvancingSequences, if not nil, reports whether the region's counters may be below values that were drawn before a recovery.
 	IsAdvancingSequences func() bool
 	// IsPurgedFromBackups, if not nil, reports whether the pending erasure at key has left the backups, given that the points of
 	// all nodes have reached confirmedThrough.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sort"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -16,9 +15,6 @@ import (
 
 // A backup that followed the restored one may hold subjects that the cluster lacks. Each sequence advances past the
 // values that such backups have drawn, so that it gives none of their keys to another subject.
-
-// maxCounterValue leaves room for further reservations below the overflow of a counter.
-const maxCounterValue = 1<<63 - 1<<40
 
 // sequenceState is the sequences of a backup or of the cluster, as one region has them.
 type sequenceState struct {
@@ -96,11 +92,7 @@ func (s *sequenceState) findLastValue(sequence *catalog.Sequence, count int64) (
 
 // countValues returns the length of the longest prefix of the region's values that satisfy isCounted.
 func (s *sequenceState) countValues(sequence *catalog.Sequence, isCounted func(int64) bool) int64 {
-	reset := s.getReset(sequence)
-	return int64(sort.Search(maxCounterValue, func(index int) bool {
-		drawn, exists := sequence.FindValue(s.region, s.regionCount, reset.Base, reset.SkippedCount, int64(index))
-		return !exists || !isCounted(drawn)
-	}))
+	return s.getReset(sequence).CountValues(sequence, s.region, s.regionCount, isCounted)
 }
 
 // countSkippedValues returns the lowest counter of the region that satisfies bounds.

@@ -17,7 +17,7 @@ import (
 var (
 	subdirectoryPattern = regexp.MustCompile(`^virtual-\d+-(\d+)$`)
 	// rootEntryPattern matches what the logs, the store and the key custody create. Other files may be the operator's.
-	rootEntryPattern = regexp.MustCompile(`^(rows|personal|resetting|personal-keys(\.copy|\.lock)?(\.tmp)?|(personal-)?log(\.corrupt-.*)?)$`)
+	rootEntryPattern = regexp.MustCompile(`^(rows|personal|resetting|sequence-skip-pending|personal-keys(\.copy|\.lock)?(\.tmp)?|(personal-)?log(\.corrupt-.*)?)$`)
 )
 
 // GetDirectory returns where a's files are. The virtual node with which a member was founded uses

@@ -95,6 +95,7 @@ type node struct {
 	scrub      logScrub
 	valueScan  valueScan
 	backups    *backup.Agent
+	lostDraws  lostDraws
 	statuses   *status.Collector
 	statistics *statementstats.Region
 	// changeClient reads the change logs of the region, of which changes is this node's.
@@ -215,6 +216,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	group.Go(func() error { return n.statistics.Run(ctx, sqlServer.AnswerStatisticsRequest) })
 	group.Go(func() error { return tickUntilDone(ctx, statementstats.SampleInterval, n.sampleStatistics) })
 	group.Go(func() error { return n.backups.Run(ctx) })
+	group.Go(func() error { return n.runLostDrawSkips(ctx) })
 	group.Go(func() error { return n.maintainSlots(ctx) })
 	group.Go(func() error { return n.scrubOverdueLogs(ctx) })
 	group.Go(func() error { return n.saveWriteReports(ctx) })
@@ -381,6 +383,8 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.openChangeFeeds()
 	n.backups, engine.ListPendingNodes = n.newBackupAgent(metrics.registry), n.listPendingHolders
 	engine.FindUnrecordedErasures, engine.ListBucketOwners = n.backups.FindUnrecordedErasures, n.listBucketOwners
+	n.loadLostDraws()
+	n.gateway.IsAdvancingSequences = n.isAdvancingSequences
 	n.statuses = status.NewCollector(n.transport.Send)
 	n.statistics = statementstats.NewRegion(n.self, n.topology, n.transport.Send)
 	n.isAssembled.Store(true)

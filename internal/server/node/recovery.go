@@ -131,6 +131,7 @@ func (n *node) prepareForLoss(notice *recovery.LossNotice) error {
 	if slices.Contains(notice.Regions, n.own.Region) {
 		n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.DiscardPeerState() })
 		n.backups.NoteRecovery()
+		return n.noteLostDraws()
 	}
 	return nil
 }

@@ -96,7 +96,8 @@ func (p *Plan) addDamagedLog(g *group) {
 	p.damagedLogs, p.Ends[g.stream] = append(p.damagedLogs, log), log.confirmed.Seal
 	p.Losses = append(p.Losses, log.describeLoss())
 	if !g.longest.IsCrossRegion {
-		appendOnce(&p.Losses, "In %s, nextval repeats the values that it drew after that time, which rows of other homes may have. Skip them with setval.", g.region)
+		appendOnce(&p.Losses, "In %s, each sequence skips 1,000,000 values and an eighth of those that it has drawn, but at most an eighth of those that remain. "+
+			"If it has drawn more after that time, or the cluster version is 4, nextval repeats values. Skip those with setval.", g.region)
 	}
 }
 

@@ -57,7 +57,8 @@ func TestPlanStatesWhatIsLost(t *testing.T) {
 	require.Equal(t, []string{"eu-a"}, plan.AbandonedNodes)
 	require.Equal(t, []string{
 		"The longest copy of partition 0 of eu is on eu-c, and ends at 1970-01-01 00:00:02.000000 UTC. Every later commit and erasure is lost.",
-		"In eu, nextval repeats the values that it drew after that time, which rows of other homes may have. Skip them with setval.",
+		"In eu, each sequence skips 1,000,000 values and an eighth of those that it has drawn, but at most an eighth of those that remain. " +
+			"If it has drawn more after that time, or the cluster version is 4, nextval repeats values. Skip those with setval.",
 	}, plan.Losses)
 	require.Empty(t, plan.Obstacles)
 	require.Equal(t, []string{"eu-a"}, buildPlanForBothRegions(reports).AbandonedNodes, "us is intact, so us-c keeps its disk")

@@ -300,19 +300,21 @@ func TestRecoverListsASchemaChangeWhoseWorkIsLost(t *testing.T) {
 	eu.requireCode("23505", "INSERT INTO accounts VALUES ('eu', 9, 100)")
 }
 
-func TestRecoverStatesThatSequencesRepeatTheirLostDraws(t *testing.T) {
+func TestRecoverSkipsTheLostDrawsOfSequences(t *testing.T) {
 	t.Parallel()
-	const insertOrder = "INSERT INTO orders (home) VALUES ('us')"
+	const insertOrder = "INSERT INTO orders (home) VALUES ('us') RETURNING id"
 	cluster, _ := startTransferCluster(t, []string{"eu", "us"}, "eu-c-1", "us-c-2")
 	eu := connect(t, cluster, "eu-c-2")
-	eu.query("CREATE TABLE orders (home region, id bigserial, PRIMARY KEY (home, id))")
-	eu.query(insertOrder)
+	eu.query("CREATE TABLE orders (home region, id bigserial, PRIMARY KEY (home, id)); CREATE SEQUENCE seats AS smallint; CREATE SEQUENCE falling INCREMENT -2")
+	eu.requireRows("1", insertOrder)
+	eu.requireRows("1|-1", "SELECT nextval('seats'), nextval('falling')")
 	restartWithWipedZones(t, cluster)
 	output, err := runOperatorCommand(t, cluster, "recover", "eu,us", "--accept-data-loss")
 	require.NoError(t, err, output)
-	require.Contains(t, output, "In eu, nextval repeats the values")
+	require.Contains(t, output, "In eu, each sequence skips 1,000,000 values")
 	eu = connect(t, cluster, "eu-a-1")
-	eu.requireCode("23505", insertOrder)
-	eu.query("SELECT setval('orders_id_seq', nextval('orders_id_seq') + 1000000)")
-	eu.query(insertOrder)
+	// All six nodes of eu submit the skip, and only one of those calls has an effect.
+	eu.requireRows("1000001", insertOrder)
+	eu.requireRows("4096|-2000001", "SELECT nextval('seats'), nextval('falling')")
+	connect(t, cluster, "eu-b-2").requireRows("1000002", insertOrder)
 }
