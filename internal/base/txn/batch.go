@@ -6,9 +6,9 @@ import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 )
 
-// batchVersion is the format version of batches and of the records in them. Version 2 ends after the entries. In version 1,
-// no record has an InputLimit or is resolved either.
-const batchVersion = 3
+// batchVersion is the format version of batches and of the records in them. A batch without a SchemaEra has version 3. Version 2
+// ends after the entries. In version 1, no record has an InputLimit or is resolved either.
+const batchVersion = 4
 
 // Certificate states that region Witness durably mirrored a stream through Seal before it froze any
 // view from FrozenBelow on. It counts for each of those views that has Witness among its witnesses.
@@ -63,6 +63,9 @@ type Batch struct {
 	// Verdicts is in order of position, and RepairedResults in that of the entries.
 	Verdicts        []Verdict
 	RepairedResults []RepairedResult
+	// SchemaEra is the last era through Seal.Era that has changed a global row on which the format or the keys of write sets depend.
+	// It is 0 if the leader does not know it, and below cluster version 5.
+	SchemaEra Era
 	// FrozenBelow is the view below which a mirror had stopped certifying when it appended the batch. It
 	// differs between regions, so logs and feeds carry it beside the encoding.
 	FrozenBelow ViewNumber
@@ -78,7 +81,11 @@ func (b *Batch) BuildCertificate(witness Home) Certificate {
 
 // Encode appends b.
 func (b *Batch) Encode(w *codec.Writer) {
-	w.PutByte(batchVersion)
+	if b.SchemaEra == 0 {
+		w.PutByte(3)
+	} else {
+		w.PutByte(batchVersion)
+	}
 	w.PutUint(b.Sequence)
 	b.Seal.Encode(w)
 	w.PutFixed64(b.PreviousHash)
@@ -93,6 +100,9 @@ func (b *Batch) Encode(w *codec.Writer) {
 	})
 	codec.PutList(w, b.Verdicts, Verdict.Encode)
 	codec.PutList(w, b.RepairedResults, RepairedResult.Encode)
+	if b.SchemaEra != 0 {
+		w.PutUint(uint64(b.SchemaEra))
+	}
 }
 
 // DecodeBatch decodes a batch. The result aliases data.
@@ -105,6 +115,9 @@ func DecodeBatch(data []byte) (Batch, error) {
 	batch.Entries = codec.GetList(&r, func(r *codec.Reader) Entry { return Entry{Index: uint32(r.GetUint()), Record: r.GetBytes()} })
 	if version := data[0]; version >= 3 {
 		batch.Verdicts, batch.RepairedResults = codec.GetList(&r, DecodeVerdict), codec.GetList(&r, DecodeRepairedResult)
+	}
+	if version := data[0]; version >= 4 {
+		batch.SchemaEra = Era(r.GetUint())
 	}
 	return batch, r.Finish()
 }

@@ -46,6 +46,8 @@ type Config struct {
 	Flush func()
 	// GetEraLead returns sequencer.ComputeEraLead of the highest measured round trip to any region.
 	GetEraLead func() time.Duration
+	// FindSchemaEra is sequencer.Config.FindSchemaEra.
+	FindSchemaEra func(era txn.Era) txn.Era
 	// GetKnownOwners is the argument of feed.Publisher.SetOwnerSource. It may be nil if the buckets never move.
 	GetKnownOwners func() (*placement.BucketMaps, txn.Era)
 	// Repairer and ConfirmReads are those of sequencer.Config.

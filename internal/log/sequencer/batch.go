@@ -57,6 +57,9 @@ func (s *Sequencer) sealBatch(now txn.Time, seal txn.Seal, accepted []*submissio
 		MirroredSequence: max(leader.tail.MirroredSequence, s.GetMirroredSequence()), MirroredTimes: s.listMirroredTimes(seal),
 		Certificates: leader.certificates,
 	}}
+	if s.config.FindSchemaEra != nil && !s.isGlobal() {
+		sealed.batch.SchemaEra = s.config.FindSchemaEra(seal.Era)
+	}
 	leader.tail = sealed.batch
 	for _, item := range accepted {
 		if item.header.IsCrossBorder() && !s.isGlobal() {

@@ -37,6 +37,8 @@ type Config struct {
 	// GetEraLead returns how far ahead the global log schedules an era; see ComputeEraLead. Home logs
 	// do not use it.
 	GetEraLead func() time.Duration
+	// FindSchemaEra, unless nil, returns txn.Batch.SchemaEra for a batch in era.
+	FindSchemaEra func(era txn.Era) txn.Era
 	// IsClockUsable may be nil. A leader seals its first batch only once it returns true.
 	IsClockUsable func() bool
 	// GetReleasedSequence, unless nil, returns the batch above which the mirrors must not truncate.

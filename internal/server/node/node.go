@@ -45,6 +45,7 @@ import (
 	"github.com/domicile-db/domicile/internal/server/config"
 	"github.com/domicile-db/domicile/internal/server/keycustody"
 	"github.com/domicile-db/domicile/internal/server/membership"
+	"github.com/domicile-db/domicile/internal/server/recovery"
 	"github.com/domicile-db/domicile/internal/server/status"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/storage"
@@ -362,8 +363,9 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		Self: n.self, Topology: n.topology, FS: slowdisk.NewFS(n.own.Name), Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote, Repairer: n.repairs,
 		Send: n.queueLogMessage, Flush: n.transport.Flush, CompressesBatches: !n.cluster.DisableCompression,
 		IsBusy: n.gateway.IsBusy, GetKnownOwners: n.executor.GetKnownOwners,
-		ConfirmReads: n.reads.NewForeignReadConfirmer(executor.ReadClock, n.executor.GetKnownOwners),
-		GetEraLead:   func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
+		ConfirmReads:  n.reads.NewForeignReadConfirmer(executor.ReadClock, n.executor.GetKnownOwners),
+		FindSchemaEra: func(era txn.Era) txn.Era { return recovery.FindSchemaEra(n.executor.GetGlobalSnapshot(era)) },
+		GetEraLead:    func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
 		Retention: logserver.Retention{
 			MaxAge: time.Duration(n.cluster.LogRetentionS) * time.Second, MaxBytes: uint64(n.cluster.LogRetentionMiB) << 20,
 			MaxRegionBytes: uint64(n.cluster.RegionRetentionMiB) << 20,

@@ -36,6 +36,8 @@ type HeaderPage struct {
 	LastLocalRecord txn.Position     `json:"last_local_record"`
 	LastWriteSet    txn.Position     `json:"last_write_set"`
 	Proposals       []LoggedProposal `json:"proposals"`
+	// LastEraOfKnownSchema is the highest era of a batch whose SchemaEra is at most HeaderRequest.LastEra, or 0.
+	LastEraOfKnownSchema txn.Era `json:"last_era_of_known_schema,omitempty"`
 	// Verdicts has the position of each txn.Verdict, in ascending order.
 	Verdicts []txn.Position `json:"verdicts"`
 	// StageFinishes has the seal of each global batch for which sql.MayFinishStage holds.
@@ -74,6 +76,9 @@ func (page *HeaderPage) addBatch(request *HeaderRequest, encoded []byte) error {
 	}
 	if page.NextSequence++; batch.Sequence == page.FirstSequence {
 		page.FirstSeal = batch.Seal
+	}
+	if batch.SchemaEra != 0 && batch.SchemaEra <= request.LastEra {
+		page.LastEraOfKnownSchema = batch.Seal.Era
 	}
 	page.addCertificates(batch.Certificates)
 	for _, verdict := range batch.Verdicts {

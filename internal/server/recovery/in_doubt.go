@@ -136,6 +136,12 @@ func (a analysis) addWriteSetsOfLostEras() {
 	}
 	// The executors have seen that the padded eras were empty.
 	lastKnownEra, lastWriteSets := max(a.getLastEra(), txn.Era(log.padding.LastSequence)), a.findLastWriteSets()
+	// A tentative batch may have a schema change that the homes' leaders have not seen.
+	if !log.hasTentativeRecords() {
+		for _, scan := range a.scans {
+			lastKnownEra = max(lastKnownEra, scan.LastEraOfKnownSchema)
+		}
+	}
 	for _, home := range slices.Sorted(maps.Keys(lastWriteSets)) {
 		if lastWriteSets[home].Era > lastKnownEra {
 			appendOnce(&a.Obstacles, "The log of %s has rows that were written after a lost global transaction, which may have changed the schema. "+

@@ -24,6 +24,7 @@ func (s *logScan) addPage(page *HeaderPage) {
 	if page.FirstSequence == s.FirstSequence && page.NextSequence > page.FirstSequence {
 		s.FirstSeal = page.FirstSeal
 	}
+	s.LastEraOfKnownSchema = max(s.LastEraOfKnownSchema, page.LastEraOfKnownSchema)
 	s.addCertificates(page.Certificates)
 	s.StageFinishes, s.Verdicts = append(s.StageFinishes, page.StageFinishes...), append(s.Verdicts, page.Verdicts...)
 	s.NextSequence, s.Headers, s.Proposals = page.NextSequence, append(s.Headers, page.Headers...), append(s.Proposals, page.Proposals...)

@@ -8,10 +8,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
@@ -33,6 +35,16 @@ type SchemaChange struct {
 	Tables []string `json:"tables"`
 	// PublishedEra is 0 while the change is staged.
 	PublishedEra txn.Era `json:"published_era"`
+}
+
+// FindSchemaEra returns txn.Batch.SchemaEra for the era of rows, which is nil if the node has not executed that era. Write sets
+// depend on the catalog, on the generations of the sequences' counters, and on the backups for which they write holder rows.
+func FindSchemaEra(rows *globallog.Snapshot) txn.Era {
+	if rows == nil || clusterversion.GetActive() < 5 {
+		return 0
+	}
+	counterRelation := sql.BuildCounterKey(txn.Global, 0).GetRelation()
+	return max(1, rows.GetModifiedAt(catalog.RelationID).Era, rows.GetModifiedAt(counterRelation).Era, rows.GetModifiedAt(catalog.BackupRelation).Era)
 }
 
 // ListSchemaChanges returns ExecutorReport.SchemaChanges. It must follow BuildExecutorReport, and does not block the executor.

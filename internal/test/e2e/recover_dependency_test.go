@@ -151,16 +151,28 @@ func TestRecoverReplaysATransferThatReadALostGlobalWrite(t *testing.T) {
 	connect(t, cluster, "eu-a").requireRows("90,110,0", selectBalances)
 }
 
-func TestRecoverRefusesAWriteSetAfterALostGlobalWrite(t *testing.T) {
+func TestRecoverRefusesAWriteSetOnlyAfterALostSchemaChange(t *testing.T) {
 	t.Parallel()
-	for name, update := range map[string]string{"resolved": updateCreditedRow, "validated": transferPriceToUS} {
+	const createTable = "CREATE TABLE lost (home region, id int, PRIMARY KEY (home, id))"
+	for name, test := range map[string]struct{ definition, update string }{
+		"resolved": {createTable, updateCreditedRow}, "validated": {createTable, transferPriceToUS}, "only global rows": {"", updateCreditedRow},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster, us := transferAfterLostPrices(t)
-			runAsWriteSet(t, cluster, us, update)
+			if test.definition != "" {
+				us.query(test.definition)
+			}
+			runAsWriteSet(t, cluster, us, test.update)
 			applyFaultToAll(t, cluster.Kill, "us", "eu")
 			startWithOnlyZoneCIntact(t, cluster)
-			requireRefusal(t, cluster, "eu,us", "The log of us has rows that were written after a lost global transaction")
+			if test.definition != "" {
+				requireRefusal(t, cluster, "eu,us", "The log of us has rows that were written after a lost global transaction")
+				return
+			}
+			waitForPlanWithAllNodes(t, cluster, "eu,us")
+			// The replay transfers the surviving price of 10, and the write set keeps the credit of 50.
+			recoverListedTransfer(t, cluster, "90,150,0")
 		})
 	}
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/domicile-db/domicile/internal/log/raftlog"
 	"github.com/domicile-db/domicile/internal/log/sequencer"
 	"github.com/domicile-db/domicile/internal/net/relay"
+	"github.com/domicile-db/domicile/internal/server/recovery"
 	"github.com/domicile-db/domicile/internal/storage/snapshot"
 	"github.com/domicile-db/domicile/internal/storage/storagetest"
 )
@@ -167,6 +168,7 @@ func (n *node) start() {
 			Cipher: n.newCipher(),
 		},
 		GetKnownOwners: x.NewHandle(nil).GetKnownOwners,
+		FindSchemaEra:  func(era txn.Era) txn.Era { return recovery.FindSchemaEra(x.GetGlobalSnapshot(era)) },
 		GetEraLead:     func() time.Duration { return sequencer.ComputeEraLead(x.GetMaxRoundTrip()) },
 		IsClockUsable:  n.clock.IsUsable, Retention: logserver.Retention{MaxAge: s.options.LogRetention, MaxRegionBytes: s.options.RegionRetentionBytes},
 	})
