@@ -216,6 +216,8 @@ func TestPartitionedRegionMovesItsReplicas(t *testing.T) {
 	for _, p := range processes {
 		p.isUnreachable.Store(p.Self.Region != "br")
 	}
+	require.ErrorIs(t, replaceHost(t, processes, "br-b-1", "br-a"), ErrRetryable, "br-a-1 runs a voter of the global log")
+	processes["br-a-1"].isUnreachable.Store(true)
 	require.NoError(t, replaceHost(t, processes, "br-b-1", "br-a"))
 	require.NotEmpty(t, processes["br-b-1"].GetPlacement().ListAssignments(processes["br-a-2"].Self.ID))
 	requireIntactQuorums(t, processes)

@@ -45,8 +45,8 @@ func (c *Coordinator) prepareMoves(ctx context.Context, moves, running []Assignm
 	return c.checkRedundancy(ctx, moves, true)
 }
 
-// checkCrossRegionQuorums fails if the global log or that of home world has a quorum, and would lose it without running.
-// A moved voter catches up only from a quorum. A region that is cut off has none to lose.
+// checkCrossRegionQuorums fails unless the global log and that of home world have a quorum without running. A moved voter
+// catches up only from a quorum, and a region that is cut off cannot tell how many voters the others have moved.
 func (c *Coordinator) checkCrossRegionQuorums(ctx context.Context, running []Assignment) error {
 	isMoved := func(id txn.NodeID) bool {
 		return slices.ContainsFunc(running, func(a Assignment) bool { return a.VirtualNode == id })
@@ -60,16 +60,13 @@ func (c *Coordinator) checkCrossRegionQuorums(ctx context.Context, running []Ass
 	}
 	states := c.collectReplicaStates(ctx, allVoters)
 	for home, voters := range votersByHome {
-		completeCount, remainingCount := 0, 0
+		remainingCount := 0
 		for _, id := range voters {
-			if states[id].problem != "" {
-				continue
-			}
-			if completeCount++; !isMoved(id) && !states[id].isReserved {
+			if states[id].problem == "" && !isMoved(id) && !states[id].isReserved {
 				remainingCount++
 			}
 		}
-		if quorum := len(voters)/2 + 1; completeCount >= quorum && remainingCount < quorum {
+		if quorum := len(voters)/2 + 1; remainingCount < quorum {
 			return fmt.Errorf("%w: the move would leave the log of %s %d voters, and it needs %d", ErrRetryable, c.Topology.GetHomeName(home), remainingCount, quorum)
 		}
 	}
