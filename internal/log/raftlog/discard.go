@@ -4,8 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
-	"strings"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,17 +35,12 @@ func DiscardPersonalFiles(fileSystem vfs.FS, storeDirectory string) (err error) 
 			return err
 		}
 	}
-	names, err := fileSystem.List(storeDirectory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for _, name := range names {
-		// A directory that was set aside stays, as the evidence that an empty log is not new.
-		if name == PersonalDirectory || strings.HasPrefix(name, PersonalDirectory+setAsideInfix) {
-			d := directory{fs: fileSystem, path: fileSystem.PathJoin(storeDirectory, name)}
-			numbers, listError := d.listSegments()
-			err = errors.Join(err, listError, d.removeSegments(numbers), d.removeScrubbedFile())
-		}
+	paths, err := listDirectoryVersions(fileSystem, storeDirectory, PersonalDirectory)
+	// A directory that was set aside stays, as the evidence that an empty log is not new.
+	for _, suffix := range slices.Sorted(maps.Keys(paths)) {
+		d := directory{fs: fileSystem, path: paths[suffix]}
+		numbers, listError := d.listSegments()
+		err = errors.Join(err, listError, d.removeSegments(numbers), d.removeScrubbedFile())
 	}
 	return err
 }

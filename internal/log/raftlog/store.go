@@ -49,6 +49,8 @@ type Options struct {
 	ExclusionDelay time.Duration
 	// ClaimSubdirectory, unless nil, must accept the path of each subdirectory before OpenOrSetAside reads or creates it.
 	ClaimSubdirectory func(path string) error
+	// StampFileName is the file that ClaimSubdirectory writes, which must stay in a mount point whose files are set aside.
+	StampFileName string
 	// Cipher, unless nil, encrypts new personal files. Open gives a *filecipher.WrongKeyError if a needed one has another key.
 	Cipher *filecipher.Cipher
 }

@@ -1,12 +1,12 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 )
 
 // SurvivingLog is the entries of one group that a possibly damaged directory holds. Their indexes ascend, and may have gaps.
@@ -26,19 +26,17 @@ type indexedRecord struct {
 // ScanSurvivingLogs calls visit for the logs in config.Directory, and for those that were set aside as corrupt. Unlike Open it
 // changes no file, and continues after damage. It returns the paths of the public files with damage before their last frame.
 func ScanSurvivingLogs(config Config, visit func(*SurvivingLog) error) (damagedPaths []string, _ error) {
-	names, err := config.FS.List(config.Directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	for _, name := range names {
-		suffix, hasPrefix := strings.CutPrefix(name, PublicDirectory)
-		if err != nil || !hasPrefix || suffix != "" && !strings.HasPrefix(suffix, setAsideInfix) {
-			continue
+	publicPaths, publicErr := listDirectoryVersions(config.FS, config.Directory, PublicDirectory)
+	personalPaths, err := listDirectoryVersions(config.FS, config.Directory, PersonalDirectory)
+	err = errors.Join(publicErr, err)
+	for _, suffix := range slices.Sorted(maps.Keys(publicPaths)) {
+		if err != nil {
+			break
 		}
 		reader := survivingLogReader{logs: map[GroupID]*SurvivingLog{}, store: &Store{
 			config:   config,
-			public:   directory{fs: config.FS, path: config.FS.PathJoin(config.Directory, name)},
-			personal: directory{fs: config.FS, path: config.FS.PathJoin(config.Directory, PersonalDirectory+suffix)},
+			public:   directory{fs: config.FS, path: publicPaths[suffix]},
+			personal: directory{fs: config.FS, path: cmp.Or(personalPaths[suffix], config.FS.PathJoin(config.Directory, PersonalDirectory+suffix))},
 		}}
 		err = errors.Join(reader.visitLogs(visit), reader.store.Close())
 		damagedPaths = append(damagedPaths, slices.Compact(reader.damagedPaths)...)

@@ -13,18 +13,18 @@ import (
 	"github.com/domicile-db/domicile/internal/net/transport"
 )
 
-// stampFileName is the file in each subdirectory of logs or rows that has the ID of its data directory. Peers
+// StampFileName is the file in each subdirectory of logs or rows that has the ID of its data directory. Peers
 // check only the latter, so a subdirectory of another cluster would otherwise take part in this one's logs.
-const stampFileName = "CLUSTER-ID"
+const StampFileName = "CLUSTER-ID"
 
 func writeStamp(directory string, id transport.ClusterID) error {
-	return filesync.WriteChecksummedFile(filepath.Join(directory, stampFileName), []byte(id.String()))
+	return filesync.WriteChecksummedFile(filepath.Join(directory, StampFileName), []byte(id.String()))
 }
 
 // stampEarlierSubdirectories stamps those of directories that a release without stamps has written.
 func stampEarlierSubdirectories(directories []string, id transport.ClusterID) error {
 	for _, directory := range directories {
-		_, err := os.Stat(filepath.Join(directory, stampFileName))
+		_, err := os.Stat(filepath.Join(directory, StampFileName))
 		if errors.Is(err, fs.ErrNotExist) {
 			err = writeStamp(directory, id)
 		}
@@ -56,18 +56,18 @@ func (a *Agent) ClaimSubdirectory(directory string) error {
 
 // isDataFile is false for the stamp, its temporary file, and the lost+found of a mount point.
 func isDataFile(entry fs.DirEntry) bool {
-	return !strings.HasPrefix(entry.Name(), stampFileName) && entry.Name() != "lost+found"
+	return !strings.HasPrefix(entry.Name(), StampFileName) && entry.Name() != "lost+found"
 }
 
 // checkStamp accepts a corrupt stamp, so that one damaged file does not make a disk foreign.
 func checkStamp(directory string, expectedIDs []transport.ClusterID) error {
 	const advice = "copy a data directory only as a whole, and start this node on its own files or on an empty data directory"
-	stamp, err := filesync.ReadChecksummedFile(filepath.Join(directory, stampFileName))
+	stamp, err := filesync.ReadChecksummedFile(filepath.Join(directory, StampFileName))
 	switch {
 	case errors.Is(err, filesync.ErrChecksum):
 		return nil
 	case errors.Is(err, fs.ErrNotExist):
-		return fmt.Errorf("%w, in part: %s has no file %s; %s", ErrForeignDisk, directory, stampFileName, advice)
+		return fmt.Errorf("%w, in part: %s has no file %s; %s", ErrForeignDisk, directory, StampFileName, advice)
 	case err == nil && !slices.ContainsFunc(expectedIDs, func(id transport.ClusterID) bool { return id.String() == string(stamp) }):
 		return fmt.Errorf("%w, in part: %s has cluster ID %s, expected %s; %s", ErrForeignDisk, directory, stamp, expectedIDs[len(expectedIDs)-1], advice)
 	}

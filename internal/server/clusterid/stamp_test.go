@@ -14,7 +14,7 @@ import (
 func TestSubdirectoryIsAcceptedOnlyWithAnIDOfItsDataDirectory(t *testing.T) {
 	directory := t.TempDir()
 	logDirectory := filepath.Join(directory, "log")
-	stampPath := filepath.Join(logDirectory, stampFileName)
+	stampPath := filepath.Join(logDirectory, StampFileName)
 	require.NoError(t, os.Mkdir(logDirectory, 0o700))
 	require.NoError(t, os.WriteFile(filepath.Join(logDirectory, "1.log"), nil, 0o600))
 	openAgent := func() *Agent {

@@ -42,6 +42,7 @@ import (
 	"github.com/domicile-db/domicile/internal/net/security"
 	"github.com/domicile-db/domicile/internal/net/transport"
 	"github.com/domicile-db/domicile/internal/server/backup"
+	"github.com/domicile-db/domicile/internal/server/clusterid"
 	"github.com/domicile-db/domicile/internal/server/config"
 	"github.com/domicile-db/domicile/internal/server/keycustody"
 	"github.com/domicile-db/domicile/internal/server/membership"
@@ -374,6 +375,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		Storage: raftlog.Options{
 			SegmentAge: n.chooseSegmentAge(), Cipher: n.cipher, GetMembershipVersion: n.host.directory.SumIncarnations,
 			MarkPath: n.prepareMarkPath(), MarkFS: vfs.Default, ClaimSubdirectory: n.host.clusterID.ClaimSubdirectory,
+			StampFileName: clusterid.StampFileName,
 		},
 		IsClockUsable: n.clock.Load().IsUsable,
 	}, n.logger)
