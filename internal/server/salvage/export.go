@@ -31,7 +31,9 @@ type exporter struct {
 // columnSummary describes the exported values of a column, in all homes.
 type columnSummary struct {
 	hasNull, hasInteger bool
-	minimum, maximum    int64
+	// hasImportedNull is set for a NULL in a row that psql cannot read.
+	hasImportedNull  bool
+	minimum, maximum int64
 }
 
 func (r *replayer) writeExport(ctx context.Context, era txn.Era) (err error) {
@@ -76,7 +78,8 @@ func (e *exporter) scanRows(span txn.Span, visit func(mergedRow) error) error {
 }
 
 func (e *exporter) writeHome(ctx context.Context, home txn.Home) error {
-	script := "\\set ON_ERROR_STOP on\n\\encoding UTF8\n"
+	// As in a dump, the two settings allow NULL in a NOT NULL personal column.
+	script := "\\set ON_ERROR_STOP on\n\\encoding UTF8\nSET check_function_bodies = off;\nSET row_security = off;\n"
 	if home == e.region {
 		// \copy would send the personal values before a gateway abroad refuses them.
 		name := parser.QuoteString(e.topology.GetHomeName(home))
@@ -95,7 +98,7 @@ func (e *exporter) writeHome(ctx context.Context, home txn.Home) error {
 			script += formatIdentityCheck(t)
 		}
 	}
-	return e.writeFile(filepath.Join(e.topology.GetHomeName(home), loadFileName), script+loadCommands)
+	return e.writeFile(filepath.Join(e.topology.GetHomeName(home), loadFileName), script+loadCommands+"RESET check_function_bodies;\nRESET row_security;\n")
 }
 
 // listTablesParentsFirst orders the tables so that each follows the parents of its subject links.
@@ -105,7 +108,7 @@ func (e *exporter) listTablesParentsFirst() (ordered []*catalog.Table) {
 	visitTable = func(t *catalog.Table) {
 		if !isVisited[t.ID] {
 			isVisited[t.ID] = true
-			for _, key := range listSubjectLinks(t) {
+			for _, key := range e.listSubjectLinks(t) {
 				visitTable(e.catalog.GetTable(key.Parent))
 			}
 			ordered = append(ordered, t)
@@ -117,9 +120,19 @@ func (e *exporter) listTablesParentsFirst() (ordered []*catalog.Table) {
 	return ordered
 }
 
-// listSubjectLinks returns the foreign keys that must exist before the rows, because CREATE TABLE needs them to accept personal columns.
-func listSubjectLinks(t *catalog.Table) []catalog.ForeignKey {
-	return slices.DeleteFunc(slices.Clone(t.ForeignKeys), func(key catalog.ForeignKey) bool { return !key.IsSubjectLink || key.Parent == t.ID })
+// listSubjectLinks returns the foreign keys of t that satisfy precedesRows.
+func (e *exporter) listSubjectLinks(t *catalog.Table) []catalog.ForeignKey {
+	return slices.DeleteFunc(slices.Clone(t.ForeignKeys), func(key catalog.ForeignKey) bool { return !e.precedesRows(t, &key) })
+}
+
+// precedesRows reports whether key, of t, is a subject link that is part of CREATE TABLE. Rows may violate one that is NOT VALID,
+// so that follows them unless a personal column would have no data subject without it.
+func (e *exporter) precedesRows(t *catalog.Table, key *catalog.ForeignKey) bool {
+	if !key.IsSubjectLink || key.Parent == t.ID {
+		return false
+	}
+	canBeSubject := t.HasPrimaryKey() && len(t.GetKeyColumns()) == 1
+	return !key.IsNotValid || !canBeSubject && slices.ContainsFunc(e.catalog.ListErasedTables(t), (*catalog.Table).HasPersonalColumn)
 }
 
 func (e *exporter) writeRecordList() error {

@@ -26,7 +26,7 @@ type linkCache struct {
 
 func (e *exporter) newParentChecker(t *catalog.Table) *parentChecker {
 	c := &parentChecker{exporter: e}
-	for _, key := range listSubjectLinks(t) {
+	for _, key := range e.listSubjectLinks(t) {
 		parent := e.catalog.GetTable(key.Parent)
 		c.links = append(c.links, linkCache{key: key, parent: table.Open(e.catalog, parent), parentChecker: e.newParentChecker(parent)})
 	}

@@ -79,7 +79,7 @@ func (e *exporter) addTable(s *script, t *catalog.Table) {
 	if t.HasPrimaryKey() {
 		elements = append(elements, fmt.Sprintf("CONSTRAINT %s PRIMARY KEY %s", quoteIdentifier(t.PrimaryKeyName), formatColumnList(t, t.PrimaryKey)))
 	}
-	for _, key := range listSubjectLinks(t) {
+	for _, key := range e.listSubjectLinks(t) {
 		elements = append(elements, e.formatForeignKey(t, key))
 	}
 	var options string
@@ -106,8 +106,16 @@ func (e *exporter) formatColumn(t *catalog.Table, ordinal int) string {
 	if e.isIdentity(column) {
 		sequence, kinds := e.catalog.FindOwnedSequence(t, ordinal), map[catalog.Identity]string{catalog.IdentityAlways: "ALWAYS", catalog.IdentityByDefault: "BY DEFAULT"}
 		return fmt.Sprintf("%s GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)", text, kinds[column.Identity], quoteIdentifier(sequence.Name), formatSequenceOptions(sequence))
+	} else if e.isNotNullBeforeRows(column) {
+		return text + " NOT NULL"
 	}
 	return text
+}
+
+// isNotNullBeforeRows reports whether CREATE TABLE has the NOT NULL of column. loadFileName may store NULL in a personal
+// column nevertheless, for a value that is erased, missing or in another region.
+func (e *exporter) isNotNullBeforeRows(column *catalog.Column) bool {
+	return column.IsNotNull && column.Type.IsPersonal && !e.getSummary(column).hasImportedNull
 }
 
 func (e *exporter) formatForeignKey(t *catalog.Table, key catalog.ForeignKey) string {
@@ -141,7 +149,7 @@ func (e *exporter) formatForeignKey(t *catalog.Table, key catalog.ForeignKey) st
 
 func (e *exporter) isSubjectLinkTarget(t *catalog.Table, index *catalog.Index) bool {
 	return slices.ContainsFunc(e.catalog.ListChildren(t.ID), func(child *catalog.Table) bool {
-		return slices.ContainsFunc(listSubjectLinks(child), func(key catalog.ForeignKey) bool { return key.ParentIndex == index.ID })
+		return slices.ContainsFunc(e.listSubjectLinks(child), func(key catalog.ForeignKey) bool { return key.ParentIndex == index.ID })
 	})
 }
 
@@ -215,15 +223,18 @@ func (e *exporter) formatPostData() (_ string, err error) {
 	addKeys := func(isSelected func(*catalog.Table, *catalog.ForeignKey) bool) {
 		for _, t := range e.catalog.ListTables() {
 			for _, key := range t.ForeignKeys {
-				if isSelected(t, &key) && (!key.IsSubjectLink || key.Parent == t.ID) {
+				if isSelected(t, &key) && !e.precedesRows(t, &key) {
 					addConstraint(t, key.Name, e.formatForeignKey(t, key), "", key.Validity)
 				}
 			}
 		}
 	}
-	addKeys(func(_ *catalog.Table, key *catalog.ForeignKey) bool { return key.IsOwnerLink })
+	namesSubject := func(t *catalog.Table, key *catalog.ForeignKey) bool {
+		return key.IsOwnerLink || key.IsSubjectLink && key.Parent != t.ID
+	}
+	addKeys(namesSubject)
 	addKeys(func(t *catalog.Table, key *catalog.ForeignKey) bool {
-		return !key.IsOwnerLink && !e.followsDisabling(t, key)
+		return !namesSubject(t, key) && !e.followsDisabling(t, key)
 	})
 	for _, t := range e.catalog.ListTables() {
 		if t.SkipsForeignKeys {
@@ -231,7 +242,7 @@ func (e *exporter) formatPostData() (_ string, err error) {
 		}
 	}
 	addKeys(func(t *catalog.Table, key *catalog.ForeignKey) bool {
-		return !key.IsOwnerLink && e.followsDisabling(t, key)
+		return !namesSubject(t, key) && e.followsDisabling(t, key)
 	})
 	e.addRoutinesAndViews(&s)
 	e.addTriggers(&s)
@@ -267,7 +278,7 @@ func (e *exporter) addColumnOptions(s *script, t *catalog.Table, ordinal int) {
 		s.addStatement("ALTER SEQUENCE %s OWNED BY %s.%s", formatQualifiedName(sequence.Schema, sequence.Name), tableName, name)
 	}
 	switch {
-	case !column.IsNotNull || slices.Contains(t.PrimaryKey, ordinal):
+	case !column.IsNotNull || slices.Contains(t.PrimaryKey, ordinal) || e.isNotNullBeforeRows(column):
 	case e.getSummary(column).hasNull:
 		e.report.addProblem("Column %s of %s loses NOT NULL, because it has erased or missing values.", name, tableName)
 	default:

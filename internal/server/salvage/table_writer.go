@@ -130,6 +130,10 @@ func (w *tableWriter) writeRow(found mergedRow, values []value.Value, hasParents
 		w.listRow(values, "", problemOrphan)
 		return w.orphans.writeRecord(fields)
 	case !w.isReadableByPsql(fields):
+		for i, field := range fields {
+			summary := w.getSummary(&columns[i])
+			summary.hasImportedNull = summary.hasImportedNull || field == nil
+		}
 		return w.importedRows.writeRecord(fields)
 	}
 	return w.bufferRow(bufferedRow{values, fields})

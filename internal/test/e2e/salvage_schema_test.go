@@ -70,3 +70,25 @@ func TestSalvageKeepsAnIntactCounterBelowAnExplicitKey(t *testing.T) {
 	}
 	connect(t, target, "eu").requireRows("t", "INSERT INTO products DEFAULT VALUES RETURNING id > 1")
 }
+
+func TestSalvageLoadsTheRowsThatPrecedeALinkThatIsNotValid(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}}
+	cluster := devtest.Start(t, devtest.Options{Settings: settings})
+	c := connect(t, cluster, "eu")
+	c.query(`CREATE TABLE riders (id int PRIMARY KEY, name personal.text); CREATE TABLE trips (rider_id int, id int, PRIMARY KEY (rider_id, id));
+		CREATE TABLE profiles (id int PRIMARY KEY, phone personal.text)`)
+	c.query("INSERT INTO riders VALUES (1, 'Ada Lovelace'); INSERT INTO trips VALUES (1, 1), (2, 1); INSERT INTO profiles VALUES (1, 'phone-one'), (2, 'phone-two')")
+	c.query("ALTER TABLE trips ADD FOREIGN KEY (rider_id) REFERENCES riders NOT VALID")
+	c.query("ALTER TABLE profiles ADD FOREIGN KEY (id) REFERENCES riders NOT VALID")
+	applyFault(t, cluster.Kill, "eu")
+	export, target := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-")), devtest.Start(t, devtest.Options{Settings: settings})
+	for _, script := range []string{"schema.sql", "eu/load.sql", "post-data.sql"} {
+		require.NotContains(t, export.runScript(target, "eu", script), "ERROR")
+	}
+	c = connect(t, target, "eu")
+	c.requireRows("1|1;2|1", "SELECT * FROM trips ORDER BY 1")
+	c.requireCode("23503", "INSERT INTO trips VALUES (3, 1)")
+	c.query("CALL domicile.erase('riders', 'eu', 1)")
+	c.requireRows("1|;2|phone-two", "SELECT id, coalesce(phone, '') FROM profiles ORDER BY 1")
+}

@@ -248,7 +248,7 @@ func TestSalvageRoundTrip(t *testing.T) {
 	require.NotContains(t, eu.readFiles("*.*")+eu.readFiles("*/*"), "canary-us")
 	require.NotContains(t, us.readFiles("*.*")+us.readFiles("*/*"), "canary-e")
 	require.NotContains(t, eu.readFiles("*/*"), "canary-erased")
-	require.Contains(t, eu.report, "Column name of public.riders loses NOT NULL")
+	require.NotContains(t, eu.report, "loses NOT NULL")
 	require.NotContains(t, eu.report+us.report, "may be missing")
 
 	target := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: regions}})
@@ -281,6 +281,7 @@ func TestSalvageRoundTrip(t *testing.T) {
 	require.Contains(t, eu.readFiles("post-data.sql"), "slice = '2/2', copy_data = true")
 	require.Contains(t, eu.readFiles("post-data.sql"), "IMMUTABLE COST 0.5 STRICT")
 	session.query("INSERT INTO zones VALUES (1, NULL)")
+	session.requireRows("NO", "SELECT is_nullable FROM information_schema.columns WHERE table_name = 'riders' AND column_name = 'name'")
 	session.requireCode("23503", "INSERT INTO zones VALUES (NULL, 1)")
 	session.query("CALL domicile.erase('riders', 'eu', 2)")
 	session.requireRows("0", "SELECT count(token) FROM cards")
