@@ -111,7 +111,7 @@ func (s *sequenceState) findResetBound(sequence *catalog.Sequence) (last int64, 
 	reset := s.getReset(sequence)
 	drawnCount := reset.CountReservedValues(s.region, s.getCounter(s.region, sequence))
 	if !s.leavesValues(sequence, reset) {
-		// No table has keys up to there and still uses the sequence, so the reset was a mistake.
+		// The reset may have been a mistake, so boundReader.addKeyBounds reads the keys that it has skipped.
 		return s.findLastValue(sequence, drawnCount)
 	} else if last, exists = s.findLastValue(sequence, max(drawnCount, reset.FindFloorIndex(sequence, s.region, s.regionCount))); exists {
 		return last, true

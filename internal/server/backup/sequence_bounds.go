@@ -40,7 +40,7 @@ func (a *Agent) findSequenceBounds(ctx context.Context, j *job) (err error) {
 
 // readNewerBackups reads each backup with a copy of template.
 func (a *Agent) readNewerBackups(ctx context.Context, j *job, template boundReader) error {
-	template.targetEntries = template.target.catalog.ListSequenceEntries()
+	template.targetEntries, template.homes = template.target.catalog.ListSequenceEntries(), a.listOwnHomes()
 	for _, name := range slices.Sorted(maps.Keys(j.request.Newer)) {
 		r := template
 		if name == j.request.Name {
@@ -68,6 +68,8 @@ type boundReader struct {
 	target        *sequenceState
 	targetEntries []catalog.SequenceEntry
 	restoredTime  txn.Time
+	// homes are those with a chain in the region.
+	homes txn.HomeSet
 	// isRecovery means that target is the cluster that wrote the backup. Then it may have any prefix of the backup's history.
 	isRecovery bool
 	// restoredSeal is zero unless target is a position of this backup.
@@ -83,6 +85,8 @@ type boundReader struct {
 	sequences *catalog.SequenceTracker
 	// isLater means that current follows the restored state.
 	isLater bool
+	// keyColumns is keyed by a table of the backup.
+	keyColumns map[txn.RelationID][]keyColumn
 }
 
 // skipDamage returns err unless it proves damage.
@@ -102,6 +106,7 @@ func (r *boundReader) readBackup(ctx context.Context, b *archive.Backup) error {
 	// The chain of the region has its counters and home Global, however early another has ended.
 	chain := b.OpenChain(r.target.region, manifest.Seal)
 	r.isLater = !b.IsContinuous || r.restoredSeal == txn.Seal{} && manifest.Seal.Time > r.restoredTime
+	isBaseLater := r.isLater
 	if b.IsContinuous {
 		end, err := readChainEnd(chain, 0)
 		if err != nil {
@@ -114,10 +119,13 @@ func (r *boundReader) readBackup(ctx context.Context, b *archive.Backup) error {
 		return err
 	}
 	if b.IsContinuous {
-		err = r.readChain(ctx, chain)
+		err = r.visitIncrements(ctx, chain, r.applyIncrement)
 	}
 	r.addCounterBounds(func(int64) bool { return true })
-	return err
+	if err != nil || len(r.keyColumns) == 0 {
+		return err
+	}
+	return r.addKeyBounds(ctx, b, manifest, isBaseLater)
 }
 
 // followsRestore reports whether the restored state lacks something through seal, which has time.
@@ -126,6 +134,12 @@ func (r *boundReader) followsRestore(seal txn.Seal, time txn.Time) bool {
 		return r.restoredSeal.Less(seal)
 	}
 	return time > r.restoredTime
+}
+
+// isLaterChange reports whether the restored state lacks change.
+func (r *boundReader) isLaterChange(change *archive.Row) bool {
+	seal := newBoundary(change).Seal
+	return seal == r.restoredSeal || r.followsRestore(seal, change.Position.Time)
 }
 
 func (r *boundReader) readSegments(ctx context.Context, b *archive.Backup, manifest archive.Manifest) error {
@@ -160,8 +174,8 @@ func mayHaveCounters(segment archive.Segment) bool {
 	})
 }
 
-// readChain continues after a damaged increment, since each change has its whole row.
-func (r *boundReader) readChain(ctx context.Context, chain archive.Chain) error {
+// visitIncrements continues after a damaged increment, since each change has its whole row.
+func (r *boundReader) visitIncrements(ctx context.Context, chain archive.Chain, visit func(changes []archive.Row)) error {
 	lastNumber, err := chain.FindLastNumber()
 	for number := uint64(1); number <= lastNumber && err == nil; number++ {
 		var changes []archive.Row
@@ -169,15 +183,19 @@ func (r *boundReader) readChain(ctx context.Context, chain archive.Chain) error 
 		if readErr == nil {
 			changes, readErr = chain.ReadChanges(increment)
 		}
-		// An increment has the changes of home Global last.
-		changes = slices.DeleteFunc(changes, func(change archive.Row) bool { return !sql.IsCounterRow(change.Key) && !isCatalogRow(change.Key) })
-		slices.SortStableFunc(changes, func(a, b archive.Row) int {
-			return cmp.Or(newBoundary(&a).Seal.Compare(newBoundary(&b).Seal), cmp.Compare(rankCatalogLast(a.Key), rankCatalogLast(b.Key)))
-		})
-		r.applyChanges(changes)
+		visit(changes)
 		err = cmp.Or(r.skipDamage(readErr), context.Cause(ctx))
 	}
 	return err
+}
+
+func (r *boundReader) applyIncrement(changes []archive.Row) {
+	// An increment has the changes of home Global last.
+	changes = slices.DeleteFunc(changes, func(change archive.Row) bool { return !sql.IsCounterRow(change.Key) && !isCatalogRow(change.Key) })
+	slices.SortStableFunc(changes, func(a, b archive.Row) int {
+		return cmp.Or(newBoundary(&a).Seal.Compare(newBoundary(&b).Seal), cmp.Compare(rankCatalogLast(a.Key), rankCatalogLast(b.Key)))
+	})
+	r.applyChanges(changes)
 }
 
 func isCatalogRow(key txn.Key) bool {
@@ -209,8 +227,7 @@ func (r *boundReader) applyChanges(changes []archive.Row) {
 			r.current.counters[string(key)] = append(row.Row(nil), changes[0].Row...)
 		}
 		for i := range count {
-			seal := newBoundary(&changes[i]).Seal
-			r.isLater = r.isLater || seal == r.restoredSeal || r.followsRestore(seal, changes[i].Position.Time)
+			r.isLater = r.isLater || r.isLaterChange(&changes[i])
 		}
 		changes = changes[count:]
 	}
@@ -276,6 +293,9 @@ func (r *boundReader) addResetBounds(sequence, other *catalog.Sequence, version 
 			continue
 		} else if last, exists := newer.findResetBound(other); exists {
 			r.addBound(sequence, last, txn.Global)
+		}
+		if !newer.leavesValues(other, newer.getReset(other)) {
+			r.addKeyColumns(sequence, other)
 		}
 	}
 }

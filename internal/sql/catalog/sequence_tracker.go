@@ -90,6 +90,9 @@ func (t *SequenceTracker) setStage(stage *Stage) {
 	}
 }
 
+// LoadCatalog returns the published catalog.
+func (t *SequenceTracker) LoadCatalog() (*Catalog, error) { return Load(t.rows) }
+
 // ListEntries returns the published and the staged sequences that satisfy isSelected, in no order.
 func (t *SequenceTracker) ListEntries(isSelected func(counterID int64) bool) []SequenceEntry {
 	selected := slices.DeleteFunc(slices.Clone(t.staged), func(entry SequenceEntry) bool { return !isSelected(entry.CounterID) })
