@@ -189,7 +189,8 @@ func (sources sourceSet) loadInputs(record *shard.StoredRecord) (_ *workspace.In
 	}
 	// These come last, because they may have only an interval for a row with pending adds.
 	for _, s := range sources {
-		if retained := s.FindRetainedInputs(record, s.ownsKey); retained != nil {
+		// The inputs of a record before the switch are those of other buckets.
+		if retained := s.FindRetainedInputs(record, s.ownsKey); retained != nil && record.Position.Era >= s.switchEra {
 			readers = append(readers, inputReader{s, retained})
 		}
 	}
@@ -226,7 +227,7 @@ func appendSpanInputs(rows []workspace.Write, readers []inputReader, span txn.Sp
 	var read bucketSet
 	for _, reader := range readers {
 		appendRow := func(key txn.Key, v version) bool {
-			if v.Row != nil && span.Contains(key) && !read.contains(key.GetBucket()) {
+			if v.Row != nil && span.Contains(key) && reader.ownsKey(key) && !read.contains(key.GetBucket()) {
 				rows = append(rows, workspace.Write{Key: key, Row: v.Row})
 			}
 			return true

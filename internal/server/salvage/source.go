@@ -26,6 +26,8 @@ type source struct {
 	*executor.StoredCheckpoint
 	directory string
 	buckets   bucketSet
+	// switchEra is the first era after the last move of buckets in the region of the checkpoint.
+	switchEra txn.Era
 	rows      *storage.SurvivingRows
 	// mayHaveLaterRows is set if rows is not that of the checkpoint.
 	mayHaveLaterRows bool
@@ -99,7 +101,7 @@ func (j *job) openSource(n storedNode) (*source, error) {
 		j.report.addProblem("The checkpoint in %s is damaged in %d key ranges.", n.directory, len(rows.Damaged))
 	}
 	s := newSource(checkpoint, rows, func(bucket txn.Bucket) bool { return hasWholeBucket(checkpoint, j.topology.GetLocation(n.id), bucket) })
-	s.directory = n.directory
+	s.directory, s.switchEra = n.directory, checkpoint.History.GetBucketMaps().GetState(j.topology.GetLocation(n.id).Region).SwitchEra
 	return s, nil
 }
 
