@@ -45,7 +45,7 @@ func (t *Transaction) CheckDeferredKeys(store kv.Store, last *Call) error {
 }
 
 func hasCommitWork(budget *eval.Budget) bool {
-	return budget.HasDeferredChecks() || budget.RowChanges.NeedsOrder()
+	return budget.HasDeferredChecks() || budget.RowChanges.MayNeedOrder()
 }
 
 func (x *execution) runCommitWork() (err error) {

@@ -29,7 +29,10 @@ type decoder struct {
 	history *cataloghistory.History
 	// publications is those of the stream's start. Each also applies to the catalogs that lack its name.
 	publications []*catalog.Object
-	relations    map[txn.RelationID]*relation
+	// foreignRelations has the tables without rows in the homes of the slot, and relations the others.
+	relations, foreignRelations map[txn.RelationID]*relation
+	// stageOutcome is nil unless a staged change writes rows in the current era.
+	stageOutcome *catalog.Catalog
 	// startLSN is the lowest commit LSN to send.
 	startLSN value.LSN
 	// endPosition bounds the pages.
@@ -96,7 +99,7 @@ func (d *decoder) decodePage(ctx context.Context, page *changelog.Page) error {
 // addChange numbers a change of the open transaction, and buffers it if it has a relation and is published.
 func (d *decoder) addChange(ctx context.Context, change rowChange) {
 	awaitsCopy := change.relation.isCopied() && !d.point.HasCopied(change.Key)
-	if operation, _ := classifyChange(change.Change); change.relation != nil && slices.Contains(change.relation.operations, operation) && !awaitsCopy {
+	if change.relation != nil && slices.Contains(change.relation.operations, change.getOperation()) && !awaitsCopy {
 		d.buffered = append(d.buffered, change)
 	}
 	t := &d.transaction
@@ -146,11 +149,11 @@ func (d *decoder) enterCatalog(ctx context.Context) error {
 			return err
 		}
 	}
-	previous := d.relations
+	previous, previousForeign := d.relations, d.foreignRelations
 	if err := d.loadRelations(ctx); err != nil {
 		return err
 	}
-	return d.sendTruncations(ctx, start, previous)
+	return d.sendTruncations(ctx, start, previous, previousForeign)
 }
 
 // assignLSNs numbers the open transaction, unless it has its numbers.

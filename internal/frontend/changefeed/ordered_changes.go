@@ -63,15 +63,18 @@ func (d *decoder) addOrderedChanges(ctx context.Context) {
 			continue
 		}
 		o.lastChanges[change.Key.ViewString()] = change
-		d.addChange(ctx, rowChange{relation: r, Change: &changelog.Change{Key: change.Key, Row: change.Row, Previous: change.Previous}})
+		d.addChange(ctx, rowChange{relation: r, isKeyUpdate: change.IsKeyUpdate, Change: &changelog.Change{Key: change.Key, Row: change.Row, Previous: change.Previous}})
 	}
 	o.unsent = nil
 }
 
-// resolveLayout returns the relation that describes the changes of a statement. It returns nil if its transaction has then truncated or
-// dropped the table, or if the slot sends the table's writes instead.
+// resolveLayout returns the relation that describes the changes of a statement. It returns nil if the slot sends the table's writes
+// instead, or if one transaction has both created and emptied the table.
 func (d *decoder) resolveLayout(layout *catalog.Table) *relation {
 	r := d.findRelation(layout.ID)
+	if r == nil {
+		r = d.resolveEmptiedTable(layout)
+	}
 	hasSameField := func(a, b catalog.Column) bool { return a.Field == b.Field }
 	if r == nil || r.isResent {
 		return nil
@@ -81,6 +84,23 @@ func (d *decoder) resolveLayout(layout *catalog.Table) *relation {
 	earlier := *r.Table
 	earlier.Kind, earlier.Columns, earlier.PrimaryKey, earlier.PrimaryKeyName = layout.Kind, layout.Columns, layout.PrimaryKey, layout.PrimaryKeyName
 	return &relation{Table: &earlier, definitions: r.definitions, operations: r.operations}
+}
+
+// resolveEmptiedTable returns the relation of a table that the stage has written and then truncated or dropped, or nil.
+func (d *decoder) resolveEmptiedTable(layout *catalog.Table) *relation {
+	if d.stageOutcome == nil {
+		return nil
+	}
+	base := d.history.GetCatalog().Stage.Base
+	r := &relation{Table: base.FindTableByIdentity(layout.GetIdentity()), definitions: base}
+	if r.Table == nil {
+		return nil
+	}
+	// A Truncate message has preceded the transaction, and must not be followed by the rows that it removes.
+	if r.operations = d.listOperations(r); d.stageOutcome.FindTableByIdentity(layout.GetIdentity()) != nil && slices.Contains(r.operations, catalog.TruncateOperation) {
+		r.operations = nil
+	}
+	return r
 }
 
 // findRelation also takes the ID that a table had before the ADD PRIMARY KEY of the stage.

@@ -150,6 +150,17 @@ type rowChange struct {
 	relation *relation
 	// unconverted, unless it is nil, is the definition of Previous. An update leaves the columns that were converted since unchanged.
 	unconverted *catalog.Table
+	// isKeyUpdate is that of catalog.OrderedChange.
+	isKeyUpdate bool
+}
+
+// getOperation returns the operation that a publication needs for c.
+func (c rowChange) getOperation() string {
+	if c.isKeyUpdate {
+		return catalog.UpdateOperation
+	}
+	operation, _ := classifyChange(c.Change)
+	return operation
 }
 
 func (e *encoder) appendChange(lsn value.LSN, change rowChange) {

@@ -40,7 +40,10 @@ func (d *decoder) loadRelations(ctx context.Context) error {
 		applied = nil // those of a TableSync are no client's
 	}
 	d.point.NextRelationID, d.point.HasWorld = current.GetSlotRelationID(), service.readsWorld(current, applied) || service.readsWorld(outcome, applied)
-	d.relations, d.described = map[txn.RelationID]*relation{}, map[uint32]*relation{}
+	d.relations, d.foreignRelations, d.described = map[txn.RelationID]*relation{}, map[txn.RelationID]*relation{}, map[uint32]*relation{}
+	if d.stageOutcome = nil; outcome != current {
+		d.stageOutcome = outcome
+	}
 	for _, t := range current.ListTables() {
 		if !isStaged(t) {
 			d.addRelation(&relation{Table: t, definitions: current})
@@ -64,13 +67,19 @@ func (d *decoder) loadRelations(ctx context.Context) error {
 
 // addRelation returns r.
 func (d *decoder) addRelation(r *relation) *relation {
-	for _, object := range d.publications {
-		if publication := cmp.Or(r.definitions.FindObject(object.Kind, "", object.Name), object).Publication; publication.HasTable(r.Table) {
-			r.operations = append(r.operations, publication.Operations...)
-		}
-	}
-	if slices.ContainsFunc(d.listHomes(), r.MayHaveRowsIn) {
+	if r.operations = d.listOperations(r); slices.ContainsFunc(d.listHomes(), r.MayHaveRowsIn) {
 		d.relations[r.ID] = r
+	} else {
+		d.foreignRelations[r.ID] = r
 	}
 	return r
+}
+
+func (d *decoder) listOperations(r *relation) (operations []string) {
+	for _, object := range d.publications {
+		if publication := cmp.Or(r.definitions.FindObject(object.Kind, "", object.Name), object).Publication; publication.HasTable(r.Table) {
+			operations = append(operations, publication.Operations...)
+		}
+	}
+	return operations
 }

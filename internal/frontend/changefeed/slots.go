@@ -244,19 +244,16 @@ func (s *Service) DropSlot(ctx context.Context, writer gateway.EffectWriter, nam
 		return err
 	} else if state := listing.states[name]; s.isActive(&state) {
 		return newActiveError(name)
+	} else if state.SynchronizesTable {
+		return s.dropSyncSlot(ctx, writer, &listing, state.SlotRegistration)
 	}
-	return s.deleteSlot(ctx, writer, &listing, name)
+	return s.deleteSlot(writer, &listing, name)
 }
 
-func (s *Service) deleteSlot(ctx context.Context, writer gateway.EffectWriter, listing *slotListing, name string) error {
+func (s *Service) deleteSlot(writer gateway.EffectWriter, listing *slotListing, name string) error {
 	registration, _ := listing.global.Get(s.buildRegistrationKey(name), 0)
 	if registration == nil {
 		return newMissingError(name)
-	}
-	if listing.states[name].SynchronizesTable {
-		if err := s.storeSyncEnd(ctx, writer); err != nil {
-			return err
-		}
 	}
 	if err := swapRow(writer.WriteEffect, s.buildRegistrationKey(name), registration, nil, newMissingError(name)); err != nil {
 		return err

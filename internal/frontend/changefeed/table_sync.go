@@ -83,6 +83,18 @@ func (l *slotListing) hasSyncAbove(position txn.Position) bool {
 	return position.Less(l.syncEnd)
 }
 
+// dropSyncSlot succeeds once a write in the home has ended the slot. A subscriber takes any error to mean that the slot still exists,
+// and then never finishes its table, while a cut can hide the outcome of the global write.
+func (s *Service) dropSyncSlot(ctx context.Context, writer gateway.EffectWriter, listing *slotListing, registration catalog.SlotRegistration) error {
+	if err := s.storeSyncEnd(ctx, writer); err != nil {
+		return err
+	} else if err := s.storeAbandonedState(listing, registration); err != nil {
+		return err
+	}
+	s.abandonSlot(ctx, registration)
+	return nil
+}
+
 // storeSyncEnd precedes the drop of a slot with SynchronizesTable, since its subscriber's main slot may be far behind it.
 func (s *Service) storeSyncEnd(ctx context.Context, writer gateway.EffectWriter) error {
 	for conflict := errors.New("another drop has stored its position"); ; {

@@ -28,7 +28,9 @@ func (s *Service) EndSession(ctx context.Context, id SessionID) {
 func (s *Service) dropAbandonedSlots(ctx context.Context, listing *slotListing) {
 	for _, state := range listing.states {
 		if _, isOpen := s.sessions.Load(SessionID(state.SessionID)); state.SessionID != 0 && state.SessionNode == s.Gateway.Self && !isOpen && ctx.Err() == nil {
-			_ = s.deleteSlot(ctx, s.Gateway.NewEffectWriter(), listing, state.Name) // MaintainSlots repeats it
+			if writer := s.Gateway.NewEffectWriter(); !state.SynchronizesTable || s.storeSyncEnd(ctx, writer) == nil {
+				_ = s.deleteSlot(writer, listing, state.Name) // MaintainSlots repeats it
+			}
 		}
 	}
 }
@@ -36,6 +38,10 @@ func (s *Service) dropAbandonedSlots(ctx context.Context, listing *slotListing) 
 // abandonCreation turns a slot without a state into a temporary one without a connection, which MaintainSlots then drops.
 // Deleting its registration directly could undo a concurrent CreateSlot that completes it.
 func (s *Service) abandonCreation(listing *slotListing, registration catalog.SlotRegistration) {
+	_ = s.storeAbandonedState(listing, registration) // MaintainSlots repeats it
+}
+
+func (s *Service) storeAbandonedState(listing *slotListing, registration catalog.SlotRegistration) error {
 	state := catalog.SlotState{SlotRegistration: registration, IsLost: true, SessionID: rand.Uint64() | 1, SessionNode: s.Gateway.Self}
-	_ = s.storeState(listing, &state) // MaintainSlots repeats it
+	return s.storeState(listing, &state)
 }

@@ -22,8 +22,8 @@ const (
 	syncTruncationTimeout = 2 * time.Second
 )
 
-// sendTruncations follows loadRelations, which has replaced previous. A table that has a new ID has lost all its rows.
-func (d *decoder) sendTruncations(ctx context.Context, eraStart txn.Seal, previous map[txn.RelationID]*relation) error {
+// sendTruncations follows loadRelations, which has replaced previous and previousForeign. A table that has a new ID has lost all its rows.
+func (d *decoder) sendTruncations(ctx context.Context, eraStart txn.Seal, previous, previousForeign map[txn.RelationID]*relation) error {
 	previousIDs := map[catalog.TableIdentity]txn.RelationID{}
 	for id, r := range previous {
 		previousIDs[r.GetIdentity()] = id
@@ -50,6 +50,9 @@ func (d *decoder) sendTruncations(ctx context.Context, eraStart txn.Seal, previo
 	truncated = slices.DeleteFunc(truncated, func(r *relation) bool {
 		return !slices.Contains(r.operations, catalog.TruncateOperation) || r.hasNewKey() && !r.isResent
 	})
+	if d.point.NextRelationID != 0 {
+		truncated = d.addReferencingTables(truncated, previousForeign)
+	}
 	slices.SortFunc(truncated, func(a, b *relation) int { return int(a.ID) - int(b.ID) })
 	if len(truncated) > 0 {
 		if d.point.TruncationEra = eraStart.Era; d.publishTransaction() {
@@ -63,6 +66,36 @@ func (d *decoder) sendTruncations(ctx context.Context, eraStart txn.Seal, previo
 	d.point.AwaitsOtherSlots = d.point.NextRelationID != 0
 	d.sendFragment(ctx)
 	return d.awaitOtherSlots(ctx)
+}
+
+// addReferencingTables extends truncated by the tables of other homes that were truncated with them, and that reference them directly
+// or through each other. A subscriber with those foreign keys refuses a truncation without them.
+func (d *decoder) addReferencingTables(truncated []*relation, previousForeign map[txn.RelationID]*relation) []*relation {
+	for i := 0; i < len(truncated); i++ {
+		for id, r := range d.foreignRelations {
+			isTruncated := previousForeign[id] == nil && r.isReplaced() && r.KeylessID == 0 && slices.Contains(r.operations, catalog.TruncateOperation)
+			isReferencing := slices.ContainsFunc(r.ForeignKeys, func(key catalog.ForeignKey) bool { return key.Parent == truncated[i].ID })
+			if isTruncated && isReferencing && !slices.Contains(truncated, r) {
+				truncated = append(truncated, r)
+			}
+		}
+	}
+	return truncated
+}
+
+// mayBeTruncatedBy reports whether the slots of region send truncations of r, for its own rows or through addReferencingTables.
+func (d *decoder) mayBeTruncatedBy(region txn.Home, r *relation) bool {
+	for tables, i := []*catalog.Table{r.Table}, 0; i < len(tables); i++ {
+		if t := tables[i]; t.Kind == catalog.HomedByColumn || t.Home == region || t.Home == d.stream.service.getWorld() && SendsWorld(region) {
+			return true
+		}
+		for _, key := range tables[i].ForeignKeys {
+			if parent := r.definitions.GetTable(key.Parent); parent != nil && !slices.Contains(tables, parent) {
+				tables = append(tables, parent)
+			}
+		}
+	}
+	return false
 }
 
 // isReplaced reports whether TRUNCATE or ADD PRIMARY KEY has given r its ID.
@@ -100,7 +133,7 @@ func (d *decoder) findLaggingSlot(ctx context.Context) (string, error) {
 		home := txn.Home(index)
 		var shared []*relation
 		for _, r := range d.relations {
-			isShared := home == service.Home && slice.Count > 1 || home != service.Home && r.Kind == catalog.HomedByColumn && d.point.NextRelationID != 0
+			isShared := home == service.Home && slice.Count > 1 || home != service.Home && d.point.NextRelationID != 0 && d.mayBeTruncatedBy(home, r)
 			if isShared && r.isReplaced() && len(r.operations) > 0 {
 				shared = append(shared, r)
 			}

@@ -28,6 +28,8 @@ type OrderedChange struct {
 	// Row is nil for a deletion, and Previous for an insertion. Previous has only the fields that a change feed sends.
 	// Both are nil for a write that a rollback has reverted.
 	Row, Previous row.Row
+	// IsKeyUpdate marks the deletion and the insertion of an update that changes a key.
+	IsKeyUpdate bool
 }
 
 // listPartitionValues returns an integer for each bucket of home 0.
@@ -105,6 +107,7 @@ func (p *orderedPart) appendChange(index int, change *OrderedChange, layout stri
 	w.PutBytes(change.Key)
 	w.PutBytes(change.Row)
 	w.PutBytes(change.Previous)
+	w.PutBool(change.IsKeyUpdate)
 }
 
 // DecodeOrderedChanges visits the changes in a row of txn.OrderedChangeRelation, each with its index in the transaction. layouts
@@ -126,7 +129,7 @@ func DecodeOrderedChanges(stored row.Row, layouts map[string]*Table, visit func(
 			}
 			tables = append(tables, layouts[string(encoded)])
 		}
-		change := OrderedChange{Key: txn.DecodeKey(&r), Row: r.GetBytes(), Previous: r.GetBytes()}
+		change := OrderedChange{Key: txn.DecodeKey(&r), Row: r.GetBytes(), Previous: r.GetBytes(), IsKeyUpdate: r.GetBool()}
 		if r.Err() != nil || tableIndex >= uint64(len(tables)) {
 			return errors.New("a row of ordered changes is corrupt")
 		}
@@ -141,6 +144,8 @@ func getNumber(r *codec.Reader) int         { return int(r.GetUint()) }
 
 func (t *Table) encodeLayout() (w codec.Writer) {
 	w.PutUint(uint64(t.ID))
+	w.PutUint(uint64(t.OriginalID))
+	w.PutFixed64(uint64(t.CreatedAt))
 	w.PutByte(byte(t.Kind))
 	w.PutString(t.PrimaryKeyName)
 	codec.PutList(&w, t.PrimaryKey, putNumber)
@@ -157,7 +162,8 @@ func (t *Table) encodeLayout() (w codec.Writer) {
 func decodeLayout(encoded []byte) (*Table, error) {
 	r := codec.NewReader(append([]byte(nil), encoded...))
 	t := &Table{
-		ID: txn.RelationID(r.GetUint()), Kind: TableKind(r.GetByte()), PrimaryKeyName: r.GetString(),
+		ID: txn.RelationID(r.GetUint()), OriginalID: txn.RelationID(r.GetUint()), CreatedAt: txn.Time(r.GetFixed64()),
+		Kind: TableKind(r.GetByte()), PrimaryKeyName: r.GetString(),
 		PrimaryKey: codec.GetList(&r, getNumber), DroppedAttributeNumbers: codec.GetList(&r, getNumber),
 		Columns: codec.GetList(&r, func(r *codec.Reader) Column {
 			return Column{Name: r.GetString(), Type: value.DecodeType(r), Field: getNumber(r), MissingField: r.GetBytes()}

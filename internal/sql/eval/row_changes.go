@@ -1,6 +1,8 @@
 package eval
 
 import (
+	"slices"
+
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -12,7 +14,8 @@ const maxRowChangeBytes = 4 * MaxWrittenBytes
 // RowChanges lists the changes that the statements of a transaction make to published tables, other than bounded adds. The change log has
 // one write for each key, in key order. Where that would mislead a change feed, the commit also writes this list:
 //
-//   - A key is inserted and deleted, in either order.
+//   - A key is inserted and deleted, in either order, or an update changes it.
+//   - A table is written, and then truncated or dropped.
 //   - A unique value moves between rows, or may move while its index is dropped.
 //   - A rollback to a savepoint has written a row again, which the feed must tell from an update.
 //   - A table is rewritten, which the feed must tell from the statements' changes.
@@ -32,7 +35,9 @@ type RowChanges struct {
 
 // Add appends change, and retains its slices.
 func (l *RowChanges) Add(change catalog.OrderedChange) {
-	if change.Row == nil || change.Previous == nil {
+	if change.IsKeyUpdate {
+		l.RequireOrder()
+	} else if change.Row == nil || change.Previous == nil {
 		l.CheckKey(change.Key)
 		l.NoteKey(change.Key)
 	}
@@ -53,7 +58,7 @@ func (l *RowChanges) CheckKey(key txn.Key) {
 	l.needsOrder = l.needsOrder || l.toggledKeys.Contains(key)
 }
 
-// RequireOrder precedes the rewrite of a published table, and the removal of its unique index.
+// RequireOrder makes the commit write the list.
 func (l *RowChanges) RequireOrder() { l.needsOrder = true }
 
 // noteRevertedWrite follows the write that restores the row at key, which is a key of definitions.
@@ -69,13 +74,16 @@ func (l *RowChanges) rollBack(savepoint RowChanges) {
 	*l = savepoint
 }
 
-// NeedsOrder reports whether the commit must call WriteRowChanges.
-func (l *RowChanges) NeedsOrder() bool { return l.needsOrder || len(l.revertedRows) > 0 }
+// MayNeedOrder reports whether the commit must call WriteRowChanges.
+func (l *RowChanges) MayNeedOrder() bool {
+	return l.needsOrder || len(l.revertedRows) > 0 || l.ListsAdds && len(l.changes) > 0
+}
 
 // WriteRowChanges ends a transaction. Its writes do not count toward MaxWrittenBytes.
 func (c *Context) WriteRowChanges() error {
 	list, store := c.RowChanges, c.Store
-	if !list.NeedsOrder() {
+	isEmptied := func(change catalog.OrderedChange) bool { return c.Catalog.GetTable(change.Table.ID) == nil }
+	if !list.needsOrder && len(list.revertedRows) == 0 && (!list.ListsAdds || !slices.ContainsFunc(list.changes, isEmptied)) {
 		return nil
 	} else if list.byteCount > maxRowChangeBytes {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the transaction changes more than %d MiB of published rows, which a change feed needs in order", maxRowChangeBytes>>20).

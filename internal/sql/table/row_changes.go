@@ -27,14 +27,15 @@ func (t *Table) listChange(ctx *eval.Context, old, next Stored) {
 		ctx.RowChanges.Add(catalog.OrderedChange{Table: definition, Key: next.Key, Row: next.Row, Previous: previous})
 		return
 	}
+	isKeyUpdate := old.Exists() && next.Exists()
 	if old.Exists() {
 		if definition.HasPrimaryKey() {
 			previous = t.selectKeyFields(previous)
 		}
-		ctx.RowChanges.Add(catalog.OrderedChange{Table: definition, Key: old.Key, Previous: previous})
+		ctx.RowChanges.Add(catalog.OrderedChange{Table: definition, Key: old.Key, Previous: previous, IsKeyUpdate: isKeyUpdate})
 	}
 	if next.Exists() {
-		ctx.RowChanges.Add(catalog.OrderedChange{Table: definition, Key: next.Key, Row: next.Row})
+		ctx.RowChanges.Add(catalog.OrderedChange{Table: definition, Key: next.Key, Row: next.Row, IsKeyUpdate: isKeyUpdate})
 	}
 }
 

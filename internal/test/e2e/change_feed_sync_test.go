@@ -154,3 +154,15 @@ func TestInitialCopyHidesNoChangeOfATableThatItOmits(t *testing.T) {
 	})
 	require.Equal(t, 1, deletionCount)
 }
+
+func TestDropOfASyncSlotSucceedsInACut(t *testing.T) {
+	t.Parallel()
+	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu", "us"}})
+	connection, err := c.createSyncSlot(t, "synced")
+	require.NoError(t, err)
+	require.NoError(t, connection.Exec(t.Context(), `COMMIT`).Close())
+	require.NoError(t, c.Cut(t.Context(), "eu", ""))
+	require.NoError(t, connection.Exec(t.Context(), `DROP_REPLICATION_SLOT synced`).Close())
+	require.NoError(t, c.Heal(t.Context()))
+	waitUntil(t, "the slot is dropped", func() bool { return c.query(`SELECT count(*) FROM pg_replication_slots`) == "0" })
+}

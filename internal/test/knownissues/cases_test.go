@@ -5,6 +5,7 @@ var testCases = []testCase{
 	// Lost data and wrong answers.
 	{"F1230", restoreBeforeLoadUpToSequenceLimit, oneRegion, deterministic, `^the sequence repeats a key of the newer backup$`},
 	{"F1487", salvageRowWithValueAbroad, twoRegions, deterministic, `^the column loses NOT NULL$`},
+	{"F1685", removeWrittenTableFromPublication, oneRegion, deterministic, `^the slot omits the update`},
 	{"F1320", addPrimaryKeyWithHome, nil, deterministic, `^the consumer has \[1\]$`},
 	{"F938", copyRowThatVersion3Validated, oneRegion, deterministic, `^23514`},
 

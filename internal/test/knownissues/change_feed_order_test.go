@@ -96,3 +96,15 @@ func (c *cluster) readPeakMemoryMiB(selector string) int {
 	require.NoError(c.t, err)
 	return peakKiB >> 10
 }
+
+func removeWrittenTableFromPublication(c *cluster) string {
+	s := c.openSession("eu")
+	s.runSQL("CREATE TABLE feed_seats (id int PRIMARY KEY, number int); CREATE TABLE feed_rows (id int PRIMARY KEY); CREATE PUBLICATION feed_seats FOR TABLE feed_seats, feed_rows")
+	s.runSQL("SELECT pg_create_logical_replication_slot('feed_seats', 'pgoutput')")
+	s.runSQL("INSERT INTO feed_seats VALUES (1, 1)")
+	s.runSQL("UPDATE feed_seats SET number = 2; INSERT INTO feed_rows VALUES (1); ALTER PUBLICATION feed_seats DROP TABLE feed_seats")
+	if c.countUpdates("feed_seats") == 0 {
+		return "the slot omits the update of a table that was published at its time"
+	}
+	return ""
+}

@@ -102,3 +102,8 @@ ALTER TABLE gates RENAME "Lane" TO lane
 UPDATE gates SET lane = 2; SELECT count(*) FROM toll_audits
 ! ALTER TABLE gates DROP lane
 ALTER TABLE gates DROP height
+
+-- A failure skips the CLOSE that follows it.
+DECLARE held CURSOR WITH HOLD FOR SELECT 1 AS one
+! INSERT INTO gates VALUES (1, 1); CLOSE held
+FETCH held; CLOSE held
