@@ -46,12 +46,19 @@ No test's limits, timing, workload or seed changed. The 248 parallel tests sum t
 - **Clusters on tmpfs.** It would remove the writes, but raise memory use, and no test would meet a real fsync.
 - **Making every test parallel.** The tests of overload, starvation and rolling restarts assert that nothing is refused, which needs spare cores.
 
-## An open flake
+## PostgreSQL's own cycles
 
-`TestCheckerJudgesPostgresIsolationLevels/serializable` runs no Domicile code but the checker. In 3 of 409 runs on a loaded machine, it found a cycle with two
-read-write edges in a history of PostgreSQL 15.18. A report to PostgreSQL's developers, "Possible G2-item at SERIALIZABLE", shows such cycles with the same
-`INSERT ... ON CONFLICT` appends, so the checker is probably right, but the three histories were not examined. Without index scans 0 of 333 runs failed,
-which is too few to show a difference. The test is unchanged.
+`TestCheckerJudgesPostgresIsolationLevels/serializable` runs no Domicile code but the checker. On a loaded machine it reported a cycle in about 1 of 100 histories of PostgreSQL 15.
+One of them was read step by step, and the checker is right. Three transactions committed at `SERIALIZABLE`: A appended to list 60. B read list 60 without A's element, and appended to list 62.
+C read list 60 with A's element, and list 62 without B's. A report to PostgreSQL's developers, "Possible G2-item at SERIALIZABLE", shows such cycles with the same `INSERT ... ON CONFLICT` appends.
+
+So the test's premise was wrong. It now confirms each edge of a reported cycle from the two operations' own steps, and fails on any report that it cannot confirm. It does the same for the cycles of the weaker levels.
+
+## Tests that need a young snapshot
+
+Three tests skipped themselves after 45 or 60 s, and `.ci/test` fails on a skip. They now go on, so a slow run fails only if the snapshot has really expired. They take about 10 s.
+
+`queryAvailable` repeats a statement that gets 55R01 outside a block, and now logs that. The tests that assert the absence of refusals use `tryQuery`, or the invariant `refusals` of `domicile check`.
 
 ## A planted defect that depended on chance
 

@@ -17,12 +17,14 @@
 - **Symptom:** a row that was reassigned between the backup and a new declaration lost its backed-up value with the new owner's erasure.
 - **Cause:** values may change their owner while no key is declared, so a new declaration made the erasure distrust every owner in the backup.
 - **Fix:** the write that moves a value in that interval marks its row. Only marked rows override the backup's owner.
-- **Test:** `TestErasureRemovesExactlyItsSubjectAfterRandomChangesOfOwners`, and three cases of `TestErasureReachesExactlyItsSubjectInABackup`.
+- **Test:** `TestErasureRemovesExactlyItsSubjectAfterRandomChangesOfOwners` (removed), and three cases of `TestErasureReachesExactlyItsSubjectInABackup`.
 - **Cost:** one system row for each such row, and one read for each erased row of a table whose key has been withdrawn.
 
 ## Finds of the `archives` tester
 
 - **Regression:** a value that moved while its key was withdrawn survived the new owner's erasure in a backup, unless an `UPDATE` kept its reference. Examples are `name = lower(name)`, a value that is sent again, and a `DELETE` with an `INSERT`.
 - **Fix:** replicas cannot tell such a value from a new one. So the write marks its row as rewritten, the new owner's erasure gets 55000, and `erase_reused_key` takes the answer.
-- **Test:** `TestRowThatIsRewrittenWithoutASubjectKeyIsAmbiguous`. The model of owners now answers that error.
+- **Test:** `TestRowThatIsRewrittenWithoutASubjectKeyIsAmbiguous` (removed). The model of owners now answers that error.
 - **Cost:** one system row for each row that is deleted or reassigned in that interval.
+
+**Removed tests.** Format 4 replaced that mechanism by [holder rows](../erasure-holders.md). The nearest current tests are `TestErasureReachesExactlyItsSubjectInABackup` and `TestErasureReachesTheOwnersOfAValueAfterRandomDeclarations`. That was judged by subject, without bringing the bug back.

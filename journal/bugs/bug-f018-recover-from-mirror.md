@@ -17,7 +17,7 @@ Letting the new leader fetch the batches before its first seal was rejected: a r
 The personal values of those batches are lost. With no value stored, a read took it for an erasure and restarted until its timeout. So a marker is
 stored, which gives XX001 at once, and for which `domicile.resolve` is NULL.
 
-**Tests.** `TestRecoverTakesBackTheCommitsThatOnlyAMirrorHas`, `TestRepairCompletesTheLogOfAZoneThatWasCutOff`, `TestRecoveryPlanRepairsOrReportsEveryFork`.
+**Tests.** `TestRecoverTakesBackTheCommitsThatOnlyAMirrorHas`, `TestRepairCompletesTheLogOfAZoneThatWasCutOff`, `TestPlanExtendsALogToEveryCopyOrRefuses`.
 
 **Cost.** See [F142](bug-f142-recovered-mirror.md).
 

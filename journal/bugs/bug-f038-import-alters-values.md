@@ -9,6 +9,6 @@
 | A quoted CRLF stayed in a last row without a line ending | That row counted as ending with LF | It takes the ending of the row before |
 | A too long `varchar(n)` failed after other chunks had committed | Type modifiers were not loaded | They are validated |
 
-**Tests.** `TestUndecodableBytesAreRefused`, `TestOnlyDatesThatStartWithTheirYearAreValid`, `TestLastRowWithoutALineEndingIsReadLikeTheOthers`, `TestImportIsExactWhenItsFileOrTableChanges`.
+**Tests.** `TestUndecodableBytesAreRefused`, `TestOnlyDatesThatStartWithTheirYearAreValid`, `TestLineBreaksInQuotesAreKept`, `TestImportIsExactWhenItsFileOrTableChanges`.
 
 **Cost.** A UTF-16 file that really holds U+FFFD must be converted to UTF-8. The error says so.

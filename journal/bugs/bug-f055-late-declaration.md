@@ -16,18 +16,20 @@
 
 ## A column that is filled after the backup
 
-- **Fix:** A backup reports which fields are NULL in some row. While it precedes the declaration, a drop or `TRUNCATE` gets 55000 if the key is among them or they are unknown. Tests: the same, and `TestErasureRemovesExactlyItsSubjectAfterRandomChangesOfOwners`.
-- **Other values in the column:** refusing every `TRUNCATE` was tried, and broke `TestErasureFollowsLaterDeclarationsOfDroppedTables`, which is released behavior. The key's index now outlives its table, and erasures read it. Test: `TestOwnersOutliveTheirTableWhileABackupPrecedesTheirDeclaration`. Cost: its disk space, until DDL follows the backup's deletion. The model of owners found that it must not count while the key is withdrawn.
-- **A key that is dropped alone or withdrawn** retains its index too, and a row that then leaves that index records its owner. Erasures also read the former owners of a dropped table. Tests: `TestOwnersOutliveTheirKeyWhileABackupPrecedesTheirDeclaration`, `TestDroppedKeyDoesNotApplyToALaterBackup` and `TestWithdrawnKeyDoesNotResumeWithAnotherParent`. The model of owners passes 12,000 seeds, of which 1354 and 3754 leaked before.
+- **Fix:** A backup reports which fields are NULL in some row. While it precedes the declaration, a drop or `TRUNCATE` gets 55000 if the key is among them or they are unknown. Tests: the same, and `TestErasureRemovesExactlyItsSubjectAfterRandomChangesOfOwners` (removed).
+- **Other values in the column:** refusing every `TRUNCATE` was tried, and broke `TestErasureFollowsLaterDeclarationsOfDroppedTables`, which is released behavior. The key's index now outlives its table, and erasures read it. Test: `TestOwnersOutliveTheirTableWhileABackupPrecedesTheirDeclaration` (removed). Cost: its disk space, until DDL follows the backup's deletion. The model of owners found that it must not count while the key is withdrawn.
+- **A key that is dropped alone or withdrawn** retains its index too, and a row that then leaves that index records its owner. Erasures also read the former owners of a dropped table. Tests: `TestOwnersOutliveTheirKeyWhileABackupPrecedesTheirDeclaration` (removed), `TestDroppedKeyDoesNotApplyToALaterBackup` (removed) and `TestWithdrawnKeyDoesNotResumeWithAnotherParent` (removed). The model of owners passes 12,000 seeds, of which 1354 and 3754 leaked before.
 - **Still open:** a row that takes a newer value to another owner while its key is withdrawn. Only the backup knows that its value is not the one that moved. Recording that owner too would destroy moved values (F013).
 - **Cost:** one more global write for each backup. A backup of an earlier release or cluster blocks all such drops.
 
 ## Finds of the `archives` tester
 
-- **Fixed:** after a child table was replaced and got its key, `TRUNCATE` discarded the only record of the backed-up rows' owners. It now gets 55000. Test: `TestReplacedChildKeepsTheOwnersOfItsBackup`.
-- **Fixed:** a key in `CREATE TABLE` recorded no former owners, so an erasure missed the backed-up row of the replaced table after a `DELETE`. Test: `TestReplacedChildRecordsTheOwnersOfItsDeletedRows`.
-- **Fixed:** `'both'` reached a renamed child table in the backups, but not in the cluster. Test: `TestErasureOfBothReachesARenamedChildInTheCluster`. In both places it reaches only the keys that the successor has had.
+- **Fixed:** after a child table was replaced and got its key, `TRUNCATE` discarded the only record of the backed-up rows' owners. It now gets 55000. Test: `TestReplacedChildKeepsTheOwnersOfItsBackup` (removed).
+- **Fixed:** a key in `CREATE TABLE` recorded no former owners, so an erasure missed the backed-up row of the replaced table after a `DELETE`. Test: `TestReplacedChildRecordsTheOwnersOfItsDeletedRows` (removed).
+- **Fixed:** `'both'` reached a renamed child table in the backups, but not in the cluster. Test: `TestErasureOfBothReachesARenamedChildInTheCluster` (removed). In both places it reaches only the keys that the successor has had.
 
 ## Outcome with format 4
 
 Still open, and wider. The records of former owners are gone: a re-encryption binds a backed-up row to the owner in its column, and to that of a live row with the same value. So an owner that a value had only in between is now missed without any withdrawal. Matching the live row by its key alone, as before, destroyed other subjects' values (F284, F285).
+
+**Removed tests.** Format 4 replaced that mechanism by [holder rows](../erasure-holders.md). The nearest current tests are `TestErasureReachesExactlyItsSubjectInABackup` and `TestErasureReachesTheOwnersOfAValueAfterRandomDeclarations`. That was judged by subject, without bringing the bug back.

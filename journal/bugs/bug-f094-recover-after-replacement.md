@@ -11,6 +11,6 @@ ID. The command also gave up a node that was only starting.
 `--accept-data-loss` such nodes first adopt the ID, and the command plans again once they run the current placement. It waits for starting nodes, and
 refuses while nodes with two cluster IDs answer.
 
-**Tests.** `TestRecoverRevivesReplacementsThatLostTheirDisks`, `TestRecoveryPlanRefusesTheLogOfAnotherCluster`.
+**Tests.** `TestRecoverRevivesReplacementsThatLostTheirDisks`, `TestPlanRefusesTheLogOfAnotherCluster`.
 
 **Cost.** The JSON of `/recovery` has changed, so the command and the nodes must be of one release.

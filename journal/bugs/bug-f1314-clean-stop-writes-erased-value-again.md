@@ -10,4 +10,4 @@
   While the archive is stalled, `purged_at` waits those 45 s longer, and a checkpoint writes that many more values.
 - **Rejected:** Dating the values of the stop's file by their positions would still write an erased value back, and a key that is destroyed 3 minutes after a stop at 4 minutes is too late.
   Omitting only erased values needs the erasures of other nodes' buckets, and deleted values have the same deadline.
-- **Tests:** `TestStopDoesNotSaveValuesThatACheckpointHasOmitted`, `TestRestartDoesNotRenewTheAgeOfSavedValues`. They and `TestVersion4SavesNoValues` replace `TestOnlyAStopSavesOldValues`, which required the bug.
+- **Tests:** `TestStopDoesNotSaveValuesThatACheckpointHasOmitted`, `TestRestartDoesNotRenewTheAgeOfSavedValues`. They and `TestVersion4SavesNoValues` replace `TestOnlyAStopSavesOldValues` (removed), which required the bug.

@@ -6,4 +6,6 @@
 - **Cause:** To find the index entries of each one, it probed all nodes and read a whole page of the change log.
 - **Fix:** The decoder keeps that page, which has the entries of all published unique indexes, for the later transactions that it covers. The stream's messages are the same.
 - **Cost:** One more page in memory for each stream.
-- **Test:** `TestOnePageServesTheRereadsOfItsTransactions` counts the reads, and `TestSliceSendsTheReleaseOfAUniqueValueFirst` checks the order.
+- **Test:** `TestOnePageServesTheRereadsOfItsTransactions` (removed) counts the reads, and `TestSliceSendsTheReleaseOfAUniqueValueFirst` checks the order.
+
+**Removed tests.** The fix of F1122 removed the rereads. The nearest current test is `TestSliceSendsTheReleaseOfAUniqueValueFirst`. That was judged by subject, without bringing the bug back.

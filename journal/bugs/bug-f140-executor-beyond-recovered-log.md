@@ -14,6 +14,6 @@ is padded with empty ones. Nodes without a log replica that do not answer are no
 
 A check of the hash chain in executors was not built: they receive slices, whose hashes are not those of the batches.
 
-**Tests.** `TestRecoverLeavesNoNodeBeyondTheLogOfWorld`, `TestRecoveryPlanLeavesNoExecutorBeyondALog`, `TestPaddingTakesALogBeyondItsExecutors`.
+**Tests.** `TestRecoverLeavesNoNodeBeyondTheLogOfWorld`, `TestPlanLeavesNoExecutorBeyondALog`, `TestPaddingTakesALogBeyondItsExecutors`.
 
 **Cost.** Such a region needs a backup. [F178](bug-f178-given-up-node-rejoins.md) covers a given-up node that returns on its old disk.

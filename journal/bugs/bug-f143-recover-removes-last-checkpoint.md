@@ -13,7 +13,7 @@ while all running replicas of some buckets wait for a snapshot.
 One node's rows are then seconds ahead of the other's, so the region needs the batches between. With several regions a mirror returns them. With one, the next node of the zone now spools their
 public sections while the replica is silent, and `recover` takes them from there. Keeping an older checkpoint instead was rejected: it would lose those commits, and need the personal values that they replaced.
 
-**Tests.** `TestRecoveryPlanLeavesNoExecutorBeyondALog`, `TestRecoverTakesBackTheBatchesThatANodeOfTheLastZoneMissed`. `TestRecoverLeavesNoNodeBeyondTheLogOfWorld` now stops all of zone c, so that no spool exists.
+**Tests.** `TestPlanLeavesNoExecutorBeyondALog`, `TestRecoverTakesBackTheBatchesThatANodeOfTheLastZoneMissed`. `TestRecoverLeavesNoNodeBeyondTheLogOfWorld` now stops all of zone c, so that no spool exists.
 
 **Follow-up.** The spool started 800 ms after the executors' failover, and never beside a replica that ran but lagged. An executor that takes a batch from another zone now starts it
 (`TestSpoolStartsWhenAnExecutorBypassesTheReplica`). Making the executors wait for it was rejected, since a partial cut would then stop a zone. Making their checkpoints wait would break the purge deadline.
@@ -25,7 +25,7 @@ So only nodes without a replica of the home log keep the batches (`TestRecoverRe
 **Remains.** The spool follows within a round trip, is bounded and is not synced. If it ends before the executors, `recover` still refuses.
 So it does once the node has been down for `log_retention_s`, if another node of its zone has a replica of the home log, which has then dropped what its checkpoint needs. The `forks` tester found that `recover` exited 0 there after the fix of F168.
 That is the expected failure `F143` in `knownissues`. No fix fits a bounded disk: the later writes to the node's rows were only in the lost zones, and the other rows at its position would be a backup.
-The plan now compares each checkpoint with the logs' first batches (`TestRecoveryPlanFindsTheCheckpointsThatALogHasTruncated`), and with their purged personal sections ([F301](bug-f301-recover-ignores-purged-sections.md)).
+The plan now compares each checkpoint with the logs' first batches (`TestPlanFindsTheCheckpointsThatALogHasTruncated`), and with their purged personal sections ([F301](bug-f301-recover-ignores-purged-sections.md)).
 
 **Cost.** In a cluster of one region with several nodes in a zone: a heartbeat for each log replica every 200 ms, and while one is down, a second copy of its stream on the network and on disk. The zone's mirrors then grow up to `log_retention_mib`.
 

@@ -9,5 +9,7 @@
 
 ## Finds of the `archives` tester
 
-- **Regression:** the same loss followed a `recover` that lost a column and a backup's registration. The new registration now records a restore point first. A column that is added before that, in the first seconds or while the directory is absent, is covered because the purge finds every owner column of such a backup by name. Tests: `TestErasureIgnoresABackedUpColumnThatRecoverHasLost` and `TestColumnThatPrecedesTheRecordOfADivergenceIsFoundByName`.
+- **Regression:** the same loss followed a `recover` that lost a column and a backup's registration. The new registration now records a restore point first. A column that is added before that, in the first seconds or while the directory is absent, is covered because the purge finds every owner column of such a backup by name. Tests: `TestErasureIgnoresABackedUpColumnThatRecoverHasLost` and `TestColumnThatPrecedesTheRecordOfADivergenceIsFoundByName` (removed).
 - **Regression:** renaming the owner column of an earlier release's table disabled the owners in inherited backups. The number now counts in a backup that this cluster was restored from, and in one that has the same link. Test: `TestRenamedOwnerColumnOfAVersion2TableIsFoundInAnInheritedBackup`.
+
+**Removed tests.** Format 4 replaced that mechanism by [holder rows](../erasure-holders.md). The nearest current test is `TestRestoreWithAnUnknownTimeHasNoLaterColumnAsAnAncestor`. That was judged by subject, without bringing the bug back.

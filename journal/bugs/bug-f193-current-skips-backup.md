@@ -10,4 +10,6 @@
 ## Finds of the `archives` tester
 
 - **Regression:** `'former'` also erased the same lost key of an unrelated table that once had the name.
-- **Fix:** that part is undone. The caller erases such a table by its own name. Test: `TestErasureOfAFormerHolderSparesAnAmbiguousTable`.
+- **Fix:** that part is undone. The caller erases such a table by its own name. Test: `TestErasureOfAFormerHolderSparesAnAmbiguousTable` (removed).
+
+**Removed tests.** Format 4 replaced that mechanism by [holder rows](../erasure-holders.md). The nearest current tests are `TestErasureReachesExactlyItsSubjectInABackup` and `TestRuleDividesTheHoldersForEachAnswer`. That was judged by subject, without bringing the bug back.

@@ -4,7 +4,7 @@
 - **Symptom:** a backup precedes the subject key. A card leaves rider 1, and its key gets a value without an owner. Erasing rider 1 destroyed that value in a later backup.
 - **Cause:** the record of a former owner, and a retained index, applied to every backup.
 - **Fix:** they do not apply to the backups that follow them.
-- **Test:** `TestErasureSparesAnOwnerlessRowThatFollowedItsSubjectsRow`.
+- **Test:** `TestErasureSparesAnOwnerlessRowThatFollowedItsSubjectsRow` (removed).
 - **Cost:** further reads for each owned row of an erasure, while a backup may have rows without an owner. The rest is [F285](bug-f285-owner-across-declarations.md).
 - **Still open:** after a restore, the erasure destroys that value in an inherited backup. The fix spared those too, which caused [F335](bug-f335-backup-of-another-history.md). An exact rule would look up the record of the former owner in each backup, which needs a new field in the erasure's row. Expected failure: `eraseFormerOwnerAfterRestore`.
 - **The model:** the `successors` tester found that it excused every 55000 after a `TRUNCATE`. It now does so only if a backup may have an ownerless card, or after a withdrawal.
@@ -12,3 +12,5 @@
 ## Outcome with format 4
 
 Fixed: an owner's secret protects only the rows that a backup has bound to it. Test: `TestErasureReachesExactlyItsHolderAcrossATakeOver`.
+
+**Removed tests.** Format 4 replaced that mechanism by [holder rows](../erasure-holders.md). The nearest current test is `TestErasureReachesExactlyItsHolderAcrossATakeOver`. That was judged by subject, without bringing the bug back.

@@ -5,5 +5,5 @@
 - **Cause:** The plan demanded a ready and current source before it resumed the logs. A restarted or lagging zone becomes one only afterwards.
 - **Fix:** The plan states the loss and resumes the logs, if another region has as many virtual nodes or is recovered too. The command then waits a minute for a source.
   It still refuses first if the log may fork or a node does not answer.
-- **Tests:** `TestRecoverRebuildsFromARegionThatItAlsoRevives` and `TestRecoveryPlanDefersARebuildUntilItsSourceCanCatchUp`.
+- **Tests:** `TestRecoverRebuildsFromARegionThatItAlsoRevives` and `TestPlanDefersARebuildUntilItsSourceCanCatchUp`.
 - **Cost:** If no source appears, the command fails after the logs have resumed.

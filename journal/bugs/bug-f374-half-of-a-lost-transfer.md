@@ -11,7 +11,9 @@
 - **Open:** A write set that only read a changed row is not detected, and the plan only warns. `recoverCommitThatReadLostTransfer` in `knownissues` shows it.
   No code was tried. The leader drops the read set when it resolves a record, so detection needs a new log format.
   Counting every later write set instead would demand the flag in lossless recoveries under load.
-- **Test:** `TestRecoverNeedsAcceptForkToKeepHalfOfALostTransfer`, its control `TestRecoverAbortsALostTransferWithoutDependentCommits`, and `TestFindDependentHomes`.
+- **Test:** `TestRecoverNeedsAcceptForkToKeepHalfOfALostTransfer` (removed), its control `TestRecoverAbortsALostTransferWithoutLaterCommits`, and `TestFindDependentHomes` (removed).
 - **Cost:** The HTTP path `/recovery/footprints`. Each plan that continues a log reads those suffixes, and the command holds their footprints in memory. No stored format changes.
 
 **Outcome.** The [new plan](../recovery-plan.md) compares no keys. It lists the transfer, and needs `--accept-fork`, if any write set follows it in a damaged region. The test is `TestRecoverListsALostTransferThatACommitHasUsed`.
+
+**Removed tests.** The [single plan](../recovery-plan.md) replaced that code. The nearest current tests are `TestRecoverListsALostTransferThatACommitHasUsed` and `TestPlanListsEachTransactionThatAWriteSetMayHaveUsed`. That was judged by subject, without bringing the bug back.

@@ -5,5 +5,7 @@
 - **Cause:** The comparison of the logs ignored fences, so the aborted record counted as a lost commit.
 - **Fix:** Each executor reports its views, and the comparison skips the records that a closed fence aborts. An executor keeps a view for as long as a home's frontier stays in its eras.
   The message for a log that cannot be read now also names a difference of releases, for which a repeat never helped.
-- **Test:** `TestRecoverIgnoresATransferThatAFenceAborted` and `TestDeleteFencedRecords`.
+- **Test:** `TestRecoverIgnoresATransferThatAFenceAborted` and `TestDeleteFencedRecords` (removed).
 - **Cost:** The field `views` in the report at `/recovery`. No stored format changes.
+
+**Removed tests.** The [single plan](../recovery-plan.md) replaced that code. The nearest current test is `TestRecoverIgnoresATransferThatAFenceAborted`. That was judged by subject, without bringing the bug back.

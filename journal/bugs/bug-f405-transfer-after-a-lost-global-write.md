@@ -6,4 +6,4 @@
 - **Fix:** no fix was attempted.
 - **Test:** `recoverTransferThatReadLostGlobalWrite` is the expected failure.
 
-**Outcome.** The [new plan](../recovery-plan.md) counts each record of a lost era as in doubt, and lists it. It refuses if a write set follows. The tests are `TestRecoverReplaysATransferThatReadALostGlobalWrite` and `TestRecoverRefusesAWriteSetAfterALostGlobalWrite`.
+**Outcome.** The [new plan](../recovery-plan.md) counts each record of a lost era as in doubt, and lists it. It refuses if a write set follows. The tests are `TestRecoverReplaysATransferThatReadALostGlobalWrite` and `TestRecoverRefusesAWriteSetOnlyAfterALostSchemaChange`.

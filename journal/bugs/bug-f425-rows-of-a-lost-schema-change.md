@@ -5,4 +5,4 @@
 - **Cause:** A write set is installed whatever the catalog, and the catalog reuses the lost IDs.
 - **Fix:** `recover` refuses if a write set lies in an era that the global log has lost, unless an executor has seen that this era was empty.
 - **Cost (F478):** It also refuses if the lost transaction only wrote global rows. No surviving data can prove that: neither a seal nor a write set has a catalog version, and after a lost `DROP INDEX` the rows fit the old catalog. A checkpoint with that transaction already caused a refusal.
-- **Test:** `TestRecoverRefusesAWriteSetAfterALostGlobalWrite`.
+- **Test:** `TestRecoverRefusesAWriteSetOnlyAfterALostSchemaChange`.

@@ -6,4 +6,4 @@
 - **No exact repair exists.** The number of lost draws was only in the lost batches. A drawn value can reach any column through any expression, or only the client, so no scan finds the highest.
   A fixed skip would be too small after a long loss, and would exhaust a `smallint` sequence.
 - **Outcome:** The plan states the loss for each region before any change, and the procedure has the `setval` that skips the values.
-- **Test:** `TestRecoverStatesThatSequencesRepeatTheirLostDraws`.
+- **Test:** `TestRecoverSkipsTheLostDrawsOfSequences`.

@@ -65,7 +65,7 @@ The experiment ran on no other workload, and queues may need such pairs.
 
 ## Keeping the window
 
-`alignPartitions` now leaves out the partitions that only the longer of two guesses touches. My first version kept only the shared partitions in every case, and `TestAddedScanIsNoMove`
+`alignPartitions` now leaves out the partitions that only the longer of two guesses touches. My first version kept only the shared partitions in every case, and `TestAddedScanIsNoMove` (removed)
 showed that a partition which disappears is a real move.
 
 These are three alternating runs on an idle 32-core VM, of `f53ec6a` with and without that change alone. The cluster had regions eu, us and br with one node a zone, and the generator 1,204 connections.
@@ -97,3 +97,5 @@ An untried alternative is to answer a dry run that writes nothing as a read on a
 
 My time limit ended the first run of `1b3a5ae` before it had verified its invariants. They held in the other five. Few attempts are stale, yet each costs over three times as much as at 2,400 a second
 on half the nodes. That points to the scans of declared ranges, but I took no profile. On two regions at 15,000 a second, `hot-account` cost 208 to 228 µs against 211 to 235, and `transfers --zipf 1.1` 297 to 343 against 312 to 342.
+
+**Removed tests.** The widening now learns only [counters](../moving-keys.md). The nearest current test is `TestAdditionalAccountOfARetryIsNoMoveOfThePartition`. That was judged by subject, without bringing the bug back.

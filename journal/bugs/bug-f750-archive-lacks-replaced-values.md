@@ -10,4 +10,4 @@
   That holds for a clean stop as for a kill, and whether an absent volume or a transaction in doubt stalls the archive.
 - **Cost:** A checkpoint writes and syncs one more file. `purged_at` waits for the next increment, or for a quarter of the deadline and a checkpoint while the archive is stalled.
 - **Rejected:** A last increment at each stop needs the volume and the other nodes, and does not cover a kill. Keeping all values on disk until they are archived would delay every `purged_at` by 4 minutes while a transaction is in doubt.
-- **Tests:** `TestContinuousBackupHasReplacedValuesAfterAllZonesRestart`, `TestContinuousBackupContinuesAfterTruncatedOwnersArePurged`, and those of `changelog/value_file_test.go`.
+- **Tests:** `TestContinuousBackupHasReplacedValuesAfterAllZonesRestart`, `TestContinuousBackupReadsPurgedOwnersFromItself`, and those of `changelog/value_file_test.go`.

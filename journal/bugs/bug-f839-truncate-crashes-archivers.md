@@ -8,4 +8,4 @@
   Package `background` turns the panic of each job of the backups, and of its goroutines, into an error. It also guards the change feed's streams and the gateway's sweeps and schema steps, but not the queues of deferred calls or the change log's writer. `DomicileBackgroundJobFails` reports it. Neither needs the finalization.
 - **Cost:** While the archive is behind, the purge of a dropped table waits for up to four fifths of the purge deadline.
 - **Rejected:** Reading the owner from the archive needs no wait, but may read a week of increments.
-- **Tests:** `TestContinuousBackupHasTheValuesOfTruncatedOwners`, `TestContinuousBackupContinuesAfterTruncatedOwnersArePurged`, `TestPanicsOfBackgroundWorkBecomeErrors`.
+- **Tests:** `TestContinuousBackupHasTheValuesOfTruncatedOwners`, `TestContinuousBackupReadsPurgedOwnersFromItself`, `TestPanicsOfBackgroundWorkBecomeErrors`.

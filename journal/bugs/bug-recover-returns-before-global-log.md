@@ -6,6 +6,6 @@
 
 **Fix.** It also waits for the region's replicas of the cross-region logs, unless its plan has said that one awaits a silent region. It fails after a minute without a leader.
 
-**Test.** `TestRecoveryWaitsUntilTheGlobalLogVotes`.
+**Test.** `TestCommandSucceedsOnlyOnceAllNodesAreReadyAndAgree`.
 
 **Cost.** The command returns later.

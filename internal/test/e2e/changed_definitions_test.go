@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
@@ -107,10 +106,8 @@ func TestStaleReadOfACutOffHomeAfterDDL(t *testing.T) {
 		c.query(step.ddl)
 		c.prepareStatement(fmt.Sprint(index), step.query)
 		actual := c.executePrepared(fmt.Sprint(index))
-		if time.Since(startedAt) > shard.MaxSnapshotAge*3/4 {
-			t.Skip("the snapshot of the cut-off home may have expired")
-		} else if actual != step.expected {
-			t.Errorf("%s after %q returned %s, expected %s", step.query, step.ddl, actual, step.expected)
+		if actual != step.expected {
+			t.Errorf("%s after %q returned %s, expected %s, %v after the cut", step.query, step.ddl, actual, step.expected, time.Since(startedAt))
 		}
 	}
 }

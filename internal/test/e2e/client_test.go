@@ -62,10 +62,12 @@ func (c client) tryQuery(text string) (string, error) {
 // that starves a node of CPU makes its home unavailable, and a refusal changes nothing.
 func (c client) queryAvailable(text string) (string, error) {
 	isRepeatable := c.PgConn().TxStatus() == 'I' && !strings.HasPrefix(text, "BEGIN")
-	for deadline := time.Now().Add(progressTimeout); ; {
+	for deadline, isFirst := time.Now().Add(progressTimeout), true; ; isFirst = false {
 		rows, err := c.tryQuery(text)
 		if getCode(err) != "55R01" || !isRepeatable || time.Now().After(deadline) {
 			return rows, err
+		} else if isFirst {
+			c.t.Logf("repeating %.80q after a refusal: %v", text, err)
 		}
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
 func TestOpenSnapshotSurvivesTheRestartOfAnotherNode(t *testing.T) {
@@ -25,10 +23,7 @@ func TestOpenSnapshotSurvivesTheRestartOfAnotherNode(t *testing.T) {
 	// The gateway returns to the restarted owner after a delay.
 	for range 15 {
 		rows, err := reader.tryQuery("SELECT sum(score) FROM people")
-		if time.Since(startedAt) > shard.MaxSnapshotAge*3/4 {
-			t.Skip("the snapshot may have expired")
-		}
-		require.NoError(t, err)
+		require.NoError(t, err, "the snapshot's age is %v", time.Since(startedAt))
 		require.Equal(t, "50", rows)
 		time.Sleep(200 * time.Millisecond)
 	}

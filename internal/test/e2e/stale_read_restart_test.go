@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
 func TestStaleReadInACutUsesTheVersionsOfAnotherZoneAfterARestart(t *testing.T) {
@@ -35,11 +33,9 @@ func TestStaleReadInACutUsesTheVersionsOfAnotherZoneAfterARestart(t *testing.T) 
 	var rows string
 	var err error
 	for attemptCount := 0; attemptCount < 20 && rows == ""; attemptCount++ {
-		if rows, err = reader.tryQuery(query); time.Since(startedAt) > shard.MaxSnapshotAge {
-			t.Skip("no replica has the snapshot any more")
-		}
+		rows, err = reader.tryQuery(query)
 		time.Sleep(250 * time.Millisecond)
 	}
-	require.NoError(t, err)
+	require.NoError(t, err, "the snapshot's age is %v", time.Since(startedAt))
 	require.Equal(t, "1", rows)
 }
