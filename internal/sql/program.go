@@ -20,8 +20,8 @@ import (
 
 // A program starts with its version, which from 4 on is the cluster version of its catalog. The rest is:
 //
-//	the reconnaissance's eval.Budget.GetStepExponent (not in version 1)
-//	now, seed, home, time zone ("" for UTC), the encoded principal.Principal
+//	the reconnaissance's eval.Budget.GetStepExponent (not in version 1) | programHasUUIDKey
+//	now, seed, the builtin.UUIDKey if it has one, home, time zone ("" for UTC), the encoded principal.Principal
 //	the memo of personal computations
 //	the number of calls, and for each:
 //	    statement index << 3 | has time zone << 2 | has principal << 1 | has digest
@@ -33,6 +33,9 @@ import (
 //	    one value for each parameter
 //
 // The version also selects the evaluator: see builtin.ProgramVersion.
+
+// programHasUUIDKey is set only from version 5 on.
+const programHasUUIDKey = 1 << 7
 
 // The flags in the header of a call.
 const (
@@ -51,9 +54,16 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 		version = calls[0].Prepared.compiled.dependencies.clusterVersion
 	}
 	w.PutByte(byte(version))
-	w.PutByte(t.attempt.budget.GetStepExponent())
+	var flags byte
+	if version >= 5 && environment.UUIDKey != (builtin.UUIDKey{}) {
+		flags = programHasUUIDKey
+	}
+	w.PutByte(t.attempt.budget.GetStepExponent() | flags)
 	w.PutInt(int64(environment.Now))
 	w.PutFixed64(environment.Seed)
+	if flags != 0 {
+		w = append(w, environment.UUIDKey[:]...)
+	}
 	w.PutByte(byte(environment.Home))
 	role, zone := environment.Role, environment.TimeZone
 	if len(calls) > 0 {
@@ -257,6 +267,7 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 }
 
 func (x *execution) decodeEnvironment(r *codec.Reader) (err error) {
+	hasUUIDKey := false
 	switch version := clusterversion.Version(r.GetByte()); version {
 	case 3:
 		x.ProgramVersion = builtin.ProgramVersion3
@@ -270,11 +281,15 @@ func (x *execution) decodeEnvironment(r *codec.Reader) (err error) {
 		if version == 0 || version > clusterversion.Max {
 			r.Fail()
 		}
-		x.ClusterVersion = version
-		x.LimitReplay(r.GetByte())
+		exponent := r.GetByte()
+		x.ClusterVersion, hasUUIDKey = version, exponent&programHasUUIDKey != 0
+		x.LimitReplay(exponent &^ programHasUUIDKey)
 	}
 	x.Now = txn.Time(r.GetInt())
 	x.SetSeed(r.GetFixed64())
+	if hasUUIDKey {
+		copy(x.UUIDKey[:], r.GetRaw(len(x.UUIDKey)))
+	}
 	x.Home = txn.Home(r.GetByte())
 	x.TimeZone, err = decodeTimeZone(r)
 	if role := r.GetBytes(); string(role) != x.previousRole {

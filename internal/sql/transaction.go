@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/plan"
@@ -16,8 +17,9 @@ import (
 
 // Environment is the input of a transaction besides its statements and rows.
 type Environment struct {
-	Now  txn.Time
-	Seed uint64
+	Now     txn.Time
+	Seed    uint64
+	UUIDKey builtin.UUIDKey
 	// TimeZone comes from value.LoadTimeZone, or is nil for UTC.
 	TimeZone *time.Location
 	// Role is an encoded principal.Principal.
@@ -196,7 +198,7 @@ func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call 
 	x.Now, x.TimeZone, x.Role, x.Home = environment.Now, call.zone, call.role, environment.Home
 	x.Interrupt, x.Oracle, x.Slots = environment.Interrupt, &t.oracle, call.arguments
 	x.FetchTransactionStatus, x.RunAtGateway = environment.FetchTransactionStatus, environment.RunAtGateway
-	x.ReadCommittedRow = environment.ReadCommittedRow
+	x.ReadCommittedRow, x.UUIDKey = environment.ReadCommittedRow, environment.UUIDKey
 	if x.Savepoints = t.attempt.savepoints; x.Savepoints != nil {
 		x.Savepoints.Store, x.Store = store, x.Savepoints
 	}

@@ -308,7 +308,7 @@ func (s *session) newTransaction() transaction {
 func (s *session) newEnvironment() sql.Environment {
 	g := s.gateway
 	return sql.Environment{
-		Now: g.ReadClock(), Seed: g.Uint64(), TimeZone: s.settings.TimeZone, Role: s.settings.Role,
+		Now: g.ReadClock(), Seed: g.Uint64(), UUIDKey: g.DrawUUIDKey(), TimeZone: s.settings.TimeZone, Role: s.settings.Role,
 		Home: g.region, ReferenceOwner: g.newReferenceOwner(), Interrupt: s.checkInterrupt, FetchTransactionStatus: s.onTransactionStatus,
 		RunAtGateway: s.functions.onFunctionCall, ReadCommittedRow: s.onCommittedRowRead, GetSetting: s.functions.onSettingQuery,
 	}

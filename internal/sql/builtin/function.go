@@ -29,6 +29,8 @@ type Environment struct {
 	Role string
 	// Random is the state of random() and gen_random_uuid(). Set it with SetSeed.
 	Random rand.PCG
+	// UUIDKey keeps the results of gen_random_uuid() from following from Random, from cluster version 5 on. It is zero for none.
+	UUIDKey UUIDKey
 	// HasPersonalArguments is set during a personal computation. A function must then retain nothing
 	// outside the Environment.
 	HasPersonalArguments bool

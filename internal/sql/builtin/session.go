@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/domicile-db/domicile/internal/sql/principal"
@@ -52,7 +53,10 @@ func listSessionFunctions() []*Function {
 	}
 }
 
-// generateUUID returns a version 4 UUID. It is as predictable as the seed, so it is no secret token.
+// UUIDKey is a random key of one transaction. Only its program holds it, and no result reveals it.
+type UUIDKey [16]byte
+
+// generateUUID returns a version 4 UUID. Without a UUIDKey, it is as predictable as the seed.
 func generateUUID(env *Environment) (value.Value, error) {
 	var uuid [16]byte
 	binary.BigEndian.PutUint64(uuid[:], env.Random.Uint64())
@@ -62,6 +66,10 @@ func generateUUID(env *Environment) (value.Value, error) {
 		lowBits ^= uint64(env.Now)
 	}
 	binary.BigEndian.PutUint64(uuid[8:], lowBits)
+	if env.ClusterVersion >= 5 && env.UUIDKey != (UUIDKey{}) {
+		hash := sha256.Sum256(append(uuid[:], env.UUIDKey[:]...))
+		copy(uuid[:], hash[:])
+	}
 	uuid[6] = uuid[6]&0x0F | 0x40
 	uuid[8] = uuid[8]&0x3F | 0x80
 	return value.NewUUID(uuid), nil

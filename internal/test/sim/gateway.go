@@ -17,6 +17,7 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/forwarding"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 )
 
 // gatewayHost runs the production gateway for one boot of a node. It is its gateway.Runtime and gateway.Submitter, and
@@ -118,6 +119,9 @@ func (h *gatewayHost) AbandonSubmission(request *executor.Submission) {
 
 // ReadClock implements gateway.Runtime.
 func (h *gatewayHost) ReadClock() txn.Time { return h.node.readClock(h.node.simulation.now) }
+
+// DrawUUIDKey implements gateway.Runtime. The seed of a transaction already makes its UUIDs distinct.
+func (h *gatewayHost) DrawUUIDKey() builtin.UUIDKey { return builtin.UUIDKey{} }
 
 // Now implements gateway.Runtime. Time stands still during a turn, so it also ends a session that spins on its deadline.
 func (h *gatewayHost) Now() time.Time {
