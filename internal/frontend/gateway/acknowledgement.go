@@ -35,5 +35,5 @@ func (c *requestContext) awaitOwnFrontier(position txn.Position) error {
 	}
 	// The request ends the dormancy of the log.
 	g.Reads.RequestIndex(g.ReadClock(), txn.NewHomeSet(g.region), func(readclient.ReadIndex) {})
-	return c.poll(hasPassed, func(time.Duration) error { return nil })
+	return c.poll(hasPassed, func(time.Duration) error { return c.checkInDoubtTimeout(g.region) })
 }

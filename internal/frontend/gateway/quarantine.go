@@ -136,6 +136,16 @@ func (g *Gateway) isBlockedByCut(position txn.Position) bool {
 // isOutcomeHidden reports whether a record with homes and footprint awaits a home that has been unreachable for duration, or
 // a transaction that a cut has kept in doubt for as long.
 func (g *Gateway) isOutcomeHidden(homes txn.HomeSet, footprint *txn.Footprint, duration time.Duration) bool {
+	if g.hasSilentHome(homes, duration) {
+		return true
+	}
+	quarantine := g.Executor.GetQuarantine()
+	return quarantine != nil && g.ReadClock().Sub(quarantine.Since) >= duration && g.isHiddenByCut(quarantine) &&
+		slices.ContainsFunc(quarantine.Parts, func(part *shard.Quarantine) bool { return part.FindConflict(footprint) != nil })
+}
+
+// hasSilentHome reports whether the gateway's home or one of homes, which may include txn.Global, has been unreachable for duration.
+func (g *Gateway) hasSilentHome(homes txn.HomeSet, duration time.Duration) bool {
 	if homes.Contains(txn.Global) && !g.canReachMajority() {
 		homes = g.Topology.GetRegions()
 	}
@@ -144,9 +154,15 @@ func (g *Gateway) isOutcomeHidden(homes txn.HomeSet, footprint *txn.Footprint, d
 			return true
 		}
 	}
-	quarantine := g.Executor.GetQuarantine()
-	return quarantine != nil && g.ReadClock().Sub(quarantine.Since) >= duration && g.isHiddenByCut(quarantine) &&
-		slices.ContainsFunc(quarantine.Parts, func(part *shard.Quarantine) bool { return part.FindConflict(footprint) != nil })
+	return false
+}
+
+// checkInDoubtTimeout returns 55R01 if the call has no deadline, and a cut has hidden home or the gateway's own for getInDoubtTimeout.
+func (c *requestContext) checkInDoubtTimeout(home txn.Home) error {
+	if timeout := c.getInDoubtTimeout(); c.deadline.IsZero() && timeout > 0 && c.gateway.hasSilentHome(txn.NewHomeSet(home), timeout) {
+		return c.gateway.newUnavailableError(home)
+	}
+	return nil
 }
 
 func (g *Gateway) isAnyHomeUnreachable() bool {

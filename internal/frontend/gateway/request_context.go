@@ -76,6 +76,11 @@ func (c *requestContext) getWaitDeadline(duration time.Duration) time.Time {
 	return c.deadline
 }
 
+// getInDoubtTimeout returns how long a call without a deadline waits for an outcome that a cut hides, or 0 for no limit.
+func (c *requestContext) getInDoubtTimeout() time.Duration {
+	return cmp.Or(c.settings.StatementTimeout, c.settings.InDoubtTimeout)
+}
+
 // getRemainingTime returns the time until c.deadline, which must be set.
 func (c *requestContext) getRemainingTime() time.Duration { return c.deadline.Sub(c.gateway.Now()) }
 

@@ -101,6 +101,8 @@ func (s schemaSession) ObservePosition(position txn.Position) { s.observe(positi
 
 func (s schemaSession) CheckDeadline() error { return s.checkDeadline() }
 
+func (s schemaSession) CheckInDoubtTimeout() error { return s.checkInDoubtTimeout(txn.Global) }
+
 func (s schemaSession) CheckLockTimeout(start time.Time) error {
 	return s.functions.checkLockTimeout(start)
 }

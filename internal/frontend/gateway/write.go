@@ -231,10 +231,10 @@ func newConflictError() error {
 }
 
 // awaitOutcome reports whether w.outcomes was filled before the deadline, the end of cancelGrace, the expiry of
-// Settings.InDoubtTimeout or the node's stop. homes and footprint are those of the submitted record.
+// getInDoubtTimeout or the node's stop. homes and footprint are those of the submitted record.
 func (w *writeCoordinator) awaitOutcome(homes txn.HomeSet, footprint *txn.Footprint) bool {
 	const inDoubtPollInterval = 100 * time.Millisecond
-	deadline, isCanceled, inDoubtTimeout := w.deadline, false, w.settings.InDoubtTimeout
+	deadline, isCanceled, inDoubtTimeout := w.deadline, false, w.getInDoubtTimeout()
 	isExtensible := deadline.IsZero() && inDoubtTimeout > 0
 	if isExtensible {
 		deadline = w.gateway.Now().Add(inDoubtTimeout)

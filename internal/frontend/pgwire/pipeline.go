@@ -180,7 +180,6 @@ func (c *connection) runQueuedCalls(precedesCommit bool) (isCommitError bool, _ 
 	}
 	start := requeststats.ReadClock()
 	c.startCalls(start)
-	c.transaction.hasDDL = c.transaction.hasDDL || p.hasDDL
 	c.reportClosedPortals()
 	var results []*sql.Result
 	err := c.reportHeldMemory()

@@ -155,15 +155,12 @@ func (s *settingStore) deriveEffectiveSettings() {
 	s.isChangedSinceReport = true
 }
 
-// setTimeoutExemption suspends or restores statement_timeout, which does not apply to COPY. If the transaction has no DDL,
-// it still bounds the wait for a commit that is in doubt.
+// setTimeoutExemption suspends or restores statement_timeout, which does not apply to COPY. It still bounds the wait for a
+// commit that is in doubt.
 func (c *connection) setTimeoutExemption(isExempt bool) {
 	effective, timeout := &c.settings.effective, c.settings.statementTimeout
 	if effective.StatementTimeout, effective.InDoubtTimeout = timeout, 0; isExempt {
-		effective.StatementTimeout = 0
-		if !c.transaction.hasDDL {
-			effective.InDoubtTimeout = timeout
-		}
+		effective.StatementTimeout, effective.InDoubtTimeout = 0, timeout
 	}
 }
 

@@ -44,8 +44,8 @@ type transaction struct {
 	copyDuration time.Duration
 	// skippedCopyRowCount counts the rows of the last COPY FROM that a trigger has skipped.
 	skippedCopyRowCount int
-	// hasCopyFrom and hasDDL describe the calls that have left the pipeline.
-	hasCopyFrom, hasDDL bool
+	// hasCopyFrom describes the calls that have left the pipeline.
+	hasCopyFrom bool
 	// suspendedPortals holds portals until reportClosedPortals finds them closed.
 	suspendedPortals []*portal
 	// endsIdempotencyKey is set by a write that may not reach the gateway. hasFailedAsWritable is set while a

@@ -107,9 +107,6 @@ func collectCatalogWrites(t Transaction, stage *catalog.Stage) (err error) {
 			err = sql.NewStagedGlobalWriteError()
 		}
 	})
-	if slices.ContainsFunc(t.ListCalls(), func(call *sql.Call) bool { return call.Prepared.Erases }) {
-		return sqlerr.NewUnsupported("domicile.erase in a transaction with DDL")
-	}
 	// A statement that found no row to write at the snapshot may find one later.
 	if slices.ContainsFunc(t.ListCalls(), func(call *sql.Call) bool {
 		return call.Prepared.WritesGlobal && call.Prepared.Statement.Kind != parser.DDL
@@ -221,7 +218,7 @@ func writeHomedRecord(t Transaction, id int64) ([]*sql.Result, error) {
 	return t.WriteHomedRecord(leading, sql.NewCatalogCheck(t.GetCatalog().Version))
 }
 
-// publishCommittedStage outlasts any outage of the global log, because the transaction has committed.
+// publishCommittedStage returns no error but 40003, because the transaction has committed.
 func (c *Coordinator) publishCommittedStage(s Session, id int64) error {
 	committedAt := s.GetToken()
 	for {
@@ -231,7 +228,7 @@ func (c *Coordinator) publishCommittedStage(s Session, id int64) error {
 			s.ObservePosition(publishedAt)
 			return nil
 		}
-		if s.PausePolling() != nil {
+		if s.PausePolling() != nil || s.CheckInDoubtTimeout() != nil {
 			return c.NewUnpublishedError(committedAt)
 		}
 	}

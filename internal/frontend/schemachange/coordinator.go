@@ -49,6 +49,8 @@ type Session interface {
 	// ObservePosition raises the token to position.
 	ObservePosition(position txn.Position)
 	CheckDeadline() error
+	// CheckInDoubtTimeout fails once a cut has hidden the global log or the region's own for statement_timeout.
+	CheckInDoubtTimeout() error
 	// CheckLockTimeout fails if a wait that began at start has exceeded lock_timeout.
 	CheckLockTimeout(start time.Time) error
 	// PausePolling waits for one poll interval, and fails if the call is canceled or times out.
