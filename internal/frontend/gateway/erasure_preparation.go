@@ -78,20 +78,34 @@ func (w *writeCoordinator) prepareErasures(t *transaction, recorder *workspace.R
 	return cmp.Or(w.storeTentativeErasures(next), w.checkDeadline())
 }
 
-// excludeErasures takes an attempt with several homes, whose statements may erase. It fails if the dry run has erased. Otherwise
+// hasErased reports whether the run in recorder has erased a subject.
+func hasErased(recorder *workspace.Recorder) (isFound bool) {
+	recorder.VisitWrites(func(write workspace.Write) { isFound = isFound || isPendingErasure(write.Key) && write.Row != nil })
+	return isFound
+}
+
+// omitUnusedHomesOfErasure removes from footprint the homes that only an untaken branch or an earlier guess needs, if the dry
+// run in recorder has erased.
+func omitUnusedHomesOfErasure(footprint *txn.Footprint, recorder *workspace.Recorder) {
+	if homes := recorder.GetAccesses().CollectTakenHomes(); footprint.CollectHomes()&^homes != 0 && hasErased(recorder) {
+		footprint.Keys = slices.DeleteFunc(footprint.Keys, func(access txn.KeyAccess) bool { return !homes.Contains(access.Key.GetHome()) })
+		footprint.Spans = slices.DeleteFunc(footprint.Spans, func(access txn.SpanAccess) bool { return !homes.Contains(access.Start.GetHome()) })
+	}
+}
+
+// excludeErasures takes an attempt with several homes or with DDL, whose statements may erase. It fails if the dry run has erased. Otherwise
 // it takes the pending erasures out of the footprint, so that a replay which erases is retried.
 func (w *writeCoordinator) excludeErasures(t *transaction, attempt *writeAttempt) error {
 	recorder, footprint := attempt.guess.recorder, &attempt.request.Record.Footprint
-	var checkedKeys []txn.KeyAccess
-	hasErased := false
-	recorder.VisitWrites(func(write workspace.Write) {
-		if isPendingErasure(write.Key) {
-			checkedKeys, hasErased = append(checkedKeys, txn.KeyAccess{Key: write.Key, Mode: txn.Write}), hasErased || write.Row != nil
-		}
-	})
-	if hasErased {
+	if hasErased(recorder) {
 		return newErasureScopeError(t)
 	}
+	var checkedKeys []txn.KeyAccess
+	recorder.VisitWrites(func(write workspace.Write) {
+		if isPendingErasure(write.Key) {
+			checkedKeys = append(checkedKeys, txn.KeyAccess{Key: write.Key, Mode: txn.Write})
+		}
+	})
 	// This cancels the tentative erasures of an earlier attempt.
 	if err := w.prepareErasures(t, recorder, footprint); err != nil {
 		return err

@@ -148,9 +148,11 @@ func (w *writeCoordinator) writeOnce(t *transaction) ([]*sql.Result, error) {
 	return results[min(1, len(results)):], w.confirmClaimClassification(claim, w.confirmDuplicate(claim, err))
 }
 
-// newErasureScopeError refuses t, which erases and touches more than one home.
+// newErasureScopeError refuses t, which erases and has DDL or touches more than one home.
 func newErasureScopeError(t *transaction) error {
-	if t.idempotencyKey != "" {
+	if hasDefinition(t.calls) {
+		return sqlerr.NewUnsupported("domicile.erase in a transaction with DDL")
+	} else if t.idempotencyKey != "" {
 		return sqlerr.NewUnsupported("domicile.erase with domicile.idempotency_key and rows of another home than the gateway's").
 			WithHint("Send the erasure to a gateway in the subject's home region, or send it without a key.")
 	}

@@ -29,6 +29,9 @@ func hasDefinition(calls []Call) bool {
 }
 
 func (s *session) commitSchemaChange(t *interactiveTransaction) ([]*sql.Result, error) {
+	if hasErased(t.recorder) {
+		return nil, newErasureScopeError(&t.transaction)
+	}
 	if err := s.prepareReclassification(t.source.era, &t.transaction); err != nil {
 		return nil, err
 	}

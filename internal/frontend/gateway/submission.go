@@ -32,6 +32,9 @@ func (w *writeCoordinator) buildSubmission(t *transaction, history *attemptHisto
 		request.Record.Homes = homes
 	} else {
 		request.Record.Footprint = w.declareFootprint(t, &history.footprint, guess)
+		if guess.erases {
+			omitUnusedHomesOfErasure(&request.Record.Footprint, guess.recorder)
+		}
 		if !guess.recorder.TryDeclareBlindSpans(&request.Record.Footprint) {
 			return retryBlindErasures
 		}
@@ -41,7 +44,7 @@ func (w *writeCoordinator) buildSubmission(t *transaction, history *attemptHisto
 	if err := w.limitHeldValues(t, request, guess); err != nil {
 		return err
 	}
-	if guess.erases && homes.Count() > 1 {
+	if guess.erases && (homes.Count() > 1 || t.isStaged) {
 		if err := w.excludeErasures(t, attempt); err != nil {
 			return err
 		}
