@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
-	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -84,36 +83,6 @@ func (s *session) awaitErasureRecord(span txn.Span, outcome shard.Outcome) error
 		return sqlerr.Convert(failure).WithHint("%s", strings.TrimSpace(cause.Message+". "+cause.Detail+" "+cause.Hint))
 	}
 	return failure
-}
-
-// confirmedErasureCapacity is the number of entries in Gateway.confirmedErasures.
-const confirmedErasureCapacity = 4096
-
-// confirmErasures reports whether the backups have the erasures of the transaction of ticket, which has committed at position.
-// It returns 55R01 if a home is silent, because that home may have confirmed them to another gateway.
-func (s *session) confirmErasures(ticket *txnstatus.Ticket, position txn.Position) (bool, error) {
-	if !ticket.MayErase {
-		return true, nil
-	}
-	g := s.gateway
-	ctx, cancel := context.WithTimeout(context.Background(), statusRoundCount*statusRoundTimeout)
-	defer cancel()
-	for home := range (ticket.Homes & g.Topology.GetRegions()).All() {
-		key := codec.Writer{byte(home)}
-		position.Encode(&key)
-		if _, isConfirmed := g.confirmedErasures.GetBytes(key); isConfirmed {
-			continue
-		}
-		wasCurrent := g.IsHomeCurrent(home)
-		if g.RecordErasures(ctx, erasure.NewPendingSpan(home), position) != nil {
-			if !wasCurrent || !g.IsHomeCurrent(home) {
-				return false, g.newUnavailableError(home)
-			}
-			return false, nil
-		}
-		g.confirmedErasures.Put(string(key), struct{}{}, 1)
-	}
-	return true, nil
 }
 
 // confirmDuplicate returns failure, the result of a use of claim. 23505 acknowledges the transaction that holds

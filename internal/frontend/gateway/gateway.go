@@ -106,8 +106,6 @@ type Gateway struct {
 	waits             [len(waitStageNames)]stagetime.Waits
 	// unusedReservations holds the reservations of idempotency keys that their sessions could not remove.
 	unusedReservations chan *unusedReservation
-	// confirmedErasures is keyed by the home and the position for which confirmErasures has succeeded.
-	confirmedErasures *cache.Cache[struct{}]
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}
@@ -128,7 +126,6 @@ func New(config Config) *Gateway {
 		ReadClock:       g.ReadClock, Now: g.Now, RunAfter: g.Reservations.RunAfter}
 	g.unusedReservations = make(chan *unusedReservation, maxUnusedReservationCount)
 	g.movementHints = cache.New[*movementHint](movementHintCapacity)
-	g.confirmedErasures = cache.New[struct{}](confirmedErasureCapacity)
 	g.limiter, g.attemptCounters = admission.NewLimiter(), resolveAttemptCounters(config.Attempts)
 	g.verifiesWriteSets = os.Getenv(workspace.VerifyWriteSetsVariable) == "1"
 	g.nextReferenceSerial.Store(g.Uint64())

@@ -65,7 +65,7 @@ func (s *session) acknowledgeCommit(ticket *txnstatus.Ticket, position txn.Posit
 	position, isEffective := waiter.findEffectivePosition(ticket, position)
 	// isClassificationPending needs the era of position, which this node has only after awaitOwnFrontier.
 	if !isEffective || waiter.awaitOwnFrontier(position) != nil || s.gateway.isClassificationPending(ticket, position) {
-		return "pending", nil
+		return s.confirmPending()
 	}
 	if isConfirmed, err := s.confirmErasures(ticket, position); !isConfirmed {
 		return "pending", err
@@ -74,13 +74,22 @@ func (s *session) acknowledgeCommit(ticket *txnstatus.Ticket, position txn.Posit
 		region := s.gateway.Topology.GetLocation(ticket.ID.Origin).Region
 		var failure error
 		if position, failure = s.confirmResets(region, position, func(sql.CounterReset) bool { return true }); failure != nil {
-			return "pending", nil //nolint:nilerr // the client asks again
+			return s.confirmPending()
 		}
 	}
 	if s.observe(position); ticket.IsSideEffect {
 		return "aborted", nil
 	}
 	return "committed", s.advanceSnapshot(position, true)
+}
+
+// confirmPending returns the status of a commit whose effects this node does not know to be complete. It returns 55R01 if the node
+// is cut off from its region, whose other gateways may have answered 'committed'.
+func (s *session) confirmPending() (string, error) {
+	nested := s.newNestedSession(internalTimeout)
+	nested.startCall()
+	_, err := nested.reader.fetchReadIndex(txn.NewHomeSet(s.gateway.region))
+	return "pending", err
 }
 
 // fetchAnswer asks the region of ticket's origin, and the other regions that keep its outcome if that one has none.
@@ -114,7 +123,8 @@ func (c *requestContext) fetchRegionAnswer(ticket *txnstatus.Ticket, region txn.
 	return txnstatus.Answer{}, c.gateway.newUnavailableError(region)
 }
 
-// runStatusRound returns the zero Answer if no zone replies.
+// runStatusRound returns the zero Answer if no zone replies, or only one, with Pending. That one may be cut off from the
+// two that have committed the record.
 func (c *requestContext) runStatusRound(ticket *txnstatus.Ticket, region txn.Home) (best txnstatus.Answer) {
 	answers := make(chan txnstatus.Answer, placement.ZonesPerRegion)
 	defer c.gateway.Reads.RequestStatus(ticket, region, c.gateway.Executor.GetBucketMaps(), func(answer txnstatus.Answer) {
@@ -133,9 +143,12 @@ func (c *requestContext) runStatusRound(ticket *txnstatus.Ticket, region txn.Hom
 				best = answer
 			}
 		default:
-			if !c.parkUntil(deadline) {
-				return best
+			if c.parkUntil(deadline) {
+				continue
+			} else if count == 1 && best.State == txnstatus.Pending {
+				return txnstatus.Answer{}
 			}
+			return best
 		}
 	}
 	return best

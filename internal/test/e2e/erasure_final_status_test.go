@@ -4,7 +4,6 @@ import (
 	"os"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
@@ -32,8 +31,11 @@ func TestCommittedErasureIsNotPendingInACut(t *testing.T) {
 	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu")))
 	require.Equal(t, "committed", eraser.awaitFinalStatus(ticket))
 
+	require.NoError(t, os.Rename(c.getBackupPath("eu"), c.getBackupPath("unmounted")))
+	other.requireRows("committed", buildStatusQuery(ticket))
+	require.Equal(t, "committed", c.writer.awaitFinalStatus(ticket))
+
 	require.NoError(t, c.Cut(t.Context(), "eu", ""))
-	status, err := other.tryQuery(buildStatusQuery(ticket))
-	assert.Equal(t, "55R01", getCode(err), "the status is %q", status)
+	connect(t, c.Cluster, "us-c").requireRows("committed", buildStatusQuery(ticket))
 	eraser.requireRows("committed", buildStatusQuery(ticket))
 }
