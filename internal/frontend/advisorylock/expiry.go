@@ -2,7 +2,6 @@ package advisorylock
 
 import (
 	"maps"
-	"time"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -17,21 +16,23 @@ type ExpiryWatcher struct {
 }
 
 type sighting struct {
-	firstTime       time.Time
+	firstTime       Instant
 	lastSweepNumber int
 }
 
-// ObserveLock takes the row of a lock and a monotonic time from after it was read. It returns its expired holds.
-func (w *ExpiryWatcher) ObserveLock(stored row.Row, now time.Time) (expired []sql.LockHolder) {
+// ObserveLock takes the row of a lock and an Instant from after it was read. It returns its expired holds.
+func (w *ExpiryWatcher) ObserveLock(stored row.Row, now Instant) (expired []sql.LockHolder) {
 	if w.sightings == nil {
 		w.sightings = map[sql.LockHolder]sighting{}
 	}
 	for _, holder := range sql.DecodeLockHolders(stored) {
 		firstTime := now
 		if earlier, isSeen := w.sightings[holder]; isSeen {
-			firstTime = earlier.firstTime
+			// A step of the median into the past delays the expiry by at most lockLifetime.
+			firstTime = Instant{earlier.firstTime.Monotonic, min(earlier.firstTime.Median, now.Median)}
 		}
-		if w.sightings[holder] = (sighting{firstTime, w.sweepNumber}); now.Sub(firstTime) >= lockLifetime {
+		w.sightings[holder] = sighting{firstTime, w.sweepNumber}
+		if age, _ := now.measureSince(firstTime); age >= lockLifetime {
 			expired = append(expired, holder)
 		}
 	}

@@ -28,8 +28,21 @@ const (
 type hold struct {
 	id     lockID
 	ticket int64
-	// validUntil is guarded by Locks.mutex.
-	validUntil time.Time
+	// renewedAt is the start of the last renewal, or zero if the hold is lost. Locks.mutex guards it.
+	renewedAt Instant
+}
+
+// Instant is a reading of two clocks. The monotonic one may stop or run at a wrong rate, as in a suspended machine, and the
+// median of the zones' clocks may step. So a lease ends for its holder by either, and for the others only by both.
+type Instant struct {
+	Monotonic time.Time
+	Median    txn.Time
+}
+
+// measureSince returns the shorter and the longer of the two clocks' durations from start to now.
+func (now Instant) measureSince(start Instant) (shorter, longer time.Duration) {
+	monotonic, median := now.Monotonic.Sub(start.Monotonic), now.Median.Sub(start.Median)
+	return min(monotonic, median), max(monotonic, median)
 }
 
 // PendingWrites stands for writes of a session whose outcomes were unknown when their calls ended.
@@ -61,7 +74,11 @@ func (l *Locks) ListTickets() (tickets []int64) {
 
 // CheckLease fails once another session could take one of the locks before this one's work commits.
 func (l *Locks) CheckLease() error {
-	if until := l.validUntil.Load(); until != nil && time.Until(*until) < 0 {
+	renewedAt := l.oldestRenewal.Load()
+	if renewedAt == nil {
+		return nil
+	}
+	if _, age := l.session.ReadInstant().measureSince(*renewedAt); age > lockValidity {
 		return sqlerr.New(sqlerr.HomeUnavailable, "the advisory locks of this session could not be renewed in home %q, and may be lost", txn.WorldName).
 			WithHint("Close the connection.")
 	}
@@ -79,7 +96,7 @@ func (l *Locks) listUpdates(action sql.LockAction, holds ...*hold) []sql.Interna
 // tryAcquire reports whether it has added a hold. It raises the session's token above the last release, so the
 // session reads what the previous holder wrote.
 func (l *Locks) tryAcquire(id lockID) (bool, error) {
-	h := &hold{id: id, ticket: rand.Int64(), validUntil: time.Now().Add(lockValidity)}
+	h := &hold{id: id, ticket: rand.Int64(), renewedAt: l.session.ReadInstant()}
 	values, err := l.session.RunSideEffect(l.world, l.listUpdates(sql.AcquireLock, h)[0])
 	if err != nil {
 		// The hold may exist. If this release fails too, it expires.
@@ -127,18 +144,18 @@ func (l *Locks) listHolds() []*hold {
 }
 
 func (l *Locks) publishValidityLocked() {
-	var earliest *time.Time
+	var earliest *Instant
 	for _, h := range l.holds {
-		if until := h.validUntil; earliest == nil || until.Before(*earliest) {
-			earliest = &until
+		if renewedAt := h.renewedAt; earliest == nil || renewedAt.Monotonic.Before(earliest.Monotonic) {
+			earliest = &renewedAt
 		}
 	}
-	l.validUntil.Store(earliest)
+	l.oldestRenewal.Store(earliest)
 }
 
 // renewHolds reports whether it has extended all of holds.
 func (l *Locks) renewHolds(holds []*hold) bool {
-	validUntil := time.Now().Add(lockValidity)
+	startedAt := l.session.ReadInstant()
 	values, err := l.session.QueryInternal(txn.Position{}, lockValidity/2, l.listUpdates(sql.RenewLock, holds...)...)
 	if err != nil {
 		return false
@@ -147,8 +164,8 @@ func (l *Locks) renewHolds(holds []*hold) bool {
 	defer l.mutex.Unlock()
 	renewedCount := 0
 	for i, h := range holds {
-		if values[i].GetBool() {
-			h.validUntil = validUntil
+		if h.renewedAt = (Instant{}); values[i].GetBool() {
+			h.renewedAt = startedAt
 			renewedCount++
 		}
 	}

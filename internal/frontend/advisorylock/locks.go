@@ -42,8 +42,8 @@ type lockCounts struct{ sessionCount, transactionCount int }
 type Session interface {
 	// RunSideEffect sequences call outside the session's transaction, raises its token, and returns the values.
 	RunSideEffect(home txn.Home, call sql.InternalCall) ([]value.Value, error)
-	// QueryInternal sequences calls after token, and returns their values. It is the only method that other
-	// goroutines call, also after the session has closed.
+	// QueryInternal sequences calls after token, and returns their values. Other goroutines call it too,
+	// also after the session has closed.
 	QueryInternal(token txn.Position, timeout time.Duration, calls ...sql.InternalCall) ([]value.Value, error)
 	// GuessRow returns the newest version of a row that this zone has executed.
 	GuessRow(key txn.Key) (row.Row, error)
@@ -53,6 +53,8 @@ type Session interface {
 	PauseLockWait(duration time.Duration, start time.Time) error
 	// AwaitDetached runs work on another goroutine, and waits until that returns or the call in progress ends.
 	AwaitDetached(work func())
+	// ReadInstant returns the node's clocks. Other goroutines call it too.
+	ReadInstant() Instant
 	// GetToken returns the session token.
 	GetToken() txn.Position
 	// GetRowLockOwner returns the owner of the session's row locks. It is zero until the block requests one, and before cluster version 5.
@@ -83,8 +85,8 @@ type Locks struct {
 	mutex       sync.Mutex
 	holds       map[lockID]*hold
 	stopRenewal context.CancelFunc
-	// validUntil is nil while no lock is held.
-	validUntil atomic.Pointer[time.Time]
+	// oldestRenewal is the earliest hold.renewedAt, or nil while no lock is held.
+	oldestRenewal atomic.Pointer[Instant]
 	// isReleased, unless it is nil, is closed when the last release has ended.
 	isReleased chan struct{}
 	// hasAcquired is set by each hold that a function adds.

@@ -23,6 +23,8 @@ func (s *refusingSession) RunSideEffect(_ txn.Home, call sql.InternalCall) ([]va
 	return []value.Value{value.NewBool(false)}, nil
 }
 
+func (s *refusingSession) ReadInstant() Instant { return Instant{} }
+
 func listLoggedArguments(t *testing.T, key ...value.Value) []value.Value {
 	session := &refusingSession{}
 	_, _, err := New(session, 1, 0).RunFunction("pg_try_advisory_lock", key)
@@ -47,7 +49,7 @@ func TestHoldExpiresOnlyAfterItWasSeenUnrenewedForItsLifetime(t *testing.T) {
 	start := time.Now()
 	sweep := func(renewalID int64, elapsed time.Duration) []sql.LockHolder {
 		defer watcher.FinishSweep()
-		return watcher.ObserveLock(row.Row{}.AppendInt(1).AppendInt(2).AppendInt(1).AppendInt(renewalID), start.Add(elapsed))
+		return watcher.ObserveLock(row.Row{}.AppendInt(1).AppendInt(2).AppendInt(1).AppendInt(renewalID), Instant{start.Add(elapsed), txn.Time(0).Add(elapsed)})
 	}
 	require.Empty(t, sweep(9, 0))
 	require.Empty(t, sweep(9, lockLifetime-time.Millisecond))

@@ -72,6 +72,8 @@ func (s functionSession) PauseLockWait(duration time.Duration, start time.Time) 
 	return cmp.Or(s.functions.pause(duration), s.functions.checkLockTimeout(start))
 }
 
+func (s functionSession) ReadInstant() advisorylock.Instant { return s.gateway.readInstant() }
+
 func (s functionSession) AwaitDetached(work func()) { s.awaitDetached(work) }
 
 func (s functionSession) GetRowLockOwner() txn.ID {

@@ -23,7 +23,7 @@ func (g *Gateway) expireAdvisoryLocks(ctx context.Context) {
 			var removals []sql.InternalCall
 			var tickets []int64
 			for _, found := range rows {
-				for _, holder := range watcher.ObserveLock(found.Row, g.Now()) {
+				for _, holder := range watcher.ObserveLock(found.Row, g.readInstant()) {
 					removals, tickets = append(removals, sql.NewLockExpiry(found.Key, holder)), append(tickets, holder.Ticket)
 				}
 			}
@@ -40,6 +40,11 @@ func (g *Gateway) expireAdvisoryLocks(ctx context.Context) {
 			watcher.FinishSweep()
 		}
 	}
+}
+
+// readInstant returns the clocks that measure the lease of an advisory lock.
+func (g *Gateway) readInstant() advisorylock.Instant {
+	return advisorylock.Instant{Monotonic: g.Now(), Median: g.ReadClock()}
 }
 
 // fenceHolds returns a position after every global record that can commit under a hold with one of tickets.
