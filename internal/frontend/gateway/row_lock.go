@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -12,12 +14,17 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
+// lockLeaderTimeout bounds the wait for a silent leader whose log still commits.
+const lockLeaderTimeout = 5 * time.Second
+
 // heldRowLocks is the row locks of a session's transaction block.
 type heldRowLocks struct {
 	owner *rowlock.Owner
 	locks []txn.RowLock
 	// savepointCounts is parallel to locks. It has the number of savepoints that enclose the statement that took each.
 	savepointCounts []int
+	// running is set while runLockingCall runs its call.
+	running *lockCollector
 }
 
 // lockCollector implements eval.LockObserver for one run of a call.
@@ -27,6 +34,10 @@ type lockCollector struct {
 	locks     []txn.RowLock
 	strengths map[txn.RowHash]txn.LockStrength
 	isSkipped map[txn.RowHash]bool
+	// granted has the locks of the last granted request, which may be that of an earlier run of the call.
+	granted []txn.RowLock
+	// hasWaited is set if a request during the run has waited.
+	hasWaited bool
 }
 
 func newLockCollector(home txn.Home, held []txn.RowLock) *lockCollector {
@@ -54,16 +65,22 @@ func (s *session) runLockingCall(t *interactiveTransaction, bound *sql.Call) (_ 
 			held.owner.SetLocks(held.locks, nil)
 		}
 	}()
+	granted := held.locks
 	for isRepeated := false; ; isRepeated = true {
 		collector, restoreAttempt := newLockCollector(s.gateway.region, held.locks), t.sql.SaveAttempt()
-		bound.RowLocks.Observer = collector
+		bound.RowLocks.Observer, held.running, collector.granted = collector, collector, granted
 		result, failure := t.sql.Run(t.getCatalog(t.source.era), t.recorder, bound, sql.Reconnaissance)
-		if !isRepeated && len(collector.locks) == len(held.locks) || failure != nil && eval.FindRecoverableError(failure) == nil {
+		held.running = nil
+		isComplete := !errors.Is(failure, errBusyRows)
+		if isComplete && (!isRepeated && len(collector.locks) == len(held.locks) || failure != nil && eval.FindRecoverableError(failure) == nil) {
 			return result, failure
 		}
 		answer, err := s.acquireRowLocks(collector.locks)
 		if err != nil {
 			return nil, err
+		}
+		if granted = held.locks; answer.Status == rowlock.Granted {
+			granted = slices.Clone(collector.locks) // the next run overwrites its elements
 		}
 		position := t.source.snapshot.position
 		if t.readMode != ReadStale && t.canRepeatCalls() {
@@ -71,9 +88,9 @@ func (s *session) runLockingCall(t *interactiveTransaction, bound *sql.Call) (_ 
 				return nil, err
 			}
 		}
-		if answer.HasWaited && bound.Prepared.UsesPersonal {
+		if (answer.HasWaited || collector.hasWaited) && bound.Prepared.UsesPersonal {
 			t.source.expireValues()
-		} else if answer.Status != rowlock.Skipped && position == t.source.snapshot.position {
+		} else if isComplete && answer.Status != rowlock.Skipped && position == t.source.snapshot.position {
 			held.keepLocks(collector.locks, t.sql.CountSavepoints())
 			bound.RowLocks.SkippedRows = slices.Sorted(maps.Keys(collector.isSkipped))
 			return result, failure
@@ -91,6 +108,22 @@ func (s *session) runLockingCall(t *interactiveTransaction, bound *sql.Call) (_ 
 	}
 }
 
+// errBusyRows ends a run that has selected a row which it must skip. SQL cannot catch it.
+var errBusyRows = errors.New("the statement must run again without the rows that other transactions have locked")
+
+// acquireSelectedRowLocks precedes the acquisition of an advisory lock, so that a statement takes both kinds in its own order.
+func (s *session) acquireSelectedRowLocks() error {
+	c := s.rowLocks.running
+	if c == nil || len(c.locks) <= len(c.granted) && slices.Equal(c.locks, c.granted[:len(c.locks)]) {
+		return nil
+	}
+	answer, err := s.acquireRowLocks(c.locks)
+	if c.granted, c.hasWaited = c.locks, c.hasWaited || answer.HasWaited; answer.Status == rowlock.Skipped {
+		return errBusyRows
+	}
+	return err
+}
+
 // selectLaterPosition returns position if that is above the snapshot of t and has its catalog, and otherwise the position of that snapshot.
 func (s *session) selectLaterPosition(t *interactiveTransaction, position txn.Position) (txn.Position, error) {
 	current := t.source.snapshot.position
@@ -104,7 +137,7 @@ func (s *session) selectLaterPosition(t *interactiveTransaction, position txn.Po
 	return position, nil
 }
 
-// acquireRowLocks returns a result that is Granted or Skipped. If the leader is silent, it returns one that is still Waiting.
+// acquireRowLocks returns a result that is Granted or Skipped. It returns 55R01 if the leader stays silent.
 func (s *session) acquireRowLocks(locks []txn.RowLock) (rowlock.Result, error) {
 	g, startedAt := s.gateway, s.gateway.Now()
 	if s.rowLocks.owner == nil {
@@ -126,11 +159,14 @@ func (s *session) acquireRowLocks(locks []txn.RowLock) (rowlock.Result, error) {
 			}))
 		}()
 	}
-	for {
+	for answeredAt := startedAt; ; {
 		if err := s.checkDeadline(); err != nil {
 			return rowlock.Result{}, err
 		}
 		result, isLeaderSilent := s.rowLocks.owner.GetResult()
+		if !isLeaderSilent {
+			answeredAt = g.Now()
+		}
 		switch {
 		case result.Status == rowlock.Refused:
 			return result, sqlerr.New(sqlerr.LockNotAvailable, "could not obtain lock on row")
@@ -139,8 +175,10 @@ func (s *session) acquireRowLocks(locks []txn.RowLock) (rowlock.Result, error) {
 		case result.Status == rowlock.Overloaded:
 			return result, sqlerr.New(sqlerr.InsufficientResources, "%d transactions already wait for the lock on this row", rowlock.MaxWaiterCount).
 				WithHint("Retry with backoff.")
-		case result.Status != rowlock.Waiting || isLeaderSilent:
+		case result.Status != rowlock.Waiting:
 			return result, nil
+		case isLeaderSilent && (g.checkReachable(g.region) != nil || g.measureSince(answeredAt) >= lockLeaderTimeout):
+			return result, g.newUnavailableError(g.region)
 		case ctx.Err() != nil:
 			return result, context.Cause(ctx)
 		case g.hasStopped():

@@ -222,6 +222,8 @@ func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functi
 	if !strings.Contains(call.Function, "_unlock") {
 		if err := cmp.Or(f.authorizeEffect(false), f.checkCallIsQueued(functionSession{f.session}.GuessRow)); err != nil {
 			return value.Null, err
+		} else if err := f.acquireSelectedRowLocks(); err != nil {
+			return value.Null, err
 		}
 	}
 	if result, logged.apply, err = effects.locks.RunFunction(call.Function, call.Arguments); effects.locks.TakeAcquiredFlag() {

@@ -14,7 +14,7 @@ import (
 
 const (
 	repeatInterval = 250 * time.Millisecond
-	// maxUnansweredCount is the number of repetitions after which a transaction continues without its locks.
+	// maxUnansweredCount is the number of repetitions after which the leader counts as silent.
 	maxUnansweredCount = 6
 	// leaseDuration is how long the locks of a failed or unreachable gateway last.
 	leaseDuration = 3 * time.Second

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -79,7 +80,8 @@ func canDetour(kind message.Kind) bool {
 // canDetourInRegion reports whether a message of kind may take a detour because both its ends are in this region. A purge
 // is confirmed only once every log replica of the region has reached the erasure.
 func (r *Router) canDetourInRegion(kind message.Kind, from, to txn.NodeID) bool {
-	isRegionalKind := kind == message.Raft || kind == message.PurgeReport || kind == message.ReferenceQuery || kind == message.ReferenceReply
+	isRegionalKind := kind == message.Raft || kind == message.PurgeReport || kind == message.ReferenceQuery || kind == message.ReferenceReply ||
+		kind.IsForRowLocks() && clusterversion.GetActive() >= 5
 	return isRegionalKind && r.isInRegion(from) && r.isInRegion(to)
 }
 

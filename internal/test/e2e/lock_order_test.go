@@ -1,0 +1,39 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRoutineTakesRowAndAdvisoryLocksInItsOrder(t *testing.T) {
+	t.Parallel()
+	cluster := startAccountCluster(t)
+	holder, waiter := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-b")
+	for name, policy := range map[string]string{"await_account": "", "skip_account": "SKIP LOCKED"} {
+		holder.query(fmt.Sprintf(`CREATE FUNCTION %s() RETURNS text LANGUAGE plpgsql AS $$ DECLARE account record; BEGIN
+			SELECT id, balance INTO account FROM accounts WHERE home = 'eu' ORDER BY id LIMIT 1 FOR UPDATE %s;
+			BEGIN PERFORM pg_advisory_xact_lock(account.id); EXCEPTION WHEN OTHERS THEN RETURN 'caught'; END;
+			UPDATE accounts SET balance = account.balance + 1 WHERE home = 'eu' AND id = account.id;
+			RETURN account.id || ':' || account.balance; END $$`, name, policy))
+	}
+	holder.query("BEGIN;" + formatAccountQuery(1) + " FOR UPDATE")
+	results := make(chan string, 1)
+	go func() {
+		rows, err := waiter.tryQuery("BEGIN; SELECT await_account()")
+		results <- fmt.Sprint(rows, err)
+	}()
+	for start := time.Now(); time.Since(start) < 2*time.Second; {
+		connect(t, cluster, "eu-c").requireRows("t", "SELECT pg_try_advisory_xact_lock_shared(1)")
+	}
+	holder.query("SELECT pg_advisory_xact_lock(1); UPDATE accounts SET balance = 5 WHERE home = 'eu' AND id = 1")
+	holder.query("COMMIT")
+	require.Equal(t, "1:5<nil>", <-results)
+
+	holder.requireRows("2:0", "BEGIN; SELECT skip_account()")
+	holder.query("COMMIT")
+	waiter.query("COMMIT")
+	holder.requireRows("6;1;0;0", "SELECT balance FROM accounts WHERE home = 'eu' ORDER BY id")
+}
