@@ -1,6 +1,7 @@
 package csvimport
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -92,22 +93,58 @@ func parseEntry(entry string) (fileID, ledgerOID, digest string) {
 	return fileID, ledgerOID, digest
 }
 
+// ledgerEntry is a row of the ledger.
+type ledgerEntry struct {
+	Home      string
+	TableOID  int64
+	FirstLine int
+	Digest    string
+}
+
+// listEntries returns the entries with l.importName, for any table. Those of homes are current. While another home is unreachable,
+// the entries outside homes are those that have reached this region.
+func (l ledger) listEntries(ctx context.Context, connection *pgx.Conn, homes map[string]bool) ([]ledgerEntry, error) {
+	queryEntries := func(condition string) ([]ledgerEntry, error) {
+		rows, _ := connection.Query(ctx, "SELECT home, table_oid, first_line, digest FROM "+l.getTableName()+" WHERE name = $1 AND "+condition, l.importName)
+		return pgx.CollectRows(rows, pgx.RowToStructByPos[ledgerEntry])
+	}
+	entries, err := queryEntries("true")
+	if getCode(err) != sqlerr.HomeUnavailable {
+		return entries, err
+	}
+	var readMode string
+	if err := connection.QueryRow(ctx, "SHOW domicile.read_mode").Scan(&readMode); err != nil {
+		return nil, err
+	} else if _, err := connection.Exec(ctx, "SET domicile.read_mode = 'stale'"); err != nil {
+		return nil, err
+	}
+	entries, err = queryEntries("true")
+	if _, resetErr := connection.Exec(ctx, "SET domicile.read_mode = "+builtin.QuoteLiteral(readMode)); cmp.Or(err, resetErr) != nil {
+		return nil, cmp.Or(err, resetErr)
+	}
+	entries = slices.DeleteFunc(entries, func(entry ledgerEntry) bool { return homes[entry.Home] })
+	for home := range homes {
+		current, err := queryEntries("home = " + builtin.QuoteLiteral(home))
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, current...)
+	}
+	return entries, nil
+}
+
 // checkRestoredEntries fails if one of expected, the file's chunks, committed under l.importName before a dump and its restore. Such
 // an entry shows neither its table, nor whether that has been truncated since.
-func (l *ledger) checkRestoredEntries(ctx context.Context, connection *pgx.Conn, expected digestsByLine) error {
-	rows, _ := connection.Query(ctx, "SELECT table_oid, first_line, digest FROM "+l.getTableName()+" WHERE name = $1", l.importName)
-	var tableOID int64
-	var line int
-	var entry string
-	_, err := pgx.ForEachRow(rows, []any{&tableOID, &line, &entry}, func() error {
-		if _, ledgerOID, digest := parseEntry(entry); digest != expected[line] || ledgerOID == "" || ledgerOID == fmt.Sprint(l.oid) {
-			return nil
+func (l *ledger) checkRestoredEntries(entries []ledgerEntry, expected digestsByLine) error {
+	for _, entry := range entries {
+		if _, ledgerOID, digest := parseEntry(entry.Digest); digest != expected[entry.FirstLine] || ledgerOID == "" || ledgerOID == fmt.Sprint(l.oid) {
+			continue
 		}
-		condition := fmt.Sprintf("WHERE table_oid = %d AND name = %s", tableOID, builtin.QuoteLiteral(l.importName))
+		condition := fmt.Sprintf("WHERE table_oid = %d AND name = %s", entry.TableOID, builtin.QuoteLiteral(l.importName))
 		return fmt.Errorf("import %q committed rows of this file before the database was dumped and restored; if the table has those rows, "+
 			"run UPDATE %s SET table_oid = %d %s and repeat the command, and otherwise use another --name", l.importName, l.getTableName(), l.tableOID, condition)
-	})
-	return err
+	}
+	return nil
 }
 
 // loadEntries returns the committed chunks, and sets l.fileID and l.oid. It fails if one is not among expected, the file's chunks. Once a chunk
@@ -116,24 +153,24 @@ func (l *ledger) loadEntries(ctx context.Context, connection *pgx.Conn, expected
 	if err := connection.QueryRow(ctx, "SELECT $1::text::regclass::oid", l.getTableName()).Scan(&l.oid); err != nil {
 		return nil, err
 	}
-	rows, _ := connection.Query(ctx, "SELECT home, first_line, digest FROM "+l.getTableName()+" WHERE table_oid = $1 AND name = $2", l.tableOID, l.importName)
+	entries, err := l.listEntries(ctx, connection, homes)
+	if err != nil {
+		return nil, err
+	}
 	l.fileID = computeFileID(expected)
 	committed, isOwnFileID, foreignLines := digestsByLine{}, map[string]bool{}, map[string][]int{}
 	var differingLines []int
-	var line int
-	var home, entry string
-	if _, err := pgx.ForEachRow(rows, []any{&home, &line, &entry}, func() error {
-		switch fileID, _, digest := parseEntry(entry); {
+	for _, entry := range entries {
+		line := entry.FirstLine
+		switch fileID, _, digest := parseEntry(entry.Digest); {
+		case entry.TableOID != int64(l.tableOID):
 		case digest == expected[line]:
 			committed[line], isOwnFileID[fileID], l.fileID = digest, true, fileID
-		case homes[home]:
+		case homes[entry.Home]:
 			differingLines = append(differingLines, line)
 		default:
 			foreignLines[fileID] = append(foreignLines[fileID], line)
 		}
-		return nil
-	}); err != nil {
-		return nil, err
 	}
 	for fileID, lines := range foreignLines {
 		if len(committed) == 0 || isOwnFileID[fileID] {
@@ -146,7 +183,7 @@ func (l *ledger) loadEntries(ctx context.Context, connection *pgx.Conn, expected
 			slices.Min(differingLines), l.importName)
 	}
 	if len(committed) == 0 {
-		return committed, l.checkRestoredEntries(ctx, connection, expected)
+		return committed, l.checkRestoredEntries(entries, expected)
 	}
 	return committed, nil
 }
