@@ -8,4 +8,4 @@
 - **Cost:** A failing transaction may run again during DDL.
 - **Regression:** The `migrators` tester found that a long failing script restarted for as long as unrelated DDL committed. The retries now end after nine. Test: `TestFailingScriptEndsDuringContinuousDDL`.
 - **Failed attempt:** At that bound, the error came without the earlier results. The `settlements` tester showed that this also skipped a `BEGIN` among them, so later statements committed.
-- **Limit:** If DDL overtakes ten runs in a row, the last one can still show the original symptom. That was not reproduced.
+- **Later:** The tenth run could still show the original symptom, which is [F1782](bug-f1782-error-contradicts-earlier-results.md).

@@ -31,20 +31,26 @@ func (s *session) runUntilCompileError(calls []Call, index int, writes bool, fai
 	if err != nil {
 		return results, err
 	}
-	return s.confirmFailure(results, failure, failureEra)
+	return s.confirmFailure(calls[:index+1], results, failure, failureEra, true)
 }
 
-// confirmFailure follows the run of the calls that precede failure, at which the token was in failureEra. It returns
-// failure, or errChangedCatalog if their results may come from a newer catalog, in which the failed call may succeed.
-func (s *session) confirmFailure(results []*sql.Result, failure error, failureEra txn.Era) ([]*sql.Result, error) {
+// confirmFailure takes the results of all but the last of calls, which had given failure when the token was in failureEra. If
+// they may come from a newer catalog, it runs all of calls on one snapshot, and returns errChangedCatalog if none fails there.
+// isCompileError means that the last call would fail on a snapshot of the earlier catalog too.
+func (s *session) confirmFailure(calls []Call, results []*sql.Result, failure error, failureEra txn.Era, isCompileError bool) ([]*sql.Result, error) {
 	if s.token.Era == failureEra {
 		return results, failure
 	}
 	era, err := s.loadEra(s.token.Era)
-	if err != nil || era.getCatalogPosition().Era <= failureEra || !s.takeFailureRetry() {
+	if err != nil || era.getCatalogPosition().Era <= failureEra {
 		return results, failure
 	}
 	s.minimumEra = max(s.minimumEra, era.number)
+	if repeated, err := s.runBeforeError(calls, nil); err != nil {
+		return repeated, err
+	} else if !isCompileError && !s.takeFailureRetry() {
+		return repeated[:len(calls)-1], failure
+	}
 	return nil, errChangedCatalog
 }
 
@@ -72,7 +78,7 @@ func MayTakeAdvisoryLock(calls []Call) bool {
 func (s *session) runBeforeError(calls []Call, failure error) ([]*sql.Result, error) {
 	for {
 		results, err := s.runAndRollBack(calls)
-		if !isSnapshotConflict(err) || !s.takeFailureRetry() {
+		if !isSnapshotConflict(err) || s.deadline.IsZero() && !s.takeFailureRetry() {
 			return results, cmp.Or(err, failure)
 		}
 		// The client has seen no result, so the calls run again on a newer snapshot.
@@ -103,6 +109,7 @@ func (s *session) addEarlierResults(t *transaction, calls []Call, failure error)
 		return s.runBeforeError(calls[:timedOutIndex], failure)
 	}
 	index := slices.Index(t.bound[len(t.bound)-len(calls):], nil)
+	isCompileError := index >= 0
 	if index < 0 && (t.isGlobal || isAccessRefusal(failure)) {
 		index = len(calls) - 1 // these failures come from the dry run
 	}
@@ -114,7 +121,7 @@ func (s *session) addEarlierResults(t *transaction, calls []Call, failure error)
 	if err != nil {
 		return results, err
 	}
-	return s.confirmFailure(results, failure, failureEra)
+	return s.confirmFailure(calls[:index+1], results, failure, failureEra, isCompileError)
 }
 
 // statementErrorClasses are the SQLSTATE classes of errors in a statement's names, literals or dependencies.

@@ -34,13 +34,7 @@ func TestCompileErrorDuringAMigration(t *testing.T) {
 		sender, text := connect(t, cluster, "eu-a"), prefix+"SELECT * FROM drivers; SELECT tier FROM drivers"
 		senders.Go(func() {
 			for !isDone.Load() && !t.Failed() {
-				results, hasColumn := sender.PgConn().Exec(t.Context(), text), false
-				for results.NextResult() {
-					result := results.ResultReader()
-					hasColumn = hasColumn || slices.ContainsFunc(result.FieldDescriptions(), func(field pgconn.FieldDescription) bool { return field.Name == "tier" })
-					_, _ = result.Close() // results.Close returns the error
-				}
-				code := getCode(results.Close())
+				hasColumn, code := sender.findResultColumn(text, "tier")
 				assert.NotEqual(t, "40001", code, text)
 				assert.False(t, hasColumn && code == "42703", "42703 follows a result with that column: %s", text)
 			}
@@ -50,6 +44,46 @@ func TestCompileErrorDuringAMigration(t *testing.T) {
 		migrator.query("ALTER TABLE drivers ADD tier text; UPDATE riders SET total = 0")
 		migrator.query("ALTER TABLE drivers DROP tier")
 	}
+}
+
+// DDL overtakes every run of the script, and a tenth of it adds the missing column.
+func TestCompileErrorAgreesWithEarlierResultsDuringContinuousDDL(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, RTT: devcluster.RTTNone}})
+	migrator := connect(t, cluster, "eu-a")
+	migrator.query("CREATE TABLE global.tiers (id int PRIMARY KEY); CREATE TABLE staging (id int)")
+	const script = "DROP TABLE IF EXISTS absent; SELECT pg_sleep(0.15 + random() / 20); SELECT * FROM global.tiers; SELECT name FROM global.tiers"
+	var isDone atomic.Bool
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	defer isDone.Store(true)
+	for range 96 {
+		sender := connect(t, cluster, "eu-a")
+		senders.Go(func() {
+			for !isDone.Load() && !t.Failed() {
+				hasColumn, code := sender.findResultColumn(script, "name")
+				assert.False(t, hasColumn && code == "42703", "42703 follows a result with that column")
+			}
+		})
+	}
+	for range 15 {
+		migrator.query("ALTER TABLE global.tiers ADD name text")
+		migrator.query("ALTER TABLE global.tiers DROP name")
+		for range 8 {
+			migrator.query("TRUNCATE staging")
+		}
+	}
+}
+
+// findResultColumn runs text, and reports whether one of its results has a column called name.
+func (c client) findResultColumn(text, name string) (hasColumn bool, code string) {
+	results := c.PgConn().Exec(c.t.Context(), text)
+	for results.NextResult() {
+		result := results.ResultReader()
+		hasColumn = hasColumn || slices.ContainsFunc(result.FieldDescriptions(), func(field pgconn.FieldDescription) bool { return field.Name == name })
+		_, _ = result.Close() // results.Close returns the error
+	}
+	return hasColumn, getCode(results.Close())
 }
 
 func TestFailingScriptEndsDuringContinuousDDL(t *testing.T) {
