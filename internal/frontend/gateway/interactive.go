@@ -87,10 +87,8 @@ func (s *session) commitInteractive() error {
 	return err
 }
 
-// openSnapshot fixes t's snapshot. The client sees results before all homes are known, so in mode
-// fresh it is at or above the read index of every home that is not ahead of the clock. In mode stale only calls, the first
-// request, is sure not to wait for another region.
-func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
+// newCurrentSource returns a source without an era, at the position that the read mode requires apart from the token.
+func (s *session) newCurrentSource() (*source, error) {
 	g := s.gateway
 	p := &snapshot{covered: g.Topology.GetHomes().With(txn.Global), isFixed: true}
 	src := &source{session: s, snapshot: p, samples: &valueSamples{}}
@@ -99,9 +97,21 @@ func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 		homes = g.Topology.GetHomes()
 	}
 	if err := src.loadSeals(homes); err != nil {
-		return err
+		return nil, err
 	}
 	p.position = p.findHighestPosition(g.ReadClock(), g.region, homes)
+	return src, nil
+}
+
+// openSnapshot fixes t's snapshot. The client sees results before all homes are known, so in mode
+// fresh it is at or above the read index of every home that is not ahead of the clock. In mode stale only calls, the first
+// request, is sure not to wait for another region.
+func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
+	src, err := s.newCurrentSource()
+	if err != nil {
+		return err
+	}
+	g, p := s.gateway, src.snapshot
 	if t.importedPosition != (txn.Position{}) {
 		p.position = t.importedPosition
 	} else if s.settings.ReadMode != ReadStale {
@@ -119,7 +129,6 @@ func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 			return err
 		}
 	}
-	var err error
 	if src.era, err = s.loadEra(p.position.Era); err != nil {
 		return err
 	}

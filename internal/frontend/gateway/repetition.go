@@ -33,7 +33,12 @@ func (r *functionRepeater) repeatFunction(call *eval.GatewayCall) (value.Value, 
 
 // canRepeatCalls reports whether t.calls is complete, and their results are all that depends on the snapshot of t.
 func (t *interactiveTransaction) canRepeatCalls() bool {
-	return t.schema == nil && !t.isGlobal && !t.hasUndoneGlobalWrites && t.writeRefusal == nil && !t.source.isOutdated &&
+	return t.schema == nil && !t.isGlobal && t.hasRepeatableCalls()
+}
+
+// hasRepeatableCalls is canRepeatCalls without regard to DDL and to writes of global rows.
+func (t *interactiveTransaction) hasRepeatableCalls() bool {
+	return !t.hasUndoneGlobalWrites && t.writeRefusal == nil && !t.source.isOutdated &&
 		!slices.ContainsFunc(t.bound, func(bound *sql.Call) bool { return bound.Prepared.Erases || bound.HasUnsentRows() })
 }
 
@@ -52,9 +57,9 @@ func (s *session) repeatCalls(t *interactiveTransaction) error {
 	t.sql.RestartOnSnapshot()
 	s.functions.startVerification(&t.transaction)
 	for i, bound := range t.bound {
-		src.running = runningCalls{transaction: t.sql, catalog: src.era.catalog, calls: t.calls[i:], bound: t.bound[i:]}
+		src.running = runningCalls{transaction: t.sql, catalog: t.getCatalog(src.era), calls: t.calls[i:], bound: t.bound[i:]}
 		src.recordOrigins, s.functions.verification.expected = mayWrite(bound.Prepared), t.calls[i].functionCalls
-		isReproduced, err := t.sql.ReproducesResult(src.era.catalog, t.recorder, bound)
+		isReproduced, err := t.sql.ReproducesResult(t.getCatalog(src.era), t.recorder, bound)
 		if err != nil {
 			return err
 		} else if effects.calls = nil; !isReproduced || s.functions.verification.finishStatement() != nil {

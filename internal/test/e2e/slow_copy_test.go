@@ -25,6 +25,11 @@ func TestSlowCopyRenewsItsSnapshotIfEarlierResultsHold(t *testing.T) {
 		{"changed_row", "SELECT n FROM @", "UPDATE @ SET n = 10", "5\tlast person", "72000", "1|10"},
 		{"changed_count", "DELETE FROM @", "INSERT INTO @ VALUES (-1, 7, 'other person')", "5\tlast person", "72000", "2|7"},
 		{"own_duplicate", "INSERT INTO @ (n) VALUES (5)", "SELECT 1", "5\tlast person", "23505", "1|0"},
+		{"savepoint", "SAVEPOINT a; DELETE FROM @; ROLLBACK TO a; SAVEPOINT b; UPDATE @ SET n = 1", "SELECT 1", "0\tlast person", "<nil>", "17002|1"},
+		{"locks", "SELECT pg_advisory_xact_lock(1); SELECT name FROM @ FOR UPDATE", "SELECT 1", "5\tlast person", "<nil>", "17002|5"},
+		{"changed_value", "SELECT name FROM @", "UPDATE @ SET name = NULL", "5\tlast person", "72000", "0|NULL"},
+		{"definition", "ALTER TABLE @ ADD token uuid DEFAULT gen_random_uuid(); CREATE INDEX ON @ (token)", "SELECT 1", "5\tlast person", "<nil>", "17002|5"},
+		{"creation", "DROP TABLE @; CREATE TABLE @ (id serial PRIMARY KEY, n int UNIQUE, name personal.text)", "SELECT 1", "5\tlast person", "<nil>", "17001|5"},
 	}
 	for _, c := range cases {
 		other.query("CREATE TABLE " + c.table + " (id serial PRIMARY KEY, n int UNIQUE, name personal.text)")
