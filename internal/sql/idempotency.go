@@ -297,3 +297,10 @@ func sweepGlobalRows(c *eval.Context, start txn.Key, now txn.Time) error {
 	}
 	return nil
 }
+
+// IsReadOnlyRoutine reports whether a call of the routine of that name in c is known to claim no idempotency key.
+func IsReadOnlyRoutine(c *catalog.Catalog, schema, name string) bool {
+	var err error
+	defer recoverAsError(&err)
+	return plpgsql.IsReadOnlyRoutine(c, systemRoutines, plpgsql.RoutineName{Schema: schema, Name: name})
+}

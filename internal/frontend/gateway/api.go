@@ -135,6 +135,8 @@ type Session interface {
 	TakeIdempotencyKeyUse() bool
 	// CheckIdempotencyKey returns 23505 if a transaction with Settings.IdempotencyKey has committed.
 	CheckIdempotencyKey() error
+	// IsReadOnlyRoutine reports whether the routine of that name is known not to write. schema is "" if the name is not qualified.
+	IsReadOnlyRoutine(schema, name string) bool
 	// SaveIdempotencyKeyUse is called at a savepoint of the open transaction, and its result at each rollback to
 	// that savepoint. The writes between them then claim no key.
 	SaveIdempotencyKeyUse() (restore func())

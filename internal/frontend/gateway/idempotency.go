@@ -31,6 +31,13 @@ func (s *session) CheckIdempotencyKey() error {
 	return s.checkUnclaimed(s.gateway.newClaim(s.settings.IdempotencyKey, s.settings.Role))
 }
 
+// IsReadOnlyRoutine implements Session.
+func (s *session) IsReadOnlyRoutine(schema, name string) bool {
+	era, err := s.gateway.loadDeliveredEra(max(s.gateway.Executor.GetHomeEra(), s.minimumEra, s.token.Era))
+	// The DDL of an open transaction may have replaced the routine.
+	return err == nil && (s.interactive == nil || s.interactive.schema == nil) && sql.IsReadOnlyRoutine(era.catalog, schema, name)
+}
+
 // SaveIdempotencyKeyUse implements Session.
 func (s *session) SaveIdempotencyKeyUse() (restore func()) {
 	t := s.interactive

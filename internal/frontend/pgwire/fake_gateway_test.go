@@ -227,6 +227,8 @@ func (s *fakeSession) SaveIdempotencyKeyUse() func() { return func() {} }
 
 func (s *fakeSession) CheckIdempotencyKey() error { return nil }
 
+func (s *fakeSession) IsReadOnlyRoutine(_, _ string) bool { return false }
+
 func (s *fakeSession) CheckErasures([]sql.PersonalOrigin) error { return nil }
 
 func (s *fakeSession) GetToken() txn.Position { return s.token }

@@ -26,7 +26,7 @@ func (s *settingStore) hasIdempotencyKey() bool {
 // noteFailedStatement is called for a statement that has failed, or that an error has prevented from running.
 func (c *connection) noteFailedStatement(s *gateway.Statement) {
 	if t := &c.transaction; !t.endsIdempotencyKey && c.settings.hasIdempotencyKey() {
-		t.endsIdempotencyKey = mayWrite(s)
+		t.endsIdempotencyKey = mayWriteWithRoutines(s, c.session.IsReadOnlyRoutine)
 	}
 }
 
@@ -39,7 +39,7 @@ func (c *connection) noteFailedQuery(statements []*parser.Statement, isInKeyScop
 		if isInKeyScope = isInKeyScope && !mayEndKeyScope(parsed); isInKeyScope {
 			c.noteFailedStatement(s)
 		} else if !t.hasSkippedLaterWrite && c.settings.hasIdempotencyKey() {
-			t.hasSkippedLaterWrite = mayWrite(s)
+			t.hasSkippedLaterWrite = mayWriteWithRoutines(s, c.session.IsReadOnlyRoutine)
 		}
 	}
 }
@@ -121,6 +121,11 @@ func isAnalyzeOption(option *pg_query.Node) bool {
 
 // mayWrite is false only if s is known not to write. Without a plan, a call of any routine may.
 func mayWrite(s *gateway.Statement) bool {
+	return mayWriteWithRoutines(s, func(_, _ string) bool { return false })
+}
+
+// mayWriteWithRoutines is mayWrite, except for the calls of the functions that isReadOnlyRoutine accepts.
+func mayWriteWithRoutines(s *gateway.Statement, isReadOnlyRoutine func(schema, name string) bool) bool {
 	switch {
 	case s.Parsed == nil || s.Parsed.Kind == parser.Explain && !slices.ContainsFunc(s.Parsed.Node.GetExplainStmt().GetOptions(), isAnalyzeOption):
 		return false
@@ -134,10 +139,12 @@ func mayWrite(s *gateway.Statement) bool {
 		case *pg_query.InsertStmt, *pg_query.UpdateStmt, *pg_query.DeleteStmt, *pg_query.MergeStmt, *pg_query.CallStmt, *pg_query.DoStmt:
 			writes = true
 		case *pg_query.FuncCall:
-			writes = writes || slices.ContainsFunc(node.Funcname, func(part *pg_query.Node) bool {
-				name := part.GetString_().GetSval()
-				return name != "pg_catalog" && !builtin.IsFunction(name) && !builtin.IsAggregate(name)
-			})
+			schema, name := "", node.Funcname[len(node.Funcname)-1].GetString_().GetSval()
+			if len(node.Funcname) > 1 {
+				schema = node.Funcname[len(node.Funcname)-2].GetString_().GetSval()
+			}
+			isBuiltin := (schema == "" || schema == "pg_catalog") && (builtin.IsFunction(name) || builtin.IsAggregate(name))
+			writes = writes || !isBuiltin && !isReadOnlyRoutine(schema, name)
 		}
 		return !writes
 	})

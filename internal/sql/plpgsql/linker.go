@@ -118,6 +118,17 @@ func Validate(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Ro
 	return err
 }
 
+// IsReadOnlyRoutine reports whether c has a routine of that name which compiles, and writes in none of its branches.
+func IsReadOnlyRoutine(c *catalog.Catalog, system []SystemRoutine, name RoutineName) (isReadOnly bool) {
+	_, err := Link(c, system, func(l *Linker) error {
+		l.ClusterVersion = c.ClusterVersion
+		r, err := l.findRoutine(name.Schema, name.Name)
+		isReadOnly = r != nil && !r.effects.HasWrites() && !l.HasDeferredError
+		return err
+	})
+	return isReadOnly && err == nil
+}
+
 // NewScope returns a scope whose function calls l resolves.
 func (l *Linker) NewScope() *plan.Scope {
 	return &plan.Scope{

@@ -132,6 +132,9 @@ func TestFailedReadIsADuplicateOnlyBeforeAWriteWithItsKey(t *testing.T) {
 	)
 	original := connect(t, cluster, "eu-a")
 	original.query("CREATE TABLE payments (amount int, note text)")
+	original.query(`CREATE FUNCTION get_double(n int) RETURNS int LANGUAGE sql AS 'SELECT 2 * n';
+		CREATE FUNCTION pay(n int) RETURNS int LANGUAGE sql AS 'INSERT INTO payments VALUES (n) RETURNING amount';
+		CREATE FUNCTION pay_if_positive(n int) RETURNS int LANGUAGE sql AS 'SELECT CASE WHEN n > 0 THEN pay(n) END'`)
 	original.query(setKey + read + "ALTER TABLE payments DROP COLUMN note")
 	for _, each := range []struct{ text, expectedCode string }{
 		{setKey + read + insert, "23505"},
@@ -139,7 +142,11 @@ func TestFailedReadIsADuplicateOnlyBeforeAWriteWithItsKey(t *testing.T) {
 		{setKey + read + insert + "RESET domicile.idempotency_key", "23505"},
 		{setKey + "BEGIN; " + read + insert + "COMMIT", "23505"},
 		{setKey + read + "BEGIN; SAVEPOINT s; " + insert + "RELEASE s; COMMIT", "23505"},
+		{setKey + "SELECT get_double(pay_if_positive(length(note))) FROM payments", "23505"},
+		{setKey + "SELECT dropped_routine(1)", "23505"},
 
+		{setKey + "SELECT get_double(missing)", "42703"},
+		{setKey + "SELECT public.get_double(length(note)) FROM payments", "42703"},
 		{setKey + read + "SET domicile.idempotency_key = 'unclaimed'; " + insert, "42703"},
 		{setKey + read + "RESET domicile.idempotency_key; " + insert, "42703"},
 		{setKey + read + "RESET ALL; " + insert, "42703"},
