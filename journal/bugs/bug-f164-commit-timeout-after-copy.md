@@ -23,4 +23,4 @@ transaction that may write is now exempt with either direction, and a block's `C
 **A commit in doubt.** The `retries` tester showed that this exemption makes `UPDATE ...; COPY (SELECT 1) TO STDOUT`
 wait until the heal if a cut leaves its commit in doubt. No estimate of the replay's duration had worked, so the timeout now counts the
 cause instead: the gateway stops waiting once a needed home has been unreachable for `statement_timeout`, or the rows have been
-quarantined by a cut for as long (`TestWriteBesideCopyTimesOutInACut`). A `COPY` on its own, and DDL, remain exempt.
+quarantined by a cut for as long (`TestWriteBesideCopyTimesOutInACut`). A `COPY` on its own and [DDL](bug-f1784-ddl-in-doubt-waits-until-the-heal.md) followed later.
