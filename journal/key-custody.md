@@ -28,7 +28,8 @@ These rely on the rates of clocks, as the owner's forgetting must in any case. T
 with progress, and checks the rules above with clocks that stop.
 
 - The owner restarts its process once no holder has renewed its lease for 1/2 of the deadline. Go cannot clear a value from its heap in any other way.
-- A holder destroys a key only 3/5 of the deadline after its last renewal, or after its own start.
+- A holder destroys a key only 3/5 of the deadline after its last renewal, as far as it has stored that silence ([F1765](bugs/bug-f1765-restart-of-a-holder-delays-a-destruction.md)).
+- An owner whose disk is stalled renews no lease ([F1761](bugs/bug-f1761-stalled-disk-keeps-its-key.md)).
 - A foreign holder renews nothing while both siblings ask about the owner.
 - A node is exempt from the purge while both siblings report tombstones at all holders, in the message that has their own purge points.
 - A sibling that never had the key reports nothing, since only its lost disk may have known the next key.

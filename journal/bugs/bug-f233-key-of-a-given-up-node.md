@@ -8,4 +8,4 @@
   so the foreign holders store the mark too. [F302](bug-f302-recover-retains-live-keys.md) limits it to the disks that took no part.
 - **Test:** `TestKeyIsKeptWhileItsDestructionIsUnsafeOrUseless` and `TestDiskThatReturnsAfterARecoveryKeepsItsKey`.
 - **Cost:** Erasures wait until that node starts on an empty disk.
-- **Open:** A foreign holder that is wiped or moved copies only the current key. Once all five holders have new disks, the keys of earlier disks are gone.
+- **Follow-up:** The marked keys did not reach a holder that was wiped or moved: [F1760](bug-f1760-key-of-an-abandoned-disk-is-not-copied.md).

@@ -1,5 +1,5 @@
 // Package stagetime measures how long the serial stages of a node are busy, and how long work waits. It reads the
-// monotonic clock for metrics alone, so a state machine that uses it stays deterministic.
+// monotonic clock for metrics and watchdogs alone, so a state machine that uses it stays deterministic.
 package stagetime
 
 import (
@@ -66,6 +66,13 @@ func (m *Meter) EndTurn() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.busyTime, m.startedAt = m.measureBusyTimeLocked(), 0
+}
+
+// MeasureTurn returns the duration of the turn in progress, or 0.
+func (m *Meter) MeasureTurn() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.measureBusyTimeLocked() - m.busyTime
 }
 
 func (m *Meter) measureBusyTimeLocked() time.Duration {

@@ -1,6 +1,8 @@
 package executor
 
 import (
+	"time"
+
 	"github.com/domicile-db/domicile/internal/base/stagetime"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -19,3 +21,6 @@ func (r *Runner) ListStages() []stagetime.Reading {
 	}
 	return readings
 }
+
+// MeasurePendingCheckpoint returns for how long the checkpoint in progress has been written, or 0.
+func (r *Runner) MeasurePendingCheckpoint() time.Duration { return r.meters.checkpointer.MeasureTurn() }

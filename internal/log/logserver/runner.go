@@ -102,6 +102,9 @@ func (r *Runner) ListStages() []stagetime.Reading {
 	}
 }
 
+// MeasurePendingWrite returns the duration of the write job in progress, or 0.
+func (r *Runner) MeasurePendingWrite() time.Duration { return r.writeMeter.MeasureTurn() }
+
 // GetStatus returns the server's status. Config.Send and Config.GetEraLead must not call it.
 func (r *Runner) GetStatus() Status {
 	r.serverMutex.Lock()

@@ -44,7 +44,7 @@ func (m *machine) advanceDestruction(c *custody) {
 	isDestroyable := record.Key != nil && record.IsExternal && !record.IsRetained && m.now-c.renewedAt >= m.Deadline.GetKeyDestructionAge()/3
 	if isDestroyable && m.haveAllReplied(c.peers, func(*reply) bool { return true }) {
 		// A repair stops this node, so the other sibling must be able to serve, and to supply every row.
-		if c.hasReadAllValues = m.Replica.HasReadAllValues(c.renewedAt); !c.hasReadAllValues && c.peers[0].reply.HasReadAllValues {
+		if c.hasReadAllValues = m.Replica.HasReadAllValues(max(c.renewedAt, m.startedAt)); !c.hasReadAllValues && c.peers[0].reply.HasReadAllValues {
 			m.Replica.StartDamageRepair()
 		}
 	}
@@ -56,21 +56,6 @@ func (m *machine) advanceDestruction(c *custody) {
 			header: header{Owner: c.owner, KeyID: record.ID}, Epoch: record.Epoch, Barrier: c.findBarrier(record.ID, record.Epoch), IsDestroyed: record.Key == nil,
 		})
 	}
-}
-
-// retainKeys is called before recovery takes effect.
-func (m *machine) retainKeys(recovery Recovery) {
-	for i := range m.file.Held {
-		record := &m.file.Held[i]
-		record.IsRetained = record.IsRetained || m.isGivenUp(recovery, record.Owner, record.ID)
-	}
-	recovery.Regions |= m.file.Recovery.Regions
-	m.file.Recovery, m.isDirty = recovery, true
-}
-
-// isGivenUp reports whether recovery has continued the log of owner without the disk that has the given key.
-func (m *machine) isGivenUp(recovery Recovery, owner txn.NodeID, id filecipher.KeyID) bool {
-	return recovery.Regions.Contains(m.Topology.GetLocation(owner).Region) && !slices.Contains(recovery.KeyIDs, id)
 }
 
 // advanceVerification reports whether both siblings have fenced the epoch of record, and have every value that the owner may have.

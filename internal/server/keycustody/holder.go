@@ -2,6 +2,7 @@ package keycustody
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
+
+// silenceStepCount bounds the writes of keyFile.Silences during one absence.
+const silenceStepCount = 6
 
 // custody is a holder's volatile state for one owner.
 type custody struct {
@@ -24,15 +28,30 @@ type custody struct {
 	verification *verification
 	// hasReadAllValues is reply.HasReadAllValues.
 	hasReadAllValues bool
+	// nextRetentionAt is when sendRetainedKeys is due.
+	nextRetentionAt time.Duration
 }
 
-// newCustody assumes that an earlier process has just granted a lease and set a fence, so neither needs to be stored.
+// newCustody assumes that an earlier process has just set a fence, and has granted a lease as late as keyFile.Silences allows.
 func (m *machine) newCustody(owner txn.NodeID, holders []txn.NodeID) *custody {
-	c := &custody{owner: owner, isSibling: m.areSiblings(owner, m.Self), peers: m.listPeers(owner, holders), renewedAt: m.now}
+	c := &custody{owner: owner, isSibling: m.areSiblings(owner, m.Self), peers: m.listPeers(owner, holders), renewedAt: m.now - m.file.Silences[owner]}
 	if c.isSibling {
 		m.setFence(c)
 	}
 	return c
+}
+
+// updateSilences keeps keyFile.Silences at or below the time since each renewal, so it must precede the reply that grants one.
+func (m *machine) updateSilences() {
+	silences, maxSilence := map[txn.NodeID]time.Duration{}, m.Deadline.GetKeyDestructionAge()
+	for _, c := range m.custodies {
+		if silence := min(m.now-c.renewedAt, maxSilence).Truncate(maxSilence / silenceStepCount); silence >= suspicionTimeout && m.GetClusterVersion() >= 5 {
+			silences[c.owner] = silence
+		}
+	}
+	if !maps.Equal(silences, m.file.Silences) {
+		m.file.Silences, m.isDirty = silences, true
+	}
 }
 
 func (m *machine) setFence(c *custody) { c.fence = m.random.Uint64() | 1 }
@@ -79,12 +98,13 @@ func (m *machine) updateRecord(record heldKey, epoch uint64, isExternal bool) {
 }
 
 // restoreRecord gives a foreign holder that was wiped or moved the record of another holder, since the owner may be down.
+// A retained key does not end the search, because the owner may have a later disk.
 func (m *machine) restoreRecord(c *custody) {
 	for _, p := range c.peers {
-		if epoch, _ := m.findCurrentRecord(c.owner); epoch != 0 {
+		if slices.ContainsFunc(m.file.Held, func(h heldKey) bool { return h.Owner == c.owner && !h.IsRetained }) {
 			return
 		}
-		if p.reply != nil && p.reply.Record != nil && p.reply.Record.Owner == c.owner {
+		if p.reply != nil && p.reply.Record != nil && p.reply.Record.Owner == c.owner && m.findRecord(c.owner, p.reply.Record.ID) == nil {
 			m.storeRecord(*p.reply.Record)
 		}
 		m.queueRequestIfDue(p, request{header: header{Owner: c.owner}})
@@ -101,6 +121,8 @@ func (m *machine) answerRequest(sender txn.NodeID, r *request) error {
 	switch {
 	case c == nil:
 		return fmt.Errorf("node %d holds no key of node %d", m.Self, r.Owner)
+	case r.Retained != nil && findPeer(c.peers, sender) != nil:
+		return m.storeRetainedKey(c, *r.Retained)
 	case sender == r.Owner:
 		m.queueMessage(sender, message.KeyReply, m.answerOwner(c, r))
 	case m.areSiblings(r.Owner, sender) && sender != m.Self:

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/filesync"
@@ -35,6 +36,8 @@ type keyFile struct {
 	Held   []heldKey `json:"held"`
 	// Recovery has the regions of all recoveries in which the node has taken part, and the keys of the last. It is for the keys that arrive later.
 	Recovery Recovery `json:"recovery,omitzero"`
+	// Silences holds, by owner, a time for which this node has renewed no lease, so that a restart does not delay a destruction.
+	Silences map[txn.NodeID]time.Duration `json:"silences,omitempty"`
 }
 
 // Recovery describes an operator's decision to continue the logs of Regions from the disks whose keys are KeyIDs.

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -31,6 +32,8 @@ const (
 type Replica interface {
 	// IsFollowingLog reports whether the node is receiving the commits of its home, and so its erasures.
 	IsFollowingLog() bool
+	// IsDiskStalled reports whether a write to the node's files has been pending for so long that the node cannot purge.
+	IsDiskStalled() bool
 	// FindBarrier returns a seal that covers every batch that the home has committed or this node has appended. It returns
 	// the zero Seal if that is unknown.
 	FindBarrier() txn.Seal
@@ -56,6 +59,7 @@ type Config struct {
 	// DiscardPersonalFiles durably deletes the files of a destroyed key. It is called only before Agent.HasKey is closed.
 	DiscardPersonalFiles func() error
 	GetNodeName          func(txn.NodeID) string
+	GetClusterVersion    func() clusterversion.Version
 	Logger               *slog.Logger
 }
 
@@ -76,7 +80,8 @@ type machine struct {
 	*Config
 	random *rand.Rand
 	nonce  uint64
-	now    time.Duration
+	// startedAt is the first value of now.
+	now, startedAt time.Duration
 
 	file    keyFile
 	isDirty bool
@@ -90,7 +95,7 @@ type machine struct {
 }
 
 func newMachine(now time.Duration, config *Config, file keyFile, random *rand.Rand) *machine {
-	m := &machine{Config: config, random: random, nonce: random.Uint64(), now: now, file: file, isDirty: true}
+	m := &machine{Config: config, random: random, nonce: random.Uint64(), now: now, startedAt: now, file: file, isDirty: true}
 	m.updateCustodies()
 	m.startOwnership()
 	return m
@@ -175,6 +180,7 @@ func (m *machine) advanceTime(now time.Duration, hasPlainFiles bool) {
 		} else {
 			m.restoreRecord(c)
 		}
+		m.sendRetainedKeys(c)
 	}
 }
 
@@ -219,6 +225,7 @@ func (m *machine) isBlocked(node txn.NodeID) bool {
 
 // storeState passes the file to save if it has changed, and replaces a destroyed key.
 func (m *machine) storeState(save func(keyFile) error) error {
+	m.updateSilences()
 	for m.isDirty {
 		if err := save(m.file); err != nil {
 			return err

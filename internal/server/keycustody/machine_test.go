@@ -71,6 +71,7 @@ func TestAbsentNodeLosesItsKeyAndReturnsWithOneSibling(t *testing.T) {
 	for name, startFault := range map[string]func(*testCluster, *testNode){
 		"killed":                func(_ *testCluster, n *testNode) { n.machine = nil },
 		"paused":                func(_ *testCluster, n *testNode) { n.isPaused = true },
+		"stalled disk":          func(_ *testCluster, n *testNode) { n.isDiskStalled, n.isLagging = true, true },
 		"isolated":              func(c *testCluster, n *testNode) { c.setCut(n, true, c.nodes...) },
 		"cut from its siblings": func(c *testCluster, n *testNode) { c.setCut(n, true, c.nodes[:3]...) },
 	} {
@@ -310,4 +311,70 @@ func TestRecoveryRetainsNoKeyOfAParticipantOrOfAnotherRegion(t *testing.T) {
 			require.True(t, c.isReportedKeyless(owner))
 		})
 	}
+}
+
+func TestRestartsOfHoldersDoNotDelayADestruction(t *testing.T) {
+	c, owner, _, _ := startTestCluster(t)
+	owner.machine = nil
+	for _, holder := range c.nodes[1:] {
+		c.runFor(testDeadline / 6)
+		holder.startProcess()
+	}
+	c.runFor(testDeadline / 6)
+	require.True(t, c.isReportedKeyless(owner))
+}
+
+func TestRestartedHolderRemembersARenewalThatEndedASilence(t *testing.T) {
+	c, owner, a, _ := startTestCluster(t)
+	c.setCut(owner, true, a)
+	c.runFor(testDeadline)
+	require.NotEmpty(t, a.file.Silences)
+	c.healAll()
+	for a.machine.isLeaseExpired(a.machine.findCustody(1)) {
+		c.runFor(tickInterval)
+	}
+	a.startProcess()
+	require.Equal(t, a.clock, a.machine.findCustody(1).renewedAt)
+}
+
+func TestKeyOfAnAbandonedDiskOutlastsTheReplacementOfEveryHolder(t *testing.T) {
+	c := newTestCluster(1)
+	for _, n := range c.nodes {
+		n.isLagging = true
+	}
+	c.runFor(5 * time.Second)
+	owner := c.nodes[0]
+	abandoned := &testNode{file: owner.file}
+	for _, holder := range c.nodes[1:] {
+		holder.machine.retainKeys(Recovery{Regions: txn.NewHomeSet(0), KeyIDs: []filecipher.KeyID{c.nodes[1].file.Own.ID, c.nodes[2].file.Own.ID}})
+	}
+	c.runFor(time.Second)
+	for _, n := range c.nodes {
+		n.wipeDisk()
+		n.startProcess()
+		c.runFor(5 * time.Second)
+	}
+	requireHealthy(t, c)
+	require.Equal(t, 5, c.countKeyCopies(abandoned))
+
+	// A new holder also gets the current key of an absent owner, and the retained key does not prevent its destruction.
+	owner.machine = nil
+	c.nodes[3].wipeDisk()
+	c.nodes[3].startProcess()
+	c.nodes[3].machine.storeRecord(*c.nodes[4].machine.findRecord(1, abandoned.file.Own.ID))
+	c.runFor(3 * time.Second)
+	require.Equal(t, 5, c.countKeyCopies(owner))
+	c.runFor(testDeadline)
+	require.True(t, c.isReportedKeyless(owner))
+	require.Equal(t, 5, c.countKeyCopies(abandoned))
+	require.NoError(t, c.err)
+}
+
+func TestVersion4SendsNoRetainedKeyAndStoresNoSilence(t *testing.T) {
+	c, owner, a, b := startTestCluster(t)
+	c.version, owner.machine = 4, nil
+	a.machine.retainKeys(Recovery{Regions: txn.NewHomeSet(0)})
+	c.runFor(testDeadline)
+	require.Empty(t, a.file.Silences)
+	require.False(t, b.machine.findRecord(1, owner.file.Own.ID).IsRetained)
 }

@@ -51,7 +51,8 @@ func (m *machine) advanceOwnership(hasPlainFiles bool) {
 	if m.key == nil && !own.IsDestroyed && m.mayReplaceKey() {
 		own.IsDestroyed, m.isDirty = true, true
 	}
-	if own.IsDestroyed || m.now >= m.getLeaseEnd() {
+	// A node that cannot purge renews no lease, so its key is destroyed like that of an absent one.
+	if own.IsDestroyed || m.now >= m.getLeaseEnd() || m.Replica.IsDiskStalled() {
 		return
 	}
 	// Such a node is not isolated, and may be the last that serves its buckets.

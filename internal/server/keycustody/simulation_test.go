@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -29,11 +30,14 @@ type testNode struct {
 	machine *machine
 	file    keyFile
 	clock   time.Duration
+	// scanDuration is the time from the start of an absence until the node has read all values.
+	scanDuration time.Duration
 
 	valueCount int
 	// wipedCount is the valueCount that a wipe has taken.
 	wipedCount                                                                              int
 	isPaused, isLagging, isCorrupt, hasScanned, isRepairing, hasPlainFiles, hasRetiredFiles bool
+	isDiskStalled                                                                           bool
 }
 
 // testCluster has two regions of three nodes. Only the first has data.
@@ -43,6 +47,7 @@ type testCluster struct {
 	inFlight       []message.Message
 	isCut          [7][7]bool
 	committedCount int
+	version        clusterversion.Version
 	// hasWrongClocks stops the clock of a paused node, so that it outlives its lease.
 	hasWrongClocks bool
 	// These fields plant defects.
@@ -52,12 +57,13 @@ type testCluster struct {
 }
 
 func newTestCluster(seed uint64) *testCluster {
-	c, topology := &testCluster{random: rand.New(rand.NewPCG(seed, 0))}, placement.NewUniformTopology([]string{"eu", "us"}, 1, 1)
+	c, topology := &testCluster{random: rand.New(rand.NewPCG(seed, 0)), version: clusterversion.Max}, placement.NewUniformTopology([]string{"eu", "us"}, 1, 1)
 	for id := txn.NodeID(1); topology.IsActive(id); id++ {
 		n := &testNode{cluster: c, clock: time.Hour}
 		n.config = Config{
 			Self: id, Topology: topology, Deadline: purge.Deadline(testDeadline), Replica: n, Logger: slog.New(slog.DiscardHandler),
 			HasRetiredFiles: func() bool { return n.hasRetiredFiles }, GetNodeName: func(id txn.NodeID) string { return fmt.Sprint("node-", id) },
+			GetClusterVersion: func() clusterversion.Version { return c.version },
 			DiscardPersonalFiles: func() error {
 				n.valueCount = 0
 				return nil
@@ -89,13 +95,15 @@ func (n *testNode) hasKey() bool { return n.isRunning() && n.machine.key != nil 
 // IsFollowingLog is false, since a zone of one node follows its log only through a sibling, which renews the lease.
 func (n *testNode) IsFollowingLog() bool { return false }
 
+func (n *testNode) IsDiskStalled() bool { return n.isDiskStalled }
+
 func (n *testNode) FindBarrier() txn.Seal {
 	return txn.Seal{Era: 1, Time: txn.Time(n.valueCount)}
 }
 
-func (n *testNode) HasReadAllValues(time.Duration) bool {
+func (n *testNode) HasReadAllValues(since time.Duration) bool {
 	n.hasScanned = true
-	return !n.isCorrupt
+	return !n.isCorrupt && n.clock-since >= n.scanDuration
 }
 
 func (n *testNode) StartDamageRepair() { n.isRepairing = n.isCorrupt }
@@ -200,7 +208,7 @@ func (c *testCluster) checkInvariants() error {
 func (c *testCluster) healAll() {
 	c.isCut = [7][7]bool{}
 	for _, n := range c.nodes {
-		if n.isPaused, n.isLagging = false, false; n.machine == nil {
+		if n.isPaused, n.isLagging, n.isDiskStalled = false, false, false; n.machine == nil {
 			n.startProcess()
 		}
 	}

@@ -16,7 +16,7 @@ type header struct {
 	SentAt time.Duration `json:"sent_at"`
 }
 
-// request goes to a holder, from the owner, from one of the owner's siblings, or from a foreign holder without a record.
+// request goes to a holder, from the owner, from one of the owner's siblings, or from a foreign holder.
 type request struct {
 	header
 	Epoch uint64 `json:"epoch"`
@@ -33,6 +33,9 @@ type request struct {
 	// A sibling sets these fields. Barrier is that of its verification, if it has one.
 	Barrier     txn.Seal `json:"barrier,omitzero"`
 	IsDestroyed bool     `json:"destroyed,omitempty"`
+
+	// Any holder sets only this field and Owner, from cluster version 5. Such a request has no reply.
+	Retained *heldKey `json:"retained,omitempty"`
 }
 
 // keyState says what a holder has for one key.

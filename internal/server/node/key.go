@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -26,6 +27,8 @@ const (
 	keyWaitLogInterval = 10 * time.Second
 	// barrierTimeout ends the wait for a read index if the node has stopped meanwhile.
 	barrierTimeout = time.Second
+	// diskStallTimeout is the duration of one log write or checkpoint from which the disk counts as stalled.
+	diskStallTimeout = time.Minute
 )
 
 // openKeyCustody leaves n.keys nil if the cluster does not encrypt its files.
@@ -39,7 +42,7 @@ func (n *node) openKeyCustody() (err error) {
 	n.keys, err = keycustody.Open(keycustody.Config{
 		Self: n.self, Topology: n.topology, Directory: n.directory, Deadline: n.getPurgeDeadline(), Replica: n,
 		HasRetiredFiles:      func() bool { return len(n.host.coordinator.GetPlacement().ListRetiredMembers()) > 0 },
-		DiscardPersonalFiles: n.discardPersonalFiles, GetNodeName: n.host.formatNodeName, Logger: n.logger,
+		DiscardPersonalFiles: n.discardPersonalFiles, GetNodeName: n.host.formatNodeName, GetClusterVersion: clusterversion.GetActive, Logger: n.logger,
 	})
 	return err
 }
@@ -146,6 +149,11 @@ func (n *node) queueLogMessage(m message.Message) {
 
 // IsFollowingLog implements keycustody.Replica.
 func (n *node) IsFollowingLog() bool { return n.isAssembled.Load() && n.isOwnHomeCurrent() }
+
+// IsDiskStalled implements keycustody.Replica.
+func (n *node) IsDiskStalled() bool {
+	return n.isAssembled.Load() && max(n.logs.MeasurePendingWrite(), n.executor.MeasurePendingCheckpoint()) >= diskStallTimeout
+}
 
 // FindBarrier implements keycustody.Replica.
 func (n *node) FindBarrier() txn.Seal {
