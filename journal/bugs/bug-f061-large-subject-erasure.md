@@ -24,8 +24,10 @@ At `memory_mib` 512, a subject of 1.2 GB was acknowledged after 9 s and readable
 
 **Third fix.** `SELECT forget(id) FROM people` still got 53200, because the statement's snapshot wraps the store. It now forwards a blind erasure, whose rows nothing reads (`TestFunctionThatAQueryCallsSweepsItsErasure`).
 
+**Fourth fix.** From cluster version 5, so does the undo log of a savepoint or an `EXCEPTION` block. It never has to withdraw the blind span, since a rollback past an erasure is refused (`TestErasureInASubtransactionIsSwept`).
+
 **Remains.** The limits still apply to the rows of a table with a personal unique index, whose entries lie in other buckets, and to a partition that the transaction also reads or writes.
-They also apply where another store wraps the transaction's: after a savepoint, even a released one, and in an `EXCEPTION` block, since a rollback would have to withdraw the blind span. An interactive transaction holds one copy of the rows before `COMMIT`. Each row behind an owner link takes a span in the record.
+An interactive transaction holds one copy of the rows before `COMMIT`. Each row behind an owner link takes a span in the record.
 
 **Tests.** `TestErasureIsExemptFromTheWriteLimit`, `TestBlindSpanAdmitsNoOtherAccess`, `TestSweepHidesItsRowsAcrossCheckpointsAndRestarts`, `TestBlindErasuresMatchSerialExecution`,
 `TestErasureBeyondTheMemoryBudgetIsAtomic`, and the expected failure `F061`.

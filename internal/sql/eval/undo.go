@@ -18,6 +18,8 @@ type UndoLog struct {
 	kv.Store
 	entries []undoEntry
 	marks   []undoMark
+	// mayEraseBlindly is set from cluster version 5.
+	mayEraseBlindly bool
 }
 
 // undoEntry reverts a bounded add if it has deltas, and else a Put. It has no key for an Erase, which only
@@ -46,6 +48,7 @@ func (u *UndoLog) GetDepth() int {
 
 // PushMark marks the current rows and the catalog of c.
 func (u *UndoLog) PushMark(c *Context) {
+	u.mayEraseBlindly = c.ClusterVersion >= 5
 	u.marks = append(u.marks, undoMark{len(u.entries), c.ErasureCount, len(c.DetachedPartitions), c.Modifications.CountEntries(), c.Catalog, c.DeletedSubjects, c.Deferral, c.RowChanges})
 }
 
@@ -132,6 +135,16 @@ func (u *UndoLog) Erase(span txn.Span) error {
 		u.entries = append(u.entries, undoEntry{})
 	}
 	return u.Store.Erase(span)
+}
+
+// TryEraseBlindly implements kv.BlindEraser. No row needs saving, since RollBack refuses to pass an erasure.
+func (u *UndoLog) TryEraseBlindly(span txn.Span) bool {
+	eraser, isEraser := u.Store.(kv.BlindEraser)
+	isErased := u.mayEraseBlindly && isEraser && eraser.TryEraseBlindly(span)
+	if isErased && len(u.marks) > 0 {
+		u.entries = append(u.entries, undoEntry{})
+	}
+	return isErased
 }
 
 // Probe implements kv.Store.

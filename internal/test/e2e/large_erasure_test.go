@@ -102,3 +102,28 @@ func TestFunctionThatAQueryCallsSweepsItsErasure(t *testing.T) {
 	}
 	requireEqualDigests(t, c.Cluster)
 }
+
+func TestErasureInASubtransactionIsSwept(t *testing.T) {
+	t.Parallel()
+	const rowCount, batchSize = 2000, 50
+	c := createPurgeSchema(t, devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: 512, PurgeDeadline: keyPurgeDeadline}}))
+	c.writer.query("SET statement_timeout = 0")
+	c.writer.query(`CREATE TABLE trips (home region, person_id bigint, id int, address personal.text, route text,
+		PRIMARY KEY (home, person_id, id), FOREIGN KEY (home, person_id) REFERENCES people)`)
+	c.writer.query(`CREATE PROCEDURE forget(subject_id bigint, divisor int) LANGUAGE plpgsql AS
+		$$ BEGIN CALL domicile.erase('people', 'eu', subject_id); PERFORM 1 / divisor; EXCEPTION WHEN division_by_zero THEN NULL; END $$`)
+	erased := append(c.insertPerson(1), "canary-address")
+	c.insertPerson(2)
+	c.writer.query("INSERT INTO trips VALUES ('eu', 2, 1, 'kept', '')")
+	for id := 0; id < rowCount; id += batchSize {
+		c.writer.query(fmt.Sprintf("INSERT INTO trips SELECT 'eu', 1, g, 'canary-address', repeat('x', 120000) FROM generate_series(%d, %d) g", id+1, id+batchSize))
+	}
+
+	c.writer.requireCode("0A000", "CALL forget(1, 0)")
+	c.writer.requireRows("canary-address", "SELECT address FROM trips WHERE home = 'eu' AND person_id = 1 AND id = 1")
+	c.writer.query("CALL forget(1, 1)")
+	c.writer.requireRows("kept", "SELECT address FROM trips WHERE home = 'eu' AND address IS NOT NULL")
+	c.waitForErasure(1, "t|")
+	c.requirePurged(erased, "eu-b")
+	requireEqualDigests(t, c.Cluster)
+}
