@@ -12,6 +12,10 @@ func (c *Catalog) MayMissDroppedValues(t *Table) bool {
 	if t.DroppedPersonalCount == 0 {
 		return false
 	}
+	// Cluster version 4 keeps no trace of a DISABLE TRIGGER ALL that followed a drop.
+	if t.TrackedDropCount < t.DroppedPersonalCount && slices.ContainsFunc(t.ForeignKeys, ForeignKey.NamesSubject) {
+		return true
+	}
 	linked := []*Table{t}
 	for i := 0; i < len(linked); i++ {
 		if c.mayLackLink(linked[i]) {
@@ -36,13 +40,13 @@ func (c *Catalog) mayLackLink(child *Table) bool {
 		return key.IgnoresName() || c.isUndeclared(child, key) && c.tables[key.Parent].GetSummary().KeyKind != value.Unknown
 	}
 	mayHaveOrphans := func(key ForeignKey) bool {
-		return key.NamesSubject() && (key.IsDeferrable || c.mayHaveSkippedForeignKeys(child) || c.mayHaveSkippedForeignKeys(c.tables[key.Parent]))
+		return key.NamesSubject() && (key.IsDeferrable || mayHaveSkippedForeignKeys(child) || mayHaveSkippedForeignKeys(c.tables[key.Parent]))
 	}
 	return c.PredatesHistory(identity) || slices.ContainsFunc(c.history, isLoss) ||
 		slices.ContainsFunc(child.ForeignKeys, isAmbiguous) || slices.ContainsFunc(child.ForeignKeys, mayHaveOrphans)
 }
 
-// mayHaveSkippedForeignKeys reports whether t may have had DISABLE TRIGGER ALL, which is counted only from cluster version 5.
-func (c *Catalog) mayHaveSkippedForeignKeys(t *Table) bool {
-	return t.SkipsForeignKeys || t.DisablingCount > 0 || c.ClusterVersion < 5
+// mayHaveSkippedForeignKeys reports whether t has had DISABLE TRIGGER ALL from cluster version 5 on, or still has.
+func mayHaveSkippedForeignKeys(t *Table) bool {
+	return t.SkipsForeignKeys || t.DisablingCount > 0
 }

@@ -60,6 +60,8 @@ type Table struct {
 	DisablingCount int `json:",omitempty"`
 	// DroppedPersonalCount counts the personal columns that have been dropped. Each home deletes their values.
 	DroppedPersonalCount int `json:",omitempty"`
+	// TrackedDropCount counts those that were dropped from cluster version 5 on, and so while DisablingCount was kept.
+	TrackedDropCount int `json:",omitempty"`
 	// DroppedAttributeNumbers is sorted. It lacks the columns that program versions 1 and 2 dropped, which renumbered the others.
 	DroppedAttributeNumbers []int `json:",omitempty"`
 	// OriginalID is the ID that the table had before TRUNCATE or a rewrite first replaced it, or 0.

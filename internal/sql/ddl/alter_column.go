@@ -154,7 +154,9 @@ func (b *tableBuilder) dropColumn(command columnCommand) error {
 		t.RetireAttributeNumber(ordinal)
 	}
 	if t.Columns = slices.Delete(t.Columns, ordinal, ordinal+1); column.Type.IsPersonal {
-		t.DroppedPersonalCount++
+		if t.DroppedPersonalCount++; b.ctx.ClusterVersion >= 5 {
+			t.TrackedDropCount++
+		}
 	}
 	b.shiftOrdinals(ordinal)
 	if sequence == nil {

@@ -46,7 +46,10 @@ func TestUnenforcedLinkHidesDroppedValuesFromErasures(t *testing.T) {
 	}
 
 	d := newDatabase(t, schema)
-	require.NoError(t, d.executeScript("ALTER TABLE stops DROP COLUMN address"))
 	d.catalog.ClusterVersion = 4
+	require.NoError(t, d.executeScript("ALTER TABLE stops DROP COLUMN address"))
 	require.True(t, d.catalog.MayMissDroppedValues(d.findTable("stops")), "cluster version 4 does not count DISABLE TRIGGER ALL")
+	require.NoError(t, d.executeScript("ALTER TABLE stops DISABLE TRIGGER ALL; ALTER TABLE stops ENABLE TRIGGER ALL"))
+	d.catalog.ClusterVersion = 5
+	require.True(t, d.catalog.MayMissDroppedValues(d.findTable("stops")), "the finalization does not restore the link of an orphan")
 }

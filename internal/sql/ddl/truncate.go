@@ -27,7 +27,7 @@ func (e *execution) truncateTables(statement *pg_query.TruncateStmt) error {
 	}
 	for _, listed := range tables {
 		t := e.Catalog.GetTable(listed.ID).Publish()
-		t.DroppedPersonalCount, t.KeylessID = 0, 0
+		t.DroppedPersonalCount, t.TrackedDropCount, t.KeylessID = 0, 0, 0
 		e.assignOID(t)
 		for ordinal := range t.Columns {
 			t.Columns[ordinal].MissingField = nil

@@ -1,13 +1,12 @@
 package plan
 
 import (
-	"slices"
-
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -64,7 +63,7 @@ func callRef(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	return value.NewText(eval.FormatReference(c.RegionNames, reference)), nil
 }
 
-// callResolve trusts nothing in its argument: the value must still be in the row that the argument names.
+// callResolve trusts nothing in its argument: the value must still be in a column of the row that the argument names.
 func callResolve(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	if arguments[0].IsNull() {
 		return value.Null, nil
@@ -84,8 +83,12 @@ func callResolve(c *eval.Context, arguments []value.Value) (value.Value, error) 
 		return value.Null, err
 	}
 	stored, err := c.Store.Get(reference.Key, kv.WithPersonal)
-	if err != nil || !slices.Contains(slices.Collect(stored.IterateReferences()), reference.Reference) {
+	if err != nil || !stored.RefersTo(reference.Reference) {
 		return value.Null, err
+	}
+	// An erasure may not reach the value of a dropped column.
+	if c.ClusterVersion >= 5 && !table.HasReferenceInColumn(definition, stored, reference.Reference) {
+		return value.Null, nil
 	}
 	reference.Subject = definition.Subject
 	inputs := []value.Value{value.NewReference(reference)}

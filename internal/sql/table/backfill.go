@@ -266,6 +266,17 @@ func FindDroppedFields(definition *catalog.Table) (fields DroppedFields) {
 	return fields
 }
 
+// HasReferenceInColumn reports whether stored, a row of definition, has reference outside its dropped fields.
+func HasReferenceInColumn(definition *catalog.Table, stored row.Row, reference txn.Reference) bool {
+	return slices.ContainsFunc(definition.Columns, func(column catalog.Column) bool {
+		if !column.Type.IsPersonal {
+			return false
+		}
+		field := getField(stored, column.Field)
+		return field.Tag == row.TagReference && field.Reference == reference
+	})
+}
+
 // HasValues reports whether stored refers to a personal value in one of f.
 func (f DroppedFields) HasValues(stored row.Row) bool {
 	return slices.ContainsFunc(f, func(field int) bool { return getField(stored, field).Tag == row.TagReference })
