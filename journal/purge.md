@@ -144,7 +144,6 @@ An erasure writes 512 bytes for a subject with five rows, in at most one 4 KiB p
 - A node with a log replica keeps its zone's reports in at most 2% of its memory, and in `log/write-reports`. They start after the last lost report or restart of their sender. In the buckets of a transaction in doubt, they end at the oldest such transaction. For other records, its log keeps the erased values of rows of which it reaches no replica.
 - Reads, copies and backups take a value that a zone has lost from another zone, until the zone has copied it. If no zone has it, its use and every backup fail with XX001, which names the row or the index, and `domicile.resolve(domicile.ref(column))` is NULL.
 - A value that a client read earlier and sends in a later transaction is new data.
-- A write that copies a value from a node more than 500 ms behind its log may not delay `purged_at`. Its record aborts, and is purged within the deadline from then.
 
 ### Erasure
 

@@ -17,10 +17,12 @@ A value that the client has read and sent back derives from nothing in the memo.
 The section now lists such references: one stored reference for each statement, table and partition, and each computed one, from the rows that the client has fetched. If one is gone at
 the record's position, or derives from one that is, all values leave the section. No values are compared, so this also covers one that the client has edited. The program and its replay are unchanged.
 
-**Remains.** A copy stays until the decision if the node cannot read its footprint, because an earlier transaction is in doubt there or the versions are gone, as after a restart.
+That read failed behind an earlier pending transaction. It now skips each one, and counts as present every reference that the skipped one may store: its own, and those of its footprint at its position.
+
+**Remains.** A copy stays until the decision if the node cannot read its footprint. The versions may be gone, as after a restart, or the earlier transaction may touch only other nodes of the zone, so that this one lacks its record.
 
 **Tests.** `TestPurgePointExcludesTheErasuresThatACopyInDoubtMayHold`, `TestRequiredReferencesPredictTheFailureOfAReplay`. On a cluster, `TestPurgedAtWaitsForACopyInDoubt`,
-`TestCopyInDoubtLosesOnlyTheValuesThatDeriveFromErasedOnes`, `TestPurgedAtWaitsForADeferredCallThatHasReadTheValue`, and `TestTransactionInDoubtLosesAnErasedValueThatItsClientSentBack`.
+`TestCopyInDoubtLosesOnlyTheValuesThatDeriveFromErasedOnes`, `TestCopyBehindAnotherInDoubtLosesOnlyItsErasedValues`, `TestPurgedAtWaitsForADeferredCallThatHasReadTheValue`, and `TestTransactionInDoubtLosesAnErasedValueThatItsClientSentBack`.
 
 **Cost.** While such a record has any value, erasures of other subjects in that interval, about a second, also wait for the decision.
 An interactive transaction that stores personal values logs about 11 bytes for each listed reference, in its home only.

@@ -32,6 +32,11 @@ func (x *Executor) ListCopiesInDoubt(maxTime txn.Time) map[txn.Position]shard.Co
 	return x.shards.ListCopiesInDoubt(maxTime)
 }
 
+// FindPendingRecord is shard.Engine.FindPendingRecord.
+func (x *Executor) FindPendingRecord(position txn.Position) (_ shard.CopyInDoubt, isFound bool) {
+	return x.shards.FindPendingRecord(position)
+}
+
 // RemovePendingValues is shard.Engine.RemovePendingValues.
 func (x *Executor) RemovePendingValues(position txn.Position, dead purge.ReferenceSet) {
 	x.shards.RemovePendingValues(position, dead)

@@ -26,6 +26,21 @@ func (e *Engine) ListCopiesInDoubt(maxTime txn.Time) map[txn.Position]CopyInDoub
 	return records
 }
 
+// FindPendingRecord returns the record of the unfinished transaction at position, if this node takes part in it for the region's home.
+func (e *Engine) FindPendingRecord(position txn.Position) (_ CopyInDoubt, isFound bool) {
+	if t := e.transactions[position]; t != nil {
+		return CopyInDoubt{t.encoded, t.section}, true
+	}
+	home := e.lockHome(e.region)
+	defer home.mutex.Unlock()
+	for t := range home.iteratePending {
+		if t.position == position {
+			return CopyInDoubt{t.encoded, t.section}, true
+		}
+	}
+	return CopyInDoubt{}, false
+}
+
 func (t *transaction) isInDoubt() bool {
 	return t.record.IsCrossBorder() && !t.isCommitted && !t.isConcluded
 }

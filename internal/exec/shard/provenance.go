@@ -18,6 +18,19 @@ func (e *homeEngine) startProvenance(span txn.Span) workspace.Provenance {
 	}
 }
 
+// lowerFrontierBelowErasures makes provenance.Frontier precede each pending erasure of the values that request has read, so that
+// a write which copies them can delay that erasure's purge.
+func (e *homeEngine) lowerFrontierBelowErasures(request *ReadRequest, provenance *workspace.Provenance) {
+	if !request.WithPersonal || !provenance.HasPendingWrite {
+		return
+	}
+	for list := range e.spanWriters.iterateLists(request.Span) {
+		if index := slices.IndexFunc(list, func(w spanWriter) bool { return w.writer.mayErase() && w.mayWrite(request.Span) }); index >= 0 {
+			provenance.Frontier = txn.MinSeal(provenance.Frontier, getPrecedingSeal(list[index].position))
+		}
+	}
+}
+
 // guessRow is chain.guessRow, and notes in the provenance what the guess ignores.
 func (p *pageBuilder) guessRow(c *chain, base row.Row) row.Row {
 	if c == nil {

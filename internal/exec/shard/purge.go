@@ -7,13 +7,16 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/purge"
 )
 
-// buildPurgePoint returns the erasures of the home that this node has executed. An erasure is
-// a single-home transaction that writes a span.
+// mayErase reports whether t is a single-home transaction that writes a span, as every erasure is.
+func (t *transaction) mayErase() bool {
+	return !t.record.IsCrossBorder() && slices.ContainsFunc(t.record.Footprint.Spans, func(access txn.SpanAccess) bool { return access.Mode == txn.Write })
+}
+
+// buildPurgePoint returns the erasures of the home that this node has executed.
 func (e *homeEngine) buildPurgePoint() purge.Point {
 	var pending []txn.Position
 	for t := range e.iteratePending {
-		if t.isInstalled && !t.record.IsCrossBorder() &&
-			slices.ContainsFunc(t.record.Footprint.Spans, func(access txn.SpanAccess) bool { return access.Mode == txn.Write }) {
+		if t.isInstalled && t.mayErase() {
 			pending = append(pending, t.position)
 		}
 	}

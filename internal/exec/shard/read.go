@@ -240,6 +240,7 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 	if page.result.Status == ReadServed {
 		if request.Mode == ReadGuessing {
 			page.finishChecksum()
+			e.lowerFrontierBelowErasures(request, &page.result.Provenance)
 		}
 		e.handoff.examineInheritedDeletion(request, &page.result)
 	}

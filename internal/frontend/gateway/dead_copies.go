@@ -2,17 +2,24 @@ package gateway
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
+// PendingRecordFinder is shard.Engine.FindPendingRecord for the gateway's node.
+type PendingRecordFinder func(txn.Position) (_ shard.CopyInDoubt, isFound bool)
+
 // FindDeadCopies returns the new values of a cross-border record that its replay cannot store, whether it commits or not.
-// Those derive from a value that no row of its footprint has at its position. A value derives only from others of its home.
+// Those derive from a value that no row of its footprint can have at its position. A value derives only from others of its home.
 // If its client has seen such a value, and so may have sent it back, the replay must fail, and all values are dead.
-func (g *Gateway) FindDeadCopies(ctx context.Context, pending shard.CopyInDoubt) (purge.ReferenceSet, error) {
+func (g *Gateway) FindDeadCopies(ctx context.Context, pending shard.CopyInDoubt, findPending PendingRecordFinder) (purge.ReferenceSet, error) {
 	record, err := txn.DecodeRecord(pending.Record)
 	if err != nil {
 		return nil, err
@@ -22,27 +29,11 @@ func (g *Gateway) FindDeadCopies(ctx context.Context, pending shard.CopyInDoubt)
 		return nil, err
 	}
 	missing, err := sql.DecodeDerivations(&record, required)
-	var spans []txn.Span
-	for _, access := range record.Footprint.Keys {
-		spans = append(spans, txn.Span{Start: access.Key})
-	}
-	for _, access := range record.Footprint.Spans {
-		spans = append(spans, access.Span)
-	}
-	markFound := func(rows []shard.KeyVersion) {
-		for _, found := range rows {
-			for reference := range found.Row.IterateReferences() {
-				delete(missing.Sources, reference)
-			}
-		}
-	}
-	s, p := g.startInternalSession(), &snapshot{floor: record.Position.GetPredecessor(), isFixed: true}
-	for i := 0; i < len(spans) && len(missing.Sources) > 0 && err == nil; i++ {
-		if span := spans[i]; span.Start.GetHome() == g.region {
-			err = s.reader.scanAtFloor(ctx, span, p, markFound)
-		}
-	}
 	if err != nil {
+		return nil, err
+	}
+	search := sourceSearch{session: g.startInternalSession(), missing: missing.Sources, findPending: findPending, isVisited: map[txn.Position]bool{}}
+	if err := search.readFootprint(ctx, &record.Footprint, record.Position); err != nil {
 		return nil, err
 	}
 	if missing.CanCommitWithoutSources() {
@@ -53,4 +44,86 @@ func (g *Gateway) FindDeadCopies(ctx context.Context, pending shard.CopyInDoubt)
 		dead[reference] = true
 	}
 	return dead, nil
+}
+
+// sourceSearch deletes from missing each reference that a transaction may read, whatever the outcomes of the pending ones below it.
+type sourceSearch struct {
+	session     *session
+	missing     map[txn.Reference]bool
+	findPending PendingRecordFinder
+	// isVisited has the positions that visitBlocker has covered.
+	isVisited map[txn.Position]bool
+}
+
+// readFootprint covers the rows of the gateway's home that the transaction at position declares.
+func (s *sourceSearch) readFootprint(ctx context.Context, footprint *txn.Footprint, position txn.Position) error {
+	var spans []txn.Span
+	for _, access := range footprint.Keys {
+		spans = append(spans, txn.Span{Start: access.Key})
+	}
+	for _, access := range footprint.Spans {
+		spans = append(spans, access.Span)
+	}
+	g, position := s.session.gateway, position.GetPredecessor()
+	if err := s.session.awaitEra(position.Era); err != nil {
+		return err
+	}
+	for _, span := range slices.DeleteFunc(spans, func(span txn.Span) bool { return span.Start.GetHome() != g.region }) {
+		for _, owner := range g.getZoneMap(position.Era).ListSpanOwners(span) {
+			if err := s.readSpan(ctx, owner, shard.ReadRequest{Span: span, Position: position, Limit: localPageRowCount}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *sourceSearch) readSpan(ctx context.Context, owner txn.NodeID, request shard.ReadRequest) error {
+	for request.Span.Start != nil && len(s.missing) > 0 && ctx.Err() == nil {
+		s.session.startCall()
+		request.Mode = shard.ReadWithoutWaiting
+		page, err := s.session.reader.sendRead(owner, &request)
+		if err == nil && page.Status == shard.ReadBlocked && !slices.Contains(request.SkippedPositions, page.Position) {
+			if err := s.visitBlocker(ctx, page.Position); err != nil {
+				return err
+			}
+			request.SkippedPositions = append(request.SkippedPositions, page.Position)
+			continue
+		}
+		if request.Mode = shard.ReadWaiting; err == nil && page.Status != shard.ReadServed {
+			page, err = (&source{session: s.session, snapshot: &snapshot{floor: request.Position, isFixed: true}}).readPage(owner, &request)
+		}
+		if err != nil {
+			return err
+		}
+		for _, found := range page.Rows {
+			for reference := range found.Row.IterateReferences() {
+				delete(s.missing, reference)
+			}
+		}
+		request.Span.Start = page.Resume
+	}
+	return ctx.Err()
+}
+
+// visitBlocker covers the references that the pending transaction at position may store: its own, and those that it reads. Its
+// footprint includes the blocked row, so that also covers the earlier writers of that row.
+func (s *sourceSearch) visitBlocker(ctx context.Context, position txn.Position) error {
+	if s.isVisited[position] {
+		return nil
+	}
+	pending, isFound := s.findPending(position)
+	if !isFound {
+		return fmt.Errorf("this node lacks the record of the pending transaction at %v", position)
+	}
+	record, err := txn.DecodeRecord(pending.Record)
+	if err != nil {
+		return err
+	}
+	s.isVisited[position] = true
+	maps.DeleteFunc(s.missing, func(reference txn.Reference, _ bool) bool {
+		_, isInSection := pending.Section.Find(reference)
+		return isInSection || eval.IsCreatedBy(reference, record.ReferenceOwner)
+	})
+	return s.readFootprint(ctx, &record.Footprint, position)
 }

@@ -11,10 +11,17 @@ import (
 // LoadCopies returns the personal section of record, which another region has submitted. It returns kv.ErrStaleGuess if
 // no row of the footprint has the source of one of copies, or ErrValuesTooLarge.
 func (g *Gateway) LoadCopies(record *txn.Record, copies []txn.ValueCopy) (shard.PersonalValues, error) {
-	floor := g.getCopyFloor()
-	if slices.ContainsFunc(copies, txn.ValueCopy.HasTarget) {
-		g.Purge.AddCopy(purge.Copy{From: floor, To: txn.Seal{Era: max(record.Position.Era, g.getNewestEra()), Time: record.Expiry}})
+	floor, hasTarget := g.getCopyFloor(), slices.ContainsFunc(copies, txn.ValueCopy.HasTarget)
+	for {
+		if hasTarget {
+			g.Purge.AddCopy(purge.Copy{From: floor, To: txn.Seal{Era: max(record.Position.Era, g.getNewestEra()), Time: record.Expiry}})
+		}
+		var frontier valueFrontier
+		section, err := g.startInternalSession().loadValues(&record.Footprint, copies, maxHeldValueBytes, &frontier)
+		if len(section) == 0 || !frontier.precedes(floor) {
+			return purge.AppendCopyFloor(section, floor), err
+		}
+		// See coverGuessedValues.
+		floor = frontier.seal
 	}
-	section, err := g.startInternalSession().loadValues(&record.Footprint, copies, maxHeldValueBytes)
-	return purge.AppendCopyFloor(section, floor), err
 }

@@ -29,6 +29,7 @@ type guessedRows struct {
 	// observations is nil if the attempt cannot be resolved. An assumed absence is no observation.
 	observations *workspace.Observations
 	bounds       guessBounds
+	values       valueFrontier
 }
 
 // maxGuessedBytes bounds guessedRows.rows.
@@ -91,6 +92,7 @@ func (g *guessedRows) notePage(key txn.Key, page *shard.ReadResult) {
 	if g == nil {
 		return
 	}
+	g.values.addPage(page)
 	g.hasPendingAdd = g.hasPendingAdd || page.Provenance.Interval.High != nil
 	if g.bounds.addPage(page); page.Provenance.HasPendingWrite && page.Provenance.Interval.High == nil {
 		g.hasPendingWrite = true

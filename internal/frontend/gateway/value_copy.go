@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,13 +9,14 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
 // A write that has read a personal value can put it in its record as a new value. If the subject is erased in
 // between, the record aborts, but the log has the value again. This file keeps purged_at from preceding that.
 
-// maxGuessLag is how far behind the clock the rows of a reconnaissance are taken to be.
+// maxGuessLag is how far behind the clock the first copy floor lies. A reconnaissance that reads older values is repeated.
 const maxGuessLag = 500 * time.Millisecond
 
 // beginCopy notes that the current call, which writes, has a stored personal value.
@@ -28,13 +30,46 @@ func (g *Gateway) getCopyFloor() txn.Seal {
 	return txn.Seal{Era: g.Executor.GetHomeEra(), Time: g.ReadClock().Add(-maxGuessLag)}
 }
 
+// valueFrontier is a seal such that no erasure through it has reached the personal values of some guessing reads. It is
+// zero while they have returned none.
+type valueFrontier struct{ seal txn.Seal }
+
+func (f *valueFrontier) addPage(page *shard.ReadResult) {
+	if !slices.ContainsFunc(page.Rows, hasPersonalValues) {
+		return
+	}
+	seal := page.Provenance.Frontier
+	if seal == (txn.Seal{}) {
+		// The earlier owner of a moved row reports no frontier. An erasure that it lacks follows all its versions.
+		seal = txn.Seal{Era: page.Position.Era, Time: max(page.Position.Time-1, 1)}
+	}
+	f.seal = txn.MinSeal(cmp.Or(f.seal, seal), seal)
+}
+
+// precedes reports whether the values may be those of an erasure through floor.
+func (f *valueFrontier) precedes(floor txn.Seal) bool {
+	return f.seal != txn.Seal{} && f.seal.Less(floor)
+}
+
+// coverGuessedValues returns a retryReason if attempt may hold the values of an erasure below the copy floor, which it then lowers.
+// That erasure may have been confirmed since the read, so only a later read is safe.
+func (w *writeCoordinator) coverGuessedValues(attempt *writeAttempt) error {
+	floor, rows := w.copyFloor.Load(), attempt.guess.rows
+	if floor == nil || rows == nil || len(attempt.request.Section) == 0 || !rows.values.precedes(*floor) {
+		return nil
+	}
+	w.copyFloor.Store(new(rows.values.seal))
+	return retryOutdatedDryRun
+}
+
 // markCopiedValues lets the nodes that checkpoint request, while it is pending, delay the erasures whose values it may hold.
 // required is from sql.Transaction.ListRequiredReferences.
 func (w *writeCoordinator) markCopiedValues(request *executor.Submission, latest *guess, required []txn.Reference) {
 	floor := w.copyFloor.Load()
 	if !w.isClient {
 		// It has no personal arguments, so its values may all derive from stored ones.
-		floor = &txn.Seal{Era: min(latest.era.number, w.gateway.Executor.GetHomeEra()), Time: w.gateway.getCopyFloor().Time.Add(-latest.duration)}
+		start := txn.Seal{Era: min(latest.era.number, w.gateway.Executor.GetHomeEra()), Time: w.gateway.getCopyFloor().Time.Add(-latest.duration)}
+		floor = new(txn.MinSeal(start, *cmp.Or(floor, &start)))
 	}
 	if floor != nil {
 		request.Section = purge.AppendCopyFloor(request.Section, *floor, required...)

@@ -68,7 +68,7 @@ func (w *writeCoordinator) limitHeldValues(t *transaction, request *executor.Sub
 		return nil
 	}
 	local := slices.DeleteFunc(slices.Clone(held.Stored), func(c txn.ValueCopy) bool { return c.Key.GetHome() != w.gateway.region })
-	_, err := w.loadValues(&request.Record.Footprint, local, maxHeldValueBytes-held.NewBytes)
+	_, err := w.loadValues(&request.Record.Footprint, local, maxHeldValueBytes-held.NewBytes, &valueFrontier{})
 	if errors.Is(err, ErrValuesTooLarge) {
 		return newValueLimitError()
 	}

@@ -21,6 +21,7 @@ type valueSearch struct {
 	remainingBytes int
 	// recoveries lists the copied values that count as found, since a row refers to them, but that this zone lacks.
 	recoveries []ValueRecovery
+	frontier   *valueFrontier
 }
 
 type searchedValue struct {
@@ -31,9 +32,9 @@ type searchedValue struct {
 }
 
 // loadValues returns the values of the targets of copies, which it takes from the newest rows of footprint. It returns
-// kv.ErrStaleGuess if the source of a target is gone, and ErrValuesTooLarge if all holders take more than maxBytes.
-func (s *session) loadValues(footprint *txn.Footprint, copies []txn.ValueCopy, maxBytes int) (section shard.PersonalValues, err error) {
-	search := valueSearch{source: source{session: s}, values: make(map[txn.Reference]*searchedValue, len(copies)), remainingBytes: maxBytes}
+// kv.ErrStaleGuess if the source of a target is gone, and ErrValuesTooLarge if all holders take more than maxBytes. It adds its reads to frontier.
+func (s *session) loadValues(footprint *txn.Footprint, copies []txn.ValueCopy, maxBytes int, frontier *valueFrontier) (section shard.PersonalValues, err error) {
+	search := valueSearch{source: source{session: s}, values: make(map[txn.Reference]*searchedValue, len(copies)), remainingBytes: maxBytes, frontier: frontier}
 	var keys []txn.Key
 	for _, c := range copies {
 		searched := search.values[c.Source]
@@ -116,7 +117,7 @@ func (v *valueSearch) readKeys(keys []txn.Key) error {
 		err := s.reader.sendSpeculativeReads(remoteReads)
 		for i := 0; i < len(remoteReads) && err == nil; i++ {
 			if read := &remoteReads[i]; read.page.Status == shard.ReadServed {
-				err = v.addRows(read.page.Rows)
+				err = v.addPage(&read.page)
 			} else {
 				err = v.readSpan(read.owner, read.request)
 			}
@@ -133,7 +134,7 @@ func (v *valueSearch) readSpan(owner txn.NodeID, request shard.ReadRequest) erro
 	for request.Span.Start != nil && v.missingCount > 0 {
 		page, err := v.source.awaitPage(owner, &request)
 		if err == nil {
-			err = v.addRows(page.Rows)
+			err = v.addPage(&page)
 		}
 		if err == nil {
 			err = v.source.session.checkDeadline()
@@ -146,7 +147,9 @@ func (v *valueSearch) readSpan(owner txn.NodeID, request shard.ReadRequest) erro
 	return nil
 }
 
-func (v *valueSearch) addRows(rows []shard.KeyVersion) error {
+func (v *valueSearch) addPage(page *shard.ReadResult) error {
+	v.frontier.addPage(page)
+	rows := page.Rows
 	for i := range rows {
 		for _, reference := range rows[i].Personal.ListMissing(rows[i].Row) {
 			if searched := v.values[reference]; searched != nil && searched.isCopied && !searched.isFound {

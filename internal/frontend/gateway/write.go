@@ -136,6 +136,9 @@ func (w *writeCoordinator) prepareSubmission(t *transaction, history *attemptHis
 	if err := w.awaitConflicts(t, history, attempt); err != nil {
 		return err
 	}
+	if err := w.coverGuessedValues(attempt); err != nil {
+		return err
+	}
 	return w.attachSpeculation(t, attempt.request, &attempt.guess, attempt.homes)
 }
 

@@ -30,12 +30,17 @@ func (n *node) scrubCopiesInDoubt(ctx context.Context) error {
 			if nextAttemptTimes[position] != 0 {
 				continue
 			}
-			// A read fails behind another transaction in doubt, and a snapshot can restore the section.
+			// An earlier transaction may yet remove a source, and a snapshot can restore the section.
 			nextAttemptTimes[position] = now.Add(min(now.Sub(position.Time), n.getPurgeDeadline().GetMaxAbsence()))
-			if dead, err := n.gateway.FindDeadCopies(ctx, record); err == nil && len(dead) > 0 {
+			if dead, err := n.gateway.FindDeadCopies(ctx, record, n.findPendingRecord); err == nil && len(dead) > 0 {
 				n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.RemovePendingValues(position, dead) })
 			}
 		}
 	}
 	return nil
+}
+
+func (n *node) findPendingRecord(position txn.Position) (record shard.CopyInDoubt, isFound bool) {
+	n.executor.Update(func(x *executor.Executor, _ txn.Time) { record, isFound = x.FindPendingRecord(position) })
+	return record, isFound
 }

@@ -11,6 +11,11 @@ import (
 // can be stored only in the gateway's home.
 const foreignCopySerialBit = 1 << 63
 
+// IsCreatedBy reports whether reference belongs to the transaction whose txn.Record.ReferenceOwner is owner, in any home.
+func IsCreatedBy(reference txn.Reference, owner txn.ID) bool {
+	return reference.Owner.Origin == owner.Origin && (reference.Owner.Serial^owner.Serial)&^foreignCopySerialBit == 0
+}
+
 var copySite = NewSite("copy to another partition")
 
 // CopyValue returns a new reference to the value of source, for the row at target. Nodes exchange no personal value, so one that moves to
