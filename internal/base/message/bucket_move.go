@@ -5,6 +5,9 @@ const (
 	BucketPageRequest Kind = 111
 	BucketPageReply   Kind = 112
 	BucketReport      Kind = 109
-	BootstrapRequest  Kind = 113
-	BootstrapReply    Kind = 116
+	// These two exist from cluster version 5.
+	DeadRowRequest   Kind = 105
+	DeadRowReply     Kind = 106
+	BootstrapRequest Kind = 113
+	BootstrapReply   Kind = 116
 )

@@ -41,6 +41,9 @@ type earlyDeletion struct {
 	reports              map[txn.NodeID]awaitedReport
 }
 
+// retainsNoValue reports whether a pass leaves no personal value.
+func (d *earlyDeletion) retainsNoValue() bool { return len(d.retainedSpans) == 0 || d.isValueless }
+
 func (m *Mover) tickEarlyDeletion(now txn.Time) {
 	d := &m.early
 	if m.state.Phase != placement.Switched {

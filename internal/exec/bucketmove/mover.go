@@ -14,10 +14,12 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -88,6 +90,7 @@ type Mover struct {
 	// pageBudget is the rest of pagesPerTick.
 	pageBudget int
 	early      earlyDeletion
+	dead       deadRows
 	// durable is that of the newest durable checkpoint.
 	durable Progress
 	// failure is the first error of a job, or ErrMissedSwitch.
@@ -109,7 +112,13 @@ func (m *Mover) ApplyState(state *placement.MapState) error {
 	if state.Version == m.state.Version {
 		return nil
 	}
+	previous, hasDeletedValues := m.state, m.early.isFinished && m.early.retainsNoValue()
 	m.state, m.early = state, earlyDeletion{}
+	if state.Phase == placement.Switched {
+		m.startDeadRows()
+	} else if state.Phase != placement.Deleting {
+		m.stopDeadRows()
+	}
 	m.Logger.Info("the bucket map has a new version", "version", state.Version, "phase", state.Phase.String())
 	isInvolved := state.Origin.HasSet(m.location.Index) || state.Target.HasSet(m.location.Index)
 	for i := range m.homes {
@@ -123,7 +132,7 @@ func (m *Mover) ApplyState(state *placement.MapState) error {
 			if m.trySettle(h); h.isSwitching {
 				return ErrMissedSwitch
 			}
-			m.planDeletion(h)
+			m.planDeletion(h, m.findDeletionLimit(h, previous.Phase == placement.Switched, hasDeletedValues))
 		case placement.Stable:
 		}
 		m.updateShards(h)
@@ -141,13 +150,24 @@ func (m *Mover) planImports(home txn.Home) (imports []*bucketImport) {
 	return imports
 }
 
-// planDeletion covers the buckets that this node has given away, or has copied for a canceled move.
-func (m *Mover) planDeletion(h *homeMove) {
-	if limit := m.findPurgeLimit(h); limit != nil {
-		h.purgeLimit = *limit
-	} else {
-		h.purgeLimit = txn.Seal{Era: m.state.SwitchEra}
+// findDeletionLimit returns h.purgeLimit at the start of phase Deleting. hasDeletedValues means that an early deletion has left none.
+func (m *Mover) findDeletionLimit(h *homeMove, hasSwitched, hasDeletedValues bool) txn.Seal {
+	earlierLimit, limit := m.findPurgeLimit(h), m.findErasedThrough()
+	if hasDeletedValues && clusterversion.GetActive() >= 5 {
+		limit = txn.Seal{Era: math.MaxUint32}
 	}
+	switch {
+	case earlierLimit == nil:
+		return limit
+	case hasSwitched:
+		return txn.MinSeal(*earlierLimit, limit)
+	}
+	return *earlierLimit
+}
+
+// planDeletion covers the buckets that this node has given away, or has copied for a canceled move.
+func (m *Mover) planDeletion(h *homeMove, purgeLimit txn.Seal) {
+	h.purgeLimit = purgeLimit
 	self := uint16(m.location.Index)
 	for bucket, owner := range m.state.Owners {
 		if owner != self && (m.state.Origin[bucket] == self || m.state.Target[bucket] == self) {
@@ -226,6 +246,7 @@ func (m *Mover) Tick(now txn.Time) error {
 	m.pageBudget = pagesPerTick
 	m.expireExports(now)
 	m.tickEarlyDeletion(now)
+	m.tickDeadRows(now)
 	for i := range m.homes {
 		h := &m.homes[i]
 		if m.trySettle(h); h.deletion == nil {
@@ -251,13 +272,19 @@ func (m *Mover) Step(now txn.Time, received message.Message) error {
 	if r.Err() != nil || sender.Region != m.location.Region || int(header.home) >= len(m.homes) {
 		return codec.ErrCorrupt
 	}
-	if header.copyEra != m.state.CopyEra || !m.isTransferring() {
+	switch kind := received.Kind; {
+	case header.copyEra != m.state.CopyEra:
 		return nil
-	}
-	switch received.Kind {
-	case message.BucketPageRequest:
+	case kind == message.DeadRowRequest:
+		m.serveDeadRows(received.From, header)
+		return r.Finish()
+	case kind == message.DeadRowReply:
+		return m.receiveDeadRows(now, received.From, header, &r)
+	case !m.isTransferring():
+		return nil
+	case kind == message.BucketPageRequest:
 		return m.serveRequest(now, received.From, header, &r)
-	case message.BucketReport:
+	case kind == message.BucketReport:
 		return m.receiveAwaitedReport(now, received.From, &r)
 	default:
 		return m.receiveReply(now, header, &r, received.Personal)

@@ -67,8 +67,8 @@ func (m *Mover) findPurgeLimit(h *homeMove) *txn.Seal {
 	if h.deletion != nil {
 		limits = append(limits, h.purgeLimit)
 	}
-	if isDeleted := m.early.isFinished && (len(m.early.retainedSpans) == 0 || m.early.isValueless); m.state.Phase == placement.Switched && m.isSource() && !isDeleted {
-		limits = append(limits, txn.Seal{Era: m.state.SwitchEra})
+	if isDeleted := m.early.isFinished && m.early.retainsNoValue(); m.state.Phase == placement.Switched && m.isSource() && !isDeleted {
+		limits = append(limits, m.findErasedThrough())
 	}
 	if limits == nil {
 		return nil

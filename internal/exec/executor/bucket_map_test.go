@@ -156,7 +156,7 @@ func (z *growingZone) startCopying() {
 	z.enterPhase(placement.Copying)
 }
 
-var moveKinds = []message.Kind{message.BucketPageRequest, message.BucketPageReply, message.BucketReport}
+var moveKinds = []message.Kind{message.BucketPageRequest, message.BucketPageReply, message.BucketReport, message.DeadRowRequest, message.DeadRowReply}
 
 func TestNodesExportAHomeAfterASwitchOnlyOnceTheHandoffHasEnded(t *testing.T) {
 	z := newGrowingZone(t)

@@ -249,7 +249,7 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 		err = x.quarantines.receiveQuarantine(now, m)
 	case message.HomeSurveyRequest, message.HomeSurveyReply, message.HomePageRequest, message.HomePageReply:
 		err = x.backlog.stepTransfer(now, m)
-	case message.BucketPageRequest, message.BucketPageReply, message.BucketReport:
+	case message.BucketPageRequest, message.BucketPageReply, message.BucketReport, message.DeadRowRequest, message.DeadRowReply:
 		if x.IsCaughtUp() || m.Kind != message.BucketPageRequest {
 			err = x.moves.Step(now, m)
 		}

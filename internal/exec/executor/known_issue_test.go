@@ -3,7 +3,11 @@ package executor
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/test/knownissues"
 )
 
@@ -27,4 +31,21 @@ func TestKnownIssueF923(t *testing.T) {
 		violation = fmt.Sprintf("the node stores the values of rows %v of the dropped table", ids)
 	}
 	knownissues.RequireViolation(t, "F923", violation, `^the node stores the values of rows \[5\]`)
+}
+
+func TestKnownIssueF733(t *testing.T) {
+	z, movedIDs := newCopiedZone(t)
+	z.enterPhase(placement.Switched)
+	z.advanceWithCheckpoints(2 * time.Second)
+	z.enterPhase(placement.Deleting)
+	z.writeCheckpoint(z.added)
+	restarted, err := New(z.seal.Time, z.added.config)
+	require.NoError(t, err)
+	markReady(restarted)
+	z.added = restarted
+	var violation string
+	if rowCount := z.advanceUntilPurged(z.eraseRows(movedIDs[0]), movedIDs[:1]); rowCount > scannedRowCount/4 {
+		violation = fmt.Sprintf("the purge of one row waited for the deletion of %d", rowCount)
+	}
+	knownissues.RequireViolation(t, "F733", violation, `^the purge of one row waited`)
 }

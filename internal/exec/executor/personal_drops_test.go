@@ -35,7 +35,7 @@ type droppingZone struct {
 	oldestSnapshot txn.Time
 }
 
-func newDroppingZone(t *testing.T) *droppingZone {
+func newDroppingZone(t *testing.T, configure ...func(*Config)) *droppingZone {
 	z := &droppingZone{dropEras: map[txn.RelationID]txn.Era{}}
 	eraKey := txn.NewKey(txn.Global, 1)
 	z.growingZone = newGrowingZone(t, func(config *Config) {
@@ -56,6 +56,9 @@ func newDroppingZone(t *testing.T) *droppingZone {
 				}
 			}
 			return relations, err
+		}
+		for _, apply := range configure {
+			apply(config)
 		}
 	})
 	rows := slices.Concat(buildRows(0, personalRelation, 0, droppedRowCount), buildRows(0, liveRelation, 0, droppedRowCount), buildRows(0, firstSharedRelation, 0, droppedRowCount))

@@ -19,9 +19,9 @@ import (
 const retainedCanary = "retained-canary"
 
 // newZoneWithValues returns a zone at cluster version 5 in which each row of the two personal relations has retainedCanary.
-func newZoneWithValues(t *testing.T) *droppingZone {
+func newZoneWithValues(t *testing.T, configure ...func(*Config)) *droppingZone {
 	t.Cleanup(clusterversion.OverrideActive(5))
-	z := newDroppingZone(t)
+	z := newDroppingZone(t, configure...)
 	rows := slices.Concat(buildRows(0, personalRelation, 0, droppedRowCount), buildRows(0, liveRelation, 0, droppedRowCount))
 	for i := range rows {
 		reference := txn.Reference{Owner: txn.ID{Origin: 1, Serial: uint64(i + 1)}}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/storage"
@@ -13,8 +14,8 @@ import (
 // This file is the source's side of a move of buckets. A copy reads the newest version of each row, whatever its position,
 // and reads a row again if it has changed since. So it pins no version, however long it takes.
 
-// maxChangedKeyCount bounds a ChangeTracker.
-const maxChangedKeyCount = 1 << 20
+// These bound the results of TrackChanges and TrackDeadValues.
+const maxChangedKeyCount, maxDeadValueKeyCount = 1 << 20, 1 << 17
 
 // ChangeTracker lists the keys of some buckets of one home that have been written. The home's mutex guards it.
 type ChangeTracker struct {
@@ -24,13 +25,25 @@ type ChangeTracker struct {
 	keys          []txn.Key
 	isListed      map[string]bool
 	hasOverflowed bool
+	maxKeyCount   int
+	// isForDeadValues omits the writes that keep every reference of their row.
+	isForDeadValues bool
 }
 
 // TrackChanges returns a tracker of the later writes to buckets in home. The caller must close it.
 func (e *Engine) TrackChanges(home txn.Home, buckets *placement.BucketSet) *ChangeTracker {
+	return e.startTracker(home, &ChangeTracker{buckets: buckets, maxKeyCount: maxChangedKeyCount})
+}
+
+// TrackDeadValues is TrackChanges for the writes that remove a personal value from a row of the region's home.
+func (e *Engine) TrackDeadValues(buckets *placement.BucketSet) *ChangeTracker {
+	return e.startTracker(e.region, &ChangeTracker{buckets: buckets, maxKeyCount: maxDeadValueKeyCount, isForDeadValues: true})
+}
+
+func (e *Engine) startTracker(home txn.Home, c *ChangeTracker) *ChangeTracker {
 	engine := e.lockHome(home)
 	defer engine.mutex.Unlock()
-	c := &ChangeTracker{engine: engine, buckets: buckets, isListed: map[string]bool{}}
+	c.engine, c.isListed = engine, map[string]bool{}
 	if e.Defect != SkipChangedRows {
 		engine.rows.changeTrackers = append(engine.rows.changeTrackers, c)
 	}
@@ -44,14 +57,31 @@ func (c *ChangeTracker) Close() {
 	c.engine.rows.changeTrackers = slices.DeleteFunc(c.engine.rows.changeTrackers, func(other *ChangeTracker) bool { return other == c })
 }
 
-func (c *ChangeTracker) addKey(key txn.Key) {
-	if !c.buckets.Contains(key.GetBucket()) || c.isListed[key.ViewString()] {
+// addWrite precedes the write of next to key.
+func (c *ChangeTracker) addWrite(key txn.Key, hash versionlog.Hash, next row.Row) {
+	if c.hasOverflowed || !c.buckets.Contains(key.GetBucket()) || c.isListed[key.ViewString()] ||
+		c.isForDeadValues && !mayRemoveReference(c.engine.rows.log.Find(key, hash), next) {
 		return
 	}
-	if c.hasOverflowed = c.hasOverflowed || len(c.keys) >= maxChangedKeyCount; !c.hasOverflowed {
-		key = bytes.Clone(key)
-		c.keys, c.isListed[key.ViewString()] = append(c.keys, key), true
+	if c.hasOverflowed = len(c.keys) >= c.maxKeyCount; c.hasOverflowed {
+		c.keys, c.isListed = nil, nil
+		return
 	}
+	key = bytes.Clone(key)
+	c.keys, c.isListed[key.ViewString()] = append(c.keys, key), true
+}
+
+// mayRemoveReference reports whether next may lack a reference of previous, which is nil if it is not cached.
+func mayRemoveReference(previous *versionlog.Entry, next row.Row) bool {
+	if previous == nil {
+		return true
+	}
+	for reference := range previous.GetSharedVersion().Row.IterateReferences() {
+		if !next.RefersTo(reference) {
+			return true
+		}
+	}
+	return false
 }
 
 // Changes is the result of ChangeTracker.TakeChanges.

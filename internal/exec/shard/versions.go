@@ -92,7 +92,7 @@ func (s *versionStore) write(key txn.Key, hash versionlog.Hash, version *storage
 	defer s.latch.endWrite()
 	s.deleted.removeKey(key)
 	for _, tracker := range s.changeTrackers {
-		tracker.addKey(key)
+		tracker.addWrite(key, hash, version.Row)
 	}
 	if s.log.Write(key, hash, version) {
 		s.listKey(key)
