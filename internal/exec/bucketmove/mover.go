@@ -116,8 +116,10 @@ func (m *Mover) ApplyState(state *placement.MapState) error {
 	m.state, m.early = state, earlyDeletion{}
 	if state.Phase == placement.Switched {
 		m.startDeadRows()
+		m.Shards.TraceErasures(state.SwitchEra)
 	} else if state.Phase != placement.Deleting {
 		m.stopDeadRows()
+		m.Shards.TraceErasures(0)
 	}
 	m.Logger.Info("the bucket map has a new version", "version", state.Version, "phase", state.Phase.String())
 	isInvolved := state.Origin.HasSet(m.location.Index) || state.Target.HasSet(m.location.Index)

@@ -32,6 +32,9 @@ const (
 	// ReadChecksum waits for it, but for the frontier only up to Barrier, and then reads at the lower of the frontier and Position.
 	// It returns no rows, but their checksum plus the digest of home Global in the era of Barrier.
 	ReadChecksum
+	// ReadErasureTrace waits like ReadWaiting, and returns no rows. ReadResult.Position is zero only if no erasure from the era of Position
+	// on has reached the key. It exists from cluster version 5.
+	ReadErasureTrace
 )
 
 // ReadRequest asks for this node's rows in a span at a snapshot position.
@@ -230,6 +233,9 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 			// Going below a writer that lies above Position would not get past the barrier.
 			return page.result, request.Mode == ReadWithoutWaiting && !request.Position.Less(writer.position), true
 		}
+	}
+	if request.Mode == ReadErasureTrace {
+		return e.readErasureTrace(request), true, true
 	}
 	if !page.addRows(stored) {
 		return ReadResult{}, false, false

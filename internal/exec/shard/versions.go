@@ -36,6 +36,7 @@ type versionStore struct {
 	// recorder is nil unless the home has a change feed or a continuous backup.
 	recorder       *changelog.Recorder
 	changeTrackers []*ChangeTracker
+	erasures       erasureTrace
 }
 
 func newVersionStore(reader storage.Reader, limits Limits, listReaders func(txn.Key) []txn.Position) *versionStore {
@@ -215,6 +216,7 @@ func (s *versionStore) resolveChain(c *chain) {
 func (s *versionStore) erasePersonal(span txn.Span, position txn.Position) {
 	s.latch.beginWrite()
 	defer s.latch.endWrite()
+	s.erasures.addSpan(span)
 	for cursor := s.openCursor(span, false); cursor.current != nil; cursor.advance() {
 		s.log.ErasePersonal(cursor.current.GetKey(), position)
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -52,7 +53,8 @@ func (src *source) readAcrossSwitch(owner txn.NodeID, request shard.ReadRequest,
 	if err := src.session.awaitEra(barrier.Era); err != nil || g.getZoneMap(barrier.Era).FirstEra <= request.Position.Era {
 		return tooOld, err
 	}
-	request.Barrier = txn.Seal{}
+	// The earlier owner executes the erasures below the switch.
+	request.Barrier = txn.Seal{Era: g.getZoneMap(barrier.Era).FirstEra - 1, Time: txn.NoDeadline}
 	page, err := src.awaitPage(owner, &request)
 	for i := 0; i < len(page.Rows) && err == nil; i++ {
 		if len(page.Rows[i].Personal) > 0 {
@@ -65,6 +67,16 @@ func (src *source) readAcrossSwitch(owner txn.NodeID, request shard.ReadRequest,
 	return page, err
 }
 
+// checkErasureTrace reports whether the new owner of the key of check knows that no erasure has reached it since the switch.
+func (src *source) checkErasureTrace(check shard.ReadRequest) (isUnerased bool, _ error) {
+	if clusterversion.GetActive() < 5 {
+		return false, nil
+	}
+	check.Mode = shard.ReadErasureTrace
+	page, err := (&source{session: src.session}).awaitPage(src.session.gateway.getOwner(&check), &check)
+	return err == nil && page.Position == txn.Position{}, err
+}
+
 // checkUnerased asks the current owner of found, a row at snapshot, for the version closest to that which it can have. An erasure
 // through barrier has removed the values of that version, and an update or a deletion has not.
 func (src *source) checkUnerased(found *shard.KeyVersion, snapshot txn.Position, barrier txn.Seal) (bool, error) {
@@ -73,6 +85,9 @@ func (src *source) checkUnerased(found *shard.KeyVersion, snapshot txn.Position,
 	check := shard.ReadRequest{Span: txn.Span{Start: found.Key}, Position: snapshot, Barrier: barrier, WithPersonal: true}
 	if owners.GetKeyOwner(found.Key) != g.getZoneMap(snapshot.Era).GetKeyOwner(found.Key) {
 		check.Position = txn.Position{Era: owners.FirstEra}
+		if isUnerased, err := src.checkErasureTrace(check); isUnerased || err != nil {
+			return isUnerased, err
+		}
 	}
 	// A source without a snapshot reads a later version if that one has been collected.
 	page, err := (&source{session: src.session}).awaitPage(g.getOwner(&check), &check)

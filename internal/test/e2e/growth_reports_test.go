@@ -91,3 +91,45 @@ func TestGrowthGivesNoFalseAlarmAndKeepsOpenSnapshots(t *testing.T) {
 	require.NoError(t, growth.Wait())
 	require.False(t, slices.ContainsFunc(c.readClusterStatus("eu-a-1").Nodes, func(node status.Node) bool { return node.IsUnused }))
 }
+
+// Rows 1 to 40 are deleted before the switch. Subjects 21 to 30 are erased before it, and 31 to 40 after it.
+func TestSnapshotReadsRowsThatWereDeletedBeforeASwitch(t *testing.T) {
+	t.Parallel()
+	c := startGrowthCluster(t, "eu")
+	c.writer.query("CREATE TABLE users (home region, id bigint, name personal.text, PRIMARY KEY (home, id))")
+	c.writer.query("INSERT INTO users SELECT 'eu', id, 'first' FROM generate_series(1, 40) id")
+	added, err := c.AddNode(newProgressContext(t), "eu-a", true)
+	require.NoError(t, err)
+	readers := []client{connect(t, c.Cluster, "eu-b-1"), connect(t, c.Cluster, "eu-a-1")}
+	for _, reader := range readers {
+		reader.query("BEGIN READ ONLY")
+		reader.requireRows("40", "SELECT count(*) FROM users WHERE home = 'eu'")
+	}
+	eraseUsers := func(firstID int) {
+		c.writer.query(fmt.Sprintf("DO $$ BEGIN FOR id IN %d..%d LOOP CALL domicile.erase('users', 'eu', id); END LOOP; END $$", firstID, firstID+9))
+	}
+	c.writer.query("DELETE FROM users WHERE home = 'eu'")
+	eraseUsers(21)
+	var growth errgroup.Group
+	ctx := newProgressContext(t)
+	growth.Go(func() error {
+		_, err := c.AddNode(ctx, added, false)
+		return err
+	})
+	waitUntil(t, "the buckets have switched", func() bool { return c.countPhaseEntries(placement.Switched) > 0 })
+	c.writer.query("CREATE TABLE after_switch (id bigint PRIMARY KEY)") // Its era follows that of the switch.
+	eraseUsers(31)
+	for _, reader := range readers {
+		reader.requireRows(strings.Repeat("first;", 19)+"first", "SELECT name FROM users WHERE home = 'eu' AND id <= 20")
+		for id := 21; id <= 40; id++ {
+			reader.query("SAVEPOINT erased")
+			_, err := reader.tryQuery(fmt.Sprintf("SELECT name FROM users WHERE home = 'eu' AND id = %d", id))
+			require.Contains(t, []string{"40001", "72000"}, getCode(err), id)
+			reader.query("ROLLBACK TO erased")
+		}
+	}
+	for _, reader := range readers {
+		reader.query("ROLLBACK")
+	}
+	require.NoError(t, growth.Wait())
+}
