@@ -6,7 +6,8 @@
 //     and its pages name the keys that those may still write. Only these keys wait at the destination.
 //  3. Deleting. Once the destinations have checkpointed their last pages, every node deletes the rows that it does not own.
 //
-// No result depends on when a step is taken. A node that has not finished phase 2 by step 3 needs a snapshot.
+// No result depends on when a step is taken. A node that has not finished phase 2 by step 3 needs a snapshot. If no
+// replica can send one, its zone postpones that step.
 // journal/bucket-map.md has the reasons.
 package bucketmove
 

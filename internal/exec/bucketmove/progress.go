@@ -38,6 +38,9 @@ func (m *Mover) getFinishedVersion() uint64 {
 // FinishCheckpoint records that the checkpoint with progress is durable.
 func (m *Mover) FinishCheckpoint(progress Progress) { m.durable = progress }
 
+// GetDurableVersion returns the newest version of the map for which the durable checkpoint has nothing left to write.
+func (m *Mover) GetDurableVersion() uint64 { return m.durable.finishedVersion }
+
 // IsCheckpointAwaited reports whether the next step waits for this node's next checkpoint.
 func (m *Mover) IsCheckpointAwaited() bool { return m.durable.finishedVersion < m.getFinishedVersion() }
 

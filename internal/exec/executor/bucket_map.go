@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/bucketmove"
@@ -130,6 +131,36 @@ func (x *statusExchange) isSilent(now txn.Time, node txn.NodeID, timeout time.Du
 		heardAt = peer.receivedAt
 	}
 	return node != x.config.Self && now.Sub(heardAt) >= timeout
+}
+
+// findDurableVersion returns bucketmove.Mover.GetDurableVersion of node, or 0 if it has not reported lately.
+func (x *statusExchange) findDurableVersion(now txn.Time, node txn.NodeID) uint64 {
+	if node == x.config.Self {
+		return x.moves.GetDurableVersion()
+	}
+	if peer := x.peers[node]; peer != nil && !x.isSilent(now, node, statusLifetime) {
+		return peer.durableVersion
+	}
+	return 0
+}
+
+// awaitsSwitch reports whether batch, the next of the global log, must wait because it ends a switch that this zone is still
+// making, and no replica of this node has made. The other zones have then lost their checkpoints, or are down. A node that
+// applied batch would need a snapshot, or would delete the rows that another has yet to copy.
+func (x *statusExchange) awaitsSwitch(now txn.Time, batch *txn.Batch) (isAwaited bool) {
+	state, topology := x.getMapState(), x.config.Topology
+	hasSwitched := func(node txn.NodeID) bool { return x.findDurableVersion(now, node) >= state.Version }
+	if state.Phase != placement.Switched || clusterversion.GetActive() < 5 || slices.ContainsFunc(topology.ListBucketReplicas(x.config.Self), hasSwitched) {
+		return false
+	}
+	for index := range state.GetSetCount() {
+		node := topology.GetNode(placement.Location{Region: x.location.Region, Zone: x.location.Zone, Index: index})
+		if x.startedAt != 0 && x.isSilent(now, node, x.moves.AbsenceTimeout) || x.findDurableVersion(now, node) > state.Version {
+			return false
+		}
+		isAwaited = isAwaited || !hasSwitched(node)
+	}
+	return isAwaited && x.history.HasMapStep(batch, x.location.Region)
 }
 
 // applyBucketMaps follows each new era, once that is published.

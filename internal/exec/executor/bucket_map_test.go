@@ -7,12 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/log/feed"
 	"github.com/domicile-db/domicile/internal/storage/snapshot"
 	"github.com/domicile-db/domicile/internal/storage/storagetest"
 )
@@ -182,6 +184,42 @@ func TestNodesExportAHomeAfterASwitchOnlyOnceTheHandoffHasEnded(t *testing.T) {
 	z.advance(3*time.Second, moveKinds)
 	require.Equal(t, 1, countSummaries())
 	require.True(t, z.added.CheckFinishedThrough(txn.NewHomeSet(0), seal))
+}
+
+// The zone receives the step to phase Deleting before it has copied any row.
+func TestZoneFinishesAMissedSwitchOnlyIfNoReplicaHasIt(t *testing.T) {
+	defer clusterversion.OverrideActive(clusterversion.Max)()
+	for name, hasReplica := range map[string]bool{"with a replica": true, "without a replica": false} {
+		t.Run(name, func(t *testing.T) {
+			z := newGrowingZone(t)
+			z.startCopying()
+			z.enterPhase(placement.Switched)
+			step := placement.MapStep{Version: z.initial.getMapState().Version, Phase: placement.Deleting}
+			record := globallog.BuildMapStepRecord(step, txn.ID{Origin: 1, Serial: 9}, txn.NoDeadline)
+			batch := txn.Batch{Sequence: 1, Leader: 1, Seal: txn.Seal{Era: z.seal.Era + 1, Time: z.seal.Time}, Entries: []txn.Entry{{Record: record.Encode()}}}
+			for _, x := range z.listStartedNodes() {
+				x.followers.globalReplay.queue = []feed.Delivery{{Batch: batch}}
+				if hasReplica {
+					x.status.peers[x.config.Topology.ListBucketReplicas(x.config.Self)[0]] = &peerStatus{receivedAt: z.seal.Time, durableVersion: step.Version}
+				}
+			}
+			kinds := append([]message.Kind{message.ShardStatus}, moveKinds...)
+			z.advance(2*time.Second, kinds)
+			require.Equal(t, hasReplica, z.added.isAwaitingSnapshot())
+			if hasReplica {
+				return
+			}
+			z.writeCheckpoint(z.initial)
+			z.advance(time.Second, kinds)
+			require.Equal(t, placement.Switched, z.initial.getMapState().Phase, "a restart of the added node would repeat its copy")
+			z.writeCheckpoint(z.added)
+			z.advance(time.Second, kinds)
+			for _, x := range z.listStartedNodes() {
+				require.Equal(t, placement.Deleting, x.getMapState().Phase)
+				require.False(t, x.isAwaitingSnapshot())
+			}
+		})
+	}
 }
 
 func TestReplicaSetWithoutACheckpointCancelsTheMoveToItAndThenStarts(t *testing.T) {

@@ -195,7 +195,7 @@ func (x *Executor) initializeParts() {
 	x.checkpoints = &checkpointer{nodeContext: node, backlog: x.backlog, outcomes: x.outcomes, digests: x.digests, durable: x.listSequences()}
 	x.recovery = &replicaRecovery{nodeContext: node, backlog: x.backlog, checkpoints: x.checkpoints, publishStatus: x.publishStatus}
 	x.logs = &logSubscriber{
-		nodeContext: node, backlog: x.backlog, checkpoints: x.checkpoints, outcomes: x.outcomes, recovery: x.recovery,
+		nodeContext: node, backlog: x.backlog, checkpoints: x.checkpoints, outcomes: x.outcomes, recovery: x.recovery, status: &x.status,
 		publishStatus: x.publishStatus, publishHistory: x.publishHistory,
 	}
 	x.views = viewChanger{nodeContext: node, delays: x.delays, transfers: x.backlog.transfers, proposals: map[proposalSubject]sentProposal{}}

@@ -34,7 +34,7 @@ func (s *logSubscriber) replayGlobalBatches(now txn.Time) error {
 	r := &s.followers.globalReplay
 	for len(r.queue) > 0 && s.recovery.mayFollowLogs() && !s.isAwaitingSnapshot() && (!s.isBehindOwnHome(now) || s.tryAdmitEra(now)) {
 		delivery := r.queue[0]
-		if !s.tryTakeGlobalBatch(delivery.Batch) {
+		if s.status.awaitsSwitch(now, &delivery.Batch) || !s.tryTakeGlobalBatch(delivery.Batch) {
 			break
 		}
 		r.queue[0], r.queue = feed.Delivery{}, r.queue[1:]

@@ -29,6 +29,7 @@ type logSubscriber struct {
 	checkpoints *checkpointer
 	outcomes    *outcomeTracker
 	recovery    *replicaRecovery
+	status      *statusExchange
 	// These are the methods of Executor.
 	publishStatus, publishHistory func()
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -27,8 +28,8 @@ var ErrDiverged = errors.New("this replica has diverged")
 type peerStatus struct {
 	receivedAt     txn.Time
 	oldestSnapshot txn.Time
-	// completedVersion is its bucketmove.Mover.GetCompletedVersion.
-	completedVersion uint64
+	// completedVersion is its bucketmove.Mover.GetCompletedVersion, and durableVersion its GetDurableVersion, or 0 below cluster version 5.
+	completedVersion, durableVersion uint64
 	// digests holds, by home, the sum of the peer's writes below a window. It is empty unless the peer
 	// stores the same buckets.
 	digests []shard.DigestWindow
@@ -60,7 +61,9 @@ func (x *statusExchange) exchangeStatus(now txn.Time) error {
 		var w codec.Writer
 		w.PutInt(int64(ownSnapshot))
 		codec.PutList(&w, digests, shard.DigestWindow.Encode)
-		w.PutUint(completedVersion)
+		if w.PutUint(completedVersion); clusterversion.GetActive() >= 5 {
+			w.PutUint(x.moves.GetDurableVersion())
+		}
 		x.config.Send(message.Message{To: to, Kind: message.ShardStatus, Public: w})
 	}
 
@@ -123,6 +126,10 @@ func (x *statusExchange) compareDigests(node txn.NodeID, own []shard.Digest) txn
 func (x *statusExchange) receiveStatus(now txn.Time, m message.Message) error {
 	r := codec.NewReader(m.Public)
 	oldestSnapshot, digests, completedVersion := txn.Time(r.GetInt()), codec.GetList(&r, shard.DecodeDigestWindow), r.GetUint()
+	var durableVersion uint64
+	if len(r.GetRemaining()) > 0 {
+		durableVersion = r.GetUint()
+	}
 	if err := r.Finish(); err != nil {
 		return err
 	}
@@ -132,5 +139,6 @@ func (x *statusExchange) receiveStatus(now txn.Time, m message.Message) error {
 		x.peers[m.From] = peer
 	}
 	peer.receivedAt, peer.oldestSnapshot, peer.digests, peer.completedVersion = now, oldestSnapshot, digests, completedVersion
+	peer.durableVersion = durableVersion
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/commit"
 )
 
 // mapStepKind starts the program of a record that holds a placement.MapStep. Such a record satisfies commit.IsProposal, and
@@ -37,6 +38,18 @@ func (h *History) applyMapStep(era txn.Era, record *txn.Record) {
 	if step := placement.DecodeMapStep(&r); r.Finish() == nil {
 		h.maps = h.maps.ApplyStep(record.ID.Origin, era, step)
 	}
+}
+
+// HasMapStep reports whether batch, which must be the next one, takes the map of region to another phase.
+func (h *History) HasMapStep(batch *txn.Batch, region txn.Home) bool {
+	fork := History{maps: h.maps}
+	for _, entry := range batch.Entries {
+		// Append reports a malformed record.
+		if record, err := txn.DecodeRecord(entry.Record); err == nil && commit.IsProposal(&record.Header) {
+			fork.applyMapStep(batch.Seal.Era, &record)
+		}
+	}
+	return fork.maps.GetState(region).Version != h.maps.GetState(region).Version
 }
 
 // appendBucketMaps returns changes with the one for maps, unless those are initial.
