@@ -44,6 +44,8 @@ type tableWriter struct {
 	bufferedBytes                             int
 	// updates sets the personal values of sharedRows. It is nil until there is one.
 	updates *outputFile
+	// binaryPaths has the files of writeBinaryRow.
+	binaryPaths []string
 }
 
 // writeTable returns the commands of psql that load the files.
@@ -69,6 +71,9 @@ func (e *exporter) writeTable(ctx context.Context, home txn.Home, t *catalog.Tab
 	w.describeTable(span)
 	for _, path := range slices.Concat(w.rows.paths, w.sharedRows.paths) {
 		commands += fmt.Sprintf("\\copy %s FROM '%s' (FORMAT csv, HEADER)\n", formatTableName(t), path)
+	}
+	for _, path := range w.binaryPaths {
+		commands += fmt.Sprintf("\\copy %s FROM '%s' (FORMAT binary)\n", formatTableName(t), path)
 	}
 	if w.rows.header == nil {
 		// COPY needs a column.
@@ -100,7 +105,7 @@ func (w *tableWriter) describeTable(span txn.Span) {
 	if w.foreignCount > 0 {
 		states = append(states, "personal values are only in region "+w.homeName)
 	}
-	if rowCount := w.rows.rowCount + w.sharedRows.rowCount + w.importedRows.rowCount; rowCount > 0 || states != nil {
+	if rowCount := w.rows.rowCount + w.sharedRows.rowCount + w.importedRows.rowCount + len(w.binaryPaths); rowCount > 0 || states != nil {
 		w.report.tables = append(w.report.tables, fmt.Sprintf("%s\t%s\t%d\t%d\t%d\t%d\t%s", w.homeName, formatTableName(w.table.Definition),
 			rowCount, w.outdatedCount, w.orphans.rowCount, w.missingCount+w.foreignCount, cmp.Or(strings.Join(states, "; "), "complete")))
 	}
@@ -129,6 +134,8 @@ func (w *tableWriter) writeRow(found mergedRow, values []value.Value, hasParents
 	case !hasParents:
 		w.listRow(values, "", problemOrphan)
 		return w.orphans.writeRecord(fields)
+	case exceedsCopyLimit(fields) && w.isReadableByPsql(nil):
+		return w.writeBinaryRow(values)
 	case !w.isReadableByPsql(fields):
 		for i, field := range fields {
 			summary := w.getSummary(&columns[i])

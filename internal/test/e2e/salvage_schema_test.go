@@ -92,3 +92,21 @@ func TestSalvageLoadsTheRowsThatPrecedeALinkThatIsNotValid(t *testing.T) {
 	c.query("CALL domicile.erase('riders', 'eu', 1)")
 	c.requireRows("1|;2|phone-two", "SELECT id, coalesce(phone, '') FROM profiles ORDER BY 1")
 }
+
+func TestSalvageLoadsARowWhoseTextExceedsTheLimitOfCopy(t *testing.T) {
+	t.Parallel()
+	const selectDocuments = "SELECT id, md5(body), state, coalesce(note, 'none'), author FROM documents ORDER BY id"
+	settings := devcluster.Settings{Regions: []string{"eu"}}
+	cluster := devtest.Start(t, devtest.Options{Settings: settings})
+	c := connect(t, cluster, "eu")
+	c.query(`CREATE TYPE state AS ENUM ('open', 'signed');
+		CREATE TABLE documents (home region, id int, body bytea, state state, note text, author personal.text, PRIMARY KEY (home, id))`)
+	c.query("INSERT INTO documents VALUES ('eu', 1, 'small', 'open', '', 'Ada Lovelace'), ('eu', 2, repeat('x', 34000000)::bytea, 'signed', NULL, 'Grace Hopper')")
+	expected := c.query(selectDocuments)
+	applyFault(t, cluster.Kill, "eu")
+	export, target := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-")), devtest.Start(t, devtest.Options{Settings: settings})
+	for _, script := range []string{"schema.sql", "eu/load.sql", "post-data.sql"} {
+		require.NotContains(t, export.runScript(target, "eu", script), "ERROR")
+	}
+	connect(t, target, "eu").requireRows(expected, selectDocuments)
+}

@@ -1,0 +1,38 @@
+package salvage
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// The text of a row can exceed the limit of COPY although its values do not, as with a bytea. Such a row gets a file in the binary format.
+
+// binaryCopyHeader is the signature of that format, no flags and an empty extension.
+const binaryCopyHeader = "PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00\x00\x00\x00\x00"
+
+// exceedsCopyLimit reports whether the line of outputFile.writeRecord is too long for COPY.
+func exceedsCopyLimit(fields []*string) bool {
+	length := len(fields)
+	for _, field := range fields {
+		if field != nil {
+			length += len(`""`) + len(*field) + strings.Count(*field, `"`)
+		}
+	}
+	return length > value.MaxSize
+}
+
+// writeBinaryRow takes values without references.
+func (w *tableWriter) writeBinaryRow(values []value.Value) error {
+	columns := w.table.Definition.GetVisibleColumns()
+	data := binary.BigEndian.AppendUint16([]byte(binaryCopyHeader), uint16(len(columns)))
+	for i, column := range columns {
+		data = values[i].AppendWireField(data, column.Type, true, time.UTC)
+	}
+	path := fmt.Sprintf("%s.%d.bin", w.rows.prefix, len(w.binaryPaths)+1)
+	w.binaryPaths = append(w.binaryPaths, path)
+	return w.writeFile(path, string(append(data, 0xff, 0xff)))
+}
