@@ -1,6 +1,7 @@
 package hometransfer
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -26,6 +27,9 @@ type worldClaim struct {
 }
 
 func (c *worldClaim) isPending() bool { return c.announcedAt != 0 && !c.isGranted }
+
+// assumeEarlierClaim precedes each use of e. Claims are not durable, so a node starts as if it had just stored one.
+func (e *Endpoint) assumeEarlierClaim(now txn.Time) { e.worldClaimedAt = cmp.Or(e.worldClaimedAt, now) }
 
 func (e *Endpoint) isWorldClaimed(now txn.Time) bool {
 	return e.roundHomes.Contains(e.Topology.GetWorld()) || !now.HasElapsed(e.worldClaimedAt, claimLifetime)

@@ -108,6 +108,7 @@ func (e *Endpoint) IsRegionSettled(now txn.Time) bool {
 
 // Step handles a survey or page message. An error means that it was malformed.
 func (e *Endpoint) Step(now txn.Time, m message.Message) error {
+	e.assumeEarlierClaim(now)
 	r := codec.NewReader(m.Public)
 	switch m.Kind {
 	case message.HomeSurveyRequest:
@@ -152,6 +153,7 @@ func (e *Endpoint) buildSurvey(now, requestedAt txn.Time) *survey {
 // Tick does the work that depends on time. isCoordinator must be set on the node that leads the first
 // partition of its region's home. It is harmless if several nodes believe so.
 func (e *Endpoint) Tick(now txn.Time, isCoordinator bool) {
+	e.assumeEarlierClaim(now)
 	e.tickExports(now)
 	if !isCoordinator || e.GetAwaitedHomes() == 0 {
 		e.coordinator = coordinator{}
