@@ -50,5 +50,4 @@ A slice that was sized by the zone at its first use crashed a node in `receiveQu
 
 ## Not done
 
-- No test runs `domicile salvage` or `domicile recover` during a move.
 - Spools use only the initial nodes, so a single region that has grown from one node a zone has none.

@@ -176,7 +176,7 @@ waiting for a timeout.
 | Two zones are down, and the process of one returns with its disk | The region resumes 1 to 2 s later, or up to 3 s if the third zone drops packets |
 | While one zone is down, another reboots: within 30 s, during a cut from its witness, or together with the third zone or that witness | The region waits for the zone that is down, because the disks may be old |
 | An excluded zone returns while a second zone is down, and no witness holds the exclusion or that witness is unreachable | The region waits for the second zone or the witness. A cluster of one region has no witness |
-| Log files fail their checksums at the start | They are renamed to `log.corrupt-<time>` and `personal-log.corrupt-<time>`, an error is logged, and the node rejoins. It deletes the personal directory once it has caught up. The other is yours to delete. A mount point cannot be renamed, so the node then exits until you have emptied both |
+| Log files fail their checksums at the start | They are renamed to `log.corrupt-<time>` and `personal-log.corrupt-<time>`, an error is logged, and the node rejoins. It deletes the personal directory once it has caught up. The other is yours to delete. The files of a mount point move into a subdirectory with that name |
 | A corrupt entry is read while the node runs | The node stops with an error. Its next start sets the files aside |
 
 `/healthz` answers 503 until the node's regional replicas are active, and `/readyz` until all are. Both, and the node's log, give the reason:

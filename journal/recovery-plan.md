@@ -131,7 +131,7 @@ No flag overrides these. Start the missing nodes. If their disks are lost, resto
 | A node has executed batches that no log has | Its rows match no position of the logs. That includes a node that executed a transaction on inputs from such a node, so stop all listed nodes before you start one. If another zone or an intact region can replace them, the plan says which files to move away. A replica that is still replaying, or needs inputs that the remaining nodes have discarded, replaces nothing. If no checkpoint has those batches yet, it says to kill the node |
 | No running node has a usable checkpoint | No other region can send the rows |
 | A region lacks batches that a log has dropped | The lost zones had the only checkpoints with those batches |
-| A log has rows that were written after a lost global transaction | That may have changed the schema. The rows would then appear in the next table or column that is created |
+| A log has rows that were written after a lost global transaction | That may have changed the schema, unless a surviving batch [shows otherwise](bugs/bug-f1740-lost-global-row-blocks-recovery.md). The rows would then appear in the next table or column that is created |
 | A schema change may drop rows or columns whose copies are lost | The global log publishes it, as with `ADD PRIMARY KEY`, but a log with its work ends earlier. Resuming would delete the originals |
 | The global log has lost a change of the view | A surviving record or mirror depends on that view, so the regions could not settle their transactions |
 

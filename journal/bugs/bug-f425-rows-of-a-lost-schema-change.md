@@ -4,5 +4,5 @@
 - **Symptom:** The global log lost `CREATE TABLE` and `ADD COLUMN`, and a home's log kept write sets to both. After `recover --accept-fork`, the next new table had a row, which could not be read. The next new column had the lost column's value.
 - **Cause:** A write set is installed whatever the catalog, and the catalog reuses the lost IDs.
 - **Fix:** `recover` refuses if a write set lies in an era that the global log has lost, unless an executor has seen that this era was empty.
-- **Cost (F478):** It also refuses if the lost transaction only wrote global rows. No surviving data can prove that: neither a seal nor a write set has a catalog version, and after a lost `DROP INDEX` the rows fit the old catalog. A checkpoint with that transaction already caused a refusal.
+- **Cost (F478):** It also refused if the lost transaction only wrote global rows. [F1740](bug-f1740-lost-global-row-blocks-recovery.md) removed that.
 - **Test:** `TestRecoverRefusesAWriteSetOnlyAfterALostSchemaChange`.
