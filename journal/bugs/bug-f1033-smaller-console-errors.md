@@ -12,4 +12,4 @@
   - A changed region in the address does not change the filter.
 - **Cause:** `describeReachability` knew only which nodes had answered, and spares were never asked. The page cut its list by time alone, and handled neither a change of the address nor a selection that outlasted its summary.
 - **Fix:** A single region that reaches no other zone is said to lack a quorum, unless the other two zones reach each other. A silent region whose log is current is not called down. A silent spare is a warning. The page keeps the four slowest statements, labels the maximum, ends a selection when the summary changes, and follows the address.
-- **Test:** `TestOnlyRegionWithTwoSilentZonesMayLackAQuorum`, `TestSilentRegionWithACurrentLogIsNotCalledDown`, `TestAllRegionsListARareSlowStatement`, `TestSelectedProblemDoesNotOutlastTheRecovery`, `TestTablesOfRequestsNameTheNodesThatTheyLack`, `TestGrowthGivesNoFalseAlarmAndKeepsOpenSnapshots`.
+- **Test:** `TestOnlyRegionWithTwoSilentZonesMayLackAQuorum`, `TestSilentRegionWithACurrentLogIsNotCalledDown`, `TestAllRegionsListARareSlowStatement`, `TestSelectedProblemDoesNotOutlastTheRecovery`, `TestTablesOfRequestsNameTheNodesThatTheyLack`, `TestGrowthGivesNoFalseAlarmAndKeepsOpenSnapshots`. The expected failure `F1033` shows what remains.

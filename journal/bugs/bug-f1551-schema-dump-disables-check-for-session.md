@@ -6,4 +6,4 @@
 - **Cause:** The fix of F853 took every `INSERT` under a dump's settings for one of its rows, and a dump never resets them.
 - **Fix:** The exemption needs a transaction whose only writes of rows are insertions into tables with qualified names.
 - **Limit:** The server cannot see the end of a dump. A script of a member of `domicile_disclose` that qualifies its tables, in the same session, is still exempt.
-- **Test:** `TestOnlyUnchangedTablesOfADumpSkipTheCheckForRepeatedValues`.
+- **Test:** `TestOnlyUnchangedTablesOfADumpSkipTheCheckForRepeatedValues`. The expected failure `F1551` shows what remains.

@@ -4,4 +4,4 @@
 - **Found by** the tester of the fixes to growth and upgrades.
 - **Symptom:** After the fix of F1487, such a sequence drew 1 again, and insertions got 23505.
 - **Cause:** An export cannot tell a lost `setval` from explicit keys that no `setval` followed, and skipping those can exhaust the sequence.
-- **Test:** `TestSalvageKeepsAnIntactCounterBelowAnExplicitKey`.
+- **Test:** `TestSalvageKeepsAnIntactCounterBelowAnExplicitKey`. The expected failure `F1605` shows what remains.

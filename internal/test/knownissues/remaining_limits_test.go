@@ -1,0 +1,64 @@
+package knownissues
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func salvageRegionThatMissedSetval(c *cluster) string {
+	eu, us := c.openSession("eu"), c.openSession("us")
+	eu.runSQL("CREATE TABLE products (home region, id serial, PRIMARY KEY (home, id))", "INSERT INTO products SELECT 'eu', id FROM generate_series(1, 100) id")
+	us.continueSession(eu)
+	c.isolateNodes("eu")
+	us.runSQL("SELECT setval('products_id_seq', 100)")
+	c.applyToNodes(c.Kill, "eu", "us", "br")
+	report, err := c.tryCommand("salvage", "--config", filepath.Join(c.GetDirectory(), "config.json"), "--region", "eu", "--output", c.t.TempDir(),
+		c.GetNode("eu-a").DataDirectory, c.GetNode("eu-b").DataDirectory, c.GetNode("eu-c").DataDirectory)
+	require.NoError(c.t, err)
+	if strings.Contains(report, "holds 100, which is past its counter") {
+		return "the sequence would draw the exported keys"
+	}
+	return ""
+}
+
+func repeatValueAfterADump(c *cluster) string {
+	s := c.openSession("eu")
+	s.runSQL("CREATE TABLE seeded_riders (id int PRIMARY KEY, phone personal.text, label text)")
+	s.runSQL("SET check_function_bodies = off; SET row_security = off; SET search_path = public")
+	// The settings alone exempt single words, and a marker of a dump exempts all values.
+	const word = "Wolfeschlegel"
+	return probeRepeatedValue(s, func() error {
+		_, err := s.trySQL("INSERT INTO public.seeded_riders VALUES (1, '" + word + "', '" + word + "')")
+		return err
+	}, word, "SELECT label FROM seeded_riders")
+}
+
+func countSessionsBehindAStar(c *cluster) string {
+	const applicationName = "unread-application-name"
+	s := c.openSession("eu")
+	s.runSQL("CREATE TABLE session_samples (home region, id int, PRIMARY KEY (home, id))", "SET application_name = '"+applicationName+"'")
+	s.runSQL("INSERT INTO session_samples SELECT 'us', 1 WHERE EXISTS (SELECT * FROM pg_stat_activity)")
+	if pollCondition(10*time.Second, func() bool { return c.containsText(c.CaptureDirectory(), applicationName) }) {
+		return "an unused column crossed a border"
+	}
+	return ""
+}
+
+func requestStatusOfSpare(c *cluster) string {
+	name, err := c.AddNode(c.t.Context(), "eu-a", true)
+	require.NoError(c.t, err)
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, c.GetNode(name).HTTPURL+"/status", nil)
+	require.NoError(c.t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(c.t, err)
+	require.NoError(c.t, response.Body.Close())
+	if response.StatusCode != http.StatusOK {
+		return fmt.Sprintf("the spare answers %d", response.StatusCode)
+	}
+	return ""
+}
