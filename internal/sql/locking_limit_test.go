@@ -99,6 +99,7 @@ func TestJoinedLockingSubqueryWithLimitRefusesAModifiedRow(t *testing.T) {
 		"WITH d AS " + batch + " SELECT claim_job(j.id) FROM d JOIN jobs j USING (tenant)",
 		"UPDATE jobs j SET state = 1 FROM " + batch + " d WHERE d.tenant = j.tenant RETURNING audit_job(j.id)",
 		"DO $$ DECLARE n int; BEGIN FOR n IN SELECT j.id FROM " + batch + " d JOIN jobs j USING (tenant) LOOP PERFORM claim_job(n); END LOOP; END $$",
+		"DO $$ DECLARE n int; BEGIN FOR n IN WITH d AS " + batch + " SELECT j.id FROM d JOIN jobs j USING (tenant) LOOP PERFORM claim_job(n); END LOOP; END $$",
 	} {
 		assert.Contains(t, newJobQueue(t).sequenceScript(statement), "0A000", statement)
 		d := createJobQueue(newTestDatabaseAt(t, 4))

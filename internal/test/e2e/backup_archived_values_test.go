@@ -78,6 +78,11 @@ func TestContinuousBackupReadsPurgedOwnersFromItself(t *testing.T) {
 	c.erase(1)
 	waitUntil(t, "the backup is purged", func() bool { return len(scanForCanaries(t, c.getBackupPath(), "erased-shop")) == 0 })
 	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "kept-shop"))
+	c.destroy()
+
+	c = startContinuousCluster(t, settings)
+	require.NotContains(t, c.runCommand("restore", "main", "--until", paidAt), "warning")
+	c.writer.requireRows("kept-shop;NULL", "SELECT shop FROM payments WHERE home = 'eu' ORDER BY card_id")
 }
 
 // A cluster of two regions encrypts its personal files.

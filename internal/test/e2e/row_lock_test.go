@@ -133,7 +133,7 @@ func TestRowLocks(t *testing.T) {
 		var waiter errgroup.Group
 		var owner string
 		waiter.Go(func() (err error) {
-			owner, err = b.tryQuery("BEGIN; SELECT owner FROM wallets WHERE home = 'eu' ORDER BY id DESC FOR UPDATE")
+			owner, err = b.tryQuery("BEGIN; SELECT owner FROM wallets WHERE home = 'eu' AND id IN (1, 2) ORDER BY id DESC FOR UPDATE")
 			return err
 		})
 		eraser := connect(t, cluster, "eu-c-1")

@@ -274,7 +274,8 @@ func (c *sqlSession) readDirectly(call *gateway.Call) []string {
 func (c *sqlSession) checkTimeout(requestedAt txn.Time) {
 	t, n := c.transaction, c.host.node
 	duration := n.simulation.now.Sub(requestedAt)
-	if !t.isDDL() && duration-n.measureThrottledTime(requestedAt.Add(t.timeout)) > t.timeout+maxTimeoutExcess {
+	// Each of the three steps of maxTimeoutExcess may await the end of one pause.
+	if !t.isDDL() && duration-min(n.measureThrottledTime(requestedAt.Add(t.timeout)), 3*throttlePause) > t.timeout+maxTimeoutExcess {
 		n.check(fmt.Errorf("%v a call took %v with a timeout of %v", t, duration, t.timeout))
 	}
 }
