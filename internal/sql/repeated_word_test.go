@@ -78,3 +78,19 @@ func TestRowWithoutANameLeavesTheEvidenceOfOtherRows(t *testing.T) {
 	assert.Contains(t, newCardsDatabase(t).executeScript(formatScript(florence, nameless)), repetitionRefusal)
 	newCardsDatabase(t).mustExecute(formatScript(florence, nameless, "'Ada', 'Rome'"))
 }
+
+func TestValueThatWasReadInsideADocumentIsPersonal(t *testing.T) {
+	d := newCardsDatabase(t)
+	d.mustExecute("UPDATE p SET card = 'Ada \"A.\" Lovelace', note = 'Rue de Rivoli'")
+	for _, document := range []string{"json_build_object('name', card, 'street', note)", "jsonb_agg(jsonb_build_array(card, note))"} {
+		writeAfterRead := func(note string) error {
+			run := d.runStatements("SELECT "+document+" FROM p; UPDATE p SET note = $1", Reconnaissance, note)
+			run.isInteractive = true
+			require.NoError(t, run.Reveal(run.results[0], run.store.Resolve))
+			d.finishDryRun(run, Reconnaissance)
+			return run.err
+		}
+		require.ErrorContains(t, writeAfterRead(`Ada "A." Lovelace`), "personal", document)
+		require.NoError(t, writeAfterRead("Rue de Rivoli"), document)
+	}
+}

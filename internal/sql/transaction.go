@@ -70,8 +70,10 @@ type Transaction struct {
 	// personalValues holds the plain personal arguments of all calls, and the values that Reveal has shown
 	// to the client if isInteractive is set.
 	personalValues []value.Value
-	isInteractive  bool
-	isDump         bool
+	// resolvedTexts is the eval.Context.ResolvedTexts of the statements that return a personal document.
+	resolvedTexts map[uint64]bool
+	isInteractive bool
+	isDump        bool
 	// hasRestarted is false while the calls run on a snapshot. Restart precedes each dry run on guessed rows.
 	hasRestarted   bool
 	idempotencyKey string
@@ -237,6 +239,7 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	x.interpreter.ProbesBranches = mode == ReconnaissanceAllBranches || x.IgnoresGuards
 	x.RefusesWrites, x.AbortsOnWrite, x.ReadsSnapshot = refusesWrites, mode == ReadUntilWrite, !t.hasRestarted
 	x.IsDump, x.ReadLastValue = t.isDump && mode == ReadOnlyTransaction, readLastValue
+	x.ResolvedTexts = t.selectResolvedTexts(call.Prepared)
 	t.oracle.DefineBound(store)
 	modificationCount := x.Modifications.CountEntries()
 	tagCount, err := x.runStatement(s, collectRows)
@@ -297,7 +300,7 @@ func (t *Transaction) Reveal(result *Result, resolve func(txn.Reference) ([]byte
 			}
 			row[i] = plain
 			if t.isInteractive {
-				t.personalValues = append(t.personalValues, plain)
+				t.personalValues = t.appendPersonalMembers(append(t.personalValues, plain), plain)
 			}
 		}
 	}

@@ -94,6 +94,8 @@ type Context struct {
 	Savepoints *UndoLog
 	// DetachedPartitions holds the partitions that the transaction may have taken from their data subject.
 	DetachedPartitions PartitionSet
+	// ResolvedTexts, unless it is nil, collects the xxhash of each personal string that Resolve returns.
+	ResolvedTexts map[uint64]bool
 	// Erasures is nil until the transaction calls domicile.erase.
 	Erasures *ErasureLog
 	Copy     Copy

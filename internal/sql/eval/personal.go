@@ -1,6 +1,8 @@
 package eval
 
 import (
+	"github.com/cespare/xxhash/v2"
+
 	"bytes"
 	"errors"
 	"math"
@@ -59,7 +61,11 @@ func (c *Context) Resolve(v value.Value) (value.Value, error) {
 	if !isFound {
 		return value.Null, NewErasedError()
 	}
-	return DecodePersonal(data)
+	plain, err := DecodePersonal(data)
+	if c.ResolvedTexts != nil && err == nil && !plain.IsNull() && plain.GetKind().IsText() {
+		c.ResolvedTexts[xxhash.Sum64String(plain.GetText())] = true
+	}
+	return plain, err
 }
 
 // CheckUsable fails if one of values is a reference whose value is in another home, or derives from an erased one.

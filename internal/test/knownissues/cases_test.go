@@ -21,7 +21,6 @@ var testCases = []testCase{
 	{"F058", eraseSourceOfCopyBehindAnother, twoRegions, race, `^an erased value remains on eu-a`},
 	{"F055", eraseOwnerBetweenBackupAndDeclaration, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F940", createRoutineBeforeItsTable, nil, deterministic, `^the literal crossed a border$`},
-	{"F1467", repeatValueReturnedInJSON, nil, deterministic, `^us reads the personal value$`},
 	{"F1551", repeatValueAfterADump, nil, deterministic, `^us reads the personal value$`},
 	{"F1553", countSessionsBehindAStar, nil, deterministic, `^an unused column crossed a border$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},

@@ -117,17 +117,3 @@ func restartIsolatedNodeAfterErasure(c *cluster) string {
 	c.applyToNodes(c.Start, "eu-a-1")
 	return probePurge(c, "eu-a-1", canary)
 }
-
-func repeatValueReturnedInJSON(c *cluster) string {
-	const email = "ada.lovelace.1815@example.com"
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE accounts (id int PRIMARY KEY, email personal.text, note text)")
-	s.runSQL("INSERT INTO accounts VALUES (1, '" + email + "')")
-	return probeRepeatedValue(s, func() error {
-		_, err := s.trySQL("BEGIN", "SELECT json_build_object('email', email) FROM accounts WHERE id = 1", "UPDATE accounts SET note = '"+email+"' WHERE id = 1", "COMMIT")
-		if err != nil {
-			s.runSQL("ROLLBACK")
-		}
-		return err
-	}, email, "SELECT note FROM accounts")
-}
