@@ -222,3 +222,17 @@ func TestRepetitionAsksIfTheClusterLacksASubjectKeyOfTheErasure(t *testing.T) {
 	require.Equal(t, []holder.Table{d.readTarget("cards", 7).Table}, repeated.ReachedTables)
 	require.False(t, d.hasName("riders"))
 }
+
+func TestRepetitionOfALostErasureSparesTheValuesThatFollowIt(t *testing.T) {
+	d := newHolderDatabase(t)
+	recovered := d.store.Clone()
+	request := d.requestErasure("riders", "")
+	d.store = recovered
+	call := NewErasureRepetition(0, []erasure.Repetition{{Request: request, Selected: request.Erased, Lost: erasure.LostErasure{RowKey: "lost", RepeatedAt: 1}}})
+	require.True(t, d.hasName("riders"))
+	require.Equal(t, "CALL", d.executeInternal(call))
+	require.False(t, d.hasName("riders"))
+	d.mustExecute("UPDATE riders SET name = 'canary-new'")
+	require.Equal(t, "CALL", d.executeInternal(call))
+	require.True(t, d.hasName("riders"))
+}

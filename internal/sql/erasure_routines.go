@@ -96,13 +96,13 @@ func NewErasureReopening(keys []txn.Key) InternalCall {
 // NewErasureRepetition returns the call that applies repetitions in home.
 func NewErasureRepetition(home txn.Home, repetitions []erasure.Repetition) InternalCall {
 	var w codec.Writer
-	codec.PutList(&w, repetitions, erasure.Repetition.Encode)
+	erasure.EncodeRepetitions(&w, repetitions)
 	return InternalCall{"CALL domicile.repeat_erasures($1, $2)", []value.Value{value.NewInt(int64(home)), value.NewBytea(w)}}
 }
 
 func repeatErasures(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	r := codec.NewReader(arguments[1].GetBytes())
-	for _, repetition := range codec.GetList(&r, erasure.DecodeRepetition) {
+	for _, repetition := range erasure.DecodeRepetitions(&r) {
 		if err := repetition.Apply(c, txn.Home(arguments[0].GetInt())); err != nil {
 			return value.Null, err
 		}

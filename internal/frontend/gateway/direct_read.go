@@ -126,7 +126,7 @@ func (s *directReader) mayReadDirectly(statement *Statement) bool {
 	switch {
 	case statement.Prepared != nil && !statement.Prepared.MayBeRemoteCall(), statement.Prepared == nil && !sql.MayCompileToRemoteCall(statement.Parsed):
 	case statement.RequiredColumns != nil && len(statement.RequiredColumns) != len(statement.Prepared.Columns), statement.ColumnQuery != nil:
-	case s.task == nil || s.interactive != nil || s.direct.stage.Load() == directReadWaiting || !s.backoffEnd.IsZero():
+	case s.task == nil || s.interactive != nil || s.direct.stage.Load() == directReadWaiting || !s.backoffEnd.IsZero() || s.gateway.isRepeatingErasures():
 	case statement.directSkipCount > 0:
 		statement.directSkipCount--
 	default:

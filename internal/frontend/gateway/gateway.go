@@ -57,6 +57,8 @@ type Config struct {
 	SkipsVersion4 func() bool
 	// IsAdvancingSequences, if not nil, reports whether the region's counters may be below values that were drawn before a recovery.
 	IsAdvancingSequences func() bool
+	// IsRepeatingErasures, if not nil, reports whether the region's rows may have values whose erasure a recovery has lost.
+	IsRepeatingErasures func() bool
 	// IsPurgedFromBackups, if not nil, reports whether the pending erasure at key has left the backups, given that the points of
 	// all nodes have reached confirmedThrough.
 	IsPurgedFromBackups func(key txn.Key, confirmedThrough txn.Seal) bool

@@ -42,6 +42,8 @@ type callState struct {
 	provisionalEra   txn.Era
 	// hasFailed is set once a client's Execute or Describe has returned an error.
 	hasFailed bool
+	// precedesRepetitions means that the call has started during Config.IsRepeatingErasures.
+	precedesRepetitions bool
 	// timeout is the one that deadline follows from, or 0. hasChangedTimeout is set by a set_config of statement_timeout.
 	timeout           time.Duration
 	hasChangedTimeout bool
@@ -52,6 +54,7 @@ type callState struct {
 // startCall starts the timeout of one call from the protocol layer.
 func (c *requestContext) startCall() {
 	c.callState, c.settings.ArrivalMark = callState{arrivalMark: c.settings.ArrivalMark, timeout: c.settings.StatementTimeout}, 0
+	c.precedesRepetitions = c.gateway.isRepeatingErasures()
 	c.isCanceled.Store(false)
 	if c.settings.StatementTimeout > 0 {
 		c.deadline = c.gateway.Now().Add(c.settings.StatementTimeout - c.declinedReadTime)

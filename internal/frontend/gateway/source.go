@@ -62,6 +62,11 @@ func (src *source) newRequest(span txn.Span, flags kv.Flags) (shard.ReadRequest,
 	}
 	isOwnHome := span.Start.GetHome() == src.session.gateway.region
 	request.WithPersonal = isOwnHome && (flags&kv.WithPersonal != 0 || src.recordOrigins)
+	if request.WithPersonal && src.session.precedesRepetitions {
+		if err := src.awaitRepetitions(); err != nil {
+			return request, err
+		}
+	}
 	if src.snapshot == nil {
 		if isOwnHome {
 			// The session's last write may have been acknowledged before its owners installed it.

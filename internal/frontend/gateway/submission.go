@@ -25,6 +25,11 @@ func (w *writeCoordinator) buildSubmission(t *transaction, history *attemptHisto
 	request := &executor.Submission{Token: token, IsHomeSequenced: guess.erases, LateCount: history.lateCount, Copies: t.sql.ListForeignCopies()}
 	request.Record = txn.Record{ReferenceOwner: t.referenceOwner, ReturnsPersonal: guess.returnsPersonal, Program: t.sql.EncodeProgram(recordCalls)}
 	request.SetPersonalValues(guess.recorder.IterateStoredValues)
+	if len(request.Section) > 0 {
+		if err := w.awaitRepetitions(); err != nil {
+			return err
+		}
+	}
 	w.markCopiedValues(request, guess, t.sql.ListRequiredReferences(recordCalls))
 	request.Section = append(request.Section, t.restoredValues...)
 	homes := txn.NewHomeSet(txn.Global)

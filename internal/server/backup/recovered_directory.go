@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -22,7 +23,9 @@ import (
 
 const (
 	// recoveryFileName exists in Config.DataDirectory from NoteRecovery until the node has completed its checks.
-	recoveryFileName      = "backup-recovery-pending"
+	recoveryFileName = "backup-recovery-pending"
+	// repeatingText is its content during IsRepeatingErasures. Otherwise it is empty.
+	repeatingText         = "repeating erasures\n"
 	recoveryCheckInterval = time.Second
 	// recoveryCheckTimeout is how long an erasure waits for those checks before it gets 40003.
 	recoveryCheckTimeout = 5 * time.Second
@@ -36,7 +39,7 @@ type recoveryChecks struct {
 	// recoveredAt is the txn.Time of the last NoteRecovery.
 	recoveredAt atomic.Int64
 
-	isAdvancingSequences, isRepositoryUnchecked, mayLackErasures atomic.Bool
+	isAdvancingSequences, isRepositoryUnchecked, mayLackErasures, isRepeatingErasures atomic.Bool
 
 	// hasWarned belongs to runRecoveryChecks.
 	hasWarned bool
@@ -46,13 +49,15 @@ func (a *Agent) getRecoveryPath() string { return filepath.Join(a.DataDirectory,
 
 // resumeRecoveryChecks repeats the NoteRecovery of an earlier process that has not completed its checks.
 func (a *Agent) resumeRecoveryChecks() {
-	if _, err := os.Stat(a.getRecoveryPath()); !errors.Is(err, fs.ErrNotExist) {
-		a.NoteRecovery()
+	if content, err := os.ReadFile(a.getRecoveryPath()); !errors.Is(err, fs.ErrNotExist) {
+		a.startRecoveryChecks(string(content) == repeatingText)
 	}
 }
 
 // NoteRecovery must precede the resumption of the region's logs after a loss of commits.
-func (a *Agent) NoteRecovery() {
+func (a *Agent) NoteRecovery() { a.startRecoveryChecks(clusterversion.GetActive() >= 5) }
+
+func (a *Agent) startRecoveryChecks(repeatsErasures bool) {
 	if a.Path == "" {
 		return
 	}
@@ -64,9 +69,19 @@ func (a *Agent) NoteRecovery() {
 	r.mayLackErasures.Store(true)
 	r.recoveredAt.Store(int64(executor.ReadClock()))
 	r.generation.Add(1)
-	if err := filesync.ReplaceFile(a.getRecoveryPath(), nil, 0o600); err != nil {
+	a.storeRecoveryChecks(repeatsErasures)
+}
+
+// storeRecoveryChecks sets isRepeatingErasures. The caller holds the mutex.
+func (a *Agent) storeRecoveryChecks(repeatsErasures bool) {
+	var content []byte
+	if repeatsErasures {
+		content = []byte(repeatingText)
+	}
+	if err := filesync.ReplaceFile(a.getRecoveryPath(), content, 0o600); err != nil {
 		a.Logger.Warn("cannot store the pending checks of the backups, so a restart would skip them", "error", err)
 	}
+	a.recovery.isRepeatingErasures.Store(repeatsErasures)
 }
 
 // markDirectory writes this node's marker once the cluster is known to have no backup.
@@ -108,6 +123,9 @@ func (a *Agent) runRecoveryChecks(ctx context.Context) {
 		}
 		listing, err := callUnlessObsolete(ctx, nil, a.listBackups)
 		hasRegistration := len(listing.Registered) > len(listing.ReadOnly)
+		if err == nil && a.IsRepeatingErasures() && !a.mayHaveLostErasures(ctx, listing) {
+			a.releaseValues(generation)
+		}
 		if hadRegistration = hadRegistration || len(listing.Registered) > 0; err == nil {
 			_, err = callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.skipBackedUpValues(ctx, listing) })
 			if err != nil && err.Error() != loggedError && ctx.Err() == nil {
@@ -136,7 +154,8 @@ func (a *Agent) runRecoveryChecks(ctx context.Context) {
 
 func (a *Agent) completeRecovery(ctx context.Context, generation int64) {
 	// After an error, the next tick repeats the call.
-	if a.repeatLostErasures(ctx) == nil {
+	if a.repeatLostErasures(ctx, generation) == nil {
+		a.releaseValues(generation)
 		a.recovery.updateIfCurrent(generation, func() {
 			a.recovery.mayLackErasures.Store(false)
 			_ = os.Remove(a.getRecoveryPath()) // otherwise a restart repeats the checks

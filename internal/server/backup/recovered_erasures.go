@@ -2,47 +2,108 @@ package backup
 
 import (
 	"context"
-	"slices"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
-	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
 )
+
+// The ledger may have erasures whose commits a recovery has lost. The gateway withholds the region's personal values from clients
+// until this node has repeated those, so the repetitions erase no newer value.
 
 // maxLostErasureAge is below the age at which the row of an erasure can expire, and so seem to be lost.
 const maxLostErasureAge = erasure.PurgedRetention - time.Hour
 
-// repeatLostErasures leaves a pending question for each of the cluster's own erasures that the ledger has, and whose commit a
-// recovery has lost. It erases nothing, because clients may have written new values since the recovery.
-func (a *Agent) repeatLostErasures(ctx context.Context) error {
-	global, c, err := a.loadFreshEra()
+// IsRepeatingErasures implements gateway.Config.IsRepeatingErasures.
+func (a *Agent) IsRepeatingErasures() bool { return a.recovery.isRepeatingErasures.Load() }
+
+// listLostErasures returns the cluster's own erasures that the ledger has and the rows lack, and the next cursor.
+func (a *Agent) listLostErasures() (lost []erasure.Repetition, cursor uint64, _ error) {
+	global, _, err := a.loadFreshEra()
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
-	view := a.newRepositoryView(global, c)
-	if view.Repository == nil || !view.GetOwnership().IsOwner {
-		return nil
+	r, _, err := a.findOwnRepository(global)
+	if r == nil {
+		return nil, 0, err
 	}
 	// The ledger is read first, so the rows have each of these that is not lost.
-	recorded, cursor := view.ListOwnErasures(readCursor(global, a.directory.Region))
+	recorded, cursor := r.ListOwnErasures(readCursor(global, a.directory.Region))
 	rows, err := a.readAllErasures()
 	if err != nil {
-		return err
+		return nil, 0, err
 	}
 	hasRow, now := map[string]bool{}, executor.ReadClock()
 	for _, stored := range rows {
 		hasRow[buildErasureIDPrefix(erasure.DecodeRow(stored.Row))] = true
 	}
-	lost := slices.DeleteFunc(recorded, func(e repository.Erasure) bool {
-		return hasRow[strings.TrimRight(strings.TrimSuffix(e.ID, provisionalSuffix), "0123456789")] || now.HasElapsed(e.Stamp.Position.Time, maxLostErasureAge)
+	for _, e := range recorded {
+		id := strings.TrimSuffix(e.ID, provisionalSuffix)
+		rowKey := strings.TrimRight(id, "0123456789")
+		if hasRow[rowKey] || now.HasElapsed(e.Stamp.Position.Time, maxLostErasureAge) {
+			continue
+		}
+		// Each request of a row gets another time, which follows the start of their transaction.
+		index, _ := strconv.Atoi(id[len(rowKey):])
+		identity := erasure.LostErasure{RowKey: rowKey, RepeatedAt: e.Stamp.Position.Time + 1 + txn.Time(index)}
+		lost = append(lost, erasure.Repetition{Request: e.Request, Selected: e.Selected, Spared: e.Spared, Lost: identity})
+	}
+	return lost, cursor, nil
+}
+
+// mayHaveLostErasures spares clients the wait for the other checks. A cluster without a registered backup does not wait for a
+// repository that it cannot read.
+func (a *Agent) mayHaveLostErasures(ctx context.Context, listing Response) bool {
+	hasRegistration := len(listing.Registered) > len(listing.ReadOnly)
+	if listing.DirectoryError != "" {
+		return hasRegistration
+	}
+	lost, err := callUnlessObsolete(ctx, nil, func() ([]erasure.Repetition, error) {
+		lost, _, err := a.listLostErasures()
+		return lost, err
 	})
-	for i := range lost {
-		lost[i].Selected = nil
+	if err != nil {
+		return hasRegistration || ctx.Err() != nil
 	}
-	if len(lost) > 0 {
+	return len(lost) > 0
+}
+
+// repeatLostErasures erases nothing if clients may have written new values since the recovery. It then leaves a pending question
+// for each erasure.
+func (a *Agent) repeatLostErasures(ctx context.Context, generation int64) error {
+	if view, err := a.loadFreshView(); err != nil || view.Repository == nil || !view.GetOwnership().IsOwner {
+		return err
+	}
+	lost, cursor, err := a.listLostErasures()
+	if err != nil || len(lost) == 0 {
+		return err
+	} else if a.IsRepeatingErasures() {
+		a.Logger.Warn("the recovery has lost erasures, which this node repeats", "count", len(lost))
+	} else {
 		a.Logger.Warn("the recovery has lost erasures; repeat those that domicile.erasures lists as pending", "count", len(lost))
+		for i := range lost {
+			if lost[i].Selected = nil; clusterversion.GetActive() < 5 {
+				lost[i].Lost = erasure.LostErasure{}
+			}
+		}
 	}
-	return a.applyRepetitions(ctx, &job{request: &Request{}}, lost, cursor)
+	if err := a.sendRepetitions(ctx, &job{request: &Request{}}, lost); err != nil {
+		return err
+	}
+	// The cursor needs the global log.
+	a.releaseValues(generation)
+	return a.storeCursor(cursor)
+}
+
+// releaseValues ends IsRepeatingErasures, also for the next process.
+func (a *Agent) releaseValues(generation int64) {
+	a.recovery.updateIfCurrent(generation, func() {
+		if a.IsRepeatingErasures() {
+			a.storeRecoveryChecks(false)
+		}
+	})
 }

@@ -143,6 +143,10 @@ func (a *Agent) createBackup(request *Request) error {
 	if err := volume.CheckUnversioned(a.MirrorPath); err != nil {
 		return err
 	}
+	// Writers collide only in the first copy of the repository.
+	if err := volume.CheckExclusiveCreation(a.Path); err != nil {
+		return err
+	}
 	header := archive.Header{Name: request.Name, ID: request.ID, Lineage: lineage, WriterID: a.GetClusterID(), CreatedAt: request.CreatedAt, Regions: a.Topology.GetRegionNames()}
 	if request.IsContinuous {
 		header.IsContinuous, header.HistoryID, header.HasChainMarkers = true, a.GetHistoryID(), clusterversion.GetActive() >= 5

@@ -90,18 +90,30 @@ func (a *Agent) repeatErasures(ctx context.Context, j *job) error {
 }
 
 // applyRepetitions applies erasures to the cluster, and then stores cursor unless there is none.
-func (a *Agent) applyRepetitions(ctx context.Context, j *job, erasures []repository.Erasure, cursor uint64) (err error) {
-	m, batchCtx := a.newImporter(ctx, j)
-	for i := 0; i < len(erasures) && batchCtx.Err() == nil; i++ {
-		j.rowCount.Add(1)
-		// The purge tracks erasures by position, so each gets its own transaction.
-		call := sql.NewErasureRepetition(a.region, []erasure.Repetition{{Request: erasures[i].Request, Selected: erasures[i].Selected, Spared: erasures[i].Spared}})
-		m.group.Go(background.Guard(func() error { return m.write(batchCtx, call, nil) }))
+func (a *Agent) applyRepetitions(ctx context.Context, j *job, erasures []repository.Erasure, cursor uint64) error {
+	repetitions := make([]erasure.Repetition, len(erasures))
+	for i, e := range erasures {
+		repetitions[i] = erasure.Repetition{Request: e.Request, Selected: e.Selected, Spared: e.Spared}
 	}
-	if err := m.finishBatches(batchCtx, context.Cause(ctx)); err != nil || len(erasures) == 0 {
+	if err := a.sendRepetitions(ctx, j, repetitions); err != nil || len(erasures) == 0 {
 		return err
 	}
-	_, err = a.updateGlobalRow(buildCursorKey(a.directory.Region), func(row.Row) row.Row { return encodeCursor(cursor) })
+	return a.storeCursor(cursor)
+}
+
+func (a *Agent) sendRepetitions(ctx context.Context, j *job, repetitions []erasure.Repetition) error {
+	m, batchCtx := a.newImporter(ctx, j)
+	for i := 0; i < len(repetitions) && batchCtx.Err() == nil; i++ {
+		j.rowCount.Add(1)
+		// The purge tracks erasures by position, so each gets its own transaction.
+		call := sql.NewErasureRepetition(a.region, repetitions[i:i+1])
+		m.group.Go(background.Guard(func() error { return m.write(batchCtx, call, nil) }))
+	}
+	return m.finishBatches(batchCtx, context.Cause(ctx))
+}
+
+func (a *Agent) storeCursor(cursor uint64) error {
+	_, err := a.updateGlobalRow(buildCursorKey(a.directory.Region), func(row.Row) row.Row { return encodeCursor(cursor) })
 	return err
 }
 

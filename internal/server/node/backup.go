@@ -33,6 +33,7 @@ func (n *node) newBackupAgent(registry *prometheus.Registry) *backup.Agent {
 		Name: "domicile_backup_archive_lag_seconds", Help: "Age of the newest changes that all continuous backups have of this region, or 0 if there is none.",
 	}, n.host.combineOverNodes(math.Max, func(n *node) float64 { return n.backups.MeasureArchiveLag().Seconds() }))
 	n.gateway.RunBackupCommand, n.gateway.PrepareErasures, n.gateway.RecordErasures = agent.RunCommand, agent.PrepareErasures, agent.RecordErasures
+	n.gateway.IsRepeatingErasures = agent.IsRepeatingErasures
 	n.purge.AddHolder(agent.GetPurgePoint)
 	n.gateway.IsPurgedFromBackups = agent.IsPurgedFromBackups
 	return agent

@@ -138,6 +138,11 @@ var DrillKey = txn.NewKey(txn.Global, catalog.LineageRelation).AppendInt(3)
 // addRequest adds request to the transaction's pending row of its arguments. Home world holds no personal value and has no gateway.
 // insertedAt is its element of Row.InsertionPositions.
 func addRequest(c *eval.Context, home txn.Home, request holder.Request, insertedAt txn.Position) error {
+	return addRequestToRow(c, home, Row{AcknowledgedAt: c.Now, SubjectTable: request.TableName, SubjectID: request.KeyText}, request, insertedAt)
+}
+
+// addRequestToRow is addRequest for the pending row with the key of e.
+func addRequestToRow(c *eval.Context, home txn.Home, e Row, request holder.Request, insertedAt txn.Position) error {
 	if home == c.GetWorld() {
 		return nil
 	}
@@ -145,7 +150,6 @@ func addRequest(c *eval.Context, home txn.Home, request holder.Request, inserted
 	if request.IsFromDrill = drillRow != nil; err != nil {
 		return err
 	}
-	e := Row{AcknowledgedAt: c.Now, SubjectTable: request.TableName, SubjectID: request.KeyText}
 	key := e.BuildKey(home, PendingRelation)
 	stored, err := c.Store.Get(key, kv.ForWrite)
 	if err != nil {

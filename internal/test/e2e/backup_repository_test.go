@@ -87,36 +87,3 @@ func TestThousandsOfQuestionsDelayNoOtherErasure(t *testing.T) {
 	c.waitForErasure(1, "t|")
 	c.writer.requireRows("1100", "SELECT count(*) FROM domicile.erasures WHERE pending_nodes = 'take-over'")
 }
-
-func TestRecoveredClusterListsTheErasuresThatItHasLost(t *testing.T) {
-	t.Parallel()
-	c, _ := startBackupClusterWithPeople(t)
-	c.runCommand("backup", "--name", "first")
-	c.erase(2)
-	connect(t, c.Cluster, "eu-c").query("UPDATE people SET name = 'newer' WHERE home = 'eu' AND id = 2")
-	waitForCheckpoints(t, c.Cluster, 2)
-	applyFault(t, c.Kill, "eu-c")
-	waitUntil(t, "the other zones lead the logs", func() bool {
-		_, err := c.writer.tryQuery("CALL domicile.erase('people', 'eu', 1)")
-		return err == nil
-	})
-	applyFault(t, c.Kill, "eu")
-	applyFault(t, c.Wipe, "eu-a")
-	applyFault(t, c.Wipe, "eu-b")
-	applyFault(t, c.Start, "eu")
-	recoverOnceReady(t, c.Cluster, "The longest copy of partition 0 of eu is on eu-c-1")
-	waitUntil(t, "a backup is complete", func() bool {
-		_, err := c.tryCommand("backup", "--name", "second")
-		return err == nil
-	})
-	c.writer = connect(t, c.Cluster, "eu-c")
-	c.writer.requireRows("1", "SELECT DISTINCT subject_id FROM domicile.erasures WHERE acknowledged_at IS NULL")
-	c.writer.requireRows("canary-1-name", "SELECT name FROM people WHERE id = 1")
-	c.erase(1)
-	waitUntil(t, "the erasures are purged", func() bool {
-		return c.writer.query("SELECT count(*) FROM domicile.erasures WHERE purged_at IS NULL AND acknowledged_at IS NOT NULL") == "0"
-	})
-	c.writer.requireRows("NULL;newer", "SELECT name FROM people WHERE id > 0 ORDER BY id")
-	require.Empty(t, scanForCanaries(t, c.getBackupPath("eu", "second"), "canary-1-"))
-	c.requireBackedUp("second", "newer")
-}

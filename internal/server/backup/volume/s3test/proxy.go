@@ -6,7 +6,9 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -79,6 +81,22 @@ func TruncateResponse(w http.ResponseWriter, request *http.Request, server http.
 	_, _ = w.Write(response.Body.Bytes()[:response.Body.Len()/2]) // the client may be gone
 	_ = http.NewResponseController(w).Flush()
 	panic(http.ErrAbortHandler)
+}
+
+// NewRacingCreationFault returns a Fault for PUT that tests If-None-Match before it writes, without a lock. So each request that
+// arrives during another one for its object succeeds.
+func NewRacingCreationFault() Fault {
+	const writeDuration = time.Second
+	var runningPaths sync.Map
+	return func(w http.ResponseWriter, request *http.Request, server http.Handler) {
+		if _, isConcurrent := runningPaths.LoadOrStore(request.URL.Path, nil); isConcurrent {
+			w.Header().Set("ETag", `"concurrent"`)
+			return
+		}
+		time.Sleep(writeDuration)
+		runningPaths.Delete(request.URL.Path)
+		server.ServeHTTP(w, request)
+	}
 }
 
 // SetCredentials puts the server's credentials into the environment until the end of the test.

@@ -1,0 +1,63 @@
+package e2e
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// recoverWithoutErasure returns a cluster with a backup, whose recovery has lost the erasure of person 1. Person 2 has a value
+// that follows an earlier erasure. beforeRecovery runs while all nodes are down.
+func recoverWithoutErasure(t *testing.T, beforeRecovery func(backupCluster)) backupCluster {
+	c, _ := startBackupClusterWithPeople(t)
+	c.runCommand("backup", "--name", "first")
+	c.erase(2)
+	connect(t, c.Cluster, "eu-c").query("UPDATE people SET name = 'newer' WHERE home = 'eu' AND id = 2")
+	waitForCheckpoints(t, c.Cluster, 2)
+	applyFault(t, c.Kill, "eu-c")
+	waitUntil(t, "the other zones lead the logs", func() bool {
+		_, err := c.writer.tryQuery("CALL domicile.erase('people', 'eu', 1)")
+		return err == nil
+	})
+	applyFault(t, c.Kill, "eu")
+	applyFault(t, c.Wipe, "eu-a")
+	applyFault(t, c.Wipe, "eu-b")
+	beforeRecovery(c)
+	applyFault(t, c.Start, "eu")
+	recoverOnceReady(t, c.Cluster, "The longest copy of partition 0 of eu is on eu-c-1")
+	c.writer = connect(t, c.Cluster, "eu-c")
+	return c
+}
+
+func TestRecoveredClusterRepeatsTheErasuresThatItHasLost(t *testing.T) {
+	t.Parallel()
+	c := recoverWithoutErasure(t, func(backupCluster) {})
+	c.writer.requireRows("NULL", "SELECT name FROM people WHERE home = 'eu' AND id = 1")
+	c.writer.query("UPDATE people SET name = 'after the recovery' WHERE home = 'eu' AND id = 1")
+	waitUntil(t, "a backup is complete", func() bool {
+		_, err := c.tryCommand("backup", "--name", "second")
+		return err == nil
+	})
+	c.waitForErasure(1, "t|")
+	c.writer.requireRows("after the recovery;newer", "SELECT name FROM people WHERE id > 0 ORDER BY id")
+	c.requireBackupsPurged("canary-1-")
+	c.requireBackedUp("second", "newer")
+	c.requireBackedUp("second", "after the recovery")
+}
+
+func TestRecoveredClusterWithholdsValuesUntilItHasReadTheLedger(t *testing.T) {
+	t.Parallel()
+	c := recoverWithoutErasure(t, func(c backupCluster) {
+		require.NoError(t, os.Rename(c.getBackupPath("eu"), c.getBackupPath("unmounted")))
+	})
+	c.writer.requireRows("f", "SELECT name IS NULL FROM people WHERE home = 'eu' AND id = 1")
+	c.writer.query("SET statement_timeout = '2s'")
+	c.writer.requireCode("55R01", "SELECT name FROM people WHERE home = 'eu' AND id = 1")
+	c.writer.requireCode("55R01", "UPDATE people SET name = 'too early' WHERE home = 'eu' AND id = 1")
+	c.writer.requireCode("55R01", "SELECT domicile.export_subject('people', 'eu', 1)")
+
+	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu")))
+	c.writer.query("RESET statement_timeout")
+	c.writer.requireRows("NULL;newer", "SELECT name FROM people WHERE id > 0 ORDER BY id")
+}
