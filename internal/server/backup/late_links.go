@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -20,6 +21,8 @@ import (
 type lateLinkCache struct {
 	mutex   sync.Mutex
 	backups map[string]lateLinks
+	// notes has a key of a backup's ID and a name for each note that its chain is known to have.
+	notes sync.Map
 	// capturer belongs to runRewrites.
 	capturer *declarationCapturer
 }
@@ -130,8 +133,9 @@ func (a *Agent) listBackupsLackingLinks(view repositoryView, request holder.Requ
 		links, err := a.loadLateLinks(entry.name, entry.id, view.catalog)
 		if err == nil && b.IsContinuous {
 			isAwaited := map[catalog.TableIdentity]bool{}
-			err = a.markUnboundOwners(isAwaited, entry, links.backupCatalog, view.catalog)
-			if err == nil && !view.IsInCurrentEpoch(b) {
+			var unbound []catalog.Declaration
+			unbound, err = a.listUnboundLinks(entry, links.backupCatalog, view.catalog)
+			if markLateOwners(isAwaited, view.catalog, unbound); err == nil && !view.IsInCurrentEpoch(b) {
 				err = a.markAbandonedOwners(isAwaited, view, entry)
 			}
 			maps.Copy(isAwaited, links.isAwaited)
@@ -142,7 +146,7 @@ func (a *Agent) listBackupsLackingLinks(view repositoryView, request holder.Requ
 		})
 		if err != nil {
 			// The backup has no catalog yet, or is not mounted. The history lacks the links of other clusters and earlier releases.
-			isLacking = entry.isInherited() || b.IsConverted() ||
+			isLacking = entry.isInherited() || b.IsConverted() || errors.Is(err, errFlagsUnknown) ||
 				slices.ContainsFunc(view.catalog.GetHistory(), func(event catalog.HistoryEvent) bool { return event.Kind == catalog.LinkAdded })
 		}
 		if isLacking {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
@@ -34,11 +36,20 @@ const (
 
 var errRewritePostponed = errors.New("another node may be rewriting the backup")
 
+// rewriteInputs is what decides whether a backup needs a rewrite.
+type rewriteInputs struct {
+	catalogVersion   catalog.Version
+	clusterVersion   clusterversion.Version
+	isInCurrentEpoch bool
+}
+
 // rewriteState is what a node knows of the rewrites of one backup. Discarding it only repeats a check.
 type rewriteState struct {
-	// isCurrent means that the backup needs no rewrite for the catalog with catalogVersion.
-	isCurrent      bool
-	catalogVersion catalog.Version
+	// isCurrent means that the backup needs no rewrite for inputs.
+	isCurrent bool
+	inputs    rewriteInputs
+	// era has the catalog of inputs.
+	era txn.Era
 	// neededSince is when this node first found the backup to need its next rewrite.
 	neededSince, retryAt time.Time
 	loggedError          string
@@ -69,9 +80,9 @@ func (a *Agent) runRewrites(ctx context.Context) {
 		maps.DeleteFunc(states, func(entry registration, _ *rewriteState) bool { return !slices.Contains(view.own, entry) })
 		a.lateLinks.retainBackups(view.own)
 		for _, entry := range view.own {
-			state := states[entry]
-			if state == nil || state.catalogVersion != view.catalog.Version {
-				state = &rewriteState{catalogVersion: view.catalog.Version, neededSince: time.Now()}
+			state, inputs := states[entry], rewriteInputs{view.catalog.Version, clusterversion.GetActive(), view.IsInCurrentEpoch(view.FindBackup(entry.id))}
+			if state == nil || state.inputs != inputs {
+				state = &rewriteState{inputs: inputs, era: a.Runner.GetHomeEra(), neededSince: time.Now()}
 			}
 			if states[entry] = state; !entry.isDeleted && !state.isCurrent && time.Now().After(state.retryAt) {
 				a.attemptRewrite(ctx, view, entry, state)
@@ -91,10 +102,10 @@ func (a *Agent) attemptRewrite(ctx context.Context, view repositoryView, entry r
 		current, err := a.loadRepositoryView(0)
 		return err == nil && !slices.Contains(current.own, entry)
 	}
-	startedAt, neededSince := time.Now(), state.neededSince
+	startedAt, era, neededSince := time.Now(), state.era, state.neededSince
 	_, err := callUnlessObsolete(ctx, isUnregistered, func() (struct{}, error) {
 		return struct{}{}, a.useBackup(&Request{Name: entry.name, ID: entry.id}, func(b *archive.Backup) error {
-			return a.rewriteBackup(ctx, view, entry, b, neededSince)
+			return a.rewriteBackup(ctx, view, entry, b, era, neededSince)
 		})
 	})
 	// fs.ErrExist means that another node has committed first.
@@ -108,7 +119,7 @@ func (a *Agent) attemptRewrite(ctx context.Context, view repositoryView, entry r
 	}
 }
 
-func (a *Agent) rewriteBackup(ctx context.Context, view repositoryView, entry registration, b *archive.Backup, neededSince time.Time) error {
+func (a *Agent) rewriteBackup(ctx context.Context, view repositoryView, entry registration, b *archive.Backup, era txn.Era, neededSince time.Time) error {
 	if err := refreshUnlessAbsent(view.Repository); err != nil {
 		return err
 	}
@@ -130,9 +141,14 @@ func (a *Agent) rewriteBackup(ctx context.Context, view repositoryView, entry re
 	} else if phase < repository.Complete {
 		return errRewritePostponed
 	}
-	return a.addLateLinks(view, b, func(rewrite func(context.Context) error) error {
+	runRewrite := func(rewrite func(context.Context) error) error {
 		return a.runWithRewriteLease(ctx, b, neededSince, rewrite)
-	})
+	}
+	err := a.addLateLinks(view, b, runRewrite)
+	if !b.IsContinuous || clusterversion.GetActive() < 5 {
+		return err
+	}
+	return cmp.Or(err, a.bindLateChanges(view, entry, b, era, runRewrite))
 }
 
 // runWithRewriteLease calls rewrite, unless another node runs one on b or is due to start before this one.

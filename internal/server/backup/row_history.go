@@ -80,6 +80,13 @@ func (h *rowHistory) findVersion(key txn.Key, position txn.Position) (found *arc
 	return found, err
 }
 
+// scanVersions calls visit with each version of key at or after start, until it returns false.
+func (h *rowHistory) scanVersions(key txn.Key, start txn.Position, visit func(*archive.Row) bool) error {
+	return h.store.Scan(buildVersionKey(key, start), buildEntryKey(key, rowSuffix+1), false, func(_, entry []byte) (bool, error) {
+		return visit(decodeVersion(entry)), nil
+	})
+}
+
 // readRow returns the row at key that the transaction at position has left, or nil.
 func (h *rowHistory) readRow(key txn.Key, position txn.Position) (row.Row, error) {
 	if version, err := h.findVersion(key, position); err != nil || version != nil && len(version.Row) == 0 {

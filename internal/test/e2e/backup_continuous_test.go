@@ -208,16 +208,11 @@ func TestContinuousBackupLosesOnlyErasedValues(t *testing.T) {
 	drill.writer.requireCode("23505", "INSERT INTO people VALUES ('eu', 9, NULL, 'canary-3-phone', 0)")
 	drill.writer.requireCode("23505", "INSERT INTO staged VALUES ('eu', 9, 'kept-staged')")
 
-	// The archived value of the device is not bound to this owner, so the erasure waits for the deletion of the backup.
 	c.writer.query("ALTER TABLE devices ADD CONSTRAINT devices_data_subject FOREIGN KEY (home, person_id) REFERENCES people")
-	c.writer.query("UPDATE people SET score = 8 WHERE home = 'eu'")
-	c.waitUntilRestorable(c.writer.readCommitTime())
-	c.writer.query("SET statement_timeout = '5s'")
-	c.writer.requireCode("40003", "CALL domicile.erase('people', 'eu', 3)")
+	c.requireBackedUp("main", "unbound")
+	c.eraseAfterRewrite("people", 3)
+	c.waitUntilBackupsLack("unbound")
 	c.runCommand("backup", "delete", "main")
-	waitUntil(t, "the erasure is acknowledged", func() bool {
-		return c.writer.query("SELECT acknowledged_at IS NOT NULL FROM domicile.erasures WHERE home = 'eu' AND subject_id = '3'") == "t"
-	})
 	require.NoDirExists(t, c.getBackupPath("eu", "main"))
 	waitUntil(t, "the metric is reset", func() bool { return readMetric(t, c.GetNode("eu-b"), "domicile_backup_archive_lag_seconds") == 0 })
 }

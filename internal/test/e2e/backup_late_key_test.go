@@ -2,71 +2,177 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
-// No secret of these histories covers exactly the archived values of the erased person, so each erasure must await the backup's deletion.
-func TestErasureAwaitsTheChangesThatPrecedeASubjectKey(t *testing.T) {
+// eraseAfterRewrite returns once the erasure of id in table is acknowledged.
+func (c backupCluster) eraseAfterRewrite(table string, id int) {
+	c.t.Helper()
+	if _, err := c.writer.tryQuery(fmt.Sprintf("CALL domicile.erase('%s', 'eu', %d)", table, id)); err != nil {
+		require.Equal(c.t, "40003", getCode(err), err)
+	}
+	c.waitForAcknowledgement(table)
+}
+
+func (c backupCluster) waitForAcknowledgement(table string) {
+	c.t.Helper()
+	waitUntil(c.t, "the erasures of "+table+" are acknowledged", func() bool {
+		return c.writer.query("SELECT bool_and(acknowledged_at IS NOT NULL) FROM domicile.erasures WHERE home = 'eu' AND subject_table = '"+table+"'") == "t"
+	})
+}
+
+func (c backupCluster) waitUntilBackupsLack(canaries ...string) {
+	c.t.Helper()
+	waitUntil(c.t, fmt.Sprintf("no backup can decrypt %q", canaries), func() bool { return scanForCanaries(c.t, c.getBackupPath(), canaries...) == nil })
+}
+
+const (
+	createLateKeyTables = `
+		CREATE TABLE people_%[1]s (home region, id bigint, PRIMARY KEY (home, id));
+		CREATE TABLE cards_%[1]s (home region, id bigint, token personal.text, label personal.text, %[2]s PRIMARY KEY (home, id))`
+	declareLateKey = "ALTER TABLE cards_%[1]s ADD CONSTRAINT cards_%[1]s_data_subject FOREIGN KEY (home, person_id) REFERENCES people_%[1]s"
+)
+
+// Each history is followed by the erasure of person 1. restored is the table as of its first statement.
+func TestErasureReachesTheChangesThatPrecedeASubjectKey(t *testing.T) {
 	t.Parallel()
-	const declaration = "ALTER TABLE cards_%[1]s ADD CONSTRAINT cards_%[1]s_data_subject FOREIGN KEY (home, person_id) REFERENCES people_%[1]s"
 	histories := []struct {
-		name, ownerColumn string
-		statements        []string
+		name, ownerColumn, restored string
+		statements                  []string
 	}{
-		{"migrated", "", []string{
-			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL)",
-			"BEGIN; ALTER TABLE cards_%[1]s ADD person_id bigint; UPDATE cards_%[1]s SET person_id = 1; " + declaration + "; COMMIT",
+		{"plain", "person_id bigint,", "NULL|NULL;kept|kept", []string{
+			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, 1), ('eu', 8, 'kept', 'kept', 2)",
+			declareLateKey,
 		}},
-		{"reused", "person_id bigint,", []string{
-			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, 1)",
-			"DELETE FROM cards_%[1]s; DELETE FROM people_%[1]s",
-			"INSERT INTO people_%[1]s VALUES ('eu', 1); INSERT INTO cards_%[1]s VALUES ('eu', 8, 'erased', NULL, 1)",
-			declaration,
+		{"migrated", "", "NULL|NULL;kept|NULL;ownerless|NULL", []string{
+			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL), ('eu', 8, 'kept', NULL), ('eu', 9, 'ownerless', NULL)",
+			"BEGIN; ALTER TABLE cards_%[1]s ADD person_id bigint; UPDATE cards_%[1]s SET person_id = nullif(id - 6, 3); " + declareLateKey + "; COMMIT",
 		}},
-		{"transferred", "person_id bigint,", []string{
-			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', 'blue', 2)",
-			"UPDATE cards_%[1]s SET person_id = 1, token = 'erased'",
-			declaration,
+		{"transferred", "person_id bigint,", "kept|NULL", []string{
+			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'kept', 'canary-%[1]s', 2)",
+			"UPDATE cards_%[1]s SET person_id = 1, token = 'canary-%[1]s-newer'",
+			declareLateKey,
+		}},
+		{"deleted", "person_id bigint,", "NULL|NULL;kept|NULL", []string{
+			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, NULL), ('eu', 8, 'kept', NULL, 2)",
+			"UPDATE cards_%[1]s SET person_id = 1 WHERE id = 7",
+			"DELETE FROM cards_%[1]s",
+			declareLateKey,
 		}},
 	}
-	c := startContinuousCluster(t, devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()})
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
+	c := startContinuousCluster(t, settings)
 	for _, history := range histories {
-		c.writer.query(fmt.Sprintf(`
-			CREATE TABLE people_%[1]s (home region, id bigint, PRIMARY KEY (home, id));
-			CREATE TABLE cards_%[1]s (home region, id bigint, token personal.text, label personal.text, %[2]s PRIMARY KEY (home, id))`,
-			history.name, history.ownerColumn))
+		c.writer.query(fmt.Sprintf(createLateKeyTables+"; INSERT INTO people_%[1]s VALUES ('eu', 1), ('eu', 2)", history.name, history.ownerColumn))
 	}
+	c.writer.query("CREATE TABLE households (home region, id bigint, PRIMARY KEY (home, id)); INSERT INTO households VALUES ('eu', 5)")
 	c.runCommand("backup", "--name", "main", "--continuous")
 	for _, history := range histories {
-		c.writer.query(fmt.Sprintf("INSERT INTO people_%s VALUES ('eu', 1), ('eu', 2)", history.name))
-		for _, statement := range history.statements {
+		c.writer.query(fmt.Sprintf(history.statements[0], history.name))
+	}
+	restoredTime := c.writer.readCommitTime()
+	for _, history := range histories {
+		for _, statement := range history.statements[1:] {
 			c.writer.query(fmt.Sprintf(statement, history.name))
 		}
 	}
-	c.writer.query("INSERT INTO people_reused VALUES ('eu', 3)")
-	c.waitUntilRestorable(c.writer.readCommitTime())
-
-	c.writer.query("SET statement_timeout = '4s'")
+	c.eraseAfterRewrite("people_plain", 99)
 	for _, history := range histories {
-		c.writer.requireCode("40003", fmt.Sprintf("CALL domicile.erase('people_%s', 'eu', 1)", history.name))
+		c.requireBackedUp("main", "canary-"+history.name)
+		c.eraseAfterRewrite("people_"+history.name, 1)
 	}
-	const countErasures = "SELECT count(*) || ' ' || count(acknowledged_at) FROM domicile.erasures WHERE home = 'eu'"
-	c.writer.requireRows("3 0", countErasures)
-	for _, canary := range []string{"canary-reused", "canary-transferred"} {
-		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
+	drill := startContinuousCluster(t, settings)
+	drill.runCommand("restore", "main", "--until", restoredTime)
+	for _, history := range histories {
+		drill.writer.requireRows(history.restored, "SELECT token, label FROM cards_"+history.name+" WHERE home = 'eu' ORDER BY id")
 	}
-	c.runCommand("backup", "delete", "main")
-	waitUntil(t, "the erasures are acknowledged", func() bool { return c.writer.query(countErasures) == "3 3" })
+	c.waitUntilBackupsLack("canary-")
+
+	// A subject key of the owners' table reaches the same changes.
+	c.writer.query("ALTER TABLE people_migrated ADD household_id bigint")
+	c.writer.query("UPDATE people_migrated SET household_id = 5 WHERE home = 'eu'")
+	c.writer.query("ALTER TABLE people_migrated ADD CONSTRAINT household_data_subject FOREIGN KEY (home, household_id) REFERENCES households")
+	c.eraseAfterRewrite("households", 5)
+	drill.destroy()
+	drill = startContinuousCluster(t, settings)
+	drill.runCommand("restore", "main", "--until", restoredTime)
+	drill.writer.requireRows("NULL;NULL;ownerless", "SELECT token FROM cards_migrated WHERE home = 'eu' ORDER BY id")
+	drill.writer.requireRows("NULL;kept", "SELECT token FROM cards_plain WHERE home = 'eu' ORDER BY id")
 }
 
-func TestSuccessorAwaitsTheChangesThatPrecedeAnAbandonedSubjectKey(t *testing.T) {
+// No file tells whose the first value was, so the erasure must await the backup's deletion.
+func TestErasureAwaitsTheChangesWhoseOwnerIsUnknown(t *testing.T) {
+	t.Parallel()
+	for name, statements := range map[string][]string{
+		"reused": {
+			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, 1)",
+			"DELETE FROM cards_%[1]s; DELETE FROM people_%[1]s",
+			"INSERT INTO people_%[1]s VALUES ('eu', 1); INSERT INTO cards_%[1]s VALUES ('eu', 8, 'erased', NULL, 1)",
+		},
+		"overwritten": {
+			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, NULL)",
+			"UPDATE cards_%[1]s SET token = 'erased', person_id = 1",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startContinuousCluster(t, devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()})
+			c.writer.query(fmt.Sprintf(createLateKeyTables, name, "person_id bigint,"))
+			c.runCommand("backup", "--name", "main", "--continuous")
+			c.writer.query(fmt.Sprintf("INSERT INTO people_%s VALUES ('eu', 1), ('eu', 2)", name))
+			for _, statement := range append(statements, declareLateKey) {
+				c.writer.query(fmt.Sprintf(statement, name))
+			}
+			waitUntil(t, "a node reports the unknown owner", func() bool {
+				return slices.ContainsFunc(c.ReadManifest().Nodes, func(node devcluster.Node) bool {
+					log, _ := os.ReadFile(node.LogFile)
+					return strings.Contains(string(log), "is unknown: delete the backup")
+				})
+			})
+			c.writer.query("SET statement_timeout = '4s'")
+			c.writer.requireCode("40003", fmt.Sprintf("CALL domicile.erase('people_%s', 'eu', 1)", name))
+			c.writer.requireRows("1|0", "SELECT count(*), count(acknowledged_at) FROM domicile.erasures WHERE home = 'eu'")
+			c.requireBackedUp("main", "canary-"+name)
+			c.runCommand("backup", "delete", "main")
+			c.waitForAcknowledgement("people_" + name)
+		})
+	}
+}
+
+func TestSuccessorReachesTheChangesThatPrecedeItsSubjectKey(t *testing.T) {
 	t.Parallel()
 	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
 	c := startContinuousCluster(t, settings)
+	c.writer.query(fmt.Sprintf(createLateKeyTables+"; ALTER TABLE people_a ADD name personal.text; INSERT INTO people_a VALUES ('eu', 1), ('eu', 2)", "a", "person_id bigint,"))
+	c.runCommand("backup", "--name", "main", "--continuous")
+	c.writer.query("INSERT INTO cards_a VALUES ('eu', 7, 'canary-card', NULL, 1), ('eu', 8, 'kept-card', NULL, 2)")
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	c.destroy()
+
+	c = startContinuousCluster(t, settings)
+	c.runCommand("restore", "main", "--take-over")
+	c.writer.query(fmt.Sprintf(declareLateKey, "a"))
+	c.eraseAfterRewrite("people_a", 99)
+	c.requireBackedUp("main", "canary-card")
+	c.eraseAfterRewrite("people_a", 1)
+	c.waitUntilBackupsLack("canary-card")
+	c.requireBackedUp("main", "kept-card")
+}
+
+func TestSuccessorReachesTheChangesThatPrecedeAnAbandonedSubjectKey(t *testing.T) {
+	t.Parallel()
+	// The archive of that release has no flags.
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
+	cluster := devtest.Start(t, devtest.Options{Settings: settings, Executable: devtest.BuildReleaseExecutable(t, "a83b7af")})
+	c := backupCluster{purgeCluster{Cluster: cluster, t: t, writer: connect(t, cluster, "eu-a")}}
 	for _, name := range []string{"people", "guests"} {
 		c.writer.query(fmt.Sprintf("CREATE TABLE %s (home region, id bigint, name personal.text, PRIMARY KEY (home, id))", name))
 	}
@@ -77,7 +183,7 @@ func TestSuccessorAwaitsTheChangesThatPrecedeAnAbandonedSubjectKey(t *testing.T)
 	for _, statement := range []string{
 		"CREATE TABLE cards (home region, id bigint, person_id bigint, token personal.text, PRIMARY KEY (home, id))",
 		"CREATE TABLE badges (home region, id bigint, guest_id bigint, token personal.text, PRIMARY KEY (home, id))",
-		"INSERT INTO cards VALUES ('eu', 7, 1, 'canary-card')",
+		"INSERT INTO people VALUES ('eu', 2, 'Carol'); INSERT INTO cards VALUES ('eu', 7, 1, 'canary-card'), ('eu', 8, 2, 'kept-card')",
 		"ALTER TABLE cards ADD CONSTRAINT cards_data_subject FOREIGN KEY (home, person_id) REFERENCES people",
 		"ALTER TABLE badges ADD CONSTRAINT badges_data_subject FOREIGN KEY (home, guest_id) REFERENCES guests",
 		"INSERT INTO badges VALUES ('eu', 7, 1, 'canary-badge')",
@@ -89,16 +195,14 @@ func TestSuccessorAwaitsTheChangesThatPrecedeAnAbandonedSubjectKey(t *testing.T)
 
 	c = startContinuousCluster(t, settings)
 	c.runCommand("restore", "main", "--until", restoredTime, "--take-over")
-	c.writer.query("CALL domicile.erase('guests', 'eu', 1)")
-	c.writer.query("SET statement_timeout = '4s'")
-	c.writer.requireCode("40003", "CALL domicile.erase('people', 'eu', 1)")
-	c.runCommand("backup", "delete", "main")
-	waitUntil(t, "the erasures are acknowledged", func() bool {
-		return c.writer.query("SELECT count(acknowledged_at) FROM domicile.erasures WHERE home = 'eu'") == "2"
-	})
+	c.eraseAfterRewrite("guests", 1)
+	c.requireBackedUp("main", "canary-card")
+	c.eraseAfterRewrite("people", 1)
+	c.waitUntilBackupsLack("canary-card", "canary-badge")
+	c.requireBackedUp("main", "kept-card")
 }
 
-func TestSuccessorAwaitsAnAbandonedSubjectKeyOfAReplacingTable(t *testing.T) {
+func TestSuccessorFollowsAnAbandonedSubjectKeyOfAReplacingTable(t *testing.T) {
 	t.Parallel()
 	const createPeople = "CREATE TABLE %[1]s (home region, id bigint, name personal.text, PRIMARY KEY (home, id)); INSERT INTO %[1]s VALUES ('eu', 1, 'Alice')"
 	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
@@ -122,10 +226,9 @@ func TestSuccessorAwaitsAnAbandonedSubjectKeyOfAReplacingTable(t *testing.T) {
 
 	c = startContinuousCluster(t, settings)
 	c.runCommand("restore", "main", "--until", restoredTime, "--take-over")
-	c.writer.query("SET statement_timeout = '4s'")
-	c.writer.requireCode("40003", "CALL domicile.erase_reused_key('people', 'eu', 1, 'both')")
-	c.runCommand("backup", "delete", "main")
-	waitUntil(t, "the erasure is acknowledged", func() bool {
-		return c.writer.query("SELECT count(acknowledged_at) FROM domicile.erasures WHERE home = 'eu'") == "1"
-	})
+	c.eraseAfterRewrite("people", 99)
+	c.requireBackedUp("main", "canary-card")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 1, 'both')")
+	c.waitUntilBackupsLack("canary-card")
+	c.requireBackedUp("main", "Bob")
 }

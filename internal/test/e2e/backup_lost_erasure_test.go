@@ -53,9 +53,14 @@ func TestRecoveredClusterWithholdsValuesUntilItHasReadTheLedger(t *testing.T) {
 	})
 	c.writer.requireRows("f", "SELECT name IS NULL FROM people WHERE home = 'eu' AND id = 1")
 	c.writer.query("SET statement_timeout = '2s'")
-	c.writer.requireCode("55R01", "SELECT name FROM people WHERE home = 'eu' AND id = 1")
-	c.writer.requireCode("55R01", "UPDATE people SET name = 'too early' WHERE home = 'eu' AND id = 1")
-	c.writer.requireCode("55R01", "SELECT domicile.export_subject('people', 'eu', 1)")
+	for _, statement := range []string{
+		"SELECT name FROM people WHERE home = 'eu' AND id = 1",
+		"UPDATE people SET name = 'too early' WHERE home = 'eu' AND id = 1",
+		"SELECT domicile.export_subject('people', 'eu', 1)",
+	} {
+		_, err := c.writer.tryQuery(statement)
+		require.ErrorContains(t, err, "wait until the erasures of its backups are repeated", statement)
+	}
 
 	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu")))
 	c.writer.query("RESET statement_timeout")

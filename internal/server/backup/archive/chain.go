@@ -192,14 +192,6 @@ func (c Chain) SkipEmptyIncrements(previous Increment, lastNumber uint64) (Incre
 	return c.ReadIncrement(lastNumber)
 }
 
-// ReadChanges returns the changes of increment. Those of one home are in order.
-func (c Chain) ReadChanges(increment Increment) ([]Row, error) {
-	if increment.Segment.Name == "" {
-		return nil, nil
-	}
-	return c.backup.ReadSegment(increment.Segment)
-}
-
 // DeleteIfOrphaned deletes what a writer has added to c during the deletion of its backup. The caller must know of that deletion.
 func (c Chain) DeleteIfOrphaned() error {
 	if _, err := c.backup.root.ReadInfo(headerFileName); !errors.Is(err, fs.ErrNotExist) {

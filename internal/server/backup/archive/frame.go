@@ -10,6 +10,7 @@
 //	NAME/manifest.GENERATION   the Manifest of a Rewrite; the highest generation is valid
 //	NAME/changes-HOME/*/NUMBER an Increment of a continuous backup, beside its segment NUMBER-*
 //	NAME/changes-HOME/*/start  an empty file in the first directory, from format version 5 on
+//	NAME/changes-HOME/*/note-* a fact about the Chain, also there (chain_rewrite.go)
 //
 // In a bucket, NAME/id-ID takes the place of NAME from format version 5 on (layout.go).
 //

@@ -2,10 +2,12 @@ package rowcipher
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 )
@@ -16,6 +18,45 @@ type ChangeBinding struct {
 	Fields []int
 	// Subjects starts with that of the row's own table.
 	Subjects []holder.Subject
+	// Owners holds the further subjects that later subject keys have given the values, from cluster version 5.
+	Owners []Owner
+}
+
+// Owner is a subject to which a value has belonged at Position.
+type Owner struct {
+	holder.Subject
+	Position txn.Position
+}
+
+// listOwners returns Subjects and Owners, of a change at position.
+func (b ChangeBinding) listOwners(position txn.Position) []Owner {
+	owners := make([]Owner, len(b.Subjects), len(b.Subjects)+len(b.Owners))
+	for i, subject := range b.Subjects {
+		owners[i] = Owner{subject, position}
+	}
+	return append(owners, b.Owners...)
+}
+
+// HasSubject reports whether Subjects or Owners has subject.
+func (b ChangeBinding) HasSubject(subject holder.Subject) bool {
+	return slices.ContainsFunc(b.listOwners(txn.Position{}), func(owner Owner) bool { return owner.Subject == subject })
+}
+
+// HasTable is HasSubject for any subject of table.
+func (b ChangeBinding) HasTable(table holder.Table) bool {
+	return slices.ContainsFunc(b.listOwners(txn.Position{}), func(owner Owner) bool { return owner.Table == table })
+}
+
+// Encode is the inverse of DecodeChangeBinding.
+func (b ChangeBinding) Encode() []byte {
+	var w codec.Writer
+	codec.PutList(&w, b.Fields, func(field int, w *codec.Writer) { w.PutUint(uint64(field)) })
+	codec.PutList(&w, b.Subjects, holder.Subject.Encode)
+	for _, owner := range b.Owners {
+		owner.Encode(&w)
+		owner.Position.Encode(&w)
+	}
+	return w
 }
 
 // DecodeChangeBinding decodes the archive.EncryptedValues.Binding of a change.
@@ -25,15 +66,19 @@ func DecodeChangeBinding(encoded []byte) (ChangeBinding, error) {
 	if len(b.Subjects) == 0 {
 		r.Fail()
 	}
+	for len(r.GetRemaining()) > 0 && r.Err() == nil {
+		b.Owners = append(b.Owners, Owner{holder.DecodeSubject(&r), txn.DecodePosition(&r)})
+	}
 	return b, r.Finish()
 }
 
 // deriveChangeCipher returns nil if one of the subjects was erased after the change r.
-func deriveChangeCipher(keyring *repository.ChangeKeyring, r *archive.Row, subjects []holder.Subject) *filecipher.Cipher {
-	secrets := make([]repository.Secret, len(subjects))
-	for i, subject := range subjects {
+func deriveChangeCipher(keyring *repository.ChangeKeyring, r *archive.Row, binding ChangeBinding) *filecipher.Cipher {
+	owners := binding.listOwners(r.Position)
+	secrets := make([]repository.Secret, len(owners))
+	for i, owner := range owners {
 		var exists bool
-		if secrets[i], exists = keyring.DeriveSecret(subject, r.Position); !exists {
+		if secrets[i], exists = keyring.DeriveSecret(owner.Subject, owner.Position); !exists {
 			return nil
 		}
 	}
@@ -42,11 +87,8 @@ func deriveChangeCipher(keyring *repository.ChangeKeyring, r *archive.Row, subje
 
 // EncryptChange replaces the Values of r by their ciphertext. It leaves none if a subject of binding was erased after r.
 func EncryptChange(keyring *repository.ChangeKeyring, r *archive.Row, binding ChangeBinding) {
-	var w codec.Writer
-	codec.PutList(&w, binding.Fields, func(field int, w *codec.Writer) { w.PutUint(uint64(field)) })
-	codec.PutList(&w, binding.Subjects, holder.Subject.Encode)
-	r.Encrypted = archive.EncryptedValues{Binding: w}
-	if cipher := deriveChangeCipher(keyring, r, binding.Subjects); cipher != nil {
+	r.Encrypted = archive.EncryptedValues{Binding: binding.Encode()}
+	if cipher := deriveChangeCipher(keyring, r, binding); cipher != nil {
 		r.Encrypted.Ciphertext = cipher.AppendCiphertext(nil, r.Values, r.Key)
 	}
 	r.Values = nil
@@ -58,7 +100,7 @@ func DecryptChange(keyring *repository.ChangeKeyring, r *archive.Row) (isErased 
 	if err != nil {
 		return false, err
 	}
-	cipher := deriveChangeCipher(keyring, r, binding.Subjects)
+	cipher := deriveChangeCipher(keyring, r, binding)
 	if cipher == nil || len(r.Encrypted.Ciphertext) == 0 {
 		return true, nil
 	}

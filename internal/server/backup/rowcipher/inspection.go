@@ -15,8 +15,9 @@ func InspectSecrets(inspector *repository.Inspector, backupID string, r archive.
 	if r.Position != (txn.Position{}) {
 		var binding ChangeBinding
 		binding, err = DecodeChangeBinding(r.Encrypted.Binding)
-		for i := 0; i < len(binding.Subjects) && err == nil; i++ {
-			addSecrets(inspector.ListChangeSecrets(backupID, binding.Subjects[i], r.Position))
+		owners := binding.listOwners(r.Position)
+		for i := 0; i < len(owners) && err == nil; i++ {
+			addSecrets(inspector.ListChangeSecrets(backupID, owners[i].Subject, owners[i].Position))
 		}
 		return candidates, isDestroyed, err
 	}
