@@ -129,8 +129,8 @@ func (r *rebinding) readCapturedSubjects(declared catalog.Declaration, binding *
 		return nil, true, nil
 	}
 	key = append(txn.NewKey(key.GetHome(), t.ID), key[txn.KeyPrefixLength:]...)
-	if !capture.rows[string(key)].RefersTo(reference) {
-		return nil, true, nil
+	if stored, err := capture.getRow(key); err != nil || !stored.RefersTo(reference) {
+		return nil, true, err
 	}
 	keys, err := capture.catalog.ListSubjectKeys(key, capture.getRow)
 	for _, key := range keys {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,26 +17,14 @@ import (
 )
 
 // A re-encryption needs the owners that the backed-up values had when their subject key was declared, and any later write may
-// remove that evidence. So a node copies those shared rows to memory, while their versions can still be read.
-
-const (
-	// maxCapturedBytes bounds all captures of a node, counting capturedRowOverhead for each row.
-	maxCapturedBytes    = 256 << 20
-	capturedRowOverhead = 80
-)
-
-var errCaptureTooLarge = errors.New("the rows exceed the memory for them")
+// remove that evidence. So a node copies those shared rows to a temporaryStore, while their versions can still be read.
 
 // declarationCapture holds the rows that name the subjects of the linked tables, as of the start of the first era with declarations.
 type declarationCapture struct {
 	era          txn.Era
 	catalog      *catalog.Catalog
 	declarations []catalog.Declaration
-	rows         map[string]row.Row
-	byteCount    int
-	// isEvictable means that the capture is kept only in case a withdrawn subject key is declared again. The mutex of
-	// declarationCapturer guards it.
-	isEvictable bool
+	rows         *temporaryStore
 }
 
 // hasDeclaration reports whether the history of c has declared.
@@ -61,7 +48,7 @@ func (c *declarationCapture) listWithdrawn(live *catalog.Catalog) []catalog.Decl
 	})
 }
 
-func (c *declarationCapture) getRow(key txn.Key) (row.Row, error) { return c.rows[string(key)], nil }
+func (c *declarationCapture) getRow(key txn.Key) (row.Row, error) { return c.rows.store.Get(key) }
 
 // newDeclarationCapture returns a capture without rows, of the declarations that c has and previous lacks. It returns nil if there is none.
 func newDeclarationCapture(previous, c *catalog.Catalog) *declarationCapture {
@@ -98,17 +85,15 @@ func (c *declarationCapture) listTables() (valueTables, ancestors []*catalog.Tab
 }
 
 // copyRows adds the rows that reencryption.readLiveTargets may need.
-func (c *declarationCapture) copyRows(ctx context.Context, region txn.Home, maxBytes int, scan func(context.Context, txn.Span, func(txn.Key, row.Row)) error) (err error) {
+func (c *declarationCapture) copyRows(ctx context.Context, region txn.Home, scan func(context.Context, txn.Span, func(txn.Key, row.Row)) error) (err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	c.rows, c.byteCount = map[string]row.Row{}, 0
 	copyRelation := func(relation txn.RelationID, isNeeded func(txn.Key) bool) {
 		err = cmp.Or(err, scan(ctx, txn.NewPrefixSpan(txn.NewKey(region, relation)), func(key txn.Key, stored row.Row) {
-			if isNeeded(key) {
-				c.rows[string(key)], c.byteCount = stored, c.byteCount+len(key)+len(stored)+capturedRowOverhead
-			}
-			if c.byteCount > maxBytes {
-				cancel(errCaptureTooLarge)
+			if !isNeeded(key) {
+				return
+			} else if err := c.rows.addEntry(key, stored); err != nil {
+				cancel(err)
 			}
 		}))
 	}
@@ -127,7 +112,7 @@ func (c *declarationCapture) copyRows(ctx context.Context, region txn.Home, maxB
 			})
 		})
 	}
-	return cmp.Or(context.Cause(ctx), err)
+	return cmp.Or(context.Cause(ctx), err, c.rows.commitEntries())
 }
 
 // declarationCapturer keeps the captures of one node until its backups have their links.
@@ -171,22 +156,18 @@ func (d *declarationCapturer) captureEras(ctx context.Context, checked *catalog.
 		}
 		if capture := newDeclarationCapture(checked, c); capture != nil && len(listRegistrations(global)) > 0 && checked.RestoreID == "" {
 			capture.era = era
-			if err = d.addCapture(ctx, capture); errors.Is(err, errCaptureTooLarge) && d.evictCaptures() {
-				err = d.addCapture(ctx, capture)
-			}
-			failure = cmp.Or(failure, err)
+			failure = cmp.Or(failure, d.addCapture(ctx, capture))
 		}
 		checked = c
 	}
 	return failure
 }
 
-func (d *declarationCapturer) addCapture(ctx context.Context, capture *declarationCapture) error {
-	maxBytes := maxCapturedBytes
-	for _, other := range d.listCaptures() {
-		maxBytes -= other.byteCount
-	}
-	if err := capture.copyRows(ctx, d.region, maxBytes, liveSnapshot{gateway: d.Gateway, seal: txn.Seal{Era: capture.era}}.scanSpan); err != nil {
+func (d *declarationCapturer) addCapture(ctx context.Context, capture *declarationCapture) (err error) {
+	if capture.rows, err = d.openTemporaryStore(); err != nil {
+		return err
+	} else if err := capture.copyRows(ctx, d.region, liveSnapshot{gateway: d.Gateway, seal: txn.Seal{Era: capture.era}}.scanSpan); err != nil {
+		capture.rows.close()
 		return err
 	}
 	d.mutex.Lock()
@@ -215,18 +196,12 @@ func (d *declarationCapturer) dropCaptures(through txn.Era, live *catalog.Catalo
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.captures = slices.DeleteFunc(d.captures, func(capture *declarationCapture) bool {
-		capture.isEvictable = capture.era <= through
-		return capture.isEvictable && !slices.ContainsFunc(capture.listWithdrawn(live), isLacked)
+		isObsolete := capture.era <= through && !slices.ContainsFunc(capture.listWithdrawn(live), isLacked)
+		if isObsolete {
+			capture.rows.close()
+		}
+		return isObsolete
 	})
-}
-
-// evictCaptures reports whether it has dropped a capture.
-func (d *declarationCapturer) evictCaptures() bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	captureCount := len(d.captures)
-	d.captures = slices.DeleteFunc(d.captures, func(capture *declarationCapture) bool { return capture.isEvictable })
-	return len(d.captures) < captureCount
 }
 
 // useLiveRows implements ownerSource.

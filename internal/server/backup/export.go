@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,11 @@ var errSealNotReached = fmt.Errorf("this node has not executed and checkpointed 
 
 var errVersionsCollected = errors.New("this node can no longer read at the backup's position: its versions for open snapshots have exceeded their memory or age limit, " +
 	"as during a large erasure or update; take the backup again after that")
+
+// IsChangeOverflow reports whether err, which may have passed through a connection, has ended an export because too much had changed meanwhile.
+func IsChangeOverflow(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), errVersionsCollected.Error()) || strings.Contains(err.Error(), storage.ErrTooManyChanges.Error()))
+}
 
 // export writes this node's rows as of one seal, however long that takes. It opens a snapshot of the
 // checkpoint before the seal is chosen. Once the seal is checkpointed too, it reads the rows that have changed

@@ -44,8 +44,10 @@ func checkRandomDeclarations(t *testing.T, random *rand.Rand) {
 	}
 	b := d.writeBackup()
 	declareKey := func() {
-		maxBytes := maxCapturedBytes * min(1, random.IntN(4))
-		if isDeclared = true; d.captureDeclaration(declareCardOwner, maxBytes) != nil {
+		if isDeclared = true; random.IntN(4) > 0 {
+			d.captureDeclaration(declareCardOwner)
+		} else {
+			d.executeScripts(declareCardOwner)
 			hasLostCapture = true
 		}
 		for _, card := range cards {

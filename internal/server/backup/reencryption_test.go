@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"slices"
 	"strings"
@@ -29,21 +30,22 @@ func (d *testDatabase) useLiveRows(_ context.Context, use func(liveRows) error) 
 	}})
 }
 
-// captureDeclaration runs script, which declares a subject key, and captures it in maxBytes.
-func (d *testDatabase) captureDeclaration(script string, maxBytes int) error {
+// captureDeclaration runs script, which declares a subject key, and captures it.
+func (d *testDatabase) captureDeclaration(script string) {
 	previous := d.loadCatalog()
 	d.executeScripts(script)
-	capture := newDeclarationCapture(previous, d.loadCatalog())
-	err := capture.copyRows(d.t.Context(), 0, maxBytes, func(_ context.Context, span txn.Span, visit func(txn.Key, row.Row)) error {
+	capture, agent := newDeclarationCapture(previous, d.loadCatalog()), Agent{Config: Config{DataDirectory: d.t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
+	var err error
+	capture.rows, err = agent.openTemporaryStore()
+	require.NoError(d.t, err)
+	d.t.Cleanup(capture.rows.close)
+	require.NoError(d.t, capture.copyRows(d.t.Context(), 0, func(_ context.Context, span txn.Span, visit func(txn.Key, row.Row)) error {
 		return d.store.Scan(span, 0, func(key txn.Key, stored row.Row) (bool, error) {
 			visit(key, stored)
 			return true, nil
 		})
-	})
-	if err == nil {
-		d.captures = append(d.captures, capture)
-	}
-	return err
+	}))
+	d.captures = append(d.captures, capture)
 }
 
 // addLateLinks is Agent.addLateLinks for the cluster d.
@@ -64,7 +66,7 @@ func TestReencryptionBindsTheOwnersOfBothSources(t *testing.T) {
 	// Card 11 takes its values to person 2, and card 13 takes only that of its charge.
 	d.executeScripts("UPDATE cards SET person_id = 2 WHERE id IN (11, 14)", "UPDATE cards SET person_id = 2, token = 'b' WHERE id = 13",
 		"DELETE FROM charges WHERE card_id = 12; DELETE FROM cards WHERE id = 12")
-	require.NoError(t, d.captureDeclaration(declareCardOwner, maxCapturedBytes))
+	d.captureDeclaration(declareCardOwner)
 	d.executeScripts("DELETE FROM charges; DELETE FROM cards")
 	require.NoError(t, original.addLateLinks(t.Context(), d, original.openRepository()))
 	original.requireRestored(append(listValues("1", "2", "3"), "cards-14", "cards-15")...)
@@ -84,7 +86,7 @@ func TestReencryptionRefusesARowThatNeitherSourceDecides(t *testing.T) {
 	b := d.writeBackup()
 	paths := b.listPaths("test/*")
 	d.executeScripts("UPDATE cards SET person_id = 2, token = 'b' WHERE id = 14")
-	require.NoError(t, d.captureDeclaration(declareCardOwner, maxCapturedBytes))
+	d.captureDeclaration(declareCardOwner)
 	require.ErrorContains(t, b.addLateLinks(t.Context(), d, b.openRepository()), `table "cards"`)
 	require.Equal(t, paths, b.listPaths("test/*"))
 
@@ -134,7 +136,7 @@ func TestReencryptionWithoutACaptureDistrustsTheColumnOfARowThatChangedAfterTheD
 		d := newTestDatabase(t, schemaWithoutCardOwner, peopleRows)
 		b := d.writeBackup()
 		d.executeScripts("UPDATE cards SET person_id = 2 WHERE id = 11")
-		require.ErrorIs(t, d.captureDeclaration(declareCardOwner, capturedRowOverhead), errCaptureTooLarge)
+		d.executeScripts(declareCardOwner)
 		d.executeScripts(change)
 		require.ErrorContains(t, b.addLateLinks(t.Context(), d, b.openRepository()), "delete the backup", change)
 	}
@@ -147,7 +149,7 @@ func TestErasureAsksAboutAnOwnerWhoseHolderTheBackupDidNotRecord(t *testing.T) {
 		"INSERT INTO riders VALUES ('eu', 1), ('eu', 2); INSERT INTO cards VALUES ('eu', 11, 1, 'a'), ('eu', 12, 2, 'a')")
 	b := d.writeBackup()
 	d.executeScripts("DELETE FROM cards WHERE id = 11; DELETE FROM riders WHERE id = 1", "INSERT INTO riders VALUES ('eu', 1)")
-	require.NoError(t, d.captureDeclaration("ALTER TABLE cards ADD CONSTRAINT cards_data_subject FOREIGN KEY (home, rider_id) REFERENCES riders", maxCapturedBytes))
+	d.captureDeclaration("ALTER TABLE cards ADD CONSTRAINT cards_data_subject FOREIGN KEY (home, rider_id) REFERENCES riders")
 	require.NoError(t, b.addLateLinks(t.Context(), d, b.openRepository()))
 	require.Len(t, b.recordErasure(d, "riders", 1).Undecided, 1)
 	b.eraseSubject(d, "riders", 2)
@@ -167,7 +169,7 @@ func TestReencryptionFindsTheOwnerOfAReplacedSubjectKeyInEverySchedule(t *testin
 		d.executeScripts("CREATE TABLE users"+columns, "ALTER TABLE cards ADD rider_id bigint", "UPDATE cards SET rider_id = id - 10")
 		for i, script := range scripts {
 			if strings.HasPrefix(script, declareOwner) {
-				require.NoError(t, d.captureDeclaration(script, maxCapturedBytes))
+				d.captureDeclaration(script)
 			} else {
 				d.executeScripts(script)
 			}

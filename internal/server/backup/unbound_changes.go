@@ -97,7 +97,7 @@ func (a *Agent) hasNote(entry registration, name string) (exists bool) {
 	key := [2]string{entry.id, name}
 	if _, exists = a.lateLinks.notes.Load(key); !exists {
 		_ = a.useBackup(&Request{Name: entry.name, ID: entry.id}, func(b *archive.Backup) (err error) {
-			exists, err = b.OpenChain(a.region, txn.Seal{}).ReadNote(name, new(any))
+			exists, err = b.OpenChain(a.region, txn.Seal{}).HasNote(name)
 			return err
 		})
 	}
@@ -217,7 +217,9 @@ func (a *Agent) bindLateChanges(view repositoryView, entry registration, b *arch
 		if isEnded {
 			updateUnboundFlags(&last.Tables, c.Catalog)
 			unbound, notes = append(unbound, a.selectUnboundLinks(entry, listEndLinks(last.Tables, c.Catalog))...), []string{boundEndNote}
-			err = chain.WriteNote(endTablesNote, last.Tables)
+			if !b.HasChainMarkers {
+				err = chain.WriteNote(endTablesNote, last.Tables)
+			}
 		}
 		if err == nil && len(unbound) > 0 {
 			err = a.rebindChanges(ctx, view, b, c, last, unbound)

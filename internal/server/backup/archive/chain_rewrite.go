@@ -124,20 +124,29 @@ func (c Chain) deleteObsoleteVersions(number uint64, names []string) error {
 	return err
 }
 
+// note is the description of its file, which must be a JSON object.
+type note struct{ Content any }
+
 func (c Chain) formatNoteName(name string) string {
 	return path.Join(path.Dir(c.formatName(0)), "note-"+name)
 }
 
 // WriteNote stores a fact about c under name, unless c has that note. Every writer of one name must pass the same content.
 func (c Chain) WriteNote(name string, content any) error {
-	if err := c.backup.root.CreateFile(c.formatNoteName(name), newFileBuilder(content).data); !errors.Is(err, fs.ErrExist) {
+	if err := c.backup.root.CreateFile(c.formatNoteName(name), newFileBuilder(note{content}).data); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil
 }
 
+// HasNote also reports a note whose content is damaged.
+func (c Chain) HasNote(name string) (bool, error) {
+	_, err := c.backup.root.ReadInfo(c.formatNoteName(name))
+	return err == nil, ignoreAbsence(err)
+}
+
 // ReadNote decodes the content of WriteNote into the pointer content.
 func (c Chain) ReadNote(name string, content any) (exists bool, _ error) {
-	err := c.backup.readDescription(c.formatNoteName(name), content)
+	err := c.backup.readDescription(c.formatNoteName(name), &note{content})
 	return err == nil, ignoreAbsence(err)
 }

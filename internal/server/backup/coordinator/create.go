@@ -8,10 +8,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 )
+
+const overflowTimeout = 10 * time.Minute
 
 // BackupOptions are the choices of a backup.
 type BackupOptions struct {
@@ -26,6 +29,22 @@ func (c *Cluster) CreateBackup(ctx context.Context, name string, options BackupO
 	if err := archive.ValidateName(name); err != nil {
 		return Backup{}, err
 	}
+	return c.retryOverflows(ctx, func() (Backup, error) { return c.tryBackup(ctx, name, options) })
+}
+
+// retryOverflows repeats attempt while a large erasure or update makes it fail. None starts after overflowTimeout.
+func (c *Cluster) retryOverflows(ctx context.Context, attempt func() (Backup, error)) (Backup, error) {
+	for deadline := time.Now().Add(overflowTimeout); ; {
+		created, err := attempt()
+		if !backup.IsChangeOverflow(err) || time.Now().After(deadline) || !clock.SleepUnlessDone(ctx, maxRetryInterval) {
+			return created, err
+		} else if c.Progress != nil {
+			fmt.Fprintln(c.Progress, "too many rows have changed during the start of the backup, so it starts again")
+		}
+	}
+}
+
+func (c *Cluster) tryBackup(ctx context.Context, name string, options BackupOptions) (Backup, error) {
 	zones, err := c.connectToRegions(ctx, connectToZone)
 	if err != nil {
 		return Backup{}, err

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"fmt"
+	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -8,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/server/backup"
+	"github.com/domicile-db/domicile/internal/storage"
 )
 
 func TestBackupThatTheFirstNodeRefusesOccupiesNoOtherNode(t *testing.T) {
@@ -29,4 +32,14 @@ func TestBackupThatTheFirstNodeRefusesOccupiesNoOtherNode(t *testing.T) {
 	require.Error(t, err)
 	require.True(t, isContacted[0].Load())
 	require.False(t, isContacted[1].Load())
+}
+
+func TestBackupStartsAgainOnlyAfterAnOverflow(t *testing.T) {
+	failures, attemptCount := []error{fmt.Errorf("node eu-a-1: %v", storage.ErrTooManyChanges), io.ErrUnexpectedEOF}, 0
+	_, err := new(Cluster).retryOverflows(t.Context(), func() (Backup, error) {
+		attemptCount++
+		return Backup{}, failures[attemptCount-1]
+	})
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	require.Equal(t, 2, attemptCount)
 }
