@@ -46,6 +46,8 @@ func (a *Agent) rebindChanges(ctx context.Context, view repositoryView, b *archi
 	increments, err := r.loadVersions(ctx, last.Number)
 	if err != nil {
 		return err
+	} else if r.keyring, err = view.LoadChangeKeyring(view.FindBackup(b.ID)); err != nil {
+		return err
 	}
 	// An erasure that is not acknowledged destroys its secrets too. So no file changes unless all owners are known.
 	for _, increment := range increments {
@@ -58,8 +60,6 @@ func (a *Agent) rebindChanges(ctx context.Context, view repositoryView, b *archi
 		}
 	}
 	if err := view.AddTables(b.ID, slices.DeleteFunc(c.ListBackupTables(), func(t catalog.BackupTable) bool { return !r.ownerTables[t.TableIdentity] })); err != nil {
-		return err
-	} else if r.keyring, err = view.LoadChangeKeyring(view.FindBackup(b.ID)); err != nil {
 		return err
 	}
 	for _, increment := range increments {
@@ -158,7 +158,7 @@ func (r *rebinding) listBindings(change *archive.Row) (bindings []rowcipher.Chan
 		return nil, nil
 	}
 	previous, err := rowcipher.DecodeChangeBinding(change.Encrypted.Binding)
-	if err != nil || r.listLackedLinks(previous, change.Position) == nil {
+	if err != nil || r.listLackedLinks(previous, change.Position) == nil || rowcipher.IsChangeErased(r.keyring, change, previous) {
 		return nil, err
 	}
 	for _, field := range previous.Fields {
@@ -202,19 +202,17 @@ func (r *rebinding) rewriteIncrement(increment archive.Increment) error {
 			rewritten = append(rewritten, change)
 			continue
 		}
-		isErased, err := rowcipher.DecryptChange(r.keyring, &change)
-		if isChanged = true; err != nil {
+		if _, err := rowcipher.DecryptChange(r.keyring, &change); err != nil {
 			return err
 		}
+		isChanged = true
 		for _, binding := range bindings {
-			part := archive.Row{Key: change.Key, Row: change.Row, Position: change.Position, Encrypted: archive.EncryptedValues{Binding: binding.Encode()}}
+			part := archive.Row{Key: change.Key, Row: change.Row, Position: change.Position}
 			for _, field := range binding.Fields {
 				data, _ := change.Values.Find(getReference(change.Row, field))
 				part.Values = part.Values.Append(getReference(change.Row, field), data)
 			}
-			if !isErased {
-				rowcipher.EncryptChange(r.keyring, &part, binding)
-			}
+			rowcipher.EncryptChange(r.keyring, &part, binding)
 			rewritten = append(rewritten, part)
 		}
 	}

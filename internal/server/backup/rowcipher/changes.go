@@ -47,8 +47,7 @@ func (b ChangeBinding) HasTable(table holder.Table) bool {
 	return slices.ContainsFunc(b.listOwners(txn.Position{}), func(owner Owner) bool { return owner.Table == table })
 }
 
-// Encode is the inverse of DecodeChangeBinding.
-func (b ChangeBinding) Encode() []byte {
+func (b ChangeBinding) encode() []byte {
 	var w codec.Writer
 	codec.PutList(&w, b.Fields, func(field int, w *codec.Writer) { w.PutUint(uint64(field)) })
 	codec.PutList(&w, b.Subjects, holder.Subject.Encode)
@@ -85,9 +84,14 @@ func deriveChangeCipher(keyring *repository.ChangeKeyring, r *archive.Row, bindi
 	return DeriveCipher(secrets)
 }
 
+// IsChangeErased reports whether a subject of binding was erased after r.
+func IsChangeErased(keyring *repository.ChangeKeyring, r *archive.Row, binding ChangeBinding) bool {
+	return deriveChangeCipher(keyring, r, binding) == nil
+}
+
 // EncryptChange replaces the Values of r by their ciphertext. It leaves none if a subject of binding was erased after r.
 func EncryptChange(keyring *repository.ChangeKeyring, r *archive.Row, binding ChangeBinding) {
-	r.Encrypted = archive.EncryptedValues{Binding: binding.Encode()}
+	r.Encrypted = archive.EncryptedValues{Binding: binding.encode()}
 	if cipher := deriveChangeCipher(keyring, r, binding); cipher != nil {
 		r.Encrypted.Ciphertext = cipher.AppendCiphertext(nil, r.Values, r.Key)
 	}
