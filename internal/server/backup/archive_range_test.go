@@ -205,3 +205,31 @@ func TestDamageCountsOnlyInTheChainThatEndsFirst(t *testing.T) {
 		require.Equal(t, expected, intact.Merge(damaged).Damage)
 	}
 }
+
+func TestOnlyTheHighestVersionOfASegmentRemains(t *testing.T) {
+	chain, path := createChain(t)
+	change := newChange(0, txn.Seal{Era: 1, Time: 1})
+	appendIncrement(t, chain, txn.Seal{Era: 1, Time: 1}, change)
+	increment, err := chain.ReadLast()
+	require.NoError(t, err)
+	segmentPath := filepath.Join(path, increment.Segment.Name)
+	require.NoError(t, os.WriteFile(segmentPath+"LOSER", nil, 0o600))
+	for version, changes := range [][]archive.Row{{change, change}, {change, change, change}} {
+		require.NoError(t, chain.ReplaceChanges(increment, version, changes))
+		require.ErrorIs(t, chain.ReplaceChanges(increment, version, changes), fs.ErrExist)
+		require.NoError(t, chain.DeleteObsoleteSegments(1))
+	}
+	// A stalled writer recreates a deleted version.
+	require.NoError(t, chain.ReplaceChanges(increment, 0, []archive.Row{change}))
+	changes, err := chain.ReadChanges(increment)
+	require.NoError(t, err)
+	require.Len(t, changes, 3)
+	require.NoError(t, chain.DeleteObsoleteSegments(1))
+	paths, err := filepath.Glob(segmentPath + "*")
+	require.NoError(t, err)
+	require.Equal(t, []string{segmentPath + "_2"}, paths)
+
+	require.NoError(t, os.Remove(paths[0]))
+	_, err = chain.ReadChanges(increment)
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}

@@ -83,8 +83,11 @@ func (w *incrementWriter) run(ctx context.Context) error {
 
 // checkHistory fails unless the cluster still continues the backup's history.
 func (w *incrementWriter) checkHistory() error {
-	if err := w.repository.Refresh(); err != nil {
+	erasures, err := w.repository.PreviewLedger()
+	if err != nil {
 		return err
+	} else if w.encrypter != nil && w.encrypter.keyring != nil {
+		w.encrypter.keyring.ApplyErasures(erasures)
 	}
 	if reason := findLedgerEndReason(w.repository, w.backupID); reason != "" {
 		return errors.New(reason)
@@ -106,7 +109,9 @@ func findLedgerEndReason(r *repository.Repository, id string) string {
 }
 
 func (w *incrementWriter) openStreams(ctx context.Context) (err error) {
-	if err := w.checkHistory(); err != nil {
+	if err := w.repository.Refresh(); err != nil {
+		return err
+	} else if err := w.checkHistory(); err != nil {
 		return err
 	}
 	w.reader = w.Changes.OpenReader(changelog.Request{Home: w.home, After: w.next.After, Buckets: placement.GetAllBuckets(), HasValues: w.home == w.region})

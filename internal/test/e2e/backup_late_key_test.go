@@ -230,5 +230,5 @@ func TestSuccessorFollowsAnAbandonedSubjectKeyOfAReplacingTable(t *testing.T) {
 	c.requireBackedUp("main", "canary-card")
 	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 1, 'both')")
 	c.waitUntilBackupsLack("canary-card")
-	c.requireBackedUp("main", "Bob")
+	c.requireBackedUp("main", "Carol")
 }
