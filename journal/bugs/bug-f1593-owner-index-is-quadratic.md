@@ -4,5 +4,5 @@
 - **Found by** the tester of the fixes to erasures.
 - **Symptom:** A row got 2,000 personal values before its owner column was filled and declared. Every erasure in the owner's table then got 40003 for over 90 s.
 - **Cause:** For each change, the builder visited all later versions of its row until one had an owner.
-- **Fix:** None: the index is removed, and those erasures stay pending until the backup is deleted (F942).
-- **Test:** The expected failure `F942`.
+- **Fix:** The index is removed. The second fix of F942 follows a value only until its row loses it.
+- **Test:** None.
