@@ -5,4 +5,4 @@
 - **Symptom:** The erasure with `'both'` was acknowledged, and a restore of the backup's end returned a value that preceded its subject key.
 - **Cause:** `listBackupsLackingLinks` took the related tables only from the successor's catalog, which lacks the replacing table.
 - **Fix:** It also takes those of the retained backups, as the erasure itself does.
-- **Test:** `TestSuccessorAwaitsAnAbandonedSubjectKeyOfAReplacingTable`.
+- **Test:** `TestSuccessorFollowsAnAbandonedSubjectKeyOfAReplacingTable`.

@@ -130,7 +130,7 @@ func (r *Repository) advanceBackup(id string, phase Phase, update func(*Backup))
 // entry of a table that could have values already, and adds another for each name and each set of predecessors, since a restore
 // may return any of them.
 func (r *Repository) AddTables(id string, tables []catalog.BackupTable) error {
-	return r.appendAsOwner(func(s *state) (added *batch, _ error) {
+	build := func(s *state) (added *batch, _ error) {
 		b := s.findBackup(id)
 		b.Tables = slices.Clone(b.Tables)
 		for _, t := range tables {
@@ -144,7 +144,15 @@ func (r *Repository) AddTables(id string, tables []catalog.BackupTable) error {
 			}
 		}
 		return added, b.checkPhase(Started)
-	})
+	}
+	// Most calls add nothing, and must not wait for the second copy.
+	if readState(r, func(s *state) bool {
+		added, err := build(s)
+		return added == nil && err == nil
+	}) {
+		return nil
+	}
+	return r.appendAsOwner(build)
 }
 
 // IsInCurrentEpoch reports whether neither a take-over nor a recovery has followed b.

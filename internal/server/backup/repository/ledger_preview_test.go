@@ -20,6 +20,7 @@ func TestPreviewNeedsTheSecondCopyOnlyForANewEpoch(t *testing.T) {
 	// An append holds the mutex while it waits for the mirror.
 	require.True(t, writer.ledgerMutex.TryLock())
 	erasures, err := writer.PreviewLedger()
+	require.NoError(t, writer.AddTables("first", nil))
 	writer.ledgerMutex.Unlock()
 	require.NoError(t, err)
 	require.Len(t, erasures, 1)
