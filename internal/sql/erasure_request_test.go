@@ -236,3 +236,11 @@ func TestRepetitionOfALostErasureSparesTheValuesThatFollowIt(t *testing.T) {
 	require.Equal(t, "CALL", d.executeInternal(call))
 	require.True(t, d.hasName("riders"))
 }
+
+// A backup binds such a row to no owner, so no erasure of one would reach the value there.
+func TestRowWithoutAnOwnerCannotTakeItsValueToOne(t *testing.T) {
+	d := newHolderDatabase(t)
+	d.mustExecute("INSERT INTO cards (id, token) VALUES (20, 'canary-ownerless')")
+	require.Contains(t, d.executeScript("UPDATE cards SET rider_id = 1 WHERE id = 20"), "42501")
+	d.mustExecute("UPDATE cards SET rider_id = 1, token = 'canary-new' WHERE id = 20")
+}

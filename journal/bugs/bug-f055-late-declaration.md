@@ -37,4 +37,4 @@ Still open, and wider. The records of former owners are gone: a re-encryption bi
 **No fix exists for an ordinary backup.** Take a backed-up card of rider 2. In one history it passes to rider 1 and then gets a new value, and in the other both happen in the opposite order. Rider 1's erasure must destroy the
 backed-up value in the first and keep it in the second. Both leave the same rows and the same backup, and before the declaration nothing marks the column as one whose versions matter.
 
-With the key declared, a row cannot take its values to an owner, even from NULL (42501). So an owner that an ownerless row gets later never had the backed-up value, and the case "row without an owner" rightly expects it to be restored.
+With the key declared, a row cannot take its values to an owner, even from NULL (`TestRowWithoutAnOwnerCannotTakeItsValueToOne`). So an owner that an ownerless row gets later never had the backed-up value, and the case "row without an owner" rightly expects it to be restored.
