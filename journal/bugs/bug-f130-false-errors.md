@@ -15,7 +15,7 @@
 - **Cost:** such a `COPY` reports a violated constraint only after its last row.
 - **After another query:** rows that arrive after the expiry move the block to a new snapshot, if all its calls have the same results there. That runs them again every 60 s. The test is `TestSlowCopyRenewsItsSnapshotIfEarlierResultsHold`. Accepting the rows without running them was rejected: `COPY` would report a success that nothing has checked.
 - **After a savepoint, a lock or DDL:** the block now moves as it does after a wait for a row lock, which restores all three. The same test covers them.
-- **Remains:** a block that cannot run again, as after an erasure, a `global` write or another session's DDL, and a snapshot that expires while a batch of rows runs.
+- **Remains:** a block that cannot run again, as after an erasure or a `global` write, or one with DDL after another session's DDL, and a snapshot that expires while a batch of rows runs.
 
 ## Overlapping backups (fixed)
 

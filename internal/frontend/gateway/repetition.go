@@ -69,7 +69,7 @@ func (s *session) repeatCalls(t *interactiveTransaction) error {
 	return nil
 }
 
-// repeatCallsAt is repeatCalls on a snapshot at position, which has the catalog of t. It undoes the writes of the running
+// repeatCallsAt is repeatCalls on a snapshot at position. It undoes the writes of the running
 // call. If it fails, t keeps its snapshot and those writes.
 func (s *session) repeatCallsAt(t *interactiveTransaction, position txn.Position) error {
 	era, err := s.loadEra(position.Era)

@@ -14,8 +14,12 @@ func (s *session) tryRenewSnapshot(t *interactiveTransaction) bool {
 	if err != nil {
 		return false
 	}
-	position, err := s.selectLaterPosition(t, txn.MaxPosition(src.snapshot.position, s.token))
-	return err == nil && position != t.source.snapshot.position && s.repeatCallsAt(t, position) == nil
+	position := txn.MaxPosition(src.snapshot.position, s.token)
+	if t.schema != nil {
+		// The DDL of t applies to one version of the catalog. Any other call fails if a definition that it uses has changed.
+		position, err = s.selectLaterPosition(t, position)
+	}
+	return err == nil && t.source.snapshot.position.Less(position) && s.repeatCallsAt(t, position) == nil
 }
 
 // canRenewSnapshot reports whether the calls of t and their results are all that depends on its snapshot.

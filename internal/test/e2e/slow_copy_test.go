@@ -20,6 +20,8 @@ func TestSlowCopyRenewsItsSnapshotIfEarlierResultsHold(t *testing.T) {
 	other := connect(t, cluster, "eu")
 	// In each text, @ is the table of the case. The first rows exceed a pipeline, so some run on the old snapshot.
 	cases := []struct{ table, query, concurrentWrite, lastRow, expectedCode, expectedRows string }{
+		{"other_table", "DELETE FROM @", "CREATE TABLE unrelated (id int)", "0\tlast person", "<nil>", "17001|0"},
+		{"changed_table", "DELETE FROM @", "ALTER TABLE @ ADD CHECK (n IS NOT NULL)", "5\tlast person", "72000", "1|0"},
 		{"unchanged", "DELETE FROM @", "SELECT 1", "0\tlast person", "<nil>", "17001|0"},
 		{"blind_write", "UPDATE @ SET n = n + 1", "UPDATE @ SET n = 10", "5\tlast person", "<nil>", "17002|16"},
 		{"changed_row", "SELECT n FROM @", "UPDATE @ SET n = 10", "5\tlast person", "72000", "1|10"},
