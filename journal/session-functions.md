@@ -72,7 +72,7 @@ One whose earlier query of the catalog would now have another result, or whose e
 |---|---|
 | Waiting | Ends at `lock_timeout` or `statement_timeout`. Waiters are not queued. After about 1 s, one session of a deadlock gets 40P01 |
 | Unlocking | Takes effect when the request ends, so after the commit of statements that were sent together. Before a wait it takes effect at once, unless the lock is from an earlier request and the transaction is not interactive and has read a row |
-| Unlocking after `setval` | The next holder sees the `setval`. So a transaction that is sent whole and has read a row keeps the lock during `pg_sleep`, and starts again after a wait for another lock, which skips the values that it has drawn. One with DDL may keep the lock until it ends |
+| Unlocking after `setval` | The next holder sees the `setval`. So a transaction that is sent whole and has read a row keeps the lock during `pg_sleep`, and starts again after a wait for another lock, which skips the values that it has drawn. So does one with DDL |
 | The connection closes | Its locks are released at once |
 | A write gets 40003 | The session's locks pass to no other session until its outcome is known, or they expire |
 | `ROLLBACK TO` | Keeps a transaction's locks until it ends |

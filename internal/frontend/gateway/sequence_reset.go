@@ -133,11 +133,15 @@ func (s functionSession) TryPublishResets() (bool, error) {
 }
 
 func (s functionSession) DiscardAttempt() error {
-	if s.interactive != nil {
+	t := s.interactive
+	if t != nil && t.isInteractive {
 		return nil
 	}
 	s.effects.sequences.EmptyBuffer(false)
-	s.effects.discardDraws()
+	if s.effects.discardDraws(); t != nil {
+		// On its snapshot, errRestart would repeat only the running call. executeStaged repeats all after a conflict.
+		return newConflictError()
+	}
 	return errRestart
 }
 
