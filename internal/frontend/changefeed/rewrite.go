@@ -72,6 +72,8 @@ func (d *decoder) selectRemainder(r *relation, write *changelog.Change) rowChang
 		previous, earlier = last.Row, last.Table
 	case !r.isRewritten && d.transaction.ordered.revertedKeys[write.Key.ViewString()] && bytes.Equal(write.Row, write.Previous):
 		return rowChange{Change: write}
+	case r.isHiddenWrite(write):
+		return rowChange{Change: write}
 	case !r.isRewritten || r.isResent:
 		return rowChange{relation: r, Change: write}
 	case r.hasNewKey():
