@@ -18,8 +18,9 @@ The section now lists such references: one stored reference for each statement, 
 the record's position, or derives from one that is, all values leave the section. No values are compared, so this also covers one that the client has edited. The program and its replay are unchanged.
 
 That read failed behind an earlier pending transaction. It now skips each one, and counts as present every reference that the skipped one may store: its own, and those of its footprint at its position.
+It also reads only the buckets of the memo's sources, since a replay takes an input only from the row that the memo names.
 
-**Remains.** A copy stays until the decision if the node cannot read its footprint. The versions may be gone, as after a restart, or the earlier transaction may touch only other nodes of the zone, so that this one lacks its record.
+**Remains.** A copy stays until the decision if the node cannot read its footprint. The versions may be gone, as after a restart, or an earlier transaction on the source's row may touch only other nodes of the zone, so that this one lacks its record. For a value that a client has sent back, that holds for every row of the footprint.
 
 **Tests.** `TestPurgePointExcludesTheErasuresThatACopyInDoubtMayHold`, `TestRequiredReferencesPredictTheFailureOfAReplay`. On a cluster, `TestPurgedAtWaitsForACopyInDoubt`,
 `TestCopyInDoubtLosesOnlyTheValuesThatDeriveFromErasedOnes`, `TestCopyBehindAnotherInDoubtLosesOnlyItsErasedValues`, `TestPurgedAtWaitsForADeferredCallThatHasReadTheValue`, and `TestTransactionInDoubtLosesAnErasedValueThatItsClientSentBack`.
@@ -27,4 +28,4 @@ That read failed behind an earlier pending transaction. It now skips each one, a
 **Cost.** While such a record has any value, erasures of other subjects in that interval, about a second, also wait for the decision.
 An interactive transaction that stores personal values logs about 11 bytes for each listed reference, in its home only.
 
-**Expected failure.** `F058` leaves four copies in doubt that write one common row. With one copy, the value is purged.
+**Expected failure.** `F058` leaves an update of the erased row in doubt below the copy, with two nodes in each zone.

@@ -28,3 +28,4 @@
 - **Cause:** a restarted node lacks the versions at the cut-off home's position, and an erasure removes its values from them. The read then took a newer snapshot, which needs that home.
 - **Fix:** it first asks the other zones for those versions. If no zone has them, no right answer exists: NULL in place of an erased value would show part of a later transaction.
 - **Test:** `TestStaleReadInACutUsesTheVersionsOfAnotherZoneAfterARestart`.
+- **Remains:** a read of the erased value itself, together with rows of the cut-off home, gets 72000. The second expected failure `F130` shows that. No case restarts all zones.

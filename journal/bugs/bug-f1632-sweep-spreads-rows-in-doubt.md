@@ -7,4 +7,4 @@
 - **Fix:** Just before it is submitted, a step omits each row with a pending write, and leaves it to the pass.
 - **Limit:** A transaction that is sequenced between that check and the step, and then stays in doubt, still blocks that step's rows.
 - **Cost:** One local read for each swept row.
-- **Test:** `TestSweepOmitsRowsWithPendingWrites`.
+- **Test:** `TestSweepOmitsRowsWithPendingWrites`. The expected failure `F1632` forces the race on a stub of the gateway.

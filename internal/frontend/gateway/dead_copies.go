@@ -32,7 +32,7 @@ func (g *Gateway) FindDeadCopies(ctx context.Context, pending shard.CopyInDoubt,
 	if err != nil {
 		return nil, err
 	}
-	search := sourceSearch{session: g.startInternalSession(), missing: missing.Sources, findPending: findPending, isVisited: map[txn.Position]bool{}}
+	search := sourceSearch{session: g.startInternalSession(), missing: missing, findPending: findPending, isVisited: map[txn.Position]bool{}}
 	if err := search.readFootprint(ctx, &record.Footprint, record.Position); err != nil {
 		return nil, err
 	}
@@ -46,10 +46,10 @@ func (g *Gateway) FindDeadCopies(ctx context.Context, pending shard.CopyInDoubt,
 	return dead, nil
 }
 
-// sourceSearch deletes from missing each reference that a transaction may read, whatever the outcomes of the pending ones below it.
+// sourceSearch deletes from missing.Sources each reference that a transaction may read, whatever the outcomes of the pending ones below it.
 type sourceSearch struct {
 	session     *session
-	missing     map[txn.Reference]bool
+	missing     eval.Derivations
 	findPending PendingRecordFinder
 	// isVisited has the positions that visitBlocker has covered.
 	isVisited map[txn.Position]bool
@@ -79,7 +79,10 @@ func (s *sourceSearch) readFootprint(ctx context.Context, footprint *txn.Footpri
 }
 
 func (s *sourceSearch) readSpan(ctx context.Context, owner txn.NodeID, request shard.ReadRequest) error {
-	for request.Span.Start != nil && len(s.missing) > 0 && ctx.Err() == nil {
+	if !s.missing.MayObtainSource(request.Span) {
+		return nil
+	}
+	for request.Span.Start != nil && len(s.missing.Sources) > 0 && ctx.Err() == nil {
 		s.session.startCall()
 		request.Mode = shard.ReadWithoutWaiting
 		page, err := s.session.reader.sendRead(owner, &request)
@@ -98,7 +101,7 @@ func (s *sourceSearch) readSpan(ctx context.Context, owner txn.NodeID, request s
 		}
 		for _, found := range page.Rows {
 			for reference := range found.Row.IterateReferences() {
-				delete(s.missing, reference)
+				delete(s.missing.Sources, reference)
 			}
 		}
 		request.Span.Start = page.Resume
@@ -121,7 +124,7 @@ func (s *sourceSearch) visitBlocker(ctx context.Context, position txn.Position) 
 		return err
 	}
 	s.isVisited[position] = true
-	maps.DeleteFunc(s.missing, func(reference txn.Reference, _ bool) bool {
+	maps.DeleteFunc(s.missing.Sources, func(reference txn.Reference, _ bool) bool {
 		_, isInSection := pending.Section.Find(reference)
 		return isInSection || eval.IsCreatedBy(reference, record.ReferenceOwner)
 	})

@@ -14,7 +14,9 @@ import (
 type Derivations struct {
 	// Sources is the inputs that a replay can obtain only from a row of its footprint.
 	Sources map[txn.Reference]bool
-	results map[txn.Reference][]txn.Reference
+	// sourceBuckets has the buckets of the rows from which the memo has taken its inputs.
+	sourceBuckets map[txn.Bucket]bool
+	results       map[txn.Reference][]txn.Reference
 	// required is the references without which the replay cannot commit.
 	required []txn.Reference
 }
@@ -22,7 +24,7 @@ type Derivations struct {
 // BuildDerivations returns the Derivations of o, which is a result of DecodeOracle. owner is its record's ReferenceOwner.
 // The replay commits only if it obtains each of required, from a row or from o.
 func (o *Oracle) BuildDerivations(owner txn.ID, required []txn.Reference) Derivations {
-	d := Derivations{Sources: map[txn.Reference]bool{}, results: map[txn.Reference][]txn.Reference{}, required: required}
+	d := Derivations{Sources: map[txn.Reference]bool{}, results: map[txn.Reference][]txn.Reference{}, required: required, sourceBuckets: map[txn.Bucket]bool{}}
 	for _, reference := range required {
 		d.Sources[reference] = true
 	}
@@ -40,7 +42,7 @@ func (o *Oracle) BuildDerivations(owner txn.ID, required []txn.Reference) Deriva
 				reference := input.GetReference()
 				d.results[reference.Reference] = append(d.results[reference.Reference], result)
 				if reference.Owner != owner && reference.Key != nil {
-					d.Sources[reference.Reference] = true
+					d.Sources[reference.Reference], d.sourceBuckets[reference.Key.GetBucket()] = true, true
 				}
 			}
 		}
@@ -50,6 +52,13 @@ func (o *Oracle) BuildDerivations(owner txn.ID, required []txn.Reference) Deriva
 		delete(d.Sources, result)
 	}
 	return d
+}
+
+// MayObtainSource reports whether a member of d.Sources in a row of span could serve the replay. The memo matches an input only with its
+// row's key, and a reference never moves to another bucket. If span.End is nil, span is the single key span.Start.
+func (d Derivations) MayObtainSource(span txn.Span) bool {
+	bucket, isSingle := span.GetSingleBucket()
+	return !isSingle || d.sourceBuckets[bucket] || slices.ContainsFunc(d.required, func(reference txn.Reference) bool { return d.Sources[reference] })
 }
 
 // CollectResults returns the references that the computations in the memo have created, in any attempt.

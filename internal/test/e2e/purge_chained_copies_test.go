@@ -7,13 +7,16 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
 // All copies write person 0, so each but the first waits for another one in doubt.
 func TestCopyBehindAnotherInDoubtLosesOnlyItsErasedValues(t *testing.T) {
 	t.Parallel()
 	const copierCount, delay = 3, 400 * time.Millisecond
-	c := startPurgeCluster(t, "eu", "br")
+	c := createPurgeSchema(t, devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "br"}, NodesPerZone: 2, PurgeDeadline: purgeDeadline}}))
 	c.writer.query(`CREATE TABLE fees (home region, id int, PRIMARY KEY (home, id));
 		CREATE TABLE cards (home region, id bigint, person_id bigint, holder personal.text, PRIMARY KEY (home, id),
 			CONSTRAINT cards_data_subject FOREIGN KEY (home, person_id) REFERENCES people)`)
@@ -62,7 +65,8 @@ func TestCopyBehindAnotherInDoubtLosesOnlyItsErasedValues(t *testing.T) {
 		return len(erased) >= 2
 	})
 	for _, zone := range euZones {
-		c.waitForPurge(zone, erased)
+		c.waitForPurge(zone+"-1", erased)
+		c.waitForPurge(zone+"-2", erased)
 	}
 
 	require.NoError(t, c.Heal(t.Context()))
