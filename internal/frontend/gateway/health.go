@@ -141,6 +141,9 @@ func (g *Gateway) checkReachable(home txn.Home) error {
 	return nil
 }
 
+// IsOwnHomeUnreachable reports whether a statement that needs the log of the gateway's home gets 55R01 at once.
+func (g *Gateway) IsOwnHomeUnreachable() bool { return g.checkReachable(g.region) != nil }
+
 // awaitHomes returns once a record can be sent to all of homes. Refusing before anything is
 // sequenced is what makes 55R01 clean.
 func (c *requestContext) awaitHomes(homes txn.HomeSet) error {

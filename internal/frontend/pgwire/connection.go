@@ -380,6 +380,7 @@ func (c *connection) sendReadyForQuery() {
 	// This releases the results that have been sent. The remaining ones have been charged already.
 	_ = c.reportHeldMemory()
 	c.releaseClosedStatements()
+	c.refreshStandby()
 	c.settings.reportChanges(&c.output)
 	c.markIdle()
 	c.output.appendReadyForQuery(c.transaction.status)

@@ -52,6 +52,8 @@ type Server struct {
 	MaxSessionCount int
 	// CheckReady, if it is set before Serve, returns the error with which a new connection is refused.
 	CheckReady func() error
+	// IsHomeUnreachable, if it is set before Serve, reports whether the node can serve nothing but stale reads.
+	IsHomeUnreachable func() bool
 	// Credentials, if it is set before Serve, makes every client use TLS and a password.
 	Credentials *security.Credentials
 	// LoadCatalog returns the roles that a login and SET ROLE are checked against. Set it before Serve.

@@ -93,6 +93,7 @@ var (
 	clientMinMessagesIndex    = getSettingIndex("client_min_messages")
 	defaultReadOnlyIndex      = getSettingIndex("default_transaction_read_only")
 	idempotencyKeyIndex       = getSettingIndex("domicile.idempotency_key")
+	inHotStandbyIndex         = getSettingIndex("in_hot_standby")
 	intervalStyleIndex        = getSettingIndex("IntervalStyle")
 	isSuperuserIndex          = getSettingIndex("is_superuser")
 	roleIndex                 = getSettingIndex("role")

@@ -108,6 +108,9 @@ func (c *connection) openSession(startup *pgproto3.StartupMessage) error {
 	}
 	c.settings.commitChanges()
 	c.settings.initial = c.settings.current
+	if c.server.IsHomeUnreachable != nil && c.server.IsHomeUnreachable() {
+		c.settings.setStandby("on")
+	}
 	return c.server.registerSession(c)
 }
 

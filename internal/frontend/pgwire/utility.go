@@ -268,6 +268,8 @@ func (c *connection) runShow(name string) (*sql.Result, error) {
 func (c *connection) showSetting(index int) value.Value {
 	if index == sessionTokenIndex {
 		return value.NewText(c.session.GetToken().String())
+	} else if index == readOnlyIndex && c.isIdleStandby() {
+		return value.NewText("on")
 	}
 	return value.NewText(c.settings.getValue(index))
 }

@@ -190,7 +190,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 		return err
 	}
 	sqlServer := pgwire.NewServer(n.gateway, n.logger)
-	sqlServer.CheckReady, sqlServer.Poller = n.gateway.CheckCaughtUp, n.poller
+	sqlServer.CheckReady, sqlServer.IsHomeUnreachable, sqlServer.Poller = n.gateway.CheckCaughtUp, n.gateway.IsOwnHomeUnreachable, n.poller
 	sqlServer.AskRegion, sqlServer.ProcessIDBase = n.statistics.Ask, n.statistics.GetProcessIDBase()
 	n.sqlServer, sqlServer.Feeds = sqlServer, n.feeds
 	n.registerStatusMetrics(metrics.registry)

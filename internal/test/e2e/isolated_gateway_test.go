@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/exec/txnstatus"
@@ -29,6 +31,38 @@ func TestIsolatedGatewayGrantsNoRowLock(t *testing.T) {
 		}
 		return err != nil
 	})
+}
+
+func TestClientWithAListOfHostsSkipsAnIsolatedGateway(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
+	earlier := connect(t, cluster, "eu-a")
+	earlier.query("CREATE TABLE rides (id int)")
+	require.NoError(t, cluster.Cut(t.Context(), "eu-a", ""))
+	var isolated client
+	waitUntil(t, "a new session is that of a standby", func() bool {
+		if isolated.Conn != nil {
+			require.NoError(t, isolated.Close(t.Context()))
+		}
+		isolated = connect(t, cluster, "eu-a")
+		return isolated.PgConn().ParameterStatus("in_hot_standby") == "on"
+	})
+	isolated.requireRows("0", "RESET ALL; SET domicile.read_mode = 'stale'; SELECT count(*) FROM rides")
+	require.Equal(t, "off", earlier.PgConn().ParameterStatus("in_hot_standby"))
+
+	config, err := pgx.ParseConfig(cluster.GetNode("eu-a").SQLURL)
+	require.NoError(t, err)
+	next := connect(t, cluster, "eu-b").Config()
+	config.Fallbacks = []*pgconn.FallbackConfig{{Host: next.Host, Port: next.Port}}
+	config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	connection, err := pgx.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	defer func() { _ = connection.Close(t.Context()) }()
+	client{t, connection}.query("INSERT INTO rides VALUES (1)")
+
+	require.NoError(t, cluster.Heal(t.Context()))
+	waitUntil(t, "the session can write", func() bool { return isolated.query("SHOW transaction_read_only") == "off" })
+	require.Equal(t, "off", isolated.PgConn().ParameterStatus("in_hot_standby"))
 }
 
 // In two of the three cuts, one of the gateways has no direct link to the leader.
