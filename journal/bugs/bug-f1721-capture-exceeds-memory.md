@@ -7,4 +7,4 @@
 - **Fix:** It is in a temporary store in the data directory, without a limit. It has only shared fields.
 - **Cost:** That disk space, on one node of each zone, until the backups are rewritten.
 - **What remains:** A node that restarts loses its copy.
-- **Test:** The tests of the re-encryption use that store.
+- **Test:** The tests of the re-encryption use that store. On real processes, a table of 280 MB with a deletion just after the declaration left its erasure pending before the fix, and not after it.
