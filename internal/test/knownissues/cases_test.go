@@ -9,8 +9,7 @@ var testCases = []testCase{
 	{"F938", copyRowThatVersion3Validated, oneRegion, deterministic, `^23514`},
 
 	// Residency and erasure.
-	{"F942", eraseAfterDeclarationFollowingContinuousBackup, oneRegion, deterministic, `^the erasure of a rider without cards is not acknowledged`},
-	{"F1595", eraseBeforeAbandonedSubjectKeyOfVersion4, oneRegion, deterministic, `^an erased value remains in the backup$`},
+	{"F942", eraseAfterDeclarationWithUnknownOwner, oneRegion, deterministic, `^the erasure of a rider without cards is not acknowledged`},
 	{"F471", recoverFromZoneThatMissedErasure, oneRegion, deterministic, `^the recovered region returns an erased value$`},
 	{"F452", takeOverWithoutSubjectKey, oneRegion, deterministic, `^the successor returns an erased value$`},
 	{"F456", takeOverAfterUpgradeOfDrill, oneRegion, deterministic, `^an erased value remains in the backup$`},
@@ -18,7 +17,7 @@ var testCases = []testCase{
 	newPackageCase("F1762"),
 	newPackageCase("F1764"),
 	{"F100", restartIsolatedNodeAfterErasure, twoNodesPerZone, race, `^an erased value remains on eu-a`},
-	{"F058", eraseSourceOfCopyBehindAnother, twoRegions, race, `^an erased value remains on eu-a`},
+	{"F058", eraseSourceOfCopyBehindAnotherNode, twoRegionsWithTwoNodesPerZone, race, `^an erased value remains on eu-a`},
 	{"F055", eraseOwnerBetweenBackupAndDeclaration, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F940", createRoutineBeforeItsTable, nil, deterministic, `^the literal crossed a border$`},
 	{"F1551", repeatValueAfterADump, nil, deterministic, `^us reads the personal value$`},
@@ -40,15 +39,16 @@ var testCases = []testCase{
 	{"F1575", cutOffFirstRegionBesideSyncSlot, twoRegions, deterministic, `^the consumer has \[\]$`},
 	{"F936", truncateBesideAnUnreadSlot, nil, deterministic, `^the consumer has \[\]$`},
 	{"F1613", writeAboveIndexEntryInDoubt, twoRegions, race, `^55P03`},
+	newPackageCase("F1632"),
 	{"F1560", killGatewayAfterAnnouncement, threeRegions, race, `^55R01`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
+	{"F1722", readLedgerAfterDeletionOfAllBackups, oneRegion, deterministic, `^a new process keeps every erasure in memory$`},
 	{"F1574", deleteLargeTableWithOrderedChanges, oneGiBRegion, race, `^the gateway used \d+ MiB`},
 	newPackageCase("F085"),
 	{"F084", replayLargeInsert, lowMemoryRegion, race, `^the replica used \d+ MiB`},
 	{"F271", loopWithLimitOutsideLockingQuery, compressedRegion, deterministic, `^53200`},
-	{"F348", backUpDuringLargeErasure, compressedRegion, race, `^the backup failed without a fault$`},
 
 	// False errors and misleading reports.
 	{"F889", upsertReferenceThroughReadingTrigger, nil, deterministic, `^42501.*a reference cannot be stored`},
@@ -64,4 +64,5 @@ var testCases = []testCase{
 	{"F160", callReplacedFunctionInCut, threeRegions, race, `^55R01`},
 	{"F162", prepareStaleReadAfterDDLInCut, threeRegions, race, `^55R01`},
 	{"F130", copyForOverAMinuteBetweenMigrations, oneRegion, race, `^72000`},
+	{"F130", readStaleAcrossCutAfterErasure, twoRegions, deterministic, `^72000`},
 }

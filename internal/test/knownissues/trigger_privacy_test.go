@@ -25,24 +25,3 @@ func upsertReferenceThroughReadingTrigger(c *cluster) string {
 	_, err := s.trySQL("INSERT INTO passengers VALUES ('eu', 1, '" + reference + "') ON CONFLICT (home, id) DO UPDATE SET name = excluded.name")
 	return describeError(err)
 }
-
-func migrateTableWithErasingTrigger(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL(`CREATE TABLE members (home region, id bigint, name personal.text, is_closed boolean, PRIMARY KEY (home, id));
-		CREATE FUNCTION erase_member() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN CALL domicile.erase('members', NEW.home, NEW.id); RETURN NULL; END $$;
-		CREATE TRIGGER erase_member AFTER UPDATE ON members FOR EACH ROW WHEN (NEW.is_closed) EXECUTE FUNCTION erase_member()`)
-	s.runSQL("INSERT INTO members (home, id) VALUES ('eu', 1)")
-	_, err := s.trySQL("ALTER TABLE members ADD COLUMN tier int; UPDATE members SET tier = 1 WHERE home = 'eu'")
-	return describeError(err)
-}
-
-func eraseBesideUntakenForeignBranch(c *cluster) string {
-	eu, us := c.openSession("eu"), c.openSession("us")
-	eu.runSQL(`CREATE TABLE patrons (home region, id bigint, name personal.text, balance bigint, PRIMARY KEY (home, id));
-		CREATE PROCEDURE close_patron() LANGUAGE plpgsql AS $$ BEGIN
-			IF (SELECT balance FROM patrons WHERE home = 'eu' AND id = 1) = 0 THEN CALL domicile.erase('patrons', 'eu', 1);
-			ELSE UPDATE patrons SET balance = balance + 1 WHERE home = 'us' AND id = 1; END IF; END $$`)
-	eu.runSQL("INSERT INTO patrons (home, id, balance) VALUES ('eu', 1, 0), ('us', 1, 0)")
-	us.continueSession(eu)
-	return us.probeSQL("CALL close_patron()", "0A000")
-}
