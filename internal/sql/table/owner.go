@@ -133,13 +133,29 @@ func (w *Writer) detachFromOwner(t *Table, old image, isDeleted bool) error {
 		if err != nil || isDeleted || definition.ID == t.Definition.ID {
 			return err
 		}
-		return ctx.Store.Scan(span, 0, func(_ txn.Key, stored row.Row) (bool, error) {
-			if stored.HasReference() {
-				return false, eval.NewOtherSubjectError().WithDetail(`Table "%s" has personal values that belong to this row of "%s".`, definition.Name, t.Definition.Name)
-			}
-			return true, ctx.ChargeRow()
-		})
+		return t.checkNoValues(ctx, definition, span)
 	})
+}
+
+// checkNoValues returns 42501 if a row of child in span, which belongs to a row of t, has a personal value. No statement can set
+// the value of a dropped column to NULL, so from cluster version 5 it clears those.
+func (t *Table) checkNoValues(ctx *eval.Context, child *catalog.Table, span txn.Span) error {
+	var droppedKeys []txn.Key
+	err := ctx.Store.Scan(span, 0, func(key txn.Key, stored row.Row) (bool, error) {
+		for reference := range stored.IterateReferences() {
+			if ctx.ClusterVersion < 5 || HasReferenceInColumn(child, stored, reference) {
+				return false, eval.NewOtherSubjectError().WithDetail(`Table "%s" has personal values that belong to this row of "%s".`, child.Name, t.Definition.Name)
+			}
+		}
+		if stored.HasReference() {
+			droppedKeys = append(droppedKeys, slices.Clone(key))
+		}
+		return true, ctx.ChargeRow()
+	})
+	if err != nil || droppedKeys == nil {
+		return err
+	}
+	return FindDroppedFields(child).ClearRows(ctx, droppedKeys)
 }
 
 // listSubjectKeys is catalog.Catalog.ListSubjectKeys, with ownRow as the row at key unless it is nil. isOrphan means that the
@@ -185,7 +201,9 @@ func (t *Table) checkSubjectKey(ctx *eval.Context, old Stored, key txn.Key) erro
 		!slices.ContainsFunc(ctx.Catalog.ListErasedTables(definition), (*catalog.Table).MayHoldValues) || bytes.Equal(old.Key.PartitionValue(), key.PartitionValue()) {
 		return nil
 	}
-	if owner, ownerColumn := ctx.Catalog.FindOwner(definition); owner != nil && !t.decodeAll(ctx, old)[ownerColumn].IsNull() {
+	// The change clears the dropped columns of each row that it moves, and no snapshot can read those.
+	hasOnlyDroppedValues := ctx.ClusterVersion >= 5 && !slices.ContainsFunc(ctx.Catalog.ListErasedTables(definition), (*catalog.Table).HasPersonalColumn)
+	if owner, ownerColumn := ctx.Catalog.FindOwner(definition); hasOnlyDroppedValues || owner != nil && !t.decodeAll(ctx, old)[ownerColumn].IsNull() {
 		if ctx.IsBeforeVersion4 {
 			return nil
 		}
