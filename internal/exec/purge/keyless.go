@@ -24,3 +24,13 @@ func (t *Tracker) IsKeyless(now txn.Time, node txn.NodeID) bool {
 	defer t.mutex.Unlock()
 	return t.isKeylessLocked(node)
 }
+
+// HaveReplicasPurged reports whether both replicas of this node are reporting, and have purged the values that were dead at time.
+func (t *Tracker) HaveReplicasPurged(now, time txn.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return !slices.ContainsFunc(t.config.Topology.ListBucketReplicas(t.config.Self), func(replica txn.NodeID) bool {
+		status := t.statuses[replica]
+		return now.HasElapsed(status.ReportedAt, silenceTimeout) || status.Point.Through.Time < time
+	})
+}

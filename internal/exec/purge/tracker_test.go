@@ -219,3 +219,15 @@ func TestWarningPrecedesTheDeadline(t *testing.T) {
 	n.RecordBacklog(startTime.Add(3*time.Minute+time.Second), backlog)
 	require.Equal(t, 1, strings.Count(n.log.String(), "[a b c]"))
 }
+
+func TestReplicasHavePurgedOnlyIfBothReportProgress(t *testing.T) {
+	n := newTestNode(t, LocalState{})
+	behind, ahead := Point{Through: txn.Seal{Time: startTime - 1}}, Point{Through: txn.Seal{Time: startTime + 1}}
+	n.runRound(ahead)
+	require.False(t, n.HaveReplicasPurged(n.now, startTime), "one replica has never reported")
+	n.runRound(ahead, behind)
+	require.False(t, n.HaveReplicasPurged(n.now, startTime), "one replica is stalled too")
+	n.runRound(ahead, ahead)
+	require.True(t, n.HaveReplicasPurged(n.now, startTime))
+	require.False(t, n.HaveReplicasPurged(n.now.Add(silenceTimeout), startTime), "the replicas are down")
+}

@@ -32,7 +32,7 @@ const (
 type Replica interface {
 	// IsFollowingLog reports whether the node is receiving the commits of its home, and so its erasures.
 	IsFollowingLog() bool
-	// IsDiskStalled reports whether a write to the node's files has been pending for so long that the node cannot purge.
+	// IsDiskStalled reports whether a write to the node's files has made no progress for a long time, while both siblings have.
 	IsDiskStalled() bool
 	// FindBarrier returns a seal that covers every batch that the home has committed or this node has appended. It returns
 	// the zero Seal if that is unknown.

@@ -27,8 +27,6 @@ const (
 	keyWaitLogInterval = 10 * time.Second
 	// barrierTimeout ends the wait for a read index if the node has stopped meanwhile.
 	barrierTimeout = time.Second
-	// diskStallTimeout is the duration of one log write or checkpoint from which the disk counts as stalled.
-	diskStallTimeout = time.Minute
 )
 
 // openKeyCustody leaves n.keys nil if the cluster does not encrypt its files.
@@ -149,11 +147,6 @@ func (n *node) queueLogMessage(m message.Message) {
 
 // IsFollowingLog implements keycustody.Replica.
 func (n *node) IsFollowingLog() bool { return n.isAssembled.Load() && n.isOwnHomeCurrent() }
-
-// IsDiskStalled implements keycustody.Replica.
-func (n *node) IsDiskStalled() bool {
-	return n.isAssembled.Load() && max(n.logs.MeasurePendingWrite(), n.executor.MeasurePendingCheckpoint()) >= diskStallTimeout
-}
 
 // FindBarrier implements keycustody.Replica.
 func (n *node) FindBarrier() txn.Seal {

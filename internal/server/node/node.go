@@ -84,22 +84,23 @@ type node struct {
 	keys   *keycustody.Agent
 	cipher *filecipher.Cipher
 
-	store      *storage.ReplaceableStore
-	poller     *netbatch.Poller
-	transport  *transport.Transport
-	router     *relay.Router
-	logs       *logserver.Runner
-	repairs    *repair.Pool
-	executor   *executor.Runner
-	reads      *readclient.Client
-	gateway    *gateway.Gateway
-	purge      *purge.Tracker
-	scrub      logScrub
-	valueScan  valueScan
-	backups    *backup.Agent
-	lostDraws  lostDraws
-	statuses   *status.Collector
-	statistics *statementstats.Region
+	store                      *storage.ReplaceableStore
+	poller                     *netbatch.Poller
+	transport                  *transport.Transport
+	router                     *relay.Router
+	logs                       *logserver.Runner
+	repairs                    *repair.Pool
+	executor                   *executor.Runner
+	reads                      *readclient.Client
+	gateway                    *gateway.Gateway
+	purge                      *purge.Tracker
+	scrub                      logScrub
+	valueScan                  valueScan
+	logProgress, storeProgress writeProgress
+	backups                    *backup.Agent
+	lostDraws                  lostDraws
+	statuses                   *status.Collector
+	statistics                 *statementstats.Region
 	// changeClient reads the change logs of the region, of which changes is this node's.
 	changes      *changelog.Store
 	changeClient *changelog.Client
@@ -172,7 +173,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	}
 	// The store's lock keeps a second process out of the data directory, so it is opened first.
 	n.store, err = storage.OpenReplaceable(storage.Options{
-		FS: slowdisk.NewFS(own.Name), Directory: n.directory, DisableCompression: n.cluster.DisableCompression, Cipher: n.cipher,
+		FS: n.storeProgress.wrapFS(slowdisk.NewFS(own.Name)), Directory: n.directory, DisableCompression: n.cluster.DisableCompression, Cipher: n.cipher,
 		CacheBytes: n.memory.getShare(storageCachePercent), Logger: n.logger, ClaimSubdirectory: n.host.clusterID.ClaimSubdirectory,
 	})
 	if err != nil {
@@ -361,7 +362,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		GetGlobalSnapshot: n.executor.GetGlobalSnapshot, Evaluate: newSQLEvaluator(engine), EstimateStepCount: sql.EstimateStepCount,
 	}, repair.BatchBudget)
 	n.logs, err = logserver.NewRunner(logserver.Config{
-		Self: n.self, Topology: n.topology, FS: slowdisk.NewFS(n.own.Name), Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote, Repairer: n.repairs,
+		Self: n.self, Topology: n.topology, FS: n.logProgress.wrapFS(slowdisk.NewFS(n.own.Name)), Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote, Repairer: n.repairs,
 		Send: n.queueLogMessage, Flush: n.transport.Flush, CompressesBatches: !n.cluster.DisableCompression,
 		IsBusy: n.gateway.IsBusy, GetKnownOwners: n.executor.GetKnownOwners,
 		ConfirmReads:  n.reads.NewForeignReadConfirmer(executor.ReadClock, n.executor.GetKnownOwners),
