@@ -75,6 +75,36 @@ func (s *followerSet) getLogTime(now txn.Time) (logTime txn.Time) {
 	return min(now, cmp.Or(logTime, now))
 }
 
+// replayTimes holds, by home, how far this node has replayed another home's log that is far behind, plus the silence of that log.
+// It is 0 for any other home.
+type replayTimes [txn.Global]txn.Time
+
+func (x *quarantineExchange) measureReplayTimes(now txn.Time) (times replayTimes) {
+	for home := range x.config.Topology.GetHomes().Without(x.location.Region).All() {
+		replayTime := now
+		for _, f := range x.followers.byHome[home] {
+			replayTime = min(replayTime, f.seal.Time.Add(now.Sub(f.heardAt)))
+		}
+		if now.Sub(replayTime) > overdueAge {
+			times[home] = replayTime
+		}
+	}
+	return times
+}
+
+// limitLogTime returns the time against which a transaction of homes is overdue. If all of them are far behind, as after a cut, it
+// is as old as their backlog. That is no reason to list it, and gateways send those homes no record.
+func (times *replayTimes) limitLogTime(logTime txn.Time, homes txn.HomeSet) txn.Time {
+	limited := logTime
+	for home := range homes.All() {
+		if times[home] == 0 {
+			return logTime
+		}
+		limited = min(limited, times[home])
+	}
+	return limited
+}
+
 func (x *quarantineExchange) exchangeQuarantines(now txn.Time, overdueAge time.Duration) {
 	if !x.timer.fire(now, quarantineInterval) {
 		return
@@ -87,7 +117,8 @@ func (x *quarantineExchange) exchangeQuarantines(now txn.Time, overdueAge time.D
 			peer.quarantine = nil
 		}
 	}
-	own := x.shards.BuildQuarantine(x.followers.getLogTime(now).Add(-overdueAge), parts)
+	logTime, times := x.followers.getLogTime(now), x.measureReplayTimes(now)
+	own := x.shards.BuildQuarantine(func(homes txn.HomeSet) txn.Time { return times.limitLogTime(logTime, homes).Add(-overdueAge) }, parts)
 	if own != x.sent || own != nil && now.HasElapsed(x.sentAt, quarantineLifetime/4) {
 		x.publishQuarantine(own)
 		x.sent, x.sentAt = own, now

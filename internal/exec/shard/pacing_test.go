@@ -28,7 +28,7 @@ func measurePeriodicWork(t *testing.T, backlogCount int) (scannedCount uint64, r
 	requestBytes, scannedCount = 0, engine.GetStatistics().ScannedCount
 	for range 100 {
 		z.runTicks(1)
-		engine.BuildQuarantine(z.now, nil)
+		engine.BuildQuarantine(useOverdueTime(z.now), nil)
 		engine.ListBlockedTimes(time.Second)
 		engine.CollectDigests()
 		engine.ListAwaitedReaders()
@@ -83,6 +83,6 @@ func TestHomeWaitsForAnotherNodeButNotForAQuarantine(t *testing.T) {
 	z.runTicks(10)
 	z.submit(txn.NoInputLimit)
 	require.True(t, engine.IsAheadOfExecution(z.now, eu, z.now, 0))
-	engine.BuildQuarantine(0, []*shard.Quarantine{{Positions: []txn.Position{first}}})
+	engine.BuildQuarantine(useOverdueTime(0), []*shard.Quarantine{{Positions: []txn.Position{first}}})
 	require.False(t, engine.IsAheadOfExecution(z.now, eu, z.now, 0))
 }

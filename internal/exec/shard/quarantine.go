@@ -30,15 +30,15 @@ type Quarantine struct {
 }
 
 // BuildQuarantine returns nil unless a transaction is blocked: it is undecided with a position time
-// below overdueBefore, or one of the quarantines of the zone's other nodes has it, or it waits for a
+// below the result of getOverdueTime for its homes, or one of the quarantines of the zone's other nodes has it, or it waits for a
 // blocked one. Only then does it pause the homes. If many transactions are pending, it may repeat its last result.
-func (e *Engine) BuildQuarantine(overdueBefore txn.Time, peers []*Quarantine) *Quarantine {
+func (e *Engine) BuildQuarantine(getOverdueTime func(txn.HomeSet) txn.Time, peers []*Quarantine) *Quarantine {
 	if !e.quarantineLimiter.tryStartScan(e.ranAt, &e.scheduler) {
 		return e.quarantine
 	}
 	var overdue []*transaction
 	for t := range e.iteratePending {
-		if t.released != 0 && (!t.isCommitted && t.position.Time < overdueBefore || isQuarantined(peers, t.position)) {
+		if t.released != 0 && (!t.isCommitted && t.position.Time < getOverdueTime(t.record.Homes) || isQuarantined(peers, t.position)) {
 			overdue = append(overdue, t)
 		}
 	}

@@ -24,11 +24,11 @@ func TestQuarantineFollowsWaitersAndEndsWithTheDecision(t *testing.T) {
 	h := newHarness(t)
 	h.submitLocal(step{Key: account, Row: buildBalance(100)})
 	payment := h.submitCrossBorder(step{Key: account, Delta: -60})
-	require.Nil(t, h.engine.BuildQuarantine(payment.Position.Time, nil), "the payment is not overdue")
-	require.Zero(t, testing.AllocsPerRun(10, func() { h.engine.BuildQuarantine(payment.Position.Time, nil) }))
+	require.Nil(t, h.engine.BuildQuarantine(useOverdueTime(payment.Position.Time), nil), "the payment is not overdue")
+	require.Zero(t, testing.AllocsPerRun(10, func() { h.engine.BuildQuarantine(useOverdueTime(payment.Position.Time), nil) }))
 
 	h.submitLocal(step{Key: account, Delta: -50})
-	quarantine := h.engine.BuildQuarantine(h.now, nil)
+	quarantine := h.engine.BuildQuarantine(useOverdueTime(h.now), nil)
 	require.Equal(t, []txn.AddBound{{Min: -110}}, quarantine.FindAddBounds(account), "the ambiguous add is blocked too")
 	require.Nil(t, quarantine.FindConflict(buildKeyFootprint(account, txn.Add)))
 	require.Nil(t, quarantine.FindConflict(buildKeyFootprint(otherAccount, txn.Write)))
@@ -39,7 +39,7 @@ func TestQuarantineFollowsWaitersAndEndsWithTheDecision(t *testing.T) {
 	copying := h.newRecord(step{Key: otherAccount, Row: buildBalance(1)})
 	copying.Footprint.Keys = append(buildKeyFootprint(account, txn.Read).Keys, copying.Footprint.Keys...)
 	h.seal(eu, copying, nil)
-	quarantine = h.engine.BuildQuarantine(h.now, nil)
+	quarantine = h.engine.BuildQuarantine(useOverdueTime(h.now), nil)
 	require.Len(t, quarantine.Positions, 3)
 	require.Equal(t, otherAccount, quarantine.FindConflict(buildKeyFootprint(otherAccount, txn.Add)))
 
@@ -49,16 +49,16 @@ func TestQuarantineFollowsWaitersAndEndsWithTheDecision(t *testing.T) {
 	decoded := shard.DecodeQuarantine(&r)
 	require.NoError(t, r.Finish())
 	require.Equal(t, quarantine.Writes.Keys, decoded.Writes.Keys)
-	require.Equal(t, quarantine, h.engine.BuildQuarantine(0, []*shard.Quarantine{decoded}), "a peer's positions are blocked here too")
+	require.Equal(t, quarantine, h.engine.BuildQuarantine(useOverdueTime(0), []*shard.Quarantine{decoded}), "a peer's positions are blocked here too")
 
 	h.seal(br, payment, nil)
-	require.Nil(t, h.engine.BuildQuarantine(h.now, []*shard.Quarantine{decoded}))
+	require.Nil(t, h.engine.BuildQuarantine(useOverdueTime(h.now), []*shard.Quarantine{decoded}))
 }
 
 func TestQuarantineCoversWrittenSpans(t *testing.T) {
 	h := newHarness(t)
 	h.submitCrossBorder(step{Key: account, IsErase: true})
-	quarantine := h.engine.BuildQuarantine(h.now, nil)
+	quarantine := h.engine.BuildQuarantine(useOverdueTime(h.now), nil)
 	child := txn.NewKey(eu, 1).AppendInt(1).AppendInt(7)
 	require.NotNil(t, quarantine.FindConflict(buildKeyFootprint(child, txn.Add)))
 	require.NotNil(t, quarantine.FindConflict(buildSpanFootprint(txn.NewKey(eu, 1), child)))
@@ -69,7 +69,7 @@ func TestQuarantineAdmitsNoAddIfTheBoundsOverflow(t *testing.T) {
 	h := newHarness(t)
 	h.submitCrossBorder(step{Key: account, Delta: math.MaxInt64})
 	h.submitCrossBorder(step{Key: account, Delta: 1})
-	require.NotNil(t, h.engine.BuildQuarantine(h.now, nil).FindConflict(buildKeyFootprint(account, txn.Add)))
+	require.NotNil(t, h.engine.BuildQuarantine(useOverdueTime(h.now), nil).FindConflict(buildKeyFootprint(account, txn.Add)))
 }
 
 func TestQuarantineSummarizesABulkWrite(t *testing.T) {
@@ -82,7 +82,7 @@ func TestQuarantineSummarizesABulkWrite(t *testing.T) {
 	record.Homes, record.View = txn.NewHomeSet(eu, br), txn.InitialView
 	record.Position = txn.NewCrossBorderPosition(txn.Seal{Time: h.now + 5}, record.ID)
 	h.seal(eu, record, nil)
-	quarantine := h.engine.BuildQuarantine(h.now, nil)
+	quarantine := h.engine.BuildQuarantine(useOverdueTime(h.now), nil)
 	require.Empty(t, quarantine.Writes.Keys)
 	last, next := txn.NewKey(eu, 1).AppendInt(keyCount), txn.NewKey(eu, 1).AppendInt(keyCount+1)
 	listOverlaps := func(footprint *txn.Footprint) []txn.Span {
@@ -92,4 +92,9 @@ func TestQuarantineSummarizesABulkWrite(t *testing.T) {
 	require.Equal(t, []txn.Span{{Start: last}}, listOverlaps(buildKeyFootprint(last, txn.Read)))
 	require.Equal(t, []txn.Span{{Start: last, End: last.GetSuccessor()}}, listOverlaps(buildSpanFootprint(last, next.GetPrefixEnd())))
 	require.Empty(t, listOverlaps(buildKeyFootprint(next, txn.Read)))
+}
+
+// useOverdueTime returns an argument of BuildQuarantine that has overdueTime for all homes.
+func useOverdueTime(overdueTime txn.Time) func(txn.HomeSet) txn.Time {
+	return func(txn.HomeSet) txn.Time { return overdueTime }
 }

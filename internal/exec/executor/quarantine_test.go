@@ -1,0 +1,77 @@
+package executor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/feed"
+)
+
+const ownHome, leadingHome, trailingHome txn.Home = 0, 1, 2
+
+// returningNode is a node whose own log is current, and whose other logs are a minute behind.
+type returningNode struct {
+	*Executor
+	t      *testing.T
+	now    txn.Time
+	serial uint64
+}
+
+func newReturningNode(t *testing.T) *returningNode {
+	config := newTestConfig(func(message.Message) {})
+	config.Topology = placement.NewUniformTopology([]string{"eu", "jp", "us"}, 1, 1)
+	x, err := New(testStartTime, config)
+	require.NoError(t, err)
+	return &returningNode{Executor: x, t: t, now: testStartTime.Add(time.Minute)}
+}
+
+// appendBatch gives home a batch with recordCount undecided transactions that also name partner.
+func (n *returningNode) appendBatch(home, partner txn.Home, sealTime txn.Time, recordCount int) {
+	f := n.followers.find(txn.Stream{Home: home})
+	batch := txn.Batch{Sequence: f.sequence + 1, Seal: txn.Seal{Time: sealTime}}
+	for index := range recordCount {
+		n.serial++
+		record := txn.Record{Header: txn.Header{ID: txn.ID{Origin: 4, Serial: n.serial}, Homes: txn.NewHomeSet(home, partner), View: txn.InitialView}}
+		record.Position = txn.NewCrossBorderPosition(txn.Seal{Time: sealTime - txn.Time(index) - 1}, record.ID)
+		record.Footprint.Keys = []txn.KeyAccess{{Key: txn.NewKey(home, 1).AppendInt(int64(n.serial)), Mode: txn.Write}}
+		batch.Entries = append(batch.Entries, txn.Entry{Index: uint32(index), Record: record.Encode()})
+	}
+	require.NoError(n.t, n.logs.appendDelivery(n.now, f, &feed.Delivery{Batch: batch}))
+}
+
+// countQuarantined lets duration pass, and returns the number of transactions in the quarantine that is then built.
+func (n *returningNode) countQuarantined(duration time.Duration) int {
+	n.now = n.now.Add(duration)
+	n.appendBatch(ownHome, 0, n.now, 0)
+	require.NoError(n.t, n.Run(n.now))
+	n.quarantines.exchangeQuarantines(n.now, n.followers.getOverdueAge(n.now))
+	return n.GetQuarantine().CountTransactions()
+}
+
+func TestQuarantineDoesNotGrowWithABacklogThatAdvances(t *testing.T) {
+	const stepCount = 10
+	for _, stepRecordCount := range []int{20, 400} {
+		n := newReturningNode(t)
+		for step := range stepCount {
+			// The logs advance at their own rates, so one gets ahead.
+			n.appendBatch(leadingHome, trailingHome, testStartTime.Add(time.Duration(step+1)*time.Second), stepRecordCount)
+			n.appendBatch(trailingHome, 0, testStartTime.Add(time.Duration(step+1)*10*time.Millisecond), 0)
+			require.Zero(t, n.countQuarantined(200*time.Millisecond))
+		}
+		require.Equal(t, stepCount*stepRecordCount, n.countQuarantined(stepCount*time.Second+overdueAge), "both logs have become silent")
+	}
+}
+
+func TestTransactionOfACurrentHomeIsQuarantinedBesideABacklog(t *testing.T) {
+	n := newReturningNode(t)
+	n.appendBatch(ownHome, trailingHome, n.now.Add(-2*overdueAge), 1)
+	n.appendBatch(leadingHome, trailingHome, n.now.Add(-2*overdueAge), 1)
+	n.appendBatch(leadingHome, 0, n.now, 0)
+	n.appendBatch(trailingHome, 0, testStartTime, 0)
+	require.Equal(t, 2, n.countQuarantined(quarantineInterval))
+}
