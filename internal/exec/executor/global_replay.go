@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -62,10 +63,15 @@ func (s *logSubscriber) tryAdmitEra(now txn.Time) bool {
 	if oldestEra := s.shards.FindOldestEra(); byteCount <= maxBytes || oldestEra != r.oldestEra {
 		r.oldestEra, r.advancedAt, r.lowestFrontier, r.allowedBytes = oldestEra, now, lowestFrontier, maxBytes
 	} else if now.HasElapsed(r.advancedAt, globalReplayTimeout) {
-		if isCatchingUp := lowestFrontier.Sub(r.lowestFrontier) > now.Sub(r.advancedAt)*5/4; !isCatchingUp {
+		if isCatchingUp := lowestFrontier.Sub(r.lowestFrontier) > now.Sub(r.advancedAt)*5/4; !isCatchingUp && !s.isExecutingIn(oldestEra) {
 			r.allowedBytes = byteCount + maxBytes/excessStepDivisor
 		}
 		r.advancedAt, r.lowestFrontier = now, lowestFrontier
 	}
 	return byteCount <= r.allowedBytes
+}
+
+// isExecutingIn reports whether a long transaction of era or an earlier one is running. It finishes without a later era.
+func (s *logSubscriber) isExecutingIn(era txn.Era) bool {
+	return s.shards.IsExecutingThrough(slices.Repeat([]txn.Seal{{Era: era, Time: txn.NoDeadline}}, s.config.Topology.GetHomes().Count()))
 }

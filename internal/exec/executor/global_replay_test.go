@@ -61,3 +61,21 @@ func TestGlobalReplayExceedsItsBoundOnlyInStepsAndForStalledHomes(t *testing.T) 
 		})
 	}
 }
+
+func TestGlobalReplayWaitsForALongTransactionOfTheOldestEra(t *testing.T) {
+	x, runTicks := newExecutorBehindGlobalLog(t)
+	x.shards.EstimateStepCount = func([]byte) int { return 1 << 30 }
+	record := txn.Record{Header: txn.Header{ID: txn.ID{Origin: 2, Serial: 2}, Homes: txn.NewHomeSet(0)}}
+	record.Footprint.Keys = []txn.KeyAccess{{Key: txn.NewKey(0, 1).AppendInt(1)}}
+	batch := txn.Batch{Seal: txn.Seal{Time: testStartTime.Add(-time.Hour)}, Entries: []txn.Entry{{Record: record.Encode()}}}
+	require.NoError(t, x.shards.Append(txn.Stream{}, &batch, nil))
+	runTicks(12*globalReplayTimeout, 0)
+	require.Less(t, x.history.MeasureSupersededBytes(), getMaxEraBytes(x.shards)+2*queuedRowBytes)
+
+	jobs := x.TakeWork().Jobs
+	require.Len(t, jobs, 1)
+	jobs[0].Run()
+	x.FinishJob(jobs[0])
+	runTicks(time.Minute, 1)
+	require.EqualValues(t, queuedEraCount, x.history.GetNewestEra())
+}
