@@ -55,3 +55,17 @@ func TestSpeculationNeverOmitsAnOrderedChange(t *testing.T) {
 	footprint.Keys = append(footprint.Keys, txn.KeyAccess{Key: buildOrderedKey(1), Mode: txn.Write})
 	require.Len(t, speculateProgram(&workspace.Observations{}, footprint, run).Writes.Keys, 2)
 }
+
+func TestDryRunRetainsNoLargeListOfOrderedChanges(t *testing.T) {
+	const partCount, partBytes = 64, 1 << 20
+	recorder := workspace.NewRecorder(mapSource{}, 0, txn.ID{})
+	recorder.StartTrace()
+	for id := range int64(partCount) {
+		require.NoError(t, recorder.Put(buildOrderedKey(id), make(row.Row, partBytes)))
+	}
+	retainedBytes := 0
+	recorder.VisitWrites(func(write workspace.Write) { retainedBytes += len(write.Row) })
+	require.Less(t, retainedBytes, partCount*partBytes/2)
+	require.Len(t, recorder.GetAccesses().BuildFootprint().Keys, partCount)
+	require.Nil(t, recorder.GetTraceEvaluator([]byte{0}), "a write set must not have the emptied rows")
+}

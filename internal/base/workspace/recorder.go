@@ -94,6 +94,8 @@ type Recorder struct {
 	held               HeldValues
 	// unchargedValueBytes is the size of the values that have been defined since the last ReportMemory.
 	unchargedValueBytes int
+	// orderedChangeBytes is the size of the rows of txn.OrderedChangeRelation that have been written.
+	orderedChangeBytes int
 	// blind is nil until AllowBlindErasures.
 	blind *blindErasures
 }
@@ -196,6 +198,12 @@ func (r *Recorder) Put(key txn.Key, value row.Row) error {
 	r.accesses.mergeKey(txn.KeyAccess{Key: key, Mode: txn.Write}, role, nil)
 	if err := cmp.Or(r.chargeMemory(key, len(value)), r.countHeldValues(key, previous.Row, value)); err != nil {
 		return err
+	}
+	if key.IsOrderedChange() {
+		if r.orderedChangeBytes += len(value); r.orderedChangeBytes > maxObservedBytes {
+			// Only a write set would use the row, and none is this large. The replay needs the memory that has been charged.
+			value, r.trace = row.Row{}, trace{}
+		}
 	}
 	return r.Buffer.Put(key, value)
 }
