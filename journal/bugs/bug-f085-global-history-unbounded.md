@@ -25,7 +25,9 @@ Short writes to the homes never showed that, since their replay takes less than 
 slowest home gains on the clock: 391 MiB. One batch for each timeout was rejected, since a cut can leave thousands of small ones. The tests are the third case of the test above,
 and `TestGlobalReplayExceedsItsBoundOnlyInStepsAndForStalledHomes`.
 
-**Not covered.** While one transaction stalls a home, the history of such a node still grows by those steps.
+**Long transactions.** One that runs in the oldest era finishes without a later one, so no step is taken meanwhile (`TestGlobalReplayWaitsForALongTransactionOfTheOldestEra`).
+
+**Not covered.** While a home's log stalls, or its transactions wait for another node, the history of such a node still grows by those steps. The node cannot tell that from a cut, in which it needs the later eras.
 
 **Cost.** In a long cut, DDL and global writes stop after 64 MiB of superseded rows or 15,000 small writes with the smallest memory, and proportionally later with more.
 

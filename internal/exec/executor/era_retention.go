@@ -20,8 +20,19 @@ func (s *logSubscriber) dropEras(now txn.Time) {
 	s.history.DropExcessEras(oldestNeeded, now.Add(-minEraRetention), getMaxEraBytes(s.shards)/2)
 }
 
-// IsGlobalHistoryFull reports whether the eras that this node cannot drop yet have reached their bound.
-func (h *Handle) IsGlobalHistoryFull() bool {
+// IsGlobalHistoryFull reports whether the eras that this node cannot drop yet have reached their bound. A quarter more is
+// allowed if usesReserve is set.
+func (h *Handle) IsGlobalHistoryFull(usesReserve bool) bool {
 	status := h.published.Load()
-	return status.history.MeasureSupersededBytes() > getMaxEraBytes(status.shards)
+	maxBytes := getMaxEraBytes(status.shards)
+	if usesReserve {
+		maxBytes += maxBytes / 4
+	}
+	return status.history.MeasureSupersededBytes() > maxBytes
+}
+
+// GetMaxGlobalRowBytes returns the globallog.Snapshot.GetRowBytes above which the global tables must not grow. A checkpoint
+// needs several times as much while it encodes them.
+func (h *Handle) GetMaxGlobalRowBytes() int {
+	return max(h.published.Load().shards.CacheBytes/2, 128<<20)
 }

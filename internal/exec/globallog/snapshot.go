@@ -21,8 +21,8 @@ type Snapshot struct {
 	rows       *btree.Map[string, row.Row]
 	modifiedAt map[txn.RelationID]txn.Position
 	digest     uint64
-	// supersededBytes is that of its snapshotBuilder.
-	supersededBytes int
+	// These are those of its snapshotBuilder.
+	supersededBytes, rowBytes int
 }
 
 // NewEmptySnapshot returns a Snapshot without rows.
@@ -71,6 +71,18 @@ func (s *Snapshot) GetModifiedAt(relation txn.RelationID) txn.Position { return 
 // GetDigest returns the sum of the hashes of all rows, which does not depend on the writes that led to them.
 func (s *Snapshot) GetDigest() uint64 { return s.digest }
 
+// GetRowBytes returns the sum of EstimateRowBytes over all rows.
+func (s *Snapshot) GetRowBytes() int { return s.rowBytes }
+
+// EstimateRowBytes returns the memory of a row in a Snapshot, or 0 for an absent one.
+func EstimateRowBytes(key txn.Key, stored row.Row) int {
+	const slotBytes = 80
+	if stored == nil {
+		return 0
+	}
+	return slotBytes + len(key) + len(stored)
+}
+
 // hashRow returns 0 for an absent row.
 func hashRow(key txn.Key, stored row.Row) uint64 {
 	if stored == nil {
@@ -92,6 +104,8 @@ type snapshotBuilder struct {
 	digest     uint64
 	// supersededBytes estimates the memory that all earlier snapshots would take beside the newest.
 	supersededBytes int
+	// rowBytes is the sum of EstimateRowBytes over rows.
+	rowBytes int
 }
 
 // These estimate the memory of a change beyond its key and row, and that of the tree nodes that a snapshot copies.
@@ -129,9 +143,10 @@ func (b *snapshotBuilder) apply(changes []change) *Snapshot {
 			previous, _ = b.rows.Set(string(c.Key), c.Row)
 		}
 		b.supersededBytes += changeOverheadBytes + len(c.Key) + len(previous)
+		b.rowBytes += EstimateRowBytes(c.Key, c.Row) - EstimateRowBytes(c.Key, previous)
 		b.digest += hashRow(c.Key, c.Row) - hashRow(c.Key, previous)
 	}
 	b.modifiedAt = modifiedAt
 	b.supersededBytes += snapshotOverheadBytes
-	return &Snapshot{rows: b.rows.Copy(), modifiedAt: modifiedAt, digest: b.digest, supersededBytes: b.supersededBytes}
+	return &Snapshot{rows: b.rows.Copy(), modifiedAt: modifiedAt, digest: b.digest, supersededBytes: b.supersededBytes, rowBytes: b.rowBytes}
 }

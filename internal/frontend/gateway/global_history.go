@@ -4,24 +4,44 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
 )
 
 // globalHistoryTimeout outlasts the retention of an era while all homes advance.
 const globalHistoryTimeout = 5 * time.Second
 
-// awaitGlobalHistory returns once the node has the memory for the rows that t would supersede, if t is a client's global
-// transaction. The gateway's own are small, and homed writes depend on those of sequences.
-func (w *writeCoordinator) awaitGlobalHistory(t *transaction) error {
+// awaitGlobalMemory returns once the node has the memory for the rows that latest adds and supersedes, if t is a client's global
+// transaction. The gateway's own are small or restore a backup, and homed writes depend on those of sequences.
+func (w *writeCoordinator) awaitGlobalMemory(t *transaction, latest *guess) error {
 	if !t.isGlobal || t.isInternal {
 		return nil
 	}
 	g := w.gateway
+	growthBytes, writesTable := measureGlobalTableWrites(latest)
+	if maxBytes := g.Executor.GetMaxGlobalRowBytes(); growthBytes > 0 && latest.era.global.GetRowBytes()+growthBytes > maxBytes {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the global tables, which every node holds in memory, would exceed %d MiB", maxBytes>>20).
+			WithHint("Delete rows, move a table out of schema global, or raise memory_mib.")
+	}
 	w.releaseSlot()
-	return w.poll(func() bool { return !g.Executor.IsGlobalHistoryFull() }, func(waited time.Duration) error {
+	// Writes to the tables must not use up the history that a REVOKE needs during a cut.
+	return w.poll(func() bool { return !g.Executor.IsGlobalHistoryFull(!writesTable) }, func(waited time.Duration) error {
 		if waited < globalHistoryTimeout && !g.isAnyHomeUnreachable() {
 			return nil
 		}
 		return sqlerr.New(sqlerr.OutOfMemory, "the earlier versions of global rows that are kept for a lagging or unreachable region have reached their bound").
 			WithHint("Retry once all regions have caught up, or raise memory_mib.")
 	})
+}
+
+// measureGlobalTableWrites returns the memory that latest adds to the global tables and their indexes, and whether it writes any of them.
+func measureGlobalTableWrites(latest *guess) (growthBytes int, writesTable bool) {
+	latest.recorder.VisitWrites(func(write workspace.Write) {
+		if write.Key.GetHome() == txn.Global && write.Key.GetRelation() >= txn.FirstUserRelationID {
+			previous, _ := latest.era.global.Get(write.Key, 0) // it fails only for another home
+			growthBytes, writesTable = growthBytes+globallog.EstimateRowBytes(write.Key, write.Row)-globallog.EstimateRowBytes(write.Key, previous), true
+		}
+	})
+	return growthBytes, writesTable
 }

@@ -28,6 +28,8 @@ func TestHistoryOfGlobalTablesIsBoundedDuringACut(t *testing.T) {
 		return getCode(err) == "53200"
 	})
 	session.query("INSERT INTO notes DEFAULT VALUES")
+	session.query("CREATE ROLE readers; GRANT SELECT ON notes TO readers")
+	session.query("REVOKE SELECT ON notes FROM readers")
 
 	require.NoError(t, cluster.Heal(t.Context()))
 	waitUntil(t, "more global writes have committed than fit in the bound", func() bool {

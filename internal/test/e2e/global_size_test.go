@@ -1,0 +1,26 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+func TestGlobalTablesCannotOutgrowTheMemory(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: 512}})
+	c := connect(t, cluster, "eu")
+	c.query("CREATE TABLE global.documents (id int PRIMARY KEY, version int, body text)")
+	buildInsert := func(firstID int) string {
+		return fmt.Sprintf("INSERT INTO global.documents SELECT id, 0, repeat('x', 1000000) FROM generate_series(%d, %d) id", firstID, firstID+29)
+	}
+	for firstID := 0; firstID < 120; firstID += 30 {
+		c.query(buildInsert(firstID))
+	}
+	c.requireCode("54000", buildInsert(120))
+	c.query("UPDATE global.documents SET version = 1 WHERE id = 0; CREATE ROLE readers")
+	c.query("DELETE FROM global.documents WHERE id < 20")
+	c.query(buildInsert(120))
+}
