@@ -36,14 +36,17 @@ func replayWideRowAtVersion4(c *cluster) string {
 	c.restartAtVersion4()
 	s := c.openSession("eu-a")
 	s.runSQL("CREATE TABLE wide (id int PRIMARY KEY, " + formatList("c%d text", ",", columnCount) + ")")
-	s.runSQL("CREATE TABLE sources (id int PRIMARY KEY, v text)")
-	s.runSQL("INSERT INTO sources VALUES (1, 'x')")
-	require.Error(c.t, c.tryAcrossWrites("INSERT INTO wide SELECT 1"+strings.Repeat(", v", columnCount)+" FROM sources", "UPDATE sources SET v = repeat('x', 20000000)"))
+	s.runSQL("CREATE TABLE sources (id int PRIMARY KEY, body text, is_copied bool)")
+	s.runSQL("INSERT INTO sources VALUES (1, repeat('x', 20000000), false)")
+	insert := "INSERT INTO wide SELECT 1" + strings.Repeat(", v", columnCount) + " FROM (SELECT CASE WHEN is_copied THEN body END AS v FROM sources OFFSET 0) s"
+	require.Error(c.t, c.tryAcrossWrites(insert, "UPDATE sources SET is_copied = true"))
 	s.runSQL("INSERT INTO wide VALUES (1) ON CONFLICT DO NOTHING")
 	replica := c.openSession("eu-b")
 	replica.continueSession(s)
 	replica.runSQL("SELECT id FROM wide")
-	if peakMiB := c.readPeakMemoryMiB("eu-b"); peakMiB > 2*c.GetSettings().MemoryMiB {
+	peakMiB := c.readPeakMemoryMiB("eu-b")
+	c.t.Logf("peak resident size of eu-b: %d MiB", peakMiB)
+	if peakMiB > 2*c.GetSettings().MemoryMiB {
 		return fmt.Sprintf("the replica used %d MiB", peakMiB)
 	}
 	return ""
