@@ -201,7 +201,7 @@ func (p *Plan) addLostCheckpoint(e ExecutorReport) {
 	slices.Sort(waiting)
 	slices.Sort(silent)
 	advice := "Keep their data directories. To copy the rows, start all nodes of the region, and a connected zone of another region " +
-		"that has as many virtual nodes. Otherwise " + lastResortAdvice
+		"that has as many virtual nodes and the same buckets on them, and is not moving any. Otherwise " + lastResortAdvice
 	if silent != nil {
 		advice = fmt.Sprintf("Start %s with its data, %s", strings.Join(silent, " or "), lastResortAdvice)
 	}

@@ -32,9 +32,9 @@ type LogSuffix struct {
 	FirstSequence uint64     `json:"first_sequence"`
 }
 
-// hasSameOwners reports whether the zones of e and other divide the buckets equally.
+// hasSameOwners reports whether the zones of e and other divide the buckets equally. It uses the maps of e, since other may have no checkpoint.
 func (e *ExecutorReport) hasSameOwners(other ExecutorReport) bool {
-	return len(e.ZoneNodes) == len(other.ZoneNodes) && e.OwnersChecksum == other.OwnersChecksum
+	return len(e.ZoneNodes) == len(other.ZoneNodes) && e.OwnersChecksum == e.OwnersChecksums[other.Region]
 }
 
 // tryAddRebuilds reports whether the region of lost can be rebuilt.
@@ -91,7 +91,8 @@ func (p *Plan) hasReplicaWithValues(e ExecutorReport) bool {
 func (p *Plan) findSourceZone(lost ExecutorReport, logs []ReplicaReport) []txn.NodeID {
 	isUnusable := func(id txn.NodeID) bool {
 		e := p.findExecutor(id)
-		return e == nil || !e.IsReady || e.NeedsSnapshot || slices.ContainsFunc(logs, func(log ReplicaReport) bool {
+		isMoving := e != nil && (slices.Contains(e.MovingRegions, e.Region) || slices.Contains(e.MovingRegions, lost.Region))
+		return e == nil || isMoving || !e.IsReady || e.NeedsSnapshot || slices.ContainsFunc(logs, func(log ReplicaReport) bool {
 			progress := e.getProgress(log.Stream)
 			return progress.Sequence+1 < log.FirstSequence || log.Home == lost.Region && log.getLastBatch().Seal.Time.Sub(progress.Seal.Time) > maxSourceLag
 		})

@@ -51,6 +51,30 @@ func TestRebuildNeedsAllReplicasAndACurrentSourceOfEqualSize(t *testing.T) {
 	}
 }
 
+// The nodes without a checkpoint report the initial map.
+func TestRebuildComparesTheBucketMapsThatItsSourceKnows(t *testing.T) {
+	for name, test := range map[string]struct {
+		checksums     map[string]string
+		movingRegions []string
+		isRebuilt     bool
+	}{
+		"both have grown":       {checksums: map[string]string{"eu": "grown", "us": "grown"}, isRebuilt: true},
+		"only eu has changed":   {checksums: map[string]string{"eu": "grown"}},
+		"only us has changed":   {checksums: map[string]string{"us": "grown"}},
+		"eu has started a move": {movingRegions: []string{"eu"}},
+		"us has started a move": {movingRegions: []string{"us"}},
+	} {
+		reports := listReportsWithLostCheckpoints()
+		for _, report := range reports[3:] {
+			e := &report.Executors[0]
+			e.OwnersChecksum, e.OwnersChecksums, e.MovingRegions = test.checksums["us"], test.checksums, test.movingRegions
+		}
+		plan := buildPlanForEU(reports...)
+		require.Equal(t, test.isRebuilt, len(plan.rebuilds) > 0, name)
+		require.Equal(t, test.isRebuilt, len(plan.Obstacles) == 0, name)
+	}
+}
+
 // Such a node reports that it needs a snapshot only once the log has a leader.
 func TestPlanFindsTheCheckpointsThatALogHasTruncated(t *testing.T) {
 	for sequence, isLost := range map[uint64]bool{48: true, 49: false} {

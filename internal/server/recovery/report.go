@@ -90,6 +90,9 @@ type ExecutorReport struct {
 	DiscardingNodes []txn.NodeID `json:"discarding_nodes"`
 	// OwnersChecksum identifies the bucket map of its region. It is empty for the map that a new region of that size has.
 	OwnersChecksum string `json:"owners_checksum,omitempty"`
+	// OwnersChecksums has that of each region by name, and MovingRegions those that are moving buckets, as far as it knows the global log.
+	OwnersChecksums map[string]string `json:"owners_checksums,omitempty"`
+	MovingRegions   []string          `json:"moving_regions,omitempty"`
 	// ZoneNodes is the virtual nodes of its zone, in the order of their buckets.
 	ZoneNodes    []txn.NodeID `json:"zone_nodes"`
 	IsReady      bool         `json:"ready"`

@@ -53,9 +53,17 @@ func (v VirtualNode) BuildExecutorReport(x *executor.Executor) ExecutorReport {
 	for _, id := range v.Topology.ListBucketReplicas(v.ID) {
 		report.Replicas[id] = v.GetHostName(id)
 	}
-	if owners := x.GetBucketMaps().GetState(location.Region).Owners; *owners != *placement.NewModuloOwners(len(report.ZoneNodes)) {
-		report.OwnersChecksum = filesync.FormatChecksum(fmt.Append(nil, *owners))
+	report.OwnersChecksums = map[string]string{}
+	for region := range v.Topology.GetRegions().All() {
+		name, state := v.Topology.GetHomeName(region), x.GetBucketMaps().GetState(region)
+		if *state.Owners != *placement.NewModuloOwners(len(v.Topology.ListZoneNodes(region, 0))) {
+			report.OwnersChecksums[name] = filesync.FormatChecksum(fmt.Append(nil, *state.Owners))
+		}
+		if state.Phase != placement.Stable {
+			report.MovingRegions = append(report.MovingRegions, name)
+		}
 	}
+	report.OwnersChecksum = report.OwnersChecksums[report.Region]
 	x.GetViews().Encode((*codec.Writer)(&report.Views))
 	for _, progress := range x.ListStreamProgress() {
 		report.Streams = append(report.Streams, StreamReport{
