@@ -32,13 +32,16 @@ func compareLargeDocumentsAtVersion4(c *cluster) string {
 
 // eu-b has no client, so only the replay uses its memory.
 func replayWideRowAtVersion4(c *cluster) string {
-	const columnCount = 60
+	const columnCount = 30
 	c.restartAtVersion4()
 	s := c.openSession("eu-a")
 	s.runSQL("CREATE TABLE wide (id int PRIMARY KEY, " + formatList("c%d text", ",", columnCount) + ")")
 	s.runSQL("CREATE TABLE sources (id int PRIMARY KEY, body text, is_copied bool)")
 	s.runSQL("INSERT INTO sources VALUES (1, repeat('x', 20000000), false)")
-	insert := "INSERT INTO wide SELECT 1" + strings.Repeat(", v", columnCount) + " FROM (SELECT CASE WHEN is_copied THEN body END AS v FROM sources OFFSET 0) s"
+	// A replay may take twice the steps of its dry run, which the loop provides.
+	insert := `DECLARE v text; BEGIN FOR i IN 1..4000000 LOOP END LOOP;
+		SELECT CASE WHEN is_copied THEN body END INTO v FROM sources;
+		INSERT INTO wide VALUES (1` + strings.Repeat(", v", columnCount) + "); END"
 	require.Error(c.t, c.tryAcrossWrites(insert, "UPDATE sources SET is_copied = true"))
 	s.runSQL("INSERT INTO wide VALUES (1) ON CONFLICT DO NOTHING")
 	replica := c.openSession("eu-b")
