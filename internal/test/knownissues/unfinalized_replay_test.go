@@ -32,7 +32,7 @@ func compareLargeDocumentsAtVersion4(c *cluster) string {
 
 // eu-b has no client, so only the replay uses its memory.
 func replayWideRowAtVersion4(c *cluster) string {
-	const columnCount = 30
+	const columnCount = 60
 	c.restartAtVersion4()
 	s := c.openSession("eu-a")
 	s.runSQL("CREATE TABLE wide (id int PRIMARY KEY, " + formatList("c%d text", ",", columnCount) + ")")
