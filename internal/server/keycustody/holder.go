@@ -30,6 +30,7 @@ type custody struct {
 	hasReadAllValues bool
 	// nextRetentionAt is when sendRetainedKeys is due.
 	nextRetentionAt time.Duration
+	loop            restartLoop
 }
 
 // newCustody assumes that an earlier process has just set a fence, and has granted a lease as late as keyFile.Silences allows.
@@ -165,6 +166,9 @@ func (m *machine) answerOwner(c *custody, r *request) reply {
 	answer := m.describeRecord(r)
 	// An owner that reaches only foreign holders learns of no erasure, so it must not keep its key alive through them.
 	if !c.isSibling && !slices.ContainsFunc(c.peers, func(p *peer) bool { return p.isSibling && m.now >= p.suspectsUntil }) {
+		return answer
+	}
+	if m.isInRestartLoop(c, r) {
 		return answer
 	}
 	c.renewedAt, c.verification, answer.RenewsLease = m.now, nil, answer.State == keyStored

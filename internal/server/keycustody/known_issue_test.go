@@ -17,12 +17,10 @@ func describeKeptKey(c *testCluster, file keyFile) string {
 func TestKnownIssueF1762(t *testing.T) {
 	c, owner, _, _ := startTestCluster(t)
 	file := owner.file
-	owner.isLagging = true
-	for range 10 {
+	owner.isLagging, owner.catchUpDuration = true, testDeadline
+	for range 4 {
 		owner.startProcess()
-		c.runFor(testDeadline / 10)
-		owner.machine = nil
-		c.runFor(testDeadline / 10)
+		c.runFor(testDeadline / 2)
 	}
 	knownissues.RequireViolation(t, "F1762", describeKeptKey(c, file), `^the key remains`)
 }

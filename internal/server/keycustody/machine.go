@@ -34,6 +34,8 @@ type Replica interface {
 	IsFollowingLog() bool
 	// IsDiskStalled reports whether a write to the node's files has made no progress for a long time, while both siblings have.
 	IsDiskStalled() bool
+	// HasPurged reports whether the node follows its home's log, and this process has purged what earlier ones have left.
+	HasPurged() bool
 	// FindBarrier returns a seal that covers every batch that the home has committed or this node has appended. It returns
 	// the zero Seal if that is unknown.
 	FindBarrier() txn.Seal

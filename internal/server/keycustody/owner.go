@@ -64,10 +64,12 @@ func (m *machine) advanceOwnership(hasPlainFiles bool) {
 		m.Logger.Info("the key of the personal files is now stored only on other nodes", "key_id", own.ID)
 		m.scheduleRequests()
 	}
+	hasPurged := m.GetClusterVersion() >= 5 && m.Replica.HasPurged()
 	for _, p := range m.holders {
 		r := request{
 			header: header{Owner: m.Self, KeyID: own.ID}, Epoch: own.Epoch,
 			NeedsKey: m.key == nil, IsExternal: own.LocalCopy == nil, AnsweredFence: p.answeredFence, ConfirmedEpoch: m.findConfirmedEpoch(p),
+			HasPurged: hasPurged,
 		}
 		if p.reply != nil && p.reply.State != keyStored {
 			r.Key = m.key

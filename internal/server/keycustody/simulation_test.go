@@ -32,6 +32,8 @@ type testNode struct {
 	clock   time.Duration
 	// scanDuration is the time from the start of an absence until the node has read all values.
 	scanDuration time.Duration
+	// catchUpDuration is the least time from a start until the node has purged.
+	catchUpDuration time.Duration
 
 	valueCount int
 	// wipedCount is the valueCount that a wipe has taken.
@@ -96,6 +98,13 @@ func (n *testNode) hasKey() bool { return n.isRunning() && n.machine.key != nil 
 func (n *testNode) IsFollowingLog() bool { return false }
 
 func (n *testNode) IsDiskStalled() bool { return n.isDiskStalled }
+
+// HasPurged needs a sibling, which makes a quorum.
+func (n *testNode) HasPurged() bool {
+	c, first := n.cluster, int(n.config.Self-1)/3*3
+	return n.hasKey() && n.clock-n.machine.startedAt > max(n.catchUpDuration, testDeadline/8) &&
+		slices.ContainsFunc(c.nodes[first:first+3], func(other *testNode) bool { return c.canReplicate(n, other) })
+}
 
 func (n *testNode) FindBarrier() txn.Seal {
 	return txn.Seal{Era: 1, Time: txn.Time(n.valueCount)}

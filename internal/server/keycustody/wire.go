@@ -25,6 +25,8 @@ type request struct {
 	Key        *keyBytes `json:"key,omitempty"`
 	NeedsKey   bool      `json:"needs_key,omitempty"`
 	IsExternal bool      `json:"external,omitempty"`
+	// HasPurged is the result of Replica.HasPurged, from cluster version 5.
+	HasPurged bool `json:"has_purged,omitempty"`
 	// AnsweredFence is the last reply.Fence of this holder. Epoch has risen since the owner learned of it.
 	AnsweredFence uint64 `json:"answered_fence,omitempty"`
 	// ConfirmedEpoch is the highest at which another holder has reported that it stores the key.

@@ -148,6 +148,11 @@ func (n *node) queueLogMessage(m message.Message) {
 // IsFollowingLog implements keycustody.Replica.
 func (n *node) IsFollowingLog() bool { return n.isAssembled.Load() && n.isOwnHomeCurrent() }
 
+// HasPurged implements keycustody.Replica.
+func (n *node) HasPurged() bool {
+	return n.IsFollowingLog() && n.executor.IsCaughtUp() && n.executor.GetCheckpointCount() > 0 && !n.purge.IsPurgingAfterAbsence()
+}
+
 // FindBarrier implements keycustody.Replica.
 func (n *node) FindBarrier() txn.Seal {
 	if !n.isAssembled.Load() {
