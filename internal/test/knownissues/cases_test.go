@@ -33,6 +33,9 @@ var testCases = []testCase{
 	{"F011", eraseAfterCopyAndSwap, oneRegion, deterministic, `^55000.*belonged to another subject`},
 
 	// Memory and availability.
+	newPackageCase("F780"),
+	{"F965", compareLargeDocumentsAtVersion4, compressedRegion, deterministic, `^the write exceeds its steps, and commits$`},
+	{"F1340", replayWideRowAtVersion4, compressedRegion, race, `^the replica used \d+ MiB`},
 	{"F1484", cutOffFirstRegionPastRetentionOfWorld, shortRetentionRegions, race, `^55000`},
 	{"F1573", exchangeUniqueValuesBeforePublication, oneRegion, deterministic, `^the slot omits the update`},
 	{"F850", exchangeUniqueValuesBetweenSlices, nil, deterministic, `^the consumer has a unique value twice$`},
@@ -41,11 +44,12 @@ var testCases = []testCase{
 	{"F1613", writeAboveIndexEntryInDoubt, twoRegions, race, `^55P03`},
 	newPackageCase("F1632"),
 	{"F1560", killGatewayAfterAnnouncement, threeRegions, race, `^55R01`},
+	{"F1804", writeGlobalTableThroughLongCut, threeRegions, deterministic, `^53200`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
+	{"F1803", growValuesUnderBulkUpdate, oneGiBRegion, deterministic, `^the update commits, and its repetition gets 54000`},
 	{"F1722", readLedgerAfterDeletionOfAllBackups, oneRegion, deterministic, `^a new process keeps every erasure in memory$`},
-	{"F1574", deleteLargeTableWithOrderedChanges, oneGiBRegion, race, `^the gateway used \d+ MiB`},
 	newPackageCase("F085"),
 	{"F084", replayLargeInsert, lowMemoryRegion, race, `^the replica used \d+ MiB`},
 	{"F271", loopWithLimitOutsideLockingQuery, compressedRegion, deterministic, `^53200`},

@@ -74,19 +74,6 @@ func cutOffFirstRegionBesideSyncSlot(c *cluster) string {
 
 var oneGiBRegion = &devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: 1024}
 
-func deleteLargeTableWithOrderedChanges(c *cluster) string {
-	s := c.openSession("eu-a")
-	s.runSQL("CREATE TABLE events (id int, body text); CREATE TABLE outbox (id int PRIMARY KEY); CREATE PUBLICATION everything FOR ALL TABLES")
-	for range 5 {
-		s.runSQL("INSERT INTO events SELECT g, repeat('x', 53000) FROM generate_series(1, 1000) g")
-	}
-	s.runSQL("DELETE FROM events; INSERT INTO outbox VALUES (1); DELETE FROM outbox")
-	if peakMiB := c.readPeakMemoryMiB("eu-a"); peakMiB > c.GetSettings().MemoryMiB*3/2 {
-		return fmt.Sprintf("the gateway used %d MiB", peakMiB)
-	}
-	return ""
-}
-
 func (c *cluster) readPeakMemoryMiB(selector string) int {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.GetNode(selector).PID))
 	require.NoError(c.t, err)

@@ -85,12 +85,12 @@ ALTER TABLE fares DROP n
 SELECT * FROM fare_rows; SELECT * FROM fare_summary; SELECT * FROM joined_fares
 
 -- A cast of a clock keyword is not immutable, so an index refuses it, and an update tests its constraint again.
-CREATE TABLE vouchers (id int PRIMARY KEY, note text, expires timestamp CHECK (expires >= ('now'::text)::timestamp), keyword text, starts time CHECK (starts = keyword::time))
-! CREATE INDEX ON vouchers (id) WHERE expires > ('now'::text)::timestamp
-! CREATE INDEX ON vouchers ((expires::date - ('today'::text)::date))
-INSERT INTO vouchers VALUES (1, NULL, localtimestamp, NULL, NULL), (2, NULL, NULL, 'now', localtime)
-! UPDATE vouchers SET note = 'used' WHERE id = 1
-! UPDATE vouchers SET note = 'used' WHERE id = 2
+CREATE TABLE timed_passes (id int PRIMARY KEY, note text, expires timestamp CHECK (expires >= ('now'::text)::timestamp), keyword text, starts time CHECK (starts = keyword::time))
+! CREATE INDEX ON timed_passes (id) WHERE expires > ('now'::text)::timestamp
+! CREATE INDEX ON timed_passes ((expires::date - ('today'::text)::date))
+INSERT INTO timed_passes VALUES (1, NULL, localtimestamp, NULL, NULL), (2, NULL, NULL, 'now', localtime)
+! UPDATE timed_passes SET note = 'used' WHERE id = 1
+! UPDATE timed_passes SET note = 'used' WHERE id = 2
 
 -- A * in a row constructor of a WHEN clause has the columns of the trigger's creation.
 CREATE TABLE gates (id int PRIMARY KEY, "Lane" int); INSERT INTO gates VALUES (1, 1)
