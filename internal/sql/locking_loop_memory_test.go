@@ -29,6 +29,9 @@ func TestLockingLoopDoesNotHoldItsTableInMemory(t *testing.T) {
 		"SELECT * FROM jobs ORDER BY priority, id LIMIT 15 FOR UPDATE",
 		"SELECT * FROM jobs WHERE priority = 0 ORDER BY id LIMIT 15 FOR UPDATE",
 		"SELECT * FROM (SELECT * FROM jobs ORDER BY priority, id LIMIT 15 FOR UPDATE) due",
+		"SELECT * FROM (SELECT * FROM jobs ORDER BY priority, id FOR UPDATE) due LIMIT 15",
+		"WITH due AS (SELECT * FROM jobs ORDER BY priority, id FOR UPDATE) SELECT * FROM (SELECT * FROM due) s LIMIT 15",
+		"SELECT * FROM (SELECT * FROM jobs ORDER BY priority, id LIMIT 15 FOR UPDATE) due FOR UPDATE",
 		"WITH due AS (SELECT * FROM jobs ORDER BY priority, id LIMIT 15 FOR UPDATE) SELECT * FROM due",
 		"SELECT * FROM (SELECT * FROM jobs WHERE priority = 0 FOR UPDATE) due",
 	} {

@@ -103,6 +103,19 @@ func (b *compiler) markLockingQueries(q *query) {
 	}
 }
 
+// pushLimitToLockingQuery gives the LIMIT of q, the query of a loop, to the streamed inputs through which each row reaches its result.
+// A locking query among them then needs only that many rows of its sort.
+func pushLimitToLockingQuery(q *query) {
+	isRepeatable := func(limit *expr) bool {
+		return limit != nil && !limit.contains(func(node *expr) bool { return node.op == opSubquery || node.op == opRoutine })
+	}
+	for input := q.findStreamedInput(); input != nil && len(q.lockedKeys) == 0; q, input = input, input.findStreamedInput() {
+		if input.limit == nil && isRepeatable(q.limit) && q.offset == nil && len(q.where)+len(q.order)+len(q.targetSets) == 0 {
+			input.limit = q.limit
+		}
+	}
+}
+
 // findStreamedInput returns the subquery or common table that is the only source of q and has no other reader. It returns
 // nil if there is none, or if PostgreSQL may read it whole first. A subquery in WHERE can become a join there.
 func (q *query) findStreamedInput() *query {

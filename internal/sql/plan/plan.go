@@ -168,6 +168,9 @@ func (b *compiler) bindSelect(statement *pg_query.SelectStmt, into []Column) fun
 		b.isInterleaved, b.needsSnapshot, b.writes.hasAllTables = true, true, true
 	} else if b.scope.IsLoopQuery && b.lockingQueryCount > 0 {
 		b.isInterleaved = true
+		if b.scope.ClusterVersion >= 5 && b.lockingQueryCount == 1 {
+			pushLimitToLockingQuery(q)
+		}
 		if q.limit != nil || len(q.lockedKeys) == 0 || b.lockingQueryCount > 1 {
 			// The omitted rows decide how many others are read.
 			b.needsSnapshot, b.writes.hasAllTables = true, true
