@@ -5,8 +5,8 @@
 - **Cause:** Its sort kept all rows, in case the loop omitted some. Its scan buffered rows before `WHERE`.
 - **Fix:** The only locking query of a loop computes the rows up to its `LIMIT`, with a bounded sort and unbuffered scans. If it omits one, it runs again on the statement's snapshot with eight times the limit. Other chunked scans apply a condition without a subquery before they buffer.
 - **Tests:** `TestLockingLoopDoesNotHoldItsTableInMemory`, and the suite `unfetched rows` in `difftest` for the results.
-- **Cost:** With two locking queries, or a `LIMIT` outside the locking subquery, a sort's input is still held in memory. An inner locking query omits other rows in a further run, so the outer one cannot be repeated.
-- **Remains:** That cost. `loopWithLimitOutsideLockingQuery`, an expected failure, gets 53200 on a table of 600 MB. Two locking queries also plan an unbounded sort, but got no error on that table, for an unknown reason.
+- **A `LIMIT` outside the locking subquery:** From cluster version 5 it also applies to the subquery, unless a `WHERE`, `ORDER BY` or `OFFSET` lies between them. Such a sort holds all its rows with or without `FOR UPDATE`, under the ordinary limit of a statement.
+  By the code, a second `FOR UPDATE` around the subquery locks no further relation, so it plans no second locking query. The same test covers both forms.
 
 ## A further run gave other rows
 
