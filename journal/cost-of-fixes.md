@@ -66,6 +66,13 @@ The same benchmark, with the fixes through `2a56c76d`:
 | `a83b7af` | 887; 716; 673 | 13.7; 12.8; 12.9 | 24.8; 20.4; 20.6 | 262; 259; 259 |
 | `2a56c76d` | 738; 689; 682 | 12.8; 13.1; 12.8 | 20.6; 21.2; 20.6 | 259; 259; 258 |
 
-All six exited 0, and the builds again differ by less than the runs of one.
+With the fixes through `475d3962`, which add a UUID key to each logged program, holder limits to replayed records, and a schema era to each batch:
+
+| Build | CPU time of a whole run, s | Local p50, ms | Local p99, ms | Cross-border p50, ms |
+|---|---|---|---|---|
+| `a83b7af` | 806; 687; 662 | 13.2; 12.9; 12.7 | 23.2; 20.9; 20.4 | 260; 258; 258 |
+| `475d3962` | 695; 695; 670 | 12.8; 13.0; 12.7 | 20.5; 20.8; 20.3 | 258; 258; 258 |
+
+All twelve exited 0, and the builds again differ by less than the runs of one.
 
 That workload has no backup, slot, trigger or interactive transaction, so the fixes to those are not timed. Each bug's file states its other costs.

@@ -12,6 +12,6 @@ func sleepAfterSetvalAndUnlock(c *cluster) string {
 	}()
 	c.waitUntil("the transaction sleeps", func() bool { return waiter.runSQL("SELECT pg_try_advisory_xact_lock(4965)") == "f" })
 	_, err := waiter.trySQL("SET lock_timeout = '2s'; SELECT pg_advisory_xact_lock(4964)")
-	<-sleeperError
+	c.t.Logf("the sleeping transaction: %v", <-sleeperError)
 	return describeError(err)
 }

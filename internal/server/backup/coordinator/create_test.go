@@ -1,7 +1,7 @@
 package coordinator
 
 import (
-	"fmt"
+	"errors"
 	"io"
 	"net"
 	"sync/atomic"
@@ -35,7 +35,7 @@ func TestBackupThatTheFirstNodeRefusesOccupiesNoOtherNode(t *testing.T) {
 }
 
 func TestBackupStartsAgainOnlyAfterAnOverflow(t *testing.T) {
-	failures, attemptCount := []error{fmt.Errorf("node eu-a-1: %v", storage.ErrTooManyChanges), io.ErrUnexpectedEOF}, 0
+	failures, attemptCount := []error{errors.New("node eu-a-1: " + storage.ErrTooManyChanges.Error()), io.ErrUnexpectedEOF}, 0
 	_, err := new(Cluster).retryOverflows(t.Context(), func() (Backup, error) {
 		attemptCount++
 		return Backup{}, failures[attemptCount-1]
