@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/kv/kvtest"
+	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
 func TestReferenceToADroppedColumnResolvesToNull(t *testing.T) {
@@ -32,13 +35,28 @@ func TestChangeOfAnOwnerOrAKeyClearsDroppedValues(t *testing.T) {
 		require.NotContains(t, runCase(d, text), "ERROR")
 	}
 	require.Equal(t, 3, d.countRowsWithReferences())
+	before := d.store.Clone()
 	require.NotContains(t, runCase(d, "UPDATE cards SET rider_id = 2 WHERE id = 1; UPDATE coupons SET code = 'b'"), "ERROR")
 	require.Equal(t, 1, d.countRowsWithReferences())
+	require.Equal(t, 1, d.countValueRemovals(before))
+	require.NotContains(t, runCase(d, "UPDATE uses SET id = id"), "ERROR")
+	require.Zero(t, d.countRowsWithReferences())
+	require.Zero(t, d.countValueRemovals(before), "a change feed must send the update")
 }
 
 func (d *testDatabase) countRowsWithReferences() (count int) {
 	for _, stored := range d.store.All() {
 		if stored.HasReference() {
+			count++
+		}
+	}
+	return count
+}
+
+func (d *testDatabase) countValueRemovals(before *kvtest.Store) (count int) {
+	for key, stored := range d.store.All() {
+		previous, err := before.Get(key, 0)
+		if require.NoError(d.t, err); table.IsValueRemoval(previous, stored) {
 			count++
 		}
 	}

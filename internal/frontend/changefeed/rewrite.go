@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
 // A subscriber repeats a conversion or ADD PRIMARY KEY itself, so the writes of those are not sent. It cannot repeat a volatile default.
@@ -72,7 +73,8 @@ func (d *decoder) selectRemainder(r *relation, write *changelog.Change) rowChang
 		previous, earlier = last.Row, last.Table
 	case !r.isRewritten && d.transaction.ordered.revertedKeys[write.Key.ViewString()] && bytes.Equal(write.Row, write.Previous):
 		return rowChange{Change: write}
-	case r.isHiddenWrite(write):
+	case table.IsValueRemoval(write.Previous, write.Row):
+		// The purge writes even a table that a staged change has locked.
 		return rowChange{Change: write}
 	case !r.isRewritten || r.isResent:
 		return rowChange{relation: r, Change: write}

@@ -296,11 +296,32 @@ func (f DroppedFields) ClearRows(ctx *eval.Context, keys []txn.Key) error {
 	return nil
 }
 
+// removalMark replaces the reference in a dropped field. A statement writes NULL there, so a change feed can tell the two apart.
+var removalMark = value.NewInt(0)
+
+// IsValueRemoval reports whether next is previous without some values of dropped personal columns, and no statement has written it.
+func IsValueRemoval(previous, next row.Row) (isRemoval bool) {
+	for len(previous) > 0 && len(next) > 0 {
+		var previousField, nextField row.Row
+		previousField, previous = splitField(previous)
+		if nextField, next = splitField(next); bytes.Equal(previousField, nextField) {
+			continue
+		}
+		if isRemoval = previousField.HasReference() && bytes.Equal(nextField, removalMark.AppendField(nil)); !isRemoval {
+			return false
+		}
+	}
+	return isRemoval && len(previous) == len(next)
+}
+
 func (f DroppedFields) clearRow(ctx *eval.Context, stored Stored) error {
-	cleared := stored.Row
+	cleared, replacement := stored.Row, value.Null
+	if ctx.ClusterVersion >= 5 {
+		replacement = removalMark
+	}
 	for _, field := range f {
 		if getField(cleared, field).Tag == row.TagReference {
-			cleared = replaceField(cleared, field, value.Null)
+			cleared = replaceField(cleared, field, replacement)
 		}
 	}
 	if bytes.Equal(cleared, stored.Row) {
