@@ -131,7 +131,7 @@ func EstimateStepCount(program []byte) int {
 	if len(program) < 2 || program[0] < 2 || program[0] > byte(clusterversion.Max) {
 		return 0
 	}
-	return 1 << min(program[1], maxExponent) / 2
+	return 1 << min(program[1]&^programHasUUIDKey, maxExponent) / 2
 }
 
 func encodeTimeZone(w *codec.Writer, zone *time.Location) {

@@ -23,6 +23,7 @@ func TestUUIDDoesNotFollowFromSeedAndStartTime(t *testing.T) {
 		run.calls = append(run.calls, call)
 		run.runCall(d.loadCatalog(), call, Reconnaissance)
 		require.NoError(t, run.err)
+		require.Less(t, EstimateStepCount(run.EncodeProgram(run.calls)), 1<<10, "the key's flag is no part of the step exponent")
 		expected := formatOutcome(run, run.results, nil)
 		_, replayed, err := d.replayRun(run)
 		require.Equal(t, expected, formatOutcome(run, replayed, err))

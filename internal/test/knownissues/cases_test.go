@@ -40,6 +40,7 @@ var testCases = []testCase{
 	{"F1573", exchangeUniqueValuesBeforePublication, oneRegion, deterministic, `^the slot omits the update`},
 	{"F850", exchangeUniqueValuesBetweenSlices, nil, deterministic, `^the consumer has a unique value twice$`},
 	{"F1575", cutOffFirstRegionBesideSyncSlot, twoRegions, deterministic, `^the consumer has \[\]$`},
+	{"F1689", synchronizeBesideAnUnconfirmedTruncation, twoRegions, deterministic, `^55P03`},
 	{"F936", truncateBesideAnUnreadSlot, nil, deterministic, `^the consumer has \[\]$`},
 	{"F1613", writeAboveIndexEntryInDoubt, twoRegions, race, `^55P03`},
 	newPackageCase("F1632"),

@@ -95,3 +95,13 @@ func removeWrittenTableFromPublication(c *cluster) string {
 	}
 	return ""
 }
+
+func synchronizeBesideAnUnconfirmedTruncation(c *cluster) string {
+	s, connection := c.openSession("eu"), c.openReplication()
+	defer func() { _ = connection.Close(context.Background()) }()
+	s.runSQL("CREATE TABLE scratch (home region, id int, PRIMARY KEY (home, id)); CREATE TABLE riders (id int PRIMARY KEY); CREATE PUBLICATION riders FOR TABLE riders")
+	c.createSlot("us", "unread")
+	s.runSQL("TRUNCATE scratch")
+	require.NoError(c.t, connection.Exec(c.t.Context(), "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").Close())
+	return describeError(connection.Exec(c.t.Context(), "CREATE_REPLICATION_SLOT synced LOGICAL pgoutput USE_SNAPSHOT").Close())
+}

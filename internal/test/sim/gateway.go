@@ -121,7 +121,7 @@ func (h *gatewayHost) AbandonSubmission(request *executor.Submission) {
 func (h *gatewayHost) ReadClock() txn.Time { return h.node.readClock(h.node.simulation.now) }
 
 // DrawUUIDKey implements gateway.Runtime. The seed of a transaction already makes its UUIDs distinct.
-func (h *gatewayHost) DrawUUIDKey() builtin.UUIDKey { return builtin.UUIDKey{} }
+func (h *gatewayHost) DrawUUIDKey() builtin.UUIDKey { return builtin.UUIDKey{1} }
 
 // Now implements gateway.Runtime. Time stands still during a turn, so it also ends a session that spins on its deadline.
 func (h *gatewayHost) Now() time.Time {
