@@ -145,6 +145,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Request metrics and the cluster's status](operator-visibility.md)
 - [Statement statistics, activity and `EXPLAIN ANALYZE`](statement-statistics.md)
 - [The final check](final-check.md): each promise with its evidence and its exceptions.
+- [The problems that the documents of `a83b7af` admitted](admitted-problems.md), each with a verdict.
 - [The fault test's checker](fault-checker.md)
 - [How many clusters the tests run at once](test-load.md)
 - [A test for where features meet](mixed-features-test.md)

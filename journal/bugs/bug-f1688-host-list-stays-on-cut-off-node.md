@@ -7,4 +7,4 @@
 - **Fix:** Such a session reports `in_hot_standby = on`, and shows `transaction_read_only = on` outside a block, until the node reaches its home again.
 - **Rejected:** Refusing the login would help a URL without the attribute too. But the node cannot tell its own isolation from the loss of the other two zones, where it alone serves `stale` reads and outcomes.
 - **Cost:** With the attribute, no connection succeeds while two zones are down.
-- **Test:** `TestClientWithAListOfHostsSkipsAnIsolatedGateway`, with pgx. JDBC was not tested.
+- **Test:** `TestClientWithAListOfHostsSkipsAnIsolatedGateway`, with pgx. JDBC was not tested. The expected failure `F1688` shows a URL without the attribute.

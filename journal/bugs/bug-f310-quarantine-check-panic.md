@@ -4,4 +4,4 @@
 - **Symptom:** A nil dereference in `awaitPage`. A client's connection would end with XX000; the gateway's own sessions recover no panic.
 - **Cause:** `awaitPendingWrites` reads at the gateway's frontier without a snapshot. An owner that has no version that old, as after a restart, answers `ReadTooOld`, and `awaitPage` then used the missing snapshot.
 - **Fix:** Without a snapshot the read is repeated at the owner's frontier. The other readers without one use `ReadGuessing`, which never gets that answer.
-- **Test:** `TestQuarantineCheckSurvivesAnOwnerWithOnlyNewerVersions` runs that seed, and panics without the fix. It does not force the order of events, so a change of the schedules can make it miss the case.
+- **Test:** `TestQuarantineCheckSurvivesAnOwnerWithOnlyNewerVersions` runs that seed. It panicked without the fix, but the schedules have changed, and it now passes without it. No test forces the order of events.

@@ -42,6 +42,7 @@ var testCases = []testCase{
 	{"F1575", cutOffFirstRegionBesideSyncSlot, twoRegions, deterministic, `^the consumer has \[\]$`},
 	{"F1689", synchronizeBesideAnUnconfirmedTruncation, twoRegions, deterministic, `^55P03`},
 	{"F936", truncateBesideAnUnreadSlot, nil, deterministic, `^the consumer has \[\]$`},
+	{"F1688", connectToListOfHostsInCut, oneRegion, race, `^55R01`},
 	{"F1613", writeAboveIndexEntryInDoubt, twoRegions, race, `^55P03`},
 	newPackageCase("F1632"),
 	{"F1560", killGatewayAfterAnnouncement, threeRegions, race, `^55R01`},
@@ -53,7 +54,6 @@ var testCases = []testCase{
 	{"F1722", readLedgerAfterDeletionOfAllBackups, oneRegion, deterministic, `^a new process keeps every erasure in memory$`},
 	newPackageCase("F085"),
 	{"F084", replayLargeInsert, lowMemoryRegion, race, `^the replica used \d+ MiB`},
-	{"F271", loopWithLimitOutsideLockingQuery, compressedRegion, deterministic, `^53200`},
 
 	// False errors and misleading reports.
 	{"F889", upsertReferenceThroughReadingTrigger, nil, deterministic, `^42501.*a reference cannot be stored`},

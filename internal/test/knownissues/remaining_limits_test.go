@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 )
 
@@ -61,4 +63,20 @@ func requestStatusOfSpare(c *cluster) string {
 		return fmt.Sprintf("the spare answers %d", response.StatusCode)
 	}
 	return ""
+}
+
+func connectToListOfHostsInCut(c *cluster) string {
+	c.openSession("eu").runSQL("CREATE TABLE rides (id int)")
+	config, err := pgx.ParseConfig(c.GetNode("eu-a").SQLURL)
+	require.NoError(c.t, err)
+	next, err := pgx.ParseConfig(c.GetNode("eu-b").SQLURL)
+	require.NoError(c.t, err)
+	config.Fallbacks = []*pgconn.FallbackConfig{{Host: next.Host, Port: next.Port}}
+	c.isolateNodes("eu-a")
+	c.openSession("eu-b").runSQL("INSERT INTO rides VALUES (1)")
+	connection, err := pgx.ConnectConfig(c.t.Context(), config)
+	require.NoError(c.t, err)
+	defer func() { _ = connection.Close(c.t.Context()) }()
+	_, err = connection.Exec(c.t.Context(), "SELECT count(*) FROM rides")
+	return describeError(err)
 }

@@ -41,17 +41,3 @@ func replayLargeInsert(c *cluster) string {
 	}
 	return ""
 }
-
-// The table exceeds the sessions' memory.
-func loopWithLimitOutsideLockingQuery(c *cluster) string {
-	const rowCount, batchSize = 60000, 500
-	const loopFormat = "DO $$ DECLARE r record; BEGIN FOR r IN %s LOOP DELETE FROM jobs WHERE id = r.id; END LOOP; END $$"
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE jobs (id int PRIMARY KEY, priority int, payload text)")
-	for id := 0; id < rowCount; id += batchSize {
-		s.runSQL(fmt.Sprintf("INSERT INTO jobs SELECT g, g %% 1000, repeat('x', 10000) FROM generate_series(%d, %d) g", id+1, id+batchSize))
-	}
-	// The same sort fits in memory if it belongs to the only locking query, together with its LIMIT.
-	s.runSQL(fmt.Sprintf(loopFormat, "SELECT * FROM jobs ORDER BY priority, id LIMIT 10 FOR UPDATE"))
-	return s.probeSQL(fmt.Sprintf(loopFormat, "SELECT * FROM (SELECT * FROM jobs ORDER BY priority, id FOR UPDATE) due LIMIT 10"))
-}
