@@ -26,11 +26,11 @@ IDs such as B1 or KS2 number the promises in the testers' list, which was drawn 
 | J18 | Draw after a foreign `setval` | bug | [F933](bugs/bug-f933-draw-ignores-a-setval-that-was-read.md) | Run. The bug's file has its state. |
 | J19 | Case mappings after an upgrade | bug | [F938](bugs/bug-f938-upgrade-changes-check.md) | Run. The bug's file has its state. |
 | J20 | Joined `LIMIT ... FOR UPDATE` | bug | [F934](bugs/bug-f934-joined-limit-returns-a-modified-row.md) | Run. The bug's file has its state. |
-| J21 | Row locks that two sessions hold | bug (silent leader); the rest no promise | [F1780](bugs/bug-f1780-silence-grants-a-row-lock.md) | Run: two workers got one row across a cut link. Other homes, over 4,096 rows and plain writes are outside by L4 and L5, and by the contract's 'for rows of the gateway's home' (read). |
+| J21 | Row locks that two sessions hold | bug (silent leader); the rest no promise | [F1780](bugs/bug-f1780-silence-grants-a-row-lock.md) | Run: two workers got one row across a cut link. Other homes, over 4,096 rows and plain writes are outside by L4 and L5, and by the interface specification's 'for rows of the gateway's home' (read). |
 | J22 | A faulty gateway machine | no promise |  | Read. The brief's faults are lost zones, latency and cuts; D12 and D14 cover only one wrong replica, not a wrong computation or two equal errors. |
 | J23 | A wrong row under a valid checksum | no promise |  | Read. A wrong row under a valid checksum is outside the brief's faults, and D14 promises only that it does not spread. A background comparison of stored rows would be a feature. |
 | J24 | Two diverged regions | no promise |  | Read. Divergence is outside the brief's faults, and D12 promises just this behaviour. Two copies cannot vote. |
-| J25 | Resend without its key | no promise |  | Read: A11 ('is empty once that has ended') and A10 ('through the same region'), both from the contract. Keeping the key would make an unrelated next write claim it. |
+| J25 | Resend without its key | no promise |  | Read: A11 ('is empty once that has ended') and A10 ('through the same region'), both from the interface specification. Keeping the key would make an unrelated next write claim it. |
 | J26 | Half a transaction after `--accept-fork` | no promise |  | Read. It takes lost disks of two zones in each of several regions (outside B1), and M9 promises the listing and the flag. No consistent state has all surviving commits (F374). |
 | J27 | A schema change without its work | no promise |  | Read, and its test exists (`TestRecoverListsASchemaChangeWhoseWorkIsLost`). Two lost disks are outside B1; M9 promises exactly the listing and --accept-fork, so it is not silent. No repair was attempted. |
 | J28 | Sequences after `recover` | bug | [F427](bugs/bug-f427-sequences-repeat-lost-draws.md) | Run: the old e2e test showed the repeated value. Fixed as above; a loss of more draws than the skip still repeats values, and no exact bound exists. |
@@ -47,7 +47,7 @@ IDs such as B1 or KS2 number the promises in the testers' list, which was drawn 
 | J39 | Erasure beside a drill | no promise |  | Read. K9: a drill's erasures change no backup before a take-over; B5 and E4 concern one cluster's nodes. The manual now also states the second case. |
 | J40 | A row that gets its owner later | no promise | [F055](bugs/bug-f055-late-declaration.md) | First case run (`TestRowWithoutAnOwnerCannotTakeItsValueToOne`): a row cannot take a value to an owner, so the backed-up value never was the rider's (KS2). Second case read: W7, a declaration repeats no erasure. |
 | J41 | Literal in an unchecked routine | bug | [F940](bugs/bug-f940-unchecked-body-leaks-a-literal.md) | Run. The bug's file has its state. |
-| J42 | Literal of `domicile.defer` | no promise |  | Run. Seven canaries found no path from such a literal into a personal column. The name of an imported file was not tested. |
+| J42 | Literal of `domicile.defer` | bug in one form, fixed | [F1330](bugs/bug-f1330-failed-deferral-leaks-arguments.md) | Run. A deferral that fails sent its literal abroad. Otherwise seven canaries found no path from such a literal into a personal column. The name of an imported file was not tested. |
 | J43 | `pg_stat_activity` in a write | bug | [F941](bugs/bug-f941-activity-view-crosses-borders.md) | Run. The bug's file has its state. |
 | J44 | Columns that a tool declares as `text` | no promise |  | Read. The residency promise covers the columns that are declared personal. |
 | J45 | Short repeated values | no promise | [F067](bugs/bug-f067-repetition-across-rows.md) | Read. The application has itself put such a value in a shared column, and the check for repetitions is a stated heuristic. |
@@ -55,7 +55,7 @@ IDs such as B1 or KS2 number the promises in the testers' list, which was drawn 
 | J47 | Revocation during a cut | no promise |  | Read: C14 ('keeps the old schema, roles and global rows until the heal'). Refusing logins there would break B4's 'Everything else keeps committing'. |
 | J48 | A compromised node | no promise |  | Read: the brief's faults are crashes, cuts and slowness; docs/promises.md: 'Malicious nodes are not covered'. |
 | J49 | Secrecy of `gen_random_uuid()` | bug | [F1783](bugs/bug-f1783-predictable-uuid.md) | Run (unit): at version 4 two transactions with one seed and start time draw equal UUIDs; breaks Q1. random() is no secret in PostgreSQL either. |
-| J50 | Disclosure by branching | no promise |  | Read: the contract allows branching ('other regions learn which branch ran') and unique personal indexes; R12 and R13. A role that may read a value can always send it back. |
+| J50 | Disclosure by branching | no promise |  | Read: the interface specification allows branching ('other regions learn which branch ran') and unique personal indexes; R12 and R13. A role that may read a value can always send it back. |
 | J51 | Outcomes of personal conditions | no promise |  | Read: R13 lists condition outcomes and 16 bits of a keyed hash; R8 refuses a key that repeats a personal value of its transaction. Guessing against the key's hash is F066's argument. |
 | J52 | Removed disks and volume snapshots | no promise |  | Read. Brief: "no node stores it within 10 minutes"; a disk that was taken out, or a volume snapshot, is no node's storage (promises W3), and no node can reach a snapshot of a key file. Destroying the keys of earlier disks would be possible but was not built; it would not cover snapshots. |
 | J53 | Lost end of the ledger | no promise |  | Read. Two faults (both copies), beyond KS3 to KS5. Added to the manual's limits. |
@@ -83,7 +83,7 @@ IDs such as B1 or KS2 number the promises in the testers' list, which was drawn 
 | J75 | Token of a lost era | no promise |  | Read. It follows lost commits of the global log (outside B1), and O4 and O7 allow 55R01 for a token whose log cannot arrive. The procedure says to discard tokens. |
 | J76 | Stalled volume during a restore | no promise | [F145](bugs/bug-f145-stalled-backup-volume.md) | Read. K6 bounds only backups. A restore waits, prints progress, goes on when the volume returns, and can be canceled. |
 | J77 | Panics in the shard | 16 GiB: bug (F1802, fixed, read). Panics: no promise | [F1802](bugs/bug-f1802-limits-exceed-version-log.md) | Read. The two other panics of the shard assert invariants and no trigger is known; a replica must not continue from a half-changed state (package background says so). The gateway's background workers already run under background.Supervise. |
-| J78 | Shared columns of a cut-off home | no promise |  | Read: B1 forbids acknowledging a write that is not durable 'inside its home jurisdiction', and the contract says 'A write that needs an unreachable home fails' (C1). No design satisfies B1 for that write; 'world' and domicile.defer are the means. |
+| J78 | Shared columns of a cut-off home | no promise |  | Read: B1 forbids acknowledging a write that is not durable 'inside its home jurisdiction', and the interface specification says 'A write that needs an unreachable home fails' (C1). No design satisfies B1 for that write; 'world' and domicile.defer are the means. |
 | J79 | Statements without a home in a cut | bug (import); the rest no promise | [F1785](bugs/bug-f1785-import-needs-every-home.md) | Run: the import failed in a cut. A statement without a home needs every home's rows for B2, so C1 applies (read). |
 | J80 | Locks held in a cut | no promise |  | Read: C6 (rows in doubt), Q13 (schema locks) and O11 (lease) state each. Deciding a transaction in doubt inside the cut would break B2 or A1. |
 | J81 | Many `global` writes in a cut | bug | [F1804](bugs/bug-f1804-long-cut-stops-global-writes.md) (partly fixed) | Run on real processes (the case): breaks "Everything else keeps committing". |
