@@ -12,7 +12,7 @@
   - An owner's table may have recorded no holders before the declaration, so no answer can name one of them.
   - After the end of a chain, the cluster may give a row another owner, and no file records that.
 - **Fix:** The node that rewrites the backup encrypts those changes again (`change_rebinding.go`), so an erasure needs no index and follows the ordinary rule.
-  - Each value gets the owners of two positions: its write, and the last one at which its row had it before the declaration. Both are read from the chain, with its last catalog, so a migration in one transaction counts (F1590).
+  - Each value gets the owners of two positions: its write, and the last one at which its row had it before the declaration. Both are read from the chain, with its last catalog, so a migration in one transaction counts (F1590). A column does not count before it was added, or its default would own every earlier value.
   - The values of one change get separate ciphertexts if their owners differ (F1592). An owner's secret is that of its own position, which separates its holders.
   - It reads each version of a row once for each field (F1593).
   - A first pass changes nothing, and fails if any owner is unknown. An erasure that is still pending destroys its secrets too, so a partial rewrite could lose another person's values.

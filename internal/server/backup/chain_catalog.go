@@ -22,6 +22,8 @@ type chainCatalog struct {
 	declaredEras map[catalog.TableIdentity]txn.Era
 	// recordingEras holds the era since which each table records holders. That is 0 if it did before the chain.
 	recordingEras map[catalog.TableIdentity]txn.Era
+	// fieldEras holds, by the number of each field of a table, the era that has added it. That is 0 if it precedes the chain.
+	fieldEras map[catalog.TableIdentity][]txn.Era
 	// damage is the error of the file at which the chain has ended early, or nil.
 	damage error
 }
@@ -29,7 +31,9 @@ type chainCatalog struct {
 // loadChainCatalog reads the changes of chain, which is of the region's home in b, through last.
 func loadChainCatalog(ctx context.Context, b *archive.Backup, chain archive.Chain, last archive.Increment) (*chainCatalog, error) {
 	rows, _, err := b.ReadCatalog(catalog.RelationID)
-	c := &chainCatalog{declaredEras: map[catalog.TableIdentity]txn.Era{}, recordingEras: map[catalog.TableIdentity]txn.Era{}}
+	c := &chainCatalog{
+		declaredEras: map[catalog.TableIdentity]txn.Era{}, recordingEras: map[catalog.TableIdentity]txn.Era{}, fieldEras: map[catalog.TableIdentity][]txn.Era{},
+	}
 	// store has the changes of era, which c lacks.
 	store, era := newCatalogStore(rows), txn.Era(0)
 	if err != nil {
@@ -63,6 +67,9 @@ func (c *chainCatalog) enterEra(store *workspace.Buffer, era txn.Era) error {
 		identity := t.GetIdentity()
 		if c.Catalog != nil && next.FindDeclarationTime(identity) != c.FindDeclarationTime(identity) {
 			c.declaredEras[identity] = era
+		}
+		for len(c.fieldEras[identity]) < t.FieldCount {
+			c.fieldEras[identity] = append(c.fieldEras[identity], era)
 		}
 		if _, exists := c.recordingEras[identity]; !next.RecordsHolders(t) {
 			delete(c.recordingEras, identity)

@@ -29,7 +29,7 @@ func (r *rebinding) addOwners(binding *rowcipher.ChangeBinding, change *archive.
 		return r.checkOwners(binding, change, reference, txn.Position{})
 	}
 	for _, position := range []txn.Position{first, last} {
-		keys, err := r.graph.followLinks(key, func(key txn.Key) (row.Row, error) { return r.history.readRow(key, position) })
+		keys, err := r.listSubjectKeys(key, position)
 		for i := 0; i < len(keys) && err == nil; i++ {
 			err = r.addOwner(binding, keys[i], position)
 		}
@@ -38,6 +38,16 @@ func (r *rebinding) addOwners(binding *rowcipher.ChangeBinding, change *archive.
 		}
 	}
 	return r.checkOwners(binding, change, reference, last)
+}
+
+// listSubjectKeys returns those of the row at key as of position. It ignores the columns that follow position, whose defaults name no owner yet.
+func (r *rebinding) listSubjectKeys(key txn.Key, position txn.Position) ([]txn.Key, error) {
+	readRow := func(key txn.Key) (row.Row, error) { return r.history.readRow(key, position) }
+	return r.catalog.FollowLinks(key, readRow, func(child txn.RelationID) []catalog.Link {
+		return slices.DeleteFunc(slices.Clone(r.graph.listLinks(child)), func(link catalog.Link) bool {
+			return isOwnerLink(link) && position.Era < r.catalog.fieldEras[r.catalog.GetTable(child).GetIdentity()][link.OwnerField]
+		})
+	})
 }
 
 // findLifetime returns the first run of positions from start through horizon at which the row at key has reference. first is

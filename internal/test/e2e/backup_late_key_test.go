@@ -56,6 +56,12 @@ func TestErasureReachesTheChangesThatPrecedeASubjectKey(t *testing.T) {
 			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL), ('eu', 8, 'kept', NULL), ('eu', 9, 'ownerless', NULL)",
 			"BEGIN; ALTER TABLE cards_%[1]s ADD person_id bigint; UPDATE cards_%[1]s SET person_id = nullif(id - 6, 3); " + declareLateKey + "; COMMIT",
 		}},
+		{"defaulted", "", "NULL|NULL;kept|NULL", []string{
+			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL), ('eu', 8, 'kept', NULL)",
+			"ALTER TABLE cards_%[1]s ADD person_id bigint NOT NULL DEFAULT 1",
+			"UPDATE cards_%[1]s SET person_id = 2 WHERE id = 8",
+			declareLateKey,
+		}},
 		{"transferred", "person_id bigint,", "kept|NULL", []string{
 			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'kept', 'canary-%[1]s', 2)",
 			"UPDATE cards_%[1]s SET person_id = 1, token = 'canary-%[1]s-newer'",
