@@ -8,6 +8,6 @@
 - **Fix:** From the notice of the recovery, a node's gateway withholds personal values: clients can neither read nor write one until the node has repeated the lost erasures, or found none. That state is in the file of the pending checks, so it survives a restart.
   Every node sends each repetition. Its row has a key that follows from the ledger's entry, and it does nothing if that row or the original one exists. So a slow node erases nothing that clients have written through a faster one.
 - **Cost:** After each recovery, statements with personal values wait about a second. They get 55R01 while the directory of a registered backup is unreachable.
-- **What remains:** Without backups, no surviving byte records the erasure, so no fix exists. A node that has no registered backup does not wait for an absent directory, and then only asks. A node that was down during the recovery withholds nothing.
+- **What remains:** Without backups, no surviving byte records the erasure, so no fix exists. A node that has no registered backup does not wait for an absent directory, and then only asks.
   If another partition of the log has kept a value that followed the lost erasure, the repetition erases that too.
 - **Tests:** `TestRecoveredClusterRepeatsTheErasuresThatItHasLost`, `TestRecoveredClusterWithholdsValuesUntilItHasReadTheLedger` and `TestRepetitionOfALostErasureSparesTheValuesThatFollowIt`. The expected failure `F471` has no backup.

@@ -12,12 +12,13 @@
   - An owner's table may have recorded no holders before the declaration, so no answer can name one of them.
   - After the end of a chain, the cluster may give a row another owner, and no file records that.
 - **Fix:** The node that rewrites the backup encrypts those changes again (`change_rebinding.go`), so an erasure needs no index and follows the ordinary rule.
-  - Each value gets the owners of two positions: its write, and the last one at which its row had it before the declaration. Both are read from the chain, with its last catalog, so a migration in one transaction counts (F1590). A column does not count before it was added, or its default would own every earlier value.
+  - Each value gets the owners that its row had at the declaration. If the row had lost it by then, it gets those of two positions: its write, and the last one with the value. All are read from the chain, with its last catalog, so a migration in one transaction counts (F1590).
   - The values of one change get separate ciphertexts if their owners differ (F1592). An owner's secret is that of its own position, which separates its holders.
   - It reads each version of a row once for each field (F1593).
   - A first pass changes nothing, and fails if any owner is unknown. An erasure that is still pending destroys its secrets too, so a partial rewrite could lose another person's values.
   - A segment is replaced by a higher version of its name. A note in the chain follows the deletion of the earlier versions, and ends the wait.
   - For a chain that ended before the declaration, the copy of the table as of the declaration must name no further owner.
+- **Regressions of this fix:** F1820, F1821, F1822 and F1824, all fixed.
 - **Cost:** Three reads of the chain for each such declaration, and temporary space for the versions of the linked tables.
 - **What remains:** As for the rest of the backup, an unknown owner keeps the erasures pending until the backup is deleted.
   - No right answer exists if the row lost the value before it had any owner, or if an owner was deleted while its table recorded no holders. The histories in which the value was the erased person's, and another's, leave the same bytes.

@@ -108,6 +108,7 @@ func NewAgent(config Config) *Agent {
 	a.ownLineage.Store(new(""))
 	a.recordRequests.SetLimit(maxRecordRequestCount)
 	a.resumeRecoveryChecks()
+	a.loadKnownHistory()
 	return a
 }
 
@@ -120,7 +121,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 	for name, run := range map[string]func(context.Context){
 		"archivers": a.runArchivers, "rewrites": a.runRewrites, "registry repairs": a.runRegistryRepairs, "recovery checks": a.runRecoveryChecks,
-		"directory marker": a.markDirectory, "holder sweep": func(ctx context.Context) { a.Gateway.SweepHolderRows(ctx, a.selectUnusedKeys) },
+		"history": a.followHistory, "directory marker": a.markDirectory, "holder sweep": func(ctx context.Context) { a.Gateway.SweepHolderRows(ctx, a.selectUnusedKeys) },
 	} {
 		repairer.Go(func() { background.Supervise(ctx, a.Logger, "backup "+name, run) })
 	}

@@ -15,6 +15,11 @@ import (
 // absentEra stands for the era of an event that follows the end of a chain.
 const absentEra = txn.Era(math.MaxUint32)
 
+type columnID struct {
+	table catalog.TableIdentity
+	field int
+}
+
 // chainCatalog is the catalog at the end of a chain, with the eras that matter to the owners of its changes.
 type chainCatalog struct {
 	*catalog.Catalog
@@ -22,8 +27,8 @@ type chainCatalog struct {
 	declaredEras map[catalog.TableIdentity]txn.Era
 	// recordingEras holds the era since which each table records holders. That is 0 if it did before the chain.
 	recordingEras map[catalog.TableIdentity]txn.Era
-	// fieldEras holds, by the number of each field of a table, the era that has added it. That is 0 if it precedes the chain.
-	fieldEras map[catalog.TableIdentity][]txn.Era
+	// columnEras holds the era that has added each column. That is 0 if it precedes the chain.
+	columnEras map[columnID]txn.Era
 	// damage is the error of the file at which the chain has ended early, or nil.
 	damage error
 }
@@ -32,7 +37,7 @@ type chainCatalog struct {
 func loadChainCatalog(ctx context.Context, b *archive.Backup, chain archive.Chain, last archive.Increment) (*chainCatalog, error) {
 	rows, _, err := b.ReadCatalog(catalog.RelationID)
 	c := &chainCatalog{
-		declaredEras: map[catalog.TableIdentity]txn.Era{}, recordingEras: map[catalog.TableIdentity]txn.Era{}, fieldEras: map[catalog.TableIdentity][]txn.Era{},
+		declaredEras: map[catalog.TableIdentity]txn.Era{}, recordingEras: map[catalog.TableIdentity]txn.Era{}, columnEras: map[columnID]txn.Era{},
 	}
 	// store has the changes of era, which c lacks.
 	store, era := newCatalogStore(rows), txn.Era(0)
@@ -68,8 +73,10 @@ func (c *chainCatalog) enterEra(store *workspace.Buffer, era txn.Era) error {
 		if c.Catalog != nil && next.FindDeclarationTime(identity) != c.FindDeclarationTime(identity) {
 			c.declaredEras[identity] = era
 		}
-		for len(c.fieldEras[identity]) < t.FieldCount {
-			c.fieldEras[identity] = append(c.fieldEras[identity], era)
+		for _, column := range t.Columns {
+			if _, exists := c.columnEras[columnID{identity, column.Field}]; !exists {
+				c.columnEras[columnID{identity, column.Field}] = era
+			}
 		}
 		if _, exists := c.recordingEras[identity]; !next.RecordsHolders(t) {
 			delete(c.recordingEras, identity)

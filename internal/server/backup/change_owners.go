@@ -13,31 +13,83 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
-// addOwners adds the owners of reference, a value of change, to binding. It fails unless each link that the change lacks then leads
-// to an owner, or is known to name none.
-func (r *rebinding) addOwners(binding *rowcipher.ChangeBinding, change *archive.Row, reference txn.Reference) error {
-	t := r.catalog.FindTableByIdentity(catalog.TableIdentity(binding.Subjects[0].Table))
+// archivedValue is one value of change while it gets its owners.
+type archivedValue struct {
+	rowcipher.ChangeBinding
+	change    *archive.Row
+	reference txn.Reference
+	// provenTables holds the tables in which a path of existing rows has led to an owner.
+	provenTables []holder.Table
+}
+
+// addOwners adds the owners of v to its binding. A value that its row has at the declarations belongs to the owners of that time
+// alone, as in the cluster. It fails unless each link that the change lacks then leads to an owner, or is known to name none.
+func (r *rebinding) addOwners(v *archivedValue) error {
+	t := r.catalog.FindTableByIdentity(catalog.TableIdentity(v.Subjects[0].Table))
 	if t == nil {
-		return r.newUnknownOwnerError(binding)
+		return r.newUnknownOwnerError(v)
 	}
-	key := append(txn.NewKey(change.Key.GetHome(), t.ID), change.Key[txn.KeyPrefixLength:]...)
-	first, last, err := r.findLifetime(key, change.Position, reference)
+	for _, subject := range v.Subjects {
+		v.provenTables = append(v.provenTables, subject.Table)
+	}
+	for _, owner := range v.Owners {
+		v.provenTables = append(v.provenTables, owner.Table)
+	}
+	key := append(txn.NewKey(v.change.Key.GetHome(), t.ID), v.change.Key[txn.KeyPrefixLength:]...)
+	first, last, err := r.findLifetime(key, v.change.Position, v.reference)
 	if err != nil {
 		return err
-	} else if first == (txn.Position{}) {
-		// The table was truncated or rewritten without the value.
-		return r.checkOwners(binding, change, reference, txn.Position{})
 	}
-	for _, position := range []txn.Position{first, last} {
-		keys, err := r.listSubjectKeys(key, position)
-		for i := 0; i < len(keys) && err == nil; i++ {
-			err = r.addOwner(binding, keys[i], position)
+	// provenEra is the last in which the row has had the value and all its owners. It is 0 after a truncation or a rewrite without the value.
+	var provenEra txn.Era
+	if first != (txn.Position{}) {
+		if isComplete, err := r.addOwnersAt(v, key, last); err != nil {
+			return err
+		} else if isComplete {
+			provenEra = last.Era
 		}
-		if err != nil {
+		if isLive, _, err := r.checkLinks(v, provenEra); isLive || err != nil {
+			return err
+		} else if _, err := r.addOwnersAt(v, key, first); err != nil {
 			return err
 		}
 	}
-	return r.checkOwners(binding, change, reference, last)
+	_, isKnown, err := r.checkLinks(v, provenEra)
+	if err == nil && !isKnown {
+		return r.newUnknownOwnerError(v)
+	}
+	return err
+}
+
+// addOwnersAt adds the owners that the row at key has at position. isComplete means that the row of each exists. Otherwise a column
+// may hold a placeholder, or further owners may be missing.
+func (r *rebinding) addOwnersAt(v *archivedValue, key txn.Key, position txn.Position) (isComplete bool, _ error) {
+	keys, err := r.listSubjectKeys(key, position)
+	if err != nil {
+		return false, err
+	}
+	var tables []holder.Table
+	isComplete = true
+	for _, key := range keys {
+		identity := r.catalog.GetTable(key.GetRelation()).GetIdentity()
+		owner := rowcipher.Owner{Subject: holder.Subject{Table: holder.Table(identity), Key: string(key.PartitionValue())}, Position: position}
+		if slices.Contains(v.Subjects, owner.Subject) {
+			continue
+		}
+		stored, err := r.history.readRow(key, position)
+		if err != nil {
+			return false, err
+		} else if isKnown, err := r.isHolderKnown(key, identity, position, stored != nil); err != nil || !isKnown {
+			return false, cmp.Or(err, r.newUnknownOwnerError(v))
+		} else if !slices.Contains(v.Owners, owner) {
+			v.Owners, r.ownerTables[identity] = append(v.Owners, owner), true
+		}
+		tables, isComplete = append(tables, owner.Table), isComplete && stored != nil
+	}
+	if isComplete {
+		v.provenTables = append(v.provenTables, tables...)
+	}
+	return isComplete, nil
 }
 
 // listSubjectKeys returns those of the row at key as of position. It ignores the columns that follow position, whose defaults name no owner yet.
@@ -45,7 +97,7 @@ func (r *rebinding) listSubjectKeys(key txn.Key, position txn.Position) ([]txn.K
 	readRow := func(key txn.Key) (row.Row, error) { return r.history.readRow(key, position) }
 	return r.catalog.FollowLinks(key, readRow, func(child txn.RelationID) []catalog.Link {
 		return slices.DeleteFunc(slices.Clone(r.graph.listLinks(child)), func(link catalog.Link) bool {
-			return isOwnerLink(link) && position.Era < r.catalog.fieldEras[r.catalog.GetTable(child).GetIdentity()][link.OwnerField]
+			return isOwnerLink(link) && position.Era < r.catalog.columnEras[columnID{r.catalog.GetTable(child).GetIdentity(), link.OwnerField}]
 		})
 	})
 }
@@ -66,24 +118,12 @@ func (r *rebinding) findLifetime(key txn.Key, start txn.Position, reference txn.
 	return first, last, err
 }
 
-func (r *rebinding) addOwner(binding *rowcipher.ChangeBinding, key txn.Key, position txn.Position) error {
-	identity := r.catalog.GetTable(key.GetRelation()).GetIdentity()
-	owner := rowcipher.Owner{Subject: holder.Subject{Table: holder.Table(identity), Key: string(key.PartitionValue())}, Position: position}
-	if slices.Contains(binding.Subjects, owner.Subject) || slices.Contains(binding.Owners, owner) {
-		return nil
-	}
-	if isUnique, err := r.isHolderKnown(key, identity, position); err != nil {
-		return err
-	} else if !isUnique {
-		return r.newUnknownOwnerError(binding)
-	}
-	binding.Owners, r.ownerTables[identity] = append(binding.Owners, owner), true
-	return nil
-}
+// buildDeletionKey returns the key under which history lists the deletions of the row at key. No row of its relation has as many elements.
+func buildDeletionKey(key txn.Key) txn.Key { return slices.Clip(key).AppendNull() }
 
 // isHolderKnown reports whether an erasure can tell the holder that key had at position from the later ones. A table that had no
 // personal values has recorded no holders, so its row must have lasted until it did.
-func (r *rebinding) isHolderKnown(key txn.Key, identity catalog.TableIdentity, position txn.Position) (bool, error) {
+func (r *rebinding) isHolderKnown(key txn.Key, identity catalog.TableIdentity, position txn.Position, hasRow bool) (bool, error) {
 	era, isRecorded := r.catalog.recordingEras[identity]
 	if !isRecorded {
 		t := r.live.FindTableByIdentity(identity)
@@ -91,35 +131,31 @@ func (r *rebinding) isHolderKnown(key txn.Key, identity catalog.TableIdentity, p
 	} else if era <= position.Era {
 		return true, nil
 	}
-	stored, err := r.history.readRow(key, position)
-	isKnown := stored != nil
-	scanErr := r.history.scanVersions(key, position, func(version *archive.Row) bool {
-		isKnown = isKnown && (len(version.Row) > 0 || version.Position.Era >= era)
-		return isKnown
+	isKnown := hasRow
+	err := r.history.scanVersions(buildDeletionKey(key), position, func(deletion *archive.Row) bool {
+		isKnown = isKnown && deletion.Position.Era >= era
+		return false
 	})
-	return isKnown, cmp.Or(err, scanErr)
+	return isKnown, err
 }
 
-// checkOwners takes the last position at which the row of change is known to have had reference.
-func (r *rebinding) checkOwners(binding *rowcipher.ChangeBinding, change *archive.Row, reference txn.Reference, last txn.Position) error {
-	for _, declared := range r.listLackedLinks(*binding, change.Position) {
+// checkLinks examines the links that the change of v lacks. isLive means that its row had v at each declaration, with the owners that
+// v has so far. isKnown means that this holds for each link that leads to no proven owner.
+func (r *rebinding) checkLinks(v *archivedValue, provenEra txn.Era) (isLive, isKnown bool, _ error) {
+	isLive, isKnown = true, true
+	for _, declared := range r.listLackedLinks(v.ChangeBinding, v.change.Position) {
 		era := r.declaredEras[declared]
-		// The row had the value at the declaration, and the catalog still has the link.
-		isDecided := last.Era >= era && r.hasLink(declared.DroppedLink)
+		hadValue := provenEra >= era && r.hasLink(declared.DroppedLink)
 		if era == absentEra {
-			subjects, isCaptured, err := r.readCapturedSubjects(declared, binding, change.Key, reference)
-			if err != nil {
-				return err
-			} else if !isCaptured || slices.ContainsFunc(subjects, func(subject holder.Subject) bool { return !binding.HasSubject(subject) }) {
-				return r.newUnknownOwnerError(binding)
+			subjects, isCaptured, err := r.readCapturedSubjects(declared, v)
+			if err != nil || !isCaptured || slices.ContainsFunc(subjects, func(subject holder.Subject) bool { return !v.HasSubject(subject) }) {
+				return false, false, err
 			}
-			isDecided = subjects != nil
+			hadValue = subjects != nil
 		}
-		if !isDecided && !binding.HasTable(holder.Table(declared.Parent)) {
-			return r.newUnknownOwnerError(binding)
-		}
+		isLive, isKnown = isLive && hadValue, isKnown && (hadValue || slices.Contains(v.provenTables, holder.Table(declared.Parent)))
 	}
-	return nil
+	return isLive, isKnown, nil
 }
 
 func (r *rebinding) hasLink(link catalog.DroppedLink) bool {
@@ -127,19 +163,19 @@ func (r *rebinding) hasLink(link catalog.DroppedLink) bool {
 	return parent != nil && slices.Contains(r.catalog.ListChildLinks(parent), link)
 }
 
-// readCapturedSubjects returns those of the cluster's row with the elements of key as of declared, or nil unless that had reference.
+// readCapturedSubjects returns those of the cluster's row of v as of declared, or nil unless that had v.
 // The cluster may have given the value another owner after the end of the chain.
-func (r *rebinding) readCapturedSubjects(declared catalog.Declaration, binding *rowcipher.ChangeBinding, key txn.Key, reference txn.Reference) (subjects []holder.Subject, isCaptured bool, _ error) {
+func (r *rebinding) readCapturedSubjects(declared catalog.Declaration, v *archivedValue) (subjects []holder.Subject, isCaptured bool, _ error) {
 	capture := r.captures[declared]
 	if capture == nil {
 		return nil, false, nil
 	}
-	t := capture.catalog.FindTableByIdentity(catalog.TableIdentity(binding.Subjects[0].Table))
+	t := capture.catalog.FindTableByIdentity(catalog.TableIdentity(v.Subjects[0].Table))
 	if t == nil {
 		return nil, true, nil
 	}
-	key = append(txn.NewKey(key.GetHome(), t.ID), key[txn.KeyPrefixLength:]...)
-	if stored, err := capture.getRow(key); err != nil || !stored.RefersTo(reference) {
+	key := append(txn.NewKey(v.change.Key.GetHome(), t.ID), v.change.Key[txn.KeyPrefixLength:]...)
+	if stored, err := capture.getRow(key); err != nil || !stored.RefersTo(v.reference) {
 		return nil, true, err
 	}
 	keys, err := capture.catalog.ListSubjectKeys(key, capture.getRow)
@@ -149,7 +185,7 @@ func (r *rebinding) readCapturedSubjects(declared catalog.Declaration, binding *
 	return subjects, true, err
 }
 
-func (r *rebinding) newUnknownOwnerError(binding *rowcipher.ChangeBinding) error {
-	summary, _ := r.catalog.FindLastSummary(catalog.TableSummary{TableIdentity: catalog.TableIdentity(binding.Subjects[0].Table)})
+func (r *rebinding) newUnknownOwnerError(v *archivedValue) error {
+	summary, _ := r.catalog.FindLastSummary(catalog.TableSummary{TableIdentity: catalog.TableIdentity(v.Subjects[0].Table)})
 	return fmt.Errorf("the owner of an archived change of table %q, which got a subject key later, is unknown: delete the backup", summary.Name)
 }

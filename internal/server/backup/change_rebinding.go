@@ -15,8 +15,8 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
-// rebinding encrypts the changes that precede subject keys again. It binds each value to the owners that its row had at two
-// positions: that of the change, and the last one before the declarations at which the row had the value.
+// rebinding encrypts the changes that precede subject keys again. It binds each value to the owners that its row had at the
+// declarations. If the row had lost the value by then, it takes those of the first and the last position with the value.
 type rebinding struct {
 	history *rowHistory
 	keyring *repository.ChangeKeyring
@@ -104,7 +104,9 @@ func (r *rebinding) loadVersions(ctx context.Context, lastNumber uint64) (increm
 		isAffected := false
 		for i := 0; i < len(changes) && err == nil; i++ {
 			if isNeeded[changes[i].Key.GetRelation()] && !r.horizon.Less(changes[i].Position) {
-				err = r.history.addVersion(&changes[i])
+				if err = r.history.addVersion(&changes[i]); err == nil && len(changes[i].Row) == 0 {
+					err = r.history.addVersion(&archive.Row{Key: buildDeletionKey(changes[i].Key), Position: changes[i].Position})
+				}
 			}
 			if len(changes[i].Encrypted.Ciphertext) > 0 && !isAffected && err == nil {
 				var binding rowcipher.ChangeBinding
@@ -162,10 +164,12 @@ func (r *rebinding) listBindings(change *archive.Row) (bindings []rowcipher.Chan
 		return nil, err
 	}
 	for _, field := range previous.Fields {
-		binding := rowcipher.ChangeBinding{Fields: []int{field}, Subjects: previous.Subjects, Owners: slices.Clone(previous.Owners)}
-		if err := r.addOwners(&binding, change, getReference(change.Row, field)); err != nil {
+		v := archivedValue{change: change, reference: getReference(change.Row, field)}
+		v.Fields, v.Subjects, v.Owners = []int{field}, previous.Subjects, slices.Clone(previous.Owners)
+		if err := r.addOwners(&v); err != nil {
 			return nil, err
 		}
+		binding := v.ChangeBinding
 		if index := slices.IndexFunc(bindings, func(other rowcipher.ChangeBinding) bool { return slices.Equal(other.Owners, binding.Owners) }); index >= 0 {
 			bindings[index].Fields = append(bindings[index].Fields, field)
 		} else {

@@ -24,7 +24,7 @@ import (
 const (
 	// recoveryFileName exists in Config.DataDirectory from NoteRecovery until the node has completed its checks.
 	recoveryFileName = "backup-recovery-pending"
-	// repeatingText is its content during IsRepeatingErasures. Otherwise it is empty.
+	// repeatingText is its content while isRepeatingErasures is set. Otherwise it is empty.
 	repeatingText         = "repeating erasures\n"
 	recoveryCheckInterval = time.Second
 	// recoveryCheckTimeout is how long an erasure waits for those checks before it gets 40003.
@@ -40,6 +40,9 @@ type recoveryChecks struct {
 	recoveredAt atomic.Int64
 
 	isAdvancingSequences, isRepositoryUnchecked, mayLackErasures, isRepeatingErasures atomic.Bool
+
+	// startHistoryID is the content of historyFileName at the start of the process, or nil once the node has checked its history.
+	startHistoryID atomic.Pointer[string]
 
 	// hasWarned belongs to runRecoveryChecks.
 	hasWarned bool
@@ -123,7 +126,7 @@ func (a *Agent) runRecoveryChecks(ctx context.Context) {
 		}
 		listing, err := callUnlessObsolete(ctx, nil, a.listBackups)
 		hasRegistration := len(listing.Registered) > len(listing.ReadOnly)
-		if err == nil && a.IsRepeatingErasures() && !a.mayHaveLostErasures(ctx, listing) {
+		if err == nil && r.isRepeatingErasures.Load() && !a.mayHaveLostErasures(ctx, listing) {
 			a.releaseValues(generation)
 		}
 		if hadRegistration = hadRegistration || len(listing.Registered) > 0; err == nil {

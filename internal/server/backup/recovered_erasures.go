@@ -19,7 +19,9 @@ import (
 const maxLostErasureAge = erasure.PurgedRetention - time.Hour
 
 // IsRepeatingErasures implements gateway.Config.IsRepeatingErasures.
-func (a *Agent) IsRepeatingErasures() bool { return a.recovery.isRepeatingErasures.Load() }
+func (a *Agent) IsRepeatingErasures() bool {
+	return a.recovery.isRepeatingErasures.Load() || a.hasMissedRecovery()
+}
 
 // listLostErasures returns the cluster's own erasures that the ledger has and the rows lack, and the next cursor.
 func (a *Agent) listLostErasures() (lost []erasure.Repetition, cursor uint64, _ error) {
@@ -50,7 +52,9 @@ func (a *Agent) listLostErasures() (lost []erasure.Repetition, cursor uint64, _ 
 		// Each request of a row gets another time, which follows the start of their transaction.
 		index, _ := strconv.Atoi(id[len(rowKey):])
 		identity := erasure.LostErasure{RowKey: rowKey, RepeatedAt: e.Stamp.Position.Time + 1 + txn.Time(index)}
-		lost = append(lost, erasure.Repetition{Request: e.Request, Selected: e.Selected, Spared: e.Spared, Lost: identity})
+		if p := (erasure.Repetition{Request: e.Request, Selected: e.Selected, Spared: e.Spared, Lost: identity}); !hasRow[buildErasureIDPrefix(p.NewLostRow())] {
+			lost = append(lost, p)
+		}
 	}
 	return lost, cursor, nil
 }
@@ -81,7 +85,7 @@ func (a *Agent) repeatLostErasures(ctx context.Context, generation int64) error 
 	lost, cursor, err := a.listLostErasures()
 	if err != nil || len(lost) == 0 {
 		return err
-	} else if a.IsRepeatingErasures() {
+	} else if a.recovery.isRepeatingErasures.Load() {
 		a.Logger.Warn("the recovery has lost erasures, which this node repeats", "count", len(lost))
 	} else {
 		a.Logger.Warn("the recovery has lost erasures; repeat those that domicile.erasures lists as pending", "count", len(lost))
@@ -99,10 +103,10 @@ func (a *Agent) repeatLostErasures(ctx context.Context, generation int64) error 
 	return a.storeCursor(cursor)
 }
 
-// releaseValues ends IsRepeatingErasures, also for the next process.
+// releaseValues clears isRepeatingErasures, also for the next process.
 func (a *Agent) releaseValues(generation int64) {
 	a.recovery.updateIfCurrent(generation, func() {
-		if a.IsRepeatingErasures() {
+		if a.recovery.isRepeatingErasures.Load() {
 			a.storeRecoveryChecks(false)
 		}
 	})

@@ -57,14 +57,14 @@ func DecodeRepetitions(r *codec.Reader) []Repetition {
 
 func (p Repetition) isLost() bool { return p.Lost != LostErasure{} }
 
-// newLostRow returns the row that takes all requests of p, which has Lost.
-func (p Repetition) newLostRow() Row {
+// NewLostRow returns the row that takes all requests of p, which has Lost.
+func (p Repetition) NewLostRow() Row {
 	return Row{AcknowledgedAt: p.Lost.RepeatedAt, SubjectTable: p.Request.TableName, SubjectID: p.Request.KeyText}
 }
 
 // applyOnce does nothing if either relation has the row of the lost erasure, or that of its repetition.
 func (p Repetition) applyOnce(c *eval.Context, home txn.Home) error {
-	for _, elements := range []string{p.Lost.RowKey, string(p.newLostRow().BuildKey(home, PurgedRelation)[txn.KeyPrefixLength:])} {
+	for _, elements := range []string{p.Lost.RowKey, string(p.NewLostRow().BuildKey(home, PurgedRelation)[txn.KeyPrefixLength:])} {
 		for _, relation := range []txn.RelationID{PendingRelation, PurgedRelation} {
 			if exists, err := hasRowWithPrefix(c, append(txn.NewKey(home, relation), elements...)); exists || err != nil {
 				return err
@@ -73,7 +73,7 @@ func (p Repetition) applyOnce(c *eval.Context, home txn.Home) error {
 	}
 	// The row must exist even if no table has the subject now.
 	request := holder.Request{TableName: p.Request.TableName, KeyText: p.Request.KeyText, KeyValue: p.Request.KeyValue, Subject: p.Request.Subject, Answer: holder.Repeated}
-	if err := addRequestToRow(c, home, p.newLostRow(), request, txn.Position{}); err != nil {
+	if err := addRequestToRow(c, home, p.NewLostRow(), request, txn.Position{}); err != nil {
 		return err
 	}
 	return p.applyToTables(c, home)
@@ -153,7 +153,7 @@ func (p Repetition) applyToSubject(c *eval.Context, home txn.Home, t *catalog.Ta
 		}
 	}
 	if p.isLost() {
-		return addRequestToRow(c, home, p.newLostRow(), request, txn.Position{})
+		return addRequestToRow(c, home, p.NewLostRow(), request, txn.Position{})
 	}
 	return addRequest(c, home, request, txn.Position{})
 }

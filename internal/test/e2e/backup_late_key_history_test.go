@@ -17,6 +17,8 @@ import (
 type modelValue struct {
 	firstOwner, lastOwner int
 	owners                map[int]bool
+	// isLive means that the row has the value at the declaration.
+	isLive bool
 }
 
 type modelCard struct {
@@ -61,6 +63,11 @@ func (c backupCluster) runCardHistory(random *rand.Rand, personCount int) map[st
 			}
 		}
 	}
+	for _, card := range cards {
+		for _, text := range card.values {
+			values[text].isLive = true
+		}
+	}
 	return values
 }
 
@@ -89,6 +96,8 @@ func TestErasureReachesExactlyItsSubjectInRandomChangesBeforeASubjectKey(t *test
 	requireDecryptable(func(*modelValue) bool { return true })
 
 	c.eraseAfterRewrite("people", 1)
-	c.waitUntilBackupsLack(slices.DeleteFunc(slices.Clone(texts), func(text string) bool { return values[text].firstOwner != 1 && values[text].lastOwner != 1 })...)
-	requireDecryptable(func(value *modelValue) bool { return !value.owners[1] })
+	c.waitUntilBackupsLack(slices.DeleteFunc(slices.Clone(texts), func(text string) bool {
+		return (values[text].firstOwner != 1 || values[text].isLive) && values[text].lastOwner != 1
+	})...)
+	requireDecryptable(func(value *modelValue) bool { return !value.owners[1] || value.isLive && value.lastOwner != 1 })
 }

@@ -67,6 +67,11 @@ func TestErasureReachesTheChangesThatPrecedeASubjectKey(t *testing.T) {
 			"UPDATE cards_%[1]s SET person_id = 1, token = 'canary-%[1]s-newer'",
 			declareLateKey,
 		}},
+		{"merged", "person_id bigint,", "NULL|NULL;kept|NULL", []string{
+			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, 1), ('eu', 8, 'kept', NULL, 1)",
+			"UPDATE cards_%[1]s SET person_id = 2 WHERE id = 8",
+			declareLateKey,
+		}},
 		{"deleted", "person_id bigint,", "NULL|NULL;kept|NULL", []string{
 			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, NULL), ('eu', 8, 'kept', NULL, 2)",
 			"UPDATE cards_%[1]s SET person_id = 1 WHERE id = 7",
@@ -122,6 +127,11 @@ func TestErasureAwaitsTheChangesWhoseOwnerIsUnknown(t *testing.T) {
 			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, 1)",
 			"DELETE FROM cards_%[1]s; DELETE FROM people_%[1]s",
 			"INSERT INTO people_%[1]s VALUES ('eu', 1); INSERT INTO cards_%[1]s VALUES ('eu', 8, 'erased', NULL, 1)",
+		},
+		"placeholder": {
+			"ALTER TABLE people_%[1]s ADD name personal.text",
+			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, 0)",
+			"UPDATE cards_%[1]s SET token = 'erased', person_id = 1",
 		},
 		"overwritten": {
 			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, NULL)",

@@ -51,6 +51,16 @@ func TestRecoveredClusterWithholdsValuesUntilItHasReadTheLedger(t *testing.T) {
 	c := recoverWithoutErasure(t, func(c backupCluster) {
 		require.NoError(t, os.Rename(c.getBackupPath("eu"), c.getBackupPath("unmounted")))
 	})
+	// This node has no record of the recovery.
+	applyFault(t, c.Kill, "eu-b")
+	applyFault(t, c.Wipe, "eu-b")
+	applyFault(t, c.Start, "eu-b")
+	require.NoError(t, c.WaitUntilReady(newProgressContext(t)))
+	lateSession := connect(t, c.Cluster, "eu-b")
+	lateSession.query("SET statement_timeout = '2s'")
+	_, err := lateSession.tryQuery("UPDATE people SET name = 'too early' WHERE home = 'eu' AND id = 1")
+	require.ErrorContains(t, err, "wait until the erasures of its backups are repeated")
+
 	c.writer.requireRows("f", "SELECT name IS NULL FROM people WHERE home = 'eu' AND id = 1")
 	c.writer.query("SET statement_timeout = '2s'")
 	for _, statement := range []string{
@@ -65,4 +75,5 @@ func TestRecoveredClusterWithholdsValuesUntilItHasReadTheLedger(t *testing.T) {
 	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu")))
 	c.writer.query("RESET statement_timeout")
 	c.writer.requireRows("NULL;newer", "SELECT name FROM people WHERE id > 0 ORDER BY id")
+	lateSession.requireRows("NULL;newer", "SELECT name FROM people WHERE id > 0 ORDER BY id")
 }
