@@ -83,14 +83,16 @@ func (d *decoder) addReferencingTables(truncated []*relation, previousForeign ma
 	return truncated
 }
 
-// mayBeTruncatedBy reports whether the slots of region send truncations of r, for its own rows or through addReferencingTables.
-func (d *decoder) mayBeTruncatedBy(region txn.Home, r *relation) bool {
+// mayBeTruncatedBy reports whether a slot of region with nextRelationID may send a truncation of r: for its own rows, or through
+// addReferencingTables for a table whose truncation it has yet to send.
+func (d *decoder) mayBeTruncatedBy(region txn.Home, nextRelationID txn.RelationID, r *relation) bool {
 	for tables, i := []*catalog.Table{r.Table}, 0; i < len(tables); i++ {
 		if t := tables[i]; t.Kind == catalog.HomedByColumn || t.Home == region || t.Home == d.stream.service.getWorld() && SendsWorld(region) {
 			return true
 		}
 		for _, key := range tables[i].ForeignKeys {
-			if parent := r.definitions.GetTable(key.Parent); parent != nil && !slices.Contains(tables, parent) {
+			parent := r.definitions.GetTable(key.Parent)
+			if parent != nil && parent.ID != parent.GetIdentity().OriginalID && parent.ID >= nextRelationID && !slices.Contains(tables, parent) {
 				tables = append(tables, parent)
 			}
 		}
@@ -133,7 +135,7 @@ func (d *decoder) findLaggingSlot(ctx context.Context) (string, error) {
 		home := txn.Home(index)
 		var shared []*relation
 		for _, r := range d.relations {
-			isShared := home == service.Home && slice.Count > 1 || home != service.Home && d.point.NextRelationID != 0 && d.mayBeTruncatedBy(home, r)
+			isShared := home == service.Home && slice.Count > 1 || home != service.Home && d.point.NextRelationID != 0 && d.mayBeTruncatedBy(home, 0, r)
 			if isShared && r.isReplaced() && len(r.operations) > 0 {
 				shared = append(shared, r)
 			}
@@ -160,7 +162,9 @@ func (d *decoder) findLaggingSlot(ctx context.Context) (string, error) {
 		}
 		for _, other := range listing.states {
 			isSibling := home != service.Home || !other.HasStarted() || other.Slice.IsDisjointFrom(slice)
-			if isSibling && slices.ContainsFunc(shared, func(r *relation) bool { return d.mayTruncateLater(&other, r) }) {
+			if isSibling && slices.ContainsFunc(shared, func(r *relation) bool {
+				return d.mayTruncateLater(&other, r) && (home == service.Home || d.mayBeTruncatedBy(home, other.Restart.NextRelationID, r))
+			}) {
 				return fmt.Sprintf("%s of %s", other.Name, regionName), nil
 			}
 		}

@@ -106,6 +106,8 @@ type Gateway struct {
 	CommitCounts      CommitCounts
 	verifiesWriteSets bool
 	waits             [len(waitStageNames)]stagetime.Waits
+	// pendingGlobalBytes is the sum of writeAttempt.globalGrowthBytes.
+	pendingGlobalBytes atomic.Int64
 	// unusedReservations holds the reservations of idempotency keys that their sessions could not remove.
 	unusedReservations chan *unusedReservation
 

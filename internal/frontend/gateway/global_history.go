@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -12,15 +13,19 @@ import (
 // globalHistoryTimeout outlasts the retention of an era while all homes advance.
 const globalHistoryTimeout = 5 * time.Second
 
-// awaitGlobalMemory returns once the node has the memory for the rows that latest adds and supersedes, if t is a client's global
+// awaitGlobalMemory returns once the node has the memory for the rows that attempt adds and supersedes, if t is a client's global
 // transaction. The gateway's own are small or restore a backup, and homed writes depend on those of sequences.
-func (w *writeCoordinator) awaitGlobalMemory(t *transaction, latest *guess) error {
+func (w *writeCoordinator) awaitGlobalMemory(t *transaction, attempt *writeAttempt) error {
 	if !t.isGlobal || t.isInternal {
 		return nil
 	}
 	g := w.gateway
-	growthBytes, writesTable := measureGlobalTableWrites(latest)
-	if maxBytes := g.Executor.GetMaxGlobalRowBytes(); growthBytes > 0 && latest.era.global.GetRowBytes()+growthBytes > maxBytes {
+	growthBytes, writesTable := measureGlobalTableWrites(&attempt.guess)
+	attempt.globalGrowthBytes = int64(max(growthBytes, 0))
+	// A write that ends between these two reads counts twice, and never not at all.
+	pendingBytes := int(g.pendingGlobalBytes.Add(attempt.globalGrowthBytes))
+	newest := cmp.Or(g.Executor.GetGlobalSnapshot(g.getNewestEra()), attempt.guess.era.global)
+	if maxBytes := g.Executor.GetMaxGlobalRowBytes(); growthBytes > 0 && newest.GetRowBytes()+pendingBytes > maxBytes {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the global tables, which every node holds in memory, would exceed %d MiB", maxBytes>>20).
 			WithHint("Delete rows, move a table out of schema global, or raise memory_mib.")
 	}
@@ -33,6 +38,13 @@ func (w *writeCoordinator) awaitGlobalMemory(t *transaction, latest *guess) erro
 		return sqlerr.New(sqlerr.OutOfMemory, "the earlier versions of global rows that are kept for a lagging or unreachable region have reached their bound").
 			WithHint("Retry once all regions have caught up, or raise memory_mib.")
 	})
+}
+
+// releaseGlobalMemory follows every attempt that has reached awaitGlobalMemory.
+func (w *writeCoordinator) releaseGlobalMemory(attempt *writeAttempt) {
+	if attempt.globalGrowthBytes != 0 {
+		w.gateway.pendingGlobalBytes.Add(-attempt.globalGrowthBytes)
+	}
 }
 
 // measureGlobalTableWrites returns the memory that latest adds to the global tables and their indexes, and whether it writes any of them.

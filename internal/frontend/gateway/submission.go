@@ -82,7 +82,7 @@ func (w *writeCoordinator) awaitConflicts(t *transaction, history *attemptHistor
 
 // awaitPreconditions waits until the logs can accept the record of attempt, and makes the last checks before its submission.
 func (w *writeCoordinator) awaitPreconditions(t *transaction, attempt *writeAttempt) error {
-	if err := w.awaitGlobalMemory(t, &attempt.guess); err != nil {
+	if err := w.awaitGlobalMemory(t, attempt); err != nil {
 		return err
 	}
 	if t.isGlobal && !t.isInternal {

@@ -49,6 +49,8 @@ type writeAttempt struct {
 	recordCalls []*sql.Call
 	request     *executor.Submission
 	homes       txn.HomeSet
+	// globalGrowthBytes is what awaitGlobalMemory has reserved for the rows that the attempt adds to global tables.
+	globalGrowthBytes int64
 }
 
 // retryReason is the error with which a step of runAttempts asks for another attempt. The current one has changed nothing.
@@ -101,6 +103,7 @@ func (w *writeCoordinator) runAttempt(t *transaction, history *attemptHistory) (
 	if err := cmp.Or(w.finishEraConfirmation(), err); err != nil {
 		return nil, err
 	}
+	defer w.releaseGlobalMemory(&attempt)
 	if err := w.awaitPreconditions(t, &attempt); err != nil {
 		return nil, err
 	}

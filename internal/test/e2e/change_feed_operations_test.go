@@ -54,3 +54,19 @@ func TestTruncationNamesTheReferencingTablesOfOtherHomes(t *testing.T) {
 	})
 	require.ElementsMatch(t, []string{"accounts", "coupons", "redemptions"}, names)
 }
+
+func TestTruncationOfOnlyAReferencingTableAwaitsNoOtherHome(t *testing.T) {
+	t.Parallel()
+	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu", "us"}})
+	c.query(`CREATE TABLE coupons (id int PRIMARY KEY, account_home region, account_id bigint, FOREIGN KEY (account_home, account_id) REFERENCES accounts)`)
+	c.query(`TRUNCATE accounts CASCADE`)
+	c.selectZone("us-a")
+	c.query(`SELECT count(*) FROM coupons`)
+	c.createSlot("unread")
+	c.selectZone("eu-a")
+	c.createSlot("own")
+	c.query(`TRUNCATE coupons`)
+	c.query(`INSERT INTO notes VALUES (1)`)
+	consumer := newFeedConsumer(&feedreplica.Replica{}, "own", "everything")
+	require.NoError(t, c.consumeUntil(consumer, func() bool { return len(consumer.Replica.ListRows("notes", "id")) == 1 }))
+}

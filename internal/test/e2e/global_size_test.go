@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
@@ -23,4 +24,25 @@ func TestGlobalTablesCannotOutgrowTheMemory(t *testing.T) {
 	c.query("UPDATE global.documents SET version = 1 WHERE id = 0; CREATE ROLE readers")
 	c.query("DELETE FROM global.documents WHERE id < 20")
 	c.query(buildInsert(120))
+}
+
+func TestConcurrentWritesShareTheLimitOfGlobalTables(t *testing.T) {
+	t.Parallel()
+	const writerCount, rowsPerWriter = 16, 4
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: 512}})
+	c := connect(t, cluster, "eu-a")
+	c.query("CREATE TABLE global.documents (id int PRIMARY KEY, body text)")
+	for firstID := -120; firstID < 0; firstID += 30 {
+		c.query(fmt.Sprintf("INSERT INTO global.documents SELECT id, repeat('x', 1000000) FROM generate_series(%d, %d) id", firstID, firstID+29))
+	}
+	var writers sync.WaitGroup
+	for index := range writerCount {
+		writer := connect(t, cluster, "eu-a")
+		writers.Go(func() {
+			_, err := writer.tryQuery(fmt.Sprintf("INSERT INTO global.documents SELECT %d + id, repeat('x', 1000000) FROM generate_series(1, %d) id", index*rowsPerWriter, rowsPerWriter))
+			t.Log(err)
+		})
+	}
+	writers.Wait()
+	c.requireRows("t", "SELECT count(*) BETWEEN 124 AND 134 FROM global.documents")
 }
