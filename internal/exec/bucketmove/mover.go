@@ -7,7 +7,7 @@
 //  3. Deleting. Once the destinations have checkpointed their last pages, every node deletes the rows that it does not own.
 //
 // No result depends on when a step is taken. A node that has not finished phase 2 by step 3 needs a snapshot. If no
-// replica can send one, its zone postpones that step.
+// replica can send one, the region postpones that step.
 // journal/bucket-map.md has the reasons.
 package bucketmove
 

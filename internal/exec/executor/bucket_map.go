@@ -144,23 +144,24 @@ func (x *statusExchange) findDurableVersion(now txn.Time, node txn.NodeID) uint6
 	return 0
 }
 
-// awaitsSwitch reports whether batch, the next of the global log, must wait because it ends a switch that this zone is still
-// making, and no replica of this node has made. The other zones have then lost their checkpoints, or are down. A node that
-// applied batch would need a snapshot, or would delete the rows that another has yet to copy.
-func (x *statusExchange) awaitsSwitch(now txn.Time, batch *txn.Batch) (isAwaited bool) {
+// awaitsSwitch reports whether batch, the next of the global log, must wait because it ends a switch that no node of some replica
+// set is known to have made. Two of each set had, so they have lost their checkpoints or are down. A node that applied batch would
+// need a snapshot that nobody has, or would delete the rows that the third has yet to copy.
+func (x *statusExchange) awaitsSwitch(now txn.Time, batch *txn.Batch) bool {
 	state, topology := x.getMapState(), x.config.Topology
 	hasSwitched := func(node txn.NodeID) bool { return x.findDurableVersion(now, node) >= state.Version }
-	if state.Phase != placement.Switched || clusterversion.GetActive() < 5 || slices.ContainsFunc(topology.ListBucketReplicas(x.config.Self), hasSwitched) {
+	hasDeleted := func(node txn.NodeID) bool { return x.findDurableVersion(now, node) > state.Version }
+	if state.Phase != placement.Switched || clusterversion.GetActive() < 5 {
 		return false
 	}
-	for index := range state.GetSetCount() {
-		node := topology.GetNode(placement.Location{Region: x.location.Region, Zone: x.location.Zone, Index: index})
-		if x.startedAt != 0 && x.isSilent(now, node, x.moves.AbsenceTimeout) || x.findDurableVersion(now, node) > state.Version {
-			return false
-		}
-		isAwaited = isAwaited || !hasSwitched(node)
+	zoneNodes := topology.ListZoneNodes(x.location.Region, x.location.Zone)
+	if slices.ContainsFunc(topology.ListBucketReplicas(x.config.Self), hasDeleted) || !hasSwitched(x.config.Self) && slices.ContainsFunc(zoneNodes, hasDeleted) {
+		return false
 	}
-	return isAwaited && x.history.HasMapStep(batch, x.location.Region)
+	// zoneNodes lacks a set that the move has drained, once that is dropped.
+	return slices.ContainsFunc(zoneNodes[:min(len(zoneNodes), state.GetSetCount())], func(node txn.NodeID) bool {
+		return !hasSwitched(node) && !slices.ContainsFunc(topology.ListBucketReplicas(node), hasSwitched)
+	}) && x.history.HasMapStep(batch, x.location.Region)
 }
 
 // applyBucketMaps follows each new era, once that is published.

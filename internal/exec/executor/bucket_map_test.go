@@ -189,8 +189,9 @@ func TestNodesExportAHomeAfterASwitchOnlyOnceTheHandoffHasEnded(t *testing.T) {
 // The zone receives the step to phase Deleting before it has copied any row.
 func TestZoneFinishesAMissedSwitchOnlyIfNoReplicaHasIt(t *testing.T) {
 	defer clusterversion.OverrideActive(clusterversion.Max)()
-	for name, hasReplica := range map[string]bool{"with a replica": true, "without a replica": false} {
+	for name, switchedSetCount := range map[string]int{"no replica": 0, "only one of the source": 1, "one of each set": 2} {
 		t.Run(name, func(t *testing.T) {
+			hasReplica := switchedSetCount == 2
 			z := newGrowingZone(t)
 			z.startCopying()
 			z.enterPhase(placement.Switched)
@@ -199,8 +200,9 @@ func TestZoneFinishesAMissedSwitchOnlyIfNoReplicaHasIt(t *testing.T) {
 			batch := txn.Batch{Sequence: 1, Leader: 1, Seal: txn.Seal{Era: z.seal.Era + 1, Time: z.seal.Time}, Entries: []txn.Entry{{Record: record.Encode()}}}
 			for _, x := range z.listStartedNodes() {
 				x.followers.globalReplay.queue = []feed.Delivery{{Batch: batch}}
-				if hasReplica {
-					x.status.peers[x.config.Topology.ListBucketReplicas(x.config.Self)[0]] = &peerStatus{receivedAt: z.seal.Time, durableVersion: step.Version}
+				for index := range switchedSetCount {
+					replica := x.config.Topology.GetNode(placement.Location{Zone: 1, Index: index})
+					x.status.peers[replica] = &peerStatus{receivedAt: z.seal.Time, durableVersion: step.Version}
 				}
 			}
 			kinds := append([]message.Kind{message.ShardStatus}, moveKinds...)
