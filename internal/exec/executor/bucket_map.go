@@ -164,6 +164,12 @@ func (x *statusExchange) awaitsSwitch(now txn.Time, batch *txn.Batch) bool {
 	}) && x.history.HasMapStep(batch, x.location.Region)
 }
 
+// mayServeBucketPages is false for a node that is catching up, unless awaitsSwitch prevents that until the pages are copied.
+func (x *Executor) mayServeBucketPages(now txn.Time) bool {
+	queue := x.followers.globalReplay.queue
+	return x.IsCaughtUp() || !x.isAwaitingSnapshot() && x.recovery.isCheckpointVerified() && len(queue) > 0 && x.status.awaitsSwitch(now, &queue[0].Batch)
+}
+
 // applyBucketMaps follows each new era, once that is published.
 func (s *logSubscriber) applyBucketMaps() error {
 	if err := s.shards.SetBucketMaps(s.GetBucketMaps()); err != nil {

@@ -205,6 +205,8 @@ func TestZoneFinishesAMissedSwitchOnlyIfNoReplicaHasIt(t *testing.T) {
 					x.status.peers[replica] = &peerStatus{receivedAt: z.seal.Time, durableVersion: step.Version}
 				}
 			}
+			// The source has restarted.
+			z.initial.role = snapshot.Idle
 			kinds := append([]message.Kind{message.ShardStatus}, moveKinds...)
 			z.advance(2*time.Second, kinds)
 			require.Equal(t, hasReplica, z.added.isAwaitingSnapshot())

@@ -250,7 +250,7 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 	case message.HomeSurveyRequest, message.HomeSurveyReply, message.HomePageRequest, message.HomePageReply:
 		err = x.backlog.stepTransfer(now, m)
 	case message.BucketPageRequest, message.BucketPageReply, message.BucketReport, message.DeadRowRequest, message.DeadRowReply:
-		if x.IsCaughtUp() || m.Kind != message.BucketPageRequest {
+		if m.Kind != message.BucketPageRequest || x.mayServeBucketPages(now) {
 			err = x.moves.Step(now, m)
 		}
 	case message.BootstrapRequest:
