@@ -31,9 +31,7 @@ type exporter struct {
 // columnSummary describes the exported values of a column, in all homes.
 type columnSummary struct {
 	hasNull, hasInteger bool
-	// hasImportedNull is set for a NULL in a row that psql cannot read.
-	hasImportedNull  bool
-	minimum, maximum int64
+	minimum, maximum    int64
 }
 
 func (r *replayer) writeExport(ctx context.Context, era txn.Era) (err error) {

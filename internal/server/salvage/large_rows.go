@@ -25,12 +25,21 @@ func exceedsCopyLimit(fields []*string) bool {
 	return length > value.MaxSize
 }
 
-// writeBinaryRow takes values without references.
-func (w *tableWriter) writeBinaryRow(values []value.Value) error {
-	columns := w.table.Definition.GetVisibleColumns()
-	data := binary.BigEndian.AppendUint16([]byte(binaryCopyHeader), uint16(len(columns)))
-	for i, column := range columns {
-		data = values[i].AppendWireField(data, column.Type, true, time.UTC)
+// writeBinaryRow leaves to an UPDATE the personal values of a row that repeats one, and each array of enums, whose binary
+// format has an OID of the old cluster.
+func (w *tableWriter) writeBinaryRow(written bufferedRow) error {
+	t, hasRepetition := w.table.Definition, len(w.findRepetitions([]bufferedRow{written})) > 0
+	if t.HasPrimaryKey() {
+		w.moveFieldsToUpdate(written.fields, func(moved value.Type) bool {
+			return hasRepetition && moved.IsPersonal || moved.Kind == value.Array|value.Enum
+		})
+	}
+	data := binary.BigEndian.AppendUint16([]byte(binaryCopyHeader), uint16(len(written.fields)))
+	for i, field := range written.fields {
+		if field == nil {
+			written.values[i] = value.Null
+		}
+		data = written.values[i].AppendWireField(data, t.Columns[i].Type, true, time.UTC)
 	}
 	path := fmt.Sprintf("%s.%d.bin", w.rows.prefix, len(w.binaryPaths)+1)
 	w.binaryPaths = append(w.binaryPaths, path)

@@ -35,9 +35,11 @@ func (w *tableWriter) bufferRow(added bufferedRow) error {
 
 func (w *tableWriter) flushRows() (err error) {
 	// In a smaller transaction, fewer matches count as coincidences.
-	for matches := w.findRepetitions(); len(matches) > 0; matches = w.findRepetitions() {
+	for matches := w.findRepetitions(w.buffered); len(matches) > 0; matches = w.findRepetitions(w.buffered) {
 		for _, match := range slices.CompactFunc(matches, func(a, b equality.Match) bool { return a.StatementIndex == b.StatementIndex }) {
-			err = errors.Join(err, w.writeInTwoSteps(w.buffered[match.StatementIndex].fields))
+			fields := w.buffered[match.StatementIndex].fields
+			w.moveFieldsToUpdate(fields, func(t value.Type) bool { return t.IsPersonal })
+			err = errors.Join(err, w.sharedRows.writeRecord(fields))
 			w.buffered[match.StatementIndex].values = nil
 		}
 		w.buffered = slices.DeleteFunc(w.buffered, func(r bufferedRow) bool { return r.values == nil })
@@ -49,13 +51,13 @@ func (w *tableWriter) flushRows() (err error) {
 	return errors.Join(err, w.rows.closeFile())
 }
 
-func (w *tableWriter) findRepetitions() []equality.Match {
+func (w *tableWriter) findRepetitions(rows []bufferedRow) []equality.Match {
 	t := w.table.Definition
 	if !t.HasPersonalColumn() {
 		return nil
 	}
-	statements := make([]equality.Statement, len(w.buffered))
-	for i, buffered := range w.buffered {
+	statements := make([]equality.Statement, len(rows))
+	for i, buffered := range rows {
 		for ordinal, v := range buffered.values {
 			if columnType := t.Columns[ordinal].Type; columnType.IsPersonal {
 				statements[i].Personal = append(statements[i].Personal, v)
@@ -67,7 +69,8 @@ func (w *tableWriter) findRepetitions() []equality.Match {
 	return slices.DeleteFunc(equality.FindMatches(statements), func(match equality.Match) bool { return match.IsCoincidence })
 }
 
-func (w *tableWriter) writeInTwoSteps(fields []*string) error {
+// moveFieldsToUpdate sets the fields whose type satisfies isMoved to nil, and adds the UPDATE that stores them. The table has a primary key.
+func (w *tableWriter) moveFieldsToUpdate(fields []*string, isMoved func(value.Type) bool) {
 	t := w.table.Definition
 	var assignments, conditions []string
 	for ordinal, field := range fields {
@@ -75,10 +78,10 @@ func (w *tableWriter) writeInTwoSteps(fields []*string) error {
 			continue
 		}
 		equation := quoteIdentifier(t.Columns[ordinal].Name) + " = " + parser.QuoteString(*field)
-		if t.Columns[ordinal].Type.IsPersonal {
-			assignments, fields[ordinal] = append(assignments, equation), nil
-		} else if slices.Contains(t.PrimaryKey, ordinal) {
+		if slices.Contains(t.PrimaryKey, ordinal) {
 			conditions = append(conditions, equation)
+		} else if isMoved(t.Columns[ordinal].Type) {
+			assignments, fields[ordinal] = append(assignments, equation), nil
 		}
 	}
 	if assignments != nil {
@@ -87,5 +90,4 @@ func (w *tableWriter) writeInTwoSteps(fields []*string) error {
 		}
 		fmt.Fprintf(w.updates, "UPDATE %s SET %s WHERE %s;\n", formatTableName(t), strings.Join(assignments, ", "), strings.Join(conditions, " AND "))
 	}
-	return w.sharedRows.writeRecord(fields)
 }

@@ -106,7 +106,7 @@ func (e *exporter) formatColumn(t *catalog.Table, ordinal int) string {
 	if e.isIdentity(column) {
 		sequence, kinds := e.catalog.FindOwnedSequence(t, ordinal), map[catalog.Identity]string{catalog.IdentityAlways: "ALWAYS", catalog.IdentityByDefault: "BY DEFAULT"}
 		return fmt.Sprintf("%s GENERATED %s AS IDENTITY (SEQUENCE NAME %s %s)", text, kinds[column.Identity], quoteIdentifier(sequence.Name), formatSequenceOptions(sequence))
-	} else if e.isNotNullBeforeRows(column) {
+	} else if isNotNullBeforeRows(column) {
 		return text + " NOT NULL"
 	}
 	return text
@@ -114,8 +114,8 @@ func (e *exporter) formatColumn(t *catalog.Table, ordinal int) string {
 
 // isNotNullBeforeRows reports whether CREATE TABLE has the NOT NULL of column. loadFileName may store NULL in a personal
 // column nevertheless, for a value that is erased, missing or in another region.
-func (e *exporter) isNotNullBeforeRows(column *catalog.Column) bool {
-	return column.IsNotNull && column.Type.IsPersonal && !e.getSummary(column).hasImportedNull
+func isNotNullBeforeRows(column *catalog.Column) bool {
+	return column.IsNotNull && column.Type.IsPersonal
 }
 
 func (e *exporter) formatForeignKey(t *catalog.Table, key catalog.ForeignKey) string {
@@ -278,7 +278,7 @@ func (e *exporter) addColumnOptions(s *script, t *catalog.Table, ordinal int) {
 		s.addStatement("ALTER SEQUENCE %s OWNED BY %s.%s", formatQualifiedName(sequence.Schema, sequence.Name), tableName, name)
 	}
 	switch {
-	case !column.IsNotNull || slices.Contains(t.PrimaryKey, ordinal) || e.isNotNullBeforeRows(column):
+	case !column.IsNotNull || slices.Contains(t.PrimaryKey, ordinal) || isNotNullBeforeRows(column):
 	case e.getSummary(column).hasNull:
 		e.report.addProblem("Column %s of %s loses NOT NULL, because it has erased or missing values.", name, tableName)
 	default:

@@ -46,6 +46,8 @@ type tableWriter struct {
 	updates *outputFile
 	// binaryPaths has the files of writeBinaryRow.
 	binaryPaths []string
+	// importedNullColumns are the NOT NULL personal columns in which importedRows has NULL, which domicile import refuses.
+	importedNullColumns []string
 }
 
 // writeTable returns the commands of psql that load the files.
@@ -81,6 +83,10 @@ func (e *exporter) writeTable(ctx context.Context, home txn.Home, t *catalog.Tab
 	}
 	if w.updates != nil {
 		commands, err = commands+fmt.Sprintf("\\i '%s'\n", w.rows.prefix+updatesSuffix), errors.Join(err, w.updates.closeFile())
+	}
+	for _, name := range w.importedNullColumns {
+		commands += fmt.Sprintf("ALTER TABLE %s ALTER COLUMN %s DROP NOT NULL;\n", formatTableName(t), quoteIdentifier(name))
+		e.report.addProblem("Column %s of %s loses NOT NULL, because a file for 'domicile import' has erased or missing values.", quoteIdentifier(name), formatTableName(t))
 	}
 	for _, path := range w.importedRows.paths {
 		commands += fmt.Sprintf("\\warn 'Load %s with domicile import.'\n", path)
@@ -135,11 +141,12 @@ func (w *tableWriter) writeRow(found mergedRow, values []value.Value, hasParents
 		w.listRow(values, "", problemOrphan)
 		return w.orphans.writeRecord(fields)
 	case exceedsCopyLimit(fields) && w.isReadableByPsql(nil):
-		return w.writeBinaryRow(values)
+		return w.writeBinaryRow(bufferedRow{values, fields})
 	case !w.isReadableByPsql(fields):
 		for i, field := range fields {
-			summary := w.getSummary(&columns[i])
-			summary.hasImportedNull = summary.hasImportedNull || field == nil
+			if field == nil && isNotNullBeforeRows(&columns[i]) && !slices.Contains(w.importedNullColumns, columns[i].Name) {
+				w.importedNullColumns = append(w.importedNullColumns, columns[i].Name)
+			}
 		}
 		return w.importedRows.writeRecord(fields)
 	}

@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -95,13 +97,16 @@ func TestSalvageLoadsTheRowsThatPrecedeALinkThatIsNotValid(t *testing.T) {
 
 func TestSalvageLoadsARowWhoseTextExceedsTheLimitOfCopy(t *testing.T) {
 	t.Parallel()
-	const selectDocuments = "SELECT id, md5(body), state, coalesce(note, 'none'), author FROM documents ORDER BY id"
+	const selectDocuments = "SELECT id, md5(body), state, coalesce(note, 'none'), author, history, signature FROM documents ORDER BY id"
 	settings := devcluster.Settings{Regions: []string{"eu"}}
 	cluster := devtest.Start(t, devtest.Options{Settings: settings})
 	c := connect(t, cluster, "eu")
+	// The enum gets another OID in the target.
+	c.query("CREATE TABLE dropped (id int PRIMARY KEY); DROP TABLE dropped")
 	c.query(`CREATE TYPE state AS ENUM ('open', 'signed');
-		CREATE TABLE documents (home region, id int, body bytea, state state, note text, author personal.text, PRIMARY KEY (home, id))`)
+		CREATE TABLE documents (home region, id int, body bytea, state state, note text, author personal.text, history state[], signature text, PRIMARY KEY (home, id))`)
 	c.query("INSERT INTO documents VALUES ('eu', 1, 'small', 'open', '', 'Ada Lovelace'), ('eu', 2, repeat('x', 34000000)::bytea, 'signed', NULL, 'Grace Hopper')")
+	c.query("UPDATE documents SET history = '{open,signed}', signature = domicile.disclose(author) WHERE home = 'eu' AND id = 2")
 	expected := c.query(selectDocuments)
 	applyFault(t, cluster.Kill, "eu")
 	export, target := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-")), devtest.Start(t, devtest.Options{Settings: settings})
@@ -109,4 +114,28 @@ func TestSalvageLoadsARowWhoseTextExceedsTheLimitOfCopy(t *testing.T) {
 		require.NotContains(t, export.runScript(target, "eu", script), "ERROR")
 	}
 	connect(t, target, "eu").requireRows(expected, selectDocuments)
+}
+
+// Only the export of us knows that psql cannot read the row.
+func TestSalvageImportsAnErasedRowIntoTheSchemaOfAnotherRegion(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu", "us"}}
+	cluster := devtest.Start(t, devtest.Options{Settings: settings})
+	c := connect(t, cluster, "us")
+	c.query("CREATE TABLE riders (home region, id int, name personal.text NOT NULL, note personal.text, PRIMARY KEY (home, id))")
+	c.query("INSERT INTO riders VALUES ('us', 1, 'Alan Turing', NULL)")
+	c.query("CALL domicile.erase('riders', 'us', 1)")
+	c.query(`UPDATE riders SET note = E'first line\n\\.\nlast line' WHERE home = 'us'`)
+	reader := connect(t, cluster, "eu")
+	reader.continueSession(c)
+	reader.requireRows("1", "SELECT count(*) FROM riders")
+	applyFaultToAll(t, cluster.Kill, "eu", "us")
+	eu, us := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-")), runSalvage(t, cluster, "us", listDataDirectories(cluster, "us-"))
+	require.Contains(t, us.report, "Column name of public.riders loses NOT NULL")
+	target := devtest.Start(t, devtest.Options{Settings: settings})
+	eu.runScript(target, "us", "schema.sql")
+	us.runScript(target, "us", "us/load.sql")
+	output, err := exec.CommandContext(t.Context(), devtest.BuildExecutable(t), "import", "--url", target.GetNode("us").SQLURL, "--table", "riders",
+		filepath.Join(us.directory, "us", "public.riders.import.1.csv")).CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }
