@@ -28,8 +28,12 @@ type restartLoop struct {
 // of files that no process purges.
 func (m *machine) isInRestartLoop(c *custody, r *request) bool {
 	loop := &c.loop
-	if !c.isSibling || r.HasPurged || r.KeyID != loop.keyID || m.GetClusterVersion() < 5 || loop.withheldAt != 0 && !m.mayWithholdKey(c) {
+	if !c.isSibling || r.HasPurged || r.KeyID != loop.keyID || m.GetClusterVersion() < 5 || loop.withheldAt != 0 && m.now-loop.withheldAt >= time.Duration(m.Deadline) {
 		*loop = restartLoop{keyID: r.KeyID, nonce: r.Nonce}
+	}
+	if loop.withheldAt != 0 && !m.mayWithholdKey(c) {
+		// The count stays, so that both siblings withhold the key at the same start.
+		loop.withheldAt = 0
 	}
 	if r.Nonce != loop.nonce && r.NeedsKey && loop.withheldAt == 0 {
 		if loop.nonce, loop.startCount = r.Nonce, loop.startCount+1; loop.startCount == 1 {
@@ -45,6 +49,7 @@ func (m *machine) isInRestartLoop(c *custody, r *request) bool {
 
 // mayWithholdKey reports whether the home runs without the owner, and the destruction of its key can still succeed.
 func (m *machine) mayWithholdKey(c *custody) bool {
-	age := m.now - c.loop.withheldAt
-	return m.Replica.HasPurged() && age < time.Duration(m.Deadline) && (age < peerReplyTimeout || m.haveAllReplied(c.peers, func(*reply) bool { return true }))
+	// The other sibling asks about the owner only while it renews no lease either.
+	return m.Replica.HasPurged() && (m.now-c.loop.withheldAt < peerReplyTimeout ||
+		m.now < c.peers[0].suspectsUntil && m.haveAllReplied(c.peers, func(*reply) bool { return true }))
 }

@@ -70,3 +70,31 @@ func TestRestartsThatPurgeKeepTheirKey(t *testing.T) {
 	}
 	require.Equal(t, 5, c.countKeyCopies(earlier))
 }
+
+// startLoopWithOneCount returns when only a has counted maxUnpurgedStartCount starts of owner.
+func startLoopWithOneCount(t *testing.T) (c *testCluster, owner, a *testNode) {
+	c, owner, a, b := startTestCluster(t)
+	c.runRestartLoop(testDeadline/4, time.Second, owner)
+	b.startProcess()
+	for a.machine.findCustody(1).loop.startCount < maxUnpurgedStartCount {
+		c.runRestartLoop(time.Second, 2*time.Second, owner)
+	}
+	return c, owner, a
+}
+
+func TestOneSiblingAloneDoesNotKeepARepairedNodeOut(t *testing.T) {
+	c, owner, a := startLoopWithOneCount(t)
+	owner.catchUpDuration = 2 * testDeadline // It needs a, which leads the log.
+	owner.startProcess()
+	c.runFor(2 * time.Second)
+	require.False(t, c.canReplicate(owner, a))
+	c.runFor(peerReplyTimeout)
+	require.True(t, c.canReplicate(owner, a))
+}
+
+func TestSiblingsWithUnequalCountsStillDestroyTheKey(t *testing.T) {
+	c, owner, _ := startLoopWithOneCount(t)
+	earlier := &testNode{file: owner.file}
+	c.runRestartLoop(3*testDeadline, 4*time.Second, owner)
+	require.Zero(t, c.countKeyCopies(earlier))
+}
