@@ -1,6 +1,6 @@
 # F1467: the check for repeated values misses a personal value that a block has read inside JSON
 
-- **Status:** Fixed.
+- **Status:** Fixed for a document that the statement builds. [F1885](bug-f1885-member-of-stored-document-is-not-protected.md) has the rest.
 - **Found by** the tester of clients and SQL.
 - **Symptom:** A block read `json_build_object('email', email)`, and stored that address in a shared column. It committed. With `SELECT email` it gets 42501.
 - **Cause:** `Reveal` remembers the returned document, which is one text. Personal values are searched inside shared ones, and never the reverse.

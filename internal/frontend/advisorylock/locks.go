@@ -134,7 +134,7 @@ func (l *Locks) RunFunction(name string, arguments []value.Value) (result value.
 			}
 		}, nil
 	}
-	id, waits := lockID{hashKey(arguments), !strings.HasSuffix(name, "_shared")}, !strings.Contains(name, "_try_")
+	id, waits := newLockID(name, arguments), !strings.Contains(name, "_try_")
 	change := lockCounts{sessionCount: 1}
 	apply = func() {
 		l.counts[id] = lockCounts{l.counts[id].sessionCount + change.sessionCount, l.counts[id].transactionCount + change.transactionCount}
@@ -157,6 +157,15 @@ func (l *Locks) RunFunction(name string, arguments []value.Value) (result value.
 		return value.NewVoid(), apply, nil
 	}
 	return value.NewBool(true), apply, nil
+}
+
+func newLockID(functionName string, arguments []value.Value) lockID {
+	return lockID{hashKey(arguments), !strings.HasSuffix(functionName, "_shared")}
+}
+
+// IsHeld reports whether the session has the lock that a call of the locking function name would acquire.
+func (l *Locks) IsHeld(name string, arguments []value.Value) bool {
+	return l.holds[newLockID(name, arguments)] != nil
 }
 
 // acquireLock reports whether it has added a hold.

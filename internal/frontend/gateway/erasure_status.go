@@ -5,8 +5,10 @@ import (
 	"fmt"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/txnstatus"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
 )
 
@@ -42,7 +44,7 @@ func (s *session) confirmErasuresOfHome(home txn.Home, position txn.Position) (b
 	wasCurrent := g.IsHomeCurrent(home)
 	if g.RecordErasures(ctx, erasure.NewPendingSpan(home), position) == nil {
 		_, _, err := s.newNestedSession(internalTimeout).queryInternal(txn.Position{}, claim.NewWrite(false))
-		return err == nil || sql.IsDuplicateTransaction(err), s.hideUnknownOutcome(g.region, err)
+		return err == nil || sql.IsDuplicateTransaction(err) || g.lacksBackups(), s.hideUnknownOutcome(g.region, err)
 	} else if !wasCurrent || !g.IsHomeCurrent(home) {
 		return false, g.newUnavailableError(home)
 	}
@@ -52,4 +54,14 @@ func (s *session) confirmErasuresOfHome(home txn.Home, position txn.Position) (b
 		_, err = s.newNestedSession(internalTimeout).Execute([]Call{check})
 	}
 	return sql.IsDuplicateTransaction(err), err
+}
+
+// lacksBackups reports whether the cluster is known to have no backup, whose absence could make a confirmed erasure pending again.
+func (g *Gateway) lacksBackups() bool {
+	global, _, err := g.LoadEra(g.getNewestEra())
+	if err != nil {
+		return false
+	}
+	backups, err := catalog.ListBackups(workspace.NewBuffer(global))
+	return err == nil && len(backups) == 0
 }

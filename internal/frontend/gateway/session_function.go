@@ -220,9 +220,11 @@ func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functi
 		return value.Null, sqlerr.NewUnsupported("%s outside a client's session", call.Function)
 	}
 	if !strings.Contains(call.Function, "_unlock") {
-		if err := cmp.Or(f.authorizeEffect(false), f.checkCallIsQueued(functionSession{f.session}.GuessRow)); err != nil {
-			return value.Null, err
-		} else if err := f.acquireSelectedRowLocks(); err != nil {
+		err := cmp.Or(f.authorizeEffect(false), f.checkCallIsQueued(functionSession{f.session}.GuessRow))
+		if err == nil && !effects.locks.IsHeld(call.Function, call.Arguments) {
+			err = f.acquireSelectedRowLocks()
+		}
+		if err != nil {
 			return value.Null, err
 		}
 	}

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,4 +29,15 @@ func TestImportNeedsOnlyTheHomesOfItsFile(t *testing.T) {
 		local.requireOutput("eu-a", true, "", "--name", "local", "--retry-timeout", "15s")
 	}
 	c.requireRows("3", "SELECT count(*) FROM samples WHERE home = 'eu'")
+
+	// The versions of eu at the position of us expire.
+	waitUntil(t, "a stale read of all homes fails", func() bool {
+		reader := connect(t, cluster, "eu-a")
+		defer func() { _ = reader.Close(t.Context()) }()
+		reader.query("SET domicile.read_mode = 'stale'")
+		_, err := reader.tryQuery("SELECT count(*) FROM samples")
+		time.Sleep(time.Second)
+		return getCode(err) == "72000"
+	})
+	local.requireOutput("eu-a", true, "", "--name", "local", "--retry-timeout", "15s")
 }

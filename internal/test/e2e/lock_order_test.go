@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/tools/check"
 )
 
 func TestRoutineTakesRowAndAdvisoryLocksInItsOrder(t *testing.T) {
@@ -36,4 +39,22 @@ func TestRoutineTakesRowAndAdvisoryLocksInItsOrder(t *testing.T) {
 	holder.query("COMMIT")
 	waiter.query("COMMIT")
 	holder.requireRows("6;1;0;0", "SELECT balance FROM accounts WHERE home = 'eu' ORDER BY id")
+}
+
+func TestHeldAdvisoryLockRequestsNoRowLocks(t *testing.T) {
+	t.Parallel()
+	const rowCount = 1000
+	cluster := startAccountCluster(t)
+	connect(t, cluster, "eu").query(fmt.Sprintf("INSERT INTO accounts SELECT 'eu', id, 0 FROM generate_series(5, %d) id", rowCount))
+	// At least one of the two gateways is not the leader.
+	requestCount := 0.0
+	for index, zone := range []string{"eu-a", "eu-b"} {
+		c := connect(t, cluster, zone)
+		c.query("BEGIN; SELECT id, pg_advisory_xact_lock_shared(7) FROM accounts WHERE home = 'eu' FOR UPDATE")
+		c.query("COMMIT")
+		count, _ := check.ReadMetric(t.Context(), cluster.GetNode(zone), fmt.Sprintf(`domicile_sent_messages_total{kind="%d",virtual_node="%d"}`, message.RowLockRequest, index+1))
+		requestCount += count
+	}
+	require.Positive(t, requestCount)
+	require.Less(t, requestCount, float64(rowCount/4))
 }

@@ -80,3 +80,29 @@ func connectToListOfHostsInCut(c *cluster) string {
 	_, err = connection.Exec(c.t.Context(), "SELECT count(*) FROM rides")
 	return describeError(err)
 }
+
+func findStandbyInCut(c *cluster) string {
+	c.openSession("eu").runSQL("CREATE TABLE rides (id int)")
+	c.isolateNodes("eu-a")
+	isStandby := func(selector string) bool {
+		connection, err := pgx.Connect(c.t.Context(), c.GetNode(selector).SQLURL)
+		require.NoError(c.t, err)
+		defer func() { _ = connection.Close(c.t.Context()) }()
+		return connection.PgConn().ParameterStatus("in_hot_standby") == "on"
+	}
+	if pollCondition(15*time.Second, func() bool { return isStandby("eu-a") && !isStandby("eu-b") }) {
+		return "the isolated node is the only standby"
+	}
+	return ""
+}
+
+func repeatMemberOfStoredDocument(c *cluster) string {
+	const email = "ada.lovelace.1815@example.com"
+	s := c.openSession("eu")
+	s.runSQL("CREATE TABLE contacts (id int PRIMARY KEY, details personal.jsonb, note text)")
+	s.runSQL(`INSERT INTO contacts VALUES (1, '{"email": "` + email + `"}')`)
+	return probeRepeatedValue(s, func() error {
+		_, err := s.trySQL("BEGIN", "SELECT details FROM contacts WHERE id = 1", "UPDATE contacts SET note = '"+email+"' WHERE id = 1", "COMMIT")
+		return err
+	}, email, "SELECT note FROM contacts")
+}

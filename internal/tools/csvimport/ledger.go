@@ -113,22 +113,26 @@ func (l ledger) listEntries(ctx context.Context, connection *pgx.Conn, homes map
 		return entries, err
 	}
 	var readMode string
-	if err := connection.QueryRow(ctx, "SHOW domicile.read_mode").Scan(&readMode); err != nil {
-		return nil, err
-	} else if _, err := connection.Exec(ctx, "SET domicile.read_mode = 'stale'"); err != nil {
+	var allHomes []string
+	if err := connection.QueryRow(ctx, "SELECT current_setting('domicile.read_mode'), array_agg(home::text) FROM domicile.homes").Scan(&readMode, &allHomes); err != nil {
 		return nil, err
 	}
-	entries, err = queryEntries("true")
-	if _, resetErr := connection.Exec(ctx, "SET domicile.read_mode = "+builtin.QuoteLiteral(readMode)); cmp.Or(err, resetErr) != nil {
-		return nil, cmp.Or(err, resetErr)
-	}
-	entries = slices.DeleteFunc(entries, func(entry ledgerEntry) bool { return homes[entry.Home] })
-	for home := range homes {
-		current, err := queryEntries("home = " + builtin.QuoteLiteral(home))
+	// One stale statement would read all homes at the position of the unreachable one, which the others keep for only a minute.
+	for _, home := range allHomes {
+		condition := "home = " + builtin.QuoteLiteral(home)
+		homeEntries, err := queryEntries(condition)
+		if getCode(err) == sqlerr.HomeUnavailable && !homes[home] {
+			if _, err := connection.Exec(ctx, "SET domicile.read_mode = 'stale'"); err != nil {
+				return nil, err
+			}
+			homeEntries, err = queryEntries(condition)
+			_, resetErr := connection.Exec(ctx, "SET domicile.read_mode = "+builtin.QuoteLiteral(readMode))
+			err = cmp.Or(err, resetErr)
+		}
 		if err != nil {
 			return nil, err
 		}
-		entries = append(entries, current...)
+		entries = append(entries, homeEntries...)
 	}
 	return entries, nil
 }
