@@ -6,6 +6,6 @@
 - **Cause:** The gateway measures the values of its dry run. The replay copies whatever reference the row has at the position, and does not know its size.
 - **Fix:** The record lists the values that its dry run stores in over two rows, each with twice that count. Any other value may be stored in four rows. A replay that exceeds a count has left its footprint, so the gateway measures again.
 - **Rejected:** A digest of all measured references would abort every bulk update of a table whose personal values change. A size class in the reference would publish sizes.
-- **Cost:** One byte in a record that is not a write set, and up to 21 for each listed value. One more attempt if a value that five written rows share changes meanwhile.
+- **Cost:** One byte in a record that is not a write set, and up to 21 for each listed value. A write that copies a value to five rows is retried whenever that value changes meanwhile ([F1903](bug-f1903-holder-limit-starves-remote-update.md)).
 - **Remains:** [F1803](bug-f1803-kept-values-grow-before-position.md).
 - **Test:** `TestCopiedValueThatChangesBeforeThePositionIsMeasured`, `TestReplayStoresOnlyMeasuredValuesInManyRows`.

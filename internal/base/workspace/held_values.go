@@ -1,6 +1,9 @@
 package workspace
 
 import (
+	"cmp"
+
+	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/smallmap"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -43,11 +46,12 @@ func (r *Recorder) ListHolderLimits() (limits []txn.HolderLimit) {
 	return limits
 }
 
-// tryCountHolders takes a write of next at key, and reports whether the holder limits of the record allow it.
-func (r *Replay) tryCountHolders(key txn.Key, next row.Row) bool {
+// countHolders takes a write of next at key, and returns kv.ErrStaleGuess unless the holder limits of the record allow it. They always
+// allow a row to keep a value that it has, since an earlier write has been measured for that.
+func (r *Replay) countHolders(key txn.Key, next row.Row) error {
 	record := r.declared.record
 	if !record.HasHolderLimits || key.IsOrderedChange() || !next.HasReference() {
-		return true
+		return nil
 	}
 	if r.remainingHolders.CountKeys() == 0 {
 		for _, limit := range record.HolderLimits {
@@ -66,11 +70,14 @@ func (r *Replay) tryCountHolders(key txn.Key, next row.Row) bool {
 		if !isCounted {
 			remainingCount = txn.DefaultHolderLimit
 		} else if remainingCount == 0 {
-			return false
+			if current, err := r.Get(key, 0); err != nil || !current.RefersTo(reference) {
+				return cmp.Or(err, kv.ErrStaleGuess)
+			}
+			continue
 		}
 		r.remainingHolders.Put(hashReference(reference), remainingCount-1)
 	}
-	return true
+	return nil
 }
 
 // hashReference has a third of the size of reference, since a write may hold millions. It is part of the record format.

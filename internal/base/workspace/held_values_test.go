@@ -48,3 +48,23 @@ func TestReplayStoresOnlyMeasuredValuesInManyRows(t *testing.T) {
 		require.NoError(t, replayRows(false, unmeasured, 100), "a record of cluster version 4 has no limits")
 	}
 }
+
+func TestReplayLetsManyRowsKeepAnUnmeasuredValue(t *testing.T) {
+	const rowCount = 2 * txn.DefaultHolderLimit
+	held, other := row.Row(nil).AppendReference(txn.Reference{Owner: txn.ID{Serial: 2}}), row.Row(nil).AppendReference(txn.Reference{Owner: txn.ID{Serial: 3}})
+	record, inputs := txn.Record{HasHolderLimits: true, ReferenceOwner: txn.ID{Serial: 1}}, workspace.Inputs{}
+	for i := range int64(rowCount) {
+		record.Footprint.Keys = append(record.Footprint.Keys, txn.KeyAccess{Key: buildKey(i), Mode: txn.Write})
+		inputs.Keys = append(inputs.Keys, workspace.KeyInput{Row: held})
+	}
+	writeRows := func(written row.Row) (err error) {
+		var replay workspace.Replay
+		replay.Reset(&record, &inputs, nil)
+		for i := int64(0); i < rowCount && err == nil; i++ {
+			err = replay.Put(buildKey(i), written)
+		}
+		return err
+	}
+	require.NoError(t, writeRows(held))
+	require.ErrorIs(t, writeRows(other), kv.ErrStaleGuess)
+}

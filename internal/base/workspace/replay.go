@@ -142,8 +142,10 @@ func areValuesLogged(record *txn.Record, key txn.Key, written row.Row) bool {
 // Put implements kv.Store.
 func (r *Replay) Put(key txn.Key, value row.Row) error {
 	record := r.declared.record
-	if !areValuesLogged(record, key, value) || !r.tryCountHolders(key, value) {
+	if !areValuesLogged(record, key, value) {
 		return kv.ErrStaleGuess
+	} else if err := r.countHolders(key, value); err != nil {
+		return err
 	}
 	if index, isDeclared := record.Footprint.FindKey(key); isDeclared {
 		if record.Footprint.Keys[index].Mode != txn.Write {

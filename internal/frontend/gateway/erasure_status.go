@@ -34,10 +34,8 @@ func (s *session) confirmErasuresOfHome(home txn.Home, position txn.Position) (b
 	g, nested := s.gateway, s.newNestedSession(internalTimeout)
 	claim := g.newClaim(fmt.Sprint(uint8(home), position.Era, position.Time, position.TieBreak), "")
 	claim.Region = ""
-	for region := range g.Topology.GetRegions().All() {
-		if stored, _ := nested.guessRow(claim.BuildKey(region)); stored != nil { // an unreadable claim counts as absent
-			return true, nil
-		}
+	if nested.hasClaimInAnyRegion(claim) {
+		return true, nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
@@ -45,6 +43,8 @@ func (s *session) confirmErasuresOfHome(home txn.Home, position txn.Position) (b
 	if g.RecordErasures(ctx, erasure.NewPendingSpan(home), position) == nil {
 		_, _, err := s.newNestedSession(internalTimeout).queryInternal(txn.Position{}, claim.NewWrite(false))
 		return err == nil || sql.IsDuplicateTransaction(err) || g.lacksBackups(), s.hideUnknownOutcome(g.region, err)
+	} else if s.newNestedSession(internalTimeout).hasClaimInAnyRegion(claim) { // it may have arrived meanwhile
+		return true, nil
 	} else if !wasCurrent || !g.IsHomeCurrent(home) {
 		return false, g.newUnavailableError(home)
 	}
@@ -54,6 +54,16 @@ func (s *session) confirmErasuresOfHome(home txn.Home, position txn.Position) (b
 		_, err = s.newNestedSession(internalTimeout).Execute([]Call{check})
 	}
 	return sql.IsDuplicateTransaction(err), err
+}
+
+// hasClaimInAnyRegion counts an unreadable claim as absent.
+func (s *session) hasClaimInAnyRegion(claim sql.IdempotencyClaim) bool {
+	for region := range s.gateway.Topology.GetRegions().All() {
+		if stored, _ := s.guessRow(claim.BuildKey(region)); stored != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // lacksBackups reports whether the cluster is known to have no backup, whose absence could make a confirmed erasure pending again.

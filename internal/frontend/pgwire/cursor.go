@@ -129,6 +129,11 @@ func (c *connection) runFetch(node *pg_query.FetchStmt, formats formatCodes) (*s
 }
 
 func (c *connection) closeCursor(name string) (string, error) {
+	for closedName, cursor := range c.portals {
+		if p := &c.pipeline; cursor.isHeld && len(p.calls) > 0 && (name == "" || name == closedName) {
+			p.statementChanges = append(p.statementChanges, statementChange{name: closedName, heldCursor: cursor, precedingCallCount: len(p.calls)})
+		}
+	}
 	if name == "" {
 		clear(c.portals)
 		return "CLOSE CURSOR ALL", nil

@@ -51,10 +51,11 @@ type pipelineEntry struct {
 	isLastCopyRow bool
 }
 
-// statementChange can undo a change of connection.statements.
+// statementChange can undo a change of connection.statements, or the CLOSE of heldCursor unless that is nil.
 type statementChange struct {
 	name               string
 	previous           *statement
+	heldCursor         *portal
 	precedingCallCount int
 }
 
@@ -88,7 +89,7 @@ func (c *connection) enqueueCall(call gateway.Call, target *portal, rowLimit uin
 // setStatement defines a prepared statement, or removes it if prepared is nil.
 func (c *connection) setStatement(name string, prepared *statement) {
 	if p := &c.pipeline; len(p.calls) > 0 {
-		p.statementChanges = append(p.statementChanges, statementChange{name, c.statements[name], len(p.calls)})
+		p.statementChanges = append(p.statementChanges, statementChange{name: name, previous: c.statements[name], precedingCallCount: len(p.calls)})
 	}
 	c.statementMemory.noteStatementChange(c.statements[name], prepared)
 	if prepared == nil {
@@ -218,7 +219,9 @@ func (c *connection) runQueuedCalls(precedesCommit bool) (isCommitError bool, _ 
 			err = sql.AddCopyRowDetail(err, number)
 		}
 		for _, change := range slices.Backward(changes) {
-			if change.precedingCallCount > succeededCount {
+			if change.precedingCallCount > succeededCount && change.heldCursor != nil {
+				c.portals[change.name] = change.heldCursor
+			} else if change.precedingCallCount > succeededCount {
 				c.setStatement(change.name, change.previous)
 			}
 		}

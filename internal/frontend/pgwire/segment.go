@@ -37,18 +37,8 @@ func (c *connection) mayPrecedeQueuedCalls(parsed *parser.Statement) bool {
 		return target == pg_query.DiscardMode_DISCARD_PLANS || target == pg_query.DiscardMode_DISCARD_TEMP
 	default:
 		return parsed.Kind == parser.Show || parsed.Kind == parser.Deallocate || parsed.Node.GetVacuumStmt() != nil ||
-			parsed.Node.GetUnlistenStmt() != nil || parsed.Node.GetClosePortalStmt() != nil && !c.hasHoldableCursor()
+			parsed.Node.GetUnlistenStmt() != nil || parsed.Node.GetClosePortalStmt() != nil
 	}
-}
-
-// hasHoldableCursor reports whether some cursor would outlast a failure of its transaction.
-func (c *connection) hasHoldableCursor() bool {
-	for _, p := range c.portals {
-		if p.isHoldable {
-			return true
-		}
-	}
-	return false
 }
 
 // mayRaiseToken is false if node assigns a session token that the session has already reached.

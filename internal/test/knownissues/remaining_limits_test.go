@@ -5,11 +5,15 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
 func salvageRegionThatMissedSetval(c *cluster) string {
@@ -105,4 +109,28 @@ func repeatMemberOfStoredDocument(c *cluster) string {
 		_, err := s.trySQL("BEGIN", "SELECT details FROM contacts WHERE id = 1", "UPDATE contacts SET note = '"+email+"' WHERE id = 1", "COMMIT")
 		return err
 	}, email, "SELECT note FROM contacts")
+}
+
+var distantRegions = &devcluster.Settings{Regions: []string{"eu", "au"}, RTT: devcluster.RTTZalenta}
+
+func copyHotValueFromAbroad(c *cluster) string {
+	eu, au := c.openSession("eu"), c.openSessionWithTimeout("au", 1500*time.Millisecond)
+	eu.runSQL(`CREATE TABLE riders (home region, id int, location personal.text, PRIMARY KEY (home, id));
+		CREATE TABLE trips (home region, rider_id int, id int, location personal.text, PRIMARY KEY (home, rider_id, id), FOREIGN KEY (home, rider_id) REFERENCES riders)`)
+	eu.runSQL("INSERT INTO riders VALUES ('eu', 1, 'first location'); INSERT INTO trips SELECT 'eu', 1, id FROM generate_series(1, 8) id")
+	au.continueSession(eu)
+	var isDone atomic.Bool
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for index := 0; !isDone.Load(); index++ {
+			_, _ = eu.trySQL(fmt.Sprintf("UPDATE riders SET location = 'location %d' WHERE home = 'eu' AND id = 1", index))
+		}
+	})
+	var err error
+	for attemptCount := 0; attemptCount < 5 && err == nil; attemptCount++ {
+		_, err = au.trySQL("UPDATE trips SET location = (SELECT location FROM riders WHERE home = 'eu' AND id = 1) WHERE home = 'eu' AND rider_id = 1")
+	}
+	isDone.Store(true)
+	writer.Wait()
+	return describeError(err)
 }
