@@ -108,7 +108,7 @@ had no quorum while both regions reached their gaps. The excerpts held records w
 Reattaching `world` after a failed round was rejected: the begin command discards its pending transactions, and pages may have replaced rows. The exclusion rested on
 earlier surveys, and failed if both regions came to need `world` within one survey of each other. A round now stores a claim in two zones of its region, and then reads two
 zones of its source. The first version let both regions retry after a conflict, and they refused each other forever when neither coordinator's node had a part in the
-transactions with `world`. The higher region now makes no claim for 20 s. Claims are in memory, so a node reports one for 10 s after its start ([F1741](bugs/bug-f1741-restart-loses-claim-of-world.md)).
+transactions with `world`. The higher region now makes no claim for 20 s. Claims are in memory, so a node answers no survey for 10 s after its start ([F1741](bugs/bug-f1741-restart-loses-claim-of-world.md)).
 
 ## An excerpt of one batch
 

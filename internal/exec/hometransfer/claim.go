@@ -1,7 +1,6 @@
 package hometransfer
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -28,8 +27,11 @@ type worldClaim struct {
 
 func (c *worldClaim) isPending() bool { return c.announcedAt != 0 && !c.isGranted }
 
-// assumeEarlierClaim precedes each use of e. Claims are not durable, so a node starts as if it had just stored one.
-func (e *Endpoint) assumeEarlierClaim(now txn.Time) { e.worldClaimedAt = cmp.Or(e.worldClaimedAt, now) }
+// mayHaveLostClaim reports whether an earlier process may have stored a claim that still lasts. The node then answers no
+// survey, like one that is down.
+func (e *Endpoint) mayHaveLostClaim(now txn.Time) bool {
+	return e.startedAt != 0 && !now.HasElapsed(e.startedAt, claimLifetime)
+}
 
 func (e *Endpoint) isWorldClaimed(now txn.Time) bool {
 	return e.roundHomes.Contains(e.Topology.GetWorld()) || !now.HasElapsed(e.worldClaimedAt, claimLifetime)

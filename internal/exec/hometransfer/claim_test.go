@@ -63,22 +63,23 @@ func TestOnlyOneOfTwoSimultaneousRoundsDetachesWorld(t *testing.T) {
 	require.Equal(t, txn.NewHomeSet(us, world), endpoints[0].coordinator.round.homes)
 }
 
-func TestRestartedNodeReportsAClaimForItsLifetime(t *testing.T) {
+func TestRestartedNodeAnswersNoSurveyForTheLifetimeOfAClaim(t *testing.T) {
 	const startTime = txn.Time(1_700_000_000_000_000)
 	topology, reply := placement.NewUniformTopology([]string{"eu", "us"}, 1, 1), message.Message{}
 	e := NewEndpoint(Config{
 		Self: 1, Topology: topology, Shards: shard.NewEngine(shard.Config{Self: 1, Topology: topology, Storage: &storagetest.Memory{}}),
 		Send: func(m message.Message) { reply = m },
 	})
-	isClaimed := func(elapsed time.Duration) bool {
+	isAnswered := func(elapsed time.Duration) bool {
 		var request codec.Writer
 		putTime(startTime, &request)
 		request.PutUint(0)
 		request.PutBool(false)
 		require.NoError(t, e.Step(startTime.Add(elapsed), message.Message{From: 4, Kind: message.HomeSurveyRequest, Public: request}))
-		return decodeSurvey(new(codec.NewReader(reply.Public)), topology.GetHomes().Count()).isWorldClaimed
+		return reply.Kind == message.HomeSurveyReply
 	}
 	e.Tick(startTime, false)
-	require.True(t, isClaimed(claimLifetime-time.Second))
-	require.False(t, isClaimed(claimLifetime))
+	require.False(t, isAnswered(claimLifetime-time.Second))
+	require.True(t, isAnswered(claimLifetime))
+	require.False(t, decodeSurvey(new(codec.NewReader(reply.Public)), topology.GetHomes().Count()).isWorldClaimed)
 }

@@ -14,6 +14,7 @@
 package hometransfer
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -55,6 +56,8 @@ type Endpoint struct {
 	awaitedAt txn.Time
 	// worldClaimedAt is when a coordinator of this region last claimed home world.
 	worldClaimedAt txn.Time
+	// startedAt is the time of the first Tick, which precedes the first message that the executor passes on.
+	startedAt txn.Time
 	importState
 	exports     []*export
 	coordinator coordinator
@@ -108,7 +111,6 @@ func (e *Endpoint) IsRegionSettled(now txn.Time) bool {
 
 // Step handles a survey or page message. An error means that it was malformed.
 func (e *Endpoint) Step(now txn.Time, m message.Message) error {
-	e.assumeEarlierClaim(now)
 	r := codec.NewReader(m.Public)
 	switch m.Kind {
 	case message.HomeSurveyRequest:
@@ -120,7 +122,9 @@ func (e *Endpoint) Step(now txn.Time, m message.Message) error {
 			if claimsWorld && e.Topology.GetLocation(m.From).Region == e.region {
 				e.worldClaimedAt = now
 			}
-			e.Send(message.Message{To: m.From, Kind: message.HomeSurveyReply, Public: e.buildSurvey(now, requestedAt).encode()})
+			if !e.mayHaveLostClaim(now) {
+				e.Send(message.Message{To: m.From, Kind: message.HomeSurveyReply, Public: e.buildSurvey(now, requestedAt).encode()})
+			}
 		}
 	case message.HomeSurveyReply:
 		if reply := decodeSurvey(&r, e.homeCount); r.Finish() == nil && e.coordinator.surveys != nil {
@@ -153,7 +157,7 @@ func (e *Endpoint) buildSurvey(now, requestedAt txn.Time) *survey {
 // Tick does the work that depends on time. isCoordinator must be set on the node that leads the first
 // partition of its region's home. It is harmless if several nodes believe so.
 func (e *Endpoint) Tick(now txn.Time, isCoordinator bool) {
-	e.assumeEarlierClaim(now)
+	e.startedAt = cmp.Or(e.startedAt, now)
 	e.tickExports(now)
 	if !isCoordinator || e.GetAwaitedHomes() == 0 {
 		e.coordinator = coordinator{}
