@@ -2,7 +2,6 @@ package changefeed
 
 import (
 	"context"
-	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
@@ -99,7 +98,7 @@ func (d *decoder) decodePage(ctx context.Context, page *changelog.Page) error {
 // addChange numbers a change of the open transaction, and buffers it if it has a relation and is published.
 func (d *decoder) addChange(ctx context.Context, change rowChange) {
 	awaitsCopy := change.relation.isCopied() && !d.point.HasCopied(change.Key)
-	if change.relation != nil && slices.Contains(change.relation.operations, change.getOperation()) && !awaitsCopy {
+	if change.isPublished(change.relation.isCopied() && d.point.UncopiedFrom != nil) && !awaitsCopy {
 		d.buffered = append(d.buffered, change)
 	}
 	t := &d.transaction

@@ -96,8 +96,10 @@ func (d *decoder) resolveEmptiedTable(layout *catalog.Table) *relation {
 	if r.Table == nil {
 		return nil
 	}
-	// A Truncate message has preceded the transaction, and must not be followed by the rows that it removes.
-	if r.operations = d.listOperations(r); d.stageOutcome.FindTableByIdentity(layout.GetIdentity()) != nil && slices.Contains(r.operations, catalog.TruncateOperation) {
+	// The Truncate message of a table that remains has preceded the transaction, and must not be followed by the rows that it removes.
+	// A dropped table has none, so the changes that follow its truncation would meet the earlier rows.
+	isTruncated := d.stageOutcome.FindTableByIdentity(layout.GetIdentity()) != nil || layout.ID != r.ID
+	if r.operations = d.listOperations(r); isTruncated && slices.Contains(r.operations, catalog.TruncateOperation) {
 		r.operations = nil
 	}
 	return r

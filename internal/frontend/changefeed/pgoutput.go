@@ -154,13 +154,15 @@ type rowChange struct {
 	isKeyUpdate bool
 }
 
-// getOperation returns the operation that a publication needs for c.
-func (c rowChange) getOperation() string {
-	if c.isKeyUpdate {
-		return catalog.UpdateOperation
+// isPublished reports whether the operations of c.relation select c. A key update can move a row into or out of the part that an
+// initial copy has yet to read, so while isCopying, each half also counts as what it is.
+func (c rowChange) isPublished(isCopying bool) bool {
+	if c.relation == nil {
+		return false
 	}
 	operation, _ := classifyChange(c.Change)
-	return operation
+	return c.isKeyUpdate && slices.Contains(c.relation.operations, catalog.UpdateOperation) ||
+		(!c.isKeyUpdate || isCopying) && slices.Contains(c.relation.operations, operation)
 }
 
 func (e *encoder) appendChange(lsn value.LSN, change rowChange) {

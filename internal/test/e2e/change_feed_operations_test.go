@@ -70,3 +70,11 @@ func TestTruncationOfOnlyAReferencingTableAwaitsNoOtherHome(t *testing.T) {
 	consumer := newFeedConsumer(&feedreplica.Replica{}, "own", "everything")
 	require.NoError(t, c.consumeUntil(consumer, func() bool { return len(consumer.Replica.ListRows("notes", "id")) == 1 }))
 }
+
+func TestSlotOmitsTheChangesBetweenATruncationAndADrop(t *testing.T) {
+	t.Parallel()
+	s := startSubscription(t, `CREATE TABLE staging (id int, code int PRIMARY KEY); CREATE TABLE fares (id int PRIMARY KEY)`, "")
+	s.requireReplicated(`INSERT INTO staging VALUES (1, 1)`, `SELECT * FROM staging`)
+	s.requireReplicated(`TRUNCATE staging; INSERT INTO staging VALUES (2, 2); INSERT INTO fares SELECT id FROM staging; DROP TABLE staging`, `SELECT * FROM fares`)
+	s.subscriber.requireRows("1", `SELECT count(*) FROM staging`)
+}

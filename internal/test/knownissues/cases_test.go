@@ -46,6 +46,7 @@ var testCases = []testCase{
 	{"F1688", connectToListOfHostsInCut, oneRegion, race, `^55R01`},
 	{"F1883", findStandbyInCut, oneRegion, race, `^the isolated node is the only standby$`},
 	{"F1903", copyHotValueFromAbroad, distantRegions, race, `^57014|^40003`},
+	{"F1888", claimJobsWithAdvisoryLocks, oneRegion, race, `^57014`},
 	{"F1613", writeAboveIndexEntryInDoubt, twoRegions, race, `^55P03`},
 	newPackageCase("F1632"),
 	{"F1560", killGatewayAfterAnnouncement, threeRegions, race, `^55R01`},

@@ -1,6 +1,7 @@
 package knownissues
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"path/filepath"
@@ -133,4 +134,26 @@ func copyHotValueFromAbroad(c *cluster) string {
 	isDone.Store(true)
 	writer.Wait()
 	return describeError(err)
+}
+
+func claimJobsWithAdvisoryLocks(c *cluster) string {
+	c.openSession("eu").runSQL(`CREATE TABLE jobs (id int PRIMARY KEY, run_count int DEFAULT 0); INSERT INTO jobs SELECT generate_series(1, 8000);
+		CREATE FUNCTION claim_job() RETURNS void LANGUAGE plpgsql AS $$ DECLARE job_id int; BEGIN
+			SELECT id INTO job_id FROM jobs WHERE run_count = 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;
+			PERFORM pg_advisory_xact_lock(job_id); UPDATE jobs SET run_count = 1 WHERE id = job_id; END $$`)
+	var workers sync.WaitGroup
+	var violation atomic.Pointer[string]
+	deadline := time.Now().Add(20 * time.Second)
+	for _, zone := range []string{"eu-a", "eu-b", "eu-c", "eu-a", "eu-b", "eu-c"} {
+		s := c.openSessionWithTimeout(zone, 5*time.Second)
+		workers.Go(func() {
+			for violation.Load() == nil && time.Now().Before(deadline) {
+				if _, err := s.trySQL("BEGIN", "SELECT claim_job()", "COMMIT"); getServerError(err).Code == "57014" {
+					violation.Store(new(describeError(err)))
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return *cmp.Or(violation.Load(), new(""))
 }

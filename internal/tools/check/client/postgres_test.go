@@ -80,7 +80,7 @@ func hasDependency(from, to *history.Operation, kind, key string, finalList []in
 		for _, second := range to.Steps {
 			switch {
 			case first.Key != key || second.Key != key:
-			case kind == "write-write" && !isRead(first) && !isRead(second) && slices.Index(finalList, first.Element) < slices.Index(finalList, second.Element),
+			case kind == "write-write" && !isRead(first) && !isRead(second) && slices.Contains(finalList, first.Element) && slices.Index(finalList, first.Element) < slices.Index(finalList, second.Element),
 				kind == "write-read" && !isRead(first) && slices.Contains(second.List, first.Element),
 				kind == "read-write" && isRead(first) && !isRead(second) && !slices.Contains(first.List, second.Element):
 				return true
