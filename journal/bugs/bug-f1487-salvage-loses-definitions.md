@@ -7,3 +7,5 @@
 - **Fix:** The column's values count only if a counter may be outdated. `CREATE TABLE` has the `NOT NULL` of a personal column, and `load.sql` uses the exemption of a dump. A link that is `NOT VALID` follows the rows.
 - **Limits:** The constraint is still lost if a row for `domicile import` has NULL there. A link must still precede the rows if personal columns have no data subject without it, and a row that violates it is listed as an orphan.
 - **Tests:** `TestSalvageKeepsAnIntactCounterBelowAnExplicitKey`, `TestSalvageRoundTrip` and `TestSalvageLoadsTheRowsThatPrecedeALinkThatIsNotValid`.
+
+The expected failure `F1487` shows what remains.

@@ -10,3 +10,5 @@
 - **Rejected on paper:** A skip that is proportional to the outage. After a day it would overflow an `integer` column that draws from a `bigint` sequence.
 - **Cost:** Every recovery leaves that gap, even one that lost nothing. A node that joins before the skip has committed does not wait for it.
 - **Test:** `TestRecoverSkipsTheLostDrawsOfSequences`.
+
+The expected failure `F427` shows what remains.

@@ -3,7 +3,9 @@ package knownissues
 // testCases is in the order of docs/known-issues.md: worst first.
 var testCases = []testCase{
 	// Lost data and wrong answers.
+	{"F427", recoverAfterManyLostDraws, oneRegion, deterministic, `^the sequence repeats a value$`},
 	{"F1605", salvageRegionThatMissedSetval, threeRegions, deterministic, `^the sequence would draw`},
+	{"F1487", salvageErasedRowForImport, oneRegion, deterministic, `^the column loses NOT NULL$`},
 	{"F1685", removeWrittenTableFromPublication, oneRegion, deterministic, `^the slot omits the update`},
 	{"F1320", addPrimaryKeyWithHome, nil, deterministic, `^the consumer has \[1\]$`},
 	{"F938", copyRowThatVersion3Validated, oneRegion, deterministic, `^23514`},
@@ -60,6 +62,7 @@ var testCases = []testCase{
 	{"F084", replayLargeInsert, lowMemoryRegion, race, `^the replica used \d+ MiB`},
 
 	// False errors and misleading reports.
+	{"F1842", salvageLargeRowWithEnumArray, oneRegion, deterministic, `^eu/load.sql stops with an error$`},
 	{"F889", upsertReferenceThroughReadingTrigger, nil, deterministic, `^42501.*a reference cannot be stored`},
 	{"F1364", restoreDumpInParallel, oneRegion, deterministic, `cannot truncate`},
 	{"F1413", createTriggerFunctionForSharedColumn, nil, deterministic, `^42501`},

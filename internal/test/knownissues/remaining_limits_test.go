@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,9 +23,7 @@ func salvageRegionThatMissedSetval(c *cluster) string {
 	c.isolateNodes("eu")
 	us.runSQL("SELECT setval('products_id_seq', 100)")
 	c.applyToNodes(c.Kill, "eu", "us", "br")
-	report, err := c.tryCommand("salvage", "--config", filepath.Join(c.GetDirectory(), "config.json"), "--region", "eu", "--output", c.t.TempDir(),
-		c.GetNode("eu-a").DataDirectory, c.GetNode("eu-b").DataDirectory, c.GetNode("eu-c").DataDirectory)
-	require.NoError(c.t, err)
+	report, _ := c.salvageRegion()
 	if strings.Contains(report, "holds 100, which is past its counter") {
 		return "the sequence would draw the exported keys"
 	}

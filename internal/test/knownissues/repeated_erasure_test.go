@@ -17,16 +17,7 @@ func recoverFromZoneThatMissedErasure(c *cluster) string {
 	c.waitForCheckpoints("eu-c")
 	c.applyToNodes(c.Kill, "eu-c")
 	c.openSession("eu-a").runSQL(eraseFirstRider)
-	c.applyToNodes(c.Wipe, "eu-a", "eu-b")
-	c.applyToNodes(c.Start, "eu")
-	configPath := filepath.Join(c.GetDirectory(), "config.json")
-	c.waitUntil("every node has answered recover", func() bool {
-		output, _ := c.tryCommand("recover", "eu", "--config", configPath) // it exits 1 without --accept-data-loss
-		return strings.Contains(output, "pass --accept-data-loss") && !strings.Contains(output, "not answer") && !strings.Contains(output, "--accept-fork")
-	})
-	_, err := c.tryCommand("recover", "eu", "--config", configPath, "--accept-data-loss")
-	require.NoError(c.t, err)
-	c.startAllNodes()
+	c.recoverFromLastZone()
 	if c.openSession("eu-c").runSQL("SELECT name FROM riders WHERE home = 'eu' AND id = 1") == canary+"-01" {
 		return "the recovered region returns an erased value"
 	}
@@ -63,6 +54,32 @@ func takeOverAfterUpgradeOfDrill(c *cluster) string {
 	c.waitUntil("the backup is converted", func() bool { return !c.containsText(c.getBackupPath("eu", "released"), canary) })
 	if !isReported && c.isCanaryBackedUp("released") {
 		return "an erased value remains in the backup"
+	}
+	return ""
+}
+
+// recoverFromLastZone wipes two zones of eu, and gives up the commits that eu-c lacks.
+func (c *cluster) recoverFromLastZone() {
+	c.applyToNodes(c.Wipe, "eu-a", "eu-b")
+	c.applyToNodes(c.Start, "eu")
+	configPath := filepath.Join(c.GetDirectory(), "config.json")
+	c.waitUntil("every node has answered recover", func() bool {
+		output, _ := c.tryCommand("recover", "eu", "--config", configPath) // it exits 1 without --accept-data-loss
+		return strings.Contains(output, "pass --accept-data-loss") && !strings.Contains(output, "not answer") && !strings.Contains(output, "--accept-fork")
+	})
+	_, err := c.tryCommand("recover", "eu", "--config", configPath, "--accept-data-loss")
+	require.NoError(c.t, err)
+	c.startAllNodes()
+}
+
+func recoverAfterManyLostDraws(c *cluster) string {
+	c.openSession("eu-c").runSQL("CREATE SEQUENCE seats AS smallint")
+	c.waitForCheckpoints("eu-c")
+	c.applyToNodes(c.Kill, "eu-c")
+	c.openSession("eu-a").runSQL("SELECT max(nextval('seats')) FROM generate_series(1, 10000)")
+	c.recoverFromLastZone()
+	if c.openSession("eu-c").runSQL("SELECT nextval('seats') <= 10000") == "t" {
+		return "the sequence repeats a value"
 	}
 	return ""
 }
