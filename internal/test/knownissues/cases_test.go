@@ -53,6 +53,7 @@ var testCases = []testCase{
 	newPackageCase("F1632"),
 	{"F1560", killGatewayAfterAnnouncement, threeRegions, race, `^55R01`},
 	{"F1804", writeGlobalTableThroughLongCut, threeRegions, deterministic, `^53200`},
+	{"F1845", replaceNodeInSlowRegion, threeRegions, race, `^the old node still has`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
