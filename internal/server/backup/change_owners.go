@@ -29,12 +29,6 @@ func (r *rebinding) addOwners(v *archivedValue) error {
 	if t == nil {
 		return r.newUnknownOwnerError(v)
 	}
-	for _, subject := range v.Subjects {
-		v.provenTables = append(v.provenTables, subject.Table)
-	}
-	for _, owner := range v.Owners {
-		v.provenTables = append(v.provenTables, owner.Table)
-	}
 	key := append(txn.NewKey(v.change.Key.GetHome(), t.ID), v.change.Key[txn.KeyPrefixLength:]...)
 	first, last, err := r.findLifetime(key, v.change.Position, v.reference)
 	if err != nil {
@@ -73,7 +67,7 @@ func (r *rebinding) addOwnersAt(v *archivedValue, key txn.Key, position txn.Posi
 	for _, key := range keys {
 		identity := r.catalog.GetTable(key.GetRelation()).GetIdentity()
 		owner := rowcipher.Owner{Subject: holder.Subject{Table: holder.Table(identity), Key: string(key.PartitionValue())}, Position: position}
-		if slices.Contains(v.Subjects, owner.Subject) {
+		if tables = append(tables, owner.Table); slices.Contains(v.Subjects, owner.Subject) {
 			continue
 		}
 		stored, err := r.history.readRow(key, position)
@@ -81,10 +75,12 @@ func (r *rebinding) addOwnersAt(v *archivedValue, key txn.Key, position txn.Posi
 			return false, err
 		} else if isKnown, err := r.isHolderKnown(key, identity, position, stored != nil); err != nil || !isKnown {
 			return false, cmp.Or(err, r.newUnknownOwnerError(v))
+		} else if err := r.noteUnrecordedHolder(key, owner); err != nil {
+			return false, err
 		} else if !slices.Contains(v.Owners, owner) {
 			v.Owners, r.ownerTables[identity] = append(v.Owners, owner), true
 		}
-		tables, isComplete = append(tables, owner.Table), isComplete && stored != nil
+		isComplete = isComplete && stored != nil
 	}
 	if isComplete {
 		v.provenTables = append(v.provenTables, tables...)
@@ -139,6 +135,26 @@ func (r *rebinding) isHolderKnown(key txn.Key, identity catalog.TableIdentity, p
 	return isKnown, err
 }
 
+// noteUnrecordedHolder adds owner, which has key, to unrecordedHolders if its row is older than the holder rows of its table, and those
+// are newer than the backup.
+func (r *rebinding) noteUnrecordedHolder(key txn.Key, owner rowcipher.Owner) error {
+	t := r.catalog.GetTable(key.GetRelation())
+	start := txn.Position{Era: r.catalog.recordingEras[t.GetIdentity()]}
+	if start.Era == 0 {
+		return nil
+	}
+	stored, err := r.history.readRow(key, start)
+	isUnrecorded := stored != nil
+	scanErr := r.history.scanVersions(buildDeletionKey(key), start, func(deletion *archive.Row) bool {
+		isUnrecorded = isUnrecorded && owner.Position.Less(deletion.Position)
+		return false
+	})
+	if isUnrecorded {
+		r.unrecordedHolders[newZeroTarget(r.catalog.GetHolderSource(t), owner.Subject)] = true
+	}
+	return cmp.Or(err, scanErr)
+}
+
 // checkLinks examines the links that the change of v lacks. isLive means that its row had v at each declaration, with the owners that
 // v has so far. isKnown means that this holds for each link that leads to no proven owner.
 func (r *rebinding) checkLinks(v *archivedValue, provenEra txn.Era) (isLive, isKnown bool, _ error) {
@@ -153,7 +169,9 @@ func (r *rebinding) checkLinks(v *archivedValue, provenEra txn.Era) (isLive, isK
 			}
 			hadValue = subjects != nil
 		}
-		isLive, isKnown = isLive && hadValue, isKnown && (hadValue || slices.Contains(v.provenTables, holder.Table(declared.Parent)))
+		// An owner through an earlier subject key proves only a link that the catalog has lost.
+		hasOwner := slices.Contains(v.provenTables, holder.Table(declared.Parent)) || era != absentEra && !r.hasLink(declared.DroppedLink) && v.HasTable(holder.Table(declared.Parent))
+		isLive, isKnown = isLive && hadValue, isKnown && (hadValue || hasOwner)
 	}
 	return isLive, isKnown, nil
 }

@@ -31,6 +31,8 @@ type rebinding struct {
 	captures map[catalog.Declaration]*declarationCapture
 	// ownerTables holds the tables of the owners that the rebinding adds.
 	ownerTables map[catalog.TableIdentity]bool
+	// unrecordedHolders holds those of the owners that neither the key store nor a holder row lists.
+	unrecordedHolders map[holder.Target]bool
 }
 
 // rebindChanges gives the changes of b through last the links of declarations, which live or c has.
@@ -61,6 +63,8 @@ func (a *Agent) rebindChanges(ctx context.Context, view repositoryView, b *archi
 	}
 	if err := view.AddTables(b.ID, slices.DeleteFunc(c.ListBackupTables(), func(t catalog.BackupTable) bool { return !r.ownerTables[t.TableIdentity] })); err != nil {
 		return err
+	} else if err := view.RegisterTargets(view.FindBackup(b.ID), slices.Collect(maps.Keys(r.unrecordedHolders))); err != nil {
+		return err
 	}
 	for _, increment := range increments {
 		if err := cmp.Or(r.rewriteIncrement(increment), context.Cause(ctx)); err != nil {
@@ -73,7 +77,7 @@ func (a *Agent) rebindChanges(ctx context.Context, view repositoryView, b *archi
 func newRebinding(c *chainCatalog, live *catalog.Catalog, last archive.Increment, declarations []catalog.Declaration, captures []*declarationCapture) *rebinding {
 	r := &rebinding{
 		catalog: c, live: live, graph: newLinkGraph(c.Catalog), declaredEras: map[catalog.Declaration]txn.Era{},
-		captures: map[catalog.Declaration]*declarationCapture{}, ownerTables: map[catalog.TableIdentity]bool{},
+		captures: map[catalog.Declaration]*declarationCapture{}, ownerTables: map[catalog.TableIdentity]bool{}, unrecordedHolders: map[holder.Target]bool{},
 		horizon: txn.Position{Era: slices.Max(append(slices.Collect(maps.Values(c.declaredEras)), 0))},
 	}
 	missing := live.ListMissingLinks(c.Catalog, live.IsDescendantOf(c.Catalog, last.Time))

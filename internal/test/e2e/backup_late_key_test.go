@@ -107,6 +107,11 @@ func TestErasureReachesTheChangesThatPrecedeASubjectKey(t *testing.T) {
 	}
 	c.waitUntilBackupsLack("canary-")
 
+	// Person 2 has no holder row, so only the key store tells her from the next holder.
+	c.writer.query("DELETE FROM cards_plain WHERE home = 'eu' AND id = 8; DELETE FROM people_plain WHERE home = 'eu' AND id = 2")
+	c.writer.query("INSERT INTO people_plain VALUES ('eu', 2)")
+	c.writer.requireCode("55000", "CALL domicile.erase('people_plain', 'eu', 2)")
+
 	// A subject key of the owners' table reaches the same changes.
 	c.writer.query("ALTER TABLE people_migrated ADD household_id bigint")
 	c.writer.query("UPDATE people_migrated SET household_id = 5 WHERE home = 'eu'")
@@ -132,6 +137,13 @@ func TestErasureAwaitsTheChangesWhoseOwnerIsUnknown(t *testing.T) {
 			"ALTER TABLE people_%[1]s ADD name personal.text",
 			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, 0)",
 			"UPDATE cards_%[1]s SET token = 'erased', person_id = 1",
+		},
+		"replaced": {
+			"ALTER TABLE cards_%[1]s ADD added_by bigint",
+			"ALTER TABLE cards_%[1]s ADD CONSTRAINT added_data_subject FOREIGN KEY (home, added_by) REFERENCES people_%[1]s",
+			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, NULL, 2)",
+			"UPDATE cards_%[1]s SET token = 'erased', person_id = 1",
+			"ALTER TABLE cards_%[1]s RENAME CONSTRAINT added_data_subject TO added_not_data_subject",
 		},
 		"overwritten": {
 			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, NULL)",
