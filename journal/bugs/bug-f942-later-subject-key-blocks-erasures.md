@@ -18,7 +18,7 @@
   - A first pass changes nothing, and fails if any owner is unknown. An erasure that is still pending destroys its secrets too, so a partial rewrite could lose another person's values.
   - A segment is replaced by a higher version of its name. A note in the chain follows the deletion of the earlier versions, and ends the wait.
   - For a chain that ended before the declaration, the copy of the table as of the declaration must name no further owner.
-- **Regressions of this fix:** F1820, F1821, F1822 and F1824, all fixed.
+- **Regressions of this fix:** F1820 to F1822, and F1824 to F1826.
 - **Cost:** Three reads of the chain for each such declaration, and temporary space for the versions of the linked tables.
 - **What remains:** As for the rest of the backup, an unknown owner keeps the erasures pending until the backup is deleted.
   - No right answer exists if the row lost the value before it had any owner, or if an owner was deleted while its table recorded no holders. The histories in which the value was the erased person's, and another's, leave the same bytes.

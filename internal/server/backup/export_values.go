@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -109,7 +110,9 @@ func (e *export) loadBatchLocked(rows []archive.Row, maxBytes int) (batch []arch
 func (e *export) addRecoveredValue(holder *archive.Row, r gateway.ValueRecovery, isLost bool) error {
 	if r.Status == gateway.ValueSuperseded {
 		if !isLost {
-			return errValueLost
+			// A watcher that has overflowed keeps no replaced value.
+			_, err := e.replaced.ListReplacedKeys()
+			return cmp.Or(err, errValueLost)
 		}
 		// A recovery of the region had lost the value before it was overwritten.
 		r.Data = []byte(txn.LostValue)
