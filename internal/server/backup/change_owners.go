@@ -75,12 +75,14 @@ func (r *rebinding) addOwnersAt(v *archivedValue, key txn.Key, position txn.Posi
 			return false, err
 		} else if isKnown, err := r.isHolderKnown(key, identity, position, stored != nil); err != nil || !isKnown {
 			return false, cmp.Or(err, r.newUnknownOwnerError(v))
-		} else if err := r.noteUnrecordedHolder(key, owner); err != nil {
-			return false, err
 		} else if !slices.Contains(v.Owners, owner) {
 			v.Owners, r.ownerTables[identity] = append(v.Owners, owner), true
 		}
-		isComplete = isComplete && stored != nil
+		if stored == nil {
+			isComplete = false
+		} else if err := r.noteUnrecordedHolder(key, owner); err != nil {
+			return false, err
+		}
 	}
 	if isComplete {
 		v.provenTables = append(v.provenTables, tables...)
@@ -135,24 +137,17 @@ func (r *rebinding) isHolderKnown(key txn.Key, identity catalog.TableIdentity, p
 	return isKnown, err
 }
 
-// noteUnrecordedHolder adds owner, which has key, to unrecordedHolders if its row is older than the holder rows of its table, and those
-// are newer than the backup.
+// noteUnrecordedHolder adds owner, whose row is at key, to unrecordedHolders if it has no holder row, and the backup's first part
+// has registered no holder of its table.
 func (r *rebinding) noteUnrecordedHolder(key txn.Key, owner rowcipher.Owner) error {
-	t := r.catalog.GetTable(key.GetRelation())
-	start := txn.Position{Era: r.catalog.recordingEras[t.GetIdentity()]}
-	if start.Era == 0 {
+	if r.catalog.recordingEras[catalog.TableIdentity(owner.Table)] == 0 {
 		return nil
 	}
-	stored, err := r.history.readRow(key, start)
-	isUnrecorded := stored != nil
-	scanErr := r.history.scanVersions(buildDeletionKey(key), start, func(deletion *archive.Row) bool {
-		isUnrecorded = isUnrecorded && owner.Position.Less(deletion.Position)
-		return false
-	})
-	if isUnrecorded {
-		r.unrecordedHolders[newZeroTarget(r.catalog.GetHolderSource(t), owner.Subject)] = true
+	target, err := r.catalog.ReadTarget(key, func(key txn.Key) (row.Row, error) { return r.history.readRow(key, owner.Position) })
+	if err == nil && target.Holder.Insertion == (holder.Insertion{}) {
+		r.unrecordedHolders[target] = true
 	}
-	return cmp.Or(err, scanErr)
+	return err
 }
 
 // checkLinks examines the links that the change of v lacks. isLive means that its row had v at each declaration, with the owners that

@@ -144,6 +144,7 @@ func (r *rebinding) selectRelations() map[txn.RelationID]bool {
 	}
 	for _, t := range r.catalog.ListTables() {
 		isNeeded[t.ID] = isSelected[t.GetIdentity()]
+		isNeeded[catalog.HolderRelation] = isNeeded[catalog.HolderRelation] || isNeeded[t.ID] && r.catalog.recordingEras[t.GetIdentity()] != 0
 	}
 	return isNeeded
 }
