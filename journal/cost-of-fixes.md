@@ -75,4 +75,7 @@ With the fixes through `475d3962`, which add a UUID key to each logged program, 
 
 All twelve exited 0, and the builds again differ by less than the runs of one.
 
+`475d3962` had [F1880](bugs/bug-f1880-uuid-key-flag-makes-every-program-long.md). A repetition with `e1781699`, which has its fix, ran on a starved host: both builds missed the latency limits in two runs of three.
+In the one quiet run of each, the local p50 was 12.8 ms for `a83b7af` and 12.6 ms for `e1781699`, and the p99 20.8 and 21.1 ms. The ledger workload was not run.
+
 That workload has no backup, slot, trigger or interactive transaction, so the fixes to those are not timed. Each bug's file states its other costs.

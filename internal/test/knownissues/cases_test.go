@@ -3,6 +3,7 @@ package knownissues
 // testCases is in the order of docs/known-issues.md: worst first.
 var testCases = []testCase{
 	// Lost data and wrong answers.
+	{"F1825", eraseSuccessorOfUnregisteredOwner, oneRegion, deterministic, `^the backup has lost the value of an earlier holder$`},
 	{"F427", recoverAfterManyLostDraws, oneRegion, deterministic, `^the sequence repeats a value$`},
 	{"F1605", salvageRegionThatMissedSetval, threeRegions, deterministic, `^the sequence would draw`},
 	{"F1487", salvageErasedRowForImport, oneRegion, deterministic, `^the column loses NOT NULL$`},
