@@ -56,7 +56,7 @@ type Engine struct {
 	// independentArguments has the result of recordIndependence, by buildIndependenceKey.
 	independentArguments *cache.Cache[argumentSet]
 	// compileMemory counts the bytes of maxReplayCompileBytes.
-	compileMemory *semaphore.Weighted
+	compileMemory *compileMemory
 	// version1, version2 and version3 compile and cache the statements of programs of those versions.
 	version1, version2, version3 *Engine
 	version                      builtin.ProgramVersion
@@ -64,7 +64,7 @@ type Engine struct {
 
 // NewEngine returns an Engine for a cluster whose region with Home h is regionNames[h].
 func NewEngine(regionNames []string) *Engine {
-	compileMemory := semaphore.NewWeighted(maxReplayCompileBytes)
+	compileMemory := &compileMemory{Weighted: semaphore.NewWeighted(maxReplayCompileBytes)}
 	newVersionEngine := func(version builtin.ProgramVersion) *Engine {
 		return &Engine{version: version, compileMemory: compileMemory, statements: cache.New[*compiledStatement](statementCacheCapacity)}
 	}

@@ -67,7 +67,9 @@ func (b memoryBudget) newSessionPool() *memory.Pool {
 }
 
 func (n *node) yieldRowCache(txn.Time) {
-	n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.YieldCache(int(n.gateway.Memory.GetUsedBytes())) })
+	n.executor.Update(func(x *executor.Executor, _ txn.Time) {
+		x.YieldCache(int(n.gateway.Memory.GetUsedBytes()) + n.gateway.Engine.GetReplayCompileBytes())
+	})
 }
 
 // paceCollector lets the heap grow to its share between two collections, unless the environment sets GOGC.
