@@ -55,9 +55,8 @@ type host struct {
 	// appliedVersion is membership.Report.AppliedVersion.
 	appliedVersion atomic.Uint32
 	wakeup         chan struct{}
-	// spareServer answers on the HTTP port while no virtual node does. Only reconcile uses it.
-	spareServer   *http.Server
-	spareListener net.Listener
+	// stopSpareServer is set while the host, and no virtual node, answers on the HTTP port. Only reconcile uses it.
+	stopSpareServer func()
 
 	mutex sync.Mutex
 	// nodes is the virtual nodes that have started and not stopped. The slice is replaced, never modified.
@@ -272,35 +271,32 @@ func (h *host) startNode(ctx context.Context, group *errgroup.Group, a membershi
 
 // openSpareServer tells probes and operators why the node serves no client.
 func (h *host) openSpareServer(ctx context.Context) error {
-	if h.spareServer != nil {
+	if h.stopSpareServer != nil {
 		return nil
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", h.own.HTTPAddress)
 	if err != nil {
 		return err
 	}
-	h.spareServer, h.spareListener = h.startSpareServer(listener, h.addClusterIDReason(func() error { return membership.ErrSpare }))
+	h.stopSpareServer = h.startSpareServer(listener, h.addClusterIDReason(func() error { return membership.ErrSpare }))
 	return nil
 }
 
 // startSpareServer answers every request but those of a recovery with the error of checkReady.
-func (h *host) startSpareServer(listener net.Listener, checkReady func() error) (*http.Server, net.Listener) {
+func (h *host) startSpareServer(listener net.Listener, checkReady func() error) (stop func()) {
 	mux := http.NewServeMux()
 	mux.Handle("/", newProbeHandler(checkReady))
 	// A replacement that has lost its disk counts as a spare until it has the cluster ID, which may take a recovery.
 	membership.RegisterRecoveryHandlers(mux, h)
 	membership.RegisterGenerationHandler(mux, h.clusterID.MergeGenerations)
 	server := h.newHTTPServer(mux)
-	listener = h.secureHTTPServer(server, listener)
-	go func() { _ = server.Serve(listener) }()
-	return server, listener
+	return startServer(server, h.secureHTTPServer(server, listener))
 }
 
 func (h *host) closeSpareServer() {
-	if h.spareServer != nil {
-		// Close does not know the listener before Serve has started.
-		_ = errors.Join(h.spareServer.Close(), h.spareListener.Close())
-		h.spareServer = nil
+	if h.stopSpareServer != nil {
+		h.stopSpareServer()
+		h.stopSpareServer = nil
 	}
 }
 

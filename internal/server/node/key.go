@@ -127,11 +127,10 @@ func (n *node) refuseClients(ctx context.Context, checkReady func() error) (clos
 	}
 	sqlServer := pgwire.NewRefusingServer(func() error { return sqlerr.New(sqlerr.CannotConnectNow, "%v", checkReady()) }, n.logger)
 	sqlServer.Credentials = n.credentials
-	httpServer, httpListener := n.host.startSpareServer(httpListener, checkReady)
-	go func() { _ = sqlServer.Serve(sqlListener) }()
-	// A server does not know its listener before Serve has started.
+	stopSQLServer, stopHTTPServer := startServer(sqlServer, sqlListener), n.host.startSpareServer(httpListener, checkReady)
 	return func() {
-		_ = errors.Join(sqlServer.Close(), httpServer.Close(), sqlListener.Close(), httpListener.Close())
+		stopSQLServer()
+		stopHTTPServer()
 	}, nil
 }
 

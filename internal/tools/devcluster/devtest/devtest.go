@@ -29,7 +29,10 @@ const (
 	failedClustersVariable = "DOMICILE_FAILED_CLUSTERS"
 )
 
-var wrongWriteSetPattern = regexp.MustCompile(`panic: gateway: resolved record .*`)
+var (
+	wrongWriteSetPattern = regexp.MustCompile(`panic: gateway: resolved record .*`)
+	exitReasonPattern    = regexp.MustCompile(`(?m)^(domicile|panic|fatal error): .*`)
+)
 
 // Options configure a test's cluster.
 type Options struct {
@@ -149,6 +152,9 @@ func (c *Cluster) logReadiness() {
 	}
 	namesByReason := map[string][]string{}
 	for _, node := range status.Nodes {
+		if exitReason := exitReasonPattern.FindString(devcluster.ReadLogTail(node.LogFile)); exitReason != "" {
+			c.t.Logf("cluster status: %s has exited: %s", node.Name, exitReason)
+		}
 		reason := cmp.Or(node.Reason, "ready")
 		namesByReason[reason] = append(namesByReason[reason], node.Name)
 	}
