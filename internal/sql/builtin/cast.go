@@ -58,7 +58,7 @@ func ResolveCast(from, to value.Type, context CastContext) (Cast, error) {
 		}
 		return Cast{}, sqlerr.New(code, "cannot cast type %s to %s", from.Kind, to.Kind)
 	}
-	cast := Cast{MayReadClock: from.Kind.IsText() && acceptsClockKeywords(to.Kind)}
+	cast := Cast{MayReadClock: getScalarKind(from).IsText() && acceptsClockKeywords(getScalarKind(to))}
 	if from.Kind != to.Kind && (dependsOnTimeZone(from.Kind) || dependsOnTimeZone(to.Kind)) {
 		cast.Volatility = Stable
 	}

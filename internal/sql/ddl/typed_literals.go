@@ -16,7 +16,7 @@ import (
 
 // keepLiteralTypes follows the conversion of the column with the given ordinal from type from. It adds a cast to each literal of
 // the default, the checks and the indexes that the column has given its type, and that would otherwise be parsed as the new one.
-// It returns 42P17 if an index would have to cast an enum to text.
+// It also applies keepNumberCasts. It returns 42P17 if an index would have to cast an enum to text.
 func (b *tableBuilder) keepLiteralTypes(ordinal int, from value.Type) (err error) {
 	t, previous := b.table, b.table.Clone()
 	previous.Columns[ordinal].Type = from
@@ -52,7 +52,9 @@ func (b *tableBuilder) keepLiteralTypes(ordinal int, from value.Type) (err error
 			cast, isCast := message.(*pg_query.TypeCast)
 			return !isCast || cast.Arg.GetAConst() == nil
 		})
-		*text = stored.applyEdits(edits)
+		if *text = stored.applyEdits(edits); err == nil && from.Kind.IsNumber() {
+			*text, err = b.keepNumberCasts(*text, timeZone)
+		}
 	}
 	for i := range t.Checks {
 		addCasts(&t.Checks[i].Expression, t.Checks[i].TimeZone, false)

@@ -17,6 +17,7 @@ func (b *compiler) coerce(e *expr, target value.Type, context builtin.CastContex
 		return e
 	}
 	b.recordLiteralType(e, target)
+	b.numberCoercions.recordCoercion(e, target.Kind, context)
 	isAliasArray := target.Kind.IsArray() && target.Kind.GetElement().IsOIDAlias() && !b.scope.IsBeforeVersion4
 	if (target.Kind.IsOIDAlias() || isAliasArray) && e.typ.Kind != target.Kind {
 		return b.coerceToOIDAlias(e, target.GetBase(), context)

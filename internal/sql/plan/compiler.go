@@ -59,6 +59,8 @@ type compiler struct {
 	catalogLiterals []*expr
 	// literalTypes is set by ListLiteralTypes.
 	literalTypes *literalTypes
+	// numberCoercions is set by ListNumberCoercions.
+	numberCoercions *numberCoercions
 	// trace is set by traceView.
 	trace *viewTrace
 	// expandedViewBytes and expandedTokenCount measure the queries of the views bound so far.

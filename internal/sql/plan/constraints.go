@@ -40,13 +40,17 @@ func (b *compiler) bindStored(clause string, stored storedExpression, names name
 	if len(targets) != 1 {
 		abort(sqlerr.SyntaxError, "%s must be one expression", clause)
 	}
+	return b.bindStoredNode(clause, targets[0].GetResTarget().Val, stored, names, convert)
+}
+
+// bindStoredNode is bindStored for node, the tree of the text of stored.
+func (b *compiler) bindStoredNode(clause string, node *pg_query.Node, stored storedExpression, names nameList, convert func(*expr) *expr) *expr {
 	scope, outer := b.scope, b.names
 	defer func() { b.scope, b.names = scope, outer }()
 	b.scope = &Scope{
 		Catalog: scope.Catalog, ProgramVersion: scope.ProgramVersion, IsDefinition: true, LiteralTimeZone: cmp.Or(stored.timeZone, "UTC"), DefinitionVersion: stored.version,
 	}
 	b.names = &namespace{nameList: names, level: &queryLevel{clause: clause}}
-	node := targets[0].GetResTarget().Val
 	if clause == defaultClause && hasColumnReference(node) {
 		abort(sqlerr.FeatureNotSupported, "cannot use column reference in %s", clause)
 	}

@@ -63,7 +63,7 @@ func (b *compiler) bindExpr(node *pg_query.Node) *expr {
 	e := bindNested(b, node, (*compiler).bindExprNode)
 	b.traceExpr(node, e)
 	b.depth.expression = max(b.depth.expression, e.depth)
-	return e
+	return b.numberCoercions.recordOperand(node, e)
 }
 
 // bindQuery binds a query whose operators are inputs of those of the current query.

@@ -107,3 +107,27 @@ ALTER TABLE gates DROP height
 DECLARE held CURSOR WITH HOLD FOR SELECT 1 AS one
 ! INSERT INTO gates VALUES (1, 1); CLOSE held
 FETCH held; CLOSE held
+
+-- A cast of an array reads the clock as that of its elements does.
+CREATE TABLE timed_permits (id int PRIMARY KEY, note text, keywords text[], expires timestamp CHECK (expires >= (keywords::timestamp[])[1]), starts date[])
+! CREATE INDEX ON timed_permits (id) WHERE expires > ('{now}'::text[]::timestamp[])[1]
+INSERT INTO timed_permits VALUES (1, NULL, '{now}', localtimestamp)
+! UPDATE timed_permits SET note = 'used'
+
+-- A check and an index keep the implicit casts between numbers when a column changes its type.
+CREATE TABLE refunds (id int PRIMARY KEY, ratio float8 CHECK (ratio <= 0.1), third float8 CHECK (third / 3 * 3 = third), half float8 CHECK (half / -2 < 0), cents numeric, parts int, CHECK (cents / parts > 0 AND cents BETWEEN 0 AND 100))
+CREATE UNIQUE INDEX ON refunds ((cents / 2)) WHERE coalesce(half, 1) / 2 > 0
+INSERT INTO refunds VALUES (1, 0.1, 1, 1, 2, 4), (2, 0.1, 1, 1, 3, 4)
+ALTER TABLE refunds ALTER ratio TYPE numeric, ALTER third TYPE numeric, ALTER half TYPE int, ALTER cents TYPE bigint
+INSERT INTO refunds VALUES (3, 0.10000000000000000001, 1, 1, 4, 8), (4, 0, 1, 1, 5, 8)
+! INSERT INTO refunds VALUES (5, 0, 1, 1, 5, 8)
+! INSERT INTO refunds VALUES (5, 0.11, 1, 1, 6, 8)
+! INSERT INTO refunds VALUES (5, 0, 1, 1, 101, 8)
+ALTER TABLE refunds ALTER parts TYPE smallint, ALTER cents TYPE int
+INSERT INTO refunds VALUES (5, 0, 1, 1, 6, 8); SELECT * FROM refunds
+
+-- The casts are those from before the statement, which converts both operands.
+CREATE TABLE splits (id int PRIMARY KEY, total numeric, parts numeric CHECK (total / parts > 0), low float8, high float8 CHECK (low < high), amount int CHECK (amount / 2.0 <= 0.5))
+ALTER TABLE splits ALTER total TYPE int, ALTER parts TYPE int, ALTER low TYPE numeric, ALTER high TYPE numeric, ALTER amount TYPE float8
+! INSERT INTO splits (id, total, parts) VALUES (1, 1, 2)
+INSERT INTO splits (id, low, high, amount) VALUES (2, 1, 1.00000000000000000001, 1.0000000000000002)
