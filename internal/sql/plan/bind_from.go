@@ -202,6 +202,7 @@ func (b *compiler) newDerivedRelation(q *query) (*relation, []*expr) {
 
 func (b *compiler) newQueryItem(q *query) *fromItem {
 	r, exprs := b.newDerivedRelation(q)
+	b.recordCopies(q, r)
 	b.deferFailures(q, r)
 	restrict := func(conjuncts []*expr) (rest []*expr) {
 		q, rest = b.specializeQuery(q, r, conjuncts)

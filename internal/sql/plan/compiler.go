@@ -195,6 +195,9 @@ type column struct {
 	// origins are the expressions whose values flow into the register.
 	origins []*expr
 	isUsed  bool
+	// useCount counts the calls of recordUse, and copies lists the registers that recordCopies has found to receive the value.
+	useCount int
+	copies   []*column
 	// valueUseCount counts the uses other than a null test.
 	valueUseCount int
 	// indexUseCount is the part of valueUseCount that only maintains an index.
@@ -299,6 +302,7 @@ func (c *column) newRead() *expr { return newNode(expr{op: opColumn, typ: c.Type
 func (b *compiler) recordUse(e *expr) *expr {
 	for used := range e.iterateColumns() {
 		used.isUsed, used.isNamed = true, true
+		used.useCount++
 		used.valueUseCount++
 		b.uses = append(b.uses, used)
 	}

@@ -49,7 +49,9 @@ func (b *compiler) bindSubLink(link *pg_query.SubLink) *expr {
 	}
 	switch link.SubLinkType {
 	case pg_query.SubLinkType_EXISTS_SUBLINK:
-		return b.newSubqueryNode(&subquery{kind: existsSubquery, query: b.simplifyExists(b.bindSubquery(link.Subselect))}, boolType, nil)
+		q := b.bindSubquery(link.Subselect)
+		b.recordCopies(q, nil)
+		return b.newSubqueryNode(&subquery{kind: existsSubquery, query: b.simplifyExists(q)}, boolType, nil)
 	case pg_query.SubLinkType_EXPR_SUBLINK, pg_query.SubLinkType_ARRAY_SUBLINK:
 		q := b.bindSubquery(link.Subselect)
 		if q.columnCount != 1 {

@@ -38,7 +38,9 @@ func (b *compiler) findSystemRelation(name *pg_query.RangeVar) *fromItem {
 		base, ordinals := r.base, r.listUsedOrdinals()
 		var usedColumns []string
 		for _, ordinal := range ordinals {
-			usedColumns = append(usedColumns, columns[ordinal].Name)
+			if r.columns[ordinal].affectsResult() {
+				usedColumns = append(usedColumns, columns[ordinal].Name)
+			}
 		}
 		return newOperator("Catalog Scan on "+name.Relname, func(c *eval.Context, next consumer) error {
 			rows, err := system.ListRows(c, usedColumns)

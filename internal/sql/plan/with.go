@@ -88,6 +88,7 @@ func (b *compiler) newCommonTableItem(common *commonTable) *fromItem {
 	b.uses = append(b.uses, common.query.outer...)
 	r, exprs := b.newDerivedRelation(common.query)
 	common.nameColumns(r)
+	b.recordCopies(common.query, r)
 	isMerged := !common.isMaterialized && !common.query.mustEvaluate
 	if isMerged {
 		b.deferFailures(common.query, r)

@@ -74,3 +74,21 @@ func TestWriteLogsOnlyTheStatisticsThatItReads(t *testing.T) {
 	require.Equal(t, "1\n1\nt\n0\n19\n", output)
 	checkForeignCopies(t, cluster, map[string]bool{"application-canary": false, "statement_canary": false, "application-control": true})
 }
+
+func TestWriteLogsNoStatisticsThatAStarOnlyCopies(t *testing.T) {
+	t.Parallel()
+	cluster := startRegions(t, "eu", "us")
+	output := runScript(t, cluster.GetNode("eu").SQLURL, `CREATE TABLE samples (home region, id int, n bigint, PRIMARY KEY (home, id));
+		CREATE VIEW sessions AS SELECT * FROM pg_stat_activity;
+		CREATE VIEW active_sessions AS SELECT * FROM sessions WHERE state = 'active';
+		SET application_name = 'application-canary';
+		INSERT INTO samples SELECT 'us', 1, 1 WHERE EXISTS (SELECT * FROM pg_stat_activity WHERE state = 'active') RETURNING n;
+		INSERT INTO samples SELECT 'us', 2, count(*) FROM (SELECT * FROM active_sessions ORDER BY pid LIMIT 5) s WHERE client_port > 0 RETURNING n;
+		WITH s AS (SELECT * FROM sessions) INSERT INTO samples SELECT 'us', 3, count(*) FROM s a JOIN s b USING (pid) WHERE b.state = 'active' RETURNING n;
+		SET application_name = 'application-control';
+		WITH s AS (SELECT * FROM active_sessions) INSERT INTO samples SELECT 'us', 4, length(b.application_name) FROM s a, s b RETURNING n;
+		INSERT INTO samples SELECT 'us', 5, length(to_jsonb(s) ->> 'application_name') FROM active_sessions s RETURNING n;
+		INSERT INTO samples SELECT 'us', 6, count(*) FROM (SELECT DISTINCT x FROM sessions, LATERAL (VALUES (application_name), ('')) v (x)) s RETURNING n`)
+	require.Equal(t, "1\n1\n1\n19\n19\n2\n", output)
+	checkForeignCopies(t, cluster, map[string]bool{"application-canary": false, "application-control": true})
+}
