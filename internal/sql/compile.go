@@ -58,6 +58,8 @@ type code struct {
 	returnsRows     bool
 	returnsPersonal bool
 	isCopyRow       bool
+	// formatsPersonalDocument is that of plan.Plan.
+	formatsPersonalDocument bool
 	// isPlanOnly marks an EXPLAIN that does not run its statement.
 	isPlanOnly bool
 	// locality is plan.Plan.Locality.
@@ -190,7 +192,7 @@ func compilePlan(l *plpgsql.Linker, scope *plan.Scope, node *pg_query.Node) (*pl
 }
 
 func wrapPlan(query *plan.Plan) code {
-	wrapped := code{command: query.Command, tagHasRowCount: true, effects: query.Effects, locality: query.Locality}
+	wrapped := code{command: query.Command, tagHasRowCount: true, effects: query.Effects, locality: query.Locality, formatsPersonalDocument: query.FormatsPersonalDocument}
 	if query.Command == "INSERT" {
 		wrapped.command = "INSERT 0" // the protocol's obsolete OID field
 	}

@@ -15,9 +15,15 @@ import (
 
 func isDocument(kind value.Kind) bool { return kind == value.JSON || kind == value.JSONB }
 
-// selectResolvedTexts returns nil unless prepared returns a personal document.
+// isDocumentText reports whether v is a string that starts like a JSON object or array.
+func isDocumentText(v value.Value) bool {
+	return v.GetKind().IsText() && (strings.HasPrefix(v.GetText(), "{") || strings.HasPrefix(v.GetText(), "["))
+}
+
+// selectResolvedTexts returns nil unless prepared returns a personal document, or may return the text of one.
 func (t *Transaction) selectResolvedTexts(prepared *Prepared) map[uint64]bool {
-	if !prepared.ReturnsPersonal || !slices.ContainsFunc(prepared.Columns, func(column Column) bool { return isDocument(column.Type.Kind) }) {
+	if !prepared.ReturnsPersonal ||
+		!prepared.source.formatsPersonalDocument && !slices.ContainsFunc(prepared.Columns, func(column Column) bool { return isDocument(column.Type.Kind) }) {
 		return nil
 	} else if t.resolvedTexts == nil {
 		t.resolvedTexts = map[uint64]bool{}
@@ -25,9 +31,9 @@ func (t *Transaction) selectResolvedTexts(prepared *Prepared) map[uint64]bool {
 	return t.resolvedTexts
 }
 
-// appendPersonalMembers appends those strings of revealed, if that is a document.
+// appendPersonalMembers appends those strings of revealed, if that is a document or the text of one.
 func (t *Transaction) appendPersonalMembers(values []value.Value, revealed value.Value) []value.Value {
-	if len(t.resolvedTexts) == 0 || revealed.IsNull() || !isDocument(revealed.GetKind()) {
+	if len(t.resolvedTexts) == 0 || revealed.IsNull() || !isDocument(revealed.GetKind()) && !isDocumentText(revealed) {
 		return values
 	}
 	decoder := json.NewDecoder(strings.NewReader(revealed.FormatText(nil)))

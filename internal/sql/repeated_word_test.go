@@ -82,7 +82,10 @@ func TestRowWithoutANameLeavesTheEvidenceOfOtherRows(t *testing.T) {
 func TestValueThatWasReadInsideADocumentIsPersonal(t *testing.T) {
 	d := newCardsDatabase(t)
 	d.mustExecute("UPDATE p SET card = 'Ada \"A.\" Lovelace', note = 'Rue de Rivoli'")
-	for _, document := range []string{"json_build_object('name', card, 'street', note)", "jsonb_build_array(id, jsonb_build_array(card, note))"} {
+	for _, document := range []string{
+		"json_build_object('name', card, 'street', note)", "jsonb_build_array(id, jsonb_build_array(card, note))",
+		"json_build_object('name', card, 'street', note)::text", "concat(jsonb_build_array(id, card, note))",
+	} {
 		writeAfterRead := func(note string) error {
 			run := d.runStatements("SELECT "+document+" FROM p; UPDATE p SET note = $1", Reconnaissance, note)
 			run.isInteractive = true

@@ -116,7 +116,7 @@ func (c *connection) copyIntoTable(node *pg_query.CopyStmt, format *copyFormat) 
 	c.output.appendMessage(&pgproto3.CopyInResponse{OverallFormat: byte(format.code), ColumnFormatCodes: format.listColumnCodes(len(target.columns))})
 	c.output.flushBuffer()
 
-	decoder := copyDecoder{format: &target.format, input: bufio.NewReader(format.decodeInput(&copyDataReader{connection: c}))}
+	decoder := copyDecoder{format: &target.format, input: bufio.NewReader(format.decodeInput(&copyDataReader{connection: c})), hasNoColumns: len(target.columns) == 0}
 	if err := decoder.readHeader(target.columns); err != nil {
 		return nil, err
 	}

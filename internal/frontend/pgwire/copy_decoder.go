@@ -30,6 +30,8 @@ type copyDecoder struct {
 	free   []byte
 	// lineEnding is the last byte of the first line's ending, or 0 before it. Only '\r' makes a lone carriage return end a line.
 	lineEnding byte
+	// hasNoColumns makes an empty line a row without fields.
+	hasNoColumns bool
 }
 
 // allocateBytes returns length new bytes. Short results share an allocation.
@@ -66,7 +68,7 @@ func (d *copyDecoder) readHeader(columns []sql.Column) error {
 	if d.format.hasHeader {
 		headerFormat := *d.format
 		headerFormat.columnOptions = nil
-		header := copyDecoder{format: &headerFormat, input: d.input}
+		header := copyDecoder{format: &headerFormat, input: d.input, hasNoColumns: d.hasNoColumns}
 		fields, err := header.readRow()
 		d.lineEnding = header.lineEnding
 		if err != nil && !errors.Is(err, io.EOF) {
@@ -109,6 +111,8 @@ func (d *copyDecoder) readRow() ([][]byte, error) {
 			return nil, err
 		case isLast && len(fields) == 0 && string(raw) == endMarker && (terminator == '\n' || !d.format.isCSV):
 			return nil, io.EOF
+		case isLast && len(fields)+len(raw) == 0 && d.hasNoColumns:
+			return nil, nil
 		case string(raw) == d.format.nullText && !d.format.hasColumnOption(len(fields), forceNotNull):
 			fields = append(fields, nil)
 		case d.format.isCSV:

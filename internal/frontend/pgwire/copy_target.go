@@ -61,8 +61,11 @@ func (c *connection) prepareCopyRow(t *copyTarget, alias string, columnQuery *ga
 	for index, column := range t.columns {
 		names[index], parameters[index] = parser.QuoteIdentifier(column.Name), "$"+strconv.Itoa(index+1)
 	}
-	parsed, err := parser.Parse(fmt.Sprintf("INSERT INTO %s AS %q (%s) OVERRIDING SYSTEM VALUE VALUES (%s)",
-		formatTableName(t.node.Relation), alias, strings.Join(names, ", "), strings.Join(parameters, ", ")))
+	values := "DEFAULT VALUES"
+	if len(names) > 0 {
+		values = fmt.Sprintf("(%s) OVERRIDING SYSTEM VALUE VALUES (%s)", strings.Join(names, ", "), strings.Join(parameters, ", "))
+	}
+	parsed, err := parser.Parse(fmt.Sprintf("INSERT INTO %s AS %q %s", formatTableName(t.node.Relation), alias, values))
 	if err != nil {
 		return nil, err
 	}

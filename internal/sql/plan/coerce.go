@@ -154,6 +154,7 @@ func (b *compiler) newCall(name string, function *builtin.Function, args ...*exp
 	}
 	for _, arg := range args {
 		b.markPersonal(arg)
+		b.formatsPersonalDocument = b.formatsPersonalDocument || e.typ.Kind.IsText() && (arg.typ.Kind == value.JSON || arg.typ.Kind == value.JSONB)
 	}
 	e.typ.IsPersonal = true
 	return e

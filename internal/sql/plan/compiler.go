@@ -53,6 +53,8 @@ type compiler struct {
 	names                *namespace
 	// hasCollateClause is false while all expressions have the default collation.
 	hasCollateClause bool
+	// formatsPersonalDocument is that of Plan.
+	formatsPersonalDocument bool
 	// systemRelations lists the relations of package pgcatalog bound so far.
 	systemRelations []*pg_query.RangeVar
 	// catalogLiterals lists the conversions of literals and parameters to enum types, regclass and the like.

@@ -24,6 +24,8 @@ type Plan struct {
 	Sources []ColumnSource
 	// ReturnsPersonal means that a column has a personal type.
 	ReturnsPersonal bool
+	// FormatsPersonalDocument means a call that converts a personal JSON document to text.
+	FormatsPersonalDocument bool
 	// IsInterleaved marks a loop's SELECT with a volatile call or a locking clause. It reads a snapshot or a buffer, so its Emit may write.
 	IsInterleaved bool
 	// Locality is nil unless the arguments determine the partitions that the statement reads.
@@ -146,6 +148,7 @@ func compilePlan(scope *Scope, bind func(*compiler) func() *Plan) (*Plan, error)
 			p.conversions, p.Sources = b.generateConversions(), b.sources
 			b.summary.UsesPersonal = b.summary.UsesPersonal || p.ReturnsPersonal
 			p.Summary, p.layout, p.subplans, p.IsInterleaved = b.summary, b.getLayout(), b.subplans, b.isInterleaved
+			p.FormatsPersonalDocument = b.formatsPersonalDocument
 			p.Locality, p.depth = b.locality.getLocality(p.Effects), b.getPlanDepth()
 			return p
 		}

@@ -156,6 +156,18 @@ func TestDumpKeepsTheMeaningOfDefinitions(t *testing.T) {
 	}
 }
 
+func TestCopyLoadsATableWithoutColumns(t *testing.T) {
+	t.Parallel()
+	databaseURL := startRegions(t, "eu").GetNode("eu").SQLURL
+	runScript(t, databaseURL, "CREATE TABLE marks (id int); INSERT INTO marks VALUES (1), (2); ALTER TABLE marks DROP id")
+	runScript(t, databaseURL, runProgram(t, "", "pg_dump", "--data-only", databaseURL))
+	runScript(t, databaseURL, "COPY marks FROM STDIN (FORMAT csv, HEADER match);\n\n\n\\.\n")
+	output, err := tryProgram(t, "COPY marks FROM STDIN;\n\n1\n\\.\n", "psql", listScriptArguments(databaseURL)...)
+	require.Error(t, err)
+	require.Contains(t, output, "row has 1 fields, expected 0")
+	require.Equal(t, "5\n", runScript(t, databaseURL, "SELECT count(*) FROM marks"))
+}
+
 func TestDumpRestoresErasedRowsCyclesAndPublications(t *testing.T) {
 	t.Parallel()
 	originalURL, restoredURL := startRegions(t, "eu").GetNode("eu").SQLURL, startRegions(t, "eu").GetNode("eu").SQLURL
