@@ -205,6 +205,9 @@ func enterChange(c *eval.Context, arguments []value.Value) (value.Value, error) 
 		} else if state != StageDone {
 			return value.Null, newCatalogConflictError()
 		}
+		if c.ClusterVersion >= 5 {
+			c.RowChanges.StagedCatalog = c.Catalog.Stage.Next
+		}
 		c.Catalog = c.Catalog.Stage.Base
 	}
 	c.RowChanges.ListsAdds = c.ClusterVersion >= 5

@@ -17,7 +17,7 @@ import (
 type orderedChanges struct {
 	// unsent is those of one home.
 	unsent  []indexedChange
-	layouts map[string]*catalog.Table
+	layouts map[string]*catalog.Layout
 	// lastChanges has the last one of each key.
 	lastChanges map[string]*catalog.OrderedChange
 	// revertedKeys has the rows that a rollback has written again.
@@ -32,7 +32,7 @@ type indexedChange struct {
 func (d *decoder) collectOrderedChanges(part *changelog.Change) error {
 	o := &d.transaction.ordered
 	if o.layouts == nil {
-		o.layouts, o.lastChanges, o.revertedKeys = map[string]*catalog.Table{}, map[string]*catalog.OrderedChange{}, map[string]bool{}
+		o.layouts, o.lastChanges, o.revertedKeys = map[string]*catalog.Layout{}, map[string]*catalog.OrderedChange{}, map[string]bool{}
 	}
 	return catalog.DecodeOrderedChanges(part.Row, o.layouts, func(index int, change catalog.OrderedChange) {
 		if change.Row == nil && change.Previous == nil {
@@ -55,7 +55,7 @@ func (d *decoder) addOrderedChanges(ctx context.Context) {
 		change := &o.unsent[i].OrderedChange
 		r, isResolved := relations[change.Table]
 		if !isResolved {
-			r = d.resolveLayout(change.Table)
+			r = d.resolveLayout(catalog.Layout{Table: change.Table, Overrides: change.Overrides})
 			relations[change.Table] = r
 		}
 		if r == nil {
@@ -70,36 +70,37 @@ func (d *decoder) addOrderedChanges(ctx context.Context) {
 
 // resolveLayout returns the relation that describes the changes of a statement. It returns nil if the slot sends the table's writes
 // instead, or if one transaction has both created and emptied the table.
-func (d *decoder) resolveLayout(layout *catalog.Table) *relation {
-	r := d.findRelation(layout.ID)
-	if r == nil {
-		r = d.resolveEmptiedTable(layout)
-	}
-	hasSameField := func(a, b catalog.Column) bool { return a.Field == b.Field }
-	if r == nil || r.isResent {
+func (d *decoder) resolveLayout(layout catalog.Layout) *relation {
+	r, t := d.findRelation(layout.Table.ID), layout.Table
+	hasSameName := func(a, b catalog.Column) bool { return a.Name == b.Name && a.Field == b.Field }
+	switch {
+	case r == nil:
+		return d.resolveEmptiedTable(layout)
+	case r.isResent:
 		return nil
-	} else if r.ID == layout.ID && slices.EqualFunc(r.Columns, layout.Columns, hasSameField) {
+	case r.ID == t.ID && r.Schema == t.Schema && r.Name == t.Name && len(layout.Overrides) == 0 && slices.EqualFunc(r.Columns, t.Columns, hasSameName):
 		return r
 	}
-	earlier := *r.Table
-	earlier.Kind, earlier.Columns, earlier.PrimaryKey, earlier.PrimaryKeyName = layout.Kind, layout.Columns, layout.PrimaryKey, layout.PrimaryKeyName
-	return &relation{Table: &earlier, definitions: r.definitions, operations: r.operations}
+	return d.applyLayout(r, layout, r.definitions)
 }
 
 // resolveEmptiedTable returns the relation of a table that the stage has written and then truncated or dropped, or nil.
-func (d *decoder) resolveEmptiedTable(layout *catalog.Table) *relation {
+func (d *decoder) resolveEmptiedTable(layout catalog.Layout) *relation {
 	if d.stageOutcome == nil {
 		return nil
 	}
-	base := d.history.GetCatalog().Stage.Base
-	r := &relation{Table: base.FindTableByIdentity(layout.GetIdentity()), definitions: base}
-	if r.Table == nil {
+	base, identity := d.history.GetCatalog().Stage.Base, layout.Table.GetIdentity()
+	original := base.FindTableByIdentity(identity)
+	if original == nil {
 		return nil
 	}
-	// The Truncate message of a table that remains has preceded the transaction, and must not be followed by the rows that it removes.
-	// A dropped table has none, so the changes that follow its truncation would meet the earlier rows.
-	isTruncated := d.stageOutcome.FindTableByIdentity(layout.GetIdentity()) != nil || layout.ID != r.ID
-	if r.operations = d.listOperations(r); isTruncated && slices.Contains(r.operations, catalog.TruncateOperation) {
+	r := d.applyLayout(&relation{Table: original, definitions: base}, layout, d.stageOutcome)
+	// Only the last truncation of a table that remains has a message. So the changes that follow any other would meet the earlier rows.
+	if layout.Table.ID != original.ID && slices.Contains(r.operations, catalog.TruncateOperation) {
+		r.operations = nil
+	}
+	// That message has preceded the transaction, and must not be followed by the rows that it removes.
+	if t := d.stageOutcome.FindTableByIdentity(identity); t != nil && d.relations[t.ID] != nil && d.relations[t.ID].truncated != nil {
 		r.operations = nil
 	}
 	return r

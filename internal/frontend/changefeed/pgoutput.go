@@ -229,9 +229,10 @@ func (e *encoder) putTuple(change rowChange, stored row.Row, isIdentityOnly bool
 }
 
 func (e *encoder) appendTruncate(lsn value.LSN, relations []*relation) {
+	const restartIdentityFlag = 2
 	e.beginMessage(lsn, 'T')
 	e.putUint32(uint32(len(relations)))
-	e.putByte(0)
+	e.putChoice(slices.ContainsFunc(relations, func(r *relation) bool { return !r.restartsIdentity() }), 0, restartIdentityFlag)
 	for _, r := range relations {
 		e.putUint32(r.GetClassOID())
 	}

@@ -21,6 +21,10 @@ type relation struct {
 	// isRewritten means that a staged change writes all rows again. isResent makes the slot send those writes, and no ordered changes.
 	// Both are false before cluster version 5.
 	isRewritten, isResent bool
+	// truncated is the table as a Truncate message describes the statement that gave it its ID. It is nil if the slot sends none.
+	truncated *relation
+	// truncationOverrides is that of the catalog.Layout of that statement.
+	truncationOverrides []catalog.PublishedOperations
 }
 
 // loadRelations sets relations for the version of the history that is in use. A staged change writes its locked and its new
@@ -62,12 +66,19 @@ func (d *decoder) loadRelations(ctx context.Context) error {
 			return err
 		}
 	}
+	for _, relations := range []map[txn.RelationID]*relation{d.relations, d.foreignRelations} {
+		for _, r := range relations {
+			if err := d.resolveTruncation(r); err != nil {
+				return err
+			}
+		}
+	}
 	return nil
 }
 
 // addRelation returns r.
 func (d *decoder) addRelation(r *relation) *relation {
-	if r.operations = d.listOperations(r); slices.ContainsFunc(d.listHomes(), r.MayHaveRowsIn) {
+	if r.operations = d.listOperations(r.definitions, r.Table, nil); slices.ContainsFunc(d.listHomes(), r.MayHaveRowsIn) {
 		d.relations[r.ID] = r
 	} else {
 		d.foreignRelations[r.ID] = r
@@ -75,11 +86,25 @@ func (d *decoder) addRelation(r *relation) *relation {
 	return r
 }
 
-func (d *decoder) listOperations(r *relation) (operations []string) {
+// listOperations returns those that the slot sends for t. overrides is that of a catalog.Layout.
+func (d *decoder) listOperations(definitions *catalog.Catalog, t *catalog.Table, overrides []catalog.PublishedOperations) (operations []string) {
 	for _, object := range d.publications {
-		if publication := cmp.Or(r.definitions.FindObject(object.Kind, "", object.Name), object).Publication; publication.HasTable(r.Table) {
-			operations = append(operations, publication.Operations...)
-		}
+		operations = append(operations, resolveOperations(cmp.Or(definitions.FindObject(object.Kind, "", object.Name), object), t, overrides)...)
 	}
 	return operations
+}
+
+func resolveOperations(object *catalog.Object, t *catalog.Table, overrides []catalog.PublishedOperations) []string {
+	if index := slices.IndexFunc(overrides, func(o catalog.PublishedOperations) bool { return o.Publication == object.Name }); index >= 0 {
+		return overrides[index].Operations
+	}
+	return object.Publication.ListOperations(t)
+}
+
+// applyLayout returns r as the statement with layout saw it. committed is the catalog after its transaction.
+func (d *decoder) applyLayout(r *relation, layout catalog.Layout, committed *catalog.Catalog) *relation {
+	earlier, t := *r.Table, layout.Table
+	earlier.Schema, earlier.Name = cmp.Or(t.Schema, r.Schema), cmp.Or(t.Name, r.Name)
+	earlier.Kind, earlier.Columns, earlier.PrimaryKey, earlier.PrimaryKeyName = t.Kind, t.Columns, t.PrimaryKey, t.PrimaryKeyName
+	return &relation{Table: &earlier, definitions: r.definitions, operations: d.listOperations(committed, &earlier, layout.Overrides)}
 }

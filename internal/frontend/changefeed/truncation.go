@@ -22,6 +22,31 @@ const (
 	syncTruncationTimeout = 2 * time.Second
 )
 
+// resolveTruncation sets truncated and truncationOverrides, and follows classifyRewrite.
+func (d *decoder) resolveTruncation(r *relation) error {
+	if r.hasNewKey() && !r.isResent {
+		return nil
+	}
+	described := r
+	// The insertions that send a table again have the names and the publications of the commit.
+	if r.LastTruncation != nil && !r.isResent {
+		layout, err := r.LastTruncation.DecodeLayout()
+		if err != nil {
+			return err
+		}
+		described, r.truncationOverrides = d.applyLayout(r, *layout, r.definitions), layout.Overrides
+	}
+	if slices.Contains(described.operations, catalog.TruncateOperation) {
+		r.truncated = described
+	}
+	return nil
+}
+
+// restartsIdentity reports whether the truncation of r had RESTART IDENTITY.
+func (r *relation) restartsIdentity() bool {
+	return r.LastTruncation != nil && r.LastTruncation.RestartsIdentity && !r.hasNewKey()
+}
+
 // sendTruncations follows loadRelations, which has replaced previous and previousForeign. A table that has a new ID has lost all its rows.
 func (d *decoder) sendTruncations(ctx context.Context, eraStart txn.Seal, previous, previousForeign map[txn.RelationID]*relation) error {
 	previousIDs := map[catalog.TableIdentity]txn.RelationID{}
@@ -47,9 +72,7 @@ func (d *decoder) sendTruncations(ctx context.Context, eraStart txn.Seal, previo
 	if d.position = (txn.Position{Era: eraStart.Era}); truncated != nil {
 		d.assignLSNs(eraStart.Time, 1)
 	}
-	truncated = slices.DeleteFunc(truncated, func(r *relation) bool {
-		return !slices.Contains(r.operations, catalog.TruncateOperation) || r.hasNewKey() && !r.isResent
-	})
+	truncated = slices.DeleteFunc(truncated, func(r *relation) bool { return r.truncated == nil })
 	if d.point.NextRelationID != 0 {
 		truncated = d.addReferencingTables(truncated, previousForeign)
 	}
@@ -57,7 +80,7 @@ func (d *decoder) sendTruncations(ctx context.Context, eraStart txn.Seal, previo
 	if len(truncated) > 0 {
 		if d.point.TruncationEra = eraStart.Era; d.publishTransaction() {
 			for _, r := range truncated {
-				d.describeRelation(r)
+				d.describeRelation(r.truncated)
 			}
 			d.appendTruncate(d.transaction.changeLSN+1, truncated)
 		}
@@ -73,7 +96,7 @@ func (d *decoder) sendTruncations(ctx context.Context, eraStart txn.Seal, previo
 func (d *decoder) addReferencingTables(truncated []*relation, previousForeign map[txn.RelationID]*relation) []*relation {
 	for i := 0; i < len(truncated); i++ {
 		for id, r := range d.foreignRelations {
-			isTruncated := previousForeign[id] == nil && r.isReplaced() && r.KeylessID == 0 && slices.Contains(r.operations, catalog.TruncateOperation)
+			isTruncated := previousForeign[id] == nil && r.isReplaced() && r.KeylessID == 0 && r.truncated != nil
 			isReferencing := slices.ContainsFunc(r.ForeignKeys, func(key catalog.ForeignKey) bool { return key.Parent == truncated[i].ID })
 			if isTruncated && isReferencing && !slices.Contains(truncated, r) {
 				truncated = append(truncated, r)
@@ -182,6 +205,7 @@ func (d *decoder) mayTruncateLater(other *catalog.SlotState, r *relation) bool {
 	}
 	return r.ID >= other.Restart.NextRelationID && (other.PublicationNames == nil || slices.ContainsFunc(other.PublicationNames, func(name string) bool {
 		object := r.definitions.FindObject(catalog.PublicationObject, "", name)
-		return object == nil || object.Publication.HasTable(r.Table) && (r.KeylessID != 0 || slices.Contains(object.Publication.Operations, catalog.TruncateOperation))
+		return object == nil || object.Publication.HasTable(r.Table) && (r.KeylessID != 0 || slices.Contains(object.Publication.Operations, catalog.TruncateOperation)) ||
+			slices.Contains(resolveOperations(object, r.Table, r.truncationOverrides), catalog.TruncateOperation)
 	}))
 }

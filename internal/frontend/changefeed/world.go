@@ -21,7 +21,7 @@ const (
 )
 
 // SendsWorld reports whether the slots of region have the changes of home world, from cluster version 5 on.
-func SendsWorld(region txn.Home) bool { return region == 0 }
+func SendsWorld(region txn.Home) bool { return region == catalog.WorldSlotRegion }
 
 func (s *Service) getWorld() txn.Home { return s.Gateway.Topology.GetWorld() }
 

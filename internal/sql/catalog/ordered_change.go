@@ -3,13 +3,13 @@ package catalog
 import (
 	"errors"
 	"iter"
+	"slices"
 	"sync"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
-	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // The rows of txn.OrderedChangeRelation are in the buckets of the changes that they hold, so they add no node to a transaction, and a
@@ -24,12 +24,45 @@ const maxOrderedPartBytes = 1 << 20
 type OrderedChange struct {
 	// Table is the definition that the statement used. Once decoded, it has only what describes a stored row.
 	Table *Table
-	Key   txn.Key
+	// Publications is those that the statement saw. It is not encoded, and nil for a reverted write.
+	Publications *PublicationSet
+	// Overrides is that of the Layout of the statement. Catalog.CompareStatements sets it.
+	Overrides []PublishedOperations
+	Key       txn.Key
 	// Row is nil for a deletion, and Previous for an insertion. Previous has only the fields that a change feed sends.
 	// Both are nil for a write that a rollback has reverted.
 	Row, Previous row.Row
 	// IsKeyUpdate marks the deletion and the insertion of an update that changes a key.
 	IsKeyUpdate bool
+}
+
+// statementKey is equal for changes that have the same Layout.
+type statementKey struct {
+	table        *Table
+	publications *PublicationSet
+}
+
+// CompareStatements sets the Overrides of changes, whose transaction commits c. It reports whether c would describe any of them with other
+// names, columns or publications than its statement, or lacks its relation.
+func (c *Catalog) CompareStatements(changes []OrderedChange) (differs bool) {
+	hasSameName := func(a, b Column) bool { return a.Name == b.Name && a.Field == b.Field }
+	overrides := map[statementKey][]PublishedOperations{}
+	for i := range changes {
+		change := &changes[i]
+		key, isCompared := statementKey{change.Table, change.Publications}, false
+		if change.Overrides, isCompared = overrides[key]; isCompared {
+			continue
+		}
+		change.Overrides = slices.DeleteFunc(change.Publications.listOperations(change.Table), func(earlier PublishedOperations) bool {
+			object := c.FindObject(PublicationObject, "", earlier.Publication)
+			return object != nil && slices.Equal(object.Publication.ListOperations(change.Table), earlier.Operations)
+		})
+		overrides[key] = change.Overrides
+		t := c.GetTable(change.Table.ID)
+		differs = differs || len(change.Overrides) > 0 || t == nil || t.Schema != change.Table.Schema || t.Name != change.Table.Name ||
+			!slices.EqualFunc(t.Columns, change.Table.Columns, hasSameName)
+	}
+	return differs
 }
 
 // listPartitionValues returns an integer for each bucket of home 0.
@@ -54,7 +87,7 @@ type orderedPart struct {
 // in a single buffer, so that the caller can charge each to its memory account before the next exists.
 func EncodeOrderedChanges(changes []OrderedChange, startedAt txn.Time, nonce uint32) iter.Seq[workspace.Write] {
 	return func(yield func(workspace.Write) bool) {
-		part, layouts := orderedPart{tableIndexes: map[string]int{}}, map[*Table]string{}
+		part, layouts := orderedPart{tableIndexes: map[string]int{}}, map[statementKey]string{}
 		for _, indexes := range groupByBucket(changes) {
 			home, bucket := changes[indexes[0]].Key.GetHome(), changes[indexes[0]].Key.GetBucket()
 			partitionValue := listPartitionValues()[(bucket+txn.BucketCount-home.GetBucketOffset())%txn.BucketCount]
@@ -62,10 +95,11 @@ func EncodeOrderedChanges(changes []OrderedChange, startedAt txn.Time, nonce uin
 				clear(part.tableIndexes)
 				for part.encoded = part.encoded[:0]; len(indexes) > 0 && len(part.encoded) < maxOrderedPartBytes; indexes = indexes[1:] {
 					change := &changes[indexes[0]]
-					if layouts[change.Table] == "" {
-						layouts[change.Table] = string(change.Table.encodeLayout())
+					statement := statementKey{change.Table, change.Publications}
+					if layouts[statement] == "" {
+						layouts[statement] = string(Layout{change.Table, change.Overrides}.encode())
 					}
-					part.appendChange(indexes[0], change, layouts[change.Table])
+					part.appendChange(indexes[0], change, layouts[statement])
 				}
 				key := txn.NewKey(home, txn.OrderedChangeRelation).AppendInt(partitionValue).AppendInt(int64(startedAt)).AppendInt(int64(nonce)).AppendInt(number)
 				stored := codec.Writer{byte(row.TagBytes)}
@@ -111,11 +145,11 @@ func (p *orderedPart) appendChange(index int, change *OrderedChange, layout stri
 }
 
 // DecodeOrderedChanges visits the changes in a row of txn.OrderedChangeRelation, each with its index in the transaction. layouts
-// caches the tables, so that equal ones are the same pointer.
-func DecodeOrderedChanges(stored row.Row, layouts map[string]*Table, visit func(index int, change OrderedChange)) error {
+// is a cache, so that the changes with equal ones have the same Table.
+func DecodeOrderedChanges(stored row.Row, layouts map[string]*Layout, visit func(index int, change OrderedChange)) error {
 	var field row.Field
 	stored.DecodeNext(&field)
-	var tables []*Table
+	var tables []*Layout
 	for r := codec.NewReader(field.Bytes); len(r.GetRemaining()) > 0; {
 		index, tableIndex := int(r.GetUint()), r.GetUint()
 		if tableIndex == uint64(len(tables)) {
@@ -133,41 +167,8 @@ func DecodeOrderedChanges(stored row.Row, layouts map[string]*Table, visit func(
 		if r.Err() != nil || tableIndex >= uint64(len(tables)) {
 			return errors.New("a row of ordered changes is corrupt")
 		}
-		change.Table = tables[tableIndex]
+		change.Table, change.Overrides = tables[tableIndex].Table, tables[tableIndex].Overrides
 		visit(index, change)
 	}
 	return nil
-}
-
-func putNumber(number int, w *codec.Writer) { w.PutUint(uint64(number)) }
-func getNumber(r *codec.Reader) int         { return int(r.GetUint()) }
-
-func (t *Table) encodeLayout() (w codec.Writer) {
-	w.PutUint(uint64(t.ID))
-	w.PutUint(uint64(t.OriginalID))
-	w.PutFixed64(uint64(t.CreatedAt))
-	w.PutByte(byte(t.Kind))
-	w.PutString(t.PrimaryKeyName)
-	codec.PutList(&w, t.PrimaryKey, putNumber)
-	codec.PutList(&w, t.DroppedAttributeNumbers, putNumber)
-	codec.PutList(&w, t.Columns, func(column Column, w *codec.Writer) {
-		w.PutString(column.Name)
-		column.Type.Encode(w)
-		putNumber(column.Field, w)
-		w.PutBytes(column.MissingField)
-	})
-	return w
-}
-
-func decodeLayout(encoded []byte) (*Table, error) {
-	r := codec.NewReader(append([]byte(nil), encoded...))
-	t := &Table{
-		ID: txn.RelationID(r.GetUint()), OriginalID: txn.RelationID(r.GetUint()), CreatedAt: txn.Time(r.GetFixed64()),
-		Kind: TableKind(r.GetByte()), PrimaryKeyName: r.GetString(),
-		PrimaryKey: codec.GetList(&r, getNumber), DroppedAttributeNumbers: codec.GetList(&r, getNumber),
-		Columns: codec.GetList(&r, func(r *codec.Reader) Column {
-			return Column{Name: r.GetString(), Type: value.DecodeType(r), Field: getNumber(r), MissingField: r.GetBytes()}
-		}),
-	}
-	return t, r.Finish()
 }

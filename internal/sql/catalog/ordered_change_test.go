@@ -41,7 +41,7 @@ func TestEncodingOrderedChangesAllocatesTheirSizeOnce(t *testing.T) {
 	decodedKeys, writtenKeys := map[int]txn.Key{}, map[string]bool{}
 	for _, write := range writes {
 		writtenKeys[string(write.Key)] = true
-		require.NoError(t, catalog.DecodeOrderedChanges(write.Row, map[string]*catalog.Table{}, func(index int, change catalog.OrderedChange) {
+		require.NoError(t, catalog.DecodeOrderedChanges(write.Row, map[string]*catalog.Layout{}, func(index int, change catalog.OrderedChange) {
 			require.Equal(t, write.Key.GetBucket(), change.Key.GetBucket())
 			decodedKeys[index] = change.Key
 		}))

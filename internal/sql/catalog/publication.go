@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -41,6 +42,8 @@ type Slice struct{ Index, Count int }
 // String returns the value of the option slice.
 func (s Slice) String() string { return fmt.Sprintf("%d/%d", s.Index+1, s.Count) }
 
+func (s Slice) hasBucket(bucket txn.Bucket) bool { return int(bucket)%s.Count == s.Index }
+
 // IsDisjointFrom reports whether no bucket is in both slices.
 func (s Slice) IsDisjointFrom(other Slice) bool {
 	for bucket := s.Index; bucket < txn.BucketCount; bucket += s.Count {
@@ -58,17 +61,34 @@ func (p *Publication) HasTable(t *Table) bool {
 	return t.Kind != Global && (p.HasAllTables && !isLedger || slices.Contains(p.Tables, t.GetIdentity()))
 }
 
+// ListOperations returns those that p publishes for t.
+func (p *Publication) ListOperations(t *Table) []string {
+	if !p.HasTable(t) {
+		return nil
+	}
+	return p.Operations
+}
+
+// PublicationSet is the publications of a Catalog, and does not retain that.
+type PublicationSet struct{ objects []*Object }
+
 type publishedTableCache struct {
-	once sync.Once
-	ids  map[txn.RelationID]bool
+	once         sync.Once
+	ids          map[txn.RelationID]bool
+	publications *PublicationSet
 }
 
 // IsPublished reports whether any publication has the table id.
-func (c *Catalog) IsPublished(id txn.RelationID) bool {
+func (c *Catalog) IsPublished(id txn.RelationID) bool { return c.loadPublishedTables().ids[id] }
+
+// GetPublications returns the same pointer for each call.
+func (c *Catalog) GetPublications() *PublicationSet { return c.loadPublishedTables().publications }
+
+func (c *Catalog) loadPublishedTables() *publishedTableCache {
 	cache := &c.publishedTables
 	cache.once.Do(func() {
-		cache.ids = map[txn.RelationID]bool{}
-		for _, object := range c.ListObjects(PublicationObject) {
+		cache.ids, cache.publications = map[txn.RelationID]bool{}, &PublicationSet{c.ListObjects(PublicationObject)}
+		for _, object := range cache.publications.objects {
 			for _, t := range c.sortedTables {
 				if object.Publication.HasTable(t) {
 					cache.ids[t.ID] = true
@@ -76,7 +96,33 @@ func (c *Catalog) IsPublished(id txn.RelationID) bool {
 			}
 		}
 	})
-	return cache.ids[id]
+	return cache
+}
+
+// WorldSlotRegion is the region whose slots have the changes of home world, from cluster version 5 on.
+const WorldSlotRegion txn.Home = 0
+
+// CheckRowMove fails if ADD PRIMARY KEY moves a row of t to the slots of another home or slice, and a publication cannot send the table
+// again. Any other message would be wrong either for a consumer of both slots, or for a consumer of one.
+func (c *Catalog) CheckRowMove(t *Table, oldKey, newKey txn.Key, world txn.Home) error {
+	if !c.IsPublished(t.ID) {
+		return nil
+	}
+	findRegion := func(key txn.Key) txn.Home {
+		if key.GetHome() == world {
+			return WorldSlotRegion
+		}
+		return key.GetHome()
+	}
+	for _, object := range c.GetPublications().objects {
+		p := object.Publication
+		changesSlot := findRegion(oldKey) != findRegion(newKey) || p.Slice.hasBucket(oldKey.GetBucket()) != p.Slice.hasBucket(newKey.GetBucket())
+		if changesSlot && p.HasTable(t) && (!slices.Contains(p.Operations, InsertOperation) || !slices.Contains(p.Operations, TruncateOperation)) {
+			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `the primary key moves rows of table "%s" to other replication slots, and publication "%s" lacks the operation insert or truncate`, t.Name, object.Name).
+				WithHint("Publish both operations for this statement, so that the slots send the table again. If each consumer reads all homes and slices, you can instead remove the table from the publication meanwhile.")
+		}
+	}
+	return nil
 }
 
 // GetClassOID returns the OID of t in pg_class.

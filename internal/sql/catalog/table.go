@@ -70,6 +70,8 @@ type Table struct {
 	OID uint32 `json:",omitempty"`
 	// KeylessID is the ID that the table had before ADD PRIMARY KEY, or 0 without one since the last TRUNCATE. It stands in for an OID of 0.
 	KeylessID txn.RelationID `json:",omitempty"`
+	// LastTruncation is nil if that preceded cluster version 5 or all publications.
+	LastTruncation *Truncation `json:",omitempty"`
 	// CreatedAt tells the table from one with the same ID in a backup, since a restore returns to earlier IDs. It is 0
 	// if program version 1 created the table.
 	CreatedAt txn.Time `json:",omitempty"`

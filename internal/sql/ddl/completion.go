@@ -108,7 +108,7 @@ func parseExpression(text string) (*pg_query.Node, error) {
 // CompleteTable does all pending work of t, a table of ctx.Catalog, in the running transaction, and
 // publishes t in ctx.Catalog.
 func CompleteTable(ctx *eval.Context, t *catalog.Table) error {
-	if ctx.ClusterVersion >= 5 && t.HasPendingRewrite() && ctx.Catalog.IsPublished(t.ID) {
+	if ctx.ClusterVersion >= 5 && t.HasPendingRewrite() && ctx.RowChanges.ListsTable(ctx.Catalog, t.ID) {
 		ctx.RowChanges.RequireOrder()
 	}
 	for _, home := range append(ctx.ListHomesByName(), txn.Global) {

@@ -111,7 +111,7 @@ func checkHomePrefix(t *catalog.Table, index *catalog.Index) error {
 
 // removeIndex returns a copy of t without index.
 func (e *execution) removeIndex(t *catalog.Table, index *catalog.Index) *catalog.Table {
-	if e.ctx.ClusterVersion >= 5 && index.IsUnique && e.Catalog.IsPublished(t.ID) {
+	if e.ctx.ClusterVersion >= 5 && index.IsUnique && e.ctx.RowChanges.ListsTable(e.Catalog, t.ID) {
 		e.ctx.RowChanges.RequireOrder()
 	}
 	t = t.Clone()

@@ -37,6 +37,7 @@ func (e *execution) truncateTables(statement *pg_query.TruncateStmt) error {
 				e.change.PutSequence(&restarted)
 			}
 		}
+		t.LastTruncation = e.Catalog.DescribeTruncation(t, statement.RestartSeqs)
 		if err := e.saveChange(); err != nil {
 			return err
 		}

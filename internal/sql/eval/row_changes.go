@@ -1,8 +1,6 @@
 package eval
 
 import (
-	"slices"
-
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -15,7 +13,7 @@ const maxRowChangeBytes = 4 * MaxWrittenBytes
 // one write for each key, in key order. Where that would mislead a change feed, the commit also writes this list:
 //
 //   - A key is inserted and deleted, in either order, or an update changes it.
-//   - A table is written, and then truncated or dropped.
+//   - A table is written, and then truncated or dropped, or its names, columns or publications change.
 //   - A unique value moves between rows, or may move while its index is dropped.
 //   - A rollback to a savepoint has written a row again, which the feed must tell from an update.
 //   - A table is rewritten, which the feed must tell from the statements' changes.
@@ -31,6 +29,14 @@ type RowChanges struct {
 	needsOrder   bool
 	// ListsAdds makes bounded adds on published tables ordinary updates, since a rewrite may follow.
 	ListsAdds bool
+	// StagedCatalog is the one that the transaction commits, if it has a staged change.
+	StagedCatalog *catalog.Catalog
+}
+
+// ListsTable reports whether l takes the changes of a statement that runs under definitions to the table id. A change feed would send
+// an unlisted change of a table that is published later in the transaction.
+func (l *RowChanges) ListsTable(definitions *catalog.Catalog, id txn.RelationID) bool {
+	return definitions.IsPublished(id) || l.StagedCatalog != nil && l.StagedCatalog.IsPublished(id)
 }
 
 // Add appends change, and retains its slices.
@@ -63,8 +69,8 @@ func (l *RowChanges) RequireOrder() { l.needsOrder = true }
 
 // noteRevertedWrite follows the write that restores the row at key, which is a key of definitions.
 func (l *RowChanges) noteRevertedWrite(definitions *catalog.Catalog, key txn.Key) {
-	if definitions.IsPublished(key.GetRelation()) {
-		l.revertedRows = append(l.revertedRows, catalog.OrderedChange{Table: definitions.GetTable(key.GetRelation()), Key: key})
+	if t := definitions.GetTable(key.GetRelation()); t != nil && l.ListsTable(definitions, t.ID) {
+		l.revertedRows = append(l.revertedRows, catalog.OrderedChange{Table: t, Key: key})
 	}
 }
 
@@ -82,8 +88,8 @@ func (l *RowChanges) MayNeedOrder() bool {
 // WriteRowChanges ends a transaction. Its writes do not count toward MaxWrittenBytes.
 func (c *Context) WriteRowChanges() error {
 	list, store := c.RowChanges, c.Store
-	isEmptied := func(change catalog.OrderedChange) bool { return c.Catalog.GetTable(change.Table.ID) == nil }
-	if !list.needsOrder && len(list.revertedRows) == 0 && (!list.ListsAdds || !slices.ContainsFunc(list.changes, isEmptied)) {
+	isRedefined := list.ListsAdds && c.Catalog.CompareStatements(list.changes)
+	if !list.needsOrder && len(list.revertedRows) == 0 && !isRedefined {
 		return nil
 	} else if list.byteCount > maxRowChangeBytes {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the transaction changes more than %d MiB of published rows, which a change feed needs in order", maxRowChangeBytes>>20).

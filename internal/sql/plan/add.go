@@ -177,7 +177,7 @@ func (call *addCall) release() {
 }
 
 func (a *boundedAdd) execute(c *eval.Context, emit Emit) (int64, error) {
-	if c.RowChanges.ListsAdds && c.Catalog.IsPublished(a.table.Definition.ID) {
+	if c.RowChanges.ListsAdds && c.RowChanges.ListsTable(c.Catalog, a.table.Definition.ID) {
 		return a.ordinary(c, emit)
 	}
 	call := addCalls.Get().(*addCall)

@@ -161,8 +161,12 @@ func (c *Completion) completeRow(ctx *eval.Context, current image) (err error) {
 	if t.Definition.CopiedFrom != 0 {
 		// The Writer is not finished, since validateRow has checked the foreign keys that are new.
 		writer := t.NewWriter(ctx, c.Check)
-		_, err = writer.Insert(current.values)
-		return err
+		copied, err := writer.Insert(current.values)
+		// A change feed sends a table that the transaction has created with its final keys.
+		if err != nil || ctx.ClusterVersion < 5 || t.Definition.CreatedAt == ctx.Now {
+			return err
+		}
+		return ctx.Catalog.CheckRowMove(t.Definition, current.Key, copied.Key, ctx.GetWorld())
 	}
 	// The change may yet be discarded, so the other fields stay as they are, those of dropped columns too.
 	if current.Row = t.padRow(current.Row); c.Fill != nil {

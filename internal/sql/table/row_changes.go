@@ -14,17 +14,17 @@ var omittedRow = row.Row(nil).AppendNull()
 
 // listsChanges reports whether the running write to t belongs in ctx.RowChanges.
 func (t *Table) listsChanges(ctx *eval.Context) bool {
-	return ctx.ClusterVersion >= 5 && ctx.CompletedTable != t.Definition.ID && ctx.Catalog.IsPublished(t.Definition.ID)
+	return ctx.ClusterVersion >= 5 && ctx.CompletedTable != t.Definition.ID && ctx.RowChanges.ListsTable(ctx.Catalog, t.Definition.ID)
 }
 
 // listChange adds the replacement of old by next to ctx.RowChanges. A new key is a deletion and an insertion.
 func (t *Table) listChange(ctx *eval.Context, old, next Stored) {
-	definition, previous := t.Definition, old.Row
+	definition, publications, previous := t.Definition, ctx.Catalog.GetPublications(), old.Row
 	if bytes.Equal(old.Key, next.Key) {
 		if definition.HasPrimaryKey() {
 			previous = omittedRow
 		}
-		ctx.RowChanges.Add(catalog.OrderedChange{Table: definition, Key: next.Key, Row: next.Row, Previous: previous})
+		ctx.RowChanges.Add(catalog.OrderedChange{Table: definition, Publications: publications, Key: next.Key, Row: next.Row, Previous: previous})
 		return
 	}
 	isKeyUpdate := old.Exists() && next.Exists()
@@ -32,10 +32,10 @@ func (t *Table) listChange(ctx *eval.Context, old, next Stored) {
 		if definition.HasPrimaryKey() {
 			previous = t.selectKeyFields(previous)
 		}
-		ctx.RowChanges.Add(catalog.OrderedChange{Table: definition, Key: old.Key, Previous: previous, IsKeyUpdate: isKeyUpdate})
+		ctx.RowChanges.Add(catalog.OrderedChange{Table: definition, Publications: publications, Key: old.Key, Previous: previous, IsKeyUpdate: isKeyUpdate})
 	}
 	if next.Exists() {
-		ctx.RowChanges.Add(catalog.OrderedChange{Table: definition, Key: next.Key, Row: next.Row, IsKeyUpdate: isKeyUpdate})
+		ctx.RowChanges.Add(catalog.OrderedChange{Table: definition, Publications: publications, Key: next.Key, Row: next.Row, IsKeyUpdate: isKeyUpdate})
 	}
 }
 

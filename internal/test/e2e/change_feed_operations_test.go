@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
@@ -30,6 +33,60 @@ func TestSlotSendsTheChangesThatPrecedeATruncationOrADrop(t *testing.T) {
 	s.publisher.query(`BEGIN; INSERT INTO events VALUES (4); DROP TABLE events; COMMIT`)
 	s.awaitSubscriber("the drop")
 	s.subscriber.requireRows("1,2,3,4", `SELECT string_agg(id::text, ',' ORDER BY id) FROM events`)
+}
+
+func TestSlotUsesTheNamesAndPublicationsOfEachStatement(t *testing.T) {
+	t.Parallel()
+	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu"}})
+	c.query(`DROP PUBLICATION everything; CREATE TABLE seats (id int PRIMARY KEY, number int); CREATE TABLE markers (id serial); CREATE PUBLICATION followed FOR TABLE seats, markers`)
+	c.createSlot("followed")
+	connection, relations := c.startStream("followed", "followed"), map[uint32]string{}
+	const unpublish, publish = `ALTER PUBLICATION followed DROP TABLE seats`, `ALTER PUBLICATION followed ADD TABLE seats`
+	for _, test := range []struct{ request, expected string }{
+		{`INSERT INTO seats VALUES (1, 1); ` + unpublish + `; INSERT INTO seats VALUES (2, 2)`, "+seats(id,number)1"},
+		{`UPDATE seats SET number = number + 1 WHERE id = 2; ` + publish + `; INSERT INTO seats VALUES (3, 3)`, "+seats(id,number)3"},
+		{unpublish + `; DELETE FROM seats WHERE id = 2; UPDATE seats SET number = 0; ` + publish, ""},
+		{`UPDATE seats SET number = number + 1 WHERE id = 1; ALTER PUBLICATION followed SET (publish = 'delete'); UPDATE seats SET number = 5; DELETE FROM seats WHERE id = 3;
+			ALTER PUBLICATION followed SET (publish = 'insert, update, delete, truncate')`, "=seats(id,number)1 -seats(id,number)3"},
+		{`SAVEPOINT s; ` + unpublish + `; DELETE FROM seats; ROLLBACK TO s; INSERT INTO seats VALUES (4, 4); ALTER TABLE seats RENAME number TO code; INSERT INTO seats VALUES (5, 5)`,
+			"+seats(id,number)4 +seats(id,code)5"},
+		{`DELETE FROM seats WHERE id = 4; ALTER TABLE seats RENAME TO places; DELETE FROM places WHERE id = 5`, "-seats(id,code)4 -places(id,code)5"},
+		{`INSERT INTO places VALUES (6, 6); TRUNCATE places RESTART IDENTITY; INSERT INTO places VALUES (7, 7); ALTER TABLE places RENAME TO seats; ALTER TABLE seats DROP code`,
+			"T2places(id,code) +places(id,code)7"},
+		{`TRUNCATE seats; INSERT INTO seats VALUES (7); ` + unpublish, "T0seats(id) +seats(id)7"},
+		{`TRUNCATE seats; ` + publish, ""},
+		{`INSERT INTO seats VALUES (8); ` + unpublish + `; TRUNCATE seats; ` + publish, "+seats(id)8"},
+		{`TRUNCATE seats; ` + unpublish, "T0seats(id)"},
+	} {
+		c.query(`BEGIN; ` + test.request + `; COMMIT`)
+		c.query(`INSERT INTO markers DEFAULT VALUES`)
+		var messages []string
+		addMessage := func(prefix string, oid uint32, tuple *pglogrepl.TupleData) {
+			messages = append(messages, prefix+relations[oid]+string(tuple.Columns[0].Data))
+		}
+		for len(messages) == 0 || !strings.HasPrefix(messages[len(messages)-1], "+markers") {
+			receiveTransaction(t, connection, func(message pglogrepl.Message) {
+				switch m := message.(type) {
+				case *pglogrepl.RelationMessage:
+					var names []string
+					for _, column := range m.Columns {
+						names = append(names, column.Name)
+					}
+					relations[m.RelationID] = m.RelationName + "(" + strings.Join(names, ",") + ")"
+				case *pglogrepl.InsertMessage:
+					addMessage("+", m.RelationID, m.Tuple)
+				case *pglogrepl.UpdateMessage:
+					addMessage("=", m.RelationID, m.NewTuple)
+				case *pglogrepl.DeleteMessage:
+					addMessage("-", m.RelationID, m.OldTuple)
+				case *pglogrepl.TruncateMessage:
+					messages = append(messages, fmt.Sprintf("T%d%s", m.Option, relations[m.RelationIDs[0]]))
+				}
+			})
+		}
+		assert.Equal(t, test.expected, strings.Join(messages[:len(messages)-1], " "), test.request)
+		require.NoError(t, pglogrepl.SendStandbyStatusUpdate(t.Context(), connection, pglogrepl.StandbyStatusUpdate{}))
+	}
 }
 
 func TestTruncationNamesTheReferencingTablesOfOtherHomes(t *testing.T) {

@@ -126,6 +126,24 @@ func TestAddedPrimaryKeyNeedsNoTruncation(t *testing.T) {
 	c.requireEqualRows(archive.Replica, "notes", "id")
 }
 
+func TestAddedPrimaryKeyMovesNoRowToASlotThatCannotSendIt(t *testing.T) {
+	t.Parallel()
+	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu", "us"}})
+	c.query(`CREATE TABLE cards (home region, id int); CREATE TABLE unused (home region, id int); CREATE PUBLICATION homed FOR TABLE cards, unused WITH (publish = 'insert, update, delete');
+		CREATE PUBLICATION half FOR TABLE notes, unused WITH (publish = 'insert', slice = '1/2')`)
+	c.createSlot("homed")
+	c.query(`INSERT INTO cards VALUES ('eu', 1), ('us', 2); INSERT INTO notes SELECT generate_series(1, 200)`)
+	c.query(`ALTER TABLE unused ADD PRIMARY KEY (home, id)`)
+	c.query(`BEGIN; CREATE TABLE created (home region, id int); ALTER PUBLICATION homed ADD TABLE created; INSERT INTO created VALUES ('us', 1); ALTER TABLE created ADD PRIMARY KEY (home, id); COMMIT`)
+	c.requireCode("55000", `ALTER TABLE notes ADD PRIMARY KEY (id)`)
+	c.requireCode("55000", `ALTER TABLE cards ADD PRIMARY KEY (home, id)`)
+	c.requireCode("55000", `DELETE FROM cards WHERE id = 1; ALTER TABLE cards ADD PRIMARY KEY (home, id)`)
+	c.query(`ALTER PUBLICATION homed SET (publish = 'insert, update, delete, truncate'); ALTER TABLE cards ADD PRIMARY KEY (home, id)`)
+	consumer := newFeedConsumer(&feedreplica.Replica{}, "homed", "homed")
+	require.NoError(t, c.consumeThrough(consumer, c.fetchCurrentLSN()))
+	require.Equal(t, []string{"1"}, consumer.Replica.ListRows("cards", "id"))
+}
+
 func TestAddedPrimaryKeyEndsAnInitialCopyThatCannotTruncate(t *testing.T) {
 	t.Parallel()
 	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu"}})
