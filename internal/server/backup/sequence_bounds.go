@@ -285,6 +285,10 @@ func (r *boundReader) addResetBounds(sequence, other *catalog.Sequence, version 
 	for _, newer.ignoresQueue = range []bool{false, true} {
 		// A reset that a recovered cluster has itself replaced is not among its lost commits.
 		isKnown := r.isRecovery && version < r.target.versions[sequence.CounterID]
+		if other.ID == sequence.ID && sequence.RestartVersion != 0 {
+			// DDL after the recovery reuses the versions of the lost commits.
+			isKnown = isKnown && version < sequence.RestartVersion
+		}
 		if other.CounterID == sequence.CounterID {
 			otherReset := newer.getReset(other)
 			isKnown = otherReset == reset || r.isRecovery && otherReset.Generation < reset.Generation

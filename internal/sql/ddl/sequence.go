@@ -162,6 +162,9 @@ func (e *execution) restartSequence(s *catalog.Sequence, first int64) {
 	s.First, s.Home, s.RangeLength = first, e.ctx.Home, s.ChooseRangeLength(len(e.ctx.RegionNames))
 	s.HomeOwnsEarlierValues = !e.ctx.IsBeforeVersion3
 	s.CounterID = int64(xxhash.Sum64(fmt.Append(nil, e.ctx.Now, e.ctx.Home, e.Catalog.Version, s.Schema, s.Name)))
+	if e.ctx.ClusterVersion >= 5 {
+		s.RestartVersion = e.Catalog.Version + 1
+	}
 }
 
 // listDefaultSequences returns the constant names of the sequences that a default draws from.
@@ -181,13 +184,17 @@ func listSequenceNames(node *pg_query.Node) (names []string) {
 	return names
 }
 
+// DrawsFromSequence reports whether the default of column names sequence, which is of c.
+func DrawsFromSequence(c *catalog.Catalog, column *catalog.Column, sequence *catalog.Sequence) bool {
+	return slices.ContainsFunc(listDefaultSequences(column), func(name string) bool { return c.FindSequence(parser.SplitQualifiedName(name)) == sequence })
+}
+
 // editSequenceUsers calls edit with each column whose default draws from sequence, and saves its table.
 func (e *execution) editSequenceUsers(sequence *catalog.Sequence, edit func(*catalog.Table, *catalog.Column) error) error {
-	isSequence := func(name string) bool { return e.Catalog.FindSequence(parser.SplitQualifiedName(name)) == sequence }
 	for _, current := range e.Catalog.ListTables() {
 		t := current.Clone()
 		for i := range t.Columns {
-			if !slices.ContainsFunc(listDefaultSequences(&t.Columns[i]), isSequence) {
+			if !DrawsFromSequence(e.Catalog, &t.Columns[i], sequence) {
 				continue
 			}
 			if err := edit(t, &t.Columns[i]); err != nil {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -95,6 +96,39 @@ func TestRestoreSkipsTheKeysThatWereLoadedUpToTheLimitOfASequence(t *testing.T) 
 	require.Contains(t, c.runCommand("restore", "week", "--until", restoredTime), "all values of sequence tickets_id_seq in region eu")
 	c.writer.requireCode("2200H", "SELECT nextval('tickets_id_seq')")
 	c.writer.requireRows("41|1", "SELECT nextval('numbers'), nextval('sentinels_id_seq')")
+}
+
+// The nodes cannot advance the sequences while the backup directory is absent.
+func TestRecoverSkipsALostRestartAfterFurtherDDL(t *testing.T) {
+	t.Parallel()
+	c := startContinuousCluster(t, devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()})
+	c.writer.query(`CREATE TABLE tickets (id serial PRIMARY KEY)`)
+	c.runCommand("backup", "--name", "week", "--continuous")
+	waitForCheckpoints(t, c.Cluster, 2)
+	applyFault(t, c.Kill, "eu-c")
+	waitUntil(t, "the other zones lead the logs", func() bool {
+		_, err := c.writer.tryQuery("ALTER SEQUENCE tickets_id_seq RESTART 5000000")
+		return err == nil
+	})
+	c.writer.query("INSERT INTO tickets DEFAULT VALUES")
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	applyFault(t, c.Kill, "eu")
+	movedPath := filepath.Join(t.TempDir(), "eu")
+	require.NoError(t, os.Rename(c.getBackupPath("eu"), movedPath))
+	applyFault(t, c.Wipe, "eu-a")
+	applyFault(t, c.Wipe, "eu-b")
+	applyFault(t, c.Start, "eu")
+	recoverOnceReady(t, c.Cluster, "eu-c-1")
+	session := connect(t, c.Cluster, "eu-c")
+	for i := range 10 {
+		session.query(fmt.Sprintf("ALTER TABLE tickets ADD note%d text", i))
+	}
+	require.NoError(t, os.Rename(movedPath, c.getBackupPath("eu")))
+	waitUntil(t, "the sequences are available", func() bool {
+		_, err := session.tryQuery("SELECT nextval('tickets_id_seq')")
+		return err == nil
+	})
+	session.requireRows("t", "SELECT nextval('tickets_id_seq') > 5000000")
 }
 
 func TestRecoverKeepsTheResetsThatTheClusterHas(t *testing.T) {
