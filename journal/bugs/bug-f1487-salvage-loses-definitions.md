@@ -5,7 +5,8 @@
 - **Symptom:** One explicit key of 2147483647 exhausted its `serial`. A `NOT NULL` personal column with a row abroad lost the constraint. A row that preceded a `NOT VALID` key on the key prefix was omitted as an orphan.
 - **Cause:** The sequence always skipped its column's values. An export counts a foreign reference as NULL, since it cannot know that the other region will be loaded from its own export. Subject links are created before the rows.
 - **Fix:** The column's values count only if a counter may be outdated. `CREATE TABLE` has the `NOT NULL` of a personal column, and `load.sql` uses the exemption of a dump. A link that is `NOT VALID` follows the rows.
-- **Limits:** The constraint is still lost if a row for `domicile import` has NULL there. A link must still precede the rows if personal columns have no data subject without it, and a row that violates it is listed as an orphan.
-- **Tests:** `TestSalvageKeepsAnIntactCounterBelowAnExplicitKey`, `TestSalvageRoundTrip` and `TestSalvageLoadsTheRowsThatPrecedeALinkThatIsNotValid`.
+  A row that `\copy` cannot read is loaded by an `INSERT` if it has NULL there, which `domicile import` refuses.
+- **Limits:** The constraint is still lost if such a row exceeds 64 MiB, and its table's name has a line break. A link must still precede the rows if personal columns have no data subject without it, and a row that violates it is listed as an orphan.
+- **Tests:** `TestSalvageKeepsAnIntactCounterBelowAnExplicitKey`, `TestSalvageRoundTrip`, `TestSalvageImportsAnErasedRowIntoTheSchemaOfAnotherRegion` and `TestSalvageLoadsTheRowsThatPrecedeALinkThatIsNotValid`.
 
 The expected failure `F1487` shows what remains.

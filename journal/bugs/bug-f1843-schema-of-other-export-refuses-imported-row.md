@@ -4,5 +4,5 @@
 - **Found by** the tester of the fixes to recovery.
 - **Symptom:** `domicile import` refused the NULL of an erased value in a `NOT NULL` personal column.
 - **Cause:** `schema.sql` omitted that constraint only if its own export had such a row for `domicile import`.
-- **Fix:** The `load.sql` of the home with that row drops the constraint, and the report says so.
+- **Fix:** The `load.sql` of the home with that row inserts it, under the exemption of a dump.
 - **Test:** `TestSalvageImportsAnErasedRowIntoTheSchemaOfAnotherRegion`.

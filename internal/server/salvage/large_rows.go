@@ -25,15 +25,10 @@ func exceedsCopyLimit(fields []*string) bool {
 	return length > value.MaxSize
 }
 
-// writeBinaryRow leaves to an UPDATE the personal values of a row that repeats one, and each array of enums, whose binary
-// format has an OID of the old cluster.
+// writeBinaryRow leaves to an UPDATE the personal values of a row that repeats one.
 func (w *tableWriter) writeBinaryRow(written bufferedRow) error {
-	t, hasRepetition := w.table.Definition, len(w.findRepetitions([]bufferedRow{written})) > 0
-	if t.HasPrimaryKey() {
-		w.moveFieldsToUpdate(written.fields, func(moved value.Type) bool {
-			return hasRepetition && moved.IsPersonal || moved.Kind == value.Array|value.Enum
-		})
-	}
+	t := w.table.Definition
+	w.moveRepeatedValues(written)
 	data := binary.BigEndian.AppendUint16([]byte(binaryCopyHeader), uint16(len(written.fields)))
 	for i, field := range written.fields {
 		if field == nil {

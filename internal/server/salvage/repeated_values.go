@@ -38,7 +38,7 @@ func (w *tableWriter) flushRows() (err error) {
 	for matches := w.findRepetitions(w.buffered); len(matches) > 0; matches = w.findRepetitions(w.buffered) {
 		for _, match := range slices.CompactFunc(matches, func(a, b equality.Match) bool { return a.StatementIndex == b.StatementIndex }) {
 			fields := w.buffered[match.StatementIndex].fields
-			w.moveFieldsToUpdate(fields, func(t value.Type) bool { return t.IsPersonal })
+			w.moveFieldsToUpdate(fields)
 			err = errors.Join(err, w.sharedRows.writeRecord(fields))
 			w.buffered[match.StatementIndex].values = nil
 		}
@@ -69,8 +69,15 @@ func (w *tableWriter) findRepetitions(rows []bufferedRow) []equality.Match {
 	return slices.DeleteFunc(equality.FindMatches(statements), func(match equality.Match) bool { return match.IsCoincidence })
 }
 
-// moveFieldsToUpdate sets the fields whose type satisfies isMoved to nil, and adds the UPDATE that stores them. The table has a primary key.
-func (w *tableWriter) moveFieldsToUpdate(fields []*string, isMoved func(value.Type) bool) {
+// moveRepeatedValues precedes the write of a row that is loaded alone.
+func (w *tableWriter) moveRepeatedValues(written bufferedRow) {
+	if w.table.Definition.HasPrimaryKey() && len(w.findRepetitions([]bufferedRow{written})) > 0 {
+		w.moveFieldsToUpdate(written.fields)
+	}
+}
+
+// moveFieldsToUpdate sets the personal fields to nil, and adds the UPDATE that stores them. The table has a primary key.
+func (w *tableWriter) moveFieldsToUpdate(fields []*string) {
 	t := w.table.Definition
 	var assignments, conditions []string
 	for ordinal, field := range fields {
@@ -80,7 +87,7 @@ func (w *tableWriter) moveFieldsToUpdate(fields []*string, isMoved func(value.Ty
 		equation := quoteIdentifier(t.Columns[ordinal].Name) + " = " + parser.QuoteString(*field)
 		if slices.Contains(t.PrimaryKey, ordinal) {
 			conditions = append(conditions, equation)
-		} else if isMoved(t.Columns[ordinal].Type) {
+		} else if t.Columns[ordinal].Type.IsPersonal {
 			assignments, fields[ordinal] = append(assignments, equation), nil
 		}
 	}

@@ -1,21 +1,27 @@
 package salvage
 
 import (
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/ddl"
 	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
 func formatSequenceOptions(s *catalog.Sequence) string {
 	return fmt.Sprintf("START %d INCREMENT %d MINVALUE %d MAXVALUE %d", s.Start, s.Increment, s.Min, s.Max)
 }
 
-// addSequenceValue continues sequence past every value that a region has reserved. If a counter may be outdated, that
-// includes the values that its column holds.
+// addSequenceValue continues sequence past every value that a region has reserved. If a counter may be outdated, that includes the values
+// that its columns hold. Any others past the counter are explicit keys or have followed a lost setval, and no file tells which. So the
+// sequence continues in the longest gap between them.
 func (e *exporter) addSequenceValue(s *script, sequence *catalog.Sequence) error {
 	name := formatQualifiedName(sequence.Schema, sequence.Name)
 	isUncertain := false
@@ -28,25 +34,69 @@ func (e *exporter) addSequenceValue(s *script, sequence *catalog.Sequence) error
 		return stored, err
 	}
 	var used []int64
-	if t := e.catalog.GetTable(sequence.OwnerTable); t != nil {
-		for i := range t.Columns {
-			if summary := e.getSummary(&t.Columns[i]); t.Columns[i].Field == sequence.OwnerField && summary.hasInteger {
-				used = append(used, summary.minimum, summary.maximum)
-			}
-		}
+	columns := e.listKeyColumns(sequence)
+	for _, column := range columns {
+		summary := e.getSummary(&column.table.Columns[column.ordinal])
+		used = append(used, summary.minimum, summary.maximum)
 	}
 	lastValue, isCalled, err := sql.FindLastValue(sequence, e.topology.GetRegions(), readRow)
-	lastUsed, isUsed, _ := sql.FindLastValue(sequence, e.topology.GetRegions(), readRow, used...) // it reads the same rows
 	if isUncertain {
-		lastValue, isCalled = lastUsed, isUsed
-		e.report.addProblem("The counter of sequence %s may be outdated, so it may repeat values that its own column does not hold.", name)
-	} else if lastUsed != lastValue || isUsed != isCalled {
-		e.report.addProblem("The column of sequence %s holds %d, which is past its counter. If a setval is among the lost commits, repeat it.", name, lastUsed)
+		lastValue, isCalled, _ = sql.FindLastValue(sequence, e.topology.GetRegions(), readRow, used...) // it reads the same rows
+		e.report.addProblem("The counter of sequence %s may be outdated, so it may repeat values that its columns do not hold.", name)
+	} else if keys := newKeyHistogram(sequence, lastValue, isCalled); slices.ContainsFunc(used, keys.isPastCounter) {
+		err = errors.Join(err, e.visitKeys(columns, keys.addKey))
+		if key, exists := keys.findLongestGap(); exists {
+			lastValue, isCalled = key, true
+			e.report.addProblem("Sequence %s continues after %d, a value of its column, since a setval may be among the lost commits.", name, key)
+		}
+		if key, exists := keys.findLastKey(); exists && (key != lastValue || !isCalled) {
+			e.report.addProblem("The column of sequence %s holds %d, which is past its counter. More values are free before it than after it.", name, key)
+		}
 	}
 	if isCalled {
 		s.addStatement("SELECT setval(%s, %d)", parser.QuoteString(name), lastValue)
 	} else if lastValue != sequence.Start {
 		s.addStatement("SELECT setval(%s, %d, false)", parser.QuoteString(name), lastValue)
+	}
+	return err
+}
+
+type keyColumn struct {
+	table   *catalog.Table
+	ordinal int
+}
+
+// listKeyColumns returns the columns with exported integers that own sequence or draw from it.
+func (e *exporter) listKeyColumns(sequence *catalog.Sequence) (columns []keyColumn) {
+	for _, t := range e.catalog.ListTables() {
+		for ordinal := range t.GetVisibleColumns() {
+			column := &t.Columns[ordinal]
+			isOwner := t.ID == sequence.OwnerTable && column.Field == sequence.OwnerField
+			// The search for the name avoids parsing each default once for each sequence.
+			mayDraw := strings.Contains(strings.ToLower(column.Default), strings.ToLower(sequence.Name))
+			if e.getSummary(column).hasInteger && (isOwner || mayDraw && ddl.DrawsFromSequence(e.catalog, column, sequence)) {
+				columns = append(columns, keyColumn{t, ordinal})
+			}
+		}
+	}
+	return columns
+}
+
+// visitKeys reads the tables of columns again.
+func (e *exporter) visitKeys(columns []keyColumn, visit func(int64)) (err error) {
+	for _, column := range columns {
+		opened := table.Open(e.catalog, column.table)
+		for home := range e.topology.GetHomes().With(txn.Global).All() {
+			if !column.table.MayHaveRowsIn(home) {
+				continue
+			}
+			err = errors.Join(err, e.scanRows(txn.NewPrefixSpan(txn.NewKey(home, column.table.ID)), func(found mergedRow) error {
+				if key := opened.DecodeStored(e.topology.GetHomeName(home), table.Stored{Key: found.key, Row: found.row})[column.ordinal]; !key.IsNull() {
+					visit(key.GetInt())
+				}
+				return nil
+			}))
+		}
 	}
 	return err
 }

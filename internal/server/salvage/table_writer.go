@@ -14,6 +14,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -21,7 +22,7 @@ import (
 // The COPY of a file is one transaction, so a file ends at either of these.
 const maxFileRowCount, maxFileBytes = 50_000, 4 << 20
 
-const updatesSuffix = ".personal.sql"
+const updatesSuffix, insertionsSuffix = ".personal.sql", ".insert.sql"
 
 // The problems in rowListFileName.
 const (
@@ -44,6 +45,9 @@ type tableWriter struct {
 	bufferedBytes                             int
 	// updates sets the personal values of sharedRows. It is nil until there is one.
 	updates *outputFile
+	// insertions has the rows of writeInsertion. It is nil until there is one.
+	insertions     *outputFile
+	insertionCount int
 	// binaryPaths has the files of writeBinaryRow.
 	binaryPaths []string
 	// importedNullColumns are the NOT NULL personal columns in which importedRows has NULL, which domicile import refuses.
@@ -81,6 +85,9 @@ func (e *exporter) writeTable(ctx context.Context, home txn.Home, t *catalog.Tab
 		// COPY needs a column.
 		commands = strings.Repeat("INSERT INTO "+formatTableName(t)+" DEFAULT VALUES;\n", w.rows.rowCount)
 	}
+	if w.insertions != nil {
+		commands, err = commands+fmt.Sprintf("\\i '%s'\n", w.rows.prefix+insertionsSuffix), errors.Join(err, w.insertions.closeFile())
+	}
 	if w.updates != nil {
 		commands, err = commands+fmt.Sprintf("\\i '%s'\n", w.rows.prefix+updatesSuffix), errors.Join(err, w.updates.closeFile())
 	}
@@ -111,7 +118,7 @@ func (w *tableWriter) describeTable(span txn.Span) {
 	if w.foreignCount > 0 {
 		states = append(states, "personal values are only in region "+w.homeName)
 	}
-	if rowCount := w.rows.rowCount + w.sharedRows.rowCount + w.importedRows.rowCount + len(w.binaryPaths); rowCount > 0 || states != nil {
+	if rowCount := w.rows.rowCount + w.sharedRows.rowCount + w.importedRows.rowCount + w.insertionCount + len(w.binaryPaths); rowCount > 0 || states != nil {
 		w.report.tables = append(w.report.tables, fmt.Sprintf("%s\t%s\t%d\t%d\t%d\t%d\t%s", w.homeName, formatTableName(w.table.Definition),
 			rowCount, w.outdatedCount, w.orphans.rowCount, w.missingCount+w.foreignCount, cmp.Or(strings.Join(states, "; "), "complete")))
 	}
@@ -144,13 +151,33 @@ func (w *tableWriter) writeRow(found mergedRow, values []value.Value, hasParents
 		return w.writeBinaryRow(bufferedRow{values, fields})
 	case !w.isReadableByPsql(fields):
 		for i, field := range fields {
-			if field == nil && isNotNullBeforeRows(&columns[i]) && !slices.Contains(w.importedNullColumns, columns[i].Name) {
+			if field != nil || !isNotNullBeforeRows(&columns[i]) {
+				continue
+			} else if !exceedsCopyLimit(fields) {
+				w.writeInsertion(bufferedRow{values, fields})
+				return nil
+			} else if !slices.Contains(w.importedNullColumns, columns[i].Name) {
 				w.importedNullColumns = append(w.importedNullColumns, columns[i].Name)
 			}
 		}
 		return w.importedRows.writeRecord(fields)
 	}
 	return w.bufferRow(bufferedRow{values, fields})
+}
+
+// writeInsertion takes a row that neither \copy nor domicile import can load.
+func (w *tableWriter) writeInsertion(written bufferedRow) {
+	w.moveRepeatedValues(written)
+	literals := make([]string, len(written.fields))
+	for i, field := range written.fields {
+		if literals[i] = "NULL"; field != nil {
+			literals[i] = parser.QuoteString(*field)
+		}
+	}
+	if w.insertionCount++; w.insertions == nil {
+		w.insertions = w.createFile(w.rows.prefix + insertionsSuffix)
+	}
+	fmt.Fprintf(w.insertions, "INSERT INTO %s OVERRIDING SYSTEM VALUE VALUES (%s);\n", formatTableName(w.table.Definition), strings.Join(literals, ", "))
 }
 
 // isReadableByPsql is false if the \copy would not fit on a line, or if psql would take a line within a field for the end of the data.

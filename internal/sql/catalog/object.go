@@ -25,7 +25,7 @@ const (
 const DumpExtension = "domicile"
 
 // FirstRelationOID plus a relation ID is the OID of an Object, an index, a sequence, or a table without a Table.OID.
-const FirstRelationOID = 16384
+const FirstRelationOID = value.FirstUserOID
 
 // Object is a definition that has no rows. The Schema of a schema or an extension is PublicSchema.
 type Object struct {

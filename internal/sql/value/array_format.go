@@ -168,6 +168,9 @@ func appendBinaryArray(buffer []byte, array Value, elementType Type) []byte {
 	return buffer
 }
 
+// FirstUserOID is above the OIDs of the built-in types. As in PostgreSQL, an array of enums may have any other, such as one of another cluster.
+const FirstUserOID = 16384
+
 func parseBinaryArray(t Type, data []byte) (Value, error) {
 	isTruncated := false
 	readInt32 := func() int32 {
@@ -186,7 +189,7 @@ func parseBinaryArray(t Type, data []byte) (Value, error) {
 		return Null, newBinaryFormatError(t)
 	case dimensionCount > 1:
 		return Null, NewDimensionError()
-	case elementOID != elementType.OID():
+	case elementOID != elementType.OID() && (elementType.Kind != Enum || elementOID < FirstUserOID):
 		return Null, sqlerr.New(sqlerr.DatatypeMismatch, "binary data has array element type %d instead of expected %d", elementOID, elementType.OID())
 	case dimensionCount == 1:
 		length, lowerBound = readInt32(), readInt32()

@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -107,13 +105,16 @@ func TestSalvageLoadsARowWhoseTextExceedsTheLimitOfCopy(t *testing.T) {
 		CREATE TABLE documents (home region, id int, body bytea, state state, note text, author personal.text, history state[], signature text, PRIMARY KEY (home, id))`)
 	c.query("INSERT INTO documents VALUES ('eu', 1, 'small', 'open', '', 'Ada Lovelace'), ('eu', 2, repeat('x', 34000000)::bytea, 'signed', NULL, 'Grace Hopper')")
 	c.query("UPDATE documents SET history = '{open,signed}', signature = domicile.disclose(author) WHERE home = 'eu' AND id = 2")
+	c.query("CREATE TABLE scans (body bytea, history state[]); INSERT INTO scans SELECT body, history FROM documents WHERE id = 2")
 	expected := c.query(selectDocuments)
 	applyFault(t, cluster.Kill, "eu")
 	export, target := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-")), devtest.Start(t, devtest.Options{Settings: settings})
 	for _, script := range []string{"schema.sql", "eu/load.sql", "post-data.sql"} {
 		require.NotContains(t, export.runScript(target, "eu", script), "ERROR")
 	}
-	connect(t, target, "eu").requireRows(expected, selectDocuments)
+	c = connect(t, target, "eu")
+	c.requireRows(expected, selectDocuments)
+	c.requireRows("34000000|{open,signed}", "SELECT length(body), history::text FROM scans")
 }
 
 // Only the export of us knows that psql cannot read the row.
@@ -122,20 +123,37 @@ func TestSalvageImportsAnErasedRowIntoTheSchemaOfAnotherRegion(t *testing.T) {
 	settings := devcluster.Settings{Regions: []string{"eu", "us"}}
 	cluster := devtest.Start(t, devtest.Options{Settings: settings})
 	c := connect(t, cluster, "us")
-	c.query("CREATE TABLE riders (home region, id int, name personal.text NOT NULL, note personal.text, PRIMARY KEY (home, id))")
+	c.query("CREATE TABLE riders (home region, id int, name personal.text NOT NULL, note personal.text, copy text, PRIMARY KEY (home, id))")
 	c.query("INSERT INTO riders VALUES ('us', 1, 'Alan Turing', NULL)")
 	c.query("CALL domicile.erase('riders', 'us', 1)")
-	c.query(`UPDATE riders SET note = E'first line\n\\.\nlast line' WHERE home = 'us'`)
+	c.query(`UPDATE riders SET note = E'first line\n\\.\r\n\nit''s :last' WHERE home = 'us'`)
+	c.query("UPDATE riders SET copy = domicile.disclose(note) WHERE home = 'us'")
 	reader := connect(t, cluster, "eu")
 	reader.continueSession(c)
 	reader.requireRows("1", "SELECT count(*) FROM riders")
 	applyFaultToAll(t, cluster.Kill, "eu", "us")
 	eu, us := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-")), runSalvage(t, cluster, "us", listDataDirectories(cluster, "us-"))
-	require.Contains(t, us.report, "Column name of public.riders loses NOT NULL")
+	require.NotContains(t, us.report, "loses NOT NULL")
 	target := devtest.Start(t, devtest.Options{Settings: settings})
 	eu.runScript(target, "us", "schema.sql")
 	us.runScript(target, "us", "us/load.sql")
-	output, err := exec.CommandContext(t.Context(), devtest.BuildExecutable(t), "import", "--url", target.GetNode("us").SQLURL, "--table", "riders",
-		filepath.Join(us.directory, "us", "public.riders.import.1.csv")).CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	require.NotContains(t, eu.runScript(target, "us", "post-data.sql"), "ERROR")
+	c = connect(t, target, "us")
+	c.requireRows("1|t|first line\n\\.\r\n\nit's :last", "SELECT id, name IS NULL, note FROM riders WHERE home = 'us' AND copy = note")
+	c.requireCode("23502", "INSERT INTO riders VALUES ('us', 2, NULL, NULL)")
+}
+
+func TestSalvageSkipsTheKeysThatALostSetvalMayHaveSkipped(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}}
+	cluster := devtest.Start(t, devtest.Options{Settings: settings})
+	c := connect(t, cluster, "eu")
+	c.query(`CREATE SEQUENCE codes INCREMENT -1; CREATE TABLE products (home region, id serial, code int DEFAULT nextval('codes'), PRIMARY KEY (home, id))`)
+	c.query("INSERT INTO products SELECT 'eu', id, -id FROM generate_series(1, 100) id; INSERT INTO products VALUES ('world', 200, NULL), ('eu', 2147483647, NULL)")
+	applyFault(t, cluster.Kill, "eu")
+	export, target := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-")), devtest.Start(t, devtest.Options{Settings: settings})
+	for _, script := range []string{"schema.sql", "world/load.sql", "eu/load.sql", "post-data.sql"} {
+		require.NotContains(t, export.runScript(target, "eu", script), "ERROR")
+	}
+	connect(t, target, "eu").requireRows("201|-101", "INSERT INTO products VALUES ('eu') RETURNING id, code")
 }
