@@ -110,12 +110,15 @@ func newHolderRowConverter(c *catalog.Catalog, tables []catalog.BackupTable) hol
 	return converter
 }
 
-// listTargets returns those of the holder that change inserts, or nil.
+// listTargets returns those of the holder that change inserts, or deletes although it has no holder row, or nil.
 func (h holderRowConverter) listTargets(change archive.Row) (targets []holder.Target) {
 	if change.Key.GetRelation() != catalog.HolderRelation || len(change.Row) == 0 {
 		return nil
 	}
 	originalID, generation := catalog.DecodeHolderKey(change.Key)
+	if generation < 0 {
+		generation, change.Row = -generation, nil
+	}
 	for _, target := range h[originalID] {
 		source := catalog.HolderSource{Table: catalog.TableIdentity(target.Holder.Table), Generation: generation}
 		target.Holder = source.DecodeHolder(change.Key.PartitionValue(), change.Row)

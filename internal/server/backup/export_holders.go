@@ -50,7 +50,9 @@ func (e *export) registerHolders(ctx context.Context, changed []archive.Row) ([]
 		if err == nil {
 			err = r.finishSubjectSegment()
 		}
-		if err == nil && e.catalog.ErasesPersonalColumn(t) {
+		// A table that has lost its personal columns may get one again, and then keeps the generation of its holders.
+		mayGetValues := e.backup.IsContinuous && r.graph.recordsHolders[t.ID] && e.catalog.ClusterVersion >= 5
+		if err == nil && (e.catalog.ErasesPersonalColumn(t) || mayGetValues) {
 			err = e.scanSnapshot(ctx, txn.NewPrefixSpan(txn.NewKey(e.region, t.ID)), func(found archive.Row) error {
 				if _, isChanged := e.changedRows[string(found.Key)]; isChanged {
 					return nil

@@ -194,6 +194,15 @@ func (a *Agent) listChangeHolders(view repositoryView, request holder.Request, p
 			}
 			return rows[0].Row, err
 		},
+		HasGeneration: func(backupID string, source catalog.HolderSource) bool {
+			links, err := a.loadLateLinks(view.FindBackup(backupID).Name, backupID, view.catalog)
+			if err != nil {
+				// The backup has no catalog yet, or is not mounted. A generation is the start of its transaction, which may commit later.
+				return source.Generation < periods[backupID].Start
+			}
+			backedUp, _ := links.backupCatalog.FindHolderSource(source.Table)
+			return backedUp == source
+		},
 	})
 }
 

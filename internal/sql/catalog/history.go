@@ -94,6 +94,8 @@ const (
 	TableDropped EventKind = "dropped"
 	// TableTruncated means that Table lost all its rows.
 	TableTruncated EventKind = "truncated"
+	// GenerationTruncated means that the table of HolderSource lost all its rows for the first time in that generation.
+	GenerationTruncated EventKind = "generation_truncated"
 	// LinkAdded means that an existing table got Link.
 	LinkAdded EventKind = "link_added"
 	// LinkRemoved means that Link was dropped, with a table or alone.

@@ -15,6 +15,7 @@ import (
 //	(partition value, original ID of the table, generation)   (time, nonce, time, nonce, ...)
 //
 // The pairs after the first are the earlier holders that the changes of a continuous backup may have, newest first.
+// The relation also has the rows of HolderSource.BuildDeletionKey.
 const HolderRelation txn.RelationID = 39
 
 // LineageRelation is in home Global. It holds the ID that a cluster shares with those that are restored from its backups, and
@@ -95,6 +96,24 @@ func (s HolderSource) BuildKey(home txn.Home, partitionValue []byte) txn.Key {
 	return append(txn.NewKey(home, HolderRelation), partitionValue...).AppendInt(int64(s.Table.OriginalID)).AppendInt(int64(s.Generation))
 }
 
+// BuildDeletionKey returns the key of the row that records the deletion of a holder of partitionValue which is older than
+// s.Generation, and so has no holder row. That row has one holder.Insertion, with the time of the deletion. s.Generation must not be 0.
+func (s HolderSource) BuildDeletionKey(home txn.Home, partitionValue []byte) txn.Key {
+	return HolderSource{s.Table, -s.Generation}.BuildKey(home, partitionValue)
+}
+
+// IsTruncated reports whether a truncation has removed the holders that are older than the generation of source.
+func (c *Catalog) IsTruncated(source HolderSource) bool {
+	return slices.ContainsFunc(c.history, func(event HistoryEvent) bool { return event.Kind == GenerationTruncated && event.HolderSource == source })
+}
+
+// RecordGenerationTruncation precedes a truncation of t, a table of c. It adds the event GenerationTruncated if that is the first.
+func (ch *Change) RecordGenerationTruncation(c *Catalog, t *Table, now txn.Time) {
+	if source := c.GetHolderSource(t); c.RecordsHolders(t) && source.Generation != 0 && !c.IsTruncated(source) {
+		ch.events = append(ch.events, HistoryEvent{Kind: GenerationTruncated, Time: now, HolderSource: source})
+	}
+}
+
 // DecodeHolder returns the holder of partitionValue, given stored, which is the row at BuildKey or nil.
 func (s HolderSource) DecodeHolder(partitionValue []byte, stored row.Row) holder.ID {
 	id := holder.ID{Table: holder.Table(s.Table), Generation: uint64(s.Generation), Key: string(partitionValue)}
@@ -142,7 +161,8 @@ func (c *Catalog) ReadTarget(subjectKey txn.Key, getRow func(txn.Key) (row.Row, 
 	return holder.Target{Holder: source.DecodeHolder(partitionValue, stored), Table: holder.Table(t.GetIdentity())}, err
 }
 
-// DecodeHolderKey returns the fields of the HolderSource in holderKey, a result of BuildKey.
+// DecodeHolderKey returns the fields of the HolderSource in holderKey, a result of BuildKey. generation is negative for a result
+// of BuildDeletionKey.
 func DecodeHolderKey(holderKey txn.Key) (originalID txn.RelationID, generation txn.Time) {
 	elements := holderKey[len(holderKey.PartitionPrefix()):]
 	first, _ := txn.DecodeIntElement(elements)

@@ -24,6 +24,9 @@ func (e *execution) truncateTables(statement *pg_query.TruncateStmt) error {
 		if err := e.ctx.DiscardSatisfiedChecks(tables); err != nil {
 			return err
 		}
+		for _, t := range tables {
+			e.change.RecordGenerationTruncation(e.Catalog, t, e.ctx.Now)
+		}
 	}
 	for _, listed := range tables {
 		t := e.Catalog.GetTable(listed.ID).Publish()

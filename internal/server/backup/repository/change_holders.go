@@ -44,6 +44,8 @@ type HolderRows struct {
 	Periods map[string]InsertionPeriod
 	// GetRow returns a row of catalog.HolderRelation at or after the erasure, or nil.
 	GetRow func(txn.Key) (row.Row, error)
+	// HasGeneration reports whether the first part of the backup with backupID has the generation of source.
+	HasGeneration func(backupID string, source catalog.HolderSource) bool
 }
 
 // ListChangeHolders returns Commit.ChangeHolders for request, by the backups that the ledger had at its last Refresh.
@@ -73,8 +75,46 @@ func (r *Repository) ListChangeHolders(cluster Cluster, request holder.Request, 
 				}
 			}
 		}
+		undated, err := rows.listUndatedHolders(subject, request, backups, hasEndedBefore)
+		if err != nil {
+			return found, err
+		}
+		found.Holders = append(found.Holders, undated...)
 	}
 	return found, nil
+}
+
+// listUndatedHolders returns the holders of subject that are older than the generation of their source, and that request could mistake
+// for another. They have no holder row, and the key store lacks them if the generation follows the backup.
+//
+// A row records the deletion of such a holder. If its table was truncated or replaced instead, each key may have had one.
+func (rows HolderRows) listUndatedHolders(subject holder.Subject, request holder.Request, backups []Backup, hasEndedBefore func(Backup, holder.Insertion) bool,
+) (holders []ChangeHolder, _ error) {
+	for _, period := range rows.Catalog.ListHolderSources(catalog.TableIdentity(subject.Table)) {
+		source, key := period.HolderSource, []byte(subject.Key)
+		if source.Generation == 0 || rows.Catalog.ClusterVersion < 5 {
+			continue
+		}
+		stored, err := rows.GetRow(source.BuildKey(rows.Home, key))
+		if err != nil {
+			return nil, err
+		} else if stored == nil && subject.Table == request.Subject.Table {
+			continue
+		}
+		deletion, err := rows.GetRow(source.BuildDeletionKey(rows.Home, key))
+		if err != nil {
+			return nil, err
+		}
+		isUnknown := deletion == nil && (stored == nil || rows.Catalog.IsTruncated(source))
+		for _, b := range backups {
+			backupPeriod, isKnown := rows.Periods[b.ID]
+			if b.IsContinuous && isKnown && (catalog.ListInsertions(deletion, backupPeriod.Start) != nil ||
+				isUnknown && !hasEndedBefore(b, holder.Insertion{Time: source.Generation}) && !rows.HasGeneration(b.ID, source)) {
+				holders = append(holders, ChangeHolder{holder.Target{Holder: source.DecodeHolder(key, nil), Table: subject.Table}, b.ID})
+			}
+		}
+	}
+	return holders, nil
 }
 
 // listTargets returns the holders of subject that the holder rows have, except those that have followed last.
