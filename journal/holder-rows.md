@@ -21,6 +21,9 @@ Record the insertion instead. It is the only event that creates a subject, and e
 A deletion and an insertion in one transaction keep the holder, and a deletion writes nothing. So the transaction keeps its deleted keys in memory. A plain set is wrong: after
 `INSERT`, `DELETE` and a rollback to a savepoint, or the same in a branch that the reconnaissance only probes, a later `INSERT` would keep the former holder. `eval.KeySet` rolls back with both.
 
+A row that is older than its table's generation has no holder row, and a continuous backup from before that generation has not registered it. From cluster version 5, its deletion writes a row under the negated generation,
+which only the rule of erasure reads ([F1825](bugs/bug-f1825-erasure-destroys-unregistered-holder.md)).
+
 ## Cost
 
 `BenchmarkSubjectInsertion` replays 100 insertions into a table without indexes, on a 2.8 GHz Xeon, three runs each:

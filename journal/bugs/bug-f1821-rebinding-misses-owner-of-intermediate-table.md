@@ -5,4 +5,4 @@
 - **Symptom:** Cards got a subject key to accounts, which had one to riders and had been rewritten. A rider's erasure was acknowledged, and a restore returned a card's overwritten token.
 - **Cause:** The account had no row at the value's positions, so the path ended there without an error.
 - **Fix:** A position proves an owner only if every row of its path exists. Otherwise the owner is unknown, and the erasures stay pending (F942).
-- **Test:** The history `placeholder` of `TestErasureAwaitsTheChangesWhoseOwnerIsUnknown` has a path with an absent row.
+- **Test:** The history `intermediate` of `TestErasureAwaitsTheChangesWhoseOwnerIsUnknown`.

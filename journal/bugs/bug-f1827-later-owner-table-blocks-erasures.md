@@ -5,4 +5,4 @@
 - **Symptom:** Riders was created and filled from a column of cards, which then got its subject key. Every erasure of a rider stayed pending.
 - **Cause:** The rewrite required a known holder at each value's write, when the table did not exist.
 - **Fix:** That of F1824: a value that its row has at the declaration gets only the owners of that time.
-- **Test:** None of its own. `TestErasureReachesTheChangesThatPrecedeASubjectKey` covers that rule.
+- **Test:** The history `extracted` of `TestErasureReachesTheChangesThatPrecedeASubjectKey`.

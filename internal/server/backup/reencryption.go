@@ -44,7 +44,8 @@ func (l liveRows) getRow(key txn.Key) (row.Row, error) {
 }
 
 // reencryption binds the rows of a backup to the owners that late links give them. Two sources name such an owner: the link's
-// column in the backup, and the row that had a value of the backed-up one at the declaration. A row gets the owners of both.
+// column in the backup, and the row that had a value of the backed-up one at the declaration. A row gets the owners of both,
+// except that a row of a continuous backup gets only those of the second if that had all its values.
 type reencryption struct {
 	writer   *rewriter
 	region   txn.Home

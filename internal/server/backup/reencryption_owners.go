@@ -30,13 +30,27 @@ func (r *reencryption) addOwners(found *archive.Row, previous []holder.Target, l
 				return nil, err
 			}
 		}
-		evidence = ownerEvidence{append(evidence.targets, liveEvidence.targets...), append(evidence.links, liveEvidence.links...)}
+		evidence = ownerEvidence{
+			append(evidence.targets, liveEvidence.targets...), append(evidence.links, liveEvidence.links...), append(evidence.completeLinks, liveEvidence.completeLinks...),
+		}
 		targets, err = r.joinTargets(found, previous, evidence.targets, live.catalog)
 	}
 	if err == nil && !r.isDecided(previous, targets, evidence) {
 		err = r.newUnknownOwnerError(found)
 	}
+	// A continuous backup also restores the times after a row has passed to another owner, whose values the former one must not erase.
+	if declared := appendMissingTargets(slices.Clone(previous), evidence.targets); r.writer.ledgerEntry.IsContinuous && live.catalog.ClusterVersion >= 5 &&
+		r.hadValuesAtDeclarations(declared, evidence) {
+		return declared, err
+	}
 	return targets, err
+}
+
+// hadValuesAtDeclarations reports whether each late link from targets has applied to a row with all values of the backed-up one.
+func (r *reencryption) hadValuesAtDeclarations(targets []holder.Target, evidence ownerEvidence) bool {
+	return evidence.completeLinks != nil && !slices.ContainsFunc(r.missing, func(link catalog.MissingLink) bool {
+		return containsTable(targets, link.Child) && !slices.Contains(evidence.completeLinks, link.DroppedLink)
+	})
 }
 
 // ownerEvidence is what the cluster's rows that have had a value of a backed-up row say about its owners.
@@ -44,6 +58,8 @@ type ownerEvidence struct {
 	targets []holder.Target
 	// links holds the late links that applied to those rows, whether or not they named an owner.
 	links []catalog.DroppedLink
+	// completeLinks holds those of links whose row had all values of the backed-up one.
+	completeLinks []catalog.DroppedLink
 }
 
 // addEvidence adds what the rows of getRow, which have the catalog c and are as of declarations, say about found. A declaration also
@@ -51,7 +67,7 @@ type ownerEvidence struct {
 func (r *reencryption) addEvidence(evidence *ownerEvidence, found *archive.Row, c *catalog.Catalog, declarations []catalog.Declaration,
 	getRow func(txn.Key) (row.Row, error),
 ) error {
-	targets, err := r.readLiveTargets(found, c, getRow)
+	targets, hasAllValues, err := r.readLiveTargets(found, c, getRow)
 	evidence.targets = append(evidence.targets, targets...)
 	for _, link := range r.missing {
 		parent := c.FindTableByIdentity(link.Parent)
@@ -59,7 +75,9 @@ func (r *reencryption) addEvidence(evidence *ownerEvidence, found *archive.Row, 
 			return sharesOwnerColumn(declared.DroppedLink, link.DroppedLink) && !hasDeclaration(c, link.GetDeclaration()) && link.GetDeclaration().DeclaredAt != 0
 		})
 		if isApplied && containsTable(targets, link.Child) {
-			evidence.links = append(evidence.links, link.DroppedLink)
+			if evidence.links = append(evidence.links, link.DroppedLink); hasAllValues {
+				evidence.completeLinks = append(evidence.completeLinks, link.DroppedLink)
+			}
 		}
 	}
 	return err
@@ -122,12 +140,16 @@ func (r *reencryption) joinTargets(found *archive.Row, previous, liveTargets []h
 	if err != nil {
 		return nil, err
 	}
-	for _, target := range liveTargets {
+	return appendMissingTargets(targets, liveTargets), nil
+}
+
+func appendMissingTargets(targets, added []holder.Target) []holder.Target {
+	for _, target := range added {
 		if !slices.Contains(targets, target) {
 			targets = append(targets, target)
 		}
 	}
-	return targets, nil
+	return targets
 }
 
 // isDecided reports whether each late link from targets, which extend previous, leads to an owner or is known to name none.
@@ -172,18 +194,25 @@ func (r *reencryption) readBackupTarget(subjectKey txn.Key, subject holder.Subje
 }
 
 // readLiveTargets returns the targets of the live row with the key of found, or nil unless that has a reference of found.
-func (r *reencryption) readLiveTargets(found *archive.Row, live *catalog.Catalog, getLiveRow func(txn.Key) (row.Row, error)) ([]holder.Target, error) {
+// hasAllValues means that it has every reference of found.Values.
+func (r *reencryption) readLiveTargets(found *archive.Row, live *catalog.Catalog, getLiveRow func(txn.Key) (row.Row, error),
+) (_ []holder.Target, hasAllValues bool, _ error) {
 	key := r.buildLiveKey(found, live)
 	if key == nil {
-		return nil, nil
+		return nil, false, nil
 	}
 	stored, err := getLiveRow(key)
 	if err != nil || !slices.ContainsFunc(slices.Collect(found.Row.IterateReferences()), stored.RefersTo) {
-		return nil, err
+		return nil, false, err
 	}
 	subjectKeys, err := live.ListSubjectKeys(key, prependRow(&archive.Row{Key: key, Row: stored}, getLiveRow))
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return readTargets(live, subjectKeys, getLiveRow)
+	hasAllValues = true
+	for reference := range found.Values.All() {
+		hasAllValues = hasAllValues && stored.RefersTo(reference)
+	}
+	targets, err := readTargets(live, subjectKeys, getLiveRow)
+	return targets, hasAllValues, err
 }

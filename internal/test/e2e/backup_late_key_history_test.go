@@ -13,10 +13,9 @@ import (
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
-// modelValue has the owners of a value when it was written, in between, and when its row last had it.
+// modelValue has the owners of a value when it was written, and when its row last had it.
 type modelValue struct {
 	firstOwner, lastOwner int
-	owners                map[int]bool
 	// isLive means that the row has the value at the declaration.
 	isLive bool
 }
@@ -35,7 +34,7 @@ func (c backupCluster) runCardHistory(random *rand.Rand, personCount int) map[st
 		card, statement := cards[id], ""
 		setValue := func(index int) string {
 			card.values[index] = fmt.Sprintf("value-%04d.", len(values))
-			values[card.values[index]] = &modelValue{firstOwner: card.owner, owners: map[int]bool{}}
+			values[card.values[index]] = &modelValue{firstOwner: card.owner}
 			return card.values[index]
 		}
 		switch action := random.IntN(6); {
@@ -59,7 +58,7 @@ func (c backupCluster) runCardHistory(random *rand.Rand, personCount int) map[st
 		c.writer.query(statement)
 		for _, text := range card.values {
 			if value := values[text]; value != nil {
-				value.lastOwner, value.owners[card.owner] = card.owner, true
+				value.lastOwner = card.owner
 			}
 		}
 	}
@@ -96,8 +95,7 @@ func TestErasureReachesExactlyItsSubjectInRandomChangesBeforeASubjectKey(t *test
 	requireDecryptable(func(*modelValue) bool { return true })
 
 	c.eraseAfterRewrite("people", 1)
-	c.waitUntilBackupsLack(slices.DeleteFunc(slices.Clone(texts), func(text string) bool {
-		return (values[text].firstOwner != 1 || values[text].isLive) && values[text].lastOwner != 1
-	})...)
-	requireDecryptable(func(value *modelValue) bool { return !value.owners[1] || value.isLive && value.lastOwner != 1 })
+	isKept := func(value *modelValue) bool { return (value.firstOwner != 1 || value.isLive) && value.lastOwner != 1 }
+	c.waitUntilBackupsLack(slices.DeleteFunc(slices.Clone(texts), func(text string) bool { return isKept(values[text]) })...)
+	requireDecryptable(isKept)
 }

@@ -72,6 +72,13 @@ func TestErasureReachesTheChangesThatPrecedeASubjectKey(t *testing.T) {
 			"UPDATE cards_%[1]s SET person_id = 2 WHERE id = 8",
 			declareLateKey,
 		}},
+		{"extracted", "person_id bigint,", "NULL|NULL;kept|NULL", []string{
+			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, 1), ('eu', 8, 'kept', NULL, 2)",
+			"DROP TABLE people_%[1]s",
+			"CREATE TABLE people_%[1]s (home region, id bigint, PRIMARY KEY (home, id))",
+			"INSERT INTO people_%[1]s SELECT home, person_id FROM cards_%[1]s WHERE home = 'eu'",
+			declareLateKey,
+		}},
 		{"deleted", "person_id bigint,", "NULL|NULL;kept|NULL", []string{
 			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, NULL), ('eu', 8, 'kept', NULL, 2)",
 			"UPDATE cards_%[1]s SET person_id = 1 WHERE id = 7",
@@ -124,6 +131,28 @@ func TestErasureReachesTheChangesThatPrecedeASubjectKey(t *testing.T) {
 	drill.writer.requireRows("NULL;kept", "SELECT token FROM cards_plain WHERE home = 'eu' ORDER BY id")
 }
 
+func TestFormerOwnerKeepsTheValuesThatTheFirstPartSharesWithALiveRow(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
+	c := startContinuousCluster(t, settings)
+	c.writer.query(fmt.Sprintf(createLateKeyTables+"; ALTER TABLE people_a ADD name personal.text; INSERT INTO people_a VALUES ('eu', 1), ('eu', 2)", "a", "person_id bigint,"))
+	c.writer.query(`INSERT INTO cards_a VALUES ('eu', 6, 'canary-own', NULL, 1), ('eu', 7, 'moved-token', 'moved-label', 1),
+		('eu', 8, 'canary-replaced', NULL, 1), ('eu', 9, 'canary-partly-replaced', 'label', 1)`)
+	c.runCommand("backup", "--name", "main", "--continuous")
+	c.writer.query("UPDATE cards_a SET person_id = 2 WHERE home = 'eu' AND id = 7")
+	c.writer.query("UPDATE cards_a SET person_id = 2, token = 'newer' WHERE home = 'eu' AND id > 7")
+	c.writer.query(fmt.Sprintf(declareLateKey, "a"))
+	c.eraseAfterRewrite("people_a", 1)
+	c.waitUntilBackupsLack("canary-")
+	c.waitUntilRestorable(c.writer.readCommitTime())
+
+	drill := startContinuousCluster(t, settings)
+	drill.runCommand("restore", "main")
+	drill.writer.requireRows("NULL|NULL;moved-token|moved-label;newer|NULL", "SELECT token, label FROM cards_a WHERE home = 'eu' AND id < 9 ORDER BY id")
+	c.eraseAfterRewrite("people_a", 2)
+	c.waitUntilBackupsLack("moved-", "newer")
+}
+
 // No file tells whose the first value was, so the erasure must await the backup's deletion.
 func TestErasureAwaitsTheChangesWhoseOwnerIsUnknown(t *testing.T) {
 	t.Parallel()
@@ -137,6 +166,14 @@ func TestErasureAwaitsTheChangesWhoseOwnerIsUnknown(t *testing.T) {
 			"ALTER TABLE people_%[1]s ADD name personal.text",
 			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, 0)",
 			"UPDATE cards_%[1]s SET token = 'erased', person_id = 1",
+		},
+		"intermediate": {
+			"CREATE TABLE households_%[1]s (home region, id bigint, name personal.text, PRIMARY KEY (home, id)); INSERT INTO households_%[1]s VALUES ('eu', 5)",
+			"ALTER TABLE people_%[1]s ADD name personal.text, ADD household_id bigint",
+			"ALTER TABLE people_%[1]s ADD CONSTRAINT household_data_subject FOREIGN KEY (home, household_id) REFERENCES households_%[1]s",
+			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, 3)",
+			"UPDATE cards_%[1]s SET token = 'erased'",
+			"INSERT INTO people_%[1]s VALUES ('eu', 3, NULL, 5)",
 		},
 		"replaced": {
 			"ALTER TABLE cards_%[1]s ADD added_by bigint",
