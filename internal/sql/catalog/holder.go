@@ -104,7 +104,9 @@ func (s HolderSource) BuildDeletionKey(home txn.Home, partitionValue []byte) txn
 
 // IsTruncated reports whether a truncation has removed the holders that are older than the generation of source.
 func (c *Catalog) IsTruncated(source HolderSource) bool {
-	return slices.ContainsFunc(c.history, func(event HistoryEvent) bool { return event.Kind == GenerationTruncated && event.HolderSource == source })
+	return slices.ContainsFunc(c.history, func(event HistoryEvent) bool {
+		return event.Kind == GenerationTruncated && event.HolderSource == source
+	})
 }
 
 // RecordGenerationTruncation precedes a truncation of t, a table of c. It adds the event GenerationTruncated if that is the first.
