@@ -124,13 +124,18 @@ func (e *exporter) listSubjectLinks(t *catalog.Table) []catalog.ForeignKey {
 }
 
 // precedesRows reports whether key, of t, is a subject link that is part of CREATE TABLE. Rows may violate one that is NOT VALID,
-// so that follows them unless a personal column would have no data subject without it.
+// so that follows them unless a personal column might have two data subjects without it.
 func (e *exporter) precedesRows(t *catalog.Table, key *catalog.ForeignKey) bool {
 	if !key.IsSubjectLink || key.Parent == t.ID {
 		return false
 	}
-	canBeSubject := t.HasPrimaryKey() && len(t.GetKeyColumns()) == 1
-	return !key.IsNotValid || !canBeSubject && slices.ContainsFunc(e.catalog.ListErasedTables(t), (*catalog.Table).HasPersonalColumn)
+	return !key.IsNotValid || slices.ContainsFunc(e.catalog.ListErasedTables(t), func(owned *catalog.Table) bool {
+		return hasSeveralLinks(owned) && slices.ContainsFunc(e.catalog.ListErasedTables(owned), (*catalog.Table).HasPersonalColumn)
+	})
+}
+
+func hasSeveralLinks(t *catalog.Table) bool {
+	return len(slices.DeleteFunc(slices.Clone(t.ForeignKeys), func(key catalog.ForeignKey) bool { return !key.IsSubjectLink })) > 1
 }
 
 func (e *exporter) writeRecordList() error {

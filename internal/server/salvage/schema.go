@@ -71,6 +71,9 @@ func (e *exporter) formatSchema() string {
 	return s.String()
 }
 
+// temporarySubjectName is that of a table which exists only while schemaFileName creates another.
+const temporarySubjectName = "domicile_salvage_subject"
+
 func (e *exporter) addTable(s *script, t *catalog.Table) {
 	var elements []string
 	for ordinal := range t.GetVisibleColumns() {
@@ -79,12 +82,24 @@ func (e *exporter) addTable(s *script, t *catalog.Table) {
 	if t.HasPrimaryKey() {
 		elements = append(elements, fmt.Sprintf("CONSTRAINT %s PRIMARY KEY %s", quoteIdentifier(t.PrimaryKeyName), formatColumnList(t, t.PrimaryKey)))
 	}
-	for _, key := range e.listSubjectLinks(t) {
+	links := e.listSubjectLinks(t)
+	for _, key := range links {
 		elements = append(elements, e.formatForeignKey(t, key))
 	}
 	var options string
 	if t.Kind == catalog.HomedInRegion {
 		options = fmt.Sprintf(" WITH (%s = %s)", catalog.HomeOption, parser.QuoteString(e.topology.GetHomeName(t.Home)))
+	}
+	if len(links) == 0 && t.HasPersonalColumn() && len(t.GetKeyColumns()) > 1 {
+		// CREATE TABLE requires a data subject, but the table can outlast it.
+		subjectColumns := t.PrimaryKey[:len(t.PrimaryKey)-len(t.GetKeyColumns())+1]
+		var definitions []string
+		for _, ordinal := range subjectColumns {
+			definitions = append(definitions, quoteIdentifier(t.Columns[ordinal].Name)+" "+e.formatType(t.Columns[ordinal].Type))
+		}
+		s.addStatement("CREATE TABLE %s (%s, PRIMARY KEY %s)%s", temporarySubjectName, strings.Join(definitions, ", "), formatColumnList(t, subjectColumns), options)
+		elements = append(elements, fmt.Sprintf("FOREIGN KEY %s REFERENCES %s", formatColumnList(t, subjectColumns), temporarySubjectName))
+		defer s.addStatement("DROP TABLE %s CASCADE", temporarySubjectName)
 	}
 	s.addStatement("CREATE TABLE %s (\n    %s\n)%s", formatTableName(t), strings.Join(elements, ",\n    "), options)
 	s.addStatement("COMMENT ON TABLE %s IS %s", formatTableName(t), parser.QuoteString(formatIdentity(t)))

@@ -71,6 +71,34 @@ func TestSalvageKeepsAnIntactCounterBelowAnExplicitKey(t *testing.T) {
 	connect(t, target, "eu").requireRows("t", "INSERT INTO products DEFAULT VALUES RETURNING id > 1")
 }
 
+func TestSalvageLoadsPersonalValuesWithoutADataSubject(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}}
+	cluster := devtest.Start(t, devtest.Options{Settings: settings})
+	c := connect(t, cluster, "eu")
+	c.query(`CREATE TABLE riders (home region, id int, name personal.text, PRIMARY KEY (home, id)); CREATE TABLE cities (id int PRIMARY KEY);
+		CREATE TABLE trips (home region, rider_id int, id serial, city_id int REFERENCES cities, PRIMARY KEY (home, rider_id, id));
+		CREATE TABLE drivers (id int PRIMARY KEY); CREATE TABLE shifts (driver_id int REFERENCES drivers, id int, note personal.text, PRIMARY KEY (driver_id, id))`)
+	c.query(`INSERT INTO riders VALUES ('eu', 1, 'Ada Lovelace'); INSERT INTO trips VALUES ('eu', 1), ('eu', 2); INSERT INTO drivers VALUES (1); INSERT INTO shifts VALUES (1, 1, 'shift-note')`)
+	c.query("ALTER TABLE trips ADD FOREIGN KEY (home, rider_id) REFERENCES riders NOT VALID")
+	c.query("ALTER TABLE trips ADD note personal.text; DROP TABLE drivers CASCADE")
+	c.query(`CREATE TABLE stops (home region, rider_id int, trip_id int, address personal.text, PRIMARY KEY (home, rider_id, trip_id), FOREIGN KEY (home, rider_id, trip_id) REFERENCES trips)`)
+	c.query("UPDATE trips SET note = 'trip-note' WHERE home = 'eu'; INSERT INTO stops VALUES ('eu', 1, 1, 'first-address'), ('eu', 2, 2, 'second-address')")
+	const selectConstraints = "SELECT conname, convalidated FROM pg_constraint WHERE contype = 'f' ORDER BY 1"
+	expected := c.query(selectConstraints)
+	applyFault(t, cluster.Kill, "eu")
+	export, target := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-")), devtest.Start(t, devtest.Options{Settings: settings})
+	for _, script := range []string{"schema.sql", "eu/load.sql", "post-data.sql"} {
+		require.NotContains(t, export.runScript(target, "eu", script), "ERROR")
+	}
+	c = connect(t, target, "eu")
+	c.requireRows(expected, selectConstraints)
+	c.requireRows("shift-note", "SELECT note FROM shifts")
+	c.requireCode("23503", "INSERT INTO trips VALUES ('eu', 3)")
+	c.query("CALL domicile.erase('riders', 'eu', 1)")
+	c.requireRows("1||;2|trip-note|second-address", "SELECT rider_id, coalesce(note, ''), coalesce(address, '') FROM trips JOIN stops USING (home, rider_id) WHERE home = 'eu' ORDER BY 1")
+}
+
 func TestSalvageLoadsTheRowsThatPrecedeALinkThatIsNotValid(t *testing.T) {
 	t.Parallel()
 	settings := devcluster.Settings{Regions: []string{"eu"}}
