@@ -77,6 +77,7 @@ func (e *Engine) acquireExecution(c *catalog.Catalog, store kv.Store, mode eval.
 	x.Store, x.Mode, x.RegionNames, x.Host, x.Catalog = store, mode, e.regionNames, &x.interpreter, c
 	x.ListPendingNodes, x.FindUnrecordedErasures, x.ListBucketOwners = e.ListPendingNodes, e.FindUnrecordedErasures, e.ListBucketOwners
 	x.committedCatalog, x.CompileRowExpression, x.seesVersion4Roles = c, ddl.CompileRowExpression, e.SeesVersion4Roles
+	x.CompileKeptViolationTest = plan.CompileKeptViolationTest
 	x.Meter = &x.Context
 	if c != nil {
 		x.ClusterVersion = c.ClusterVersion

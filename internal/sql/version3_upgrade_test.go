@@ -63,3 +63,18 @@ func TestUpdateMayKeepAValueThatVersion3Validated(t *testing.T) {
 		require.Contains(t, d.executeScript(statement), "ERROR 23514", statement)
 	}
 }
+
+func TestCascadeMayKeepAValueThatVersion3Validated(t *testing.T) {
+	d := newTestDatabaseAt(t, 4)
+	d.mustExecute("CREATE TABLE teams (id int PRIMARY KEY, code int UNIQUE)")
+	d.mustExecute(`CREATE TABLE users (id int PRIMARY KEY, email text CHECK (email = lower(email)),
+		team_code int CHECK (team_code < 10) REFERENCES teams (code) ON UPDATE CASCADE ON DELETE SET NULL)`)
+	d.mustReplayAsVersion3("INSERT INTO teams VALUES (1, 1)")
+	d.mustReplayAsVersion3("INSERT INTO users VALUES (1, 'joÃo', 1)")
+	require.Contains(t, d.sequenceScript("UPDATE teams SET code = 2"), "ERROR 23514")
+	d.raiseClusterVersion(5)
+	d.mustExecute("UPDATE teams SET code = 2")
+	require.Contains(t, d.executeScript("UPDATE teams SET code = 10"), "users_team_code_check")
+	d.mustExecute("DELETE FROM teams")
+	require.Contains(t, d.executeScript("SELECT email FROM users WHERE team_code IS NULL"), "joÃo")
+}

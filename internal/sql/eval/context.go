@@ -131,6 +131,8 @@ type Context struct {
 	FillDraws FillDraws
 	// CompileRowExpression compiles a stored expression of t to the type result, for EvaluateOnRow. timeZone is that of its literals.
 	CompileRowExpression func(c *Context, t *catalog.Table, text, timeZone string, result value.Type) (Expr, error)
+	// CompileKeptViolationTest is the function of package plan, on which package table cannot depend.
+	CompileKeptViolationTest func(c *catalog.Catalog, t *catalog.Table) (KeptViolationTest, error)
 	// Profile is set while EXPLAIN ANALYZE runs.
 	Profile *Profile
 	// Host is state of the caller that its own Exprs need, such as the depth of routine calls.
@@ -253,6 +255,9 @@ func (c *Context) ListHomesByName() []txn.Home {
 	slices.SortFunc(homes, func(a, b txn.Home) int { return strings.Compare(c.GetHomeName(a), c.GetHomeName(b)) })
 	return homes
 }
+
+// KeptViolationTest reports whether the update of old to values may pass, although values violate the CHECK constraint at index.
+type KeptViolationTest func(index int, values, old []value.Value) bool
 
 // EvaluateOnRow evaluates a result of CompileRowExpression on the columns of a row.
 func (c *Context) EvaluateOnRow(expression Expr, values []value.Value) (value.Value, error) {

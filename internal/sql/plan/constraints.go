@@ -164,4 +164,12 @@ func (s *checkSet) keepsEarlierViolation(index int, values, old []value.Value) b
 	})
 }
 
+// CompileKeptViolationTest returns keepsEarlierViolation for the updates of t by a foreign key.
+func CompileKeptViolationTest(c *catalog.Catalog, t *catalog.Table) (eval.KeptViolationTest, error) {
+	return compile(newDefinitionScope(c), func(b *compiler) func() eval.KeptViolationTest {
+		checks := b.bindChecks(t, nil)
+		return func() eval.KeptViolationTest { return checks.keepsEarlierViolation }
+	})
+}
+
 func acceptRow(int, []value.Value, []value.Value) (bool, error) { return true, nil }

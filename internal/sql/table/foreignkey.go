@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -21,6 +22,8 @@ type foreignKey struct {
 	childSearch, parentSearch keySearch
 	// childChecks is parallel to the Checks of child, if an action updates its rows.
 	childChecks []rowExpression
+	// keptViolationTest is compiled at the first violation of one of them.
+	keptViolationTest atomic.Pointer[eval.KeptViolationTest]
 }
 
 // keySearch finds the rows of one table that have given key values.
@@ -320,10 +323,24 @@ func (w *Writer) updateChildren(check pendingCheck, children []Stored) error {
 }
 
 func (f *foreignKey) newChildCheck(ctx *eval.Context) Check {
-	return func(index int, values, _ []value.Value) (bool, error) {
+	return func(index int, values, old []value.Value) (bool, error) {
+		if old != nil {
+			return f.keepsEarlierViolation(ctx, index, values, old)
+		}
 		result, err := f.childChecks[index].evaluate(ctx, f.child, values)
 		return result.IsNull() || result.GetBool(), ConvertStagedError(ctx, f.child.Definition, f.child.Definition.Checks[index].IsValidating, err)
 	}
+}
+
+func (f *foreignKey) keepsEarlierViolation(ctx *eval.Context, index int, values, old []value.Value) (bool, error) {
+	if f.keptViolationTest.Load() == nil {
+		test, err := ctx.CompileKeptViolationTest(ctx.Catalog, f.child.Definition)
+		if err != nil {
+			return false, err
+		}
+		f.keptViolationTest.Store(&test)
+	}
+	return (*f.keptViolationTest.Load())(index, values, old), nil
 }
 
 // IsDeferred implements eval.DeferredCheck.
