@@ -29,7 +29,8 @@ type heldRowLocks struct {
 
 // lockCollector implements eval.LockObserver for one run of a call.
 type lockCollector struct {
-	home txn.Home
+	home        txn.Home
+	transaction *interactiveTransaction
 	// locks starts with those of earlier calls. strengths has the highest of each row.
 	locks     []txn.RowLock
 	strengths map[txn.RowHash]txn.LockStrength
@@ -68,7 +69,7 @@ func (s *session) runLockingCall(t *interactiveTransaction, bound *sql.Call) (_ 
 	granted := held.locks
 	for isRepeated := false; ; isRepeated = true {
 		collector, restoreAttempt := newLockCollector(s.gateway.region, held.locks), t.sql.SaveAttempt()
-		bound.RowLocks.Observer, held.running, collector.granted = collector, collector, granted
+		bound.RowLocks.Observer, held.running, collector.granted, collector.transaction = collector, collector, granted, t
 		result, failure := t.sql.Run(t.getCatalog(t.source.era), t.recorder, bound, sql.Reconnaissance)
 		held.running = nil
 		isComplete := !errors.Is(failure, errBusyRows)
@@ -82,11 +83,9 @@ func (s *session) runLockingCall(t *interactiveTransaction, bound *sql.Call) (_ 
 		if granted = held.locks; answer.Status == rowlock.Granted {
 			granted = slices.Clone(collector.locks) // the next run overwrites its elements
 		}
-		position := t.source.snapshot.position
-		if t.readMode != ReadStale && t.canRepeatCalls() {
-			if position, err = s.selectLaterPosition(t, answer.LastCommit); err != nil {
-				return nil, err
-			}
+		position, err := s.selectLockedPosition(t, answer)
+		if err != nil {
+			return nil, err
 		}
 		if (answer.HasWaited || collector.hasWaited) && bound.Prepared.UsesPersonal {
 			t.source.expireValues()
@@ -108,7 +107,7 @@ func (s *session) runLockingCall(t *interactiveTransaction, bound *sql.Call) (_ 
 	}
 }
 
-// errBusyRows ends a run that has selected a row which it must skip. SQL cannot catch it.
+// errBusyRows ends a run that has selected a row which it must skip, or read again on a later snapshot. SQL cannot catch it.
 var errBusyRows = errors.New("the statement must run again without the rows that other transactions have locked")
 
 // acquireSelectedRowLocks precedes the acquisition of an advisory lock, so that a statement takes both kinds in its own order.
@@ -120,8 +119,23 @@ func (s *session) acquireSelectedRowLocks() error {
 	answer, err := s.acquireRowLocks(c.locks)
 	if c.granted, c.hasWaited = c.locks, c.hasWaited || answer.HasWaited; answer.Status == rowlock.Skipped {
 		return errBusyRows
+	} else if err != nil {
+		return err
+	}
+	// The key of the advisory lock may come from a row that its previous holder has changed.
+	position, err := s.selectLockedPosition(c.transaction, answer)
+	if err == nil && position != c.transaction.source.snapshot.position {
+		return errBusyRows
 	}
 	return err
+}
+
+// selectLockedPosition returns the position at which t reads the rows of answer.
+func (s *session) selectLockedPosition(t *interactiveTransaction, answer rowlock.Result) (txn.Position, error) {
+	if t.readMode == ReadStale || !t.canRepeatCalls() {
+		return t.source.snapshot.position, nil
+	}
+	return s.selectLaterPosition(t, answer.LastCommit)
 }
 
 // selectLaterPosition returns position if that is above the snapshot of t and has its catalog, and otherwise the position of that snapshot.

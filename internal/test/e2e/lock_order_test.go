@@ -41,6 +41,25 @@ func TestRoutineTakesRowAndAdvisoryLocksInItsOrder(t *testing.T) {
 	holder.requireRows("6;1;0;0", "SELECT balance FROM accounts WHERE home = 'eu' ORDER BY id")
 }
 
+func TestOutdatedRowRequestsNoAdvisoryLock(t *testing.T) {
+	t.Parallel()
+	cluster := startAccountCluster(t)
+	first, second := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-b")
+	first.query(`CREATE FUNCTION claim_account() RETURNS int LANGUAGE plpgsql AS $$ DECLARE claimed_id int; BEGIN
+		SELECT id INTO claimed_id FROM accounts WHERE home = 'eu' AND balance = 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;
+		PERFORM pg_advisory_xact_lock(claimed_id);
+		UPDATE accounts SET balance = 1 WHERE home = 'eu' AND id = claimed_id;
+		RETURN claimed_id; END $$`)
+	second.query("BEGIN; SET LOCAL lock_timeout = '5s';" + formatAccountQuery(4))
+	first.requireRows("1", "BEGIN; SELECT claim_account()")
+	first.query("SELECT pg_advisory_lock(1)")
+	first.query("COMMIT")
+	// The snapshot of second has the first row as unclaimed, and first keeps the advisory lock of that row.
+	second.requireRows("2", "SELECT claim_account()")
+	second.query("COMMIT")
+	second.requireRows("1;1;0;0", "SELECT balance FROM accounts WHERE home = 'eu' ORDER BY id")
+}
+
 func TestHeldAdvisoryLockRequestsNoRowLocks(t *testing.T) {
 	t.Parallel()
 	const rowCount = 1000
