@@ -48,7 +48,7 @@ func (c *class) formatColumnList(numbers []int) string {
 	return "(" + strings.Join(names, ", ") + ")"
 }
 
-func (c *class) formatIndex(isPretty bool) string {
+func (c *class) formatIndex(s *snapshot, isPretty bool) string {
 	command, table := "CREATE INDEX ", formatQualifiedName(c.schema, c.owner.name)
 	if c.isUnique {
 		command = "CREATE UNIQUE INDEX "
@@ -59,7 +59,7 @@ func (c *class) formatIndex(isPretty bool) string {
 	elements := make([]string, len(c.keys))
 	for position, key := range c.keys {
 		element := c.formatIndexKey(position)
-		if element[0] == '(' {
+		if element[0] == '(' || key.Expression != "" && s.addsRequiredParentheses() && !isValidIndexElement(element) {
 			element = "(" + element + ")"
 		}
 		elements[position] = strings.TrimSuffix(element+" "+key.OperatorClass, " ") + sortOptionKeywords[encodeSortOptions(key)]
@@ -69,6 +69,17 @@ func (c *class) formatIndex(isPretty bool) string {
 		text += " WHERE " + parenthesize(c.predicate)
 	}
 	return text
+}
+
+// addsRequiredParentheses reports whether the defaults and index keys of s can be pasted into DDL. No replay reads a dump's snapshot.
+func (s *snapshot) addsRequiredParentheses() bool {
+	return s.dump != nil || s.version.ClusterVersion >= 5
+}
+
+// isValidIndexElement reports whether CREATE INDEX takes text without parentheses. AT TIME ZONE is a call that needs them.
+func isValidIndexElement(text string) bool {
+	_, err := parser.ParseTree("CREATE INDEX ON t (" + text + ")")
+	return err == nil
 }
 
 // sortOptionKeywords is indexed by the result of encodeSortOptions.
@@ -159,6 +170,8 @@ func (s *snapshot) formatDefault(column catalog.Column) string {
 	switch {
 	case expression.GetAConst().GetBoolval() != nil && !s.version.IsBeforeVersion4:
 		return strconv.FormatBool(expression.GetAConst().GetBoolval().Boolval)
+	case expression.GetAConst() == nil && s.addsRequiredParentheses() && !isValidInColumnDefinition(column.Default):
+		return "(" + column.Default + ")"
 	case literal == nil || s.dump != nil:
 		return column.Default
 	case typ.Kind.IsNumber() || typ.Kind == value.Bool:
@@ -171,6 +184,12 @@ func (s *snapshot) formatDefault(column catalog.Column) string {
 		return column.Default + "::bpchar"
 	}
 	return column.Default + "::" + s.formatType(typ)
+}
+
+// isValidInColumnDefinition reports whether CREATE TABLE takes all of text as a default. SET DEFAULT accepts more operators.
+func isValidInColumnDefinition(text string) bool {
+	tree, err := parser.ParseTree("CREATE TABLE t (c int DEFAULT " + text + "\n)")
+	return err == nil && tree.GetCreateStmt().TableElts[0].GetColumnDef().CollClause == nil
 }
 
 // formatConstant returns v, a number or a boolean, as a literal of typ. It is quoted if it would otherwise have another type.

@@ -173,7 +173,7 @@ func describeIndex(c *call, index *class) any {
 	case index.kind != indexKind:
 		return nil
 	case number == 0:
-		return index.formatIndex(c.getArgument(2).GetBool())
+		return index.formatIndex(c.snapshot, c.getArgument(2).GetBool())
 	case number < 0 || number > int64(len(index.columns)):
 		return ""
 	default:

@@ -57,7 +57,7 @@ func listTableViewRows(s *snapshot) (rows []fields) {
 
 func listIndexViewRows(s *snapshot) (rows []fields) {
 	for _, index := range s.listClasses(indexKind) {
-		rows = append(rows, fields{"schemaname": index.schema, "tablename": index.owner.name, "indexname": index.name, "indexdef": index.formatIndex(false)})
+		rows = append(rows, fields{"schemaname": index.schema, "tablename": index.owner.name, "indexname": index.name, "indexdef": index.formatIndex(s, false)})
 	}
 	return rows
 }

@@ -63,3 +63,9 @@ CREATE TABLE receipts (amount numeric DEFAULT 1 CHECK (to_char(amount, '9'::text
 CREATE FUNCTION to_char(amount numeric, currency text) RETURNS text LANGUAGE sql AS 'SELECT amount || currency';
 CREATE FUNCTION age(born date) RETURNS int LANGUAGE sql AS 'SELECT 1';
 CREATE VIEW ages AS SELECT age(timestamp '2020-01-02', timestamp '2020-01-01') AS built_in, age(date '2020-01-01') AS own, to_char(1.5, ' EUR'::text);
+
+-- Expressions that need parentheses in CREATE TABLE and CREATE INDEX.
+CREATE TABLE stamps (at timestamptz, local timestamp NOT NULL, is_open bool, is_listed bool, label text);
+ALTER TABLE stamps ALTER local SET DEFAULT timestamptz '2024-01-01 12:00' AT TIME ZONE 'utc', ALTER is_open SET DEFAULT NOT false AND 1 IS NOT NULL,
+	ALTER is_listed SET DEFAULT 2 IN (1, 2), ALTER label SET DEFAULT 'x' COLLATE "C";
+CREATE INDEX ON stamps ((at AT TIME ZONE 'utc'), (label COLLATE "C" || 'y'), (label IS NULL), (coalesce(label, '')), (trim(label)));
