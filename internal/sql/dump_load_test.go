@@ -46,6 +46,33 @@ func TestOnlyTheLoadOfADumpRestoresErasedRowsAndOptionsFromClusterVersion5(t *te
 	}
 }
 
+func TestOnlyTheLoadOfItsDumpCreatesATableWhoseSubjectWasDropped(t *testing.T) {
+	source := newTestDatabase(t)
+	source.mustExecute("CREATE TABLE drivers (id int PRIMARY KEY)")
+	source.mustExecute("CREATE TABLE shifts (driver_id int REFERENCES drivers, id int, note personal.text, PRIMARY KEY (driver_id, id))")
+	source.mustExecute("DROP TABLE drivers CASCADE")
+	marker := source.loadCatalog().ListTables()[0].FormatDumpMarker()
+	for _, test := range []struct {
+		version    clusterversion.Version
+		searchPath string
+		isCreated  bool
+	}{{4, marker, false}, {5, catalog.DumpMarker, false}, {5, marker, true}} {
+		d := newTestDatabaseAt(t, test.version)
+		statements, err := parser.Parse("CREATE TABLE shifts (driver_id int, id int, note personal.text, PRIMARY KEY (driver_id, id))")
+		require.NoError(t, err)
+		transaction := d.gateway.NewTransaction(Environment{Home: d.home, RunAtGateway: func(call *eval.GatewayCall) (value.Value, error) {
+			return value.NewText(buildDumpSettings(test.searchPath)[call.Arguments[0].GetText()]), nil
+		}})
+		call, err := d.bindStatement(transaction, d.loadCatalog(), statements[0], nil)
+		require.NoError(t, err)
+		if _, err = transaction.Run(d.loadCatalog(), d.cloneStore(d.home), call, Reconnaissance); test.isCreated {
+			require.NoError(t, err)
+		} else {
+			require.True(t, sqlerr.HasCode(err, sqlerr.InvalidTableDefinition), "%+v: %v", test, err)
+		}
+	}
+}
+
 func buildDumpSettings(searchPath string) map[string]string {
 	return map[string]string{"check_function_bodies": "off", "row_security": "off", "search_path": searchPath}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // getSubjectColumns returns the columns that identify a row's data subject: the home column, if any,
@@ -77,14 +78,31 @@ func (b *tableBuilder) assignSubject() error {
 		return b.newSeveralSubjectsError(t, subjects)
 	}
 	if t.Subject == t.ID && (len(t.GetKeyColumns()) != 1 || !t.HasPrimaryKey()) {
-		return sqlerr.New(sqlerr.InvalidTableDefinition, `table "%s" has personal columns and no data subject`, t.Name).
-			WithHint("Use the primary key (home, id), or add a foreign key from the first two key columns to the table of the subject.")
+		if err := b.checkDumpedWithoutSubject(); err != nil {
+			return err
+		}
 	}
 	b.reportSubject(t)
 	for i := range t.Columns {
 		b.warnOfNotNull(&t.Columns[i])
 	}
 	return nil
+}
+
+// checkDumpedWithoutSubject refuses personal columns without a data subject, unless a dump states that b.table had them. A table outlasts
+// the drop of its subject: see reassignSubjects.
+func (b *tableBuilder) checkDumpedWithoutSubject() error {
+	t := b.table
+	if isLoadingDump, err := b.ctx.IsLoadingDump(); err != nil {
+		return err
+	} else if isLoadingDump && t.HasPrimaryKey() && len(t.GetKeyColumns()) > 1 {
+		searchPath, err := b.ctx.ReadSetting([]value.Value{value.NewText("search_path")})
+		if err != nil || strings.Contains(searchPath.GetText(), t.FormatDumpMarker()) {
+			return err
+		}
+	}
+	return sqlerr.New(sqlerr.InvalidTableDefinition, `table "%s" has personal columns and no data subject`, t.Name).
+		WithHint("Use the primary key (home, id), or add a foreign key from the first two key columns to the table of the subject.")
 }
 
 func (b *tableBuilder) warnOfNotNull(column *catalog.Column) {
