@@ -14,15 +14,18 @@ import (
 // binaryCopyHeader is the signature of that format, no flags and an empty extension.
 const binaryCopyHeader = "PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00\x00\x00\x00\x00"
 
-// exceedsCopyLimit reports whether the line of outputFile.writeRecord is too long for COPY.
-func exceedsCopyLimit(fields []*string) bool {
+// maxInsertionBytes keeps an INSERT below the limit of a statement's text, even if its quoting doubles it.
+const maxInsertionBytes = 1 << 20
+
+// measureRecord returns the length of the line of outputFile.writeRecord.
+func measureRecord(fields []*string) int {
 	length := len(fields)
 	for _, field := range fields {
 		if field != nil {
 			length += len(`""`) + len(*field) + strings.Count(*field, `"`)
 		}
 	}
-	return length > value.MaxSize
+	return length
 }
 
 // writeBinaryRow leaves to an UPDATE the personal values of a row that repeats one.

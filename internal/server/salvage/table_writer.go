@@ -143,21 +143,27 @@ func (w *tableWriter) writeRow(found mergedRow, values []value.Value, hasParents
 			fields[i] = new(v.FormatText(time.UTC))
 		}
 	}
+	var nullColumns []string
+	for i, field := range fields {
+		if field == nil && isNotNullBeforeRows(&columns[i]) {
+			nullColumns = append(nullColumns, columns[i].Name)
+		}
+	}
+	length, isReadable := measureRecord(fields), w.isReadableByPsql(fields)
+	needsExemption := !isReadable && nullColumns != nil
 	switch {
 	case !hasParents:
 		w.listRow(values, "", problemOrphan)
 		return w.orphans.writeRecord(fields)
-	case exceedsCopyLimit(fields) && w.isReadableByPsql(nil):
+	case needsExemption && length <= maxInsertionBytes:
+		w.writeInsertion(bufferedRow{values, fields})
+		return nil
+	case (needsExemption || length > value.MaxSize) && w.isReadableByPsql(nil):
 		return w.writeBinaryRow(bufferedRow{values, fields})
-	case !w.isReadableByPsql(fields):
-		for i, field := range fields {
-			if field != nil || !isNotNullBeforeRows(&columns[i]) {
-				continue
-			} else if !exceedsCopyLimit(fields) {
-				w.writeInsertion(bufferedRow{values, fields})
-				return nil
-			} else if !slices.Contains(w.importedNullColumns, columns[i].Name) {
-				w.importedNullColumns = append(w.importedNullColumns, columns[i].Name)
+	case !isReadable:
+		for _, name := range nullColumns {
+			if !slices.Contains(w.importedNullColumns, name) {
+				w.importedNullColumns = append(w.importedNullColumns, name)
 			}
 		}
 		return w.importedRows.writeRecord(fields)

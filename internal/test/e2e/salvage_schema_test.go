@@ -156,9 +156,12 @@ func TestSalvageImportsAnErasedRowIntoTheSchemaOfAnotherRegion(t *testing.T) {
 	c.query("CALL domicile.erase('riders', 'us', 1)")
 	c.query(`UPDATE riders SET note = E'first line\n\\.\r\n\nit''s :last' WHERE home = 'us'`)
 	c.query("UPDATE riders SET copy = domicile.disclose(note) WHERE home = 'us'")
+	// This row exceeds the limit of a statement's text.
+	c.query(`INSERT INTO riders VALUES ('us', 3, 'Grace Hopper', NULL, repeat('x', 9000000) || E'\n\\.\n')`)
+	c.query("CALL domicile.erase('riders', 'us', 3)")
 	reader := connect(t, cluster, "eu")
 	reader.continueSession(c)
-	reader.requireRows("1", "SELECT count(*) FROM riders")
+	reader.requireRows("2", "SELECT count(*) FROM riders")
 	applyFaultToAll(t, cluster.Kill, "eu", "us")
 	eu, us := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-")), runSalvage(t, cluster, "us", listDataDirectories(cluster, "us-"))
 	require.NotContains(t, us.report, "loses NOT NULL")
@@ -168,6 +171,7 @@ func TestSalvageImportsAnErasedRowIntoTheSchemaOfAnotherRegion(t *testing.T) {
 	require.NotContains(t, eu.runScript(target, "us", "post-data.sql"), "ERROR")
 	c = connect(t, target, "us")
 	c.requireRows("1|t|first line\n\\.\r\n\nit's :last", "SELECT id, name IS NULL, note FROM riders WHERE home = 'us' AND copy = note")
+	c.requireRows("t|9000004", "SELECT name IS NULL, length(copy) FROM riders WHERE home = 'us' AND id = 3")
 	c.requireCode("23502", "INSERT INTO riders VALUES ('us', 2, NULL, NULL)")
 }
 
