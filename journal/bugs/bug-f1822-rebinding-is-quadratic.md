@@ -5,4 +5,4 @@
 - **Symptom:** An owner in a table without personal columns had many versions and many archived values. Erasures got 40003 past the purge deadline.
 - **Cause:** For each value, the search for a deletion of the owner read all its later versions.
 - **Fix:** The temporary store lists deletions under a key of their own, so the search is one seek.
-- **Test:** None asserts the time. The history `reused` of `TestErasureAwaitsTheChangesWhoseOwnerIsUnknown` needs that search.
+- **Test:** `TestSearchForTheDeletionOfAnOwnerSkipsItsUpdates`. The history `reused` of `TestErasureAwaitsTheChangesWhoseOwnerIsUnknown` needs that search.

@@ -5,4 +5,4 @@
 - **Symptom:** One update replaced 400 MB of personal values during a backup. It failed, and blamed a drop or a truncation.
 - **Cause:** The watcher had discarded its values, and the scan missed one before anything reported the overflow.
 - **Fix:** A missing value reports the watcher's overflow first, so the command starts again (F348).
-- **Test:** None forces that order.
+- **Test:** `TestExportBlamesAMissingValueOnTheOverflowOfItsWatcher`.

@@ -87,3 +87,26 @@ func TestExportKeepsTheMarkerOfALostValueThatIsOverwritten(t *testing.T) {
 	require.Equal(t, version.Personal, added.Values)
 	require.ErrorIs(t, addSuperseded(dropped), errValueLost)
 }
+
+// The command starts a backup again only after storage.ErrTooManyChanges.
+func TestExportBlamesAMissingValueOnTheOverflowOfItsWatcher(t *testing.T) {
+	store, err := storage.OpenReplaceable(storage.Options{FS: vfs.NewMem(), Directory: "data"})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
+	e := &export{Agent: &Agent{}}
+	e.replaced, err = store.Watch(storage.WatchOptions{KeepsReplacedValues: true})
+	require.NoError(t, err)
+	defer e.replaced.Close()
+	reference := txn.Reference{Slot: 1}
+	version := storage.Version{Row: row.Row{}.AppendReference(reference), Personal: personal.Values{}.Append(reference, make([]byte, 1<<20))}
+	added := archive.Row{Row: version.Row}
+	for id := int64(0); err == nil; id++ {
+		added.Key = txn.NewKey(0, 100).AppendInt(id)
+		require.NoError(t, store.WriteCheckpoint(storage.Checkpoint{Rows: []storage.KeyVersion{{Key: added.Key, Version: version}}}))
+		require.NoError(t, store.WriteCheckpoint(storage.Checkpoint{Rows: []storage.KeyVersion{{Key: added.Key}}}))
+		_, err = e.replaced.ListReplacedKeys()
+		require.Less(t, id, int64(1000), "the watcher must overflow")
+	}
+	recovery := gateway.ValueRecovery{Key: added.Key, Reference: reference, Status: gateway.ValueSuperseded}
+	require.ErrorIs(t, e.addRecoveredValue(&added, recovery, false), storage.ErrTooManyChanges)
+}
