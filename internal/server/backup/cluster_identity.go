@@ -33,10 +33,21 @@ func buildCursorKey(region string) txn.Key {
 func encodeCursor(number uint64) row.Row { return row.Row{}.AppendInt(int64(number)) }
 
 func readCursor(global *globallog.Snapshot, region string) uint64 {
-	stored, _ := global.Get(buildCursorKey(region), 0) // a snapshot is in memory
+	return uint64(readInt(global, buildCursorKey(region)))
+}
+
+// readInt returns the first field of the row at key, or 0.
+func readInt(global *globallog.Snapshot, key txn.Key) int64 {
+	stored, _ := global.Get(key, 0) // a snapshot is in memory
 	var number row.Field
 	stored.DecodeNext(&number)
-	return uint64(number.Int)
+	return number.Int
+}
+
+// buildAbandonedLedgerKey returns the key of the time of the last recovery of region whose checks have ended without the ledger.
+// No node repeats an earlier erasure.
+func buildAbandonedLedgerKey(region string) txn.Key {
+	return txn.NewKey(txn.Global, catalog.LineageRelation).AppendInt(9).AppendString(region)
 }
 
 // buildForgottenKey returns the key that has the owner's cluster ID once that has unregistered the backup id despite its files.

@@ -142,7 +142,10 @@ func (a *Agent) runRecoveryChecks(ctx context.Context) {
 		r.updateIfCurrent(generation, func() { r.isAdvancingSequences.Store(false) })
 		_, err = callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.checkRepository(ctx, listing) })
 		// An operator who has deleted every backup by force has given the directory up.
-		if err == nil || listing.DirectoryError != "" && hadRegistration && !hasRegistration {
+		if err != nil && listing.DirectoryError != "" && hadRegistration && !hasRegistration {
+			err = a.abandonLostErasures()
+		}
+		if err == nil {
 			r.updateIfCurrent(generation, func() {
 				r.isRepositoryUnchecked.Store(false)
 				hadRegistration, r.hasWarned = false, false

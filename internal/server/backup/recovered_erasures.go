@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
@@ -43,10 +44,11 @@ func (a *Agent) listLostErasures() (lost []erasure.Repetition, cursor uint64, _ 
 	for _, stored := range rows {
 		hasRow[buildErasureIDPrefix(erasure.DecodeRow(stored.Row))] = true
 	}
+	abandonedAt := txn.Time(readInt(global, buildAbandonedLedgerKey(a.directory.Region)))
 	for _, e := range recorded {
 		id := strings.TrimSuffix(e.ID, provisionalSuffix)
 		rowKey := strings.TrimRight(id, "0123456789")
-		if hasRow[rowKey] || now.HasElapsed(e.Stamp.Position.Time, maxLostErasureAge) {
+		if hasRow[rowKey] || e.Stamp.Position.Time < abandonedAt || now.HasElapsed(e.Stamp.Position.Time, maxLostErasureAge) {
 			continue
 		}
 		// Each request of a row gets another time, which follows the start of their transaction.
@@ -101,6 +103,16 @@ func (a *Agent) repeatLostErasures(ctx context.Context, generation int64) error 
 	// The cursor needs the global log.
 	a.releaseValues(generation)
 	return a.storeCursor(cursor)
+}
+
+// abandonLostErasures records that no node will repeat the erasures that the last recovery has lost. The directory may return, and a
+// node that has missed the recovery would then wait for those.
+func (a *Agent) abandonLostErasures() error {
+	if clusterversion.GetActive() < 5 {
+		return nil
+	}
+	_, err := a.updateGlobalRow(buildAbandonedLedgerKey(a.directory.Region), func(row.Row) row.Row { return row.Row{}.AppendInt(a.recovery.recoveredAt.Load()) })
+	return err
 }
 
 // releaseValues clears isRepeatingErasures, also for the next process.

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,17 +48,48 @@ func TestRecoveredClusterRepeatsTheErasuresThatItHasLost(t *testing.T) {
 	c.requireBackedUp("second", "after the recovery")
 }
 
-func TestRecoveredClusterWithholdsValuesUntilItHasReadTheLedger(t *testing.T) {
-	t.Parallel()
-	c := recoverWithoutErasure(t, func(c backupCluster) {
+func (c backupCluster) restartOnEmptyDisk(zone string) client {
+	applyFault(c.t, c.Kill, zone)
+	applyFault(c.t, c.Wipe, zone)
+	applyFault(c.t, c.Start, zone)
+	require.NoError(c.t, c.WaitUntilReady(newProgressContext(c.t)))
+	return connect(c.t, c.Cluster, zone)
+}
+
+func recoverWithoutDirectory(t *testing.T) backupCluster {
+	return recoverWithoutErasure(t, func(c backupCluster) {
 		require.NoError(t, os.Rename(c.getBackupPath("eu"), c.getBackupPath("unmounted")))
 	})
+}
+
+func TestLateNodeAwaitsNoErasureOfAnAbandonedDirectory(t *testing.T) {
+	t.Parallel()
+	c := recoverWithoutDirectory(t)
+	nodes := c.ReadManifest().Nodes
+	for _, node := range nodes {
+		waitUntil(t, node.Name+" waits for the backup", func() bool {
+			log, _ := os.ReadFile(node.LogFile)
+			return strings.Contains(string(log), "sequences wait for the backups after a recovery")
+		})
+	}
+	c.runCommand("backup", "delete", "first", "--force")
+	for _, node := range nodes {
+		waitUntil(t, node.Name+" has ended the checks of the recovery", func() bool {
+			_, err := os.Stat(filepath.Join(node.DataDirectory, "backup-recovery-pending"))
+			return os.IsNotExist(err)
+		})
+	}
+	c.writer.query("UPDATE people SET name = 'after the recovery' WHERE home = 'eu' AND id = 1")
+	require.NoError(t, os.RemoveAll(c.getBackupPath("eu")))
+	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu")))
+	c.restartOnEmptyDisk("eu-b").requireRows("after the recovery;newer", "SELECT name FROM people WHERE id > 0 ORDER BY id")
+}
+
+func TestRecoveredClusterWithholdsValuesUntilItHasReadTheLedger(t *testing.T) {
+	t.Parallel()
+	c := recoverWithoutDirectory(t)
 	// This node has no record of the recovery.
-	applyFault(t, c.Kill, "eu-b")
-	applyFault(t, c.Wipe, "eu-b")
-	applyFault(t, c.Start, "eu-b")
-	require.NoError(t, c.WaitUntilReady(newProgressContext(t)))
-	lateSession := connect(t, c.Cluster, "eu-b")
+	lateSession := c.restartOnEmptyDisk("eu-b")
 	lateSession.query("SET statement_timeout = '2s'")
 	_, err := lateSession.tryQuery("UPDATE people SET name = 'too early' WHERE home = 'eu' AND id = 1")
 	require.ErrorContains(t, err, "wait until the erasures of its backups are repeated")

@@ -39,6 +39,8 @@ func TestErasureAsksAboutAHolderThatPrecedesItsSubjectTable(t *testing.T) {
 	}
 	runFor("resumed", addRiderName, "ALTER TABLE riders_%[1]s DROP name", "TRUNCATE riders_%[1]s", "INSERT INTO riders_%[1]s VALUES ('eu', 1), ('eu', 2)")
 	runFor("registered", addRiderName)
+	// An export registers the rows that no checkpoint has in any case.
+	waitForCheckpoints(t, c.Cluster, 2)
 	c.runCommand("backup", "--name", "main", "--continuous")
 	for _, history := range histories {
 		if history.name != "registered" {
