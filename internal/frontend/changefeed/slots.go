@@ -213,7 +213,7 @@ func (s *Service) createSlotState(ctx context.Context, writer gateway.EffectWrit
 // registerSlot writes the global row of a slot unless that exists, and returns a listing that has it. The slot exists only once it
 // also has a state.
 func (s *Service) registerSlot(ctx context.Context, writer gateway.EffectWriter, name string, duplicate error) (listing slotListing, _ catalog.SlotRegistration, err error) {
-	for isWritten := false; err == nil; {
+	for isWritten, deletedID := false, int64(-1); err == nil; {
 		if listing, err = s.listSlots(ctx); err != nil {
 			break
 		}
@@ -223,6 +223,11 @@ func (s *Service) registerSlot(ctx context.Context, writer gateway.EffectWriter,
 			if err = writer.Pause(eraPollInterval); ctx.Err() != nil {
 				err = catalog.NewLockedError("the schema")
 			}
+		case isAbandoned(listing.states[name]) && listing.states[name].ID == deletedID:
+			err = cmp.Or(writer.Pause(eraPollInterval), ctx.Err())
+		case isAbandoned(listing.states[name]):
+			deletedID = listing.states[name].ID
+			isWritten, err = false, swapRow(writer.WritePreparation, s.buildRegistrationKey(name), registration, nil, nil)
 		case registration != nil:
 			return listing, catalog.DecodeSlotRegistration(registration), nil
 		case isWritten:
@@ -237,15 +242,16 @@ func (s *Service) registerSlot(ctx context.Context, writer gateway.EffectWriter,
 	return listing, catalog.SlotRegistration{}, err
 }
 
-// DropSlot fails with 55006 while a connection streams the slot.
-func (s *Service) DropSlot(ctx context.Context, writer gateway.EffectWriter, name string) error {
+// DropSlot fails with 55006 while a connection streams the slot. defersDeletion leaves the global write for a slot with SynchronizesTable
+// to MaintainSlots, since a subscriber that loses its connection between the effect and the answer never finishes its table.
+func (s *Service) DropSlot(ctx context.Context, writer gateway.EffectWriter, name string, defersDeletion bool) error {
 	listing, err := s.listSlots(ctx)
 	if err != nil {
 		return err
 	} else if state := listing.states[name]; s.isActive(&state) {
 		return newActiveError(name)
 	} else if state.SynchronizesTable {
-		return s.dropSyncSlot(ctx, writer, &listing, state.SlotRegistration)
+		return s.dropSyncSlot(ctx, writer, &listing, state.SlotRegistration, defersDeletion)
 	}
 	return s.deleteSlot(writer, &listing, name)
 }

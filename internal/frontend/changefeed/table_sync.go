@@ -85,10 +85,10 @@ func (l *slotListing) hasSyncAbove(position txn.Position) bool {
 
 // dropSyncSlot succeeds once a write in the home has ended the slot. A subscriber takes any error to mean that the slot still exists,
 // and then never finishes its table, while a cut can hide the outcome of the global write.
-func (s *Service) dropSyncSlot(ctx context.Context, writer gateway.EffectWriter, listing *slotListing, registration catalog.SlotRegistration) error {
+func (s *Service) dropSyncSlot(ctx context.Context, writer gateway.EffectWriter, listing *slotListing, registration catalog.SlotRegistration, defersDeletion bool) error {
 	if err := s.storeSyncEnd(ctx, writer); err != nil {
 		return err
-	} else if err := s.storeAbandonedState(listing, registration); err != nil {
+	} else if err := s.storeAbandonedState(listing, registration); err != nil || defersDeletion {
 		return err
 	}
 	s.abandonSlot(ctx, registration)

@@ -41,6 +41,11 @@ func (s *Service) abandonCreation(listing *slotListing, registration catalog.Slo
 	_ = s.storeAbandonedState(listing, registration) // MaintainSlots repeats it
 }
 
+// isAbandoned reports whether state is from storeAbandonedState, and so awaits only its deletion.
+func isAbandoned(state catalog.SlotState) bool {
+	return state.IsLost && state.SessionID != 0 && state.Restart.LSN == 0
+}
+
 func (s *Service) storeAbandonedState(listing *slotListing, registration catalog.SlotRegistration) error {
 	state := catalog.SlotState{SlotRegistration: registration, IsLost: true, SessionID: rand.Uint64() | 1, SessionNode: s.Gateway.Self}
 	return s.storeState(listing, &state)

@@ -65,7 +65,7 @@ func (c *connection) runReplicationCommand(text string) (isCommand bool, _ error
 		}
 	case changefeed.DropSlot:
 		writer := feeds.Gateway.NewEffectWriter()
-		for err = feeds.DropSlot(ctx, writer, command.SlotName); command.Waits && sqlerr.HasCode(err, sqlerr.ObjectInUse); err = feeds.DropSlot(ctx, writer, command.SlotName) {
+		for err = feeds.DropSlot(ctx, writer, command.SlotName, true); command.Waits && sqlerr.HasCode(err, sqlerr.ObjectInUse); err = feeds.DropSlot(ctx, writer, command.SlotName, true) {
 			if c.parkUntilWake(statusPollInterval); c.isCancelRequested.Load() {
 				return true, newCanceledError()
 			}
@@ -119,7 +119,7 @@ func (c *connection) runSlotFunction(call *eval.GatewayCall, writer gateway.Effe
 	}
 	name := call.Arguments[0].GetText()
 	if call.Function == pgcatalog.DropSlotFunction {
-		return value.NewVoid(), c.server.Feeds.DropSlot(context.Background(), writer, name)
+		return value.NewVoid(), c.server.Feeds.DropSlot(context.Background(), writer, name, false)
 	} else if err := changefeed.CheckPlugin(call.Arguments[1].GetText()); err != nil {
 		return value.Null, err
 	}

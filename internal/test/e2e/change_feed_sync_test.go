@@ -166,3 +166,34 @@ func TestDropOfASyncSlotSucceedsInACut(t *testing.T) {
 	require.NoError(t, c.Heal(t.Context()))
 	waitUntil(t, "the slot is dropped", func() bool { return c.query(`SELECT count(*) FROM pg_replication_slots`) == "0" })
 }
+
+func TestCreationReplacesADroppedSyncSlotThatAwaitsItsDeletion(t *testing.T) {
+	t.Parallel()
+	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu", "us"}})
+	connection, err := c.createSyncSlot(t, "synced")
+	require.NoError(t, err)
+	require.NoError(t, connection.Exec(t.Context(), `COMMIT`).Close())
+	require.NoError(t, c.Cut(t.Context(), "eu", ""))
+	c.query(`SET statement_timeout = 1000`)
+	waitUntil(t, "the gateway refuses global writes", func() bool {
+		_, err := c.tryQuery(`COMMENT ON TABLE notes IS 'probe'`)
+		return getCode(err) == "55R01"
+	})
+	require.NoError(t, connection.Exec(t.Context(), `DROP_REPLICATION_SLOT synced`).Close())
+	// Only the gateway of the drop would delete the slot.
+	applyFault(t, c.Kill, c.zone)
+	require.NoError(t, c.Heal(t.Context()))
+	c.selectZone("eu-b")
+	waitUntil(t, "the slot is created again", func() bool {
+		_, _ = c.tryQuery(`SELECT pg_create_logical_replication_slot('synced', 'pgoutput')`) // the view has the outcome
+		count, _ := c.tryQuery(`SELECT count(*) FROM pg_replication_slots WHERE NOT temporary`)
+		return count == "1"
+	})
+	// A subscriber creates the slot of its next attempt right after the drop.
+	for range 2 {
+		require.NoError(t, c.openReplication("").Exec(t.Context(), `DROP_REPLICATION_SLOT synced`).Close())
+		connection, err = c.createSyncSlot(t, "synced")
+		require.NoError(t, err)
+		require.NoError(t, connection.Exec(t.Context(), `COMMIT`).Close())
+	}
+}
