@@ -37,9 +37,13 @@ func (w *tableWriter) flushRows() (err error) {
 	// In a smaller transaction, fewer matches count as coincidences.
 	for matches := w.findRepetitions(w.buffered); len(matches) > 0; matches = w.findRepetitions(w.buffered) {
 		for _, match := range slices.CompactFunc(matches, func(a, b equality.Match) bool { return a.StatementIndex == b.StatementIndex }) {
-			fields := w.buffered[match.StatementIndex].fields
-			w.moveFieldsToUpdate(fields)
-			err = errors.Join(err, w.sharedRows.writeRecord(fields))
+			if matched := w.buffered[match.StatementIndex]; measureRecord(matched.fields) > maxInsertionBytes {
+				// An UPDATE may not hold all its personal values.
+				err = errors.Join(err, w.writeBinaryRow(matched))
+			} else {
+				w.moveFieldsToUpdate(matched.fields, func(int) bool { return true })
+				err = errors.Join(err, w.sharedRows.writeRecord(matched.fields))
+			}
 			w.buffered[match.StatementIndex].values = nil
 		}
 		w.buffered = slices.DeleteFunc(w.buffered, func(r bufferedRow) bool { return r.values == nil })
@@ -71,13 +75,23 @@ func (w *tableWriter) findRepetitions(rows []bufferedRow) []equality.Match {
 
 // moveRepeatedValues precedes the write of a row that is loaded alone.
 func (w *tableWriter) moveRepeatedValues(written bufferedRow) {
-	if w.table.Definition.HasPrimaryKey() && len(w.findRepetitions([]bufferedRow{written})) > 0 {
-		w.moveFieldsToUpdate(written.fields)
+	t := w.table.Definition
+	if !t.HasPrimaryKey() || len(w.findRepetitions([]bufferedRow{written})) == 0 {
+		return
 	}
+	w.moveFieldsToUpdate(written.fields, func(ordinal int) bool {
+		values := slices.Clone(written.values)
+		for other := range values {
+			if other != ordinal && t.Columns[other].Type.IsPersonal {
+				values[other] = value.Null
+			}
+		}
+		return len(w.findRepetitions([]bufferedRow{{values: values}})) > 0
+	})
 }
 
-// moveFieldsToUpdate sets the personal fields to nil, and adds the UPDATE that stores them. The table has a primary key.
-func (w *tableWriter) moveFieldsToUpdate(fields []*string) {
+// moveFieldsToUpdate sets the personal fields whose ordinals satisfy isMoved to nil, and adds the UPDATE that stores them. The table has a primary key.
+func (w *tableWriter) moveFieldsToUpdate(fields []*string, isMoved func(ordinal int) bool) {
 	t := w.table.Definition
 	var assignments, conditions []string
 	for ordinal, field := range fields {
@@ -87,7 +101,7 @@ func (w *tableWriter) moveFieldsToUpdate(fields []*string) {
 		equation := quoteIdentifier(t.Columns[ordinal].Name) + " = " + parser.QuoteString(*field)
 		if slices.Contains(t.PrimaryKey, ordinal) {
 			conditions = append(conditions, equation)
-		} else if t.Columns[ordinal].Type.IsPersonal {
+		} else if t.Columns[ordinal].Type.IsPersonal && isMoved(ordinal) {
 			assignments, fields[ordinal] = append(assignments, equation), nil
 		}
 	}

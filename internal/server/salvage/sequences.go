@@ -3,6 +3,7 @@ package salvage
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -20,8 +21,8 @@ func formatSequenceOptions(s *catalog.Sequence) string {
 }
 
 // addSequenceValue continues sequence past every value that a region has reserved. If a counter may be outdated, that includes the values
-// that its columns hold. Any others past the counter are explicit keys or have followed a lost setval, and no file tells which. So the
-// sequence continues in the longest gap between them.
+// that its owner holds. Other keys past the counter are explicit ones or have followed a lost setval, and no file tells which. So the
+// sequence skips those that it would soon draw.
 func (e *exporter) addSequenceValue(s *script, sequence *catalog.Sequence) error {
 	name := formatQualifiedName(sequence.Schema, sequence.Name)
 	isUncertain := false
@@ -33,24 +34,26 @@ func (e *exporter) addSequenceValue(s *script, sequence *catalog.Sequence) error
 		})
 		return stored, err
 	}
-	var used []int64
-	columns := e.listKeyColumns(sequence)
-	for _, column := range columns {
-		summary := e.getSummary(&column.table.Columns[column.ordinal])
-		used = append(used, summary.minimum, summary.maximum)
-	}
 	lastValue, isCalled, err := sql.FindLastValue(sequence, e.topology.GetRegions(), readRow)
 	if isUncertain {
-		lastValue, isCalled, _ = sql.FindLastValue(sequence, e.topology.GetRegions(), readRow, used...) // it reads the same rows
-		e.report.addProblem("The counter of sequence %s may be outdated, so it may repeat values that its columns do not hold.", name)
-	} else if keys := newKeyHistogram(sequence, lastValue, isCalled); slices.ContainsFunc(used, keys.isPastCounter) {
+		lastValue, isCalled, _ = sql.FindLastValue(sequence, e.topology.GetRegions(), readRow, e.listOwnerExtremes(sequence)...) // it reads the same rows
+		e.report.addProblem("The counter of sequence %s may be outdated, so it may repeat values that its own column does not hold.", name)
+	}
+	var extremes []int64
+	columns, bounded := e.listKeyColumns(sequence), *sequence
+	for _, key := range columns {
+		column := &key.table.Columns[key.ordinal]
+		summary, typeMax := e.getSummary(column), int64(math.MaxInt64)>>(64-8*column.Type.GetSize())
+		extremes, bounded.Min, bounded.Max = append(extremes, summary.minimum, summary.maximum), max(bounded.Min, -typeMax-1), min(bounded.Max, typeMax)
+	}
+	if keys := newKeyHistogram(&bounded, lastValue, isCalled); slices.ContainsFunc(extremes, keys.isPastCounter) {
 		err = errors.Join(err, e.visitKeys(columns, keys.addKey))
-		if key, exists := keys.findLongestGap(); exists {
+		if key, exists := keys.findGap(); exists {
 			lastValue, isCalled = key, true
 			e.report.addProblem("Sequence %s continues after %d, a value of its column, since a setval may be among the lost commits.", name, key)
 		}
 		if key, exists := keys.findLastKey(); exists && (key != lastValue || !isCalled) {
-			e.report.addProblem("The column of sequence %s holds %d, which is past its counter. More values are free before it than after it.", name, key)
+			e.report.addProblem("The column of sequence %s holds %d, which is past its counter. If a setval is among the lost commits, repeat it.", name, key)
 		}
 	}
 	if isCalled {
@@ -66,15 +69,26 @@ type keyColumn struct {
 	ordinal int
 }
 
-// listKeyColumns returns the columns with exported integers that own sequence or draw from it.
+func (e *exporter) listOwnerExtremes(sequence *catalog.Sequence) []int64 {
+	if t := e.catalog.GetTable(sequence.OwnerTable); t != nil {
+		for i := range t.Columns {
+			if summary := e.getSummary(&t.Columns[i]); t.Columns[i].Field == sequence.OwnerField && summary.hasInteger {
+				return []int64{summary.minimum, summary.maximum}
+			}
+		}
+	}
+	return nil
+}
+
+// listKeyColumns returns the columns with exported integers that store the values of sequence unchanged.
 func (e *exporter) listKeyColumns(sequence *catalog.Sequence) (columns []keyColumn) {
 	for _, t := range e.catalog.ListTables() {
 		for ordinal := range t.GetVisibleColumns() {
 			column := &t.Columns[ordinal]
 			isOwner := t.ID == sequence.OwnerTable && column.Field == sequence.OwnerField
 			// The search for the name avoids parsing each default once for each sequence.
-			mayDraw := strings.Contains(strings.ToLower(column.Default), strings.ToLower(sequence.Name))
-			if e.getSummary(column).hasInteger && (isOwner || mayDraw && ddl.DrawsFromSequence(e.catalog, column, sequence)) {
+			mayDraw := isOwner || strings.Contains(strings.ToLower(column.Default), strings.ToLower(sequence.Name))
+			if e.getSummary(column).hasInteger && (isOwner && column.Default == "" || mayDraw && ddl.StoresDraws(e.catalog, column, sequence)) {
 				columns = append(columns, keyColumn{t, ordinal})
 			}
 		}

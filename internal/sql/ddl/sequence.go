@@ -184,8 +184,20 @@ func listSequenceNames(node *pg_query.Node) (names []string) {
 	return names
 }
 
-// DrawsFromSequence reports whether the default of column names sequence, which is of c.
-func DrawsFromSequence(c *catalog.Catalog, column *catalog.Column, sequence *catalog.Sequence) bool {
+// StoresDraws reports whether the default of column is nextval of sequence, which is of c, with nothing but casts.
+func StoresDraws(c *catalog.Catalog, column *catalog.Column, sequence *catalog.Sequence) bool {
+	if !drawsFromSequence(c, column, sequence) {
+		return false
+	}
+	node, _ := parseExpression(column.Default) // it has been compiled before
+	for node.GetTypeCast() != nil {
+		node = node.GetTypeCast().Arg
+	}
+	names := node.GetFuncCall().GetFuncname()
+	return len(names) > 0 && names[len(names)-1].GetString_().GetSval() == "nextval"
+}
+
+func drawsFromSequence(c *catalog.Catalog, column *catalog.Column, sequence *catalog.Sequence) bool {
 	return slices.ContainsFunc(listDefaultSequences(column), func(name string) bool { return c.FindSequence(parser.SplitQualifiedName(name)) == sequence })
 }
 
@@ -194,7 +206,7 @@ func (e *execution) editSequenceUsers(sequence *catalog.Sequence, edit func(*cat
 	for _, current := range e.Catalog.ListTables() {
 		t := current.Clone()
 		for i := range t.Columns {
-			if !DrawsFromSequence(e.Catalog, &t.Columns[i], sequence) {
+			if !drawsFromSequence(e.Catalog, &t.Columns[i], sequence) {
 				continue
 			}
 			if err := edit(t, &t.Columns[i]); err != nil {

@@ -134,6 +134,9 @@ func TestSalvageLoadsARowWhoseTextExceedsTheLimitOfCopy(t *testing.T) {
 	c.query("INSERT INTO documents VALUES ('eu', 1, 'small', 'open', '', 'Ada Lovelace'), ('eu', 2, repeat('x', 34000000)::bytea, 'signed', NULL, 'Grace Hopper')")
 	c.query("UPDATE documents SET history = '{open,signed}', signature = domicile.disclose(author) WHERE home = 'eu' AND id = 2")
 	c.query("CREATE TABLE scans (body bytea, history state[]); INSERT INTO scans SELECT body, history FROM documents WHERE id = 2")
+	c.query("CREATE TABLE drivers (id int PRIMARY KEY, email personal.text, public_email text, scan personal.bytea)")
+	c.query("INSERT INTO drivers VALUES (1, 'carol.cook@example.com', NULL, repeat('z', 5000000)::bytea)")
+	c.query("UPDATE drivers SET public_email = domicile.disclose(email)")
 	expected := c.query(selectDocuments)
 	applyFault(t, cluster.Kill, "eu")
 	export, target := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-")), devtest.Start(t, devtest.Options{Settings: settings})
@@ -142,6 +145,7 @@ func TestSalvageLoadsARowWhoseTextExceedsTheLimitOfCopy(t *testing.T) {
 	}
 	c = connect(t, target, "eu")
 	c.requireRows(expected, selectDocuments)
+	c.requireRows("carol.cook@example.com|carol.cook@example.com|5000000", "SELECT email, public_email, length(scan) FROM drivers")
 	c.requireRows("34000000|{open,signed}", "SELECT length(body), history::text FROM scans")
 }
 
@@ -182,10 +186,16 @@ func TestSalvageSkipsTheKeysThatALostSetvalMayHaveSkipped(t *testing.T) {
 	c := connect(t, cluster, "eu")
 	c.query(`CREATE SEQUENCE codes INCREMENT -1; CREATE TABLE products (home region, id serial, code int DEFAULT nextval('codes'), PRIMARY KEY (home, id))`)
 	c.query("INSERT INTO products SELECT 'eu', id, -id FROM generate_series(1, 100) id; INSERT INTO products VALUES ('world', 200, NULL), ('eu', 2147483647, NULL)")
+	// These keys are near the limit of their type, computed, of another stride, and of another range.
+	c.query(`CREATE SEQUENCE narrow; CREATE SEQUENCE shifted; CREATE SEQUENCE odd INCREMENT 2; CREATE SEQUENCE low;
+		CREATE TABLE entries (a smallint DEFAULT nextval('narrow'), b int DEFAULT 100 + nextval('shifted'), c int DEFAULT nextval('odd'), d bigint DEFAULT nextval('low'))`)
+	c.query("INSERT INTO entries VALUES (32767, 100, 2, 1000000)")
 	applyFault(t, cluster.Kill, "eu")
 	export, target := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-")), devtest.Start(t, devtest.Options{Settings: settings})
 	for _, script := range []string{"schema.sql", "world/load.sql", "eu/load.sql", "post-data.sql"} {
 		require.NotContains(t, export.runScript(target, "eu", script), "ERROR")
 	}
-	connect(t, target, "eu").requireRows("201|-101", "INSERT INTO products VALUES ('eu') RETURNING id, code")
+	c = connect(t, target, "eu")
+	c.requireRows("201|-101", "INSERT INTO products VALUES ('eu') RETURNING id, code")
+	c.requireRows("1|101|1|1", "INSERT INTO entries DEFAULT VALUES RETURNING *")
 }
