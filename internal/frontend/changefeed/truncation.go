@@ -28,15 +28,18 @@ func (d *decoder) resolveTruncation(r *relation) error {
 		return nil
 	}
 	described := r
-	// The insertions that send a table again have the names and the publications of the commit.
-	if r.LastTruncation != nil && !r.isResent {
+	if r.LastTruncation != nil && !r.hasNewKey() {
 		layout, err := r.LastTruncation.DecodeLayout()
 		if err != nil {
 			return err
 		}
 		described, r.truncationOverrides = d.applyLayout(r, *layout, r.definitions), layout.Overrides
 	}
-	if slices.Contains(described.operations, catalog.TruncateOperation) {
+	switch {
+	case !slices.Contains(described.operations, catalog.TruncateOperation):
+	case r.isResent:
+		r.truncated = r // the insertions that follow have the names of the commit
+	default:
 		r.truncated = described
 	}
 	return nil

@@ -119,7 +119,7 @@ func (c *Catalog) CheckRowMove(t *Table, oldKey, newKey txn.Key, world txn.Home)
 		changesSlot := findRegion(oldKey) != findRegion(newKey) || p.Slice.hasBucket(oldKey.GetBucket()) != p.Slice.hasBucket(newKey.GetBucket())
 		if changesSlot && p.HasTable(t) && (!slices.Contains(p.Operations, InsertOperation) || !slices.Contains(p.Operations, TruncateOperation)) {
 			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `the primary key moves rows of table "%s" to other replication slots, and publication "%s" lacks the operation insert or truncate`, t.Name, object.Name).
-				WithHint("Publish both operations for this statement, so that the slots send the table again. If each consumer reads all homes and slices, you can instead remove the table from the publication meanwhile.")
+				WithHint("Publish both operations from before this transaction until after it, so that the slots send the table again. If each consumer reads all homes and slices, you can instead remove the table from the publication meanwhile.")
 		}
 	}
 	return nil

@@ -166,6 +166,12 @@ func (c *Completion) completeRow(ctx *eval.Context, current image) (err error) {
 		if err != nil || ctx.ClusterVersion < 5 || t.Definition.CreatedAt == ctx.Now {
 			return err
 		}
+		// It decides by the publications of the commit, which only a homed record knows.
+		if staged := ctx.RowChanges.StagedCatalog; staged != nil {
+			if err := staged.CheckRowMove(t.Definition, current.Key, copied.Key, ctx.GetWorld()); err != nil {
+				return err
+			}
+		}
 		return ctx.Catalog.CheckRowMove(t.Definition, current.Key, copied.Key, ctx.GetWorld())
 	}
 	// The change may yet be discarded, so the other fields stay as they are, those of dropped columns too.

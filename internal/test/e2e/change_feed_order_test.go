@@ -138,10 +138,15 @@ func TestAddedPrimaryKeyMovesNoRowToASlotThatCannotSendIt(t *testing.T) {
 	c.requireCode("55000", `ALTER TABLE notes ADD PRIMARY KEY (id)`)
 	c.requireCode("55000", `ALTER TABLE cards ADD PRIMARY KEY (home, id)`)
 	c.requireCode("55000", `DELETE FROM cards WHERE id = 1; ALTER TABLE cards ADD PRIMARY KEY (home, id)`)
-	c.query(`ALTER PUBLICATION homed SET (publish = 'insert, update, delete, truncate'); ALTER TABLE cards ADD PRIMARY KEY (home, id)`)
+	const publishAll, omitTruncation = `ALTER PUBLICATION homed SET (publish = 'insert, update, delete, truncate');`, `ALTER PUBLICATION homed SET (publish = 'insert, update, delete');`
+	c.requireCode("55000", publishAll+`ALTER TABLE cards ADD PRIMARY KEY (home, id); INSERT INTO cards VALUES ('eu', 3);`+omitTruncation)
+	c.query(`CREATE TABLE tokens (id int); ALTER PUBLICATION homed ADD TABLE tokens; INSERT INTO tokens VALUES (1)`)
+	c.query(publishAll + `TRUNCATE tokens;` + omitTruncation + `ALTER TABLE tokens ADD PRIMARY KEY (id); INSERT INTO tokens VALUES (2)`)
+	c.query(publishAll + `ALTER TABLE cards ADD PRIMARY KEY (home, id)`)
 	consumer := newFeedConsumer(&feedreplica.Replica{}, "homed", "homed")
 	require.NoError(t, c.consumeThrough(consumer, c.fetchCurrentLSN()))
 	require.Equal(t, []string{"1"}, consumer.Replica.ListRows("cards", "id"))
+	require.Equal(t, []string{"2"}, consumer.Replica.ListRows("tokens", "id"))
 }
 
 func TestAddedPrimaryKeyEndsAnInitialCopyThatCannotTruncate(t *testing.T) {
