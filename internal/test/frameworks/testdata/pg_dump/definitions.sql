@@ -68,4 +68,4 @@ CREATE VIEW ages AS SELECT age(timestamp '2020-01-02', timestamp '2020-01-01') A
 CREATE TABLE stamps (at timestamptz, local timestamp NOT NULL, is_open bool, is_listed bool, label text);
 ALTER TABLE stamps ALTER local SET DEFAULT timestamptz '2024-01-01 12:00' AT TIME ZONE 'utc', ALTER is_open SET DEFAULT NOT false AND 1 IS NOT NULL,
 	ALTER is_listed SET DEFAULT 2 IN (1, 2), ALTER label SET DEFAULT 'x' COLLATE "C";
-CREATE INDEX ON stamps ((at AT TIME ZONE 'utc'), (label COLLATE "C" || 'y'), (label IS NULL), (coalesce(label, '')), (trim(label)));
+CREATE INDEX ON stamps ((at AT TIME ZONE 'utc'), (label COLLATE "C" || 'y'), (label IS NULL), (coalesce(label, '')), (trim(label)), (true));
