@@ -35,10 +35,18 @@ func (a *Agent) registerAbandonedHolders(ctx context.Context, r *repository.Repo
 			if err := endChain(chain, recordedNumber, findLedgerEndReason(r, entry.ID)); err != nil {
 				return err
 			}
-			return visitChangesAfter(ctx, chain, kept, func(change archive.Row) error {
-				registrationErr = targets.addTargets(converter.listTargets(change))
+			addTargets := func(added []holder.Target) error {
+				registrationErr = targets.addTargets(added)
 				return registrationErr
-			})
+			}
+			hasSchemaChange := false
+			if err := visitChangesAfter(ctx, chain, kept, func(change archive.Row) error {
+				hasSchemaChange = hasSchemaChange || isGlobal(change.Key.GetHome()) && change.Key.GetRelation() == catalog.RelationID && change.Position.Era > kept.Era
+				return addTargets(converter.listTargets(change))
+			}); err != nil || !hasSchemaChange {
+				return err
+			}
+			return visitUndatedHolders(ctx, b, chain, kept, addTargets)
 		})
 		if err := cmp.Or(registrationErr, context.Cause(ctx), targets.flushTargets()); err != nil {
 			return err
@@ -49,6 +57,26 @@ func (a *Agent) registerAbandonedHolders(ctx context.Context, r *repository.Repo
 		}
 	}
 	return nil
+}
+
+// visitUndatedHolders visits the holders whose rows chain has written after kept, and before their table became a subject table.
+// They have no holder row. A change does not say whether it is an insertion, so the cluster may have the same subject.
+func visitUndatedHolders(ctx context.Context, b *archive.Backup, chain archive.Chain, kept txn.Seal, visit func([]holder.Target) error) error {
+	last, err := readLastIntactIncrement(chain)
+	if err != nil {
+		return err
+	}
+	c, err := loadChainCatalog(ctx, b, chain, last)
+	if err != nil || len(c.generationStarts) == 0 {
+		return err
+	}
+	return visitChangesAfter(ctx, chain, kept, func(change archive.Row) error {
+		start := c.generationStarts[change.Key.GetRelation()]
+		if change.Position.Era >= start.era || len(change.Row) == 0 || kept.Covers(change.Position) {
+			return nil
+		}
+		return visit([]holder.Target{newZeroTarget(start.source, holder.Subject{Table: holder.Table(start.source.Table), Key: string(change.Key.PartitionValue())})})
+	})
 }
 
 // endChain appends an increment with reason, so that a writer which has checked the ledger before the new epoch cannot append its

@@ -20,6 +20,12 @@ type columnID struct {
 	field int
 }
 
+// generationStart says that a table has become source in era, with the rows that it had.
+type generationStart struct {
+	source catalog.HolderSource
+	era    txn.Era
+}
+
 // chainCatalog is the catalog at the end of a chain, with the eras that matter to the owners of its changes.
 type chainCatalog struct {
 	*catalog.Catalog
@@ -27,6 +33,8 @@ type chainCatalog struct {
 	declaredEras map[catalog.TableIdentity]txn.Era
 	// recordingEras holds the era since which each table records holders. That is 0 if it did before the chain.
 	recordingEras map[catalog.TableIdentity]txn.Era
+	// generationStarts is keyed by the relation that the table had then.
+	generationStarts map[txn.RelationID]generationStart
 	// columnEras holds the era that has added each column. That is 0 if it precedes the chain.
 	columnEras map[columnID]txn.Era
 	// damage is the error of the file at which the chain has ended early, or nil.
@@ -38,6 +46,7 @@ func loadChainCatalog(ctx context.Context, b *archive.Backup, chain archive.Chai
 	rows, _, err := b.ReadCatalog(catalog.RelationID)
 	c := &chainCatalog{
 		declaredEras: map[catalog.TableIdentity]txn.Era{}, recordingEras: map[catalog.TableIdentity]txn.Era{}, columnEras: map[columnID]txn.Era{},
+		generationStarts: map[txn.RelationID]generationStart{},
 	}
 	// store has the changes of era, which c lacks.
 	store, era := newCatalogStore(rows), txn.Era(0)
@@ -81,7 +90,9 @@ func (c *chainCatalog) enterEra(store *workspace.Buffer, era txn.Era) error {
 		if _, exists := c.recordingEras[identity]; !next.RecordsHolders(t) {
 			delete(c.recordingEras, identity)
 		} else if !exists {
-			c.recordingEras[identity] = era
+			if c.recordingEras[identity] = era; era != 0 && t.HolderGeneration != 0 {
+				c.generationStarts[t.ID] = generationStart{next.GetHolderSource(t), era}
+			}
 		}
 	}
 	c.Catalog = next

@@ -34,6 +34,15 @@ func (c backupCluster) waitUntilBackupsLack(canaries ...string) {
 	waitUntil(c.t, fmt.Sprintf("no backup can decrypt %q", canaries), func() bool { return scanForCanaries(c.t, c.getBackupPath(), canaries...) == nil })
 }
 
+// replaceBySuccessor destroys c once the backup "main" has the last commit of its writer, and returns a cluster that has taken that over.
+func (c backupCluster) replaceBySuccessor(settings devcluster.Settings, restoreFlags ...string) backupCluster {
+	c.waitUntilRestorable(c.writer.readCommitTime())
+	c.destroy()
+	successor := startContinuousCluster(c.t, settings)
+	successor.runCommand(append([]string{"restore", "main", "--take-over"}, restoreFlags...)...)
+	return successor
+}
+
 const (
 	createLateKeyTables = `
 		CREATE TABLE people_%[1]s (home region, id bigint, PRIMARY KEY (home, id));
@@ -219,11 +228,8 @@ func TestSuccessorReachesTheChangesThatPrecedeItsSubjectKey(t *testing.T) {
 	c.writer.query(fmt.Sprintf(createLateKeyTables+"; ALTER TABLE people_a ADD name personal.text; INSERT INTO people_a VALUES ('eu', 1), ('eu', 2)", "a", "person_id bigint,"))
 	c.runCommand("backup", "--name", "main", "--continuous")
 	c.writer.query("INSERT INTO cards_a VALUES ('eu', 7, 'canary-card', NULL, 1), ('eu', 8, 'kept-card', NULL, 2)")
-	c.waitUntilRestorable(c.writer.readCommitTime())
-	c.destroy()
 
-	c = startContinuousCluster(t, settings)
-	c.runCommand("restore", "main", "--take-over")
+	c = c.replaceBySuccessor(settings)
 	c.writer.query(fmt.Sprintf(declareLateKey, "a"))
 	c.eraseAfterRewrite("people_a", 99)
 	c.requireBackedUp("main", "canary-card")
@@ -255,11 +261,8 @@ func TestSuccessorReachesTheChangesThatPrecedeAnAbandonedSubjectKey(t *testing.T
 	} {
 		c.writer.query(statement)
 	}
-	c.waitUntilRestorable(c.writer.readCommitTime())
-	c.destroy()
 
-	c = startContinuousCluster(t, settings)
-	c.runCommand("restore", "main", "--until", restoredTime, "--take-over")
+	c = c.replaceBySuccessor(settings, "--until", restoredTime)
 	c.eraseAfterRewrite("guests", 1)
 	c.requireBackedUp("main", "canary-card")
 	c.eraseAfterRewrite("people", 1)
@@ -286,11 +289,8 @@ func TestSuccessorFollowsAnAbandonedSubjectKeyOfAReplacingTable(t *testing.T) {
 	} {
 		c.writer.query(statement)
 	}
-	c.waitUntilRestorable(c.writer.readCommitTime())
-	c.destroy()
 
-	c = startContinuousCluster(t, settings)
-	c.runCommand("restore", "main", "--until", restoredTime, "--take-over")
+	c = c.replaceBySuccessor(settings, "--until", restoredTime)
 	c.eraseAfterRewrite("people", 99)
 	c.requireBackedUp("main", "canary-card")
 	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 1, 'both')")

@@ -83,11 +83,8 @@ func TestSuccessorAsksAboutAHolderThatPrecedesItsSubjectTable(t *testing.T) {
 	c.writer.query(fmt.Sprintf(addRiderName, "a"))
 	c.writer.query("UPDATE riders_a SET name = 'canary-' || id WHERE home = 'eu'")
 	c.writer.query(fmt.Sprintf(deleteFirstRider, "a"))
-	c.waitUntilRestorable(c.writer.readCommitTime())
-	c.destroy()
 
-	c = startContinuousCluster(t, settings)
-	c.runCommand("restore", "main", "--take-over")
+	c = c.replaceBySuccessor(settings)
 	c.writer.query("DELETE FROM riders_a WHERE home = 'eu'")
 	c.writer.query("INSERT INTO riders_a VALUES ('eu', 1, 'Bob'), ('eu', 2, 'Carol'), ('eu', 3, 'Dave')")
 	c.writer.requireCode("55000", "CALL domicile.erase('riders_a', 'eu', 1)")
@@ -97,4 +94,32 @@ func TestSuccessorAsksAboutAHolderThatPrecedesItsSubjectTable(t *testing.T) {
 	c.writer.query("CALL domicile.erase_reused_key('riders_a', 'eu', 2, 'both')")
 	c.waitUntilBackupsLack("canary-2")
 	c.requireBackedUp("main", "canary-1")
+}
+
+func TestSuccessorAsksAboutAnAbandonedHolderThatPrecedesItsSubjectTable(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
+	c := startContinuousCluster(t, settings)
+	c.writer.query(fmt.Sprintf(createUndatedRiders, "a"))
+	c.runCommand("backup", "--name", "main", "--continuous")
+	c.writer.query("INSERT INTO riders_a VALUES ('eu', 3)")
+	restoredTime := c.writer.readCommitTime()
+	c.writer.query("INSERT INTO riders_a VALUES ('eu', 4), ('eu', 5)")
+	c.writer.query(fmt.Sprintf(addRiderName, "a"))
+	c.writer.query("UPDATE riders_a SET name = 'canary-' || id WHERE home = 'eu'")
+	c.writer.query("TRUNCATE riders_a")
+	c.writer.query("INSERT INTO riders_a VALUES ('eu', 7)")
+
+	c = c.replaceBySuccessor(settings, "--until", restoredTime)
+	c.writer.query(fmt.Sprintf(addRiderName, "a"))
+	c.writer.query("INSERT INTO riders_a VALUES ('eu', 4, 'Bob'), ('eu', 6, 'Carol')")
+	c.writer.requireCode("55000", "CALL domicile.erase('riders_a', 'eu', 4)")
+	c.writer.query("CALL domicile.erase_reused_key('riders_a', 'eu', 4, 'current')")
+	// Each of these keys has had one holder.
+	for _, id := range []string{"1", "3", "5", "6"} {
+		c.writer.query("CALL domicile.erase('riders_a', 'eu', " + id + ")")
+	}
+	c.waitUntilBackupsLack("canary-1", "canary-3", "canary-5")
+	c.requireBackedUp("main", "canary-2")
+	c.requireBackedUp("main", "canary-4")
 }
