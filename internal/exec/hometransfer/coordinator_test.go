@@ -16,6 +16,8 @@ import (
 
 const eu, us, world = txn.Home(0), txn.Home(1), txn.Home(2)
 
+const initialNodeCount = 2 * placement.ZonesPerRegion
+
 // testCoordinator is the coordinator of one of two regions, which has stopped at a gap in the other's log.
 type testCoordinator struct {
 	*Endpoint
@@ -37,7 +39,7 @@ func newTestCoordinator(t *testing.T, region txn.Home, handler slog.Handler) *te
 func (c *testCoordinator) advance(duration time.Duration, fillSurvey func(responder txn.Home, reply *survey)) {
 	for end := c.now.Add(duration); c.now < end; c.now = c.now.Add(surveyInterval) {
 		c.Tick(c.now, true)
-		for node := range txn.NodeID(c.Topology.GetNodeCount()) {
+		for node := range txn.NodeID(initialNodeCount) {
 			reply := &survey{requestedAt: c.now}
 			for range c.homeCount {
 				reply.homes = append(reply.homes, homeSurvey{frontier: txn.Seal{Time: c.now}, links: newLinks(c.homeCount)})
@@ -68,4 +70,22 @@ func TestCopyBehindAPendingTransactionIsReportedAsBlocked(t *testing.T) {
 	advance(time.Second, 0)
 	require.False(t, e.IsBlocked())
 	require.Contains(t, output.String(), "copying the rows of homes")
+}
+
+// Only the initial nodes answer surveys.
+func TestCopyAwaitsNoAddedSetWithoutBuckets(t *testing.T) {
+	for _, hasBuckets := range []bool{false, true} {
+		var output bytes.Buffer
+		e := newTestCoordinator(t, eu, slog.NewTextHandler(&output, nil))
+		e.Topology.SetZoneSize(eu, 2)
+		maps := placement.NewBucketMaps(e.Topology)
+		if hasBuckets {
+			maps = maps.ApplyStep(e.Self, 1, placement.MapStep{Phase: placement.Copying, Target: placement.NewModuloOwners(2)})
+		}
+		e.GetBucketMaps = func() *placement.BucketMaps { return maps }
+		e.advance(claimLifetime, func(txn.Home, *survey) {})
+		require.NotContains(t, output.String(), "copying the rows of homes")
+		e.advance(claimLifetime, func(txn.Home, *survey) {})
+		require.Equal(t, !hasBuckets, bytes.Contains(output.Bytes(), []byte("copying the rows of homes")))
+	}
 }

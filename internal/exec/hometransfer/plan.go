@@ -19,6 +19,8 @@ const (
 	maxAdvancingLag = 5 * time.Second
 	// minZoneCount is the number of zones that must join a round, so that it survives the loss of one.
 	minZoneCount = 2
+	// bootstrapTimeout outlasts the claimLifetime during which a restarted node answers no survey.
+	bootstrapTimeout = claimLifetime + 5*time.Second
 )
 
 // groupSurvey merges the surveys of several nodes. In homes, frontier is the highest one.
@@ -63,7 +65,7 @@ func (e *Endpoint) surveyOwnRegion(now txn.Time, isEligible func(*survey) bool) 
 	var nodes []txn.NodeID
 	zoneCount := 0
 	for zone := range placement.ZonesPerRegion {
-		members := e.Topology.ListZoneNodes(e.region, zone)
+		members := slices.DeleteFunc(slices.Clone(e.Topology.ListZoneNodes(e.region, zone)), func(node txn.NodeID) bool { return e.mayAwaitBootstrap(now, node) })
 		if e.mergeSurveys(now, members) != nil && !slices.ContainsFunc(members, func(node txn.NodeID) bool { return !isEligible(e.coordinator.surveys[node]) }) {
 			nodes, zoneCount = append(nodes, members...), zoneCount+1
 		}
@@ -72,6 +74,17 @@ func (e *Endpoint) surveyOwnRegion(now txn.Time, isEligible func(*survey) bool) 
 		return nil
 	}
 	return e.mergeSurveys(now, nodes)
+}
+
+// mayAwaitBootstrap reports whether node, of this region, has no rows and has never answered. The nodes of an added replica set get their
+// first checkpoint only after the copy, so that must not wait for them.
+func (e *Endpoint) mayAwaitBootstrap(now txn.Time, node txn.NodeID) bool {
+	index := e.Topology.GetLocation(node).Index
+	if index == 0 || e.coordinator.surveys[node] != nil || !now.HasElapsed(e.coordinator.startedAt, bootstrapTimeout) {
+		return false
+	}
+	state := e.GetBucketMaps().GetState(e.region)
+	return !state.Owners.HasSet(index) && !state.Origin.HasSet(index) && !state.Target.HasSet(index)
 }
 
 // selectPlan returns nil if no zone can supply an awaited home yet. It prefers one round for all of them.
