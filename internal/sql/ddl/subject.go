@@ -1,9 +1,11 @@
 package ddl
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
+	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -93,7 +95,8 @@ func (b *tableBuilder) assignSubject() error {
 // the drop of its subject: see reassignSubjects.
 func (b *tableBuilder) checkDumpedWithoutSubject() error {
 	t := b.table
-	if isLoadingDump, err := b.ctx.IsLoadingDump(); err != nil {
+	// A replay lacks the settings if its dry run saw a subject, which a concurrent change has removed.
+	if isLoadingDump, err := b.ctx.IsLoadingDump(); err != nil && !errors.Is(err, kv.ErrStaleGuess) {
 		return err
 	} else if isLoadingDump && t.HasPrimaryKey() && len(t.GetKeyColumns()) > 1 {
 		searchPath, err := b.ctx.ReadSetting([]value.Value{value.NewText("search_path")})
