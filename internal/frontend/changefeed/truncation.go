@@ -112,8 +112,19 @@ func (d *decoder) addReferencingTables(truncated []*relation, previousForeign ma
 // mayBeTruncatedBy reports whether a slot of region with nextRelationID may send a truncation of r: for its own rows, or through
 // addReferencingTables for a table whose truncation it has yet to send.
 func (d *decoder) mayBeTruncatedBy(region txn.Home, nextRelationID txn.RelationID, r *relation) bool {
+	isSent := func(home txn.Home) bool {
+		return home == region || home == d.stream.service.getWorld() && SendsWorld(region)
+	}
+	// The foreign keys of a truncation may have been dropped since.
+	if r.LastTruncation != nil {
+		for home, relationID := range r.LastTruncation.ParentHomes {
+			if (home == txn.Global || isSent(home)) && relationID >= nextRelationID {
+				return true
+			}
+		}
+	}
 	for tables, i := []*catalog.Table{r.Table}, 0; i < len(tables); i++ {
-		if t := tables[i]; t.Kind == catalog.HomedByColumn || t.Home == region || t.Home == d.stream.service.getWorld() && SendsWorld(region) {
+		if t := tables[i]; t.Kind == catalog.HomedByColumn || isSent(t.Home) {
 			return true
 		}
 		for _, key := range tables[i].ForeignKeys {

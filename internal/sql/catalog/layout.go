@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"maps"
+
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -31,15 +33,40 @@ func (s *PublicationSet) listOperations(t *Table) (published []PublishedOperatio
 type Truncation struct {
 	EncodedLayout    []byte
 	RestartsIdentity bool `json:",omitempty"`
+	// ParentHomes has the homes of the tables that it referenced while this or an earlier statement truncated both, each with the
+	// Catalog.GetSlotRelationID before the last such statement. The key txn.Global stands for all homes.
+	ParentHomes map[txn.Home]txn.RelationID `json:",omitempty"`
+}
+
+// CollectParentHomes returns the Truncation.ParentHomes of t, once a statement truncates the tables truncated, which are of c.
+func (c *Catalog) CollectParentHomes(t *Table, truncated []*Table) map[txn.Home]txn.RelationID {
+	homes := map[txn.Home]txn.RelationID{}
+	if t.LastTruncation != nil {
+		maps.Copy(homes, t.LastTruncation.ParentHomes)
+	}
+	for reached, i := []*Table{t}, 0; i < len(reached); i++ {
+		for _, key := range reached[i].ForeignKeys {
+			parent := c.GetTable(key.Parent)
+			if parent.Kind == Global || !ContainsTable(truncated, parent.ID) || ContainsTable(reached, parent.ID) {
+				continue
+			}
+			home := parent.Home
+			if reached = append(reached, parent); parent.Kind == HomedByColumn {
+				home = txn.Global
+			}
+			homes[home] = c.GetSlotRelationID()
+		}
+	}
+	return homes
 }
 
 // DescribeTruncation returns the LastTruncation of t, a table of c that is being truncated.
-func (c *Catalog) DescribeTruncation(t *Table, restartsIdentity bool) *Truncation {
+func (c *Catalog) DescribeTruncation(t *Table, restartsIdentity bool, parentHomes map[txn.Home]txn.RelationID) *Truncation {
 	published := c.GetPublications().listOperations(t)
 	if c.ClusterVersion < 5 || t.Kind == Global || published == nil {
 		return nil
 	}
-	return &Truncation{EncodedLayout: Layout{t, published}.encode(), RestartsIdentity: restartsIdentity}
+	return &Truncation{EncodedLayout: Layout{t, published}.encode(), RestartsIdentity: restartsIdentity, ParentHomes: parentHomes}
 }
 
 // DecodeLayout returns that of the statement.

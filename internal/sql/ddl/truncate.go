@@ -28,6 +28,7 @@ func (e *execution) truncateTables(statement *pg_query.TruncateStmt) error {
 			e.change.RecordGenerationTruncation(e.Catalog, t, e.ctx.Now)
 		}
 	}
+	before := e.Catalog
 	for _, listed := range tables {
 		t := e.Catalog.GetTable(listed.ID).Publish()
 		t.DroppedPersonalCount, t.TrackedDropCount, t.KeylessID = 0, 0, 0
@@ -40,7 +41,7 @@ func (e *execution) truncateTables(statement *pg_query.TruncateStmt) error {
 				e.change.PutSequence(&restarted)
 			}
 		}
-		t.LastTruncation = e.Catalog.DescribeTruncation(t, statement.RestartSeqs)
+		t.LastTruncation = e.Catalog.DescribeTruncation(t, statement.RestartSeqs, before.CollectParentHomes(before.GetTable(listed.ID), tables))
 		if err := e.saveChange(); err != nil {
 			return err
 		}

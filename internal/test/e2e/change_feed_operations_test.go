@@ -128,6 +128,25 @@ func TestTruncationOfOnlyAReferencingTableAwaitsNoOtherHome(t *testing.T) {
 	require.NoError(t, c.consumeUntil(consumer, func() bool { return len(consumer.Replica.ListRows("notes", "id")) == 1 }))
 }
 
+func TestNewSlotAwaitsATruncationWhoseForeignKeyWasDropped(t *testing.T) {
+	t.Parallel()
+	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu", "us"}})
+	c.query(`CREATE TABLE campaigns (id int PRIMARY KEY); CREATE TABLE coupons (id int PRIMARY KEY, campaign_id int REFERENCES campaigns) WITH (home = 'us');
+		CREATE PUBLICATION shared FOR TABLE campaigns, coupons; DROP TABLE accounts`)
+	c.createSlot("lagging")
+	c.query(`TRUNCATE campaigns CASCADE`)
+	c.query(`ALTER TABLE coupons DROP CONSTRAINT coupons_campaign_id_fkey`)
+	c.query(`TRUNCATE coupons`)
+	us := c.withZone("us-a")
+	us.continueSession(c.client)
+	us.createSlot("late")
+	us.query(`INSERT INTO coupons VALUES (1)`)
+	consumer := newFeedConsumer(&feedreplica.Replica{}, "late", "shared")
+	us.requireHeldBack(consumer, 0)
+	c.query(`SELECT pg_drop_replication_slot('lagging')`)
+	require.NoError(t, us.consumeUntil(consumer, func() bool { return len(consumer.Replica.ListRows("coupons", "id")) == 1 }))
+}
+
 func TestSlotOmitsTheChangesBetweenATruncationAndADrop(t *testing.T) {
 	t.Parallel()
 	s := startSubscription(t, `CREATE TABLE staging (id int, code int PRIMARY KEY); CREATE TABLE fares (id int PRIMARY KEY)`, "")
