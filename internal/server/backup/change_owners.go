@@ -65,7 +65,8 @@ func (r *rebinding) addOwnersAt(v *archivedValue, key txn.Key, position txn.Posi
 	var tables []holder.Table
 	isComplete = true
 	for _, key := range keys {
-		identity := r.catalog.GetTable(key.GetRelation()).GetIdentity()
+		t := r.catalog.GetTable(key.GetRelation())
+		identity := t.GetIdentity()
 		owner := rowcipher.Owner{Subject: holder.Subject{Table: holder.Table(identity), Key: string(key.PartitionValue())}, Position: position}
 		if tables = append(tables, owner.Table); slices.Contains(v.Subjects, owner.Subject) {
 			continue
@@ -78,7 +79,9 @@ func (r *rebinding) addOwnersAt(v *archivedValue, key txn.Key, position txn.Posi
 		} else if !slices.Contains(v.Owners, owner) {
 			v.Owners, r.ownerTables[identity] = append(v.Owners, owner), true
 		}
-		if stored == nil {
+		if len(t.GetKeyColumns()) > 1 && r.catalog.GetHolderSource(t).Table != identity {
+			continue // key is only a prefix in t, and keys also has that of its subject
+		} else if stored == nil {
 			isComplete = false
 		} else if err := r.noteUnrecordedHolder(key, owner); err != nil {
 			return false, err

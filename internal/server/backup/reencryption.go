@@ -53,6 +53,8 @@ type reencryption struct {
 	missing  []catalog.MissingLink
 	source   ownerSource
 	captures []*declarationCapture
+	// connectedTables holds, by the declaration of one of missing, the tables that a later, captured one has connected to its child.
+	connectedTables map[catalog.Declaration][]catalog.TableIdentity
 	// keyring serves the rows of current.
 	keyring *repository.Keyring
 	// graph has those of missing whose column the backup has.
@@ -88,7 +90,8 @@ func newReencryption(b *archive.Backup, repo *repository.Repository, region txn.
 	c := links.backupCatalog
 	r := &reencryption{
 		region: region, current: current, missing: links.missing, source: source, graph: newLinkGraph(c),
-		identities: map[txn.RelationID]catalog.TableIdentity{}, isRewritten: map[txn.RelationID]bool{}, finder: b.NewRowFinder(current.Segments),
+		connectedTables: map[catalog.Declaration][]catalog.TableIdentity{},
+		identities:      map[txn.RelationID]catalog.TableIdentity{}, isRewritten: map[txn.RelationID]bool{}, finder: b.NewRowFinder(current.Segments),
 	}
 	r.writer = &rewriter{b.NewRewrite(current), b, repo, repo.FindBackup(b.ID), r.bindRows}
 	r.keyring = repo.NewKeyring(r.writer.ledgerEntry)
@@ -137,10 +140,23 @@ func (r *reencryption) isRelevant(declared catalog.Declaration) bool {
 		slices.ContainsFunc(r.missing, func(link catalog.MissingLink) bool { return sharesOwnerColumn(link.DroppedLink, declared.DroppedLink) })
 }
 
+func (r *reencryption) addConnectedTables(capture *declarationCapture) {
+	for _, captured := range capture.declarations {
+		isAbove := map[catalog.TableIdentity]bool{}
+		markAncestors(isAbove, capture.catalog.ListFollowedLinks(), captured.Parent)
+		for _, link := range r.missing {
+			if declared := link.GetDeclaration(); isAbove[link.Child] && hasDeclaration(capture.catalog, declared) && capture.catalog.ClusterVersion >= 5 {
+				r.connectedTables[declared] = append(r.connectedTables[declared], captured.Child)
+			}
+		}
+	}
+}
+
 func (r *reencryption) run(ctx context.Context) error {
 	for _, capture := range r.source.awaitCaptures(ctx) {
 		if slices.ContainsFunc(capture.declarations, r.isRelevant) {
 			r.captures = append(r.captures, capture)
+			r.addConnectedTables(capture)
 		}
 	}
 	var replaced []archive.Segment

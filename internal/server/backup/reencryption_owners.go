@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -19,8 +20,16 @@ func (r *reencryption) addOwners(found *archive.Row, previous []holder.Target, l
 			return nil, err
 		}
 	}
-	targets, err := r.joinTargets(found, previous, evidence.targets, live.catalog)
-	if declaredAt := r.findUncapturedDeclaration(targets); err == nil && (declaredAt != 0 || !r.isDecided(previous, targets, evidence)) {
+	paths, err := r.followBackupColumns(found, previous, live.catalog)
+	if err != nil {
+		return nil, err
+	}
+	isDecided := func(targets []holder.Target) bool {
+		return r.isDecided(previous, targets, evidence) &&
+			!slices.ContainsFunc(paths.openLinks, func(link catalog.DroppedLink) bool { return !slices.Contains(evidence.links, link) })
+	}
+	targets, err := r.joinTargets(paths.subjectKeys, previous, evidence.targets, live.catalog)
+	if declaredAt := r.findUncapturedDeclaration(previous, targets); err == nil && (declaredAt != 0 || !isDecided(targets)) {
 		var liveEvidence ownerEvidence
 		if err := r.addEvidence(&liveEvidence, found, live.catalog, nil, live.getRow); err != nil {
 			return nil, err
@@ -33,9 +42,9 @@ func (r *reencryption) addOwners(found *archive.Row, previous []holder.Target, l
 		evidence = ownerEvidence{
 			append(evidence.targets, liveEvidence.targets...), append(evidence.links, liveEvidence.links...), append(evidence.completeLinks, liveEvidence.completeLinks...),
 		}
-		targets, err = r.joinTargets(found, previous, evidence.targets, live.catalog)
+		targets, err = r.joinTargets(paths.subjectKeys, previous, evidence.targets, live.catalog)
 	}
-	if err == nil && !r.isDecided(previous, targets, evidence) {
+	if err == nil && !isDecided(targets) {
 		err = r.newUnknownOwnerError(found)
 	}
 	// A continuous backup also restores the times after a row has passed to another owner, whose values the former one must not erase.
@@ -84,10 +93,13 @@ func (r *reencryption) addEvidence(evidence *ownerEvidence, found *archive.Row, 
 }
 
 // findUncapturedDeclaration returns the earliest time at which an owner link from one of targets was declared without a capture, or 0.
-func (r *reencryption) findUncapturedDeclaration(targets []holder.Target) (earliest txn.Time) {
+func (r *reencryption) findUncapturedDeclaration(previous, targets []holder.Target) (earliest txn.Time) {
 	for _, link := range r.missing {
 		declared := link.GetDeclaration()
 		isCaptured := slices.ContainsFunc(r.captures, func(capture *declarationCapture) bool { return slices.Contains(capture.declarations, declared) })
+		// A link applies to a row only since the declaration that connects the row to its child.
+		isCaptured = isCaptured || !containsTable(previous, link.Child) &&
+			slices.ContainsFunc(r.connectedTables[declared], func(identity catalog.TableIdentity) bool { return containsTable(targets, identity) })
 		if isCaptured || link.OwnerField < 0 || declared.DeclaredAt == 0 || slices.Contains(r.current.AddedLinks, declared) {
 			continue
 		}
@@ -121,9 +133,49 @@ func (r *reencryption) buildLiveKey(found *archive.Row, c *catalog.Catalog) txn.
 	return nil
 }
 
-// joinTargets returns previous, the further targets that the backup's columns give found, and liveTargets.
-func (r *reencryption) joinTargets(found *archive.Row, previous, liveTargets []holder.Target, live *catalog.Catalog) ([]holder.Target, error) {
-	subjectKeys, err := r.graph.followLinks(found.Key, prependRow(found, r.findRow))
+// backupPaths is what the backup's columns say about the owners of a row.
+type backupPaths struct {
+	subjectKeys []txn.Key
+	// openLinks holds the new links for which they name no owner of one that an earlier rewrite has added.
+	openLinks []catalog.DroppedLink
+}
+
+// followBackupColumns starts at found, and at each of previous that an earlier rewrite has taken from the cluster's rows.
+func (r *reencryption) followBackupColumns(found *archive.Row, previous []holder.Target, live *catalog.Catalog) (paths backupPaths, err error) {
+	if paths.subjectKeys, err = r.graph.followLinks(found.Key, prependRow(found, r.findRow)); err != nil || live.ClusterVersion < 5 {
+		return paths, err
+	}
+	hasKey := func(key txn.Key) bool {
+		return slices.ContainsFunc(paths.subjectKeys, func(other txn.Key) bool { return bytes.Equal(key, other) })
+	}
+	for _, target := range previous {
+		tables := []catalog.TableIdentity{catalog.TableIdentity(target.Table)}
+		if t := r.graph.catalog.FindTableByIdentity(tables[0]); t != nil {
+			start := append(txn.NewKey(r.region, t.ID), target.Holder.Key...)
+			if hasKey(start) {
+				continue
+			}
+			keys, err := r.graph.followLinks(start, r.findRow)
+			if err != nil {
+				return paths, err
+			}
+			for _, key := range keys {
+				if tables = append(tables, r.identities[key.GetRelation()]); !hasKey(key) {
+					paths.subjectKeys = append(paths.subjectKeys, key)
+				}
+			}
+		}
+		for _, link := range r.missing {
+			if slices.Contains(tables, link.Child) && !slices.Contains(tables, link.Parent) && !r.wasDecided(link, previous) {
+				paths.openLinks = append(paths.openLinks, link.DroppedLink)
+			}
+		}
+	}
+	return paths, nil
+}
+
+// joinTargets returns previous, the further targets of subjectKeys, which are keys of the backup, and liveTargets.
+func (r *reencryption) joinTargets(subjectKeys []txn.Key, previous, liveTargets []holder.Target, live *catalog.Catalog) (_ []holder.Target, err error) {
 	targets := slices.Clone(previous)
 	for i := 0; i < len(subjectKeys) && err == nil; i++ {
 		subject := holder.Subject{Table: holder.Table(r.identities[subjectKeys[i].GetRelation()]), Key: string(subjectKeys[i].PartitionValue())}
@@ -155,13 +207,17 @@ func appendMissingTargets(targets, added []holder.Target) []holder.Target {
 // isDecided reports whether each late link from targets, which extend previous, leads to an owner or is known to name none.
 func (r *reencryption) isDecided(previous, targets []holder.Target, evidence ownerEvidence) bool {
 	for _, link := range r.missing {
-		wasAdded := slices.ContainsFunc(r.current.AddedLinks, func(added catalog.Declaration) bool { return sharesOwnerColumn(added.DroppedLink, link.DroppedLink) })
-		wasDecided := link.IsResumed || wasAdded && containsTable(previous, link.Child)
-		if containsTable(targets, link.Child) && !containsTable(targets, link.Parent) && !wasDecided && !slices.Contains(evidence.links, link.DroppedLink) {
+		if containsTable(targets, link.Child) && !containsTable(targets, link.Parent) && !r.wasDecided(link, previous) && !slices.Contains(evidence.links, link.DroppedLink) {
 			return false
 		}
 	}
 	return true
+}
+
+// wasDecided reports whether previous, the targets of a row, already reflect the column of link.
+func (r *reencryption) wasDecided(link catalog.MissingLink, previous []holder.Target) bool {
+	wasAdded := slices.ContainsFunc(r.current.AddedLinks, func(added catalog.Declaration) bool { return sharesOwnerColumn(added.DroppedLink, link.DroppedLink) })
+	return link.IsResumed || wasAdded && containsTable(previous, link.Child)
 }
 
 func containsTable(targets []holder.Target, identity catalog.TableIdentity) bool {

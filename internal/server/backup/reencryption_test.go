@@ -188,3 +188,51 @@ func TestReencryptionFindsTheOwnerOfAReplacedSubjectKeyInEverySchedule(t *testin
 		b.requireRestored("riders-2", "cards-12")
 	}
 }
+
+const (
+	declareAccountOwner = "ALTER TABLE accounts ADD CONSTRAINT accounts_data_subject FOREIGN KEY (home, rider_id) REFERENCES riders"
+	declareCardAccount  = "ALTER TABLE cards ADD CONSTRAINT cards_data_subject FOREIGN KEY (home, account_id) REFERENCES accounts"
+)
+
+// backUpAccounts gives rider N account N, and that card 10 + N. It declares no subject key.
+func backUpAccounts(t *testing.T) (*testDatabase, testBackup) {
+	d := newTestDatabase(t, "CREATE TABLE riders (home region, id bigint, name personal.text, PRIMARY KEY (home, id))",
+		"CREATE TABLE accounts (home region, id bigint, rider_id bigint, PRIMARY KEY (home, id))",
+		"CREATE TABLE cards (home region, id bigint, account_id bigint, token personal.text, PRIMARY KEY (home, id))",
+		"INSERT INTO riders VALUES ('eu', 1, 'a'), ('eu', 2, 'a'); INSERT INTO accounts VALUES ('eu', 1, 1), ('eu', 2, 2)",
+		"INSERT INTO cards VALUES ('eu', 11, 1, 'a'), ('eu', 12, 2, 'a')")
+	b := d.writeBackup()
+	require.NoError(t, d.loadCatalog().RaiseClusterVersion(d.store, 5))
+	return d, b
+}
+
+func TestReencryptionFollowsALinkFromAnOwnerThatAnEarlierOneHasAdded(t *testing.T) {
+	t.Parallel()
+	// The backup lacks account 3.
+	for _, accountID := range []string{"1", "3"} {
+		d, b := backUpAccounts(t)
+		d.executeScripts("INSERT INTO accounts VALUES ('eu', 3, 1)", "UPDATE cards SET account_id = "+accountID+" WHERE id = 12")
+		d.captureDeclaration(declareCardAccount)
+		require.NoError(t, b.addLateLinks(t.Context(), d, b.openRepository()))
+		d.captures = nil
+		d.executeScripts("UPDATE cards SET token = 'b' WHERE id = 12")
+		d.captureDeclaration(declareAccountOwner)
+		if err := b.addLateLinks(t.Context(), d, b.openRepository()); accountID == "3" {
+			require.ErrorContains(t, err, "delete the backup")
+		} else {
+			require.NoError(t, err)
+			b.eraseSubject(d, "riders", 1)
+			b.requireRestored("riders-2")
+		}
+	}
+}
+
+func TestReencryptionNeedsNoCaptureOfALinkThatReachedNoValue(t *testing.T) {
+	t.Parallel()
+	d, b := backUpAccounts(t)
+	d.executeScripts(declareAccountOwner, "UPDATE cards SET token = 'b' WHERE id = 11")
+	d.captureDeclaration(declareCardAccount)
+	require.NoError(t, b.addLateLinks(t.Context(), d, b.openRepository()))
+	b.eraseSubject(d, "riders", 1)
+	b.requireRestored("riders-2", "cards-12")
+}

@@ -88,6 +88,12 @@ func TestErasureReachesTheChangesThatPrecedeASubjectKey(t *testing.T) {
 			"INSERT INTO people_%[1]s SELECT home, person_id FROM cards_%[1]s WHERE home = 'eu'",
 			declareLateKey,
 		}},
+		{"nested", "person_id bigint, trip_id bigint DEFAULT 1,", "NULL|NULL;kept|NULL", []string{
+			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, 1), ('eu', 8, 'kept', NULL, 2)",
+			"CREATE TABLE trips_%[1]s (home region, person_id bigint, id bigint, PRIMARY KEY (home, person_id, id), FOREIGN KEY (home, person_id) REFERENCES people_%[1]s)",
+			"INSERT INTO trips_%[1]s VALUES ('eu', 1, 1), ('eu', 2, 1)",
+			"ALTER TABLE cards_%[1]s ADD CONSTRAINT cards_%[1]s_data_subject FOREIGN KEY (home, person_id, trip_id) REFERENCES trips_%[1]s",
+		}},
 		{"deleted", "person_id bigint,", "NULL|NULL;kept|NULL", []string{
 			"INSERT INTO cards_%[1]s VALUES ('eu', 7, 'canary-%[1]s', NULL, NULL), ('eu', 8, 'kept', NULL, 2)",
 			"UPDATE cards_%[1]s SET person_id = 1 WHERE id = 7",
