@@ -64,7 +64,7 @@ SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 't
   therefore has no homes and no personal columns. `pg_get_functiondef` returns the original statement, with its
   personal types, and `EXPLAIN` names the personal columns that a statement uses.
 - Every role sees every object, in `information_schema` too. The role `domicile` owns all of them.
-- Defaults, checks, index expressions and views are shown as written, without PostgreSQL's added casts and parentheses.
+- Checks, index expressions and views are shown as written, without PostgreSQL's added casts and parentheses. So is a default, apart from its outermost constant, operator or keyword.
 - `pg_proc` lists your routines and only some built-in functions, and `pg_type` has no row types. `pg_attribute` has no rows for system or
   dropped columns. As in PostgreSQL, a column keeps its number, and that of a dropped one is not reused.
 - The OID of a table is a hash, so it does not show the order of creation. `TRUNCATE` changes it, and renaming a constraint changes its own.

@@ -21,15 +21,10 @@ func (w *writeCoordinator) awaitGlobalMemory(t *transaction, attempt *writeAttem
 	}
 	g := w.gateway
 	growthBytes, writesTable := measureGlobalTableWrites(&attempt.guess)
-	attempt.globalGrowthBytes = int64(max(growthBytes, 0))
-	// A write that ends between these two reads counts twice, and never not at all.
-	pendingBytes := int(g.pendingGlobalBytes.Add(attempt.globalGrowthBytes))
-	newest := cmp.Or(g.Executor.GetGlobalSnapshot(g.getNewestEra()), attempt.guess.era.global)
-	if maxBytes := g.Executor.GetMaxGlobalRowBytes(); growthBytes > 0 && newest.GetRowBytes()+pendingBytes > maxBytes {
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the global tables, which every node holds in memory, would exceed %d MiB", maxBytes>>20).
-			WithHint("Delete rows, move a table out of schema global, or raise memory_mib.")
-	}
 	w.releaseSlot()
+	if err := w.reserveGlobalMemory(attempt, growthBytes); err != nil {
+		return err
+	}
 	// Writes to the tables must not use up the history that a REVOKE needs during a cut.
 	return w.poll(func() bool { return !g.Executor.IsGlobalHistoryFull(!writesTable) }, func(waited time.Duration) error {
 		if waited < globalHistoryTimeout && !g.isAnyHomeUnreachable() {
@@ -37,6 +32,32 @@ func (w *writeCoordinator) awaitGlobalMemory(t *transaction, attempt *writeAttem
 		}
 		return sqlerr.New(sqlerr.OutOfMemory, "the earlier versions of global rows that are kept for a lagging or unreachable region have reached their bound").
 			WithHint("Retry once all regions have caught up, or raise memory_mib.")
+	})
+}
+
+// reserveGlobalMemory returns 54000 if growthBytes exceed the limit of the global tables. Another session's write counts twice from its
+// execution until its reply, so an attempt that only the reservations keep from fitting waits for those.
+func (w *writeCoordinator) reserveGlobalMemory(attempt *writeAttempt, growthBytes int) error {
+	if growthBytes <= 0 {
+		return nil
+	}
+	g, freeBytes := w.gateway, 0
+	maxBytes := g.Executor.GetMaxGlobalRowBytes()
+	tryReserve := func() bool {
+		pendingBytes := int(g.pendingGlobalBytes.Add(int64(growthBytes)))
+		if freeBytes = maxBytes - cmp.Or(g.Executor.GetGlobalSnapshot(g.getNewestEra()), attempt.guess.era.global).GetRowBytes(); pendingBytes <= freeBytes {
+			attempt.globalGrowthBytes = int64(growthBytes)
+			return true
+		}
+		g.pendingGlobalBytes.Add(-int64(growthBytes))
+		return false
+	}
+	return w.poll(tryReserve, func(time.Duration) error {
+		if growthBytes <= freeBytes {
+			return nil
+		}
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the global tables, which every node holds in memory, would exceed %d MiB", maxBytes>>20).
+			WithHint("Delete rows, move a table out of schema global, or raise memory_mib.")
 	})
 }
 

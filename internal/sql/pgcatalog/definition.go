@@ -165,7 +165,10 @@ func hasDefault(column catalog.Column) bool { return column.Default != "" && col
 
 // formatDefault returns the default of column. As in PostgreSQL, a string literal is shown with its type.
 func (s *snapshot) formatDefault(column catalog.Column) string {
-	expression := getResult(parser.ParseTree("SELECT " + column.Default)).GetSelectStmt().TargetList[0].GetResTarget().Val
+	if s.dump == nil && s.version.ClusterVersion >= 5 {
+		column.Default = s.normalizeDefault(column)
+	}
+	expression := parseDefault(column)
 	literal, typ := expression.GetAConst().GetSval(), getVisibleType(column.Type.RemoveModifier())
 	switch {
 	case expression.GetAConst().GetBoolval() != nil && !s.version.IsBeforeVersion4:
@@ -184,6 +187,40 @@ func (s *snapshot) formatDefault(column catalog.Column) string {
 		return column.Default + "::bpchar"
 	}
 	return column.Default + "::" + s.formatType(typ)
+}
+
+func parseDefault(column catalog.Column) *pg_query.Node {
+	return getResult(parser.ParseTree("SELECT " + column.Default)).GetSelectStmt().TargetList[0].GetResTarget().Val
+}
+
+// normalizeDefault returns an equivalent of the default of column in the spelling of PostgreSQL, from which ORMs tell constants from
+// expressions. It omits a cast of a constant to the type of column.
+func (s *snapshot) normalizeDefault(column catalog.Column) string {
+	expression, typ := parseDefault(column), column.Type.GetBase().RemoveModifier()
+	constant := expression.GetAConst()
+	if cast := expression.GetTypeCast(); cast != nil {
+		if target, err := ResolveType(s.catalog, cast.TypeName, true); err == nil && target == typ {
+			constant = cast.Arg.GetAConst()
+		}
+	}
+	switch {
+	case expression.GetSqlvalueFunction() != nil:
+		return strings.ToUpper(column.Default)
+	case expression.GetAExpr().GetKind() == pg_query.A_Expr_Kind_AEXPR_OP:
+		return parenthesize(column.Default)
+	case constant.GetSval() != nil:
+		return "'" + strings.ReplaceAll(constant.GetSval().Sval, "'", "''") + "'"
+	case constant.GetBoolval() != nil && typ.Kind == value.Bool:
+		return strconv.FormatBool(constant.GetBoolval().Boolval)
+	case constant.GetIval() != nil && typ.Kind.IsNumber():
+		return strconv.Itoa(int(constant.GetIval().Ival))
+	case constant.GetFval() != nil && typ.Kind.IsNumber():
+		if number := constant.GetFval().Fval; number[0] != '.' {
+			return number
+		}
+		return "0" + constant.GetFval().Fval
+	}
+	return column.Default
 }
 
 // isValidInColumnDefinition reports whether CREATE TABLE takes all of text as a default. SET DEFAULT accepts more operators.

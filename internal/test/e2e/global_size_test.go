@@ -2,8 +2,11 @@ package e2e
 
 import (
 	"fmt"
+	"strconv"
 	"sync"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
@@ -45,4 +48,24 @@ func TestConcurrentWritesShareTheLimitOfGlobalTables(t *testing.T) {
 	}
 	writers.Wait()
 	c.requireRows("t", "SELECT count(*) BETWEEN 124 AND 134 FROM global.documents")
+}
+
+func TestExecutedGlobalWriteCountsOnceTowardTheLimit(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: 512}})
+	c, writer := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-a")
+	c.query("CREATE TABLE global.documents (id int PRIMARY KEY, body text)")
+	c.query("INSERT INTO global.documents SELECT -id, repeat('x', 1000000) FROM generate_series(1, 40) id")
+	writerError := make(chan error, 1)
+	go func() {
+		_, err := writer.tryQuery("INSERT INTO global.documents SELECT id, repeat('x', 1000000) FROM generate_series(1, 55) id")
+		writerError <- err
+	}()
+	// These writes overlap every phase of the large one. All rows fit, unless that one counts twice.
+	rowCount := 95
+	for ; len(writerError) == 0; rowCount++ {
+		c.query(fmt.Sprintf("INSERT INTO global.documents VALUES (%d, 'small')", rowCount))
+	}
+	require.NoError(t, <-writerError)
+	c.requireRows(strconv.Itoa(rowCount), "SELECT count(*) FROM global.documents")
 }

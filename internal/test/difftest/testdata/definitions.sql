@@ -97,3 +97,7 @@ INSERT INTO d_bills VALUES (1, 'open')
 ! ALTER TABLE d_bills ALTER status TYPE d_status USING status::d_status
 ALTER TABLE d_bills ALTER previous TYPE d_status USING previous::d_status
 INSERT INTO d_bills VALUES (1, 'open') ON CONFLICT (rider_id) WHERE status = 'open' AND previous IS NULL DO NOTHING
+
+-- A default has the spelling from which ORMs tell constants from expressions.
+CREATE TABLE spelled_defaults (a timestamptz DEFAULT current_timestamp, b date DEFAULT current_date, c text DEFAULT 'a'::text || 'b'::text, d int DEFAULT 0::int, e bool DEFAULT false::boolean, f numeric DEFAULT 1.5::numeric, g numeric DEFAULT .5, h text DEFAULT E'it\'s', i date DEFAULT date '2020-01-01', j interval DEFAULT interval '1 day', k text DEFAULT 'x'::text)
+SELECT column_name::text, column_default::text FROM information_schema.columns WHERE table_name = 'spelled_defaults'
