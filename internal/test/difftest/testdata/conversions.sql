@@ -115,16 +115,16 @@ INSERT INTO timed_permits VALUES (1, NULL, '{now}', localtimestamp)
 ! UPDATE timed_permits SET note = 'used'
 
 -- A check and an index keep the implicit casts between numbers when a column changes its type.
-CREATE TABLE refunds (id int PRIMARY KEY, ratio float8 CHECK (ratio <= 0.1), third float8 CHECK (third / 3 * 3 = third), half float8 CHECK (half / -2 < 0), cents numeric, parts int, CHECK (cents / parts > 0 AND cents BETWEEN 0 AND 100))
-CREATE UNIQUE INDEX ON refunds ((cents / 2)) WHERE coalesce(half, 1) / 2 > 0
-INSERT INTO refunds VALUES (1, 0.1, 1, 1, 2, 4), (2, 0.1, 1, 1, 3, 4)
-ALTER TABLE refunds ALTER ratio TYPE numeric, ALTER third TYPE numeric, ALTER half TYPE int, ALTER cents TYPE bigint
-INSERT INTO refunds VALUES (3, 0.10000000000000000001, 1, 1, 4, 8), (4, 0, 1, 1, 5, 8)
-! INSERT INTO refunds VALUES (5, 0, 1, 1, 5, 8)
-! INSERT INTO refunds VALUES (5, 0.11, 1, 1, 6, 8)
-! INSERT INTO refunds VALUES (5, 0, 1, 1, 101, 8)
-ALTER TABLE refunds ALTER parts TYPE smallint, ALTER cents TYPE int
-INSERT INTO refunds VALUES (5, 0, 1, 1, 6, 8); SELECT * FROM refunds
+CREATE TABLE rebates (id int PRIMARY KEY, ratio float8 CHECK (ratio <= 0.1), third float8 CHECK (third / 3 * 3 = third), half float8 CHECK (half / -2 < 0), cents numeric, parts int, CHECK (cents / parts > 0 AND cents BETWEEN 0 AND 100))
+CREATE UNIQUE INDEX ON rebates ((cents / 2)) WHERE coalesce(half, 1) / 2 > 0
+INSERT INTO rebates VALUES (1, 0.1, 1, 1, 2, 4), (2, 0.1, 1, 1, 3, 4)
+ALTER TABLE rebates ALTER ratio TYPE numeric, ALTER third TYPE numeric, ALTER half TYPE int, ALTER cents TYPE bigint
+INSERT INTO rebates VALUES (3, 0.10000000000000000001, 1, 1, 4, 8), (4, 0, 1, 1, 5, 8)
+! INSERT INTO rebates VALUES (5, 0, 1, 1, 5, 8)
+! INSERT INTO rebates VALUES (5, 0.11, 1, 1, 6, 8)
+! INSERT INTO rebates VALUES (5, 0, 1, 1, 101, 8)
+ALTER TABLE rebates ALTER parts TYPE smallint, ALTER cents TYPE int
+INSERT INTO rebates VALUES (5, 0, 1, 1, 6, 8); SELECT * FROM rebates
 
 -- The casts are those from before the statement, which converts both operands.
 CREATE TABLE splits (id int PRIMARY KEY, total numeric, parts numeric CHECK (total / parts > 0), low float8, high float8 CHECK (low < high), amount int CHECK (amount / 2.0 <= 0.5))
