@@ -9,6 +9,7 @@ var testCases = []testCase{
 	{"F1487", salvageErasedRowForImport, oneRegion, deterministic, `^the column loses NOT NULL$`},
 	{"F1685", removeWrittenTableFromPublication, oneRegion, deterministic, `^the slot omits the update`},
 	{"F1320", addPrimaryKeyWithHome, nil, deterministic, `^the consumer has \[1\]$`},
+	{"F1943", dumpWithQueuedCall, oneRegion, deterministic, `^the dump lacks the call$`},
 	{"F938", copyRowThatVersion3Validated, oneRegion, deterministic, `^23514`},
 
 	// Residency and erasure.
@@ -25,7 +26,6 @@ var testCases = []testCase{
 	{"F940", createRoutineBeforeItsTable, nil, deterministic, `^the literal crossed a border$`},
 	{"F1885", repeatMemberOfStoredDocument, nil, deterministic, `^us reads the personal value$`},
 	{"F1551", repeatValueAfterADump, nil, deterministic, `^us reads the personal value$`},
-	{"F1553", countSessionsBehindAStar, nil, deterministic, `^an unused column crossed a border$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
 	{"F060", lookUpErasedValueInOldSnapshot, nil, race, `^40001`},
@@ -49,7 +49,6 @@ var testCases = []testCase{
 	{"F1688", connectToListOfHostsInCut, oneRegion, race, `^55R01`},
 	{"F1883", findStandbyInCut, oneRegion, race, `^the isolated node is the only standby$`},
 	{"F1903", copyHotValueFromAbroad, distantRegions, race, `^57014|^40003`},
-	{"F1888", claimJobsWithAdvisoryLocks, oneRegion, race, `^57014`},
 	{"F1613", writeAboveIndexEntryInDoubt, twoRegions, race, `^55P03`},
 	newPackageCase("F1632"),
 	{"F1560", killGatewayAfterAnnouncement, threeRegions, race, `^55R01`},

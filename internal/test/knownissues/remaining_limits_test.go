@@ -1,7 +1,6 @@
 package knownissues
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
 	"strings"
@@ -40,17 +39,6 @@ func repeatValueAfterADump(c *cluster) string {
 		_, err := s.trySQL("INSERT INTO public.seeded_riders VALUES (1, '" + word + "', '" + word + "')")
 		return err
 	}, word, "SELECT label FROM seeded_riders")
-}
-
-func countSessionsBehindAStar(c *cluster) string {
-	const applicationName = "unread-application-name"
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE session_samples (home region, id int, PRIMARY KEY (home, id))", "SET application_name = '"+applicationName+"'")
-	s.runSQL("INSERT INTO session_samples SELECT 'us', 1 WHERE EXISTS (SELECT * FROM pg_stat_activity)")
-	if pollCondition(10*time.Second, func() bool { return c.containsText(c.CaptureDirectory(), applicationName) }) {
-		return "an unused column crossed a border"
-	}
-	return ""
 }
 
 func requestStatusOfSpare(c *cluster) string {
@@ -131,26 +119,4 @@ func copyHotValueFromAbroad(c *cluster) string {
 	isDone.Store(true)
 	writer.Wait()
 	return describeError(err)
-}
-
-func claimJobsWithAdvisoryLocks(c *cluster) string {
-	c.openSession("eu").runSQL(`CREATE TABLE jobs (id int PRIMARY KEY, run_count int DEFAULT 0); INSERT INTO jobs SELECT generate_series(1, 8000);
-		CREATE FUNCTION claim_job() RETURNS void LANGUAGE plpgsql AS $$ DECLARE job_id int; BEGIN
-			SELECT id INTO job_id FROM jobs WHERE run_count = 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;
-			PERFORM pg_advisory_xact_lock(job_id); UPDATE jobs SET run_count = 1 WHERE id = job_id; END $$`)
-	var workers sync.WaitGroup
-	var violation atomic.Pointer[string]
-	deadline := time.Now().Add(20 * time.Second)
-	for _, zone := range []string{"eu-a", "eu-b", "eu-c", "eu-a", "eu-b", "eu-c"} {
-		s := c.openSessionWithTimeout(zone, 5*time.Second)
-		workers.Go(func() {
-			for violation.Load() == nil && time.Now().Before(deadline) {
-				if _, err := s.trySQL("BEGIN", "SELECT claim_job()", "COMMIT"); getServerError(err).Code == "57014" {
-					violation.Store(new(describeError(err)))
-				}
-			}
-		})
-	}
-	workers.Wait()
-	return *cmp.Or(violation.Load(), new(""))
 }
