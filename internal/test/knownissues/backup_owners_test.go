@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
@@ -20,6 +21,9 @@ func eraseFormerOwnerOfPartlyReplacedRow(c *cluster) string {
 	}
 	return ""
 }
+
+// version2Region has only settings that bd2cc5f knows.
+var version2Region = &devcluster.Settings{Regions: []string{"eu"}, PurgeDeadline: purgeDeadline}
 
 func eraseKeyThatVersion2Reused(c *cluster) string {
 	c.applyToNodes(c.Wipe, "eu")
