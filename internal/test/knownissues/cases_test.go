@@ -3,7 +3,8 @@ package knownissues
 // testCases is in the order of docs/known-issues.md: worst first.
 var testCases = []testCase{
 	// Lost data and wrong answers.
-	{"F1825", eraseSuccessorOfUnregisteredOwner, oneRegion, deterministic, `^the backup has lost the value of an earlier holder$`},
+	{"F1981", eraseFormerOwnerOfPartlyReplacedRow, oneRegion, deterministic, `^the backup has lost a live value$`},
+	{"F1962", eraseKeyThatVersion2Reused, version2Region, deterministic, `^the backup has lost the value of an earlier holder$`},
 	{"F427", recoverAfterManyLostDraws, oneRegion, deterministic, `^the sequence repeats a value$`},
 	{"F1605", salvageRegionThatMissedSetval, threeRegions, deterministic, `^the sequence would draw`},
 	{"F1487", salvageErasedRowForImport, oneRegion, deterministic, `^the column loses NOT NULL$`},
@@ -23,6 +24,7 @@ var testCases = []testCase{
 	{"F100", restartIsolatedNodeAfterErasure, twoNodesPerZone, race, `^an erased value remains on eu-a`},
 	{"F058", eraseSourceOfCopyBehindAnotherNode, twoRegionsWithTwoNodesPerZone, race, `^an erased value remains on eu-a`},
 	{"F055", eraseOwnerBetweenBackupAndDeclaration, oneRegion, deterministic, `^an erased value remains in the backup$`},
+	{"F1965", eraseOwnerOfRekeyedRow, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F940", createRoutineBeforeItsTable, nil, deterministic, `^the literal crossed a border$`},
 	{"F1885", repeatMemberOfStoredDocument, nil, deterministic, `^us reads the personal value$`},
 	{"F1551", repeatValueAfterADump, nil, deterministic, `^us reads the personal value$`},
