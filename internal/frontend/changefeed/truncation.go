@@ -173,7 +173,7 @@ func (d *decoder) findLaggingSlot(ctx context.Context) (string, error) {
 		var shared []*relation
 		for _, r := range d.relations {
 			isShared := home == service.Home && slice.Count > 1 || home != service.Home && d.point.NextRelationID != 0 && d.mayBeTruncatedBy(home, 0, r)
-			if isShared && r.isReplaced() && len(r.operations) > 0 {
+			if isShared && r.isReplaced() && (len(r.operations) > 0 || r.truncated != nil) {
 				shared = append(shared, r)
 			}
 		}

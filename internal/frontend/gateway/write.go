@@ -209,8 +209,9 @@ func (w *writeCoordinator) finishWrite(t *transaction, recordCalls []*sql.Call, 
 	if err != nil && outcome.Status == shard.StatusCommitted {
 		return nil, newLostResultsError(outcome, "the transaction committed, but its results cannot be decoded")
 	}
-	if err != nil && t.isInteractive && !sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded) && !sql.IsClaimError(err) && !sqlerr.HasCode(err, sqlerr.ForeignKeyViolation) {
-		// The client saw the statement succeed. Only a deferred foreign key can still fail.
+	isRefusedCommit := t.isStaged && len(results) == len(t.bound) && sqlerr.HasCode(err, sqlerr.ObjectNotInPrerequisiteState)
+	if err != nil && t.isInteractive && !isRefusedCommit && !sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded) && !sql.IsClaimError(err) && !sqlerr.HasCode(err, sqlerr.ForeignKeyViolation) {
+		// The client saw the statement succeed. Only a deferred foreign key or eval.RowChanges.CommitError can still fail.
 		return nil, newConflictError()
 	}
 	var values shard.PersonalIndex

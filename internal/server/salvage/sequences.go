@@ -39,22 +39,11 @@ func (e *exporter) addSequenceValue(s *script, sequence *catalog.Sequence) error
 		lastValue, isCalled, _ = sql.FindLastValue(sequence, e.topology.GetRegions(), readRow, e.listOwnerExtremes(sequence)...) // it reads the same rows
 		e.report.addProblem("The counter of sequence %s may be outdated, so it may repeat values that its own column does not hold.", name)
 	}
-	var extremes []int64
-	columns, bounded := e.listKeyColumns(sequence), *sequence
-	for _, key := range columns {
-		column := &key.table.Columns[key.ordinal]
-		summary, typeMax := e.getSummary(column), int64(math.MaxInt64)>>(64-8*column.Type.GetSize())
-		extremes, bounded.Min, bounded.Max = append(extremes, summary.minimum, summary.maximum), max(bounded.Min, -typeMax-1), min(bounded.Max, typeMax)
-	}
-	if keys := newKeyHistogram(&bounded, lastValue, isCalled); slices.ContainsFunc(extremes, keys.isPastCounter) {
-		err = errors.Join(err, e.visitKeys(columns, keys.addKey))
-		if key, exists := keys.findGap(); exists {
-			lastValue, isCalled = key, true
-			e.report.addProblem("Sequence %s continues after %d, a value of its column, since a setval may be among the lost commits.", name, key)
-		}
-		if key, exists := keys.findLastKey(); exists && (key != lastValue || !isCalled) {
-			e.report.addProblem("The column of sequence %s holds %d, which is past its counter. If a setval is among the lost commits, repeat it.", name, key)
-		}
+	if key, exists, scanErr := e.findSkippedKey(sequence, lastValue, isCalled); scanErr != nil {
+		return scanErr
+	} else if exists {
+		lastValue, isCalled = key, true
+		e.report.addProblem("Sequence %s continues after %d, a value of its column, since a setval may be among the lost commits.", name, key)
 	}
 	if isCalled {
 		s.addStatement("SELECT setval(%s, %d)", parser.QuoteString(name), lastValue)
@@ -62,6 +51,47 @@ func (e *exporter) addSequenceValue(s *script, sequence *catalog.Sequence) error
 		s.addStatement("SELECT setval(%s, %d, false)", parser.QuoteString(name), lastValue)
 	}
 	return err
+}
+
+// findSkippedKey returns the key after which no region soon draws another, unless that holds for the counter. It reports a further one.
+func (e *exporter) findSkippedKey(sequence *catalog.Sequence, lastValue int64, isCalled bool) (key int64, exists bool, _ error) {
+	// created is the sequence in the new cluster, within the types of its columns.
+	columns, created, regions := e.listKeyColumns(sequence), *sequence, e.topology.GetRegions()
+	created.First, created.RangeLength, created.HomeOwnsEarlierValues = sequence.Start, sequence.ChooseRangeLength(regions.Count()), true
+	var extremes []int64
+	for _, listed := range columns {
+		column := &listed.table.Columns[listed.ordinal]
+		summary, typeMax := e.getSummary(column), int64(math.MaxInt64)>>(64-8*column.Type.GetSize())
+		extremes, created.Min, created.Max = append(extremes, summary.minimum, summary.maximum), max(created.Min, -typeMax-1), min(created.Max, typeMax)
+	}
+	for hasMoved := true; hasMoved && slices.ContainsFunc(extremes, newKeyHistogram(&created, lastValue, isCalled).isPastCounter); {
+		var histograms []*keyHistogram
+		for region := range regions.All() {
+			if next, hasNext := created.FindValue(region, regions.Count(), lastValue, map[bool]int64{true: 1}[isCalled], 0); hasNext {
+				histograms = append(histograms, newKeyHistogram(&created, next, false))
+			}
+		}
+		err := e.visitKeys(columns, func(visited int64) {
+			for _, keys := range histograms {
+				keys.addKey(visited)
+			}
+		})
+		if hasMoved = false; err != nil {
+			return 0, false, err
+		}
+		for _, keys := range histograms {
+			if last, hasGap := keys.findGap(); hasGap && newKeyHistogram(&created, lastValue, isCalled).isPastCounter(last) {
+				lastValue, isCalled, exists, hasMoved = last, true, true, true
+			}
+		}
+		for _, keys := range histograms {
+			if last, hasKey := keys.findLastKey(); hasKey && !hasMoved {
+				e.report.addProblem("The column of sequence %s holds %d, which is past its counter. If a setval is among the lost commits, repeat it.",
+					formatQualifiedName(sequence.Schema, sequence.Name), last)
+			}
+		}
+	}
+	return lastValue, exists, nil
 }
 
 type keyColumn struct {

@@ -150,15 +150,16 @@ func (w *tableWriter) writeRow(found mergedRow, values []value.Value, hasParents
 		}
 	}
 	length, isReadable := measureRecord(fields), w.isReadableByPsql(fields)
-	needsExemption := !isReadable && nullColumns != nil
+	// domicile import refuses that NULL, and runs after the rows that reference this one.
+	cannotBeImported := !isReadable && (nullColumns != nil || len(w.catalog.ListErasedTables(w.table.Definition)) > 1)
 	switch {
 	case !hasParents:
 		w.listRow(values, "", problemOrphan)
 		return w.orphans.writeRecord(fields)
-	case needsExemption && length <= maxInsertionBytes:
+	case cannotBeImported && length <= maxInsertionBytes:
 		w.writeInsertion(bufferedRow{values, fields})
 		return nil
-	case (needsExemption || length > value.MaxSize) && w.isReadableByPsql(nil):
+	case (cannotBeImported || length > value.MaxSize) && w.isReadableByPsql(nil):
 		return w.writeBinaryRow(bufferedRow{values, fields})
 	case !isReadable:
 		for _, name := range nullColumns {

@@ -31,6 +31,8 @@ type RowChanges struct {
 	ListsAdds bool
 	// StagedCatalog is the one that the transaction commits, if it has a staged change.
 	StagedCatalog *catalog.Catalog
+	// CommitError is a refusal that depends on StagedCatalog. It fails the commit, since the client may have the result of its statement.
+	CommitError error
 }
 
 // ListsTable reports whether l takes the changes of a statement that runs under definitions to the table id. A change feed would send
@@ -82,12 +84,15 @@ func (l *RowChanges) rollBack(savepoint RowChanges) {
 
 // MayNeedOrder reports whether the commit must call WriteRowChanges.
 func (l *RowChanges) MayNeedOrder() bool {
-	return l.needsOrder || len(l.revertedRows) > 0 || l.ListsAdds && len(l.changes) > 0
+	return l.CommitError != nil || l.needsOrder || len(l.revertedRows) > 0 || l.ListsAdds && len(l.changes) > 0
 }
 
 // WriteRowChanges ends a transaction. Its writes do not count toward MaxWrittenBytes.
 func (c *Context) WriteRowChanges() error {
 	list, store := c.RowChanges, c.Store
+	if list.CommitError != nil {
+		return list.CommitError
+	}
 	isRedefined := list.ListsAdds && c.Catalog.CompareStatements(list.changes)
 	if !list.needsOrder && len(list.revertedRows) == 0 && !isRedefined {
 		return nil

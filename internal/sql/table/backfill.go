@@ -167,10 +167,8 @@ func (c *Completion) completeRow(ctx *eval.Context, current image) (err error) {
 			return err
 		}
 		// It decides by the publications of the commit, which only a homed record knows.
-		if staged := ctx.RowChanges.StagedCatalog; staged != nil {
-			if err := staged.CheckRowMove(t.Definition, current.Key, copied.Key, ctx.GetWorld()); err != nil {
-				return err
-			}
+		if list := &ctx.RowChanges; list.StagedCatalog != nil && list.CommitError == nil {
+			list.CommitError = list.StagedCatalog.CheckRowMove(t.Definition, current.Key, copied.Key, ctx.GetWorld())
 		}
 		return ctx.Catalog.CheckRowMove(t.Definition, current.Key, copied.Key, ctx.GetWorld())
 	}

@@ -128,6 +128,20 @@ func TestTruncationOfOnlyAReferencingTableAwaitsNoOtherHome(t *testing.T) {
 	require.NoError(t, c.consumeUntil(consumer, func() bool { return len(consumer.Replica.ListRows("notes", "id")) == 1 }))
 }
 
+func TestSlotAwaitsTheTruncationOfATableThatIsThenUnpublished(t *testing.T) {
+	t.Parallel()
+	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu", "us"}})
+	c.query(`CREATE PUBLICATION shared FOR TABLE accounts`)
+	c.createSlot("lagging")
+	us := c.withZone("us-a")
+	us.createSlot("current")
+	us.query(`TRUNCATE accounts; INSERT INTO accounts VALUES ('us', 1, NULL, 0); ALTER PUBLICATION shared DROP TABLE accounts`)
+	consumer := newFeedConsumer(&feedreplica.Replica{}, "current", "shared")
+	us.requireHeldBack(consumer, 1)
+	c.query(`SELECT pg_drop_replication_slot('lagging')`)
+	require.NoError(t, us.consumeUntil(consumer, func() bool { return len(consumer.Replica.ListRows("accounts", "id")) == 1 }))
+}
+
 func TestNewSlotAwaitsATruncationWhoseForeignKeyWasDropped(t *testing.T) {
 	t.Parallel()
 	c := startFeedCluster(t, devcluster.Settings{Regions: []string{"eu", "us"}})

@@ -140,6 +140,10 @@ func TestAddedPrimaryKeyMovesNoRowToASlotThatCannotSendIt(t *testing.T) {
 	c.requireCode("55000", `DELETE FROM cards WHERE id = 1; ALTER TABLE cards ADD PRIMARY KEY (home, id)`)
 	const publishAll, omitTruncation = `ALTER PUBLICATION homed SET (publish = 'insert, update, delete, truncate');`, `ALTER PUBLICATION homed SET (publish = 'insert, update, delete');`
 	c.requireCode("55000", publishAll+`ALTER TABLE cards ADD PRIMARY KEY (home, id); INSERT INTO cards VALUES ('eu', 3);`+omitTruncation)
+	for _, request := range []string{`BEGIN`, publishAll, `ALTER TABLE cards ADD PRIMARY KEY (home, id)`, `INSERT INTO cards VALUES ('eu', 3)`, omitTruncation} {
+		c.query(request)
+	}
+	c.requireCode("55000", `COMMIT`)
 	c.query(`CREATE TABLE tokens (id int); ALTER PUBLICATION homed ADD TABLE tokens; INSERT INTO tokens VALUES (1)`)
 	c.query(publishAll + `TRUNCATE tokens;` + omitTruncation + `ALTER TABLE tokens ADD PRIMARY KEY (id); INSERT INTO tokens VALUES (2)`)
 	c.query(publishAll + `ALTER TABLE cards ADD PRIMARY KEY (home, id)`)

@@ -163,6 +163,10 @@ func TestSalvageImportsAnErasedRowIntoTheSchemaOfAnotherRegion(t *testing.T) {
 	// This row exceeds the limit of a statement's text.
 	c.query(`INSERT INTO riders VALUES ('us', 3, 'Grace Hopper', NULL, repeat('x', 9000000) || E'\n\\.\n')`)
 	c.query("CALL domicile.erase('riders', 'us', 3)")
+	// The child needs its parent before load.sql ends. The keys of trips start at the range of the second region.
+	c.query(`CREATE TABLE drivers (home region, id int, note text, PRIMARY KEY (home, id));
+		CREATE TABLE trips (home region, driver_id int, id bigserial, PRIMARY KEY (home, driver_id, id), FOREIGN KEY (home, driver_id) REFERENCES drivers)`)
+	c.query(`INSERT INTO drivers VALUES ('us', 1, E'\n\\.\n'); INSERT INTO trips VALUES ('us', 1, 1), ('us', 1, 1000000001), ('us', 1, 1000000002)`)
 	reader := connect(t, cluster, "eu")
 	reader.continueSession(c)
 	reader.requireRows("2", "SELECT count(*) FROM riders")
@@ -175,6 +179,8 @@ func TestSalvageImportsAnErasedRowIntoTheSchemaOfAnotherRegion(t *testing.T) {
 	require.NotContains(t, eu.runScript(target, "us", "post-data.sql"), "ERROR")
 	c = connect(t, target, "us")
 	c.requireRows("1|t|first line\n\\.\r\n\nit's :last", "SELECT id, name IS NULL, note FROM riders WHERE home = 'us' AND copy = note")
+	c.requireRows("3", "SELECT count(*) FROM trips WHERE home = 'us'")
+	c.requireRows("t", "SELECT nextval('trips_id_seq') > 1000000002")
 	c.requireRows("t|9000004", "SELECT name IS NULL, length(copy) FROM riders WHERE home = 'us' AND id = 3")
 	c.requireCode("23502", "INSERT INTO riders VALUES ('us', 2, NULL, NULL)")
 }
