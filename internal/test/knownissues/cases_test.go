@@ -7,9 +7,8 @@ var testCases = []testCase{
 	{"F1962", eraseKeyThatVersion2Reused, version2Region, deterministic, `^the backup has lost the value of an earlier holder$`},
 	{"F427", recoverAfterManyLostDraws, oneRegion, deterministic, `^the sequence repeats a value$`},
 	{"F1605", salvageRegionThatMissedSetval, threeRegions, deterministic, `^the sequence would draw`},
-	{"F1487", salvageErasedRowForImport, oneRegion, deterministic, `^the column loses NOT NULL$`},
-	{"F1685", removeWrittenTableFromPublication, oneRegion, deterministic, `^the slot omits the update`},
-	{"F1320", addPrimaryKeyWithHome, nil, deterministic, `^the consumer has \[1\]$`},
+	{"F1487", salvageOrphanOfTableWithTwoLinks, oneRegion, deterministic, `^the row is an orphan$`},
+	{"F1993", updateKeysDuringCopy, oneRegion, deterministic, `^the consumer has \d+ rows too many$`},
 	{"F1943", dumpWithQueuedCall, oneRegion, deterministic, `^the dump lacks the call$`},
 	{"F938", copyRowThatVersion3Validated, oneRegion, deterministic, `^23514`},
 
@@ -48,6 +47,7 @@ var testCases = []testCase{
 	{"F1575", cutOffFirstRegionBesideSyncSlot, twoRegions, deterministic, `^the consumer has \[\]$`},
 	{"F1689", synchronizeBesideAnUnconfirmedTruncation, twoRegions, deterministic, `^55P03`},
 	{"F936", truncateBesideAnUnreadSlot, nil, deterministic, `^the consumer has \[\]$`},
+	{"F1946", killGatewayOfTemporarySlot, oneRegion, deterministic, `^the slot remains$`},
 	{"F1688", connectToListOfHostsInCut, oneRegion, race, `^55R01`},
 	{"F1883", findStandbyInCut, oneRegion, race, `^the isolated node is the only standby$`},
 	{"F1903", copyHotValueFromAbroad, distantRegions, race, `^57014|^40003`},
@@ -65,7 +65,7 @@ var testCases = []testCase{
 	{"F084", replayLargeInsert, lowMemoryRegion, race, `^the replica used \d+ MiB`},
 
 	// False errors and misleading reports.
-	{"F1842", salvageLargeRowWithEnumArray, oneRegion, deterministic, `^eu/load.sql stops with an error$`},
+	{"F1842", salvageRowWithTwoLargePersonalValues, oneRegion, deterministic, `^eu/load.sql stops with an error$`},
 	{"F889", upsertReferenceThroughReadingTrigger, nil, deterministic, `^42501.*a reference cannot be stored`},
 	{"F1364", restoreDumpInParallel, oneRegion, deterministic, `cannot truncate`},
 	{"F1413", createTriggerFunctionForSharedColumn, nil, deterministic, `^42501`},

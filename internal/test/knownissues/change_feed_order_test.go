@@ -84,18 +84,6 @@ func (c *cluster) readPeakMemoryMiB(selector string) int {
 	return peakKiB >> 10
 }
 
-func removeWrittenTableFromPublication(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE feed_seats (id int PRIMARY KEY, number int); CREATE TABLE feed_rows (id int PRIMARY KEY); CREATE PUBLICATION feed_seats FOR TABLE feed_seats, feed_rows")
-	s.runSQL("SELECT pg_create_logical_replication_slot('feed_seats', 'pgoutput')")
-	s.runSQL("INSERT INTO feed_seats VALUES (1, 1)")
-	s.runSQL("UPDATE feed_seats SET number = 2; INSERT INTO feed_rows VALUES (1); ALTER PUBLICATION feed_seats DROP TABLE feed_seats")
-	if c.countUpdates("feed_seats") == 0 {
-		return "the slot omits the update of a table that was published at its time"
-	}
-	return ""
-}
-
 func synchronizeBesideAnUnconfirmedTruncation(c *cluster) string {
 	s, connection := c.openSession("eu"), c.openReplication()
 	defer func() { _ = connection.Close(context.Background()) }()
@@ -104,4 +92,42 @@ func synchronizeBesideAnUnconfirmedTruncation(c *cluster) string {
 	s.runSQL("TRUNCATE scratch")
 	require.NoError(c.t, connection.Exec(c.t.Context(), "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").Close())
 	return describeError(connection.Exec(c.t.Context(), "CREATE_REPLICATION_SLOT synced LOGICAL pgoutput USE_SNAPSHOT").Close())
+}
+
+// The five steps of the copy exceed the sockets' buffers, and the consumer stops after the first.
+func updateKeysDuringCopy(c *cluster) string {
+	const rowCount = 4000
+	s := c.openSession("eu")
+	s.runSQL("CREATE TABLE feed_events (id int PRIMARY KEY, body text); CREATE PUBLICATION feed_events FOR TABLE feed_events WITH (publish = 'insert', copy_data)")
+	for first := 0; first < rowCount; first += 500 {
+		s.runSQL(fmt.Sprintf("INSERT INTO feed_events SELECT %d + id, repeat('x', 10000) FROM generate_series(1, 500) id", first))
+	}
+	s.runSQL("SELECT pg_create_logical_replication_slot('feed_events', 'pgoutput')")
+	ctx, cancel := context.WithTimeout(c.t.Context(), setupTimeout)
+	defer cancel()
+	connection := c.openReplication()
+	defer func() { _ = connection.Close(ctx) }()
+	consumer := feedreplica.Consumer{Replica: &feedreplica.Replica{}, Slot: "feed_events", Publication: "feed_events", Canary: "personal value", IsConfirming: true}
+	isUpdated := false
+	require.NoError(c.t, consumer.StreamUntil(ctx, connection, func() bool {
+		if !isUpdated && consumer.TransactionCount > 0 {
+			s.runSQL("UPDATE feed_events SET id = id + 1000000 WHERE id % 10 = 0")
+			isUpdated = true
+		}
+		return s.runSQL("SELECT copy_pending FROM pg_replication_slots") == "f"
+	}))
+	if count := len(consumer.Replica.ListRows("feed_events", "id")); count != rowCount {
+		return fmt.Sprintf("the consumer has %d rows too many", count-rowCount)
+	}
+	return ""
+}
+
+func killGatewayOfTemporarySlot(c *cluster) string {
+	c.openSession("eu-a").runSQL("SELECT pg_create_logical_replication_slot('feed_temporary', 'pgoutput', true)")
+	c.applyToNodes(c.Kill, "eu-a")
+	s := c.openSession("eu-b")
+	if !pollCondition(10*time.Second, func() bool { return s.runSQL("SELECT count(*) FROM pg_replication_slots") == "0" }) {
+		return "the slot remains"
+	}
+	return ""
 }

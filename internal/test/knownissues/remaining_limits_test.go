@@ -17,13 +17,13 @@ import (
 
 func salvageRegionThatMissedSetval(c *cluster) string {
 	eu, us := c.openSession("eu"), c.openSession("us")
-	eu.runSQL("CREATE TABLE products (home region, id serial, PRIMARY KEY (home, id))", "INSERT INTO products SELECT 'eu', id FROM generate_series(1, 100) id")
+	eu.runSQL("CREATE TABLE products (home region, id serial, PRIMARY KEY (home, id))", "INSERT INTO products SELECT 'eu', id FROM generate_series(70001, 70100) id")
 	us.continueSession(eu)
 	c.isolateNodes("eu")
-	us.runSQL("SELECT setval('products_id_seq', 100)")
+	us.runSQL("SELECT setval('products_id_seq', 70100)")
 	c.applyToNodes(c.Kill, "eu", "us", "br")
 	report, _ := c.salvageRegion()
-	if strings.Contains(report, "holds 100, which is past its counter") {
+	if strings.Contains(report, "holds 70100, which is past its counter") {
 		return "the sequence would draw the exported keys"
 	}
 	return ""

@@ -17,30 +17,30 @@ func (c *cluster) salvageRegion() (report, outputDirectory string) {
 	return report, outputDirectory
 }
 
-func salvageLargeRowWithEnumArray(c *cluster) string {
+func salvageRowWithTwoLargePersonalValues(c *cluster) string {
 	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE dropped (id int PRIMARY KEY); DROP TABLE dropped")
-	s.runSQL("CREATE TYPE state AS ENUM ('open'); CREATE TABLE documents (body bytea, history state[])", "INSERT INTO documents VALUES (repeat('x', 34000000)::bytea, '{open}')")
+	s.runSQL("CREATE TABLE documents (id int PRIMARY KEY, front personal.bytea, back personal.bytea)", "INSERT INTO documents VALUES (1, repeat('x', 34500000)::bytea)")
+	s.runSQL("UPDATE documents SET back = repeat('y', 34500000)::bytea")
 	c.applyToNodes(c.Kill, "eu")
 	_, outputDirectory := c.salvageRegion()
 	target := startCluster(c.t, oneRegion)
 	for _, script := range []string{"schema.sql", "eu/load.sql"} {
 		command := exec.CommandContext(c.t.Context(), "psql", target.GetNode("eu").SQLURL, "--no-psqlrc", "--file", script)
-		command.Dir = outputDirectory
-		if output, _ := command.CombinedOutput(); strings.Contains(string(output), "ERROR") {
+		if command.Dir = outputDirectory; command.Run() != nil {
 			return script + " stops with an error"
 		}
 	}
 	return ""
 }
 
-func salvageErasedRowForImport(c *cluster) string {
+func salvageOrphanOfTableWithTwoLinks(c *cluster) string {
 	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE riders (home region, id int, name personal.text NOT NULL, note personal.text, PRIMARY KEY (home, id))", "INSERT INTO riders VALUES ('eu', 1, 'Alan Turing', NULL)")
-	s.runSQL("CALL domicile.erase('riders', 'eu', 1)", `UPDATE riders SET note = E'first line\n\\.\nlast line'`)
+	s.runSQL("CREATE TABLE riders (id int PRIMARY KEY); CREATE TABLE trips (rider_id int, id int, PRIMARY KEY (rider_id, id))", "INSERT INTO trips VALUES (1, 1)")
+	s.runSQL("ALTER TABLE trips ADD FOREIGN KEY (rider_id) REFERENCES riders NOT VALID")
+	s.runSQL("CREATE TABLE stops (rider_id int REFERENCES riders, trip_id int, address personal.text, PRIMARY KEY (rider_id, trip_id), FOREIGN KEY (rider_id, trip_id) REFERENCES trips)")
 	c.applyToNodes(c.Kill, "eu")
-	if report, _ := c.salvageRegion(); strings.Contains(report, "loses NOT NULL") {
-		return "the column loses NOT NULL"
+	if report, _ := c.salvageRegion(); strings.Contains(report, "see rows.csv") {
+		return "the row is an orphan"
 	}
 	return ""
 }
