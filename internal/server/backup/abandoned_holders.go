@@ -12,6 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
+	"github.com/domicile-db/domicile/internal/server/backup/rowcipher"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
@@ -46,7 +47,7 @@ func (a *Agent) registerAbandonedHolders(ctx context.Context, r *repository.Repo
 			}); err != nil || !hasSchemaChange {
 				return err
 			}
-			return visitUndatedHolders(ctx, b, chain, kept, addTargets)
+			return visitUndatedHolders(ctx, b, chain, c, kept, addTargets)
 		})
 		if err := cmp.Or(registrationErr, context.Cause(ctx), targets.flushTargets()); err != nil {
 			return err
@@ -59,9 +60,10 @@ func (a *Agent) registerAbandonedHolders(ctx context.Context, r *repository.Repo
 	return nil
 }
 
-// visitUndatedHolders visits the holders whose rows chain has written after kept, and before their table became a subject table.
-// They have no holder row. A change does not say whether it is an insertion, so the cluster may have the same subject.
-func visitUndatedHolders(ctx context.Context, b *archive.Backup, chain archive.Chain, kept txn.Seal, visit func([]holder.Target) error) error {
+// visitUndatedHolders visits the holders of the changes after kept that may be older than their subject table, and so have no holder
+// row. Those are the rows that chain has written before then. If live lacks that generation, the cluster has recorded no reuse of
+// its keys, so they are all owners of values too. Either may be a subject that the cluster has.
+func visitUndatedHolders(ctx context.Context, b *archive.Backup, chain archive.Chain, live *catalog.Catalog, kept txn.Seal, visit func([]holder.Target) error) error {
 	last, err := readLastIntactIncrement(chain)
 	if err != nil {
 		return err
@@ -70,12 +72,31 @@ func visitUndatedHolders(ctx context.Context, b *archive.Backup, chain archive.C
 	if err != nil || len(c.generationStarts) == 0 {
 		return err
 	}
-	return visitChangesAfter(ctx, chain, kept, func(change archive.Row) error {
-		start := c.generationStarts[change.Key.GetRelation()]
-		if change.Position.Era >= start.era || len(change.Row) == 0 || kept.Covers(change.Position) {
-			return nil
+	abandonedSources := map[holder.Table]catalog.HolderSource{}
+	for _, start := range c.generationStarts {
+		if source, _ := live.FindHolderSource(start.source.Table); source != start.source && start.era > kept.Era {
+			abandonedSources[holder.Table(start.source.Table)] = start.source
 		}
-		return visit([]holder.Target{newZeroTarget(start.source, holder.Subject{Table: holder.Table(start.source.Table), Key: string(change.Key.PartitionValue())})})
+	}
+	return visitChangesAfter(ctx, chain, kept, func(change archive.Row) error {
+		var targets []holder.Target
+		if kept.Covers(change.Position) {
+			return nil
+		} else if start := c.generationStarts[change.Key.GetRelation()]; change.Position.Era < start.era && len(change.Row) > 0 {
+			targets = append(targets, newZeroTarget(start.source, holder.Subject{Table: holder.Table(start.source.Table), Key: string(change.Key.PartitionValue())}))
+		}
+		if len(abandonedSources) > 0 && len(change.Encrypted.Ciphertext) > 0 {
+			binding, err := rowcipher.DecodeChangeBinding(change.Encrypted.Binding)
+			if err != nil {
+				return err
+			}
+			for _, subject := range binding.Subjects {
+				if source, isAbandoned := abandonedSources[subject.Table]; isAbandoned {
+					targets = append(targets, newZeroTarget(source, subject))
+				}
+			}
+		}
+		return visit(targets)
 	})
 }
 

@@ -111,15 +111,22 @@ func TestSuccessorAsksAboutAnAbandonedHolderThatPrecedesItsSubjectTable(t *testi
 	c.writer.query("INSERT INTO riders_a VALUES ('eu', 7)")
 
 	c = c.replaceBySuccessor(settings, "--until", restoredTime)
+	// Nothing records this reuse.
+	c.writer.query(fmt.Sprintf(deleteFirstRider, "a"))
+	c.writer.query("INSERT INTO riders_a VALUES ('eu', 1)")
 	c.writer.query(fmt.Sprintf(addRiderName, "a"))
 	c.writer.query("INSERT INTO riders_a VALUES ('eu', 4, 'Bob'), ('eu', 6, 'Carol')")
-	c.writer.requireCode("55000", "CALL domicile.erase('riders_a', 'eu', 4)")
-	c.writer.query("CALL domicile.erase_reused_key('riders_a', 'eu', 4, 'current')")
-	// Each of these keys has had one holder.
-	for _, id := range []string{"1", "3", "5", "6"} {
+	for _, id := range []string{"4", "1"} {
+		c.writer.requireCode("55000", "CALL domicile.erase('riders_a', 'eu', "+id+")")
+		c.writer.query("CALL domicile.erase_reused_key('riders_a', 'eu', " + id + ", 'current')")
+	}
+	c.writer.query("CALL domicile.erase_reused_key('riders_a', 'eu', 3, 'both')")
+	// Only one history has each of these keys.
+	for _, id := range []string{"5", "6"} {
 		c.writer.query("CALL domicile.erase('riders_a', 'eu', " + id + ")")
 	}
-	c.waitUntilBackupsLack("canary-1", "canary-3", "canary-5")
-	c.requireBackedUp("main", "canary-2")
-	c.requireBackedUp("main", "canary-4")
+	c.waitUntilBackupsLack("canary-3", "canary-5")
+	for _, canary := range []string{"canary-1", "canary-2", "canary-4"} {
+		c.requireBackedUp("main", canary)
+	}
 }
