@@ -30,7 +30,7 @@ type Sequence struct {
 	// CounterID names the counters. It changes with every restart. Unlike ID, it is not reused after
 	// a rollback, which does not undo draws.
 	CounterID int64
-	// RestartVersion is just above the versions of the catalogs before CounterID, or 0 before cluster version 5.
+	// RestartVersion is just above the versions of the catalogs before the statement that chose CounterID, or 0 before cluster version 5.
 	RestartVersion Version `json:",omitempty"`
 	// OwnerTable and OwnerField name the column with which the sequence is dropped. OwnerTable is 0
 	// if there is none.

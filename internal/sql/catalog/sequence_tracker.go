@@ -50,7 +50,9 @@ func (c *Catalog) ReadSequenceVersion(store kv.Store, sequence *Sequence) (versi
 type SequenceTracker struct {
 	// Version is that of the catalog.
 	Version Version
-	rows    *workspace.Buffer
+	// HasStage means that the catalog has a staged change.
+	HasStage bool
+	rows     *workspace.Buffer
 	// entries is keyed by the key of a sequence's row.
 	entries map[string]trackedSequence
 	// staged holds the entries of Stage.Next that differ from the published ones.
@@ -85,7 +87,7 @@ func (t *SequenceTracker) putEntry(entry SequenceEntry) {
 }
 
 func (t *SequenceTracker) setStage(stage *Stage) {
-	if t.staged = nil; stage != nil {
+	if t.staged, t.HasStage = nil, stage != nil; t.HasStage {
 		t.staged = slices.DeleteFunc(stage.Next.ListSequenceEntries(), func(entry SequenceEntry) bool { return t.entries[entry.buildKey()].SequenceEntry == entry })
 	}
 }
@@ -137,7 +139,7 @@ func (t *SequenceTracker) reloadEntry(key string) error {
 
 func (t *SequenceTracker) reloadHeader() (err error) {
 	var state header
-	t.staged = nil
+	t.setStage(nil)
 	if t.Version, err = readHeader(t.rows, &state); err != nil || state.Stage == nil {
 		return err
 	}

@@ -102,8 +102,12 @@ func TestRestoreSkipsTheKeysThatWereLoadedUpToTheLimitOfASequence(t *testing.T) 
 func TestRecoverSkipsALostRestartAfterFurtherDDL(t *testing.T) {
 	t.Parallel()
 	c := startContinuousCluster(t, devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()})
-	c.writer.query(`CREATE TABLE tickets (id serial PRIMARY KEY)`)
+	c.writer.query(`CREATE TABLE tickets (id serial PRIMARY KEY); CREATE TABLE seats (id serial PRIMARY KEY, number int)`)
 	c.runCommand("backup", "--name", "week", "--continuous")
+	// The recovery keeps these commits, of which the last is a staged change.
+	c.writer.query("ALTER SEQUENCE seats_id_seq RESTART 2147483000")
+	c.writer.query("INSERT INTO seats DEFAULT VALUES")
+	c.writer.query("ALTER SEQUENCE seats_id_seq RESTART; CREATE INDEX ON seats (number)")
 	waitForCheckpoints(t, c.Cluster, 2)
 	applyFault(t, c.Kill, "eu-c")
 	waitUntil(t, "the other zones lead the logs", func() bool {
@@ -128,7 +132,7 @@ func TestRecoverSkipsALostRestartAfterFurtherDDL(t *testing.T) {
 		_, err := session.tryQuery("SELECT nextval('tickets_id_seq')")
 		return err == nil
 	})
-	session.requireRows("t", "SELECT nextval('tickets_id_seq') > 5000000")
+	session.requireRows("t|t", "SELECT nextval('tickets_id_seq') > 5000000, nextval('seats_id_seq') < 2000000")
 }
 
 func TestRecoverKeepsTheResetsThatTheClusterHas(t *testing.T) {
