@@ -1,6 +1,6 @@
 # F1605: a salvage whose global log lacks a `setval` draws the exported keys again
 
-- **Status:** Fixed for the keys that precede a gap of 65,536 values. The report names the others.
+- **Status:** Fixed for the keys that precede a gap of 65,536 values, within half of the sequence's remaining values. The report names the others.
 - **Found by** the tester of the fixes to growth and upgrades.
 - **Symptom:** After the fix of F1487, such a sequence drew 1 again, and insertions got 23505.
 - **Cause:** An export cannot tell a lost `setval` from explicit keys that no `setval` followed, and skipping those can exhaust the sequence.

@@ -53,7 +53,11 @@ func (e *exporter) addSequenceValue(s *script, sequence *catalog.Sequence) error
 	return err
 }
 
-// findSkippedKey returns the key after which no region soon draws another, unless that holds for the counter. It reports a further one.
+// maxSkipCount bounds the scans for one sequence. Keys that need more are spread over all its ranges.
+const maxSkipCount = 8
+
+// findSkippedKey returns the key after which no region soon draws another, unless that holds for the counter, or the sequence would lose
+// over half of its remaining values. It reports a further key.
 func (e *exporter) findSkippedKey(sequence *catalog.Sequence, lastValue int64, isCalled bool) (key int64, exists bool, _ error) {
 	// created is the sequence in the new cluster, within the types of its columns.
 	columns, created, regions := e.listKeyColumns(sequence), *sequence, e.topology.GetRegions()
@@ -64,7 +68,12 @@ func (e *exporter) findSkippedKey(sequence *catalog.Sequence, lastValue int64, i
 		summary, typeMax := e.getSummary(column), int64(math.MaxInt64)>>(64-8*column.Type.GetSize())
 		extremes, created.Min, created.Max = append(extremes, summary.minimum, summary.maximum), max(created.Min, -typeMax-1), min(created.Max, typeMax)
 	}
-	for hasMoved := true; hasMoved && slices.ContainsFunc(extremes, newKeyHistogram(&created, lastValue, isCalled).isPastCounter); {
+	reportKey := func(held int64) {
+		e.report.addProblem("The column of sequence %s holds %d, which is past its counter. If a setval is among the lost commits, repeat it.",
+			formatQualifiedName(sequence.Schema, sequence.Name), held)
+	}
+	counter := newKeyHistogram(&created, lastValue, isCalled)
+	for skipCount, hasMoved := 0, true; hasMoved && slices.ContainsFunc(extremes, newKeyHistogram(&created, lastValue, isCalled).isPastCounter); skipCount++ {
 		var histograms []*keyHistogram
 		for region := range regions.All() {
 			if next, hasNext := created.FindValue(region, regions.Count(), lastValue, map[bool]int64{true: 1}[isCalled], 0); hasNext {
@@ -84,10 +93,13 @@ func (e *exporter) findSkippedKey(sequence *catalog.Sequence, lastValue int64, i
 				lastValue, isCalled, exists, hasMoved = last, true, true, true
 			}
 		}
+		if offset, _ := counter.measureOffset(lastValue); hasMoved && (offset > counter.maxOffset/2 || skipCount == maxSkipCount) {
+			reportKey(lastValue)
+			return 0, false, nil
+		}
 		for _, keys := range histograms {
 			if last, hasKey := keys.findLastKey(); hasKey && !hasMoved {
-				e.report.addProblem("The column of sequence %s holds %d, which is past its counter. If a setval is among the lost commits, repeat it.",
-					formatQualifiedName(sequence.Schema, sequence.Name), last)
+				reportKey(last)
 			}
 		}
 	}

@@ -196,6 +196,7 @@ func TestSalvageSkipsTheKeysThatALostSetvalMayHaveSkipped(t *testing.T) {
 	c.query(`CREATE SEQUENCE narrow; CREATE SEQUENCE shifted; CREATE SEQUENCE odd INCREMENT 2; CREATE SEQUENCE low;
 		CREATE TABLE entries (a smallint DEFAULT nextval('narrow'), b int DEFAULT 100 + nextval('shifted'), c int DEFAULT nextval('odd'), d bigint DEFAULT nextval('low'))`)
 	c.query("INSERT INTO entries VALUES (32767, 100, 2, 1000000)")
+	c.query("CREATE TABLE vouchers (id smallserial PRIMARY KEY); INSERT INTO vouchers SELECT generate_series(2, 32000, 100)")
 	applyFault(t, cluster.Kill, "eu")
 	export, target := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-")), devtest.Start(t, devtest.Options{Settings: settings})
 	for _, script := range []string{"schema.sql", "world/load.sql", "eu/load.sql", "post-data.sql"} {
@@ -203,5 +204,6 @@ func TestSalvageSkipsTheKeysThatALostSetvalMayHaveSkipped(t *testing.T) {
 	}
 	c = connect(t, target, "eu")
 	c.requireRows("201|-101", "INSERT INTO products VALUES ('eu') RETURNING id, code")
+	c.requireRows("1", "INSERT INTO vouchers DEFAULT VALUES RETURNING id")
 	c.requireRows("1|101|1|1", "INSERT INTO entries DEFAULT VALUES RETURNING *")
 }
