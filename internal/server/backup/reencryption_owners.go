@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -20,7 +19,7 @@ func (r *reencryption) addOwners(found *archive.Row, previous []holder.Target, l
 			return nil, err
 		}
 	}
-	paths, err := r.followBackupColumns(found, previous, live.catalog)
+	paths, err := r.followOwnerPaths(found, previous, live.catalog)
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +27,7 @@ func (r *reencryption) addOwners(found *archive.Row, previous []holder.Target, l
 		return r.isDecided(previous, targets, evidence) &&
 			!slices.ContainsFunc(paths.openLinks, func(link catalog.DroppedLink) bool { return !slices.Contains(evidence.links, link) })
 	}
-	targets, err := r.joinTargets(paths.subjectKeys, previous, evidence.targets, live.catalog)
+	targets, err := r.joinTargets(paths.subjectKeys, previous, slices.Concat(evidence.targets, paths.capturedTargets), live.catalog)
 	if declaredAt := r.findUncapturedDeclaration(previous, targets); err == nil && (declaredAt != 0 || !isDecided(targets)) {
 		var liveEvidence ownerEvidence
 		if err := r.addEvidence(&liveEvidence, found, live.catalog, nil, live.getRow); err != nil {
@@ -42,7 +41,7 @@ func (r *reencryption) addOwners(found *archive.Row, previous []holder.Target, l
 		evidence = ownerEvidence{
 			append(evidence.targets, liveEvidence.targets...), append(evidence.links, liveEvidence.links...), append(evidence.completeLinks, liveEvidence.completeLinks...),
 		}
-		targets, err = r.joinTargets(paths.subjectKeys, previous, evidence.targets, live.catalog)
+		targets, err = r.joinTargets(paths.subjectKeys, previous, slices.Concat(evidence.targets, paths.capturedTargets), live.catalog)
 	}
 	if err == nil && !isDecided(targets) {
 		err = r.newUnknownOwnerError(found)
@@ -77,6 +76,12 @@ func (r *reencryption) addEvidence(evidence *ownerEvidence, found *archive.Row, 
 	getRow func(txn.Key) (row.Row, error),
 ) error {
 	targets, hasAllValues, err := r.readLiveTargets(found, c, getRow)
+	r.addAppliedLinks(evidence, targets, hasAllValues, c, declarations)
+	return err
+}
+
+// addAppliedLinks adds targets, which are those of a row of c as of declarations, and the late links that have applied to that row.
+func (r *reencryption) addAppliedLinks(evidence *ownerEvidence, targets []holder.Target, hasAllValues bool, c *catalog.Catalog, declarations []catalog.Declaration) {
 	evidence.targets = append(evidence.targets, targets...)
 	for _, link := range r.missing {
 		parent := c.FindTableByIdentity(link.Parent)
@@ -89,7 +94,6 @@ func (r *reencryption) addEvidence(evidence *ownerEvidence, found *archive.Row, 
 			}
 		}
 	}
-	return err
 }
 
 // findUncapturedDeclaration returns the earliest time at which an owner link from one of targets was declared without a capture, or 0.
@@ -131,47 +135,6 @@ func (r *reencryption) buildLiveKey(found *archive.Row, c *catalog.Catalog) txn.
 		return append(txn.NewKey(r.region, t.ID), found.Key[txn.KeyPrefixLength:]...)
 	}
 	return nil
-}
-
-// backupPaths is what the backup's columns say about the owners of a row.
-type backupPaths struct {
-	subjectKeys []txn.Key
-	// openLinks holds the new links for which they name no owner of one that an earlier rewrite has added.
-	openLinks []catalog.DroppedLink
-}
-
-// followBackupColumns starts at found, and at each of previous that an earlier rewrite has taken from the cluster's rows.
-func (r *reencryption) followBackupColumns(found *archive.Row, previous []holder.Target, live *catalog.Catalog) (paths backupPaths, err error) {
-	if paths.subjectKeys, err = r.graph.followLinks(found.Key, prependRow(found, r.findRow)); err != nil || live.ClusterVersion < 5 {
-		return paths, err
-	}
-	hasKey := func(key txn.Key) bool {
-		return slices.ContainsFunc(paths.subjectKeys, func(other txn.Key) bool { return bytes.Equal(key, other) })
-	}
-	for _, target := range previous {
-		tables := []catalog.TableIdentity{catalog.TableIdentity(target.Table)}
-		if t := r.graph.catalog.FindTableByIdentity(tables[0]); t != nil {
-			start := append(txn.NewKey(r.region, t.ID), target.Holder.Key...)
-			if hasKey(start) {
-				continue
-			}
-			keys, err := r.graph.followLinks(start, r.findRow)
-			if err != nil {
-				return paths, err
-			}
-			for _, key := range keys {
-				if tables = append(tables, r.identities[key.GetRelation()]); !hasKey(key) {
-					paths.subjectKeys = append(paths.subjectKeys, key)
-				}
-			}
-		}
-		for _, link := range r.missing {
-			if slices.Contains(tables, link.Child) && !slices.Contains(tables, link.Parent) && !r.wasDecided(link, previous) {
-				paths.openLinks = append(paths.openLinks, link.DroppedLink)
-			}
-		}
-	}
-	return paths, nil
 }
 
 // joinTargets returns previous, the further targets of subjectKeys, which are keys of the backup, and liveTargets.

@@ -194,13 +194,14 @@ const (
 	declareCardAccount  = "ALTER TABLE cards ADD CONSTRAINT cards_data_subject FOREIGN KEY (home, account_id) REFERENCES accounts"
 )
 
-// backUpAccounts gives rider N account N, and that card 10 + N. It declares no subject key.
-func backUpAccounts(t *testing.T) (*testDatabase, testBackup) {
+// backUpAccounts gives rider N account N, and that card 10 + N. It declares no subject key. scripts precede the backup.
+func backUpAccounts(t *testing.T, scripts ...string) (*testDatabase, testBackup) {
 	d := newTestDatabase(t, "CREATE TABLE riders (home region, id bigint, name personal.text, PRIMARY KEY (home, id))",
 		"CREATE TABLE accounts (home region, id bigint, rider_id bigint, PRIMARY KEY (home, id))",
 		"CREATE TABLE cards (home region, id bigint, account_id bigint, token personal.text, PRIMARY KEY (home, id))",
 		"INSERT INTO riders VALUES ('eu', 1, 'a'), ('eu', 2, 'a'); INSERT INTO accounts VALUES ('eu', 1, 1), ('eu', 2, 2)",
 		"INSERT INTO cards VALUES ('eu', 11, 1, 'a'), ('eu', 12, 2, 'a')")
+	d.executeScripts(scripts...)
 	b := d.writeBackup()
 	require.NoError(t, d.loadCatalog().RaiseClusterVersion(d.store, 5))
 	return d, b
@@ -208,23 +209,44 @@ func backUpAccounts(t *testing.T) (*testDatabase, testBackup) {
 
 func TestReencryptionFollowsALinkFromAnOwnerThatAnEarlierOneHasAdded(t *testing.T) {
 	t.Parallel()
-	// The backup lacks account 3.
-	for _, accountID := range []string{"1", "3"} {
+	for _, history := range []struct {
+		accountID, script string
+		isKnown           bool
+	}{
+		{"1", "UPDATE accounts SET rider_id = 1 WHERE id = 1", true},
+		{"3", "INSERT INTO accounts VALUES ('eu', 3, 1)", true},
+		// The account may have got its rider before or after the value was replaced.
+		{"1", "UPDATE accounts SET rider_id = 2 WHERE id = 1", false},
+	} {
 		d, b := backUpAccounts(t)
-		d.executeScripts("INSERT INTO accounts VALUES ('eu', 3, 1)", "UPDATE cards SET account_id = "+accountID+" WHERE id = 12")
+		d.executeScripts(history.script, "UPDATE cards SET account_id = "+history.accountID+" WHERE id = 12")
 		d.captureDeclaration(declareCardAccount)
 		require.NoError(t, b.addLateLinks(t.Context(), d, b.openRepository()))
 		d.captures = nil
 		d.executeScripts("UPDATE cards SET token = 'b' WHERE id = 12")
 		d.captureDeclaration(declareAccountOwner)
-		if err := b.addLateLinks(t.Context(), d, b.openRepository()); accountID == "3" {
-			require.ErrorContains(t, err, "delete the backup")
-		} else {
-			require.NoError(t, err)
+		if err := b.addLateLinks(t.Context(), d, b.openRepository()); history.isKnown {
+			require.NoError(t, err, history.script)
 			b.eraseSubject(d, "riders", 1)
 			b.requireRestored("riders-2")
+		} else {
+			require.ErrorContains(t, err, "delete the backup")
 		}
 	}
+}
+
+func TestReencryptionIgnoresTheBackedUpRowOfAnEarlierHolderOfAnAddedOwner(t *testing.T) {
+	t.Parallel()
+	d, b := backUpAccounts(t, "ALTER TABLE accounts ADD iban personal.text")
+	d.executeScripts("DELETE FROM accounts WHERE id = 1; DELETE FROM cards WHERE id = 11", "INSERT INTO accounts VALUES ('eu', 1, 2); UPDATE cards SET account_id = 1")
+	d.captureDeclaration(declareCardAccount)
+	require.NoError(t, b.addLateLinks(t.Context(), d, b.openRepository()))
+	d.captures = nil
+	d.executeScripts("UPDATE cards SET token = 'b'")
+	d.captureDeclaration(declareAccountOwner)
+	require.NoError(t, b.addLateLinks(t.Context(), d, b.openRepository()))
+	b.eraseSubject(d, "riders", 1)
+	b.requireRestored("riders-2", "cards-12")
 }
 
 func TestReencryptionNeedsNoCaptureOfALinkThatReachedNoValue(t *testing.T) {
