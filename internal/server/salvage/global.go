@@ -21,6 +21,8 @@ type globalState struct {
 	newestStart txn.Seal
 	// views has those of each history, since a later one may have dropped some.
 	views []*commit.Views
+	// origins has those of the data directories.
+	origins []clusterversion.Origin
 }
 
 // evaluateProgram is a globallog.Evaluator.
@@ -37,9 +39,11 @@ func (r *replayer) replayGlobalLog(nodes []storedNode, histories []*globallog.Hi
 	r.engine, r.eras = sql.NewEngine(r.topology.GetRegionNames()), map[txn.Era]*globallog.Snapshot{}
 	for _, node := range nodes {
 		// An unreadable origin must not prevent the export.
-		origin, err := clusterversion.ReadOrigin(node.dataDirectory, true)
-		r.engine.SeesVersion4Roles = r.engine.SeesVersion4Roles || err == nil && origin == clusterversion.OriginVersion4
+		if origin, err := clusterversion.ReadOrigin(node.dataDirectory, true); err == nil {
+			r.origins = append(r.origins, origin)
+		}
 	}
+	r.engine.SeesVersion4Roles = slices.Contains(r.origins, clusterversion.OriginVersion4)
 	log := r.logs[txn.GlobalStream]
 	for _, h := range histories {
 		for _, batch := range log.batches {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 )
 
 // stubBody remains if the real body does not load.
@@ -66,6 +67,9 @@ func formatRoutineOptions(r *catalog.Routine) (text string) {
 	}
 	if r.IsSecurityDefiner {
 		text += " SECURITY DEFINER"
+	}
+	if searchPath := pgcatalog.FormatSearchPath(r); searchPath != "" {
+		text += " SET search_path = " + searchPath
 	}
 	return text
 }

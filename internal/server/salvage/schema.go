@@ -211,6 +211,11 @@ func formatIndexKeys(t *catalog.Table, index *catalog.Index) string {
 // formatPostData returns the statements that follow the rows. Rows from different positions may violate a constraint, so
 // each one is added before it is validated, and no error stops the script.
 func (e *exporter) formatPostData() (_ string, err error) {
+	collated, err := e.collateVersion3Checks()
+	if err != nil {
+		e.report.addProblem("The CHECK constraints in post-data.sql that depend on case may have another meaning: %v.", err)
+		collated, err = e.catalog, nil
+	}
 	var s, validations script
 	s.WriteString("\\set ON_ERROR_STOP off\n" + sessionSettings)
 	addConstraint := func(t *catalog.Table, name, definition, timeZone string, validity catalog.Validity) {
@@ -230,7 +235,7 @@ func (e *exporter) formatPostData() (_ string, err error) {
 				addIndex(&s, t, index)
 			}
 		}
-		for _, check := range t.Checks {
+		for _, check := range collated.GetTable(t.ID).Checks {
 			addConstraint(t, check.Name, fmt.Sprintf("CONSTRAINT %s CHECK (%s)", quoteIdentifier(check.Name), check.Expression), check.TimeZone, check.Validity)
 		}
 	}

@@ -27,8 +27,12 @@ func (b *tableBuilder) addChecks() error {
 		}
 		name, err := b.chooseConstraintName(definition.Conname, columns, "check")
 		nameError = cmp.Or(nameError, err)
+		expression := b.extractExpression(definition.Location, int32(len(b.Text)), '(')
+		if b.ctx.ClusterVersion >= 5 && !t.HasPersonalColumn() { // a check cannot name a personal column
+			expression = expandRowStars(expression, t, map[string]string{t.Name: ""})
+		}
 		t.Checks = append(t.Checks, catalog.Check{
-			Name: name, Expression: b.extractExpression(definition.Location, int32(len(b.Text)), '('),
+			Name: name, Expression: expression,
 			TimeZone: b.getTimeZoneName(), Validity: definition.getValidity(), ClusterVersion: b.Catalog.GetDefinitionVersion(),
 		})
 	}

@@ -101,7 +101,7 @@ func (b *tableBuilder) setTriggerCondition(trigger *catalog.Trigger, condition *
 	keyword := b.tokens[slices.IndexFunc(b.tokens, func(token parser.Token) bool { return token.Kind == pg_query.Token_WHEN })]
 	trigger.Condition, trigger.TimeZone = b.extractExpression(keyword.Start, int32(len(b.Text)), '('), b.getTimeZoneName()
 	if b.ctx.ClusterVersion >= 5 {
-		trigger.Condition = expandRowStars(trigger.Condition, b.table)
+		trigger.Condition = expandRowStars(trigger.Condition, b.table, map[string]string{"old": "old.", "new": "new."})
 	}
 	trigger.ClusterVersion = b.Catalog.GetDefinitionVersion()
 	var hasSubquery, readsOld, readsNew bool

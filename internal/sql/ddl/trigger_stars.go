@@ -11,9 +11,9 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
-// expandRowStars replaces each OLD.* and NEW.* that is a field of a row constructor in condition, a WHEN clause, by the columns of t.
-// Unlike a whole row, it must not gain later columns.
-func expandRowStars(condition string, t *catalog.Table) string {
+// expandRowStars replaces each name.* that is a field of a row constructor in condition, a WHEN clause or a check, by the columns of t.
+// Unlike a whole row, it must not gain later columns. columnPrefixes maps each such name to the text that precedes its columns.
+func expandRowStars(condition string, t *catalog.Table, columnPrefixes map[string]string) string {
 	// The condition is part of a parsed statement.
 	node, _ := parseExpression(condition)
 	tokens, _ := parser.ScanTokens(condition)
@@ -29,10 +29,10 @@ func expandRowStars(condition string, t *catalog.Table) string {
 		return true
 	})
 	for i, token := range slices.Backward(tokens) {
-		if record := records[token.Start]; (record == "old" || record == "new") && len(t.GetVisibleColumns()) > 0 {
+		if prefix, isRecord := columnPrefixes[records[token.Start]]; isRecord && len(t.GetVisibleColumns()) > 0 {
 			var fields []string
 			for _, column := range t.GetVisibleColumns() {
-				fields = append(fields, record+"."+parser.FormatName(column.Name))
+				fields = append(fields, prefix+parser.FormatName(column.Name))
 			}
 			first, last := findFieldTokens(tokens, i)
 			condition = condition[:tokens[first].Start] + strings.Join(fields, ", ") + condition[tokens[last].End:]

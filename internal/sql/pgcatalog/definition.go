@@ -214,6 +214,7 @@ func (s *snapshot) normalizeDefault(column catalog.Column) string {
 		return strconv.FormatBool(constant.GetBoolval().Boolval)
 	case constant.GetIval() != nil && typ.Kind.IsNumber():
 		return strconv.Itoa(int(constant.GetIval().Ival))
+	case typ.Kind.IsInteger() && strings.ContainsAny(constant.GetFval().GetFval(), ".eE"): // a cast may round it
 	case constant.GetFval() != nil && typ.Kind.IsNumber():
 		if number := constant.GetFval().Fval; number[0] != '.' {
 			return number

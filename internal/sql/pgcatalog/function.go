@@ -165,6 +165,9 @@ func formatTypeOID(c *call) (any, error) {
 	case !modifier.IsNull() && typ.Kind == value.Char:
 		return "bpchar", nil // character would mean character(1)
 	}
+	if c.version.ClusterVersion >= 5 && (typ.Kind == value.Interval || typ.Kind == value.Array+value.Interval) {
+		return typ.FormatDeclaration(), nil
+	}
 	return c.formatType(typ), nil
 }
 

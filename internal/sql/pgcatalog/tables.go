@@ -286,6 +286,10 @@ func listRoutineRows(s *snapshot) (rows []fields) {
 		if len(r.GetGrants()) == 0 && s.version.ClusterVersion >= 5 {
 			row["proacl"] = formatFullACL("f", nil) // NULL would mean that PUBLIC may execute it
 		}
+		if s.version.ClusterVersion >= 5 {
+			searchPath := FormatSearchPath(r.Routine)
+			row["proconfig"] = selectIf(searchPath != "", []string{"search_path=" + searchPath})
+		}
 		if r.IsTrigger {
 			row["prorettype"] = triggerTypeOID
 		}

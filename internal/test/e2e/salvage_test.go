@@ -133,7 +133,7 @@ var salvageSchema = []string{
 	CREATE FUNCTION is_even(n int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RETURN n = 0 OR is_odd(n - 1); END $$;
 	CREATE OR REPLACE FUNCTION is_odd(n int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RETURN n <> 0 AND is_even(n - 1); END $$;
 	CREATE FUNCTION list_ids(low bigint) RETURNS TABLE (rider bigint) STABLE LANGUAGE sql AS 'SELECT id FROM riders WHERE id > low';
-	CREATE FUNCTION split(n int, OUT half int, OUT rest int) SECURITY DEFINER LANGUAGE sql AS 'SELECT n / 2, n % 2';
+	CREATE FUNCTION split(n int, OUT half int, OUT rest int) SECURITY DEFINER SET search_path = "$user", public LANGUAGE sql AS 'SELECT n / 2, n % 2';
 	CREATE PROCEDURE rename_rider(p_id bigint, p_name personal.text) LANGUAGE plpgsql AS $$ BEGIN UPDATE riders SET name = p_name WHERE home = 'eu' AND id = p_id; END $$;
 	CREATE ROLE support IN ROLE domicile_read_personal; CREATE USER alice NOINHERIT PASSWORD 'secret' IN ROLE support;
 	GRANT SELECT, UPDATE ON riders TO support; GRANT SELECT ON global.rates TO PUBLIC; REVOKE EXECUTE ON FUNCTION list_ids FROM PUBLIC; GRANT EXECUTE ON FUNCTION split TO alice`,
@@ -199,7 +199,7 @@ var salvageQueries = []string{
 	`SELECT conname, pg_get_constraintdef(oid), '%s' FROM pg_constraint ORDER BY conname`, `SELECT indexdef, '%s' FROM pg_indexes ORDER BY 1`,
 	`SELECT pubname, puballtables, pubinsert, pubupdate, pubdelete, pubtruncate, tablename, '%s' FROM pg_publication LEFT JOIN pg_publication_tables USING (pubname) ORDER BY 1, 7`,
 	`SELECT get_label('large'), '%s'`,
-	`SELECT proname, prokind, pg_get_function_arguments(p.oid), pg_get_function_result(p.oid), prolang, provolatile, proisstrict, prosecdef, prosrc, proacl, '%s'
+	`SELECT proname, prokind, pg_get_function_arguments(p.oid), pg_get_function_result(p.oid), prolang, provolatile, proisstrict, prosecdef, prosrc, proconfig, proacl, '%s'
 		FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE nspname = 'public' ORDER BY proname`,
 	`SELECT pg_get_triggerdef(oid), tgenabled, '%s' FROM pg_trigger ORDER BY tgname`,
 	`SELECT relname, relkind, relacl, '%s' FROM pg_class ORDER BY relname`, `SELECT *, '%s' FROM information_schema.sequences ORDER BY sequence_name`,

@@ -101,3 +101,28 @@ INSERT INTO d_bills VALUES (1, 'open') ON CONFLICT (rider_id) WHERE status = 'op
 -- A default has the spelling from which ORMs tell constants from expressions.
 CREATE TABLE spelled_defaults (a timestamptz DEFAULT current_timestamp, b date DEFAULT current_date, c text DEFAULT 'a'::text || 'b'::text, d int DEFAULT 0::int, e bool DEFAULT false::boolean, f numeric DEFAULT 1.5::numeric, g numeric DEFAULT .5, h text DEFAULT E'it\'s', i date DEFAULT date '2020-01-01', j interval DEFAULT interval '1 day', k text DEFAULT 'x'::text)
 SELECT column_name::text, column_default::text FROM information_schema.columns WHERE table_name = 'spelled_defaults'
+CREATE TABLE rounded_defaults (a int DEFAULT 2.5::int, b smallint DEFAULT 1e2::smallint)
+SELECT column_name::text, column_default LIKE '%::%' FROM information_schema.columns WHERE table_name = 'rounded_defaults'
+
+-- format_type has the fields and the precision of an interval.
+CREATE TABLE interval_fields (a interval, b interval day, c interval(2), d interval day to second(1)[], e interval year to month)
+SELECT attname::text, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'interval_fields'::regclass AND attnum > 0
+
+-- pg_dump reads the search_path of a routine from proconfig.
+CREATE FUNCTION configured_definer() RETURNS int SECURITY DEFINER SET search_path = public, pg_temp LANGUAGE sql AS 'SELECT 1'
+CREATE PROCEDURE configured_procedure() SET search_path TO "$user", 'public' LANGUAGE sql AS 'SELECT 1'
+CREATE FUNCTION configured_by_caller() RETURNS int LANGUAGE sql AS 'SELECT 1'
+SELECT proname::text, proconfig::text FROM pg_proc WHERE proname LIKE 'configured%'
+
+-- The * of a row constructor in a check stands for the columns that the table has then.
+CREATE TABLE starred_checks (a int, "B" int, CONSTRAINT starred_complete CHECK (row(starred_checks.*) IS NOT NULL))
+ALTER TABLE starred_checks ADD CONSTRAINT starred_text CHECK (row(0, (starred_checks).*)::text <> '(0,7,7)'), ADD c int DEFAULT 7
+ALTER TABLE starred_checks ADD CONSTRAINT starred_values CHECK (row(starred_checks.*)::text <> '(8,8,7)')
+ALTER TABLE starred_checks ADD d int
+INSERT INTO starred_checks VALUES (7, 7, NULL, NULL)
+! INSERT INTO starred_checks VALUES (1, NULL, 1, 1)
+! INSERT INTO starred_checks VALUES (8, 8, 7, 1)
+ALTER TABLE starred_checks RENAME a TO e
+ALTER TABLE starred_checks RENAME TO renamed_starred_checks
+ALTER TABLE renamed_starred_checks DROP c
+SELECT conname::text FROM pg_constraint WHERE conname LIKE 'starred%'
