@@ -6,4 +6,4 @@
 - **Cause:** The writer refreshed the ledger before each increment. That waits for a stalled append, and asks both copies whether the next batch exists.
 - **Fix:** It reads only the first copy, which every batch enters first, and takes no lock. It refreshes only if that copy is damaged or shows a new epoch or a removed backup. It appends nothing for a table that the ledger already lists.
 - **What remains:** A new writer reads its key trees from both copies, and a new or renamed table with values needs an append to both.
-- **Test:** `TestPreviewNeedsTheSecondCopyOnlyForANewEpoch`.
+- **Test:** `TestPreviewNeedsTheSecondCopyOnlyForANewEpoch`. It calls the repository directly, and passes if the writer still refreshes the ledger.

@@ -7,4 +7,4 @@
 - **Fix:** Before its first backup, a process lets two writers race for each of 32 names, and lists them. It refuses the backup if a name has two winners or the listing lacks one.
 - **Cost:** About 130 requests once for each process. SeaweedFS delays the losers by about 2 s.
 - **Limit:** A rare race can pass, and the options of an NFS mount are not checked.
-- **Test:** `TestServerWithoutExclusiveCreationIsRefused`, with a proxy that has that race. SeaweedFS 4.16 itself was not run.
+- **Test:** `TestServerWithoutExclusiveCreationIsRefused`, with a proxy that has that race. SeaweedFS 4.16 itself was not run. It calls the probe directly, and passes if a backup omits that call.

@@ -7,4 +7,4 @@
 - **Fix:** The gateway draws 128 bits from the operating system for each transaction, and a UUID is SHA-256 of that key and the former output. A flag in the program says that it has the key. `random()` is unchanged, and is no secret in PostgreSQL either.
 - **Limit:** Whoever can read a log can compute the values, but can also read the shared column.
 - **Cost:** 16 bytes in each logged program, and one call of `crypto/rand` for each transaction. Neither was measured.
-- **Test:** `TestUUIDDoesNotFollowFromSeedAndStartTime`.
+- **Test:** `TestUUIDDoesNotFollowFromSeedAndStartTime`. It supplies the key itself, and passes if the gateway draws none.

@@ -10,4 +10,4 @@
 - **Rejected:** Exempting the snapshot would remove a bound on memory. A wait for the sweep would not cover a large update.
 - **Fix:** The command deletes the failed attempt and starts again, for up to 10 minutes. It does the same if the export's other limits overflow: 2 million changed keys, or 256 MiB of replaced personal values.
 - **What remains:** A cluster that changes that much all the time gets no backup. No data is lost.
-- **Test:** `TestBackupStartsAgainOnlyAfterAnOverflow`.
+- **Test:** `TestBackupStartsAgainOnlyAfterAnOverflow`. It calls the retry loop directly, and passes if the command does not use that.
