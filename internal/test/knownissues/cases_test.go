@@ -11,6 +11,8 @@ var testCases = []testCase{
 	{"F1993", updateKeysDuringCopy, oneRegion, deterministic, `^the consumer has \d+ rows too many$`},
 	{"F1943", dumpWithQueuedCall, oneRegion, deterministic, `^the dump lacks the call$`},
 	{"F938", copyRowThatVersion3Validated, oneRegion, deterministic, `^23514`},
+	{"F2101", addColumnUnderCheckWithStar, nil, deterministic, `^23514`},
+	{"F2106", convertCheckedColumnTwice, nil, deterministic, `^the check accepts a row that PostgreSQL refuses$`},
 
 	// Residency and erasure.
 	{"F942", eraseAfterDeclarationWithUnknownOwner, oneRegion, deterministic, `^the erasure of a rider without cards is not acknowledged`},
@@ -26,6 +28,7 @@ var testCases = []testCase{
 	{"F1965", eraseOwnerOfRekeyedRow, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F940", createRoutineBeforeItsTable, nil, deterministic, `^the literal crossed a border$`},
 	{"F1885", repeatMemberOfStoredDocument, nil, deterministic, `^us reads the personal value$`},
+	{"F1885", repeatFieldOfRowText, nil, deterministic, `^us reads the personal value$`},
 	{"F1551", repeatValueAfterADump, nil, deterministic, `^us reads the personal value$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
@@ -68,6 +71,7 @@ var testCases = []testCase{
 	{"F1842", salvageRowWithTwoLargePersonalValues, oneRegion, deterministic, `^eu/load.sql stops with an error$`},
 	{"F889", upsertReferenceThroughReadingTrigger, nil, deterministic, `^42501.*a reference cannot be stored`},
 	{"F1364", restoreDumpInParallel, oneRegion, deterministic, `cannot truncate`},
+	{"F2103", dumpCallWithoutExtension, oneRegion, deterministic, `^the dump lacks the extension$`},
 	{"F1413", createTriggerFunctionForSharedColumn, nil, deterministic, `^42501`},
 	{"F952", copyDuringColumnConversion, nil, race, `^22P04.*concurrent schema change`},
 	{"F108", sendWholeTransactionWithSavepoint, nil, race, `^40001`},

@@ -97,6 +97,16 @@ func repeatMemberOfStoredDocument(c *cluster) string {
 	}, email, "SELECT note FROM contacts")
 }
 
+func repeatFieldOfRowText(c *cluster) string {
+	const email = "grace.hopper.1906@example.com"
+	s := c.openSession("eu")
+	s.runSQL("CREATE TABLE recipients (id int PRIMARY KEY, email personal.text, note text)", "INSERT INTO recipients VALUES (1, '"+email+"')")
+	return probeRepeatedValue(s, func() error {
+		_, err := s.trySQL("BEGIN", "SELECT r::text FROM recipients r WHERE id = 1", "UPDATE recipients SET note = '"+email+"' WHERE id = 1", "COMMIT")
+		return err
+	}, email, "SELECT note FROM recipients")
+}
+
 var distantRegions = &devcluster.Settings{Regions: []string{"eu", "au"}, RTT: devcluster.RTTZalenta}
 
 func copyHotValueFromAbroad(c *cluster) string {
