@@ -1,6 +1,6 @@
 # F1320: some forms of ADD PRIMARY KEY are sent as a truncation and insertions
 
-- **Status:** Fixed from cluster version 5 on, within the limits below. It was the remainder of F858 and F1121.
+- **Status:** Fixed from cluster version 5 on, and open for a subscriber with a foreign key. It was the remainder of F858 and F1121.
 - **Found by** the author of the fixes of the change feed.
 - **Symptom:** A consumer whose publication lacks `truncate` gets each row twice, and one that lacks `insert` loses them. A subscriber with a foreign key to the table stops. The [manual](../../docs/change-feed.md#rewrites) lists the forms.
 - **Cause:** The change log has only the insertions into the new relation. It shows neither which rows the transaction itself has changed, nor the earlier home or bucket of a row.
@@ -11,3 +11,5 @@
 - **Cost:** That refusal also meets a publication whose consumers read all slots, or that has none.
 - **Limits:** A subscriber with a foreign key to the table refuses the truncation, with an error that names the key.
 - **Test:** `TestSubscriberRepeatsRewritesBesideStatements`, `TestAddedPrimaryKeyNeedsNoTruncation`, `TestAddedPrimaryKeyMovesNoRowToASlotThatCannotSendIt` and `TestAddedPrimaryKeyEndsAnInitialCopyThatCannotTruncate`.
+
+The expected failure `F1320` shows what remains.

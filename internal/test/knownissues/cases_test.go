@@ -45,6 +45,7 @@ var testCases = []testCase{
 	{"F965", compareLargeDocumentsAtVersion4, compressedRegion, deterministic, `^the write exceeds its steps, and commits$`},
 	{"F1340", replayWideRowAtVersion4, compressedRegion, race, `^the replica used \d+ MiB`},
 	{"F1484", cutOffFirstRegionPastRetentionOfWorld, shortRetentionRegions, race, `^55000`},
+	{"F1320", addPrimaryKeyToReferencedTable, oneRegion, deterministic, `^the slot truncates a referenced table$`},
 	{"F1573", exchangeUniqueValuesBeforePublication, oneRegion, deterministic, `^the slot omits the update`},
 	{"F850", exchangeUniqueValuesBetweenSlices, nil, deterministic, `^the consumer has a unique value twice$`},
 	{"F1575", cutOffFirstRegionBesideSyncSlot, twoRegions, deterministic, `^the consumer has \[\]$`},

@@ -23,14 +23,14 @@ func exchangeUniqueValuesBeforePublication(c *cluster) string {
 	s.runSQL("INSERT INTO feed_seats VALUES (1, 1), (2, 2)")
 	s.runSQL("UPDATE feed_seats SET number = NULL WHERE id = 2; UPDATE feed_seats SET number = 2 WHERE id = 1; UPDATE feed_seats SET number = 1 WHERE id = 2")
 	s.runSQL("CREATE PUBLICATION feed_seats FOR TABLE feed_seats")
-	if c.countUpdates("feed_seats") < 3 {
+	if c.countMessages("feed_seats", pglogrepl.MessageTypeUpdate) < 3 {
 		return "the slot omits the update that releases the unique value"
 	}
 	return ""
 }
 
-// countUpdates returns the number of Update messages in the first two transactions of the slot and the publication with name.
-func (c *cluster) countUpdates(name string) (updateCount int) {
+// countMessages counts those of countedType in the first two transactions of the slot and the publication name.
+func (c *cluster) countMessages(name string, countedType pglogrepl.MessageType) (messageCount int) {
 	ctx, cancel := context.WithTimeout(c.t.Context(), setupTimeout)
 	defer cancel()
 	connection := c.openReplication()
@@ -46,12 +46,12 @@ func (c *cluster) countUpdates(name string) (updateCount int) {
 			require.NoError(c.t, err)
 			if messageType := pglogrepl.MessageType(record.WALData[0]); messageType == pglogrepl.MessageTypeCommit {
 				commitCount++
-			} else if messageType == pglogrepl.MessageTypeUpdate {
-				updateCount++
+			} else if messageType == countedType {
+				messageCount++
 			}
 		}
 	}
-	return updateCount
+	return messageCount
 }
 
 func cutOffFirstRegionBesideSyncSlot(c *cluster) string {
@@ -128,6 +128,19 @@ func killGatewayOfTemporarySlot(c *cluster) string {
 	s := c.openSession("eu-b")
 	if !pollCondition(10*time.Second, func() bool { return s.runSQL("SELECT count(*) FROM pg_replication_slots") == "0" }) {
 		return "the slot remains"
+	}
+	return ""
+}
+
+// A subscriber with the foreign key refuses that truncation.
+func addPrimaryKeyToReferencedTable(c *cluster) string {
+	s := c.openSession("eu")
+	s.runSQL("CREATE TABLE feed_cards (home region NOT NULL, id int NOT NULL, UNIQUE (home, id))")
+	s.runSQL("CREATE TABLE feed_charges (home region, card_id int, FOREIGN KEY (home, card_id) REFERENCES feed_cards (home, id)); CREATE PUBLICATION feed_cards FOR ALL TABLES")
+	s.runSQL("SELECT pg_create_logical_replication_slot('feed_cards', 'pgoutput')")
+	s.runSQL("INSERT INTO feed_cards VALUES ('eu', 1)", "ALTER TABLE feed_cards ADD PRIMARY KEY (home, id)", "INSERT INTO feed_charges VALUES ('eu', 1)")
+	if c.countMessages("feed_cards", pglogrepl.MessageTypeTruncate) > 0 {
+		return "the slot truncates a referenced table"
 	}
 	return ""
 }
