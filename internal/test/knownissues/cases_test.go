@@ -70,6 +70,7 @@ var testCases = []testCase{
 
 	// False errors and misleading reports.
 	{"F1842", salvageRowWithTwoLargePersonalValues, oneRegion, deterministic, `^eu/load.sql stops with an error$`},
+	{"F2061", addCheckOnWholeRow, oneRegion, deterministic, `^42703`},
 	{"F889", upsertReferenceThroughReadingTrigger, nil, deterministic, `^42501.*a reference cannot be stored`},
 	{"F1364", restoreDumpInParallel, oneRegion, deterministic, `cannot truncate`},
 	{"F2103", dumpCallWithoutExtension, oneRegion, deterministic, `^the dump lacks the extension$`},
