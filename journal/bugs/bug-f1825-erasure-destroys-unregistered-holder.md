@@ -10,6 +10,6 @@
   - A truncation or a replacement of the table deletes no single row. If the backup precedes the table's generation, the erasure then assumes such a holder for every key, and asks.
   - A continuous backup also registers the holders of a table that has lost its personal columns, which keeps its generation if it gets one again.
 - **Rejected:** Registering the owners in the writer of changes. An erasure never waits for the archive, so it could precede the registration. Assuming the holder for every key would ask about each new subject.
-- **Cost:** During a continuous backup, a deletion from a table that became a subject table after its creation reads one more row, and writes about 30 bytes if the subject is older. After a truncation or a replacement, keys that are new get 55000 too.
+- **Cost:** During a continuous backup, a deletion from a table that became a subject table after its creation reads one more row, and writes about 30 bytes if the subject is older. A tester's `DELETE` of 300,000 such rows took 7.4 s, against 1.4 s. After a truncation or a replacement, keys that are new get 55000 too.
 - **Limit:** A deletion or a truncation before the finalization is not recorded.
 - **Tests:** `TestErasureAsksAboutAHolderThatPrecedesItsSubjectTable`, `TestSuccessorAsksAboutAHolderThatPrecedesItsSubjectTable` and `TestErasureReachesTheChangesThatPrecedeASubjectKey`.

@@ -108,6 +108,9 @@ func (a *Agent) recordPendingErasures(view repositoryView, erasures []pendingEra
 	if len(commits) == 0 || len(unlisted) > 0 {
 		return nil
 	}
+	if err := a.raiseAbandonedEpoch(view.Repository); err != nil {
+		return err
+	}
 	lackingBackups := make([][]string, len(commits))
 	for i := range commits {
 		// The re-encryption may register further holders of the key, so the ledger must decide again after it.

@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
 )
 
@@ -113,6 +114,20 @@ func (a *Agent) abandonLostErasures() error {
 	}
 	_, err := a.updateGlobalRow(buildAbandonedLedgerKey(a.directory.Region), func(row.Row) row.Row { return row.Row{}.AppendInt(a.recovery.recoveredAt.Load()) })
 	return err
+}
+
+// raiseAbandonedEpoch precedes the start of a backup and the record of an erasure in r, whose epoch the checks of a recovery may
+// not have raised. It does nothing unless the cluster owns r, and those checks have ended without it.
+func (a *Agent) raiseAbandonedEpoch(r *repository.Repository) error {
+	global, _, err := a.Gateway.LoadEra(a.Runner.GetHomeEra())
+	if err != nil {
+		return err
+	}
+	abandonedAt := txn.Time(readInt(global, buildAbandonedLedgerKey(a.directory.Region)))
+	if ownership := r.GetOwnership(); abandonedAt == 0 || !ownership.IsOwner || ownership.IsTakingOver {
+		return nil
+	}
+	return r.RaiseEpoch(abandonedAt, max(abandonedAt, executor.ReadClock()))
 }
 
 // releaseValues clears isRepeatingErasures, also for the next process.

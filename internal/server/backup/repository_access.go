@@ -160,6 +160,9 @@ func (a *Agent) createBackup(request *Request) error {
 	if err := awaitRecoveryStep(&a.recovery.mayLackErasures); err != nil {
 		return err
 	}
+	if err := a.raiseAbandonedEpoch(r); err != nil {
+		return err
+	}
 	if err := r.CreateBackup(request.Name, request.ID); err != nil || !request.IsContinuous {
 		return err
 	}

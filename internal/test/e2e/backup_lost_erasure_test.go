@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,13 +12,20 @@ import (
 
 // recoverWithoutErasure returns a cluster with a backup, whose recovery has lost the erasure of person 1. Person 2 has a value
 // that follows an earlier erasure. beforeRecovery runs while all nodes are down.
-func recoverWithoutErasure(t *testing.T, beforeRecovery func(backupCluster)) backupCluster {
+func recoverWithoutErasure(t *testing.T, lostTableCount int, beforeRecovery func(backupCluster)) backupCluster {
 	c, _ := startBackupClusterWithPeople(t)
 	c.runCommand("backup", "--name", "first")
 	c.erase(2)
 	connect(t, c.Cluster, "eu-c").query("UPDATE people SET name = 'newer' WHERE home = 'eu' AND id = 2")
 	waitForCheckpoints(t, c.Cluster, 2)
 	applyFault(t, c.Kill, "eu-c")
+	// The loss of these tables lowers the era.
+	for i := range lostTableCount {
+		waitUntil(t, "the other zones commit DDL", func() bool {
+			_, err := c.writer.tryQuery(fmt.Sprintf("CREATE TABLE IF NOT EXISTS lost_%d (id int PRIMARY KEY)", i))
+			return err == nil
+		})
+	}
 	waitUntil(t, "the other zones lead the logs", func() bool {
 		_, err := c.writer.tryQuery("CALL domicile.erase('people', 'eu', 1)")
 		return err == nil
@@ -34,7 +42,7 @@ func recoverWithoutErasure(t *testing.T, beforeRecovery func(backupCluster)) bac
 
 func TestRecoveredClusterRepeatsTheErasuresThatItHasLost(t *testing.T) {
 	t.Parallel()
-	c := recoverWithoutErasure(t, func(backupCluster) {})
+	c := recoverWithoutErasure(t, 0, func(backupCluster) {})
 	c.writer.requireRows("NULL", "SELECT name FROM people WHERE home = 'eu' AND id = 1")
 	c.writer.query("UPDATE people SET name = 'after the recovery' WHERE home = 'eu' AND id = 1")
 	waitUntil(t, "a backup is complete", func() bool {
@@ -56,15 +64,15 @@ func (c backupCluster) restartOnEmptyDisk(zone string) client {
 	return connect(c.t, c.Cluster, zone)
 }
 
-func recoverWithoutDirectory(t *testing.T) backupCluster {
-	return recoverWithoutErasure(t, func(c backupCluster) {
+func recoverWithoutDirectory(t *testing.T, lostTableCount int) backupCluster {
+	return recoverWithoutErasure(t, lostTableCount, func(c backupCluster) {
 		require.NoError(t, os.Rename(c.getBackupPath("eu"), c.getBackupPath("unmounted")))
 	})
 }
 
 func TestLateNodeAwaitsNoErasureOfAnAbandonedDirectory(t *testing.T) {
 	t.Parallel()
-	c := recoverWithoutDirectory(t)
+	c := recoverWithoutDirectory(t, 20)
 	nodes := c.ReadManifest().Nodes
 	for _, node := range nodes {
 		waitUntil(t, node.Name+" waits for the backup", func() bool {
@@ -83,11 +91,16 @@ func TestLateNodeAwaitsNoErasureOfAnAbandonedDirectory(t *testing.T) {
 	require.NoError(t, os.RemoveAll(c.getBackupPath("eu")))
 	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu")))
 	c.restartOnEmptyDisk("eu-b").requireRows("after the recovery;newer", "SELECT name FROM people WHERE id > 0 ORDER BY id")
+	waitUntil(t, "a backup is complete", func() bool {
+		_, err := c.tryCommand("backup", "--name", "second")
+		return err == nil
+	})
+	c.requireBackedUp("second", "after the recovery")
 }
 
 func TestRecoveredClusterWithholdsValuesUntilItHasReadTheLedger(t *testing.T) {
 	t.Parallel()
-	c := recoverWithoutDirectory(t)
+	c := recoverWithoutDirectory(t, 0)
 	// This node has no record of the recovery.
 	lateSession := c.restartOnEmptyDisk("eu-b")
 	lateSession.query("SET statement_timeout = '2s'")
