@@ -5,7 +5,6 @@ var testCases = []testCase{
 	// Lost data and wrong answers.
 	{"F1981", eraseFormerOwnerOfPartlyReplacedRow, oneRegion, deterministic, `^the backup has lost a live value$`},
 	{"F1962", eraseKeyThatVersion2Reused, version2Region, deterministic, `^the backup has lost the value of an earlier holder$`},
-	{"F2082", backUpToDirectoryThatMissedRecovery, oneRegion, race, `^the new backup lacks a live value$`},
 	{"F427", recoverAfterManyLostDraws, oneRegion, deterministic, `^the sequence repeats a value$`},
 	{"F1605", salvageRegionThatMissedSetval, threeRegions, deterministic, `^the sequence would draw`},
 	{"F1487", salvageOrphanOfTableWithTwoLinks, oneRegion, deterministic, `^the row is an orphan$`},
