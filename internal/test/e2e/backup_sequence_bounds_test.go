@@ -104,7 +104,14 @@ func TestRecoverSkipsALostRestartAfterFurtherDDL(t *testing.T) {
 	c := startContinuousCluster(t, devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()})
 	c.writer.query(`CREATE TABLE tickets (id serial PRIMARY KEY); CREATE TABLE seats (id serial PRIMARY KEY, number int)`)
 	c.runCommand("backup", "--name", "week", "--continuous")
-	// The recovery keeps these commits, of which the last is a staged change.
+	// The recovery keeps these commits, of which the last for each sequence is a staged change.
+	// A staged catalog and its restarted sequence have versions that differ only in their hashes, so 16 sequences cover both orders.
+	const sequenceCount = 16
+	for i := range sequenceCount {
+		c.writer.query(fmt.Sprintf("CREATE TABLE orders%d (id serial)", i))
+		c.writer.query(fmt.Sprintf("ALTER SEQUENCE orders%d_id_seq RESTART 2000000000", i))
+		c.writer.query(fmt.Sprintf("ALTER SEQUENCE orders%d_id_seq RESTART; INSERT INTO orders%[1]d DEFAULT VALUES", i))
+	}
 	c.writer.query("ALTER SEQUENCE seats_id_seq RESTART 2147483000")
 	c.writer.query("INSERT INTO seats DEFAULT VALUES")
 	c.writer.query("ALTER SEQUENCE seats_id_seq RESTART; CREATE INDEX ON seats (number)")
@@ -133,6 +140,9 @@ func TestRecoverSkipsALostRestartAfterFurtherDDL(t *testing.T) {
 		return err == nil
 	})
 	session.requireRows("t|t", "SELECT nextval('tickets_id_seq') > 5000000, nextval('seats_id_seq') < 2000000")
+	for i := range sequenceCount {
+		session.requireRows("t", fmt.Sprintf("SELECT nextval('orders%d_id_seq') BETWEEN 2 AND 2000000", i))
+	}
 }
 
 func TestRecoverKeepsTheResetsThatTheClusterHas(t *testing.T) {
