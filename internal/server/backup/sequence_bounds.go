@@ -239,12 +239,12 @@ func (r *boundReader) applyCatalogChanges(changes []archive.Row) {
 	for i, change := range changes {
 		writes[i] = workspace.Write{Key: slices.Clone(change.Key), Row: append(row.Row(nil), change.Row...)}
 	}
-	version, hasStage := r.sequences.Version, r.sequences.HasStage
+	version, baseVersion := r.sequences.Version, r.sequences.BaseVersion
 	replaced, err := r.sequences.ApplyWrites(writes)
 	if err != nil {
 		r.damage = cmp.Or(r.damage, fmt.Errorf("cannot load its catalog: %w", err))
 	}
-	r.addBounds(replaced, version, hasStage, func(counterID int64) bool {
+	r.addBounds(replaced, version, baseVersion, func(counterID int64) bool {
 		return slices.ContainsFunc(replaced, func(entry catalog.SequenceEntry) bool { return entry.CounterID == counterID })
 	})
 }
@@ -252,13 +252,13 @@ func (r *boundReader) applyCatalogChanges(changes []archive.Row) {
 // addCounterBounds is addBounds for the current sequences that satisfy isSelected.
 func (r *boundReader) addCounterBounds(isSelected func(counterID int64) bool) {
 	if r.isLater {
-		r.addBounds(r.sequences.ListEntries(isSelected), r.sequences.Version, r.sequences.HasStage, isSelected)
+		r.addBounds(r.sequences.ListEntries(isSelected), r.sequences.Version, r.sequences.BaseVersion, isSelected)
 	}
 }
 
 // addBounds adds those of the current counters, if they are later than the restored ones: of each sequence of target that satisfies
 // isSelected, and of the resets of newer, which are sequences of the backup's catalog with version.
-func (r *boundReader) addBounds(newer []catalog.SequenceEntry, version catalog.Version, hasStage bool, isSelected func(counterID int64) bool) {
+func (r *boundReader) addBounds(newer []catalog.SequenceEntry, version, baseVersion catalog.Version, isSelected func(counterID int64) bool) {
 	if !r.isLater {
 		return
 	}
@@ -272,22 +272,23 @@ func (r *boundReader) addBounds(newer []catalog.SequenceEntry, version catalog.V
 		}
 		for j := range newer {
 			if isSameSequence(entry, &newer[j]) {
-				r.addResetBounds(&entry.Sequence, &newer[j].Sequence, version, hasStage)
+				r.addResetBounds(&entry.Sequence, &newer[j], version, baseVersion)
 			}
 		}
 	}
 }
 
-// addResetBounds advances sequence past the current reset of other, which is of the backup's catalog with version.
-func (r *boundReader) addResetBounds(sequence, other *catalog.Sequence, version catalog.Version, hasStage bool) {
-	reset, newer := r.target.getReset(sequence), r.current
+// addResetBounds advances sequence past the current reset of entry, which is of the backup's catalog with version and baseVersion.
+func (r *boundReader) addResetBounds(sequence *catalog.Sequence, entry *catalog.SequenceEntry, version, baseVersion catalog.Version) {
+	reset, newer, other := r.target.getReset(sequence), r.current, &entry.Sequence
 	// The region draws from the published setval until the queued ones are published too.
 	for _, newer.ignoresQueue = range []bool{false, true} {
 		// A reset that a recovered cluster has itself replaced is not among its lost commits.
 		isKnown := r.isRecovery && version < r.target.versions[sequence.CounterID]
-		if other.ID == sequence.ID && sequence.RestartVersion != 0 && !hasStage {
-			// DDL after the recovery reuses the versions of the lost commits. A staged change has both counters, and may be discarded.
-			isKnown = isKnown && version < sequence.RestartVersion
+		if other.ID == sequence.ID && sequence.RestartVersion != 0 && !entry.IsStaged {
+			// DDL after the recovery reuses the versions of the lost commits. The version of a staged catalog is not ordered
+			// with those of its statements, but its published sequences are those of baseVersion.
+			isKnown = r.isRecovery && baseVersion < sequence.RestartVersion
 		}
 		if other.CounterID == sequence.CounterID {
 			otherReset := newer.getReset(other)

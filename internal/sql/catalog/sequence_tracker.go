@@ -16,13 +16,15 @@ type SequenceEntry struct {
 	// OwnerIdentity and OwnerName are those of OwnerTable. OwnerName is "" if there is none.
 	OwnerIdentity TableIdentity
 	OwnerName     string
+	// IsStaged means that only Stage.Next has this definition. Only a SequenceTracker sets it.
+	IsStaged bool
 }
 
 func newSequenceEntry(sequence *Sequence, owner *Table) SequenceEntry {
 	if owner == nil {
 		return SequenceEntry{Sequence: *sequence}
 	}
-	return SequenceEntry{*sequence, owner.GetIdentity(), FormatName(owner.Schema, owner.Name)}
+	return SequenceEntry{Sequence: *sequence, OwnerIdentity: owner.GetIdentity(), OwnerName: FormatName(owner.Schema, owner.Name)}
 }
 
 // ListSequenceEntries returns an entry for each of ListSequences.
@@ -50,9 +52,9 @@ func (c *Catalog) ReadSequenceVersion(store kv.Store, sequence *Sequence) (versi
 type SequenceTracker struct {
 	// Version is that of the catalog.
 	Version Version
-	// HasStage means that the catalog has a staged change.
-	HasStage bool
-	rows     *workspace.Buffer
+	// BaseVersion is that of the catalog without its staged change, if it has one, and otherwise Version.
+	BaseVersion Version
+	rows        *workspace.Buffer
 	// entries is keyed by the key of a sequence's row.
 	entries map[string]trackedSequence
 	// staged holds the entries of Stage.Next that differ from the published ones.
@@ -87,8 +89,12 @@ func (t *SequenceTracker) putEntry(entry SequenceEntry) {
 }
 
 func (t *SequenceTracker) setStage(stage *Stage) {
-	if t.staged, t.HasStage = nil, stage != nil; t.HasStage {
+	if t.staged, t.BaseVersion = nil, t.Version; stage != nil {
+		t.BaseVersion = stage.BaseVersion
 		t.staged = slices.DeleteFunc(stage.Next.ListSequenceEntries(), func(entry SequenceEntry) bool { return t.entries[entry.buildKey()].SequenceEntry == entry })
+		for i := range t.staged {
+			t.staged[i].IsStaged = true
+		}
 	}
 }
 
@@ -139,8 +145,8 @@ func (t *SequenceTracker) reloadEntry(key string) error {
 
 func (t *SequenceTracker) reloadHeader() (err error) {
 	var state header
-	t.setStage(nil)
-	if t.Version, err = readHeader(t.rows, &state); err != nil || state.Stage == nil {
+	t.Version, err = readHeader(t.rows, &state)
+	if t.setStage(nil); err != nil || state.Stage == nil {
 		return err
 	}
 	c, err := Load(t.rows)

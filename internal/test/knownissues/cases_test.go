@@ -69,7 +69,7 @@ var testCases = []testCase{
 	{"F084", replayLargeInsert, lowMemoryRegion, race, `^the replica used \d+ MiB`},
 
 	// False errors and misleading reports.
-	{"F2083", recoverAfterRestartsBesideWrites, oneRegion, deterministic, `^a sequence has its earlier counter$`},
+	{"F2083", recoverAfterFailedRestart, oneRegion, deterministic, `^the sequence has the counter of the failed migration$`},
 	{"F1842", salvageRowWithTwoLargePersonalValues, oneRegion, deterministic, `^eu/load.sql stops with an error$`},
 	{"F2061", addCheckOnWholeRow, oneRegion, deterministic, `^42703`},
 	{"F889", upsertReferenceThroughReadingTrigger, nil, deterministic, `^42501.*a reference cannot be stored`},
