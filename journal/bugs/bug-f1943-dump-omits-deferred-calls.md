@@ -4,7 +4,7 @@
 - **Found by** the tester of clients and SQL.
 - **Symptom:** Clients debited an account and deferred the credit. A dump under that load had about 20 debits without their calls, and neither it nor its load reported that.
 - **Cause:** A dump presents only the catalog and the tables. The queues and the idempotency keys are neither.
-- **Attempted fix** (branch `attempt-f1943`): The dump's `pg_event_trigger` showed one row for each queued call of every home, because `pg_dump` restores event triggers after all rows, constraints and grants.
+- **Attempted fix** (commit `1a7e6fce`): The dump's `pg_event_trigger` showed one row for each queued call of every home, because `pg_dump` restores event triggers after all rows, constraints and grants.
   The trigger's tag held `SET LOCAL ROLE`, `SET LOCAL TIME ZONE` and `CALL domicile.defer`, which the loading gateway ran in place of `CREATE EVENT TRIGGER`.
   It ran on two regions, with one call of an ordinary role that an advisory lock kept in its queue:
 
@@ -17,7 +17,7 @@
 
   It is not kept, since it would add a wrong answer. `pg_dump` reads the event triggers before any query that tells these dumps apart.
   The attempt also queues each call in the home of the loading gateway instead of its own, and omits failed calls and idempotency keys. PostgreSQL would refuse its triggers.
-- **Attempted warning** (branch `attempt-f1943-warning`): The read of `pg_event_trigger` sent a `WARNING` with the numbers of queued and failed calls of the gateway's region.
+- **Attempted warning** (commit `cc74c3ad`): The read of `pg_event_trigger` sent a `WARNING` with the numbers of queued and failed calls of the gateway's region.
   `pg_dump` 15.18 printed it only with `--verbose`, and nothing otherwise, so the loss stayed silent. It is not kept.
 - **Considered:** Refusing a dump while a call is queued would stop every dump of such a workload, also those of the schema or of unrelated tables, which the server cannot tell apart when they start.
 - **Not tried:** Carrying the calls as data, in a configuration table of the extension `domicile` or in large objects. Data loads before constraints, triggers and grants, so the calls would need

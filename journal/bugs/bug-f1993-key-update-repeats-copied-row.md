@@ -4,7 +4,7 @@
 - **Found by** the author of the fixes of the change feed, from a tester's lead.
 - **Symptom:** With `publish = 'insert'` and `copy_data`, an update of 400 keys during the copy left the consumer with 168 rows too many. With `update` or `delete` too, its rows are equal.
 - **Cause:** The copy has no snapshot, and reads each range of keys at a current position. It meets a row again that has moved from a copied key to a later one, and the publication excludes the deletion of the first.
-- **Attempt (branch `attempt-f1993`):** The decoder pairs the deletion and the insertion of each key update. If the consumer has the old key, it omits the insertion, and keeps an uncopied new key in a set that the later steps skip. On one connection, the consumer then has the right number of rows.
+- **Attempt (commit `d5509883`):** The decoder pairs the deletion and the insertion of each key update. If the consumer has the old key, it omits the insertion, and keeps an uncopied new key in a set that the later steps skip. On one connection, the consumer then has the right number of rows.
 - **Why it fails:** The set is in memory. If the consumer confirms the update and reconnects during the copy, the stream resumes after the update, and again sends 168 rows too many. A fix must store the set, which has no bound, while the slot's state is one row that is rewritten every second. Or it must retain the change log for the whole copy, which has no time limit, and read it again at each reconnection.
 - **Rejected:** Sending the deletion of the old key breaks the promise of `publish`.
 - **Workaround:** Copy from the slot's exported snapshot, or with a subscription's `copy_data`.
