@@ -25,18 +25,26 @@ func exceedsCopyLimit(fields []*string) bool {
 	return length > value.MaxSize
 }
 
-// writeBinaryRow leaves to an UPDATE the personal values of a row that repeats one.
+// writeBinaryRow leaves to an UPDATE the personal values of a row that repeats one, or that is too long in that format too.
 func (w *tableWriter) writeBinaryRow(written bufferedRow) error {
-	t := w.table.Definition
 	w.moveRepeatedValues(written)
+	data := w.encodeBinaryRow(written)
+	if len(data)-len(binaryCopyHeader) > value.MaxSize && w.table.Definition.HasPrimaryKey() {
+		w.moveFieldsToUpdate(written.fields)
+		data = w.encodeBinaryRow(written)
+	}
+	path := fmt.Sprintf("%s.%d.bin", w.rows.prefix, len(w.binaryPaths)+1)
+	w.binaryPaths = append(w.binaryPaths, path)
+	return w.writeFile(path, string(append(data, 0xff, 0xff)))
+}
+
+func (w *tableWriter) encodeBinaryRow(written bufferedRow) []byte {
 	data := binary.BigEndian.AppendUint16([]byte(binaryCopyHeader), uint16(len(written.fields)))
 	for i, field := range written.fields {
 		if field == nil {
 			written.values[i] = value.Null
 		}
-		data = written.values[i].AppendWireField(data, t.Columns[i].Type, true, time.UTC)
+		data = written.values[i].AppendWireField(data, w.table.Definition.Columns[i].Type, true, time.UTC)
 	}
-	path := fmt.Sprintf("%s.%d.bin", w.rows.prefix, len(w.binaryPaths)+1)
-	w.binaryPaths = append(w.binaryPaths, path)
-	return w.writeFile(path, string(append(data, 0xff, 0xff)))
+	return data
 }

@@ -76,10 +76,11 @@ func (w *tableWriter) moveRepeatedValues(written bufferedRow) {
 	}
 }
 
-// moveFieldsToUpdate sets the personal fields to nil, and adds the UPDATE that stores them. The table has a primary key.
+// moveFieldsToUpdate sets the personal fields to nil, and adds the updates that store them. The table has a primary key.
 func (w *tableWriter) moveFieldsToUpdate(fields []*string) {
 	t := w.table.Definition
 	var assignments, conditions []string
+	assignedBytes := 0
 	for ordinal, field := range fields {
 		if field == nil {
 			continue
@@ -88,13 +89,17 @@ func (w *tableWriter) moveFieldsToUpdate(fields []*string) {
 		if slices.Contains(t.PrimaryKey, ordinal) {
 			conditions = append(conditions, equation)
 		} else if t.Columns[ordinal].Type.IsPersonal {
-			assignments, fields[ordinal] = append(assignments, equation), nil
+			assignments, assignedBytes, fields[ordinal] = append(assignments, equation), assignedBytes+len(equation), nil
 		}
 	}
-	if assignments != nil {
+	assignmentCount := max(len(assignments), 1)
+	if assignedBytes > maxFileBytes {
+		assignmentCount = 1 // together they may exceed the limits of a statement
+	}
+	for assigned := range slices.Chunk(assignments, assignmentCount) {
 		if w.updates == nil {
 			w.updates = w.createFile(w.rows.prefix + updatesSuffix)
 		}
-		fmt.Fprintf(w.updates, "UPDATE %s SET %s WHERE %s;\n", formatTableName(t), strings.Join(assignments, ", "), strings.Join(conditions, " AND "))
+		fmt.Fprintf(w.updates, "UPDATE %s SET %s WHERE %s;\n", formatTableName(t), strings.Join(assigned, ", "), strings.Join(conditions, " AND "))
 	}
 }

@@ -134,6 +134,8 @@ func TestSalvageLoadsARowWhoseTextExceedsTheLimitOfCopy(t *testing.T) {
 	c.query("INSERT INTO documents VALUES ('eu', 1, 'small', 'open', '', 'Ada Lovelace'), ('eu', 2, repeat('x', 34000000)::bytea, 'signed', NULL, 'Grace Hopper')")
 	c.query("UPDATE documents SET history = '{open,signed}', signature = domicile.disclose(author) WHERE home = 'eu' AND id = 2")
 	c.query("CREATE TABLE scans (body bytea, history state[]); INSERT INTO scans SELECT body, history FROM documents WHERE id = 2")
+	c.query("CREATE TABLE letters (id int PRIMARY KEY, draft personal.text, final personal.text); INSERT INTO letters VALUES (1, repeat('x', 34000000))")
+	c.query("UPDATE letters SET final = repeat('y', 34000000)")
 	expected := c.query(selectDocuments)
 	applyFault(t, cluster.Kill, "eu")
 	export, target := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-")), devtest.Start(t, devtest.Options{Settings: settings})
@@ -142,6 +144,7 @@ func TestSalvageLoadsARowWhoseTextExceedsTheLimitOfCopy(t *testing.T) {
 	}
 	c = connect(t, target, "eu")
 	c.requireRows(expected, selectDocuments)
+	c.requireRows("34000000|34000000", "SELECT length(draft), length(final) FROM letters")
 	c.requireRows("34000000|{open,signed}", "SELECT length(body), history::text FROM scans")
 }
 
