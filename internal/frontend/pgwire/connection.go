@@ -456,6 +456,9 @@ func (c *connection) runSimpleStatement(parsed *parser.Statement) error {
 	if err := c.enforcePipelineBounds(); err != nil {
 		return err
 	}
+	if script := findQueuedCallScript(parsed); script != "" {
+		return c.handleQuery(script)
+	}
 	if execute := parsed.Node.GetExecuteStmt(); execute != nil {
 		p, err := c.bindExecute(execute)
 		if err != nil {

@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"slices"
+	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
@@ -113,4 +114,13 @@ func (c *connection) bindExecute(node *pg_query.ExecuteStmt) (*portal, error) {
 		}
 	}
 	return p, nil
+}
+
+// findQueuedCallScript returns the statements in parsed if it creates an event trigger that stands for a queued call, and else "".
+func findQueuedCallScript(parsed *parser.Statement) string {
+	node := parsed.Node.GetCreateEventTrigStmt()
+	if !strings.HasPrefix(node.GetTrigname(), pgcatalog.CallTriggerPrefix) || len(node.Whenclause) != 1 {
+		return ""
+	}
+	return node.Whenclause[0].GetDefElem().GetArg().GetList().GetItems()[0].GetString_().GetSval()
 }

@@ -43,7 +43,9 @@ func defineDumpRelations() []*Relation {
 		defineRelation("pg_shseclabel", 3592, nil, `objoid,classoid:oid provider,label:text`),
 	}
 	for _, r := range relations {
-		r.isOnlyForDump = true
+		if r.isOnlyForDump = true; r.name == "pg_event_trigger" {
+			r.fetchRows = fetchCallTriggerRows
+		}
 	}
 	return relations
 }
