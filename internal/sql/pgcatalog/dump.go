@@ -39,6 +39,9 @@ var BindStoredQuery func(*catalog.Catalog, *catalog.View) (QueryBinding, error)
 // HideLaterColumns is plan.HideLaterColumns. Package sql sets it too.
 var HideLaterColumns func(*catalog.Catalog, *catalog.View) (string, error)
 
+// WarnOfOmittedCalls adds a warning about the deferred calls that the dump lacks. Package sql, which owns their queues, sets it.
+var WarnOfOmittedCalls func(*eval.Context) error
+
 const firstExactTypmod = -2
 
 // selectPrefix makes a query of an expression.

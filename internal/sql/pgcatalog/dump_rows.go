@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -21,6 +22,14 @@ const (
 
 // defineDumpRelations returns the relations that only pg_dump may read. It finds no object of a user in them.
 func defineDumpRelations() []*Relation {
+	eventTriggers := defineRelation("pg_event_trigger", 3466, nil, `oid,evtowner,evtfoid:oid evtname,evtevent:name evtenabled:char evttags:_text`)
+	// pg_dump reads this relation exactly once.
+	eventTriggers.fetchRows = func(c *eval.Context, _ *snapshot) ([]fields, error) {
+		if c.Catalog.ClusterVersion < 5 {
+			return nil, nil
+		}
+		return nil, WarnOfOmittedCalls(c)
+	}
 	relations := []*Relation{
 		defineRelation("pg_init_privs", 3394, nil, `objoid,classoid:oid objsubid:int4 privtype:char initprivs:_text`),
 		defineRelation("pg_operator", 2617, nil, `oid,oprnamespace,oprowner,oprleft,oprright:oid oprname:name oprkind:char oprcode:regproc`),
@@ -35,7 +44,7 @@ func defineDumpRelations() []*Relation {
 		defineRelation("pg_foreign_server", 1417, nil, `oid,srvowner,srvfdw:oid srvname:name srvtype,srvversion:text srvacl,srvoptions:_text`),
 		defineRelation("pg_conversion", 2607, nil, `oid,connamespace,conowner:oid conname:name`),
 		defineRelation("pg_transform", 3576, nil, `oid,trftype,trflang:oid trffromsql,trftosql:regproc`),
-		defineRelation("pg_event_trigger", 3466, nil, `oid,evtowner,evtfoid:oid evtname,evtevent:name evtenabled:char evttags:_text`),
+		eventTriggers,
 		defineRelation("pg_subscription", 6100, nil, `oid,subdbid,subowner:oid subname,subslotname:name subconninfo,subsynccommit:text
 			subpublications:_text subbinary,substream,subdisableonerr:bool subtwophasestate:char`),
 		defineRelation("pg_largeobject_metadata", 2995, nil, `oid,lomowner:oid lomacl:_text`),
