@@ -24,6 +24,11 @@ const (
 // decoder turns the pages of a home into the transactions of its publications. It belongs to the goroutine that produces the output.
 type decoder struct {
 	encoder
+	// movedKeys has the uncopied keys whose rows the client has under an earlier key. It is not stored, and has no bound.
+	movedKeys map[string]bool
+	// hasSentOldKey describes the deletion that precedes the insertion of a key update.
+	hasSentOldKey bool
+
 	stream  *Stream
 	history *cataloghistory.History
 	// publications is those of the stream's start. Each also applies to the catalogs that lack its name.
@@ -98,7 +103,7 @@ func (d *decoder) decodePage(ctx context.Context, page *changelog.Page) error {
 // addChange numbers a change of the open transaction, and buffers it if it has a relation and is published.
 func (d *decoder) addChange(ctx context.Context, change rowChange) {
 	awaitsCopy := change.relation.isCopied() && !d.point.HasCopied(change.Key)
-	if change.isPublished(change.relation.isCopied() && d.point.UncopiedFrom != nil) && !awaitsCopy {
+	if !d.trackKeyUpdate(change, awaitsCopy) && change.isPublished(change.relation.isCopied() && d.point.UncopiedFrom != nil) && !awaitsCopy {
 		d.buffered = append(d.buffered, change)
 	}
 	t := &d.transaction

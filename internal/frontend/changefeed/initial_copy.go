@@ -92,7 +92,7 @@ func (d *decoder) applyStep(ctx context.Context, step catalog.SlotStep) (err err
 		}
 	}
 	for i := range rows {
-		if r := d.relations[rows[i].Key.GetRelation()]; r.isCopied() && d.publishTransaction() {
+		if r := d.relations[rows[i].Key.GetRelation()]; r.isCopied() && !d.movedKeys[string(rows[i].Key)] && d.publishTransaction() {
 			d.sendChange(ctx, rowChange{relation: r, Change: &rows[i]})
 		}
 	}
@@ -103,6 +103,28 @@ func (d *decoder) applyStep(ctx context.Context, step catalog.SlotStep) (err err
 	}
 	d.sendFragment(ctx)
 	return nil
+}
+
+// trackKeyUpdate maintains movedKeys, and reports whether change inserts a row that the client has under an earlier key.
+func (d *decoder) trackKeyUpdate(change rowChange, awaitsCopy bool) bool {
+	r := change.relation
+	if d.point.UncopiedFrom == nil || !r.isCopied() || d.history.GetCatalog().ClusterVersion < 5 ||
+		slices.Contains(r.operations, catalog.UpdateOperation) || slices.Contains(r.operations, catalog.DeleteOperation) {
+		return false
+	}
+	if change.Row == nil {
+		d.hasSentOldKey = !awaitsCopy || d.movedKeys[string(change.Key)]
+		delete(d.movedKeys, string(change.Key))
+		return false
+	}
+	isDuplicate := change.isKeyUpdate && d.hasSentOldKey
+	if isDuplicate && awaitsCopy {
+		if d.movedKeys == nil {
+			d.movedKeys = map[string]bool{}
+		}
+		d.movedKeys[string(change.Key)] = true
+	}
+	return isDuplicate
 }
 
 // findKeyspaceEnd returns a key that is above those of all present tables, and below those of later ones.

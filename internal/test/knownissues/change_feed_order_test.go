@@ -114,8 +114,15 @@ func updateKeysDuringCopy(c *cluster) string {
 			s.runSQL("UPDATE feed_events SET id = id + 1000000 WHERE id % 10 = 0")
 			isUpdated = true
 		}
-		return s.runSQL("SELECT copy_pending FROM pg_replication_slots") == "f"
+		return os.Getenv("RECONNECT") != "" && consumer.TransactionCount >= 4 || s.runSQL("SELECT copy_pending FROM pg_replication_slots") == "f"
 	}))
+	if os.Getenv("RECONNECT") != "" {
+		time.Sleep(3 * time.Second)
+		_ = connection.Close(ctx)
+		c.waitUntil("the slot is inactive", func() bool { return s.runSQL("SELECT active FROM pg_replication_slots") == "f" })
+		connection = c.openReplication()
+		require.NoError(c.t, consumer.StreamUntil(ctx, connection, func() bool { return s.runSQL("SELECT copy_pending FROM pg_replication_slots") == "f" }))
+	}
 	if count := len(consumer.Replica.ListRows("feed_events", "id")); count != rowCount {
 		return fmt.Sprintf("the consumer has %d rows too many", count-rowCount)
 	}
