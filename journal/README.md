@@ -133,6 +133,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [The baseline](baseline.md)
 - [What the fixes since `bd2cc5f` cost](cost-of-fixes.md)
 - [Where the time goes](time-shares.md)
+- [Open leads](open-leads.md)
 - [Acceptance runs on separate machines](acceptance.md)
 - [Scaling out](scale-out.md)
 - [The peak on real machines](peak-on-real-machines.md)

@@ -76,6 +76,18 @@ With the fixes through `475d3962`, which add a UUID key to each logged program, 
 All twelve exited 0, and the builds again differ by less than the runs of one.
 
 `475d3962` had [F1880](bugs/bug-f1880-uuid-key-flag-makes-every-program-long.md). A repetition with `e1781699`, which has its fix, ran on a starved host: both builds missed the latency limits in two runs of three.
-In the one quiet run of each, the local p50 was 12.8 ms for `a83b7af` and 12.6 ms for `e1781699`, and the p99 20.8 and 21.1 ms. The ledger workload was not run.
+In the one quiet run of each, the local p50 was 12.8 ms for `a83b7af` and 12.6 ms for `e1781699`, and the p99 20.8 and 21.1 ms.
 
-That workload has no backup, slot, trigger or interactive transaction, so the fixes to those are not timed. Each bug's file states its other costs.
+`e1f6480f` has all fixes. Both workloads ran at 5,000 a second, `ledger` with `--cross-border-percent 20`:
+
+| Workload | Build | Server µs for one | Local p50, ms | Local p99, ms | Cross-border p50, ms | Stolen cores |
+|---|---|---|---|---|---|---|
+| Reference | `a83b7af` | 2,154; 2,092; 1,980 | 14.0; 15.6; 12.9 | 24.9; 27.3; 20.9 | 262; 267; 259 | 1.3; 3.3; 0.4 |
+| | `e1f6480f` | 1,892; 2,129; 1,705 | 12.9; 14.8; 12.6 | 22.3; 26.5; 20.0 | 259; 265; 258 | 0.4; 2.4; 0 |
+| `ledger` | `a83b7af` | 1,775; 1,663; 1,647 | 155; 155; 155 | 187; 187; 186 | 265; 265; 264 | 0.2; 0; 0 |
+| | `e1f6480f` | 1,691; 1,750; 1,736 | 155; 156; 156 | 186; 187; 192 | 264; 265; 266 | 0 |
+
+The invariants held, and no request failed. The reference workload's figures follow the stolen cores, and show no cost. The median CPU time of `ledger` is 4% higher, which is within the old build's range.
+[Higher rates](time-shares.md) show no clear difference either.
+
+Neither workload has a backup, slot, trigger or interactive transaction, so the fixes to those are not timed. Each bug's file states its other costs.

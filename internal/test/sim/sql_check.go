@@ -137,6 +137,9 @@ func (c sqlChecker) checkSnapshot(t *sqlTransaction) error {
 		return nil
 	}
 	c.summary.ReadCount++
+	if sql.IsDuplicateTransaction(t.err) && !t.isInteractive {
+		t.readToken = c.findReadToken(t)
+	}
 	c.serial.readHomes = 0
 	if _, err := c.compareResults(t, includeGlobalWrites(t.readToken)); err != nil || t.mode != gateway.ReadFresh {
 		return err
@@ -154,6 +157,24 @@ func (c sqlChecker) checkSnapshot(t *sqlTransaction) error {
 		return fmt.Errorf("a fresh read misses an acknowledged write: %w", err)
 	}
 	return nil
+}
+
+// findReadToken returns the highest position between the tokens of t at which its results hold, or else its first token. t has returned
+// results and failed as a duplicate in one request, so the check of its idempotency key may have raised the last token above their snapshot.
+func (c sqlChecker) findReadToken(t *sqlTransaction) txn.Position {
+	positions := []txn.Position{t.endToken}
+	for _, outcome := range c.serial.outcomes {
+		if t.startToken.Less(outcome.Position) && outcome.Position.Less(t.endToken) {
+			positions = append(positions, outcome.Position)
+		}
+	}
+	slices.SortFunc(positions, txn.Position.Compare)
+	for _, position := range slices.Backward(positions) {
+		if _, err := c.compareResults(t, includeGlobalWrites(position)); err == nil {
+			return position
+		}
+	}
+	return t.startToken
 }
 
 // includeGlobalWrites raises position above the global records of its era, which every snapshot in that era includes.
