@@ -12,8 +12,40 @@ func recoverAfterFailedRestart(c *cluster) string {
 	s.runSQL("CREATE SEQUENCE numbers; CREATE TABLE tickets (id int)", "INSERT INTO tickets VALUES (0), (0)")
 	c.runCommand("backup", "--name", "week", "--continuous")
 	require.Contains(c.t, s.probeSQL("ALTER SEQUENCE numbers RESTART 2000000000; CREATE UNIQUE INDEX ON tickets (id)", "23505"), "23505")
+	c.waitForIncrements(s, "eu")
+	c.applyToNodes(c.Kill, "eu")
+	c.recoverFromLastZone()
+	if c.openSession("eu").runSQL("SELECT nextval('numbers') >= 2000000000") == "t" {
+		return "the sequence has the counter of the failed migration"
+	}
+	return ""
+}
+
+func recoverAfterLostRestartOfAnotherRegion(c *cluster) string {
+	c.openSession("eu-c").runSQL("CREATE SEQUENCE numbers; CREATE TABLE tickets (id int)")
+	c.runCommand("backup", "--name", "week", "--continuous")
+	c.waitForCheckpoints("eu-c")
+	c.waitForCheckpoints("us-c")
+	c.applyToNodes(c.Kill, "eu-c", "us-c")
+	us := c.openSession("us-a")
+	c.waitUntil("the sequence is restarted", func() bool {
+		_, err := us.trySQL("ALTER SEQUENCE numbers RESTART 1000001")
+		return err == nil
+	})
+	lostValue := us.runSQL("SELECT nextval('numbers')")
+	c.waitForIncrements(us, "us")
+	c.applyToNodes(c.Kill, "eu", "us")
+	c.recoverRegionsFromLastZone("eu", "us")
+	if c.openSession("eu").runSQL("SELECT nextval('numbers')") == lostValue {
+		return "the sequence repeats a value"
+	}
+	return ""
+}
+
+// waitForIncrements writes to the table tickets until the continuous backup "week" of region has the earlier commits of s.
+func (c *cluster) waitForIncrements(s session, region string) {
 	countFiles := func() (fileCount int) {
-		_ = filepath.WalkDir(c.getBackupPath("eu", "week"), func(string, fs.DirEntry, error) error { // a temporary file may disappear
+		_ = filepath.WalkDir(c.getBackupPath(region, "week"), func(string, fs.DirEntry, error) error { // a temporary file may disappear
 			fileCount++
 			return nil
 		})
@@ -25,10 +57,4 @@ func recoverAfterFailedRestart(c *cluster) string {
 		s.runSQL("INSERT INTO tickets VALUES (0)")
 		return countFiles() >= initialCount+laterFileCount
 	})
-	c.applyToNodes(c.Kill, "eu")
-	c.recoverFromLastZone()
-	if c.openSession("eu").runSQL("SELECT nextval('numbers') >= 2000000000") == "t" {
-		return "the sequence has the counter of the failed migration"
-	}
-	return ""
 }

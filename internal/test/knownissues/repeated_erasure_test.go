@@ -59,15 +59,19 @@ func takeOverAfterUpgradeOfDrill(c *cluster) string {
 }
 
 // recoverFromLastZone wipes two zones of eu, and gives up the commits that eu-c lacks.
-func (c *cluster) recoverFromLastZone() {
-	c.applyToNodes(c.Wipe, "eu-a", "eu-b")
-	c.applyToNodes(c.Start, "eu")
-	configPath := filepath.Join(c.GetDirectory(), "config.json")
+func (c *cluster) recoverFromLastZone() { c.recoverRegionsFromLastZone("eu") }
+
+func (c *cluster) recoverRegionsFromLastZone(regions ...string) {
+	for _, region := range regions {
+		c.applyToNodes(c.Wipe, region+"-a", region+"-b")
+	}
+	c.applyToNodes(c.Start, regions...)
+	regionList, configPath := strings.Join(regions, ","), filepath.Join(c.GetDirectory(), "config.json")
 	c.waitUntil("every node has answered recover", func() bool {
-		output, _ := c.tryCommand("recover", "eu", "--config", configPath) // it exits 1 without --accept-data-loss
+		output, _ := c.tryCommand("recover", regionList, "--config", configPath) // it exits 1 without --accept-data-loss
 		return strings.Contains(output, "pass --accept-data-loss") && !strings.Contains(output, "not answer") && !strings.Contains(output, "--accept-fork")
 	})
-	_, err := c.tryCommand("recover", "eu", "--config", configPath, "--accept-data-loss")
+	_, err := c.tryCommand("recover", regionList, "--config", configPath, "--accept-data-loss")
 	require.NoError(c.t, err)
 	c.startAllNodes()
 }
