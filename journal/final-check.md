@@ -3,7 +3,7 @@
 ## The check of `7a40906b`
 
 A model that wrote none of the code ran this check. It found no lost write, no wrong result and no leak outside the [known issues](../docs/known-issues.md).
-It is incomplete: only 2,268 of the planned 3,000 simulation seeds finished, and one of them failed on a timeout (F2121, below).
+It is incomplete: only 2,268 of the planned 3,000 simulation seeds finished, and one of them failed on a timeout ([F2121](bugs/bug-f2121-duplicate-outlasts-its-timeout.md)).
 
 ### Method
 
@@ -31,7 +31,7 @@ In a rehearsal on `bbbaac24`, the checkers rejected every planted anomaly: 18 in
 | Reproduction scripts | 313 | 298 hold, 12 fail and 3 are incomplete |
 | `scripts/fault-sweep sim`, from seed 910000 | 2,268 seeds | 2,267 pass. 910412 fails |
 | `go run ./cmd/domicile demo` in a clean clone | | Exits 0 |
-| `bash .ci/run` in a clean clone, run by a maintainer on `e1f6480f` | | Exits 0. `7a40906b` changes only the journal and the simulation's checker |
+| `bash .ci/run` in a clean clone, on `e1f6480f` | | Exits 0. `7a40906b` changes only the journal and the simulation's checker |
 
 ### Each failure
 
@@ -56,7 +56,7 @@ The suite replaces the incomplete scripts only in part. `TestErasureReachesExact
 | Promise | Evidence | Open exceptions |
 |---|---|---|
 | Saved | Every acknowledged write is in the final state of every zone, also after power losses and upgrades. No refused write is. Slots have every append, and restores a consistent prefix | Lost disks in two zones, and two undetectable cases of abandoned disks. A backup, a dump or a salvage can lack data: F1981, F1962, F1943, F1487 |
-| Ordering | No dependency cycle, no decreasing token and no stale `fresh` read. Every replayed result equals PostgreSQL's | None in the order of transactions. Wrong answers remain in sequences after a recovery or a salvage (F427, F1605), an initial copy (F1993) and checks (F938, F2101, F2106) |
+| Ordering | No dependency cycle, no decreasing token and no stale `fresh` read. Every replayed result equals PostgreSQL's | None in the order of transactions. Wrong answers remain in sequences after a recovery or a salvage (F427, F2140, F1605), an initial copy (F1993) and checks (F938, F2101, F2106) |
 | Residency | No canary in a foreign result, file, backup, log, slot or link. The scans found their controls | F940, F1885, F1551, F067, F066 |
 | Cut-off regions | No partial write. The longest pause of work that a fault must leave available was 3 s for local writes, 2.2 s across borders, 3.9 s for `world` and 6.9 s for `global` | The rows in doubt, and F780, F099, F146, F169, F1613, F1632, F1560, F1804, F1845, F1688, F1883. Slots: F1484, F1575. `stale` reads: F160, F162, F130 |
 | Erasure | No later read or restore returned an erased value, and no running node had one 5 s after a deadline of 20 s, or of the default 5 minutes in one run of 10 minutes | Backups and recovery: F942, F471, F452, F456, F055, F1965. Late purges: F102, F1762, F1764, F100, F058, F923, F733, F1441. Refusals: F118, F061, F011. An index confirms a value: F060 |
