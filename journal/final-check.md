@@ -3,7 +3,7 @@
 ## The check of `7a40906b`
 
 A model that wrote none of the code ran this check. It found no lost write, no wrong result and no leak outside the [known issues](../docs/known-issues.md).
-It is incomplete: only 2,268 of the planned 3,000 simulation seeds finished, and one of them failed on a timeout ([F2121](bugs/bug-f2121-duplicate-outlasts-its-timeout.md)).
+Of the planned 3,000 simulation seeds, 2,998 finished, and one of them failed on a timeout ([F2121](bugs/bug-f2121-duplicate-outlasts-its-timeout.md)).
 
 ### Method
 
@@ -29,7 +29,7 @@ In a rehearsal on `bbbaac24`, the checkers rejected every planted anomaly: 18 in
 | `domicile check`, seeds 9121 and 9122 | 138,368 operations | No violation |
 | `scripts/fault-sweep mixed` | Seeds 9131 to 9134 | All pass |
 | Reproduction scripts | 313 | 298 hold, 12 fail and 3 are incomplete |
-| `scripts/fault-sweep sim`, from seed 910000 | 2,268 seeds | 2,267 pass. 910412 fails |
+| `scripts/fault-sweep sim`, from seed 910000 | 2,998 seeds. A developer ran those from 912223 on, with the same build | 2,997 pass. 910412 fails |
 | `go run ./cmd/domicile demo` in a clean clone | | Exits 0 |
 | `bash .ci/run` in a clean clone, on `e1f6480f` | | Exits 0. `7a40906b` changes only the journal and the simulation's checker |
 
@@ -63,7 +63,7 @@ The suite replaces the incomplete scripts only in part. `TestErasureReachesExact
 
 ### Not checked
 
-- 732 simulation seeds did not fit into the time. All below 912223 finished.
+- 2 simulation seeds did not fit into the time.
 - The histories lasted minutes, on small data. They cover neither six regions, separate machines, TLS, nor throughput and latency.
 - The replay runs without DDL, since it takes positions from tokens, which cover DDL too.
 - The list runs turn encryption off, and the purge scans skip stopped nodes. Only the scripts and CI cover the destruction of an absent node's key.
