@@ -18,7 +18,7 @@ const (
 	// Min is the lowest version that this build can write.
 	Min Version = 4
 	// Max is the highest version that this build can read.
-	Max Version = 5
+	Max Version = 6
 )
 
 // active is a property of the process, which belongs to one cluster. Outside tests, only a File sets it.
