@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
@@ -48,10 +49,10 @@ func (w *writeCoordinator) probeSpan(span txn.Span, rows *guessedRows) (*shard.R
 	g := w.gateway
 	request := shard.ReadRequest{Span: span, Position: w.getGuessPosition(span.Start.GetHome()), Mode: shard.ReadGuessing, Limit: 1}
 	var pages []*shard.ReadResult
-	var remoteReads []speculativeRead
+	var remoteReads []readclient.SpeculativeRead
 	for _, owner := range g.listOwners(&request) {
 		if owner != g.Self {
-			remoteReads = append(remoteReads, speculativeRead{owner: owner, request: request})
+			remoteReads = append(remoteReads, readclient.SpeculativeRead{Owner: owner, Request: request})
 			continue
 		}
 		page, err := w.reader.sendRead(owner, &request)
@@ -64,7 +65,7 @@ func (w *writeCoordinator) probeSpan(span txn.Span, rows *guessedRows) (*shard.R
 		return nil, err
 	}
 	for i := range remoteReads {
-		pages = append(pages, &remoteReads[i].page)
+		pages = append(pages, &remoteReads[i].Page)
 	}
 	emptyPage := selectEmptyPage(pages)
 	if emptyPage != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/memory"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/functionlog"
 	"github.com/domicile-db/domicile/internal/frontend/statementstats"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -103,7 +104,7 @@ type Call struct {
 	// original, if it is set, is the binding that a rebased transaction repeats.
 	original *sql.Call
 	// functionCalls is set once the call has run on the snapshot of an interactive or staged transaction.
-	functionCalls []functionCall
+	functionCalls []functionlog.Call
 }
 
 // Session runs the transactions of one connection. Only Cancel may be called concurrently. Every

@@ -24,12 +24,10 @@ const (
 func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { g.controlAdmission(ctx) })
-	workers.Go(func() { g.expireAdvisoryLocks(ctx) })
 	workers.Go(func() { g.runDeferredCalls(ctx) })
 	workers.Go(func() { g.removeUnusedReservations(ctx) })
 	// Every replica would meet the same rows in these.
 	for name, run := range map[string]func(context.Context){
-		"expired rows": g.collectExpiredRows, "purge reports": g.reportPurges, "queued setval": g.sweepQueuedResets,
 		"schema change steps": g.schemaChanges.RunPendingWork, "abandoned schema changes": g.schemaChanges.SettleAbandonedStages,
 		"dropped values": g.schemaChanges.SweepDroppedValues,
 	} {

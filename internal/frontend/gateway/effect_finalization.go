@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/txnstatus"
 	"github.com/domicile-db/domicile/internal/frontend/advisorylock"
+	"github.com/domicile-db/domicile/internal/frontend/functionlog"
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
@@ -31,8 +32,8 @@ func (w *writeCoordinator) write(t *transaction) ([]*sql.Result, error) {
 	}
 	t.reachedCallCount = 0
 	results, err := w.runTrackedAttempts(t)
-	hasDiverged := w.functions.verification.hasDiverged || t.reachedCallCount < len(w.listFunctionCalls())
-	w.functions.verification = callVerification{}
+	hasDiverged := w.functions.verification.HasDiverged || t.reachedCallCount < len(w.listFunctionCalls())
+	w.functions.verification = functionlog.Verification{}
 	if t.hasSettledCalls && (err != nil || !hasDiverged) {
 		// The statements that ran for the client count.
 		if w.rewindFunctions(0); restoreSequences != nil {
@@ -100,7 +101,7 @@ func (w *writeCoordinator) listRecordCalls(t *transaction, era *eraState) ([]*sq
 		w.assignAnnouncementID()
 	}
 	if w.commitsResets(t) {
-		trailing = append(trailing, w.effects.newResetCall(t.isGlobal, len(w.effects.calls)))
+		trailing = append(trailing, w.effects.newResetCall(t.isGlobal, len(w.effects.Calls)))
 	}
 	if t.isGlobal {
 		if tickets := w.listLockTickets(); len(tickets) > 0 {

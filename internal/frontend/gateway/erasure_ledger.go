@@ -12,8 +12,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/exec/txnstatus"
+	"github.com/domicile-db/domicile/internal/frontend/erasureguard"
 	"github.com/domicile-db/domicile/internal/sql"
-	"github.com/domicile-db/domicile/internal/sql/erasure"
 )
 
 // readSystemRows returns all rows of span, which is in the gateway's home, at position or later.
@@ -28,16 +28,8 @@ func (r *snapshotReader) readSystemRows(span txn.Span, position txn.Position) ([
 // recordErasures precedes the acknowledgement of a committed transaction that may have erased. The logs can be lost
 // with their region, so only an entry in each backup keeps a restore from returning the values.
 func (s *session) recordErasures(footprint *txn.Footprint, outcome shard.Outcome) error {
-	for _, access := range footprint.Keys {
-		if key := access.Key; isPendingErasure(key) {
-			// The rows of one transaction share their partition value.
-			return s.awaitErasureRecord(txn.NewPrefixSpan(key.PartitionPrefix()), outcome)
-		}
-	}
-	for _, access := range footprint.Spans {
-		if pending := erasure.NewPendingSpan(access.Start.GetHome()); pending.Overlaps(access.Span) {
-			return s.awaitErasureRecord(pending, outcome)
-		}
+	if span, isFound := erasureguard.FindErasedSpan(footprint); isFound {
+		return s.awaitErasureRecord(span, outcome)
 	}
 	return nil
 }

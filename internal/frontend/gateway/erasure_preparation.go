@@ -1,30 +1,16 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/frontend/erasureguard"
 	"github.com/domicile-db/domicile/internal/sql"
-	"github.com/domicile-db/domicile/internal/sql/erasure"
 )
-
-// TentativeErasures is the erasures of one attempt of a deferred call. It cancels those of the earlier attempts.
-type TentativeErasures struct {
-	Transaction txn.ID
-	// AttemptNumber counts from 1. It is 0 for the erasures of a client, which are only checked and not stored.
-	AttemptNumber int
-	Home          txn.Home
-	// Rows holds the pending erasures that the attempt may commit until CommitDeadline.
-	Rows           []row.Row
-	CommitDeadline txn.Time
-}
 
 // deferredCallCount is the number of calls of a deferred transaction without appendErasureCheck.
 const deferredCallCount = 2
@@ -47,21 +33,10 @@ func (w *writeCoordinator) prepareErasures(t *transaction, recorder *workspace.R
 	if !t.isDeferred {
 		return w.checkErasedHolders(t, recorder)
 	}
-	next := TentativeErasures{Transaction: t.referenceOwner, AttemptNumber: 1}
-	var keys []txn.KeyAccess
-	mayCommit := len(t.calls) == deferredCallCount
-	recorder.VisitWrites(func(write workspace.Write) {
-		if !isPendingErasure(write.Key) {
-			return
-		}
-		if keys = append(keys, txn.KeyAccess{Key: write.Key, Mode: txn.Write}); write.Row == nil {
-			mayCommit = true
-		} else {
-			next.Home, next.Rows = write.Key.GetHome(), append(next.Rows, write.Row)
-		}
-	})
-	restrictErasures(footprint, keys)
-	if !mayCommit {
+	writes := erasureguard.CollectPendingWrites(recorder)
+	next := erasureguard.TentativeErasures{Transaction: t.referenceOwner, AttemptNumber: 1, Home: writes.Home, Rows: writes.Rows}
+	erasureguard.RestrictErasures(footprint, writes.Keys)
+	if mayCommit := len(t.calls) == deferredCallCount || writes.HasDeletion; !mayCommit {
 		next.Rows = nil
 	}
 	if previous := t.tentativeErasures; previous != nil {
@@ -78,39 +53,19 @@ func (w *writeCoordinator) prepareErasures(t *transaction, recorder *workspace.R
 	return cmp.Or(w.storeTentativeErasures(next), w.checkDeadline())
 }
 
-// hasErased reports whether the run in recorder has erased a subject.
-func hasErased(recorder *workspace.Recorder) (isFound bool) {
-	recorder.VisitWrites(func(write workspace.Write) { isFound = isFound || isPendingErasure(write.Key) && write.Row != nil })
-	return isFound
-}
-
-// omitUnusedHomesOfErasure removes from footprint the homes that only an untaken branch or an earlier guess needs, if the dry
-// run in recorder has erased.
-func omitUnusedHomesOfErasure(footprint *txn.Footprint, recorder *workspace.Recorder) {
-	if homes := recorder.GetAccesses().CollectTakenHomes(); footprint.CollectHomes()&^homes != 0 && hasErased(recorder) {
-		footprint.Keys = slices.DeleteFunc(footprint.Keys, func(access txn.KeyAccess) bool { return !homes.Contains(access.Key.GetHome()) })
-		footprint.Spans = slices.DeleteFunc(footprint.Spans, func(access txn.SpanAccess) bool { return !homes.Contains(access.Start.GetHome()) })
-	}
-}
-
 // excludeErasures takes an attempt with several homes or with DDL, whose statements may erase. It fails if the dry run has erased. Otherwise
 // it takes the pending erasures out of the footprint, so that a replay which erases is retried.
 func (w *writeCoordinator) excludeErasures(t *transaction, attempt *writeAttempt) error {
 	recorder, footprint := attempt.guess.recorder, &attempt.request.Record.Footprint
-	if hasErased(recorder) {
+	writes := erasureguard.CollectPendingWrites(recorder)
+	if writes.Rows != nil {
 		return newErasureScopeError(t)
 	}
-	var checkedKeys []txn.KeyAccess
-	recorder.VisitWrites(func(write workspace.Write) {
-		if isPendingErasure(write.Key) {
-			checkedKeys = append(checkedKeys, txn.KeyAccess{Key: write.Key, Mode: txn.Write})
-		}
-	})
 	// This cancels the tentative erasures of an earlier attempt.
 	if err := w.prepareErasures(t, recorder, footprint); err != nil {
 		return err
 	}
-	restrictErasures(footprint, checkedKeys)
+	erasureguard.RestrictErasures(footprint, writes.Keys)
 	attempt.homes, attempt.guess.erases, attempt.request.IsHomeSequenced = footprint.CollectHomes(), false, false
 	return nil
 }
@@ -121,12 +76,8 @@ const maxHolderCheckDuration = 10 * time.Second
 // checkErasedHolders returns the repository's refusal of the erasures in recorder, the dry run of t. If the repository cannot be
 // reached, they commit unchecked, unless a backup may have another holder of a key.
 func (w *writeCoordinator) checkErasedHolders(t *transaction, recorder *workspace.Recorder) error {
-	erasures := TentativeErasures{Transaction: t.referenceOwner}
-	recorder.VisitWrites(func(write workspace.Write) {
-		if isPendingErasure(write.Key) && write.Row != nil {
-			erasures.Home, erasures.Rows = write.Key.GetHome(), append(erasures.Rows, write.Row)
-		}
-	})
+	writes := erasureguard.CollectPendingWrites(recorder)
+	erasures := erasureguard.TentativeErasures{Transaction: t.referenceOwner, Home: writes.Home, Rows: writes.Rows}
 	if erasures.Rows == nil || t.isInternal {
 		return nil
 	}
@@ -149,7 +100,7 @@ func (w *writeCoordinator) checkErasedHolders(t *transaction, recorder *workspac
 	return nil
 }
 
-func (s *session) storeTentativeErasures(erasures TentativeErasures) error {
+func (s *session) storeTentativeErasures(erasures erasureguard.TentativeErasures) error {
 	ctx, cancel := s.newBackupContext()
 	defer cancel()
 	erasures.CommitDeadline = s.gateway.ReadClock().Add(internalTimeout + txn.MaxRecordLifetime)
@@ -169,21 +120,10 @@ func (s *session) cancelErasures(t *transaction, failure error) error {
 		return failure
 	}
 	s.startCall()
-	err := s.storeTentativeErasures(TentativeErasures{Transaction: last.Transaction, AttemptNumber: last.AttemptNumber + 1, Home: last.Home})
+	err := s.storeTentativeErasures(erasureguard.TentativeErasures{Transaction: last.Transaction, AttemptNumber: last.AttemptNumber + 1, Home: last.Home})
 	if t.isCommitRecorded {
 		// The call cannot be retried. After an error, the purge settles the entries.
 		return failure
 	}
 	return cmp.Or(err, failure)
-}
-
-// restrictErasures makes keys the only pending erasures in footprint. A replay that erases another subject is then retried.
-func restrictErasures(footprint *txn.Footprint, keys []txn.KeyAccess) {
-	footprint.Spans = slices.DeleteFunc(footprint.Spans, func(access txn.SpanAccess) bool { return isPendingErasure(access.Start) })
-	footprint.Keys = append(slices.DeleteFunc(footprint.Keys, func(access txn.KeyAccess) bool { return isPendingErasure(access.Key) }), keys...)
-	slices.SortFunc(footprint.Keys, func(a, b txn.KeyAccess) int { return bytes.Compare(a.Key, b.Key) })
-}
-
-func isPendingErasure(key txn.Key) bool {
-	return erasure.NewPendingSpan(key.GetHome()).Contains(key)
 }

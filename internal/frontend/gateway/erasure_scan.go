@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/erasureguard"
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
@@ -16,7 +17,7 @@ import (
 // A scan of the queued calls of setval passes over its quarantined writers too.
 func (src *source) skipQuarantinedErasure(request *shard.ReadRequest, page *shard.ReadResult) (isSkipped bool) {
 	if page.Status != shard.ReadBlocked || src.snapshot == nil || request.Mode != shard.ReadWaiting || request.Span.End == nil ||
-		!isPendingErasure(request.Span.Start) && !sql.IsCounterRow(request.Span.Start) || !src.session.gateway.isBlockedByCut(page.Position) {
+		!erasureguard.IsPendingErasure(request.Span.Start) && !sql.IsCounterRow(request.Span.Start) || !src.session.gateway.isBlockedByCut(page.Position) {
 		return false
 	}
 	request.SkippedPositions = append(slices.Clip(request.SkippedPositions), page.Position)

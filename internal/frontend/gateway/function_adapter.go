@@ -99,3 +99,16 @@ func (s functionSession) MayCallSetval() bool {
 		return err != nil || prepared.CallsSetval
 	})
 }
+
+// readInstant returns the clocks that measure the lease of an advisory lock.
+func (g *Gateway) readInstant() advisorylock.Instant {
+	return advisorylock.Instant{Monotonic: g.Now(), Median: g.ReadClock()}
+}
+
+// listLockTickets returns the tickets of the holds under which the session writes.
+func (s *session) listLockTickets() []int64 {
+	if s.effects == nil {
+		return s.inheritedLockTickets
+	}
+	return s.effects.locks.ListTickets()
+}

@@ -21,6 +21,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/frontend/admission"
+	"github.com/domicile-db/domicile/internal/frontend/erasureguard"
 	"github.com/domicile-db/domicile/internal/frontend/forwarding"
 	"github.com/domicile-db/domicile/internal/frontend/reservation"
 	"github.com/domicile-db/domicile/internal/frontend/rowlock"
@@ -59,11 +60,8 @@ type Config struct {
 	IsAdvancingSequences func() bool
 	// IsRepeatingErasures, if not nil, reports whether the region's rows may have values whose erasure a recovery has lost.
 	IsRepeatingErasures func() bool
-	// IsPurgedFromBackups, if not nil, reports whether the pending erasure at key has left the backups, given that the points of
-	// all nodes have reached confirmedThrough.
-	IsPurgedFromBackups func(key txn.Key, confirmedThrough txn.Seal) bool
 	// PrepareErasures stores erasures in the backups of their home. It must be set before the Gateway is used.
-	PrepareErasures func(ctx context.Context, erasures TentativeErasures) error
+	PrepareErasures func(ctx context.Context, erasures erasureguard.TentativeErasures) error
 	// RecordErasures stores the pending erasures in span that have position in the backups of their home. It must
 	// be set before the Gateway is used.
 	RecordErasures func(ctx context.Context, span txn.Span, position txn.Position) error
@@ -72,9 +70,7 @@ type Config struct {
 	// Attempts counts submitted records. Its labels are "path" and "outcome".
 	Attempts *prometheus.CounterVec
 	// DeferredSteps counts this node's attempts on deferred calls. Its label is "outcome".
-	DeferredSteps *prometheus.CounterVec
-	// ExpiredRows counts the expired system rows that this node has deleted.
-	ExpiredRows            prometheus.Counter
+	DeferredSteps          *prometheus.CounterVec
 	IdempotencyKeyLifetime time.Duration
 	Logger                 *slog.Logger
 }
@@ -93,8 +89,6 @@ type Gateway struct {
 	attemptCounters attemptCounters
 	sequences       *sequence.Allocator
 	schemaChanges   *schemachange.Coordinator
-	// unpurgedTables is the result of ListUnpurgedTables.
-	unpurgedTables atomic.Pointer[[]string]
 	// movementHints is keyed by transaction.getHintKey. hasMovementHints spares the lookup while it is empty.
 	movementHints     *cache.Cache[*movementHint]
 	hasMovementHints  atomic.Bool

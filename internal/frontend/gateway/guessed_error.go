@@ -6,6 +6,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/functionlog"
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
@@ -40,7 +41,7 @@ func (g *guessedRows) mayHaveCaused(failure error) bool {
 		return g.hasPendingWrite || !b.lowestFrontier.Covers(b.newestVersion) ||
 			b.assumedAbsenceCount > 0 && b.assumedAbsenceCount <= maxRecheckedAbsenceCount
 	}
-	return errors.Is(failure, errChangedEffects) || isAccessRefusal(failure) ||
+	return errors.Is(failure, functionlog.ErrChangedEffects) || isAccessRefusal(failure) ||
 		sqlerr.HasCode(failure, sqlerr.FeatureNotSupported) || sqlerr.HasCode(failure, sqlerr.ObjectNotInPrerequisiteState)
 }
 
@@ -61,7 +62,7 @@ func (w *writeCoordinator) runConfirmedDryRun(t *transaction, mode sql.RunMode, 
 	}
 	if errors.Is(err, errAssumedAbsence) {
 		t.readsInsertedKeys, err = true, errRestart
-	} else if errors.Is(err, errChangedEffects) {
+	} else if errors.Is(err, functionlog.ErrChangedEffects) {
 		err = newConflictError()
 	}
 	return result, err

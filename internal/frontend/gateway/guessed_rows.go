@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/valuesearch"
 )
 
 // guessedRows spares the reconnaissance of one attempt the point reads that it can do without. Each
@@ -29,7 +30,7 @@ type guessedRows struct {
 	// observations is nil if the attempt cannot be resolved. An assumed absence is no observation.
 	observations *workspace.Observations
 	bounds       guessBounds
-	values       valueFrontier
+	values       valuesearch.Frontier
 }
 
 // maxGuessedBytes bounds guessedRows.rows.
@@ -92,7 +93,7 @@ func (g *guessedRows) notePage(key txn.Key, page *shard.ReadResult) {
 	if g == nil {
 		return
 	}
-	g.values.addPage(page)
+	g.values.AddPage(page)
 	g.hasPendingAdd = g.hasPendingAdd || page.Provenance.Interval.High != nil
 	if g.bounds.addPage(page); page.Provenance.HasPendingWrite && page.Provenance.Interval.High == nil {
 		g.hasPendingWrite = true

@@ -222,3 +222,12 @@ func (r *snapshotReader) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex
 		}
 	}
 }
+
+// checkPurged refuses clients while this node may store values that were erased during its absence.
+func (g *Gateway) checkPurged() error {
+	if g.Purge.MustPurgeFirst(g.ReadClock) {
+		return sqlerr.New(sqlerr.CannotConnectNow, "this node is purging the values that were erased while it was away").
+			WithHint("Connect to another node, or retry later.")
+	}
+	return nil
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/erasureguard"
 	"github.com/domicile-db/domicile/internal/frontend/schemachange"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -91,7 +92,7 @@ func (s *session) commitInteractive() error {
 func (s *session) newCurrentSource() (*source, error) {
 	g := s.gateway
 	p := &snapshot{covered: g.Topology.GetHomes().With(txn.Global), isFixed: true}
-	src := &source{session: s, snapshot: p, samples: &valueSamples{}}
+	src := &source{session: s, snapshot: p, samples: &erasureguard.Samples{}}
 	homes := txn.NewHomeSet(g.region)
 	if s.settings.ReadMode == ReadFresh {
 		homes = g.Topology.GetHomes()
@@ -189,7 +190,7 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 			// A value that an earlier statement computed is in no row that this one has read.
 			result.PersonalOrigins = result.ListPersonalOrigins(s.gateway.region)
 			if result.MayDisclose {
-				err = t.source.checkAllSamples()
+				err = t.source.checkErasures([]sql.PersonalOrigin{{}})
 			} else {
 				err = t.source.checkErasures(result.PersonalOrigins)
 			}

@@ -1,31 +1,19 @@
 package gateway
 
 import (
-	"encoding/json"
-	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// The effect of an irreversibleFunction can be neither buffered nor undone. So it runs only in an execution on a snapshot, or in
+// The effect of an functionlog.Irreversible can be neither buffered nor undone. So it runs only in an execution on a snapshot, or in
 // one that every attempt repeats up to that call.
 
-// isIrreversible reports whether call changes a slot, a backup, another session or the statistics.
-func isIrreversible(call *eval.GatewayCall) bool {
-	if call.Function == pgcatalog.StatisticsFunction {
-		var request pgcatalog.StatisticsRequest
-		return json.Unmarshal([]byte(call.Arguments[0].GetText()), &request) != nil || request.HasEffect()
-	}
-	return call.Function == pgcatalog.CreateSlotFunction || call.Function == pgcatalog.DropSlotFunction || call.Function == sql.BackupFunction
-}
-
-// admitIrreversibleCall fails unless call, whose functionCall.key is key, may have its effect.
+// admitIrreversibleCall fails unless call, whose functionlog.Call.key is key, may have its effect.
 func (f *functionRunner) admitIrreversibleCall(call *eval.GatewayCall, key string) error {
 	if p := f.source.snapshot; p != nil && p.refusesWrites {
 		return eval.ErrWriteReached // a later write would discard this execution
@@ -35,17 +23,14 @@ func (f *functionRunner) admitIrreversibleCall(call *eval.GatewayCall, key strin
 		return sqlerr.NewUnsupported("%s after a read or a write in a transaction that may write", call.Function).
 			WithHint("Call it in a transaction of its own, since no rollback undoes it.")
 	}
-	f.effects.irreversibleKeys = append(f.effects.irreversibleKeys, key)
+	f.effects.IrreversibleKeys = append(f.effects.IrreversibleKeys, key)
 	return f.authorizeEffect(true)
 }
 
 // checkDiscardedEffects returns err, or 40001 if the execution that counts lacks an irreversible call of a discarded one. That
 // execution must not have committed.
 func (s *session) checkDiscardedEffects(results []*sql.Result, err error) ([]*sql.Result, error) {
-	hasActed := func(key string) bool {
-		return slices.ContainsFunc(s.effects.spareResults[key], func(spare spareResult) bool { return spare.failure == nil })
-	}
-	if err == nil && s.effects != nil && slices.ContainsFunc(s.effects.irreversibleKeys, hasActed) {
+	if err == nil && s.effects != nil && s.effects.HasDiscardedEffect() {
 		return nil, sqlerr.New(sqlerr.SerializationFailure, "a concurrent update has changed the rows on which a function has already acted")
 	}
 	return results, err

@@ -4,6 +4,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/valuesearch"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/table"
 )
@@ -53,8 +54,8 @@ func (src *source) recoverValue(found *shard.KeyVersion, reference txn.Reference
 	if src.preview != nil {
 		return nil, eval.NewErasedError()
 	}
-	g, recoveries := src.session.gateway, []ValueRecovery{{Key: found.Key, Reference: reference}}
-	if err := src.recoverValues(recoveries); err != nil {
+	g, recoveries := src.session.gateway, []valuesearch.Recovery{{Key: found.Key, Reference: reference}}
+	if err := src.newValueFinder().RecoverValues(recoveries); err != nil {
 		return nil, err
 	}
 	return recoveries[0].Data, recoveries[0].CheckFound(src.era.catalog, g.Topology.GetHomeName(g.region), table.Stored{Key: found.Key, Row: found.Row})

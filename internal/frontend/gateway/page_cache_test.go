@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
@@ -14,9 +15,9 @@ func TestCachedPageAnswersOnlyTheRequestsThatItCovers(t *testing.T) {
 	sent := shard.ReadRequest{Span: txn.NewPrefixSpan(key), Position: frontier.GetLastPosition(), Barrier: frontier}
 	const owner txn.NodeID = 2
 	var pages pageCache
-	pages.add(nil, &speculativeRead{owner: owner, request: sent, page: shard.ReadResult{Status: shard.ReadBlocked}})
+	pages.add(nil, &readclient.SpeculativeRead{Owner: owner, Request: sent, Page: shard.ReadResult{Status: shard.ReadBlocked}})
 	require.Nil(t, pages.find(owner, &sent), "the page was not served")
-	pages.add(nil, &speculativeRead{owner: owner, request: sent})
+	pages.add(nil, &readclient.SpeculativeRead{Owner: owner, Request: sent})
 	require.NotNil(t, pages.find(owner, &sent))
 	require.Nil(t, pages.find(owner+1, &sent), "another node stores other rows of the span")
 	for name, change := range map[string]func(*shard.ReadRequest){

@@ -5,6 +5,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
@@ -26,20 +27,9 @@ func (src *source) selectPrefetchCount() int {
 	return maxPageRowCount
 }
 
-// speculativeRead is a read of another node whose answer may turn out not to be needed.
-type speculativeRead struct {
-	owner   txn.NodeID
-	request shard.ReadRequest
-	page    shard.ReadResult
-	// maxRowBytes, unless 0, makes a point read with a longer row count as failed, so that the row is not retained.
-	maxRowBytes int
-	// isDirect keeps the replicas of owner from answering in its place.
-	isDirect bool
-}
-
 // sendSpeculativeReads sets the pages of reads in one round trip. It waits for no pending version, and
 // retries nothing: the caller uses only the pages that were served. After an error, callbacks may still write to reads.
-func (r *snapshotReader) sendSpeculativeReads(reads []speculativeRead) error {
+func (r *snapshotReader) sendSpeculativeReads(reads []readclient.SpeculativeRead) error {
 	if len(reads) == 0 {
 		return nil
 	}
@@ -51,20 +41,20 @@ func (r *snapshotReader) sendSpeculativeReads(reads []speculativeRead) error {
 	now, needsFlush, onLastPage := r.gateway.ReadClock(), false, r.readResults.putZero
 	for i := range reads {
 		read := &reads[i]
-		if read.request.Mode == shard.ReadWaiting {
-			if read.request.Mode = shard.ReadWithoutWaiting; read.request.Span.Start.GetHome() != r.gateway.region {
+		if read.Request.Mode == shard.ReadWaiting {
+			if read.Request.Mode = shard.ReadWithoutWaiting; read.Request.Span.Start.GetHome() != r.gateway.region {
 				r.releaseSlot()
 			}
 		}
 		queueRead := r.gateway.Reads.QueueRead
-		if read.isDirect {
+		if read.IsDirect {
 			queueRead = r.gateway.Reads.QueueDirectRead
 		}
-		needsFlush = queueRead(now, read.owner, &read.request, func(page shard.ReadResult) {
-			if read.maxRowBytes > 0 && len(page.Rows) > 0 && len(page.Rows[0].Row)+len(page.Rows[0].Personal) > read.maxRowBytes {
+		needsFlush = queueRead(now, read.Owner, &read.Request, func(page shard.ReadResult) {
+			if read.MaxRowBytes > 0 && len(page.Rows) > 0 && len(page.Rows[0].Row)+len(page.Rows[0].Personal) > read.MaxRowBytes {
 				page = shard.ReadResult{Status: shard.ReadFailed}
 			}
-			read.page = page
+			read.Page = page
 			if remainingCount.Add(-1) == 0 {
 				onLastPage()
 			}
@@ -78,7 +68,7 @@ func (r *snapshotReader) sendSpeculativeReads(reads []speculativeRead) error {
 }
 
 // sendSpeculativeReads is that of the session, and counts toward the cost of a preview.
-func (src *source) sendSpeculativeReads(reads []speculativeRead) error {
+func (src *source) sendSpeculativeReads(reads []readclient.SpeculativeRead) error {
 	if src.preview != nil && len(reads) > 0 {
 		if err := src.preview.addCost(roundTripCost + len(reads)); err != nil {
 			return err
@@ -89,18 +79,18 @@ func (src *source) sendSpeculativeReads(reads []speculativeRead) error {
 
 // prefetchFirstPages fills the cursors of the other nodes together.
 func (src *source) prefetchFirstPages(cursors []scanCursor) error {
-	var reads []speculativeRead
+	var reads []readclient.SpeculativeRead
 	var targets []*scanCursor
 	for i := range cursors {
 		if cursor := &cursors[i]; cursor.owner != src.session.gateway.Self {
-			reads, targets = append(reads, speculativeRead{owner: cursor.owner, request: cursor.request}), append(targets, cursor)
+			reads, targets = append(reads, readclient.SpeculativeRead{Owner: cursor.owner, Request: cursor.request}), append(targets, cursor)
 		}
 	}
 	if err := src.sendSpeculativeReads(reads); err != nil {
 		return err
 	}
 	for i := range reads {
-		if page := &reads[i].page; page.Status == shard.ReadServed {
+		if page := &reads[i].Page; page.Status == shard.ReadServed {
 			src.newest = txn.MaxPosition(src.newest, page.Position)
 			targets[i].acceptPage(page, src.guesses)
 		}
@@ -119,7 +109,7 @@ func (src *source) AnnounceLookups(lookups kv.Lookups) { src.nextLookups = looku
 // prefetchRows fetches those rows of entries that other nodes own, for Get to find.
 func (src *source) prefetchRows(lookups kv.Lookups, entries []shard.KeyVersion) error {
 	g := src.session.gateway
-	reads, maxRowBytes := make([]speculativeRead, 0, len(entries)), 0
+	reads, maxRowBytes := make([]readclient.SpeculativeRead, 0, len(entries)), 0
 	if len(entries) > maxPrefetchCount {
 		maxRowBytes = maxBulkPrefetchRowBytes
 	}
@@ -133,18 +123,18 @@ func (src *source) prefetchRows(lookups kv.Lookups, entries []shard.KeyVersion) 
 			return err
 		}
 		if owner := g.getOwner(&request); owner != g.Self {
-			reads = append(reads, speculativeRead{owner: owner, request: request, maxRowBytes: maxRowBytes})
+			reads = append(reads, readclient.SpeculativeRead{Owner: owner, Request: request, MaxRowBytes: maxRowBytes})
 		}
 	}
 	if err := src.sendSpeculativeReads(reads); err != nil {
 		return err
 	}
 	if src.prefetched == nil {
-		src.prefetched = make(map[string]*speculativeRead, len(reads))
+		src.prefetched = make(map[string]*readclient.SpeculativeRead, len(reads))
 	}
 	for i := range reads {
-		if reads[i].page.Status == shard.ReadServed {
-			src.prefetched[string(reads[i].request.Span.Start)] = &reads[i]
+		if reads[i].Page.Status == shard.ReadServed {
+			src.prefetched[string(reads[i].Request.Span.Start)] = &reads[i]
 		}
 	}
 	return nil
@@ -153,10 +143,10 @@ func (src *source) prefetchRows(lookups kv.Lookups, entries []shard.KeyVersion) 
 // readPoint is readPage for one key, which may have been prefetched.
 func (src *source) readPoint(request *shard.ReadRequest) (shard.ReadResult, error) {
 	key := request.Span.Start
-	if read := src.prefetched[string(key)]; read != nil && read.request.WithPersonal == request.WithPersonal && read.request.Barrier == request.Barrier {
+	if read := src.prefetched[string(key)]; read != nil && read.Request.WithPersonal == request.WithPersonal && read.Request.Barrier == request.Barrier {
 		delete(src.prefetched, string(key))
-		src.newest = txn.MaxPosition(src.newest, read.page.Position)
-		return read.page, nil
+		src.newest = txn.MaxPosition(src.newest, read.Page.Position)
+		return read.Page, nil
 	}
 	return src.readPage(src.session.gateway.getOwner(request), request)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/smallmap"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -174,11 +175,11 @@ func (p *preview) readPage(owner txn.NodeID, request *shard.ReadRequest) (page s
 	case isFirstPage(request):
 		return p.findRemotePage(owner, request), nil
 	default:
-		reads := []speculativeRead{{owner: owner, request: *request}}
+		reads := []readclient.SpeculativeRead{{Owner: owner, Request: *request}}
 		if err := p.source.sendSpeculativeReads(reads); err != nil {
 			return page, err
 		}
-		page = reads[0].page
+		page = reads[0].Page
 	}
 	if page.Status != shard.ReadServed {
 		p.maxCost, err = 0, errPreviewEnded

@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
 )
@@ -21,7 +22,7 @@ func (s functionSession) ReadQueuedResets(counterID int64) (queued []sql.Counter
 		return nil, err
 	}
 	requiredRegions := txn.NewHomeSet(g.region)
-	var localReads, remoteReads []speculativeRead
+	var localReads, remoteReads []readclient.SpeculativeRead
 	for region := range g.Topology.GetRegions().All() {
 		if isRequired, err := s.awaitAnnouncedResets(era, region, counterID); err != nil {
 			return nil, err
@@ -36,8 +37,8 @@ func (s functionSession) ReadQueuedResets(counterID int64) (queued []sql.Counter
 		} else if err != nil {
 			continue
 		}
-		read := speculativeRead{request: shard.ReadRequest{Span: txn.Span{Start: key}, Position: position, Mode: shard.ReadGuessing}}
-		if read.owner = g.getOwner(&read.request); read.owner == g.Self {
+		read := readclient.SpeculativeRead{Request: shard.ReadRequest{Span: txn.Span{Start: key}, Position: position, Mode: shard.ReadGuessing}}
+		if read.Owner = g.getOwner(&read.Request); read.Owner == g.Self {
 			localReads = append(localReads, read)
 		} else {
 			remoteReads = append(remoteReads, read)
@@ -48,7 +49,7 @@ func (s functionSession) ReadQueuedResets(counterID int64) (queued []sql.Counter
 	}
 	for _, read := range append(localReads, remoteReads...) {
 		page, err := s.completeQueueRead(&read)
-		if sqlerr.HasCode(err, sqlerr.HomeUnavailable) && !requiredRegions.Contains(read.request.Span.Start.GetHome()) {
+		if sqlerr.HasCode(err, sqlerr.HomeUnavailable) && !requiredRegions.Contains(read.Request.Span.Start.GetHome()) {
 			continue
 		} else if err != nil {
 			return nil, err
@@ -86,16 +87,16 @@ func (g *Gateway) hasAssignedPosition(position txn.Position) bool {
 }
 
 // completeQueueRead returns the page of read after its pending writers. It ignores one in doubt, whose rows no client can read.
-func (s *session) completeQueueRead(read *speculativeRead) (page shard.ReadResult, err error) {
+func (s *session) completeQueueRead(read *readclient.SpeculativeRead) (page shard.ReadResult, err error) {
 	src := &source{session: s}
-	if page = read.page; read.owner == s.gateway.Self || page.Status != shard.ReadServed {
-		page, err = src.awaitPage(read.owner, &read.request)
+	if page = read.Page; read.Owner == s.gateway.Self || page.Status != shard.ReadServed {
+		page, err = src.awaitPage(read.Owner, &read.Request)
 	}
 	if err != nil || !page.Provenance.HasPendingWrite {
 		return page, err
 	}
-	read.request.Mode = shard.ReadWaiting
-	if settled, err := src.awaitPage(read.owner, &read.request); !sqlerr.HasCode(err, sqlerr.LockNotAvailable) {
+	read.Request.Mode = shard.ReadWaiting
+	if settled, err := src.awaitPage(read.Owner, &read.Request); !sqlerr.HasCode(err, sqlerr.LockNotAvailable) {
 		return settled, err
 	}
 	return page, nil

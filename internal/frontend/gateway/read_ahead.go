@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -65,7 +66,7 @@ func (src *source) readRemotePage(owner txn.NodeID, request *shard.ReadRequest) 
 	page, err := src.awaitPage(owner, request)
 	if err == nil {
 		// The keys that a preview finds may depend on this page.
-		src.pages.add(&src.session.callMemory, &speculativeRead{owner: owner, request: *request, page: page})
+		src.pages.add(&src.session.callMemory, &readclient.SpeculativeRead{Owner: owner, Request: *request, Page: page})
 	}
 	return page, err
 }
@@ -92,9 +93,9 @@ func (src *source) readAhead(owner txn.NodeID, request *shard.ReadRequest) error
 		src.nextPreviewAt += minMissCount
 		return nil
 	}
-	reads := append(make([]speculativeRead, 0, 1+len(missing)), speculativeRead{owner: owner, request: *request})
+	reads := append(make([]readclient.SpeculativeRead, 0, 1+len(missing)), readclient.SpeculativeRead{Owner: owner, Request: *request})
 	for i := range missing {
-		reads = append(reads, speculativeRead{owner: missing[i].owner, request: missing[i].request})
+		reads = append(reads, readclient.SpeculativeRead{Owner: missing[i].owner, Request: missing[i].request})
 	}
 	if src.pages.byteCount > maxCachedPageBytes/2 {
 		src.pages.release(&s.callMemory)
@@ -105,7 +106,7 @@ func (src *source) readAhead(owner txn.NodeID, request *shard.ReadRequest) error
 			return err
 		}
 		for i := range reads[:count] {
-			if src.snapshot == nil && slices.ContainsFunc(reads[i].page.Rows, hasPersonalValues) {
+			if src.snapshot == nil && slices.ContainsFunc(reads[i].Page.Rows, hasPersonalValues) {
 				s.writer.beginCopy()
 			}
 			if !src.pages.add(&s.callMemory, &reads[i]) {

@@ -133,7 +133,7 @@ func (w *writeCoordinator) dryRun(t *transaction, mode sql.RunMode, src *source)
 		}
 		src.recordOrigins = prepared.WritesHomed && (prepared.UsesPersonal || i+1 < len(t.calls))
 		src.running = runningCalls{transaction: t.sql, catalog: t.getCatalog(era), calls: t.calls[i:], bound: t.bound[i:]}
-		w.functions.verification.expected = t.calls[i].functionCalls
+		w.functions.verification.Expected = t.calls[i].functionCalls
 		var guessedResult *sql.Result
 		restoreSettings := w.applyCallSettings(&t.calls[i])
 		guessedResult, failure = t.sql.Run(t.getCatalog(era), store, t.bound[i], mode)
@@ -151,7 +151,7 @@ func (w *writeCoordinator) dryRun(t *transaction, mode sql.RunMode, src *source)
 			failure = nil
 		}
 		if failure == nil && t.hasSettledCalls {
-			failure = w.functions.verification.finishStatement()
+			failure = w.functions.verification.FinishStatement()
 		}
 		if t.isGlobal && (result.recorder.GetAccesses().CollectHomes() != 0 || t.leavesPendingWork(i, failure)) {
 			return guess{}, t.refuseGlobalRecord()
@@ -187,7 +187,7 @@ func (w *writeCoordinator) classifyFailure(t *transaction, failure error) error 
 	}
 	sqlError, isSQLError := errors.AsType[*sqlerr.Error](failure)
 	// A replay cannot meet the failure of a gateway function, unless the memo holds it.
-	if !isSQLError || w.effects != nil && w.effects.hasFailed && eval.FindRecoverableError(failure) == nil {
+	if !isSQLError || w.effects != nil && w.effects.HasFailed && eval.FindRecoverableError(failure) == nil {
 		return failure
 	}
 	if sql.IsCatalogConflict(failure) {

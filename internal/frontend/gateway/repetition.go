@@ -5,6 +5,8 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/frontend/erasureguard"
+	"github.com/domicile-db/domicile/internal/frontend/functionlog"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -12,7 +14,7 @@ import (
 
 // functionRepeater answers the function calls of statements that run again with their first results, and without their effects.
 // It holds the calls that are still expected.
-type functionRepeater []functionCall
+type functionRepeater []functionlog.Call
 
 func newFunctionRepeater(calls []Call) *functionRepeater {
 	var expected functionRepeater
@@ -23,12 +25,12 @@ func newFunctionRepeater(calls []Call) *functionRepeater {
 }
 
 func (r *functionRepeater) repeatFunction(call *eval.GatewayCall) (value.Value, error) {
-	if len(*r) == 0 || (*r)[0].key != newFunctionCall(call).key {
-		return value.Null, errChangedEffects
+	if len(*r) == 0 || (*r)[0].Key != functionlog.NewCall(call).Key {
+		return value.Null, functionlog.ErrChangedEffects
 	}
 	original := (*r)[0]
 	*r = (*r)[1:]
-	return original.result, original.failure
+	return original.Result, original.Failure
 }
 
 // canRepeatCalls reports whether t.calls is complete, and their results are all that depends on the snapshot of t.
@@ -50,7 +52,7 @@ func (s *session) repeatCalls(t *interactiveTransaction) error {
 	// The log has the function calls of the running request, which are not settled.
 	runningLog, restoreSequences := effects.functionLog, effects.sequences.SaveValues()
 	defer func() {
-		effects.functionLog, s.functions.verification = runningLog, callVerification{}
+		effects.functionLog, s.functions.verification = runningLog, functionlog.Verification{}
 		restoreSequences()
 	}()
 	effects.functionLog, s.source = functionLog{}, src
@@ -58,11 +60,11 @@ func (s *session) repeatCalls(t *interactiveTransaction) error {
 	s.functions.startVerification(&t.transaction)
 	for i, bound := range t.bound {
 		src.running = runningCalls{transaction: t.sql, catalog: t.getCatalog(src.era), calls: t.calls[i:], bound: t.bound[i:]}
-		src.recordOrigins, s.functions.verification.expected = mayWrite(bound.Prepared), t.calls[i].functionCalls
+		src.recordOrigins, s.functions.verification.Expected = mayWrite(bound.Prepared), t.calls[i].functionCalls
 		isReproduced, err := t.sql.ReproducesResult(t.getCatalog(src.era), t.recorder, bound)
 		if err != nil {
 			return err
-		} else if effects.calls = nil; !isReproduced || s.functions.verification.finishStatement() != nil {
+		} else if effects.Calls = nil; !isReproduced || s.functions.verification.FinishStatement() != nil {
 			return newConflictError()
 		}
 	}
@@ -81,7 +83,7 @@ func (s *session) repeatCallsAt(t *interactiveTransaction, position txn.Position
 	src.finishCalls()
 	src.snapshot, src.era = &snapshot{position: position, covered: before.snapshot.covered, isFixed: true}, era
 	// A value may have been overwritten. The repeated calls take new samples.
-	src.samples = &valueSamples{}
+	src.samples = &erasureguard.Samples{}
 	s.replaceRecorder(t)
 	err = s.repeatCalls(t)
 	if src.running, src.recordOrigins = before.running, before.recordOrigins; err == nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/txnstatus"
+	"github.com/domicile-db/domicile/internal/frontend/maintenance"
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
@@ -89,7 +90,7 @@ func (s *session) finishAnnouncement() {
 		waiter, startedAt := newSession(g, &Settings{}), g.Now()
 		for len(a.unqueuedCounterIDs) > 0 && g.measureSince(startedAt) < announcementLifetime {
 			_, _, err := g.queryInternal(token, internalTimeout, sql.NewResetWithdrawal(a.ID, a.unqueuedCounterIDs))
-			if err == nil || waiter.sleep(resetSweepInterval) != nil {
+			if err == nil || waiter.sleep(maintenance.ResetSweepInterval) != nil {
 				return
 			}
 		}

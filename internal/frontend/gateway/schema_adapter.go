@@ -11,6 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/functionlog"
 	"github.com/domicile-db/domicile/internal/frontend/schemachange"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -203,9 +204,9 @@ func (t schemaTransaction) ReuseDraws(callIndex int) {
 	if calls := slices.Clone(t.open.calls[callIndex].functionCalls); len(calls) > 0 {
 		for i := range calls {
 			// Unlike a new attempt, ROLLBACK TO does not rewind the draws after a setval.
-			calls[i].isReusable = calls[i].isReusable || calls[i].kind == drawFunction && calls[i].failure == nil
+			calls[i].IsReusable = calls[i].IsReusable || calls[i].Kind == functionlog.Draw && calls[i].Failure == nil
 		}
-		t.effects.addSpareResults(calls)
+		t.effects.AddSpareResults(calls)
 	}
 }
 

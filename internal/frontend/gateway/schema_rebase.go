@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/functionlog"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
@@ -36,7 +37,7 @@ func (s *session) commitWithRebase(t *interactiveTransaction) error {
 // a new snapshot would not notice.
 func (t *transaction) canRebase() bool {
 	for i, bound := range t.bound {
-		if p := bound.Prepared; p.IsSavepoint() || p.UsesPersonal && p.ReturnsRows || slices.ContainsFunc(t.calls[i].functionCalls, hasEffect) {
+		if p := bound.Prepared; p.IsSavepoint() || p.UsesPersonal && p.ReturnsRows || slices.ContainsFunc(t.calls[i].functionCalls, functionlog.HasEffect) {
 			return false
 		}
 	}
@@ -76,9 +77,9 @@ func (s *session) rebaseTransaction(t *interactiveTransaction, base *catalog.Cat
 
 // repeatDefinition runs call as the next of t, and reports whether it has the result of original.
 func (s *session) repeatDefinition(t *interactiveTransaction, call Call, original *sql.Call) bool {
-	call.original, s.functions.verification.expected = original, call.functionCalls
+	call.original, s.functions.verification.Expected = original, call.functionCalls
 	callCount := len(t.bound)
-	if _, err := s.runClientCall(t, call); err != nil || s.functions.verification.finishStatement() != nil || s.functions.verification.hasDiverged {
+	if _, err := s.runClientCall(t, call); err != nil || s.functions.verification.FinishStatement() != nil || s.functions.verification.HasDiverged {
 		return false
 	}
 	return slices.ContainsFunc(t.bound[callCount:], func(rebound *sql.Call) bool {

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/frontend/erasureguard"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
@@ -29,7 +30,7 @@ func hasDefinition(calls []Call) bool {
 }
 
 func (s *session) commitSchemaChange(t *interactiveTransaction) ([]*sql.Result, error) {
-	if hasErased(t.recorder) {
+	if erasureguard.HasErased(t.recorder) {
 		return nil, newErasureScopeError(&t.transaction)
 	}
 	if err := s.prepareReclassification(t.source.era, &t.transaction); err != nil {

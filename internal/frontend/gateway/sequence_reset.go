@@ -2,15 +2,11 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"slices"
-	"time"
 
-	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/exec/txnstatus"
 	"github.com/domicile-db/domicile/internal/sql"
 )
@@ -18,8 +14,6 @@ import (
 // The record of a transaction ends with its buffered calls of setval, so they commit with it. A global record publishes them. A
 // homed one queues them, and the gateway publishes the queue before it answers. A request that commits no record publishes
 // the calls of its final execution when it ends.
-
-const resetSweepInterval = time.Second
 
 // resetLocation says where the calls of setval of a request are.
 type resetLocation uint8
@@ -127,8 +121,8 @@ func (s functionSession) TryPublishResets() (bool, error) {
 		return false, err
 	}
 	e.sequences.EmptyBuffer(err == nil)
-	e.discardDraws()
-	e.publishedCalls = slices.Clone(e.calls)
+	e.DiscardDraws()
+	e.PublishedCalls = slices.Clone(e.Calls)
 	return err == nil, err
 }
 
@@ -138,7 +132,7 @@ func (s functionSession) DiscardAttempt() error {
 		return nil
 	}
 	s.effects.sequences.EmptyBuffer(false)
-	if s.effects.discardDraws(); t != nil {
+	if s.effects.DiscardDraws(); t != nil {
 		// On its snapshot, errRestart would repeat only the running call. executeStaged repeats all after a conflict.
 		return newConflictError()
 	}
@@ -159,29 +153,6 @@ func (g *Gateway) publishQueuedResets(token txn.Position, counterIDs []int64) (t
 	s.startCall()
 	err := s.getEffects().sequences.PublishQueuedResets(counterIDs)
 	return s.token, err
-}
-
-// sweepQueuedResets publishes the queues in this node's buckets until ctx ends, since their gateway may have failed after the
-// commit. Every zone does so, and a second publication changes nothing.
-func (g *Gateway) sweepQueuedResets(ctx context.Context) {
-	for clock.SleepUnlessDone(ctx, resetSweepInterval) {
-		// After an error the next sweep tries again.
-		_ = g.scanOwnBuckets(ctx, sql.NewCounterBacklogSpan(g.region), func(rows []shard.KeyVersion) error {
-			var counterIDs []int64
-			for _, found := range rows {
-				if queue, err := sql.DecodeQueuedResets(found.Row); err != nil {
-					return err
-				} else if len(queue) > 0 {
-					counterIDs = append(counterIDs, queue[0].CounterID)
-				}
-			}
-			if counterIDs == nil || g.isRestoring() {
-				return nil
-			}
-			_, err := g.publishQueuedResets(txn.Position{}, counterIDs)
-			return err
-		})
-	}
 }
 
 // awaitPendingResets returns once no earlier setval of the session can still change the sequence with counterID.

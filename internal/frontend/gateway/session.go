@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/erasureguard"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 )
@@ -287,7 +288,7 @@ type transaction struct {
 	// restoreSequences returns currval to the start of an interactive transaction. It is nil until its first function call.
 	restoreSequences func()
 	// tentativeErasures is what the backups have last received for a deferred call.
-	tentativeErasures *TentativeErasures
+	tentativeErasures *erasureguard.TentativeErasures
 	// isCommitRecorded is set once an attempt has committed and the backups have its erasures.
 	isCommitRecorded bool
 	// blindPolicy is nil until trySwitchToBlindErasures.

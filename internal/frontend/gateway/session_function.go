@@ -6,11 +6,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/advisorylock"
+	"github.com/domicile-db/domicile/internal/frontend/functionlog"
 	"github.com/domicile-db/domicile/internal/frontend/sequence"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -28,29 +28,6 @@ const maxOtherCallCount = 1 << 17
 // maxSideEffectDuration exceeds the latency of a write to any healthy log.
 const maxSideEffectDuration = 2 * time.Second
 
-// newFunctionCall returns the log entry of call, without its result.
-func newFunctionCall(call *eval.GatewayCall) functionCall {
-	key := codec.Writer(call.Function)
-	for _, input := range call.ListInputs()[1:] {
-		input.Encode(&key)
-	}
-	logged := functionCall{key: string(key), kind: effectFunction}
-	switch call.Function {
-	case "nextval":
-		logged.kind = drawFunction
-	case "currval", "lastval":
-		logged.kind = drawQueryFunction
-	case "current_setting", eval.TimeZoneFunction:
-		logged.kind = settingQueryFunction
-	case "pg_sleep", pgcatalog.StatisticsFunction, pgcatalog.ProcessIDFunction, pgcatalog.ListSlotsFunction, eval.MeasurementFunction:
-		logged.kind = unrepeatedFunction
-	}
-	if isIrreversible(call) {
-		logged.kind = irreversibleFunction
-	}
-	return logged
-}
-
 // getEffects returns s.effects, which it creates on first use.
 func (s *session) getEffects() *effectBuffer {
 	if s.effects == nil {
@@ -67,7 +44,7 @@ func (s *session) getEffects() *effectBuffer {
 // functionRunner runs a session's calls of the functions of eval.GatewayCall against its effectBuffer, and publishes that.
 type functionRunner struct {
 	*session
-	verification callVerification
+	verification functionlog.Verification
 	// functionTime is the time that the session has spent in pause, and in the calls that dispatchTimedFunction counts.
 	functionTime time.Duration
 	// requestedSleepTime is the sum of the arguments of pg_sleep in a deferred call.
@@ -84,56 +61,56 @@ func (f *functionRunner) initialize(s *session) {
 
 // runFunction implements sql.Environment.RunAtGateway.
 func (f *functionRunner) runFunction(call *eval.GatewayCall) (value.Value, error) {
-	effects, logged := f.getEffects(), newFunctionCall(call)
+	effects, logged := f.getEffects(), functionlog.NewCall(call)
 	if effects.restoreSequences == nil {
 		effects.restoreSequences = effects.sequences.SaveValues()
 	}
 	if t := f.interactive; t != nil && t.restoreSequences == nil {
 		t.restoreSequences = effects.restoreSequences
 	}
-	isOnSequence := logged.kind == drawFunction || logged.kind == drawQueryFunction
-	if len(effects.calls) > 0 {
-		logged.otherCallCount = effects.calls[len(effects.calls)-1].otherCallCount
+	isOnSequence := logged.Kind == functionlog.Draw || logged.Kind == functionlog.DrawQuery
+	if len(effects.Calls) > 0 {
+		logged.OtherCallCount = effects.Calls[len(effects.Calls)-1].OtherCallCount
 	}
 	if !isOnSequence {
-		logged.otherCallCount++
+		logged.OtherCallCount++
 	}
 	switch {
-	case logged.otherCallCount > maxOtherCallCount:
-		logged.failure = sqlerr.New(sqlerr.ProgramLimitExceeded, "a statement calls %s and similar functions more than %d times", call.Function, maxOtherCallCount)
-	case f.verification.isActive:
-		logged.result, logged.failure = f.verifyFunction(call, &logged)
+	case logged.OtherCallCount > maxOtherCallCount:
+		logged.Failure = sqlerr.New(sqlerr.ProgramLimitExceeded, "a statement calls %s and similar functions more than %d times", call.Function, maxOtherCallCount)
+	case f.verification.IsActive:
+		logged.Result, logged.Failure = f.verifyFunction(call, &logged)
 	case f.runsDeferredCall:
-		logged.result, logged.failure = f.dispatchTimedFunction(call, &logged)
+		logged.Result, logged.Failure = f.dispatchTimedFunction(call, &logged)
 	default:
-		logged.result, logged.failure = f.dispatchFunction(call, &logged)
+		logged.Result, logged.Failure = f.dispatchFunction(call, &logged)
 	}
-	if logged.failure != nil {
+	if logged.Failure != nil {
 		// A repeated irreversible call could succeed on the effect of a later one, which is not repeated.
-		_, isOutcome := errors.AsType[*sqlerr.Error](logged.failure)
-		effects.hasFailed, logged.isReusable, logged.apply = true, logged.isReusable && logged.kind == irreversibleFunction && isOutcome, nil
-	} else if logged.kind == drawFunction && (!call.IsFill || !effects.sequences.IsFillDiscarded(call.Order)) {
-		definition, drawn, order, countDraw := call.Sequence, logged.result.GetInt(), call.Order, logged.apply
-		logged.apply = func() {
+		_, isOutcome := errors.AsType[*sqlerr.Error](logged.Failure)
+		effects.HasFailed, logged.IsReusable, logged.Apply = true, logged.IsReusable && logged.Kind == functionlog.Irreversible && isOutcome, nil
+	} else if logged.Kind == functionlog.Draw && (!call.IsFill || !effects.sequences.IsFillDiscarded(call.Order)) {
+		definition, drawn, order, countDraw := call.Sequence, logged.Result.GetInt(), call.Order, logged.Apply
+		logged.Apply = func() {
 			if effects.sequences.NoteDraw(definition, drawn, order); countDraw != nil {
 				countDraw()
 			}
 		}
 	}
-	if logged.apply != nil {
-		logged.apply()
+	if logged.Apply != nil {
+		logged.Apply()
 	}
-	if !isOnSequence || call.MayBeReplayed || len(effects.calls) < maxLoggedDrawCount {
-		effects.calls = append(effects.calls, logged)
-	} else if logged.kind == drawFunction {
+	if !isOnSequence || call.MayBeReplayed || len(effects.Calls) < maxLoggedDrawCount {
+		effects.Calls = append(effects.Calls, logged)
+	} else if logged.Kind == functionlog.Draw {
 		effects.sequences.KeepDraws(call.Sequence)
 	}
-	return logged.result, logged.failure
+	return logged.Result, logged.Failure
 }
 
 // dispatchTimedFunction is dispatchFunction. It adds the call to f.functionTime if no fault has delayed it, since a retry
 // would then take as long.
-func (f *functionRunner) dispatchTimedFunction(call *eval.GatewayCall, logged *functionCall) (value.Value, error) {
+func (f *functionRunner) dispatchTimedFunction(call *eval.GatewayCall, logged *functionlog.Call) (value.Value, error) {
 	startedAt, earlierTime := f.gateway.Now(), f.functionTime
 	result, err := f.dispatchFunction(call, logged)
 	if duration := f.gateway.measureSince(startedAt); (err == nil || errors.Is(err, errRestart)) && duration < maxSideEffectDuration {
@@ -147,8 +124,8 @@ func countsAsDrawn(call *eval.GatewayCall) bool {
 	return len(call.Arguments) == 1 || call.Arguments[1].GetBool()
 }
 
-// dispatchFunction returns the result of call, and sets logged.isReusable and logged.apply.
-func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functionCall) (result value.Value, err error) {
+// dispatchFunction returns the result of call, and sets logged.IsReusable and logged.Apply.
+func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functionlog.Call) (result value.Value, err error) {
 	effects := f.effects
 	if call.Function == "nextval" || call.Function == "setval" {
 		if err := f.awaitPendingResets(call.Sequence.CounterID); err != nil {
@@ -157,30 +134,30 @@ func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functi
 			return value.Null, err
 		}
 	}
-	if published := effects.findPublishedCall(logged.key); published != nil {
-		logged.apply = published.apply
-		return published.result, nil
+	if published := effects.FindPublishedCall(logged.Key); published != nil {
+		logged.Apply = published.Apply
+		return published.Result, nil
 	}
-	logged.isReusable = logged.kind == unrepeatedFunction || logged.kind == irreversibleFunction ||
-		logged.kind == drawFunction && !effects.sequences.HasReset(call.Sequence)
-	if logged.isReusable {
-		if spare, exists := effects.takeSpareResult(logged.key); exists {
-			return spare.result, spare.failure
+	logged.IsReusable = logged.Kind == functionlog.Unrepeated || logged.Kind == functionlog.Irreversible ||
+		logged.Kind == functionlog.Draw && !effects.sequences.HasReset(call.Sequence)
+	if logged.IsReusable {
+		if spare, exists := effects.TakeSpareResult(logged.Key); exists {
+			return spare.Result, spare.Failure
 		}
 	}
-	if logged.kind == irreversibleFunction {
-		if err := f.admitIrreversibleCall(call, logged.key); err != nil {
-			logged.isReusable = false
+	if logged.Kind == functionlog.Irreversible {
+		if err := f.admitIrreversibleCall(call, logged.Key); err != nil {
+			logged.IsReusable = false
 			return value.Null, err
 		}
 	}
 	switch call.Function {
 	case "nextval":
-		result, logged.apply, err = effects.sequences.DrawValue(call.Sequence)
+		result, logged.Apply, err = effects.sequences.DrawValue(call.Sequence)
 		return result, err
 	case "setval":
-		base, drawKey := call.Arguments[0].GetInt(), newFunctionCall(&eval.GatewayCall{Function: "nextval", Sequence: call.Sequence}).key
-		logged.apply, err = effects.sequences.PrepareReset(call.Sequence, base, countsAsDrawn(call), len(effects.calls) > 0 && effects.calls[len(effects.calls)-1].key == drawKey)
+		base, drawKey := call.Arguments[0].GetInt(), functionlog.NewCall(&eval.GatewayCall{Function: "nextval", Sequence: call.Sequence}).Key
+		logged.Apply, err = effects.sequences.PrepareReset(call.Sequence, base, countsAsDrawn(call), len(effects.Calls) > 0 && effects.Calls[len(effects.Calls)-1].Key == drawKey)
 		return value.NewInt(base), err
 	case "currval":
 		return effects.sequences.GetCurrentValue(call.Sequence)
@@ -228,7 +205,7 @@ func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functi
 			return value.Null, err
 		}
 	}
-	if result, logged.apply, err = effects.locks.RunFunction(call.Function, call.Arguments); effects.locks.TakeAcquiredFlag() {
+	if result, logged.Apply, err = effects.locks.RunFunction(call.Function, call.Arguments); effects.locks.TakeAcquiredFlag() {
 		// The session reads what the previous holder wrote.
 		err = cmp.Or(err, f.checkCallIsQueued(functionSession{f.session}.ReadRow), f.advanceSnapshot(f.token, false))
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/functionlog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -26,7 +27,7 @@ func (f *functionRunner) getSetting(name string) (text string) {
 }
 
 // runSettingFunction runs current_setting or set_config.
-func (f *functionRunner) runSettingFunction(call *eval.GatewayCall, logged *functionCall) (value.Value, error) {
+func (f *functionRunner) runSettingFunction(call *eval.GatewayCall, logged *functionlog.Call) (value.Value, error) {
 	access, name := f.settings.Access, call.Arguments[0].GetText()
 	if access == nil {
 		return value.Null, sqlerr.NewUnsupported("%s of %q outside a client's session", call.Function, name)
@@ -40,7 +41,7 @@ func (f *functionRunner) runSettingFunction(call *eval.GatewayCall, logged *func
 			return value.Null, err
 		}
 		f.hasChangedTimeout = f.hasChangedTimeout || strings.EqualFold(name, "statement_timeout")
-		logged.apply, logged.undoSetting = access.SaveSettings(), undo
+		logged.Apply, logged.UndoSetting = access.SaveSettings(), undo
 	}
 	text, err := access.GetSetting(name)
 	if isOptional := len(call.Arguments) == 2 && call.Arguments[1].GetBool(); isOptional && sqlerr.HasCode(err, sqlerr.UndefinedObject) {
@@ -50,13 +51,13 @@ func (f *functionRunner) runSettingFunction(call *eval.GatewayCall, logged *func
 }
 
 // rollBackSettings runs eval.SettingRollbackFunction.
-func (f *functionRunner) rollBackSettings(changeCount int, logged *functionCall) {
-	for _, call := range slices.Backward(f.effects.calls) {
-		if call.undoSetting == nil {
+func (f *functionRunner) rollBackSettings(changeCount int, logged *functionlog.Call) {
+	for _, call := range slices.Backward(f.effects.Calls) {
+		if call.UndoSetting == nil {
 			continue
 		}
 		if changeCount--; changeCount == 0 {
-			logged.apply = call.undoSetting
+			logged.Apply = call.UndoSetting
 			return
 		}
 	}

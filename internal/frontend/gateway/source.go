@@ -10,7 +10,9 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/erasureguard"
 )
 
 // A scan's pages grow, so that a small LIMIT reads little and a long scan sends few messages.
@@ -44,11 +46,11 @@ type source struct {
 	origins       smallmap.Map[txn.Reference, txn.Key]
 	recordOrigins bool
 	// samples is nil outside an interactive transaction.
-	samples *valueSamples
+	samples *erasureguard.Samples
 	// nextLookups is for the next Scan. prefetched holds their rows by key until that scan ends, so no
 	// personal value outlasts its statement there.
 	nextLookups kv.Lookups
-	prefetched  map[string]*speculativeRead
+	prefetched  map[string]*readclient.SpeculativeRead
 	readAheadState
 	// preview is nil unless the source belongs to one.
 	preview *preview
@@ -415,7 +417,7 @@ func (src *source) retainValues(found *shard.KeyVersion, flags kv.Flags) error {
 		}
 	}
 	if src.samples != nil && (isResolvable || src.recordOrigins) {
-		src.samples.addRow(found, isResolvable)
+		src.samples.AddRow(found, isResolvable)
 	}
 	if src.recordOrigins {
 		for reference := range found.Personal.All() {

@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
@@ -103,16 +104,16 @@ func (w *writeCoordinator) attachSpeculation(t *transaction, request *executor.S
 // second kind is optional, but one read here spares one in every zone. It retries nothing, since a replay needs none of them.
 func (w *writeCoordinator) readUnobservedKeys(keys []txn.Key, rows *guessedRows) (areServed bool, err error) {
 	g := w.gateway
-	var remoteReads []speculativeRead
+	var remoteReads []readclient.SpeculativeRead
 	for _, key := range keys {
 		request := shard.ReadRequest{Span: txn.Span{Start: key}, Position: w.getGuessPosition(key.GetHome()), Mode: shard.ReadGuessing}
 		owner := g.getOwner(&request)
-		read := speculativeRead{owner: owner, request: request, maxRowBytes: maxUnobservedRowBytes}
-		if read.owner != g.Self {
+		read := readclient.SpeculativeRead{Owner: owner, Request: request, MaxRowBytes: maxUnobservedRowBytes}
+		if read.Owner != g.Self {
 			remoteReads = append(remoteReads, read)
 			continue
 		}
-		page, err := w.reader.sendRead(g.Self, &read.request)
+		page, err := w.reader.sendRead(g.Self, &read.Request)
 		if err != nil || page.Status != shard.ReadServed {
 			return false, err
 		}
@@ -123,8 +124,8 @@ func (w *writeCoordinator) readUnobservedKeys(keys []txn.Key, rows *guessedRows)
 	}
 	areServed = true
 	for i := range remoteReads {
-		areServed = areServed && remoteReads[i].page.Status == shard.ReadServed
-		rows.observePoint(remoteReads[i].request.Span.Start, &remoteReads[i].page)
+		areServed = areServed && remoteReads[i].Page.Status == shard.ReadServed
+		rows.observePoint(remoteReads[i].Request.Span.Start, &remoteReads[i].Page)
 	}
 	return areServed, w.checkDeadline()
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/frontend/erasureguard"
 )
 
 // buildSubmission sets the request of attempt from its dry run. Like the other steps in this file, it may return a retryReason.
@@ -38,7 +39,7 @@ func (w *writeCoordinator) buildSubmission(t *transaction, history *attemptHisto
 	} else {
 		request.Record.Footprint = w.declareFootprint(t, &history.footprint, guess)
 		if guess.erases {
-			omitUnusedHomesOfErasure(&request.Record.Footprint, guess.recorder)
+			erasureguard.OmitUnusedHomes(&request.Record.Footprint, guess.recorder)
 		}
 		if !guess.recorder.TryDeclareBlindSpans(&request.Record.Footprint) {
 			return retryBlindErasures

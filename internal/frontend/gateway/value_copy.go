@@ -9,7 +9,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
-	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
@@ -30,35 +29,14 @@ func (g *Gateway) getCopyFloor() txn.Seal {
 	return txn.Seal{Era: g.Executor.GetHomeEra(), Time: g.ReadClock().Add(-maxGuessLag)}
 }
 
-// valueFrontier is a seal such that no erasure through it has reached the personal values of some guessing reads. It is
-// zero while they have returned none.
-type valueFrontier struct{ seal txn.Seal }
-
-func (f *valueFrontier) addPage(page *shard.ReadResult) {
-	if !slices.ContainsFunc(page.Rows, hasPersonalValues) {
-		return
-	}
-	seal := page.Provenance.Frontier
-	if seal == (txn.Seal{}) {
-		// The earlier owner of a moved row reports no frontier. An erasure that it lacks follows all its versions.
-		seal = txn.Seal{Era: page.Position.Era, Time: max(page.Position.Time-1, 1)}
-	}
-	f.seal = txn.MinSeal(cmp.Or(f.seal, seal), seal)
-}
-
-// precedes reports whether the values may be those of an erasure through floor.
-func (f *valueFrontier) precedes(floor txn.Seal) bool {
-	return f.seal != txn.Seal{} && f.seal.Less(floor)
-}
-
 // coverGuessedValues returns a retryReason if attempt may hold the values of an erasure below the copy floor, which it then lowers.
 // That erasure may have been confirmed since the read, so only a later read is safe.
 func (w *writeCoordinator) coverGuessedValues(attempt *writeAttempt) error {
 	floor, rows := w.copyFloor.Load(), attempt.guess.rows
-	if floor == nil || rows == nil || len(attempt.request.Section) == 0 || !rows.values.precedes(*floor) {
+	if floor == nil || rows == nil || len(attempt.request.Section) == 0 || !rows.values.Precedes(*floor) {
 		return nil
 	}
-	w.copyFloor.Store(new(rows.values.seal))
+	w.copyFloor.Store(new(rows.values.Seal))
 	return retryOutdatedDryRun
 }
 
@@ -134,7 +112,7 @@ func (g *Gateway) FindOldestCopy() (oldest txn.Seal) {
 // value that it has read. If that has been erased, the commit fails here, before any log has the value.
 func (w *writeCoordinator) checkResentValues() error {
 	t := w.interactive
-	if t == nil || !t.writes || t.source == nil || len(t.source.samples.byPartitionValue) == 0 {
+	if t == nil || !t.writes || t.source == nil || t.source.samples.IsEmpty() {
 		return nil
 	}
 	w.beginCopy()

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/frontend/valuesearch"
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
@@ -24,9 +25,6 @@ const (
 	// maxForeignValueCount bounds the values that another home must find before the position of a record.
 	maxForeignValueCount = 200_000
 )
-
-// ErrValuesTooLarge means that the rows which a record may write hold more than maxHeldValueBytes of personal values.
-var ErrValuesTooLarge = errors.New("the personal values of the written rows exceed the limit")
 
 func newValueLimitError() error {
 	return sqlerr.New(sqlerr.ProgramLimitExceeded, "the rows that the transaction writes hold more than %d MiB of personal values", maxHeldValueBytes>>20).
@@ -68,8 +66,8 @@ func (w *writeCoordinator) limitHeldValues(t *transaction, request *executor.Sub
 		return nil
 	}
 	local := slices.DeleteFunc(slices.Clone(held.Stored), func(c txn.ValueCopy) bool { return c.Key.GetHome() != w.gateway.region })
-	_, err := w.loadValues(&request.Record.Footprint, local, maxHeldValueBytes-held.NewBytes, &valueFrontier{})
-	if errors.Is(err, ErrValuesTooLarge) {
+	_, err := (&source{session: w.session}).newValueFinder().LoadValues(&request.Record.Footprint, local, maxHeldValueBytes-held.NewBytes, &valuesearch.Frontier{})
+	if errors.Is(err, valuesearch.ErrTooLarge) {
 		return newValueLimitError()
 	}
 	return err

@@ -34,6 +34,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/frontend/maintenance"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -63,14 +64,15 @@ type Config struct {
 	// Path is the backup directory of the node's region, or "".
 	Path string
 	// MirrorPath is the directory of the second copy of the repository, or "" for Path.
-	MirrorPath string
-	Deadline   purge.Deadline
-	Store      *storage.ReplaceableStore
-	Runner     *executor.Runner
-	Gateway    *gateway.Gateway
-	Changes    *changelog.Client
-	Send       message.Sender
-	Logger     *slog.Logger
+	MirrorPath  string
+	Deadline    purge.Deadline
+	Store       *storage.ReplaceableStore
+	Runner      *executor.Runner
+	Gateway     *gateway.Gateway
+	Maintenance *maintenance.Worker
+	Changes     *changelog.Client
+	Send        message.Sender
+	Logger      *slog.Logger
 }
 
 // Agent runs one node's commands and its purge of backups. Its methods are safe for concurrent use.
@@ -121,7 +123,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 	for name, run := range map[string]func(context.Context){
 		"archivers": a.runArchivers, "rewrites": a.runRewrites, "registry repairs": a.runRegistryRepairs, "recovery checks": a.runRecoveryChecks,
-		"history": a.followHistory, "directory marker": a.markDirectory, "holder sweep": func(ctx context.Context) { a.Gateway.SweepHolderRows(ctx, a.selectUnusedKeys) },
+		"history": a.followHistory, "directory marker": a.markDirectory, "holder sweep": func(ctx context.Context) { a.Maintenance.SweepHolderRows(ctx, a.selectUnusedKeys) },
 	} {
 		repairer.Go(func() { background.Supervise(ctx, a.Logger, "backup "+name, run) })
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
 	"github.com/domicile-db/domicile/internal/frontend/cataloghistory"
-	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/frontend/valuesearch"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/server/backup/rowcipher"
@@ -211,22 +211,22 @@ func (x *changeEncrypter) bindSubjects(ctx context.Context, r *valueRow, graph l
 // recoverMissingValues reads the values that have left the memory of the change log from their rows. One that has been replaced
 // meanwhile becomes txn.LostValue, which a restore reports.
 func (x *changeEncrypter) recoverMissingValues(rows []valueRow) error {
-	var recoveries []gateway.ValueRecovery
+	var recoveries []valuesearch.Recovery
 	var targets []*valueRow
 	for i, r := range rows {
 		for _, reference := range r.missing {
-			recoveries, targets = append(recoveries, gateway.ValueRecovery{Key: r.Key, Reference: reference}), append(targets, &rows[i])
+			recoveries, targets = append(recoveries, valuesearch.Recovery{Key: r.Key, Reference: reference}), append(targets, &rows[i])
 		}
 	}
-	for chunk := range slices.Chunk(recoveries, gateway.MaxRecoveryCount) {
+	for chunk := range slices.Chunk(recoveries, valuesearch.MaxRecoveryCount) {
 		if err := x.recoverValues(chunk); err != nil {
 			return err
 		}
 	}
 	for i, r := range recoveries {
-		if r.Status == gateway.ValueUnreachable {
+		if r.Status == valuesearch.ValueUnreachable {
 			return errors.New("a personal value is missing on the reachable nodes")
-		} else if r.Status != gateway.ValueFound {
+		} else if r.Status != valuesearch.ValueFound {
 			r.Data, targets[i].isLost = []byte(txn.LostValue), true
 		}
 		targets[i].Values = targets[i].Values.Append(r.Reference, r.Data)

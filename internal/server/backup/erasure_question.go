@@ -10,7 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/frontend/erasureguard"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
@@ -18,7 +18,7 @@ import (
 )
 
 // previewErasures returns the question that one of tentative would raise after its commit, which follows position.
-func (a *Agent) previewErasures(v repositoryView, tentative gateway.TentativeErasures, position txn.Position) error {
+func (a *Agent) previewErasures(v repositoryView, tentative erasureguard.TentativeErasures, position txn.Position) error {
 	requests := slices.DeleteFunc(listRequests(tentative), holder.Request.IsRepetition)
 	if v.Repository == nil || len(requests) == 0 {
 		return nil
@@ -50,7 +50,7 @@ func (a *Agent) previewErasures(v repositoryView, tentative gateway.TentativeEra
 }
 
 // buildUncommittedErasures returns the input of the rule for tentative, whose commit follows position.
-func (a *Agent) buildUncommittedErasures(v repositoryView, tentative gateway.TentativeErasures, position txn.Position) (commits []repository.Commit, _ error) {
+func (a *Agent) buildUncommittedErasures(v repositoryView, tentative erasureguard.TentativeErasures, position txn.Position) (commits []repository.Commit, _ error) {
 	for _, stored := range tentative.Rows {
 		commits = append(commits, listCommits(erasure.DecodeRow(stored), repository.MaxPosition)...)
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/background"
 	"github.com/domicile-db/domicile/internal/base/holder"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/frontend/erasureguard"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
 	"github.com/domicile-db/domicile/internal/storage"
@@ -95,7 +95,7 @@ func writeRepository[T any](a *Agent, view repositoryView, write func() (T, erro
 }
 
 // prepareOwnErasures is PrepareErasures for this node's home. linkTimeout bounds awaitLateLinks.
-func (a *Agent) prepareOwnErasures(tentative gateway.TentativeErasures, linkTimeout time.Duration) error {
+func (a *Agent) prepareOwnErasures(tentative erasureguard.TentativeErasures, linkTimeout time.Duration) error {
 	index, err := a.Gateway.FetchReadIndex(txn.NewHomeSet(a.region))
 	if err != nil {
 		return err
@@ -126,7 +126,7 @@ func (a *Agent) prepareOwnErasures(tentative gateway.TentativeErasures, linkTime
 	return view.RecordAttempt(view, repository.Attempt{Transaction: tentative.Transaction, Number: tentative.AttemptNumber, CommitDeadline: tentative.CommitDeadline}, commits)
 }
 
-func listRequests(tentative gateway.TentativeErasures) (requests []holder.Request) {
+func listRequests(tentative erasureguard.TentativeErasures) (requests []holder.Request) {
 	for _, stored := range tentative.Rows {
 		requests = append(requests, erasure.DecodeRow(stored).Requests...)
 	}
@@ -134,4 +134,4 @@ func listRequests(tentative gateway.TentativeErasures) (requests []holder.Reques
 }
 
 // isPreview reports whether a client waits for erasures, so that they need no tentative entries.
-func isPreview(erasures gateway.TentativeErasures) bool { return erasures.AttemptNumber == 0 }
+func isPreview(erasures erasureguard.TentativeErasures) bool { return erasures.AttemptNumber == 0 }

@@ -16,7 +16,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/frontend/erasureguard"
 	"github.com/domicile-db/domicile/internal/sql/erasure"
 )
 
@@ -28,7 +28,7 @@ const (
 )
 
 // PrepareErasures implements gateway.Config.PrepareErasures.
-func (a *Agent) PrepareErasures(ctx context.Context, erasures gateway.TentativeErasures) error {
+func (a *Agent) PrepareErasures(ctx context.Context, erasures erasureguard.TentativeErasures) error {
 	if !isPreview(erasures) {
 		return a.prepareErasures(ctx, erasures)
 	}
@@ -43,12 +43,12 @@ func (a *Agent) PrepareErasures(ctx context.Context, erasures gateway.TentativeE
 }
 
 // mayCommitUnchecked reports whether no question of RecordErasures could concern the live values that erasures clear.
-func (a *Agent) mayCommitUnchecked(erasures gateway.TentativeErasures) bool {
+func (a *Agent) mayCommitUnchecked(erasures erasureguard.TentativeErasures) bool {
 	global, c, err := a.Gateway.LoadEra(a.Runner.GetHomeEra())
 	return err == nil && !a.newRepositoryView(global, c).hasAmbiguousRequest(listRequests(erasures))
 }
 
-func (a *Agent) prepareErasures(ctx context.Context, erasures gateway.TentativeErasures) error {
+func (a *Agent) prepareErasures(ctx context.Context, erasures erasureguard.TentativeErasures) error {
 	view, err := a.loadRepositoryView(0)
 	if len(view.own) == 0 && (len(view.readOnly) == 0 || !isPreview(erasures)) {
 		return err
@@ -128,7 +128,7 @@ func (a *Agent) Receive(m message.Message) error {
 		}
 		return nil
 	case message.ErasurePrepareRequest:
-		erasures := gateway.TentativeErasures{Transaction: txn.DecodeID(&r), AttemptNumber: int(r.GetInt()), CommitDeadline: txn.Time(r.GetInt())}
+		erasures := erasureguard.TentativeErasures{Transaction: txn.DecodeID(&r), AttemptNumber: int(r.GetInt()), CommitDeadline: txn.Time(r.GetInt())}
 		erasures.Rows = codec.GetList(&r, func(r *codec.Reader) row.Row { return r.GetBytes() })
 		linkTimeout := min(time.Duration(r.GetInt()), maxLateLinkTimeout)
 		serve = func() error { return a.prepareOwnErasures(erasures, linkTimeout) }

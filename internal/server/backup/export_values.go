@@ -12,7 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/shard"
-	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/frontend/valuesearch"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/storage"
@@ -77,20 +77,20 @@ func (e *export) addValuesLocked(reader *storage.VersionReader, added *archive.R
 
 // loadBatchLocked returns a nonempty prefix of rows with all their values. It has one home, and about maxBytes at most.
 func (e *export) loadBatchLocked(rows []archive.Row, maxBytes int) (batch []archive.Row, err error) {
-	var recoveries []gateway.ValueRecovery
+	var recoveries []valuesearch.Recovery
 	var rowIndexes []int
 	lostReferences := map[txn.Reference]bool{}
 	reader := e.watcher.OpenVersionReader()
 	defer reader.Close()
 	batch = make([]archive.Row, 0, min(len(rows), scanPageBytes/typicalRowBytes*2))
-	for i := 0; i < len(rows) && rows[i].Key.GetHome() == rows[0].Key.GetHome() && maxBytes > 0 && len(recoveries) < gateway.MaxRecoveryCount; i++ {
+	for i := 0; i < len(rows) && rows[i].Key.GetHome() == rows[0].Key.GetHome() && maxBytes > 0 && len(recoveries) < valuesearch.MaxRecoveryCount; i++ {
 		next := rows[i]
 		if err := e.addValuesLocked(reader, &next, lostReferences); err != nil {
 			return nil, err
 		}
 		if next.Key.GetHome() == e.region {
 			for _, reference := range next.Values.ListMissing(next.Row) {
-				recoveries, rowIndexes = append(recoveries, gateway.ValueRecovery{Key: next.Key, Reference: reference}), append(rowIndexes, i)
+				recoveries, rowIndexes = append(recoveries, valuesearch.Recovery{Key: next.Key, Reference: reference}), append(rowIndexes, i)
 			}
 		}
 		batch, maxBytes = append(batch, next), maxBytes-len(next.Key)-len(next.Row)-len(next.Values)
@@ -107,8 +107,8 @@ func (e *export) loadBatchLocked(rows []archive.Row, maxBytes int) (batch []arch
 }
 
 // addRecoveredValue adds the result of r to holder. isLost means that this node had txn.LostValue for it.
-func (e *export) addRecoveredValue(holder *archive.Row, r gateway.ValueRecovery, isLost bool) error {
-	if r.Status == gateway.ValueSuperseded {
+func (e *export) addRecoveredValue(holder *archive.Row, r valuesearch.Recovery, isLost bool) error {
+	if r.Status == valuesearch.ValueSuperseded {
 		if !isLost {
 			// A watcher that has overflowed keeps no replaced value.
 			_, err := e.replaced.ListReplacedKeys()
@@ -125,11 +125,11 @@ func (e *export) addRecoveredValue(holder *archive.Row, r gateway.ValueRecovery,
 	return nil
 }
 
-// recoverValues asks the other zones for values that this node has lost, until no status is gateway.ValuePending.
-func (a *Agent) recoverValues(recoveries []gateway.ValueRecovery) error {
-	isPending := func(r gateway.ValueRecovery) bool { return r.Status == gateway.ValuePending }
+// recoverValues asks the other zones for values that this node has lost, until no status is valuesearch.ValuePending.
+func (a *Agent) recoverValues(recoveries []valuesearch.Recovery) error {
+	isPending := func(r valuesearch.Recovery) bool { return r.Status == valuesearch.ValuePending }
 	for startedAt := time.Now(); len(recoveries) > 0; time.Sleep(pollInterval) {
-		if err := a.Gateway.RecoverValues(recoveries); err != nil || !slices.ContainsFunc(recoveries, isPending) {
+		if err := a.Gateway.NewValueFinder().RecoverValues(recoveries); err != nil || !slices.ContainsFunc(recoveries, isPending) {
 			return err
 		}
 		if time.Since(startedAt) > pendingWriteTimeout {

@@ -9,7 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/frontend/valuesearch"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/storage/personal"
@@ -81,7 +81,7 @@ func TestExportKeepsTheMarkerOfALostValueThatIsOverwritten(t *testing.T) {
 	added, lostReferences := archive.Row{Key: key, Row: version.Row.AppendReference(dropped)}, map[txn.Reference]bool{}
 	require.NoError(t, e.addValuesLocked(reader, &added, lostReferences))
 	addSuperseded := func(reference txn.Reference) error {
-		return e.addRecoveredValue(&added, gateway.ValueRecovery{Key: key, Reference: reference, Status: gateway.ValueSuperseded}, lostReferences[reference])
+		return e.addRecoveredValue(&added, valuesearch.Recovery{Key: key, Reference: reference, Status: valuesearch.ValueSuperseded}, lostReferences[reference])
 	}
 	require.NoError(t, addSuperseded(lost))
 	require.Equal(t, version.Personal, added.Values)
@@ -107,6 +107,6 @@ func TestExportBlamesAMissingValueOnTheOverflowOfItsWatcher(t *testing.T) {
 		_, err = e.replaced.ListReplacedKeys()
 		require.Less(t, id, int64(1000), "the watcher must overflow")
 	}
-	recovery := gateway.ValueRecovery{Key: added.Key, Reference: reference, Status: gateway.ValueSuperseded}
+	recovery := valuesearch.Recovery{Key: added.Key, Reference: reference, Status: valuesearch.ValueSuperseded}
 	require.ErrorIs(t, e.addRecoveredValue(&added, recovery, false), storage.ErrTooManyChanges)
 }

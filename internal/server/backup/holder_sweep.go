@@ -6,7 +6,7 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 )
 
-// selectUnusedKeys implements gateway.KeySelector. It selects none while the key store may yet gain the holders of a backup,
+// selectUnusedKeys implements maintenance.KeySelector. It selects none while the key store may yet gain the holders of a backup,
 // which in a drill is always the case.
 func (a *Agent) selectUnusedKeys(keys []string) ([]string, error) {
 	view, err := a.loadRepositoryView(0)

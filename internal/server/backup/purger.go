@@ -88,7 +88,7 @@ func (a *Agent) ListPendingBackups(startedAt txn.Time) []string {
 	return slices.Compact(names)
 }
 
-// IsPurgedFromBackups implements gateway.Config.IsPurgedFromBackups. A node whose point is above confirmedBy has started a
+// IsPurgedFromBackups implements maintenance.Worker.IsPurgedFromBackups. A node whose point is above confirmedBy has started a
 // pass after the ledger had the whole erasure.
 func (a *Agent) IsPurgedFromBackups(key txn.Key, confirmedThrough txn.Seal) bool {
 	a.purger.mutex.Lock()

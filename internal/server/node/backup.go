@@ -17,7 +17,7 @@ import (
 func (n *node) newBackupAgent(registry *prometheus.Registry) *backup.Agent {
 	agent := backup.NewAgent(backup.Config{
 		Self: n.self, Topology: n.topology, Path: n.cluster.BackupDirectories[n.own.Region], ListLocalAgents: n.host.listBackupAgents,
-		Deadline: n.getPurgeDeadline(), Store: n.store, Runner: n.executor, Gateway: n.gateway, Send: n.router.Send, Logger: n.logger,
+		Deadline: n.getPurgeDeadline(), Store: n.store, Runner: n.executor, Gateway: n.gateway, Maintenance: n.maintenance, Send: n.router.Send, Logger: n.logger,
 		MirrorPath: n.cluster.BackupMirrorDirectories[n.own.Region], DataDirectory: n.directory,
 		GetClusterID: func() string { return n.host.directory.GetRoutes().ClusterID.String() },
 		GetHistoryID: func() string { return n.host.directory.GetRoutes().ConnectionID.String() }, Changes: n.changeClient,
@@ -35,13 +35,13 @@ func (n *node) newBackupAgent(registry *prometheus.Registry) *backup.Agent {
 	n.gateway.RunBackupCommand, n.gateway.PrepareErasures, n.gateway.RecordErasures = agent.RunCommand, agent.PrepareErasures, agent.RecordErasures
 	n.gateway.IsRepeatingErasures = agent.IsRepeatingErasures
 	n.purge.AddHolder(agent.GetPurgePoint)
-	n.gateway.IsPurgedFromBackups = agent.IsPurgedFromBackups
+	n.maintenance.IsPurgedFromBackups = agent.IsPurgedFromBackups
 	return agent
 }
 
 // listPendingHolders returns pending_nodes of an erasure whose transaction started at startedAt.
 func (n *node) listPendingHolders(startedAt txn.Time) []string {
-	return slices.Concat(n.purge.ListPendingNodes(executor.ReadClock(), startedAt), n.backups.ListPendingBackups(startedAt), n.gateway.ListUnpurgedTables())
+	return slices.Concat(n.purge.ListPendingNodes(executor.ReadClock(), startedAt), n.backups.ListPendingBackups(startedAt), n.maintenance.ListUnpurgedTables())
 }
 
 func (h *host) listBackupAgents() (agents []*backup.Agent) {

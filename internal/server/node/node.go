@@ -31,6 +31,7 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/changefeed"
 	"github.com/domicile-db/domicile/internal/frontend/forwarding"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/frontend/maintenance"
 	"github.com/domicile-db/domicile/internal/frontend/pgwire"
 	"github.com/domicile-db/domicile/internal/frontend/rowlock"
 	"github.com/domicile-db/domicile/internal/frontend/statementstats"
@@ -93,6 +94,7 @@ type node struct {
 	executor                   *executor.Runner
 	reads                      *readclient.Client
 	gateway                    *gateway.Gateway
+	maintenance                *maintenance.Worker
 	purge                      *purge.Tracker
 	scrub                      logScrub
 	valueScan                  valueScan
@@ -204,6 +206,10 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	group.Go(func() error { return n.runExecutor(ctx, checkpointInterval) })
 	group.Go(func() error {
 		n.gateway.RunBackgroundWork(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		n.maintenance.RunJobs(ctx)
 		return nil
 	})
 	group.Go(func() error {
@@ -352,7 +358,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.runShortTurnsOnLoop()
 	n.gateway = gateway.New(gateway.Config{
 		Self: n.self, Topology: n.topology, Engine: engine, Executor: n.executor.Handle, Runtime: gateway.SystemRuntime{}, Reads: n.reads, Memory: n.host.memory.newSessionPool(),
-		Send: n.router.Send, Stopped: stopped, Attempts: metrics.attempts, DeferredSteps: metrics.deferredSteps, ExpiredRows: metrics.expiredRows, Logger: n.logger,
+		Send: n.router.Send, Stopped: stopped, Attempts: metrics.attempts, DeferredSteps: metrics.deferredSteps, Logger: n.logger,
 		SkipsVersion4: n.host.skipsVersion4, Submitter: n.executor, IdempotencyKeyLifetime: cmp.Or(time.Duration(n.cluster.IdempotencyKeyLifetimeS)*time.Second, gateway.DefaultIdempotencyKeyLifetime),
 	})
 	n.rowLockInbox.Handle = func(m message.Message) { n.logMalformedMessage(m, n.gateway.RowLocks.Receive(m)) }
@@ -385,6 +391,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	}
 	n.purge = n.newPurgeTracker(metrics.registry)
 	n.gateway.Purge = n.purge
+	n.maintenance = n.gateway.NewMaintenanceWorker(metrics.expiredRows)
 	n.openChangeFeeds()
 	n.backups, engine.ListPendingNodes = n.newBackupAgent(metrics.registry), n.listPendingHolders
 	engine.FindUnrecordedErasures, engine.ListBucketOwners = n.backups.FindUnrecordedErasures, n.listBucketOwners

@@ -8,7 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
-	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/frontend/valuesearch"
 	"github.com/domicile-db/domicile/internal/log/logserver"
 )
 
@@ -40,7 +40,7 @@ func (n *node) receiveCopies(m message.Message) error {
 		if err == nil {
 			submit.From, submit.Personal = n.self, section
 			n.logs.Deliver(submit)
-		} else if errors.Is(err, gateway.ErrValuesTooLarge) {
+		} else if errors.Is(err, valuesearch.ErrTooLarge) {
 			var w codec.Writer
 			record.ID.Encode(&w)
 			n.router.Send(message.Message{To: m.From, Kind: message.ValuesTooLarge, Public: w})

@@ -14,6 +14,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/erasureguard"
 	"github.com/domicile-db/domicile/internal/frontend/forwarding"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
@@ -49,7 +50,7 @@ func (n *node) startGateway(now txn.Time, random *rand.Rand) {
 		Send: n.send, Stopped: h.stopped, IdempotencyKeyLifetime: gateway.DefaultIdempotencyKeyLifetime, Logger: slog.New(slog.DiscardHandler),
 		Attempts: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "attempts_total"}, []string{"path", "outcome"}),
 		// The simulation has neither backups nor a purge of files.
-		PrepareErasures: func(context.Context, gateway.TentativeErasures) error { return nil },
+		PrepareErasures: func(context.Context, erasureguard.TentativeErasures) error { return nil },
 		RecordErasures:  func(context.Context, txn.Span, txn.Position) error { return nil },
 		Purge: purge.NewTracker(now, purge.Config{
 			Self: n.id, Topology: s.topology, Deadline: purge.DefaultDeadline,

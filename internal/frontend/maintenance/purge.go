@@ -1,4 +1,4 @@
-package gateway
+package maintenance
 
 import (
 	"cmp"
@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
-	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -22,27 +21,18 @@ const (
 	passPauseFactor = 10
 )
 
-// checkPurged refuses clients while this node may store values that were erased during its absence.
-func (g *Gateway) checkPurged() error {
-	if g.Purge.MustPurgeFirst(g.ReadClock) {
-		return sqlerr.New(sqlerr.CannotConnectNow, "this node is purging the values that were erased while it was away").
-			WithHint("Connect to another node, or retry later.")
-	}
-	return nil
-}
-
 // reportPurges sets purged_at of the erasures in this node's buckets, until ctx ends. The three replicas
 // of a bucket do so at independent random times, so none is essential and they rarely overlap.
-func (g *Gateway) reportPurges(ctx context.Context) {
-	maxPause := time.Duration(g.Purge.GetDeadline()) / passesPerDeadline
+func (w *Worker) reportPurges(ctx context.Context) {
+	maxPause := time.Duration(w.Purge.GetDeadline()) / passesPerDeadline
 	for pause := time.Duration(0); clock.SleepUnlessDone(ctx, pause); {
 		pause = min(maxPause, purge.TickInterval)
-		if !g.Executor.IsCaughtUp() {
-			g.Purge.MarkBacklogIncomplete()
+		if !w.Executor.IsCaughtUp() {
+			w.Purge.MarkBacklogIncomplete()
 			continue
 		}
-		scanDuration := g.passOverErasures(ctx)
-		if g.Purge.GetBacklog().IsComplete {
+		scanDuration := w.passOverErasures(ctx)
+		if w.Purge.GetBacklog().IsComplete {
 			pause = rand.N(maxPause)
 		}
 		pause += passPauseFactor * scanDuration
@@ -50,17 +40,17 @@ func (g *Gateway) reportPurges(ctx context.Context) {
 }
 
 // passOverErasures returns the time that it spent other than waiting for its transactions.
-func (g *Gateway) passOverErasures(ctx context.Context) time.Duration {
-	confirmed, startedAt, canWrite := g.Purge.GetConfirmedPoint(), g.Now(), g.IsHomeCurrent(g.region)
-	if !g.noteUnpurgedTables(confirmed) {
+func (w *Worker) passOverErasures(ctx context.Context) time.Duration {
+	confirmed, startedAt, canWrite := w.Purge.GetConfirmedPoint(), time.Now(), w.Gateway.IsHomeCurrent(w.Region)
+	if !w.noteUnpurgedTables(confirmed) {
 		confirmed = purge.Point{}
 	}
 	backlog := purge.Backlog{IsComplete: canWrite}
 	var writeDuration time.Duration
-	err := g.scanOwnBuckets(ctx, erasure.NewPendingSpan(g.region), func(rows []shard.KeyVersion) error {
+	err := w.Gateway.ScanOwnBuckets(ctx, erasure.NewPendingSpan(w.Region), func(rows []shard.KeyVersion) error {
 		var keys []txn.Key
 		for _, found := range rows {
-			if confirmed.Covers(found.Position) && (g.IsPurgedFromBackups == nil || g.IsPurgedFromBackups(found.Key, confirmed.Through)) {
+			if confirmed.Covers(found.Position) && w.IsPurgedFromBackups(found.Key, confirmed.Through) {
 				keys = append(keys, found.Key)
 			} else {
 				backlog.Count, backlog.OldestAt = backlog.Count+1, cmp.Or(backlog.OldestAt, found.Position.Time)
@@ -68,16 +58,16 @@ func (g *Gateway) passOverErasures(ctx context.Context) time.Duration {
 		}
 		if keys != nil && canWrite {
 			// After an error the rows stay pending, and the next pass repeats the report.
-			writeStartedAt := g.Now()
-			canWrite = g.writeInternal(sql.NewPurgeReport(keys)) == nil
-			writeDuration += g.measureSince(writeStartedAt)
+			writeStartedAt := time.Now()
+			canWrite = w.writeInternal(sql.NewPurgeReport(keys)) == nil
+			writeDuration += time.Since(writeStartedAt)
 		}
 		return nil
 	})
 	if err == nil {
-		g.Purge.RecordBacklog(g.ReadClock(), backlog)
+		w.Purge.RecordBacklog(w.Gateway.ReadClock(), backlog)
 	} else {
-		g.Purge.MarkBacklogIncomplete()
+		w.Purge.MarkBacklogIncomplete()
 	}
-	return g.measureSince(startedAt) - writeDuration
+	return time.Since(startedAt) - writeDuration
 }

@@ -1,4 +1,4 @@
-package gateway
+package valuesearch
 
 import (
 	"bytes"
@@ -6,22 +6,26 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
 // One round trip of a valueSearch reads maxSearchBatchKeyCount rows. It reads those above maxSearchBatchRowBytes again, one by one.
 const maxSearchBatchKeyCount, maxSearchBatchRowBytes = 512, 64 << 10
 
+// searchPageRowCount bounds a page of a span.
+const searchPageRowCount = 1024
+
 // valueSearch finds stored personal values of this region's home by their references.
 type valueSearch struct {
-	source source
+	*Finder
 	values map[txn.Reference]*searchedValue
 	// missingCount is the number of distinct values that have not been found.
 	missingCount   int
 	remainingBytes int
 	// recoveries lists the copied values that count as found, since a row refers to them, but that this zone lacks.
-	recoveries []ValueRecovery
-	frontier   *valueFrontier
+	recoveries []Recovery
+	frontier   *Frontier
 }
 
 type searchedValue struct {
@@ -31,10 +35,10 @@ type searchedValue struct {
 	data []byte
 }
 
-// loadValues returns the values of the targets of copies, which it takes from the newest rows of footprint. It returns
-// kv.ErrStaleGuess if the source of a target is gone, and ErrValuesTooLarge if all holders take more than maxBytes. It adds its reads to frontier.
-func (s *session) loadValues(footprint *txn.Footprint, copies []txn.ValueCopy, maxBytes int, frontier *valueFrontier) (section shard.PersonalValues, err error) {
-	search := valueSearch{source: source{session: s}, values: make(map[txn.Reference]*searchedValue, len(copies)), remainingBytes: maxBytes, frontier: frontier}
+// LoadValues returns the values of the targets of copies, which it takes from the newest rows of footprint. It returns
+// kv.ErrStaleGuess if the source of a target is gone, and ErrTooLarge if all holders take more than maxBytes. It adds its reads to frontier.
+func (f *Finder) LoadValues(footprint *txn.Footprint, copies []txn.ValueCopy, maxBytes int, frontier *Frontier) (section shard.PersonalValues, err error) {
+	search := valueSearch{Finder: f, values: make(map[txn.Reference]*searchedValue, len(copies)), remainingBytes: maxBytes, frontier: frontier}
 	var keys []txn.Key
 	for _, c := range copies {
 		searched := search.values[c.Source]
@@ -63,7 +67,7 @@ func (s *session) loadValues(footprint *txn.Footprint, copies []txn.ValueCopy, m
 		case !searched.isFound:
 			return nil, kv.ErrStaleGuess
 		case len(section) > maxBytes:
-			return nil, ErrValuesTooLarge
+			return nil, ErrTooLarge
 		default:
 			section = section.Append(c.Target, searched.data)
 		}
@@ -76,18 +80,17 @@ func (v *valueSearch) readFootprint(footprint *txn.Footprint) error {
 	if v.missingCount == 0 {
 		return nil
 	}
-	g := v.source.session.gateway
 	var keys []txn.Key
 	for _, access := range footprint.Keys {
-		if access.Key.GetHome() == g.region {
+		if access.Key.GetHome() == v.Region {
 			keys = append(keys, access.Key)
 		}
 	}
 	err := v.readKeys(keys)
 	for _, access := range footprint.Spans {
 		request := v.newRequest(access.Span)
-		for _, owner := range g.listOwners(&request) {
-			if err == nil && access.Start.GetHome() == g.region {
+		for _, owner := range v.Reader.ListOwners(&request) {
+			if err == nil && access.Start.GetHome() == v.Region {
 				err = v.readSpan(owner, request)
 			}
 		}
@@ -96,17 +99,16 @@ func (v *valueSearch) readFootprint(footprint *txn.Footprint) error {
 }
 
 func (v *valueSearch) newRequest(span txn.Span) shard.ReadRequest {
-	return shard.ReadRequest{Span: span, Position: v.source.session.token, Mode: shard.ReadGuessing, WithPersonal: true, Limit: maxPageRowCount}
+	return shard.ReadRequest{Span: span, Position: v.Token, Mode: shard.ReadGuessing, WithPersonal: true, Limit: searchPageRowCount}
 }
 
 func (v *valueSearch) readKeys(keys []txn.Key) error {
-	s := v.source.session
 	for batch := range slices.Chunk(keys, maxSearchBatchKeyCount) {
-		var remoteReads []speculativeRead
+		var remoteReads []readclient.SpeculativeRead
 		for _, key := range batch {
 			request := v.newRequest(txn.Span{Start: key})
-			if owner := s.gateway.getOwner(&request); owner != s.gateway.Self {
-				remoteReads = append(remoteReads, speculativeRead{owner: owner, request: request, maxRowBytes: maxSearchBatchRowBytes})
+			if owner := v.Reader.ListOwners(&request)[0]; owner != v.Self {
+				remoteReads = append(remoteReads, readclient.SpeculativeRead{Owner: owner, Request: request, MaxRowBytes: maxSearchBatchRowBytes})
 			} else if err := v.readSpan(owner, request); err != nil {
 				return err
 			}
@@ -114,12 +116,12 @@ func (v *valueSearch) readKeys(keys []txn.Key) error {
 		if v.missingCount == 0 {
 			break
 		}
-		err := s.reader.sendSpeculativeReads(remoteReads)
+		err := v.Reader.SendSpeculativeReads(remoteReads)
 		for i := 0; i < len(remoteReads) && err == nil; i++ {
-			if read := &remoteReads[i]; read.page.Status == shard.ReadServed {
-				err = v.addPage(&read.page)
+			if read := &remoteReads[i]; read.Page.Status == shard.ReadServed {
+				err = v.addPage(&read.Page)
 			} else {
-				err = v.readSpan(read.owner, read.request)
+				err = v.readSpan(read.Owner, read.Request)
 			}
 		}
 		if err != nil {
@@ -132,12 +134,12 @@ func (v *valueSearch) readKeys(keys []txn.Key) error {
 // readSpan reads owner's rows for request until no value is missing.
 func (v *valueSearch) readSpan(owner txn.NodeID, request shard.ReadRequest) error {
 	for request.Span.Start != nil && v.missingCount > 0 {
-		page, err := v.source.awaitPage(owner, &request)
+		page, err := v.Reader.AwaitPage(owner, &request)
 		if err == nil {
 			err = v.addPage(&page)
 		}
 		if err == nil {
-			err = v.source.session.checkDeadline()
+			err = v.Reader.CheckDeadline()
 		}
 		if err != nil {
 			return err
@@ -148,12 +150,12 @@ func (v *valueSearch) readSpan(owner txn.NodeID, request shard.ReadRequest) erro
 }
 
 func (v *valueSearch) addPage(page *shard.ReadResult) error {
-	v.frontier.addPage(page)
+	v.frontier.AddPage(page)
 	rows := page.Rows
 	for i := range rows {
 		for _, reference := range rows[i].Personal.ListMissing(rows[i].Row) {
 			if searched := v.values[reference]; searched != nil && searched.isCopied && !searched.isFound {
-				v.recoveries = append(v.recoveries, ValueRecovery{Key: slices.Clone(rows[i].Key), Reference: reference})
+				v.recoveries = append(v.recoveries, Recovery{Key: slices.Clone(rows[i].Key), Reference: reference})
 				searched.isFound, v.missingCount = true, v.missingCount-1
 			}
 		}
@@ -169,7 +171,7 @@ func (v *valueSearch) addPage(page *shard.ReadResult) error {
 		}
 	}
 	if v.remainingBytes < 0 {
-		return ErrValuesTooLarge
+		return ErrTooLarge
 	}
 	return nil
 }
@@ -178,7 +180,7 @@ func (v *valueSearch) addPage(page *shard.ReadResult) error {
 // empty, so its use gives XX001 as that of the source does.
 func (v *valueSearch) recoverCopiedValues() error {
 	for batch := range slices.Chunk(v.recoveries, MaxRecoveryCount) {
-		if err := v.source.recoverValues(batch); err != nil {
+		if err := v.RecoverValues(batch); err != nil {
 			return err
 		}
 		for _, r := range batch {
@@ -189,7 +191,7 @@ func (v *valueSearch) recoverCopiedValues() error {
 			searched.data, v.remainingBytes = r.Data, v.remainingBytes-searched.holderCount*len(r.Data)
 		}
 		if v.remainingBytes < 0 {
-			return ErrValuesTooLarge
+			return ErrTooLarge
 		}
 	}
 	return nil

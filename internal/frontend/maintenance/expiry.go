@@ -1,4 +1,4 @@
-package gateway
+package maintenance
 
 import (
 	"context"
@@ -20,23 +20,23 @@ const sweepPagePause = 5 * time.Millisecond
 // collectExpiredRows deletes the expired system rows of the region's home in this node's buckets. The
 // three replicas of a bucket sweep at independent random times, so none is essential and they rarely
 // overlap. The first sweep comes early, or a node that restarts often would never sweep.
-func (g *Gateway) collectExpiredRows(ctx context.Context) {
-	maxInterval := 2 * g.IdempotencyKeyLifetime / sweepsPerLifetime
+func (w *Worker) collectExpiredRows(ctx context.Context) {
+	maxInterval := 2 * w.IdempotencyKeyLifetime / sweepsPerLifetime
 	for delay := rand.N(min(maxInterval, 10*time.Minute)); clock.SleepUnlessDone(ctx, delay); delay = rand.N(maxInterval) {
-		for _, span := range sql.ListExpiringSpans(g.region) {
-			err := g.scanOwnBuckets(ctx, span, func(rows []shard.KeyVersion) error {
+		for _, span := range sql.ListExpiringSpans(w.Region) {
+			err := w.Gateway.ScanOwnBuckets(ctx, span, func(rows []shard.KeyVersion) error {
 				clock.SleepUnlessDone(ctx, sweepPagePause)
-				return g.deleteExpiredRows(rows)
+				return w.deleteExpiredRows(rows)
 			})
 			if err != nil && ctx.Err() == nil {
-				g.Logger.Warn("a sweep of expired system rows stopped early", "error", err)
+				w.Logger.Warn("a sweep of expired system rows stopped early", "error", err)
 			}
 		}
 	}
 }
 
-func (g *Gateway) deleteExpiredRows(rows []shard.KeyVersion) error {
-	now, _ := g.readTimeBounds()
+func (w *Worker) deleteExpiredRows(rows []shard.KeyVersion) error {
+	now, _ := w.Gateway.ReadTimeBounds()
 	var keys []txn.Key
 	for _, found := range rows {
 		if sql.IsExpired(found.Row, now) {
@@ -46,9 +46,9 @@ func (g *Gateway) deleteExpiredRows(rows []shard.KeyVersion) error {
 	if keys == nil {
 		return nil
 	}
-	err := g.writeInternal(sql.NewExpiredRowDeletion(keys, now))
+	err := w.writeInternal(sql.NewExpiredRowDeletion(keys, now))
 	if err == nil {
-		g.ExpiredRows.Add(float64(len(keys)))
+		w.ExpiredRows.Add(float64(len(keys)))
 	}
 	return err
 }

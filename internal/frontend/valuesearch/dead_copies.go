@@ -1,4 +1,4 @@
-package gateway
+package valuesearch
 
 import (
 	"context"
@@ -13,13 +13,30 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
+// HistoryReader is what FindDeadCopies needs from a session of the gateway.
+type HistoryReader interface {
+	// ListOwnersAt returns the nodes of this zone that own part of span in era.
+	ListOwnersAt(span txn.Span, era txn.Era) []txn.NodeID
+	// AwaitEra returns once this node has the state of era.
+	AwaitEra(era txn.Era) error
+	// RestartTimeout starts a new call.
+	RestartTimeout()
+	// SendRead is as in Reader.
+	SendRead(node txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error)
+	// AwaitFixedPage asks owner until it serves request at exactly its position.
+	AwaitFixedPage(owner txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error)
+}
+
+// historyPageRowCount bounds the time for which a read of FindDeadCopies holds the shard's latch.
+const historyPageRowCount = 256
+
 // PendingRecordFinder is shard.Engine.FindPendingRecord for the gateway's node.
 type PendingRecordFinder func(txn.Position) (_ shard.CopyInDoubt, isFound bool)
 
 // FindDeadCopies returns the new values of a cross-border record that its replay cannot store, whether it commits or not.
 // Those derive from a value that no row of its footprint can have at its position. A value derives only from others of its home.
 // If its client has seen such a value, and so may have sent it back, the replay must fail, and all values are dead.
-func (g *Gateway) FindDeadCopies(ctx context.Context, pending shard.CopyInDoubt, findPending PendingRecordFinder) (purge.ReferenceSet, error) {
+func FindDeadCopies(ctx context.Context, reader HistoryReader, home txn.Home, pending shard.CopyInDoubt, findPending PendingRecordFinder) (purge.ReferenceSet, error) {
 	record, err := txn.DecodeRecord(pending.Record)
 	if err != nil {
 		return nil, err
@@ -32,7 +49,7 @@ func (g *Gateway) FindDeadCopies(ctx context.Context, pending shard.CopyInDoubt,
 	if err != nil {
 		return nil, err
 	}
-	search := sourceSearch{session: g.startInternalSession(), missing: missing, findPending: findPending, isVisited: map[txn.Position]bool{}}
+	search := sourceSearch{reader: reader, home: home, missing: missing, findPending: findPending, isVisited: map[txn.Position]bool{}}
 	if err := search.readFootprint(ctx, &record.Footprint, record.Position); err != nil {
 		return nil, err
 	}
@@ -48,14 +65,15 @@ func (g *Gateway) FindDeadCopies(ctx context.Context, pending shard.CopyInDoubt,
 
 // sourceSearch deletes from missing.Sources each reference that a transaction may read, whatever the outcomes of the pending ones below it.
 type sourceSearch struct {
-	session     *session
+	reader      HistoryReader
+	home        txn.Home
 	missing     eval.Derivations
 	findPending PendingRecordFinder
 	// isVisited has the positions that visitBlocker has covered.
 	isVisited map[txn.Position]bool
 }
 
-// readFootprint covers the rows of the gateway's home that the transaction at position declares.
+// readFootprint covers the rows of s.home that the transaction at position declares.
 func (s *sourceSearch) readFootprint(ctx context.Context, footprint *txn.Footprint, position txn.Position) error {
 	var spans []txn.Span
 	for _, access := range footprint.Keys {
@@ -64,13 +82,13 @@ func (s *sourceSearch) readFootprint(ctx context.Context, footprint *txn.Footpri
 	for _, access := range footprint.Spans {
 		spans = append(spans, access.Span)
 	}
-	g, position := s.session.gateway, position.GetPredecessor()
-	if err := s.session.awaitEra(position.Era); err != nil {
+	position = position.GetPredecessor()
+	if err := s.reader.AwaitEra(position.Era); err != nil {
 		return err
 	}
-	for _, span := range slices.DeleteFunc(spans, func(span txn.Span) bool { return span.Start.GetHome() != g.region }) {
-		for _, owner := range g.getZoneMap(position.Era).ListSpanOwners(span) {
-			if err := s.readSpan(ctx, owner, shard.ReadRequest{Span: span, Position: position, Limit: localPageRowCount}); err != nil {
+	for _, span := range slices.DeleteFunc(spans, func(span txn.Span) bool { return span.Start.GetHome() != s.home }) {
+		for _, owner := range s.reader.ListOwnersAt(span, position.Era) {
+			if err := s.readSpan(ctx, owner, shard.ReadRequest{Span: span, Position: position, Limit: historyPageRowCount}); err != nil {
 				return err
 			}
 		}
@@ -83,9 +101,9 @@ func (s *sourceSearch) readSpan(ctx context.Context, owner txn.NodeID, request s
 		return nil
 	}
 	for request.Span.Start != nil && len(s.missing.Sources) > 0 && ctx.Err() == nil {
-		s.session.startCall()
+		s.reader.RestartTimeout()
 		request.Mode = shard.ReadWithoutWaiting
-		page, err := s.session.reader.sendRead(owner, &request)
+		page, err := s.reader.SendRead(owner, &request)
 		if err == nil && page.Status == shard.ReadBlocked && !slices.Contains(request.SkippedPositions, page.Position) {
 			if err := s.visitBlocker(ctx, page.Position); err != nil {
 				return err
@@ -94,7 +112,7 @@ func (s *sourceSearch) readSpan(ctx context.Context, owner txn.NodeID, request s
 			continue
 		}
 		if request.Mode = shard.ReadWaiting; err == nil && page.Status != shard.ReadServed {
-			page, err = (&source{session: s.session, snapshot: &snapshot{floor: request.Position, isFixed: true}}).readPage(owner, &request)
+			page, err = s.reader.AwaitFixedPage(owner, &request)
 		}
 		if err != nil {
 			return err

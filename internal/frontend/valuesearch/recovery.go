@@ -1,4 +1,4 @@
-package gateway
+package valuesearch
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -19,7 +20,7 @@ import (
 // MaxRecoveryCount is the number of values that a caller should recover at once.
 const MaxRecoveryCount = 128
 
-// RecoveryStatus is the result of a ValueRecovery.
+// RecoveryStatus is the result of a Recovery.
 type RecoveryStatus uint8
 
 const (
@@ -31,19 +32,19 @@ const (
 	ValueSuperseded
 	// ValuePending means that the row has a pending write, which may be an erasure that another zone has acknowledged.
 	ValuePending
-	// ValueFound means that ValueRecovery.Data is set. It is txn.LostValue if a zone has that, and none has the real value.
+	// ValueFound means that Recovery.Data is set. It is txn.LostValue if a zone has that, and none has the real value.
 	ValueFound
 )
 
-// ValueRecovery is the search, in all zones, for a personal value that a version of the row at Key lacks.
-type ValueRecovery struct {
+// Recovery is the search, in all zones, for a personal value that a version of the row at Key lacks.
+type Recovery struct {
 	Key       txn.Key
 	Reference txn.Reference
 	Status    RecoveryStatus
 	Data      []byte
 }
 
-func (r *ValueRecovery) applyPage(page *shard.ReadResult) {
+func (r *Recovery) applyPage(page *shard.ReadResult) {
 	switch {
 	case page.Status != shard.ReadServed:
 		r.Status = ValueUnreachable
@@ -62,7 +63,7 @@ func (r *ValueRecovery) applyPage(page *shard.ReadResult) {
 
 // CheckFound returns nil for ValueFound, XX001 for ValueLost, and otherwise a transient error. stored is the version that
 // lacks the value, a row of c in the home homeName.
-func (r *ValueRecovery) CheckFound(c *catalog.Catalog, homeName string, stored table.Stored) error {
+func (r *Recovery) CheckFound(c *catalog.Catalog, homeName string, stored table.Stored) error {
 	switch r.Status {
 	case ValueFound:
 		return nil
@@ -75,18 +76,13 @@ func (r *ValueRecovery) CheckFound(c *catalog.Catalog, homeName string, stored t
 	}
 }
 
-// RecoverValues sets the Status and Data of recoveries, whose keys are in this region's home.
-func (g *Gateway) RecoverValues(recoveries []ValueRecovery) error {
-	return (&source{session: g.startInternalSession()}).recoverValues(recoveries)
-}
-
-// recoverValues asks one zone after another, starting with this node's, for the values that are still undecided.
-func (src *source) recoverValues(recoveries []ValueRecovery) error {
+// RecoverValues sets the Status and Data of recoveries, whose keys are in f.Region. It asks one zone after another,
+// starting with this node's, for the values that are still undecided.
+func (f *Finder) RecoverValues(recoveries []Recovery) error {
 	if len(recoveries) == 0 {
 		return nil
 	}
-	s, g := src.session, src.session.gateway
-	barrier, err := (&source{session: s, snapshot: cmp.Or(src.snapshot, &snapshot{})}).getErasureBarrier()
+	barrier, err := f.Reader.FetchErasureBarrier()
 	if err != nil {
 		return err
 	}
@@ -94,30 +90,30 @@ func (src *source) recoverValues(recoveries []ValueRecovery) error {
 		recoveries[i].Status, recoveries[i].Data = ValueLost, nil
 	}
 	for zoneIndex := range placement.ZonesPerRegion {
-		var reads []speculativeRead
-		var targets []*ValueRecovery
+		var reads []readclient.SpeculativeRead
+		var targets []*Recovery
 		for i := range recoveries {
 			r := &recoveries[i]
 			request := shard.ReadRequest{Span: txn.Span{Start: r.Key}, Barrier: barrier, Mode: shard.ReadGuessing, WithPersonal: true, Limit: 1}
-			owner := g.getOwner(&request)
-			replicas := slices.Concat([]txn.NodeID{owner}, g.Topology.ListBucketReplicas(owner))
+			owner := f.Reader.ListOwners(&request)[0]
+			replicas := slices.Concat([]txn.NodeID{owner}, f.Topology.ListBucketReplicas(owner))
 			if zoneIndex >= len(replicas) || r.Status != ValueLost && r.Status != ValueUnreachable {
 				continue
 			}
-			if replica := replicas[zoneIndex]; replica != g.Self {
-				reads = append(reads, speculativeRead{owner: replica, request: request, maxRowBytes: maxSearchBatchRowBytes, isDirect: true})
+			if replica := replicas[zoneIndex]; replica != f.Self {
+				reads = append(reads, readclient.SpeculativeRead{Owner: replica, Request: request, MaxRowBytes: maxSearchBatchRowBytes, IsDirect: true})
 				targets = append(targets, r)
-			} else if err := s.reader.readReplica(replica, request, r); err != nil {
+			} else if err := f.readReplica(replica, request, r); err != nil {
 				return err
 			}
 		}
-		if err := s.reader.sendSpeculativeReads(reads); err != nil {
+		if err := f.Reader.SendSpeculativeReads(reads); err != nil {
 			return err
 		}
 		for i := range reads {
-			if read := &reads[i]; read.page.Status == shard.ReadServed {
-				targets[i].applyPage(&read.page)
-			} else if err := s.reader.readReplica(read.owner, read.request, targets[i]); err != nil {
+			if read := &reads[i]; read.Page.Status == shard.ReadServed {
+				targets[i].applyPage(&read.Page)
+			} else if err := f.readReplica(read.Owner, read.Request, targets[i]); err != nil {
 				return err
 			}
 		}
@@ -131,18 +127,18 @@ func (src *source) recoverValues(recoveries []ValueRecovery) error {
 }
 
 // readReplica waits until the log of replica has reached request, and applies its answer to recovery.
-func (r *snapshotReader) readReplica(replica txn.NodeID, request shard.ReadRequest, recovery *ValueRecovery) (err error) {
-	reads := []speculativeRead{{owner: replica, request: request, page: shard.ReadResult{Status: shard.ReadBehind}, isDirect: true}}
-	for reads[0].page.Status == shard.ReadBehind {
-		if replica == r.gateway.Self {
-			reads[0].page, err = r.sendRead(replica, &request)
+func (f *Finder) readReplica(replica txn.NodeID, request shard.ReadRequest, recovery *Recovery) (err error) {
+	reads := []readclient.SpeculativeRead{{Owner: replica, Request: request, Page: shard.ReadResult{Status: shard.ReadBehind}, IsDirect: true}}
+	for reads[0].Page.Status == shard.ReadBehind {
+		if replica == f.Self {
+			reads[0].Page, err = f.Reader.SendRead(replica, &request)
 		} else {
-			err = r.sendSpeculativeReads(reads)
+			err = f.Reader.SendSpeculativeReads(reads)
 		}
-		if err := cmp.Or(err, r.checkDeadline()); err != nil {
+		if err := cmp.Or(err, f.Reader.CheckDeadline()); err != nil {
 			return err
 		}
 	}
-	recovery.applyPage(&reads[0].page)
+	recovery.applyPage(&reads[0].Page)
 	return nil
 }

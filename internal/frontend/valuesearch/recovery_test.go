@@ -1,4 +1,4 @@
-package gateway
+package valuesearch
 
 import (
 	"testing"
@@ -11,7 +11,7 @@ import (
 )
 
 func TestDiscardedValueIsNotRecovered(t *testing.T) {
-	recovery, found := ValueRecovery{Reference: txn.Reference{Slot: 1}}, shard.KeyVersion{}
+	recovery, found := Recovery{Reference: txn.Reference{Slot: 1}}, shard.KeyVersion{}
 	found.Row, found.Personal = row.Row{}.AppendReference(recovery.Reference), found.Personal.Append(recovery.Reference, []byte(txn.DiscardedValue))
 	recovery.applyPage(&shard.ReadResult{Rows: []shard.KeyVersion{found}})
 	require.Equal(t, ValueLost, recovery.Status)
