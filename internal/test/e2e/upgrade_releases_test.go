@@ -3,7 +3,7 @@ package e2e
 import "slices"
 
 // latestRelease is the commit from which the upgrade to this build is rolling.
-const latestRelease = "a83b7af"
+const latestRelease = "2bd654c9"
 
 // forceReplay adds a row of another home to each of statements, so that the log holds its program and not its write set.
 func forceReplay(statements ...string) []string {
@@ -109,5 +109,16 @@ var releases = map[string]release{
 			`SELECT * FROM charges ORDER BY 1, 2`, `SELECT * FROM rider_history ORDER BY 1, 2`, `SELECT * FROM rider_audit ORDER BY 1`, `SELECT * FROM tiers ORDER BY 1, 2`,
 			`SELECT * FROM bookings ORDER BY 1`, `SELECT * FROM distinct_parents`, `SELECT * FROM logarithms`, `SELECT id FROM offers WHERE lower(code) = 'joão'`,
 		},
+	},
+	"2bd654c9": {
+		archive: "testdata/2bd654c9.tar.xz", ranks: "1|1|1;2|2|2", updatedRanks: "3;4", restoreOutput: "restored", isSinceVersion4: true,
+		setup: append(slices.Clip(version5Schema), `CREATE PUBLICATION events FOR TABLE events`, `SELECT pg_create_logical_replication_slot('released', 'pgoutput')`),
+		logTail: append(listVersion5Statements(),
+			`UPDATE people SET phone = 'canary-new-phone' WHERE home = 'eu' AND id = 2`,
+			`SELECT setval('tickets_id_seq', 500); INSERT INTO tickets (note) VALUES ('second')`,
+			// The deferred call and the continuous backup catch up.
+			`SELECT pg_sleep(6)`,
+		),
+		queries: version5Queries,
 	},
 }

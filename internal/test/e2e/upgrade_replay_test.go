@@ -36,7 +36,7 @@ var unreplayedScripts = []string{"constructs.sql", "routines.sql", "schema.sql",
 // listReplayScripts returns one of partCount parts of the test data of the packages difftest and sql, in the source below root.
 func listReplayScripts(t *testing.T, root string, part, partCount int) (scripts []replayScript) {
 	var paths []string
-	for _, pattern := range []string{"test/difftest/testdata/*.sql", "sql/testdata/*.txt", "sql/testdata/version4/*.txt"} {
+	for _, pattern := range []string{"test/difftest/testdata/*.sql", "sql/testdata/*.txt", "sql/testdata/version[45]/*.txt"} {
 		matches, err := filepath.Glob(filepath.Join(root, "internal", pattern))
 		require.NoError(t, err)
 		paths = append(paths, matches...)
@@ -136,7 +136,7 @@ func TestBothBuildsReplayTheTestDataAlike(t *testing.T) {
 func TestLogsOfEarlierReleasesReplayAlike(t *testing.T) {
 	t.Parallel()
 	const partCount = 2
-	for _, commit := range []string{"e670546", "bd2cc5f", "74db538"} {
+	for _, commit := range []string{"e670546", "bd2cc5f", "74db538", "a83b7af"} {
 		for part := range partCount {
 			t.Run(fmt.Sprintf("%s part %d", commit, part), func(t *testing.T) {
 				t.Parallel()
@@ -145,7 +145,7 @@ func TestLogsOfEarlierReleasesReplayAlike(t *testing.T) {
 					applyFault(t, cluster.Kill, zone)
 				}
 				successCount := 0
-				for _, script := range listReplayScripts(t, devtest.GetReleaseSource(t, latestRelease), part, partCount) {
+				for _, script := range listReplayScripts(t, devtest.GetReleaseSource(t, "a83b7af"), part, partCount) {
 					successCount += script.run(t, cluster, "eu-a")
 				}
 				require.Greater(t, successCount, minReplayedRequestCount)
