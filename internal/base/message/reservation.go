@@ -1,4 +1,0 @@
-package message
-
-// Reservation is the one kind that a gateway's reservation table handles.
-const Reservation Kind = 190
