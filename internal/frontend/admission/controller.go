@@ -1,106 +1,116 @@
-// Package admission bounds the calls that a gateway runs at once while its node is overloaded.
-// Controller chooses the limit from queueing delay, and Limiter enforces it.
+// Package admission decides which new transactions an overloaded node refuses. It decides on the time that a request has
+// queued, so an admitted one holds no capacity while it waits for a commit or for another node (journal/overload.md).
 package admission
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/net/eventloop"
 )
 
 const (
 	// SampleInterval is the intended time between calls of Controller.Observe.
 	SampleInterval = 20 * time.Millisecond
-	// NoLimit is the limit of a node that is not overloaded.
-	NoLimit = math.MaxInt32
-	// MinLimit is the concurrency that is never refused. Delay at a lower one is not caused by the number
+	// MaxQueueDelay is the wait above which a request is refused while the queue stands.
+	MaxQueueDelay = 20 * time.Millisecond
+	// MinConcurrency is the concurrency that is never refused. Delay at a lower one is not caused by the number
 	// of clients, but by a slow machine or a large transaction, and refusals would not shorten it.
-	MinLimit = 64
+	MinConcurrency = 64
+	// NoLimit is the guaranteed concurrency of a node that is not overloaded.
+	NoLimit = math.MaxInt32
 
-	// targetDelay is the mean delay above which a window is congested.
-	targetDelay    = 50 * time.Millisecond
-	windowDuration = 200 * time.Millisecond
-	// busyDelay is the mean scheduling delay above which background work should slow down. An idle node has
-	// up to 1 ms, from its timers.
+	// busyDelay is the mean delay above which background work should slow down. An idle node has up to 1 ms, from its timers.
 	busyDelay = 3 * time.Millisecond
-	// burstWindowCount consecutive congested windows set a limit. A stall, however long, is one window.
-	burstWindowCount = 5
-	// recoveryWindowCount consecutive windows with neither congestion nor waiting calls remove it.
-	recoveryWindowCount = 10
-	// The limit falls or rises by one part in limitStepDivisor in each window.
-	limitStepDivisor = 8
+	// pausedLag stands for the lag of an executor that takes no batches.
+	pausedLag = time.Second
 )
+
+// NewRefusal returns the error of a refused transaction.
+func NewRefusal() *sqlerr.Error {
+	return sqlerr.New(sqlerr.InsufficientResources, "this node is overloaded").WithHint("Retry with backoff.")
+}
 
 // Sample is one measurement of a node. Nothing in it depends on another region.
 type Sample struct {
 	// Elapsed is the time since the previous sample.
 	Elapsed time.Duration
-	// Delay is how long work queues on the node.
-	Delay time.Duration
-	// SchedulingDelay is the wait for a processor alone.
-	SchedulingDelay time.Duration
-	// IsPaused is set while the node takes no batches of its own home.
-	IsPaused bool
-	// InFlightCount is the number of admitted calls.
-	InFlightCount int
-	// HasWaited is set if a call has reached the limit since the previous sample.
-	HasWaited bool
+	// QueueDelay is how long work waits for a processor.
+	QueueDelay time.Duration
+	// ExecutionLag is how far the executor is behind its own home's log. IsPaused is set while it takes no batches of that log.
+	ExecutionLag time.Duration
+	IsPaused     bool
 }
 
-// window is the sum of consecutive samples.
-type window struct {
-	Sample
-	sampleCount int
-}
-
-// Controller is a state machine with no clock of its own. The zero value sets no limit.
+// Controller has no clock of its own. The zero value refuses nothing. Its methods are goroutine-safe, except that only one
+// goroutine may call Observe and Reset.
 type Controller struct {
-	// limit is 0 if there is none.
-	limit                                 int
-	window                                window
-	congestedWindowCount, idleWindowCount int
-	hasSchedulingDelay                    bool
+	queue, lag queueDetector
+	busyWindow window
+	hasDelay   bool
+
+	isQueueStanding, isLagging, isOverloaded, isBusy atomic.Bool
+	callCount                                        atomic.Int64
+	refusedCount                                     atomic.Uint64
 }
 
-// IsBusy reports whether work queued on the node in the last window, even too briefly for a limit.
-func (c *Controller) IsBusy() bool { return c.hasSchedulingDelay || c.congestedWindowCount > 0 }
-
-// Observe takes the next sample and returns the limit.
-func (c *Controller) Observe(sample Sample) int {
-	w := &c.window
-	w.sampleCount++
-	w.Elapsed, w.Delay, w.InFlightCount = w.Elapsed+sample.Elapsed, w.Delay+sample.Delay, w.InFlightCount+sample.InFlightCount
-	w.IsPaused, w.HasWaited = sample.IsPaused, w.HasWaited || sample.HasWaited
-	w.SchedulingDelay += sample.SchedulingDelay
-	if w.Elapsed >= windowDuration {
-		c.hasSchedulingDelay = w.SchedulingDelay/time.Duration(w.sampleCount) > busyDelay
-		if w.IsPaused || w.Delay/time.Duration(w.sampleCount) > targetDelay {
-			c.lowerLimit(w.InFlightCount / w.sampleCount)
-		} else {
-			c.raiseLimit(w.HasWaited)
-		}
-		*w = window{}
+// Observe takes the next sample.
+func (c *Controller) Observe(sample Sample) {
+	if sample.IsPaused {
+		sample.ExecutionLag = pausedLag
 	}
-	if c.limit == 0 {
-		return NoLimit
+	c.queue.observe(sample.Elapsed, sample.QueueDelay)
+	c.lag.observe(sample.Elapsed, sample.ExecutionLag)
+	if elapsed, meanDelay := c.busyWindow.addSample(sample.Elapsed, sample.QueueDelay); elapsed > 0 {
+		c.hasDelay = meanDelay > busyDelay
 	}
-	return c.limit
+	c.isQueueStanding.Store(c.queue.isStanding)
+	c.isLagging.Store(c.lag.isStanding && sample.ExecutionLag > congestedDelay)
+	c.isOverloaded.Store(c.queue.isStanding || c.lag.isStanding)
+	c.isBusy.Store(c.hasDelay || c.lag.congestedTime > 0 || c.IsOverloaded())
 }
 
-func (c *Controller) lowerLimit(inFlightCount int) {
-	c.congestedWindowCount, c.idleWindowCount = c.congestedWindowCount+1, 0
-	if c.limit != 0 {
-		inFlightCount = min(inFlightCount, c.limit)
-	} else if c.congestedWindowCount < burstWindowCount {
-		return
+// Reset discards the samples so far.
+func (c *Controller) Reset() { c.queue, c.lag = queueDetector{}, queueDetector{} }
+
+// IsOverloaded reports whether the node has a standing queue or a standing lag.
+func (c *Controller) IsOverloaded() bool { return c.isOverloaded.Load() }
+
+// GetGuaranteedConcurrency returns the number of concurrent requests that cause no refusal now.
+func (c *Controller) GetGuaranteedConcurrency() int {
+	if c.IsOverloaded() {
+		return MinConcurrency
 	}
-	c.limit = max(MinLimit, inFlightCount-inFlightCount/limitStepDivisor)
+	return NoLimit
 }
 
-func (c *Controller) raiseLimit(hasWaited bool) {
-	c.congestedWindowCount, c.idleWindowCount = 0, c.idleWindowCount+1
-	if hasWaited {
-		c.limit, c.idleWindowCount = c.limit+c.limit/limitStepDivisor, 0
-	} else if c.idleWindowCount >= recoveryWindowCount {
-		c.limit = 0
-	}
+// IsBusy reports whether work has lately queued on the node, even too briefly for a refusal.
+func (c *Controller) IsBusy() bool { return c.isBusy.Load() }
+
+// IsExpired reports whether a new transaction whose first request has had wait must be refused.
+func (c *Controller) IsExpired(wait eventloop.QueueWait) bool {
+	return wait.Duration > MaxQueueDelay && wait.OtherTaskCount >= MinConcurrency && c.isQueueStanding.Load()
 }
+
+// BeginCall and EndCall enclose a client's call of the gateway, for MinConcurrency.
+func (c *Controller) BeginCall() { c.callCount.Add(1) }
+
+// EndCall follows BeginCall.
+func (c *Controller) EndCall() { c.callCount.Add(-1) }
+
+// CheckWrite returns 53000 if a new transaction that may write must be refused, because the executor lags.
+func (c *Controller) CheckWrite() error {
+	if !c.isLagging.Load() || c.callCount.Load() <= MinConcurrency {
+		return nil
+	}
+	c.RecordRefusal()
+	return NewRefusal()
+}
+
+// RecordRefusal counts a refusal.
+func (c *Controller) RecordRefusal() { c.refusedCount.Add(1) }
+
+// GetRefusedCount returns the number of refusals.
+func (c *Controller) GetRefusedCount() uint64 { return c.refusedCount.Load() }

@@ -23,7 +23,6 @@ const (
 // RunBackgroundWork runs the transactions that no client waits for, until ctx ends.
 func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 	var workers sync.WaitGroup
-	workers.Go(func() { g.controlAdmission(ctx) })
 	workers.Go(func() { g.runDeferredCalls(ctx) })
 	workers.Go(func() { g.removeUnusedReservations(ctx) })
 	// Every replica would meet the same rows in these.

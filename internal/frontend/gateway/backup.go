@@ -16,7 +16,6 @@ import (
 
 // runBackupCommand implements domicile.backup_command.
 func (f *functionRunner) runBackupCommand(request value.Value) (value.Value, error) {
-	f.releaseSlot()
 	response, err := f.gateway.RunBackupCommand(request.GetText())
 	return value.NewText(response), err
 }

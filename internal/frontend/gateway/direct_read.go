@@ -106,16 +106,13 @@ func (s *directReader) BeginRead(read *DirectRead) bool {
 		return false
 	}
 	d.statement, d.hasCompiled = statement, statement.Prepared == nil
-	if !s.encodeDirectRead(read) || !g.limiter.TryAcquireSlot() {
+	if !s.encodeDirectRead(read) {
 		d.discardPlan()
 		d.releaseReferences()
 		return false
 	}
 	mark := s.settings.ArrivalMark
 	s.startCall()
-	if s.hasSlot = true; d.location.Home != g.region {
-		s.releaseSlot()
-	}
 	d.mode, d.token, d.prepared = s.settings.ReadMode, s.token, statement.Prepared
 	d.stage.Store(directReadWaiting)
 	g.joinReadGroup(d, mark)
@@ -126,7 +123,7 @@ func (s *directReader) mayReadDirectly(statement *Statement) bool {
 	switch {
 	case statement.Prepared != nil && !statement.Prepared.MayBeRemoteCall(), statement.Prepared == nil && !sql.MayCompileToRemoteCall(statement.Parsed):
 	case statement.RequiredColumns != nil && len(statement.RequiredColumns) != len(statement.Prepared.Columns), statement.ColumnQuery != nil:
-	case s.task == nil || s.interactive != nil || s.direct.stage.Load() == directReadWaiting || !s.backoffEnd.IsZero() || s.gateway.isRepeatingErasures():
+	case s.task == nil || s.interactive != nil || s.direct.stage.Load() == directReadWaiting || s.gateway.isRepeatingErasures():
 	case statement.directSkipCount > 0:
 		statement.directSkipCount--
 	default:
@@ -206,7 +203,6 @@ func (s *directReader) PollRead(output []byte) (_ []byte, rowCount int, status R
 
 // declineDirectRead touches nothing that a readGroup uses.
 func (s *directReader) declineDirectRead() {
-	s.releaseSlot()
 	if !s.deadline.IsZero() && !s.isCanceled.Load() {
 		s.declinedReadTime = s.settings.StatementTimeout - s.getRemainingTime()
 	}
@@ -226,7 +222,6 @@ func (s *directReader) finishDirectRead(result *readclient.StatementResult, outp
 		d.releaseReferences()
 		return output, 0, ReadDeclined
 	}
-	s.releaseSlot()
 	s.observe(txn.MaxPosition(result.Newest, d.definitionsAt))
 	if d.hasCompiled {
 		d.statement.isDescribed = true

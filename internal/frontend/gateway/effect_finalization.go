@@ -160,7 +160,6 @@ func (c *requestContext) awaitDetached(work func()) bool {
 		isFinished.Store(true)
 		c.wake()
 	}()
-	c.releaseSlot()
 	deadline := c.gateway.Now().Add(c.limitTimeout(internalTimeout))
 	for isWaiting := true; isWaiting && !isFinished.Load() && !c.isCanceled.Load(); {
 		isWaiting = c.parkUntil(deadline)

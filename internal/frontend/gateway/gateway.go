@@ -78,13 +78,12 @@ type Config struct {
 // Gateway runs the transactions of one node's clients.
 type Gateway struct {
 	Config
-	region txn.Home
+	Admission admission.Controller
+	region    txn.Home
 	// nextReferenceSerial starts at a random value, so references stay unique across restarts.
 	nextReferenceSerial atomic.Uint64
 	// newestEra caches the most recently used era.
 	newestEra       atomic.Pointer[eraState]
-	limiter         *admission.Limiter
-	isBusy          atomic.Bool
 	isUpgraded      atomic.Bool
 	attemptCounters attemptCounters
 	sequences       *sequence.Allocator
@@ -124,7 +123,7 @@ func New(config Config) *Gateway {
 		ReadClock:       g.ReadClock, Now: g.Now, RunAfter: g.Reservations.RunAfter}
 	g.unusedReservations = make(chan *unusedReservation, maxUnusedReservationCount)
 	g.movementHints = cache.New[*movementHint](movementHintCapacity)
-	g.limiter, g.attemptCounters = admission.NewLimiter(), resolveAttemptCounters(config.Attempts)
+	g.attemptCounters = resolveAttemptCounters(config.Attempts)
 	g.verifiesWriteSets = os.Getenv(workspace.VerifyWriteSetsVariable) == "1"
 	g.nextReferenceSerial.Store(g.Uint64())
 	return g

@@ -21,7 +21,6 @@ func (w *writeCoordinator) awaitGlobalMemory(t *transaction, attempt *writeAttem
 	}
 	g := w.gateway
 	growthBytes, writesTable := measureGlobalTableWrites(&attempt.guess)
-	w.releaseSlot()
 	if err := w.reserveGlobalMemory(attempt, growthBytes); err != nil {
 		return err
 	}

@@ -151,9 +151,6 @@ func (c *requestContext) awaitHomes(homes txn.HomeSet) error {
 	if err := g.checkNotDiverged(homes); err != nil {
 		return err
 	}
-	if homes != txn.NewHomeSet(g.region) {
-		c.releaseSlot()
-	}
 	if homes.Contains(txn.Global) {
 		return c.poll(g.isGlobalLogReachable, g.failGlobalWait)
 	}
@@ -191,7 +188,6 @@ func (c *requestContext) awaitEra(era txn.Era) error {
 	if c.gateway.getNewestEra() >= era {
 		return nil
 	}
-	c.releaseSlot()
 	return c.poll(func() bool { return c.gateway.getNewestEra() >= era }, c.gateway.failGlobalWait)
 }
 

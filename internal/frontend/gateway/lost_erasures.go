@@ -22,7 +22,6 @@ func (s *session) awaitRepetitions() error {
 	if !g.isRepeatingErasures() || !s.isClient && !s.runsDeferredCall {
 		return nil
 	}
-	s.releaseSlot()
 	return s.poll(func() bool { return !g.isRepeatingErasures() }, func(waited time.Duration) error {
 		if waited < s.limitTimeout(repetitionTimeout) {
 			return nil

@@ -42,9 +42,7 @@ func (r *snapshotReader) sendSpeculativeReads(reads []readclient.SpeculativeRead
 	for i := range reads {
 		read := &reads[i]
 		if read.Request.Mode == shard.ReadWaiting {
-			if read.Request.Mode = shard.ReadWithoutWaiting; read.Request.Span.Start.GetHome() != r.gateway.region {
-				r.releaseSlot()
-			}
+			read.Request.Mode = shard.ReadWithoutWaiting
 		}
 		queueRead := r.gateway.Reads.QueueRead
 		if read.IsDirect {

@@ -41,7 +41,6 @@ func (s *session) awaitClaimPublication(claim shard.KeyVersion) error {
 	}
 	waiter := s.newNestedSession(internalTimeout)
 	waiter.startCall()
-	s.releaseSlot()
 	if waiter.poll(hasEnded, func(time.Duration) error { return s.checkDeadline() }) != nil || waiter.awaitOwnFrontier(publishedAt) != nil {
 		return g.schemaChanges.NewUnpublishedError(claim.Position)
 	}

@@ -63,7 +63,6 @@ func (w *writeCoordinator) checkQuarantine(footprint *txn.Footprint, ambiguousKe
 	if conflict == nil {
 		return w.awaitBulkWrites(quarantine, footprint)
 	}
-	w.releaseSlot()
 	// An unreachable home is the more specific reason.
 	if err := w.awaitHomes(footprint.CollectHomes()); err != nil {
 		return err

@@ -71,9 +71,6 @@ func (s *session) awaitForeignToken(region txn.Home) error {
 		frontier := g.getFrontier(region)
 		return frontier.Covers(s.foreignToken) || g.ReadClock().HasElapsed(frontier.Time, unavailableAfter)
 	}
-	if !isDone() {
-		s.releaseSlot()
-	}
 	return s.poll(isDone, func(time.Duration) error { return nil })
 }
 

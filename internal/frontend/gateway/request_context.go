@@ -19,8 +19,6 @@ type requestContext struct {
 	isCanceled atomic.Bool
 	// declinedReadTime is the duration of a DirectRead that the next call repeats. It counts against that call's timeout.
 	declinedReadTime time.Duration
-	// hasSlot is set while the limiter counts the call.
-	hasSlot bool
 	// leasedLocks is effectBuffer.locks, or nil. The expiry of their lease ends the call.
 	leasedLocks *advisorylock.Locks
 	// checkInterrupt is pollInterrupt, bound once.

@@ -57,7 +57,6 @@ func (w *writeCoordinator) awaitReservations(priority reservation.Priority, foot
 		if !isFound {
 			break
 		}
-		w.releaseSlot()
 		if !w.deadline.IsZero() && w.deadline.Before(expiresAt) {
 			expiresAt = w.deadline
 		}

@@ -114,9 +114,6 @@ func (s *session) awaitAnnouncedResets(era *eraState, region txn.Home, counterID
 		frontier := g.getFrontier(region)
 		return frontier.Covers(s.importedToken) || frontier.Time > expiry
 	}
-	if !isDone() {
-		s.releaseSlot()
-	}
 	return true, s.poll(isDone, func(waited time.Duration) error {
 		if g.hasWaitedTooLong(region, waited) && !g.getHomeHealth(region).IsPaused {
 			return g.newUnavailableError(region)

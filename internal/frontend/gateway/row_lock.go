@@ -160,7 +160,6 @@ func (s *session) acquireRowLocks(locks []txn.RowLock) (rowlock.Result, error) {
 	if s.rowLocks.owner.SetLocks(locks, s.wake); len(locks) == 0 {
 		return rowlock.Result{Status: rowlock.Granted}, nil
 	}
-	s.releaseSlot()
 	ctx, endWait := context.WithCancelCause(context.Background())
 	defer endWait(nil)
 	if s.effects != nil && s.effects.locks.HasHolds() && s.detectsMixedDeadlocks() {

@@ -53,8 +53,6 @@ type session struct {
 	inheritedLockTickets []int64
 	// stalledHomes has the homes in which a side effect has exceeded maxSideEffectDuration.
 	stalledHomes txn.HomeSet
-	// backoffEnd is zero unless the last call was refused with 53000.
-	backoffEnd time.Time
 	// onTransactionStatus is fetchTransactionStatus, bound once.
 	onTransactionStatus func(id string) (string, error)
 	// onCommittedRowRead is readCommittedRow, bound once.
@@ -192,11 +190,14 @@ func (s *session) executeCalls(calls []Call) ([]*sql.Result, error) {
 	if err := s.gateway.CheckCaughtUp(); err != nil {
 		return nil, err
 	}
-	if err := s.acquireSlot(); err != nil {
-		return nil, err
-	}
-	defer s.releaseSlot()
+	s.gateway.Admission.BeginCall()
+	defer s.gateway.Admission.EndCall()
 	if s.interactive != nil {
+		if s.interactive.source == nil {
+			if err := s.admitWrite(); err != nil {
+				return nil, err
+			}
+		}
 		return s.checkDiscardedEffects(s.executeInteractive(calls))
 	}
 	for {
@@ -234,6 +235,8 @@ func (s *session) executeWhole(calls []Call) ([]*sql.Result, error) {
 	}
 	if s.settings.IsReadOnly {
 		return s.refuseWrites(calls)
+	} else if err := s.admitWrite(); err != nil {
+		return nil, err
 	}
 	t := s.newTransaction()
 	t.calls, t.bound, t.isGlobal = calls, make([]*sql.Call, len(calls)), isGlobal

@@ -212,9 +212,8 @@ func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functi
 	return result, err
 }
 
-// pause waits for duration without a slot, unless the call in progress is canceled or times out.
+// pause waits for duration, unless the call in progress is canceled or times out.
 func (f *functionRunner) pause(duration time.Duration) error {
-	f.releaseSlot()
 	startedAt := f.gateway.Now()
 	err := f.sleep(duration)
 	f.functionTime += f.gateway.measureSince(startedAt)
@@ -277,9 +276,6 @@ func (c *requestContext) hideUnknownOutcome(home txn.Home, err error) error {
 }
 
 func (s *session) writeSideEffects(home txn.Home, calls ...sql.InternalCall) ([]value.Value, error) {
-	if home != s.gateway.region {
-		s.releaseSlot()
-	}
 	writer := newSession(s.gateway, &Settings{StatementTimeout: s.limitTimeout(internalTimeout)})
 	writer.token = txn.MaxPosition(s.token, txn.Position{Era: s.minimumEra})
 	if home == txn.Global {

@@ -299,9 +299,6 @@ func (src *source) readPage(owner txn.NodeID, request *shard.ReadRequest) (shard
 func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error) {
 	s, g := src.session, src.session.gateway
 	home := request.Span.Start.GetHome()
-	if home != g.region && request.Mode == shard.ReadWaiting {
-		s.releaseSlot()
-	}
 	var blockedSince time.Time
 	hadReachedRead := false
 	for {
@@ -338,7 +335,6 @@ func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shar
 			if request.Mode == shard.ReadWithoutWaiting && !request.Position.Less(page.Position) {
 				return page, src.snapshot.restartBelow(page.Position)
 			}
-			s.releaseSlot()
 			if blockedSince.IsZero() {
 				blockedSince = g.Now()
 			} else if g.measureSince(blockedSince) >= unavailableAfter && g.isAnyHomeUnreachable() {

@@ -42,7 +42,6 @@ func (f *functionRunner) runServerFunction(call *eval.GatewayCall) (value.Value,
 	if f.settings.Statistics == nil {
 		return value.Null, sqlerr.NewUnsupported("%s outside a client's session", call.Function)
 	}
-	f.releaseSlot()
 	result, err := f.settings.Statistics.RunServerFunction(call, EffectWriter{f.session})
 	if err == nil && call.Function == pgcatalog.StatisticsFunction {
 		err = f.checkDeadline() // the session may have signaled itself

@@ -59,7 +59,6 @@ func (s *session) fetchTransactionStatus(id string) (string, error) {
 // acknowledgeCommit returns the status of a transaction that has committed at position. That is 'pending' until its own
 // gateway could have acknowledged it.
 func (s *session) acknowledgeCommit(ticket *txnstatus.Ticket, position txn.Position) (string, error) {
-	s.releaseSlot()
 	waiter := s.newNestedSession(statusRoundTimeout)
 	waiter.startCall()
 	position, isEffective := waiter.findEffectivePosition(ticket, position)

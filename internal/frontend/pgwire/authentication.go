@@ -76,7 +76,7 @@ func (c *connection) logIn(user string) error {
 	roles := catalog.NewEmpty()
 	if credentials != nil || user != catalog.AdminRole {
 		var err error
-		if roles, err = c.server.LoadCatalog(); err != nil {
+		if c.task.RunBlocking(func() { roles, err = c.server.LoadCatalog() }); err != nil {
 			return err
 		}
 	}

@@ -73,6 +73,7 @@ type connection struct {
 	isTerminated atomic.Bool
 	// isAwaitingRequest is set while all messages have been answered. A cancel then has no effect.
 	isAwaitingRequest bool
+	admission         admissionState
 
 	statements      map[string]*statement
 	statementMemory statementMemory
@@ -219,7 +220,7 @@ func (c *connection) handleMessages() error {
 		if !c.leaveBoundary() {
 			return errDrained
 		}
-		if c.isAwaitingRequest && !isCopyMessage(message) {
+		if c.decideAdmission(); c.isAwaitingRequest && !isCopyMessage(message) {
 			c.isAwaitingRequest = false
 			c.isCancelRequested.Store(false)
 		}
@@ -344,6 +345,7 @@ func (c *connection) answerFlush() {
 	}
 	c.output.flushBuffer()
 	c.isAwaitingRequest, c.input.isFlushPending = true, false
+	c.resetAdmission()
 }
 
 // skipToSync reports an error in the extended protocol.
@@ -385,7 +387,8 @@ func (c *connection) sendReadyForQuery() {
 	c.markIdle()
 	c.output.appendReadyForQuery(c.transaction.status)
 	c.hasRunCommit, c.isAwaitingRequest, c.input.isFlushPending, c.staged.isDeclined = false, true, false, false
-	if c.output.flushBuffer(); c.transaction.status == statusIdle {
+	c.output.flushBuffer()
+	if c.resetAdmission(); c.transaction.status == statusIdle {
 		c.firstPortal = portalSlot{}
 		c.enterBoundary()
 	}
@@ -429,6 +432,9 @@ func (c *connection) handleQuery(text string) error {
 		if isCommand, err := c.runReplicationCommand(text); isCommand {
 			return err
 		}
+	}
+	if err := c.checkTextAdmission(text); err != nil {
+		return err
 	}
 	parsed, err := c.parseQuery(text)
 	if err != nil {

@@ -111,6 +111,9 @@ func (c *connection) defineStatement(name, query string, parameterOIDs []uint32,
 	switch {
 	case name == "":
 		c.setStatement("", nil)
+		if err := c.checkTextAdmission(query); err != nil {
+			return err
+		}
 	case c.statements[name] != nil:
 		return sqlerr.New(sqlerr.DuplicatePreparedStatement, "prepared statement %q already exists", name)
 	case len(c.statements) >= maxStatementCount:

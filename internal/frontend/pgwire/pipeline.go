@@ -183,7 +183,7 @@ func (c *connection) runQueuedCalls(precedesCommit bool) (isCommitError bool, _ 
 	c.startCalls(start)
 	c.reportClosedPortals()
 	var results []*sql.Result
-	err := c.reportHeldMemory()
+	err := cmp.Or(c.reportHeldMemory(), c.checkAdmission())
 	if err == nil {
 		results, err = c.executeSegments()
 	}

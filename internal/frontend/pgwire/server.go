@@ -20,6 +20,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/memory"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/admission"
 	"github.com/domicile-db/domicile/internal/frontend/changefeed"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/requeststats"
@@ -62,6 +63,8 @@ type Server struct {
 	StartupTimeout time.Duration
 	// Poller, if it is set before Serve, adopts each accepted socket. Its event loop then runs the connections.
 	Poller *netbatch.Poller
+	// Admission decides which requests get 53000. Set it before Serve.
+	Admission AdmissionController
 	// Statistics counts the requests and errors of all connections.
 	Statistics requeststats.Counters
 	// Statements counts their statements and write conflicts.
@@ -104,7 +107,7 @@ func NewServer(opener gateway.SessionOpener, logger *slog.Logger) *Server {
 // NewRefusingServer returns a Server without a gateway. checkReady is its CheckReady, and must always fail.
 func NewRefusingServer(checkReady func() error, logger *slog.Logger) *Server {
 	return &Server{
-		MaxSessionCount: DefaultMaxSessionCount, CheckReady: checkReady, logger: logger,
+		MaxSessionCount: DefaultMaxSessionCount, CheckReady: checkReady, logger: logger, Admission: &admission.Controller{},
 		LoadCatalog: func() (*catalog.Catalog, error) { return catalog.NewEmpty(), nil }, StartupTimeout: defaultStartupTimeout,
 		sockets: map[net.Conn]struct{}{}, sessions: map[uint32]*connection{},
 	}

@@ -63,7 +63,9 @@ func (c *connection) advanceStagedReads() bool {
 			if err := c.input.fillUnparsed(); err != nil {
 				return !errors.Is(err, netbatch.ErrWouldBlock)
 			}
-			if !c.tryBeginStagedRead() {
+			if c.decideAdmission(); c.admission == admissionRefused && c.tryRefuseStagedRequest() {
+				continue
+			} else if c.admission == admissionRefused || !c.tryBeginStagedRead() {
 				return true
 			}
 		}
@@ -157,5 +159,6 @@ func (c *connection) finishStagedRead(rowCount int) {
 	o.endMessage(offset)
 	o.appendReadyForQuery(statusIdle)
 	o.flushBuffer()
+	c.resetAdmission()
 	c.enterBoundary()
 }

@@ -67,13 +67,16 @@ func (s *directSession) PollRead(output []byte) ([]byte, int, gateway.ReadStatus
 	return output, 0, status
 }
 
-func startDirectServer(t *testing.T, chooseStatus func() gateway.ReadStatus) (*directGateway, *testServer) {
+func startDirectServer(t *testing.T, chooseStatus func() gateway.ReadStatus, configure ...func(*Server)) (*directGateway, *testServer) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	g := &directGateway{chooseStatus: chooseStatus}
 	server := NewServer(g, nil)
 	server.Poller, err = netbatch.NewPoller(netbatch.Config{Interval: 50 * time.Microsecond})
 	require.NoError(t, err)
+	for _, apply := range configure {
+		apply(server)
+	}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() {
 		require.NoError(t, server.Close())

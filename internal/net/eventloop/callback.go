@@ -11,5 +11,5 @@ func NewCallback(scheduler Scheduler, priority Priority, run func()) *Task {
 	return callback
 }
 
-// NewCallback returns a callback with the Scheduler and the priority of t.
-func (t *Task) NewCallback(run func()) *Task { return NewCallback(t.scheduler, t.priority, run) }
+// NewCallback returns a callback of Normal priority with the Scheduler of t.
+func (t *Task) NewCallback(run func()) *Task { return NewCallback(t.scheduler, Normal, run) }

@@ -9,6 +9,7 @@
 package eventloop
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"sync"
@@ -59,8 +60,10 @@ type Loop struct {
 	source         Source
 	maxActiveCount int
 
-	mutex          sync.Mutex
-	urgent, normal taskQueue
+	mutex sync.Mutex
+	ready readyTasks
+	// runningCount is the number of workers that are in a task.
+	runningCount int
 	// runTime is a moving average of the duration of Task.Run, and waitTime one of the waits for events.
 	runTime, waitTime time.Duration
 	// active holds the workers that the Loop relies on: those that neither wait nor have been in one task for long.
@@ -75,7 +78,7 @@ type Loop struct {
 // NewLoop starts a Loop.
 func NewLoop(source Source) (*Loop, error) {
 	l := &Loop{source: source, maxActiveCount: activeWorkersPerProcessor * runtime.GOMAXPROCS(0)}
-	l.pollEnded.L = &l.mutex
+	l.pollEnded.L, l.ready.freeBackgroundCount = &l.mutex, max(runtime.GOMAXPROCS(0)/2, 1)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err := l.watchdog.start(l.replaceBlockedWorkers); err != nil {
@@ -112,12 +115,17 @@ func (l *Loop) Schedule(t *Task) {
 	now := readClock()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if t.readyAt = now; t.priority == Urgent {
-		l.urgent.push(t)
-	} else {
-		l.normal.push(t)
-	}
+	t.readyAt, t.startedAt = now, cmp.Or(t.startedAt, now)
+	l.ready.push(t)
 	l.addWorkerIfNeededLocked(now)
+}
+
+// MeasureQueueDelay returns the time for which the oldest Normal or NewRequest task has waited for a worker.
+func (l *Loop) MeasureQueueDelay() time.Duration {
+	now := readClock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return now - l.ready.findOldestReadyTime(now)
 }
 
 // replaceBlockedWorkers follows an expiry of the watchdog, and reports whether that is still open.
@@ -132,15 +140,14 @@ func (l *Loop) replaceBlockedWorkers() bool {
 }
 
 func (l *Loop) needsWorkerLocked(now time.Duration) bool {
-	readyCount := l.urgent.length + l.normal.length
 	switch {
 	case len(l.active) == 0:
-		return readyCount > 0 || !l.isPolling && !l.isClosed
+		return !l.ready.isEmpty() || !l.isPolling && !l.isClosed
 	case len(l.active) >= l.maxActiveCount || l.hasStartingWorkerLocked():
 		return false
 	default:
-		return time.Duration(readyCount)*l.runTime > time.Duration(len(l.active))*maxDrainTime ||
-			l.normal.first != nil && now-max(l.normal.first.readyAt, l.addedAt) > maxQueueDelay
+		return time.Duration(l.ready.countForeground())*l.runTime > time.Duration(len(l.active))*maxDrainTime ||
+			now-max(l.ready.findOldestReadyTime(now), l.addedAt) > maxQueueDelay || l.ready.countBackground() > len(l.active)
 	}
 }
 
@@ -181,7 +188,7 @@ func (l *Loop) runWorker(w *worker) {
 // runPassesLocked returns once no task is ready and another worker polls, or once enough others have replaced w.
 func (l *Loop) runPassesLocked(w *worker) {
 	for now := readClock(); ; {
-		isEmpty, mayPoll := l.urgent.length+l.normal.length == 0, !l.isPolling && !l.isClosed
+		isEmpty, mayPoll := l.ready.isEmpty(), !l.isPolling && !l.isClosed
 		switch {
 		case len(l.active) >= l.maxActiveCount && !slices.Contains(l.active, w):
 			return
@@ -238,47 +245,27 @@ func (l *Loop) pollLocked(w *worker, mayWait bool, startedAt time.Duration) time
 
 // runTaskLocked runs the first ready task. It releases the mutex meanwhile, and returns the time of its end.
 func (l *Loop) runTaskLocked(w *worker, now time.Duration) time.Duration {
-	t := l.urgent.pop()
-	if t == nil {
-		t = l.normal.pop()
-	}
+	t, mustYield := l.ready.pop(now, l.runTime)
+	isBackground, taskCount := t.priority == Background, l.runningCount+l.ready.countForeground()
+	l.runningCount++
 	l.activateLocked(w, now)
 	l.addWorkerIfNeededLocked(now)
 	hasStartingWorker := l.hasStartingWorkerLocked()
 	l.mutex.Unlock()
-	if hasStartingWorker {
+	if hasStartingWorker || mustYield {
 		// The runtime reserves a woken goroutine for the thread that woke it, and any other sleeps for the timer
 		// slack before it steals it. A goroutine that yields is taken at once.
 		runtime.Gosched()
 		now = readClock()
 	}
+	t.wait = QueueWait{Duration: now - t.readyAt, OtherTaskCount: taskCount}
 	t.Run()
 	finishedAt := readClock()
 	l.mutex.Lock()
-	l.runTime += (min(finishedAt-now, maxQueueDelay) - l.runTime) / averageWeight
-	return finishedAt
-}
-
-// taskQueue is a list through Task.next, oldest first.
-type taskQueue struct {
-	first, last *Task
-	length      int
-}
-
-func (q *taskQueue) push(t *Task) {
-	if q.first == nil {
-		q.first = t
+	if l.runningCount--; isBackground {
+		l.ready.finishBackground(finishedAt, finishedAt-now)
 	} else {
-		q.last.next = t
+		l.runTime += (min(finishedAt-now, maxQueueDelay) - l.runTime) / averageWeight
 	}
-	q.last, q.length = t, q.length+1
-}
-
-// pop returns nil if q is empty.
-func (q *taskQueue) pop() *Task {
-	t := q.first
-	if t != nil {
-		q.first, t.next, q.length = t.next, nil, q.length-1
-	}
-	return t
+	return finishedAt
 }

@@ -26,14 +26,12 @@ const (
 // its stack, and up to maxHotRangeCount other ranges (journal/event-loop.md).
 const maxHotRangeCount = 6
 
-// Priority orders the ready tasks of a Loop.
-type Priority uint8
-
-// Urgent tasks run before all Normal ones.
-const (
-	Normal Priority = iota
-	Urgent
-)
+// QueueWait describes the wait of a ready task for a worker.
+type QueueWait struct {
+	Duration time.Duration
+	// OtherTaskCount is the number of other tasks that ran or were ready at its end. Ready Background tasks do not count.
+	OtherTaskCount int
+}
 
 // Task is a coroutine.
 type Task struct {
@@ -47,9 +45,10 @@ type Task struct {
 	resume  func() (struct{}, bool)
 	suspend func(struct{}) bool
 
-	// next and readyAt belong to the Loop that has the task in its queue.
-	next    *Task
-	readyAt time.Duration
+	// These belong to the Loop that has the task in its queue. startedAt is the first readyAt.
+	next               *Task
+	readyAt, startedAt time.Duration
+	wait               QueueWait
 
 	hotRanges     [maxHotRangeCount]prefetch.Range
 	hotRangeCount int
@@ -102,6 +101,45 @@ func (t *Task) RunSteps(step func() (isDone bool)) {
 	t.step = step
 	t.suspend(struct{}{})
 	prefetch.GetStackRange().Prefetch()
+}
+
+// SetPriority applies to the later wake-ups of t. Only t itself may call it. It does nothing if t is nil.
+func (t *Task) SetPriority(priority Priority) {
+	if t != nil {
+		t.priority = priority
+	}
+}
+
+// GetQueueWait returns the wait that preceded the current run of t. Only t itself may call it. It is zero if t is nil.
+func (t *Task) GetQueueWait() QueueWait {
+	if t == nil {
+		return QueueWait{}
+	}
+	return t.wait
+}
+
+// RunBlocking calls run on another goroutine, and parks t meanwhile. Only t itself may call it. If t is nil, it calls run directly.
+func (t *Task) RunBlocking(run func()) {
+	if t == nil {
+		run()
+		return
+	}
+	var isDone atomic.Bool
+	var recovered any
+	go func() {
+		defer func() {
+			recovered = recover()
+			isDone.Store(true)
+			t.Wake()
+		}()
+		run()
+	}()
+	for !isDone.Load() {
+		t.Park()
+	}
+	if recovered != nil {
+		panic(recovered)
+	}
 }
 
 // Yield lets the ready tasks of the same priority run first. Only t itself may call it.

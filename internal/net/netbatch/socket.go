@@ -96,9 +96,9 @@ func (d *direction) wake() {
 }
 
 // StartTask runs body as a task of the Poller's Loop. Afterwards only that task may call Read, and Write if s is a client's. They
-// park it instead of blocking.
+// park it instead of blocking. A client's task starts with the priority eventloop.Background, for its handshake.
 func (s *Socket) StartTask(body func(*eventloop.Task)) {
-	priority := eventloop.Normal
+	priority := eventloop.Background
 	if s.isPeer {
 		priority = eventloop.Urgent
 	}

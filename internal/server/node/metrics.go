@@ -76,9 +76,9 @@ func newMetrics(n *node) *metrics {
 	addCounter("domicile_verified_write_sets_total", "Write sets that this gateway replayed and found correct.",
 		func() uint64 { return n.gateway.CommitCounts.Verified.Load() })
 	addCounter("domicile_overload_refusals_total", "Calls that this gateway refused with 53000.",
-		func() uint64 { return n.gateway.GetLimiter().GetRefusedCount() })
-	addGauge("domicile_admission_limit", "Calls that this gateway runs at once. It is 2147483647 unless the node is overloaded.", nil,
-		func() float64 { return float64(n.gateway.GetLimiter().GetLimit()) })
+		func() uint64 { return n.gateway.Admission.GetRefusedCount() })
+	addGauge("domicile_admission_limit", "Concurrent requests that this gateway never refuses. It is 2147483647 unless the node is overloaded.", nil,
+		func() float64 { return float64(n.gateway.Admission.GetGuaranteedConcurrency()) })
 	addGauge("domicile_session_memory_bytes", "Memory that the statements, cursors and open transactions of this gateway hold.", nil,
 		func() float64 { return float64(n.gateway.Memory.GetUsedBytes()) })
 	addGauge("domicile_clock_error_seconds", "How far this machine's clock is ahead of the zones' median.", nil,

@@ -195,7 +195,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	sqlServer := pgwire.NewServer(n.gateway, n.logger)
 	sqlServer.CheckReady, sqlServer.IsHomeUnreachable, sqlServer.Poller = n.gateway.CheckCaughtUp, n.gateway.IsOwnHomeUnreachable, n.poller
 	sqlServer.AskRegion, sqlServer.ProcessIDBase = n.statistics.Ask, n.statistics.GetProcessIDBase()
-	n.sqlServer, sqlServer.Feeds = sqlServer, n.feeds
+	n.sqlServer, sqlServer.Feeds, sqlServer.Admission = sqlServer, n.feeds, &n.gateway.Admission
 	n.registerStatusMetrics(metrics.registry)
 	metrics.registry.MustRegister(stageCollector{n, n.poller})
 	httpServer := n.host.newHTTPServer(n.newHTTPHandler(metrics))
@@ -203,6 +203,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	checkpointInterval = min(checkpointInterval, n.getPurgeDeadline().GetMaxCheckpointInterval())
 	group.Go(func() error { return n.logs.Run(ctx) })
 	group.Go(func() error { return n.repairs.Run(ctx) })
+	group.Go(func() error { return n.controlAdmission(ctx) })
 	group.Go(func() error { return n.runExecutor(ctx, checkpointInterval) })
 	group.Go(func() error {
 		n.gateway.RunBackgroundWork(ctx)
@@ -370,7 +371,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.logs, err = logserver.NewRunner(logserver.Config{
 		Self: n.self, Topology: n.topology, FS: n.logProgress.wrapFS(slowdisk.NewFS(n.own.Name)), Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote, Repairer: n.repairs,
 		Send: n.queueLogMessage, Flush: n.transport.Flush, CompressesBatches: !n.cluster.DisableCompression,
-		IsBusy: n.gateway.IsBusy, GetKnownOwners: n.executor.GetKnownOwners,
+		IsBusy: n.gateway.Admission.IsBusy, GetKnownOwners: n.executor.GetKnownOwners,
 		ConfirmReads:  n.reads.NewForeignReadConfirmer(executor.ReadClock, n.executor.GetKnownOwners),
 		FindSchemaEra: func(era txn.Era) txn.Era { return recovery.FindSchemaEra(n.executor.GetGlobalSnapshot(era)) },
 		GetEraLead:    func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },

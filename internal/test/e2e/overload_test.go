@@ -16,7 +16,7 @@ import (
 
 // Many clients send an increment that is expensive to execute to a node with one core.
 func TestOverloadIsRefusedBeforeSequencingAndEndsWithTheLoad(t *testing.T) {
-	const clientCount, minRefusedCount = 4 * admission.MinLimit, 50
+	const clientCount, minRefusedCount = 4 * admission.MinConcurrency, 50
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}, Environment: []string{"GOMAXPROCS=1"}})
 	observer := connect(t, cluster, "eu")
 	observer.query(schema)

@@ -16,7 +16,7 @@ import (
 
 // Every commit waits for a slow disk in another zone, while the gateway's own node is idle.
 func TestWaitingForSlowPeersIsNoOverload(t *testing.T) {
-	const clientCount, writeCount = 2 * admission.MinLimit, 12
+	const clientCount, writeCount = 2 * admission.MinConcurrency, 12
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
 	observer := connect(t, cluster, "eu-a")
 	observer.query(schema)
