@@ -17,6 +17,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [The throughput of a log, and its fixed cost](log-throughput.md)
 - [Rejoining a log with an empty or old disk](log-rejoin.md)
 - [Bounding the logs while a node is down](log-retention.md)
+- [Long cuts and slow links at the peak](long-cuts-at-peak.md)
 - [Running on the median of the zones' clocks](median-clock.md)
 - [Logging write sets when nothing conflicts](resolver.md)
 - [Repairs and verdicts](repair-and-verdicts.md)

@@ -22,9 +22,10 @@ const (
 	// GapMargin is how far a copy of a home's rows must lie above the batch that ends a gap. A record is
 	// logged up to txn.MaxRecordLifetime before its position, and none above the copy may be in the gap.
 	GapMargin = txn.MaxRecordLifetime + 5*time.Second
-	// EntryCostBytes is what an entry counts toward a log's bound beyond its size. It makes the bound
-	// limit the index in memory too.
+	// EntryCostBytes is what an entry counts toward a log's bound beyond its size.
 	EntryCostBytes = 2 << 10
+	// maxEntryCount bounds the index in memory, which has 56 bytes for each entry. A busy log reaches it in about six hours.
+	maxEntryCount = 4 << 20
 )
 
 // excerptBatch is the public section of a batch that the log has otherwise dropped.
@@ -42,15 +43,16 @@ type gap struct{ afterSequence, resumeSequence uint64 }
 // the call must precede the first Truncate.
 func (l *Log) KeepExcerpts() { l.keepsExcerpts = true }
 
-// FindExcessSequence returns the batch through which the log must be truncated to cost at most maxBytes.
-// It leaves the last ExcerptDuration, so that a mirror can serve as a relay under any bound.
-func (l *Log) FindExcessSequence(maxBytes uint64) uint64 {
+// FindExcessSequence returns the batch through which the log must be truncated to cost at most maxBytes, and to hold no entry
+// through excessIndex. It leaves the last ExcerptDuration, so that a mirror can serve as a relay under any bound.
+func (l *Log) FindExcessSequence(maxBytes, excessIndex uint64) uint64 {
 	if len(l.positions) == 0 {
 		return 0
 	}
 	total := l.positions[len(l.positions)-1].totalCost
 	count := sort.Search(len(l.positions), func(i int) bool {
-		return total-l.positions[i].totalCost < maxBytes || l.tail.Seal.Time.Sub(l.positions[i].sealTime) < ExcerptDuration
+		isWithinBounds := total-l.positions[i].totalCost < maxBytes && l.positions[i].index > excessIndex && len(l.positions)-i <= maxEntryCount
+		return isWithinBounds || l.tail.Seal.Time.Sub(l.positions[i].sealTime) < ExcerptDuration
 	})
 	if count == 0 {
 		return 0

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -63,27 +62,30 @@ func (p *catchUpPace) adjustSpeedup(now txn.Time, isBusy bool) {
 }
 
 // startPause follows a message with batches to s.
-func (s *subscription) startPause(now txn.Time, state SourceState, batches []EncodedBatch) {
+func (s *subscription) startPause(now txn.Time, state SourceState, batchCount, byteCount int) {
 	p := &s.pace
 	if !s.isPaced(state) {
 		*p = catchUpPace{}
 		return
 	}
-	byteCount := 0
-	for _, batch := range batches {
-		byteCount += len(batch.Public)
-	}
-	logDuration := time.Duration(len(batches)) * txn.BusyAppendInterval
+	logDuration := time.Duration(batchCount) * txn.BusyAppendInterval
 	pause := min(time.Duration(float64(logDuration)/max(p.speedup, minCatchUpSpeedup)), time.Duration(byteCount)*time.Second/minCatchUpBytesPerSecond)
 	p.pausedUntil = max(min(p.pausedUntil, now), now.Add(-maxPauseCredit)).Add(pause)
 }
 
-// HasLaggingExecutor reports whether an executor replays the stream more slowly than the source gets it.
-func (p *Publisher) HasLaggingExecutor() bool {
+// HasLaggingMajority reports whether most executors, and at least two, replay the stream more slowly than the source gets it.
+func (p *Publisher) HasLaggingMajority() bool {
 	lastSequence := p.source.GetSourceState().LastSequence
-	return slices.ContainsFunc(p.subscriptions, func(s *subscription) bool {
-		return s.isSliced && lastSequence > s.nextSequence+laggingBatchCount
-	})
+	executorCount, laggingCount := 0, 0
+	for _, s := range p.subscriptions {
+		if !s.isSliced {
+			continue
+		}
+		if executorCount++; lastSequence > s.nextSequence+laggingBatchCount {
+			laggingCount++
+		}
+	}
+	return laggingCount > max(executorCount/2, 1)
 }
 
 // isPaced reports whether s is a mirror that is far behind. The global log, which settles the transactions in
@@ -112,7 +114,7 @@ func (s *subscription) selectLimits(state SourceState) (maxInFlightCost, maxRead
 		return windowBytes, readBytes
 	}
 	if s.isPaced(state) {
-		return s.window.computeMirrorLimit(), catchUpReadBytes
+		return mirrorWindowBytes, catchUpReadBytes
 	}
-	return s.window.computeMirrorLimit(), readBytes
+	return mirrorWindowBytes, readBytes
 }

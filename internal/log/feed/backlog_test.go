@@ -65,18 +65,26 @@ func TestMirrorCatchesUpAsFastAsItsRegionAllows(t *testing.T) {
 	require.Greater(t, measureSpeedup(startBacklog(1, 20*time.Second)), 10.0, "a log with few records")
 }
 
-func TestPublisherNoticesALaggingExecutor(t *testing.T) {
-	n := newTestNetwork(t, 7, true)
-	for range 2 * laggingBatchCount {
-		n.appendBatch(2<<10, 0)
+func TestOnlyAMajorityOfLaggingExecutorsSlowsTheMirror(t *testing.T) {
+	const batchCount = 2 * laggingBatchCount
+	for _, c := range []struct {
+		executorCount, laggingCount int
+		expected                    bool
+	}{{1, 1, false}, {2, 1, false}, {2, 2, true}, {4, 2, false}, {4, 3, true}} {
+		n := newTestNetwork(t, 7, true)
+		for range batchCount {
+			n.appendBatch(1, 0)
+		}
+		publisher := n.sources[1].publisher
+		for i := range c.executorCount {
+			request := Request{IsSliced: true, subscriber: txn.NodeID(i + 1), session: 1, nextSequence: batchCount}
+			if i < c.laggingCount {
+				request.nextSequence = 1
+			}
+			publisher.Receive(n.now, request)
+		}
+		require.Equal(t, c.expected, publisher.HasLaggingMajority(), "%+v", c)
 	}
-	n.subscriber.Tick(n.now)
-	n.subscriber.SetPaused(n.now, true)
-	n.advance(100 * time.Millisecond)
-	require.True(t, n.sources[1].publisher.HasLaggingExecutor())
-	n.subscriber.SetPaused(n.now, false)
-	n.advance(time.Second)
-	require.False(t, n.sources[1].publisher.HasLaggingExecutor())
 }
 
 // These are a node's slices of a log with 120,000 records a second, in a zone of four loaded nodes.

@@ -51,6 +51,8 @@ type subscription struct {
 	pace        catchUpPace
 	held        heldQueue
 	window      sendWindow
+	// lastBacklogTask is the number of the last task of Publisher.BacklogWorker that sends to the subscriber, or 0.
+	lastBacklogTask uint64
 	// isForeignSlice is set for an executor outside the stream's home.
 	isForeignSlice bool
 	isGlobal       bool
@@ -87,6 +89,8 @@ type Publisher struct {
 	// SliceWorker and MirrorWorker, unless nil, encode and send the messages of the sliced and the whole subscriptions. ShouldCompress and
 	// the message.Sender must then be safe for concurrent use.
 	SliceWorker, MirrorWorker Worker
+	// BacklogWorker, unless nil, does so for the batches of a whole subscription that only a StoredSource's files have, and reads them.
+	BacklogWorker Worker
 
 	topology      *placement.Topology
 	stream        txn.Stream
@@ -95,6 +99,7 @@ type Publisher struct {
 	subscriptions []*subscription
 	slicer        slicer
 	compressor    compressor
+	backlog       backlogTasks
 }
 
 // NewPublisher returns a publisher of the stream that source stores.
@@ -149,7 +154,7 @@ func (p *Publisher) Receive(now txn.Time, request Request) {
 	}
 	s.pace.adjustSpeedup(now, request.isBusy)
 	s.heardAt, s.nextSequence = now, max(s.nextSequence, request.nextSequence)
-	s.window.acknowledgeMessages(now, request.nextSequence, request.isSessionDelivering)
+	s.window.acknowledgeMessages(request.nextSequence)
 }
 
 // Tick sends each subscriber at most one message: new batches, or a heartbeat if one is due. An
@@ -167,23 +172,38 @@ func (p *Publisher) Tick(now txn.Time) error {
 		if !hasBatches && s.sentAt <= now && now < s.getHeartbeatTime() {
 			continue
 		}
+		isBehindBacklogTask := s.lastBacklogTask > p.backlog.finishedCount.Load()
+		if p.backlog.isFull() && (isBehindBacklogTask || s.isPaced(state)) {
+			s.sentAt, s.caughtUpAt, s.pace.pausedUntil = now, 0, now.Add(backlogRetryInterval)
+			continue
+		}
 		reply := outgoingResponse{response: response{stream: p.stream, session: s.session, source: state, startSequence: s.nextSequence}, recipient: s.subscriber}
 		if hasBatches {
-			if err := p.addBatches(now, &reply, s, &previous); err != nil {
+			if isStored, err := p.tryScheduleStored(now, s, reply); err != nil {
+				return err
+			} else if isStored {
+				continue
+			}
+			if err := p.addBatches(&reply, s, &previous); err != nil {
 				return err
 			}
 			if reply.held == nil {
 				previous = reply.response
 			}
-			s.startPause(now, state, reply.batches)
+			s.startPause(now, state, len(reply.batches), reply.computeCost()-batchOverheadBytes*len(reply.batches))
 			if s.caughtUpAt = 0; !s.isSliced && s.nextSequence > state.LastSequence && p.IsRemote != nil && p.IsRemote(s.subscriber) {
 				s.caughtUpAt = now
 			}
 		}
-		if s.sentAt = now; s.isSliced {
+		switch s.sentAt = now; {
+		case s.isSliced:
 			sliced = append(sliced, reply)
-		} else {
+		case !isBehindBacklogTask:
 			whole = append(whole, reply)
+		default:
+			if err := p.scheduleBacklogTask(s, reply, nil); err != nil {
+				return err
+			}
 		}
 	}
 	return errors.Join(p.scheduleResponses(p.addHolders(sliced), true), p.scheduleResponses(whole, false))
@@ -203,10 +223,10 @@ func (p *Publisher) GetNextDeadline() txn.Time {
 }
 
 // addBatches puts the next batches of s in reply. It reuses those of previous if they start at the same batch.
-func (p *Publisher) addBatches(now txn.Time, reply *outgoingResponse, s *subscription, previous *response) (err error) {
+func (p *Publisher) addBatches(reply *outgoingResponse, s *subscription, previous *response) (err error) {
 	if reply.held = s.held.takeSlices(s.nextSequence); reply.held != nil {
 		s.nextSequence = reply.held.endSequence
-		reply.sent = s.window.addMessage(now, s.nextSequence-1, reply.held.wholeCost)
+		reply.sent = s.window.addMessage(s.nextSequence-1, reply.held.wholeCost)
 		return nil
 	}
 	if reply.batches = previous.batches; previous.startSequence != s.nextSequence {
@@ -217,7 +237,7 @@ func (p *Publisher) addBatches(now txn.Time, reply *outgoingResponse, s *subscri
 	}
 	reply.withPersonal = s.isSliced && p.topology.MayHoldPersonal(s.subscriber, p.stream.Home)
 	s.nextSequence += uint64(len(reply.batches)) + reply.batches[0].SkippedCount
-	reply.sent = s.window.addMessage(now, s.nextSequence-1, reply.computeCost())
+	reply.sent = s.window.addMessage(s.nextSequence-1, reply.computeCost())
 	return nil
 }
 

@@ -68,14 +68,14 @@ func (p *Publisher) sendResponses(responses []outgoingResponse, isSliced bool) e
 			}
 		}
 		for i := range responses[:count] {
-			p.sendResponse(&responses[i], isSliced)
+			p.sendResponse(&responses[i], isSliced, &p.compressor)
 		}
 		responses = responses[count:]
 	}
 	return nil
 }
 
-func (p *Publisher) sendResponse(outgoing *outgoingResponse, isSliced bool) {
+func (p *Publisher) sendResponse(outgoing *outgoingResponse, isSliced bool, compressor *compressor) {
 	if outgoing.held != nil && outgoing.sent == nil {
 		outgoing.held.batches = outgoing.batches
 		return
@@ -84,7 +84,7 @@ func (p *Publisher) sendResponse(outgoing *outgoingResponse, isSliced bool) {
 		outgoing.batches = outgoing.held.batches
 	}
 	if !isSliced && p.ShouldCompress != nil && p.ShouldCompress(outgoing.recipient) {
-		p.compressor.addFrames(&outgoing.response)
+		compressor.addFrames(&outgoing.response)
 	}
 	if outgoing.sent != nil {
 		outgoing.sent.slicedCost.Store(int64(outgoing.computeCost()))

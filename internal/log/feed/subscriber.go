@@ -115,7 +115,7 @@ func (s *Subscriber) GetNextSequence() uint64 { return s.nextSequence }
 func (s *Subscriber) SetPurgedAsLost(isLost bool) { s.treatsPurgedAsLost = isLost }
 
 // SetPaused applies backpressure. A paused subscriber sends nothing, so at most one more window
-// (8 MiB, or up to 64 MiB for a mirror, plus one message) arrives. Receive still delivers it.
+// (8 MiB, or 64 MiB for a mirror, plus one message) arrives. Receive still delivers it.
 func (s *Subscriber) SetPaused(now txn.Time, isPaused bool) {
 	if s.isPaused && !isPaused {
 		s.healthyAt, s.advancedAt, s.search.progressAt, s.requestedAt = now, now, now, 0
@@ -189,7 +189,7 @@ func (s *Subscriber) decodeNewBatches(p *response) ([]Delivery, error) {
 
 func (s *Subscriber) handleSourceResponse(now txn.Time, p *response, hasNewBatches bool) {
 	s.backoffShift = 0
-	// A source that only waits for acknowledgements is not stalled. Another would start with the smallest window again.
+	// A source that only waits for acknowledgements is not stalled. Another would send the batches in flight again.
 	awaitsWindow := !s.config.IsSliced && p.session == s.session && p.source.Leader != 0 && p.startSequence <= s.nextSequence && s.nextSequence <= p.source.LastSequence
 	if hasNewBatches || awaitsWindow {
 		s.advancedAt, s.search.progressAt = now, now

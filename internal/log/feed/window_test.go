@@ -10,45 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// simulateLink sends for 4 s whenever the window allows. It returns the rate of the last second, and the highest cost in flight.
-func simulateLink(roundTrip time.Duration, linkBytesPerSecond int) (bytesPerSecond, maxInFlightCost int) {
-	const messageBytes, start = 1 << 20, txn.Time(1e15)
-	var w sendWindow
-	var acknowledgementTimes []txn.Time
-	var linkIdleAt txn.Time
-	acknowledgedCount := 0
-	for now := start; now < start.Add(4*time.Second); now = now.Add(time.Millisecond) {
-		for acknowledgedCount < len(acknowledgementTimes) && acknowledgementTimes[acknowledgedCount] <= now {
-			acknowledgedCount++
-			if w.acknowledgeMessages(now, uint64(acknowledgedCount+1), true); now >= start.Add(3*time.Second) {
-				bytesPerSecond += messageBytes
-			}
-		}
-		for w.measureInFlightCost() < w.computeMirrorLimit() {
-			linkIdleAt = max(linkIdleAt, now).Add(messageBytes * time.Second / time.Duration(linkBytesPerSecond))
-			acknowledgementTimes = append(acknowledgementTimes, linkIdleAt.Add(roundTrip))
-			w.addMessage(now, uint64(len(acknowledgementTimes)), messageBytes)
-		}
-		maxInFlightCost = max(maxInFlightCost, w.measureInFlightCost())
-	}
-	return bytesPerSecond, maxInFlightCost
-}
-
-func TestMirrorWindowFollowsTheBandwidthDelayProduct(t *testing.T) {
-	const roundTrip = 250 * time.Millisecond
-	for _, c := range []struct{ linkRate, expectedRate, expectedWindow int }{
-		{8 << 20, 8 << 20, windowBytes},
-		{80 << 20, 80 << 20, 40 << 20},
-		{1000 << 20, 4 * maxWindowBytes, maxWindowBytes},
-	} {
-		rate, window := simulateLink(roundTrip, c.linkRate)
-		require.InEpsilon(t, c.expectedRate, rate, 0.05, "%d bytes a second", c.linkRate)
-		require.InEpsilon(t, c.expectedWindow, window, 0.1, "%d bytes a second", c.linkRate)
-		require.LessOrEqual(t, window, maxWindowBytes)
-	}
-}
-
-// Until its window has grown, a mirror receives one burst in each round trip, which is longer than searchDelay and wholeTimeout.
+// The round trip is longer than searchDelay and wholeTimeout.
 func TestMirrorOfABusyLogCatchesUpOverASlowLink(t *testing.T) {
 	const batchBytes, backlogCount = 300 << 10, 30
 	for delay, batchCount := range map[time.Duration]int{240 * time.Millisecond: 300, 400 * time.Millisecond: 800} {
@@ -85,4 +47,25 @@ func TestMirrorMovesToTheNewLeaderWithoutAPause(t *testing.T) {
 	}
 	require.EqualValues(t, 5, n.lastSender)
 	require.Empty(t, n.sources[1].publisher.subscriptions)
+}
+
+// The rates are those of India's log at 40,000, 120,000 and 400,000 transactions a second in six regions.
+func TestMirrorKeepsUpWhenItsLinkBecomesSlower(t *testing.T) {
+	const initialDelay, interval = 150 * time.Millisecond, txn.LoadedAppendInterval
+	for _, addedDelay := range []time.Duration{400 * time.Millisecond, 800 * time.Millisecond} {
+		for _, batchBytes := range []int{32 << 10, 96 << 10, 320 << 10} {
+			n := newTestNetwork(t, 7, false)
+			n.delayLine = make([][]message.Message, initialDelay/time.Millisecond)
+			maxLagCount := 0
+			for i := range int(9 * time.Second / interval) {
+				if i == int(2*time.Second/interval) {
+					n.delayLine = append(n.delayLine, make([][]message.Message, addedDelay/time.Millisecond)...)
+				}
+				n.appendBatch(batchBytes, 0)
+				n.advance(interval)
+				maxLagCount = max(maxLagCount, len(n.batches)-len(n.delivered))
+			}
+			require.Less(t, time.Duration(maxLagCount)*interval, initialDelay+addedDelay+250*time.Millisecond, "batches of %d bytes", batchBytes)
+		}
+	}
 }

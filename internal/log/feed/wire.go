@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// windowBytes bounds the cost of the unacknowledged messages of one subscription. That of a mirror may grow.
+	// windowBytes bounds the cost of the unacknowledged messages of one subscription. A mirror has mirrorWindowBytes instead.
 	windowBytes = 8 << 20
 	// batchOverheadBytes is the cost of a batch beyond its encoding. It bounds the batch count of a window.
 	batchOverheadBytes = 256
@@ -44,7 +44,8 @@ type Request struct {
 	nextSequence uint64
 	// isBusy is the result of SubscriberConfig.IsBusy.
 	isBusy bool
-	// isSessionDelivering is false if the batch before nextSequence came from another session, and so shows no round trip.
+	// isSessionDelivering is false if the batch before nextSequence came from another session, and so shows no round trip. Only
+	// a release with cluster version 5 or lower reads it.
 	isSessionDelivering bool
 }
 

@@ -152,7 +152,7 @@ func (s *Server) handleMirrorBatches(now txn.Time, m message.Message) error {
 		return err
 	}
 	if p := s.findSpool(stream); p != nil {
-		return p.receiveBatches(now, m, cmp.Or(s.config.Retention.MaxBytes, defaultRetentionBytes))
+		return p.receiveBatches(now, m, cmp.Or(s.config.Retention.MaxBytes, defaultSpoolBytes))
 	}
 	r, err := s.findMirror(stream)
 	if err != nil {

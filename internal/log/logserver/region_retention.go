@@ -10,18 +10,15 @@ import (
 	"github.com/domicile-db/domicile/internal/log/sequencer"
 )
 
-// defaultRegionRetentionBytes is the default of Retention.MaxRegionBytes.
-const defaultRegionRetentionBytes = 8 << 30
-
 // findExportedSequence returns the batch through which the log need not be kept for other regions: all
-// have mirrored it, or it lies beyond the bound.
-func (r *replica) findExportedSequence(limits Retention) uint64 {
+// have mirrored it, or it is excessSequence.
+func (r *replica) findExportedSequence(excessSequence uint64) uint64 {
 	if r.isCrossRegion && r.stream == txn.GlobalStream {
 		// An idle global log has no new batch to carry the mirrors' reports. It has no bound, because a
 		// region that was cut off needs every era.
 		return r.sequencer.GetMirroredSequence()
 	}
-	return max(r.log.GetTail().MirroredSequence, r.log.FindExcessSequence(cmp.Or(limits.MaxRegionBytes, defaultRegionRetentionBytes)))
+	return max(r.log.GetTail().MirroredSequence, excessSequence)
 }
 
 // findMajorityTime returns the seal time below which a majority of the regions has mirrored the log of

@@ -1,6 +1,8 @@
 package logserver
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -186,7 +188,7 @@ func (r *replica) createWriter(config Config) batchlog.Writer {
 	}
 	r.mirror = mirror.New(mirror.Config{
 		Self: config.Self, Topology: config.Topology, Stream: r.stream, Send: config.Send, Logger: config.Logger,
-		IsBusy: func() bool { return config.IsBusy != nil && config.IsBusy() || r.publisher.HasLaggingExecutor() },
+		IsBusy: func() bool { return config.IsBusy != nil && config.IsBusy() || r.publisher.HasLaggingMajority() },
 		SendCertificate: func(to txn.NodeID, certificate txn.Certificate) {
 			config.Send(NewCertify(to, r.stream, certificate))
 		},
@@ -199,26 +201,25 @@ func (r *replica) createWriter(config Config) batchlog.Writer {
 	return r.mirror
 }
 
-func (r *replica) tick(now txn.Time, shouldTruncate bool) error {
+func (r *replica) tick(now txn.Time) error {
 	if err := r.log.Tick(now); err != nil {
 		return err
 	}
 	r.publishProgress()
-	if err := r.publisher.Tick(now); err != nil || !shouldTruncate {
-		return err
-	}
-	return r.truncateLog(now)
+	return r.publisher.Tick(now)
 }
 
 // truncateLog drops the batches that are not kept for other regions, that no executor of this region
 // needs, and that a sequencer does not need to recognize duplicates. Nobody needs those
 // from any replica, so a replica that lacks them can take a snapshot, and each truncates on its own.
-func (r *replica) truncateLog(now txn.Time) error {
-	sequence, sealTime := r.findExportedSequence(r.retention), txn.NoDeadline
+// The disk has no room for the entries through excessIndex.
+func (r *replica) truncateLog(now txn.Time, excessIndex uint64) error {
+	excessSequence := r.log.FindExcessSequence(cmp.Or(r.retention.MaxRegionBytes, math.MaxUint64), excessIndex)
+	sequence, sealTime := r.findExportedSequence(excessSequence), txn.NoDeadline
 	if r.isCrossRegion {
 		sealTime = r.findMajorityTime()
 	} else {
-		sequence = min(sequence, r.checkpoints.findUnneededSequence(now, r.log.GetAppliedBytes()))
+		sequence = min(sequence, r.checkpoints.findUnneededSequence(now, r.log.GetAppliedBytes(), r.log.FindExcessSequence(math.MaxUint64, excessIndex)))
 	}
 	if r.sequencer != nil {
 		sealTime = min(sealTime, r.sequencer.GetRetentionTime())

@@ -14,21 +14,19 @@ import (
 // needs that long to report it, or it could find the log truncated again.
 const minRetentionAge = 10 * time.Second
 
-const defaultRetentionBytes = 1 << 30
-
 // Retention bounds what each log keeps for an executor that is down or slow, which otherwise takes a
 // snapshot. Both limits count from when the two other zones had checkpointed a batch. A zero field
-// takes its default.
+// takes its default. Whatever the limits, the logs keep only what raftlog.Store.FindExcessIndexes leaves.
 type Retention struct {
 	// MaxAge is 2 minutes by default.
 	MaxAge time.Duration
 	// MaxPersonalAge applies to personal sections, and counts from the seal of their batch. The default
 	// is 2 minutes.
 	MaxPersonalAge time.Duration
-	// MaxBytes is how much the log may grow. The default is 1 GiB.
+	// MaxBytes is how much the log may grow. By default only the disk bounds that.
 	MaxBytes uint64
 	// MaxRegionBytes is how much of each log is kept for other regions, which otherwise copy the home's
-	// rows. The default is 8 GiB.
+	// rows. By default only the disk bounds that.
 	MaxRegionBytes uint64
 }
 
@@ -59,7 +57,7 @@ type checkpointTracker struct {
 }
 
 func newCheckpointTracker(topology *placement.Topology, region txn.Home, limits Retention) *checkpointTracker {
-	limits.MaxAge, limits.MaxBytes = cmp.Or(limits.MaxAge, 2*time.Minute), cmp.Or(limits.MaxBytes, defaultRetentionBytes)
+	limits.MaxAge = cmp.Or(limits.MaxAge, 2*time.Minute)
 	t := &checkpointTracker{limits: limits, topology: topology, region: region, sequences: map[txn.NodeID]uint64{}}
 	for _, executor := range topology.ListRegionNodes(region) {
 		t.sequences[executor] = 0
@@ -68,13 +66,14 @@ func newCheckpointTracker(topology *placement.Topology, region txn.Home, limits 
 }
 
 // findUnneededSequence returns the batch through which the log may be truncated. byteCount is the
-// volume that the log has applied since the start.
-func (t *checkpointTracker) findUnneededSequence(now txn.Time, byteCount uint64) uint64 {
+// volume that the log has applied since the start. The disk has no room for the batches through excessSequence.
+func (t *checkpointTracker) findUnneededSequence(now txn.Time, byteCount, excessSequence uint64) uint64 {
 	lowest, recoverable := t.findCheckpointedSequences()
 	t.samples = append(t.samples, checkpointSample{time: now, byteCount: byteCount, sequence: recoverable})
 	t.samples = slices.DeleteFunc(t.samples, func(sample checkpointSample) bool {
 		age := now.Sub(sample.time)
-		isExpired := age >= t.limits.MaxAge || (age >= minRetentionAge && byteCount-sample.byteCount > t.limits.MaxBytes)
+		isOversized := byteCount-sample.byteCount > cmp.Or(t.limits.MaxBytes, math.MaxUint64) || excessSequence > 0 && sample.sequence <= excessSequence
+		isExpired := age >= t.limits.MaxAge || age >= minRetentionAge && isOversized
 		if isExpired {
 			t.expiredSequence = sample.sequence
 		}
@@ -105,7 +104,7 @@ func (t *checkpointTracker) limitToZoneCheckpoints(sequence, byteCount uint64) u
 	if zoneSequence == sequence {
 		t.zoneByteCount = t.samples[0].byteCount
 	}
-	if sequence-zoneSequence > maxSpooledBatchCount || byteCount-t.zoneByteCount > t.limits.MaxBytes {
+	if sequence-zoneSequence > maxSpooledBatchCount || byteCount-t.zoneByteCount > cmp.Or(t.limits.MaxBytes, defaultSpoolBytes) {
 		return sequence
 	}
 	return zoneSequence

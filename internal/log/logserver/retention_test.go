@@ -23,7 +23,7 @@ func runTracker(limits Retention, down ...txn.NodeID) (*checkpointTracker, uint6
 		for _, executor := range down {
 			tracker.sequences[executor] = min(second, 5)
 		}
-		unneeded = tracker.findUnneededSequence(startTime.Add(time.Duration(second)*time.Second), 1000*second)
+		unneeded = tracker.findUnneededSequence(startTime.Add(time.Duration(second)*time.Second), 1000*second, 0)
 	}
 	return tracker, unneeded
 }
@@ -50,10 +50,15 @@ func TestRetentionLimits(t *testing.T) {
 	}
 }
 
+func TestFullDiskEndsTheRetentionForANode(t *testing.T) {
+	tracker, _ := runTracker(Retention{}, 1)
+	require.EqualValues(t, 60, tracker.findUnneededSequence(startTime.Add(101*time.Second), 0, 60))
+}
+
 func TestRetentionStopsTruncatingWhenASecondZoneLosesItsCheckpoint(t *testing.T) {
 	tracker, _ := runTracker(Retention{MaxAge: 30 * time.Second}, 1)
 	tracker.sequences[3] = 0
-	require.EqualValues(t, 5, tracker.findUnneededSequence(startTime.Add(time.Hour), 0))
+	require.EqualValues(t, 5, tracker.findUnneededSequence(startTime.Add(time.Hour), 0, 0))
 }
 
 func TestMirrorKeepsTheBatchesOfItsZoneWithinTheBoundsOfASpool(t *testing.T) {
@@ -74,7 +79,7 @@ func TestMirrorKeepsTheBatchesOfItsZoneWithinTheBoundsOfASpool(t *testing.T) {
 			for executor := txn.NodeID(2); executor <= 6; executor++ {
 				tracker.sequences[executor] = second * test.batchesPerSecond
 			}
-			tracker.findUnneededSequence(startTime.Add(time.Duration(second)*time.Second), 1000*second)
+			tracker.findUnneededSequence(startTime.Add(time.Duration(second)*time.Second), 1000*second, 0)
 		}
 		require.Equal(t, test.expected, tracker.unneededSequence, name)
 	}

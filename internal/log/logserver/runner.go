@@ -85,6 +85,7 @@ func NewRunner(config Config, logger *slog.Logger) (*Runner, error) {
 	for _, replica := range r.server.replicas {
 		home := config.Topology.GetHomeName(replica.stream.Home)
 		replica.publisher.SliceWorker, replica.publisher.MirrorWorker = r.openWorker(slicingStage, home), r.openWorker(compressionStage, home)
+		replica.publisher.BacklogWorker = r.openWorker(backlogStage, fmt.Sprint(replica.id))
 		if replica.sequencer != nil {
 			replica.sequencer.SetWorker(r.openWorker(validationStage, home))
 		}

@@ -139,14 +139,19 @@ func (s *Server) Tick(now txn.Time) error {
 	s.reportPromises(now)
 	s.tickEraSchedule(now)
 	shouldTruncate := now.HasReachedMultiple(s.truncatedAt, truncationInterval)
+	var excessIndexes []uint64
 	if shouldTruncate {
-		s.truncatedAt = now
+		s.truncatedAt, excessIndexes = now, s.store.FindExcessIndexes()
 	}
 	for i, r := range s.replicas {
 		if !s.tryStartTick(now, i) && !shouldTruncate && r.repair == nil {
 			continue
 		}
-		if err := r.tick(now, shouldTruncate); err != nil {
+		err := r.tick(now)
+		if err == nil && shouldTruncate {
+			err = r.truncateLog(now, excessIndexes[i])
+		}
+		if err != nil {
 			return fmt.Errorf("log of stream %v: %w", r.stream, err)
 		}
 		s.tickRepair(now, r)

@@ -21,8 +21,9 @@ const (
 	replicaHeartbeatInterval = promiseReportInterval
 	// spoolDelay is the silence of the replica at which a spool starts without a SpoolRequest, and how long such a request lasts.
 	spoolDelay = time.Second
-	// maxSpooledBatchCount bounds the index of a spool in memory. Retention.MaxBytes bounds its file.
+	// maxSpooledBatchCount bounds the index of a spool in memory. Retention.MaxBytes, or else defaultSpoolBytes, bounds its file.
 	maxSpooledBatchCount = 1 << 20
+	defaultSpoolBytes    = 1 << 30
 )
 
 type spool struct {

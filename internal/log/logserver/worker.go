@@ -8,6 +8,7 @@ import (
 
 const (
 	validationStage, slicingStage, compressionStage = "log_validation", "log_slicing", "log_compression"
+	backlogStage                                    = "log_backlog"
 	// minWorkerBytes is the size from which a task takes longer than waking a goroutine for it.
 	minWorkerBytes = 32 << 10
 	// maxWaitingTaskCount is the number of tasks at which a pass waits for the worker. The subscriptions' windows bound their bytes.

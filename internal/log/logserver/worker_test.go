@@ -60,7 +60,7 @@ func (w *delayedWorker) ScheduleTask(_ int, task func() error) error {
 func (c *testCluster) addWorkers(node *testNode, server *Server) {
 	newWorker := func() *delayedWorker { return &delayedWorker{cluster: c, node: node, server: server} }
 	for _, r := range server.replicas {
-		if r.publisher.SliceWorker, r.publisher.MirrorWorker = newWorker(), newWorker(); r.sequencer != nil {
+		if r.publisher.SliceWorker, r.publisher.MirrorWorker, r.publisher.BacklogWorker = newWorker(), newWorker(), newWorker(); r.sequencer != nil {
 			r.sequencer.SetWorker(newWorker())
 		}
 	}

@@ -180,8 +180,9 @@ func TestForkIsRefused(t *testing.T) {
 func TestFetchingPausesWhileAppendsDoNotCommit(t *testing.T) {
 	l := newTestLink(t, txn.Stream{})
 	l.isStalled = true
-	l.sealBatches(100, 512<<10, 10*time.Millisecond)
-	require.Less(t, l.mirror.leader.pendingBytes, 25<<20)
+	l.sealBatches(220, 512<<10, 10*time.Millisecond)
+	const windowBytes = 64 << 20
+	require.Less(t, l.mirror.leader.pendingBytes, maxPendingBytes+windowBytes+1<<20)
 	l.isStalled = false
 	l.advance(time.Second)
 	require.Equal(t, l.homeTail, l.committed)

@@ -195,12 +195,9 @@ func (l *groupLog) readEntry(index uint64) (*raftpb.Entry, error) {
 		return l.cache[index-first], nil
 	}
 	record := l.getRecord(index)
-	public := make([]byte, record.publicLength)
-	if err := l.store.public.readAt(record.segment, int(record.publicOffset), public); err != nil {
+	public, err := l.store.public.readPublicSection(record)
+	if err != nil {
 		return nil, err
-	}
-	if computeChecksum(public) != record.publicChecksum {
-		return nil, l.store.public.newCorruptionError(record.segment, int(record.publicOffset))
 	}
 	personal, err := l.readSection(index)
 	if err != nil {

@@ -16,6 +16,8 @@ const (
 	// A queue accepts a message of any size while it is below both limits.
 	maxQueuedBytes    = 32 << 20
 	maxQueuedMessages = 1 << 16
+	// maxWideAreaQueuedBytes replaces maxQueuedBytes for another region. It leaves room for the windows of two mirrors.
+	maxWideAreaQueuedBytes = maxQueuedBytes + 2*64<<20
 
 	minBackoff = 5 * time.Millisecond
 	maxBackoff = 100 * time.Millisecond
@@ -43,7 +45,7 @@ type peer struct {
 func (p *peer) enqueueMessage(m message.Message) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	hasCapacity := p.queuedBytes < maxQueuedBytes && len(p.queue) < maxQueuedMessages
+	hasCapacity := (p.queuedBytes < maxQueuedBytes || p.isWideArea && p.queuedBytes < maxWideAreaQueuedBytes) && len(p.queue) < maxQueuedMessages
 	if hasCapacity {
 		p.queue = append(p.queue, m)
 		p.queuedBytes += measureFrame(m)
