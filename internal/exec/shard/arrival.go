@@ -101,7 +101,7 @@ func (e *Engine) routeRecord(home txn.Home, next *arrival, newestEra txn.Era) (i
 	} else {
 		e.reuse(decoded)
 	}
-	if t == nil || t.isConcluded || t.accepted.Contains(home) {
+	if t == nil || t.isConcluded() || t.accepted.Contains(home) {
 		return selected == routeHome, nil
 	}
 	e.notePacedRecord(home, t.record.Homes)

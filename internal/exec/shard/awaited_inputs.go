@@ -23,7 +23,7 @@ type awaitingTransaction struct {
 
 // markCommitted follows the commit rule, or the release of a transaction with one home.
 func (e *exchanger) markCommitted(t *transaction) {
-	t.isCommitted = true
+	t.setPhase(phaseExecuting)
 	if t.exchange != nil && !t.isValidated && slices.Contains(t.exchange.writers, e.Self) {
 		e.awaiting = append(e.awaiting, awaitingTransaction{position: t.position})
 	}
@@ -34,7 +34,7 @@ func (e *exchanger) visitAwaiting() {
 	for count, cost := len(e.awaiting), 0; count > 0 && cost < maxRoundCost; count-- {
 		next := e.awaiting[0]
 		t := e.transactions[next.position]
-		if e.awaiting = e.awaiting[1:]; t == nil || t.isConcluded {
+		if e.awaiting = e.awaiting[1:]; t == nil || t.isConcluded() {
 			continue
 		}
 		e.scannedCount.Add(1)

@@ -31,7 +31,7 @@ func (e *nodeState) estimatePendingBytes(recordBytes, keyCount int) int {
 
 // add changes the sum that covers t by byteCount.
 func (m *pendingMemory) add(t *transaction, byteCount int) {
-	if t.isInstalled {
+	if t.isInstalled() {
 		m.installedBytes += byteCount
 	} else {
 		m.heldBytes += byteCount

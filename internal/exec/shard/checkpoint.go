@@ -138,7 +138,7 @@ func (e *Engine) capturePending(snapshot *Snapshot) {
 	for t := range e.iteratePending {
 		var installed txn.HomeSet
 		for _, p := range t.parts {
-			if p.local != nil && p.local.isInstalled {
+			if p.local != nil && p.local.isInstalled() {
 				installed = installed.With(p.home)
 			}
 		}
@@ -160,7 +160,7 @@ func (e *Engine) capturePending(snapshot *Snapshot) {
 func (e *homeEngine) capturePending(snapshot *Snapshot) {
 	for t := range e.iteratePending {
 		record := pendingRecord{position: t.position, encoded: t.encoded, accepted: e.localHomes}
-		if t.isInstalled {
+		if t.isInstalled() {
 			record.installed = e.localHomes
 		}
 		if t.part == nil {

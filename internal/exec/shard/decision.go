@@ -69,7 +69,7 @@ func (e *Engine) releaseCovered(home txn.Home) {
 			return false
 		}
 		t := entry.transaction
-		isSettled := hasConcluded && t.isConcluded || e.evidence.IsCertified(home, &txn.Header{View: entry.view, Position: entry.position})
+		isSettled := hasConcluded && t.isConcluded() || e.evidence.IsCertified(home, &txn.Header{View: entry.view, Position: entry.position})
 		if isSettled {
 			t.uncertified = t.uncertified.Without(home)
 			e.decide(t)
@@ -82,7 +82,7 @@ func (e *Engine) releaseCovered(home txn.Home) {
 
 // release handles a distributed transaction whose position home has been released to.
 func (e *Engine) release(t *transaction, home txn.Home) {
-	if t.accepted.Contains(home) && !t.isConcluded {
+	if t.accepted.Contains(home) && !t.isConcluded() {
 		e.markReleased(t, home)
 	}
 	e.decide(t)
@@ -96,9 +96,15 @@ func (e *Engine) markReleased(t *transaction, home txn.Home) {
 	}
 }
 
-// markConcluded sets t.isConcluded, and has the next Run remove t from each homeLink.uncertified.
+// markConcluded makes t.isConcluded hold, and has the next Run remove t from each homeLink.uncertified.
 func (e *Engine) markConcluded(t *transaction) {
-	t.isConcluded = true
+	switch t.phase {
+	case phaseHeld:
+		t.setPhase(phaseCanceled)
+	case phaseExecuting:
+		t.setPhase(phaseConcluded)
+	default:
+	}
 	for home := range t.uncertified.All() {
 		e.links[home].hasConcludedUncertified = true
 	}
@@ -106,7 +112,7 @@ func (e *Engine) markConcluded(t *transaction) {
 
 // decide aborts t, or lets its parts gather their inputs once it is committed and released in all its homes.
 func (e *Engine) decide(t *transaction) {
-	if t.isCommitted || t.isConcluded {
+	if t.phase != phaseHeld {
 		return
 	}
 	if !t.record.IsCrossBorder() {

@@ -23,10 +23,9 @@ type distributedState struct {
 	gathered, unfinished txn.HomeSet
 	// parts is in the order of the homes, and so of their keys.
 	parts []*part
-	// isConcluded is set once the parts have been told to finish. status is then 0 if there is no outcome.
-	isConcluded bool
-	status      Status
-	results     []byte
+	// status is set when the transaction is concluded, unless it has no outcome.
+	status  Status
+	results []byte
 }
 
 // trackDistributed adds t to the pending set, and holds it in each home that has not been released beyond it.
@@ -53,7 +52,7 @@ func (t *transaction) addPart(home txn.Home, next *arrival) {
 func (p *part) receiveGathered(e *Engine) {
 	t := p.distributed
 	t.gathered = t.gathered.With(p.home)
-	if t.gathered == t.record.Homes && !t.isConcluded {
+	if t.gathered == t.record.Homes && !t.isConcluded() {
 		e.mergeLocalInputs(t)
 		e.schedule(t)
 	}
@@ -85,7 +84,7 @@ func (e *Engine) gatherAndExecute(t *transaction) error {
 		return e.executeValidated(t)
 	}
 	if t.exchange != nil {
-		if err := e.shareInputs(t); err != nil || t.isInterrupted() {
+		if err := e.shareInputs(t); err != nil || t.isPaused() {
 			return err
 		}
 		if !slices.Contains(t.exchange.writers, e.Self) {
@@ -118,7 +117,7 @@ func (e *Engine) applyEvaluation(t *transaction, result evaluation) error {
 // concludeInSlices concludes t once its parts may start their slices. They cannot wait for that one by one, because a
 // checkpoint must not separate them.
 func (e *Engine) concludeInSlices(t *transaction, result evaluation) error {
-	if e.beginInstallation(t) {
+	if e.beginInstallation(t, phaseConcludedInSlices) {
 		e.conclude(t, result)
 	} else {
 		t.nextStep = func() error { return e.concludeInSlices(t, result) }
@@ -150,10 +149,10 @@ func (e *Engine) demandExactRow(t *transaction, index int) {
 // conclude tells the parts of t to apply result and finish. The zero evaluation ends t without an outcome.
 func (e *Engine) conclude(t *transaction, result evaluation) {
 	e.markConcluded(t)
-	t.isSuspended, t.status, t.results = true, result.status, result.results
-	isAwaited := t.isInstalling || t.slot != noSlot || result.status != 0 && e.isResponder(t)
+	t.status, t.results = result.status, result.results
+	isAwaited := t.isInstalling() || t.slot != noSlot || result.status != 0 && e.isResponder(t)
 	for _, p := range t.parts {
-		p.writes, p.isSliced, p.isAwaited = result.writes, t.isInstalling, isAwaited
+		p.writes, p.isSliced, p.isAwaited = result.writes, t.isInstalling(), isAwaited
 		if len(t.parts) > 1 {
 			p.writes.keepHome(p.home)
 		}

@@ -48,7 +48,8 @@ func (e *scheduler) tryGroupEvaluation(t *transaction, global workspace.Source, 
 	if t.exchange != nil {
 		item.exchange, item.copied.exchange = *t.exchange.copyInputs(), &item.exchange
 	}
-	*e.openGroup, t.isSuspended = group, true
+	*e.openGroup = group
+	t.setPause(pausedForWork)
 	if len(group) == cap(group) {
 		e.startEvaluationGroup()
 	}

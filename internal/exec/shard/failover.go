@@ -61,7 +61,7 @@ func (e *exchanger) requestOverdueInputs(t *transaction) (isRequested bool) {
 
 // needsInputs reports whether this node executes t as soon as it has the inputs of the other readers.
 func (e *exchanger) needsInputs(t *transaction) bool {
-	return t.exchange != nil && t.isCommitted && !t.isConcluded && slices.Contains(t.exchange.writers, e.Self) && e.isInstalledIn(t.record.Homes, t.position)
+	return t.exchange != nil && t.isCommitted() && !t.isConcluded() && slices.Contains(t.exchange.writers, e.Self) && e.isInstalledIn(t.record.Homes, t.position)
 }
 
 func (x *exchange) isMissingInputs(reader txn.NodeID) bool {

@@ -233,7 +233,7 @@ func (e *homeEngine) findReachableFrontier() txn.Seal {
 
 // release handles a transaction whose position the frontier has reached.
 func (e *homeEngine) release(t *transaction) error {
-	if t.isFinished {
+	if t.isFinished() {
 		return nil
 	}
 	if t.record.IsCrossBorder() {
@@ -244,8 +244,8 @@ func (e *homeEngine) release(t *transaction) error {
 		return nil
 	}
 	// Nothing later has been released, so a transaction that finishes at once needs no placeholders.
-	t.isCommitted = true
-	if err := e.advanceTransaction(t); err != nil || t.isFinished {
+	t.setPhase(phaseDirect)
+	if err := e.advanceTransaction(t); err != nil || t.isFinished() {
 		return err
 	}
 	return e.install(t)
@@ -253,8 +253,9 @@ func (e *homeEngine) release(t *transaction) error {
 
 // scheduleIfCommitted schedules t if it is installed and does not await the commit rule.
 func (e *homeEngine) scheduleIfCommitted(t *transaction) {
-	if t.isInstalled && (!t.record.IsCrossBorder() || t.part.isCommitted) {
-		t.isCommitted, t.isValidated = true, t.part != nil && t.part.isValidated
+	if t.phase == phaseInstalled && (!t.record.IsCrossBorder() || t.part.isCommitted) {
+		t.setPhase(phaseCommitted)
+		t.isValidated = t.part != nil && t.part.isValidated
 		e.schedule(t)
 	}
 }
@@ -268,11 +269,11 @@ func (e *homeEngine) gatherAndExecute(t *transaction) error {
 		return nil
 	}
 	blocker, err := e.gatherKeys(t)
-	if len(t.record.Footprint.Spans) > 0 && !t.isValidated && blocker == nil && err == nil && !t.isInterrupted() && !t.isTooLarge() {
+	if len(t.record.Footprint.Spans) > 0 && !t.isValidated && blocker == nil && err == nil && !t.isPaused() && !t.isTooLarge() {
 		blocker, err = e.gatherSpans(t)
 	}
 	switch {
-	case err != nil || t.isInterrupted():
+	case err != nil || t.isPaused():
 		return err
 	case blocker != nil:
 		blocker.waiters, t.hasWaited = append(blocker.waiters, t), true

@@ -33,7 +33,7 @@ type impliedVersions struct {
 
 func (e *homeEngine) listReaders(key txn.Key) (positions []txn.Position) {
 	for t := range e.iteratePending {
-		if !t.isInstalled || t.declaresKey(key) {
+		if !t.isInstalled() || t.declaresKey(key) {
 			positions = append(positions, t.position)
 		}
 	}

@@ -127,8 +127,9 @@ func (e *homeEngine) countSlicedGrowth(before unsavedSize) {
 }
 
 func (e *scheduler) postpone(t *transaction) {
-	if !t.isPostponed {
-		t.isPostponed, t.hasWaited, e.postponed = true, true, append(e.postponed, t)
+	if t.pause != pausedForMemory {
+		t.setPause(pausedForMemory)
+		t.hasWaited, e.postponed = true, append(e.postponed, t)
 	}
 }
 
@@ -138,9 +139,8 @@ func (e *scheduler) resumePostponed() {
 	}
 	slices.SortFunc(e.postponed, func(a, b *transaction) int { return a.position.Compare(b.position) })
 	for _, t := range e.postponed {
-		if t.isPostponed {
-			t.isPostponed = false
-			e.schedule(t)
+		if t.pause == pausedForMemory {
+			e.resume(t)
 		}
 	}
 	e.postponed = nil

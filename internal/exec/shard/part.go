@@ -39,7 +39,7 @@ func (p *part) commit(e *homeEngine) error {
 
 // reportGathered suspends t, whose inputs are complete, until the next command for its part.
 func (e *homeEngine) reportGathered(t *transaction) {
-	t.isSuspended = true
+	t.setPause(pausedForWork)
 	e.releaseSlot(t)
 	e.report(true, t.part.receiveGathered)
 }
@@ -53,7 +53,7 @@ func (p *part) conclude(e *homeEngine) error {
 		p.isCanceled = true
 		e.report(false, p.receiveFinished)
 	case p.isSliced:
-		e.markInstalling(t)
+		e.markInstalling(t, phaseWriting)
 		e.installInSlices(t, result)
 	default:
 		return e.installAtOnce(t, &result)

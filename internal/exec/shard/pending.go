@@ -102,7 +102,7 @@ func (e *Engine) CountPendingThrough(seals []txn.Seal) (count int) {
 }
 
 func (t *transaction) isCommittedThrough(seals []txn.Seal) bool {
-	isCovered := t.isCommitted
+	isCovered := t.isCommitted()
 	for home := range t.record.Homes.All() {
 		isCovered = isCovered && seals[home].Covers(t.position)
 	}
@@ -114,7 +114,7 @@ func (t *transaction) isCommittedThrough(seals []txn.Seal) bool {
 func (e *Engine) IsExecutingThrough(seals []txn.Seal) bool {
 	isExecuting := false
 	visit := func(t *transaction) bool {
-		isExecuting = isExecuting || (t.slot != noSlot || t.isAwaitingSlot) && t.isCommittedThrough(seals)
+		isExecuting = isExecuting || (t.slot != noSlot || t.pause == pausedForSlot) && t.isCommittedThrough(seals)
 		return !isExecuting
 	}
 	e.iteratePending(visit)
@@ -135,7 +135,7 @@ func (e *Engine) FindOldestUnsettled() txn.Time {
 	}
 	for home := range e.iterateLockedHomes(e.localHomes) {
 		for t := range home.iteratePending {
-			if t.isInstalled {
+			if t.isInstalled() {
 				oldest = min(oldest, t.position.Time)
 			}
 		}

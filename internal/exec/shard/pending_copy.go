@@ -42,7 +42,7 @@ func (e *Engine) FindPendingRecord(position txn.Position) (_ CopyInDoubt, isFoun
 }
 
 func (t *transaction) isInDoubt() bool {
-	return t.record.IsCrossBorder() && !t.isCommitted && !t.isConcluded
+	return t.record.IsCrossBorder() && t.phase == phaseHeld
 }
 
 // RemovePendingValues removes values that its replay cannot store from the record at position, if that is still in doubt.

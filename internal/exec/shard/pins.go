@@ -11,7 +11,7 @@ import (
 func (e *homeEngine) findPins(isSelected func(*transaction) bool, large *[]*transaction) map[string]txn.Position {
 	var pins map[string]txn.Position
 	for t := range e.iteratePending {
-		if !t.isInstalled || !isSelected(t) {
+		if !t.isInstalled() || !isSelected(t) {
 			continue
 		}
 		position, keyCount := t.position.GetPredecessor(), 0

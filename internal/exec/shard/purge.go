@@ -16,7 +16,7 @@ func (t *transaction) mayErase() bool {
 func (e *homeEngine) buildPurgePoint() purge.Point {
 	var pending []txn.Position
 	for t := range e.iteratePending {
-		if t.isInstalled && t.mayErase() {
+		if t.isInstalled() && t.mayErase() {
 			pending = append(pending, t.position)
 		}
 	}

@@ -38,7 +38,7 @@ func (e *Engine) BuildQuarantine(getOverdueTime func(txn.HomeSet) txn.Time, peer
 	}
 	var overdue []*transaction
 	for t := range e.iteratePending {
-		if t.released != 0 && (!t.isCommitted && t.position.Time < getOverdueTime(t.record.Homes) || isQuarantined(peers, t.position)) {
+		if t.released != 0 && (!t.isCommitted() && t.position.Time < getOverdueTime(t.record.Homes) || isQuarantined(peers, t.position)) {
 			overdue = append(overdue, t)
 		}
 	}
@@ -54,11 +54,11 @@ func listBlocked(overdue []*transaction) (blocked []*transaction) {
 	isListed := map[*transaction]bool{}
 	var addBlocked func(t *transaction)
 	addBlocked = func(t *transaction) {
-		if t == nil || t.isFinished || t.isConcluded || isListed[t] {
+		if t == nil || t.isConcluded() || isListed[t] {
 			return
 		}
 		isListed[t] = true
-		if t.isInstalled {
+		if t.isInstalled() {
 			blocked = append(blocked, t)
 		}
 		if t.part != nil {

@@ -156,7 +156,7 @@ func (e *homeEngine) retryParkedReads(now txn.Time) {
 		if read.deadline == 0 {
 			read.deadline = now.Add(maxParkedTime)
 		}
-		if now < read.deadline && (e.isBehind(&read.request) || read.blocker != nil && !read.blocker.isFinished) {
+		if now < read.deadline && (e.isBehind(&read.request) || read.blocker != nil && !read.blocker.isFinished()) {
 			remaining = append(remaining, read)
 		} else {
 			read.wake()

@@ -34,7 +34,7 @@ type scheduler struct {
 	jobs []*Job
 	slotClient
 	evaluationGroups
-	// installingCount is the number of transactions that have isInstalling set.
+	// installingCount is the number of transactions for which isInstalling holds.
 	installingCount int
 	// installedSliceAt is when a home last installed a slice of writes, or 0.
 	installedSliceAt txn.Time
@@ -44,7 +44,7 @@ type scheduler struct {
 }
 
 func (e *scheduler) schedule(t *transaction) {
-	if t.isCommitted && !t.isScheduled && !t.isFinished {
+	if t.isRunnable() && !t.isScheduled {
 		t.isScheduled = true
 		e.ready = append(e.ready, t)
 	}
@@ -66,7 +66,7 @@ func (e *scheduler) runReady() error {
 
 // advanceTransaction runs the next step of a committed transaction.
 func (e *scheduler) advanceTransaction(t *transaction) error {
-	if t.isFinished || t.isSuspended || t.isConcluded {
+	if !t.isRunnable() || t.isSuspended() {
 		return nil
 	}
 	var err error
@@ -76,7 +76,7 @@ func (e *scheduler) advanceTransaction(t *transaction) error {
 	} else {
 		err = e.owner.gatherAndExecute(t)
 	}
-	if !t.isSuspended && t.nextStep == nil {
+	if !t.isSuspended() && !t.isConcluded() && t.nextStep == nil {
 		e.releaseSlot(t)
 	}
 	if t.holdsLargeInputs {
@@ -91,16 +91,18 @@ func (e *scheduler) postponeIfCheckpointOverdue(t *transaction) bool {
 		e.postpone(t)
 		return true
 	}
-	t.isPostponed = false
+	t.setPause(notPaused)
 	return false
 }
 
 // retire marks t as finished, and releases what it holds of e.
 func (e *scheduler) retire(t *transaction) {
-	t.isFinished, t.nextStep = true, nil
-	if t.isInstalling {
+	if t.isInstalling() {
 		e.installingCount--
 	}
+	// A heap may still hold a transaction that has not committed.
+	t.hasWaited, t.nextStep = t.hasWaited || !t.isCommitted(), nil
+	t.setPhase(phaseFinished)
 	e.releaseSlot(t)
 	if t.holdsLargeInputs {
 		e.largeInputs.removeHolder(t)

@@ -151,8 +151,8 @@ func (e *scheduler) acquireSlot(t *transaction, class slotClass) bool {
 		t.slot = class
 		return true
 	}
-	e.requestCount, t.isAwaitingSlot = e.requestCount+1, true
-	t.suspend()
+	e.requestCount++
+	t.suspend(pausedForSlot)
 	return false
 }
 
@@ -172,11 +172,12 @@ func (e *scheduler) claimGrantedSlots() {
 	}
 	for _, request := range e.slots.takeGranted(&e.slotClient) {
 		t := request.transaction
-		e.requestCount, t.slot, t.isAwaitingSlot = e.requestCount-1, request.class, false
-		if t.isFinished || t.isConcluded {
+		e.requestCount, t.slot = e.requestCount-1, request.class
+		t.setPause(notPaused)
+		if t.isConcluded() {
 			e.releaseSlot(t)
 		} else {
-			e.resume(t)
+			e.schedule(t)
 		}
 	}
 }

@@ -151,7 +151,7 @@ func (e *homeEngine) visitSpanWriters(t *transaction, visit func(spanWriters, sp
 func (e *homeEngine) installSpanWriter(t *transaction) { e.visitSpanWriters(t, spanWriters.addWriter) }
 
 func (e *homeEngine) removeSpanWriter(t *transaction) {
-	if t.isInstalled {
+	if t.isInstalled() {
 		e.visitSpanWriters(t, spanWriters.removeWriter)
 	}
 }

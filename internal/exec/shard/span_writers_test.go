@@ -28,7 +28,7 @@ func newSearchEngine() *homeEngine {
 
 func newSearchWriter(time int, spans ...txn.SpanAccess) *transaction {
 	writer := &transaction{}
-	writer.position, writer.record.Footprint.Spans, writer.isInstalled = txn.Position{Time: txn.Time(time)}, spans, true
+	writer.position, writer.record.Footprint.Spans, writer.phase = txn.Position{Time: txn.Time(time)}, spans, phaseInstalled
 	return writer
 }
 

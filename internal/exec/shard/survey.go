@@ -70,8 +70,8 @@ func (e *Engine) surveyDistributed() {
 			e.homesWithSlots |= t.record.Homes
 		}
 		switch {
-		case t.isConcluded:
-		case !t.isCommitted:
+		case t.isConcluded():
+		case !t.isCommitted():
 			e.lowestUndecided = txn.MinPosition(e.lowestUndecided, t.position)
 		default:
 			for home := range t.record.Homes.All() {
@@ -86,7 +86,7 @@ func (e *homeEngine) findLowestInstalled() txn.Position {
 	if e.installedLimiter.tryStartScan(e.now, &e.scheduler) {
 		e.lowestInstalled = e.frontier.GetLastPosition()
 		for t := range e.iteratePending {
-			if t.isInstalled {
+			if t.isInstalled() {
 				e.lowestInstalled = txn.MinPosition(e.lowestInstalled, t.position)
 			}
 		}

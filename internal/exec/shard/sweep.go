@@ -32,7 +32,8 @@ func (e *homeEngine) startSweep(committed *transaction, spanIndexes []int) {
 	}
 	header := txn.Header{ID: txn.ID{Origin: committed.record.ID.Origin}, Homes: e.localHomes, Buckets: footprint.CollectBuckets()}
 	t := &transaction{record: txn.Record{Header: header, Footprint: footprint}}
-	t.position, t.encoded, t.isInstalled = committed.position, t.record.Encode(), true
+	t.position, t.encoded = committed.position, t.record.Encode()
+	t.setPhase(phaseInstalled)
 	t.chargedBytes = e.estimatePendingBytes(len(t.encoded), 0)
 	e.pendingMemory.add(t, t.chargedBytes)
 	e.track(t)

@@ -112,7 +112,7 @@ func (e *scheduler) untrack(t *transaction) {
 }
 
 // mayBeListed reports whether a list of a scheduler or of another transaction may still hold t, which has finished.
-func (t *transaction) mayBeListed() bool { return !t.isCommitted || t.hasWaited || t.uncertified != 0 }
+func (t *transaction) mayBeListed() bool { return t.hasWaited || t.uncertified != 0 }
 
 // iteratePending yields the pending transactions, none of which may finish meanwhile.
 func (e *scheduler) iteratePending(yield func(*transaction) bool) {

@@ -27,22 +27,15 @@ type transactionState struct {
 	// chargedBytes is what it counts toward Limits.PendingBytes in its home.
 	chargedBytes int
 
-	// isInstalled is set once its home has its placeholders.
-	isInstalled                          bool
-	isCommitted, isScheduled, isFinished bool
-	// isValidated is set with isCommitted if the record has all its verdicts.
+	phase phase
+	pause pause
+	// isValidated is set from its commit if the record has all its verdicts.
 	isValidated bool
-	// hasWaited is set once the transaction has been among the waiters of another.
+	// isScheduled is set while it is in scheduler.ready, and holdsLargeInputs while it is in the largeInputLedger.
+	isScheduled, holdsLargeInputs bool
+	// hasWaited is set once a list of waiters may hold it beyond its end, so that it must not be reused.
 	hasWaited bool
-	// isPostponed is set while the transaction waits for memory.
-	isPostponed bool
-	// isSuspended is set while it waits for a slot, a Job or its next slice. isAwaitingSlot is set in the first case.
-	isSuspended, isAwaitingSlot bool
-	// isInstalling is set from the first slice of its writes.
-	isInstalling bool
-	// holdsLargeInputs is set while it is in the largeInputLedger.
-	holdsLargeInputs bool
-	slot             slotClass
+	slot      slotClass
 	// nextStep, if set, replaces gatherAndExecute once.
 	nextStep func() error
 	// waiters is the transactions to schedule when this one finishes.
@@ -123,7 +116,11 @@ func (t *transaction) allocateInputs() {
 // install adds t's placeholders. Later readers of those keys and spans wait for t.
 func (e *homeEngine) install(t *transaction) error {
 	e.pendingMemory.add(t, -t.chargedBytes)
-	t.isInstalled = true
+	if t.phase == phaseDirect {
+		t.setPhase(phaseCommitted)
+	} else {
+		t.setPhase(phaseInstalled)
+	}
 	e.pendingMemory.add(t, t.chargedBytes)
 	if !e.hasManyKeys(t) || t.hasCoveredAdd {
 		if err := e.addPlaceholders(t); err != nil {
@@ -163,5 +160,3 @@ func (e *homeEngine) addPlaceholders(t *transaction) error {
 	}
 	return nil
 }
-
-func (t *transaction) isInterrupted() bool { return t.isPostponed || t.isSuspended }

@@ -95,10 +95,13 @@ func (e *homeEngine) reportJobs() {
 	e.jobs = nil
 }
 
-func (t *transaction) suspend() { t.isSuspended, t.hasWaited = true, true }
+func (t *transaction) suspend(reason pause) {
+	t.setPause(reason)
+	t.hasWaited = true
+}
 
 func (e *scheduler) resume(t *transaction) {
-	t.isSuspended = false
+	t.setPause(notPaused)
 	e.schedule(t)
 }
 
@@ -116,14 +119,14 @@ func (e *scheduler) startJob(t *transaction, run, finish func(copied *transactio
 		}
 		return finish(copied)
 	}
-	t.suspend()
+	t.suspend(pausedForWork)
 	e.jobs = append(e.jobs, job)
 	e.statistics.JobCount++
 }
 
 // awaitSlice suspends t until the rows of missing have been loaded, and at least until the next turn.
 func (e *homeEngine) awaitSlice(t *transaction, missing []storage.KeyVersion) {
-	t.suspend()
+	t.suspend(pausedForWork)
 	e.statistics.SliceCount++
 	if len(missing) == 0 || e.LoadRows == nil {
 		e.yielded = append(e.yielded, t)

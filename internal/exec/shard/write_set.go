@@ -107,7 +107,7 @@ func (e *homeEngine) installInSlices(t *transaction, result evaluation) {
 	var installSlice func() error
 	installSlice = func() error {
 		t.nextStep = installSlice
-		if !t.isInstalling && !e.beginInstallation(t) {
+		if !t.isInstalling() && !e.beginInstallation(t, phaseWriting) {
 			return nil
 		}
 		before := e.measureUnsaved()
@@ -141,18 +141,18 @@ func (e *homeEngine) mayHaveLongTurns() bool {
 	return e.largeCount > 0 || e.installedSliceAt != 0 && !e.now.HasElapsed(e.installedSliceAt, bulkWriteSortDelay)
 }
 
-// beginInstallation reports whether t may install its first slice. Otherwise it postpones t until after a checkpoint.
-func (e *scheduler) beginInstallation(t *transaction) bool {
+// beginInstallation reports whether t may install its first slice, and has entered installing. Otherwise it postpones t until after a checkpoint.
+func (e *scheduler) beginInstallation(t *transaction, installing phase) bool {
 	if e.isSnapshotAwaited || e.owner.measureNodeUnsaved().total.byteCount >= e.UnsavedBytes {
 		e.postpone(t)
 		return false
 	}
-	e.markInstalling(t)
+	e.markInstalling(t, installing)
 	return true
 }
 
-func (e *scheduler) markInstalling(t *transaction) {
-	t.isInstalling = true
+func (e *scheduler) markInstalling(t *transaction, installing phase) {
+	t.setPhase(installing)
 	e.installingCount++
 }
 
