@@ -24,6 +24,11 @@ const (
 	maxCounterValue = 1<<63 - 1<<40
 )
 
+// EstimateLostDraws returns the number of values that a recovery skips in a counter with reservedCount used and remainingCount unused ones.
+func EstimateLostDraws(reservedCount, remainingCount int64) int64 {
+	return min(minLostDrawCount+reservedCount/lostDrawDivisor, remainingCount/lostDrawDivisor)
+}
+
 // NewLostDrawSkip returns the call that advances all counters of the gateway's region. A repetition with the same recoveryID has no effect.
 func NewLostDrawSkip(recoveryID int64) InternalCall {
 	return newIntegerCall("CALL domicile.skip_lost_draws($1)", recoveryID)
@@ -44,7 +49,7 @@ func skipLostDraws(c *eval.Context, arguments []value.Value) (value.Value, error
 		err := updateRegionCounter(c, sequence.CounterID, func(global Reservation, counter *regionCounter, _ *counterBacklog) {
 			reservedCount := max(counter.reservedCount, global.FindFloorIndex(sequence, c.Home, len(c.RegionNames)))
 			remainingCount := global.CountValues(sequence, c.Home, len(c.RegionNames), func(int64) bool { return true }) - reservedCount
-			if skippedCount := min(minLostDrawCount+reservedCount/lostDrawDivisor, remainingCount/lostDrawDivisor); skippedCount > 0 {
+			if skippedCount := EstimateLostDraws(reservedCount, remainingCount); skippedCount > 0 {
 				counter.reservedCount = reservedCount + skippedCount
 			}
 		})

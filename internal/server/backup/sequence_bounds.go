@@ -301,6 +301,28 @@ func (r *boundReader) addResetBounds(sequence *catalog.Sequence, entry *catalog.
 		}
 		if !newer.leavesValues(other, newer.getReset(other)) {
 			r.addKeyColumns(sequence, other)
+		} else if r.isRecovery {
+			r.addForeignDrawBounds(sequence, other, &newer)
+		}
+	}
+}
+
+// addForeignDrawBounds advances sequence past the values that other regions may have drawn from the lost reset of other, a sequence of
+// newer, if the surviving counter gives any of those to this region. Only their own chains have the numbers, so it estimates them.
+func (r *boundReader) addForeignDrawBounds(sequence, other *catalog.Sequence, newer *sequenceState) {
+	reset := newer.getReset(other)
+	for region := range txn.Home(newer.regionCount) {
+		firstIndex := reset.FindFloorIndex(other, region, newer.regionCount)
+		remainingCount := reset.CountValues(other, region, newer.regionCount, func(int64) bool { return true }) - firstIndex
+		drawCount := sql.EstimateLostDraws(0, remainingCount)
+		if region == newer.region || drawCount <= 0 {
+			continue
+		}
+		first, _ := other.FindValue(region, newer.regionCount, reset.Base, reset.SkippedCount, firstIndex)
+		last, _ := other.FindValue(region, newer.regionCount, reset.Base, reset.SkippedCount, firstIndex+drawCount-1)
+		precedingCount := r.target.countValues(sequence, func(drawn int64) bool { return drawn != first && (drawn < first) == (sequence.Increment > 0) })
+		if r.target.countSkippedValues(sequence, []SequenceBound{{CounterID: sequence.CounterID, Home: txn.Global, Last: last}}) > precedingCount {
+			r.addBound(sequence, last, txn.Global)
 		}
 	}
 }

@@ -21,27 +21,6 @@ func recoverAfterFailedRestart(c *cluster) string {
 	return ""
 }
 
-func recoverAfterLostRestartOfAnotherRegion(c *cluster) string {
-	c.openSession("eu-c").runSQL("CREATE SEQUENCE numbers; CREATE TABLE tickets (id int)")
-	c.runCommand("backup", "--name", "week", "--continuous")
-	c.waitForCheckpoints("eu-c")
-	c.waitForCheckpoints("us-c")
-	c.applyToNodes(c.Kill, "eu-c", "us-c")
-	us := c.openSession("us-a")
-	c.waitUntil("the sequence is restarted", func() bool {
-		_, err := us.trySQL("ALTER SEQUENCE numbers RESTART 1000001")
-		return err == nil
-	})
-	lostValue := us.runSQL("SELECT nextval('numbers')")
-	c.waitForIncrements(us, "us")
-	c.applyToNodes(c.Kill, "eu", "us")
-	c.recoverRegionsFromLastZone("eu", "us")
-	if c.openSession("eu").runSQL("SELECT nextval('numbers')") == lostValue {
-		return "the sequence repeats a value"
-	}
-	return ""
-}
-
 // waitForIncrements writes to the table tickets until the continuous backup "week" of region has the earlier commits of s.
 func (c *cluster) waitForIncrements(s session, region string) {
 	countFiles := func() (fileCount int) {
