@@ -54,6 +54,11 @@ func wrapCopyRow(node *pg_query.Node, insert code) code {
 
 func (x *execution) finishCopy() error {
 	checks := x.Copy.PostponedChecks
+	if x.Copy.Snapshot != nil {
+		store := x.Store
+		defer func() { x.Store, x.StatementSnapshot = store, nil }()
+		x.UseSnapshot(x.Copy.Snapshot)
+	}
 	x.Copy = eval.Copy{}
 	for _, check := range checks {
 		if err := check.Run(&x.Context); sqlerr.HasCode(err, sqlerr.ForeignKeyViolation) {

@@ -34,6 +34,9 @@ func TestScripts(t *testing.T) { runScripts(t, "testdata/*.txt", clusterversion.
 // those of release a83b7af, and must never change.
 func TestVersion4Scripts(t *testing.T) { runScripts(t, "testdata/version4/*.txt", 4) }
 
+// TestVersion5Scripts is TestVersion4Scripts for cluster version 5, that of release 2bd654c9.
+func TestVersion5Scripts(t *testing.T) { runScripts(t, "testdata/version5/*.txt", 5) }
+
 func runScripts(t *testing.T, pattern string, version clusterversion.Version) {
 	paths, err := filepath.Glob(pattern)
 	require.NoError(t, err)

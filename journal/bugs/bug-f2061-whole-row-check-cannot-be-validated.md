@@ -2,7 +2,6 @@
 
 - **Status:** Open. No fix was attempted. `a83b7af` has it too.
 - **Found by** a tester of the fixes to the salvage.
-- **Symptom:** `CREATE TABLE` accepts `CHECK (trips IS NOT NULL)`, and writes enforce it. Adding or validating it, and renaming its table, get 42703. So a salvage leaves it `NOT VALID`.
-  In one run, such a check was also accepted on a table with a personal column. An erasure succeeded, and left a row that violates it.
-- **Cause:** `compileRowExpression` resolves every name as a column, and `listUsedColumns` ignores a whole row.
+- **Symptom:** `CREATE TABLE` accepts `CHECK (trips IS NOT NULL)`, and writes enforce it. Adding or validating it gets 42703. So a salvage leaves it `NOT VALID`.
+- **Cause:** `compileRowExpression` resolves every name as a column.
 - **Test:** The expected failure `F2061`.

@@ -37,6 +37,7 @@ func (e *execution) alterTable(statement *pg_query.AlterTableStmt) error {
 			return t.NewUnfilledError("dropping a column or changing its type")
 		}
 		b := &tableBuilder{execution: e, table: t.Clone(), tokens: tokens, constraints: map[pg_query.ConstrType][]constraint{}}
+		b.expandStoredCheckStars()
 		apply := func() error {
 			if err := b.applyCommand(statement.Cmds[i].GetAlterTableCmd(), starts[i]); err != nil {
 				return err

@@ -54,7 +54,7 @@ func (b *tableBuilder) appendColumn(definition *pg_query.ColumnDef, ifNotExists 
 		ordinal--
 	}
 	column := &t.Columns[ordinal]
-	if err := plan.ValidateTable(b.Catalog, t, b.ctx.ProgramVersion); err != nil {
+	if err := cmp.Or(b.refuseCheckedPersonalColumn(column), plan.ValidateTable(b.Catalog, t, b.ctx.ProgramVersion)); err != nil {
 		return err
 	}
 	if column.Type.IsPersonal || column.Type.Kind == value.Region {

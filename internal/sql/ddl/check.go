@@ -28,7 +28,10 @@ func (b *tableBuilder) addChecks() error {
 		name, err := b.chooseConstraintName(definition.Conname, columns, "check")
 		nameError = cmp.Or(nameError, err)
 		expression := b.extractExpression(definition.Location, int32(len(b.Text)), '(')
-		if b.ctx.ClusterVersion >= 5 && !t.HasPersonalColumn() { // a check cannot name a personal column
+		if b.ctx.ClusterVersion >= 6 {
+			expression = b.expandCheckStars(expression)
+			usedColumns = append(usedColumns, b.listReadColumns(parseStoredExpression(expression).tree)...)
+		} else if b.ctx.ClusterVersion >= 5 && !t.HasPersonalColumn() {
 			expression = expandRowStars(expression, t, map[string]string{t.Name: ""})
 		}
 		t.Checks = append(t.Checks, catalog.Check{
@@ -42,11 +45,15 @@ func (b *tableBuilder) addChecks() error {
 	}
 	for _, name := range usedColumns {
 		if t.Columns[t.FindColumn(name)].Type.IsPersonal {
-			return sqlerr.NewUnsupported(`a CHECK constraint on the personal column "%s"`, name).
-				WithDetail("It could block an erasure, and updates of the row from other regions.")
+			return newPersonalCheckError(name)
 		}
 	}
 	return nil
+}
+
+func newPersonalCheckError(column string) error {
+	return sqlerr.NewUnsupported(`a CHECK constraint on the personal column "%s"`, column).
+		WithDetail("It could block an erasure, and updates of the row from other regions.")
 }
 
 // listUsedColumns returns the distinct columns that expression refers to, in table order.

@@ -148,12 +148,16 @@ func (e *execution) listSharedOrdinals(t *catalog.Table, text, clauseNoun string
 func hasWholeRowReference(t *catalog.Table, expression *pg_query.Node) (hasReference bool) {
 	parser.Walk(expression, func(message proto.Message) bool {
 		if reference, isColumn := message.(*pg_query.ColumnRef); isColumn {
-			last := reference.Fields[len(reference.Fields)-1]
-			hasReference = hasReference || last.GetAStar() != nil || last.GetString_().GetSval() == t.Name && t.FindColumn(t.Name) < 0
+			hasReference = hasReference || isWholeRowReference(t, reference)
 		}
 		return true
 	})
 	return hasReference
+}
+
+func isWholeRowReference(t *catalog.Table, reference *pg_query.ColumnRef) bool {
+	last := reference.Fields[len(reference.Fields)-1]
+	return last.GetAStar() != nil || last.GetString_().GetSval() == t.Name && t.FindColumn(t.Name) < 0
 }
 
 // normalizeOperatorClass removes the operator class of key if it is the default one of kind.

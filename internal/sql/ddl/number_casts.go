@@ -33,8 +33,10 @@ func (b *tableBuilder) keepNumberCasts(text, timeZone string) (string, error) {
 		}
 	}
 	oldCoercions, newCoercions := plan.ListNumberCoercions(b.Catalog, original, root, timeZone), plan.ListNumberCoercions(b.Catalog, b.table, root, timeZone)
-	for _, literal := range b.listExactlyComparedLiterals(root) {
-		delete(oldCoercions, literal)
+	if b.ctx.ClusterVersion < 6 {
+		for _, literal := range b.listExactlyComparedLiterals(root) {
+			delete(oldCoercions, literal)
+		}
 	}
 	isChanged := false
 	for operand, old := range oldCoercions {
@@ -56,7 +58,7 @@ func (b *tableBuilder) keepNumberCasts(text, timeZone string) (string, error) {
 }
 
 // listExactlyComparedLiterals returns the small integer literals that root compares with an integer column. The result is the same
-// in every numeric type, and a cast would keep an update from being a bounded add, and a query from using a partial index.
+// in every numeric type, but not after a further conversion of the column.
 func (b *tableBuilder) listExactlyComparedLiterals(root *pg_query.Node) (literals []*pg_query.Node) {
 	isIntegerColumn := func(node *pg_query.Node) bool {
 		names := b.listUsedColumns(node)

@@ -63,6 +63,9 @@ func (e *execution) renameRelation(statement *pg_query.RenameStmt) error {
 	if e.change.PutTable(b.table); b.table.Name != name {
 		return b.renameConstraint(name, newName)
 	}
+	if b.expandStoredCheckStars(); e.ctx.ClusterVersion >= 6 {
+		b.renameWholeRows(newName)
+	}
 	b.table.Name = newName
 	return b.rewriteChecks("", "")
 }
@@ -103,6 +106,7 @@ func (b *tableBuilder) renameColumn(name, newName string) error {
 	if t.FindColumn(newName) >= 0 {
 		return sqlerr.New(sqlerr.DuplicateColumn, `column "%s" of relation "%s" already exists`, newName, t.Name)
 	}
+	b.expandStoredCheckStars()
 	t.Columns[ordinal].Name = newName
 	b.renameTriggerColumn(t, name, newName)
 	return b.rewriteChecks(name, newName)
@@ -127,7 +131,7 @@ func (b *tableBuilder) rewriteChecks(name, newName string) error {
 		}
 		references := map[int32][]string{}
 		parser.Walk(node, func(message proto.Message) bool {
-			if reference, isColumn := message.(*pg_query.ColumnRef); isColumn {
+			if reference, isColumn := message.(*pg_query.ColumnRef); isColumn && (b.ctx.ClusterVersion < 6 || !isWholeRowReference(b.table, reference) || reference.Fields[0].GetString_().GetSval() == name && len(reference.Fields) == 1) {
 				references[reference.Location-int32(len(expressionPrefix))] = getStrings(reference.Fields)
 			}
 			return true

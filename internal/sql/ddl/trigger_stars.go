@@ -22,7 +22,7 @@ func expandRowStars(condition string, t *catalog.Table, columnPrefixes map[strin
 		if constructor, isRow := message.(*pg_query.RowExpr); isRow {
 			for _, field := range constructor.Args {
 				if record := findExpandedRecord(field); record != nil {
-					records[record.Location-int32(len(expressionPrefix))] = record.Fields[0].GetString_().GetSval()
+					records[record.Location-int32(len(expressionPrefix))] = formatRecordName(record)
 				}
 			}
 		}
@@ -41,16 +41,21 @@ func expandRowStars(condition string, t *catalog.Table, columnPrefixes map[strin
 	return condition
 }
 
-// findExpandedRecord returns the reference in field if that has the form name.* or (name).*, and else nil.
+// findExpandedRecord returns the reference in field if that has the form name.* or (name).*, and else nil. The name may have a schema.
 func findExpandedRecord(field *pg_query.Node) *pg_query.ColumnRef {
 	reference, selection := field.GetColumnRef(), field.GetAIndirection()
 	if selection != nil {
 		reference = selection.Arg.GetColumnRef()
 	}
-	if names := slices.Concat(reference.GetFields(), selection.GetIndirection()); reference == nil || len(names) != 2 || names[1].GetAStar() == nil {
+	if names := slices.Concat(reference.GetFields(), selection.GetIndirection()); reference == nil || len(names) < 2 || names[len(names)-1].GetAStar() == nil {
 		return nil
 	}
 	return reference
+}
+
+// formatRecordName returns the parts of reference that precede its *, joined by a zero byte, which no name has.
+func formatRecordName(reference *pg_query.ColumnRef) string {
+	return strings.TrimSuffix(strings.Join(getStrings(reference.Fields), "\x00"), "\x00")
 }
 
 // findFieldTokens returns the range of such a field, with its parentheses. index is that of its name.

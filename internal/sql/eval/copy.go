@@ -7,6 +7,8 @@ type Copy struct {
 	RowCount  int
 	// PostponedChecks holds the foreign keys that a later row may still satisfy.
 	PostponedChecks []PostponedCheck
+	// Snapshot has the rows from before its first row. It is nil if no row has needed one.
+	Snapshot *Snapshot
 }
 
 // PostponedCheck is a constraint of the row of a COPY with RowNumber, which counts from 1.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -132,6 +133,9 @@ func (b *compiler) collectTerms(a *boundedAdd, sum *columnSum, e *expr) bool {
 func (b *compiler) collectThresholds(a *boundedAdd, list []threshold, conjuncts []*expr, r *relation, checkIndex int) ([]threshold, bool) {
 	for _, conjunct := range conjuncts {
 		k := extractConstraint(conjunct, r, []*relation{r})
+		if k != nil && k.isRounded && b.scope.ClusterVersion >= 6 {
+			k.narrowOperand()
+		}
 		if k == nil || !k.isSingleValue() || k.isRounded || conjunct.isPersonal() || !r.columns[k.ordinal].Type.Kind.IsInteger() {
 			return nil, false
 		}
@@ -146,6 +150,16 @@ func (b *compiler) collectThresholds(a *boundedAdd, list []threshold, conjuncts 
 		}
 	}
 	return list, true
+}
+
+// narrowOperand makes the operand of k an integer if it is a numeric constant without a fraction, as in the check of a converted column.
+func (k *constraint) narrowOperand() {
+	if !k.isSingleValue() || k.operands[0].op != opConstant || k.operands[0].isNullConstant() {
+		return
+	}
+	if integer, err := strconv.ParseInt(k.operands[0].constant.FormatText(nil), 10, 64); err == nil {
+		k.operands, k.isRounded = []*expr{newConstant(value.NewInt(integer), value.NewType(value.Int8))}, false
+	}
 }
 
 // addCall is the state of one execution of a boundedAdd. It is pooled, because all of it escapes

@@ -5,7 +5,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
-	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -56,10 +56,10 @@ func (k *cache) clear(c *eval.Context) {
 type frameLayout struct {
 	registerCount int
 	cacheCount    int
-	// snapshotRelations is snapshot.relations, and is empty if there is no snapshot.
-	snapshotRelations []txn.RelationID
-	snapshotFlags     kv.Flags
-	resolvesPersonal  bool
+	// snapshotTables is empty if there is no snapshot.
+	snapshotTables   []*catalog.Table
+	snapshotFlags    kv.Flags
+	resolvesPersonal bool
 	// writesOrLocks means that the statement itself, and not only a routine, writes or locks rows.
 	writesOrLocks     bool
 	needsCursorGuard  bool
@@ -75,12 +75,7 @@ func (b *compiler) getLayout() frameLayout {
 		layout.needsCursorGuard = b.hasCursors && b.writes.target != nil && len(b.scanned) > 0
 		return layout
 	}
-	for _, definition := range slices.Concat(b.scanned, b.summary.RoutineReads.Stable) {
-		layout.snapshotRelations = append(layout.snapshotRelations, definition.ID)
-		for _, index := range definition.Indexes {
-			layout.snapshotRelations = append(layout.snapshotRelations, index.ID)
-		}
-	}
+	layout.snapshotTables = slices.Concat(b.scanned, b.summary.RoutineReads.Stable)
 	if b.summary.UsesPersonal {
 		layout.snapshotFlags = kv.WithPersonal
 	}
@@ -99,22 +94,32 @@ func (l *frameLayout) enter(c *eval.Context) (eval.Frame, error) {
 		}
 	}
 	c.Row, c.Statement = c.PushValues(l.registerCount), nil
-	if l.cacheCount > 0 || len(l.snapshotRelations) > 0 || l.skipsModifiedRows {
+	if l.cacheCount > 0 || len(l.snapshotTables) > 0 || l.skipsModifiedRows {
 		state := &statementState{caches: make([]cache, l.cacheCount), outerStore: c.Store, outerSnapshot: c.StatementSnapshot}
 		state.outerModifications, state.modificationCount = c.Modifications, c.Modifications.CountEntries()
 		if l.skipsModifiedRows && c.Modifications == nil {
 			c.Modifications = eval.NewModificationLog()
 		}
 		// A statement of a STABLE routine keeps the snapshot of the statement that called it.
-		if len(l.snapshotRelations) > 0 && c.StatementSnapshot == nil {
-			s := &snapshot{Store: c.Store, relations: l.snapshotRelations, flags: l.snapshotFlags}
-			c.Store, c.StatementSnapshot = s, snapshotReader{s}
+		if len(l.snapshotTables) > 0 && c.StatementSnapshot == nil {
+			c.UseSnapshot(l.selectSnapshot(c))
 		} else if l.needsCursorGuard {
 			c.Store = &cursorGuard{c.Store, state.caches}
 		}
 		c.Statement = state
 	}
 	return outer, nil
+}
+
+// selectSnapshot returns a new snapshot, except that all rows of a COPY share one.
+func (l *frameLayout) selectSnapshot(c *eval.Context) *eval.Snapshot {
+	if !c.Copy.IsRunning || c.ClusterVersion < 6 {
+		return eval.NewSnapshot(l.snapshotTables, l.snapshotFlags)
+	}
+	if c.Copy.Snapshot == nil {
+		c.Copy.Snapshot = eval.NewSnapshot(l.snapshotTables, l.snapshotFlags)
+	}
+	return c.Copy.Snapshot
 }
 
 func (l *frameLayout) leave(c *eval.Context, outer eval.Frame) {

@@ -285,7 +285,7 @@ func compileExpression(scope *Scope, bind func(*compiler) *expr) (*Expression, e
 		return func() *Expression {
 			evaluate := countDepth(b.generate(e), b.getPlanDepth())
 			compiled, layout := &Expression{Summary: b.summary, Type: e.typ, Evaluate: evaluate}, b.getLayout()
-			if layout.registerCount == 0 && layout.cacheCount == 0 && len(layout.snapshotRelations) == 0 {
+			if layout.registerCount == 0 && layout.cacheCount == 0 && len(layout.snapshotTables) == 0 {
 				return compiled
 			}
 			compiled.Evaluate = func(c *eval.Context) (value.Value, error) {

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -35,7 +37,11 @@ func (b *compiler) bindTriggers(target *writeTarget, event catalog.TriggerEvents
 	target.table.AttachTriggers(event, func(owner *catalog.Table, definition *catalog.Trigger, event catalog.TriggerEvents) table.Trigger {
 		trigger := abortOnError(b.scope.ResolveTrigger(owner, definition))
 		isOfTarget := owner == target.table.Definition
-		firesOnSnapshot := isOfTarget && trigger.IsStable && b.scope.ClusterVersion >= 5
+		usesSnapshot := isOfTarget || b.scope.ClusterVersion >= 6
+		firesOnSnapshot := usesSnapshot && trigger.IsStable && b.scope.ClusterVersion >= 5
+		if firesOnSnapshot && !definition.IsBefore && len(trigger.Reads.Stable) > 0 && b.scope.ClusterVersion >= 6 {
+			b.needsSnapshot = true // a foreign key action or another trigger may write those tables first
+		}
 		if isOfTarget && trigger.Matches != nil {
 			b.recordCall(&trigger.Condition)
 		}
@@ -59,8 +65,16 @@ func (b *compiler) bindTriggers(target *writeTarget, event catalog.TriggerEvents
 			x.addHome("any that trigger " + definition.Name + " uses")
 			x.dependencies = append(x.dependencies, "whatever trigger "+definition.Name+" reads")
 		}
+		var snapshotTables []*catalog.Table
+		if b.scope.ClusterVersion >= 6 {
+			snapshotTables = trigger.Condition.Reads.Stable
+			if firesOnSnapshot && definition.IsBefore {
+				snapshotTables = slices.Concat(snapshotTables, trigger.Reads.Stable)
+			}
+		}
 		return table.Trigger{
-			Fire: trigger.Fire, Matches: trigger.Matches, MatchesOnSnapshot: isOfTarget, FiresOnSnapshot: firesOnSnapshot,
+			Fire: trigger.Fire, Matches: trigger.Matches, MatchesOnSnapshot: usesSnapshot, FiresOnSnapshot: firesOnSnapshot,
+			SnapshotTables: snapshotTables, SnapshotNeedsPersonal: trigger.Effects.UsesPersonal || trigger.Condition.Effects.UsesPersonal,
 			NeedsPersonal: needsPersonal, PersonalOrdinals: trigger.PersonalOrdinals,
 		}
 	})

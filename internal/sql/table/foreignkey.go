@@ -278,6 +278,11 @@ func (w *Writer) applyAction(check pendingCheck) error {
 		return err
 	}
 	f := check.key
+	if snapshot := f.child.newActionSnapshot(); snapshot != nil {
+		store, outerSnapshot := w.ctx.Store, w.ctx.StatementSnapshot
+		defer func() { w.ctx.Store, w.ctx.StatementSnapshot = store, outerSnapshot }()
+		w.ctx.UseSnapshot(snapshot)
+	}
 	if check.action == catalog.SetNull || check.nextKeyValues != nil {
 		err = w.updateChildren(check, children)
 	} else {

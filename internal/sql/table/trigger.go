@@ -21,6 +21,9 @@ type Trigger struct {
 	Matches TriggerFunc
 	// MatchesOnSnapshot and FiresOnSnapshot give the STABLE functions in Matches and Fire the rows from the start of the statement.
 	MatchesOnSnapshot, FiresOnSnapshot bool
+	// SnapshotTables lists what those functions read while a foreign key action changes rows, and so not what an AFTER trigger reads.
+	SnapshotTables        []*catalog.Table
+	SnapshotNeedsPersonal bool
 	// NeedsPersonal means that the personal values of the old row must be available.
 	NeedsPersonal bool
 	// PersonalOrdinals lists the personal columns that it reads of old or next.
@@ -77,6 +80,21 @@ func (t *Table) selectTriggers(event catalog.TriggerEvents, isBefore bool, assig
 		}
 	}
 	return selected
+}
+
+// newActionSnapshot returns the snapshot of a foreign key action on t, which is a statement of its own, or nil if no trigger needs one.
+func (t *Table) newActionSnapshot() *eval.Snapshot {
+	var tables []*catalog.Table
+	var flags kv.Flags
+	for _, trigger := range slices.Concat(t.triggers[catalog.UpdateEvent], t.triggers[catalog.DeleteEvent]) {
+		if tables = append(tables, trigger.SnapshotTables...); trigger.SnapshotNeedsPersonal {
+			flags = kv.WithPersonal
+		}
+	}
+	if tables == nil {
+		return nil
+	}
+	return eval.NewSnapshot(tables, flags)
 }
 
 // callTrigger runs function, which is part of a trigger. Its statements are not rows of the COPY that fired it.

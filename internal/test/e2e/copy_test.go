@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -45,6 +46,21 @@ func TestCopyMatchesItsStatement(t *testing.T) {
 		c.query("CREATE TABLE calls (duration interval minute, pauses interval minute[])")
 		require.NoError(t, c.copyRows("calls", strings.NewReader("90,{2}\n")))
 		c.requireRows("01:30:00|{00:02:00}", "SELECT * FROM calls")
+	})
+
+	t.Run("STABLE triggers see no row of their COPY", func(t *testing.T) {
+		c := connect(t, cluster, "eu")
+		c.query(`CREATE TABLE seats (id int PRIMARY KEY, earlier_count bigint); INSERT INTO seats VALUES (0, 1);
+			CREATE FUNCTION count_seats() RETURNS trigger STABLE LANGUAGE plpgsql AS $$ BEGIN
+				NEW.earlier_count := (SELECT count(*) FROM seats WHERE id IN (0, NEW.id - 1, NEW.id));
+				IF TG_WHEN = 'AFTER' AND NEW.earlier_count > 1 THEN RAISE 'row % sees its COPY', NEW.id; END IF;
+				RETURN NEW;
+			END $$;
+			CREATE TRIGGER before_row BEFORE INSERT ON seats FOR EACH ROW EXECUTE FUNCTION count_seats();
+			CREATE TRIGGER after_row AFTER INSERT ON seats FOR EACH ROW EXECUTE FUNCTION count_seats()`)
+		require.NoError(t, c.copyRows("seats (id)", strings.NewReader("-3\n-2\n-1\n")))
+		require.NoError(t, c.copyRows("seats (id)", formatCopyRows(strconv.Itoa)))
+		c.requireRows(fmt.Sprintf("1|%d", longCopyRowCount+4), "SELECT earlier_count, count(*) FROM seats GROUP BY 1")
 	})
 
 	t.Run("AFTER triggers follow the last row, and the tag omits the rows that a trigger skips", func(t *testing.T) {

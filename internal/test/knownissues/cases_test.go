@@ -6,14 +6,11 @@ var testCases = []testCase{
 	{"F1981", eraseFormerOwnerOfPartlyReplacedRow, oneRegion, deterministic, `^the backup has lost a live value$`},
 	{"F1962", eraseKeyThatVersion2Reused, version2Region, deterministic, `^the backup has lost the value of an earlier holder$`},
 	{"F427", recoverAfterManyLostDraws, oneRegion, deterministic, `^the sequence repeats a value$`},
-	{"F2140", recoverAfterLostRestartOfAnotherRegion, twoRegions, race, `^the sequence repeats a value$`},
 	{"F1605", salvageRegionThatMissedSetval, threeRegions, deterministic, `^the sequence would draw`},
 	{"F1487", salvageOrphanOfTableWithTwoLinks, oneRegion, deterministic, `^the row is an orphan$`},
 	{"F1993", updateKeysDuringCopy, oneRegion, deterministic, `^the consumer has \d+ rows too many$`},
 	{"F1943", dumpWithQueuedCall, oneRegion, deterministic, `^the dump lacks the call$`},
 	{"F938", copyRowThatVersion3Validated, oneRegion, deterministic, `^23514`},
-	{"F2101", addColumnUnderCheckWithStar, nil, deterministic, `^23514`},
-	{"F2106", convertCheckedColumnTwice, nil, deterministic, `^the check accepts a row that PostgreSQL refuses$`},
 
 	// Residency and erasure.
 	{"F942", eraseAfterDeclarationWithUnknownOwner, oneRegion, deterministic, `^the erasure of a rider without cards is not acknowledged`},

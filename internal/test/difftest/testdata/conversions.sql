@@ -131,3 +131,11 @@ CREATE TABLE splits (id int PRIMARY KEY, total numeric, parts numeric CHECK (tot
 ALTER TABLE splits ALTER total TYPE int, ALTER parts TYPE int, ALTER low TYPE numeric, ALTER high TYPE numeric, ALTER amount TYPE float8
 ! INSERT INTO splits (id, total, parts) VALUES (1, 1, 2)
 INSERT INTO splits (id, low, high, amount) VALUES (2, 1, 1.00000000000000000001, 1.0000000000000002)
+
+-- A comparison with a small integer stays numeric through two conversions.
+CREATE TABLE factors (id int PRIMARY KEY, x numeric CHECK (x > 1)); INSERT INTO factors VALUES (1, 3)
+ALTER TABLE factors ALTER x TYPE int
+UPDATE factors SET x = x - 1 WHERE id = 1
+! UPDATE factors SET x = x - 1 WHERE id = 1
+ALTER TABLE factors ALTER x TYPE float8
+! INSERT INTO factors VALUES (2, 1.0000000000000002)

@@ -126,3 +126,12 @@ ALTER TABLE starred_checks RENAME a TO e
 ALTER TABLE starred_checks RENAME TO renamed_starred_checks
 ALTER TABLE renamed_starred_checks DROP c
 SELECT conname::text FROM pg_constraint WHERE conname LIKE 'starred%'
+CREATE TABLE qualified_checks (a int, CHECK (row(public.qualified_checks.*) IS NOT NULL), CHECK (qualified_checks::text <> '(5,)'), CHECK (to_jsonb(qualified_checks.*) ->> 'a' <> '6'))
+ALTER TABLE qualified_checks ADD b int
+ALTER TABLE qualified_checks RENAME TO b
+ALTER TABLE b RENAME TO renamed_qualified_checks
+ALTER TABLE renamed_qualified_checks RENAME b TO c
+INSERT INTO renamed_qualified_checks VALUES (1, NULL)
+! INSERT INTO renamed_qualified_checks VALUES (NULL, 1)
+! INSERT INTO renamed_qualified_checks VALUES (5, NULL)
+! INSERT INTO renamed_qualified_checks VALUES (6, 1)

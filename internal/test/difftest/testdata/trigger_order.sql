@@ -74,3 +74,18 @@ CREATE UNIQUE INDEX ON ord_codes (id, label) WHERE is_active
 ! INSERT INTO ord_codes VALUES (1, true, 'old') ON CONFLICT (id, label) WHERE is_active DO UPDATE SET label = 'new'
 INSERT INTO ord_codes VALUES (2, true, 'old') ON CONFLICT (id, label) WHERE is_active DO UPDATE SET label = 'new'
 TABLE ord_codes
+
+-- A foreign key action is a statement of its own for STABLE BEFORE triggers and WHEN clauses, but its AFTER triggers belong to the outer one.
+CREATE TABLE ord_carts (id int PRIMARY KEY); CREATE TABLE ord_cart_items (id int PRIMARY KEY, cart_id int REFERENCES ord_carts ON DELETE CASCADE ON UPDATE CASCADE, seen bigint); CREATE TABLE ord_cart_notes (id int PRIMARY KEY)
+CREATE FUNCTION ord_count_old() RETURNS trigger STABLE LANGUAGE plpgsql AS $$ BEGIN NEW.seen := (SELECT count(*) FROM ord_cart_items WHERE cart_id = OLD.cart_id) * 10 + (SELECT count(*) FROM ord_carts WHERE id = NEW.cart_id); RETURN NEW; END $$
+CREATE FUNCTION ord_require_old() RETURNS trigger STABLE LANGUAGE plpgsql AS $$ BEGIN IF NOT EXISTS (SELECT FROM ord_cart_items WHERE id = OLD.id) THEN RAISE 'gone'; END IF; RETURN NULL; END $$
+CREATE TRIGGER count_old BEFORE UPDATE ON ord_cart_items FOR EACH ROW EXECUTE FUNCTION ord_count_old(); CREATE TRIGGER require_old AFTER DELETE ON ord_cart_items FOR EACH ROW EXECUTE FUNCTION ord_require_old()
+INSERT INTO ord_carts VALUES (1), (2); INSERT INTO ord_cart_items VALUES (1, 1), (2, 1), (3, 1), (4, 2)
+UPDATE ord_carts SET id = id + 10
+SELECT * FROM ord_cart_items ORDER BY id
+DELETE FROM ord_carts
+-- A STABLE AFTER trigger does not see the writes of another trigger of its statement.
+CREATE FUNCTION ord_write_note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO ord_cart_notes VALUES (NEW.id); RETURN NULL; END $$
+CREATE FUNCTION ord_refuse_note() RETURNS trigger STABLE LANGUAGE plpgsql AS $$ BEGIN IF EXISTS (SELECT FROM ord_cart_notes) THEN RAISE 'visible'; END IF; RETURN NULL; END $$
+CREATE TRIGGER a AFTER INSERT ON ord_carts FOR EACH ROW EXECUTE FUNCTION ord_write_note(); CREATE TRIGGER b AFTER INSERT ON ord_carts FOR EACH ROW EXECUTE FUNCTION ord_refuse_note()
+INSERT INTO ord_carts VALUES (1), (2)

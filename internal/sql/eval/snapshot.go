@@ -1,4 +1,4 @@
-package plan
+package eval
 
 import (
 	"bytes"
@@ -9,12 +9,13 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
-// snapshot is a kv.Store that remembers what each write replaced, so that a statement can read the
+// Snapshot is a kv.Store that remembers what each write replaced, so that a statement can read the
 // state at its start while it, or a routine that it calls, writes. Most statements finish reading
 // before they write, and use none.
-type snapshot struct {
+type Snapshot struct {
 	kv.Store
 	// relations lists the tables and indexes that the statement reads. Writes to others pass through,
 	// so a bounded add on them does not become a read.
@@ -24,7 +25,25 @@ type snapshot struct {
 	originals btree.Map[string, row.Row]
 }
 
-func (s *snapshot) saveOriginal(key txn.Key) error {
+// NewSnapshot returns a Snapshot for reads of tables with flags.
+func NewSnapshot(tables []*catalog.Table, flags kv.Flags) *Snapshot {
+	s := &Snapshot{flags: flags}
+	for _, definition := range tables {
+		s.relations = append(s.relations, definition.ID)
+		for _, index := range definition.Indexes {
+			s.relations = append(s.relations, index.ID)
+		}
+	}
+	return s
+}
+
+// UseSnapshot passes the writes of c through s, and makes s the StatementSnapshot. The caller restores that and the Store.
+func (c *Context) UseSnapshot(s *Snapshot) {
+	s.Store = c.Store
+	c.Store, c.StatementSnapshot = s, snapshotReader{s}
+}
+
+func (s *Snapshot) saveOriginal(key txn.Key) error {
 	if !slices.Contains(s.relations, key.GetRelation()) {
 		return nil
 	}
@@ -39,7 +58,7 @@ func (s *snapshot) saveOriginal(key txn.Key) error {
 }
 
 // Put implements kv.Store.
-func (s *snapshot) Put(key txn.Key, value row.Row) error {
+func (s *Snapshot) Put(key txn.Key, value row.Row) error {
 	if err := s.saveOriginal(key); err != nil {
 		return err
 	}
@@ -47,7 +66,7 @@ func (s *snapshot) Put(key txn.Key, value row.Row) error {
 }
 
 // Add implements kv.Store.
-func (s *snapshot) Add(key txn.Key, deltas []row.Delta, decide func(low, high row.Row) (kv.Decision, error)) error {
+func (s *Snapshot) Add(key txn.Key, deltas []row.Delta, decide func(low, high row.Row) (kv.Decision, error)) error {
 	if err := s.saveOriginal(key); err != nil {
 		return err
 	}
@@ -55,13 +74,13 @@ func (s *snapshot) Add(key txn.Key, deltas []row.Delta, decide func(low, high ro
 }
 
 // TryEraseBlindly implements kv.BlindEraser. No row needs saving, since a transaction never reads a span that it erases blindly.
-func (s *snapshot) TryEraseBlindly(span txn.Span) bool {
+func (s *Snapshot) TryEraseBlindly(span txn.Span) bool {
 	eraser, isEraser := s.Store.(kv.BlindEraser)
 	return isEraser && eraser.TryEraseBlindly(span)
 }
 
-// snapshotReader is a kv.Store whose reads return the rows at the start of a snapshot.
-type snapshotReader struct{ *snapshot }
+// snapshotReader is a kv.Store whose reads return the rows at the start of a Snapshot.
+type snapshotReader struct{ *Snapshot }
 
 // Get implements kv.Store.
 func (r snapshotReader) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
