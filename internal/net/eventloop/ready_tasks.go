@@ -58,7 +58,9 @@ func (r *readyTasks) push(t *Task) {
 }
 
 // countForeground returns the number of tasks that are not Background.
-func (r *readyTasks) countForeground() int { return r.urgent.length + r.normal.length + r.requests.length }
+func (r *readyTasks) countForeground() int {
+	return r.urgent.length + r.normal.length + r.requests.length
+}
 
 // countBackground returns the number of Background tasks that may run now.
 func (r *readyTasks) countBackground() int { return min(len(r.background), r.freeBackgroundCount) }
