@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -71,6 +72,7 @@ type Store struct {
 	// cachedRows holds no personal value, only their locations.
 	cachedRows  *rangecache.Cache
 	cacheShares cacheShares
+	reads       *readMonitor
 	// damage is what the last ReplaceableStore.VerifyFiles has found, or nil.
 	damage atomic.Pointer[error]
 
@@ -91,7 +93,7 @@ func Open(options Options) (*Store, error) {
 	}
 	blockCache := pebble.NewCache(cmp.Or(options.CacheBytes, DefaultCacheBytes))
 	defer blockCache.Unref()
-	fs := cmp.Or(options.FS, vfs.Default)
+	fs := &readMonitor{FS: cmp.Or(options.FS, vfs.Default), origin: time.Now()}
 	personalPath := fs.PathJoin(options.Directory, personalDirectory)
 	if err := personal.CheckKey(fs, personalPath, options.Cipher); err != nil && !options.OmitsPersonal {
 		return nil, fmt.Errorf("storage: %w", err)
@@ -101,7 +103,7 @@ func Open(options Options) (*Store, error) {
 			return nil, fmt.Errorf("storage: %w", err)
 		}
 	}
-	s := &Store{personal: new(personal.Store), cacheShares: cacheShares{blockCache: blockCache, releaseReservation: func() {}}}
+	s := &Store{personal: new(personal.Store), reads: fs, cacheShares: cacheShares{blockCache: blockCache, releaseReservation: func() {}}}
 	rowsOptions := lsm.Options{
 		FS: fs, Directory: fs.PathJoin(options.Directory, RowsDirectory), BlockCache: blockCache, IsReadOnly: options.OmitsPersonal,
 		DisableCompression: options.DisableCompression, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),

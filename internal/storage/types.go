@@ -47,4 +47,6 @@ type Reader interface {
 	Scan(span txn.Span, reverse, withPersonal bool, visit func(KeyVersion) bool) error
 	// OpenSnapshot returns the rows of the newest checkpoint. The caller must close it.
 	OpenSnapshot() (RowSnapshot, error)
+	// IsReadingDisk reports whether recent reads have waited for the disk. A caller that must not block then reads on another goroutine.
+	IsReadingDisk() bool
 }

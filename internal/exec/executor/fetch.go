@@ -3,18 +3,16 @@ package executor
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/storage"
 )
 
 const (
-	// A fetch of at most maxInlineRowCount rows runs on the goroutine of its home as long as rows take less
-	// than maxInlineRowTime, which means that they come from memory. Waking another, or releasing the lock,
-	// would cost more.
+	// A fetch of at most maxInlineRowCount rows runs on the goroutine of its home as long as rows come from memory. Waking
+	// another, or releasing the lock, would cost more.
 	maxInlineRowCount = 64
-	maxInlineRowTime  = 100 * time.Microsecond
 	// loaderCount is the number of storage reads that wait for the disk at once.
 	loaderCount = 32
 	// maxFetchCount bounds the fetches in progress. A further one runs on the goroutine of its home.
@@ -29,8 +27,7 @@ type fetchPool struct {
 	jobs         chan *fetchJob
 	finished     chan *shard.Fetch
 	runningCount atomic.Int32
-	// rowTime is a moving average of the time to load one row.
-	rowTime atomic.Int64
+	stored       storage.Reader
 }
 
 type fetchJob struct {
@@ -38,36 +35,26 @@ type fetchJob struct {
 	nextIndex, loadedCount atomic.Int64
 }
 
-func newFetchPool() *fetchPool {
+func newFetchPool(stored storage.Reader) *fetchPool {
 	// All homes may find room for one more fetch at the same time.
 	const capacity = maxFetchCount + int(txn.Global)
-	return &fetchPool{jobs: make(chan *fetchJob, capacity*loaderCount), finished: make(chan *shard.Fetch, capacity)}
+	return &fetchPool{jobs: make(chan *fetchJob, capacity*loaderCount), finished: make(chan *shard.Fetch, capacity), stored: stored}
 }
 
 // loadRows loads rows of job until none is left, and reports whether it loaded the last one.
 func (p *fetchPool) loadRows(job *fetchJob) (isComplete bool) {
-	startedAt, total, count := time.Now(), int64(job.fetch.GetRowCount()), int64(0)
+	total, count := int64(job.fetch.GetRowCount()), int64(0)
 	for index := job.nextIndex.Add(1) - 1; index < total; index = job.nextIndex.Add(1) - 1 {
 		job.fetch.Load(int(index))
 		count++
 	}
-	if count == 0 {
-		return false
-	}
-	// The cap keeps one pause of the process from counting as a slow disk.
-	const weight = 16
-	sample := min(int64(time.Since(startedAt))/count, int64(4*maxInlineRowTime))
-	p.rowTime.Add((sample - p.rowTime.Load()) / weight)
-	return job.loadedCount.Add(count) == total
+	return count > 0 && job.loadedCount.Add(count) == total
 }
-
-// isFast reports whether recent rows came from memory.
-func (p *fetchPool) isFast() bool { return p.rowTime.Load() < int64(maxInlineRowTime) }
 
 // load reports whether it has loaded fetch. Otherwise fetch appears in p.finished later.
 func (p *fetchPool) load(fetch *shard.Fetch) bool {
 	job, rowCount := &fetchJob{fetch: fetch}, fetch.GetRowCount()
-	isFast := p.isFast()
+	isFast := !p.stored.IsReadingDisk()
 	if isFast && rowCount <= maxInlineRowCount || p.runningCount.Load() >= maxFetchCount {
 		return p.loadRows(job)
 	}

@@ -10,9 +10,11 @@ import (
 
 // Handle is the gateway's access to an Executor. Any goroutine may call its methods, and none waits for execution.
 type Handle struct {
-	published *atomic.Pointer[logStatus]
-	submitter *submitter
-	readClock func() txn.Time
+	// localLoads is nil unless the Handle belongs to a Runner.
+	localLoads chan *localLoad
+	published  *atomic.Pointer[logStatus]
+	submitter  *submitter
+	readClock  func() txn.Time
 }
 
 // NewHandle returns a Handle of x that takes the current time from readClock.
@@ -77,9 +79,29 @@ func (h *Handle) TryRead(request *shard.ReadRequest) (result shard.ReadResult, i
 // ScanDeletions is shard.Engine.ScanDeletions. It may read from storage.
 func (h *Handle) ScanDeletions(txn.Time) { h.published.Load().shards.ScanDeletions() }
 
-// TryReadOrPark is shard.Engine.TryReadOrPark. It may read from storage. wake must not block.
+// IsReadingDisk is storage.Reader.IsReadingDisk. A task of the event loop should then not call TryRead.
+func (h *Handle) IsReadingDisk() bool { return h.published.Load().shards.Storage.IsReadingDisk() }
+
+// localLoad is a read of this node's gateway that waits for the disk.
+type localLoad struct {
+	request shard.ReadRequest
+	wake    func()
+}
+
+// TryReadOrPark is shard.Engine.TryReadOrPark. wake must not block. While IsReadingDisk, a read that needs storage is not final,
+// unless wake is nil or h.localLoads is full. A read server then brings its rows into the caches, and calls wake.
 func (h *Handle) TryReadOrPark(request *shard.ReadRequest, wake func()) (result shard.ReadResult, isFinal bool) {
-	return h.published.Load().shards.TryReadOrPark(request, wake)
+	shards := h.published.Load().shards
+	if wake != nil && h.IsReadingDisk() && shards.NeedsStorage(request) {
+		load := localLoad{request: *request, wake: wake}
+		load.request.RowBuffer = nil
+		select {
+		case h.localLoads <- &load:
+			return shard.ReadResult{Status: shard.ReadBehind}, false
+		default:
+		}
+	}
+	return shards.TryReadOrPark(request, wake)
 }
 
 // Submit is Executor.Submit. It may call request.Done before it returns.

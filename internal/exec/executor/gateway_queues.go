@@ -3,11 +3,9 @@ package executor
 import (
 	"context"
 	"runtime"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/domicile-db/domicile/internal/base/latency"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
@@ -19,13 +17,12 @@ const maxQueuedReadJobCount = 1 << 14
 type gatewayQueues struct {
 	readJobs chan *shard.ReadJob
 	// queueReadJob never blocks.
-	queueReadJob  func(*shard.ReadJob)
-	briefReadTime *latency.ReadTime
+	queueReadJob func(*shard.ReadJob)
 }
 
 func newGatewayQueues() gatewayQueues {
 	jobs := make(chan *shard.ReadJob, maxQueuedReadJobCount)
-	return gatewayQueues{readJobs: jobs, briefReadTime: &latency.ReadTime{}, queueReadJob: func(job *shard.ReadJob) {
+	return gatewayQueues{readJobs: jobs, queueReadJob: func(job *shard.ReadJob) {
 		select {
 		case jobs <- job:
 		default:
@@ -44,7 +41,7 @@ func signalWakeup(wakeup chan<- struct{}) {
 // storage only while that is cached.
 func (r *Runner) receiveReads(m message.Message) {
 	err := r.published.Load().shards.ReceiveReads(m, func(job *shard.ReadJob) {
-		if job.IsBrief() && r.briefReadTime.IsFast() {
+		if job.IsBrief() && !r.IsReadingDisk() {
 			r.serveReadJob(job)
 		} else {
 			r.queueReadJob(job)
@@ -56,22 +53,21 @@ func (r *Runner) receiveReads(m message.Message) {
 }
 
 func (r *Runner) serveReadJob(job *shard.ReadJob) {
-	startedAt := time.Now()
-	if r.published.Load().shards.RunReadJob(job, r.queueReadJob); job.IsBrief() {
-		r.briefReadTime.AddJob(time.Since(startedAt), job.CountReads())
-	}
+	r.published.Load().shards.RunReadJob(job, r.queueReadJob)
 }
 
 // startReadServers runs the queued jobs until ctx ends.
 func (r *Runner) startReadServers(ctx context.Context, group *errgroup.Group) {
-	// The spare goroutines keep the processors busy while some wait for the disk.
-	const serversPerProcessor = 2
-	for range serversPerProcessor * runtime.GOMAXPROCS(0) {
+	// The spare goroutines keep the processors and the disk's queue busy while some wait for the disk.
+	for range runtime.GOMAXPROCS(0) + loaderCount {
 		group.Go(func() error {
 			for {
 				select {
 				case job := <-r.readJobs:
 					r.serveReadJob(job)
+				case load := <-r.localLoads:
+					r.TryRead(&load.request)
+					load.wake()
 				case <-ctx.Done():
 					return nil
 				}

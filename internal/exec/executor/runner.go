@@ -60,9 +60,11 @@ type Runner struct {
 
 // NewRunner returns a Runner of executor.
 func NewRunner(executor *Executor) *Runner {
+	handle := executor.NewHandle(ReadClock)
+	handle.localLoads = make(chan *localLoad, maxQueuedReadJobCount)
 	return &Runner{
-		executor: executor, Handle: executor.NewHandle(ReadClock), send: executor.config.Send, logger: executor.config.Logger, topology: executor.config.Topology,
-		fetches: newFetchPool(), gatewayQueues: newGatewayQueues(), finishedJobs: make(chan *shard.Job), runWakeup: make(chan struct{}, 1),
+		executor: executor, Handle: handle, send: executor.config.Send, logger: executor.config.Logger, topology: executor.config.Topology,
+		fetches: newFetchPool(executor.config.Storage), gatewayQueues: newGatewayQueues(), finishedJobs: make(chan *shard.Job), runWakeup: make(chan struct{}, 1),
 		inbox: make(chan message.Message, inboxCapacity), snapshotInbox: make(chan message.Message, snapshotInboxCapacity),
 	}
 }
@@ -142,7 +144,7 @@ func (r *Runner) processMessages(ctx context.Context) (err error) {
 			err = r.runTurn(ctx, func(x *Executor, now txn.Time) {
 				r.failure = x.Tick(now)
 				r.maxRoundTrip.Store(int64(x.GetMaxRoundTrip()))
-				x.shards.SetStorageSlow(!r.fetches.isFast())
+				x.shards.SetStorageSlow(r.IsReadingDisk())
 			})
 		case <-r.runWakeup:
 			err = r.runTurn(ctx, func(*Executor, txn.Time) {})

@@ -31,9 +31,6 @@ type ReadJob struct {
 // ReceiveReads passes such a job to schedule on its own goroutine and without a lock, so schedule may run it.
 func (j *ReadJob) IsBrief() bool { return j.isBrief }
 
-// CountReads returns a positive number.
-func (j *ReadJob) CountReads() int { return len(j.reads) }
-
 // ReceiveReads answers the requests in m, a message of kind ReadRequest, that need neither storage nor a wait. It
 // passes the others to schedule, now or from a later Run, which must arrange a call of RunReadJob. Any goroutine may
 // call it at any time.
@@ -79,6 +76,15 @@ func (e *homeEngine) tryReadFromMemory(request *ReadRequest) (ReadResult, bool) 
 	defer e.rows.latch.endRead()
 	result, isFinal, isDone := e.buildResult(request, nil)
 	return result, isFinal && isDone
+}
+
+// NeedsStorage reports whether TryRead would read from storage now. Any goroutine may call it at any time.
+func (e *Engine) NeedsStorage(request *ReadRequest) bool {
+	home := e.getHomeOf(request)
+	home.rows.latch.beginRead()
+	defer home.rows.latch.endRead()
+	_, _, isDone := home.buildResult(request, nil)
+	return !isDone
 }
 
 // parkRemoteReads schedules reads once the frontier has reached them. Consecutive reads at one position, as those of

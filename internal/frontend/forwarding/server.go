@@ -30,6 +30,7 @@ type Shards interface {
 	GetBucketMaps() *placement.BucketMaps
 	GetFrontier(home txn.Home) txn.Seal
 	TryReadOrPark(request *shard.ReadRequest, wake func()) (result shard.ReadResult, isFinal bool)
+	IsReadingDisk() bool
 }
 
 // Config is what a Server needs from its node.
@@ -80,7 +81,7 @@ func (s *Server) Receive(m message.Message) error {
 	}
 	s.parkRequests(m.From, behind)
 	inlineCount := 0
-	if s.statementTime.IsFast() {
+	if s.isFast() {
 		inlineCount = min(len(ready), maxJobStatementCount)
 	}
 	s.queueJobs(m.From, ready[inlineCount:])
@@ -88,6 +89,11 @@ func (s *Server) Receive(m message.Message) error {
 		s.runJob(m.From, ready[:inlineCount])
 	}
 	return nil
+}
+
+// isFast reports whether statements are brief, and do not wait for the disk.
+func (s *Server) isFast() bool {
+	return s.statementTime.IsFast() && !s.config.Executions.Shards.IsReadingDisk()
 }
 
 func (s *Server) isBehind(snapshot *readclient.Snapshot) bool {
@@ -129,7 +135,7 @@ func GetRequiredPosition(snapshot *readclient.Snapshot) txn.Position {
 // queueJobs never blocks.
 func (s *Server) queueJobs(from txn.NodeID, requests []readclient.StatementRequest) {
 	statementCount := maxSlowJobStatementCount
-	if s.statementTime.IsFast() {
+	if s.isFast() {
 		statementCount = maxJobStatementCount
 	}
 	for chunk := range slices.Chunk(requests, statementCount) {

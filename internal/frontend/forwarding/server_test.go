@@ -118,6 +118,8 @@ func (z *testZone) prepare(text string) *sql.Prepared {
 	return prepared
 }
 
+func (*testZone) IsReadingDisk() bool { return false }
+
 func (z *testZone) GetFrontier(txn.Home) txn.Seal { return z.frontier }
 
 func (z *testZone) GetBucketMaps() *placement.BucketMaps { return placement.NewBucketMaps(z.topology) }

@@ -24,6 +24,7 @@ func (n *node) newHTTPHandler(metrics *metrics) http.Handler {
 	membership.RegisterGenerationHandler(mux, n.host.clusterID.MergeGenerations)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics.registry, promhttp.HandlerOpts{}))
 	n.publishDigests(mux, metrics.registry)
+	metrics.registry.MustRegister(storageCollector(n.store.GetStatistics))
 	// Profiles hold call stacks and counts, never data.
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

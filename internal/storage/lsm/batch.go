@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/base/keyprefix"
 )
@@ -88,31 +90,50 @@ func (s *Store) Commit(batch *Batch) error {
 	if err := s.deleteStaleParts(batch); err != nil {
 		return err
 	}
-	// Records get a table of their own, so that the entries' table spans only the entries' keys.
-	var paths []string
-	for index, writes := range [...][]write{batch.entries, batch.records} {
-		if len(writes) == 0 {
-			continue
-		}
-		path := s.options.FS.PathJoin(s.stagingDirectory, strconv.Itoa(index)+".sst")
-		if err := s.writeTable(path, batch, writes); err != nil {
-			return err
-		}
-		paths = append(paths, path)
+	// Records get tables of their own, so that the entries' tables span only the entries' keys.
+	entryTables, entryError := batch.splitTables(batch.entries)
+	recordTables, recordError := batch.splitTables(batch.records)
+	if err := errors.Join(entryError, recordError); err != nil || len(entryTables)+len(recordTables) == 0 {
+		return err
 	}
-	if len(paths) == 0 {
-		return nil
+	var paths []string
+	var writers errgroup.Group
+	writers.SetLimit(max(2, runtime.GOMAXPROCS(0)/4))
+	for index, writes := range slices.Concat(entryTables, recordTables) {
+		path := s.options.FS.PathJoin(s.stagingDirectory, strconv.Itoa(index)+".sst")
+		paths = append(paths, path)
+		writers.Go(func() error { return s.writeTable(path, batch, writes) })
+	}
+	if err := writers.Wait(); err != nil {
+		return err
 	}
 	return s.logger.runUnlessFailed(func() error {
 		s.waitForCompactions()
 		defer s.cursors.invalidate()
-		return s.database.Ingest(context.Background(), paths)
+		if err := s.database.Ingest(context.Background(), paths); err != nil {
+			return err
+		}
+		return s.selectFilters()
 	})
 }
 
-// writeTable sorts writes into a synced table file.
+// splitTables sorts writes, and divides them into tables of about minTableBytes, so that their filters stay small.
+func (b *Batch) splitTables(writes []write) (tables [][]write, _ error) {
+	slices.SortFunc(writes, b.compareKeys)
+	first, byteCount := 0, 0
+	for index, w := range writes {
+		if index > 0 && b.compareKeys(writes[index-1], w) == 0 {
+			return nil, errors.New("batch has a duplicate key")
+		}
+		if byteCount += int(w.keyLength + w.valueLength); byteCount >= minTableBytes || index == len(writes)-1 {
+			tables, first, byteCount = append(tables, writes[first:index+1]), index+1, 0
+		}
+	}
+	return tables, nil
+}
+
+// writeTable stores writes, which is sorted, in a synced table file.
 func (s *Store) writeTable(path string, batch *Batch, writes []write) error {
-	slices.SortFunc(writes, batch.compareKeys)
 	level, err := s.predictLevel(batch.getKey(writes[0]), batch.getKey(writes[len(writes)-1]))
 	if err != nil {
 		return err
@@ -122,13 +143,10 @@ func (s *Store) writeTable(path string, batch *Batch, writes []write) error {
 		return err
 	}
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(level, s.database.TableFormat()))
-	for index, w := range writes {
-		switch {
-		case index > 0 && batch.compareKeys(writes[index-1], w) == 0:
-			err = errors.New("batch has a duplicate key")
-		case w.valueLength == 0:
+	for _, w := range writes {
+		if w.valueLength == 0 {
 			err = writer.Delete(batch.getKey(w))
-		default:
+		} else {
 			err = writer.Set(batch.getKey(w), batch.getValue(w))
 		}
 		if err != nil {

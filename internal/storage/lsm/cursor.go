@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,10 +20,27 @@ type locality [localityLength]byte
 // much as the seek.
 type cursor struct {
 	*pebble.Iterator
-	locality  locality
-	hasBounds bool
+	locality               locality
+	hasBounds, usesFilters bool
 	// generation is that of the pool before the iterator was opened.
 	generation uint64
+}
+
+// seekKey reports whether there is an entry at key, and then positions c at it.
+func (c *cursor) seekKey(key []byte) bool {
+	if !c.usesFilters {
+		c.setBounds(key, append(slices.Clip(key), 0))
+		return c.First()
+	}
+	if c.hasBounds {
+		c.setBounds(nil, nil)
+	}
+	return c.SeekPrefixGE(key)
+}
+
+func (c *cursor) setBounds(start, end []byte) {
+	c.SetBounds(start, end)
+	c.hasBounds = start != nil || end != nil
 }
 
 // cursorPool holds idle cursors. An iterator sees one instant and keeps its files on disk, so each Commit
@@ -47,12 +65,13 @@ func (s *Store) acquireCursor(key []byte) (*cursor, error) {
 		return c, nil
 	}
 	// Unlike DB.Get, an iterator can use the last level's bloom filters, which most absent keys reach.
-	iterator, err := s.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	filteredLevelCount := int(s.filteredLevelCount.Load())
+	iterator, err := s.database.NewIter(&pebble.IterOptions{UseL6Filters: filteredLevelCount == LevelCount})
 	if err != nil {
 		s.endOperation()
 		return nil, err
 	}
-	return &cursor{Iterator: iterator, locality: near, generation: generation}, nil
+	return &cursor{Iterator: iterator, locality: near, usesFilters: filteredLevelCount > 0, generation: generation}, nil
 }
 
 // releaseCursor returns the error that c has met.

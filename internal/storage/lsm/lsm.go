@@ -58,6 +58,10 @@ type Store struct {
 	// stagingDirectory holds the tables of the Commit in progress.
 	stagingDirectory string
 
+	cacheBytes int64
+	// filteredLevelCount is the result of countFilteredLevels as of the last Commit.
+	filteredLevelCount atomic.Int32
+
 	cursors        cursorPool
 	snapshots      sync.Map // of the open *Snapshot
 	isClosed       atomic.Bool
@@ -71,7 +75,7 @@ type Store struct {
 // empty one, and a damaged record for the end. A caller that cannot lose the contents must first check them with IsReadOnly.
 func Open(options Options, formatVersion int) (*Store, error) {
 	s := &Store{logger: newPebbleLogger(options.Logger), stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
-	s.options = newPebbleOptions(options, s.logger)
+	s.options, s.cacheBytes = newPebbleOptions(options, s.logger), options.getCacheBytes()
 	err := s.logger.runUnlessFailed(func() (err error) {
 		s.database, err = pebble.Open(options.Directory, s.options)
 		return err
@@ -80,7 +84,7 @@ func Open(options Options, formatVersion int) (*Store, error) {
 		close(s.logger.released)
 		return nil, fmt.Errorf("open %s: %w", options.Directory, err)
 	}
-	if !options.IsReadOnly {
+	if err = s.selectFilters(); err == nil && !options.IsReadOnly {
 		err = s.resetStagingDirectory()
 	}
 	if err == nil {
@@ -121,9 +125,12 @@ func newPebbleOptions(options Options, logger *pebbleLogger) *pebble.Options {
 		// Pebble's default handler of DataCorruption ends the process.
 		EventListener: &pebble.EventListener{DataCorruption: logger.recordCorruption, BackgroundError: logger.recordError},
 	}
-	result.TargetFileSizes[0] = 8 << 20
-	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	result.Levels[0].IndexBlockSize = 256 << 10
+	for level := range result.TargetFileSizes {
+		result.TargetFileSizes[level] = min(minTableBytes<<level, computeTableBytes(options.getCacheBytes()))
+	}
+	result.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
+	// A lookup in a store that far exceeds the block cache reads an index block too.
+	result.Levels[0].IndexBlockSize = 4 << 10
 	// Row-oriented blocks make short scans and reads of absent keys cheaper: journal/checkpoint-storage.md.
 	result.Experimental.EnableColumnarBlocks = func() bool { return false }
 	// Compactions triggered by reads would make the cost of a read-heavy load unpredictable.
@@ -185,11 +192,7 @@ func (s *Store) Get(key []byte) (value []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.hasBounds {
-		c.SetBounds(nil, nil)
-		c.hasBounds = false
-	}
-	if c.SeekPrefixGE(key) {
+	if c.seekKey(key) {
 		value, err = c.ValueAndErr()
 		value = bytes.Clone(value)
 	}
@@ -204,8 +207,7 @@ func (s *Store) Scan(start, end []byte, reverse bool, visit func(key, value []by
 		return err
 	}
 	defer func() { err = errors.Join(err, s.releaseCursor(c)) }()
-	c.SetBounds(start, end)
-	c.hasBounds = true
+	c.setBounds(start, end)
 	return visitEntries(c.Iterator, reverse, visit)
 }
 
@@ -224,21 +226,6 @@ func visitEntries(iterator *pebble.Iterator, reverse bool, visit func(key, value
 		}
 	}
 	return nil
-}
-
-// GetDiskUsage returns the size of the store's files in bytes, or 0 after Close or a fatal error.
-func (s *Store) GetDiskUsage() uint64 {
-	if s.beginOperation() != nil {
-		return 0
-	}
-	defer s.endOperation()
-	// Metrics takes the manifest's lock, which a fatal error never releases.
-	var byteCount atomic.Uint64
-	_ = s.logger.runUnlessFailed(func() error {
-		byteCount.Store(s.database.Metrics().DiskSpaceUsage())
-		return nil
-	})
-	return byteCount.Load()
 }
 
 // Close waits for the operations in progress and releases the store.

@@ -64,6 +64,9 @@ func (m *Memory) GetShared(key txn.Key) (storage.Version, error) {
 	return version, err
 }
 
+// IsReadingDisk implements storage.Reader.
+func (*Memory) IsReadingDisk() bool { return false }
+
 // OpenSnapshot implements storage.Reader.
 func (m *Memory) OpenSnapshot() (storage.RowSnapshot, error) { return &memorySnapshot{m.Clone()}, nil }
 
