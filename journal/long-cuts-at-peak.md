@@ -46,4 +46,8 @@ waited behind it. And a window holds more messages than that worker's queue of 2
 
 ## A lagging executor
 
-One executor that was 1,024 batches behind slowed its region's mirror to the lowest pace. It now takes a majority of the executors that read from the mirror's leader, and at least two.
+One executor that was 5 s behind slowed its region's mirror to the lowest pace. It now takes a majority of the executors that read from the mirror's leader, and at least two.
+
+## The pace in seal time
+
+The pace counted each batch as 5 ms, so its floor of 1.5 meant 3 for a loaded log, and would be below 1 for a log that seals more often. It now uses the seal times, with a floor of 3.

@@ -49,7 +49,7 @@ func TestMirrorCatchesUpAsFastAsItsRegionAllows(t *testing.T) {
 		return float64(len(n.delivered)-count) / float64(batchesPerSecond)
 	}
 
-	n := startBacklog(2<<10, 3*time.Minute)
+	n := startBacklog(2<<10, 4*time.Minute)
 	require.Less(t, measureSpeedup(n), 2*minCatchUpSpeedup, "the first second")
 	n.advance(3 * time.Second)
 	require.InEpsilon(t, maxCatchUpSpeedup, measureSpeedup(n), 0.1, "an idle region")
@@ -61,12 +61,12 @@ func TestMirrorCatchesUpAsFastAsItsRegionAllows(t *testing.T) {
 	require.Len(t, n.delivered, len(n.batches))
 
 	isBusy = true
-	require.InEpsilon(t, minCatchUpSpeedup, measureSpeedup(startBacklog(catchUpReadBytes, 4*time.Second)), 0.1, "one batch in a message")
+	require.InEpsilon(t, minCatchUpSpeedup, measureSpeedup(startBacklog(catchUpReadBytes, 6*time.Second)), 0.1, "one batch in a message")
 	require.Greater(t, measureSpeedup(startBacklog(1, 20*time.Second)), 10.0, "a log with few records")
 }
 
 func TestOnlyAMajorityOfLaggingExecutorsSlowsTheMirror(t *testing.T) {
-	const batchCount = 2 * laggingBatchCount
+	const batchCount = 2 * 1024
 	for _, c := range []struct {
 		executorCount, laggingCount int
 		expected                    bool
@@ -98,4 +98,25 @@ func TestExecutorCatchesUpWithALogOfLargeBatches(t *testing.T) {
 	}
 	n.advance(time.Second)
 	require.Greater(t, len(n.delivered), minSpeedup*batchesPerSecond)
+}
+
+// fastSource is a log that seals a batch in every fastInterval.
+type fastSource struct{ *testSource }
+
+const fastInterval = 625 * time.Microsecond
+
+func (fastSource) FindSealTime(sequence uint64) txn.Time {
+	return txn.Time(0).Add(time.Duration(sequence) * fastInterval)
+}
+
+func TestPaceOfABusyMirrorFollowsTheSealTimes(t *testing.T) {
+	const batchesPerSecond = int(time.Second / fastInterval)
+	n := newTestNetwork(t, 7, false)
+	n.sources[1].publisher.source = fastSource{n.sources[1]}
+	n.subscriber.config.IsBusy = func() bool { return true }
+	for range 10 * batchesPerSecond {
+		n.appendBatch(2<<10, 0)
+	}
+	n.advance(time.Second)
+	require.InEpsilon(t, minCatchUpSpeedup, float64(len(n.delivered))/float64(batchesPerSecond), 0.1)
 }

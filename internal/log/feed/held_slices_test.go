@@ -33,7 +33,7 @@ func TestExecutorsThatCatchUpShareTheReadsOfABatch(t *testing.T) {
 	}
 	topology := placement.NewUniformTopology([]string{"eu", "us"}, 1, zoneSize)
 	zone := topology.ListZoneNodes(1, 0)
-	for pause, expectedReadCount := range map[time.Duration]int{0: batchCount, 2 * time.Second: 2*batchCount - heldCount - minWindowBatchCount} {
+	for pause, expectedReadCount := range map[time.Duration]int{0: batchCount, 2 * time.Second: 2*batchCount - heldCount - int(minWindowDuration/txn.BusyAppendInterval)} {
 		source, random := &countingSource{testSource: testSource{batches: &n.batches, leader: 1}}, rand.New(rand.NewPCG(1, 2))
 		var queues [zoneSize][]message.Message
 		var subscribers [zoneSize]*Subscriber

@@ -38,6 +38,7 @@ type WholeSource interface {
 }
 
 type subscription struct {
+	source       Source
 	subscriber   txn.NodeID
 	isSliced     bool
 	session      uint64
@@ -147,7 +148,7 @@ func (p *Publisher) Receive(now txn.Time, request Request) {
 	}
 	s := p.subscriptions[index]
 	if s.subscriber == 0 || s.session != request.session {
-		*s = subscription{subscriber: request.subscriber, isSliced: request.IsSliced, session: request.session}
+		*s = subscription{source: p.source, subscriber: request.subscriber, isSliced: request.IsSliced, session: request.session}
 		s.remotePhase = p.topology.GetPhase(p.topology.GetLocation(s.subscriber).Region, remoteSendInterval)
 		s.isGlobal = p.stream == txn.GlobalStream
 		s.isForeignSlice = s.isSliced && p.topology.GetLocation(s.subscriber).Region != p.stream.Home

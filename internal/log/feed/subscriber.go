@@ -213,7 +213,7 @@ func (s *Subscriber) handleSourceResponse(now txn.Time, p *response, hasNewBatch
 	case s.isPaused:
 	case p.startSequence > s.nextSequence:
 		s.startSession(now)
-	case s.unacknowledgedCost >= windowBytes/8, s.config.IsSliced && s.unacknowledgedCost > 0 && hasBacklog(p.source, p.startSequence):
+	case s.unacknowledgedCost >= windowBytes/8, s.config.IsSliced && s.unacknowledgedCost > 0 && hasManyBatches(p.source, p.startSequence):
 		s.sendSubscribe(now)
 	}
 }
