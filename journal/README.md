@@ -52,6 +52,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Large inputs and memory bounds](memory-bounds.md)
 - [Scans over deleted keys](queue-deletions.md)
 - [Admission control](admission-control.md)
+- [Overload: refusing by the time in the queue](overload.md)
 - [The pace of catching up](catch-up-pace.md)
 
 ## Reads and sessions
