@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/cadence"
 	"github.com/domicile-db/domicile/internal/base/latency"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -27,6 +28,9 @@ const readTimeout = 500 * time.Millisecond
 // Client is a state machine with no goroutines or clock. Its methods are safe for concurrent use.
 // Callbacks run inside them, and must neither block nor call back.
 type Client struct {
+	// Cadence spaces the rounds for read indexes. It may be nil, and must be set before the first call.
+	Cadence *cadence.Controller
+
 	self     txn.NodeID
 	topology *placement.Topology
 	location placement.Location

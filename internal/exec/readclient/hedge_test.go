@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/cadence"
 	"github.com/domicile-db/domicile/internal/base/latency"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -202,7 +203,7 @@ func TestRoundsAskTwoFollowersOnlyWhileTheLeaderIsSilent(t *testing.T) {
 		outlier  txn.NodeID
 		silence  time.Duration
 		expected []txn.NodeID
-	}{{leader, minRoundSpacing, []txn.NodeID{1, leader}}, {1, minRoundSpacing, []txn.NodeID{leader, 5}}, {leader, latency.OutlierMargin, []txn.NodeID{1, leader, 5}}} {
+	}{{leader, new(cadence.Controller).GetIntervals().IndexRound, []txn.NodeID{1, leader}}, {1, new(cadence.Controller).GetIntervals().IndexRound, []txn.NodeID{leader, 5}}, {leader, latency.OutlierMargin, []txn.NodeID{1, leader, 5}}} {
 		r := newTestRegion(getHealthyLatency)
 		r.rounds[ownHomeRounds].streams[0].selectPartner(0, 0, leader)
 		r.peers[leader].set.outlier = r.peers[test.outlier]

@@ -20,9 +20,8 @@ const (
 	// slowIndexTimeout replaces it while replies take longer, so that a zone behind slow links still serves. The callers
 	// then get nil at each indexTimeout, and rejoin the round by asking with the same mark.
 	slowIndexTimeout = 800 * time.Millisecond
-	// A round starts before the previous one has ended if that is minRoundSpacing old, so that a slow round
+	// A round starts before the previous one has ended if that is cadence.Intervals.IndexRound old, so that a slow round
 	// does not also delay the next.
-	minRoundSpacing   = 1500 * time.Microsecond
 	maxOpenRoundCount = 8
 )
 
@@ -170,7 +169,7 @@ func (round *indexRound) isSufficient(mark uint64, homes txn.HomeSet) bool {
 
 func (c *Client) startRoundIfDueLocked(now txn.Time, r *indexRounds) {
 	round, openCount := r.next, len(r.open)
-	if round == nil || openCount == maxOpenRoundCount || openCount > 0 && !now.HasElapsed(r.open[openCount-1].startedAt, minRoundSpacing) {
+	if round == nil || openCount == maxOpenRoundCount || openCount > 0 && !now.HasElapsed(r.open[openCount-1].startedAt, c.Cadence.GetIntervals().IndexRound) {
 		return
 	}
 	round.number, round.startedAt = c.lastRound.Add(1), now

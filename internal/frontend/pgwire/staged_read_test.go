@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/cadence"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/net/netbatch"
@@ -72,7 +73,7 @@ func startDirectServer(t *testing.T, chooseStatus func() gateway.ReadStatus, con
 	require.NoError(t, err)
 	g := &directGateway{chooseStatus: chooseStatus}
 	server := NewServer(g, nil)
-	server.Poller, err = netbatch.NewPoller(netbatch.Config{Interval: 50 * time.Microsecond})
+	server.Poller, err = netbatch.NewPoller(netbatch.Config{GetIntervals: func() cadence.Intervals { return cadence.Intervals{ClientPoll: 50 * time.Microsecond} }})
 	require.NoError(t, err)
 	for _, apply := range configure {
 		apply(server)

@@ -45,8 +45,11 @@ type subscription struct {
 	nextSequence uint64
 	heardAt      txn.Time
 	sentAt       txn.Time
-	// caughtUpAt is when a message last took a remote subscription to the end of the log, or 0.
+	// caughtUpAt is when a message last took a mirror's subscription to the end of the log, or 0. isRemote is Publisher.IsRemote as of then.
 	caughtUpAt txn.Time
+	isRemote   bool
+	// homePhase is that of the seals of the stream's home.
+	homePhase time.Duration
 	// remotePhase is common to all messages to one region, which therefore stores and replays them together.
 	remotePhase time.Duration
 	pace        catchUpPace
@@ -72,6 +75,9 @@ func (s *subscription) canSend(state SourceState) bool {
 func (s *subscription) getSendTime() txn.Time {
 	if s.caughtUpAt == 0 {
 		return s.pace.pausedUntil
+	} else if !s.isRemote {
+		// A home with CPU time to spare seals more often, which must not cost another region any.
+		return s.caughtUpAt.NextShiftedMultiple(txn.BusyAppendInterval, s.homePhase)
 	}
 	return s.caughtUpAt.NextShiftedMultiple(remoteSendInterval, s.remotePhase)
 }
@@ -150,6 +156,7 @@ func (p *Publisher) Receive(now txn.Time, request Request) {
 	if s.subscriber == 0 || s.session != request.session {
 		*s = subscription{source: p.source, subscriber: request.subscriber, isSliced: request.IsSliced, session: request.session}
 		s.remotePhase = p.topology.GetPhase(p.topology.GetLocation(s.subscriber).Region, remoteSendInterval)
+		s.homePhase = p.topology.GetPhase(p.stream.Home, txn.BusyAppendInterval)
 		s.isGlobal = p.stream == txn.GlobalStream
 		s.isForeignSlice = s.isSliced && p.topology.GetLocation(s.subscriber).Region != p.stream.Home
 	}
@@ -192,8 +199,8 @@ func (p *Publisher) Tick(now txn.Time) error {
 				previous = reply.response
 			}
 			s.startPause(now, state, len(reply.batches), reply.computeCost()-batchOverheadBytes*len(reply.batches))
-			if s.caughtUpAt = 0; !s.isSliced && s.nextSequence > state.LastSequence && p.IsRemote != nil && p.IsRemote(s.subscriber) {
-				s.caughtUpAt = now
+			if s.caughtUpAt = 0; !s.isSliced && s.nextSequence > state.LastSequence && p.IsRemote != nil {
+				s.caughtUpAt, s.isRemote = now, p.IsRemote(s.subscriber)
 			}
 		}
 		switch s.sentAt = now; {

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/cadence"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -62,6 +63,7 @@ type testNode struct {
 
 // testCluster is a discrete-event simulation, by default of three regions with one node a zone.
 type testCluster struct {
+	cadence  cadence.Controller
 	t        *testing.T
 	random   *rand.Rand
 	topology *placement.Topology
@@ -149,7 +151,7 @@ func (c *testCluster) startNode(node *testNode) {
 	server, err := New(c.getClock(node), Config{
 		Self: node.id, Topology: c.topology, FS: node.fs, Directory: "data", Send: send, Storage: storage, Retention: c.retention,
 		Rand:       rand.New(rand.NewPCG(c.random.Uint64(), 0)),
-		GetEraLead: func() time.Duration { return 260 * time.Millisecond },
+		GetEraLead: func() time.Duration { return 260 * time.Millisecond }, Cadence: &c.cadence, IsRemote: func(txn.NodeID) bool { return false },
 	})
 	c.check(err)
 	if c.hasWorkers {

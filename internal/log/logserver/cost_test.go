@@ -45,6 +45,25 @@ func TestFixedCostOfAnAppendInterval(t *testing.T) {
 	require.LessOrEqual(t, float64(countJobs()-earlierJobCount)/regionCount/intervalCount, placement.ZonesPerRegion+0.4, "the six logs of a node share each sync")
 }
 
+func TestFrequentSealsAddNoMessagesBetweenRegions(t *testing.T) {
+	t.Parallel()
+	const intervalCount = 100
+	c := newTestCluster(t, 1, 1)
+	c.advance(3 * time.Second)
+	for range 4 {
+		c.cadence.Observe(0)
+	}
+	c.repeat(time.Millisecond, func(node *testNode) { c.submitRecord(node, txn.NewHomeSet(c.getRegion(node.id))) })
+	c.advance(100 * time.Millisecond)
+	messageCounts := map[message.Kind]float64{}
+	c.observeMessage = func(_ *testNode, m message.Message) { messageCounts[m.Kind]++ }
+	c.advance(intervalCount * txn.BusyAppendInterval)
+
+	regionCount := float64(c.topology.GetRegions().Count())
+	require.Greater(t, messageCounts[message.SliceBatches]/regionCount/intervalCount, 3.0*placement.ZonesPerRegion)
+	require.Less(t, messageCounts[message.MirrorBatches]/regionCount/intervalCount, regionCount-1+0.5)
+}
+
 func TestMessageForOneGroupTicksNoOther(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1, 1)

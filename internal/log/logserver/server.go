@@ -20,6 +20,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/domicile-db/domicile/internal/base/cadence"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -57,6 +58,8 @@ type Config struct {
 	IsRemote func(txn.NodeID) bool
 	// CompressesBatches applies to the batches that go to the mirrors of other regions.
 	CompressesBatches bool
+	// Cadence is that of sequencer.Config.
+	Cadence *cadence.Controller
 	// IsBusy reports whether the node has no CPU time to spare for a mirror's backlog. Nil means false.
 	IsBusy func() bool
 	// IsClockUsable reports whether the times passed to the server are those of a clock.Clock that is

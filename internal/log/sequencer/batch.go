@@ -66,7 +66,7 @@ func (s *Sequencer) sealBatch(now txn.Time, seal txn.Seal, accepted []*submissio
 			leader.fragments.add(item.header.Position.GetSeal())
 		}
 	}
-	leader.updateLoad(len(accepted), now.Sub(leader.sealedAt))
+	leader.updateLoad(len(accepted))
 	if leader.sealedAt = now; len(accepted) > 0 {
 		s.NoteDemand()
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/cadence"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -52,15 +54,43 @@ func TestRandomArrivalsAboveTheThresholdCauseFewEarlySeals(t *testing.T) {
 	require.Less(t, len(l.committed)/secondCount, 105)
 }
 
-func TestLogWithAHighRateSealsInEveryInterval(t *testing.T) {
-	const intervalCount, recordsPerInterval = 20, 30
-	l := newTestLog(t, 0, 1)
-	l.committed = nil
-	for serial := range uint64(intervalCount * recordsPerInterval) {
-		if l.submit(l.newRecord(serial)); (serial+1)%recordsPerInterval == 0 {
-			l.advance(txn.BusyAppendInterval)
-			require.True(t, l.IsSealScheduled())
+func TestSealsFollowTheHeadroomAndTheSizeOfTheZone(t *testing.T) {
+	for _, c := range []struct {
+		utilization                  float64
+		zoneSize, expectedBatchCount int
+	}{{0, 1, 80}, {0, 5, 80}, {0, 10, 40}, {0, 55, 20}, {0.35, 1, 40}, {0.55, 1, 20}, {1, 1, 10}} {
+		l := newTestLogAt(t, c.utilization)
+		l.config.Topology = placement.NewUniformTopology([]string{"eu", "us", "br"}, 1, c.zoneSize)
+		for serial := range uint64(2000) {
+			if serial == 1000 {
+				l.committed = nil
+			}
+			l.now += 100
+			l.submit(l.newRecord(serial))
+			l.advance(0)
 		}
+		require.InDelta(t, c.expectedBatchCount, len(l.committed), 0, "%+v", c)
 	}
-	require.Len(t, l.committed, intervalCount)
+}
+
+func TestRecordIsSealedOnArrivalWithHeadroom(t *testing.T) {
+	l := newTestLogAt(t, 0)
+	l.advance(1300 * time.Microsecond)
+	l.submit(l.newRecord(1))
+	l.advance(0)
+	require.False(t, l.IsSealScheduled())
+	l.submit(l.newRecord(2))
+	require.True(t, l.IsSealScheduled())
+	l.advance(3 * time.Millisecond)
+	require.Equal(t, []int{0, 1300, 2500}, l.listSealOffsets())
+}
+
+// newTestLogAt returns a home log on a node that has long had utilization.
+func newTestLogAt(t *testing.T, utilization float64) *testLog {
+	l := newTestLog(t, 0, 1)
+	l.config.Cadence = &cadence.Controller{}
+	for range 4 {
+		l.config.Cadence.Observe(utilization)
+	}
+	return l
 }

@@ -10,13 +10,13 @@ import (
 const (
 	// idleSealInterval is the longest time between the seals of a home log that is not dormant.
 	idleSealInterval = txn.LoadedAppendInterval
-	// After a batch of loadedRecordCount records the next loadedSealCount seals are never early, which halves the syncs under load.
-	// With only one, each batch that is smaller by chance would start a run of early seals, whose batches are half as large.
+	// An interval above txn.BusyAppendInterval saves a log with small batches little, so it applies only to the
+	// loadedSealCount seals after a batch of loadedRecordCount records.
 	loadedRecordCount, loadedSealCount = 8, 3
-	// From highRecordsPerSecond on, every seal is early. The further appends then cost about 3% of the region's CPU time.
-	highRecordsPerSecond = 5000
-	// A home log seals early for waiting work, but once in each txn.BusyAppendInterval and with fewer
-	// than maxEarlyInFlight batches uncommitted.
+	// sealIntervalPerNode times the nodes of a zone is the shortest interval, since a replica sends each of them a slice of each batch.
+	sealIntervalPerNode = 250 * time.Microsecond
+	// A home log seals early for waiting work while fewer than maxEarlyInFlight batches are uncommitted, or fewer than
+	// it may seal in txn.BusyAppendInterval.
 	maxEarlyInFlight = 2
 	// maxInFlight stops all sealing while appends do not commit.
 	maxInFlight = 16
@@ -103,32 +103,41 @@ func (s *Sequencer) getSealTime() txn.Time {
 	if leader.sealedAt.Sub(leader.demandedAt) >= txn.DormancyDelay {
 		idleDeadline = s.findNextMultiple(leader.sealedAt, txn.DormantAppendInterval)
 	}
-	switch earlyDeadline := s.findNextMultiple(leader.sealedAt, txn.BusyAppendInterval); {
-	case !leader.log.CanAppend(maxEarlyInFlight):
+	interval := s.getSealInterval()
+	if !leader.log.CanAppend(max(maxEarlyInFlight, int(txn.BusyAppendInterval/interval))) {
 		return idleDeadline
-	case leader.highRateCountdown > 0:
-		return earlyDeadline
-	case leader.loadedCountdown > 0:
-		return idleDeadline
-	default:
-		return min(idleDeadline, max(s.getWorkTime(), earlyDeadline))
+	}
+	if len(leader.ready) == 0 {
+		// Each cross-border position would otherwise cause an append, and the mirrors would not get it sooner.
+		interval = max(interval, txn.BusyAppendInterval)
+	}
+	return min(idleDeadline, max(s.getWorkTime(), s.findNextMultiple(leader.sealedAt, interval)))
+}
+
+// getSealInterval returns the length of the consecutive intervals in each of which a home log seals at most once. So a record
+// is sealed on arrival, unless its interval has had a seal.
+func (s *Sequencer) getSealInterval() time.Duration {
+	interval := s.config.Cadence.GetIntervals().Seal
+	if s.leader.loadedCountdown == 0 || s.leader.queueBytes >= maxBatchBytes {
+		interval = min(interval, txn.BusyAppendInterval)
+	}
+	zoneSize := s.config.Topology.GetZoneSize(s.config.Topology.GetLocation(s.config.Self).Region)
+	for interval < min(time.Duration(zoneSize)*sealIntervalPerNode, txn.BusyAppendInterval) {
+		interval *= 2
+	}
+	return interval
+}
+
+// updateLoad follows the seal of a batch with recordCount records.
+func (leader *leaderState) updateLoad(recordCount int) {
+	if leader.loadedCountdown = max(leader.loadedCountdown-1, 0); recordCount >= loadedRecordCount {
+		leader.loadedCountdown = loadedSealCount
 	}
 }
 
-// updateLoad follows the seal of a batch with recordCount records, interval after the previous one. A full batch leaves records waiting.
-func (leader *leaderState) updateLoad(recordCount int, interval time.Duration) {
-	leader.loadedCountdown, leader.highRateCountdown = max(leader.loadedCountdown-1, 0), max(leader.highRateCountdown-1, 0)
-	if recordCount < loadedRecordCount {
-		return
-	}
-	if leader.loadedCountdown = loadedSealCount; len(leader.ready) > 0 || float64(recordCount) >= highRecordsPerSecond*interval.Seconds() {
-		leader.highRateCountdown = loadedSealCount
-	}
-}
-
-// IsSealScheduled reports whether the replica leads a loaded log of its region, whose next seal no further record would advance.
+// IsSealScheduled reports whether the replica leads a log of its region whose next seal no further record would advance.
 func (s *Sequencer) IsSealScheduled() bool {
-	return s.leader != nil && s.leader.loadedCountdown > 0 && !s.isGlobal() && !s.isWideAreaHome()
+	return s.leader != nil && len(s.leader.ready) > 0 && !s.isGlobal() && !s.isWideAreaHome()
 }
 
 // NoteDemand keeps the log from being dormant. A reader may be about to wait for its frontier.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/cadence"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/batchlog"
@@ -43,6 +44,8 @@ type Config struct {
 	IsClockUsable func() bool
 	// GetReleasedSequence, unless nil, returns the batch above which the mirrors must not truncate.
 	GetReleasedSequence func() uint64
+	// Cadence spaces the seals of a region's log. It may be nil.
+	Cadence *cadence.Controller
 	// Repairer may be nil. Every stale record is then replayed.
 	Repairer Repairer
 	// ConfirmReads gets the cross-border records of other regions that have read this home.
@@ -82,8 +85,8 @@ type leaderState struct {
 	sealedAt txn.Time
 	// demandedAt is sealedAt as of the last record or reader.
 	demandedAt txn.Time
-	// These are the numbers of following seals for which the log counts as loaded, and as having a high rate.
-	loadedCountdown, highRateCountdown int
+	// loadedCountdown is the number of following seals for which the log counts as loaded.
+	loadedCountdown int
 
 	// ready is in order of arrival. held has the records whose token the seal had not passed, in
 	// order of token.

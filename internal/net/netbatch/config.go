@@ -7,12 +7,12 @@
 // once, such as one inside a transaction, whose throughput the delay would limit.
 package netbatch
 
-import "time"
+import "github.com/domicile-db/domicile/internal/base/cadence"
 
-// Config holds the parameters of a Poller. They apply only to clients.
+// Config holds the parameters of a Poller.
 type Config struct {
-	// Interval is the longest delay of a socket's input. With 0, none is delayed.
-	Interval time.Duration
-	// TakeMark, if set, is called after input has been read and before its reader gets it.
+	// GetIntervals, if set, returns the longest delays of a socket's input. With 0, none is delayed.
+	GetIntervals func() cadence.Intervals
+	// TakeMark, if set, is called after a client's input has been read and before its reader gets it.
 	TakeMark func() uint64
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/domicile-db/domicile/internal/base/cadence"
 	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/base/stagetime"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
@@ -52,6 +53,9 @@ type Poller struct {
 func NewPoller(config Config) (*Poller, error) {
 	if config.TakeMark == nil {
 		config.TakeMark = func() uint64 { return 0 }
+	}
+	if config.GetIntervals == nil {
+		config.GetIntervals = func() cadence.Intervals { return cadence.Intervals{} }
 	}
 	p := &Poller{config: config, sockets: map[int32]*Socket{}}
 	var errs [3]error
@@ -180,7 +184,7 @@ func (p *Poller) DispatchEvents() {
 }
 
 func (p *Poller) startInterval() {
-	setTimer(p.timer, &unix.ItimerSpec{Value: unix.NsecToTimespec(p.config.Interval.Nanoseconds())})
+	setTimer(p.timer, &unix.ItimerSpec{Value: unix.NsecToTimespec(max(p.config.GetIntervals().ClientPoll.Nanoseconds(), 1))})
 }
 
 func (p *Poller) collectDelayedInput() (eventCount int) {

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/domicile-db/domicile/internal/base/cadence"
 )
 
 const testTimeout = time.Minute
@@ -53,8 +55,8 @@ func connectWrappedPair(t *testing.T, wrap func(net.Conn) (*Socket, error)) (wra
 // end of the input arrives together with its last bytes.
 func TestEchoKeepsEveryByte(t *testing.T) {
 	for _, wrap := range []func(net.Conn) (*Socket, error){
-		startPoller(t, Config{Interval: 100 * time.Microsecond}).AdoptClient,
-		startPoller(t, Config{Interval: time.Microsecond}).AdoptClient,
+		startPoller(t, Config{GetIntervals: fixClientPoll(100 * time.Microsecond)}).AdoptClient,
+		startPoller(t, Config{GetIntervals: fixClientPoll(time.Microsecond)}).AdoptClient,
 		startPoller(t, Config{}).AdoptPeer,
 	} {
 		var group errgroup.Group
@@ -96,7 +98,7 @@ func TestEchoKeepsEveryByte(t *testing.T) {
 }
 
 func TestDeadlineAndCloseInterruptRead(t *testing.T) {
-	adopted, peer := connectPair(t, startPoller(t, Config{Interval: time.Millisecond}))
+	adopted, peer := connectPair(t, startPoller(t, Config{GetIntervals: fixClientPoll(time.Millisecond)}))
 	buffer := make([]byte, 1)
 	checkNoError(t, adopted.SetReadDeadline(time.Now().Add(10*time.Millisecond)))
 	if _, err := adopted.Read(buffer); !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -115,7 +117,7 @@ func TestDeadlineAndCloseInterruptRead(t *testing.T) {
 // A mark from before its input was sent would let a read miss an acknowledged write.
 func TestMarkFollowsInputAndIsConsumedOnce(t *testing.T) {
 	var sentCount atomic.Uint64
-	adopted, peer := connectPair(t, startPoller(t, Config{Interval: 5 * time.Microsecond, TakeMark: sentCount.Load}))
+	adopted, peer := connectPair(t, startPoller(t, Config{GetIntervals: fixClientPoll(5 * time.Microsecond), TakeMark: sentCount.Load}))
 	go func() {
 		for range 250 {
 			_, _ = peer.Write([]byte{byte(sentCount.Add(1))})
@@ -136,7 +138,7 @@ func TestMarkFollowsInputAndIsConsumedOnce(t *testing.T) {
 }
 
 func TestOnlySocketsWithLongWaitsAreDelayed(t *testing.T) {
-	p := startPoller(t, Config{Interval: time.Millisecond})
+	p := startPoller(t, Config{GetIntervals: fixClientPoll(time.Millisecond)})
 	adopted, _ := connectPair(t, p)
 	adopted.mutex.Lock()
 	defer adopted.mutex.Unlock()
@@ -195,4 +197,8 @@ func TestInputGetsNoMarkWhileItsReaderIsBusy(t *testing.T) {
 	if checkNoError(t, err); adopted.ConsumeMark() != 1 {
 		t.Fatal("the mark precedes the Read")
 	}
+}
+
+func fixClientPoll(interval time.Duration) func() cadence.Intervals {
+	return func() cadence.Intervals { return cadence.Intervals{ClientPoll: interval} }
 }

@@ -246,7 +246,7 @@ func (s *Socket) ConsumeMark() (mark uint64) {
 }
 
 func (s *Socket) recordWaitLocked(duration time.Duration) {
-	if interval := s.poller.config.Interval; interval == 0 || duration < maxShortWaitIntervals*interval {
+	if interval := s.poller.config.GetIntervals().ClientPoll; interval == 0 || duration < maxShortWaitIntervals*interval {
 		s.setUrgencyLocked(min(s.urgency+shortWaitUrgency, maxUrgency))
 	} else {
 		s.setUrgencyLocked(max(s.urgency-1, 0))

@@ -79,6 +79,8 @@ func newMetrics(n *node) *metrics {
 		func() uint64 { return n.gateway.Admission.GetRefusedCount() })
 	addGauge("domicile_admission_limit", "Concurrent requests that this gateway never refuses. It is 2147483647 unless the node is overloaded.", nil,
 		func() float64 { return float64(n.gateway.Admission.GetGuaranteedConcurrency()) })
+	addGauge("domicile_seal_interval_seconds", "The time between seals that this node's CPU headroom allows.", nil,
+		func() float64 { return n.cadence.GetIntervals().Seal.Seconds() })
 	addGauge("domicile_session_memory_bytes", "Memory that the statements, cursors and open transactions of this gateway hold.", nil,
 		func() float64 { return float64(n.gateway.Memory.GetUsedBytes()) })
 	addGauge("domicile_clock_error_seconds", "How far this machine's clock is ahead of the zones' median.", nil,

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/cadence"
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/message"
@@ -56,8 +57,6 @@ import (
 
 const (
 	defaultCheckpointIntervalMS = 10_000
-	// requestBatchInterval is how long clients' requests gather under load. They share wake-ups and a read index.
-	requestBatchInterval = 2 * time.Millisecond
 )
 
 // node holds the parts of a running virtual node.
@@ -86,6 +85,7 @@ type node struct {
 	cipher *filecipher.Cipher
 
 	store                      *storage.ReplaceableStore
+	cadence                    cadence.Controller
 	poller                     *netbatch.Poller
 	transport                  *transport.Transport
 	router                     *relay.Router
@@ -204,6 +204,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	group.Go(func() error { return n.logs.Run(ctx) })
 	group.Go(func() error { return n.repairs.Run(ctx) })
 	group.Go(func() error { return n.controlAdmission(ctx) })
+	group.Go(func() error { return n.controlCadence(ctx) })
 	group.Go(func() error { return n.runExecutor(ctx, checkpointInterval) })
 	group.Go(func() error {
 		n.gateway.RunBackgroundWork(ctx)
@@ -345,6 +346,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	engine := sql.NewEngine(n.topology.GetRegionNames())
 	engine.AdoptClusterVersion = n.host.adoptClusterVersion
 	n.reads = readclient.New(n.self, n.topology, n.router.Send, newRandom())
+	n.reads.Cadence = &n.cadence
 	x, err := executor.New(executor.ReadClock(), executor.Config{
 		IsClockUsable: n.clock.Load().IsUsable, Changes: n.changes, MoveAbsenceTimeout: n.getPurgeDeadline().GetMaxAbsence(),
 		Self: n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
@@ -371,7 +373,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.logs, err = logserver.NewRunner(logserver.Config{
 		Self: n.self, Topology: n.topology, FS: n.logProgress.wrapFS(slowdisk.NewFS(n.own.Name)), Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote, Repairer: n.repairs,
 		Send: n.queueLogMessage, Flush: n.transport.Flush, CompressesBatches: !n.cluster.DisableCompression,
-		IsBusy: n.gateway.Admission.IsBusy, GetKnownOwners: n.executor.GetKnownOwners,
+		Cadence: &n.cadence, IsBusy: n.gateway.Admission.IsBusy, GetKnownOwners: n.executor.GetKnownOwners,
 		ConfirmReads:  n.reads.NewForeignReadConfirmer(executor.ReadClock, n.executor.GetKnownOwners),
 		FindSchemaEra: func(era txn.Era) txn.Era { return recovery.FindSchemaEra(n.executor.GetGlobalSnapshot(era)) },
 		GetEraLead:    func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },

@@ -145,6 +145,7 @@ func (n *node) start() {
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(s.random.Uint64(), 0)) }
 	n.router = relay.NewRouter(n.id, s.topology, n.sendDirectly)
 	n.reads = readclient.New(n.id, s.topology, n.send, newRandom())
+	n.reads.Cadence = n.startCadence()
 	n.startTransfers(newRandom())
 	n.openChangeLog()
 	x, err := executor.New(now, executor.Config{
@@ -167,6 +168,7 @@ func (n *node) start() {
 			UnsafeTrustDisk: s.options.Defect == VoteWithEmptyDisk, MarkFS: n.memoryFiles, MarkPath: markPath, ExclusionDelay: s.getExclusionDelay(),
 			Cipher: n.newCipher(),
 		},
+		Cadence:        n.reads.Cadence,
 		GetKnownOwners: x.NewHandle(nil).GetKnownOwners,
 		FindSchemaEra:  func(era txn.Era) txn.Era { return recovery.FindSchemaEra(x.GetGlobalSnapshot(era)) },
 		GetEraLead:     func() time.Duration { return sequencer.ComputeEraLead(x.GetMaxRoundTrip()) },

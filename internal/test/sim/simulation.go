@@ -86,6 +86,8 @@ type Options struct {
 	HasUnequalRegions bool
 	// AddedSetCount is the number of replica sets that each region adds. If it is not 0, buckets move throughout the load.
 	AddedSetCount int
+	// VariesCadence gives each node a CPU utilization that changes at random, and with it the batching intervals.
+	VariesCadence bool
 	// RestartsResolvers makes each resolver discard its history regularly, as at a change of leader.
 	RestartsResolvers bool
 	// ReplaysLocalRecords leaves only the write sets of cross-border records.
@@ -138,7 +140,7 @@ type Options struct {
 func DeriveOptions(seed uint64) Options {
 	options := Options{
 		Seed: seed, RegionCount: 2 + int(seed%2), NodesPerZone: 1 + int(seed/2%3), PartitionCount: 1 + int(seed/6%2),
-		LoadDuration: 8 * time.Second, LogRetention: time.Duration(1+seed%7) * 500 * time.Millisecond,
+		LoadDuration: 8 * time.Second, LogRetention: time.Duration(1+seed%7) * 500 * time.Millisecond, VariesCadence: seed%7 >= 4,
 	}
 	if seed%5 == 2 {
 		// Long enough for nodes to restart on truncated logs.
