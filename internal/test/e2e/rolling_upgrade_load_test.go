@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -65,11 +66,10 @@ func startUpgradeLoad(t *testing.T, cluster *devtest.Cluster, finalizedTag strin
 		load.goroutines.Go(func() { load.runWorker(w) })
 	}
 	for _, statement := range version4Schema {
-		if finalizedTag == nextTag {
-			// This cluster starts at version 5, which refuses a foreign key between two enum types, and an index on an interval's text.
-			statement = strings.Replace(statement, "((wait::text))", "(wait)", 1)
-			statement = strings.Replace(statement, "color color REFERENCES states", "color color", 1)
-		}
+		// Cluster version 5 refuses a foreign key between two enum types, and an index on an interval's text.
+		setup.query(strings.NewReplacer("((wait::text))", "(wait)", "color color REFERENCES states", "color color").Replace(statement))
+	}
+	for _, statement := range version5Tables {
 		setup.query(statement)
 	}
 	for _, zone := range []string{"eu-a", "eu-c", "us-b"} {
@@ -112,7 +112,7 @@ func (l *upgradeLoad) runWorker(w *upgradeWorker) {
 // whether all replicas have executed the logged ones alike.
 func (l *upgradeLoad) runChangedStatements(pool *pgxpool.Pool) {
 	for !l.isFinished.Load() {
-		for _, statement := range listVersion4Statements(l.startedRunCount.Add(1)) {
+		for _, statement := range slices.Concat(listVersion4Statements(l.startedRunCount.Add(1)), listVersion5Transactions()) {
 			_, err := pool.Exec(l.t.Context(), statement)
 			assert.NotEqual(l.t, "XX", getCode(err)[:2], "%s: %v", statement, err)
 			time.Sleep(10 * time.Millisecond)

@@ -113,7 +113,8 @@ var releases = map[string]release{
 	"2bd654c9": {
 		archive: "testdata/2bd654c9.tar.xz", ranks: "1|1|1;2|2|2", updatedRanks: "3;4", restoreOutput: "restored", isSinceVersion4: true,
 		setup: append(slices.Clip(version5Schema), `CREATE PUBLICATION events FOR TABLE events`, `SELECT pg_create_logical_replication_slot('released', 'pgoutput')`),
-		logTail: append(listVersion5Statements(),
+		logTail: append(listVersion5Transactions(),
+			`CALL domicile.erase('cards', 'eu', 99)`, `CREATE INDEX done_jobs ON jobs (home, label DESC) WHERE state = 'done'`,
 			`UPDATE people SET phone = 'canary-new-phone' WHERE home = 'eu' AND id = 2`,
 			`SELECT setval('tickets_id_seq', 500); INSERT INTO tickets (note) VALUES ('second')`,
 			// The deferred call and the continuous backup catch up.

@@ -4,28 +4,31 @@ package e2e
 // holds them, so a change needs a new archive.
 
 // version5Schema runs at a gateway of eu.
-var version5Schema = []string{
-	`CREATE EXTENSION pgcrypto`,
+var version5Schema = append([]string{
 	`CREATE TABLE events (run int, label text, result text);
 	CREATE TABLE anchors (home region, id int, n int, PRIMARY KEY (home, id));
 	CREATE PROCEDURE add_event(p_run int, p_label text) LANGUAGE sql AS 'INSERT INTO events VALUES (p_run, p_label, NULL)';
-	CREATE TABLE cards (home region, id int, token personal.text, PRIMARY KEY (home, id), UNIQUE (home, token));
-	CREATE TABLE wallets (home region, id int, balance bigint NOT NULL CHECK (balance >= 0), updated_at timestamptz, PRIMARY KEY (home, id));
+	CREATE TABLE cards (home region, id int, token personal.text, PRIMARY KEY (home, id), UNIQUE (home, token))`,
+	`INSERT INTO anchors VALUES ('world', 0, 0); INSERT INTO cards VALUES ('eu', 1, 'first token'), ('eu', 2, 'second token'), ('eu', 3, 'third token')`,
+}, version5Tables...)
+
+// version5Tables is the part of version5Schema that version4Schema lacks.
+var version5Tables = []string{
+	`CREATE EXTENSION pgcrypto`,
+	`CREATE TABLE wallets (home region, id int, balance bigint NOT NULL CHECK (balance >= 0), updated_at timestamptz, PRIMARY KEY (home, id));
 	CREATE TABLE jobs (home region, id int, state text, priority int, label text, PRIMARY KEY (home, id));
 	CREATE INDEX pending_jobs ON jobs (home, priority) WHERE state = 'pending';
 	CREATE UNIQUE INDEX running_labels ON jobs (home, label) WHERE state = 'running';
 	CREATE INDEX jobs_by_priority ON jobs (home, priority DESC, id);
 	CREATE INDEX jobs_by_label ON jobs (home, lower(label));
 	CREATE VIEW job_counts AS SELECT home, state, count(*) AS job_count FROM jobs GROUP BY 1, 2`,
-	`INSERT INTO anchors VALUES ('world', 0, 0);
-	INSERT INTO cards VALUES ('eu', 1, 'first token'), ('eu', 2, 'second token'), ('eu', 3, 'third token');
-	INSERT INTO wallets SELECT h, g, 100 FROM unnest(ARRAY['eu', 'us']) h, generate_series(1, 4) g;
+	`INSERT INTO wallets SELECT h, g, 100 FROM unnest(ARRAY['eu', 'us']) h, generate_series(1, 4) g;
 	INSERT INTO jobs SELECT h, g, CASE WHEN g % 4 = 0 THEN 'pending' ELSE 'done' END, g % 7, 'Job ' || g FROM unnest(ARRAY['eu', 'us']) h, generate_series(1, 40) g`,
 }
 
-// listVersion5Statements returns transactions on version5Schema. The log holds their programs, because a transaction that uses
+// listVersion5Transactions returns transactions on version5Schema. The log holds their programs, because a transaction that uses
 // home world has no write set.
-func listVersion5Statements() []string {
+func listVersion5Transactions() []string {
 	statements := []string{
 		`UPDATE jobs SET priority = priority + 10 WHERE (home, id) IN (('eu', 1), ('eu', 2), ('us', 3))`,
 		`UPDATE jobs SET state = 'pending' WHERE home = 'eu' AND id = 5 OR home = 'us' AND id = 6`,
@@ -45,7 +48,7 @@ func listVersion5Statements() []string {
 	for index := range statements {
 		statements[index] += "; UPDATE anchors SET n = n + 1 WHERE home = 'world' AND id = 0"
 	}
-	return append(statements, `CALL domicile.erase('cards', 'eu', 99)`, `CREATE INDEX done_jobs ON jobs (home, label DESC) WHERE state = 'done'`)
+	return statements
 }
 
 var version5Queries = []string{
