@@ -92,3 +92,22 @@ with a profile of the region that catches up, and then 200,000.
 and none of them checked that the load had finished. So the drivers waited, and the cut hit an idle cluster. I did not borrow the machines again. F780 stays open, and its fix is not verified at scale.
 The code is probably not why the load was slow: 45 nodes on one machine load in 19.6, 20.9 and 22.4 s on `11f8c68`, and in 20.9, 20.9 and 14.9 s on `9367301`.
 The hosts withheld 98 cores from that cluster even while it was idle. Next time, end the run when a step fails.
+
+## Is the slow region's lag caused by BBR?
+
+A region that became 800 ms slower lagged by 9 s, of which the mirror's window explains 1.2 s. One machine cannot test the rest, because the link proxy ends each TCP connection on the loopback.
+So: does a plain TCP stream at a constant rate fall behind when its round trip grows from 300 to 1,100 ms, under BBR and under CUBIC? Four pairs of two-core machines answer that at India's two rates.
+
+**Answer**, with 64 MiB buffers and one run each. The figures are the highest delay of the stream in seconds, of which 0.55 is the link's. The cluster cost 0.5 core-hours.
+
+| Control; MB/s | Before the change | 15 s after it | 50 s after it |
+|---|---|---|---|
+| BBR; 10 | 0.2 | 0.6, with 2.9 once in 15 s | The same |
+| BBR; 32 | 0.2 | 7.6 | 19.2 |
+| CUBIC; 10 | 2.1 | 7.5 | 26.2 |
+| CUBIC; 32 | 12.3 | 24.7 | 55.1 |
+
+- The guess that CUBIC would do better was wrong: it did not reach either rate. So the deployment now selects BBR, which many distributions do not default to.
+- BBR adapted to the longer round trip at once at 10 MB/s. Its periodic stall of two round trips fits its probe of the minimum round trip, so one connection cannot hold a lag of 1.5 s there.
+- One connection carried about 22 MB/s at 1.1 s. The 9 s of the earlier run fit that limit only together with the mirror's outdated window. Several connections for each mirror would lift both limits, and are untried.
+- A new connection needs 6 to 12 s to reach these rates, which adds to the catch-up after a cut.
