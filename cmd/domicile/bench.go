@@ -19,11 +19,12 @@ import (
 )
 
 const (
-	phaseLoad   = "load"
-	phaseOpen   = "open"
-	phaseRun    = "run"
-	phaseReport = "report"
-	phaseVerify = "verify"
+	phaseLoad    = "load"
+	phaseOpen    = "open"
+	phaseRun     = "run"
+	phaseReport  = "report"
+	phaseVerify  = "verify"
+	phaseCompare = "compare"
 )
 
 // benchFlags holds the command line of domicile bench.
@@ -42,6 +43,7 @@ type benchFlags struct {
 	historyPaths      []string
 	startAt           string
 	canariesPath      string
+	copyResultPath    string
 	printsJSON        bool
 	target            workload.Target
 	scenario          workload.ScenarioOptions
@@ -61,7 +63,7 @@ func newBenchCommand() *cobra.Command {
 			if err := cmp.Or(bench.checkScenarioFlags(command.Flags()), bench.resolvePhases(historyPaths)); err != nil {
 				return addUsageHint(command, err)
 			}
-			if !slices.Equal(bench.phases, []string{phaseReport}) {
+			if !bench.hasOnlyPhase(phaseReport) && !bench.hasOnlyPhase(phaseCompare) {
 				if err := bench.resolveTarget(); err != nil {
 					return err
 				}
@@ -96,8 +98,9 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&bench.options.MaxConnections, "max-connections", 0, "limit of all connection pools together (default: the limit of open files)")
 	flags.DurationVar(&bench.options.NetworkAllowance, "network-allowance", 0, "add this to every latency limit, and size the pools for it, if the network within a region is slow")
 	flags.BoolVar(&bench.options.RoutesReads, "route-reads", false, "send each local read to an owner of its partition, unlike a stock client")
-	flags.StringSliceVar(&bench.phases, "phases", nil, "any of load,open,run,report,verify (default: load,run,verify; load,run with several drivers; run with --region)")
+	flags.StringSliceVar(&bench.phases, "phases", nil, "any of load,open,run,report,verify, or compare (default: load,run,verify; load,run with several drivers; run with --region)")
 	flags.StringArrayVar(&bench.historyPaths, "history", nil, "file that the open or run phase writes; report and verify read those of all drivers, which may also be arguments")
+	flags.StringVar(&bench.copyResultPath, "result", "", "with --phases verify --region: file for the result of that region's copy; --phases compare takes those of all regions as arguments")
 	flags.IntVar(&bench.target.DriverIndex, "driver-index", 0, "this driver's index, from 0")
 	flags.IntVar(&bench.target.DriverCount, "driver-count", 1, "number of drivers that load one cluster together")
 	flags.StringVar(&bench.target.DriverRegion, "region", "", "drive only this region's riders, without a scan at the start; --driver-index and --driver-count are then within it")
@@ -112,6 +115,8 @@ func newBenchCommand() *cobra.Command {
 
 func (b *benchFlags) hasPhase(phase string) bool { return slices.Contains(b.phases, phase) }
 
+func (b *benchFlags) hasOnlyPhase(phase string) bool { return slices.Equal(b.phases, []string{phase}) }
+
 // resolvePhases applies defaults, and rejects bad options before a long load starts.
 func (b *benchFlags) resolvePhases(historyPaths []string) error {
 	switch {
@@ -124,8 +129,8 @@ func (b *benchFlags) resolvePhases(historyPaths []string) error {
 		b.phases = []string{phaseLoad, phaseRun, phaseVerify}
 	}
 	for _, phase := range b.phases {
-		if !slices.Contains([]string{phaseLoad, phaseOpen, phaseRun, phaseReport, phaseVerify}, phase) {
-			return fmt.Errorf("phase %q is not load, open, run, report or verify", phase)
+		if !slices.Contains([]string{phaseLoad, phaseOpen, phaseRun, phaseReport, phaseVerify, phaseCompare}, phase) {
+			return fmt.Errorf("phase %q is not load, open, run, report, verify or compare", phase)
 		}
 	}
 	if b.riderCount == 0 {
@@ -140,8 +145,12 @@ func (b *benchFlags) resolvePhases(historyPaths []string) error {
 		return fmt.Errorf("unexpected argument %q: the phases open and run write the file of --history", historyPaths[0])
 	case b.hasPhase(phaseOpen) && (len(b.historyPaths) != 1 || b.hasPhase(phaseRun)):
 		return errors.New("the open phase writes one --history file, and excludes the run phase")
-	case b.target.DriverRegion != "" && !slices.Equal(b.phases, []string{phaseRun}):
-		return errors.New("--region applies only to --phases run")
+	case b.target.DriverRegion != "" && !b.hasOnlyPhase(phaseRun) && !b.hasOnlyPhase(phaseVerify):
+		return errors.New("--region applies only to --phases run, or to --phases verify")
+	case (b.copyResultPath != "") != (b.target.DriverRegion != "" && b.hasOnlyPhase(phaseVerify)):
+		return errors.New("--result and --phases verify --region need each other")
+	case b.hasPhase(phaseCompare) && len(b.phases) > 1:
+		return errors.New("the compare phase excludes all others")
 	case b.options.IsTimelineByGateway && b.options.TimelinePath == "":
 		return errors.New("--timeline-by-gateway needs --timeline")
 	case b.target.DriverRegion == "" && len(b.nodeNames) > 0:
@@ -182,6 +191,10 @@ func (b *benchFlags) fillReport(ctx context.Context, report *workload.Report) (e
 	if b.scenario.Name != referenceWorkload {
 		return b.runScenario(ctx, report)
 	}
+	if b.hasPhase(phaseCompare) {
+		report.Verification, err = compareCopies(b.historyPaths)
+		return err
+	}
 	if b.hasPhase(phaseLoad) {
 		if err := workload.Load(ctx, b.target, b.riderCount); err != nil {
 			return fmt.Errorf("load: %w", err)
@@ -196,7 +209,9 @@ func (b *benchFlags) fillReport(ctx context.Context, report *workload.Report) (e
 			return fmt.Errorf("report: %w", err)
 		}
 	}
-	if b.hasPhase(phaseVerify) {
+	if b.copyResultPath != "" {
+		return b.verifyCopy(ctx, histories)
+	} else if b.hasPhase(phaseVerify) {
 		if report.Verification, err = workload.Verify(ctx, b.target, histories...); err != nil {
 			return fmt.Errorf("verify: %w", err)
 		}

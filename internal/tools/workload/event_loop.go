@@ -150,8 +150,8 @@ func (l *eventLoop) generateOperations(now time.Time) (nextDue time.Time) {
 	nextDue = l.measured.end
 	runSeconds := l.measured.end.Sub(l.start).Seconds()
 	for i, source := range l.traffic.sources {
-		for count := 0; float64(l.nextSlots[i])+0.5 < source.rate*runSeconds; count++ {
-			due := l.start.Add(time.Duration((float64(l.nextSlots[i]) + 0.5) / source.rate * float64(time.Second)))
+		for count := 0; source.computeDueSeconds(l.nextSlots[i]) < runSeconds; count++ {
+			due := l.start.Add(time.Duration(source.computeDueSeconds(l.nextSlots[i]) * float64(time.Second)))
 			if due.After(now) || count == maxPassOperations {
 				if due.Before(nextDue) {
 					nextDue = due

@@ -107,7 +107,7 @@ func driveMockGateway(t *testing.T, g *mockGateway, operationCount int, options 
 	require.NoError(t, err)
 	var lastNumber int64
 	offered := &traffic{rates: make([][classCount]float64, 1), statements: [classCount][]*statement{classLocal: {echoStatement, updateStatement}},
-		sources: []operationSource{{10 * float64(operationCount), func() *operation {
+		sources: []operationSource{{rate: 10 * float64(operationCount), generate: func() *operation {
 			lastNumber++
 			number, s := lastNumber, selectMockStatement(lastNumber)
 			return &operation{statement: s, arguments: []any{number}, finish: func(_ status, reply result) bool {

@@ -1,10 +1,5 @@
 package workload
 
-import (
-	"maps"
-	"slices"
-)
-
 // checkState checks the invariants that need no history on one region's copy of all homes.
 func checkState(data dataset, states []*homeState, all findingsByInvariant) {
 	var ledgerTripCount, completedTripCount int64
@@ -63,25 +58,6 @@ func checkActiveTrips(state *homeState, violations *findings) {
 		}
 		if trip, exists := state.trips[rider.activeTrip]; !exists || trip.riderID != int64(i+1) || trip.state == tripCompleted {
 			violations.add("rider %s/%d has active_trip %d, which is not one of its unfinished trips", state.name, i+1, rider.activeTrip)
-		}
-	}
-}
-
-// checkReplicas compares each region's copy of a home with the home's own copy.
-func checkReplicas(data dataset, results []regionResult, violations *findings) {
-	for i, result := range results {
-		if !slices.Equal(result.fareRules, results[0].fareRules) {
-			violations.add("global.fare_rules is %v in region %s, but %v in region %s",
-				result.fareRules, data[i].name, results[0].fareRules, data[0].name)
-		}
-		for _, home := range data {
-			expected := results[home.index].summaries[home.index]
-			for _, table := range slices.Sorted(maps.Keys(expected)) {
-				if actual := result.summaries[home.index][table]; actual != expected[table] {
-					violations.add("%s of home %s: region %s has %d rows with checksum %x, but the home has %d rows with checksum %x",
-						table, home.name, data[i].name, actual.rowCount, actual.checksum, expected[table].rowCount, expected[table].checksum)
-				}
-			}
 		}
 	}
 }

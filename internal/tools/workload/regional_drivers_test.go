@@ -69,8 +69,34 @@ func TestRegionalDrivers(t *testing.T) {
 	require.Contains(t, listViolated(second), workload.InvariantWrites, "the first run's histories are missing")
 	executeSQL(t, url, "UPDATE accounts SET balance = balance + 1 WHERE home = 'jp' AND id = 7")
 	require.Equal(t, []string{workload.InvariantMoney, workload.InvariantWrites}, listViolated(slices.Concat(first, second)))
+	requireSeparateVerification(t, url, slices.Concat(first, second))
 	_, err = workload.Verify(t.Context(), target, second[1:]...)
 	require.ErrorContains(t, err, "2 drivers, but 1 histories")
 	_, err = workload.Verify(t.Context(), target, append(first, opening)...)
 	require.ErrorContains(t, err, "omit the histories before it")
+}
+
+// requireSeparateVerification checks us and jp by separate calls, whose results pass through files. The balance of jp/7 is
+// wrong, and changes again between the calls.
+func requireSeparateVerification(t *testing.T, url string, histories []*workload.History) {
+	var results []*workload.CopyResult
+	for _, region := range []string{"jp", "us"} {
+		target, path := newTarget(url, "us", "jp"), filepath.Join(t.TempDir(), "result")
+		target.DriverRegion = region
+		written, err := workload.VerifyCopies(t.Context(), target, histories...)
+		require.NoError(t, err)
+		require.Len(t, written, 1)
+		require.NoError(t, written[0].WriteFile(path))
+		result, err := workload.ReadCopyResult(path)
+		require.NoError(t, err)
+		results = append(results, result)
+		executeSQL(t, url, "UPDATE accounts SET balance = balance + 1 WHERE home = 'jp' AND id = 7")
+	}
+	verification, err := workload.CombineCopyResults(results)
+	require.NoError(t, err)
+	require.Equal(t, []string{workload.InvariantReplicas, workload.InvariantMoney, workload.InvariantWrites}, verification.ListViolated())
+	for _, incomplete := range [][]*workload.CopyResult{results[:1], {results[0], results[0]}} {
+		_, err = workload.CombineCopyResults(incomplete)
+		require.ErrorContains(t, err, "exactly one result for each of the regions us, jp")
+	}
 }

@@ -104,7 +104,7 @@ func prepareRides(ctx context.Context, target *Target, options RunOptions) (*gen
 }
 
 func buildRidesTraffic(g *generator, options RunOptions, token string, mixShares []float64) *traffic {
-	driverShare := g.target.computeDriverShare()
+	driverShare, phase := g.target.computeDriverShare(), g.target.computeDriverPhase()
 	extraHotProfileRate := options.ExtraHotProfileRate * float64(hotProfileRidersPerRegion*len(g.drivenHomes)) / float64(g.target.DriverCount)
 	crossBorderShare := (mixShares[writeTripStep] + mixShares[writeTransfer]) * g.crossBorderFraction
 	rates := [classCount]float64{
@@ -116,10 +116,10 @@ func buildRidesTraffic(g *generator, options RunOptions, token string, mixShares
 		classForeignRead: options.Rate * readsPerTransaction * readShares[readTrip] * foreignTripReadFraction,
 	}
 	offered := &traffic{token: token, statements: classStatements, reportError: g.recordUnexpectedError, sources: []operationSource{
-		{options.Rate, g.lockAndGenerate(g.generateTransaction)},
-		{globalWritesPerSecond * driverShare, g.lockAndGenerate(g.generateFareRuleChange)},
-		{options.getErasureRate() * driverShare, g.lockAndGenerate(g.generateErasure)},
-		{extraHotProfileRate, g.lockAndGenerate(g.generateHotProfileChange)},
+		{options.Rate, g.lockAndGenerate(g.generateTransaction), 0},
+		{globalWritesPerSecond * driverShare, g.lockAndGenerate(g.generateFareRuleChange), phase},
+		{options.getErasureRate() * driverShare, g.lockAndGenerate(g.generateErasure), phase},
+		{extraHotProfileRate, g.lockAndGenerate(g.generateHotProfileChange), phase},
 	}}
 	for i, share := range g.target.computeDrivenShares() {
 		offered.rates = append(offered.rates, rates)
@@ -127,7 +127,7 @@ func buildRidesTraffic(g *generator, options RunOptions, token string, mixShares
 			offered.rates[i][c] *= share
 		}
 		if g.target.isDriven(i) {
-			offered.sources = append(offered.sources, operationSource{rates[classLocalRead] * share, newReadGenerator(g, g.data[i], options.Seed).generateRead})
+			offered.sources = append(offered.sources, operationSource{rates[classLocalRead] * share, newReadGenerator(g, g.data[i], options.Seed).generateRead, 0})
 		} else {
 			// start_trip and complete_trip run at the gateway of the trip's driver.
 			offered.rates[i][classCrossBorder] = rates[classCrossBorder] * g.target.computeShares()[i]

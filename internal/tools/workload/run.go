@@ -93,6 +93,13 @@ func (o RunOptions) Validate() error {
 type operationSource struct {
 	rate     float64
 	generate func() *operation
+	// phase is the fraction of the interval, in [-0.5, 0.5), by which each operation follows the middle of its slot.
+	phase float64
+}
+
+// computeDueSeconds returns the time of an operation since the start of the run.
+func (s operationSource) computeDueSeconds(slot int) float64 {
+	return (float64(slot) + 0.5 + s.phase) / s.rate
 }
 
 // traffic is the operations that a workload offers.

@@ -240,7 +240,7 @@ func (r *scenarioRun) fillMixedTraffic(readsPerWrite float64, generate func() *o
 	}
 	r.traffic.statements[classLocalRead] = reads
 	r.traffic.isLocalBehindCrossBorder = r.getCrossBorderFraction() > 0
-	r.traffic.sources = []operationSource{{r.options.Rate * (1 + readsPerWrite), generate}}
+	r.traffic.sources = []operationSource{{rate: r.options.Rate * (1 + readsPerWrite), generate: generate}}
 }
 
 // counterChange is the effect of an operation on one counter.

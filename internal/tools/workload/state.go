@@ -43,8 +43,8 @@ type chargeRow struct {
 
 // tableSummary identifies the shared columns of one table's rows in one home, whatever their order.
 type tableSummary struct {
-	rowCount int64
-	checksum uint64
+	RowCount int64
+	Checksum uint64
 }
 
 // homeState is one region's copy of the shared columns of one home. Slices are indexed by ID - 1.
@@ -195,8 +195,8 @@ func (r *stateReader) readRange(ctx context.Context, s *session, scan tableScan,
 		for _, field := range row {
 			encoded = append(binary.AppendUvarint(encoded, uint64(len(field))), field...)
 		}
-		summary.rowCount++
-		summary.checksum += xxhash.Sum64(encoded)
+		summary.RowCount++
+		summary.Checksum += xxhash.Sum64(encoded)
 		if id := row.getInt(0); id >= 1 && id <= idCount {
 			scan.store(r.state, id, row)
 		}
@@ -222,7 +222,7 @@ func readHomeStates(ctx context.Context, target *Target, regionIndex int, token 
 // checkRowCounts reports the tables of fixed size whose number of rows differs from the dataset's.
 func (s *homeState) checkRowCounts(violations *findings) {
 	for _, scan := range []tableScan{accountScan, riderScan, driverScan, ledgerScan, cityScan} {
-		if actual, expected := s.summaries[scan.name].rowCount, scan.countIDs(s.homeDataset); actual != expected {
+		if actual, expected := s.summaries[scan.name].RowCount, scan.countIDs(s.homeDataset); actual != expected {
 			violations.add("%s has %d rows of home %s, expected %d", scan.name, actual, s.name, expected)
 		}
 	}

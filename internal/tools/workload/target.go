@@ -138,6 +138,16 @@ func (t *Target) computeDriverShare() float64 {
 	return t.computeShares()[t.findDriverRegion()] / float64(t.DriverCount)
 }
 
+// computeDriverPhase returns an operationSource.phase with which the drivers take turns, so that together they offer a low rate
+// from the start of a run. Each region's turns are shifted by another fraction of a turn.
+func (t *Target) computeDriverPhase() float64 {
+	regionShift := 0.5
+	if t.DriverRegion != "" {
+		regionShift = (float64(t.findDriverRegion()) + 0.5) / float64(len(t.Regions))
+	}
+	return (float64(t.DriverIndex)+regionShift)/float64(t.DriverCount) - 0.5
+}
+
 // ComputeDriverShare returns this driver's fraction of the traffic of all drivers of all regions.
 func (t Target) ComputeDriverShare() (float64, error) {
 	target, err := t.normalize()

@@ -1,9 +1,8 @@
 package workload
 
 import (
+	"cmp"
 	"context"
-	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -84,19 +83,22 @@ func newFindingsByInvariant() findingsByInvariant {
 	return all
 }
 
-// regionResult is what verifyRegion keeps of one region's copy.
-type regionResult struct {
-	findings  findingsByInvariant
-	fareRules []fareRule
-	// summaries is indexed by home, then by table.
-	summaries []map[string]tableSummary
-}
-
 // Verify checks the invariants on every region's copy of the data, through that region's gateways. Nothing else may
 // be writing. histories has the History of every driver of every run from the last one with an opening state on,
 // or since the load. It is empty to check the state alone.
 // A violated invariant is part of the result; the error reports that the check could not be made.
 func Verify(ctx context.Context, unchecked Target, histories ...*History) (*Verification, error) {
+	unchecked.DriverRegion = ""
+	results, err := VerifyCopies(ctx, unchecked, histories...)
+	if err != nil {
+		return nil, err
+	}
+	return CombineCopyResults(results)
+}
+
+// VerifyCopies is the part of Verify that reads the database. With a DriverRegion it reads only that region's copy, so that
+// each region can be checked by a machine of its own.
+func VerifyCopies(ctx context.Context, unchecked Target, histories ...*History) ([]*CopyResult, error) {
 	target, err := unchecked.normalize()
 	if err != nil {
 		return nil, err
@@ -112,23 +114,21 @@ func Verify(ctx context.Context, unchecked Target, histories ...*History) (*Veri
 	if err := waitForUnknownOutcomes(ctx, target, histories); err != nil {
 		return nil, err
 	}
-	target.printProgress("verify: reading %d riders and their trips in each of %d regions", data.countRiders(), len(data))
+	target.printProgress("verify: reading %d riders and their trips in %s", data.countRiders(), cmp.Or(target.DriverRegion, "each region"))
 	token, err := waitForReplay(ctx, target)
 	if err != nil {
 		return nil, err
 	}
-	results := make([]regionResult, len(data))
+	var results []*CopyResult
 	group, groupContext := errgroup.WithContext(ctx)
-	for i := range results {
-		group.Go(func() (err error) {
-			results[i], err = verifyRegion(groupContext, target, i, token, data, model)
-			return err
-		})
+	for index := range data {
+		if target.isDriven(index) {
+			result := newCopyResult(target, index, histories)
+			results = append(results, result)
+			group.Go(func() error { return result.checkCopy(groupContext, target, token, data, model) })
+		}
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return combineResults(data, results, histories), nil
+	return results, group.Wait()
 }
 
 func waitForUnknownOutcomes(ctx context.Context, target *Target, histories []*History) error {
@@ -145,56 +145,4 @@ func waitForUnknownOutcomes(ctx context.Context, target *Target, histories []*Hi
 		}
 	}
 	return nil
-}
-
-// verifyRegion checks one region's copy of all homes, and the personal values of its own. model may be nil.
-func verifyRegion(ctx context.Context, target *Target, regionIndex int, token string, data dataset, model *runModel) (regionResult, error) {
-	firstTripID := int64(math.MaxInt64)
-	if model != nil {
-		firstTripID = model.findFirstTripID()
-	}
-	states, err := readHomeStates(ctx, target, regionIndex, token, data, firstTripID)
-	if err != nil {
-		return regionResult{}, err
-	}
-	s := newSession(target, regionIndex, 0, token)
-	defer s.close()
-	result := regionResult{findings: newFindingsByInvariant()}
-	if result.fareRules, err = readFareRules(ctx, s); err != nil {
-		return regionResult{}, err
-	}
-	for _, state := range states {
-		result.summaries = append(result.summaries, state.summaries)
-	}
-	checkState(data, states, result.findings)
-	if model == nil {
-		return result, nil
-	}
-	model.checkMoney(states, result.findings[InvariantMoney])
-	model.checkSharedWrites(states, result.fareRules, result.findings[InvariantWrites])
-	return result, model.checkPersonalValues(ctx, target, token, data[regionIndex], result.findings)
-}
-
-func combineResults(data dataset, results []regionResult, histories []*History) *Verification {
-	all := newFindingsByInvariant()
-	for i, result := range results {
-		for name, regionFindings := range result.findings {
-			for j, example := range regionFindings.Examples {
-				regionFindings.Examples[j] = fmt.Sprintf("in region %s: %s", data[i].name, example)
-			}
-			all[name].merge(*regionFindings)
-		}
-	}
-	checkReplicas(data, results, all[InvariantReplicas])
-	for _, history := range histories {
-		all[InvariantAnswers].merge(history.WrongAnswers)
-		all[InvariantErrors].merge(history.UnexpectedErrors)
-	}
-	verification := &Verification{}
-	for _, name := range slices.Concat(stateInvariants, historyInvariants) {
-		verification.Invariants = append(verification.Invariants, Invariant{Name: name, ViolationCount: all[name].Count,
-			Examples: all[name].Examples, IsSkipped: len(histories) == 0 && slices.Contains(historyInvariants, name)})
-	}
-	verification.InvariantsHold = len(verification.ListViolated()) == 0
-	return verification
 }

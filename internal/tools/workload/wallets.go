@@ -48,7 +48,7 @@ func (r *scenarioRun) newWalletTransfer(s *statement, home homeDataset, fromID i
 // fillHotAccountTraffic sends every debit to one wallet of the first region, through that region's gateways.
 func fillHotAccountTraffic(r *scenarioRun) {
 	r.addWriteRate(0, r.options.Rate, debitStatement)
-	r.traffic.sources = []operationSource{{r.options.Rate, func() *operation {
+	r.traffic.sources = []operationSource{{rate: r.options.Rate, generate: func() *operation {
 		return r.newWalletTransfer(debitStatement, r.data[0], hotWalletID, func() int64 { return r.selectBetween(1, r.Size) })
 	}}}
 }
@@ -61,7 +61,7 @@ func fillTransferTraffic(r *scenarioRun) {
 	r.traffic.isLocalBehindCrossBorder = r.ZipfExponent > 0 && r.getCrossBorderFraction() > 0
 	wallets := newZipfDistribution(int(r.Size), r.ZipfExponent)
 	selectID := func() int64 { return int64(wallets.selectIndex(r.Float64()) + 1) }
-	r.traffic.sources = []operationSource{{r.options.Rate, func() *operation {
+	r.traffic.sources = []operationSource{{rate: r.options.Rate, generate: func() *operation {
 		return r.newWalletTransfer(rewriteStatement, r.selectHome(), selectID(), selectID)
 	}}}
 }
