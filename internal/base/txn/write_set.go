@@ -3,6 +3,7 @@ package txn
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 )
 
@@ -70,6 +71,8 @@ type ReadSet struct {
 	// Era is that of the catalog and the global tables that the program saw, and GlobalDigest is the digest of their rows.
 	Era          Era
 	GlobalDigest uint64
+	// UnreadGlobalBits has those rows of global tables that may change in later eras without invalidating the WriteSet.
+	UnreadGlobalBits GlobalBits
 	// Frontier is the lowest frontier at which an owner answered one of Reads.
 	Frontier Seal
 	// Reads must have no write above Frontier. A key with mode Add tolerates adds whose sums stay within its
@@ -79,11 +82,14 @@ type ReadSet struct {
 
 // Encode returns the encoding of s.
 func (s *ReadSet) Encode() []byte {
-	w := make(codec.Writer, 0, 40+24*len(s.Reads.Keys))
+	w := make(codec.Writer, 0, 50+24*len(s.Reads.Keys))
 	w.PutUint(uint64(s.Era))
 	w.PutFixed64(s.GlobalDigest)
 	s.Frontier.Encode(&w)
 	s.Reads.Encode(&w)
+	if s.UnreadGlobalBits != 0 && clusterversion.GetActive() >= 6 {
+		w.PutUint(uint64(^s.UnreadGlobalBits))
+	}
 	return w
 }
 
@@ -91,6 +97,9 @@ func (s *ReadSet) Encode() []byte {
 func (d *RecordDecoder) DecodeReadSet(data []byte) (ReadSet, error) {
 	r := codec.NewReader(data)
 	s := ReadSet{Era: Era(r.GetUint()), GlobalDigest: r.GetFixed64(), Frontier: DecodeSeal(&r), Reads: d.decodeFootprint(&r)}
+	if len(r.GetRemaining()) > 0 {
+		s.UnreadGlobalBits = ^GlobalBits(r.GetUint())
+	}
 	return s, r.Finish()
 }
 

@@ -157,6 +157,9 @@ func trackScan(scan ScanFunc, span txn.Span, flags kv.Flags, visit Visitor) (txn
 
 // Scan implements kv.Store.
 func (r *Recorder) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
+	if span.Start.GetHome() == txn.Global {
+		r.trace.globalReads |= span.Start.GetRelationBit()
+	}
 	hasPassedRow := false
 	visited, err := trackScan(r.scanAndCount, span, flags, func(key txn.Key, value row.Row) (bool, error) {
 		proceed, err := visit(key, value)

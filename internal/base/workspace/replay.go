@@ -230,6 +230,8 @@ type declaredRows struct {
 	inputs  *Inputs
 	global  Source
 	effects []Effect
+	// globalReads is what has been read from global.
+	globalReads txn.GlobalBits
 	// sorted holds the written effects for scans, except those at unsortedIndexes, which the next scan adds.
 	sorted          Buffer
 	unsortedIndexes []int
@@ -238,6 +240,7 @@ type declaredRows struct {
 // Get implements Source.
 func (d *declaredRows) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	if key.GetHome() == txn.Global {
+		d.globalReads |= key.GetKeyBit()
 		return d.global.Get(key, flags)
 	}
 	footprint := &d.record.Footprint
@@ -326,6 +329,7 @@ func (d *declaredRows) clipSpan(span txn.Span, isReverse bool) (txn.Span, error)
 // Scan implements Source for a span that lies inside a declared one.
 func (d *declaredRows) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
 	if span.Start.GetHome() == txn.Global {
+		d.globalReads |= span.Start.GetRelationBit()
 		return d.global.Scan(span, flags, visit)
 	}
 	for _, index := range d.unsortedIndexes {

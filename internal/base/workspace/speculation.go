@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -12,6 +13,9 @@ import (
 
 // maxSlackExponent bounds the slack of an add, in either direction, to 1<<maxSlackExponent - 1.
 const maxSlackExponent = 56
+
+// MaxCopyingKeyCount bounds the keys of a write set that copies a reference between two of its rows.
+const MaxCopyingKeyCount = 32
 
 // Speculation is the outcome of a record that commits, at any position at which ReadSet holds.
 type Speculation struct {
@@ -81,7 +85,8 @@ func (o *Observations) Speculate(record *txn.Record, era txn.Era, global Source,
 		return nil
 	}
 	return &Speculation{
-		ReadSet: txn.ReadSet{Era: era, Frontier: o.frontiers.getFrontier(record.PersonalHome), Reads: store.listReads()}, Results: results, frontiers: o.frontiers,
+		ReadSet: txn.ReadSet{Era: era, UnreadGlobalBits: ^store.declared.globalReads, Frontier: o.frontiers.getFrontier(record.PersonalHome), Reads: store.listReads()},
+		Results: results, frontiers: o.frontiers,
 		Writes: store.buildWriteSet(store.buildAssignment), Inputs: store.encodeInputs(), Checksums: o.checksums,
 	}
 }
@@ -180,13 +185,28 @@ func (s *speculativeStore) widenRow(buffer *row.Row, base row.Row, bounds []txn.
 }
 
 // hasCopiedReference reports whether a written row has a reference whose value is neither in the record's personal
-// section nor in the row that it replaces. Those are the only values that an owner has when it installs a write set.
+// section nor in a row that it replaces in the same bucket. Those are the only values that an owner has when it installs a write set.
 func (s *speculativeStore) hasCopiedReference() bool {
 	for i, effect := range s.GetEffects() {
 		for reference := range effect.Row.IterateReferences() {
-			if reference.Owner != s.declared.record.ReferenceOwner && !s.inputs.Keys[i].Row.RefersTo(reference) {
+			if reference.Owner != s.declared.record.ReferenceOwner && !s.inputs.Keys[i].Row.RefersTo(reference) && !s.replacesHolder(i, reference) {
 				return true
 			}
+		}
+	}
+	return false
+}
+
+// replacesHolder reports whether a row with reference is replaced in the bucket of the declared key with index.
+func (s *speculativeStore) replacesHolder(index int, reference txn.Reference) bool {
+	keys := s.declared.record.Footprint.Keys
+	if len(keys) > MaxCopyingKeyCount || clusterversion.GetActive() < 6 {
+		return false
+	}
+	target := keys[index].Key
+	for i, effect := range s.GetEffects() {
+		if key := keys[i].Key; effect.IsWritten && s.inputs.Keys[i].Row.RefersTo(reference) && key.GetHome() == target.GetHome() && key.GetBucket() == target.GetBucket() {
+			return true
 		}
 	}
 	return false

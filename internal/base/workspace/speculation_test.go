@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -92,7 +93,7 @@ func TestSpeculationUsesOnlyExactObservedRows(t *testing.T) {
 		o.AddPointRead(accountKey, plain, &workspace.Provenance{Frontier: txn.Seal{Time: frontier}})
 	}
 	speculation := speculateProgram(&o, footprint, copyRow)
-	require.Equal(t, txn.ReadSet{Frontier: txn.Seal{Time: 5}, Reads: txn.Footprint{Keys: footprint.Keys[:1]}}, speculation.ReadSet)
+	require.Equal(t, txn.ReadSet{UnreadGlobalBits: math.MaxUint64, Frontier: txn.Seal{Time: 5}, Reads: txn.Footprint{Keys: footprint.Keys[:1]}}, speculation.ReadSet)
 	require.Equal(t, footprint.Keys[1:], speculation.Writes.Keys)
 	assignments := codec.NewReader(speculation.Writes.Assignments)
 	require.Equal(t, txn.Assignment{Row: plain}, txn.DecodeAssignment(&assignments), "a key that was not read is not known to be absent")
@@ -156,4 +157,41 @@ func TestTraceGivesTheSpeculationOfAReplay(t *testing.T) {
 		require.NoError(t, run(recorder))
 		require.Nil(t, recorder.GetTraceEvaluator([]byte{7}), name)
 	}
+}
+
+func TestSpeculationNotesItsGlobalReads(t *testing.T) {
+	fareKey, citySpan := txn.NewKey(txn.Global, 1).AppendInt(1), txn.NewPrefixSpan(txn.NewKey(txn.Global, 2))
+	run := func(store kv.Store) error {
+		_, err := store.Get(fareKey, 0)
+		return cmp.Or(err, store.Scan(citySpan, 0, func(txn.Key, row.Row) (bool, error) { return true, nil }))
+	}
+	recorder := workspace.NewRecorder(mapSource{}, 0, txn.ID{})
+	recorder.StartTrace()
+	require.NoError(t, run(recorder))
+	replay := func(store kv.Store) ([]byte, bool, error) { return nil, true, run(store) }
+	for _, evaluate := range []workspace.Evaluator{replay, recorder.GetTraceEvaluator([]byte{7})} {
+		speculation := new(workspace.Observations).Speculate(&txn.Record{}, 0, mapSource{}, evaluate)
+		require.Equal(t, fareKey.GetKeyBit()|citySpan.Start.GetRelationBit(), ^speculation.ReadSet.UnreadGlobalBits)
+	}
+}
+
+func TestSpeculationCopiesAReferenceOnlyFromAWrittenRowOfItsBucket(t *testing.T) {
+	holder := row.Row(nil).AppendReference(txn.Reference{Owner: txn.ID{Origin: 1}})
+	isResolved := func(version clusterversion.Version, target txn.Key, isSourceWritten bool) bool {
+		defer clusterversion.OverrideActive(version)()
+		var o workspace.Observations
+		o.AddPointRead(accountKey, holder, &workspace.Provenance{})
+		footprint := txn.Footprint{Keys: []txn.KeyAccess{{Key: accountKey, Mode: txn.Write}, {Key: target, Mode: txn.Write}}}
+		return speculateProgram(&o, footprint, func(store kv.Store) error {
+			value, err := store.Get(accountKey, 0)
+			if isSourceWritten {
+				err = cmp.Or(err, store.Put(accountKey, nil))
+			}
+			return cmp.Or(err, store.Put(target, value))
+		}) != nil
+	}
+	require.True(t, isResolved(6, otherKey, true))
+	require.False(t, isResolved(5, otherKey, true))
+	require.False(t, isResolved(6, otherKey, false))
+	require.False(t, isResolved(6, txn.NewKey(0, 2).AppendInt(2), true))
 }

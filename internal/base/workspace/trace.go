@@ -17,6 +17,8 @@ const minTracedReadCount = 64
 type trace struct {
 	isValid bool
 	reads   []Write
+	// globalReads replaces the reads and scans of the Global home, which is constant in the era of the dry run.
+	globalReads txn.GlobalBits
 }
 
 // StartTrace enables GetTraceEvaluator. It must precede the first access.
@@ -37,7 +39,9 @@ func (r *Recorder) getTraced(key txn.Key, flags kv.Flags) (row.Row, error) {
 	switch {
 	case err != nil || len(r.trace.reads) > minTracedReadCount+2*r.accesses.CountKeys():
 		r.trace = trace{}
-	case r.trace.isValid && flags&(kv.Untracked|kv.DeclareOnly) == 0 && key.GetHome() != txn.Global:
+	case key.GetHome() == txn.Global:
+		r.trace.globalReads |= key.GetKeyBit()
+	case r.trace.isValid && flags&(kv.Untracked|kv.DeclareOnly) == 0:
 		r.trace.reads = append(slices.Grow(r.trace.reads, max(4-len(r.trace.reads), 0)), Write{Key: key, Row: value})
 	}
 	return value, err
@@ -53,6 +57,9 @@ func (r *Recorder) GetTraceEvaluator(results []byte) Evaluator {
 		return nil
 	}
 	return func(store kv.Store) (_ []byte, isCommit bool, err error) {
+		if speculative, isSpeculative := store.(*speculativeStore); isSpeculative {
+			speculative.declared.globalReads |= r.trace.globalReads
+		}
 		for _, read := range r.trace.reads {
 			value, err := store.Get(read.Key, 0)
 			if err != nil || !bytes.Equal(value, read.Row) || (value == nil) != (read.Row == nil) {

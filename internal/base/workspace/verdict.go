@@ -83,10 +83,11 @@ func (s *Speculation) buildHomeResolution(footprint *txn.Footprint, home txn.Hom
 			w.PutInt(bound.Min + bound.Max)
 		})
 	}
-	readSet := txn.ReadSet{Era: s.ReadSet.Era, GlobalDigest: s.ReadSet.GlobalDigest, Frontier: s.frontiers.getFrontier(home), Reads: txn.Footprint{
+	readSet := s.ReadSet
+	readSet.Frontier, readSet.Reads = s.frontiers.getFrontier(home), txn.Footprint{
 		Keys:  slices.DeleteFunc(slices.Clone(s.ReadSet.Reads.Keys), func(access txn.KeyAccess) bool { return access.Key.GetHome() != home }),
 		Spans: slices.DeleteFunc(slices.Clone(s.ReadSet.Reads.Spans), func(access txn.SpanAccess) bool { return access.Start.GetHome() != home }),
-	}}
+	}
 	return txn.Resolution{Record: writes, ReadSet: readSet.Encode()}
 }
 

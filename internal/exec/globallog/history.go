@@ -241,13 +241,17 @@ func (h *History) Capture() func(*codec.Writer) {
 // DecodeHistory consumes what Capture's function appended.
 func DecodeHistory(r *codec.Reader, topology *placement.Topology) *History {
 	h := &History{views: commit.DecodeViews(r), maps: placement.NewBucketMaps(topology)}
+	isOldest := true
 	h.eras = codec.GetList(r, func(r *codec.Reader) era {
 		e := era{start: txn.DecodeSeal(r), changes: codec.GetList(r, func(r *codec.Reader) change {
 			write := workspace.Write{Key: slices.Clone(txn.DecodeKey(r)), Row: slices.Clone(r.GetBytes())}
 			return change{Write: write, position: txn.DecodePosition(r)}
 		})}
 		e.changes = h.removeBucketMaps(e.changes, r, topology)
-		e.snapshot = h.builder.apply(e.changes)
+		if isOldest { // its changes lack the keys that were deleted
+			h.builder.changes.RecordUnknownChanges(e.start.Era)
+		}
+		e.snapshot, isOldest = h.builder.apply(e.changes), false
 		return e
 	})
 	if h.eras == nil {

@@ -21,6 +21,7 @@ type Snapshot struct {
 	rows       *btree.Map[string, row.Row]
 	modifiedAt map[txn.RelationID]txn.Position
 	digest     uint64
+	changes    txn.GlobalChanges
 	// These are those of its snapshotBuilder.
 	supersededBytes, rowBytes int
 }
@@ -68,6 +69,14 @@ func (s *Snapshot) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) 
 // GetModifiedAt returns the position of the newest write to relation.
 func (s *Snapshot) GetModifiedAt(relation txn.RelationID) txn.Position { return s.modifiedAt[relation] }
 
+// GetChanges returns the eras in which the rows of s have last changed. It returns nil if s is nil.
+func (s *Snapshot) GetChanges() *txn.GlobalChanges {
+	if s == nil {
+		return nil
+	}
+	return &s.changes
+}
+
 // GetDigest returns the sum of the hashes of all rows, which does not depend on the writes that led to them.
 func (s *Snapshot) GetDigest() uint64 { return s.digest }
 
@@ -102,6 +111,7 @@ type snapshotBuilder struct {
 	rows       btree.Map[string, row.Row]
 	modifiedAt map[txn.RelationID]txn.Position
 	digest     uint64
+	changes    txn.GlobalChanges
 	// supersededBytes estimates the memory that all earlier snapshots would take beside the newest.
 	supersededBytes int
 	// rowBytes is the sum of EstimateRowBytes over rows.
@@ -136,6 +146,7 @@ func (b *snapshotBuilder) apply(changes []change) *Snapshot {
 			b.supersededBytes += b.estimateCopiedLeafBytes(string(changes[i-1].Key), string(c.Key))
 		}
 		modifiedAt[c.Key.GetRelation()] = c.position
+		b.changes.RecordChange(c.Key, c.position.Era)
 		var previous row.Row
 		if c.Row == nil {
 			previous, _ = b.rows.Delete(string(c.Key))
@@ -148,5 +159,5 @@ func (b *snapshotBuilder) apply(changes []change) *Snapshot {
 	}
 	b.modifiedAt = modifiedAt
 	b.supersededBytes += snapshotOverheadBytes
-	return &Snapshot{rows: b.rows.Copy(), modifiedAt: modifiedAt, digest: b.digest, supersededBytes: b.supersededBytes, rowBytes: b.rowBytes}
+	return &Snapshot{rows: b.rows.Copy(), modifiedAt: modifiedAt, digest: b.digest, changes: b.changes, supersededBytes: b.supersededBytes, rowBytes: b.rowBytes}
 }

@@ -170,7 +170,7 @@ func (r *replica) createWriter(config Config) batchlog.Writer {
 		region := config.Topology.GetLocation(config.Self).Region
 		r.sequencer = sequencer.New(sequencer.Config{
 			Self: config.Self, Topology: config.Topology, Stream: r.stream, GetEraLead: config.GetEraLead, Repairer: config.Repairer, ConfirmReads: config.ConfirmReads,
-			FindSchemaEra: config.FindSchemaEra,
+			FindSchemaEra: config.FindSchemaEra, GetGlobalChanges: config.GetGlobalChanges,
 			AnnounceCertificate: func(certificate txn.Certificate) {
 				recipients := config.Topology.ListRegionNodes(region)
 				if len(recipients) > maxNoticeRecipientCount {

@@ -50,9 +50,10 @@ type Config struct {
 	FindSchemaEra func(era txn.Era) txn.Era
 	// GetKnownOwners is the argument of feed.Publisher.SetOwnerSource. It may be nil if the buckets never move.
 	GetKnownOwners func() (*placement.BucketMaps, txn.Era)
-	// Repairer and ConfirmReads are those of sequencer.Config.
-	Repairer     sequencer.Repairer
-	ConfirmReads sequencer.ReadConfirmer
+	// These are those of sequencer.Config.
+	GetGlobalChanges func(txn.Era) *txn.GlobalChanges
+	Repairer         sequencer.Repairer
+	ConfirmReads     sequencer.ReadConfirmer
 	// IsRemote is feed.Publisher.IsRemote for the logs of this node's region. It may be nil.
 	IsRemote func(txn.NodeID) bool
 	// CompressesBatches applies to the batches that go to the mirrors of other regions.

@@ -4,6 +4,7 @@
 package resolver
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -45,9 +46,12 @@ type NewerRow struct {
 
 // Resolver is the recent writes of one home.
 type Resolver struct {
+	// GetGlobalChanges returns the changes through an era, or nil if they are unknown. If it is nil, reads are valid only in their own era.
+	GetGlobalChanges func(txn.Era) *txn.GlobalChanges
+
 	// floor is a seal above which every write has been or will be recorded.
 	floor txn.Seal
-	// seals holds the last batches of era. The last element is that of batch current.
+	// seals holds the last batches. The last element is that of batch current.
 	seals   []txn.Seal
 	era     txn.Era
 	current batchNumber
@@ -89,13 +93,18 @@ func (r *Resolver) StartBatch(seal txn.Seal) {
 	r.enterEra(seal.Era)
 }
 
-// enterEra precedes each position in era. No read from before the current batch is valid in a new era, so the marks of
-// dropped relations can go.
+// enterEra precedes each position in era. It removes the marks that no valid read can precede, such as those of dropped relations.
 func (r *Resolver) enterEra(era txn.Era) {
 	if era != r.era {
-		clear(r.relations)
-		r.era, r.seals = era, r.seals[len(r.seals)-1:]
+		oldest := r.current - batchNumber(len(r.seals)-1)
+		maps.DeleteFunc(r.relations, func(_ txn.RelationID, relation *relationMarks) bool { return relation.anyWrite <= oldest })
+		r.era = era
 	}
+}
+
+// isGlobalUnchanged reports whether the system relations and the global rows of reads are now as they were in era.
+func (r *Resolver) isGlobalUnchanged(era txn.Era, reads txn.GlobalBits) bool {
+	return era == r.era || era < r.era && r.GetGlobalChanges != nil && r.GetGlobalChanges(r.era).IsUnchangedSince(era, reads)
 }
 
 func (r *Resolver) getSeal() txn.Seal { return r.seals[len(r.seals)-1] }
@@ -200,12 +209,13 @@ type validationResult struct {
 func (r *Resolver) checkReadSet(encoded []byte) (result validationResult) {
 	defer r.releaseLargeFootprint(encoded)
 	readSet, err := r.decoder.DecodeReadSet(encoded)
-	if err != nil || readSet.Era != r.era {
+	if err != nil || !r.isGlobalUnchanged(readSet.Era, ^readSet.UnreadGlobalBits) {
 		return validationResult{}
 	}
 	reads := &readSet.Reads
 	seen, isKnown := r.findLastBatch(readSet.Frontier)
-	if !isKnown {
+	// A change of the catalog, such as a truncation, can change homed rows without any write in the log.
+	if !isKnown || !r.isGlobalUnchanged(readSet.Frontier.Era, 0) {
 		return validationResult{areKnown: len(reads.Keys)+len(reads.Spans) == 0}
 	}
 	r.marks.prefetchKeys(reads.Keys)

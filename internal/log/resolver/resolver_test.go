@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -195,4 +196,34 @@ func BenchmarkResolveRecord(b *testing.B) {
 		index = (index + 1) % recordCount
 	}
 	b.ReportMetric(100*float64(resolvedCount)/float64(b.N), "%resolved")
+}
+
+func TestReadsOutliveAnEraThatChangesNothingOfThem(t *testing.T) {
+	defer clusterversion.OverrideActive(clusterversion.Max)()
+	fares := txn.NewKey(txn.Global, txn.FirstUserRelationID)
+	changedFare, otherFare := slices.Clone(fares).AppendInt(1), slices.Clone(fares).AppendInt(2)
+	var changes txn.GlobalChanges
+	r, frontier := New(txn.Seal{Time: 10}, txn.Seal{}, DefaultHistoryBytes), txn.Seal{Time: 10}
+	r.GetGlobalChanges = func(txn.Era) *txn.GlobalChanges { return &changes }
+	isValid := func(era txn.Era, globalReads txn.GlobalBits, key txn.Key) bool {
+		readSet := txn.ReadSet{Era: era, UnreadGlobalBits: ^globalReads, Frontier: frontier, Reads: txn.Footprint{Keys: []txn.KeyAccess{{Key: key}}}}
+		return r.validateReads(readSet.Encode())
+	}
+	written, unwritten := buildKey(1, 1, 1), buildKey(1, 2, 1)
+	r.StartBatch(txn.Seal{Time: 20})
+	r.RecordWrites(encodeRecord(txn.KeyAccess{Key: written, Mode: txn.Write}))
+	changes.RecordChange(changedFare, 1)
+	r.StartBatch(txn.Seal{Era: 1, Time: 30})
+
+	require.True(t, isValid(0, otherFare.GetKeyBit(), unwritten))
+	require.True(t, isValid(1, changedFare.GetKeyBit(), unwritten))
+	require.False(t, isValid(0, 0, written), "the write precedes the new era")
+	require.False(t, isValid(0, changedFare.GetKeyBit(), unwritten))
+	require.False(t, isValid(0, otherFare.GetRelationBit(), unwritten), "a scan covers the changed row")
+	require.False(t, isValid(2, 0, unwritten))
+
+	changes.RecordChange(txn.NewKey(txn.Global, 1), 2)
+	r.StartBatch(txn.Seal{Era: 2, Time: 40})
+	require.False(t, isValid(1, 0, unwritten))
+	require.False(t, isValid(2, 0, unwritten), "the frontier precedes the change of the catalog")
 }

@@ -32,7 +32,9 @@ func (s *Sequencer) createResolver(tail txn.Seal) Resolver {
 	case s.resolverFactory != nil:
 		return s.resolverFactory(tail, s.highestFragment)
 	}
-	return resolver.New(tail, s.highestFragment, resolver.DefaultHistoryBytes)
+	created := resolver.New(tail, s.highestFragment, resolver.DefaultHistoryBytes)
+	created.GetGlobalChanges = s.config.GetGlobalChanges
+	return created
 }
 
 // batchResolution orders the records of one batch.

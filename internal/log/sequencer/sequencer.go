@@ -43,6 +43,8 @@ type Config struct {
 	IsClockUsable func() bool
 	// GetReleasedSequence, unless nil, returns the batch above which the mirrors must not truncate.
 	GetReleasedSequence func() uint64
+	// GetGlobalChanges is that of resolver.Resolver. It must be goroutine-safe.
+	GetGlobalChanges func(txn.Era) *txn.GlobalChanges
 	// Repairer may be nil. Every stale record is then replayed.
 	Repairer Repairer
 	// ConfirmReads gets the cross-border records of other regions that have read this home.

@@ -73,6 +73,13 @@ func newMetrics(n *node) *metrics {
 		func() uint64 { return n.gateway.CommitCounts.Repaired.Load() })
 	addCounter("domicile_validated_commits_total", "Cross-border transactions of this gateway that needed no replay.",
 		func() uint64 { return n.gateway.CommitCounts.Validated.Load() })
+	addReplayCounter := func(cause string, read func() uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: "domicile_replayed_commits_total", Help: "Transactions of this gateway that every zone replayed.",
+			ConstLabels: prometheus.Labels{"cause": cause}}, func() float64 { return float64(read()) })
+	}
+	addReplayCounter("no_write_set", func() uint64 { return n.gateway.CommitCounts.Unoffered.Load() })
+	addReplayCounter("stale_read", func() uint64 { return n.gateway.CommitCounts.Rejected.Load() })
+	addReplayCounter("later_era", func() uint64 { return n.gateway.CommitCounts.RejectedInLaterEra.Load() })
 	addCounter("domicile_verified_write_sets_total", "Write sets that this gateway replayed and found correct.",
 		func() uint64 { return n.gateway.CommitCounts.Verified.Load() })
 	addCounter("domicile_overload_refusals_total", "Calls that this gateway refused with 53000.",

@@ -371,9 +371,10 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		Self: n.self, Topology: n.topology, FS: n.logProgress.wrapFS(slowdisk.NewFS(n.own.Name)), Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote, Repairer: n.repairs,
 		Send: n.queueLogMessage, Flush: n.transport.Flush, CompressesBatches: !n.cluster.DisableCompression,
 		IsBusy: n.gateway.IsBusy, GetKnownOwners: n.executor.GetKnownOwners,
-		ConfirmReads:  n.reads.NewForeignReadConfirmer(executor.ReadClock, n.executor.GetKnownOwners),
-		FindSchemaEra: func(era txn.Era) txn.Era { return recovery.FindSchemaEra(n.executor.GetGlobalSnapshot(era)) },
-		GetEraLead:    func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
+		ConfirmReads:     n.reads.NewForeignReadConfirmer(executor.ReadClock, n.executor.GetKnownOwners),
+		GetGlobalChanges: func(era txn.Era) *txn.GlobalChanges { return n.executor.GetGlobalSnapshot(era).GetChanges() },
+		FindSchemaEra:    func(era txn.Era) txn.Era { return recovery.FindSchemaEra(n.executor.GetGlobalSnapshot(era)) },
+		GetEraLead:       func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
 		Retention: logserver.Retention{
 			MaxAge: time.Duration(n.cluster.LogRetentionS) * time.Second, MaxBytes: uint64(n.cluster.LogRetentionMiB) << 20,
 			MaxRegionBytes: uint64(n.cluster.RegionRetentionMiB) << 20,

@@ -143,6 +143,7 @@ func (r *replayer) executeRecord(stored *shard.StoredRecord) (*workspace.Replay,
 		if err := replay.LoadWriteSet(); err != nil {
 			return nil, err
 		}
+		r.values.addWrittenHolders(record, replay.GetEffects())
 		return replay, nil
 	}
 	if record.IsCrossBorder() && stored.Verdicts.Homes == record.Homes {
@@ -150,6 +151,7 @@ func (r *replayer) executeRecord(stored *shard.StoredRecord) (*workspace.Replay,
 		if err := replay.LoadVerdicts(stored.Verdicts.Writes); err != nil {
 			return nil, err
 		}
+		r.values.addWrittenHolders(record, replay.GetEffects())
 		return replay, nil
 	}
 	if global == nil {

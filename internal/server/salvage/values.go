@@ -82,6 +82,24 @@ func (f *valueFinder) addHolders(record *txn.Record, inputs *workspace.Inputs) {
 	}
 }
 
+// addWrittenHolders is addHolders for a write set, which may copy a reference from any row that it replaces in the same bucket.
+func (f *valueFinder) addWrittenHolders(record *txn.Record, effects []workspace.Effect) {
+	keys := record.Footprint.Keys
+	if len(keys) > workspace.MaxCopyingKeyCount {
+		return
+	}
+	for targetIndex, target := range effects {
+		for reference := range target.Row.IterateReferences() {
+			for index, effect := range effects {
+				if key := keys[index].Key; effect.IsWritten && index != targetIndex && f.logged[reference] == nil && key.GetHome() == f.home &&
+					key.GetBucket() == keys[targetIndex].Key.GetBucket() {
+					f.holders[reference] = append(f.holders[reference], slices.Clone(key))
+				}
+			}
+		}
+	}
+}
+
 // findValue returns the encoded value of a reference in the row at key, or nil.
 func (f *valueFinder) findValue(key txn.Key, reference txn.Reference) ([]byte, error) {
 	if value := f.logged[reference]; value != nil {

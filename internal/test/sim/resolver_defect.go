@@ -46,6 +46,8 @@ const (
 	ResolveCopiedReference
 	// SkipAbsentDeletions makes all nodes omit a write that changes no row, so that only the digests show it.
 	SkipAbsentDeletions
+	// IgnoreGlobalReads leaves the rows of global tables out of each read set, so that it stays valid when they change.
+	IgnoreGlobalReads
 )
 
 // filterProvenance plants IgnorePendingWrites.
@@ -87,6 +89,8 @@ func plantEvaluatorDefect(defect Defect, encoded []byte) workspace.Evaluator {
 
 func plantSpeculationDefect(defect Defect, speculation *workspace.Speculation) {
 	switch reads := &speculation.ReadSet.Reads; defect {
+	case IgnoreGlobalReads:
+		speculation.ReadSet.UnreadGlobalBits = math.MaxUint64
 	case IgnoreRanges:
 		reads.Spans = nil
 	case IgnoreSlack:
@@ -128,8 +132,10 @@ func (n *node) newResolver(tail, highestFragment txn.Seal) sequencer.Resolver {
 	if n.simulation.options.HasDefaultLimits {
 		historyBytes = resolver.DefaultHistoryBytes
 	}
+	created := resolver.New(tail, highestFragment, historyBytes)
+	created.GetGlobalChanges = func(era txn.Era) *txn.GlobalChanges { return n.executor.GetGlobalSnapshot(era).GetChanges() }
 	return &defectiveResolver{
-		Resolver: resolver.New(tail, highestFragment, historyBytes), defect: defect, historyBytes: historyBytes, assignedRows: assignedRows{}, home: n.region, replaysLocalRecords: n.simulation.options.ReplaysLocalRecords,
+		Resolver: created, defect: defect, historyBytes: historyBytes, assignedRows: assignedRows{}, home: n.region, replaysLocalRecords: n.simulation.options.ReplaysLocalRecords,
 		floor: txn.MaxSeal(tail, highestFragment), seal: tail, highestFragment: highestFragment, restarts: n.simulation.options.RestartsResolvers,
 	}
 }
@@ -159,7 +165,9 @@ func (r *defectiveResolver) AddFragment(fragment *resolver.Fragment) {
 func (r *defectiveResolver) StartBatch(seal txn.Seal) {
 	r.batchCount++
 	if r.restarts && r.batchCount%restartBatchCount == 0 {
-		r.Resolver, r.floor = resolver.New(r.seal, r.highestFragment, r.historyBytes), txn.MaxSeal(r.seal, r.highestFragment)
+		restarted := resolver.New(r.seal, r.highestFragment, r.historyBytes)
+		restarted.GetGlobalChanges = r.GetGlobalChanges
+		r.Resolver, r.floor = restarted, txn.MaxSeal(r.seal, r.highestFragment)
 	}
 	r.seal = seal
 	r.Resolver.StartBatch(seal)

@@ -61,6 +61,7 @@ func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 		"ForgetFragments":         {sim.ForgetFragments, wrongWriteSet},
 		"IgnoreFloor":             {sim.IgnoreFloor, wrongWriteSet},
 		"IgnoreEra":               {sim.IgnoreEra, wrongWriteSet},
+		"IgnoreGlobalReads":       {sim.IgnoreGlobalReads, wrongWriteSet},
 		"IgnoreRanges":            {sim.IgnoreRanges, wrongWriteSet},
 		"SkipResultCheck":         {sim.SkipResultCheck, "does not commit"},
 		"AssumeAbsence":           {sim.AssumeAbsence, "does not commit|diverged"},
