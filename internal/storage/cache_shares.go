@@ -8,6 +8,8 @@ const (
 	// only 1/smallShareDivisor, for hot ranges, until the rows shrink below minSizeRatio.
 	minSizeRatio, maxSizeRatio = 3, 4
 	smallShareDivisor          = 16
+	// locatorShareDivisor gives the share of the locatorCache.
+	locatorShareDivisor = 16
 )
 
 // cacheShares is the division of Options.CacheBytes.

@@ -11,9 +11,9 @@ import (
 // prefetchRowCount is the number of rows whose cache misses overlap.
 const prefetchRowCount = 32
 
-// iterateInKeyOrder yields the elements of rows, which it does not modify.
-func iterateInKeyOrder(rows []KeyVersion) iter.Seq[*KeyVersion] {
-	return func(yield func(*KeyVersion) bool) {
+// iterateInKeyOrder yields the indexes of rows, which it does not modify.
+func iterateInKeyOrder(rows []KeyVersion) iter.Seq[int] {
+	return func(yield func(int) bool) {
 		for indexes := range slices.Chunk(lsm.SortKeys(len(rows), func(index int) []byte { return rows[index].Key }), prefetchRowCount) {
 			var sum byte
 			for _, index := range indexes {
@@ -24,7 +24,7 @@ func iterateInKeyOrder(rows []KeyVersion) iter.Seq[*KeyVersion] {
 			}
 			runtime.KeepAlive(sum)
 			for _, index := range indexes {
-				if !yield(&rows[index]) {
+				if !yield(index) {
 					return
 				}
 			}

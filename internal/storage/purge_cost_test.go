@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +24,7 @@ const (
 // meteredFS counts the writes to the personal files: their bytes, and the bytes of the pages that each sync flushes.
 type meteredFS struct {
 	vfs.FS
+	mutex                         sync.Mutex
 	writtenBytes, syncedPageBytes int
 }
 
@@ -41,6 +43,8 @@ func (fs *meteredFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, 
 }
 
 func (f *meteredFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
 	f.fs.writtenBytes += len(data)
 	for page := offset / pageBytes; page*pageBytes < offset+int64(len(data)); page++ {
 		f.dirtyPages[page] = true
@@ -49,6 +53,8 @@ func (f *meteredFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func (f *meteredFile) SyncData() error {
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
 	f.fs.syncedPageBytes += len(f.dirtyPages) * pageBytes
 	clear(f.dirtyPages)
 	return f.File.SyncData()

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -46,7 +45,7 @@ type Options struct {
 	Directory string
 	// DisableCompression keeps values searchable in the files.
 	DisableCompression bool
-	// CacheBytes is shared by the block cache and the range cache. The latter gets at most half, in the Go heap.
+	// CacheBytes is shared by the block cache, the range cache and the locatorCache. The last two are in the Go heap.
 	CacheBytes int64
 	// Logger defaults to discarding.
 	Logger *slog.Logger
@@ -71,6 +70,7 @@ type Store struct {
 	personal *personal.Store
 	// cachedRows holds no personal value, only their locations.
 	cachedRows  *rangecache.Cache
+	locators    *locatorCache
 	cacheShares cacheShares
 	reads       *readMonitor
 	// damage is what the last ReplaceableStore.VerifyFiles has found, or nil.
@@ -112,7 +112,8 @@ func Open(options Options) (*Store, error) {
 	if s.rows, s.checkpointNumber, err = openRows(rowsOptions, personalPath); err != nil {
 		return nil, fmt.Errorf("storage: %w", err)
 	}
-	s.cachedRows = rangecache.New(s.rows, 0)
+	s.cachedRows, s.locators = rangecache.New(s.rows, 0), newLocatorCache(blockCache.MaxSize()/locatorShareDivisor)
+	blockCache.Reserve(int(blockCache.MaxSize() / locatorShareDivisor))
 	s.balanceCaches()
 	allValues, err := s.rows.GetRecord(allValuesRecord)
 	s.hasAllValues = allValues != nil
@@ -159,10 +160,12 @@ func (s *Store) readVersion(key txn.Key) (Version, error) {
 // readVersionWith reads again if a checkpoint replaced the row between the reads of the row and of its values.
 func (s *Store) readVersionWith(readValues func(txn.Key, personal.Locator) (personal.Values, error), key txn.Key) (Version, error) {
 	for {
-		finishCount := s.personal.GetFinishCount()
+		finishCount, generation := s.personal.GetFinishCount(), s.locators.generation.Load()
 		version, locator, err := s.readRow(key)
 		if err == nil && locator != (personal.Locator{}) {
-			version.Personal, err = readValues(key, locator)
+			if version.Personal, err = readValues(key, locator); err == nil {
+				s.locators.putLocator(s.locators.digestKey(key), locator, s.locators.hashValues(version.Personal), generation)
+			}
 		}
 		if !errors.Is(err, personal.ErrInvalidSlot) || finishCount == s.personal.GetFinishCount() {
 			return version, err
@@ -221,87 +224,6 @@ func decodeStoredVersion(key txn.Key, value []byte) (version Version, locator pe
 		return Version{}, personal.Locator{}, fmt.Errorf("row of relation %d: %w", key.GetRelation(), codec.ErrCorrupt)
 	}
 	return version, locator, nil
-}
-
-// WriteCheckpoint stores checkpoint atomically, and durably before it returns. Reads continue
-// meanwhile. It neither modifies nor retains checkpoint. When it returns, no file holds a personal value
-// that the checkpoint does not refer to.
-//
-// A row keeps a personal value that is already stored under its key for as long as it refers to it,
-// even if Version.Personal omits it. After an error every later call fails, and reopening the store
-// gives either this checkpoint or the previous one.
-func (s *Store) WriteCheckpoint(checkpoint Checkpoint) error {
-	s.checkpointMutex.Lock()
-	defer s.checkpointMutex.Unlock()
-	if s.checkpointError == nil {
-		if err := s.commitCheckpoint(checkpoint, s.checkpointNumber+1); err != nil {
-			s.checkpointError = fmt.Errorf("storage: write checkpoint: %w", err)
-		}
-	}
-	return s.checkpointError
-}
-
-func (s *Store) commitCheckpoint(checkpoint Checkpoint, number uint64) error {
-	const estimatedHeaderSize = 20
-	// The margin covers the other records and the keys of their parts, so that the batch is allocated once.
-	const marginBytes = 64 << 10
-	byteCount := len(checkpoint.State) + marginBytes
-	for i := range checkpoint.Rows {
-		byteCount += len(checkpoint.Rows[i].Key) + estimatedHeaderSize + len(checkpoint.Rows[i].Row)
-	}
-	batch := lsm.NewBatch(len(checkpoint.Rows), byteCount)
-
-	update := s.personal.NewUpdate(number)
-	var value codec.Writer
-	// In key order the reads of the previous rows share blocks, and a subject's values get adjacent slots.
-	for changed := range iterateInKeyOrder(checkpoint.Rows) {
-		var previous Version
-		var locator personal.Locator
-		var err error
-		if update.MayHaveEntry(changed.Key) {
-			previous, locator, err = s.readRow(changed.Key)
-		}
-		if err == nil && locator != (personal.Locator{}) {
-			err = s.keepReplacedValues(changed)
-		}
-		if err == nil {
-			locator, err = update.AddRow(changed.Key, changed.Row, changed.Personal, previous.Row, locator)
-		}
-		if err != nil {
-			return err
-		}
-		if value = value[:0]; len(changed.Row) > 0 {
-			value = appendStoredVersion(value, changed.Version, locator)
-		}
-		batch.Set(changed.Key, value)
-	}
-	batch.SetRecord(numberRecord, binary.BigEndian.AppendUint64(nil, number))
-	batch.SetRecord(stateRecord, checkpoint.State)
-	if s.hasAllValues != checkpoint.HasAllValues {
-		var allValues []byte
-		if s.hasAllValues = checkpoint.HasAllValues; s.hasAllValues {
-			allValues = []byte{1}
-		}
-		batch.SetRecord(allValuesRecord, allValues)
-	}
-
-	if err := update.Prepare(checkpoint.PersonalState, &batch); err != nil {
-		return err
-	}
-	if err := s.rows.Commit(&batch); err != nil {
-		s.cachedRows.Clear()
-		return err
-	}
-	s.cachedRows.Apply(&batch)
-	s.balanceCaches()
-	s.checkpointNumber = number
-	for _, watcher := range s.watchers {
-		watcher.recordCheckpoint(checkpoint.Rows)
-	}
-	if err := update.Finish(); err != nil {
-		return err
-	}
-	return s.cachedRows.CoverDeletions(&batch)
 }
 
 // LoadState returns the State and PersonalState of the newest checkpoint. Each is nil if it was

@@ -90,6 +90,7 @@ func (m model) generateCheckpoint(random *rand.Rand) (Checkpoint, model) {
 			next.versions[string(key)] = version
 		}
 		checkpoint.Rows = append(checkpoint.Rows, KeyVersion{Key: key, Version: version})
+		checkpoint.IsInserted = append(checkpoint.IsInserted, m.versions[string(key)].Row == nil && index%2 == 0)
 	}
 	return checkpoint, next
 }

@@ -26,6 +26,8 @@ type KeyVersion struct {
 type Checkpoint struct {
 	// Rows has distinct keys in any order.
 	Rows []KeyVersion
+	// IsInserted is parallel to a prefix of Rows. An element may be set if the previous checkpoint has no row at that key, which spares a read.
+	IsInserted []bool
 	// State replaces the previous checkpoint's. It is opaque and holds no personal value.
 	State []byte
 	// PersonalState is the opaque part of the state that holds personal values.

@@ -162,6 +162,7 @@ func (x *nodeContext) listSequences() []logserver.StreamSequence {
 func (c *Checkpoint) Build() (built storage.Checkpoint, err error) {
 	built.State, built.PersonalState = c.encodeState()
 	built.Rows, c.droppedSpans, err = deleteDroppedRows(c.stored, c.snapshot.ListRows(), c.droppedSpans)
+	built.IsInserted = c.snapshot.ListInsertions()
 	return built, err
 }
 

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// maxFileBytes is the size of a full file, unless one slot is larger.
-	maxFileBytes = 64 << 20
 	minSlotBytes = 32
 	// slotHeaderBytes holds the checksum and the length of the contents.
 	slotHeaderBytes = 8
@@ -95,10 +93,6 @@ func (f *slotFile) getStoredSlotBytes() int {
 
 func (f *slotFile) getOffset(slot uint32) int64 { return int64(slot) * int64(f.getStoredSlotBytes()) }
 
-func (f *slotFile) isFull() bool {
-	return len(f.freeSlots) == 0 && f.getOffset(f.slotCount) >= maxFileBytes
-}
-
 func (f *slotFile) isEmpty() bool { return len(f.freeSlots) == int(f.slotCount) }
 
 // addEntry takes the lowest unused slot, and queues the write of contents to it.
@@ -173,10 +167,24 @@ func decodeSlot(encoded, key []byte, generation uint32) []byte {
 	return encoded[slotHeaderBytes:end:end]
 }
 
+// prefetchEdges starts to read the pages that a write from offset up to end covers in part. The write would otherwise wait for
+// them while it holds the file's lock, so that scattered writes would reach the disk one at a time.
+func (f *slotFile) prefetchEdges(offset, end int64) {
+	const pageBytes = 4 << 10
+	// The hints change no result, so their errors do not matter.
+	_ = f.handle.Prefetch(offset, 1)
+	if (end-1)/pageBytes != offset/pageBytes {
+		_ = f.handle.Prefetch(end-1, 1)
+	}
+}
+
 // flushWrites makes the queued writes durable.
 func (f *slotFile) flushWrites() error {
 	if len(f.writes) == 0 {
 		return nil
+	}
+	for _, write := range f.writes {
+		f.prefetchEdges(write.offset, write.offset+int64(len(write.data)))
 	}
 	for _, write := range f.writes {
 		if _, err := f.handle.WriteAt(write.data, write.offset); err != nil {
@@ -214,6 +222,10 @@ func (f *slotFile) writeZeros(offset, end int64) error {
 
 // clearSlots overwrites slots, which is in ascending order, with zeros, and syncs the file.
 func (f *slotFile) clearSlots(slots []uint32) error {
+	_ = visitRuns(slots, func(first, count uint32) error {
+		f.prefetchEdges(f.getOffset(first), f.getOffset(first+count))
+		return nil
+	})
 	err := visitRuns(slots, func(first, count uint32) error { return f.writeZeros(f.getOffset(first), f.getOffset(first+count)) })
 	if err != nil {
 		return err

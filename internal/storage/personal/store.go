@@ -71,6 +71,8 @@ type Store struct {
 	stamp     vfs.File
 	// cipher is nil if the files are plain.
 	cipher *filecipher.Cipher
+	// fileBytes is the size of a full file.
+	fileBytes int64
 	// filesMutex guards changes of files, and is held for reading during each read of a file.
 	filesMutex     sync.RWMutex
 	files          map[uint32]*slotFile
@@ -89,7 +91,7 @@ type Store struct {
 // OpenStore opens or creates the Store that belongs with rows, whose newest checkpoint has the given
 // number, or 0. It removes every value that this checkpoint does not refer to. Unless cipher is nil, it encrypts the plain files.
 func OpenStore(fs vfs.FS, directory string, cipher *filecipher.Cipher, rows *lsm.Store, checkpointNumber uint64) (*Store, error) {
-	s := &Store{fs: fs, directory: directory, cipher: cipher, files: map[uint32]*slotFile{}, relations: map[relationPrefix]struct{}{}}
+	s := &Store{fs: fs, directory: directory, cipher: cipher, fileBytes: defaultFileBytes, files: map[uint32]*slotFile{}, relations: map[relationPrefix]struct{}{}}
 	err := s.openStamp(checkpointNumber)
 	if err == nil {
 		err = s.openFiles(rows)
@@ -167,14 +169,11 @@ func (s *Store) openFiles(rows *lsm.Store) error {
 		if err == nil {
 			err = s.openHandle(f)
 		}
-		if err == nil {
-			err = f.clearUnusedBytes()
-		}
 		if err != nil {
 			return fmt.Errorf("file %d: %w", number, err)
 		}
 	}
-	return nil
+	return visitConcurrently(s.listFiles(), (*slotFile).clearUnusedBytes)
 }
 
 // openFile opens or creates f, in the form that the Store writes.

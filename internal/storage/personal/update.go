@@ -2,7 +2,10 @@ package personal
 
 import (
 	"bytes"
+	"errors"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/filesync"
@@ -15,22 +18,13 @@ import (
 // caller commits the rows, and Finish zeroes the slots that they no longer use. After a crash at any
 // step, OpenStore zeroes whichever slots the committed checkpoint does not use.
 type Update struct {
-	store  *Store
+	allocator
 	number uint64
-	// available lists the files of each pool that are not full, lowest number first.
-	available  map[pool][]*slotFile
-	hasNewFile bool
 }
 
 // NewUpdate starts the checkpoint that follows checkpoint number-1.
 func (s *Store) NewUpdate(number uint64) *Update {
-	u := &Update{store: s, number: number, available: map[pool][]*slotFile{}}
-	for _, f := range s.listFiles() {
-		if !f.isFull() {
-			u.available[f.pool] = append(u.available[f.pool], f)
-		}
-	}
-	return u
+	return &Update{allocator: newAllocator(s), number: number}
 }
 
 // MayHaveEntry returns false if the stored row at key is known to have the zero Locator.
@@ -39,29 +33,39 @@ func (u *Update) MayHaveEntry(key txn.Key) bool {
 	return isListed
 }
 
-// AddRow records that the row at key, which is stored as previousRow with previous, becomes r, which is nil for a
-// deletion. It returns the Locator of the values of r's references that are in values or already stored for key.
-func (u *Update) AddRow(key txn.Key, r row.Row, values Values, previousRow row.Row, previous Locator) (Locator, error) {
-	if len(values) == 0 && previous == (Locator{}) {
-		return Locator{}, nil
-	}
+// Change is what a checkpoint does to the entry of one row.
+type Change struct {
+	Previous Locator
+	// Contents is the values of the row afterwards. IsUnchanged means that the entry at Previous has them.
+	Contents    Values
+	IsUnchanged bool
+}
+
+// PlanChange returns the Change by which the row at key, which is stored as previousRow with previous, becomes r, which is nil for
+// a deletion. r gets the values of its references that are in values or already stored for key. It is goroutine-safe.
+func (s *Store) PlanChange(key txn.Key, r row.Row, values Values, previousRow row.Row, previous Locator) (Change, error) {
 	var stored Values
 	if len(r) > 0 && previous != (Locator{}) && mayKeepStoredValue(r, values, previousRow) && !values.HasDiscarded() {
 		var err error
-		stored, err = u.store.Get(key, previous)
+		stored, err = s.Get(key, previous)
 		if err != nil {
-			return Locator{}, err
+			return Change{}, err
 		}
 	}
 	referenced := selectReferenced(r, stored, values)
 	if intact := stored.RemoveLost(); len(intact) < len(stored) {
 		referenced = selectReferenced(r, intact, slices.Concat(values, stored))
 	}
-	if len(referenced) > 0 && bytes.Equal(referenced, stored) {
-		return previous, nil
+	return Change{Previous: previous, Contents: referenced, IsUnchanged: len(referenced) > 0 && bytes.Equal(referenced, stored)}, nil
+}
+
+// ApplyChange returns the new Locator of the row at key.
+func (u *Update) ApplyChange(key txn.Key, change Change) (Locator, error) {
+	if change.IsUnchanged || len(change.Contents) == 0 && change.Previous == (Locator{}) {
+		return change.Previous, nil
 	}
 	u.store.addRelation(relationPrefix(key))
-	return u.replaceEntry(key, referenced, previous)
+	return u.replaceEntry(key, change.Contents, change.Previous)
 }
 
 // mayKeepStoredValue is false if r needs a new entry, because previousRow lacks one of its references, and values has all of them.
@@ -91,21 +95,24 @@ func (u *Update) replaceEntry(key, contents []byte, previous Locator) (Locator, 
 	if len(contents) == 0 {
 		return Locator{}, nil
 	}
-	target := pool{slotBytes: computeSlotBytes(len(contents) + seedBytes), isVolatile: previous != (Locator{})}
-	files := u.available[target]
-	if len(files) == 0 {
-		u.store.lastFileNumber++
-		files = []*slotFile{{pool: target, number: u.store.lastFileNumber}}
-		if err := u.store.openFile(files[0]); err != nil {
-			return Locator{}, err
-		}
-		u.available[target], u.hasNewFile = files, true
+	f, err := u.selectFile(pool{slotBytes: computeSlotBytes(len(contents) + seedBytes), isVolatile: previous != (Locator{})}, key)
+	if err != nil {
+		return Locator{}, err
 	}
-	locator := Locator{file: files[0].number, slot: files[0].addEntry(key, contents, uint32(u.number)), generation: uint32(u.number)}
-	if files[0].isFull() {
-		u.available[target] = files[1:]
+	return Locator{file: f.number, slot: f.addEntry(key, contents, uint32(u.number)), generation: uint32(u.number)}, nil
+}
+
+// maxConcurrentFileCount bounds the files that are written and synced at once.
+const maxConcurrentFileCount = 32
+
+// visitConcurrently calls visit for each of files.
+func visitConcurrently(files []*slotFile, visit func(*slotFile) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentFileCount)
+	for _, f := range files {
+		group.Go(func() error { return visit(f) })
 	}
-	return locator, nil
+	return group.Wait()
 }
 
 // Prepare makes the new entries and state durable beside those of the previous checkpoint, and adds the
@@ -115,13 +122,11 @@ func (u *Update) Prepare(state []byte, batch *lsm.Batch) (err error) {
 	if s.stateLocator, err = u.replaceEntry(nil, state, s.stateLocator); err != nil {
 		return err
 	}
-	for _, f := range s.listFiles() {
-		if len(f.writes)+len(f.releasedSlots) == 0 {
-			continue
-		}
-		if err := f.flushWrites(); err != nil {
-			return err
-		}
+	changed := slices.DeleteFunc(s.listFiles(), func(f *slotFile) bool { return len(f.writes)+len(f.releasedSlots) == 0 })
+	if err := visitConcurrently(changed, (*slotFile).flushWrites); err != nil {
+		return err
+	}
+	for _, f := range changed {
 		var allocation []byte
 		if f.mergeReleasedSlots(); !f.isEmpty() {
 			allocation = f.encodeAllocation()
@@ -142,16 +147,16 @@ func (u *Update) Finish() (err error) {
 		return err
 	}
 	s.finishCount.Add(1)
+	var released []*slotFile
 	for _, f := range s.listFiles() {
-		switch {
-		case f.isEmpty():
-			err, hasRemovedFile = s.removeFile(f), true
-		case len(f.releasedSlots) > 0:
-			err = f.clearReleasedSlots()
+		if f.isEmpty() {
+			err, hasRemovedFile = errors.Join(err, s.removeFile(f)), true
+		} else if len(f.releasedSlots) > 0 {
+			released = append(released, f)
 		}
-		if err != nil {
-			return err
-		}
+	}
+	if err := errors.Join(err, visitConcurrently(released, (*slotFile).clearReleasedSlots)); err != nil {
+		return err
 	}
 	if s.measureFiles(); hasRemovedFile {
 		return filesync.SyncDirectory(s.fs, s.directory)

@@ -2,6 +2,8 @@
 package storagetest
 
 import (
+	"fmt"
+
 	"github.com/tidwall/btree"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -15,9 +17,14 @@ type Memory struct {
 	State, PersonalState []byte
 }
 
-// WriteCheckpoint stores checkpoint.
+// WriteCheckpoint stores checkpoint. It panics if IsInserted is set for a row with personal values, whose slot a Store would never zero.
 func (m *Memory) WriteCheckpoint(checkpoint storage.Checkpoint) {
-	for _, written := range checkpoint.Rows {
+	for index, written := range checkpoint.Rows {
+		if index < len(checkpoint.IsInserted) && checkpoint.IsInserted[index] {
+			if stored, _ := m.rows.Get(string(written.Key)); len(stored.Personal) > 0 {
+				panic(fmt.Sprintf("storagetest: IsInserted is set for the stored row %x", []byte(written.Key)))
+			}
+		}
 		if written.Row == nil {
 			m.rows.Delete(string(written.Key))
 		} else {

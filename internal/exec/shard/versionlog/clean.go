@@ -217,7 +217,7 @@ func (l *Log) moveEntries(slot *uint64, history []*Entry) {
 	moved.flags, l.newestBytes = newest.flags&flagPending, l.newestBytes-newest.getSize()+moved.getSize()
 	*slot = *slot>>32<<32 | uint64(a)
 	if isDirty {
-		moved.link, l.dirty[newest.link] = newest.link, a
+		moved.link, moved.isInserted, l.dirty[newest.link] = newest.link, newest.isInserted, a
 	}
 	index := (a - l.first) >> l.shift
 	l.epochs[index] = max(l.epochs[index], epoch)

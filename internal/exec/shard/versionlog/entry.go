@@ -21,7 +21,9 @@ type Entry struct {
 	// link is the index in Log.dirty of a newest version, and the expiry in seconds of a superseded one.
 	link                                 uint32
 	keyLength, rowLength, personalLength uint32
-	flags                                uint8
+	// isInserted is set on a dirty version if the checkpoint before its own has no row at its key. It never changes afterwards.
+	isInserted bool
+	flags      uint8
 }
 
 // Bits of Entry.flags.

@@ -201,6 +201,7 @@ func (l *Log) Write(key txn.Key, hash Hash, version *storage.Version) (isFirst b
 	entry, a := l.appendNewest(slot, previous, key, hash, version)
 	entry.link, l.dirty[index], l.epochs[(a-l.first)>>l.shift] = index, a, l.epoch
 	if previous != nil {
+		entry.isInserted = isFirst && previous.rowLength == 0 || !isFirst && previous.isInserted
 		l.historyBytes += previous.getSize()
 	}
 	if isFirst {
@@ -301,4 +302,15 @@ func ListRows(changes ...Changes) []storage.KeyVersion {
 		}
 	}
 	return rows
+}
+
+// ListInsertions returns storage.Checkpoint.IsInserted for the result of ListRows, which must precede it.
+func ListInsertions(changes ...Changes) (isInserted []bool) {
+	for _, c := range changes {
+		isInserted = slices.Grow(isInserted, len(c.addresses))
+		for _, a := range c.addresses {
+			isInserted = append(isInserted, c.getEntry(a).isInserted)
+		}
+	}
+	return isInserted
 }

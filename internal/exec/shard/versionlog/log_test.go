@@ -66,7 +66,10 @@ func (m *model) drawBytes() []byte {
 }
 
 func (m *model) store(changes Changes) {
-	for _, changed := range ListRows(changes) {
+	rows := ListRows(changes)
+	for index, isInserted := range ListInsertions(changes) {
+		changed := rows[index]
+		require.Equal(m, m.stored[string(changed.Key)].Row == nil, isInserted)
 		m.stored[string(changed.Key)] = changed.Version
 	}
 	m.durableEpoch++
