@@ -26,6 +26,8 @@ type KeyVersion struct {
 type Checkpoint struct {
 	// Rows has distinct keys in any order.
 	Rows []KeyVersion
+	// IsInserted is parallel to a prefix of Rows. An element may be set if the previous checkpoint has no row at that key, which spares a read.
+	IsInserted []bool
 	// State replaces the previous checkpoint's. It is opaque and holds no personal value.
 	State []byte
 	// PersonalState is the opaque part of the state that holds personal values.
@@ -47,4 +49,6 @@ type Reader interface {
 	Scan(span txn.Span, reverse, withPersonal bool, visit func(KeyVersion) bool) error
 	// OpenSnapshot returns the rows of the newest checkpoint. The caller must close it.
 	OpenSnapshot() (RowSnapshot, error)
+	// IsReadingDisk reports whether recent reads have waited for the disk. A caller that must not block then reads on another goroutine.
+	IsReadingDisk() bool
 }
