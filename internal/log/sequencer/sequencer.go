@@ -46,6 +46,8 @@ type Config struct {
 	GetReleasedSequence func() uint64
 	// Cadence spaces the seals of a region's log. It may be nil.
 	Cadence *cadence.Controller
+	// GetGlobalChanges is that of resolver.Resolver. It must be goroutine-safe.
+	GetGlobalChanges func(txn.Era) *txn.GlobalChanges
 	// Repairer may be nil. Every stale record is then replayed.
 	Repairer Repairer
 	// ConfirmReads gets the cross-border records of other regions that have read this home.
