@@ -66,6 +66,9 @@ const (
 
 	ReplayProgress Kind = 60
 
+	// ProvisionalSubmit is a Submit with a txn.Resolution.BoundEra. It exists from cluster version 6.
+	ProvisionalSubmit Kind = 61
+
 	// From 64 to 127, the executor handles a kind, unless a comment names another handler.
 	SliceBatches           Kind = 64
 	Inputs                 Kind = 65
@@ -200,6 +203,9 @@ func (k Kind) IsForClock() bool { return k == ZoneClockProbe || k == ZoneClockRe
 
 // IsForLogServer reports whether the log server handles k.
 func (k Kind) IsForLogServer() bool { return k < SliceBatches && !k.IsForClock() }
+
+// IsSubmit reports whether k carries a record to the log server.
+func (k Kind) IsSubmit() bool { return k == Submit || k == ProvisionalSubmit }
 
 // IsForSnapshotTransfer reports whether k, a kind of the executor, is for its snapshot.Endpoint.
 func (k Kind) IsForSnapshotTransfer() bool {

@@ -102,6 +102,9 @@ type Resolution struct {
 	// Inputs is the rows with which the leader may repair a single-home record, or the checksums that it must confirm for a
 	// cross-border one. It may be empty.
 	Inputs []byte
+	// BoundEra, unless it is 0, is the era whose catalog has classified the arguments of a single-home record. No read index has
+	// confirmed it, so only a batch with that schema may take the record.
+	BoundEra Era
 }
 
 // GetByteCount returns the size of r.

@@ -56,6 +56,8 @@ type Submission struct {
 	MaxExpiry txn.Time
 	// IsHomeSequenced lets the record's one home assign the position even if it is another region.
 	IsHomeSequenced bool
+	// BoundEra is txn.Resolution.BoundEra. It requires cluster version 6, and this region as the record's only home.
+	BoundEra txn.Era
 	// LateCount is the number of earlier attempts that ended with shard.StatusNotSequenced.
 	LateCount int
 	// Done is called exactly once, on any goroutine. It must not block or call back.
@@ -134,6 +136,7 @@ func (u *submitter) submit(now txn.Time, request *Submission) txn.ID {
 	if u.completeHeader(now, request) && (request.MaxExpiry == 0 || record.Expiry <= request.MaxExpiry) {
 		s.header, s.encoded, s.missing = record.Header, record.Encode(), record.Homes
 		s.attachResolution(request)
+		s.resolution.BoundEra = request.BoundEra
 		if transmission, isTracked := u.track(now, s); isTracked {
 			u.transmit(&transmission)
 			return id
@@ -271,7 +274,8 @@ func (u *submitter) observeBatch(now txn.Time, stream txn.Stream, batch *txn.Bat
 		}
 		// The global log's seals lie in the future, so they prove nothing about an expiry.
 		isAbsent := stream.Home != txn.Global && batch.Seal.Time > s.header.Expiry
-		if isAbsent || s.header.IsCrossBorder() && batch.Seal.Covers(s.header.Position) {
+		hasOutdatedSchema := s.resolution.BoundEra != 0 && s.resolution.BoundEra < batch.SchemaEra
+		if isAbsent || hasOutdatedSchema || s.header.IsCrossBorder() && batch.Seal.Covers(s.header.Position) {
 			u.completeLocked(shard.Outcome{ID: s.header.ID, Status: shard.StatusNotSequenced})
 			return true
 		}

@@ -3,13 +3,15 @@ package gateway
 import (
 	"cmp"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
 // A dry run and the confirmation of its rows stay within the region, so they may run in an era that is not confirmed yet. The confirmation must
-// end before a submission, a reply or a side effect.
+// end before a reply or a side effect, and before a log takes the record. For a record of the region's own home the leader makes
+// it (journal/write-exchanges.md), and for any other a read index.
 
 // eraPolicy says for which statements prepareCurrent confirms the era.
 type eraPolicy uint8
@@ -22,19 +24,44 @@ const (
 	overlapDryRun
 )
 
-// tryStartEraConfirmation requests the read index without waiting for it, if the dry run of prepared has no side effect.
-func (s *session) tryStartEraConfirmation(prepared *sql.Prepared, era txn.Era) bool {
+// tryAdoptProvisionalEra postpones the confirmation of era, if the dry run of prepared has no side effect.
+func (s *session) tryAdoptProvisionalEra(prepared *sql.Prepared, era txn.Era) bool {
 	g := s.gateway
 	if s.isEraConfirmed || !s.isClient || s.settings.IsReadOnly ||
 		!prepared.WritesHomed || prepared.WritesGlobal || prepared.Erases || prepared.CallsSessionFunction() {
 		return false
 	}
 	s.arrivalMark, s.provisionalEra, s.isEraProvisional = cmp.Or(s.arrivalMark, g.Reads.TakeMark()), era, true
-	g.Reads.RequestIndexSince(g.ReadClock(), s.arrivalMark, txn.NewHomeSet(g.region), func(readclient.ReadIndex) {})
+	if clusterversion.GetActive() < 6 {
+		s.startEraConfirmation()
+	}
 	return true
 }
 
-// finishEraConfirmation returns errChangedCatalog if the region had acknowledged a later era than that of tryStartEraConfirmation.
+// startEraConfirmation requests the read index for finishEraConfirmation without waiting for it.
+func (s *session) startEraConfirmation() {
+	if g := s.gateway; s.isEraProvisional {
+		g.Reads.RequestIndexSince(g.ReadClock(), s.arrivalMark, txn.NewHomeSet(g.region), func(readclient.ReadIndex) {})
+	}
+}
+
+// assignEraConfirmation leaves a provisional era to the leader that gets the record of attempt, or else to a read index.
+func (s *session) assignEraConfirmation(attempt *writeAttempt) {
+	if s.isEraProvisional && clusterversion.GetActive() >= 6 && attempt.homes == txn.NewHomeSet(s.gateway.region) {
+		attempt.request.BoundEra = s.provisionalEra
+	} else {
+		s.startEraConfirmation()
+	}
+}
+
+// adoptSequencedEra follows the outcome of a record with a BoundEra. Its batch was sealed after the call in progress had begun,
+// so its position is as good as a read index.
+func (s *session) adoptSequencedEra(position txn.Position) {
+	s.isEraProvisional = false
+	s.reader.noteConfirmedSeal(position.GetSeal())
+}
+
+// finishEraConfirmation returns errChangedCatalog if the region had acknowledged a later era than that of tryAdoptProvisionalEra.
 func (s *session) finishEraConfirmation() error {
 	if !s.isEraProvisional {
 		return nil

@@ -27,6 +27,11 @@ func (s *session) confirmEra() (err error) {
 	return err
 }
 
+// noteConfirmedSeal takes a seal of the region's own home that covers all that it had acknowledged when the call in progress began.
+func (r *snapshotReader) noteConfirmedSeal(seal txn.Seal) {
+	r.minimumEra, r.isEraConfirmed, r.confirmedSeal = max(r.minimumEra, seal.Era), true, seal
+}
+
 // loadWriteEra returns the era for a dry run. In every read mode a client's arguments must be classified by
 // acknowledged definitions: replay would abort the record, but only after other regions have its shared arguments.
 func (s *session) loadWriteEra(isGlobal bool) (*eraState, error) {

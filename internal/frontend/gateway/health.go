@@ -203,7 +203,7 @@ func (r *snapshotReader) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex
 		r.arrivalMark = 0
 		index, err := r.readIndexes.receive()
 		if index != nil && homes.Contains(g.region) {
-			r.minimumEra, r.isEraConfirmed, r.confirmedSeal = max(r.minimumEra, index[g.region].Era), true, index[g.region]
+			r.noteConfirmedSeal(index[g.region])
 		}
 		if index != nil || err != nil {
 			return index, err

@@ -74,7 +74,7 @@ func (s *session) prepareCurrent(statement *Statement, policy eraPolicy) (*sql.P
 	needsConfirmation := s.settings.ReadMode == ReadFresh
 	if failure == nil {
 		needsConfirmation = mayWrite(prepared) || prepared.TakesAdvisoryLock || policy == confirmForAll && prepared.HasDependencies()
-		if policy == overlapDryRun && s.tryStartEraConfirmation(prepared, era.number) {
+		if policy == overlapDryRun && s.tryAdoptProvisionalEra(prepared, era.number) {
 			return prepared, nil
 		}
 	}

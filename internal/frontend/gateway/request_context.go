@@ -37,7 +37,7 @@ type callState struct {
 	// covers all that the region had acknowledged when the call began.
 	minimumEra     txn.Era
 	isEraConfirmed bool
-	// isEraProvisional is set from tryStartEraConfirmation, for provisionalEra, until finishEraConfirmation.
+	// isEraProvisional is set from tryAdoptProvisionalEra, for provisionalEra, until finishEraConfirmation.
 	isEraProvisional bool
 	provisionalEra   txn.Era
 	// hasFailed is set once a client's Execute or Describe has returned an error.

@@ -100,19 +100,25 @@ func (w *writeCoordinator) runAttempt(t *transaction, history *attemptHistory) (
 		return nil, err
 	}
 	err = w.prepareSubmission(t, history, &attempt)
-	if err := cmp.Or(w.finishEraConfirmation(), err); err != nil {
-		return nil, err
+	if err == nil && attempt.request.BoundEra == 0 {
+		err = w.finishEraConfirmation()
 	}
 	defer w.releaseGlobalMemory(&attempt)
-	if err := w.awaitPreconditions(t, &attempt); err != nil {
-		return nil, err
+	if err == nil {
+		err = w.awaitPreconditions(t, &attempt)
+	}
+	if err != nil {
+		return nil, cmp.Or(w.finishEraConfirmation(), err)
 	}
 	outcome, err := w.submit(attempt.request, attempt.homes)
+	if w.isEraProvisional && err == nil && outcome.Status != shard.StatusNotSequenced {
+		w.adoptSequencedEra(outcome.Position)
+	}
 	if err != nil || outcome.Status == shard.StatusCommitted {
 		w.noteRecordedResets(t, findTicket(err))
 	}
 	if err != nil {
-		t.reachedCallCount = allFunctionCalls
+		t.reachedCallCount, w.isEraProvisional = allFunctionCalls, false
 		return nil, err
 	}
 	if outcome.Status == shard.StatusCommitted {
@@ -136,6 +142,7 @@ func (w *writeCoordinator) prepareSubmission(t *transaction, history *attemptHis
 	if err := w.buildSubmission(t, history, attempt); err != nil {
 		return err
 	}
+	w.assignEraConfirmation(attempt)
 	if err := w.awaitConflicts(t, history, attempt); err != nil {
 		return err
 	}
@@ -155,7 +162,7 @@ func (w *writeCoordinator) classifyOutcome(t *transaction, history *attemptHisto
 			return newValueLimitError()
 		}
 		history.lateCount++
-		return retryNotSequenced
+		return cmp.Or[error](w.finishEraConfirmation(), retryNotSequenced)
 	case shard.StatusStaleGuess:
 		history.footprint.stale = attempt.guess.recorder.GetAccesses()
 		history.footprint.staleCount++

@@ -22,7 +22,7 @@ func (s *Server) markRecipients(m message.Message) {
 	case message.Raft, message.DistanceProbe, message.DistanceReply:
 		id, _ := raftlog.PeekGroup(m)
 		isRecipient = func(r *replica) bool { return r.id == id }
-	case message.Submit, message.Certify, message.Subscribe, message.MirrorBatches:
+	case message.Submit, message.ProvisionalSubmit, message.Certify, message.Subscribe, message.MirrorBatches:
 		reader := codec.NewReader(m.Public)
 		stream := txn.DecodeStream(&reader)
 		isRecipient = func(r *replica) bool { return r.stream == stream }

@@ -48,7 +48,7 @@ func (s *Server) dispatchMessage(now txn.Time, m message.Message) error {
 		return s.handlePromiseReport(m)
 	case message.PromiseReply:
 		return s.handlePromiseReply(m)
-	case message.Submit:
+	case message.Submit, message.ProvisionalSubmit:
 		return s.handleSubmit(m)
 	case message.Certify:
 		return s.handleCertify(m)

@@ -29,7 +29,7 @@ type inbox struct {
 
 type queuedMessage struct {
 	message.Message
-	// record is set for a valid message of Kind Submit.
+	// record is set for a valid message whose Kind.IsSubmit.
 	record sequencer.PreparedRecord
 }
 
@@ -49,7 +49,7 @@ func (r *Runner) Queue(m message.Message) (needsPass bool) {
 	case !r.server.config.Topology.HasNode(m.From):
 	case m.Kind == message.ReadIndexRequest && r.server.handleReadIndexRequest(m) == nil:
 		return false
-	case m.Kind == message.Submit:
+	case m.Kind.IsSubmit():
 		queued.record, _ = r.server.prepareRecord(m)
 	case m.Kind == message.MirrorBatches:
 		queued.Message, _ = feed.Decompress(m)
@@ -73,7 +73,7 @@ func (r *Runner) GetDroppedCount() uint64 {
 
 func (b *inbox) addMessage(m queuedMessage) (needsPass bool) {
 	limit := maxInboxBytes
-	if m.Kind == message.Submit {
+	if m.Kind.IsSubmit() {
 		limit /= 2
 	}
 	b.mutex.Lock()

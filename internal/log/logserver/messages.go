@@ -15,19 +15,27 @@ func NewSubmit(to txn.NodeID, stream txn.Stream, record, personal []byte) messag
 
 // NewResolvableSubmit is NewSubmit for a record that may appear in the stream as resolution.Record instead.
 func NewResolvableSubmit(to txn.NodeID, stream txn.Stream, record, personal []byte, resolution txn.Resolution) message.Message {
-	w := make(codec.Writer, 0, 16+len(record)+resolution.GetByteCount())
+	w := make(codec.Writer, 0, 24+len(record)+resolution.GetByteCount())
 	stream.Encode(&w)
+	kind := message.Submit
+	if resolution.BoundEra != 0 {
+		kind = message.ProvisionalSubmit
+		w.PutUint(uint64(resolution.BoundEra))
+	}
 	w.PutBytes(resolution.Record)
 	w.PutBytes(resolution.ReadSet)
 	w.PutBytes(resolution.Inputs)
-	return message.Message{To: to, Kind: message.Submit, Public: append(w, record...), Personal: personal}
+	return message.Message{To: to, Kind: kind, Public: append(w, record...), Personal: personal}
 }
 
-// DecodeSubmit decodes a message of Kind Submit.
+// DecodeSubmit decodes a message whose Kind.IsSubmit.
 func DecodeSubmit(m message.Message) (stream txn.Stream, record []byte, resolution txn.Resolution, err error) {
 	r := codec.NewReader(m.Public)
 	stream = txn.DecodeStream(&r)
-	resolution = txn.Resolution{Record: r.GetBytes(), ReadSet: r.GetBytes(), Inputs: r.GetBytes()}
+	if m.Kind == message.ProvisionalSubmit {
+		resolution.BoundEra = txn.Era(r.GetUint())
+	}
+	resolution.Record, resolution.ReadSet, resolution.Inputs = r.GetBytes(), r.GetBytes(), r.GetBytes()
 	return stream, r.GetRemaining(), resolution, r.Err()
 }
 

@@ -12,7 +12,7 @@ import (
 // maxEraLead by the clock skew that is tolerated between successive leaders.
 const GlobalExpirySlack = time.Minute
 
-// maxHeldCount bounds the records that wait for their token.
+// maxHeldCount bounds the records that wait for their token, or for the schema of the current era.
 const maxHeldCount = 1 << 14
 
 // getExpiryHorizon returns the lowest expiry that a batch with seal, or any later batch, accepts. It
@@ -33,7 +33,8 @@ const (
 )
 
 // classifyRecord decides whether the batch with seal, which follows the leader's tail, takes a record.
-func (s *Sequencer) classifyRecord(now txn.Time, seal txn.Seal, header *txn.Header) verdict {
+func (s *Sequencer) classifyRecord(now txn.Time, seal txn.Seal, item *submission) verdict {
+	header := &item.header
 	// The seals of the global log are in the future, so its records expire by the clock.
 	acceptedAt := seal.Time
 	if s.isGlobal() {
@@ -51,10 +52,35 @@ func (s *Sequencer) classifyRecord(now txn.Time, seal txn.Seal, header *txn.Head
 		}
 		return verdictAccept
 	case header.Position.GetSeal().Less(seal):
-		return verdictAccept
+		return s.checkBoundEra(seal.Era, item.resolution.BoundEra)
 	default:
 		return verdictHold
 	}
+}
+
+// checkBoundEra decides whether a batch in era takes a record with txn.Resolution.BoundEra. If the schema has changed since then, a
+// shared argument may have become personal, and the mirrors would export it with the program (I4). The record's gateway
+// learns of the drop from txn.Batch.SchemaEra, which never decreases unless it is unknown.
+func (s *Sequencer) checkBoundEra(era, boundEra txn.Era) verdict {
+	if boundEra == 0 || boundEra >= era {
+		return verdictAccept
+	}
+	switch schemaEra := s.findSchemaEra(era); {
+	case schemaEra == 0:
+		return verdictHold
+	case schemaEra > boundEra:
+		return verdictDrop
+	default:
+		return verdictAccept
+	}
+}
+
+// findSchemaEra returns txn.Batch.SchemaEra for a batch in era, which is 0 while this node lacks that era.
+func (s *Sequencer) findSchemaEra(era txn.Era) txn.Era {
+	if s.config.FindSchemaEra == nil || s.isGlobal() {
+		return 0
+	}
+	return s.config.FindSchemaEra(era)
 }
 
 // takeRecords removes the records of the batch with seal from the queues, and drops those that no
@@ -69,7 +95,7 @@ func (s *Sequencer) takeRecords(now txn.Time, seal txn.Seal) (_ []*submission, b
 			break
 		}
 		takenCount++
-		switch verdict := s.classifyRecord(now, seal, &item.header); {
+		switch verdict := s.classifyRecord(now, seal, item); {
 		case verdict == verdictAccept:
 			accepted, batchBytes = append(accepted, item), batchBytes+item.measureEntry()
 			leader.queueBytes -= item.computeCost()
@@ -89,7 +115,7 @@ func (s *Sequencer) takeRecords(now txn.Time, seal txn.Seal) (_ []*submission, b
 func (s *Sequencer) releaseHeldRecords(now txn.Time, seal txn.Seal) {
 	var released []*submission
 	s.leader.held = slices.DeleteFunc(s.leader.held, func(item *submission) bool {
-		isDecided := s.classifyRecord(now, seal, &item.header) != verdictHold
+		isDecided := s.classifyRecord(now, seal, item) != verdictHold
 		if isDecided {
 			released = append(released, item)
 		}

@@ -55,11 +55,8 @@ func (s *Sequencer) sealBatch(now txn.Time, seal txn.Seal, accepted []*submissio
 	sealed := &sealedBatch{accepted: accepted, batch: txn.Batch{
 		Sequence: leader.tail.Sequence + 1, Seal: seal, Leader: s.config.Self, StartsTerm: leader.sealedAt == 0,
 		MirroredSequence: max(leader.tail.MirroredSequence, s.GetMirroredSequence()), MirroredTimes: s.listMirroredTimes(seal),
-		Certificates: leader.certificates,
+		Certificates: leader.certificates, SchemaEra: s.findSchemaEra(seal.Era),
 	}}
-	if s.config.FindSchemaEra != nil && !s.isGlobal() {
-		sealed.batch.SchemaEra = s.config.FindSchemaEra(seal.Era)
-	}
 	leader.tail = sealed.batch
 	for _, item := range accepted {
 		if item.header.IsCrossBorder() && !s.isGlobal() {

@@ -357,3 +357,27 @@ func TestOnlyTheGlobalLogWaitsForAPendingHandover(t *testing.T) {
 		require.Len(t, l.findSeals(record), 1)
 	}
 }
+
+func TestRecordIsAcceptedOnlyUnderTheSchemaOfItsBoundEra(t *testing.T) {
+	l, schemaEra := newTestLog(t, 0, 1), txn.Era(0)
+	l.config.FindSchemaEra = func(txn.Era) txn.Era { return schemaEra }
+	l.ScheduleEras([]txn.Seal{{Era: 3, Time: startTime}})
+	records := map[txn.Era]*txn.Record{}
+	for boundEra := range txn.Era(4) {
+		records[boundEra] = l.newRecord(uint64(boundEra))
+		require.NoError(t, l.SubmitResolvable(localNode, records[boundEra].Encode(), nil, txn.Resolution{BoundEra: boundEra}))
+	}
+	listAcceptedEras := func() (eras []txn.Era) {
+		l.advance(50 * time.Millisecond)
+		for boundEra := range txn.Era(4) {
+			if l.findSeals(records[boundEra]) != nil {
+				eras = append(eras, boundEra)
+			}
+		}
+		return eras
+	}
+	require.Equal(t, []txn.Era{0, 3}, listAcceptedEras(), "the schema of era 3 is unknown")
+	schemaEra = 2
+	require.Equal(t, []txn.Era{0, 2, 3}, listAcceptedEras())
+	require.Empty(t, l.leader.held)
+}

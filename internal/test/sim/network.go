@@ -63,7 +63,7 @@ func (w *network) send(m message.Message, receive func(message.Message)) {
 			return
 		}
 	}
-	if s.options.Defect == LeakPersonalSection && m.Kind == message.Submit && len(m.Personal) > 0 {
+	if s.options.Defect == LeakPersonalSection && m.Kind.IsSubmit() && len(m.Personal) > 0 {
 		abroad := s.topology.ListRegionNodes((source.Region + 1) % txn.Home(s.options.RegionCount))[0]
 		w.send(message.Message{From: m.From, To: abroad, Kind: message.ClockProbe, Public: slices.Concat(m.Public, m.Personal)}, s.nodes[abroad-1].receive)
 	}

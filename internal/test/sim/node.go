@@ -220,7 +220,7 @@ func (n *node) receive(m message.Message) {
 	if m.Kind == message.InputsRequest {
 		n.simulation.observer.observeInputsRequest(m)
 	}
-	if m.Kind == message.Submit && n.simulation.options.Defect == SkipStatusOwner {
+	if m.Kind.IsSubmit() && n.simulation.options.Defect == SkipStatusOwner {
 		m = n.removeStatusBucket(m)
 	}
 	switch defect := n.simulation.options.Defect; {

@@ -1,14 +1,17 @@
 package sim
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/log/logserver"
 )
 
 // startShardedRegion returns a healthy region with 20 accounts, and a node that runs no replica of its home's log.
@@ -37,62 +40,59 @@ func (r *ledgerRun) listRemoteAccounts(client *node) (ids []int64) {
 	return ids
 }
 
-func TestWriteReadsItsRowsInOneRequestWhileItsEraIsConfirmed(t *testing.T) {
-	s, client := startShardedRegion(t)
-	remoteIDs := s.listRemoteAccounts(client)
+// startTransfer calls the routine transfer at client.
+func (r *ledgerRun) startTransfer(client *node, sourceID, targetID int64) *sqlTransaction {
+	calls := r.buildCalls("SELECT transfer('eu', $1, 'eu', $2, 5)", sourceID, targetID)
+	transfer := &sqlTransaction{sqlRequest: sqlRequest{calls: calls, mode: gateway.ReadFresh, timeout: statementTimeout}}
+	client.startSQLTransaction(transfer)
+	return transfer
+}
 
-	sentCounts, dropsReadIndexes := map[message.Kind]int{}, true
-	var readZones []int
-	// The overdue read index causes probes, which are read requests too.
-	earlierProbeCount := client.reads.GetProbeCount()
-	countRowRequests := func() int {
-		return sentCounts[message.ReadRequest] - int(client.reads.GetProbeCount()-earlierProbeCount)
-	}
+func TestLocalWriteNeedsNoReadIndex(t *testing.T) {
+	s, client := startShardedRegion(t)
+	remoteIDs, sentCounts := s.listRemoteAccounts(client), map[message.Kind]int{}
 	s.network.blocksLoopback = true
 	s.network.isBlocked = func(m message.Message) bool {
 		if m.From == client.id {
-			if sentCounts[m.Kind]++; m.Kind == message.ReadRequest {
-				readZones = append(readZones, s.topology.GetLocation(m.To).Zone)
-			}
+			sentCounts[m.Kind]++
 		}
-		return dropsReadIndexes && m.Kind == message.ReadIndexReply
+		return m.Kind == message.ReadIndexReply
 	}
-	calls := s.buildCalls("SELECT transfer('eu', $1, 'eu', $2, 5)", remoteIDs[0], remoteIDs[1])
-	transfer := &sqlTransaction{sqlRequest: sqlRequest{calls: calls, mode: gateway.ReadFresh, timeout: statementTimeout}}
-	client.startSQLTransaction(transfer)
-	s.runFor(50 * time.Millisecond)
-	require.Equal(t, 2, countRowRequests(), "neither the dry run nor the confirmation of its rows waits for the read index")
-	ownZone := s.topology.GetLocation(client.id).Zone
-	require.Equal(t, ownZone, readZones[0])
-	require.NotEqual(t, ownZone, readZones[1])
-	require.Zero(t, sentCounts[message.Submit], "the submission waits for the read index")
-
-	dropsReadIndexes = false
+	transfer := s.startTransfer(client, remoteIDs[0], remoteIDs[1])
 	s.runUntil(func() bool { return transfer.isFinished })
 	require.NoError(t, transfer.err)
-	require.Equal(t, 2, countRowRequests())
-	require.Equal(t, 1, sentCounts[message.Submit])
+	require.Zero(t, sentCounts[message.ReadIndexRequest])
+	require.Equal(t, 2, sentCounts[message.ReadRequest])
+	require.Equal(t, 1, sentCounts[message.ProvisionalSubmit])
 }
 
-func TestWriteOfALaggingGatewayIsNotSubmittedInItsProvisionalEra(t *testing.T) {
+func TestLeaderDropsTheRecordOfAGatewayWithAnOutdatedSchema(t *testing.T) {
 	s, client := startShardedRegion(t)
-	submissionCount, isLagging := 0, true
+	var outdatedHeader []byte
+	isLagging, hasLoggedOutdatedRecord := true, false
 	s.network.blocksLoopback = true
 	s.network.isBlocked = func(m message.Message) bool {
-		if m.From == client.id && m.Kind == message.Submit {
-			submissionCount++
+		if m.Kind == message.ProvisionalSubmit && outdatedHeader == nil {
+			const idBytes = 10
+			_, record, _, err := logserver.DecodeSubmit(m)
+			require.NoError(t, err)
+			if txn.DecodeID(new(codec.NewReader(record))).Origin == client.id {
+				outdatedHeader = record[:idBytes]
+			}
+		} else if m.Kind == message.Raft && outdatedHeader != nil {
+			hasLoggedOutdatedRecord = hasLoggedOutdatedRecord || bytes.Contains(m.Public, outdatedHeader)
 		}
 		return isLagging && m.To == client.id && m.Kind == message.SliceBatches
 	}
 	s.executeRequest(0, sqlRequest{calls: s.buildCalls("CREATE OR REPLACE FUNCTION get_fee() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN 2; END $$")})
-	transfer := &sqlTransaction{sqlRequest: sqlRequest{calls: s.buildCalls("SELECT transfer('eu', 1, 'eu', 2, 5)"), mode: gateway.ReadFresh, timeout: statementTimeout}}
-	client.startSQLTransaction(transfer)
+	transfer := s.startTransfer(client, 1, 2)
 	s.runFor(50 * time.Millisecond)
-	require.Zero(t, submissionCount)
+	require.NotNil(t, outdatedHeader)
 
 	isLagging = false
-	s.runUntil(func() bool { return transfer.isFinished })
+	s.runFor(time.Second)
+	require.False(t, hasLoggedOutdatedRecord)
+	require.True(t, transfer.isFinished, "the gateway must retry before the record expires")
 	require.NoError(t, transfer.err)
 	require.Equal(t, "7", transfer.responses[0].fields[1])
-	require.Equal(t, 1, submissionCount)
 }
