@@ -162,6 +162,10 @@ const (
 	// list of txn.ValueCopy, and then that of the Submit.
 	SubmitWithCopies Kind = 161
 
+	// UnconfirmedSubmit is a record whose write set must pass the confirmation.Gate of the receiving node. It exists from
+	// cluster version 6.
+	UnconfirmedSubmit Kind = 162
+
 	// The forwarding.Server of a partition's owner runs a gateway's statements, and replies to its read client.
 	StatementRequest Kind = 175
 	StatementReply   Kind = 176

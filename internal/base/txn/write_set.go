@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -79,19 +80,38 @@ type ReadSet struct {
 
 // Encode returns the encoding of s.
 func (s *ReadSet) Encode() []byte {
-	w := make(codec.Writer, 0, 40+24*len(s.Reads.Keys))
-	w.PutUint(uint64(s.Era))
-	w.PutFixed64(s.GlobalDigest)
-	s.Frontier.Encode(&w)
+	w := s.encodeHeader(24 * len(s.Reads.Keys))
 	s.Reads.Encode(&w)
 	return w
 }
 
+// encodeHeader returns the encoding of s without Reads, with the capacity for readsBytes more.
+func (s *ReadSet) encodeHeader(readsBytes int) codec.Writer {
+	w := make(codec.Writer, 0, 40+readsBytes)
+	w.PutUint(uint64(s.Era))
+	w.PutFixed64(s.GlobalDigest)
+	s.Frontier.Encode(&w)
+	return w
+}
+
+// SplitReadSet decodes a ReadSet without its Reads, and returns their encoding.
+func SplitReadSet(data []byte) (header ReadSet, reads []byte, _ error) {
+	r := codec.NewReader(data)
+	header = ReadSet{Era: Era(r.GetUint()), GlobalDigest: r.GetFixed64(), Frontier: DecodeSeal(&r)}
+	return header, r.GetRemaining(), r.Err()
+}
+
+// JoinReadSet is the inverse of SplitReadSet.
+func JoinReadSet(header *ReadSet, reads []byte) []byte {
+	return append(header.encodeHeader(len(reads)), reads...)
+}
+
 // DecodeReadSet decodes a ReadSet, which aliases data and is valid until the next call on d.
 func (d *RecordDecoder) DecodeReadSet(data []byte) (ReadSet, error) {
-	r := codec.NewReader(data)
-	s := ReadSet{Era: Era(r.GetUint()), GlobalDigest: r.GetFixed64(), Frontier: DecodeSeal(&r), Reads: d.decodeFootprint(&r)}
-	return s, r.Finish()
+	s, reads, err := SplitReadSet(data)
+	r := codec.NewReader(reads)
+	s.Reads = d.decodeFootprint(&r)
+	return s, cmp.Or(err, r.Finish())
 }
 
 // Resolution accompanies a submitted record. The leader logs Record instead of that one if ReadSet still holds.

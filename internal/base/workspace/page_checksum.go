@@ -76,3 +76,32 @@ func DecodeHomeChecksums(inputs []byte) (pages []PageChecksum, _ error) {
 	}
 	return pages, r.Finish()
 }
+
+// EncodeChecksums returns pages for a node of their servers' region.
+func EncodeChecksums(pages []PageChecksum) []byte {
+	const typicalPageBytes = 56
+	w := make(codec.Writer, 0, typicalPageBytes*len(pages))
+	w.PutCount(len(pages))
+	for i := range pages {
+		page := &pages[i]
+		w.PutUint(uint64(page.Server))
+		page.Span.Encode(&w)
+		w.PutFixed64(page.Sum)
+		page.Since.Encode(&w)
+		page.Through.Encode(&w)
+	}
+	return w
+}
+
+// DecodeChecksums is the inverse of EncodeChecksums, but the pages have no KeyCount.
+func DecodeChecksums(data []byte) ([]PageChecksum, error) {
+	r := codec.NewReader(data)
+	pages := make([]PageChecksum, r.GetCount())
+	for i := range pages {
+		pages[i] = PageChecksum{
+			Server: txn.NodeID(r.GetUint()), Span: txn.Span{Start: txn.DecodeKey(&r), End: r.GetBytes()}, Sum: r.GetFixed64(),
+			Since: txn.DecodeSeal(&r), Through: txn.DecodePosition(&r),
+		}
+	}
+	return pages, r.Finish()
+}

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
@@ -21,6 +22,9 @@ func (s *submission) attachResolution(request *Submission) {
 	}
 	resolved := record.BuildResolved(&speculation.Writes, shard.SelectExecutingBucket(&record.Footprint))
 	s.resolution = txn.Resolution{Record: resolved.Encode(), ReadSet: speculation.ReadSet.Encode(), Inputs: speculation.Inputs}
+	if request.IsUnconfirmed {
+		s.checksums = workspace.EncodeChecksums(speculation.Checksums)
+	}
 }
 
 // getResolution returns what accompanies the record of s to the log of home.

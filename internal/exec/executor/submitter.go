@@ -11,6 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/confirmation"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/log/logserver"
@@ -50,6 +51,8 @@ type Submission struct {
 	Copies []txn.ValueCopy
 	// Speculation, if set, lets the leaders log the write set of the record. It excludes IsHomeSequenced and Copies outside this region's home.
 	Speculation *workspace.Speculation
+	// IsUnconfirmed means that no second replica has confirmed the Checksums of Speculation yet. It has the requirements of BoundEra.
+	IsUnconfirmed bool
 	// Token is the session token, which the position will exceed. Its era must be known to this node.
 	Token txn.Position
 	// MaxExpiry, unless it is 0, makes a record that needs a later Expiry end with shard.StatusNotSequenced.
@@ -80,6 +83,8 @@ type submission struct {
 	resolution txn.Resolution
 	results    []byte
 	isRepaired bool
+	// checksums is nil unless the leader's node must confirm resolution.
+	checksums []byte
 	// homeResolutions replaces resolution in a cross-border record.
 	homeResolutions map[txn.Home]txn.Resolution
 	// missing is the homes whose logs have not shown the record yet.
@@ -234,7 +239,11 @@ func (u *submitter) transmit(t *transmission) {
 			section = t.section
 		}
 		if target := t.status.findStream(home, t.header.ID); target.leader != 0 {
-			u.send(attachCopies(logserver.NewResolvableSubmit(target.leader, target.stream, t.encoded, section, t.getResolution(home)), home, t.copies))
+			submit := logserver.NewResolvableSubmit(target.leader, target.stream, t.encoded, section, t.getResolution(home))
+			if t.checksums != nil {
+				submit = confirmation.WrapSubmit(submit, t.checksums)
+			}
+			u.send(attachCopies(submit, home, t.copies))
 		}
 	}
 }
@@ -265,7 +274,7 @@ func (u *submitter) observeBatch(now txn.Time, stream txn.Stream, batch *txn.Bat
 	}
 	u.unaccepted = slices.DeleteFunc(u.unaccepted, func(s *submission) bool {
 		if s.missing == 0 || s.done == nil {
-			s.encoded, s.section, s.resolution, s.homeResolutions = nil, nil, txn.Resolution{}, nil
+			s.encoded, s.section, s.resolution, s.homeResolutions, s.checksums = nil, nil, txn.Resolution{}, nil, nil
 			u.awaiting = append(u.awaiting, s)
 			return true
 		}

@@ -58,7 +58,7 @@ func (c *Client) queueConfirmation(now txn.Time, pages []workspace.PageChecksum,
 		read := pendingRead{excludedNode: page.Server, done: receive}
 		if server := c.peers[page.Server]; server == nil {
 			read.node = c.selectReplicaLocked(maps.GetZoneMap(c.self, era).GetOwner(page.Span.Start.GetBucket()))
-		} else if second := server.selectAlternative(0); second != nil {
+		} else if second := c.selectConfirmerLocked(server); second != nil {
 			read.node, request.Barrier.Time = second.node, max(request.Barrier.Time.Add(-maxConfirmationLag), 0)
 		} else {
 			receive(shard.ReadResult{Status: shard.ReadFailed})
@@ -68,6 +68,16 @@ func (c *Client) queueConfirmation(now txn.Time, pages []workspace.PageChecksum,
 		c.queueReadLocked(now, read, &request)
 	}
 	return wasEmpty && len(c.batches) > 0
+}
+
+// selectConfirmerLocked returns another replica of server, or nil. It prefers that of this zone, which is the nearest.
+func (c *Client) selectConfirmerLocked(server *peer) *peer {
+	for _, member := range server.set.members {
+		if member != server && !member.isAvoided() && c.topology.GetLocation(member.node).Zone == c.location.Zone {
+			return member
+		}
+	}
+	return server.selectAlternative(0)
 }
 
 // NewForeignReadConfirmer returns a sequencer.ReadConfirmer. getKnownOwners is that of the executor.

@@ -91,10 +91,8 @@ func (w *writeCoordinator) attachSpeculation(t *transaction, request *executor.S
 	speculation := observations.Speculate(record, latest.era.number, latest.era.global, evaluate)
 	if speculation != nil && len(speculation.Writes.Assignments) <= min(smallWriteSetBytes+maxWriteSetFactor*recordBytes, maxBytes-recordBytes) {
 		speculation.ReadSet.GlobalDigest = latest.era.global.GetDigest()
-		if isConfirmed, err := w.confirmReads(speculation); err != nil {
+		if err := w.offerWriteSet(request, speculation, homes); err != nil {
 			return err
-		} else if isConfirmed {
-			request.Speculation = speculation
 		}
 	}
 	return w.checkDeadline()

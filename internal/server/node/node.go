@@ -24,6 +24,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/release"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
+	"github.com/domicile-db/domicile/internal/exec/confirmation"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
@@ -104,9 +105,10 @@ type node struct {
 	statuses                   *status.Collector
 	statistics                 *statementstats.Region
 	// changeClient reads the change logs of the region, of which changes is this node's.
-	changes      *changelog.Store
-	changeClient *changelog.Client
-	feeds        *changefeed.Service
+	changes       *changelog.Store
+	changeClient  *changelog.Client
+	feeds         *changefeed.Service
+	confirmations *confirmation.Gate
 	// forwarded serves the statements of other gateways.
 	forwarded        *forwarding.Server
 	statementWorkers forwarding.Workers
@@ -282,6 +284,8 @@ func (n *node) deliver(m message.Message) {
 		n.logMalformedMessage(m, n.gateway.Reservations.Receive(m))
 	case m.Kind == message.SubmitWithCopies:
 		n.logMalformedMessage(m, n.receiveCopies(m))
+	case m.Kind == message.UnconfirmedSubmit:
+		n.logMalformedMessage(m, n.confirmations.Receive(m))
 	case m.Kind == message.PurgeReport:
 		n.logMalformedMessage(m, n.purge.Receive(executor.ReadClock(), m))
 	case m.Kind == message.ErasurePrepareRequest || m.Kind == message.ErasureRecordRequest || m.Kind == message.ErasureRecordReply:
@@ -356,6 +360,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	}
 	n.executor = executor.NewRunner(x)
 	n.runShortTurnsOnLoop()
+	n.confirmations = n.newConfirmationGate()
 	n.gateway = gateway.New(gateway.Config{
 		Self: n.self, Topology: n.topology, Engine: engine, Executor: n.executor.Handle, Runtime: gateway.SystemRuntime{}, Reads: n.reads, Memory: n.host.memory.newSessionPool(),
 		Send: n.router.Send, Stopped: stopped, Attempts: metrics.attempts, DeferredSteps: metrics.deferredSteps, Logger: n.logger,

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/confirmation"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -25,10 +26,13 @@ import (
 // the eventloop.Scheduler of its sessions, so those run only inside events of the simulation.
 type gatewayHost struct {
 	rand.Source
-	node      *node
-	gateway   *gateway.Gateway
-	forwarded *forwarding.Server
-	stopped   chan struct{}
+	node          *node
+	gateway       *gateway.Gateway
+	forwarded     *forwarding.Server
+	confirmations *confirmation.Gate
+	// turnAt is the time of the next turn of confirmations that ScheduleTurn has arranged.
+	turnAt  txn.Time
+	stopped chan struct{}
 	// isStopping is set from the crash, after which nothing that the sessions do leaves the node.
 	isStopping bool
 	hasSchema  bool
@@ -58,7 +62,18 @@ func (n *node) startGateway(now txn.Time, random *rand.Rand) {
 		}),
 	})
 	h.forwarded = h.gateway.NewForwardingServer(n.send, func(job func()) { n.schedule(s.drawDelay(), func(txn.Time) { job() }) })
+	h.confirmations = confirmation.NewGate(confirmation.Config{Self: n.id, Topology: s.topology, Reads: n.reads, ScheduleTurn: h.scheduleConfirmationTurn})
 	n.host, s.hosts = h, append(s.hosts, h)
+}
+
+func (h *gatewayHost) scheduleConfirmationTurn(delay time.Duration) {
+	n, s := h.node, h.node.simulation
+	turnAt := s.now.Add(delay + time.Microsecond)
+	if s.now < h.turnAt && h.turnAt <= turnAt {
+		return
+	}
+	h.turnAt = turnAt
+	n.schedule(turnAt.Sub(s.now), func(now txn.Time) { h.confirmations.RunTurn(now, n.receive) })
 }
 
 // stopSessions ends every session, since a suspended coroutine would never be freed.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
@@ -48,7 +47,7 @@ func (r *ledgerRun) startTransfer(client *node, sourceID, targetID int64) *sqlTr
 	return transfer
 }
 
-func TestLocalWriteNeedsNoReadIndex(t *testing.T) {
+func TestLocalWriteSendsOneRowRequestAndItsRecord(t *testing.T) {
 	s, client := startShardedRegion(t)
 	remoteIDs, sentCounts := s.listRemoteAccounts(client), map[message.Kind]int{}
 	s.network.blocksLoopback = true
@@ -62,8 +61,8 @@ func TestLocalWriteNeedsNoReadIndex(t *testing.T) {
 	s.runUntil(func() bool { return transfer.isFinished })
 	require.NoError(t, transfer.err)
 	require.Zero(t, sentCounts[message.ReadIndexRequest])
-	require.Equal(t, 2, sentCounts[message.ReadRequest])
-	require.Equal(t, 1, sentCounts[message.ProvisionalSubmit])
+	require.Equal(t, 1, sentCounts[message.ReadRequest])
+	require.Equal(t, 1, sentCounts[message.UnconfirmedSubmit])
 }
 
 func TestLeaderDropsTheRecordOfAGatewayWithAnOutdatedSchema(t *testing.T) {
@@ -72,13 +71,11 @@ func TestLeaderDropsTheRecordOfAGatewayWithAnOutdatedSchema(t *testing.T) {
 	isLagging, hasLoggedOutdatedRecord := true, false
 	s.network.blocksLoopback = true
 	s.network.isBlocked = func(m message.Message) bool {
-		if m.Kind == message.ProvisionalSubmit && outdatedHeader == nil {
+		if m.Kind == message.ProvisionalSubmit && m.From == client.id && outdatedHeader == nil {
 			const idBytes = 10
 			_, record, _, err := logserver.DecodeSubmit(m)
 			require.NoError(t, err)
-			if txn.DecodeID(new(codec.NewReader(record))).Origin == client.id {
-				outdatedHeader = record[:idBytes]
-			}
+			outdatedHeader = record[:idBytes]
 		} else if m.Kind == message.Raft && outdatedHeader != nil {
 			hasLoggedOutdatedRecord = hasLoggedOutdatedRecord || bytes.Contains(m.Public, outdatedHeader)
 		}
