@@ -44,6 +44,8 @@ type gatewayHost struct {
 	running *sqlSession
 	// clockReadCount counts the calls of Now during its turn.
 	clockReadCount int
+	// taskTime is the real time that the tasks have run. Only benchmarks read it.
+	taskTime time.Duration
 }
 
 func (n *node) startGateway(now txn.Time, random *rand.Rand) {
@@ -99,6 +101,7 @@ func (h *gatewayHost) Schedule(task *eventloop.Task) {
 }
 
 func (h *gatewayHost) runReadyTasks() {
+	defer func(startedAt time.Time) { h.taskTime += time.Since(startedAt) }(time.Now())
 	for i := 0; i < len(h.readyTasks); i++ {
 		h.running, h.clockReadCount = h.sessionsByTask[h.readyTasks[i]], 0
 		h.readyTasks[i].Run()

@@ -45,7 +45,7 @@ type ledgerPayment struct {
 // ledgerRun drives a ledger workload of `domicile bench` open-loop through the gateways of three regions, without faults.
 type ledgerRun struct {
 	*simulation
-	t         *testing.T
+	t         testing.TB
 	generator *workload.LedgerGenerator
 	payments  []ledgerPayment
 	// reservationHolders has each transaction that has broadcast a reservation.

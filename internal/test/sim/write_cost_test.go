@@ -2,13 +2,17 @@ package sim
 
 import (
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/stagetime"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/tools/workload"
 )
 
 // sumGatewayAllocations returns the totals of the memory profile for the gateways' transactions, without the simulation's own parts.
@@ -30,37 +34,116 @@ func sumGatewayAllocations() (objectCount, byteCount int64) {
 	return objectCount, byteCount
 }
 
-// The memory profile is that of the process, so this test is not parallel.
-func TestAllocationsOfWrites(t *testing.T) {
-	s, client := startShardedRegion(t)
-	remoteIDs := s.listRemoteAccounts(client)
-	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
-	for _, limit := range []struct {
-		text                         string
-		maxObjectCount, maxByteCount int64
-	}{
-		{"UPDATE accounts SET balance = $2 + 50 WHERE home = 'eu' AND id = $1", 66, 10_500},
-		{"SELECT transfer('eu', $1, 'eu', $2, 1)", 104, 16_000},
+// requestCost is what a gateway spends on one execution of a statement.
+type requestCost struct {
+	objectCount, byteCount float64
+	// rowWaitCount is the number of round trips for rows, one after another.
+	rowWaitCount float64
+}
+
+// referenceStatements is one trip of the reference workload, whose parameters are the rider and the trip. The drivers,
+// the accounts and the cities have other IDs, and so other owners.
+var referenceStatements = []struct {
+	name, text string
+	maxCost    requestCost
+}{
+	{"request_trip", "SELECT request_trip('eu', $1, $2, 'eu', $1::bigint + 100, $1::bigint + 200, 'basic', 5, 1.5, 2.5, 'address')", requestCost{160, 30_000, 2}},
+	{"start_trip", "SELECT start_trip('eu', $1, $2)", requestCost{75, 16_000, 1}},
+	{"location", "UPDATE drivers SET lat = 3.5, lng = 4.5 WHERE home = 'eu' AND id = $1::bigint + 100 AND $2::bigint > 0", requestCost{95, 13_000, 1}},
+	{"read_trip", "SELECT state, fare_cents FROM trips WHERE home = 'eu' AND rider_id = $1 AND id = $2", requestCost{18, 4_000, 0}},
+	{"complete_trip", "SELECT complete_trip('eu', $1, $2)", requestCost{190, 37_000, 3}},
+	{"transfer", "SELECT transfer('eu', $1::bigint + 300, 'eu', 300 + ($1::bigint + 1) % 8, $2)", requestCost{110, 19_000, 1}},
+}
+
+const referenceRiderCount = 8
+
+// referenceRun is a healthy region with four nodes a zone and the schema of the reference workload.
+type referenceRun struct {
+	*ledgerRun
+	client    *node
+	tripCount int64
+}
+
+func startReferenceRun(t testing.TB) *referenceRun {
+	r := &referenceRun{ledgerRun: startHealthyRegion(t, 4)}
+	r.client = r.nodes[3]
+	r.executeRequest(0, sqlRequest{calls: r.buildSchemaCalls(workload.RidesSQL), createsSchema: true})
+	r.awaitExecution()
+	for _, text := range []string{
+		"INSERT INTO global.fare_rules VALUES ('basic', 100, 10)",
+		`INSERT INTO accounts SELECT 'eu', id + 300, 1000000000000 FROM generate_series(0, 7) id;
+		INSERT INTO cities SELECT 'eu', id + 200, 100 FROM generate_series(0, 7) id;
+		INSERT INTO city_ledgers SELECT 'eu', id + 200, 0, 0 FROM generate_series(0, 7) id;
+		INSERT INTO riders (home, id, account_id) SELECT 'eu', id, id + 300 FROM generate_series(0, 7) id;
+		INSERT INTO drivers SELECT 'eu', id + 100, NULL, NULL, NULL, id + 200, id + 400, true, 0 FROM generate_series(0, 7) id`,
 	} {
-		runWrite := func() {
-			calls := s.buildCalls(limit.text, remoteIDs[0], remoteIDs[1])
-			write := &sqlTransaction{sqlRequest: sqlRequest{calls: calls, mode: gateway.ReadFresh, timeout: statementTimeout}}
-			client.startSQLTransaction(write)
-			s.runUntil(func() bool { return write.isFinished })
-			require.NoError(t, write.err)
+		r.executeRequest(0, sqlRequest{calls: r.buildCalls(text), createsSchema: true})
+		r.awaitExecution()
+	}
+	r.runTrips(func(int) {})
+	return r
+}
+
+func (r *referenceRun) readTotals() requestCost {
+	objectCount, byteCount := sumGatewayAllocations()
+	waits := r.client.host.gateway.ListWaits()
+	rowWaits := waits[slices.IndexFunc(waits, func(reading stagetime.Reading) bool { return reading.Stage == "row_read" })]
+	return requestCost{float64(objectCount), float64(byteCount), float64(rowWaits.WaitCount)}
+}
+
+// runTrips runs each of referenceStatements for every rider, and then calls finishStatement with its index.
+func (r *referenceRun) runTrips(finishStatement func(index int)) {
+	r.tripCount++
+	for index, statement := range referenceStatements {
+		for riderID := range int64(referenceRiderCount) {
+			calls := r.buildCalls(statement.text, riderID, r.tripCount)
+			request := &sqlTransaction{sqlRequest: sqlRequest{calls: calls, mode: gateway.ReadFresh, timeout: statementTimeout, createsSchema: true}}
+			r.client.startSQLTransaction(request)
+			r.runUntil(func() bool { return request.isFinished })
+			require.NoError(r.t, request.err)
+			require.NotContains(r.t, request.responses[0].fields, "NULL")
 		}
-		runWrite()
-		const runCount = 20
-		runtime.MemProfileRate = 1
-		earlierObjectCount, earlierByteCount := sumGatewayAllocations()
-		for range runCount {
-			runWrite()
-		}
-		objectCount, byteCount := sumGatewayAllocations()
-		objectCount, byteCount = (objectCount-earlierObjectCount)/runCount, (byteCount-earlierByteCount)/runCount
-		t.Logf("%d objects and %d bytes for %s", objectCount, byteCount, limit.text)
-		require.Positive(t, objectCount)
-		assert.LessOrEqual(t, objectCount, limit.maxObjectCount, limit.text)
-		assert.LessOrEqual(t, byteCount, limit.maxByteCount, limit.text)
+		finishStatement(index)
+	}
+}
+
+// measureTrips returns the mean cost of each of referenceStatements.
+func (r *referenceRun) measureTrips() (costs []requestCost) {
+	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
+	runtime.MemProfileRate = 1
+	earlier := r.readTotals()
+	r.runTrips(func(int) {
+		totals := r.readTotals()
+		costs = append(costs, requestCost{
+			(totals.objectCount - earlier.objectCount) / referenceRiderCount, (totals.byteCount - earlier.byteCount) / referenceRiderCount,
+			(totals.rowWaitCount - earlier.rowWaitCount) / referenceRiderCount,
+		})
+		earlier = totals
+	})
+	return costs
+}
+
+// BenchmarkRequests reports the time that the tasks of a gateway run for each of referenceStatements, with what they pass to
+// the simulated network.
+func BenchmarkRequests(b *testing.B) {
+	r, durations := startReferenceRun(b), make([]time.Duration, len(referenceStatements))
+	h := r.client.host
+	h.taskTime = 0
+	for b.Loop() {
+		r.runTrips(func(index int) { durations[index], h.taskTime = durations[index]+h.taskTime, 0 })
+	}
+	for index, statement := range referenceStatements {
+		b.ReportMetric(float64(durations[index].Nanoseconds())/float64(b.N*referenceRiderCount), "ns/"+statement.name)
+	}
+}
+
+// The memory profile is that of the process, so this test is not parallel.
+func TestCostOfRequestsAtTheirGateway(t *testing.T) {
+	for index, cost := range startReferenceRun(t).measureTrips() {
+		statement := referenceStatements[index]
+		t.Logf("%s: %+v", statement.name, cost)
+		assert.LessOrEqual(t, cost.objectCount, statement.maxCost.objectCount, statement.name)
+		assert.LessOrEqual(t, cost.byteCount, statement.maxCost.byteCount, statement.name)
+		assert.LessOrEqual(t, cost.rowWaitCount, statement.maxCost.rowWaitCount, statement.name)
 	}
 }

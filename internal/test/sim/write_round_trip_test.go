@@ -13,20 +13,26 @@ import (
 	"github.com/domicile-db/domicile/internal/log/logserver"
 )
 
-// startShardedRegion returns a healthy region with 20 accounts, and a node that runs no replica of its home's log.
-func startShardedRegion(t *testing.T) (*ledgerRun, *node) {
-	s, err := newSimulation(Options{Seed: 1, RegionCount: 1, NodesPerZone: 2, PartitionCount: 1, HasDefaultLimits: true})
+// startHealthyRegion returns a region without tables.
+func startHealthyRegion(t testing.TB, nodesPerZone int) *ledgerRun {
+	s, err := newSimulation(Options{Seed: 1, RegionCount: 1, NodesPerZone: nodesPerZone, PartitionCount: 1, HasDefaultLimits: true})
 	require.NoError(t, err)
 	t.Cleanup(s.stopSessions)
 	r := &ledgerRun{simulation: s, t: t}
 	s.network.heal()
 	s.startAllNodes()
 	r.runUntil(r.isRecovered)
+	return r
+}
+
+// startShardedRegion returns a healthy region with 20 accounts, and a node that runs no replica of its home's log.
+func startShardedRegion(t *testing.T) (*ledgerRun, *node) {
+	r := startHealthyRegion(t, 2)
 	r.executeRequest(0, sqlRequest{calls: r.buildCalls(schema), createsSchema: true})
 	r.awaitExecution()
 	r.executeRequest(0, sqlRequest{calls: r.buildCalls("INSERT INTO accounts SELECT 100, NULL, 'eu', id FROM generate_series(0, 19) id")})
 	r.awaitExecution()
-	return r, s.nodes[1]
+	return r, r.nodes[1]
 }
 
 // listRemoteAccounts returns the IDs of the accounts of startShardedRegion that client does not store.
