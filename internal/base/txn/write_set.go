@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 )
 
@@ -71,6 +72,8 @@ type ReadSet struct {
 	// Era is that of the catalog and the global tables that the program saw, and GlobalDigest is the digest of their rows.
 	Era          Era
 	GlobalDigest uint64
+	// UnreadGlobalBits has those rows of global tables that may change in later eras without invalidating the WriteSet.
+	UnreadGlobalBits GlobalBits
 	// Frontier is the lowest frontier at which an owner answered one of Reads.
 	Frontier Seal
 	// Reads must have no write above Frontier. A key with mode Add tolerates adds whose sums stay within its
@@ -82,19 +85,22 @@ type ReadSet struct {
 func (s *ReadSet) Encode() []byte {
 	w := s.encodeHeader(24 * len(s.Reads.Keys))
 	s.Reads.Encode(&w)
+	if s.UnreadGlobalBits != 0 && clusterversion.GetActive() >= 6 {
+		w.PutUint(uint64(^s.UnreadGlobalBits))
+	}
 	return w
 }
 
-// encodeHeader returns the encoding of s without Reads, with the capacity for readsBytes more.
+// encodeHeader returns the encoding of s up to Reads, with the capacity for readsBytes more.
 func (s *ReadSet) encodeHeader(readsBytes int) codec.Writer {
-	w := make(codec.Writer, 0, 40+readsBytes)
+	w := make(codec.Writer, 0, 50+readsBytes)
 	w.PutUint(uint64(s.Era))
 	w.PutFixed64(s.GlobalDigest)
 	s.Frontier.Encode(&w)
 	return w
 }
 
-// SplitReadSet decodes a ReadSet without its Reads, and returns their encoding.
+// SplitReadSet decodes a ReadSet without its Reads and UnreadGlobalBits, and returns their encoding.
 func SplitReadSet(data []byte) (header ReadSet, reads []byte, _ error) {
 	r := codec.NewReader(data)
 	header = ReadSet{Era: Era(r.GetUint()), GlobalDigest: r.GetFixed64(), Frontier: DecodeSeal(&r)}
@@ -111,6 +117,9 @@ func (d *RecordDecoder) DecodeReadSet(data []byte) (ReadSet, error) {
 	s, reads, err := SplitReadSet(data)
 	r := codec.NewReader(reads)
 	s.Reads = d.decodeFootprint(&r)
+	if len(r.GetRemaining()) > 0 {
+		s.UnreadGlobalBits = ^GlobalBits(r.GetUint())
+	}
 	return s, cmp.Or(err, r.Finish())
 }
 
