@@ -22,6 +22,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Logging write sets when nothing conflicts](resolver.md)
 - [Repairs and verdicts](repair-and-verdicts.md)
 - [Confirming the rows behind a write set](read-confirmation.md)
+- [The exchanges of a local write](write-exchanges.md)
 - [Deferring the writers of a hot row](deferred-writers.md)
 - [The margin of a cross-border position](late-fragments.md)
 - [Replacing a slow leader](slow-leader.md)

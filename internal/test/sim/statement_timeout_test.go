@@ -31,10 +31,15 @@ func TestWaitForAnotherNodeEndsAtStatementTimeout(t *testing.T) {
 				}
 				return transactions
 			}
+			writeText := `UPDATE accounts SET name = 'canary' WHERE home = $1 AND id = $2`
+			if isHeld(message.ReadIndexRequest) {
+				// A local write needs a read index only before a session function.
+				writeText += ` AND pg_sleep(0) IS NOT NULL`
+			}
 			for _, test := range []struct {
 				text          string
 				isInteractive bool
-			}{{pointReadText, false}, {pointReadText, true}, {`UPDATE accounts SET name = 'canary' WHERE home = $1 AND id = $2`, false}} {
+			}{{pointReadText, false}, {pointReadText, true}, {writeText, false}} {
 				var held []message.Message
 				s.network.isBlocked = func(m message.Message) bool {
 					if m.From == n.id && isHeld(m.Kind) {
