@@ -31,6 +31,9 @@ type compiledStatement struct {
 	isConcealmentFree sync.Map
 	// public caches the result of Engine.findPublicForm.
 	public atomic.Pointer[compiledStatement]
+	// hashedForm caches the result of Engine.findHashedForm.
+	hashedForm     *hashedForm
+	hashedFormOnce sync.Once
 	// revealsInteger caches the result of Engine.revealsInteger.
 	revealsInteger atomic.Pointer[bool]
 	// uncheckedInputError refuses to log the statement, or is nil. See plpgsql.Linker.UncheckedInputError.

@@ -20,6 +20,10 @@ import (
 // reconnaissance, the replay leaves its footprint and the gateway retries.
 var tableRoutines = []plpgsql.SystemRoutine{
 	{Definition: eraseDefinition, Effects: erasingWrite, Run: selectByVersion(legacy.EraseSubject, erasure.EraseSubject), Group: catalog.EraseRole},
+	{
+		Definition: defineSystemRoutine("erase_subject", value.Bool, eraseDefinition.Parameters...),
+		Effects:    erasingWrite, Run: erasure.EraseAndReport, Group: catalog.EraseRole, MinVersion: 6,
+	},
 	{Definition: eraseReusedKeyDefinition, Effects: erasingWrite, Run: selectByVersion(legacy.EraseReusedKey, erasure.EraseReusedKey), Group: catalog.EraseRole},
 }
 

@@ -22,7 +22,8 @@ import (
 // gateway's home, or in home Global for a global transaction, which can write nowhere else.
 // A homed transaction sees a global claim only in its era. So a global transaction first reserves the key in the gateway's
 // home, with a row that has a third field: the number of such transactions that may commit. In a claim that field is 0, and a
-// fourth identifies the role. The claims of earlier releases have no role, and belong to all.
+// fourth identifies the role. The claims of earlier releases have no role, and belong to all. From cluster version 6 on,
+// the fields of a RequestDigest follow.
 // A homed transaction that meets a reservation has it revoked by a row of the same form in home Global. That row fails the
 // global claims whose expiry is not after its own.
 
@@ -30,9 +31,11 @@ const (
 	idempotencyKeyConstraint = "domicile.idempotency_key"
 	// keyOwnerConstraint replaces it for another role's claim, which may be that of an unrelated write.
 	keyOwnerConstraint = "domicile.key_owner"
+	// keyRequestConstraint marks the error for the claim of another request, which may have got the key through a connection pool.
+	keyRequestConstraint = "domicile.key_request"
 	// keyReservationConstraint marks the 55P03 of a key that a transaction of the other kind may still claim.
 	keyReservationConstraint = "domicile.key_reservation"
-	// The argument hash of the routines is the hash of the key, followed by that of the role.
+	// The argument hash of the routines is the hash of the key, followed by that of the role and by the RequestDigest.
 	keyHashLength  = 16
 	roleHashLength = 8
 	// globalSweepRowCount is the number of other global claims that a global claim examines for expiry.
@@ -46,7 +49,8 @@ type IdempotencyClaim struct {
 	Key    string
 	Region string
 	// Role is current_user at the transaction's first write.
-	Role string
+	Role    string
+	Request RequestDigest
 	// Now decides which earlier claims have expired. Expiry is that of this claim.
 	Now, Expiry txn.Time
 }
@@ -55,6 +59,9 @@ func (claim IdempotencyClaim) listArguments() []value.Value {
 	hash := sha256.Sum256([]byte(claim.Region + "\x00" + claim.Key))
 	roleHash := sha256.Sum256(append(hash[:], claim.Role...))
 	hashes := slices.Concat(hash[:keyHashLength], roleHash[:roleHashLength])
+	for _, part := range claim.Request {
+		hashes = binary.BigEndian.AppendUint64(hashes, uint64(part))
+	}
 	return []value.Value{value.NewBytea(hashes), value.NewInt(int64(claim.Now)), value.NewInt(int64(claim.Expiry))}
 }
 
@@ -96,10 +103,16 @@ func newKeyReservedError() error {
 	return failure
 }
 
-// IsDuplicateTransaction reports whether err says that the transaction's idempotency key is claimed, by any role.
+// IsDuplicateTransaction reports whether err says that the transaction's idempotency key is claimed, by any role and request.
 func IsDuplicateTransaction(err error) bool {
-	return violatesConstraint(err, idempotencyKeyConstraint) || violatesConstraint(err, keyOwnerConstraint)
+	return ConfirmsEarlierCommit(err) || violatesConstraint(err, keyOwnerConstraint) || IsOtherRequestError(err)
 }
+
+// IsOtherRequestError reports whether err says that a different request has committed with the transaction's idempotency key.
+func IsOtherRequestError(err error) bool { return violatesConstraint(err, keyRequestConstraint) }
+
+// ConfirmsEarlierCommit reports whether err says that the same request has committed with the transaction's idempotency key.
+func ConfirmsEarlierCommit(err error) bool { return violatesConstraint(err, idempotencyKeyConstraint) }
 
 func violatesConstraint(err error, constraint string) bool {
 	failure, isSQL := errors.AsType[*sqlerr.Error](err)
@@ -145,7 +158,7 @@ func checkUnclaimed(c *eval.Context, arguments []value.Value, home txn.Home) (ro
 	if err != nil || stored == nil || IsExpired(stored, txn.Time(arguments[1].GetInt())) {
 		return nil, err
 	}
-	reservationCount, ownerHash := decodeClaim(stored)
+	reservationCount, ownerHash, request := decodeClaim(stored)
 	if reservationCount > 0 {
 		return stored, nil
 	}
@@ -153,6 +166,13 @@ func checkUnclaimed(c *eval.Context, arguments []value.Value, home txn.Home) (ro
 		failure := sqlerr.New(sqlerr.UniqueViolation, "another role has used this idempotency key").
 			WithHint("Use another key for a different write, and the original role for a resend.")
 		failure.Constraint = keyOwnerConstraint
+		return nil, failure
+	}
+	if request.contradicts(decodeRequestDigest(arguments[0])) {
+		failure := sqlerr.New(sqlerr.InvalidParameterValue, "a different request has committed with this domicile.idempotency_key").
+			WithDetail("This attempt has changed nothing. Whether an earlier attempt of this request has committed is unknown.").
+			WithHint("Resend a request with the same statements and arguments. Behind a connection pool, set the key with SET LOCAL.")
+		failure.Constraint = keyRequestConstraint
 		return nil, failure
 	}
 	failure := sqlerr.New(sqlerr.UniqueViolation, "a transaction with this domicile.idempotency_key has already committed")
@@ -191,6 +211,11 @@ func putClaim(c *eval.Context, arguments []value.Value, home txn.Home) error {
 	}
 	if roleHash := decodeRoleHash(arguments[0]); roleHash != 0 {
 		stored = stored.AppendInt(0).AppendInt(roleHash)
+		if request := decodeRequestDigest(arguments[0]); c.ClusterVersion >= 6 && request != (RequestDigest{}) {
+			for _, part := range request {
+				stored = stored.AppendInt(part)
+			}
+		}
 	}
 	return putSystemRow(c, buildClaimKey(home, arguments[0]), stored)
 }
@@ -224,12 +249,12 @@ func claimKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	return value.Null, putClaim(c, arguments, c.Home)
 }
 
-func decodeClaim(stored row.Row) (reservationCount, roleHash int64) {
-	var fields [4]row.Field
+func decodeClaim(stored row.Row) (reservationCount, roleHash int64, request RequestDigest) {
+	var fields [4 + len(request)]row.Field
 	for i := 0; i < len(fields) && len(stored) > 0; i++ {
 		stored = stored.DecodeNext(&fields[i])
 	}
-	return fields[2].Int, fields[3].Int
+	return fields[2].Int, fields[3].Int, RequestDigest{fields[4].Int, fields[5].Int, fields[6].Int}
 }
 
 // isClaimRevoked reports whether a global transaction with the claim in arguments can no longer commit. It fails if the key
@@ -249,7 +274,7 @@ func reserveKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
 		return value.Null, err
 	}
 	var next row.Row
-	count, _ := decodeClaim(reservation)
+	count, _, _ := decodeClaim(reservation)
 	if count += arguments[3].GetInt(); count > 0 {
 		next = row.Row{}.AppendInt(max(arguments[2].GetInt(), decodeExpiry(reservation))).AppendInt(0).AppendInt(count)
 	}

@@ -178,7 +178,10 @@ func (e *Engine) findOrCompile(c *catalog.Catalog, key descriptor) (*compiledSta
 }
 
 // IsCurrent reports whether p's dependencies have the same versions in c.
-func (p *Prepared) IsCurrent(c *catalog.Catalog) bool { return p.compiled.dependencies.areCurrent(c) }
+func (p *Prepared) IsCurrent(c *catalog.Catalog) bool {
+	// A new routine may take the calls of a hash function, which only source has.
+	return p.compiled.dependencies.areCurrent(c) && (p.source.hashedForm == nil || p.source.dependencies.areCurrent(c))
+}
 
 // HasDependencies reports whether p's plan depends on any table or routine of the catalog. If it does
 // not, IsCurrent holds for every catalog of its cluster version.

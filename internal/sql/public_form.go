@@ -15,12 +15,16 @@ const maxTrialBytes = 256 << 10
 // findPublicForm returns the compilation of s that goes into programs. The type of a numeric literal
 // reveals its magnitude and whether it is an integer, and so does the type that some drivers declare for a
 // parameter. The public form is that of the statement with each personal number written as a decimal. It
-// declares the number with the type that its context converts it to, and Bind converts it.
+// declares the number with the type that its context converts it to, and Bind converts it. It starts from the hashedForm, if s has one.
 //
 // A number that must be an integer is declared bigint if the statement still compiles with the same result columns.
 func (e *Engine) findPublicForm(c *catalog.Catalog, s *compiledStatement) *compiledStatement {
 	if public := s.public.Load(); public != nil {
 		return public
+	}
+	original := s
+	if hashed := e.findHashedForm(c, s); hashed != nil {
+		s = hashed.statement
 	}
 	public := e.findDecimalForm(c, s)
 	for _, widensIntegers := range [...]bool{true, false} {
@@ -33,7 +37,7 @@ func (e *Engine) findPublicForm(c *catalog.Catalog, s *compiledStatement) *compi
 			break
 		}
 	}
-	s.public.Store(public)
+	original.public.Store(public)
 	return public
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/equality"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -23,6 +24,8 @@ func (t *Transaction) ConcealRepeatedValues(calls []*Call) (isChanged bool, err 
 	for _, call := range calls {
 		if err := cmp.Or(call.Prepared.source.uncheckedInputError, t.checkRoutineLiterals(call)); err != nil {
 			return false, err
+		} else if hashed := call.Prepared.source.hashedForm; hashed != nil && hashed.err != nil {
+			return false, hashed.err
 		}
 	}
 	// A dry run that failed before its first write has not reported this.
@@ -72,6 +75,9 @@ func (t *Transaction) ConcealRepeatedValues(calls []*Call) (isChanged bool, err 
 		isChanged = true
 	}
 	for _, call := range calls {
+		if isChanged {
+			call.omitDigestArguments()
+		}
 		if isChanged && call.hasDigest {
 			call.invalidateDigest()
 		}
@@ -84,7 +90,7 @@ func (c *code) keepsLiterals() bool { return c.isDefinition() || c.command == "D
 // listPublicValues returns the arguments of call, or the parts of a text that keeps its literals.
 func (call *Call) listPublicValues() []value.Value {
 	if !call.Prepared.source.keepsLiterals() {
-		return call.arguments
+		return call.listSourceArguments()
 	}
 	var parts []value.Value
 	for part := range strings.SplitSeq(call.Prepared.Statement.Text, "'") {
@@ -100,7 +106,7 @@ func (e *Engine) needsConcealment(call *Call, match equality.Match) bool {
 	switch {
 	case source.keepsLiterals():
 		return !match.IsCoincidence
-	case source.parameterTypes[index].Kind == value.Region, e.isReferenceText(call.arguments[index]):
+	case source.parameterTypes[index].Kind == value.Region, e.isReferenceText(call.listSourceArguments()[index]):
 		return false
 	case !match.IsCoincidence:
 		return true
@@ -153,7 +159,7 @@ func (t *Transaction) concealArguments(call *Call, indexes []int) error {
 	if err != nil {
 		return err
 	}
-	plain, personal := slices.Clone(call.arguments[:len(source.parameterTypes)]), call.personalArguments
+	plain, personal := slices.Clone(call.listSourceArguments()[:len(source.parameterTypes)]), call.personalArguments
 	for i, parameterType := range source.parameterTypes {
 		if parameterType.IsPersonal {
 			plain[i], personal = personal[0], personal[1:]
@@ -166,8 +172,8 @@ func (t *Transaction) concealArguments(call *Call, indexes []int) error {
 	}
 	// The client may have seen a reference, so each argument whose value is unchanged keeps its own.
 	for i, publicType := range previous.compiled.parameterTypes[:min(len(previousArguments), len(call.arguments))] {
-		isOperationKinds := i == len(source.parameterTypes)
-		if publicType == concealed.compiled.parameterTypes[i] && (!isOperationKinds || source.listOperationKinds() == concealed.source.listOperationKinds()) {
+		isOperationKinds := publicType == plan.OperationKindsType
+		if publicType.IsPersonal && publicType == concealed.compiled.parameterTypes[i] && (!isOperationKinds || source.listOperationKinds() == concealed.source.listOperationKinds()) {
 			call.arguments[i] = previousArguments[i]
 		}
 	}

@@ -89,7 +89,8 @@ func (e *Engine) recordIndependence(calls []*Call, matches []equality.Match, has
 	for callIndex, call := range calls {
 		textHash := call.computeTextHash()
 		var indexes argumentSet
-		for index, argument := range call.arguments[:min(len(call.arguments), maxOptionalArgumentCount)] {
+		arguments := call.listSourceArguments()
+		for index, argument := range arguments[:min(len(arguments), maxOptionalArgumentCount)] {
 			if len(matches) > 0 && matches[0].StatementIndex == callIndex && matches[0].ArgumentIndex == index {
 				matches = matches[1:]
 			} else if mayHoldWord(argument) {

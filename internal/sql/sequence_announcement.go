@@ -48,7 +48,7 @@ func NewResetAnnouncement(announcement ResetAnnouncement, counterIDs []int64) In
 
 func defineAnnouncementRoutine() plpgsql.SystemRoutine {
 	routine := defineInternalRoutine("announce_resets", value.Void, globalEffects, announceResets, "id", "expiry", "data")
-	routine.IsSinceVersion5 = true
+	routine.MinVersion = 5
 	return routine
 }
 

@@ -36,7 +36,7 @@ func NewLostDrawSkip(recoveryID int64) InternalCall {
 
 func defineLostDrawRoutine() plpgsql.SystemRoutine {
 	routine := defineInternalRoutine("skip_lost_draws", value.Void, homedEffects, skipLostDraws, "recovery_id")
-	routine.IsSinceVersion5 = true
+	routine.MinVersion = 5
 	return routine
 }
 

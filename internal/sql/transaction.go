@@ -111,6 +111,8 @@ type Call struct {
 	zone        *time.Location
 	// personalArguments has the plain value of each personal parameter, as the client wrote it.
 	personalArguments []value.Value
+	// hashInputs is nil unless arguments are those of a hashedForm. It then has those of the original statement.
+	hashInputs []value.Value
 	// uncheckedRoutine is the routine that the call has defined, if its literals may not have been checked.
 	uncheckedRoutine *catalog.Routine
 	expectation
@@ -186,6 +188,12 @@ func (t *Transaction) bindArguments(call *Call, arguments []value.Value) error {
 			return eval.RedactError(err)
 		}
 		arguments[i] = t.oracle.Bind(plain)
+	}
+	if call.hashInputs = nil; source.hashedForm != nil {
+		var err error
+		if arguments, err = t.replaceHashInputs(call, source.hashedForm, arguments); err != nil {
+			return err
+		}
 	}
 	if len(publicTypes) > len(arguments) {
 		arguments = append(arguments, t.oracle.Bind(source.listOperationKinds()))

@@ -134,8 +134,8 @@ type Session interface {
 	// TakeIdempotencyKeyUse reports whether a write has used Settings.IdempotencyKey since the last call.
 	// The caller then clears the key when the transaction ends, whatever its outcome.
 	TakeIdempotencyKeyUse() bool
-	// CheckIdempotencyKey returns 23505 if a transaction with Settings.IdempotencyKey has committed.
-	CheckIdempotencyKey() error
+	// CheckIdempotencyKey returns the error of a request that starts with firstWrite, if Settings.IdempotencyKey is claimed.
+	CheckIdempotencyKey(firstWrite *parser.Statement) error
 	// IsReadOnlyRoutine reports whether the routine of that name is known not to write. schema is "" if the name is not qualified.
 	IsReadOnlyRoutine(schema, name string) bool
 	// SaveIdempotencyKeyUse is called at a savepoint of the open transaction, and its result at each rollback to

@@ -80,7 +80,7 @@ func (s *session) awaitErasureRecord(span txn.Span, outcome shard.Outcome) error
 // confirmDuplicate returns failure, the result of a use of claim. 23505 acknowledges the transaction that holds
 // the claim, so it becomes 40003 until its DDL and its calls of setval are published and the backups have its erasures.
 func (s *session) confirmDuplicate(claim sql.IdempotencyClaim, failure error) error {
-	if !sql.IsDuplicateTransaction(failure) {
+	if !sql.ConfirmsEarlierCommit(failure) {
 		return failure
 	}
 	g, reader := s.gateway, s.newNestedSession(internalTimeout)

@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/principal"
 )
 
@@ -26,9 +27,10 @@ func (s *session) TakeIdempotencyKeyUse() bool {
 }
 
 // CheckIdempotencyKey implements Session.
-func (s *session) CheckIdempotencyKey() error {
+func (s *session) CheckIdempotencyKey(firstWrite *parser.Statement) error {
 	s.startCall()
-	return s.checkUnclaimed(s.gateway.newClaim(s.settings.IdempotencyKey, s.settings.Role))
+	t := transaction{idempotencyKey: s.settings.IdempotencyKey, idempotencyRole: s.settings.Role, firstWrite: []Call{{Statement: &Statement{Parsed: firstWrite}}}}
+	return s.checkUnclaimed(s.newRequestClaim(&t, false))
 }
 
 // IsReadOnlyRoutine implements Session.
@@ -81,8 +83,10 @@ func (s *session) adoptIdempotencyKey(t *transaction) error {
 
 // checkInteractiveKey runs before each write of an interactive transaction. Without it, a duplicate
 // could fail on the effects of its original before it reaches the claim at commit.
-func (s *session) checkInteractiveKey(t *transaction) error {
-	t.hasKeptWrite = true
+func (s *session) checkInteractiveKey(t *transaction, write Call) error {
+	if t.hasKeptWrite = true; t.firstWrite == nil && !write.Statement.Parsed.IsInternal {
+		t.firstWrite = []Call{write}
+	}
 	previous := t.idempotencyKey
 	if err := s.adoptIdempotencyKey(t); err != nil || t.idempotencyKey == previous {
 		return err
@@ -92,7 +96,7 @@ func (s *session) checkInteractiveKey(t *transaction) error {
 
 func (s *session) checkKeyAtSnapshot(t *interactiveTransaction) error {
 	t.keyCheckPosition = t.source.snapshot.position
-	return s.checkUnclaimed(s.gateway.newClaim(t.idempotencyKey, t.idempotencyRole))
+	return s.checkUnclaimed(s.newRequestClaim(&t.transaction, false))
 }
 
 // recheckInteractiveKey follows each call of t. A wait for a lock may have moved the snapshot above the original.
@@ -129,7 +133,7 @@ func (w *writeCoordinator) writeOnce(t *transaction) ([]*sql.Result, error) {
 	if t.idempotencyKey == "" {
 		return w.write(t)
 	}
-	claim := w.gateway.newClaim(t.idempotencyKey, t.idempotencyRole)
+	claim := w.newRequestClaim(t, true)
 	if t.isGlobal {
 		// A global transaction cannot read the claims in the region's home.
 		if err := w.checkUnclaimed(claim); err != nil {

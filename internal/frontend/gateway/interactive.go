@@ -227,7 +227,7 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 		return s.runWithoutWrites(t, c, prepared, call)
 	}
 	if writes {
-		if err := s.checkInteractiveKey(&t.transaction); err != nil {
+		if err := s.checkInteractiveKey(&t.transaction, call); err != nil {
 			return nil, err
 		}
 	}

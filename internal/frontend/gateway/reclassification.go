@@ -87,7 +87,7 @@ func (s *session) confirmReclassification(failure error) error {
 	if !mayReclassify {
 		return failure
 	}
-	if (failure == nil || sql.IsDuplicateTransaction(failure)) && s.awaitClassification(s.token) != nil {
+	if (failure == nil || sql.ConfirmsEarlierCommit(failure)) && s.awaitClassification(s.token) != nil {
 		outcome := shard.Outcome{ID: txn.ID{Origin: s.gateway.Self}, Position: s.token}
 		failure = newLostResultsError(outcome, "the transaction committed, but a region does not yet know which values it has made personal")
 	}
@@ -101,7 +101,7 @@ func (s *session) confirmReclassification(failure error) error {
 // confirmClaimClassification is confirmReclassification for failure, the result of a use of claim. The resend may not have
 // reached its DDL, so only the claim tells whether the original may have had any.
 func (s *session) confirmClaimClassification(claim sql.IdempotencyClaim, failure error) error {
-	if !sql.IsDuplicateTransaction(failure) {
+	if !sql.ConfirmsEarlierCommit(failure) {
 		return failure
 	}
 	g := s.gateway

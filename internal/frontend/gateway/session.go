@@ -261,7 +261,9 @@ type transaction struct {
 	idempotencyKey string
 	// idempotencyRole is Settings.Role at the first write with that key.
 	idempotencyRole string
-	calls           []Call
+	// firstWrite has that call of an interactive transaction once there is one, even if it has failed.
+	firstWrite []Call
+	calls      []Call
 	// bound is parallel to calls. An element is nil until its call first runs.
 	bound []*sql.Call
 	// isInteractive is set if the client has seen the results of the calls.

@@ -225,7 +225,7 @@ func (s *fakeSession) TakeIdempotencyKeyUse() bool { return false }
 
 func (s *fakeSession) SaveIdempotencyKeyUse() func() { return func() {} }
 
-func (s *fakeSession) CheckIdempotencyKey() error { return nil }
+func (s *fakeSession) CheckIdempotencyKey(*parser.Statement) error { return nil }
 
 func (s *fakeSession) IsReadOnlyRoutine(_, _ string) bool { return false }
 

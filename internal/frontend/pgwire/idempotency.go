@@ -1,7 +1,6 @@
 package pgwire
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 )
@@ -26,7 +26,9 @@ func (s *settingStore) hasIdempotencyKey() bool {
 // noteFailedStatement is called for a statement that has failed, or that an error has prevented from running.
 func (c *connection) noteFailedStatement(s *gateway.Statement) {
 	if t := &c.transaction; !t.endsIdempotencyKey && c.settings.hasIdempotencyKey() {
-		t.endsIdempotencyKey = mayWriteWithRoutines(s, c.session.IsReadOnlyRoutine)
+		if t.endsIdempotencyKey = mayWriteWithRoutines(s, c.session.IsReadOnlyRoutine); t.endsIdempotencyKey {
+			t.failedWrite = s.Parsed
+		}
 	}
 }
 
@@ -68,6 +70,9 @@ func (c *connection) noteFailedMessage(message pgproto3.FrontendMessage) {
 		summary, isKnown := c.findStatementSummary(m.PreparedStatement)
 		if summary.mayWrite && !c.transaction.endsIdempotencyKey {
 			c.noteUnboundWrite(summary, m)
+			if s := c.statements[m.PreparedStatement]; s != nil {
+				c.transaction.failedWrite = s.Parsed
+			}
 		}
 		// The Parse of an unknown statement has been noted if an error has skipped it.
 		if summary.mayWrite || !isKnown && !c.isSkippingToSync {
@@ -86,10 +91,17 @@ func (c *connection) noteFailedCalls(calls []gateway.Call) {
 // convertDuplicateError returns the error of a duplicate instead of err if that is about the names of a write whose key
 // is claimed. The original may have dropped or renamed what its resend uses.
 func (c *connection) convertDuplicateError(err error) error {
-	if !c.transaction.endsIdempotencyKey || c.settings.effective.IdempotencyKey == "" || !slices.Contains(undefinedNameCodes, sqlerr.Convert(err).Code) {
+	firstWrite := c.transaction.failedWrite
+	if p := c.transaction.firstWrite; p != nil {
+		firstWrite = p.statement.Parsed
+	}
+	if !c.transaction.endsIdempotencyKey || firstWrite == nil || c.settings.effective.IdempotencyKey == "" || !slices.Contains(undefinedNameCodes, sqlerr.Convert(err).Code) {
 		return err
 	}
-	return cmp.Or(c.session.CheckIdempotencyKey(), err)
+	if claimError := c.session.CheckIdempotencyKey(firstWrite); claimError != nil && !sql.IsOtherRequestError(claimError) {
+		return claimError
+	}
+	return err
 }
 
 // failedParse is a Parse that has failed with err while a claimed key was set. A driver may prepare a write before it sends the SET of

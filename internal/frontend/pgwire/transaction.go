@@ -51,6 +51,8 @@ type transaction struct {
 	// endsIdempotencyKey is set by a write that may not reach the gateway. hasFailedAsWritable is set while a
 	// block that is not READ ONLY is failed: its client may have had a write still to send.
 	endsIdempotencyKey, hasFailedAsWritable bool
+	// failedWrite is the statement that has set endsIdempotencyKey, if it is known.
+	failedWrite *parser.Statement
 	// hasSkippedLaterWrite replaces endsIdempotencyKey for a write that follows a statement with mayEndKeyScope.
 	hasSkippedLaterWrite bool
 	// hasParsedScopeEnd is set from the Parse of a statement with mayEndKeyScope until the next execution. A driver may

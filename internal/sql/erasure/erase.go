@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/holder"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -18,7 +19,36 @@ import (
 
 // EraseSubject implements domicile.erase.
 func EraseSubject(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	return value.Null, runRequest(c, arguments, holder.Request{})
+	if c.ClusterVersion < 6 {
+		return value.Null, runRequest(c, arguments, holder.Request{})
+	}
+	hasRow, err := EraseAndReport(c, arguments)
+	if err == nil && !hasRow.GetBool() {
+		c.AddNotice(sqlerr.New(sqlerr.Warning, `home "%s" has no row of "%s" with this subject_id`, arguments[1].GetText(), arguments[0].GetText()).
+			WithDetail("The erasure reaches only the deleted rows and the backups of that home.").
+			WithHint("Check subject_home. domicile.erase_subject returns false in this case."))
+	}
+	return value.Null, err
+}
+
+// EraseAndReport implements domicile.erase_subject, which returns whether the home has a row of the subject. It erases in either
+// case: a subject with deleted rows may be in a backup, and no home can tell it from one that it has never had.
+func EraseAndReport(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	if err := runRequest(c, arguments, holder.Request{}); err != nil {
+		return value.Null, err
+	}
+	schema, name, _ := SplitTableName(arguments[0]) // runRequest has checked it
+	named, home, key, err := ResolveNamedTable(c, schema, name, arguments[1], arguments[2])
+	t := c.Catalog.FindTableByIdentity(named.TableIdentity)
+	if err != nil || t == nil { // only a dropped table has such a key
+		return value.NewBool(false), nil
+	}
+	hasRow := false
+	err = c.Store.Scan(txn.NewPrefixSpan(key.AppendKey(txn.NewKey(home, t.ID))), 0, func(txn.Key, row.Row) (bool, error) {
+		hasRow = true
+		return false, nil
+	})
+	return value.NewBool(hasRow), err
 }
 
 // EraseReusedKey implements domicile.erase_reused_key.

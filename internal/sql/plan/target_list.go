@@ -31,6 +31,12 @@ func (b *compiler) bindTargetList(nodes []*pg_query.Node) []namedExpr {
 	return targets
 }
 
+// DeriveColumnName returns the name of a result column with the expression node and no alias, or "" if it has none.
+func DeriveColumnName(node *pg_query.Node) string {
+	name, _ := deriveColumnName(node)
+	return name
+}
+
 // deriveColumnName returns PostgreSQL's name for a result column, or "". A cast or a CASE takes the
 // name of its operand only if that name isStrong.
 func deriveColumnName(node *pg_query.Node) (name string, isStrong bool) {

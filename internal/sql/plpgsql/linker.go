@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -35,8 +36,8 @@ type SystemRoutine struct {
 	ScanView ViewFunc
 	// IsViewSinceVersion4 hides the view from earlier programs.
 	IsViewSinceVersion4 bool
-	// IsSinceVersion5 hides a function or a procedure from earlier programs.
-	IsSinceVersion5 bool
+	// MinVersion hides a function or a procedure from the programs of earlier cluster versions.
+	MinVersion clusterversion.Version
 }
 
 // RoutineName is the name in a call. Schema is "" if the name is not qualified.
@@ -182,7 +183,7 @@ func (l *Linker) compileVariant(definition *catalog.Routine, t *trigger) (*routi
 // findRoutine returns the named routine, compiled, or nil.
 func (l *Linker) findRoutine(schema, name string) (*routine, error) {
 	for _, system := range l.system {
-		if system.ScanView == nil && system.Definition.Schema == schema && system.Definition.Name == name && (!system.IsSinceVersion5 || l.ClusterVersion >= 5) {
+		if system.ScanView == nil && system.Definition.Schema == schema && system.Definition.Name == name && l.ClusterVersion >= system.MinVersion {
 			if system.IsInternal {
 				l.InternalCallError = sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for routine %s.%s", schema, name)
 			}

@@ -91,7 +91,7 @@ func TestStatementsFollowOtherSessionsDDL(t *testing.T) {
 		application.requireRows("7", "SELECT record_visit()")
 		application.query("INSERT INTO visits VALUES (2)")
 		application.query("SET domicile.idempotency_key = 'visit'")
-		application.requireCode("23505", "INSERT INTO visits VALUES (3)")
+		application.requireCode("22023", "INSERT INTO visits VALUES (3)")
 	})
 
 	t.Run("the token covers the definitions", func(t *testing.T) {

@@ -145,7 +145,8 @@ func TestDuplicateErasureWaitsForTheLedger(t *testing.T) {
 		resender.requireRows("pending", buildStatusQuery(getTicket(err)))
 		return true
 	})
-	require.Equal(t, "40003", sendWithKey("erasure", "BEGIN", update))
+	require.Equal(t, "40003", sendWithKey("erasure", "BEGIN", erasure))
+	require.Equal(t, "22023", sendWithKey("erasure", "BEGIN", update))
 	require.Empty(t, sendWithKey("update", update))
 	require.Equal(t, "23505", sendWithKey("update", update))
 	c.writer.query("CALL domicile.defer('forget', 'eu', 2)")

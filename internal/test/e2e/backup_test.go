@@ -155,7 +155,7 @@ func TestBackupIsPurgedAndOutlivesItsCluster(t *testing.T) {
 	c.writer.query("UPDATE people SET phone = 'other-phone' WHERE home = 'eu' AND id = 1")
 	c.writer.requireRows("t", "INSERT INTO tickets (note) VALUES ('third') RETURNING id > 2")
 	c.writer.query("SET domicile.idempotency_key = 'once'")
-	c.writer.requireCode("23505", "DELETE FROM tickets")
+	c.writer.requireCode("22023", "DELETE FROM tickets")
 	clerk := logIn(t, c.GetNode("eu"), "clerk", "clerk")
 	clerk.requireRows("first;second;third", "SELECT note FROM tickets ORDER BY id")
 	clerk.requireCode("42501", "SELECT id FROM people")

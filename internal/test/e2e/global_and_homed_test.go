@@ -24,14 +24,14 @@ func TestTransactionNeedsOnlyTheHomesThatItUses(t *testing.T) {
 		first, second := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-b")
 		ticket := first.abandonWrite(setKey + "INSERT INTO global.rules VALUES (1)")
 		_, err := second.queryAvailable(setKey + "INSERT INTO fares VALUES ('eu', 1)")
-		require.Contains(t, []string{"55P03", "23505", "<nil>"}, getCode(err))
+		require.Contains(t, []string{"55P03", "22023", "<nil>"}, getCode(err))
 		if status := first.awaitFinalStatus(ticket); err == nil {
 			require.Equal(t, "aborted", status)
 			second.query("DELETE FROM fares WHERE home = 'eu' AND id = 1")
 		} else if status == "aborted" {
 			first.query(setKey + "INSERT INTO global.rules VALUES (1)")
 		}
-		second.requireCode("23505", setKey+"INSERT INTO fares VALUES ('eu', 1)")
+		second.requireCode(map[bool]string{true: "23505", false: "22023"}[err == nil], setKey+"INSERT INTO fares VALUES ('eu', 1)")
 	})
 
 	t.Run("ROLLBACK TO undoes a refused mix of global and homed writes", func(t *testing.T) {

@@ -21,7 +21,8 @@ func TestDuplicateErrorIsGivenExactlyToResends(t *testing.T) {
 		c := connect(t, cluster, "eu")
 		_, err := c.Prepare(t.Context(), setNewKey, setNewKey)
 		require.NoError(t, err)
-		c.query(setClaimedKey + "; INSERT INTO accounts VALUES (2, 0)")
+		c.query("ALTER TABLE accounts ADD dropped int")
+		c.query(setClaimedKey + "; " + insert + "; ALTER TABLE accounts DROP dropped")
 
 		c.query(setClaimedKey)
 		var batch pgx.Batch

@@ -89,7 +89,9 @@ func TestIdempotencyKeyScope(t *testing.T) {
 		require.Equal(t, "<nil>", c.tryWithKey("undone", insert))
 		for _, body := range []string{insert + "; SAVEPOINT s; " + insert + "; ROLLBACK TO s", "SAVEPOINT s; " + insert + "; ROLLBACK TO s; " + insert} {
 			require.Equal(t, "<nil>", c.tryWithKey(body, "BEGIN; "+body+"; COMMIT"))
-			require.Equal(t, "23505", c.tryWithKey(body, insert))
+			require.Equal(t, "22023", c.tryWithKey(body, insert))
+			require.Equal(t, "23505", c.tryWithKey(body, "BEGIN; "+body+"; COMMIT"))
+			c.query("ROLLBACK")
 		}
 	})
 
@@ -135,16 +137,24 @@ func TestFailedReadIsADuplicateOnlyBeforeAWriteWithItsKey(t *testing.T) {
 	original.query(`CREATE FUNCTION get_double(n int) RETURNS int LANGUAGE sql AS 'SELECT 2 * n';
 		CREATE FUNCTION pay(n int) RETURNS int LANGUAGE sql AS 'INSERT INTO payments VALUES (n) RETURNING amount';
 		CREATE FUNCTION pay_if_positive(n int) RETURNS int LANGUAGE sql AS 'SELECT CASE WHEN n > 0 THEN pay(n) END'`)
-	original.query(setKey + read + "ALTER TABLE payments DROP COLUMN note")
+	const (
+		nestedCall  = "SET domicile.idempotency_key = 'nested'; SELECT get_double(pay_if_positive(length(note))) FROM payments"
+		droppedCall = "SET domicile.idempotency_key = 'dropped'; SELECT dropped_routine(1)"
+	)
+	original.query("CREATE FUNCTION dropped_routine(n int) RETURNS int LANGUAGE sql AS 'SELECT pay(n)'; INSERT INTO payments VALUES (1, 'tip')")
+	original.query(nestedCall)
+	original.query(droppedCall + "; DROP FUNCTION dropped_routine")
+	original.query(setKey + read + insert + "ALTER TABLE payments DROP COLUMN note")
 	for _, each := range []struct{ text, expectedCode string }{
 		{setKey + read + insert, "23505"},
 		{setKey + read + "SET TimeZone = 'UTC'; " + insert, "23505"},
 		{setKey + read + insert + "RESET domicile.idempotency_key", "23505"},
 		{setKey + "BEGIN; " + read + insert + "COMMIT", "23505"},
 		{setKey + read + "BEGIN; SAVEPOINT s; " + insert + "RELEASE s; COMMIT", "23505"},
-		{setKey + "SELECT get_double(pay_if_positive(length(note))) FROM payments", "23505"},
-		{setKey + "SELECT dropped_routine(1)", "23505"},
+		{nestedCall, "23505"},
+		{droppedCall, "23505"},
 
+		{setKey + read + "DELETE FROM payments", "42703"},
 		{setKey + "SELECT get_double(missing)", "42703"},
 		{setKey + "SELECT public.get_double(length(note)) FROM payments", "42703"},
 		{setKey + read + "SET domicile.idempotency_key = 'unclaimed'; " + insert, "42703"},
@@ -172,7 +182,8 @@ func TestFailedReadIsADuplicateOnlyBeforeAWriteWithItsKey(t *testing.T) {
 func TestFailedParseIsNoDuplicateAfterAPreparedChangeOfTheKey(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
 	const setKey, insert = "SET domicile.idempotency_key = 'claimed'", "INSERT INTO payments (note) VALUES ('tip')"
-	connect(t, cluster, "eu-a").query(setKey + "; CREATE TABLE payments (amount int)")
+	connect(t, cluster, "eu-a").query("CREATE TABLE payments (amount int, note text)")
+	connect(t, cluster, "eu-a").query(setKey + "; " + insert + "; ALTER TABLE payments DROP note")
 	// The server cannot tell the last batch from one with a cached SET of another key.
 	for _, first := range []string{"SET domicile.idempotency_key = 'unclaimed'", "RESET domicile.idempotency_key", "ROLLBACK", "SET TimeZone = 'UTC'"} {
 		t.Run(first, func(t *testing.T) {

@@ -45,7 +45,7 @@ func TestIdempotencyKey(t *testing.T) {
 			key := "key-canary-" + strconv.Itoa(i)
 			require.Equal(t, "<nil>", first.tryWithKey(key, text), text)
 			for _, duplicate := range texts {
-				require.Equal(t, "23505", second.tryWithKey(key, duplicate), "%s after %s", duplicate, text)
+				require.Equal(t, map[bool]string{true: "23505", false: "22023"}[duplicate == text], second.tryWithKey(key, duplicate), "%s after %s", duplicate, text)
 			}
 		}
 		first.requireRows("br|12;eu|5", "SELECT home, balance FROM accounts ORDER BY home")
@@ -66,7 +66,7 @@ func TestIdempotencyKey(t *testing.T) {
 		first.requireRows("", "SHOW domicile.idempotency_key")
 		require.Equal(t, "<nil>", first.tryWithKey("next", "INSERT INTO tickets VALUES ('eu', 1); RESET domicile.idempotency_key"))
 		first.requireRows("2", "INSERT INTO tickets VALUES ('eu', 2) RETURNING id")
-		require.Equal(t, "23505", first.tryWithKey("next", "INSERT INTO tickets VALUES ('eu', 3)"))
+		require.Equal(t, "23505", first.tryWithKey("next", "INSERT INTO tickets VALUES ('eu', 1)"))
 		require.Equal(t, "25001", first.tryWithKey("a", "DELETE FROM tickets WHERE home = 'eu'; SET domicile.idempotency_key = 'b'"))
 		first.requireRows("1;2", "SELECT id FROM tickets WHERE home = 'eu' ORDER BY id")
 	})

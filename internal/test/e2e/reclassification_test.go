@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -79,7 +80,7 @@ func TestReclassificationNeedsEveryRegion(t *testing.T) {
 		// A global write moves the resend into an era without DDL.
 		observer.query("SELECT setval('era_numbers', 1)")
 		observer.query(setKey + "BEGIN")
-		_, err := observer.tryQuery("INSERT INTO versions VALUES ('eu', 3)")
+		_, err := observer.tryQuery(cmp.Or(firstWrite, "ALTER TABLE "+table+" DROP name, ADD phone personal.text"))
 		require.Equal(t, "40003", getCode(err), "the resend of the %s change with its key", kind)
 		resendTicket := getTicket(err)
 		eu.requireRows("pending", buildStatusQuery(resendTicket))

@@ -128,7 +128,7 @@ func testResendOfAMigration(t *testing.T, cluster *devtest.Cluster) {
 	waitUntil(t, "the key is claimed", func() bool {
 		defer other.query("ROLLBACK")
 		other.query("BEGIN")
-		return other.tryWithKey("migration", "INSERT INTO key_probes VALUES (1)") == "23505"
+		return other.tryWithKey("migration", "CREATE TABLE keyed (id int)") == "23505"
 	})
 	other.query("SELECT * FROM keyed")
 	require.Equal(t, "<nil>", <-codes)

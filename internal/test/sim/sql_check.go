@@ -99,6 +99,8 @@ func (c sqlChecker) checkTransaction(t *sqlTransaction) error {
 		return errors.New("it committed, but its error says that it did not")
 	case t.err == nil && len(t.records) > 0 && commitCount == 0:
 		return errors.New("it was acknowledged, but no attempt committed")
+	case sql.IsOtherRequestError(t.err):
+		return errors.New("it is a resend, but was refused as a different request")
 	case sql.IsDuplicateTransaction(t.err) && c.keyHolders[t.idempotencyKey] == nil:
 		return errors.New("it was refused as a duplicate, but nothing committed with its key")
 	case t.createsSchema:
