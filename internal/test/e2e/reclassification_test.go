@@ -97,6 +97,6 @@ func TestReclassificationNeedsEveryRegion(t *testing.T) {
 		require.NoError(t, cluster.Heal(t.Context()))
 		require.Equal(t, "committed", eu.awaitFinalStatus(ticket))
 		require.Equal(t, "committed", eu.awaitFinalStatus(resendTicket))
-		observer.requireCode("23505", setKey+"INSERT INTO versions VALUES ('eu', 3)")
+		observer.requireCode("23505", setKey+firstWrite+"ALTER TABLE "+table+" DROP name, ADD phone personal.text")
 	}
 }

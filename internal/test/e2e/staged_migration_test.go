@@ -119,7 +119,7 @@ func testDiscardedDraws(t *testing.T, cluster *devtest.Cluster) {
 
 func testResendOfAMigration(t *testing.T, cluster *devtest.Cluster) {
 	migrator, other := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-b")
-	migrator.query("CREATE TABLE keyed_versions (version int); CREATE TABLE key_probes (id int)")
+	migrator.query("CREATE TABLE keyed_versions (version int)")
 	defer delayPublications(t, cluster)()
 	codes := make(chan string, 1)
 	go func() {
