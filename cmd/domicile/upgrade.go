@@ -76,6 +76,9 @@ func printUpgradeStatus(output io.Writer, status *membership.UpgradeStatus) erro
 	}
 	current, highest := status.FindVersions()
 	fmt.Fprintf(table, "\nThe cluster version is %d.\n", current)
+	if recorded, _ := status.FindProgramVersions(); recorded >= current && recorded > 0 {
+		fmt.Fprintln(table, "No member will execute a transaction of an earlier version again.")
+	}
 	if err := status.CheckSupport(highest); highest > current && err != nil {
 		fmt.Fprintf(table, "An upgrade is in progress, and %v.\n", err)
 	} else if highest > current {

@@ -19,6 +19,17 @@ func NewClusterVersionRaise(version clusterversion.Version) InternalCall {
 	return newIntegerCall("CALL domicile.raise_cluster_version($1)", int64(version))
 }
 
+var minProgramVersionRoutine = defineInternalRoutine("raise_min_program_version", value.Void, globalEffects,
+	func(c *eval.Context, arguments []value.Value) (value.Value, error) {
+		return value.Null, c.Catalog.RaiseMinProgramVersion(c.Store, clusterversion.Version(arguments[0].GetInt()))
+	}, "version")
+
+// NewMinProgramVersionRaise returns the call that records that no member will execute a program below version again. Every member
+// must support cluster version 6.
+func NewMinProgramVersionRaise(version clusterversion.Version) InternalCall {
+	return newIntegerCall("CALL domicile.raise_min_program_version($1)", int64(version))
+}
+
 // version3UpgradeRoutine is clusterVersionRoutine for a catalog that no program of version 4 has changed.
 var version3UpgradeRoutine = defineInternalRoutine("upgrade_from_version3", value.Void, globalEffects,
 	func(c *eval.Context, arguments []value.Value) (value.Value, error) {

@@ -14,7 +14,7 @@ var systemRoutines []plpgsql.SystemRoutine
 
 func init() {
 	systemRoutines = slices.Concat(tableRoutines, backupRoutines, erasureRoutines, idempotencyRoutines, deferralRoutines, schemaChangeRoutines, sequenceRoutines, savepointRoutines, residencyRoutines, routingViews,
-		[]plpgsql.SystemRoutine{deleteExpiredRoutine, advisoryLockRoutine, lockExpiryRoutine, lockWaitRoutine, lockFenceRoutine, lockFenceCheckRoutine, roleQueryRoutine, placementRoutine, clusterVersionRoutine, version3UpgradeRoutine, homedSwapRoutine, transactionStatusRoutine, deferredCallsView, disclosuresView})
+		[]plpgsql.SystemRoutine{deleteExpiredRoutine, advisoryLockRoutine, lockExpiryRoutine, lockWaitRoutine, lockFenceRoutine, lockFenceCheckRoutine, roleQueryRoutine, placementRoutine, clusterVersionRoutine, minProgramVersionRoutine, version3UpgradeRoutine, homedSwapRoutine, transactionStatusRoutine, deferredCallsView, disclosuresView})
 }
 
 // defineSystemRoutine returns the signature of a function, or of a procedure if result is Void.

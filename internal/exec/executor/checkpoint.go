@@ -50,7 +50,9 @@ type checkpointer struct {
 	durable []logserver.StreamSequence
 	// durableDependencies is those that it has inherited.
 	durableDependencies []shard.Dependency
-	progressTimer       periodicTimer
+	// durableGlobal is the oldestGlobal of the durable checkpoint. It is nil until this process has taken one.
+	durableGlobal *globallog.Snapshot
+	progressTimer periodicTimer
 }
 
 // Checkpoint is the state of an Executor on its way to storage.
@@ -61,6 +63,8 @@ type Checkpoint struct {
 	encodeHistory  func(*codec.Writer)
 	encodeOutcomes func(*codec.Writer)
 	snapshot       *shard.Snapshot
+	// oldestGlobal is the Global home of the oldest era in which a restart from this checkpoint executes a transaction.
+	oldestGlobal *globallog.Snapshot
 	// droppedSpans is the rows to delete from stored. Build leaves those that did not fit.
 	droppedSpans []txn.Span
 	// valuelessDrops is the retained rows of dropped relations that have no personal value.
@@ -121,7 +125,7 @@ func (cp *checkpointer) takeCheckpoint() *Checkpoint {
 	cp.globalRecorder.MarkCheckpoint()
 	c := cp.captureProgress(cp.location.Index)
 	c.snapshot, c.droppedSpans, c.stored, c.moveProgress = snapshot, cp.dropped.spans, cp.config.Storage, cp.moves.CaptureProgress()
-	c.valuelessDrops = valuelessDrops
+	c.valuelessDrops, c.oldestGlobal = valuelessDrops, cp.history.GetSnapshot(cp.shards.FindOldestEra())
 	cp.moves.Encode(&c.moves)
 	return c
 }
@@ -186,7 +190,7 @@ func (cp *checkpointer) finishCheckpoint(c *Checkpoint) {
 		cp.backlog.transfers.FinishCheckpoint(c.joinedRound)
 		cp.moves.FinishCheckpoint(c.moveProgress)
 		cp.durable, cp.durableDependencies, cp.dropped.spans = c.sequences, c.dependencies, c.droppedSpans
-		cp.isBootstrapUnsaved, cp.dropped.valuelessSpans = false, c.valuelessDrops
+		cp.isBootstrapUnsaved, cp.dropped.valuelessSpans, cp.durableGlobal = false, c.valuelessDrops, c.oldestGlobal
 	}
 }
 

@@ -24,6 +24,8 @@ type logStatus struct {
 	refusedHomes txn.HomeSet
 	// postponed is lateEraState.postponed.
 	postponed []txn.Seal
+	// durableGlobal is that of the checkpointer.
+	durableGlobal *globallog.Snapshot
 }
 
 type homeStatus struct {
@@ -36,7 +38,7 @@ func (x *Executor) publishStatus() {
 	status := &logStatus{
 		history: x.publishedHistory, homes: make([]homeStatus, x.config.Topology.GetHomes().Count()), postponed: x.logs.lateEra.postponed,
 		global: x.followers.find(txn.GlobalStream).streamStatus, shards: x.shards, tickedAt: x.followers.tickedAt, isCaughtUp: x.IsCaughtUp(),
-		isReady: x.IsReady(), quarantine: x.GetQuarantine(), refusedHomes: x.digests.GetRefusedHomes(),
+		isReady: x.IsReady(), quarantine: x.GetQuarantine(), refusedHomes: x.digests.GetRefusedHomes(), durableGlobal: x.checkpoints.durableGlobal,
 	}
 	streams := make([]streamStatus, 0, len(x.followers.all))
 	for home := range status.homes {

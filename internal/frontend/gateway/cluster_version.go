@@ -13,6 +13,22 @@ func (g *Gateway) RaiseClusterVersion(version clusterversion.Version) error {
 	return err
 }
 
+// RaiseMinProgramVersion runs sql.NewMinProgramVersionRaise.
+func (g *Gateway) RaiseMinProgramVersion(version clusterversion.Version) error {
+	_, _, err := g.queryInternal(txn.Position{}, internalTimeout, sql.NewMinProgramVersionRaise(version))
+	return err
+}
+
+// CommitInitialVersion is RaiseClusterVersion for a new cluster, which has no program of an earlier version.
+func (g *Gateway) CommitInitialVersion(version clusterversion.Version) error {
+	calls := []sql.InternalCall{sql.NewClusterVersionRaise(version)}
+	if version >= 6 {
+		calls = append(calls, sql.NewMinProgramVersionRaise(version))
+	}
+	_, _, err := g.queryInternal(txn.Position{}, internalTimeout, calls...)
+	return err
+}
+
 // UpgradeFromVersion3 runs sql.NewVersion3Upgrade.
 func (g *Gateway) UpgradeFromVersion3(version clusterversion.Version) error {
 	_, _, err := g.queryInternal(txn.Position{}, internalTimeout, sql.NewVersion3Upgrade(version))

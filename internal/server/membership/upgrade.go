@@ -1,8 +1,10 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -20,6 +22,10 @@ type Build struct {
 	// ClusterVersion is the one that the process has stored, and writes.
 	ClusterVersion    clusterversion.Version `json:"cluster_version"`
 	SupportedVersions clusterversion.Range   `json:"supported_versions"`
+	// MinProgramVersion is the catalog.ReadMinProgramVersion that the process knows.
+	MinProgramVersion clusterversion.Version `json:"min_program_version,omitempty"`
+	// NeededProgramVersion is the lowest version of a program that the process may still execute, or 0 if that is unknown.
+	NeededProgramVersion clusterversion.Version `json:"needed_program_version,omitempty"`
 	// Origin is that of the data directory, or "" for clusterversion.OriginVersion4.
 	Origin clusterversion.Origin `json:"origin,omitempty"`
 }
@@ -48,6 +54,16 @@ func (s *UpgradeStatus) FindVersions() (current, highest clusterversion.Version)
 		}
 	}
 	return current, highest
+}
+
+// FindProgramVersions returns the highest Build.MinProgramVersion, and the lowest Build.NeededProgramVersion, which is 0 if a member does not answer.
+func (s *UpgradeStatus) FindProgramVersions() (recorded, needed clusterversion.Version) {
+	needed = math.MaxUint8
+	for _, member := range s.Members {
+		build := cmp.Or(member.Build, &Build{})
+		recorded, needed = max(recorded, build.MinProgramVersion), min(needed, build.NeededProgramVersion)
+	}
+	return recorded, needed
 }
 
 // CheckSupport fails unless every member has shown that it supports version.
@@ -101,6 +117,16 @@ func (c *Coordinator) FinalizeUpgrade(ctx context.Context, request Finalization,
 	}
 	c.adoptClusterVersion(version)
 	return nil
+}
+
+// FindNeededProgramVersion returns the lowest version of a program that any member may still execute, or 0. So that only one
+// member asks all others, it also returns 0 unless ownName is the first member.
+func (c *Coordinator) FindNeededProgramVersion(ctx context.Context, ownName string) clusterversion.Version {
+	if members := c.listClusterMembers(); len(members) == 0 || members[0].Name != ownName {
+		return 0
+	}
+	_, needed := c.collectBuilds(ctx).FindProgramVersions()
+	return needed
 }
 
 // DetectVersion4Release reports whether the release whose highest cluster version is 4 has run on a member. It fails unless one

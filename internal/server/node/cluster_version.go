@@ -33,8 +33,9 @@ func (h *host) adoptClusterVersion(version clusterversion.Version) {
 	h.logger.Info("adopted a cluster version", "cluster_version", version)
 }
 
-func describeBuild() membership.Build {
+func (h *host) describeBuild() membership.Build {
 	build := membership.Build{Release: release.GetVersion(), ClusterVersion: clusterversion.GetActive(), SupportedVersions: clusterversion.GetSupported()}
+	build.MinProgramVersion, build.NeededProgramVersion = h.readMinProgramVersion(), h.findNeededProgramVersion()
 	if origin := clusterversion.GetOrigin(); origin != clusterversion.OriginVersion4 && origin != clusterversion.OriginVersion4Cluster {
 		build.Origin = origin
 	}
@@ -101,7 +102,7 @@ func (h *host) commitInitialVersion(ctx context.Context) {
 	for (h.clusterID.FormatID() == "" || h.clusterID.GetInitialVersion() > clusterversion.GetActive()) && clock.SleepUnlessDone(ctx, initialVersionInterval) {
 		version := h.clusterID.GetInitialVersion()
 		// The next round repeats a failure.
-		if g, err := h.getGateway(); err == nil && version > clusterversion.GetActive() && g.RaiseClusterVersion(version) == nil {
+		if g, err := h.getGateway(); err == nil && version > clusterversion.GetActive() && g.CommitInitialVersion(version) == nil {
 			h.adoptClusterVersion(version)
 		}
 	}

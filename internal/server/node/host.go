@@ -106,6 +106,7 @@ func Run(ctx context.Context, cluster *config.Cluster, name string, restartProce
 	goroutines.Go(func() { h.coordinator.Run(ctx) })
 	goroutines.Go(func() { h.commitInitialVersion(ctx) })
 	goroutines.Go(func() { h.upgradeFromVersion3(ctx) })
+	goroutines.Go(func() { h.recordMinProgramVersion(ctx) })
 	goroutines.Go(func() { _ = h.memory.paceCollector(services) })
 	goroutines.Go(func() { _ = h.memory.trimAllocator(services) })
 	group.Go(func() error { return h.clusterID.Run(ctx) })

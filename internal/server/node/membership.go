@@ -17,7 +17,7 @@ var errStarting = errors.New("it is starting")
 
 // BuildReport describes the process to another one.
 func (h *host) BuildReport() membership.Report {
-	report := membership.Report{Name: h.own.Name, Build: describeBuild(), AppliedVersion: h.appliedVersion.Load()}
+	report := membership.Report{Name: h.own.Name, Build: h.describeBuild(), AppliedVersion: h.appliedVersion.Load()}
 	for _, n := range h.listNodes() {
 		running := membership.VirtualNodeReport{Assignment: n.assignment}
 		if err := n.checkComplete(); err != nil {

@@ -1,26 +1,56 @@
 package catalog
 
 import (
+	"cmp"
+
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// ClusterVersionKey has a row with one integer, once an upgrade has been finalized. Every release must keep that encoding. The
-// row is in the catalog's relation, so that sessions and backups treat its change like DDL. It does not change
+// ClusterVersionKey has a row once an upgrade has been finalized. Its first integer is the cluster version, and its second one, which may be
+// absent, is that of ReadMinProgramVersion. Every release must keep that encoding. The row is in the catalog's relation, so that sessions and backups treat its change like DDL. It does not change
 // Catalog.Version, so that a new cluster stays empty for a restore.
 var ClusterVersionKey = newKey(-1)
 
 // ReadClusterVersion returns the Catalog.ClusterVersion in store, which this build may not support.
-func ReadClusterVersion(store kv.Store) (clusterversion.Version, error) {
+func ReadClusterVersion(store RowGetter) (clusterversion.Version, error) {
+	version, _, err := readVersions(store)
+	return version, err
+}
+
+// ReadMinProgramVersion returns the lowest version of a program that any member may still have to execute, or 0 if that is unknown.
+// A release without the evaluators below it can run the cluster.
+func ReadMinProgramVersion(store RowGetter) (clusterversion.Version, error) {
+	_, minProgramVersion, err := readVersions(store)
+	return minProgramVersion, err
+}
+
+// RowGetter is the part of kv.Store that reads one row.
+type RowGetter interface {
+	Get(key txn.Key, flags kv.Flags) (row.Row, error)
+}
+
+func readVersions(store RowGetter) (version, minProgramVersion clusterversion.Version, err error) {
 	stored, err := store.Get(ClusterVersionKey, 0)
 	if stored == nil || err != nil {
-		return clusterversion.First, err
+		return clusterversion.First, 0, err
 	}
-	var field row.Field
-	stored.DecodeNext(&field)
-	return clusterversion.Version(field.Int), nil
+	var first, second row.Field
+	if rest := stored.DecodeNext(&first); len(rest) > 0 {
+		rest.DecodeNext(&second)
+	}
+	return clusterversion.Version(first.Int), clusterversion.Version(second.Int), nil
+}
+
+func writeVersions(store kv.Store, version, minProgramVersion clusterversion.Version) error {
+	stored := row.Row(nil).AppendInt(int64(version))
+	if minProgramVersion != 0 {
+		stored = stored.AppendInt(int64(minProgramVersion))
+	}
+	return store.Put(ClusterVersionKey, stored)
 }
 
 func (c *Catalog) loadClusterVersion(store kv.Store) (err error) {
@@ -53,5 +83,18 @@ func (c *Catalog) RaiseClusterVersion(store kv.Store, version clusterversion.Ver
 	if err := c.CheckUnstaged(); err != nil {
 		return err
 	}
-	return store.Put(ClusterVersionKey, row.Row(nil).AppendInt(int64(version)))
+	minProgramVersion, err := ReadMinProgramVersion(store)
+	return cmp.Or(err, writeVersions(store, version, minProgramVersion))
+}
+
+// RaiseMinProgramVersion raises the result of ReadMinProgramVersion in store, which holds c, to at most the cluster version.
+func (c *Catalog) RaiseMinProgramVersion(store kv.Store, raised clusterversion.Version) error {
+	version, minProgramVersion, err := readVersions(store)
+	if raised = min(raised, version); err != nil || raised <= minProgramVersion {
+		return err
+	}
+	if err := c.CheckUnstaged(); err != nil {
+		return err
+	}
+	return writeVersions(store, version, raised)
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -69,6 +70,10 @@ func (b testBuild) finalizeUpgrade() {
 		require.Contains(b.t, output, formatVersionLine(b.maxVersion))
 		return true
 	})
+}
+
+func (b testBuild) hasPassedEarlierPrograms() bool {
+	return strings.Contains(b.runCommand("upgrade", "status"), "No member will execute a transaction of an earlier version again.")
 }
 
 // requireRefusedStart starts the stopped node with the given name, and expects it to exit because of the cluster version.
@@ -192,6 +197,7 @@ func checkRollingUpgrade(t *testing.T, earlierExecutable, nextExecutable string,
 	}
 	load.waitForProgress()
 	load.stop()
+	waitUntil(t, "the end of the earlier programs is recorded", next.hasPassedEarlierPrograms)
 	checkVouchers(connect(t, cluster, "eu-b"), finalizedTag)
 
 	// Every node reads its checkpoint and its log segments of both versions. br-c-1 loses its disk, and with that the version.
@@ -256,4 +262,21 @@ func TestBackupsAcrossAnUpgrade(t *testing.T) {
 	next.finalizeUpgrade()
 	next.runCommand("restore", "after")
 	connect(t, cluster, "eu").requireRows("first;second", "SELECT name FROM people ORDER BY id")
+}
+
+// A node that is down may replay programs of the earlier version when it returns.
+func TestEndOfEarlierProgramsAwaitsEveryMember(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, CheckpointInterval: 4 * time.Second}})
+	require.True(t, testBuild{t, cluster, devtest.BuildExecutable(t), clusterversion.Max}.hasPassedEarlierPrograms(), "a new cluster has none")
+	next := testBuild{t, cluster, devtest.BuildNextExecutable(t), clusterversion.Max + 1}
+	require.NoError(t, next.restartNodes("eu"))
+	next.finalizeUpgrade()
+	applyFault(t, cluster.Kill, "eu-c-1")
+	const name = "domicile_checkpoints_total"
+	target := readMetric(t, cluster.GetNode("eu-a"), name) + 4
+	waitUntil(t, "eu-a has checkpointed", func() bool { return readMetric(t, cluster.GetNode("eu-a"), name) >= target })
+	require.False(t, next.hasPassedEarlierPrograms())
+	applyFault(t, cluster.WithExecutable(next.executable).Start, "eu-c-1")
+	waitUntil(t, "the end of the earlier programs is recorded", next.hasPassedEarlierPrograms)
 }
