@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -102,9 +103,10 @@ func (r *Resolver) enterEra(era txn.Era) {
 	}
 }
 
-// isGlobalUnchanged reports whether the system relations and the global rows of reads are now as they were in era.
+// isGlobalUnchanged reports whether the system relations and the global rows of reads are now as they were in era. Below
+// cluster version 6, a gateway expects its write set in the era of its dry run.
 func (r *Resolver) isGlobalUnchanged(era txn.Era, reads txn.GlobalBits) bool {
-	return era == r.era || era < r.era && r.GetGlobalChanges != nil && r.GetGlobalChanges(r.era).IsUnchangedSince(era, reads)
+	return era == r.era || era < r.era && clusterversion.GetActive() >= 6 && r.GetGlobalChanges != nil && r.GetGlobalChanges(r.era).IsUnchangedSince(era, reads)
 }
 
 func (r *Resolver) getSeal() txn.Seal { return r.seals[len(r.seals)-1] }

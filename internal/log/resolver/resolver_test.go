@@ -221,6 +221,9 @@ func TestReadsOutliveAnEraThatChangesNothingOfThem(t *testing.T) {
 	require.False(t, isValid(0, changedFare.GetKeyBit(), unwritten))
 	require.False(t, isValid(0, otherFare.GetRelationBit(), unwritten), "a scan covers the changed row")
 	require.False(t, isValid(2, 0, unwritten))
+	restore := clusterversion.OverrideActive(5)
+	require.False(t, r.validateReads((&txn.ReadSet{}).Encode()) || isValid(1, 0, unwritten))
+	restore()
 
 	changes.RecordChange(txn.NewKey(txn.Global, 1), 2)
 	r.StartBatch(txn.Seal{Era: 2, Time: 40})
