@@ -41,6 +41,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [The tails of two new applications](application-tails.md)
 - [Deciding a bounded add from two rows](bounded-add-decision.md)
 - [Quarantine](quarantine.md)
+- [The roots of a quarantine, and the bound on pending work](pending-bound.md)
 - [An engine for each home](home-engines.md)
 - [Keeping one home's heavy transaction from stalling the others](home-isolation.md)
 - [Inputs and outcomes from another zone](input-failover.md)

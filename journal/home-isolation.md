@@ -155,7 +155,7 @@ coordinates the transactions that span homes or nodes (`exec/shard/distributed.g
 | Snapshot reads | On the reader's goroutine, under a latch (`exec/shard/latch.go`) that the engine takes for one write at a time |
 
 If a home's unfinished transactions exceed a memory limit, the node pauses its log (`exec/shard/backpressure.go`), but only while one of them can advance without another batch.
-Well before that limit, received batches wait in their encoding (`exec/executor/delivery_queue.go`), so that homes which share transactions advance together (`exec/shard/pacing.go`).
+Well before that limit, received batches wait in their encoding (`exec/executor/delivery_queue.go`), so that homes which share transactions advance together. [The bound on pending work](pending-bound.md) has since replaced both rules.
 Each periodic scan of the pending transactions runs less often (`exec/shard/survey.go`) the longer it is, so a backlog does not slow its own replay.
 
 A program can be short in reconnaissance and long at its position. So replay has a step limit (`sql/eval/budget.go`) of two to four times the

@@ -1,6 +1,6 @@
 # F780: a region does not catch up after a cut, and stops serving its own home
 
-- **Status:** Open. Two causes are fixed, but the run has not been repeated, and one machine does not show the collapse.
+- **Status:** The main causes are [fixed](../pending-bound.md), and verified on one machine. The run on separate machines has not been repeated.
 - **Found by** a cut of 60 s on 126 machines at 120,000 transactions a second, on `11f8c68c`. With 48 machines at 40,000 a second, the region had caught up in 30 s.
 - **Symptom:** `jp`, with five nodes a zone, was still 55 to 65 s behind a minute after the heal. From 25 s on, its local reads and writes took 8 to 10 s. Every invariant held.
   The cluster also fell to 127,000 a second when it was offered 200,000, with one node's log consumer fully busy.
@@ -30,9 +30,7 @@ Three regions with two nodes a zone ran 1,500 transfers a second, 80% of them cr
 So the work is gone, but **these runs show no faster catch-up**. `TestQuarantineDoesNotGrowWithABacklogThatAdvances` counts the quarantine for two backlogs, and
 `TestPeriodicWorkDoesNotGrowWithTheBacklog` the scans and requests.
 
-## What remains
+## The collapse
 
-- Once one home of a transaction is current, the backlog of the other is quarantined again. A gateway may write to the current home, so it needs that list. The expected failure `executor.TestKnownIssueF780` shows that it grows with the backlog.
-- Each periodic scan is bounded by itself, but their sum is not.
-- The own home's batches have no precedence in the consumer's queue. Giving them that was rejected: their lag is the signal of admission control, so an overloaded cluster would refuse nothing and fall behind in all other homes.
-- A cluster that is short of CPU time refuses only what its [budget of refusals](../admission-control.md#a-budget-of-refusals) allows. The rest waits in the clients' pools.
+With those two fixes, a cut of 30 s at the same rate still took `jp` down for good. The quarantine sustained itself and turned backpressure off: [the bound on pending work](../pending-bound.md) has the causes and the new rules.
+`executor.TestQuarantineEndsWithItsRootAndTheBacklogStaysInTheLog` forces that order of events.

@@ -7,7 +7,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/hometransfer"
-	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/log/batchlog"
 	"github.com/domicile-db/domicile/internal/log/feed"
 	"github.com/domicile-db/domicile/internal/log/logserver"
@@ -78,16 +77,6 @@ func (b *backlogMonitor) isStopped(f *follower) bool {
 func (b *backlogMonitor) isHeld(f *follower) bool {
 	home := f.stream.Home
 	return b.isStopped(f) || home != txn.Global && b.blocked.Contains(home) && f.seal.Time.Sub(b.blockedTimes[home]) > batchlog.ExcerptDuration
-}
-
-// isExecutionBehind is shard.Engine.IsExecutionBehind, except that the region's own log is not paused while it must
-// deliver the commands of a copy of other homes.
-func (b *backlogMonitor) isExecutionBehind(home txn.Home) bool {
-	var quarantines []*shard.Quarantine
-	if zone := b.quarantines.zone; zone != nil {
-		quarantines = zone.Parts
-	}
-	return b.shards.IsExecutionBehind(home, quarantines) && (home != b.location.Region || b.transfers.GetAwaitedHomes() == 0)
 }
 
 // tryCrossGap reports whether f may take delivery, which follows a gap. If not, f stops there.

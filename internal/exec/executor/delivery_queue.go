@@ -46,17 +46,34 @@ func (f *follower) isDelayed(now txn.Time) bool {
 	return f.queue.byteCount > maxQueuedBytes || len(f.queue.deliveries) > 0 && now.Sub(f.heardAt) > readmissionSilence/2
 }
 
+// isDelayedHere reports whether f appends no batch because this node has too much work, and not because it awaits another log.
+func (s *logSubscriber) isDelayedHere(f *follower) bool {
+	if f.seal.Era > s.history.GetNewestEra() || s.backlog.isStopped(f) {
+		return false
+	}
+	if len(f.queue.deliveries) > 0 {
+		return !s.awaitsOwners(&f.queue.deliveries[0].Batch)
+	}
+	return f.isPaused
+}
+
+// mayAppend reports whether the shards can take the first queued batch of f. The region's own log has no bound while it must deliver
+// the commands of a copy of other homes.
+func (s *logSubscriber) mayAppend(now txn.Time, f *follower) bool {
+	if len(f.queue.deliveries) == 0 || s.backlog.isStopped(f) {
+		return false
+	}
+	batch := &f.queue.deliveries[0].Batch
+	deliversCopy := f.stream.Home == s.location.Region && s.backlog.transfers.GetAwaitedHomes() != 0
+	return !s.awaitsOwners(batch) && (deliversCopy || !s.shards.IsPendingFull(now, f.stream, batch.Seal.Time))
+}
+
 // appendQueued gives the shards the queued batches that they can take now, in the order of their seals.
 func (s *logSubscriber) appendQueued(now txn.Time) error {
-	var delayed txn.HomeSet
 	for !s.isAwaitingSnapshot() && s.recovery.mayFollowLogs() {
-		f, backlogged := s.selectQueue(delayed)
+		f := s.selectQueue(now)
 		if f == nil {
 			break
-		}
-		if s.awaitsOwners(&f.queue.deliveries[0].Batch) || s.shards.IsAheadOfExecution(now, f.stream.Home, f.queue.deliveries[0].Batch.Seal.Time, backlogged) {
-			delayed = delayed.With(f.stream.Home)
-			continue
 		}
 		delivery := f.queue.deliveries[0]
 		f.queue.deliveries[0], f.queue.deliveries = feed.Delivery{}, f.queue.deliveries[1:]
@@ -68,18 +85,17 @@ func (s *logSubscriber) appendQueued(now txn.Time) error {
 	return nil
 }
 
-// selectQueue returns the follower with the lowest queued seal outside the homes in delayed, or nil. backlogged is the homes
-// that have a backlog here or at their source.
-func (s *logSubscriber) selectQueue(delayed txn.HomeSet) (lowest *follower, backlogged txn.HomeSet) {
+// checkDelayedQueues updates mayResume.
+func (s *logSubscriber) checkDelayedQueues(now txn.Time) {
+	s.mayResume = s.recovery.mayFollowLogs() && s.selectQueue(now) != nil
+}
+
+// selectQueue returns the follower with the lowest queued seal for which mayAppend holds, or nil.
+func (s *logSubscriber) selectQueue(now txn.Time) (lowest *follower) {
 	for _, f := range s.followers.all {
-		queued := f.queue.deliveries
-		if len(queued) == 0 && (!f.queue.hasBacklog || s.backlog.isHeld(f)) || s.backlog.isStopped(f) {
-			continue
-		}
-		backlogged = backlogged.With(f.stream.Home)
-		if len(queued) > 0 && !delayed.Contains(f.stream.Home) && (lowest == nil || queued[0].Batch.Seal.Less(lowest.queue.deliveries[0].Batch.Seal)) {
+		if s.mayAppend(now, f) && (lowest == nil || f.queue.deliveries[0].Batch.Seal.Less(lowest.queue.deliveries[0].Batch.Seal)) {
 			lowest = f
 		}
 	}
-	return lowest, backlogged
+	return lowest
 }

@@ -54,7 +54,7 @@ type Config struct {
 	// ListRelations describes the catalog in global. It should return one pointer for consecutive calls with one catalog. It may be nil.
 	ListRelations func(global *globallog.Snapshot) (*Relations, error)
 	// These are the fields of shard.Limits.
-	OutboxBytes, CacheBytes, UnsavedBytes, LargeInputBytes, PendingBytes int
+	OutboxBytes, CacheBytes, UnsavedBytes, LargeInputBytes, PendingBytes, PendingCount int
 	// These are the fields of shard.Config.
 	WorkLimits        shard.WorkLimits
 	EstimateStepCount func(program []byte) int
@@ -150,7 +150,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 		},
 		Limits: shard.Limits{
 			CacheBytes: config.CacheBytes, UnsavedBytes: config.UnsavedBytes, OutboxBytes: config.OutboxBytes, LargeInputBytes: config.LargeInputBytes,
-			PendingBytes: config.PendingBytes,
+			PendingBytes: config.PendingBytes, PendingCount: config.PendingCount,
 		},
 		WorkLimits: config.WorkLimits, Driver: x.driver, EstimateStepCount: config.EstimateStepCount, ReportWrites: config.ReportWrites, Defect: config.Defect,
 		Evaluate: func(global workspace.Source, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
@@ -183,7 +183,7 @@ func (x *Executor) initializeParts() {
 	node, config := &x.nodeContext, &x.config
 	x.moves = x.newMover()
 	x.delays = newDelayEstimator(node)
-	x.quarantines = quarantineExchange{nodeContext: node, publishStatus: x.publishStatus}
+	x.quarantines = quarantineExchange{rootDetector: rootDetector{nodeContext: node}, publishStatus: x.publishStatus}
 	x.slowPeers = slowPeerMonitor{nodeContext: &x.nodeContext}
 	x.status = statusExchange{nodeContext: node, peers: map[txn.NodeID]*peerStatus{}}
 	x.digests = digestcheck.New(digestcheck.Config{
@@ -295,7 +295,9 @@ func (x *Executor) TakeWork() shard.Work {
 	if x.isAwaitingSnapshot() {
 		return shard.Work{}
 	}
-	return x.shards.TakeWork()
+	work := x.shards.TakeWork()
+	work.NeedsRun = work.NeedsRun || x.logs.mayResume
+	return work
 }
 
 // FinishJob is shard.Engine.FinishJob. The caller then calls Run.
@@ -312,6 +314,7 @@ func (x *Executor) Run(now txn.Time) error {
 	} else if err != nil {
 		return fmt.Errorf("shard: %w", err)
 	}
+	x.logs.checkDelayedQueues(now)
 	x.outcomes.releaseGlobalOutcomes()
 	return nil
 }
@@ -356,7 +359,7 @@ func (x *Executor) Tick(now txn.Time) error {
 	x.views.monitorRegions(now)
 	x.views.requestFreezes(now)
 	x.submitter.tickSubmissions(now)
-	x.quarantines.exchangeQuarantines(now, x.followers.getOverdueAge(now))
+	x.quarantines.exchangeQuarantines(now, x.logs.isDelayedHere)
 	x.outcomes.forgetOldOutcomes()
 	x.checkpoints.reportProgress(now)
 	if err := errors.Join(x.status.exchangeStatus(now), x.digests.Tick(now)); err != nil {

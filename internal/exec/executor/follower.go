@@ -43,6 +43,7 @@ type follower struct {
 	afterGap    *feed.Delivery
 	excerptEnds batchlog.ExcerptEnds
 	spoolTimer  periodicTimer
+	silence     streamSilence
 	// suspectedAt is when slowPeerMonitor last reported the source.
 	suspectedAt txn.Time
 }

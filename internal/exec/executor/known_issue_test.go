@@ -49,18 +49,3 @@ func TestKnownIssueF733(t *testing.T) {
 	}
 	knownissues.RequireViolation(t, "F733", violation, `^the purge of one row waited`)
 }
-
-func TestKnownIssueF780(t *testing.T) {
-	countQuarantined := func(recordCount int) int {
-		n := newReturningNode(t)
-		n.appendBatch(leadingHome, trailingHome, testStartTime.Add(time.Second), recordCount)
-		n.appendBatch(leadingHome, 0, n.now, 0)
-		n.appendBatch(trailingHome, 0, testStartTime, 0)
-		return n.countQuarantined(quarantineInterval)
-	}
-	var violation string
-	if smallCount, largeCount := countQuarantined(200), countQuarantined(4000); largeCount > 2*smallCount {
-		violation = fmt.Sprintf("the quarantine grows with the backlog, from %d to %d transactions", smallCount, largeCount)
-	}
-	knownissues.RequireViolation(t, "F780", violation, `^the quarantine grows with the backlog`)
-}

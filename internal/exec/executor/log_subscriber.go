@@ -33,6 +33,8 @@ type logSubscriber struct {
 	// These are the methods of Executor.
 	publishStatus, publishHistory func()
 
+	// mayResume is set if the last Run has made room for a queued batch.
+	mayResume     bool
 	scheduleTimer periodicTimer
 	lateEra       lateEraState
 	globalJob     globalJobState
@@ -75,7 +77,12 @@ func (s *logSubscriber) receiveBatches(now txn.Time, m message.Message) error {
 		return s.replayGlobalBatches(now)
 	}
 	f.queue.pushAll(deliveries)
-	return s.appendQueued(now)
+	err = s.appendQueued(now)
+	// The transactions that delay these batches may await their certificates.
+	for i := max(len(f.queue.deliveries)-len(deliveries), 0); i < len(f.queue.deliveries); i++ {
+		s.shards.ReadCertificatesAhead(stream, &f.queue.deliveries[i].Batch)
+	}
+	return err
 }
 
 func (s *logSubscriber) appendDelivery(now txn.Time, f *follower, delivery *feed.Delivery) error {
@@ -201,8 +208,8 @@ func (s *logSubscriber) tickFollowers(now txn.Time) {
 	s.shards.SetAwaitingCheckpoint(s.checkpoints.isCheckpointOverdue() || s.shards.PostponesLargeWrites())
 	for _, f := range s.followers.all {
 		home := f.stream.Home
-		f.isPaused = home != txn.Global && (f.isDelayed(now) || s.checkpoints.isCheckpointOverdue() || s.shards.IsOutboxFull() || s.shards.IsBacklogged(f.stream) ||
-			s.backlog.isExecutionBehind(home) || home != s.location.Region && s.shards.IsFetchBehind(home))
+		f.isPaused = home != txn.Global && (f.isDelayed(now) || s.checkpoints.isCheckpointOverdue() || s.shards.IsOutboxFull() ||
+			home != s.location.Region && s.shards.IsFetchBehind(home))
 		if s.recovery.mayFollowLogs() {
 			f.subscriber.SetPaused(now, f.isPaused || s.backlog.isHeld(f) || home == txn.Global && len(s.followers.globalReplay.queue) > 0)
 			f.subscriber.Tick(now)

@@ -34,6 +34,7 @@ func newReturningNode(t *testing.T) *returningNode {
 func (n *returningNode) appendBatch(home, partner txn.Home, sealTime txn.Time, recordCount int) {
 	f := n.followers.find(txn.Stream{Home: home})
 	batch := txn.Batch{Sequence: f.sequence + 1, Seal: txn.Seal{Time: sealTime}}
+	batch.Certificates = []txn.Certificate{{Witness: trailingHome, Seal: batch.Seal}}
 	for index := range recordCount {
 		n.serial++
 		record := txn.Record{Header: txn.Header{ID: txn.ID{Origin: 4, Serial: n.serial}, Homes: txn.NewHomeSet(home, partner), View: txn.InitialView}}
@@ -49,7 +50,7 @@ func (n *returningNode) countQuarantined(duration time.Duration) int {
 	n.now = n.now.Add(duration)
 	n.appendBatch(ownHome, 0, n.now, 0)
 	require.NoError(n.t, n.Run(n.now))
-	n.quarantines.exchangeQuarantines(n.now, n.followers.getOverdueAge(n.now))
+	n.quarantines.exchangeQuarantines(n.now, n.logs.isDelayedHere)
 	return n.GetQuarantine().CountTransactions()
 }
 
@@ -67,11 +68,39 @@ func TestQuarantineDoesNotGrowWithABacklogThatAdvances(t *testing.T) {
 	}
 }
 
-func TestTransactionOfACurrentHomeIsQuarantinedBesideABacklog(t *testing.T) {
+func TestOnlyOwnTransactionsAreQuarantinedBehindALogThatArrivesLate(t *testing.T) {
 	n := newReturningNode(t)
+	n.appendBatch(leadingHome, trailingHome, testStartTime.Add(time.Second), 4000)
 	n.appendBatch(ownHome, trailingHome, n.now.Add(-2*overdueAge), 1)
-	n.appendBatch(leadingHome, trailingHome, n.now.Add(-2*overdueAge), 1)
 	n.appendBatch(leadingHome, 0, n.now, 0)
 	n.appendBatch(trailingHome, 0, testStartTime, 0)
-	require.Equal(t, 2, n.countQuarantined(quarantineInterval))
+	require.Equal(t, 1, n.countQuarantined(quarantineInterval))
+}
+
+func TestOwnPauseOfALogMakesNoRoot(t *testing.T) {
+	n := newReturningNode(t)
+	n.appendBatch(ownHome, trailingHome, testStartTime.Add(time.Second), 1)
+	n.appendBatch(leadingHome, trailingHome, testStartTime.Add(time.Second), 1)
+	n.appendBatch(trailingHome, 0, testStartTime, 0)
+	trailing := n.followers.find(txn.Stream{Home: trailingHome})
+	trailing.isPaused = true
+	for range 10 {
+		require.Zero(t, n.countQuarantined(time.Second))
+	}
+	trailing.isPaused = false
+	require.Equal(t, 2, n.countQuarantined(2*time.Second))
+	trailing.isPaused = true
+	require.Equal(t, 2, n.countQuarantined(time.Second), "a pause does not end the silence before it")
+}
+
+func TestLogThatReturnsFromACutFirstMakesNoRoots(t *testing.T) {
+	n := newReturningNode(t)
+	n.appendBatch(leadingHome, trailingHome, testStartTime.Add(time.Second), 1)
+	require.Equal(t, 1, n.countQuarantined(time.Minute))
+	require.NoError(t, n.Run(n.now))
+	n.appendBatch(leadingHome, trailingHome, testStartTime.Add(2*time.Second), 100)
+	for range 3 {
+		require.Equal(t, 1, n.countQuarantined(time.Second))
+	}
+	require.Equal(t, 101, n.countQuarantined(time.Second), "the other log has stayed silent")
 }

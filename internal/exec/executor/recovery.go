@@ -170,7 +170,9 @@ func (rr *replicaRecovery) hasReachedTarget(now txn.Time) bool {
 		return false
 	}
 	for _, f := range rr.followers.all {
-		if int(f.stream.Home) < len(r.target) && f.seal.Less(r.target[f.stream.Home]) && !rr.shards.IsBacklogged(f.stream) && !rr.backlog.isReplayDeferred(f) {
+		// The pending transactions that delay a queue this long await an era or other nodes.
+		isStalled := len(f.queue.deliveries) > 0 && now.HasElapsed(f.heardAt, catchUpStallTimeout)
+		if int(f.stream.Home) < len(r.target) && f.seal.Less(r.target[f.stream.Home]) && !isStalled && !rr.backlog.isReplayDeferred(f) {
 			return false
 		}
 	}

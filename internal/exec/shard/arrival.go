@@ -55,6 +55,7 @@ func (e *Engine) Append(stream txn.Stream, batch *txn.Batch, sections [][]byte) 
 			arrivals.records = append(arrivals.records, next)
 		}
 	}
+	e.countAppended(stream.Home, len(batch.Entries))
 	e.addVerdicts(stream.Home, batch.Verdicts)
 	e.sendArrivals(stream.Home, arrivals)
 	e.links[stream.Home].seals[stream.Partition] = batch.Seal
@@ -104,7 +105,6 @@ func (e *Engine) routeRecord(home txn.Home, next *arrival, newestEra txn.Era) (i
 	if t == nil || t.isConcluded() || t.accepted.Contains(home) {
 		return selected == routeHome, nil
 	}
-	e.notePacedRecord(home, t.record.Homes)
 	t.addPart(home, next)
 	return true, nil
 }

@@ -48,6 +48,7 @@ func (e *Engine) Tick(now, oldestSnapshot txn.Time) {
 }
 
 func (e *homeEngine) tick(tick homeTick) {
+	e.countLate()
 	e.resumePostponed()
 	if e.mayCollectVersions() {
 		e.collectVersions(tick)

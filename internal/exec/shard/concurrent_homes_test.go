@@ -60,7 +60,7 @@ func TestStalledHomeDelaysNoOtherHomeAndNoRead(t *testing.T) {
 		h.engine.Tick(h.now, 0)
 		require.NoError(t, h.engine.Run(h.now))
 	}
-	require.Nil(t, h.engine.BuildQuarantine(useOverdueTime(h.now), nil))
+	require.Nil(t, h.buildQuarantine(h.now))
 	require.Len(t, h.engine.CollectDigests(), 3)
 	h.requireBalance(1)
 

@@ -23,8 +23,8 @@ type deferredRecords struct {
 	records    []*deferredRecord
 	byPosition map[txn.Position]*deferredRecord
 	lowestEra  txn.Era
-	// byteCounts holds, by home, what they count toward Limits.PendingBytes.
-	byteCounts [txn.Global]int
+	// sizes holds, by home, what they count toward its bound.
+	sizes [txn.Global]pendingSize
 }
 
 // deferRecord keeps a record of an unknown era, or merges it with what another home has delivered.
@@ -34,13 +34,12 @@ func (e *Engine) deferRecord(record pendingRecord, section personal.Values) erro
 		return err
 	}
 	d := &e.deferred
-	for home := range record.accepted.All() {
-		d.byteCounts[home] += e.estimatePendingBytes(len(record.encoded)+len(section), 0)
-	}
 	if known := d.byPosition[record.position]; known != nil {
+		e.chargeDeferred(known, -1)
 		if known.accepted |= record.accepted; len(section) > 0 {
 			known.section = section
 		}
+		e.chargeDeferred(known, 1)
 		return nil
 	}
 	if d.records == nil {
@@ -48,7 +47,15 @@ func (e *Engine) deferRecord(record pendingRecord, section personal.Values) erro
 	}
 	added := &deferredRecord{pendingRecord: record, header: header, section: section}
 	d.records, d.byPosition[record.position], d.lowestEra = append(d.records, added), added, min(d.lowestEra, record.position.Era)
+	e.chargeDeferred(added, 1)
 	return nil
+}
+
+// chargeDeferred adds record to the sizes of its homes if sign is 1, and removes it if sign is -1.
+func (e *Engine) chargeDeferred(record *deferredRecord, sign int) {
+	for home := range record.accepted.All() {
+		e.deferred.sizes[home].add(sign * e.estimatePendingBytes(len(record.encoded)+len(record.section), 0))
+	}
 }
 
 func (e *Engine) deferArrival(home txn.Home, next *arrival) error {
@@ -64,9 +71,7 @@ func (e *Engine) takeDeferredRecords(isSelected func(*deferredRecord) bool) (tak
 			d.lowestEra = min(d.lowestEra, record.position.Era)
 			return false
 		}
-		for home := range record.accepted.All() {
-			d.byteCounts[home] = max(d.byteCounts[home]-e.estimatePendingBytes(len(record.encoded)+len(record.section), 0), 0)
-		}
+		e.chargeDeferred(record, -1)
 		delete(d.byPosition, record.position)
 		taken = append(taken, record)
 		return true

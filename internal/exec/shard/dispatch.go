@@ -29,7 +29,10 @@ type homeLink struct {
 	summary   homeSummary
 	collected homeOutput
 	digest    Digest
-	pace      homePace
+	// isOverBound is set if the last IsPendingFull found too many installed transactions.
+	isOverBound bool
+	// handoffEra is the era of SetAwaitedRows.
+	handoffEra txn.Era
 	cacheShare
 	// tick goes with the next turn, and tickedAt is when the last one went.
 	tick     homeTick

@@ -31,6 +31,7 @@ type distributedState struct {
 // trackDistributed adds t to the pending set, and holds it in each home that has not been released beyond it.
 func (e *Engine) trackDistributed(t *transaction) {
 	e.transactions[t.position] = t
+	e.addRootCandidate(t)
 	e.track(t)
 	e.claimEarlyInputs(t)
 	for home := range (t.record.Homes &^ t.released).All() {

@@ -63,6 +63,7 @@ func (e *Engine) SetAwaitedRows(home txn.Home, era txn.Era, awaited []RowSelecti
 		awaited = nil
 	}
 	h.awaited, h.era, h.blocker.waiters, e.links[home].needsTurn = awaited, era, nil, true
+	e.links[home].handoffEra = era
 }
 
 // WriteForeignRows makes rows the newest versions of their keys in home. Those are foreign or awaited. No digest changes.

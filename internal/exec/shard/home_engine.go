@@ -17,6 +17,8 @@ type homeEngine struct {
 	publishedFrontier atomic.Pointer[txn.Seal]
 	// These are the arguments of Engine.SetHasForeignRows and Engine.SetLacksRetainedRows.
 	hasForeignRows, lacksRetainedRows atomic.Bool
+	// delaysLog is the last result of Engine.IsPendingFull.
+	delaysLog atomic.Bool
 	// parkedMutex guards newlyParkedReads, which are those since the last turn.
 	parkedMutex      sync.Mutex
 	newlyParkedReads []parkedRead

@@ -108,7 +108,7 @@ func (e *homeEngine) publishOutput(isStarted bool) Turn {
 	box, summary := &e.mailbox, e.buildSummary()
 	box.mutex.Lock()
 	defer box.mutex.Unlock()
-	turn := Turn{HasMoreWork: !e.isStopped && (box.hasInput || e.hasRemainingWork()), NeedsRun: e.output.isUrgent || e.output.failure != nil}
+	turn := Turn{HasMoreWork: !e.isStopped && (box.hasInput || e.hasRemainingWork()), NeedsRun: e.output.isUrgent || e.delaysLog.Load() || e.output.failure != nil}
 	e.output.moveTo(&box.output)
 	box.summary = summary
 	box.hasOutput.Store(true)

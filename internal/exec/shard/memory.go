@@ -14,6 +14,9 @@ import (
 // DefaultCacheBytes is the default of Limits.CacheBytes.
 const DefaultCacheBytes = 256 << 20
 
+// DefaultPendingCount is the default of Limits.PendingCount.
+const DefaultPendingCount = 1024
+
 // Limits is the memory of an Engine. A field that is 0 has its default.
 type Limits struct {
 	// CacheBytes is the memory for rows and their versions.
@@ -29,6 +32,9 @@ type Limits struct {
 	LargeInputBytes int
 	// PendingBytes is the memory of one home's unfinished transactions, on either side of its frontier, above which its log is paused.
 	PendingBytes int
+	// PendingCount is the number of one home's unfinished transactions older than lateAge above which its log is paused. The default
+	// takes about 100 ms to execute if all are distributed.
+	PendingCount int
 }
 
 func (l Limits) applyDefaults() Limits {
@@ -37,7 +43,7 @@ func (l Limits) applyDefaults() Limits {
 	return Limits{
 		CacheBytes: cmp.Or(l.CacheBytes, DefaultCacheBytes), OutboxBytes: cmp.Or(l.OutboxBytes, 64<<20), LargeInputBytes: cmp.Or(l.LargeInputBytes, 1<<20),
 		UnsavedBytes: cmp.Or(l.UnsavedBytes, max(homeBytes/3, 32<<20)), HistoryBytes: cmp.Or(l.HistoryBytes, max(homeBytes/2, 128<<20)),
-		PendingBytes: cmp.Or(l.PendingBytes, max(l.CacheBytes/16, 64<<20)),
+		PendingBytes: cmp.Or(l.PendingBytes, max(l.CacheBytes/16, 64<<20)), PendingCount: cmp.Or(l.PendingCount, DefaultPendingCount),
 	}
 }
 

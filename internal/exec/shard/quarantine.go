@@ -14,13 +14,17 @@ import (
 // bulk write does not make every Quarantine large.
 const maxListedKeyCount = 4096
 
-// Quarantine is the part of one node's buckets that is pending behind overdue cross-border
-// transactions. It is immutable. It only makes gateways refuse, so no result depends on it.
+// Quarantine is a segment of one node's quarantine: some of the transactions that a root blocks there, and the rows that they
+// may write. It is immutable. It only makes gateways refuse and exempts from backpressure, so no result depends on it.
 type Quarantine struct {
-	// Since is the position time of the oldest of those transactions on the node.
+	// ID differs between the segments of one node, also across restarts.
+	ID uint64
+	// Since is the lowest time of Positions.
 	Since txn.Time
-	// Positions is sorted, and holds the overdue transactions and those that wait for them.
+	// Positions is sorted, and holds the roots and the transactions that wait for them.
 	Positions []txn.Position
+	// Derivations is those of Positions that block the other nodes of the zone.
+	Derivations []Derivation
 	// Writes is what they may write. A key has mode Add if all of them only add to it, and its bounds
 	// are then the sums of theirs. Unlike in a record's footprint, such a key may lie in a span.
 	Writes txn.Footprint
@@ -29,105 +33,79 @@ type Quarantine struct {
 	BulkWrites txn.Footprint
 }
 
-// BuildQuarantine returns nil unless a transaction is blocked: it is undecided with a position time
-// below the result of getOverdueTime for its homes, or one of the quarantines of the zone's other nodes has it, or it waits for a
-// blocked one. Only then does it pause the homes. If many transactions are pending, it may repeat its last result.
-func (e *Engine) BuildQuarantine(getOverdueTime func(txn.HomeSet) txn.Time, peers []*Quarantine) *Quarantine {
-	if !e.quarantineLimiter.tryStartScan(e.ranAt, &e.scheduler) {
-		return e.quarantine
-	}
-	var overdue []*transaction
-	for t := range e.iteratePending {
-		if t.released != 0 && (!t.isCommitted() && t.position.Time < getOverdueTime(t.record.Homes) || isQuarantined(peers, t.position)) {
-			overdue = append(overdue, t)
-		}
-	}
-	if e.quarantine = nil; overdue != nil {
-		e.PauseHomes(func() { e.quarantine = e.buildQuarantineOf(listBlocked(overdue)) })
-	}
-	e.quarantineLimiter.visitsKeys = e.quarantine != nil && len(e.quarantine.Positions) > maxUnlimitedScanCount
-	return e.quarantine
+// Derivation says why the distributed transaction at Position is blocked on a node. It is a root there if Position equals
+// Root, and otherwise waits there for a lower transaction that Root blocks.
+type Derivation struct{ Position, Root txn.Position }
+
+// HasRoot reports whether one of the transactions of q is a root on its node.
+func (q *Quarantine) HasRoot() bool {
+	return slices.ContainsFunc(q.Derivations, func(d Derivation) bool { return d.Position == d.Root })
 }
 
-// listBlocked returns the installed transactions of the homes that are parts of the distributed ones in overdue, or wait for one.
-func listBlocked(overdue []*transaction) (blocked []*transaction) {
-	isListed := map[*transaction]bool{}
-	var addBlocked func(t *transaction)
-	addBlocked = func(t *transaction) {
-		if t == nil || t.isConcluded() || isListed[t] {
-			return
-		}
-		isListed[t] = true
-		if t.isInstalled() {
-			blocked = append(blocked, t)
-		}
-		if t.part != nil {
-			addBlocked(t.part.distributed)
-		}
-		for _, p := range t.parts {
-			addBlocked(p.local)
-		}
-	}
-	for _, t := range overdue {
-		addBlocked(t)
-	}
-	for i := 0; i < len(blocked); i++ {
-		for _, waiter := range blocked[i].waiters {
-			addBlocked(waiter)
-		}
-	}
-	return blocked
+// blockedWrites is the keys and spans in which the readers of one home on this node wait for a transaction.
+type blockedWrites struct {
+	keys             []txn.KeyAccess
+	spans, bulkSpans []txn.SpanAccess
+	// unlisted has the written keys that keys omits, and may have keys that are only read.
+	unlisted txn.Footprint
 }
 
-func (e *Engine) buildQuarantineOf(blocked []*transaction) *Quarantine {
-	if blocked == nil {
-		return nil
+// copyPendingWrites returns the writes of t, in memory that outlasts t.
+func (e *homeEngine) copyPendingWrites(t *transaction) (writes blockedWrites) {
+	isBulk := len(t.keys) > maxListedKeyCount
+	if isBulk {
+		// Its transaction is too large to be reused.
+		writes.unlisted.Keys = t.record.Footprint.Keys
 	}
-	q := &Quarantine{Since: txn.NoDeadline}
-	for _, t := range blocked {
-		q.Since, q.Positions = min(q.Since, t.position.Time), append(q.Positions, t.position)
-		e.homes[t.getHome()].appendPendingWrites(q, t)
+	for i, access := range t.record.Footprint.Keys {
+		switch hasPlaceholder := t.keys[i].chain != nil; {
+		case hasPlaceholder && isBulk:
+			writes.bulkSpans = coverKey(writes.bulkSpans, access.Key)
+		case hasPlaceholder:
+			access.Bounds = slices.Clone(access.Bounds)
+			writes.keys = append(writes.keys, access)
+		case t.coveringSpans != nil && !isBulk:
+			writes.unlisted.Keys = append(writes.unlisted.Keys, txn.KeyAccess{Key: access.Key, Mode: access.Mode})
+		}
+	}
+	writes.bulkSpans = append(writes.bulkSpans, t.coveringSpans...)
+	for _, access := range t.record.Footprint.Spans {
+		if access.Mode == txn.Write && e.ownsPartOf(t, access.Span) {
+			writes.spans = append(writes.spans, access)
+		}
+	}
+	return writes
+}
+
+// buildQuarantine returns the segment of entries, which is not empty.
+func buildQuarantine(id uint64, entries []*blockedEntry) *Quarantine {
+	q := &Quarantine{ID: id, Since: txn.NoDeadline}
+	for _, entry := range entries {
+		q.Since, q.Positions = min(q.Since, entry.position.Time), append(q.Positions, entry.position)
+		if entry.blocksPeers {
+			q.Derivations = append(q.Derivations, Derivation{entry.position, entry.root})
+		}
+		q.Writes.Keys, q.Writes.Spans = append(q.Writes.Keys, entry.writes.keys...), append(q.Writes.Spans, entry.writes.spans...)
+		q.BulkWrites.Spans = append(q.BulkWrites.Spans, entry.writes.bulkSpans...)
 	}
 	slices.SortFunc(q.Positions, txn.Position.Compare)
 	q.Positions = slices.Compact(q.Positions)
 	q.Writes = txn.Footprint{Keys: mergeKeyAccesses(q.Writes.Keys), Spans: mergeSpanAccesses(q.Writes.Spans)}
 	q.BulkWrites.Spans = mergeSpanAccesses(q.BulkWrites.Spans)
-	for _, t := range blocked {
-		if t.coveringSpans != nil || len(t.keys) > maxListedKeyCount {
-			q.excludeAddsBehind(t)
+	for _, entry := range entries {
+		if entry.writes.unlisted.Keys != nil {
+			q.excludeAddsBehind(&entry.writes.unlisted)
 		}
 	}
 	return q
 }
 
-// excludeAddsBehind changes the mode of the listed adds whose keys t writes without listing them. A read of such a key
+// excludeAddsBehind changes the mode of the listed adds whose keys unlisted writes. A read of such a key
 // waits in any case, so it cannot show that a further add would.
-func (q *Quarantine) excludeAddsBehind(t *transaction) {
-	footprint := &t.record.Footprint
+func (q *Quarantine) excludeAddsBehind(unlisted *txn.Footprint) {
 	for i, listed := range q.Writes.Keys {
-		index, isDeclared := footprint.FindKey(listed.Key)
-		if isDeclared && footprint.Keys[index].Mode != txn.Read && (t.keys[index].chain == nil || len(t.keys) > maxListedKeyCount) {
+		if index, isDeclared := unlisted.FindKey(listed.Key); isDeclared && unlisted.Keys[index].Mode != txn.Read {
 			q.Writes.Keys[i] = txn.KeyAccess{Key: listed.Key, Mode: txn.Write}
-		}
-	}
-}
-
-// appendPendingWrites adds to q the keys and spans in which readers on this node wait for t.
-func (e *homeEngine) appendPendingWrites(q *Quarantine, t *transaction) {
-	var spans []txn.SpanAccess
-	for i, access := range t.record.Footprint.Keys {
-		switch {
-		case t.keys[i].chain == nil:
-		case len(t.keys) <= maxListedKeyCount:
-			q.Writes.Keys = append(q.Writes.Keys, access)
-		default:
-			spans = coverKey(spans, access.Key)
-		}
-	}
-	q.BulkWrites.Spans = append(append(q.BulkWrites.Spans, spans...), t.coveringSpans...)
-	for _, access := range t.record.Footprint.Spans {
-		if access.Mode == txn.Write && e.ownsPartOf(t, access.Span) {
-			q.Writes.Spans = append(q.Writes.Spans, access)
 		}
 	}
 }
@@ -245,15 +223,33 @@ func (q *Quarantine) IterateBulkOverlaps(footprint *txn.Footprint) iter.Seq[txn.
 	}
 }
 
-// Encode appends q.
-func (q *Quarantine) Encode(w *codec.Writer) {
+// EncodeRows appends q without ID and Derivations, which cluster version 5 lacks.
+func (q *Quarantine) EncodeRows(w *codec.Writer) {
 	w.PutInt(int64(q.Since))
 	codec.PutList(w, q.Positions, txn.Position.Encode)
 	q.Writes.Encode(w)
 	q.BulkWrites.Encode(w)
 }
 
+// DecodeQuarantineRows consumes what EncodeRows appended.
+func DecodeQuarantineRows(r *codec.Reader) *Quarantine {
+	return &Quarantine{Since: txn.Time(r.GetInt()), Positions: codec.GetList(r, txn.DecodePosition), Writes: txn.DecodeFootprint(r), BulkWrites: txn.DecodeFootprint(r)}
+}
+
+// Encode appends q.
+func (q *Quarantine) Encode(w *codec.Writer) {
+	q.EncodeRows(w)
+	w.PutUint(q.ID)
+	codec.PutList(w, q.Derivations, func(d Derivation, w *codec.Writer) {
+		d.Position.Encode(w)
+		d.Root.Encode(w)
+	})
+}
+
 // DecodeQuarantine consumes a Quarantine.
 func DecodeQuarantine(r *codec.Reader) *Quarantine {
-	return &Quarantine{Since: txn.Time(r.GetInt()), Positions: codec.GetList(r, txn.DecodePosition), Writes: txn.DecodeFootprint(r), BulkWrites: txn.DecodeFootprint(r)}
+	q := DecodeQuarantineRows(r)
+	q.ID = r.GetUint()
+	q.Derivations = codec.GetList(r, func(r *codec.Reader) Derivation { return Derivation{txn.DecodePosition(r), txn.DecodePosition(r)} })
+	return q
 }

@@ -2,10 +2,7 @@ package shard
 
 import (
 	"math/bits"
-	"slices"
 	"sync"
-
-	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // A transaction needs a slot for its jobs and slices, which bounds their processors and memory. It releases the slot
@@ -124,14 +121,6 @@ func (s *slotTable) release(previousHome int, class slotClass) {
 			next.client.granted = append(next.client.granted, next)
 		}
 	}
-}
-
-// hasRequests reports whether a transaction of home has a slot or waits for one.
-func (s *slotTable) hasRequests(home txn.Home) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	slots := &s.homes[home]
-	return slices.Max(slots.usedCounts[:]) > 0 || slices.ContainsFunc(slots.queues[:], func(queue []slotRequest) bool { return len(queue) > 0 })
 }
 
 func (s *slotTable) takeGranted(client *slotClient) (granted []slotRequest) {

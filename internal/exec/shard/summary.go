@@ -17,6 +17,9 @@ type Counters struct {
 	GroupedEvaluationCount uint64
 	// ScannedCount adds up the lengths of all scans of pending transactions.
 	ScannedCount uint64
+	// A home passes its bound on pending transactions by one batch, which has at most MaxBatchRecordCount records, and by the
+	// CertifyingRecordCount records of the batches that it needs for a certificate.
+	MaxBatchRecordCount, CertifyingRecordCount int
 	// MissingValueCount counts references stored at home without their value. It must stay 0.
 	MissingValueCount uint64
 }
@@ -25,6 +28,8 @@ type Counters struct {
 type Statistics struct {
 	Counters
 	PendingCount, ChainCount, DirtyCount, OutboxCount int
+	// BlockedCount is the pending transactions that roots block. One counts in each of its homes.
+	BlockedCount int
 	// CacheBytes is the memory of the rows and their versions.
 	CacheBytes int
 }
@@ -65,7 +70,7 @@ func (l *homeLink) countAboveFrontier() int { return l.countUndecoded() + l.summ
 // GetStatistics returns the counters as of the last Run.
 func (e *Engine) GetStatistics() Statistics {
 	total := e.statistics
-	total.ScannedCount += e.scannedCount.Load()
+	total.ScannedCount, total.BlockedCount = total.ScannedCount+e.scannedCount.Load(), len(e.blocked.reached)
 	total.PendingCount, total.OutboxCount = total.PendingCount+len(e.decodings)+len(e.deferred.records), e.outbox.entryCount
 	for i := range e.links {
 		home := &e.links[i].summary.statistics

@@ -41,41 +41,32 @@ type surveyState struct {
 	// ranAt is the time of the last Run.
 	ranAt txn.Time
 
-	surveyLimiter, blockedLimiter, quarantineLimiter scanLimiter
-	// lowestUndecided is the lowest transaction that is neither committed nor concluded, or noPosition.
-	lowestUndecided txn.Position
-	// lowestCommitted holds, by home, the lowest one that is committed and not concluded, or noPosition.
-	lowestCommitted [txn.Global]txn.Position
-	// homesWithSlots is the homes of the transactions that have a slot.
-	homesWithSlots txn.HomeSet
-	blockedTimes   []txn.Time
-	laggingHomes   txn.HomeSet
-	quarantine     *Quarantine
+	surveyLimiter, blockedLimiter scanLimiter
+	// lowestUnblocked holds, by home, the lowest transaction that is neither blocked nor concluded, or noPosition.
+	lowestUnblocked [txn.Global]txn.Position
+	blockedTimes    []txn.Time
+	laggingHomes    txn.HomeSet
+	blocked         blockedSet
+	// rootCandidates is in the order of arrival.
+	rootCandidates []rootCandidate
+	segments       quarantineSegments
 }
 
 // noPosition is above every position.
 var noPosition = txn.Position{Era: ^txn.Era(0), Time: txn.NoDeadline}
 
-// surveyDistributed updates lowestUndecided, lowestCommitted and homesWithSlots, if that is due.
+// surveyDistributed updates lowestUnblocked, if that is due.
 func (e *Engine) surveyDistributed() {
 	if !e.surveyLimiter.tryStartScan(e.ranAt, &e.scheduler) {
 		return
 	}
-	e.lowestUndecided, e.homesWithSlots = noPosition, 0
 	for home := range e.links {
-		e.lowestCommitted[home] = noPosition
+		e.lowestUnblocked[home] = noPosition
 	}
 	for t := range e.iteratePending {
-		if t.slot != noSlot {
-			e.homesWithSlots |= t.record.Homes
-		}
-		switch {
-		case t.isConcluded():
-		case !t.isCommitted():
-			e.lowestUndecided = txn.MinPosition(e.lowestUndecided, t.position)
-		default:
-			for home := range t.record.Homes.All() {
-				e.lowestCommitted[home] = txn.MinPosition(e.lowestCommitted[home], t.position)
+		for home := range t.record.Homes.All() {
+			if t.position.Less(e.lowestUnblocked[home]) && !t.isConcluded() && !e.blocked.containsDistributed(t.position) {
+				e.lowestUnblocked[home] = t.position
 			}
 		}
 	}

@@ -67,6 +67,17 @@ func (e *Evidence) AddCertificate(stream txn.Stream, certificate txn.Certificate
 	e.partitions[stream.Home][stream.Partition].addCertificate(certificate)
 }
 
+// AdvanceCertificate records a certificate of a batch that has yet to be observed, unless it would replace one for
+// earlier views, which the batches before it may need.
+func (e *Evidence) AdvanceCertificate(stream txn.Stream, certificate txn.Certificate) {
+	state := &e.partitions[stream.Home][stream.Partition]
+	if slices.ContainsFunc(state.certificates, func(known txn.Certificate) bool {
+		return known.Witness == certificate.Witness && known.FrozenBelow == certificate.FrozenBelow
+	}) {
+		state.addCertificate(certificate)
+	}
+}
+
 func (p *partition) addCertificate(certificate txn.Certificate) {
 	index := slices.IndexFunc(p.certificates, func(known txn.Certificate) bool { return known.Witness == certificate.Witness })
 	if index < 0 {

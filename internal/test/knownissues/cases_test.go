@@ -39,7 +39,6 @@ var testCases = []testCase{
 	{"F011", eraseAfterCopyAndSwap, oneRegion, deterministic, `^55000.*belonged to another subject`},
 
 	// Memory and availability.
-	newPackageCase("F780"),
 	{"F965", compareLargeDocumentsAtVersion4, compressedRegion, deterministic, `^the write exceeds its steps, and commits$`},
 	{"F1340", replayWideRowAtVersion4, compressedRegion, race, `^the replica used \d+ MiB`},
 	{"F1484", cutOffFirstRegionPastRetentionOfWorld, shortRetentionRegions, race, `^55000`},

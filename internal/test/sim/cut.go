@@ -57,6 +57,8 @@ const (
 	CutUnderGlobalWrites
 	// SlowMachines gives one node at a time a throttled process, a slow disk or lossy links.
 	SlowMachines
+	// Backlog cuts off one region once, and then stalls its replay.
+	Backlog
 )
 
 const (

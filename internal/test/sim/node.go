@@ -157,6 +157,7 @@ func (n *node) start() {
 		TransferPageKeyCount: transferPageKeyCount, CacheBytes: n.getCacheBytes(),
 		WorkLimits: n.getWorkLimits(), EstimateStepCount: n.estimateStepCount, Defect: shardDefects[s.options.Defect],
 		UnsavedBytes: s.options.UnsavedBytes, LargeInputBytes: s.options.LargeInputBytes, PendingBytes: s.options.PendingBytes,
+		PendingCount: s.options.getPendingCount(),
 	})
 	n.check(err)
 	n.logs, err = logserver.New(now, logserver.Config{
@@ -291,6 +292,7 @@ func (n *node) driveLogs(now txn.Time) {
 func (n *node) tickExecutor(now txn.Time) {
 	n.check(n.executor.Tick(now))
 	n.startWork()
+	n.checkPendingBound()
 	n.reads.Tick(now)
 	n.transfers.endpoint.Tick(now, n.executor.GetSnapshotRole())
 	n.schedule(executor.TickInterval, n.tickExecutor)

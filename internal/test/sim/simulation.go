@@ -127,7 +127,7 @@ type Options struct {
 	// HasUniformDelays omits the rare long delays of disks and tasks, which would otherwise determine the p99.
 	HasUniformDelays bool
 	// These are the fields of shard.Limits.
-	UnsavedBytes, LargeInputBytes, PendingBytes int
+	UnsavedBytes, LargeInputBytes, PendingBytes, PendingCount int
 	// InputLimit is that of every record.
 	InputLimit txn.InputLimit
 	// ChangeLogDirectory, if set, holds a change log for each node.
@@ -176,6 +176,8 @@ type Summary struct {
 	ChangeCount, CompleteChangeLogCount int
 	// FullDiskCount is the number of times that a node stopped because a log write failed.
 	FullDiskCount int
+	// MaxBlockedCount is the most transactions that roots blocked on a node, and MaxUnblockedCount the most that were pending beyond those.
+	MaxBlockedCount, MaxUnblockedCount int
 	// UnansweredCount is the number of records whose node is still waiting for their outcome.
 	UnansweredCount int
 	// MaxHomedLatency is the longest time from submitting a record that is not global to its outcome.
@@ -236,6 +238,7 @@ type simulation struct {
 	isRestoringLogs bool
 	// isolatedProcesses is a cut that tells the incarnations of one node apart.
 	isolatedProcesses map[*node]bool
+	pendingAllowance  pendingAllowance
 	// finalSeal lies above every record, and every node has executed through it.
 	finalSeal txn.Seal
 }
@@ -291,6 +294,8 @@ func Run(options Options) (Summary, error) {
 	case LaggingNodes:
 		s.schedule(time.Second, s.runSQLClient)
 		s.schedule(2*time.Second, s.injectLaggingNodes)
+	case Backlog:
+		s.schedule(2*time.Second, func() { s.runWhen(s.isRecovered, s.injectBacklog) })
 	case Moves:
 		s.schedule(2*time.Second, s.injectMove)
 	case SlowRegion:
