@@ -158,6 +158,7 @@ func (n *node) start() {
 		TransferPageKeyCount: transferPageKeyCount, CacheBytes: n.getCacheBytes(),
 		WorkLimits: n.getWorkLimits(), EstimateStepCount: n.estimateStepCount, Defect: shardDefects[s.options.Defect],
 		UnsavedBytes: s.options.UnsavedBytes, LargeInputBytes: s.options.LargeInputBytes, PendingBytes: s.options.PendingBytes,
+		PendingCount: s.options.getPendingCount(),
 	})
 	n.check(err)
 	n.logs, err = logserver.New(now, logserver.Config{
@@ -222,7 +223,7 @@ func (n *node) receive(m message.Message) {
 	if m.Kind == message.InputsRequest {
 		n.simulation.observer.observeInputsRequest(m)
 	}
-	if m.Kind == message.Submit && n.simulation.options.Defect == SkipStatusOwner {
+	if m.Kind.IsSubmit() && n.simulation.options.Defect == SkipStatusOwner {
 		m = n.removeStatusBucket(m)
 	}
 	switch defect := n.simulation.options.Defect; {
@@ -243,6 +244,8 @@ func (n *node) receive(m message.Message) {
 		n.check(n.host.gateway.RowLocks.Receive(m))
 	case m.Kind == message.Reservation:
 		n.check(n.host.gateway.Reservations.Receive(m))
+	case m.Kind == message.UnconfirmedSubmit:
+		n.check(n.host.confirmations.Receive(m))
 	case m.Kind == message.StatementRequest:
 		n.check(n.host.forwarded.Receive(m))
 	case m.Kind.IsForReadClient():
@@ -293,6 +296,7 @@ func (n *node) driveLogs(now txn.Time) {
 func (n *node) tickExecutor(now txn.Time) {
 	n.check(n.executor.Tick(now))
 	n.startWork()
+	n.checkPendingBound()
 	n.reads.Tick(now)
 	n.transfers.endpoint.Tick(now, n.executor.GetSnapshotRole())
 	n.schedule(executor.TickInterval, n.tickExecutor)
