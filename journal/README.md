@@ -56,6 +56,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Scans over deleted keys](queue-deletions.md)
 - [Admission control](admission-control.md)
 - [Overload: refusing by the time in the queue](overload.md)
+- [Batching intervals that follow the CPU headroom](cadence.md)
 - [The pace of catching up](catch-up-pace.md)
 
 ## Reads and sessions

@@ -26,7 +26,7 @@ var levels = [...]struct {
 	Intervals
 }{
 	// The shortest Seal keeps an hour of batches within a log's bound on their number.
-	{0, Intervals{Seal: txn.BusyAppendInterval / 4, ClientPoll: 250 * time.Microsecond, IndexRound: 250 * time.Microsecond}},
+	{0, Intervals{Seal: txn.BusyAppendInterval / 4, ClientPoll: time.Millisecond, IndexRound: 750 * time.Microsecond}},
 	{0.3, Intervals{Seal: txn.BusyAppendInterval / 2, ClientPoll: time.Millisecond, IndexRound: 750 * time.Microsecond}},
 	{0.45, Intervals{Seal: txn.BusyAppendInterval, ClientPoll: 2 * time.Millisecond, IndexRound: 1500 * time.Microsecond}},
 	{0.7, Intervals{Seal: txn.LoadedAppendInterval, ClientPoll: 2 * time.Millisecond, IndexRound: 1500 * time.Microsecond}},

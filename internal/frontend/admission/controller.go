@@ -100,9 +100,12 @@ func (c *Controller) BeginCall() { c.callCount.Add(1) }
 // EndCall follows BeginCall.
 func (c *Controller) EndCall() { c.callCount.Add(-1) }
 
+// HasManyCalls reports whether more than MinConcurrency calls are in progress.
+func (c *Controller) HasManyCalls() bool { return c.callCount.Load() > MinConcurrency }
+
 // CheckWrite returns 53000 if a new transaction that may write must be refused, because the executor lags.
 func (c *Controller) CheckWrite() error {
-	if !c.isLagging.Load() || c.callCount.Load() <= MinConcurrency {
+	if !c.isLagging.Load() || !c.HasManyCalls() {
 		return nil
 	}
 	c.RecordRefusal()

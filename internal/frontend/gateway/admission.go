@@ -3,6 +3,8 @@ package gateway
 import (
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/frontend/admission"
 )
 
@@ -10,6 +12,10 @@ import (
 // the log's commit latency, which no refusal at this node shortens.
 func (g *Gateway) MeasureExecutionLag() admission.Sample {
 	health, lag := g.getHomeHealth(g.region), time.Duration(0)
+	if g.Admission.HasManyCalls() {
+		// Writes need no read index, so there may be no newer one for the next sample.
+		g.Reads.RequestIndex(g.ReadClock(), txn.NewHomeSet(g.region), func(readclient.ReadIndex) {})
+	}
 	// The lag of a silent home is that of an election or a lost quorum, and no sign of load.
 	if health.Silence < maxSilence {
 		lag = max(g.Reads.GetNewestIndex().Time.Sub(g.getFrontier(g.region).Time), 0)
