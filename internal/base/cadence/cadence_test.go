@@ -12,10 +12,10 @@ func TestIntervalsRiseAtOnceAndFallInSteps(t *testing.T) {
 	require.Equal(t, (*Controller)(nil).GetIntervals(), c.GetIntervals())
 	for index, step := range []struct {
 		utilization          float64
-		expectedMicroseconds time.Duration
+		expectedMicroseconds int64
 	}{{0, 5000}, {0, 2500}, {0, 1250}, {0.5, 1250}, {1, 10_000}, {0.65, 10_000}, {0.65, 10_000}, {0, 5000}, {0, 2500}, {0.3, 1250}, {0.3, 2500}, {0.25, 2500}, {0.25, 2500}} {
 		c.Observe(step.utilization)
-		require.Equal(t, step.expectedMicroseconds*time.Microsecond, c.GetIntervals().Seal, "step %d", index)
+		require.Equal(t, step.expectedMicroseconds, c.GetIntervals().Seal.Microseconds(), "step %d", index)
 	}
 }
 
