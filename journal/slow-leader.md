@@ -120,6 +120,23 @@ showed a rise, so the estimate never recovered. A sample of a follower now count
 
 An era that arrives less than a one-way delay *before* its start is not postponed, and by the code can still cost a retry.
 
+## Flapping where all machines stall
+
+On 126 machines whose hosts withheld 6% of the CPU time, leaders handed over 151 times in eight minutes. In an earlier run most gave the reason that they "often stall". Three slow probes among 16 suffice for that,
+so a burst of 0.6 s moves a leader to a machine that will have its own burst soon.
+
+| Option | Why not |
+|---|---|
+| A longer window, or a wider margin | A throttled leader among healthy machines would set the tail for that much longer, or for good |
+| Backing off after each handover | Every group would still hand over several times before it had learned |
+| **Learning from all outliers that have ended, those of followers too** | Chosen |
+
+Each replica scores its peers: one up for a round as an outlier, one down otherwise. A peer is reported once its score is twice the highest that has returned to 0, and in any case at 15 s. Five minutes without such an outlier
+clear that memory, so a group of healthy machines reacts as fast as before.
+
+In a unit test, each of three replicas stalls 60% of the time for 1 to 4 s, about every 25 s. Six seeds of eight minutes had 22, 22, 22, 23, 21 and 20 handovers before, and have 2, 1, 0, 1, 2 and 1 now.
+The cost is that a leader that turns slow for good in such a group stays for up to 15 s instead of 2. The bursts are a guess at the hosts' behavior, and the change has not run on separate machines.
+
 ## The rules as built
 
 These are the details at `25b616ad`, which the manual summarizes.

@@ -1,6 +1,8 @@
 package raftlog
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,6 +70,30 @@ func TestLeadershipDoesNotCycleIfLeadingCausesTheStalls(t *testing.T) {
 	c.electPreferredLeader()
 	require.EqualValues(t, 2, c.advanceWithStalls(handoverInterval, func(index int, elapsed time.Duration) bool {
 		return c.replicas[index].group.GetStatus().IsLeader && elapsed%stallPeriod < 80*time.Millisecond
+	}))
+}
+
+// newWithheldTime returns stalls of 60 ms in each stallPeriod, which affect each replica for 1 to 4 s about every 25 s.
+func newWithheldTime(seed uint64) func(index int, elapsed time.Duration) bool {
+	random := rand.New(rand.NewPCG(seed, 0))
+	var startTimes, endTimes [regionalVoterCount]time.Duration
+	return func(index int, elapsed time.Duration) bool {
+		if elapsed >= endTimes[index] {
+			startTimes[index] = elapsed + time.Duration(random.Int64N(int64(45*time.Second)))
+			endTimes[index] = startTimes[index] + time.Second + time.Duration(random.Int64N(int64(3*time.Second)))
+		}
+		return elapsed >= startTimes[index] && elapsed%stallPeriod < 60*time.Millisecond
+	}
+}
+
+func TestLeaderOutlastsPassingStallsOfAllMachinesButNotItsOwnLastingOnes(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t)
+	c.electPreferredLeader()
+	require.LessOrEqual(t, c.advanceWithStalls(2*time.Minute, newWithheldTime(0)), 2)
+	slowIndex := slices.IndexFunc(c.replicas, func(r *testReplica) bool { return r.group.GetStatus().IsLeader })
+	require.Equal(t, 1, c.advanceWithStalls(20*time.Second, func(index int, elapsed time.Duration) bool {
+		return index == slowIndex && elapsed%stallPeriod < 60*time.Millisecond
 	}))
 }
 
