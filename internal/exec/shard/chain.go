@@ -65,6 +65,27 @@ func (s *addSums) include(v *pendingVersion, sign int64) {
 
 func (s *addSums) reset() { *s = addSums{low: s.low[:0], high: s.high[:0], executed: s.executed[:0]} }
 
+// weightedSums covers some versions. sums wraps around, and is exact whenever weight is at most maxSummedWeight.
+type weightedSums struct {
+	sums   addSums
+	weight int64
+	// barrierCount counts the placeholders that are not adds.
+	barrierCount int64
+}
+
+func (s *weightedSums) includeVersion(v *pendingVersion, sign int64) {
+	s.sums.include(v, sign)
+	if s.weight += sign * v.computeWeight(); v.writer != nil && v.bounds == nil {
+		s.barrierCount += sign
+	}
+}
+
+func (s *weightedSums) copyFrom(other *weightedSums) {
+	s.sums.reset()
+	s.sums.low, s.sums.high = append(s.sums.low, other.sums.low...), append(s.sums.high, other.sums.high...)
+	s.weight, s.barrierCount = other.weight, other.barrierCount
+}
+
 // chain is the versions of one key whose rows are not known yet, in position order. They all lie above
 // the key's versions in the log, because every write but a bounded add waits for the placeholders below
 // it. Between two transactions the first is a placeholder. A nil chain has no versions.
@@ -72,12 +93,12 @@ type chain struct {
 	key      txn.Key
 	hash     versionlog.Hash
 	versions []pendingVersion
-	// sums covers all adds, so that an add to a hot row does not visit the whole chain. It wraps around, and is exact
-	// whenever weight is at most maxSummedWeight.
-	sums    addSums
-	weight  int64
-	scratch addSums
-	inline  [2]pendingVersion
+	// weightedSums covers all versions, so that an add to a hot row does not visit the whole chain.
+	weightedSums
+	// prefix covers the versions through prefixEnd, near which the last read in the middle of a long chain was.
+	prefix, scratch weightedSums
+	prefixEnd       txn.Position
+	inline          [2]pendingVersion
 }
 
 // countThrough returns the number of versions at or below position.
@@ -95,8 +116,10 @@ func (c *chain) countThrough(position txn.Position) int {
 }
 
 func (c *chain) updateSums(v *pendingVersion, sign int64) {
-	c.sums.include(v, sign)
-	c.weight += sign * v.computeWeight()
+	c.includeVersion(v, sign)
+	if !c.prefixEnd.Less(v.position) {
+		c.prefix.includeVersion(v, sign)
+	}
 }
 
 func (c *chain) insert(v pendingVersion) {
@@ -152,22 +175,45 @@ func (c *chain) guessRow(base row.Row) row.Row {
 	return base
 }
 
+// sumLowest sets c.scratch to cover the first count versions. It starts from the nearest of no version, c.prefix and all versions, and
+// returns the number that it has visited. Reads proceed in about the order of their positions, so that is small.
+func (c *chain) sumLowest(count int) (visitedCount int) {
+	const maxUncachedCount = 8
+	measureDistance := func(start int) int { return max(start-count, count-start) }
+	start, sums := 0, &weightedSums{}
+	if measureDistance(len(c.versions)) < count {
+		start, sums = len(c.versions), &c.weightedSums
+	}
+	if measureDistance(start) > maxUncachedCount {
+		if prefixCount := c.countThrough(c.prefixEnd); measureDistance(prefixCount) < measureDistance(start) {
+			start, sums = prefixCount, &c.prefix
+		}
+	}
+	c.scratch.copyFrom(sums)
+	for i := start; i < count; i++ {
+		c.scratch.includeVersion(&c.versions[i], 1)
+	}
+	for i := count; i < start; i++ {
+		c.scratch.includeVersion(&c.versions[i], -1)
+	}
+	if measureDistance(start) > maxUncachedCount {
+		c.prefix.copyFrom(&c.scratch)
+		c.prefixEnd = c.versions[count-1].position
+	}
+	return measureDistance(start)
+}
+
 // readInterval returns bounds on the row at position, which it appends to buffer. base is the newest
 // known row. It fails if a placeholder other than a bounded add lies in the way, or if a bound overflows.
 func (c *chain) readInterval(base row.Row, position txn.Position, buffer *row.Row) (interval workspace.KeyInput, isBounded bool) {
-	count, sums := c.countThrough(position), &c.scratch
-	if sums.reset(); c.weight <= maxSummedWeight && 2*count > len(c.versions) {
-		sums.low, sums.high = append(sums.low, c.sums.low...), append(sums.high, c.sums.high...)
-		for i := count; i < len(c.versions); i++ {
-			sums.include(&c.versions[i], -1)
-		}
-	} else {
+	count, sums := c.countThrough(position), &c.scratch.sums
+	if c.sumLowest(count); c.scratch.barrierCount > 0 {
+		return interval, false
+	}
+	if sums.hasOverflowed = false; c.scratch.weight > maxSummedWeight {
+		sums.reset()
 		for i := range count {
-			v := &c.versions[i]
-			if v.writer != nil && v.bounds == nil {
-				return interval, false
-			}
-			sums.include(v, 1)
+			sums.include(&c.versions[i], 1)
 		}
 	}
 	if base == nil || sums.hasOverflowed {

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
-	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
@@ -18,8 +17,10 @@ import (
 // Snapshot is the state of an Engine between two calls of its methods. It does not wait for pending
 // transactions: it holds them, with the versions that they may still read.
 type Snapshot struct {
-	changes         []versionlog.Changes // by home
+	changes []versionlog.Changes // by home
+	// public precedes the pinned keys, and private follows them.
 	public, private codec.Writer
+	pins            []*pinnedKeys // by home
 	pending         []pendingRecord
 	copies          []purge.Copy
 	encodeOutbox    func(*codec.Writer)
@@ -54,7 +55,7 @@ func (s *Snapshot) addArrival(home txn.Home, next *arrival) {
 	s.addPending(pendingRecord{position: next.position, encoded: next.encoded, accepted: txn.NewHomeSet(home)}, next.section)
 }
 
-// TakeSnapshot starts a checkpoint of all homes, which it pauses for a time proportional to the pending transactions. The
+// TakeSnapshot starts a checkpoint of all homes, which it pauses to list the pending transactions. The
 // caller stores it and calls FinishCheckpoint before it takes another.
 //
 // It returns nil if a transaction has installed part of its writes, or a home has failed. No other transaction then starts
@@ -94,10 +95,11 @@ func (e *Engine) captureState() *Snapshot {
 		codec.PutList(w, home.digest.Windows, DigestWindow.Encode)
 	}
 	e.encodeJoinedList(w, (*homeEngine).encodeTombstones)
-	e.encodeJoinedList(w, func(home *homeEngine, w *codec.Writer) int { return home.encodePinnedKeys(w, &snapshot.private) })
+	snapshot.pending = make([]pendingRecord, 0, e.GetStatistics().PendingCount)
 	e.capturePending(snapshot)
 	e.unsavedInputBytes = 0
-	e.drainMailboxes()
+	e.publishHomes()
+	e.owePins(snapshot)
 	return snapshot
 }
 
@@ -192,55 +194,20 @@ func (e *homeEngine) encodeTombstones(w *codec.Writer) (count int) {
 	return len(relations)
 }
 
-// encodePinnedKeys stores the versions that the installed transactions may still read.
-func (e *homeEngine) encodePinnedKeys(public, private *codec.Writer) (count int) {
-	pins := e.findPins(func(*transaction) bool { return true }, nil)
-	if len(pins) == 0 {
-		return 0
-	}
-	copiers := e.findValueCopiers(pins)
-	for _, key := range slices.Sorted(maps.Keys(pins)) {
-		e.encodeVersions(txn.Key(key), pins[key], copiers, public, private)
-	}
-	return len(pins)
-}
-
-// encodeVersions stores the versions of key from the one at pin, without the placeholders, which Restore
-// installs again.
-func (e *homeEngine) encodeVersions(key txn.Key, pin txn.Position, copiers valueCopiers, public, private *codec.Writer) {
-	public.PutBytes(key)
-	entries := e.rows.log.ListVersions(key, pin)
-	public.PutCount(len(entries))
-	for i, entry := range entries {
-		version := entry.GetVersion()
-		if i+1 < len(entries) && !copiers.mayCopy(key, version.Position, entries[i+1].GetVersion().Position) {
-			version.Personal = nil
-		}
-		version.Position.Encode(public)
-		public.PutBytes(version.Row)
-		private.PutBytes(version.Personal)
-	}
-	var adds []pendingVersion
-	if c := e.rows.chains[string(key)]; c != nil {
-		adds = slices.DeleteFunc(slices.Clone(c.versions), func(v pendingVersion) bool { return v.writer != nil })
-	}
-	codec.PutList(public, adds, func(v pendingVersion, w *codec.Writer) {
-		v.position.Encode(w)
-		codec.PutList(w, v.deltas, row.Delta.Encode)
-	})
-}
-
 // ListRows returns the newest resolved version of each key that changed since the previous Snapshot. It
 // does not touch the Engine, so it may run on another goroutine.
 func (s *Snapshot) ListRows() []storage.KeyVersion { return versionlog.ListRows(s.changes...) }
 
-// Encode appends the state other than the rows. It does not touch the Engine, so it may run on another
-// goroutine. It returns the part of the state that holds personal values.
+// Encode appends the state other than the rows. It may run on any goroutine, outside
+// Engine.PauseHomes. It returns the part of the state that holds personal values.
 func (s *Snapshot) Encode(w *codec.Writer) (personalState []byte) {
 	*w = append(*w, s.public...)
+	var private codec.Writer
+	s.encodePins(w, &private)
+	s.notice.complete()
 	codec.PutList(w, s.pending, pendingRecord.encode)
 	s.encodeOutbox(w)
-	return s.private
+	return append(private, s.private...)
 }
 
 // FinishCheckpoint records that snapshot is durable.
@@ -254,6 +221,7 @@ func (e *Engine) FinishCheckpoint(snapshot *Snapshot) {
 			return nil
 		})
 	}
+	snapshot.notice.complete()
 	e.getPeer(e.Self).notice = snapshot.notice
 }
 
@@ -295,6 +263,7 @@ func (e *Engine) Restore(r *codec.Reader, personalState []byte) error {
 	}
 	restored := Snapshot{notice: e.buildNotice()}
 	e.capturePending(&restored)
+	restored.notice.complete()
 	e.getPeer(e.Self).notice = restored.notice
 	for t := range e.iteratePending {
 		e.decide(t)

@@ -98,7 +98,7 @@ func (e *homeEngine) collectVersions(tick homeTick) {
 		var large []*transaction
 		retention := &versionlog.Retention{
 			Pins:                 e.findCollectedPins(&large),
-			ListReaders:          e.listReaders,
+			ListReaders:          (&readerIndex{home: e}).listReaders,
 			OnDropBetweenReaders: func() { rows.foldedTime = max(rows.foldedTime, rows.collectedTime) },
 			OnSegmentCleaned:     rows.latch.admitReaders,
 			IsDiscarded:          func(key txn.Key) bool { return rows.openRelation(key).isDiscarded },

@@ -26,12 +26,7 @@ func (e *Engine) GetOldestSnapshotEra(home txn.Home) txn.Era { return e.links[ho
 func (e *Engine) ListOldestReadEras() []txn.Era {
 	eras := make([]txn.Era, len(e.homes))
 	for home := range e.homes {
-		eras[home] = min(e.links[home].summary.horizonEra, e.links[home].summary.oldestEra)
-	}
-	for t := range e.iteratePending {
-		for home := range t.record.Homes.All() {
-			eras[home] = min(eras[home], t.position.Era)
-		}
+		eras[home] = min(e.links[home].summary.horizonEra, e.findOldestEraOf(home))
 	}
 	return eras
 }

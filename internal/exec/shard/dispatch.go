@@ -159,7 +159,15 @@ func (e *Engine) PauseHomes(action func()) {
 // drainMailboxes is called while the homes are paused.
 func (e *Engine) drainMailboxes() {
 	for _, home := range e.homes {
+		home.settlePins()
 		home.runUnlessStopped(home.receiveInput)
+	}
+	e.publishHomes()
+}
+
+// publishHomes collects the outputs and the summaries of the paused homes.
+func (e *Engine) publishHomes() {
+	for _, home := range e.homes {
 		home.publishOutput(false)
 		e.links[home.home].needsTurn = true
 	}
@@ -168,7 +176,7 @@ func (e *Engine) drainMailboxes() {
 
 // lockHome waits for the current turn of home, and returns its engine. The caller unlocks its mutex.
 func (e *Engine) lockHome(home txn.Home) *homeEngine {
-	e.homes[home].mutex.Lock()
+	e.homes[home].lock()
 	return e.homes[home]
 }
 

@@ -137,6 +137,7 @@ func NewEngine(config Config) *Engine {
 	node.slots.homes = make([]homeSlots, homes.Count())
 	e := &Engine{evidence: commit.NewEvidence(config.Topology, location.Region)}
 	e.scheduler = scheduler{nodeState: node, owner: e, localHomes: homes, statistics: Statistics{Counters: config.InitialCounters}}
+	e.distributedEras = make([]eraCounts, homes.Count())
 	e.exchanger = newExchanger(&e.scheduler, e.isPassed)
 	for home := range homes.All() {
 		node.homes = append(node.homes, newHomeEngine(node, home))

@@ -64,6 +64,8 @@ type homeEngine struct {
 	valueBuffer   personal.Values
 	writeReporter writeReporter
 	recording     recordingState
+	// owedPins is the part of the last Snapshot that the home has yet to encode, or nil.
+	owedPins *pinnedKeys
 
 	// output is what the current turn will put in the mailbox.
 	output homeOutput
@@ -104,7 +106,7 @@ func (e *Engine) RunHome(home txn.Home) Turn { return e.homes[home].takeTurn(tru
 func (e *homeEngine) takeTurn(isStarted bool) Turn {
 	e.barrier.RLock()
 	defer e.barrier.RUnlock()
-	e.mutex.Lock()
+	e.lock()
 	defer e.mutex.Unlock()
 	e.runUnlessStopped(e.run)
 	return e.publishOutput(isStarted)

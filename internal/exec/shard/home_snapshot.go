@@ -48,7 +48,7 @@ func (s *HomeSnapshot) IsComplete() bool { return s.stored != nil && len(s.uncap
 
 // Advance does a bounded part of the work that completes s. After an error, s can only be closed.
 func (s *HomeSnapshot) Advance() (err error) {
-	s.engine.mutex.Lock()
+	s.engine.lock()
 	defer s.engine.mutex.Unlock()
 	rows := s.engine.rows
 	if s.stored == nil && rows.durableEpoch >= s.epoch {

@@ -5,10 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
@@ -25,15 +23,6 @@ const (
 	// outboxValueLifetime is how long an entry keeps personal values, which only an outcome needs.
 	outboxValueLifetime = 30 * time.Second
 )
-
-// checkpointNotice says which transactions a node's durable checkpoint has finished: those that the
-// frontiers cover in all their homes, other than the pending ones.
-type checkpointNotice struct {
-	frontiers []txn.Seal // by home; nil if there is no checkpoint
-	pending   []txn.Position
-	// purgePoint is set only in this node's own notice.
-	purgePoint purge.Point
-}
 
 type outboxState struct {
 	outbox outboxChunks
@@ -73,46 +62,6 @@ func (e *exchanger) IsOutboxFull() bool {
 	return e.outbox.measureBytes() > fullOutboxFactor*e.OutboxBytes
 }
 
-// buildNotice describes a checkpoint of the current state. The homes are paused.
-func (e *Engine) buildNotice() checkpointNotice {
-	notice := checkpointNotice{purgePoint: e.homes[e.region].buildPurgePoint()}
-	if e.purgeLimit != nil {
-		notice.purgePoint.Through = txn.MinSeal(notice.purgePoint.Through, *e.purgeLimit)
-	}
-	for home := range e.homes {
-		notice.frontiers = append(notice.frontiers, e.homes[home].frontier)
-	}
-	for t := range e.iteratePending {
-		if t.exchange != nil && t.released == t.record.Homes {
-			notice.pending = append(notice.pending, t.position)
-		}
-	}
-	slices.SortFunc(notice.pending, txn.Position.Compare)
-	return notice
-}
-
-func (n *checkpointNotice) hasFinished(inputs *sharedInputs) bool {
-	for home := range inputs.homes.All() {
-		if int(home) >= len(n.frontiers) || !n.frontiers[home].Covers(inputs.position) {
-			return false
-		}
-	}
-	_, isPending := slices.BinarySearchFunc(n.pending, inputs.position, txn.Position.Compare)
-	return !isPending
-}
-
-// receiveNotice keeps a peer's latest notice, which covers less than the one before if it lost its disk.
-func (e *exchanger) receiveNotice(m message.Message) error {
-	r := codec.NewReader(m.Public)
-	notice := checkpointNotice{frontiers: codec.GetList(&r, txn.DecodeSeal), pending: codec.GetList(&r, txn.DecodePosition)}
-	if err := r.Finish(); err != nil {
-		return err
-	}
-	peer := e.getPeer(m.From)
-	peer.notice, peer.silentSweepCount = notice, 0
-	return nil
-}
-
 // maintainOutbox repeats this node's notice, and drops the entries that need not be retained.
 func (e *exchanger) maintainOutbox(now txn.Time) {
 	if !now.HasElapsed(e.sweptAt, noticeInterval) || e.getZoneSize() == 1 && e.outbox.entryCount == 0 {
@@ -120,14 +69,11 @@ func (e *exchanger) maintainOutbox(now txn.Time) {
 	}
 	e.sweptAt = now
 	e.addPeers(e.getZoneSize())
-	var w codec.Writer
-	own := &e.getPeer(e.Self).notice
-	codec.PutList(&w, own.frontiers, txn.Seal.Encode)
-	codec.PutList(&w, own.pending, txn.Position.Encode)
+	notice := e.getPeer(e.Self).notice.takeNextRepeat()
 	for peer := range e.iteratePeers {
 		if e.findLocalReplica(peer.node) != e.Self && !e.isDropped(peer) {
 			peer.silentSweepCount++
-			e.Send(message.Message{To: peer.node, Kind: message.CheckpointNotice, Public: w})
+			e.Send(message.Message{To: peer.node, Kind: message.CheckpointNotice, Public: notice})
 		}
 	}
 	maps.DeleteFunc(e.outboxValues, func(position txn.Position, _ personal.Values) bool {

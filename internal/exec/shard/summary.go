@@ -84,12 +84,9 @@ func (e *Engine) GetStatistics() Statistics {
 
 // FindOldestEra returns an era below which no transaction will execute.
 func (e *Engine) FindOldestEra() txn.Era {
-	oldest := e.links[0].summary.oldestEra
+	oldest := e.findOldestEraOf(0)
 	for home := range e.links {
-		oldest = min(oldest, e.links[home].summary.oldestEra)
-	}
-	for t := range e.iteratePending {
-		oldest = min(oldest, t.position.Era)
+		oldest = min(oldest, e.findOldestEraOf(home))
 	}
 	return oldest
 }

@@ -28,6 +28,8 @@ type pendingList struct {
 // tracker is the part of a scheduler that holds the transactions.
 type tracker struct {
 	pending pendingList
+	// distributedEras is indexed by home.
+	distributedEras []eraCounts
 
 	// finished holds those that can be reused once no parked read refers to them.
 	finished, free []*transaction
@@ -84,6 +86,7 @@ func (e *scheduler) track(t *transaction) {
 	}
 	e.pending.last = t
 	e.pending.count++
+	e.countEra(t, 1)
 	if t.part == nil {
 		e.statistics.PendingCount++
 	}
@@ -103,6 +106,7 @@ func (e *scheduler) untrack(t *transaction) {
 	}
 	t.previous, t.next = nil, nil
 	e.pending.count--
+	e.countEra(t, -1)
 	if t.part == nil {
 		e.statistics.PendingCount--
 	}

@@ -208,6 +208,8 @@ func (s *versionStore) resolveChain(c *chain) {
 	s.log.Find(c.key, c.hash).SetPending(false)
 	delete(s.chains, c.key.ViewString())
 	c.sums.reset()
+	c.prefix.sums.reset()
+	c.prefixEnd = txn.Position{}
 	c.key, c.versions, c.inline = nil, nil, [2]pendingVersion{}
 	putFree(&s.freeChains, c)
 }
