@@ -54,6 +54,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Admission control](admission-control.md)
 - [Overload: refusing by the time in the queue](overload.md)
 - [The pace of catching up](catch-up-pace.md)
+- [The own home first, and periodic work under a backlog](own-home-first.md)
 
 ## Reads and sessions
 

@@ -54,13 +54,14 @@ func (s *logSubscriber) appendQueued(now txn.Time) error {
 		if f == nil {
 			break
 		}
-		if s.awaitsOwners(&f.queue.deliveries[0].Batch) || s.shards.IsAheadOfExecution(now, f.stream.Home, f.queue.deliveries[0].Batch.Seal.Time, backlogged) {
+		if s.yieldsToOwnHome(now, f) || s.awaitsOwners(&f.queue.deliveries[0].Batch) || s.shards.IsAheadOfExecution(now, f.stream.Home, f.queue.deliveries[0].Batch.Seal.Time, backlogged) {
 			delayed = delayed.With(f.stream.Home)
 			continue
 		}
 		delivery := f.queue.deliveries[0]
 		f.queue.deliveries[0], f.queue.deliveries = feed.Delivery{}, f.queue.deliveries[1:]
 		f.queue.byteCount -= measureDelivery(&delivery)
+		s.chargeForeignBatch(now, f, &delivery.Batch)
 		if err := s.appendDelivery(now, f, &delivery); err != nil {
 			return err
 		}

@@ -36,6 +36,7 @@ type logSubscriber struct {
 	scheduleTimer periodicTimer
 	lateEra       lateEraState
 	globalJob     globalJobState
+	pace          replayPace
 }
 
 // subscribe follows each stream from this region's replicas of it, this zone's first.

@@ -134,14 +134,18 @@ func (r *Runner) processMessages(ctx context.Context) (err error) {
 	r.setTurnContext(ctx)
 	// This waits for a short turn. A later one finds a failure, or that ctx has ended.
 	defer r.setTurnContext(ctx)
-	tick, _ := clock.ScheduleTick(TickInterval)
+	tick, delay := clock.ScheduleTick(TickInterval)
+	tickDueAt := time.Now().Add(delay)
 	for err == nil {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-tick:
-			tick, _ = clock.ScheduleTick(TickInterval)
+			dueAt := tickDueAt
+			tick, delay = clock.ScheduleTick(TickInterval)
+			tickDueAt = time.Now().Add(delay)
 			err = r.runTurn(ctx, func(x *Executor, now txn.Time) {
+				x.logs.pace.observeTickDelay(time.Since(dueAt))
 				r.failure = x.Tick(now)
 				r.maxRoundTrip.Store(int64(x.GetMaxRoundTrip()))
 				x.shards.SetStorageSlow(r.IsReadingDisk())

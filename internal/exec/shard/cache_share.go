@@ -7,10 +7,14 @@ import (
 )
 
 // The homes divide the row cache in proportion to what they have recently inserted. So a row stays for about as long
-// in each version log, as it would in a shared one, and a single busy home can use nearly all the memory.
+// in each version log, as it would in a shared one, and a single busy home can use nearly all the memory. Only the region's own
+// home, which serves nearly all reads, keeps what it has inserted up to a third of the cache.
 
 // evenShareDivisor sets the fraction of the cache that is divided evenly, for the hot rows of homes that insert nothing.
 const evenShareDivisor = 16
+
+// ownShareDivisor sets the fraction of the cache of which other homes take nothing from the region's own.
+const ownShareDivisor = 3
 
 // cacheShare is one home's part of the row cache.
 type cacheShare struct {
@@ -39,11 +43,18 @@ func (e *Engine) divideCache() {
 		totalDemandBytes += link.demandBytes
 	}
 	dividedBytes := float64(e.cacheCapacityBytes - e.cacheCapacityBytes/evenShareDivisor)
+	reservedBytes := min(e.links[e.region].demandBytes, float64(e.cacheCapacityBytes/ownShareDivisor))
 	decay := min(dividedBytes/max(totalDemandBytes, 1), 1)
-	evenShareBytes := (e.cacheCapacityBytes - int(decay*totalDemandBytes)) / len(e.links)
+	ownBytes := e.links[e.region].demandBytes
+	if decay*ownBytes < reservedBytes {
+		decay = (dividedBytes - reservedBytes) / (totalDemandBytes - ownBytes)
+	}
+	evenShareBytes := (e.cacheCapacityBytes - int(min(totalDemandBytes, dividedBytes))) / len(e.links)
 	for home := range e.links {
 		link := &e.links[home]
-		link.demandBytes *= decay
+		if link.demandBytes *= decay; txn.Home(home) == e.region {
+			link.demandBytes = max(link.demandBytes, reservedBytes)
+		}
 		link.capacityBytes = int(link.demandBytes) + evenShareBytes
 	}
 }

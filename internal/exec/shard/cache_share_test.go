@@ -22,6 +22,11 @@ func TestCacheFollowsTheHomesThatInsert(t *testing.T) {
 			}
 			require.LessOrEqual(t, totalBytes, cacheBytes+len(e.links))
 		}
-		require.Greater(t, e.links[busyHome].capacityBytes, cacheBytes*9/10)
+		if busyHome == int(e.region) {
+			require.Greater(t, e.links[busyHome].capacityBytes, cacheBytes*9/10)
+		} else {
+			require.Greater(t, e.links[e.region].capacityBytes, cacheBytes/ownShareDivisor)
+			require.Greater(t, e.links[busyHome].capacityBytes, cacheBytes*9/10-cacheBytes/ownShareDivisor)
+		}
 	}
 }
