@@ -36,7 +36,8 @@ The defaults of 1 GiB for a node and 8 GiB for a region lasted 33 s and 4.4 minu
 | Dividing the budget among the logs | They share segments, which stay until every log has dropped them. So the store selects the oldest segments, and each log drops its entries in those |
 
 The index in memory has its own bound of 4 million entries a log, which the 8 GiB implied before. The age limit for a node stays at 120 s, since the purge deadline and the outbox end its replay at about the same time.
-**Not solved:** a node that restarts during a long cut reads all retained segments first, and a returning region's mirror is not paused by its own disk.
+A returning region may have a smaller disk than its peers. So a mirror pauses while its leader's disk is past that bound with over a minute of batches that the executors still need.
+**Not solved:** a node that restarts during a long cut reads all retained segments first.
 
 ## Serving a backlog
 

@@ -105,3 +105,23 @@ func TestLogsKeepForAnAbsentRegionWhatHalfOfTheFreeDiskHolds(t *testing.T) {
 	// The excerpt, which is a tenth of the cut, stays beyond the bound.
 	require.InDelta(t, 0.55, float64(boundedBytes)/float64(wholeBytes), 0.05)
 }
+
+func TestMirrorPausesWhileItsDiskIsFullOfUnreplayedBatches(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, 1)
+	c.advance(2 * time.Second)
+	for _, node := range c.nodes[6:] {
+		node.isCheckpointFrozen = true
+		node.fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1})
+	}
+	measureLag := func() time.Duration { return c.now.Sub(c.getReplicaStatus(7, txn.Stream{}).Seal.Time) }
+	c.advance(minUnreplayedDuration - 5*time.Second)
+	require.Less(t, measureLag(), time.Second)
+	c.advance(15 * time.Second)
+	require.Greater(t, measureLag(), 5*time.Second)
+	for _, node := range c.nodes[6:] {
+		node.isCheckpointFrozen = false
+	}
+	c.advance(5 * time.Second)
+	require.Less(t, measureLag(), time.Second)
+}

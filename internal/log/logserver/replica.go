@@ -61,6 +61,8 @@ type replica struct {
 	// checkpoints is nil for a cross-region group, which no executor reads.
 	checkpoints *checkpointTracker
 	retention   Retention
+	// isDiskFull is the last result of exceedsDisk.
+	isDiskFull bool
 	// reportedPromise is in the last report to the witnesses. isPromiseIdle is set if it was in the one before too.
 	reportedPromise raftlog.Promise
 	isPromiseIdle   bool
@@ -188,7 +190,8 @@ func (r *replica) createWriter(config Config) batchlog.Writer {
 	}
 	r.mirror = mirror.New(mirror.Config{
 		Self: config.Self, Topology: config.Topology, Stream: r.stream, Send: config.Send, Logger: config.Logger,
-		IsBusy: func() bool { return config.IsBusy != nil && config.IsBusy() || r.publisher.HasLaggingMajority() },
+		IsBusy:     func() bool { return config.IsBusy != nil && config.IsBusy() || r.publisher.HasLaggingMajority() },
+		IsDiskFull: func() bool { return r.isDiskFull },
 		SendCertificate: func(to txn.NodeID, certificate txn.Certificate) {
 			config.Send(NewCertify(to, r.stream, certificate))
 		},
@@ -219,7 +222,9 @@ func (r *replica) truncateLog(now txn.Time, excessIndex uint64) error {
 	if r.isCrossRegion {
 		sealTime = r.findMajorityTime()
 	} else {
-		sequence = min(sequence, r.checkpoints.findUnneededSequence(now, r.log.GetAppliedBytes(), r.log.FindExcessSequence(math.MaxUint64, excessIndex)))
+		diskExcessSequence := r.log.FindExcessSequence(math.MaxUint64, excessIndex)
+		sequence = min(sequence, r.checkpoints.findUnneededSequence(now, r.log.GetAppliedBytes(), diskExcessSequence))
+		r.isDiskFull = r.exceedsDisk(diskExcessSequence)
 	}
 	if r.sequencer != nil {
 		sealTime = min(sealTime, r.sequencer.GetRetentionTime())

@@ -138,3 +138,14 @@ func (t *checkpointTracker) findRecoverableSequence(executor txn.NodeID) uint64 
 	}
 	return max(t.sequences[executor], min(t.sequences[replicas[0]], t.sequences[replicas[1]]))
 }
+
+// minUnreplayedDuration is the span of batches that a mirror keeps for its executors on any disk. It exceeds the time between checkpoints.
+const minUnreplayedDuration = time.Minute
+
+// exceedsDisk reports whether the executors are far behind, and need batches through excessSequence, for which the disk has no room.
+// The global log is small, and settles the transactions in doubt.
+func (r *replica) exceedsDisk(excessSequence uint64) bool {
+	neededSequence := max(r.checkpoints.unneededSequence+1, r.log.GetSourceState().FirstSequence)
+	return r.stream != txn.GlobalStream && neededSequence <= excessSequence &&
+		r.log.GetTail().Seal.Time.Sub(r.log.FindSealTime(neededSequence)) > minUnreplayedDuration
+}

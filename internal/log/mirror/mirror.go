@@ -46,6 +46,8 @@ type Config struct {
 	SendProgress func(to txn.NodeID, sequence uint64)
 	// IsBusy is feed.SubscriberConfig.IsBusy.
 	IsBusy func() bool
+	// IsDiskFull, unless nil, reports whether the replica has no room for further batches, which then wait in their home's log.
+	IsDiskFull func() bool
 	// Logger receives reports of a fork. It may be nil.
 	Logger *slog.Logger
 }
@@ -183,8 +185,12 @@ func (m *Mirror) Receive(now txn.Time, received message.Message) error {
 			leader.recordSeenAt = now
 		}
 	}
-	leader.subscriber.SetPaused(now, leader.pendingBytes >= maxPendingBytes)
+	m.updatePause(now)
 	return nil
+}
+
+func (m *Mirror) updatePause(now txn.Time) {
+	m.leader.subscriber.SetPaused(now, m.leader.pendingBytes >= maxPendingBytes || m.config.IsDiskFull != nil && m.config.IsDiskFull())
 }
 
 // IsForked reports whether the replica leads, and has refused the newest batch that it fetched.
@@ -202,7 +208,7 @@ func (m *Mirror) Tick(now txn.Time) error {
 		m.subscribe()
 	}
 	if leader.subscriber != nil {
-		leader.subscriber.SetPaused(now, leader.pendingBytes >= maxPendingBytes)
+		m.updatePause(now)
 		leader.subscriber.Tick(now)
 	}
 	leader.certifier.tick(now)
