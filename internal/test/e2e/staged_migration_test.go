@@ -119,7 +119,7 @@ func testDiscardedDraws(t *testing.T, cluster *devtest.Cluster) {
 
 func testResendOfAMigration(t *testing.T, cluster *devtest.Cluster) {
 	migrator, other := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-b")
-	migrator.query("CREATE TABLE keyed_versions (version int); CREATE TABLE key_probes (id int)")
+	migrator.query("CREATE TABLE keyed_versions (version int)")
 	defer delayPublications(t, cluster)()
 	codes := make(chan string, 1)
 	go func() {
@@ -128,7 +128,7 @@ func testResendOfAMigration(t *testing.T, cluster *devtest.Cluster) {
 	waitUntil(t, "the key is claimed", func() bool {
 		defer other.query("ROLLBACK")
 		other.query("BEGIN")
-		return other.tryWithKey("migration", "INSERT INTO key_probes VALUES (1)") == "23505"
+		return other.tryWithKey("migration", "CREATE TABLE keyed (id int)") == "23505"
 	})
 	other.query("SELECT * FROM keyed")
 	require.Equal(t, "<nil>", <-codes)
