@@ -221,7 +221,7 @@ func (n *node) receive(m message.Message) {
 	if m.Kind == message.InputsRequest {
 		n.simulation.observer.observeInputsRequest(m)
 	}
-	if m.Kind == message.Submit && n.simulation.options.Defect == SkipStatusOwner {
+	if m.Kind.IsSubmit() && n.simulation.options.Defect == SkipStatusOwner {
 		m = n.removeStatusBucket(m)
 	}
 	switch defect := n.simulation.options.Defect; {
@@ -242,6 +242,8 @@ func (n *node) receive(m message.Message) {
 		n.check(n.host.gateway.RowLocks.Receive(m))
 	case m.Kind == message.Reservation:
 		n.check(n.host.gateway.Reservations.Receive(m))
+	case m.Kind == message.UnconfirmedSubmit:
+		n.check(n.host.confirmations.Receive(m))
 	case m.Kind == message.StatementRequest:
 		n.check(n.host.forwarded.Receive(m))
 	case m.Kind.IsForReadClient():
