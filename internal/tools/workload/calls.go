@@ -2,6 +2,7 @@ package workload
 
 import (
 	"iter"
+	"slices"
 	"time"
 )
 
@@ -44,8 +45,8 @@ func IterateLoadCalls(region int, riderCount int64) iter.Seq[Call] {
 	return func(yield func(Call) bool) {
 		home := newDataset(newOfflineTarget(), riderCount, 1)[region]
 		insertions := home.listSharedInsertions()
-		for block := range home.countBlocks() {
-			for _, next := range append(insertions, home.listBlockInsertions(block, 0, maxRidersPerInsert)...) {
+		for ids := range slices.Chunk(listIDs(1, home.riderCount), rowsPerInsert) {
+			for _, next := range append(insertions, home.listRiderInsertions(ids, maxRidersPerInsert)...) {
 				if len(next.rows) == 0 {
 					continue
 				}

@@ -1,32 +1,20 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
-const (
-	// ridersPerBlock riders, with their accounts, drivers and trips, are the unit of work of one session.
-	ridersPerBlock = 250
-	rowsPerInsert  = 250
-	// Concurrent inserts into a personal unique index conflict when they share one of its coarse buckets. The chance
-	// grows with the rows of a transaction times the rows in flight, so several drivers use smaller transactions.
-	maxRidersPerInsert, minRidersPerInsert = 25, 5
-	loadSessionsPerRegion                  = 24
-	// The size of a round bounds how far the foreign copies fall behind: a region never applies backpressure to
-	// another, so the loader waits for all regions between rounds. A cluster with more drivers gets larger rounds.
-	minRidersPerRound, ridersPerRoundAndDriver = 50_000, 6_000
-)
+// rowsPerInsert bounds the rows of one INSERT.
+const rowsPerInsert = 250
 
 // Load creates the schema and inserts about riderCount riders with their accounts, drivers and trips. It resumes an
 // interrupted load. If the database already has a dataset, that dataset's size applies instead of riderCount.
@@ -138,110 +126,43 @@ func formatInsert(table string, rows [][]any) (string, []any) {
 	return strings.TrimSuffix(string(sql), ","), arguments
 }
 
-func loadHomes(ctx context.Context, target *Target, data dataset, token string) error {
-	start, total := time.Now(), data.countRiders()
-	ridersPerRound := max(minRidersPerRound, ridersPerRoundAndDriver*int64(target.DriverCount))
-	ridersPerInsert := max(minRidersPerInsert, maxRidersPerInsert/target.DriverCount)
-	roundCount := (total + ridersPerRound - 1) / ridersPerRound
-	target.printProgress("load: inserting %d riders and %d trips", total, total*loadedTripsPerRider)
-	for round := range roundCount {
-		group, groupContext := errgroup.WithContext(ctx)
-		for _, home := range data {
-			var tasks []sessionTask
-			if round == 0 {
-				// Every driver inserts these, because waitForReplay needs the cities.
-				tasks = append(tasks, func(ctx context.Context, s *session) error {
-					return runInsertions(ctx, s, home.listSharedInsertions())
-				})
-			}
-			blockCount := home.countBlocks()
-			for block := blockCount * round / roundCount; block < blockCount*(round+1)/roundCount; block++ {
-				if int(block)%target.DriverCount == target.DriverIndex {
-					tasks = append(tasks, func(ctx context.Context, s *session) error {
-						return runInsertions(ctx, s, home.listBlockInsertions(block, loadedTripsPerRider, ridersPerInsert))
-					})
-				}
-			}
-			group.Go(func() error { return runTasks(groupContext, target, home.index, loadSessionsPerRegion, token, tasks) })
-		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
-		if _, err := waitForReplay(ctx, target); err != nil {
-			return err
-		}
-		target.printProgress("load: %3d%% of %d riders in %.0f s", 100*(round+1)/roundCount, total, time.Since(start).Seconds())
-	}
-	if !target.IsPostgres {
+// copyRows is insertRows by COPY, which needs no statement for each row count. No text in rows needs an escape sequence.
+func copyRows(ctx context.Context, s *session, table string, rows [][]any) error {
+	if len(rows) == 0 {
 		return nil
 	}
-	s := newSession(target, 0, 0, "")
-	defer s.close()
-	return s.executeScript(ctx, "ANALYZE")
-}
-
-// insertion is the rows of one transaction of the load.
-type insertion struct {
-	table string
-	rows  [][]any
-}
-
-func runInsertions(ctx context.Context, s *session, insertions []insertion) error {
-	for _, next := range insertions {
-		if err := insertRows(ctx, s, next.table, next.rows); err != nil {
+	var data []byte
+	for _, row := range rows {
+		for _, field := range row {
+			data = append(appendCopyField(data, field), '\t')
+		}
+		data[len(data)-1] = '\n'
+	}
+	sql := "COPY " + table + " FROM STDIN"
+	err := s.retry(ctx, sql, func(c *connection) error {
+		if err := c.extendDeadline(); err != nil {
 			return err
 		}
+		_, err := c.pg.CopyFrom(context.Background(), bytes.NewReader(data), sql)
+		return err
+	})
+	if hasCode(err, sqlerr.UniqueViolation) {
+		return nil
 	}
-	return nil
+	return err
 }
 
-func (h homeDataset) countBlocks() int64 { return (h.riderCount + ridersPerBlock - 1) / ridersPerBlock }
-
-func (h homeDataset) listSharedInsertions() []insertion {
-	var cities, ledgers [][]any
-	for id := int64(1); id <= cityCount; id++ {
-		cities = append(cities, []any{h.name, id, int64(100)})
-		ledgers = append(ledgers, []any{h.name, id, h.countLoadedTrips(id), int64(0)})
+func appendCopyField(data []byte, field any) []byte {
+	switch typed := field.(type) {
+	case int64:
+		return strconv.AppendInt(data, typed, 10)
+	case float64:
+		return strconv.AppendFloat(data, typed, 'g', -1, 64)
+	case string:
+		return append(data, typed...)
+	case time.Time:
+		return typed.UTC().AppendFormat(data, "2006-01-02 15:04:05.000000Z07")
+	default:
+		return fmt.Append(data, field)
 	}
-	return []insertion{{"cities", cities}, {"city_ledgers", ledgers}, h.buildAccountInsertion(h.riderCount+1, h.countAccounts())}
-}
-
-func (h homeDataset) buildAccountInsertion(firstID, lastID int64) insertion {
-	var accounts [][]any
-	for id := firstID; id <= lastID; id++ {
-		accounts = append(accounts, []any{h.name, id, h.getLoadedBalance(id)})
-	}
-	return insertion{"accounts", accounts}
-}
-
-func (h homeDataset) listBlockInsertions(block int64, tripsPerRider, ridersPerInsert int) []insertion {
-	firstID, lastID := block*ridersPerBlock+1, min((block+1)*ridersPerBlock, h.riderCount)
-	canaries := canarySource(rand.Uint64())
-	requestedAt := time.Now().Add(-24 * time.Hour)
-	var riders, drivers, trips [][]any
-	for id := firstID; id <= lastID; id++ {
-		riders = append(riders, []any{h.name, id, canaries.generateText(h.name), canaries.generateText(h.name),
-			canaries.generateText(h.name), h.getPayingAccount(id)})
-		if id%ridersPerDriver == 0 {
-			driverID := id / ridersPerDriver
-			cityID := int64(cityDistribution.selectIndex(h.hashAttribute(driverID, attributeCity)) + 1)
-			drivers = append(drivers, []any{h.name, driverID, canaries.generateText(h.name), canaries.generateCoordinate(),
-				canaries.generateCoordinate(), cityID, (driverID-1)%h.countCells() + 1, true, int64(0)})
-		}
-		for i := range tripsPerRider {
-			tripID := getLoadedTripID(id, i)
-			trips = append(trips, []any{h.name, id, tripID, h.name, tripID%h.countDrivers() + 1, getLoadedTripCity(id),
-				tripCompleted.String(), int64(loadedFareCents), requestedAt.Add(time.Duration(i) * time.Hour),
-				canaries.generateCoordinate(), canaries.generateCoordinate(), canaries.generateText(h.name)})
-		}
-	}
-
-	insertions := []insertion{h.buildAccountInsertion(firstID, lastID), {"drivers", drivers}}
-	for rows := range slices.Chunk(riders, ridersPerInsert) {
-		insertions = append(insertions, insertion{"riders (home, id, name, phone, card_token, account_id)", rows})
-	}
-	for rows := range slices.Chunk(trips, rowsPerInsert) {
-		insertions = append(insertions, insertion{"trips", rows})
-	}
-	return insertions
 }

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
+
+var errUnknownOwner = errors.New("no gateway has the sql_address of an owner")
 
 // regionRoutes is one region's bucket map as of the start of a run.
 type regionRoutes struct {
@@ -43,7 +46,7 @@ func readRegionRoutes(ctx context.Context, target *Target, regionIndex int) (*re
 	}
 	for bucket, owners := range ownersByBucket {
 		if owners == nil {
-			return nil, fmt.Errorf("route reads: no gateway of region %s has the sql_address of an owner of bucket %d", region.Name, bucket)
+			return nil, fmt.Errorf("route bucket %d in region %s: %w", bucket, region.Name, errUnknownOwner)
 		}
 		index := slices.IndexFunc(routes.ownerSets, func(other []int) bool { return slices.Equal(other, owners) })
 		if index < 0 {
@@ -64,7 +67,10 @@ func (l *eventLoop) selectPool(op *operation) *pool {
 	if !isInteger {
 		return p
 	}
-	routes := l.routes[op.region]
-	bucket := (int(txn.NewKey(0, 0).AppendInt(partitionValue).GetBucket()) + routes.bucketOffset) % txn.BucketCount
-	return p.ownerPools[routes.ownerSetByBucket[bucket]]
+	return p.ownerPools[l.routes[op.region].findOwnerSet(partitionValue)]
+}
+
+// findOwnerSet returns an index in r.ownerSets.
+func (r *regionRoutes) findOwnerSet(partitionValue int64) int {
+	return r.ownerSetByBucket[(getPartitionBucket(partitionValue)+r.bucketOffset)%txn.BucketCount]
 }

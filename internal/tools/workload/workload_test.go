@@ -240,12 +240,17 @@ func TestLoadResumes(t *testing.T) {
 	_, err := workload.Verify(t.Context(), target)
 	require.ErrorContains(t, err, "not loaded")
 	require.NoError(t, workload.Load(t.Context(), target, 600))
-	executeSQL(t, url, "DELETE FROM trips WHERE rider_id > 275; DELETE FROM riders WHERE id > 300; UPDATE global.workload_loads SET is_complete = false")
-	_, err = workload.Verify(t.Context(), target)
-	require.ErrorContains(t, err, "incomplete")
-	require.NoError(t, workload.Load(t.Context(), target, 600))
-	requireInvariants(t, target)
-	require.EqualValues(t, 6000, queryCount(t, url, "SELECT count(DISTINCT dropoff) FROM trips"))
+	// Each deletion undoes about half of the transactions of its table.
+	const isUndone = "hashtext(xmin::text) % 2 = 0"
+	for _, deletion := range []string{"DELETE FROM trips WHERE " + isUndone, "DELETE FROM trips; DELETE FROM riders WHERE " + isUndone} {
+		executeSQL(t, url, deletion+"; UPDATE global.workload_loads SET is_complete = false")
+		require.Less(t, queryCount(t, url, "SELECT count(*) FROM trips"), int64(6000))
+		_, err = workload.Verify(t.Context(), target)
+		require.ErrorContains(t, err, "incomplete")
+		require.NoError(t, workload.Load(t.Context(), target, 600))
+		requireInvariants(t, target)
+		require.EqualValues(t, 6000, queryCount(t, url, "SELECT count(DISTINCT dropoff) FROM trips"))
+	}
 }
 
 // The second run has another driver count, so some unfinished trips have their rider and driver in different drivers.
