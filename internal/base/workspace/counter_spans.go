@@ -2,7 +2,6 @@ package workspace
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"sort"
 
@@ -55,8 +54,8 @@ func (m Movement) OmitOccupiedSpans(a *Accesses, scan ScanFunc) Movement {
 			continue
 		}
 		if isScanned[string(span.Start)] = true; len(isScanned) > maxTailCount || !hasFewRowsAbove(span, maxCoveredRowCount, scan) {
-			m.counters, m.scatteredCountdown = maps.Clone(m.counters), scatteredGuessCount // a lookahead finds single keys instead
-			maps.DeleteFunc(m.counters, func(other accessGroup, _ counter) bool { return other.relation == group.relation })
+			m = m.OmitRelations(func(relation txn.RelationID) bool { return relation == group.relation })
+			m.scatteredCountdown = scatteredGuessCount // a lookahead finds single keys instead
 		}
 	}
 	return m

@@ -109,6 +109,13 @@ func (m Movement) Learn(earlier, latest *Accesses, scan ScanFunc) (_ Movement, i
 	return next, isExplained
 }
 
+// OmitRelations returns m without the counters of the relations for which isOmitted is true.
+func (m Movement) OmitRelations(isOmitted func(txn.RelationID) bool) Movement {
+	m.counters = maps.Clone(m.counters)
+	maps.DeleteFunc(m.counters, func(group accessGroup, _ counter) bool { return isOmitted(group.relation) })
+	return m
+}
+
 // raisesIndexedColumn reports whether the deleted and the inserted key of relation have risen in the same element, which the primary
 // key follows. An update then moves one index entry, which need not stay the highest.
 func raisesIndexedColumn(relation txn.RelationID, removed, added map[accessGroup][]txn.Key) bool {

@@ -48,7 +48,7 @@ func (w *writeCoordinator) declareFootprint(t *transaction, f *footprintState, g
 	var hint *movementHint
 	isExplained, isContended := false, f.stale != nil
 	if f.stale != nil {
-		hint, isExplained = w.learnMovement(t, f.stale, latest, f.runCount)
+		hint, isExplained = w.learnMovement(t, f.stale, guess, f.runCount)
 		f.declared.Unite(f.stale)
 		f.stale = nil
 	} else if !f.wasTooLarge && !t.skipsUntakenBranches {

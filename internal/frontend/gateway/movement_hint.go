@@ -3,6 +3,7 @@ package gateway
 import (
 	"sync/atomic"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 )
 
@@ -96,11 +97,16 @@ func (g *Gateway) takeHint(t *transaction, isSlow bool) (_ *movementHint, isCont
 
 // learnMovement stores and returns the hint for t's statement after its keys have moved from the stale guess, which
 // looked ahead by staleRunCount runs, to the latest.
-func (w *writeCoordinator) learnMovement(t *transaction, stale, latest *workspace.Accesses, staleRunCount int) (hint *movementHint, isExplained bool) {
+func (w *writeCoordinator) learnMovement(t *transaction, stale *workspace.Accesses, latest *guess, staleRunCount int) (hint *movementHint, isExplained bool) {
 	g := w.gateway
 	previous, _ := g.movementHints.Get(t.getHintKey())
 	hint = newMovementHint(previous)
-	hint.movement, isExplained = hint.movement.Learn(stale, latest, (&source{session: w.session}).Scan)
+	hint.movement, isExplained = hint.movement.Learn(stale, latest.recorder.GetAccesses(), (&source{session: w.session}).Scan)
+	// The partition values of a personal index are hashes, which look like a counter while the index is nearly empty. That tail would never lapse.
+	hint.movement = hint.movement.OmitRelations(func(relation txn.RelationID) bool {
+		_, index := latest.era.catalog.GetIndex(relation)
+		return index != nil && index.IsPersonal
+	})
 	hint.runCount = max(hint.runCount, min(staleRunCount*3/2, maxRunCount))
 	g.movementHints.Put(t.getHintKey(), hint, 1+len(t.getHintKey())/1024)
 	g.hasMovementHints.Store(true)
