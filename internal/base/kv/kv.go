@@ -4,6 +4,7 @@ package kv
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -13,6 +14,9 @@ import (
 // other inputs to a personal computation, or was compiled against another catalog. Every replica
 // reaches the same abort, and the gateway retries the transaction.
 var ErrStaleGuess = errors.New("execution differs from reconnaissance")
+
+// ErrUnknownOutcome is the ErrStaleGuess of a replay that meets a personal computation on other inputs. No footprint would prevent it.
+var ErrUnknownOutcome = fmt.Errorf("%w: a personal computation has other inputs", ErrStaleGuess)
 
 // Flags modify a read.
 type Flags uint8

@@ -4,6 +4,7 @@ package repair
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -29,7 +30,7 @@ type Config struct {
 	EstimateStepCount func(program []byte) int
 }
 
-// RunRepair returns nil unless the record of request commits on the rows in request. It runs exactly what a replay would, so
+// RunRepair returns nil unless the record of request commits on the rows in request, or only its gateway could run it on them. It runs exactly what a replay would, so
 // personal computations and calls of gateway functions must match the program's memo.
 func (c *Config) RunRepair(request *sequencer.RepairRequest) *sequencer.Repair {
 	if len(request.Record) > maxRecordBytes {
@@ -52,9 +53,14 @@ func (c *Config) RunRepair(request *sequencer.RepairRequest) *sequencer.Repair {
 	statusBucket := shard.SelectExecutingBucket(&record.Footprint)
 	// A gateway declares spans for contended keys without having read them.
 	record.Footprint.Spans = nil
-	speculation := observations.Speculate(&record, readSet.Era, global, func(store kv.Store) ([]byte, bool, error) {
-		return c.Evaluate(global, store, record.Program, true)
+	var evaluationError error
+	speculation := observations.Speculate(&record, readSet.Era, global, func(store kv.Store) (results []byte, isCommit bool, _ error) {
+		results, isCommit, evaluationError = c.Evaluate(global, store, record.Program, true)
+		return results, isCommit, evaluationError
 	})
+	if errors.Is(evaluationError, kv.ErrUnknownOutcome) {
+		return buildVoidRepair(&record, statusBucket)
+	}
 	if speculation == nil {
 		return nil
 	}
@@ -63,4 +69,16 @@ func (c *Config) RunRepair(request *sequencer.RepairRequest) *sequencer.Repair {
 		return nil
 	}
 	return &sequencer.Repair{Resolution: txn.Resolution{Record: resolved, ReadSet: speculation.ReadSet.Encode()}, Results: speculation.Results}
+}
+
+// buildVoidRepair returns record with a footprint of one read in statusBucket, or nil if it has no key there. Its replay ends as a
+// stale guess, as that of record would, but on one node of each zone and without placeholders that make other guesses stale.
+func buildVoidRepair(record *txn.Record, statusBucket txn.Bucket) *sequencer.Repair {
+	index := slices.IndexFunc(record.Footprint.Keys, func(access txn.KeyAccess) bool { return access.Key.GetBucket() == statusBucket })
+	if index < 0 {
+		return nil
+	}
+	record.Footprint = txn.Footprint{Keys: []txn.KeyAccess{{Key: record.Footprint.Keys[index].Key, Mode: txn.Read}}}
+	record.Buckets = record.Footprint.CollectBuckets()
+	return &sequencer.Repair{VoidRecord: record.Encode()}
 }

@@ -51,6 +51,9 @@ func (l *testLog) Append(batches []feed.EncodedBatch) (err error) {
 // loggedEntry describes a record by the index of its program. written is 0 if it is replayed, and result unless it is repaired.
 type loggedEntry struct{ index, written, result int64 }
 
+// voidMarker is loggedEntry.written for a record that may write nothing.
+const voidMarker = -1
+
 func sealPrograms(t *testing.T, evaluate globallog.Evaluator, budget time.Duration, programs ...string) (entries []loggedEntry) {
 	topology := placement.NewUniformTopology([]string{"eu"}, 1, 1)
 	history := globallog.NewHistory(topology)
@@ -82,6 +85,9 @@ func sealPrograms(t *testing.T, evaluate globallog.Evaluator, budget time.Durati
 		logged := loggedEntry{index: int64(record.ID.Serial), result: results[record.ID]}
 		if assignments := codec.NewReader(record.Program); record.IsResolved {
 			logged.written = decodeCounter(txn.DecodeAssignment(&assignments).Row)
+		} else if keys := record.Footprint.Keys; len(keys) == 1 && keys[0].Mode == txn.Read {
+			require.Equal(t, []txn.Bucket{buildKey('a').GetBucket()}, record.Buckets, "the bucket of the transaction's status")
+			logged.written = voidMarker
 		}
 		entries = append(entries, logged)
 	}
@@ -105,4 +111,16 @@ func TestBatchDoesNotWaitForARepairBeyondItsBudget(t *testing.T) {
 		return evaluateProgram(global, store, program, true)
 	}
 	require.Equal(t, []loggedEntry{{0, 1, 0}, {1, 0, 0}, {2, 0, 0}}, sealPrograms(t, evaluateSlowly, time.Millisecond, "aa", "aa", "aa"))
+}
+
+// Programs 1 and 2 cannot use the row of program 0. They become void, and so leave the rows known for the repair of program 3.
+func TestRecordWithAnOutdatedPersonalComputationBecomesVoid(t *testing.T) {
+	evaluate := func(global *globallog.Snapshot, store kv.Store, program []byte, _ bool) ([]byte, bool, error) {
+		if program[1] == 'b' {
+			return nil, false, kv.ErrUnknownOutcome
+		}
+		return evaluateProgram(global, store, program, true)
+	}
+	expected := []loggedEntry{{0, 1, 0}, {1, voidMarker, 0}, {2, voidMarker, 0}, {3, 2, 2}}
+	require.Equal(t, expected, sealPrograms(t, evaluate, time.Minute, "aa", "ab", "ab", "ac"))
 }

@@ -18,8 +18,10 @@ type RepairRequest struct {
 	NewerRows  []resolver.NewerRow
 }
 
-// Repair is the outcome of a RepairRequest whose record commits.
+// Repair is the outcome of a RepairRequest whose record commits, or needs another attempt.
 type Repair struct {
+	// VoidRecord is set instead of the other fields in the second case. It is the record with a footprint that allows no write.
+	VoidRecord []byte
 	// Resolution has the frontier of the request's, and no Inputs.
 	Resolution txn.Resolution
 	Results    []byte
@@ -29,8 +31,8 @@ type Repair struct {
 type Repairer interface {
 	// ResetBudget precedes the calls of RunRepairs for one batch.
 	ResetBudget()
-	// RunRepairs returns a list parallel to requests, which it may retain. An element is nil if its record does not
-	// commit on those rows, or if the budget has ended.
+	// RunRepairs returns a list parallel to requests, which it may retain. An element is nil if its record needs a
+	// replay, or if the budget has ended.
 	RunRepairs(requests []RepairRequest) []*Repair
 	// IsBudgetExhausted reports whether the budget has ended during a call of RunRepairs.
 	IsBudgetExhausted() bool
@@ -102,6 +104,9 @@ func (b *batchResolution) repairRound(items []*submission) {
 	}
 	for i, repair := range b.repairer.RunRepairs(requests) {
 		switch item, newerRows := requested[i], requests[i].NewerRows; {
+		case repair != nil && repair.VoidRecord != nil:
+			item.record = repair.VoidRecord
+			b.appendRecord(item)
 		case repair != nil && b.isRepairCurrent(repair, newerRows):
 			item.record = repair.Resolution.Record
 			b.repairedResults = append(b.repairedResults, txn.RepairedResult{ID: item.header.ID, Results: repair.Results})

@@ -155,7 +155,7 @@ func DecodeOracle(r *codec.Reader) *Oracle {
 //
 // At a gateway Compute calls run, at most once for the same site and inputs in a sequenced
 // transaction. run may call Resolve and make kv.Untracked reads; what it charges to the budgets is
-// discarded. A replay never calls run, and fails with kv.ErrStaleGuess if the gateway met other inputs.
+// discarded. A replay never calls run, and fails with kv.ErrUnknownOutcome if the gateway met other inputs.
 //
 // An error of run becomes public, so it must hold no personal value (see RedactError). A new
 // reference belongs to the data subject of the inputs.
@@ -214,7 +214,7 @@ func (c *Context) findOutcome(site Site, inputs []value.Value, run func() (Outco
 	}
 	if c.Mode == Replay {
 		if entry == nil {
-			return nil, kv.ErrStaleGuess
+			return nil, kv.ErrUnknownOutcome
 		}
 		return entry, nil
 	}
