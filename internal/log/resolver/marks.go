@@ -35,8 +35,10 @@ type markSet struct {
 // markTable is a set-associative map from a hash to an upper bound on the last batch that wrote it.
 type markTable struct {
 	// sets is nil until the first mark, so an idle home takes no memory.
-	sets     []markSet
-	setCount uint64
+	sets                  []markSet
+	setCount, maxSetCount uint64
+	// grownAt is the batch of the last growth. Reads from before it say nothing about the current size.
+	grownAt batchNumber
 	// pending holds the newest marks while their sets are being prefetched. The next one replaces that at pendingIndex.
 	pending      [pendingMarkCount]pendingMark
 	pendingIndex int
@@ -52,20 +54,41 @@ type pendingMark struct {
 }
 
 func newMarkTable(byteCount int) markTable {
-	return markTable{setCount: max(uint64(byteCount)/uint64(unsafe.Sizeof(markSet{})), 1)}
+	setCount := max(uint64(byteCount)/uint64(unsafe.Sizeof(markSet{})), 1)
+	return markTable{setCount: setCount, maxSetCount: setCount * maxMarkGrowthFactor}
+}
+
+// maxMarkGrowthFactor bounds growIfEvicted.
+const maxMarkGrowthFactor = 8
+
+// growIfEvicted doubles t if the set of hash has dropped a mark that is newer than batch seen. Each half of a set starts as a copy of it.
+func (t *markTable) growIfEvicted(hash uint64, seen, current batchNumber) {
+	if t.sets == nil || t.setCount == t.maxSetCount || seen < t.grownAt {
+		return
+	}
+	if set, _ := t.locateMark(hash, keyAssigned); set.evicted <= seen {
+		return
+	}
+	sets := make([]markSet, 2*t.setCount)
+	for index := range sets {
+		sets[index] = t.sets[index/2]
+	}
+	t.sets, t.setCount, t.grownAt = sets, 2*t.setCount, current
 }
 
 func (t *markTable) locateMark(hash uint64, kind markKind) (set *markSet, tag uint32) {
 	return &t.sets[(hash>>32)*t.setCount>>32], uint32(hash)*uint32(markKindCount) + uint32(kind)
 }
 
-// prefetchKeys loads the sets of the first keys together, so that their cache misses overlap.
+// prefetchedKeyCount is the number of keys whose cache misses overlap.
+const prefetchedKeyCount = 8
+
+// prefetchKeys loads the sets of the first prefetchedKeyCount keys together.
 func (t *markTable) prefetchKeys(keys []txn.KeyAccess) {
 	if t.sets == nil {
 		return
 	}
-	const maxPrefetchedCount = 8
-	for i := range min(len(keys), maxPrefetchedCount) {
+	for i := range min(len(keys), prefetchedKeyCount) {
 		set, _ := t.locateMark(xxhash.Sum64(keys[i].Key), keyAssigned)
 		prefetch.GetObjectRange(set).Prefetch()
 	}
@@ -88,6 +111,7 @@ func (t *markTable) setMark(hash uint64, kind markKind, batch batchNumber) {
 func (t *markTable) clearMarks() {
 	clear(t.sets)
 	clear(t.pending[:])
+	t.grownAt = 0
 }
 
 func (t *markTable) storeMark(hash uint64, kind markKind, batch batchNumber) {

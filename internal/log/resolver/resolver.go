@@ -25,6 +25,9 @@ const (
 	// maxExactKeyCount bounds the time that one record takes from the leader. The keys of a larger one stand for their
 	// whole relations.
 	maxExactKeyCount = 1 << 15
+	// A record with minBulkKeyCount keys belongs to a bulk write. Its rows would displace those that repairs need, and one dropped mark
+	// among its many reads makes it a replayed one, so such a loss enlarges the table of marks.
+	minBulkKeyCount = 128
 	// maxNewerRowCount bounds the stale reads of a record that can be repaired.
 	maxNewerRowCount = 64
 )
@@ -143,7 +146,7 @@ func (r *Resolver) RecordWrites(encoded []byte) {
 		case len(record.Footprint.Keys) > maxExactKeyCount:
 			relation := r.openRelation(access.Key)
 			relation.anyWrite, relation.wideSpan = r.current, r.current
-		case record.IsResolved && access.Mode == txn.Write:
+		case record.IsResolved && access.Mode == txn.Write && len(record.Footprint.Keys) < minBulkKeyCount:
 			r.rows.putRow(r.recordKey(access), access.Key, txn.DecodeAssignment(&assignments).Row, r.current)
 		default:
 			r.rows.removeRow(r.recordKey(access))
@@ -220,8 +223,10 @@ func (r *Resolver) checkReadSet(encoded []byte) (result validationResult) {
 	if !isKnown || !r.isGlobalUnchanged(readSet.Frontier.Era, 0) {
 		return validationResult{areKnown: len(reads.Keys)+len(reads.Spans) == 0}
 	}
-	r.marks.prefetchKeys(reads.Keys)
 	for i := range reads.Keys {
+		if i%prefetchedKeyCount == 0 {
+			r.marks.prefetchKeys(reads.Keys[i:])
+		}
 		access := &reads.Keys[i]
 		relation := r.relations[access.Key.GetRelation()]
 		if relation == nil || relation.anyWrite <= seen {
@@ -233,6 +238,9 @@ func (r *Resolver) checkReadSet(encoded []byte) (result validationResult) {
 		if hash := xxhash.Sum64(access.Key); !r.isKeyCurrent(access, hash, seen) {
 			newer, isFound := r.rows.findRow(hash, access.Key, seen)
 			if !isFound {
+				if len(reads.Keys) >= minBulkKeyCount {
+					r.marks.growIfEvicted(hash, seen, r.current)
+				}
 				return validationResult{unknownKey: access.Key, staleBatchCount: int(r.current - seen)}
 			}
 			result.newerRows = append(result.newerRows, NewerRow{access.Key, newer})
