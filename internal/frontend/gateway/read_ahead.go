@@ -77,6 +77,9 @@ func (r *readAheadState) isPreviewDue() bool {
 	}
 	// The reconnaissance of several statements asks at once for all keys that follow from its arguments.
 	bound := r.running.bound
+	if len(bound) == 1 && bound[0].Prepared.UsesPersonal && bound[0].Prepared.WritesHomed && r.remoteReadCount > 1 {
+		return true // all keys of a personal index follow from its secret, which is the first read
+	}
 	return r.remoteReadCount >= minMissCount || len(bound) > 1 || len(bound) == 1 && bound[0].Prepared.CallsRoutine()
 }
 
