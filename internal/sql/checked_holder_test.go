@@ -26,7 +26,7 @@ func TestErasureCommitsOnlyForTheHolderOfItsDryRun(t *testing.T) {
 			run := d.startTransaction(eraseFirstRider, ReconnaissanceAllBranches)
 			d.mustExecute("INSERT INTO riders VALUES (1, 'canary-bob')")
 			_, _, err := d.replayRun(run)
-			require.Equal(t, expectedErr, err, version)
+			require.ErrorIs(t, err, expectedErr, version)
 			require.Equal(t, version >= 5, d.hasName("riders"), version)
 		}
 	}
