@@ -111,3 +111,10 @@ So: does a plain TCP stream at a constant rate fall behind when its round trip g
 - BBR adapted to the longer round trip at once at 10 MB/s. Its periodic stall of two round trips fits its probe of the minimum round trip, so one connection cannot hold a lag of 1.5 s there.
 - One connection carried about 22 MB/s at 1.1 s. The 9 s of the earlier run fit that limit only together with the mirror's outdated window. Several connections for each mirror would lift both limits, and are untried.
 - A new connection needs 6 to 12 s to reach these rates, which adds to the catch-up after a cut.
+
+## Does a region return from a cut at 120,000, and what limits the rate now?
+
+The quarantine now ends with its roots, pending work has a bound, and a local write makes fewer exchanges. On one machine the collapse no longer reproduces, but that has 4,500 transactions a second and three nodes a zone.
+Open are the catch-up of a 60 s backlog at 120,000 a second under load, the cost of a cut to the other regions, the highest rate, and the rate of loading. The layout is that of the collapse: 126 machines.
+
+Prediction from 32 cores: the region is current 30 to 60 s after the heal. A transaction costs about 2,000 µs at 120,000. India's leader limits the rate near 200,000.
