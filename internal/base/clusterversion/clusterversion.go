@@ -21,14 +21,14 @@ const (
 	Max Version = 6
 )
 
-// active is a property of the process, which belongs to one cluster. Outside tests, only a File sets it.
+// active is a property of the process, which belongs to one cluster. In a server, only a File sets it.
 var active atomic.Uint32
 
 // GetActive returns the version that this process writes. Every member has shown that it supports it. It never decreases,
 // and may be ahead of the era that the process executes, so no replicated result may depend on it.
 func GetActive() Version { return max(Min, Version(active.Load())) }
 
-// OverrideActive makes GetActive return version until restore is called. It is for tests, which must not be parallel.
+// OverrideActive makes GetActive return version until restore is called. It is for benchmarks and tests, which must not be parallel.
 func OverrideActive(version Version) (restore func()) {
 	previous := active.Swap(uint32(version))
 	return func() { active.Store(previous) }

@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -83,6 +84,7 @@ func prepareInput(ctx context.Context, options *Options, directory string, setti
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
+	defer clusterversion.OverrideActive(clusterversion.Max)()
 	defer debug.FreeOSMemory()
 	defer debug.SetGCPercent(debug.SetGCPercent(generationGCPercent))
 	generated, err := generateInput(ctx, options, directory, settings)

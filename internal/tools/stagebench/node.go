@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/stagetime"
@@ -82,6 +83,7 @@ type statusFiller func(settings nodeSettings, status *nodeStatus) error
 
 // RunNode is the body of a process that Options.NodeCommand starts. The process must exit when it returns.
 func RunNode(ctx context.Context, input io.Reader, output io.Writer) (err error) {
+	clusterversion.OverrideActive(clusterversion.Max)
 	decoder := json.NewDecoder(input)
 	p := &nodeProcess{failures: make(chan error)}
 	if err := decoder.Decode(&p.nodeConfig); err != nil {

@@ -79,8 +79,8 @@ func (n *zoneNode) deliver(m message.Message) {
 		n.feed.queueRequest(m)
 	case message.SliceBatches:
 		n.executor.Deliver(n.feed.redirectResponse(m))
-	case message.ReadReply:
-		// This answers the probe of a peer that seemed slow.
+	case message.ReadReply, message.DelegatedIndexRequest, message.DelegatedIndexReply:
+		// The first answers the probe of a peer that seemed slow. The nodes of a large zone send the others.
 		if err := n.reads.Step(executor.ReadClock(), m); err != nil {
 			n.logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
 		}
