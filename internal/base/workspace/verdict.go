@@ -3,13 +3,13 @@ package workspace
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
-	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// txn.Verdict.Writes is a sequence of effects. Each is the index of a key in the record's footprint, and then its row or
-// its deltas, according to the key's mode. So the Writes of several homes can be concatenated.
+// verdictUndoVersion is the first cluster version whose verdicts describe the versions that they supersede.
+const verdictUndoVersion clusterversion.Version = 6
 
 // homeFrontiers holds the lowest frontier of the reads in each home. It allocates nothing for one home.
 type homeFrontiers struct {
@@ -63,9 +63,9 @@ func (s *Speculation) buildHomeResolution(footprint *txn.Footprint, home txn.Hom
 	var writes codec.Writer
 	assignments := codec.NewReader(s.Writes.Assignments)
 	for _, access := range s.Writes.Keys {
-		var assigned row.Row
+		var assignment txn.Assignment
 		if access.Mode == txn.Write {
-			assigned = txn.DecodeAssignment(&assignments).Row
+			assignment = txn.DecodeAssignment(&assignments)
 		}
 		if access.Key.GetHome() != home {
 			continue
@@ -74,38 +74,18 @@ func (s *Speculation) buildHomeResolution(footprint *txn.Footprint, home txn.Hom
 		if !isDeclared || footprint.Keys[index].Mode != access.Mode {
 			return txn.Resolution{}
 		}
-		if writes.PutUint(uint64(index)); access.Mode == txn.Write {
-			writes.PutBytes(assigned)
-			continue
+		if clusterversion.GetActive() < verdictUndoVersion {
+			assignment = txn.Assignment{Row: assignment.Row}
 		}
-		codec.PutList(&writes, access.Bounds, func(bound txn.AddBound, w *codec.Writer) {
-			w.PutUint(uint64(bound.Field))
-			w.PutInt(bound.Min + bound.Max)
-		})
+		if access.Mode == txn.Write {
+			appendAssignment(&writes, index, len(footprint.Keys), assignment)
+		} else {
+			appendAdd(&writes, index, access.Bounds)
+		}
 	}
 	readSet := txn.ReadSet{Era: s.ReadSet.Era, GlobalDigest: s.ReadSet.GlobalDigest, Frontier: s.frontiers.getFrontier(home), Reads: txn.Footprint{
 		Keys:  slices.DeleteFunc(slices.Clone(s.ReadSet.Reads.Keys), func(access txn.KeyAccess) bool { return access.Key.GetHome() != home }),
 		Spans: slices.DeleteFunc(slices.Clone(s.ReadSet.Reads.Spans), func(access txn.SpanAccess) bool { return access.Start.GetHome() != home }),
 	}}
 	return txn.Resolution{Record: writes, ReadSet: readSet.Encode()}
-}
-
-// LoadVerdicts replaces the execution of a cross-border record: it makes writes, the Writes of all its verdicts, the effects.
-func (r *Replay) LoadVerdicts(writes []byte) error {
-	reader, keys := codec.NewReader(writes), r.declared.record.Footprint.Keys
-	for len(reader.GetRemaining()) > 0 {
-		switch index := reader.GetUint(); {
-		case index >= uint64(len(keys)) || keys[index].Mode == txn.Read:
-			reader.Fail()
-		case keys[index].Mode == txn.Write:
-			r.declared.effects[index] = Effect{IsWritten: true, Row: reader.GetBytes()}
-		default:
-			start := len(r.deltas)
-			for range reader.GetCount() {
-				r.deltas = append(r.deltas, row.Delta{Field: int(reader.GetUint()), Amount: reader.GetInt()})
-			}
-			r.declared.effects[index].Deltas = slices.Clip(r.deltas[start:])
-		}
-	}
-	return reader.Finish()
 }

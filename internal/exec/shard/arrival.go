@@ -67,46 +67,45 @@ func (e *Engine) Append(stream txn.Stream, batch *txn.Batch, sections [][]byte) 
 }
 
 // routeRecord completes next, which the log of home has accepted, and reports whether that home must be sent it now.
-func (e *Engine) routeRecord(home txn.Home, next *arrival, newestEra txn.Era) (isForHome bool, _ error) {
-	if next.position.Era > newestEra {
-		// A cross-border record has its own position, which may be in an earlier era than its batch.
-		if header, err := txn.DecodeHeader(next.encoded); err != nil || !header.IsCrossBorder() {
-			return false, e.deferArrival(home, next)
+func (e *Engine) routeRecord(home txn.Home, next *arrival, newestEra txn.Era) (isForHome bool, err error) {
+	isResolved, header := txn.IsResolvedRecord(next.encoded), txn.Header{Homes: txn.NewHomeSet(home)}
+	if !isResolved {
+		if header, err = txn.PeekHeader(next.encoded); err != nil {
+			return false, err
 		}
 	}
-	if e.tryStartDecoding(home, *next) {
-		return false, nil
+	if header.IsCrossBorder() {
+		// It may be in an earlier era than its batch.
+		next.position = header.Position
 	}
-	if txn.IsResolvedRecord(next.encoded) {
+	switch {
+	case next.position.Era > newestEra:
+		return false, e.deferArrival(home, next)
+	case !header.IsCrossBorder() && e.tryStartDecoding(home, *next):
+		return false, nil
+	case isResolved:
 		return !e.links[home].released.Covers(next.position), nil
 	}
-	decoded, err := e.decodeTransaction(next.encoded)
-	if err != nil {
-		return false, err
-	}
-	if decoded.record.IsCrossBorder() {
-		next.position = decoded.record.Position
-	}
-	if decoded.position = next.position; next.position.Era > newestEra {
-		e.reuse(decoded)
-		return false, e.deferArrival(home, next)
-	}
-	t, selected := e.transactions[next.position], routeNone
-	if t == nil && !e.isPassed(decoded.record.Homes, decoded.position) {
-		selected = e.planRoute(decoded)
-	}
-	if selected == routeDistributed {
-		t = decoded
+	t := e.transactions[next.position]
+	if t == nil {
+		if e.isPassed(header.Homes, next.position) {
+			return false, nil
+		}
+		if t, err = e.decodeTransaction(next.encoded); err != nil {
+			return false, err
+		}
+		t.position = next.position
+		if selected := e.planRoute(t); selected != routeDistributed {
+			e.reuse(t)
+			return selected == routeHome, nil
+		}
 		e.trackDistributed(t)
-	} else {
-		e.reuse(decoded)
 	}
-	if t == nil || t.isConcluded() || t.accepted.Contains(home) {
-		return selected == routeHome, nil
+	if t.isConcluded() || t.accepted.Contains(home) {
+		return false, nil
 	}
 	e.notePacedRecord(home, t.record.Homes)
-	t.addPart(home, next)
-	return true, nil
+	return e.accept(t, home, next), nil
 }
 
 // isPassed reports whether one of homes has been released through position. A record there that is not pending is then
@@ -191,7 +190,7 @@ func (e *homeEngine) admitArrivals(maxKeyCount int) error {
 
 // admit starts tracking a record. It returns nil if the home has nothing to do for it.
 func (e *homeEngine) admit(next *arrival) (t *transaction, err error) {
-	if next.part != nil && next.part.isCanceled {
+	if next.part != nil && next.part.state == partCanceled {
 		return nil, nil
 	}
 	t = next.planned
@@ -200,12 +199,21 @@ func (e *homeEngine) admit(next *arrival) (t *transaction, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("record at %v: %w", next.position, err)
 		}
-		if t.position = next.position; !e.planArrival(t) {
+		t.position = next.position
+		hasPart := e.planArrival(t)
+		if t.verdicts.Homes.Contains(e.home) || t.isDetached() {
+			if hasPart, err = e.planVerdict(t, next.isInstalled); err != nil {
+				return nil, fmt.Errorf("verdict at %v: %w", next.position, err)
+			}
+		}
+		if !hasPart {
 			e.reuse(t)
 			return nil, nil
 		}
 	}
-	t.position, t.encoded, t.section, t.part = next.position, next.encoded, next.section, next.part
+	if t.position, t.encoded = next.position, next.encoded; !t.isDetached() {
+		t.section, t.part = next.section, next.part
+	}
 	if t.part != nil {
 		t.part.local = t
 	}
@@ -223,12 +231,20 @@ func (e *homeEngine) admit(next *arrival) (t *transaction, err error) {
 }
 
 func (e *homeEngine) decodeArrival(next *arrival) (*transaction, error) {
-	if next.part == nil {
-		return e.decodeTransaction(next.encoded)
+	p := next.part
+	if p != nil && !p.isCrossBorder {
+		t := takeFree(&e.free)
+		t.shareRecord(p.distributed)
+		return t, nil
 	}
-	t := takeFree(&e.free)
-	t.shareRecord(next.part.distributed)
-	return t, nil
+	t, err := e.decodeTransaction(next.encoded)
+	switch {
+	case next.isDetached():
+		e.applyDetachment(t, &p.detachment)
+	case p != nil:
+		t.inputs.Keys, t.verdicts = p.inputs, p.verdicts
+	}
+	return t, err
 }
 
 // planArrival prepares t, whose record is decoded, and reports whether this node has a part in it. A Job may call it.

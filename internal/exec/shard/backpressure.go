@@ -42,7 +42,7 @@ func (m *pendingMemory) add(t *transaction, byteCount int) {
 // they would only add to records that wait for their home, for another partition or for an era.
 func (e *Engine) IsBacklogged(stream txn.Stream) bool {
 	link := &e.links[stream.Home]
-	heldBytes := link.summary.heldBytes + e.deferred.byteCounts[stream.Home]
+	heldBytes := link.summary.heldBytes + link.acceptedBytes + e.deferred.byteCounts[stream.Home]
 	for _, d := range e.decodings {
 		if d.home == stream.Home {
 			heldBytes += e.estimatePendingBytes(len(d.encoded)+len(d.section), 0)

@@ -33,12 +33,16 @@ type pendingRecord struct {
 	encoded             []byte
 	accepted, installed txn.HomeSet
 	verdicts            Verdicts
+	isDetached          bool
 }
 
 func (r pendingRecord) encode(w *codec.Writer) {
 	r.position.Encode(w)
 	w.PutBytes(r.encoded)
 	encodeAccepted(w, r.accepted, r.verdicts)
+	if r.isDetached {
+		r.installed = r.installed.With(detachedFlag)
+	}
 	w.PutUint(uint64(r.installed))
 }
 
@@ -142,7 +146,7 @@ func (e *Engine) capturePending(snapshot *Snapshot) {
 				installed = installed.With(p.home)
 			}
 		}
-		snapshot.addPending(pendingRecord{t.position, t.encoded, t.accepted, installed, t.verdicts}, t.section)
+		snapshot.addPending(pendingRecord{position: t.position, encoded: t.encoded, accepted: t.accepted, installed: installed, verdicts: t.verdicts}, t.section)
 	}
 	for _, record := range e.deferred.records {
 		snapshot.addPending(record.pendingRecord, record.section)
@@ -156,14 +160,16 @@ func (e *Engine) capturePending(snapshot *Snapshot) {
 	snapshot.notice.purgePoint = snapshot.notice.purgePoint.ExcludeCopies(snapshot.copies)
 }
 
-// capturePending leaves out the parts of distributed transactions.
+// capturePending leaves out the parts that are not detached.
 func (e *homeEngine) capturePending(snapshot *Snapshot) {
 	for t := range e.iteratePending {
 		record := pendingRecord{position: t.position, encoded: t.encoded, accepted: e.localHomes}
 		if t.isInstalled() {
 			record.installed = e.localHomes
 		}
-		if t.part == nil {
+		if t.isDetached() {
+			e.captureDetached(snapshot, record, detachment{t.verdicts, t.section})
+		} else if t.part == nil {
 			snapshot.addPending(record, t.section)
 		}
 	}
@@ -172,8 +178,10 @@ func (e *homeEngine) capturePending(snapshot *Snapshot) {
 	}
 	for _, batch := range e.arrivals {
 		for i := range batch.records {
-			if batch.records[i].part == nil {
-				snapshot.addArrival(e.home, &batch.records[i])
+			if next := &batch.records[i]; next.isDetached() {
+				e.captureDetached(snapshot, pendingRecord{position: next.position, encoded: next.encoded, accepted: e.localHomes}, next.part.detachment)
+			} else if next.part == nil {
+				snapshot.addArrival(e.home, next)
 			}
 		}
 	}
@@ -296,9 +304,7 @@ func (e *Engine) Restore(r *codec.Reader, personalState []byte) error {
 	restored := Snapshot{notice: e.buildNotice()}
 	e.capturePending(&restored)
 	e.getPeer(e.Self).notice = restored.notice
-	for t := range e.iteratePending {
-		e.decide(t)
-	}
+	e.needsDecisions = true
 	return nil
 }
 
@@ -342,12 +348,19 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 	}
 	next := arrival{position: position, encoded: t.encoded, section: private.GetBytes()}
 	accepted, verdicts := decodeAccepted(r)
-	installed := txn.HomeSet(r.GetUint())
+	installed, isDetached := decodeInstalled(r)
 	if accepted == 0 || accepted&^t.record.Homes != 0 || installed&^accepted != 0 {
 		return fmt.Errorf("pending record at %v in shard checkpoint is accepted or installed outside its homes: %w", position, codec.ErrCorrupt)
 	}
 	if t.position = position; e.Defect != ForgetVerdicts {
 		t.verdicts = verdicts
+	}
+	if isDetached {
+		defer e.reuse(t)
+		if e.Defect == RepeatFinishedParts {
+			accepted = t.record.Homes
+		}
+		return e.restoreDetached(&next, accepted, installed, verdicts)
 	}
 	if position.Era > e.Eras.GetNewestEra() {
 		return e.deferRecord(pendingRecord{position: position, encoded: t.encoded, accepted: accepted, verdicts: t.verdicts}, next.section)
@@ -360,8 +373,11 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 		e.trackDistributed(t)
 	}
 	for home := range accepted.All() {
-		if selected == routeDistributed {
-			t.addPart(home, &next)
+		if selected == routeDistributed && !e.accept(t, home, &next) {
+			if !installed.Contains(home) {
+				continue
+			}
+			next.part = t.addPart(home)
 		}
 		hasPart := false
 		if selected != routeNone {
@@ -385,6 +401,10 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 func (e *homeEngine) restoreArrival(next *arrival) (hasPart bool, _ error) {
 	t, err := e.admit(next)
 	if t != nil && next.isInstalled {
+		// A logged input may be the write of a lower transaction that has not been restored yet.
+		for i := range t.keys {
+			t.keys[i].hasLoggedInput = false
+		}
 		err = e.install(t)
 		e.scheduleIfCommitted(t)
 	}

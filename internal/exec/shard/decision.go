@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/commit"
 )
@@ -21,15 +22,23 @@ func (e *Engine) AddCertificate(stream txn.Stream, certificate txn.Certificate) 
 	e.links[stream.Home].hasNewEvidence = true
 }
 
-// SetViews takes the views of a longer prefix of the global log, and decides the records that their
-// reports and fences settle. Run then executes what has become possible.
+// SetViews takes the views of a longer prefix of the global log. The next Run decides the records that their
+// reports and fences settle.
 func (e *Engine) SetViews(views *commit.Views) {
 	e.evidence.SetViews(views)
 	for home := range e.links {
 		e.links[home].hasNewEvidence = true
 	}
-	for t := range e.iteratePending {
-		e.decide(t)
+	e.needsDecisions = true
+}
+
+// decidePending applies the commit rule to all pending transactions, if that is due.
+func (e *Engine) decidePending() {
+	if e.needsDecisions {
+		e.needsDecisions = false
+		for t := range e.iteratePending {
+			e.decide(t)
+		}
 	}
 }
 
@@ -52,10 +61,12 @@ func (e *Engine) releaseCovered(home txn.Home) {
 	link := &e.links[home]
 	frontier := e.limitFrontierByDecodings(home, e.findFrontierInKnownEra(home))
 	if link.released.Less(frontier) && frontier.Era <= e.Eras.GetNewestEra() {
+		parts := arrivalBatch{floor: link.released}
 		link.released, link.needsTurn = frontier, true
 		for len(link.held) > 0 && frontier.Covers(link.held[0].position) {
-			e.release(link.held.pop(), home)
+			e.release(link.held.pop(), home, &parts)
 		}
+		e.sendArrivals(home, parts)
 	}
 	hasConcluded := link.hasConcludedUncertified
 	if !hasConcluded && !link.hasNewEvidence {
@@ -80,17 +91,21 @@ func (e *Engine) releaseCovered(home txn.Home) {
 	})
 }
 
-// release handles a distributed transaction whose position home has been released to.
-func (e *Engine) release(t *transaction, home txn.Home) {
+// release handles a distributed transaction whose position home has been released to. It adds a new part to parts.
+func (e *Engine) release(t *transaction, home txn.Home, parts *arrivalBatch) {
 	if t.accepted.Contains(home) && !t.isConcluded() {
-		e.markReleased(t, home)
+		if e.markReleased(t, home); t.record.IsCrossBorder() {
+			parts.records = append(parts.records, arrival{position: t.position, encoded: t.encoded, part: t.addPart(home)})
+		}
 	}
 	e.decide(t)
 }
 
 func (e *Engine) markReleased(t *transaction, home txn.Home) {
-	t.released = t.released.With(home)
-	if t.record.IsCrossBorder() && !e.evidence.IsCertified(home, &t.record.Header) {
+	if t.released = t.released.With(home); !t.record.IsCrossBorder() {
+		return
+	}
+	if e.chargeAccepted(t, txn.NewHomeSet(home), -1); !e.evidence.IsCertified(home, &t.record.Header) {
 		entry := uncertifiedTransaction{view: t.record.View, position: t.record.Position, transaction: t}
 		e.links[home].uncertified, t.uncertified = append(e.links[home].uncertified, entry), t.uncertified.With(home)
 	}
@@ -127,7 +142,10 @@ func (e *Engine) decide(t *transaction) {
 		e.conclude(t, evaluation{})
 	case decision == commit.Commit && t.released == t.record.Homes:
 		t.isValidated = t.verdicts.Homes == t.record.Homes || t.verdicts.Homes != 0 && e.Defect == AcceptOneVerdict
-		e.markCommitted(t)
+		if e.markCommitted(t); t.isValidated && clusterversion.GetActive() >= detachedPartVersion {
+			e.detachParts(t)
+			return
+		}
 		for _, p := range t.parts {
 			p.isValidated = t.isValidated
 			e.sendPartCommand(p, len(t.keys), p.commit)

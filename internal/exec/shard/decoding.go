@@ -75,7 +75,7 @@ func (e *Engine) sendDecoded(d *decoding, distributed, local *transaction) {
 	if distributed != nil {
 		distributed.encoded = d.encoded
 		e.trackDistributed(distributed)
-		distributed.addPart(d.home, &d.arrival)
+		e.accept(distributed, d.home, &d.arrival)
 	}
 	e.sendArrivals(d.home, arrivalBatch{floor: getPrecedingSeal(d.position), records: []arrival{d.arrival}})
 }

@@ -19,6 +19,16 @@ const (
 	AcceptOneVerdict Defect = iota + 16
 	// ForgetVerdicts restores the pending records of a checkpoint without their verdicts.
 	ForgetVerdicts
+	// ForgetDetachedParts omits the detached parts from a checkpoint.
+	ForgetDetachedParts
+	// RepeatFinishedParts restores a detached part in all homes of its record.
+	RepeatFinishedParts
+	// DetachWithoutSection gives a detached part no personal section.
+	DetachWithoutSection
+	// DetachWithoutOutcome omits the call of Config.OnExecuted for a validated record, except at its responder.
+	DetachWithoutOutcome
+	// UndoUnderSpanWriter takes the version below a placeholder from a verdict although a lower transaction has yet to write it.
+	UndoUnderSpanWriter
 )
 
 // These apply to moves of buckets.

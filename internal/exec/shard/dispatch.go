@@ -22,6 +22,8 @@ type homeLink struct {
 	hasNewEvidence bool
 	// hasConcludedUncertified is set if uncertified may hold a concluded transaction.
 	hasConcludedUncertified bool
+	// acceptedBytes is what the cross-border records of the home's log that lie above released count toward Limits.PendingBytes.
+	acceptedBytes int
 	// sentCount and sentBytes measure the records that the home has been sent.
 	sentCount, sentBytes int
 

@@ -10,7 +10,7 @@ import (
 
 // A distributed transaction is cross-border, or spans several nodes of the zone. The Engine decides it, exchanges its inputs
 // and evaluates it, without touching a home's state. Each home that has accepted it has a part, which installs
-// the placeholders, gathers the inputs and applies the writes of that home. The transaction outlasts its parts.
+// the placeholders, gathers the inputs and applies the writes of that home. The transaction outlasts its parts, unless it detaches them.
 
 // distributedState is what a transaction needs only in the Engine.
 type distributedState struct {
@@ -38,14 +38,34 @@ func (e *Engine) trackDistributed(t *transaction) {
 	}
 }
 
-// addPart notes that the log of home has accepted t, and makes next the arrival of its part there.
-func (t *transaction) addPart(home txn.Home, next *arrival) {
-	if len(next.section) > 0 {
+// accept notes that the log of home has accepted t, and reports whether next is now the arrival of its part there. A cross-border
+// record gets its part only when home is released to it, when the verdict of the home and often the decision are known.
+func (e *Engine) accept(t *transaction, home txn.Home, next *arrival) (isForHome bool) {
+	if t.accepted = t.accepted.With(home); len(next.section) > 0 {
 		t.section = next.section
 	}
-	next.part, next.section = &part{distributed: t, home: home, hasExchange: t.exchange != nil}, nil
+	if next.section = nil; t.record.IsCrossBorder() {
+		e.chargeAccepted(t, txn.NewHomeSet(home), 1)
+		return false
+	}
+	next.part = t.addPart(home)
+	return true
+}
+
+// chargeAccepted adds t to the homeLink.acceptedBytes of homes if sign is 1, and removes it if it is -1.
+func (e *Engine) chargeAccepted(t *transaction, homes txn.HomeSet, sign int) {
+	for home := range homes.All() {
+		e.links[home].acceptedBytes += sign * e.estimatePendingBytes(len(t.encoded), len(t.keys))
+	}
+}
+
+func (t *transaction) addPart(home txn.Home) *part {
+	added := &part{
+		distributed: t, home: home, isCrossBorder: t.record.IsCrossBorder(), hasExchange: t.exchange != nil, inputs: t.inputs.Keys, verdicts: t.verdicts,
+	}
 	index, _ := slices.BinarySearchFunc(t.parts, home, func(p *part, home txn.Home) int { return cmp.Compare(p.home, home) })
-	t.parts, t.accepted, t.unfinished = slices.Insert(t.parts, index, next.part), t.accepted.With(home), t.unfinished.With(home)
+	t.parts, t.unfinished = slices.Insert(t.parts, index, added), t.unfinished.With(home)
+	return added
 }
 
 // receiveGathered schedules the transaction of p once all its parts have their inputs.
@@ -158,15 +178,23 @@ func (e *Engine) conclude(t *transaction, result evaluation) {
 		}
 		e.sendPartCommand(p, p.writes.getLength(), p.conclude)
 	}
+	if t.unfinished == 0 {
+		e.finishDistributed(t)
+	}
 }
 
 // receiveFinished finishes the transaction of p once all its parts have. Its outcome comes only then, so that
 // the next reconnaissance of its session finds the writes.
 func (p *part) receiveFinished(e *Engine) {
 	t := p.distributed
-	t.unfinished = t.unfinished.Without(p.home)
-	if t.unfinished != 0 {
-		return
+	if t.unfinished = t.unfinished.Without(p.home); t.unfinished == 0 {
+		e.finishDistributed(t)
+	}
+}
+
+func (e *Engine) finishDistributed(t *transaction) {
+	if t.record.IsCrossBorder() {
+		e.chargeAccepted(t, t.accepted&^t.released, -1)
 	}
 	if t.status != 0 {
 		executed := e.buildExecution(t, t.status, t.results)

@@ -10,7 +10,7 @@
 //  1. Each of its homes holds it until the home's frontier passes its position.
 //  2. In position order, each home installs a placeholder version for every write that it declares,
 //     unless the record can take the remaining steps at once.
-//  3. A cross-border record waits for the commit rule.
+//  3. A cross-border record waits for the commit rule. If it is validated, each home then installs its writes by itself.
 //  4. Each home gathers its inputs, waiting only for earlier transactions that write them. The Engine sends those of
 //     a distributed transaction to the other nodes of the zone that write.
 //  5. Each writing node executes it and keeps the writes to its own buckets.
@@ -124,6 +124,8 @@ type Engine struct {
 	// snapshotCount is the epoch of the last Snapshot, in the version logs of all homes.
 	snapshotCount uint64
 	isPaused      bool
+	// needsDecisions is set if the next Run must apply the commit rule to every pending transaction.
+	needsDecisions bool
 	// failure is the first error of a home or a decoding, which Run returns.
 	failure error
 }
@@ -166,6 +168,7 @@ func (e *Engine) RunInline(now txn.Time) error {
 func (e *Engine) run(now txn.Time, mayStartHomes bool) error {
 	e.ranAt, e.isGrouping, e.inlineCount = now, mayStartHomes, 0
 	e.collectOutputs()
+	e.decidePending()
 	for home := range e.links {
 		e.releaseCovered(txn.Home(home))
 		link := &e.links[home]

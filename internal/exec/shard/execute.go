@@ -102,7 +102,7 @@ func (e *homeEngine) complete(t *transaction, result *evaluation) {
 	}
 	if t.part != nil {
 		e.report(t.part.isAwaited, t.part.receiveFinished)
-	} else {
+	} else if !t.isDetached() {
 		executed := e.buildExecution(t, result.status, result.results)
 		e.output.executions, e.output.isUrgent = append(e.output.executions, executed), e.output.isUrgent || executed.isResponder
 	}

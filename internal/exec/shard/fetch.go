@@ -79,11 +79,28 @@ func (e *homeEngine) noteUncheckedKeys(t *transaction) {
 	if e.hasManyKeys(t) {
 		return // fetchKeySlice loads them without holding back the frontier
 	}
-	for i := range t.keys {
-		if t.keys[i].owner == e.Self && !t.keys[i].hasLoggedInput {
-			e.noteUncheckedKey(t.record.Footprint.Keys[i].Key, t.keys[i].hash, t.position)
+	// A record with the verdict of this home is probably validated, and then reads no row.
+	skipsReads := t.verdicts.Homes.Contains(e.home)
+	for i, access := range t.record.Footprint.Keys {
+		switch {
+		case t.keys[i].owner != e.Self || t.keys[i].hasLoggedInput:
+		case skipsReads && access.Mode == txn.Read:
+			t.hasUnfetchedReads = true
+		default:
+			e.noteUncheckedKey(access.Key, t.keys[i].hash, t.position)
 		}
 	}
+}
+
+// tryFetchReads reports whether it has suspended t, which is replayed, until the rows that noteUncheckedKeys skipped are loaded.
+func (e *homeEngine) tryFetchReads(t *transaction) bool {
+	t.hasUnfetchedReads = false
+	missing := e.listMissingKeys(t, 0, len(t.keys))
+	if missing == nil || e.LoadRows == nil {
+		return false
+	}
+	e.awaitSlice(t, missing)
+	return true
 }
 
 func (f *fetcher) noteUncheckedKey(key txn.Key, hash versionlog.Hash, position txn.Position) {

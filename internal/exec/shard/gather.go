@@ -50,7 +50,7 @@ func (e *homeEngine) gatherKeys(t *transaction) (*transaction, error) {
 		if blocker := e.findSpanWriter(txn.Span{Start: access.Key}, position); blocker != nil {
 			return blocker, nil
 		}
-		newest, err := e.rows.loadInput(access.Key, state, t.record.Program)
+		newest, err := e.rows.loadInput(access.Key, state, t.getAssignments())
 		if err != nil {
 			return nil, err
 		}
@@ -85,15 +85,19 @@ func (e *homeEngine) fetchKeySlice(t *transaction) {
 	if !e.acquireSlot(t, e.classifyCost(t)) {
 		return
 	}
-	var missing []storage.KeyVersion
 	t.keySliceEnd = min(t.nextKey+e.SliceKeyCount, len(t.keys))
-	for index := t.nextKey; index < t.keySliceEnd; index++ {
+	e.awaitSlice(t, e.listMissingKeys(t, t.nextKey, t.keySliceEnd))
+}
+
+// listMissingKeys returns the local keys of t from the index start to before end whose rows must come from storage.
+func (e *homeEngine) listMissingKeys(t *transaction, start, end int) (missing []storage.KeyVersion) {
+	for index := start; index < end; index++ {
 		state, key := &t.keys[index], t.record.Footprint.Keys[index].Key
 		if state.owner == e.Self && !state.hasLoggedInput && e.rows.log.Use(key, state.hash) == nil {
 			missing = append(missing, storage.KeyVersion{Key: key})
 		}
 	}
-	e.awaitSlice(t, missing)
+	return missing
 }
 
 // iterateUnreadSpans yields the unread part of each span of t in which this node owns keys. A span counts as read

@@ -253,9 +253,9 @@ func (e *homeEngine) release(t *transaction) error {
 
 // scheduleIfCommitted schedules t if it is installed and does not await the commit rule.
 func (e *homeEngine) scheduleIfCommitted(t *transaction) {
-	if t.phase == phaseInstalled && (!t.record.IsCrossBorder() || t.part.isCommitted) {
+	if t.phase == phaseInstalled && (!t.record.IsCrossBorder() || t.part.state == partCommitted) {
 		t.setPhase(phaseCommitted)
-		t.isValidated = t.part != nil && t.part.isValidated
+		t.isValidated = t.isValidated || t.part != nil && t.part.isValidated
 		e.schedule(t)
 	}
 }
@@ -266,6 +266,9 @@ func (e *homeEngine) gatherAndExecute(t *transaction) error {
 	}
 	if t.isSweep() {
 		e.advanceSweep(t)
+		return nil
+	}
+	if t.hasUnfetchedReads && !t.isValidated && e.tryFetchReads(t) {
 		return nil
 	}
 	blocker, err := e.gatherKeys(t)

@@ -54,6 +54,14 @@ func (e *nodeState) evaluateRecord(t *transaction, replay *workspace.Replay, glo
 	return e.Evaluate(global, replay, t.record.Program, encodeResults)
 }
 
+// getAssignments returns the bytes to which keyState.assignmentOffset refers.
+func (t *transaction) getAssignments() []byte {
+	if t.record.IsResolved {
+		return t.record.Program
+	}
+	return t.verdicts.Writes
+}
+
 // loadInput is load for a declared key that no lower transaction covers with a pending span.
 func (s *versionStore) loadInput(key txn.Key, state *keyState, assignments []byte) (*versionlog.Entry, error) {
 	if !state.hasLoggedInput {

@@ -31,6 +31,9 @@ type StoredRecord struct {
 	Position txn.Position
 	Accepted txn.HomeSet
 	Verdicts Verdicts
+	// Unfinished is set in a pending record of a checkpoint. Its rows reflect the record in the other homes, unless a further
+	// element of StoredState.Pending names them.
+	Unfinished txn.HomeSet
 }
 
 // PinnedKey is a key that a pending record reads below its newest write.
@@ -64,7 +67,10 @@ func DecodeStoredState(r *codec.Reader, topology *placement.Topology) (s StoredS
 			return s, fmt.Errorf("pending record at %v in shard checkpoint: %w", stored.Position, err)
 		}
 		stored.Accepted, stored.Verdicts = decodeAccepted(r)
-		r.GetUint() // the homes that have installed it
+		stored.Unfinished = stored.Record.Homes
+		if _, isDetached := decodeInstalled(r); isDetached {
+			stored.Accepted, stored.Unfinished = stored.Record.Homes, stored.Accepted
+		}
 		if (&transaction{record: stored.Record}).isSweep() {
 			s.Sweeps = append(s.Sweeps, stored)
 		} else {

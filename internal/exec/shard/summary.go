@@ -13,6 +13,8 @@ type Counters struct {
 	JobCount, SliceCount uint64
 	// DirectInstallCount counts the resolved records that needed no transaction.
 	DirectInstallCount uint64
+	// DetachedCount counts the validated records whose parts have finished without the Engine.
+	DetachedCount uint64
 	// GroupedEvaluationCount counts the short programs that shared a Job.
 	GroupedEvaluationCount uint64
 	// ScannedCount adds up the lengths of all scans of pending transactions.

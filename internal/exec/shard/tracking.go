@@ -53,7 +53,7 @@ func (e *scheduler) reuse(t *transaction) {
 		clear(buffer.received)
 		buffer.own.values, buffer.downloads = nil, nil
 	}
-	if t.part == nil {
+	if !t.isSharingRecord() {
 		clear(t.record.Footprint.Keys)
 	}
 	clear(t.keyInputs)
@@ -114,13 +114,15 @@ func (e *scheduler) untrack(t *transaction) {
 // mayBeListed reports whether a list of a scheduler or of another transaction may still hold t, which has finished.
 func (t *transaction) mayBeListed() bool { return t.hasWaited || t.uncertified != 0 }
 
-// iteratePending yields the pending transactions, none of which may finish meanwhile.
+// iteratePending yields the pending transactions. Only the one that it has yielded may finish meanwhile.
 func (e *scheduler) iteratePending(yield func(*transaction) bool) {
 	e.scannedCount.Add(uint64(e.pending.count))
-	for t := e.pending.first; t != nil; t = t.next {
+	for t := e.pending.first; t != nil; {
+		next := t.next
 		if !yield(t) {
 			return
 		}
+		t = next
 	}
 }
 

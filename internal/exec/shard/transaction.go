@@ -46,6 +46,8 @@ type transactionState struct {
 	// inputs.Keys is filled for the local keys below nextKey, and for the keys of peers that sent theirs.
 	inputs  workspace.Inputs
 	nextKey int
+	// hasUnfetchedReads is set if the rows of the keys with mode Read were not fetched on arrival.
+	hasUnfetchedReads bool
 	// keySliceEnd is the index after the last slice of keys that was fetched.
 	keySliceEnd int
 	// checkedSpanCount is the number of spans that are known to have no earlier span writer.
@@ -91,7 +93,9 @@ type keyState struct {
 	needsExact bool
 	// isMeasured is set once localSize counts the row.
 	isMeasured bool
-	// hasLoggedInput is set if the txn.Assignment at assignmentOffset in the record's Program describes the key's input.
+	// hasLoggedWrite is set if the verdict of its home writes the key.
+	hasLoggedWrite bool
+	// hasLoggedInput is set if the txn.Assignment at assignmentOffset in transaction.getAssignments describes the key's input.
 	hasLoggedInput   bool
 	assignmentOffset uint32
 }
@@ -149,7 +153,11 @@ func (e *homeEngine) addPlaceholders(t *transaction) error {
 				continue
 			}
 			var err error
-			newest, err = e.rows.load(access.Key, t.keys[i].hash)
+			if e.findSpanWriter(txn.Span{Start: access.Key}, t.position) == nil || e.Defect == UndoUnderSpanWriter {
+				newest, err = e.rows.loadInput(access.Key, &t.keys[i], t.getAssignments())
+			} else {
+				newest, err = e.rows.load(access.Key, t.keys[i].hash)
+			}
 			if err != nil {
 				return err
 			}

@@ -166,6 +166,9 @@ func (e *Engine) discardDistributed(t *transaction) {
 		p.isSliced = false
 		e.sendCommand(p.home, 0, p.conclude)
 	}
+	if t.unfinished == 0 {
+		e.finishDistributed(t)
+	}
 }
 
 // discardTransactions leaves the parts of distributed transactions to the Engine.
@@ -178,7 +181,7 @@ func (e *homeEngine) discardTransactions(seal txn.Seal, visit func(*txn.Header))
 	}
 	for _, t := range slices.Collect(e.iteratePending) {
 		if t.part == nil && seal.Covers(t.position) {
-			if !t.isSweep() {
+			if !t.isSweep() && !t.isDetached() {
 				visit(&t.record.Header)
 			}
 			t.hasWaited = true

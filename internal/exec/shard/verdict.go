@@ -20,7 +20,11 @@ type Verdicts struct {
 
 // Merge adds other. The two may overlap, since a repeated effect replaces the equal earlier one.
 func (v *Verdicts) Merge(other Verdicts) {
-	*v = Verdicts{Homes: v.Homes | other.Homes, Writes: slices.Concat(v.Writes, other.Writes)}
+	if v.Homes |= other.Homes; len(v.Writes) == 0 {
+		v.Writes = other.Writes
+	} else if len(other.Writes) > 0 {
+		v.Writes = slices.Concat(v.Writes, other.Writes)
+	}
 }
 
 // addVerdicts follows the routing of the batch of home that has verdicts. Those of a finished record are ignored.
@@ -35,7 +39,7 @@ func (e *Engine) addVerdicts(home txn.Home, verdicts []txn.Verdict) {
 	}
 }
 
-// executeValidated follows the gathering of t. A node that only reads for t has nothing to do.
+// executeValidated follows the gathering of t, below detachedPartVersion. A node that only reads for t has nothing to do.
 func (e *Engine) executeValidated(t *transaction) error {
 	if t.exchange != nil && !slices.Contains(t.exchange.writers, e.Self) {
 		e.conclude(t, evaluation{})
@@ -55,6 +59,15 @@ func encodeAccepted(w *codec.Writer, accepted txn.HomeSet, verdicts Verdicts) {
 	w.PutUint(uint64(accepted.With(verdictsFlag)))
 	w.PutUint(uint64(verdicts.Homes))
 	w.PutBytes(verdicts.Writes)
+}
+
+// detachedFlag is in the installed homes of a checkpoint's pending record if that is a detached part. Its accepted homes are
+// then only the home of the part.
+const detachedFlag = txn.Global
+
+func decodeInstalled(r *codec.Reader) (installed txn.HomeSet, isDetached bool) {
+	installed = txn.HomeSet(r.GetUint())
+	return installed.Without(detachedFlag), installed.Contains(detachedFlag)
 }
 
 func decodeAccepted(r *codec.Reader) (accepted txn.HomeSet, verdicts Verdicts) {

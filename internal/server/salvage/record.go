@@ -252,7 +252,7 @@ func appendSpanInputs(rows []workspace.Write, readers []inputReader, span txn.Sp
 func (r *replayer) installWrites(record *shard.StoredRecord, replay *workspace.Replay, targets sourceSet) (err error) {
 	assignRow := func(write workspace.Write) {
 		for _, s := range targets {
-			if s.ownsKey(write.Key) {
+			if s.lacksWrite(record, write.Key) {
 				s.assignRow(write.Key, storage.Version{Position: record.Position, Row: write.Row})
 			}
 		}
@@ -264,9 +264,9 @@ func (r *replayer) installWrites(record *shard.StoredRecord, replay *workspace.R
 		if effect.IsWritten {
 			assignRow(workspace.Write{Key: key, Row: effect.Row})
 		} else if effect.Deltas != nil {
-			isApplied := slices.ContainsFunc(r.sources, func(s *source) bool { return s.ownsKey(key) && s.hasFinished(record) })
+			isApplied := slices.ContainsFunc(r.sources, func(s *source) bool { return s.ownsKey(key) && !s.lacksWrite(record, key) })
 			for _, s := range targets {
-				if s.ownsKey(key) && s.tryAddDeltas(key, record.Position, effect.Deltas) {
+				if s.lacksWrite(record, key) && s.tryAddDeltas(key, record.Position, effect.Deltas) {
 					isApplied = true
 				}
 			}

@@ -9,6 +9,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
 // No node retains inputs for such a record, so a replay could not stand in for its write set.
@@ -33,4 +35,13 @@ func TestRecordWithAllVerdictsNeedsNeitherInputsNorItsEra(t *testing.T) {
 	r.logs[txn.Stream{Home: 1}].batches[0].Verdicts = nil
 	_, err = executeRecord()
 	require.ErrorIs(t, err, errUnknownEra)
+}
+
+func TestRecordThatACheckpointHasFinishedInOneHomeIsRepeatedOnlyInTheOther(t *testing.T) {
+	stored := shard.StoredRecord{Position: txn.Position{Time: 5}, Unfinished: txn.NewHomeSet(1)}
+	stored.Record.Homes = txn.NewHomeSet(0, 1)
+	state := shard.StoredState{Frontiers: []txn.Seal{{Time: 9}, {Time: 9}}, Pending: []shard.StoredRecord{stored}}
+	s := newSource(&executor.StoredCheckpoint{StoredState: state}, nil, func(txn.Bucket) bool { return true })
+	require.False(t, s.lacksWrite(&stored, txn.NewKey(0, 1)))
+	require.True(t, s.lacksWrite(&stored, txn.NewKey(1, 1)))
 }

@@ -33,9 +33,10 @@ type source struct {
 	mayHaveLaterRows bool
 	// foundProgress is that of the checkpoints whose table files rows has, if mayHaveLaterRows is set.
 	foundProgress []executor.StreamProgress
-	pending       map[txn.Position]bool
-	writes        btree.Map[string, version]
-	doubts        doubtIndex
+	// pending holds the homes in which each pending record is unfinished.
+	pending map[txn.Position]txn.HomeSet
+	writes  btree.Map[string, version]
+	doubts  doubtIndex
 }
 
 // version is what a source has at one key. Row is nil if that is absent.
@@ -46,9 +47,9 @@ type version struct {
 }
 
 func newSource(checkpoint *executor.StoredCheckpoint, rows *storage.SurvivingRows, isOwned func(txn.Bucket) bool) *source {
-	s := &source{StoredCheckpoint: checkpoint, rows: rows, buckets: newBucketSet(isOwned), pending: map[txn.Position]bool{}}
+	s := &source{StoredCheckpoint: checkpoint, rows: rows, buckets: newBucketSet(isOwned), pending: map[txn.Position]txn.HomeSet{}}
 	for i := range s.Pending {
-		s.pending[s.Pending[i].Position] = true
+		s.pending[s.Pending[i].Position] |= s.Pending[i].Unfinished
 	}
 	return s
 }
@@ -152,10 +153,18 @@ func (s *source) ownsKey(key txn.Key) bool { return s.buckets.contains(key.GetBu
 func (s *source) hasFinished(record *shard.StoredRecord) bool {
 	for home := range record.Record.Homes.All() {
 		if s.Frontiers[home].Covers(record.Position) {
-			return !s.pending[record.Position]
+			return s.pending[record.Position] == 0
 		}
 	}
 	return false
+}
+
+// lacksWrite reports whether s stores key, and its checkpoint has not finished record in the home of key.
+func (s *source) lacksWrite(record *shard.StoredRecord, key txn.Key) bool {
+	if unfinished := s.pending[record.Position]; unfinished != 0 {
+		return s.ownsKey(key) && unfinished.Contains(key.GetHome())
+	}
+	return s.ownsKey(key) && !s.hasFinished(record)
 }
 
 // scanVersions calls visit for the stored and the written keys of span, in key order, until it returns false.

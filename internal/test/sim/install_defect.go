@@ -9,6 +9,11 @@ const (
 	InstallWithoutOutcome
 	AcceptOneVerdict
 	ForgetVerdicts
+	ForgetDetachedParts
+	RepeatFinishedParts
+	DetachWithoutSection
+	DetachWithoutOutcome
+	UndoUnderSpanWriter
 	ExecuteWithoutHandoff
 	SkipChangedRows
 	ScanForeignRows
@@ -17,5 +22,7 @@ const (
 var shardDefects = map[Defect]shard.Defect{
 	InstallUnderPlaceholder: shard.InstallUnderPlaceholder, InstallUnderSpanWriter: shard.InstallUnderSpanWriter,
 	InstallWithoutOutcome: shard.InstallWithoutOutcome, AcceptOneVerdict: shard.AcceptOneVerdict, ForgetVerdicts: shard.ForgetVerdicts,
+	ForgetDetachedParts: shard.ForgetDetachedParts, RepeatFinishedParts: shard.RepeatFinishedParts,
+	DetachWithoutSection: shard.DetachWithoutSection, DetachWithoutOutcome: shard.DetachWithoutOutcome, UndoUnderSpanWriter: shard.UndoUnderSpanWriter,
 	ExecuteWithoutHandoff: shard.ExecuteWithoutHandoff, SkipChangedRows: shard.SkipChangedRows, ScanForeignRows: shard.ScanForeignRows,
 }

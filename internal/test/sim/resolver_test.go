@@ -78,6 +78,11 @@ func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 		"SliceVerdictsNarrowly":   {sim.SliceVerdictsNarrowly, "did not finish"},
 		"AcceptOneVerdict":        {sim.AcceptOneVerdict, wrongWriteSet},
 		"ForgetVerdicts":          {sim.ForgetVerdicts, "has requested inputs"},
+		"ForgetDetachedParts":     {sim.ForgetDetachedParts, "serial execution|diverged"},
+		"RepeatFinishedParts":     {sim.RepeatFinishedParts, "serial execution|diverged"},
+		"DetachWithoutSection":    {sim.DetachWithoutSection, "has the values"},
+		"DetachWithoutOutcome":    {sim.DetachWithoutOutcome, "status of record"},
+		"UndoUnderSpanWriter":     {sim.UndoUnderSpanWriter, "serial execution|diverged"},
 		"KeepCachedRows":          {sim.KeepCachedRows, wrongWriteSet},
 		"ReturnGatewayResults":    {sim.ReturnGatewayResults, `RepairedRecord:\[\d.*serial execution gives`},
 	} {
