@@ -3,6 +3,7 @@ package workspace
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/memory"
@@ -39,6 +40,8 @@ type Provenance struct {
 type Observations struct {
 	// Memory, if set, is charged as long as it has memory to spare. It must not shrink during the reads.
 	Memory *memory.Account
+	// ColdRowAge, unless 0, replaces defaultColdRowAge.
+	ColdRowAge time.Duration
 	// Two reads of one row can differ only by a write above its home's frontier, so it does not matter which of them is used.
 	frontiers homeFrontiers
 	checksums []PageChecksum

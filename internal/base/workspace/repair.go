@@ -31,7 +31,7 @@ func (s *speculativeStore) encodeInputs() []byte {
 		}
 		w.PutBytes(s.inputs.Keys[i].Row)
 		w.PutBytes(s.inputs.Keys[i].High)
-		hasVersion := footprint.Keys[i].Mode == txn.Write && s.inputs.Keys[i].Row != nil
+		hasVersion := (footprint.Keys[i].Mode == txn.Write || use.isColdAdd) && s.inputs.Keys[i].Row != nil
 		if w.PutBool(hasVersion); hasVersion {
 			use.version.Encode(&w)
 		}

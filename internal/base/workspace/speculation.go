@@ -29,6 +29,7 @@ type Speculation struct {
 	// Checksums covers the rows of ReadSet.
 	Checksums []PageChecksum
 	frontiers homeFrontiers
+	coldAdds  []coldAdd
 }
 
 // Evaluator runs the program of one record on store, exactly as a shard does.
@@ -39,6 +40,8 @@ type keyUse struct {
 	// version is Provenance.Version.
 	version                      txn.Position
 	isObserved, isInSpan, isRead bool
+	// isColdAdd is set if the write set assigns the sum of its bounded add.
+	isColdAdd bool
 	// The slack of a key with mode Add is 1<<exponent - 1 in each direction.
 	lowSlackExponent, highSlackExponent uint8
 }
@@ -84,9 +87,10 @@ func (o *Observations) Speculate(record *txn.Record, era txn.Era, global Source,
 	if store.hasCopiedReference() {
 		return nil
 	}
+	coldAdds := store.assignColdAdds(o)
 	return &Speculation{
 		ReadSet: txn.ReadSet{Era: era, UnreadGlobalBits: ^store.declared.globalReads, Frontier: o.frontiers.getFrontier(record.PersonalHome), Reads: store.listReads()},
-		Results: results, frontiers: o.frontiers,
+		Results: results, frontiers: o.frontiers, coldAdds: coldAdds,
 		Writes: store.buildWriteSet(store.buildAssignment), Inputs: store.encodeInputs(), Checksums: o.checksums,
 	}
 }
@@ -222,7 +226,9 @@ func (s *speculativeStore) listReads() txn.Footprint {
 		access := txn.KeyAccess{Key: footprint.Keys[i].Key}
 		for _, bound := range footprint.Keys[i].Bounds {
 			slack := txn.AddBound{Field: bound.Field, Min: -computeSlack(use.lowSlackExponent), Max: computeSlack(use.highSlackExponent)}
-			access.Mode, access.Bounds = txn.Add, append(access.Bounds, slack)
+			if !use.isColdAdd {
+				access.Mode, access.Bounds = txn.Add, append(access.Bounds, slack)
+			}
 		}
 		if reads.Keys == nil {
 			reads.Keys = make([]txn.KeyAccess, 0, len(s.uses)-i)

@@ -1,6 +1,7 @@
 package workspace
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
@@ -8,8 +9,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// verdictUndoVersion is the first cluster version whose verdicts describe the versions that they supersede.
-const verdictUndoVersion clusterversion.Version = 6
+// undoVersion is the first cluster version whose verdicts and adds describe the versions that they supersede.
+const undoVersion clusterversion.Version = 6
 
 // homeFrontiers holds the lowest frontier of the reads in each home. It allocates nothing for one home.
 type homeFrontiers struct {
@@ -61,11 +62,16 @@ func (s *Speculation) BuildHomeResolutions(record *txn.Record) map[txn.Home]txn.
 // buildHomeResolution returns the zero value unless footprint, which may be wider than that of s, declares each written key in its mode.
 func (s *Speculation) buildHomeResolution(footprint *txn.Footprint, home txn.Home) txn.Resolution {
 	var writes codec.Writer
-	assignments := codec.NewReader(s.Writes.Assignments)
+	assignments, coldAdds := codec.NewReader(s.Writes.Assignments), s.coldAdds
 	for _, access := range s.Writes.Keys {
 		var assignment txn.Assignment
 		if access.Mode == txn.Write {
 			assignment = txn.DecodeAssignment(&assignments)
+		}
+		deltas := appendDeltas(nil, access.Bounds)
+		// The record declares an add, which may be installed above pending ones.
+		if len(coldAdds) > 0 && bytes.Equal(coldAdds[0].key, access.Key) {
+			access.Mode, deltas, coldAdds = txn.Add, coldAdds[0].deltas, coldAdds[1:]
 		}
 		if access.Key.GetHome() != home {
 			continue
@@ -74,14 +80,10 @@ func (s *Speculation) buildHomeResolution(footprint *txn.Footprint, home txn.Hom
 		if !isDeclared || footprint.Keys[index].Mode != access.Mode {
 			return txn.Resolution{}
 		}
-		if clusterversion.GetActive() < verdictUndoVersion {
+		if clusterversion.GetActive() < undoVersion {
 			assignment = txn.Assignment{Row: assignment.Row}
 		}
-		if access.Mode == txn.Write {
-			appendAssignment(&writes, index, len(footprint.Keys), assignment)
-		} else {
-			appendAdd(&writes, index, access.Bounds)
-		}
+		appendVerdictWrite(&writes, index, len(footprint.Keys), assignment, deltas)
 	}
 	readSet := s.ReadSet
 	readSet.Frontier, readSet.Reads = s.frontiers.getFrontier(home), txn.Footprint{

@@ -9,13 +9,13 @@ import (
 )
 
 // txn.Verdict.Writes is a sequence of effects, so the Writes of several homes can be concatenated. Each effect is the index of a
-// key in the record's footprint, and then its row or its deltas, according to the key's mode. From cluster version 6, a row may be a
-// txn.Assignment instead, and the number of keys is then added to the index.
+// key in the record's footprint, and then its row or its deltas, according to the key's mode. From cluster version 6, the number of keys
+// may be added to the index. A txn.Assignment that describes the superseded version then replaces the row, or precedes the deltas.
 
 // VerdictWrite is one effect of a verdict.
 type VerdictWrite struct {
 	KeyIndex int
-	// Assignment applies to a key with mode Write. If it describes the superseded version, it is encoded at AssignmentOffset.
+	// If Assignment describes the superseded version, it is encoded at AssignmentOffset. An add has it only for that.
 	Assignment       txn.Assignment
 	AssignmentOffset int
 	// deltas is the encoded list of a key with mode Add.
@@ -47,14 +47,17 @@ func (v *VerdictReader) ReadWrite(write *VerdictWrite) bool {
 	}
 	*write = VerdictWrite{KeyIndex: int(index)}
 	switch {
-	case index >= keyCount || v.keys[index].Mode == txn.Read || hasAssignment && v.keys[index].Mode != txn.Write:
+	case index >= keyCount || v.keys[index].Mode == txn.Read:
 		r.Fail()
+		return false
 	case hasAssignment:
 		write.AssignmentOffset = v.length - len(r.GetRemaining())
 		write.Assignment = txn.DecodeAssignment(r)
 	case v.keys[index].Mode == txn.Write:
 		write.Assignment.Row = r.GetBytes()
 	default:
+	}
+	if v.keys[index].Mode == txn.Add {
 		write.deltas = r.GetRemaining()
 		for range r.GetCount() {
 			row.DecodeDelta(r)
@@ -66,21 +69,17 @@ func (v *VerdictReader) ReadWrite(write *VerdictWrite) bool {
 // Finish returns an error if an effect was malformed.
 func (v *VerdictReader) Finish() error { return v.reader.Finish() }
 
-// appendAssignment appends the effect of assignment on the key with index among keyCount.
-func appendAssignment(writes *codec.Writer, index, keyCount int, assignment txn.Assignment) {
-	if !assignment.WasAbsent && assignment.Undo == nil {
-		writes.PutUint(uint64(index))
+// appendVerdictWrite appends the effect on the key with index among keyCount. It is an add if deltas is not nil.
+func appendVerdictWrite(writes *codec.Writer, index, keyCount int, assignment txn.Assignment, deltas []row.Delta) {
+	if assignment.WasAbsent || assignment.Undo != nil {
+		writes.PutUint(uint64(keyCount + index))
+		assignment.Encode(writes)
+	} else if writes.PutUint(uint64(index)); deltas == nil {
 		writes.PutBytes(assignment.Row)
-		return
 	}
-	writes.PutUint(uint64(keyCount + index))
-	assignment.Encode(writes)
-}
-
-// appendAdd appends the effect of an add, with the bounds of a txn.WriteSet, on the key with index.
-func appendAdd(writes *codec.Writer, index int, bounds []txn.AddBound) {
-	writes.PutUint(uint64(index))
-	codec.PutList(writes, appendDeltas(nil, bounds), row.Delta.Encode)
+	if deltas != nil {
+		codec.PutList(writes, deltas, row.Delta.Encode)
+	}
 }
 
 // LoadVerdicts replaces the execution of a cross-border record: it makes writes, the Writes of all its verdicts, the effects.

@@ -67,6 +67,9 @@ func VerifyWriteSet(record *txn.Record, inputs *Inputs, global Source, evaluate 
 	assignments := codec.NewReader(writes.Assignments)
 	for i, access := range writes.Keys {
 		previous, effect := replay.findEffect(access.Key)
+		if access.Mode == txn.Write && len(effect.Deltas) > 0 { // a coldAdd
+			effect.Row, effect.IsWritten = previous.ApplyDeltas(effect.Deltas)
+		}
 		isEqual := access.Mode == txn.Add && isAddOf(access.Bounds, previous, effect) ||
 			access.Mode == txn.Write && effect.IsWritten && isAssignmentOf(txn.DecodeAssignment(&assignments), previous, effect.Row)
 		if !isEqual || i > 0 && bytes.Compare(writes.Keys[i-1].Key, access.Key) >= 0 {

@@ -22,7 +22,9 @@ type guessSource struct {
 
 func (s *simulation) newGuessSource(n *node) *guessSource {
 	era := n.executor.GetFrontier(n.region).Era
-	return &guessSource{simulation: s, node: n, era: era, global: n.executor.GetGlobalSnapshot(era)}
+	// A run is too short for the default age.
+	observations := workspace.Observations{ColdRowAge: 500 * time.Millisecond}
+	return &guessSource{simulation: s, node: n, era: era, global: n.executor.GetGlobalSnapshot(era), observations: observations}
 }
 
 func (g *guessSource) Get(key txn.Key, flags kv.Flags) (found row.Row, err error) {
