@@ -29,6 +29,13 @@ func NewBatchVerificationRequest(to txn.NodeID, batch SealedBatch) message.Messa
 	return message.Message{To: to, Kind: message.BatchVerificationRequest, Public: batch.encode()}
 }
 
+// DecodeBatchVerificationRequest reverses NewBatchVerificationRequest.
+func DecodeBatchVerificationRequest(m message.Message) (SealedBatch, error) {
+	r := codec.NewReader(m.Public)
+	batch := decodeSealedBatch(&r)
+	return batch, r.Finish()
+}
+
 // BatchVerification is the result of batchlog.Log.VerifyBatch. IsFinal is batchlog.Log.HasAppliedLeaderEntry.
 type BatchVerification struct {
 	Batch            SealedBatch
@@ -51,9 +58,8 @@ func DecodeBatchVerificationReply(m message.Message) (BatchVerification, error) 
 }
 
 func (s *Server) handleBatchVerificationRequest(m message.Message) error {
-	reader := codec.NewReader(m.Public)
-	batch := decodeSealedBatch(&reader)
-	if err := reader.Finish(); err != nil {
+	batch, err := DecodeBatchVerificationRequest(m)
+	if err != nil {
 		return err
 	}
 	r, err := s.findSequencer(batch.Stream)

@@ -99,7 +99,7 @@ func (n *nodeHandle) start(ctx context.Context, arguments []string, config *node
 	command.Stderr, command.ExtraFiles = os.Stderr, []*os.File{listener}
 	input, inputError := command.StdinPipe()
 	output, outputError := command.StdoutPipe()
-	if err := errors.Join(inputError, outputError, os.Mkdir(config.DataDirectory, 0o700)); err != nil {
+	if err := errors.Join(inputError, outputError, os.MkdirAll(config.DataDirectory, 0o700)); err != nil {
 		return err
 	}
 	if err := command.Start(); err != nil {
@@ -148,14 +148,22 @@ func (c *cluster) pollUsage() ([]nodeStatus, error) {
 
 func (c *cluster) close() (err error) {
 	for _, n := range c.nodes {
-		if err = errors.Join(err, n.listener.Close()); n.command != nil {
+		err = errors.Join(err, n.listener.Close())
+	}
+	return errors.Join(err, c.stopNodes(), os.RemoveAll(c.directory))
+}
+
+// stopNodes keeps their files and listeners.
+func (c *cluster) stopNodes() (err error) {
+	for _, n := range c.nodes {
+		if n.command != nil {
 			err = errors.Join(err, n.input.Close())
 		}
 	}
 	for _, n := range c.nodes {
 		if n.command != nil {
-			err = errors.Join(err, n.command.Wait())
+			err, n.command = errors.Join(err, n.command.Wait()), nil
 		}
 	}
-	return errors.Join(err, os.RemoveAll(c.directory))
+	return err
 }

@@ -144,7 +144,7 @@ func (r *dryRunner) completeAttempt(a *attempt, frontier txn.Seal, mode sql.RunM
 	a.Section, record.PersonalSlots = personal.BuildSection(recorder.IterateStoredValues)
 	if !isLocal {
 		// No batch has an odd time, so no frontier covers a record that has yet to execute.
-		seal := txn.Seal{Era: frontier.Era, Time: a.sentAt.Add(a.getLongestDelay()+positionMargin) | 1}
+		seal := r.database.findSeal(a.sentAt.Add(a.getLongestDelay()+positionMargin) | 1)
 		record.View, record.Position = txn.InitialView, txn.NewCrossBorderPosition(seal, record.ID)
 	}
 	switch speculation := r.speculate(record, frontier); {
@@ -174,7 +174,7 @@ func (r *dryRunner) speculate(record *txn.Record, frontier txn.Seal) *workspace.
 	buildProvenance := func(home txn.Home, version txn.Position) *workspace.Provenance {
 		provenance := &workspace.Provenance{Frontier: frontier, Version: version}
 		if home != record.PersonalHome {
-			provenance.Frontier.Time = frontier.Time.Add(-getOneWayDelay(home, record.PersonalHome) - txn.LoadedAppendInterval)
+			provenance.Frontier = d.findSeal(frontier.Time.Add(-getOneWayDelay(home, record.PersonalHome) - txn.LoadedAppendInterval))
 		}
 		return provenance
 	}
@@ -188,7 +188,7 @@ func (r *dryRunner) speculate(record *txn.Record, frontier txn.Seal) *workspace.
 		// After an error, Speculate returns nil.
 		_ = observations.ObserveScan(d.Scan, access.Span, 0, func(txn.Key, row.Row) (bool, error) { return true, nil })
 	}
-	speculation := observations.Speculate(record, frontier.Era, d.global, func(store kv.Store) ([]byte, bool, error) {
+	speculation := observations.Speculate(record, d.era, d.global, func(store kv.Store) ([]byte, bool, error) {
 		return d.engine.Replay(d.catalog, store, record.Program, false)
 	})
 	if speculation != nil {

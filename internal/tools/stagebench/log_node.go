@@ -9,7 +9,6 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/repair"
 	"github.com/domicile-db/domicile/internal/log/logserver"
 	"github.com/domicile-db/domicile/internal/log/sequencer"
@@ -29,12 +28,12 @@ func newRepairPool(p *nodeProcess) (*repair.Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	d, history := newReferenceDatabase(), globallog.NewHistory(p.topology)
-	err = d.setGlobal(history.GetSnapshot(0))
+	d := newReferenceDatabase(p.topology)
+	err = d.enterEra(0)
 	for _, encoded := range log.batches {
 		batch, decodeError := txn.DecodeBatch(encoded.Public)
-		_, appendError := history.Append(&batch, d.evaluateProgram, 0)
-		err = errors.Join(err, decodeError, appendError, d.setGlobal(history.GetSnapshot(history.GetNewestEra())))
+		_, appendError := d.history.Append(&batch, d.evaluateProgram, 0)
+		err = errors.Join(err, decodeError, appendError, d.enterEra(txn.NoDeadline))
 	}
 	return repair.NewPool(d.buildRepairConfig(), repair.BatchBudget), err
 }

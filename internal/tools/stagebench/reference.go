@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -52,22 +53,31 @@ type referenceHome struct {
 // referenceDatabase executes records serially, without a shard. Different homes may be written concurrently.
 type referenceDatabase struct {
 	engine  *sql.Engine
+	history *globallog.History
+	// era, global and catalog are those of the dry runs.
+	era     txn.Era
 	global  *globallog.Snapshot
 	catalog *catalog.Catalog
 	homes   []referenceHome
 }
 
-func newReferenceDatabase() *referenceDatabase {
-	d := &referenceDatabase{engine: sql.NewEngine(regionNames)}
+func newReferenceDatabase(topology *placement.Topology) *referenceDatabase {
+	d := &referenceDatabase{engine: sql.NewEngine(regionNames), history: globallog.NewHistory(topology)}
 	for range regionNames {
 		d.homes = append(d.homes, referenceHome{map[string][]referenceRow{}, map[txn.ID]personal.Values{}})
 	}
 	return d
 }
 
-func (d *referenceDatabase) setGlobal(global *globallog.Snapshot) (err error) {
-	d.global = global
-	d.catalog, err = d.engine.LoadCatalog(workspace.NewBuffer(global))
+// findSeal returns time in the era that is scheduled for it.
+func (d *referenceDatabase) findSeal(time txn.Time) txn.Seal {
+	return txn.Seal{Era: d.history.ListStarts(time)[0].Era, Time: time}
+}
+
+func (d *referenceDatabase) enterEra(now txn.Time) (err error) {
+	d.era = d.findSeal(now).Era
+	d.global = d.history.GetSnapshot(d.era)
+	d.catalog, err = d.engine.LoadCatalog(workspace.NewBuffer(d.global))
 	return err
 }
 
@@ -87,10 +97,10 @@ func (d *referenceDatabase) RunRepairs(requests []sequencer.RepairRequest) (repa
 }
 
 func (d *referenceDatabase) buildRepairConfig() repair.Config {
-	return repair.Config{GetGlobalSnapshot: func(txn.Era) *globallog.Snapshot { return d.global }, Evaluate: d.evaluateProgram, EstimateStepCount: sql.EstimateStepCount}
+	return repair.Config{GetGlobalSnapshot: d.history.GetSnapshot, Evaluate: d.evaluateProgram, EstimateStepCount: sql.EstimateStepCount}
 }
 
-// evaluateProgram is a globallog.Evaluator for the era of the last setGlobal.
+// evaluateProgram is a globallog.Evaluator for the catalog of the last enterEra.
 func (d *referenceDatabase) evaluateProgram(_ *globallog.Snapshot, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
 	return d.engine.Replay(d.catalog, store, program, encodeResults)
 }
@@ -158,7 +168,7 @@ func (d *referenceDatabase) executeRecord(replay *workspace.Replay, record *txn.
 	} else if inputs, loadError := workspace.LoadInputs(d, &record.Footprint); loadError != nil {
 		return false, loadError
 	} else {
-		replay.Reset(record, inputs, d.global)
+		replay.Reset(record, inputs, d.history.GetSnapshot(position.Era))
 		_, isCommitted, err = d.engine.Replay(d.catalog, replay, record.Program, false)
 	}
 	switch {

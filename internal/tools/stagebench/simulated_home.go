@@ -54,7 +54,7 @@ func (h *simulatedHome) sealBatch() (err error) {
 		// Readers keep the log of a region from being dormant.
 		h.log.NoteDemand()
 		for witness := range regions.Without(h.home).All() {
-			mirrored := txn.Seal{Era: s.era, Time: s.now.Add(-2*getOneWayDelay(witness, h.home) - txn.LoadedAppendInterval)}
+			mirrored := s.database.findSeal(s.now.Add(-2*getOneWayDelay(witness, h.home) - txn.LoadedAppendInterval))
 			h.log.ReportMirroredTime(witness, mirrored.Time)
 			err = errors.Join(err, h.log.Certify(s.topology.ListZoneNodes(witness, 0)[0], txn.Certificate{Witness: witness, Seal: mirrored}))
 		}

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"math"
 	"os"
@@ -17,7 +16,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
-	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/log/batchlog"
 	"github.com/domicile-db/domicile/internal/log/sequencer"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -46,11 +44,13 @@ type simulation struct {
 	topology *placement.Topology
 	database *referenceDatabase
 	// homes has the regions, and then home world.
-	homes   []*simulatedHome
-	clients []*simulatedClient
-	origins *originSerials
-	now     txn.Time
-	era     txn.Era
+	homes     []*simulatedHome
+	clients   []*simulatedClient
+	origins   *originSerials
+	now       txn.Time
+	globalLog *logWriter
+	// Fares change from nextFareChangeAt until trafficEnd.
+	nextFareChangeAt, trafficEnd txn.Time
 	// crossBorder holds the attempts whose position no seal has passed.
 	crossBorder []*attempt
 	// counts is that of the cross-border attempts of the current phase.
@@ -59,8 +59,12 @@ type simulation struct {
 
 func generateInput(ctx context.Context, options *Options, directory string, settings inputSettings) (_ *manifest, err error) {
 	topology := placement.NewUniformTopology(regionNames, 1, settings.NodesPerZone)
-	s := &simulation{manifest: manifest{Settings: settings}, topology: topology, database: newReferenceDatabase(), origins: newOriginSerials(topology), now: simulationStart}
-	if err := s.createSchema(directory); err != nil {
+	s := &simulation{manifest: manifest{Settings: settings}, topology: topology, database: newReferenceDatabase(topology), origins: newOriginSerials(topology), now: simulationStart}
+	if s.globalLog, err = s.createLog(directory, txn.Global); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, s.globalLog.close()) }()
+	if err := s.createSchema(); err != nil {
 		return nil, err
 	}
 	for home := range topology.GetHomes().All() {
@@ -69,7 +73,7 @@ func generateInput(ctx context.Context, options *Options, directory string, sett
 			return nil, createError
 		}
 		defer func() { err = errors.Join(err, log.close()) }()
-		log.ScheduleEras([]txn.Seal{{Era: s.era}})
+		log.ScheduleEras([]txn.Seal{{Era: s.database.era}})
 		s.homes = append(s.homes, &simulatedHome{simulation: s, home: home, log: log, unexecuted: map[txn.ID]*attempt{}, hasVerdict: map[txn.Position]bool{}})
 	}
 	options.printProgress("generating the load of %d riders", settings.RiderCount)
@@ -83,6 +87,10 @@ func generateInput(ctx context.Context, options *Options, directory string, sett
 	for range settings.PhaseCount {
 		options.printProgress("generating %v of %.0f transactions a second", settings.PhaseDuration, settings.Rate)
 		end := s.now.Add(settings.PhaseDuration)
+		// The samples are submitted to a log that stays in one era.
+		if !settings.HasSamples {
+			s.trafficEnd = end
+		}
 		if err := s.runPhase(ctx, func(now txn.Time) bool { return now <= end }); err != nil {
 			return nil, err
 		}
@@ -101,41 +109,11 @@ func (s *simulation) createLog(directory string, home txn.Home) (*logWriter, err
 	stream := txn.Stream{Home: home}
 	log := &logWriter{file: file, writer: bufio.NewWriter(file), Sequencer: sequencer.New(sequencer.Config{
 		Self: s.topology.ListSequencers(stream)[0], Topology: s.topology, Stream: stream,
-		AnnounceCertificate: func(txn.Certificate) {}, GetEraLead: func() time.Duration { return 0 }, Repairer: s.database,
+		AnnounceCertificate: func(txn.Certificate) {}, GetEraLead: func() time.Duration { return eraLead }, Repairer: s.database,
+		GetGlobalChanges: func(era txn.Era) *txn.GlobalChanges { return s.database.history.GetSnapshot(era).GetChanges() },
 	})}
 	log.StartLeading(s.now, log, batchlog.Tail{})
 	return log, nil
-}
-
-// createSchema writes the whole global log.
-func (s *simulation) createSchema(directory string) (err error) {
-	log, err := s.createLog(directory, txn.Global)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, log.close()) }()
-	d, history := s.database, globallog.NewHistory(s.topology)
-	if err := d.setGlobal(history.GetSnapshot(0)); err != nil {
-		return err
-	}
-	for _, call := range workload.ListSchemaCalls() {
-		id, _ := s.origins.allocateID(0)
-		record, err := (&dryRunner{database: d}).buildGlobalRecord(call, id, s.now)
-		if err != nil {
-			return err
-		}
-		submitError := log.Submit(id.Origin, record.Encode(), nil)
-		batch, sealError := log.sealBatch(s.now)
-		results, err := history.Append(&batch, d.evaluateProgram, 0)
-		if err := errors.Join(submitError, sealError, err); err != nil || !results[0].IsCommitted {
-			return errors.Join(fmt.Errorf("%.60q did not commit", call.SQL), err)
-		}
-		s.era, s.now = history.GetNewestEra(), s.now.Add(time.Second)
-		if err := d.setGlobal(history.GetSnapshot(s.era)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func countClients(region int) int { return int(math.Ceil(clientCount * regionShares[region])) }
@@ -191,7 +169,7 @@ func (s *simulation) runPhase(ctx context.Context, isOffering func(now txn.Time)
 	s.counts = phase{Start: s.now, End: s.now}
 	for isActive := true; isActive || s.now < s.counts.End.Add(settlingTime); {
 		isActive = isOffering(s.now.Add(txn.LoadedAppendInterval))
-		if err := errors.Join(context.Cause(ctx), s.runRound(isActive)); err != nil {
+		if err := errors.Join(context.Cause(ctx), s.advanceEras(), s.runRound(isActive)); err != nil {
 			return err
 		}
 	}

@@ -41,6 +41,7 @@ func TestZoneIsComparedWithSerialExecution(t *testing.T) {
 	require.Positive(t, report.ValidatedShare)
 	require.Greater(t, report.CrossBorderShare, report.ValidatedShare)
 	require.Greater(t, report.RowCount, 3*options.RiderCount)
+	require.Positive(t, report.Paced.RowReadsPerCopy)
 	require.FileExists(t, filepath.Join(options.ProfileDirectory, "in-a-3.pprof"))
 
 	var input manifest
@@ -57,6 +58,15 @@ func TestZoneIsComparedWithSerialExecution(t *testing.T) {
 	remaining, err := os.ReadDir(options.DataDirectory)
 	require.NoError(t, err)
 	require.Empty(t, remaining)
+}
+
+// The nodes of a zone of this size get their read indexes through one of them.
+func TestLargeZoneFinishes(t *testing.T) {
+	t.Parallel()
+	options := newTestOptions(t)
+	options.NodesPerZone, options.RiderCount = 7, minRiderCount
+	_, err := RunZone(t.Context(), options)
+	require.NoError(t, err)
 }
 
 func TestLogReachesAllMirrors(t *testing.T) {

@@ -48,6 +48,9 @@ type ZonePhase struct {
 	CPUMicrosecondsPerCopy float64 `json:"cpu_us_per_copy"`
 	// StoredCPUMicrosecondsPerCopy also counts the checkpoint of the rows that were still unsaved at the end.
 	StoredCPUMicrosecondsPerCopy float64 `json:"cpu_us_per_stored_copy"`
+	// These are parts of that copy: the time in compactions, and the rows that were read from storage by key.
+	CompactionMicrosecondsPerCopy float64 `json:"compaction_us_per_copy"`
+	RowReadsPerCopy               float64 `json:"row_reads_per_copy"`
 	Usage
 }
 
@@ -69,15 +72,15 @@ func RunZone(ctx context.Context, options Options) (_ *ZoneReport, err error) {
 	}
 	load, paced, catchUp := &input.Phases[0], &input.Phases[1], &input.Phases[2]
 	options.printProgress("applying the load")
-	c.setClocks(load.End.Add(settlingTime))
-	if err := c.startNodes(ctx, func(*nodeConfig) {}); err != nil {
+	if err := c.startNodesAfter(ctx, load); err != nil {
 		return nil, err
 	}
-	if _, err := c.pollUntil(ctx, load.isApplied); err != nil {
+	// A large database has few of its rows in memory. So the nodes write their checkpoints, and restart with empty caches.
+	_, err = c.summarizeRows()
+	if err := errors.Join(err, c.stopNodes()); err != nil {
 		return nil, err
 	}
-	// This writes the checkpoints of the load.
-	if _, err := c.summarizeRows(); err != nil {
+	if err := c.startNodesAfter(ctx, load); err != nil {
 		return nil, err
 	}
 	report, err := c.runPacedPhase(ctx, paced)
@@ -106,6 +109,18 @@ func RunZone(ctx context.Context, options Options) (_ *ZoneReport, err error) {
 		report.RowCount += summary.Count
 	}
 	return report, err
+}
+
+// startNodesAfter starts the nodes at the end of applied, and waits until they have applied it.
+func (c *cluster) startNodesAfter(ctx context.Context, applied *phase) error {
+	if c.settings.ClockOffset == 0 {
+		c.setClocks(applied.End.Add(settlingTime))
+	}
+	if err := c.startNodes(ctx, func(*nodeConfig) {}); err != nil {
+		return err
+	}
+	_, err := c.pollUntil(ctx, applied.isApplied)
+	return err
 }
 
 // setClocks takes effect with the next poll.
@@ -174,7 +189,17 @@ func (c *cluster) measurePhase(measured *phase, w window, duration time.Duration
 		}
 		return float64(cpuTime.Microseconds()) / count
 	}
-	return ZonePhase{count / duration.Seconds(), measureCopy(w.last), measureCopy(stored), c.measureUsage(w)}, errors.Join(checkpointErr, err)
+	result := ZonePhase{TransactionsPerSecond: count / duration.Seconds(), CPUMicrosecondsPerCopy: measureCopy(w.last), StoredCPUMicrosecondsPerCopy: measureCopy(stored), Usage: c.measureUsage(w)}
+	for i := range stored {
+		result.CompactionMicrosecondsPerCopy += float64((stored[i].Zone.CompactionTime - w.first[i].Zone.CompactionTime).Microseconds()) / count
+		result.RowReadsPerCopy += float64(stored[i].Zone.RowReadCount-w.first[i].Zone.RowReadCount) / count
+	}
+	return result, errors.Join(checkpointErr, err)
+}
+
+func (p *ZonePhase) formatCost() string {
+	return fmt.Sprintf("%.0f transactions a second, %.1f us for each copy, or %.1f with the last checkpoint (%.1f in compactions, %.2f rows read from storage)",
+		p.TransactionsPerSecond, p.CPUMicrosecondsPerCopy, p.StoredCPUMicrosecondsPerCopy, p.CompactionMicrosecondsPerCopy, p.RowReadsPerCopy)
 }
 
 // summarizeRows lets all nodes write a checkpoint, and describes their storage by home.
@@ -196,14 +221,12 @@ func (c *cluster) summarizeRows() ([]rowSummary, error) {
 
 // WriteText writes r as tables.
 func (r *ZoneReport) WriteText(w io.Writer) {
-	fmt.Fprintf(w, "In real time: %.0f transactions a second, %.1f us for each copy, or %.1f with the last checkpoint\n",
-		r.Paced.TransactionsPerSecond, r.Paced.CPUMicrosecondsPerCopy, r.Paced.StoredCPUMicrosecondsPerCopy)
+	fmt.Fprintf(w, "In real time: %s\n", r.Paced.formatCost())
 	fmt.Fprintf(w, "The logs hold %.0f transactions a second: %.1f%% cross-border (%.1f%% with all verdicts), %.1f%% local and replayed, and the others as write sets (%.1f%% repaired)\n\n",
 		r.OfferedRate, 100*r.CrossBorderShare, 100*r.ValidatedShare, 100*r.ReplayedShare, 100*r.RepairedShare)
 	fmt.Fprintf(w, "%s. Lag: median %.0f ms, maximum %.0f ms, at the end %.0f ms\n", formatVerdict(r.IsRateHeld), r.MedianLagMS, r.MaxLagMS, r.FinalLagMS)
 	r.Paced.writeText(w)
-	fmt.Fprintf(w, "Catching up: %.0f transactions a second, %.1f us for each copy, or %.1f with the last checkpoint\n",
-		r.CatchUp.TransactionsPerSecond, r.CatchUp.CPUMicrosecondsPerCopy, r.CatchUp.StoredCPUMicrosecondsPerCopy)
+	fmt.Fprintf(w, "Catching up: %s\n", r.CatchUp.formatCost())
 	r.CatchUp.writeText(w)
 	fmt.Fprintf(w, "The %d stored rows equal those of serial execution\n", r.RowCount)
 }

@@ -68,7 +68,9 @@ func (f *zoneFeed) findBusiestWorker() (busiest stagetime.Reading) {
 
 // getArrivalDelay returns the time from a seal of home until the log or mirror in measuredRegion has committed its batch.
 func getArrivalDelay(home txn.Home) time.Duration {
-	if int(home) >= len(regionNames) {
+	if home == txn.Global {
+		return -eraLead / 2
+	} else if int(home) >= len(regionNames) {
 		return 0
 	}
 	return getOneWayDelay(home, measuredRegion) + txn.BusyAppendInterval

@@ -3,6 +3,7 @@ package stagebench
 import (
 	"context"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
@@ -11,6 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/log/logserver"
 	"github.com/domicile-db/domicile/internal/server/node"
 	"github.com/domicile-db/domicile/internal/storage"
 )
@@ -22,15 +24,29 @@ type zoneNodeStatus struct {
 	Now             txn.Time
 	Frontiers       []txn.Time
 	CheckpointCount uint64
+	RowReadCount    int64
+	CompactionTime  time.Duration
 	// Rows describes the storage after a last checkpoint. Only nodeSettings.IsFinished sets it.
 	Rows []rowSummary
+}
+
+// countingStore counts the rows that are read by key.
+type countingStore struct {
+	*storage.ReplaceableStore
+	readCount atomic.Int64
+}
+
+// Get implements storage.Reader.
+func (s *countingStore) Get(key txn.Key) (storage.Version, error) {
+	s.readCount.Add(1)
+	return s.ReplaceableStore.Get(key)
 }
 
 // zoneNode is an executor with its storage. It stands in for the region's other two zones where the executor needs them.
 type zoneNode struct {
 	*nodeProcess
 	feed     *zoneFeed
-	store    *storage.ReplaceableStore
+	store    countingStore
 	reads    *readclient.Client
 	executor *executor.Runner
 }
@@ -48,16 +64,19 @@ func startZoneNode(ctx context.Context, p *nodeProcess) (_ statusFiller, err err
 		FindOldestSnapshot: func() txn.Time { return 0 }}
 	options := storage.Options{Directory: p.DataDirectory, Logger: p.logger}
 	node.ConfigureExecutor(p.MemoryBytes, &config, &options)
-	if n.store, err = storage.OpenReplaceable(options); err != nil {
+	if n.store.ReplaceableStore, err = storage.OpenReplaceable(options); err != nil {
 		return nil, err
 	}
-	config.Storage = n.store
+	config.Storage = &n.store
+	if config.State, config.PersonalState, err = n.store.LoadState(); err != nil {
+		return nil, err
+	}
 	x, err := executor.New(executor.ReadClock(), config)
 	if err != nil {
 		return nil, err
 	}
 	n.executor = executor.NewRunner(x)
-	p.startGoroutine(func() error { return n.executor.Run(ctx, node.DefaultCheckpointInterval, n.store) })
+	p.startGoroutine(func() error { return n.executor.Run(ctx, node.DefaultCheckpointInterval, &n.store) })
 	p.startGoroutine(func() error { return n.feed.run(ctx, n.reads) })
 	return n.fillStatus, nil
 }
@@ -68,6 +87,12 @@ func (n *zoneNode) send(m message.Message) {
 		n.transport.Send(n.feed.redirectRequest(m))
 	case m.Kind == message.ReadIndexRequest:
 		n.feed.queueRequest(m)
+	case m.Kind == message.BatchVerificationRequest:
+		// The generated logs never change, so a restored checkpoint belongs to them.
+		batch, err := logserver.DecodeBatchVerificationRequest(m)
+		reply := logserver.NewBatchVerificationReply(n.Self, logserver.BatchVerification{Batch: batch, IsValid: err == nil, IsFinal: true})
+		reply.From = m.To
+		n.executor.Deliver(reply)
 	case n.Addresses[m.To-1] != "" && !m.Kind.IsForLogServer():
 		n.transport.Send(m)
 	}
@@ -104,6 +129,9 @@ func (n *zoneNode) fillStatus(settings nodeSettings, status *nodeStatus) (err er
 	zone := &status.Zone
 	zone.Now, zone.IsCaughtUp, zone.CheckpointCount = clock.ReadProcessClock(), n.executor.IsCaughtUp(), n.executor.GetCheckpointCount()
 	status.Stages = append(append(status.Stages, n.executor.ListStages()...), n.feed.findBusiestWorker())
+	if zone.RowReadCount = n.store.readCount.Load(); settings.ReportsUsage {
+		zone.CompactionTime = n.store.GetStatistics().CompactionTime
+	}
 	// The frontiers come first, so that the pending transactions include all below them.
 	for home := range n.topology.GetRegions().All() {
 		zone.Frontiers = append(zone.Frontiers, n.executor.GetFrontier(home).Time)

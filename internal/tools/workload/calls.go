@@ -38,6 +38,11 @@ func ListSchemaCalls() []Call {
 	return []Call{{SQL: RidesSQL}, {SQL: sql, Arguments: arguments}}
 }
 
+// NewFareChangeCall returns the global write with index, of which MixFull has one a second.
+func NewFareChangeCall(index int) Call {
+	return Call{SQL: fareRuleStatement.sql, Arguments: []any{products[index%len(products)], int64(minBaseCents + index%(maxBaseCents-minBaseCents))}}
+}
+
 // IterateLoadCalls yields the inserts of one region's part of riderCount riders, which may run in any order. They omit the
 // finished trips, which no transaction touches.
 func IterateLoadCalls(region int, riderCount int64) iter.Seq[Call] {
