@@ -22,8 +22,8 @@ type homeLink struct {
 	hasNewEvidence bool
 	// hasConcludedUncertified is set if uncertified may hold a concluded transaction.
 	hasConcludedUncertified bool
-	// acceptedBytes is what the cross-border records of the home's log that lie above released count toward Limits.PendingBytes.
-	acceptedBytes int
+	// accepted measures the cross-border records of the home's log that lie above released, and so have no part yet.
+	accepted pendingSize
 	// sentCount and sentBytes measure the records that the home has been sent.
 	sentCount, sentBytes int
 
@@ -31,7 +31,10 @@ type homeLink struct {
 	summary   homeSummary
 	collected homeOutput
 	digest    Digest
-	pace      homePace
+	// isOverBound is set if the last IsPendingFull found too many installed transactions.
+	isOverBound bool
+	// handoffEra is the era of SetAwaitedRows.
+	handoffEra txn.Era
 	cacheShare
 	// tick goes with the next turn, and tickedAt is when the last one went.
 	tick     homeTick

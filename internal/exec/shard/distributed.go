@@ -31,6 +31,7 @@ type distributedState struct {
 // trackDistributed adds t to the pending set, and holds it in each home that has not been released beyond it.
 func (e *Engine) trackDistributed(t *transaction) {
 	e.transactions[t.position] = t
+	e.addRootCandidate(t)
 	e.track(t)
 	e.claimEarlyInputs(t)
 	for home := range (t.record.Homes &^ t.released).All() {
@@ -52,10 +53,10 @@ func (e *Engine) accept(t *transaction, home txn.Home, next *arrival) (isForHome
 	return true
 }
 
-// chargeAccepted adds t to the homeLink.acceptedBytes of homes if sign is 1, and removes it if it is -1.
+// chargeAccepted adds t to the homeLink.accepted of homes if sign is 1, and removes it if it is -1.
 func (e *Engine) chargeAccepted(t *transaction, homes txn.HomeSet, sign int) {
 	for home := range homes.All() {
-		e.links[home].acceptedBytes += sign * e.estimatePendingBytes(len(t.encoded), len(t.keys))
+		e.links[home].accepted.add(sign * e.estimatePendingBytes(len(t.encoded), len(t.keys)))
 	}
 }
 
