@@ -66,6 +66,9 @@ const (
 
 	ReplayProgress Kind = 60
 
+	// ProvisionalSubmit is a Submit with a txn.Resolution.BoundEra. It exists from cluster version 6.
+	ProvisionalSubmit Kind = 61
+
 	// From 64 to 127, the executor handles a kind, unless a comment names another handler.
 	SliceBatches           Kind = 64
 	Inputs                 Kind = 65
@@ -159,6 +162,10 @@ const (
 	// list of txn.ValueCopy, and then that of the Submit.
 	SubmitWithCopies Kind = 161
 
+	// UnconfirmedSubmit is a record whose write set must pass the confirmation.Gate of the receiving node. It exists from
+	// cluster version 6.
+	UnconfirmedSubmit Kind = 162
+
 	// The forwarding.Server of a partition's owner runs a gateway's statements, and replies to its read client.
 	StatementRequest Kind = 175
 	StatementReply   Kind = 176
@@ -200,6 +207,9 @@ func (k Kind) IsForClock() bool { return k == ZoneClockProbe || k == ZoneClockRe
 
 // IsForLogServer reports whether the log server handles k.
 func (k Kind) IsForLogServer() bool { return k < SliceBatches && !k.IsForClock() }
+
+// IsSubmit reports whether k carries a record to the log server.
+func (k Kind) IsSubmit() bool { return k == Submit || k == ProvisionalSubmit }
 
 // IsForSnapshotTransfer reports whether k, a kind of the executor, is for its snapshot.Endpoint.
 func (k Kind) IsForSnapshotTransfer() bool {
