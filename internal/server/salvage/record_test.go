@@ -17,10 +17,11 @@ import (
 func TestRecordWithAllVerdictsNeedsNeitherInputsNorItsEra(t *testing.T) {
 	record := txn.Record{Header: txn.Header{ID: txn.ID{Origin: 1}, Homes: txn.NewHomeSet(0, 1), View: txn.InitialView, Position: txn.Position{Time: 5}}}
 	record.Footprint.Keys = []txn.KeyAccess{{Key: txn.NewKey(0, 1), Mode: txn.Write}, {Key: txn.NewKey(1, 1), Mode: txn.Write}}
+	rows := []row.Row{row.Row(nil).AppendInt(1), row.Row(nil).AppendInt(2)}
 	r := &replayer{job: &job{topology: placement.NewUniformTopology([]string{"eu", "us"}, 1, 1)}, logs: map[txn.Stream]*mergedLog{}}
 	for home := range record.Homes.All() {
 		r.logs[txn.Stream{Home: home}] = &mergedLog{batches: []*hashedBatch{{Batch: txn.Batch{
-			Entries: []txn.Entry{{Record: record.Encode()}}, Verdicts: []txn.Verdict{{Position: record.Position, Writes: []byte{byte(home), 1, 'a' + byte(home)}}},
+			Entries: []txn.Entry{{Record: record.Encode()}}, Verdicts: []txn.Verdict{{Position: record.Position, Writes: append([]byte{byte(home), byte(len(rows[home]))}, rows[home]...)}},
 		}}}}
 	}
 	executeRecord := func() (*workspace.Replay, error) {
@@ -30,7 +31,7 @@ func TestRecordWithAllVerdictsNeedsNeitherInputsNorItsEra(t *testing.T) {
 	}
 	replay, err := executeRecord()
 	require.NoError(t, err)
-	require.Equal(t, []workspace.Effect{{IsWritten: true, Row: row.Row("a")}, {IsWritten: true, Row: row.Row("b")}}, replay.GetEffects())
+	require.Equal(t, []workspace.Effect{{IsWritten: true, Row: rows[0]}, {IsWritten: true, Row: rows[1]}}, replay.GetEffects())
 
 	r.logs[txn.Stream{Home: 1}].batches[0].Verdicts = nil
 	_, err = executeRecord()
