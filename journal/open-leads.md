@@ -4,7 +4,6 @@ Testers saw or suspected these, and nobody has confirmed or refuted them. None h
 
 | Area | Lead | Evidence |
 |---|---|---|
-| Backups | An account that is created after a backup changes riders after its card's token was replaced. The later rider may get that token | Read in the code |
 | Backups | If a table's first personal column was lost or abandoned, an erasure with `'current'` is acknowledged, but the archived values stay. The manual says to pass `'both'`, and the error's hint does not | Seen in random histories |
 | Backups | A table that was renamed under `bd2cc5f` gave an unrelated table's erasures a false 55000 | Seen once |
 | Recovery | DDL after a recovery hides a lost `RESTART` whose only draws were in its own transaction | Seen once |

@@ -97,7 +97,9 @@ func (m *changeMerge) addChange(change *archive.Row) error {
 type mergedRow struct {
 	archive.Row
 	isVisited, isErased bool
-	err                 error
+	// isPartlyErased means that an erasure has destroyed only some parts of the row in the backup's own segments.
+	isPartlyErased bool
+	err            error
 	// valueChanges holds the distinct entries of its fields.
 	valueChanges [][]byte
 }
@@ -136,7 +138,7 @@ func (r *mergedRow) decryptValues(keyring *repository.ChangeKeyring) {
 	if r.Values = r.Values.SelectReferenced(r.Row.Row); !r.isErased {
 		r.Values = r.Values.MarkMissing(r.Row.Row)
 	}
-	r.isErased = r.isErased && len(r.Values) == 0
+	r.isErased = r.isErased && (len(r.Values) == 0 || r.isPartlyErased)
 }
 
 // queueRow passes merged to visit with a later call, unless it is deleted.
@@ -181,6 +183,7 @@ func (m *changeMerge) mergeRow(found *archive.Row, isErased bool, visit rowVisit
 		return err
 	}
 	merged.Values, merged.isErased = slices.Clip(found.Values), isErased && found.Row.HasReference()
+	merged.isPartlyErased = isErased && len(found.Values) > 0
 	return m.queueRow(merged, visit)
 }
 

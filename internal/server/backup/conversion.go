@@ -10,7 +10,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
-	"github.com/domicile-db/domicile/internal/server/backup/rowcipher"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
@@ -120,8 +119,8 @@ type plaintextBinder struct {
 }
 
 // bindRows implements rewriter.bindRows. It also writes the holder rows that a restore needs for rows.
-func (p *plaintextBinder) bindRows(_ context.Context, rows []archive.Row) ([]*rowcipher.Binding, error) {
-	bindings := make([]*rowcipher.Binding, len(rows))
+func (p *plaintextBinder) bindRows(_ context.Context, rows []archive.Row) ([][]plannedPart, error) {
+	parts := make([][]plannedPart, len(rows))
 	var holderRows []archive.Row
 	for i := range rows {
 		found := &rows[i]
@@ -140,20 +139,20 @@ func (p *plaintextBinder) bindRows(_ context.Context, rows []archive.Row) ([]*ro
 			continue
 		}
 		subjectKeys, err := p.graph.followLinks(found.Key, prependRow(found, p.subjects.findRow))
-		if bindings[i] = new(rowcipher.Binding); err != nil {
+		if parts[i] = make([]plannedPart, 1); err != nil {
 			return nil, err
 		}
 		for _, subjectKey := range subjectKeys {
-			bindings[i].Targets = append(bindings[i].Targets, p.buildTarget(subjectKey))
+			parts[i][0].binding.Targets = append(parts[i][0].binding.Targets, p.buildTarget(subjectKey))
 		}
 	}
 	if holderRows == nil {
-		return bindings, nil
+		return parts, nil
 	}
 	slices.SortFunc(holderRows, func(first, second archive.Row) int { return bytes.Compare(first.Key, second.Key) })
 	segment, err := p.writer.writeSegment(holderRows)
 	p.writer.Segments = append(p.writer.Segments, segment)
-	return bindings, err
+	return parts, err
 }
 
 // buildTarget gives subjectKey holder zero, as in a cluster without its holder row. If that may be another subject, it gets a

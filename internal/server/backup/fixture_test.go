@@ -34,6 +34,8 @@ type testDatabase struct {
 	store    *kvtest.Store
 	serial   uint64
 	captures []*declarationCapture
+	// untouchedTable names a table whose rows count as written before every declaration.
+	untouchedTable string
 }
 
 func newTestDatabase(t *testing.T, scripts ...string) *testDatabase {

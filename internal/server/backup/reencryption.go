@@ -15,6 +15,7 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/server/backup/rowcipher"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 const (
@@ -45,7 +46,7 @@ func (l liveRows) getRow(key txn.Key) (row.Row, error) {
 
 // reencryption binds the rows of a backup to the owners that late links give them. Two sources name such an owner: the link's
 // column in the backup, and the row that had a value of the backed-up one at the declaration. A row gets the owners of both,
-// except that a row of a continuous backup gets only those of the second if that had all its values.
+// except that in a continuous backup the values that the second had get only its owners. Before cluster version 6 it needs all of them.
 type reencryption struct {
 	writer   *rewriter
 	region   txn.Home
@@ -175,35 +176,91 @@ func (r *reencryption) run(ctx context.Context) error {
 }
 
 // bindRows implements rewriter.bindRows.
-func (r *reencryption) bindRows(ctx context.Context, rows []archive.Row) ([]*rowcipher.Binding, error) {
+func (r *reencryption) bindRows(ctx context.Context, rows []archive.Row) ([][]plannedPart, error) {
 	var indexes []int
 	for i := range rows {
 		if r.isRewritten[rows[i].Key.GetRelation()] && len(rows[i].Encrypted.Ciphertext) > 0 {
 			indexes = append(indexes, i)
 		}
 	}
-	bindings := make([]*rowcipher.Binding, len(rows))
+	parts := make([][]plannedPart, len(rows))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxLiveSnapshotCount)
 	for chunk := range slices.Chunk(indexes, rowsPerLiveSnapshot) {
 		group.Go(background.Guard(func() error {
 			cipher := rowcipher.New(r.keyring, r.writer.backup.ID)
-			return r.source.useLiveRows(ctx, func(live liveRows) error {
+			return r.source.useLiveRows(ctx, func(live liveRows) (err error) {
 				for _, i := range chunk {
-					binding, isReadable, err := cipher.DecryptRow(&rows[i])
-					if isReadable {
-						binding.Targets, err = r.addOwners(&rows[i], binding.Targets, live)
-					}
-					if err != nil {
+					if parts[i], err = r.planParts(&rows[i], cipher, live); err != nil {
 						return err
 					}
-					bindings[i] = &rowcipher.Binding{Generation: uint64(r.writer.Generation), Targets: binding.Targets}
 				}
 				return nil
 			})
 		}))
 	}
-	return bindings, group.Wait()
+	return parts, group.Wait()
+}
+
+// planParts returns one part for each set of owners among the values of found.
+func (r *reencryption) planParts(found *archive.Row, cipher *rowcipher.Cipher, live liveRows) (parts []plannedPart, _ error) {
+	for _, source := range found.ListParts() {
+		binding, isReadable, err := cipher.DecryptRow(&source)
+		if err != nil {
+			return nil, err
+		} else if !isReadable {
+			continue
+		}
+		groups, err := r.groupValues(&source, live)
+		for i := 0; i < len(groups) && err == nil; i++ {
+			var targets []holder.Target
+			source.Values = groups[i]
+			targets, err = r.addOwners(&source, binding.Targets, live)
+			index := slices.IndexFunc(parts, func(part plannedPart) bool { return slices.Equal(part.binding.Targets, targets) })
+			if index < 0 {
+				index, parts = len(parts), append(parts, plannedPart{binding: rowcipher.Binding{Generation: uint64(r.writer.Generation), Targets: targets}})
+			}
+			for reference := range groups[i].All() {
+				parts[index].references = append(parts[index].references, reference)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if parts == nil { // an erased row loses its ciphertexts
+		parts = []plannedPart{{binding: rowcipher.Binding{Generation: uint64(r.writer.Generation)}}}
+	}
+	return parts, nil
+}
+
+// groupValues divides the Values of found by which of the captures, and whether live, still have them. Only a continuous backup
+// gives such groups different owners.
+func (r *reencryption) groupValues(found *archive.Row, live liveRows) (groups []personal.Values, _ error) {
+	groups = []personal.Values{found.Values}
+	if !r.writer.ledgerEntry.IsContinuous || live.catalog.ClusterVersion < 6 {
+		return groups, nil
+	}
+	divideGroups := func(c *catalog.Catalog, getRow func(txn.Key) (row.Row, error)) error {
+		key := r.buildLiveKey(found, c)
+		if key == nil {
+			return nil
+		}
+		stored, err := getRow(key)
+		var divided []personal.Values
+		for _, values := range groups {
+			divided = append(divided, selectValues(values, stored.RefersTo), selectValues(values, func(reference txn.Reference) bool { return !stored.RefersTo(reference) }))
+		}
+		groups = slices.DeleteFunc(divided, func(values personal.Values) bool { return len(values) == 0 })
+		return err
+	}
+	for _, capture := range r.captures {
+		if err := divideGroups(capture.catalog, capture.getRow); err != nil {
+			return nil, err
+		}
+	}
+	err := divideGroups(live.catalog, live.getRow)
+	return groups, err
 }
 
 // destroyReplacedSegments destroys the secrets and the files of the generations before manifest. c is the catalog of b.

@@ -19,7 +19,7 @@ func (r *reencryption) addOwners(found *archive.Row, previous []holder.Target, l
 			return nil, err
 		}
 	}
-	paths, err := r.followOwnerPaths(found, previous, live.catalog)
+	paths, err := r.followOwnerPaths(found, previous, live)
 	if err != nil {
 		return nil, err
 	}

@@ -24,17 +24,17 @@ func (p *ownerPaths) hasKey(key txn.Key) bool {
 }
 
 // followOwnerPaths starts at found, and at each of previous that the backup's columns do not name.
-func (r *reencryption) followOwnerPaths(found *archive.Row, previous []holder.Target, live *catalog.Catalog) (paths ownerPaths, err error) {
+func (r *reencryption) followOwnerPaths(found *archive.Row, previous []holder.Target, live liveRows) (paths ownerPaths, err error) {
 	paths.subjectKeys, err = r.graph.followLinks(found.Key, prependRow(found, r.findRow))
-	for i := 0; i < len(previous) && err == nil && live.ClusterVersion >= 5; i++ {
+	for i := 0; i < len(previous) && err == nil && live.catalog.ClusterVersion >= 5; i++ {
 		err = r.followAddedOwner(&paths, previous[i], previous, live)
 	}
 	return paths, err
 }
 
 // followAddedOwner follows the new links from owner, an element of previous. The row had another owner in the backup, so the backup's
-// row of this one proves nothing. The captures decide, unless the backup gives the same holder another owner.
-func (r *reencryption) followAddedOwner(paths *ownerPaths, owner holder.Target, previous []holder.Target, live *catalog.Catalog) (err error) {
+// row of this one proves nothing. The captures decide, unless it may have got their owner after it lost the value.
+func (r *reencryption) followAddedOwner(paths *ownerPaths, owner holder.Target, previous []holder.Target, live liveRows) (err error) {
 	identity := catalog.TableIdentity(owner.Table)
 	tables := []catalog.TableIdentity{identity}
 	if r.listNewLinks(tables, previous) == nil {
@@ -59,9 +59,9 @@ func (r *reencryption) followAddedOwner(paths *ownerPaths, owner holder.Target, 
 	captured, err := r.readCapturedOwners(owner)
 	if err != nil {
 		return err
-	} else if isContradicted, err := r.isContradicted(owner, backupKeys, captured.targets, live); err != nil {
+	} else if isConfirmed, err := r.isConfirmed(owner, backupKeys, captured.targets, live); err != nil {
 		return err
-	} else if isContradicted {
+	} else if !isConfirmed {
 		captured = ownerEvidence{}
 	}
 	for _, target := range captured.targets {
@@ -112,14 +112,25 @@ func (r *reencryption) readCapturedOwners(owner holder.Target) (evidence ownerEv
 	return evidence, nil
 }
 
-// isContradicted reports whether backupKeys, which start with that of owner, may be of the same holder, and name a subject that captured lacks.
-func (r *reencryption) isContradicted(owner holder.Target, backupKeys []txn.Key, captured []holder.Target, live *catalog.Catalog) (bool, error) {
-	if !slices.ContainsFunc(backupKeys, func(key txn.Key) bool {
-		subject := holder.Subject{Table: holder.Table(r.identities[key.GetRelation()]), Key: string(key.PartitionValue())}
-		return !slices.ContainsFunc(captured, func(target holder.Target) bool { return target.GetSubject() == subject })
-	}) {
+// isConfirmed reports whether owner had the owners in captured while it had the value. backupKeys start with its key, or are nil.
+func (r *reencryption) isConfirmed(owner holder.Target, backupKeys []txn.Key, captured []holder.Target, live liveRows) (bool, error) {
+	if len(backupKeys) > 1 {
+		backedUp, isRecorded, err := r.readBackupTarget(backupKeys[0], owner.GetSubject(), live.catalog)
+		if err != nil || !isRecorded || backedUp == owner {
+			// The backup may have the same holder, which then must have the same owners.
+			return !slices.ContainsFunc(backupKeys, func(key txn.Key) bool {
+				subject := holder.Subject{Table: holder.Table(r.identities[key.GetRelation()]), Key: string(key.PartitionValue())}
+				return !slices.ContainsFunc(captured, func(target holder.Target) bool { return target.GetSubject() == subject })
+			}), err
+		}
+	}
+	// Otherwise its row must be older than the declaration at which it had the value.
+	t := live.catalog.FindTableByIdentity(catalog.TableIdentity(owner.Table))
+	if t == nil {
 		return false, nil
 	}
-	backedUp, isRecorded, err := r.readBackupTarget(backupKeys[0], owner.GetSubject(), live)
-	return !isRecorded || backedUp == owner, err
+	stored, writtenAt, err := live.readRow(append(txn.NewKey(r.region, t.ID), owner.Holder.Key...))
+	return stored != nil && !slices.ContainsFunc(r.current.AddedLinks, func(added catalog.Declaration) bool {
+		return added.DeclaredAt != 0 && added.DeclaredAt <= writtenAt
+	}), err
 }

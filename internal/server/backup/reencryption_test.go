@@ -22,10 +22,13 @@ var schemaWithoutCardOwner = strings.Replace(peopleSchema, "cards_data_subject",
 
 func (d *testDatabase) awaitCaptures(context.Context) []*declarationCapture { return d.captures }
 
-// useLiveRows implements ownerSource. Every row counts as written by the last transaction.
+// useLiveRows implements ownerSource. Every row outside untouchedTable counts as written by the last transaction.
 func (d *testDatabase) useLiveRows(_ context.Context, use func(liveRows) error) error {
 	return use(liveRows{d.loadCatalog(), func(key txn.Key) (row.Row, txn.Time, error) {
 		stored, err := d.store.Get(key, 0)
+		if t := d.loadCatalog().GetTable(key.GetRelation()); t != nil && t.Name == d.untouchedTable {
+			return stored, 0, err
+		}
 		return stored, d.getTime(), err
 	}})
 }
@@ -210,20 +213,25 @@ func backUpAccounts(t *testing.T, scripts ...string) (*testDatabase, testBackup)
 func TestReencryptionFollowsALinkFromAnOwnerThatAnEarlierOneHasAdded(t *testing.T) {
 	t.Parallel()
 	for _, history := range []struct {
-		accountID, script string
-		isKnown           bool
+		accountID, script, laterScript string
+		isKnown                        bool
 	}{
-		{"1", "UPDATE accounts SET rider_id = 1 WHERE id = 1", true},
-		{"3", "INSERT INTO accounts VALUES ('eu', 3, 1)", true},
+		{"1", "UPDATE accounts SET rider_id = 1 WHERE id = 1", "", true},
+		{"3", "INSERT INTO accounts VALUES ('eu', 3, 1)", "", true},
+		{"3", "INSERT INTO accounts VALUES ('eu', 3, 1)", "UPDATE accounts SET rider_id = 2 WHERE id = 3", false},
 		// The account may have got its rider before or after the value was replaced.
-		{"1", "UPDATE accounts SET rider_id = 2 WHERE id = 1", false},
+		{"1", "UPDATE accounts SET rider_id = 2 WHERE id = 1", "", false},
 	} {
 		d, b := backUpAccounts(t)
 		d.executeScripts(history.script, "UPDATE cards SET account_id = "+history.accountID+" WHERE id = 12")
 		d.captureDeclaration(declareCardAccount)
 		require.NoError(t, b.addLateLinks(t.Context(), d, b.openRepository()))
-		d.captures = nil
+		d.captures, d.untouchedTable = nil, "accounts"
 		d.executeScripts("UPDATE cards SET token = 'b' WHERE id = 12")
+		if history.laterScript != "" {
+			d.untouchedTable = ""
+			d.executeScripts(history.laterScript)
+		}
 		d.captureDeclaration(declareAccountOwner)
 		if err := b.addLateLinks(t.Context(), d, b.openRepository()); history.isKnown {
 			require.NoError(t, err, history.script)
@@ -235,13 +243,60 @@ func TestReencryptionFollowsALinkFromAnOwnerThatAnEarlierOneHasAdded(t *testing.
 	}
 }
 
+func TestReencryptionOfAContinuousBackupDividesAPartlyReplacedRow(t *testing.T) {
+	t.Parallel()
+	d, b := backUpAccounts(t, "ALTER TABLE accounts ADD iban personal.text; ALTER TABLE cards ADD label personal.text", "UPDATE cards SET label = 'a' WHERE id = 11")
+	require.NoError(t, d.loadCatalog().RaiseClusterVersion(d.store, 6))
+	rewriteAsContinuous := func(declaration string) {
+		d.captures, d.untouchedTable = nil, "accounts"
+		d.captureDeclaration(declaration)
+		r := b.openRepository()
+		require.NoError(t, r.Refresh())
+		c, seal, err := loadCatalog(b.Backup)
+		require.NoError(t, err)
+		links := lateLinks{backupCatalog: c, backupTime: seal.Time}
+		links.compareCatalogs(d.loadCatalog())
+		manifest, err := b.ReadManifest()
+		require.NoError(t, err)
+		rewrite := newReencryption(b.Backup, r, 0, links, manifest, d)
+		rewrite.writer.ledgerEntry.IsContinuous = true
+		require.NoError(t, rewrite.run(t.Context()))
+		require.NoError(t, destroyReplacedSegments(b.Backup, r, c, rewrite.writer.Manifest))
+	}
+	// Both values of the card are "cards-11". It keeps its label.
+	d.executeScripts("UPDATE cards SET account_id = 2, token = 'b' WHERE id = 11")
+	rewriteAsContinuous(declareCardAccount)
+	b.requireRestored("riders-1", "riders-2", "cards-11", "cards-11", "cards-12")
+	b.eraseSubject(d, "accounts", 1)
+	b.requireRestored("riders-1", "riders-2", "cards-11", "cards-12")
+	require.Equal(t, []string{"cards-11"}, b.scanCanaries("cards-11"))
+
+	rewriteAsContinuous(declareAccountOwner)
+	manifest, err := b.ReadManifest()
+	require.NoError(t, err)
+	erasedPartCount := 0
+	for _, segment := range manifest.Segments {
+		rows, err := b.ReadSegment(segment)
+		require.NoError(t, err)
+		for _, found := range rows {
+			erasedPartCount += len(found.FurtherParts)
+		}
+	}
+	require.Equal(t, 1, erasedPartCount, "a restore must still know that an erasure explains the missing token")
+	b.eraseSubject(d, "riders", 1)
+	b.requireRestored("riders-2", "cards-11", "cards-12")
+	b.eraseSubject(d, "riders", 2)
+	b.requireRestored()
+	require.Empty(t, b.scanCanaries("cards-11"))
+}
+
 func TestReencryptionIgnoresTheBackedUpRowOfAnEarlierHolderOfAnAddedOwner(t *testing.T) {
 	t.Parallel()
 	d, b := backUpAccounts(t, "ALTER TABLE accounts ADD iban personal.text")
 	d.executeScripts("DELETE FROM accounts WHERE id = 1; DELETE FROM cards WHERE id = 11", "INSERT INTO accounts VALUES ('eu', 1, 2); UPDATE cards SET account_id = 1")
 	d.captureDeclaration(declareCardAccount)
 	require.NoError(t, b.addLateLinks(t.Context(), d, b.openRepository()))
-	d.captures = nil
+	d.captures, d.untouchedTable = nil, "accounts"
 	d.executeScripts("UPDATE cards SET token = 'b'")
 	d.captureDeclaration(declareAccountOwner)
 	require.NoError(t, b.addLateLinks(t.Context(), d, b.openRepository()))

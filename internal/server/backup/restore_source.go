@@ -95,16 +95,16 @@ func (s *restoreSource) applyRepository(ctx context.Context, r *repository.Repos
 		}
 	}
 	keyring := r.NewKeyring(r.FindBackup(s.backup.ID))
+	isRestored := func(binding rowcipher.Binding) bool {
+		return !slices.ContainsFunc(binding.Targets, func(target holder.Target) bool { return isOmitted[target] })
+	}
 	s.loadValues = func(rows []archive.Row) ([]bool, error) {
 		cipher, isErased := rowcipher.New(keyring, s.backup.ID), make([]bool, len(rows))
 		cipher.PrefetchSecrets(rows)
 		for i := range rows {
-			binding, isReadable, err := cipher.DecryptRow(&rows[i])
-			if err != nil {
+			var err error
+			if isErased[i], err = cipher.DecryptParts(&rows[i], isRestored); err != nil {
 				return nil, err
-			}
-			if !isReadable || slices.ContainsFunc(binding.Targets, func(target holder.Target) bool { return isOmitted[target] }) {
-				rows[i].Values, isErased[i] = nil, true
 			}
 		}
 		return isErased, nil
@@ -147,7 +147,7 @@ func (s *restoreSource) addTentativeErasure(tableName, keyText string) {
 // readAheadSegmentCount is the number of segments that a restore reads and decrypts while it uses the rows of another.
 const readAheadSegmentCount = 3
 
-// rowVisitor gets a row with its Values. isErased means that an erasure has left none.
+// rowVisitor gets a row with its Values. isErased means that an erasure explains those that it lacks.
 type rowVisitor func(found *archive.Row, isErased bool) error
 
 // visitRows calls visit with each row to restore whose home satisfies isSelected. It may be called once.

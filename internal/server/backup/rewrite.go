@@ -14,6 +14,7 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/server/backup/repository"
 	"github.com/domicile-db/domicile/internal/server/backup/rowcipher"
+	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 // rewriter writes the next generation of a complete backup, for a conversion or a late subject key. It reads each replaced
@@ -25,9 +26,9 @@ type rewriter struct {
 	backup      *archive.Backup
 	repository  *repository.Repository
 	ledgerEntry repository.Backup
-	// bindRows returns the new binding of each of rows, which are those of one segment. A row without one keeps its ciphertext,
+	// bindRows returns the new parts of each of rows, which are those of one segment. A row without any keeps its ciphertext,
 	// and loses its plaintext.
-	bindRows func(ctx context.Context, rows []archive.Row) ([]*rowcipher.Binding, error)
+	bindRows func(ctx context.Context, rows []archive.Row) ([][]plannedPart, error)
 }
 
 // getOwnInsertion returns the insertion of a holder that only this backup has.
@@ -62,16 +63,17 @@ func (w *rewriter) replaceSegments(ctx context.Context, replaced []archive.Segme
 	return w.Commit()
 }
 
-// planSegment writes a temporary segment that has the encoded binding of each row of source instead of that row.
+// planSegment writes a temporary segment that has the encoded parts of each row of source instead of that row.
 func (w *rewriter) planSegment(ctx context.Context, source archive.Segment, targets *targetBatch) (archive.Segment, error) {
 	rows, err := w.backup.ReadSegment(source)
 	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 		return archive.Segment{}, err
 	}
-	bindings, err := w.bindRows(ctx, rows)
+	parts, err := w.bindRows(ctx, rows)
 	for i := 0; i < len(rows) && err == nil; i++ {
-		if rows[i] = (archive.Row{Key: rows[i].Key}); bindings[i] != nil {
-			rows[i].Row, err = bindings[i].Encode(), targets.addBinding(*bindings[i])
+		rows[i] = archive.Row{Key: rows[i].Key, Row: encodePlannedParts(parts[i])}
+		for _, part := range parts[i] {
+			err = cmp.Or(err, targets.addBinding(part.binding))
 		}
 	}
 	if err != nil {
@@ -96,26 +98,21 @@ func (w *rewriter) rewriteSegment(source, plan archive.Segment, keyring *reposit
 	}
 	decrypter, encrypter := rowcipher.New(keyring, w.backup.ID), rowcipher.New(keyring, w.backup.ID)
 	encrypter.PrefetchSecrets(rows)
-	plaintexts := map[int][]byte{}
+	plaintexts := map[int]personal.Values{}
 	for i := range rows {
 		if len(planned[i].Row) == 0 {
 			continue
 		}
-		if next := &rows[i]; len(next.Encrypted.Ciphertext) > 0 {
-			_, isReadable, err := decrypter.DecryptRow(next)
-			if next.Encrypted = (archive.EncryptedValues{}); err != nil {
-				return err
-			} else if !isReadable {
-				continue
-			}
+		parts, err := decodePlannedParts(planned[i].Row)
+		isErased := false
+		if len(rows[i].Encrypted.Ciphertext) > 0 && err == nil {
+			isErased, err = decrypter.DecryptParts(&rows[i], selectEveryBinding)
 		}
-		binding, err := rowcipher.DecodeBinding(planned[i].Row)
-		plaintext := rows[i].Values
-		if err = cmp.Or(err, encrypter.EncryptRow(&rows[i], binding)); err != nil {
+		if err == nil {
+			plaintexts[i], err = encryptParts(encrypter, &rows[i], parts, isErased)
+		}
+		if err != nil {
 			return err
-		}
-		if len(rows[i].Encrypted.Ciphertext) > 0 {
-			plaintexts[i] = plaintext
 		}
 	}
 	written, err := w.writeSegment(rows)
@@ -126,15 +123,21 @@ func (w *rewriter) rewriteSegment(source, plan archive.Segment, keyring *reposit
 }
 
 // verifySegment fails unless the rows of segment decrypt to plaintexts, which is keyed by their indexes, or were erased meanwhile.
-func (w *rewriter) verifySegment(segment archive.Segment, plaintexts map[int][]byte, cipher *rowcipher.Cipher) error {
+func (w *rewriter) verifySegment(segment archive.Segment, plaintexts map[int]personal.Values, cipher *rowcipher.Cipher) error {
 	rows, err := w.backup.ReadSegment(segment)
 	for i := 0; i < len(rows) && err == nil; i++ {
 		expected, isRewritten := plaintexts[i]
 		if !isRewritten {
 			continue
 		}
-		var isReadable bool
-		if _, isReadable, err = cipher.DecryptRow(&rows[i]); isReadable && !bytes.Equal(rows[i].Values, expected) {
+		var isErased bool
+		if isErased, err = cipher.DecryptParts(&rows[i], selectEveryBinding); isErased {
+			expected = selectValues(expected, func(reference txn.Reference) bool {
+				_, isFound := rows[i].Values.Find(reference)
+				return isFound
+			})
+		}
+		if err == nil && !bytes.Equal(rows[i].Values, expected) {
 			return fmt.Errorf("row %d of the new segment %s does not decrypt to its values", i, segment.Name)
 		}
 	}

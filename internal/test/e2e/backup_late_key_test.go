@@ -152,9 +152,9 @@ func TestFormerOwnerKeepsTheValuesThatTheFirstPartSharesWithALiveRow(t *testing.
 	c := startContinuousCluster(t, settings)
 	c.writer.query(fmt.Sprintf(createLateKeyTables+"; ALTER TABLE people_a ADD name personal.text; INSERT INTO people_a VALUES ('eu', 1), ('eu', 2)", "a", "person_id bigint,"))
 	c.writer.query(`INSERT INTO cards_a VALUES ('eu', 6, 'canary-own', NULL, 1), ('eu', 7, 'moved-token', 'moved-label', 1),
-		('eu', 8, 'canary-replaced', NULL, 1), ('eu', 9, 'canary-partly-replaced', 'label', 1)`)
+		('eu', 8, 'canary-replaced', NULL, 1), ('eu', 9, 'canary-partly-replaced', 'kept-label', 1)`)
 	c.runCommand("backup", "--name", "main", "--continuous")
-	c.writer.query("UPDATE cards_a SET person_id = 2 WHERE home = 'eu' AND id = 7")
+	c.writer.query("UPDATE cards_a SET person_id = 2 WHERE home = 'eu' AND id IN (7, 9)")
 	c.writer.query("UPDATE cards_a SET person_id = 2, token = 'newer' WHERE home = 'eu' AND id > 7")
 	c.writer.query(fmt.Sprintf(declareLateKey, "a"))
 	c.eraseAfterRewrite("people_a", 1)
@@ -163,9 +163,9 @@ func TestFormerOwnerKeepsTheValuesThatTheFirstPartSharesWithALiveRow(t *testing.
 
 	drill := startContinuousCluster(t, settings)
 	drill.runCommand("restore", "main")
-	drill.writer.requireRows("NULL|NULL;moved-token|moved-label;newer|NULL", "SELECT token, label FROM cards_a WHERE home = 'eu' AND id < 9 ORDER BY id")
+	drill.writer.requireRows("NULL|NULL;moved-token|moved-label;newer|NULL;newer|kept-label", "SELECT token, label FROM cards_a WHERE home = 'eu' ORDER BY id")
 	c.eraseAfterRewrite("people_a", 2)
-	c.waitUntilBackupsLack("moved-", "newer")
+	c.waitUntilBackupsLack("moved-", "newer", "kept-")
 }
 
 // No file tells whose the first value was, so the erasure must await the backup's deletion.

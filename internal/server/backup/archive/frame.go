@@ -40,6 +40,8 @@ const (
 	maxFormatVersion = uint32(clusterversion.Max)
 	// firstEncryptedVersion is the first format version with EncryptedValues.
 	firstEncryptedVersion = 4
+	// firstVersionWithParts is the first with Row.FurtherParts. A segment that has any gets it, even in a Rewrite of an earlier backup.
+	firstVersionWithParts = 6
 	frameHeaderLength     = 8
 )
 
@@ -81,6 +83,11 @@ func newVersionedFileBuilder(version clusterversion.Version, description any) *f
 	b := &fileBuilder{data: binary.BigEndian.AppendUint32([]byte(fileMagic), uint32(version))}
 	b.appendFrame(payload)
 	return b
+}
+
+func (b *fileBuilder) raiseVersion(version uint32) {
+	encoded := b.data[len(fileMagic):]
+	binary.BigEndian.PutUint32(encoded, max(binary.BigEndian.Uint32(encoded), version))
 }
 
 func computeFrameCRC(length, payload []byte) uint32 {

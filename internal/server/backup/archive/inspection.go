@@ -20,7 +20,7 @@ func FindBackupPath(segmentPath string, found Row) string {
 	return filepath.Dir(segmentPath)
 }
 
-// VisitEncryptedRows calls visit with each row that has a ciphertext in the file at path, if that is a segment of any backup,
+// VisitEncryptedRows calls visit with each of Row.ListParts that has a ciphertext in the file at path, if that is a segment of any backup,
 // whatever its name. It returns ErrCorrupt if the segment is damaged, unless it has the name of an unfinished one.
 func VisitEncryptedRows(path string, visit func(lineage, backupID string, found Row) error) error {
 	file, err := os.Open(path)
@@ -41,8 +41,10 @@ func VisitEncryptedRows(path string, visit func(lineage, backupID string, found 
 		r.hasChanges = isChainFile(description.Name)
 		err = r.visitBlocks(func(_ int64, next *block) (err error) {
 			for i := 0; i < len(next.rows) && err == nil; i++ {
-				if len(next.rows[i].Encrypted.Ciphertext) > 0 {
-					err = visit(description.Lineage, description.BackupID, next.rows[i])
+				for _, part := range next.rows[i].ListParts() {
+					if len(part.Encrypted.Ciphertext) > 0 && err == nil {
+						err = visit(description.Lineage, description.BackupID, part)
+					}
 				}
 			}
 			return err

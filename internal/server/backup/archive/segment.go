@@ -18,6 +18,7 @@ import (
 // shared row and the ciphertext. A nonempty ciphertext is followed by its binding, which is empty if it equals the
 // previous one of the block. In the segments of a Chain, each row is followed by a flag and its position if that is new in the
 // block, and then by its binding and its ciphertext, either of which may be empty.
+// From format version 6 on, each of Row.FurtherParts follows its row: an empty key, the binding and the ciphertext.
 const (
 	// targetBlockBytes and targetSubjectBlockBytes are what a RowFinder reads for one row.
 	targetBlockBytes        = 32 << 10
@@ -45,8 +46,20 @@ type Row struct {
 	// Values is never written. A segment before format version 4 yields those that were not purged.
 	Values    personal.Values
 	Encrypted EncryptedValues
+	// FurtherParts has the values whose owners differ from those of Encrypted. One without a ciphertext stands for erased values.
+	// A change of a Chain has none.
+	FurtherParts []EncryptedValues
 	// Position is zero unless the row is a change of a Chain.
 	Position txn.Position
+}
+
+// ListParts returns a row for Encrypted and for each of FurtherParts, with that as its only ciphertext.
+func (r *Row) ListParts() []Row {
+	parts := []Row{{Key: r.Key, Row: r.Row, Values: r.Values, Encrypted: r.Encrypted, Position: r.Position}}
+	for _, encrypted := range r.FurtherParts {
+		parts = append(parts, Row{Key: r.Key, Row: r.Row, Encrypted: encrypted})
+	}
+	return parts
 }
 
 // SegmentBuilder collects the rows of one segment in memory.
@@ -96,6 +109,12 @@ func (s *SegmentBuilder) Add(added Row) {
 		s.appendChangeFields(&added)
 	} else {
 		s.appendValues(added.Encrypted)
+	}
+	for _, part := range added.FurtherParts {
+		s.file.raiseVersion(firstVersionWithParts)
+		s.rows.PutBytes(nil)
+		s.rows.PutBytes(part.Binding)
+		s.rows.PutBytes(part.Ciphertext)
 	}
 	if len(s.rows) >= s.blockBytes {
 		s.finishBlock()
@@ -178,6 +197,10 @@ func (r *fileReader) readBlock() (b block, err error) {
 				lastBinding = binding
 			}
 			next.Encrypted = EncryptedValues{lastBinding, ciphertext}
+		}
+		for bytes.HasPrefix(decoder.GetRemaining(), []byte{0}) {
+			decoder.GetBytes()
+			next.FurtherParts = append(next.FurtherParts, EncryptedValues{decoder.GetBytes(), decoder.GetBytes()})
 		}
 		b.rows = append(b.rows, next)
 	}

@@ -127,7 +127,27 @@ func (c *Cipher) EncryptRow(r *archive.Row, binding Binding) error {
 	return err
 }
 
-// DecryptRow sets the Values of r, and returns its binding. isReadable is false if r has no ciphertext, or if the ledger has
+// DecryptParts sets the Values of r to those of its readable parts whose binding satisfies isSelected. isErased means that it has
+// omitted a part, or that r has no ciphertext.
+func (c *Cipher) DecryptParts(r *archive.Row, isSelected func(Binding) bool) (isErased bool, _ error) {
+	parts := r.ListParts()
+	r.Values = nil
+	for i := range parts {
+		binding, isReadable, err := c.DecryptRow(&parts[i])
+		if err != nil {
+			return false, err
+		} else if !isReadable || !isSelected(binding) {
+			isErased = true
+		} else if r.Values == nil {
+			r.Values = parts[i].Values
+		} else {
+			r.Values = append(r.Values, parts[i].Values...)
+		}
+	}
+	return isErased, nil
+}
+
+// DecryptRow ignores the FurtherParts of r. It sets the Values of r, and returns its binding. isReadable is false if r has no ciphertext, or if the ledger has
 // a later erasure of one of its targets. A secret that is missing for any other reason is an error.
 func (c *Cipher) DecryptRow(r *archive.Row) (_ Binding, isReadable bool, _ error) {
 	if len(r.Encrypted.Ciphertext) == 0 {
