@@ -1,6 +1,6 @@
 # F2023: `load.sql` stops at the child of a row that needs `domicile import`
 
-- **Status:** Fixed, unless that row exceeds 1 MiB and its table's name has a line break.
+- **Status:** Fixed. [F1487](bug-f1487-salvage-loses-definitions.md) has the case of a large row in a table whose name has a line break.
 - **Found by** the tester of the fixes to salvage.
 - **Symptom:** A subject's text had a line `\.`. The `\copy` of its child got 23503, and the later tables stayed empty.
 - **Cause:** Such a row was left for after the script, although subject links precede the rows.

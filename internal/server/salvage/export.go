@@ -100,19 +100,26 @@ func (e *exporter) writeHome(ctx context.Context, home txn.Home) error {
 }
 
 // listTablesParentsFirst orders the tables so that each follows the parents of its subject links.
-func (e *exporter) listTablesParentsFirst() (ordered []*catalog.Table) {
+func (e *exporter) listTablesParentsFirst() []*catalog.Table {
+	return e.listTablesAbove(e.catalog.ListTables())
+}
+
+// listTablesAbove returns tables and those that their subject links reach, each after its parents.
+func (e *exporter) listTablesAbove(tables []*catalog.Table) (ordered []*catalog.Table) {
 	isVisited := map[txn.RelationID]bool{}
 	var visitTable func(*catalog.Table)
 	visitTable = func(t *catalog.Table) {
 		if !isVisited[t.ID] {
 			isVisited[t.ID] = true
-			for _, key := range e.listSubjectLinks(t) {
-				visitTable(e.catalog.GetTable(key.Parent))
+			for _, key := range t.ForeignKeys {
+				if isLinkToParent(t, &key) {
+					visitTable(e.catalog.GetTable(key.Parent))
+				}
 			}
 			ordered = append(ordered, t)
 		}
 	}
-	for _, t := range e.catalog.ListTables() {
+	for _, t := range tables {
 		visitTable(t)
 	}
 	return ordered
@@ -123,14 +130,20 @@ func (e *exporter) listSubjectLinks(t *catalog.Table) []catalog.ForeignKey {
 	return slices.DeleteFunc(slices.Clone(t.ForeignKeys), func(key catalog.ForeignKey) bool { return !e.precedesRows(t, &key) })
 }
 
-// precedesRows reports whether key, of t, is a subject link that is part of CREATE TABLE. Rows may violate one that is NOT VALID,
-// so that follows them unless a personal column might have two data subjects without it.
+// precedesRows reports whether key, of t, is a subject link that is part of CREATE TABLE. Rows may violate one that is NOT VALID, so that
+// follows them. So do all links of a table that has several, if it might have two data subjects without such a one.
 func (e *exporter) precedesRows(t *catalog.Table, key *catalog.ForeignKey) bool {
-	if !key.IsSubjectLink || key.Parent == t.ID {
-		return false
-	}
-	return !key.IsNotValid || slices.ContainsFunc(e.catalog.ListErasedTables(t), func(owned *catalog.Table) bool {
-		return hasSeveralLinks(owned) && slices.ContainsFunc(e.catalog.ListErasedTables(owned), (*catalog.Table).HasPersonalColumn)
+	return isLinkToParent(t, key) && !key.IsNotValid && (!hasSeveralLinks(t) || !e.reachesInvalidLink(t))
+}
+
+func isLinkToParent(t *catalog.Table, key *catalog.ForeignKey) bool {
+	return key.IsSubjectLink && key.Parent != t.ID
+}
+
+// reachesInvalidLink reports whether t or a table above it has a subject link that is NOT VALID.
+func (e *exporter) reachesInvalidLink(t *catalog.Table) bool {
+	return slices.ContainsFunc(e.listTablesAbove([]*catalog.Table{t}), func(above *catalog.Table) bool {
+		return slices.ContainsFunc(above.ForeignKeys, func(key catalog.ForeignKey) bool { return isLinkToParent(above, &key) && key.IsNotValid })
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -16,6 +17,22 @@ const binaryCopyHeader = "PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00\x00\x00\x00\x00"
 
 // maxInsertionBytes keeps an INSERT below the limit of a statement's text, even if its quoting doubles it.
 const maxInsertionBytes = 1 << 20
+
+// temporaryTableName is that of a table whose own name \copy cannot take, during one such command.
+const temporaryTableName = "domicile_salvage_target"
+
+func hasLineBreak(name string) bool { return strings.ContainsAny(name, "\r\n") }
+
+// formatBinaryCopy returns the commands of psql that load the file at path into t.
+func formatBinaryCopy(t *catalog.Table, path string) string {
+	const command = "\\copy %s FROM '%s' (FORMAT binary)\n"
+	if !hasLineBreak(t.Name) {
+		return fmt.Sprintf(command, formatTableName(t), path)
+	}
+	renamed := formatQualifiedName(t.Schema, temporaryTableName)
+	return fmt.Sprintf("BEGIN;\nALTER TABLE %s RENAME TO %s;\n"+command+"ALTER TABLE %s RENAME TO %s;\nCOMMIT;\n",
+		formatTableName(t), temporaryTableName, renamed, path, renamed, quoteIdentifier(t.Name))
+}
 
 // measureRecord returns the length of the line of outputFile.writeRecord.
 func measureRecord(fields []*string) int {

@@ -241,7 +241,7 @@ func (e *exporter) formatPostData() (_ string, err error) {
 	}
 	// The other keys of a table are ambiguous until its data subject is declared.
 	addKeys := func(isSelected func(*catalog.Table, *catalog.ForeignKey) bool) {
-		for _, t := range e.catalog.ListTables() {
+		for _, t := range e.listTablesParentsFirst() {
 			for _, key := range t.ForeignKeys {
 				if isSelected(t, &key) && !e.precedesRows(t, &key) {
 					addConstraint(t, key.Name, e.formatForeignKey(t, key), "", key.Validity)
@@ -250,7 +250,7 @@ func (e *exporter) formatPostData() (_ string, err error) {
 		}
 	}
 	namesSubject := func(t *catalog.Table, key *catalog.ForeignKey) bool {
-		return key.IsOwnerLink || key.IsSubjectLink && key.Parent != t.ID
+		return key.IsOwnerLink || isLinkToParent(t, key)
 	}
 	addKeys(namesSubject)
 	addKeys(func(t *catalog.Table, key *catalog.ForeignKey) bool {

@@ -50,8 +50,6 @@ type tableWriter struct {
 	insertionCount int
 	// binaryPaths has the files of writeBinaryRow.
 	binaryPaths []string
-	// importedNullColumns are the NOT NULL personal columns in which importedRows has NULL, which domicile import refuses.
-	importedNullColumns []string
 }
 
 // writeTable returns the commands of psql that load the files.
@@ -79,7 +77,7 @@ func (e *exporter) writeTable(ctx context.Context, home txn.Home, t *catalog.Tab
 		commands += fmt.Sprintf("\\copy %s FROM '%s' (FORMAT csv, HEADER)\n", formatTableName(t), path)
 	}
 	for _, path := range w.binaryPaths {
-		commands += fmt.Sprintf("\\copy %s FROM '%s' (FORMAT binary)\n", formatTableName(t), path)
+		commands += formatBinaryCopy(t, path)
 	}
 	if w.rows.header == nil {
 		// COPY needs a column.
@@ -90,10 +88,6 @@ func (e *exporter) writeTable(ctx context.Context, home txn.Home, t *catalog.Tab
 	}
 	if w.updates != nil {
 		commands, err = commands+fmt.Sprintf("\\i '%s'\n", w.rows.prefix+updatesSuffix), errors.Join(err, w.updates.closeFile())
-	}
-	for _, name := range w.importedNullColumns {
-		commands += fmt.Sprintf("ALTER TABLE %s ALTER COLUMN %s DROP NOT NULL;\n", formatTableName(t), quoteIdentifier(name))
-		e.report.addProblem("Column %s of %s loses NOT NULL, because a file for 'domicile import' has erased or missing values.", quoteIdentifier(name), formatTableName(t))
 	}
 	for _, path := range w.importedRows.paths {
 		commands += fmt.Sprintf("\\warn 'Load %s with domicile import.'\n", path)
@@ -143,15 +137,13 @@ func (w *tableWriter) writeRow(found mergedRow, values []value.Value, hasParents
 			fields[i] = new(v.FormatText(time.UTC))
 		}
 	}
-	var nullColumns []string
+	violatesNotNull := false
 	for i, field := range fields {
-		if field == nil && isNotNullBeforeRows(&columns[i]) {
-			nullColumns = append(nullColumns, columns[i].Name)
-		}
+		violatesNotNull = violatesNotNull || field == nil && isNotNullBeforeRows(&columns[i])
 	}
 	length, isReadable := measureRecord(fields), w.isReadableByPsql(fields)
 	// domicile import refuses that NULL, and runs after the rows that reference this one.
-	cannotBeImported := !isReadable && (nullColumns != nil || len(w.catalog.ListErasedTables(w.table.Definition)) > 1)
+	cannotBeImported := !isReadable && (violatesNotNull || len(w.catalog.ListErasedTables(w.table.Definition)) > 1)
 	switch {
 	case !hasParents:
 		w.listRow(values, "", problemOrphan)
@@ -159,14 +151,9 @@ func (w *tableWriter) writeRow(found mergedRow, values []value.Value, hasParents
 	case cannotBeImported && length <= maxInsertionBytes:
 		w.writeInsertion(bufferedRow{values, fields})
 		return nil
-	case (cannotBeImported || length > value.MaxSize) && w.isReadableByPsql(nil):
+	case cannotBeImported || length > value.MaxSize:
 		return w.writeBinaryRow(bufferedRow{values, fields})
 	case !isReadable:
-		for _, name := range nullColumns {
-			if !slices.Contains(w.importedNullColumns, name) {
-				w.importedNullColumns = append(w.importedNullColumns, name)
-			}
-		}
 		return w.importedRows.writeRecord(fields)
 	}
 	return w.bufferRow(bufferedRow{values, fields})
@@ -189,7 +176,7 @@ func (w *tableWriter) writeInsertion(written bufferedRow) {
 
 // isReadableByPsql is false if the \copy would not fit on a line, or if psql would take a line within a field for the end of the data.
 func (w *tableWriter) isReadableByPsql(fields []*string) bool {
-	return !strings.ContainsAny(w.table.Definition.Name, "\r\n") && !slices.ContainsFunc(fields, func(field *string) bool {
+	return !hasLineBreak(w.table.Definition.Name) && !slices.ContainsFunc(fields, func(field *string) bool {
 		return field != nil && (strings.Contains(*field, "\n\\.\n") || strings.Contains(*field, "\n\\.\r\n"))
 	})
 }

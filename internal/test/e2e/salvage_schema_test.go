@@ -109,6 +109,11 @@ func TestSalvageLoadsTheRowsThatPrecedeALinkThatIsNotValid(t *testing.T) {
 	c.query("INSERT INTO riders VALUES (1, 'Ada Lovelace'); INSERT INTO trips VALUES (1, 1), (2, 1); INSERT INTO profiles VALUES (1, 'phone-one'), (2, 'phone-two')")
 	c.query("ALTER TABLE trips ADD FOREIGN KEY (rider_id) REFERENCES riders NOT VALID")
 	c.query("ALTER TABLE profiles ADD FOREIGN KEY (id) REFERENCES riders NOT VALID")
+	const notes = "\"rider.\nnotes\""
+	c.query(`CREATE TABLE stops (rider_id int REFERENCES riders, trip_id int, address personal.text, PRIMARY KEY (rider_id, trip_id),
+		FOREIGN KEY (rider_id, trip_id) REFERENCES trips); CREATE TABLE ` + notes + ` (id int PRIMARY KEY, author personal.text NOT NULL, body text)`)
+	c.query("INSERT INTO stops VALUES (1, 1, 'Baker Street'); INSERT INTO " + notes + " VALUES (1, 'Grace Hopper', repeat('x', 2000000))")
+	c.query("CALL domicile.erase('" + notes + "', 'eu', 1)")
 	applyFault(t, cluster.Kill, "eu")
 	export, target := runSalvage(t, cluster, "eu", listDataDirectories(cluster, "eu-")), devtest.Start(t, devtest.Options{Settings: settings})
 	for _, script := range []string{"schema.sql", "eu/load.sql", "post-data.sql"} {
@@ -117,7 +122,12 @@ func TestSalvageLoadsTheRowsThatPrecedeALinkThatIsNotValid(t *testing.T) {
 	c = connect(t, target, "eu")
 	c.requireRows("1|1;2|1", "SELECT * FROM trips ORDER BY 1")
 	c.requireCode("23503", "INSERT INTO trips VALUES (3, 1)")
+	c.requireRows("Baker Street", "SELECT address FROM stops")
+	c.requireCode("23503", "INSERT INTO stops VALUES (1, 2)")
+	c.requireRows("NULL|2000000", "SELECT author, length(body) FROM "+notes)
+	c.requireCode("23502", "INSERT INTO "+notes+" VALUES (2)")
 	c.query("CALL domicile.erase('riders', 'eu', 1)")
+	c.requireRows("NULL", "SELECT address FROM stops")
 	c.requireRows("1|;2|phone-two", "SELECT id, coalesce(phone, '') FROM profiles ORDER BY 1")
 }
 
