@@ -64,6 +64,7 @@ type openTransaction struct {
 	changeLSN, commitLSN value.LSN
 	isPublished          bool
 	ordered              orderedChanges
+	moved                movedKeyChanges
 }
 
 func (d *decoder) decodePage(ctx context.Context, page *changelog.Page) error {
@@ -81,7 +82,9 @@ func (d *decoder) decodePage(ctx context.Context, page *changelog.Page) error {
 				return err
 			}
 		} else if r := d.relations[change.Key.GetRelation()]; r != nil {
-			d.addOrderedChanges(ctx)
+			if err := d.addOrderedChanges(ctx); err != nil {
+				return err
+			}
 			d.addChange(ctx, d.selectRemainder(r, change))
 		}
 	}
@@ -98,7 +101,7 @@ func (d *decoder) decodePage(ctx context.Context, page *changelog.Page) error {
 // addChange numbers a change of the open transaction, and buffers it if it has a relation and is published.
 func (d *decoder) addChange(ctx context.Context, change rowChange) {
 	awaitsCopy := change.relation.isCopied() && !d.point.HasCopied(change.Key)
-	if change.isPublished(change.relation.isCopied() && d.point.UncopiedFrom != nil) && !awaitsCopy {
+	if !d.trackKeyUpdate(change, awaitsCopy) && change.isPublished(change.relation.isCopied() && d.point.UncopiedFrom != nil) && !awaitsCopy {
 		d.buffered = append(d.buffered, change)
 	}
 	t := &d.transaction
@@ -111,7 +114,9 @@ func (d *decoder) addChange(ctx context.Context, change rowChange) {
 // advancePosition ends the open transaction, and applies the steps and schema changes up to position. No change has the position
 // of a step.
 func (d *decoder) advancePosition(ctx context.Context, position txn.Position) error {
-	d.addOrderedChanges(ctx)
+	if err := d.addOrderedChanges(ctx); err != nil {
+		return err
+	}
 	d.finishTransaction(ctx)
 	for ; len(d.steps) > 0 && !position.Less(d.steps[0].Position); d.steps = d.steps[1:] {
 		if err := d.advanceEra(ctx, d.steps[0].Position); err != nil {
@@ -197,6 +202,7 @@ func (d *decoder) flushChanges(ctx context.Context, lsnCount int) {
 
 func (d *decoder) finishTransaction(ctx context.Context) {
 	d.flushChanges(ctx, d.transaction.changeCount)
+	d.point.MovedKeys = d.listMovedKeys()
 	if t := d.transaction; t.commitLSN != 0 {
 		if d.point.LSN, d.transaction = t.commitLSN+1, (openTransaction{}); t.isPublished {
 			d.publishedLSN = d.point.LSN

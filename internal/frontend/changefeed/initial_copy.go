@@ -92,7 +92,7 @@ func (d *decoder) applyStep(ctx context.Context, step catalog.SlotStep) (err err
 		}
 	}
 	for i := range rows {
-		if r := d.relations[rows[i].Key.GetRelation()]; r.isCopied() && d.publishTransaction() {
+		if r := d.relations[rows[i].Key.GetRelation()]; r.isCopied() && !d.isMovedKey(rows[i].Key) && d.publishTransaction() {
 			d.sendChange(ctx, rowChange{relation: r, Change: &rows[i]})
 		}
 	}
@@ -101,6 +101,7 @@ func (d *decoder) applyStep(ctx context.Context, step catalog.SlotStep) (err err
 	if d.point.UncopiedFrom = step.CopyEnd; bytes.Compare(step.CopyEnd, d.findKeyspaceEnd()) >= 0 {
 		d.point.UncopiedFrom, d.point.AwaitsCopyConfirmation = nil, d.history.GetCatalog().ClusterVersion >= 5
 	}
+	d.skipMovedKeys()
 	d.sendFragment(ctx)
 	return nil
 }

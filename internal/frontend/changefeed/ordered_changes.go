@@ -44,10 +44,10 @@ func (d *decoder) collectOrderedChanges(part *changelog.Change) error {
 }
 
 // addOrderedChanges follows the last row of txn.OrderedChangeRelation in a home.
-func (d *decoder) addOrderedChanges(ctx context.Context) {
+func (d *decoder) addOrderedChanges(ctx context.Context) error {
 	o := &d.transaction.ordered
 	if len(o.unsent) == 0 {
-		return
+		return nil
 	}
 	slices.SortFunc(o.unsent, func(a, b indexedChange) int { return cmp.Compare(a.index, b.index) })
 	relations := map[*catalog.Table]*relation{}
@@ -63,9 +63,13 @@ func (d *decoder) addOrderedChanges(ctx context.Context) {
 			continue
 		}
 		o.lastChanges[change.Key.ViewString()] = change
-		d.addChange(ctx, rowChange{relation: r, isKeyUpdate: change.IsKeyUpdate, Change: &changelog.Change{Key: change.Key, Row: change.Row, Previous: change.Previous}})
+		d.addChange(ctx, rowChange{
+			relation: r, Change: &changelog.Change{Key: change.Key, Row: change.Row, Previous: change.Previous},
+			isKeyUpdate: change.IsKeyUpdate, followsOwnDeletion: change.IsKeyUpdate && i > 0 && o.unsent[i-1].index == o.unsent[i].index-1,
+		})
 	}
 	o.unsent = nil
+	return d.checkMovedKeys()
 }
 
 // resolveLayout returns the relation that describes the changes of a statement. It returns nil if the slot sends the table's writes

@@ -152,6 +152,8 @@ type rowChange struct {
 	unconverted *catalog.Table
 	// isKeyUpdate is that of catalog.OrderedChange.
 	isKeyUpdate bool
+	// followsOwnDeletion marks the insertion of a key update whose deletion is the slot's previous change.
+	followsOwnDeletion bool
 }
 
 // isPublished reports whether the operations of c.relation select c. A key update can move a row into or out of the part that an

@@ -33,6 +33,9 @@ type RestartPoint struct {
 	LSN value.LSN
 	// UncopiedFrom is the first key that the initial copy has not reached. It is nil if there is no copy, or that has ended.
 	UncopiedFrom txn.Key `json:",omitempty"`
+	// MovedKeys has, in order, the keys from UncopiedFrom on whose rows the client has under an earlier key, and which the copy therefore
+	// skips. It is never modified in place, and needs cluster version 6.
+	MovedKeys []txn.Key `json:",omitempty"`
 	// AwaitsCopyConfirmation follows the last rows of the initial copy, up to the SlotStep with EndsCopy. It needs cluster version 5.
 	AwaitsCopyConfirmation bool `json:",omitempty"`
 	// TruncationEra is that of the last truncation that the slot has sent.
