@@ -243,6 +243,24 @@ func deferCall(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	return value.Null, putSystemRow(c, call.buildKey(NewCallQueueSpan(c.Home, c.Home).Start), call.encode())
 }
 
+// refuseQueuedCalls implements eval.Context.RefuseQueuedCalls. Without a routine no call can succeed, so it then needs no other home.
+func refuseQueuedCalls(c *eval.Context) error {
+	if len(c.Catalog.ListRoutines()) == 0 {
+		return nil
+	}
+	for home := range c.GetWorld() {
+		for awaited := range c.GetWorld() + 1 {
+			if err := c.Store.Scan(NewCallQueueSpan(home, awaited), 0, func(txn.Key, row.Row) (bool, error) {
+				return false, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `home "%s" has queued deferred calls, which a dump would lose`, c.GetHomeName(home)).
+					WithHint("Stop the writers and repeat the dump, or take a backup. To dump without those calls, pass --no-blobs.")
+			}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func takeEntry(c *eval.Context, key txn.Key) (*DeferredCall, error) {
 	stored, err := c.Store.Get(key, kv.ForWrite)
 	if err != nil {

@@ -246,7 +246,7 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	x.IgnoresGuards = mode == ReconnaissanceWithoutGuards
 	x.interpreter.ProbesBranches = mode == ReconnaissanceAllBranches || x.IgnoresGuards
 	x.RefusesWrites, x.AbortsOnWrite, x.ReadsSnapshot = refusesWrites, mode == ReadUntilWrite, !t.hasRestarted
-	x.IsDump, x.ReadLastValue = t.isDump && mode == ReadOnlyTransaction, readLastValue
+	x.IsDump, x.ReadLastValue, x.RefuseQueuedCalls = t.isDump && mode == ReadOnlyTransaction, readLastValue, refuseQueuedCalls
 	x.ResolvedTexts = t.selectResolvedTexts(call.Prepared)
 	t.oracle.DefineBound(store)
 	modificationCount := x.Modifications.CountEntries()

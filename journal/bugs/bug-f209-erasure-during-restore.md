@@ -18,3 +18,5 @@ The `reruns` tester found that a take-over unregistered the deleted restored bac
 Fixed: the ledger outlives backups, and a take-over repeats whole erasures. Test: `TestErasureReachesExactlyItsHolderAcrossATakeOver`.
 
 **Removed tests.** Format 4 replaced that mechanism by [holder rows](../erasure-holders.md). The nearest current test is `TestTakeOverNeedsNeitherTheRestoredBackupNorAnyOther`. That was judged by subject, without bringing the bug back.
+
+The case that this file calls open was closed later, by the holders of keys. Commit `5ecfd585` removed its expected failure.

@@ -14,3 +14,5 @@
 Fixed: an owner's secret protects only the rows that a backup has bound to it. Test: `TestErasureReachesExactlyItsHolderAcrossATakeOver`.
 
 **Removed tests.** Format 4 replaced that mechanism by [holder rows](../erasure-holders.md). The nearest current test is `TestErasureReachesExactlyItsHolderAcrossATakeOver`. That was judged by subject, without bringing the bug back.
+
+The case that this file calls open was closed later, by the holders of keys. Commit `5ecfd585` removed its expected failure.

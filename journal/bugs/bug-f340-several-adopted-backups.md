@@ -11,3 +11,5 @@
 ## Outcome with format 4
 
 Fixed by [holders](../holder-rows.md): backups are never compared, and one secret serves a holder in all of them. Test: `TestErasureReachesExactlyItsHolderAcrossATakeOver`.
+
+The case that this file calls open was closed later, by the holders of keys. Commit `5ecfd585` removed its expected failure.

@@ -14,3 +14,5 @@
 
 **Outcome.** The [new plan](../recovery-plan.md) refuses such a gap before any log resumes, and names `domicile salvage`. No repair is possible, since no disk has the dropped batches or their result. The test is `TestRecoverRefusesKeylessZonesPastTheRetention`.
 Its first version missed the gap once in that test, presumably because a lagging replica of `world` still continued the mirrors. Only the longest replica counts now (`TestShortReplicaOfALogClosesNoMirrorGap`).
+
+The case that this file calls open was closed later, by the recovery plan. Commit `8465a3c8` removed its expected failure.

@@ -12,3 +12,5 @@
 ## Outcome with format 4
 
 Fixed by [holders](../holder-rows.md): each insertion has an ID, and the key store lists them without reading rows. Test: `TestErasureReachesExactlyItsHolderAcrossATakeOver`.
+
+The case that this file calls open was closed later, by the holders of keys. Commit `5ecfd585` removed its expected failure.

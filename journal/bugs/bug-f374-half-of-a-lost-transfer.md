@@ -17,3 +17,5 @@
 **Outcome.** The [new plan](../recovery-plan.md) compares no keys. It lists the transfer, and needs `--accept-fork`, if any write set follows it in a damaged region. The test is `TestRecoverListsALostTransferThatACommitHasUsed`.
 
 **Removed tests.** The [single plan](../recovery-plan.md) replaced that code. The nearest current tests are `TestRecoverListsALostTransferThatACommitHasUsed` and `TestPlanListsEachTransactionThatAWriteSetMayHaveUsed`. That was judged by subject, without bringing the bug back.
+
+The case that this file calls open was closed later, by the recovery plan. Commit `8465a3c8` removed its expected failure.

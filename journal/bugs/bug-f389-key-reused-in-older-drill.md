@@ -10,3 +10,5 @@
 ## Outcome with format 4
 
 Removed: its trigger needs the backup of a cluster that has not taken over, which is now refused. Test: `TestErasureReachesExactlyItsHolderAcrossATakeOver`.
+
+The case that this file calls open was closed later, by the holders of keys. Commit `5ecfd585` removed its expected failure.

@@ -103,6 +103,8 @@ type Context struct {
 	IsDump bool
 	// ReadLastValue returns the state of a sequence for pg_dump. It is set with IsDump.
 	ReadLastValue func(*Context, *catalog.Sequence) (lastValue int64, isCalled bool, err error)
+	// RefuseQueuedCalls returns 55000 if any home has a queued deferred call. It is set with IsDump.
+	RefuseQueuedCalls func(*Context) error
 	// TriggerDepth counts the trigger functions and foreign key actions that are running.
 	TriggerDepth int
 	// ProposalCopies has, for each bit of value.Reference.Proposals in use, the rows that have received such a value.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -38,7 +39,7 @@ func defineDumpRelations() []*Relation {
 		defineRelation("pg_event_trigger", 3466, nil, `oid,evtowner,evtfoid:oid evtname,evtevent:name evtenabled:char evttags:_text`),
 		defineRelation("pg_subscription", 6100, nil, `oid,subdbid,subowner:oid subname,subslotname:name subconninfo,subsynccommit:text
 			subpublications:_text subbinary,substream,subdisableonerr:bool subtwophasestate:char`),
-		defineRelation("pg_largeobject_metadata", 2995, nil, `oid,lomowner:oid lomacl:_text`),
+		defineLargeObjects(),
 		defineRelation("pg_seclabels", 3596, nil, `objoid,classoid:oid objsubid:int4 provider,label:text`),
 		defineRelation("pg_shseclabel", 3592, nil, `objoid,classoid:oid provider,label:text`),
 	}
@@ -46,6 +47,14 @@ func defineDumpRelations() []*Relation {
 		r.isOnlyForDump = true
 	}
 	return relations
+}
+
+// defineLargeObjects returns an empty relation that fails while a deferred call is queued. pg_dump reads it only for a dump that has
+// the rows of all tables, which would have the writes of that call's transaction without the call.
+func defineLargeObjects() *Relation {
+	r := defineRelation("pg_largeobject_metadata", 2995, nil, `oid,lomowner:oid lomacl:_text`)
+	r.fetchRows = func(c *eval.Context, _ *snapshot) ([]fields, error) { return nil, c.RefuseQueuedCalls(c) }
+	return r
 }
 
 // dumpAdaptations changes the rows of a relation, by its name, to those that pg_dump sees.

@@ -9,19 +9,6 @@ import (
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
-func eraseFormerOwnerOfPartlyReplacedRow(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL(createRiders+";"+createCards, "ALTER TABLE cards ADD label personal.text")
-	s.runSQL("INSERT INTO riders VALUES ('eu', 1), ('eu', 2); INSERT INTO cards VALUES ('eu', 7, 1, 'older', '" + canary + "')")
-	c.runCommand("backup", "--name", "week", "--continuous")
-	s.runSQL("UPDATE cards SET rider_id = 2, holder = 'newer' WHERE home = 'eu'", declareCardOwner)
-	require.True(c.t, c.tryEraseFirstRider())
-	if pollCondition(3*purgeDeadline, func() bool { return !c.isCanaryBackedUp("week") }) {
-		return "the backup has lost a live value"
-	}
-	return ""
-}
-
 // version2Region has only settings that bd2cc5f knows.
 var version2Region = &devcluster.Settings{Regions: []string{"eu"}, PurgeDeadline: purgeDeadline}
 

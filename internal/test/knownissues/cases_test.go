@@ -3,13 +3,10 @@ package knownissues
 // testCases is in the order of docs/known-issues.md: worst first.
 var testCases = []testCase{
 	// Lost data and wrong answers.
-	{"F1981", eraseFormerOwnerOfPartlyReplacedRow, oneRegion, deterministic, `^the backup has lost a live value$`},
 	{"F1962", eraseKeyThatVersion2Reused, version2Region, deterministic, `^the backup has lost the value of an earlier holder$`},
 	{"F427", recoverAfterManyLostDraws, oneRegion, deterministic, `^the sequence repeats a value$`},
 	{"F1605", salvageRegionThatMissedSetval, threeRegions, deterministic, `^the sequence would draw`},
-	{"F1487", salvageOrphanOfTableWithTwoLinks, oneRegion, deterministic, `^the row is an orphan$`},
-	{"F1993", updateKeysDuringCopy, oneRegion, deterministic, `^the consumer has \d+ rows too many$`},
-	{"F1943", dumpWithQueuedCall, oneRegion, deterministic, `^the dump lacks the call$`},
+	{"F1993", updateKeysBetweenTheCopiesOfSlices, oneRegion, deterministic, `^the consumers have \d+ rows instead of`},
 	{"F938", copyRowThatVersion3Validated, oneRegion, deterministic, `^23514`},
 
 	// Residency and erasure.

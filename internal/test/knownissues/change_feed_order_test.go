@@ -95,29 +95,30 @@ func synchronizeBesideAnUnconfirmedTruncation(c *cluster) string {
 }
 
 // The five steps of the copy exceed the sockets' buffers, and the consumer stops after the first.
-func updateKeysDuringCopy(c *cluster) string {
-	const rowCount = 4000
+func updateKeysBetweenTheCopiesOfSlices(c *cluster) string {
+	const rowCount = 100
 	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE feed_events (id int PRIMARY KEY, body text); CREATE PUBLICATION feed_events FOR TABLE feed_events WITH (publish = 'insert', copy_data)")
-	for first := 0; first < rowCount; first += 500 {
-		s.runSQL(fmt.Sprintf("INSERT INTO feed_events SELECT %d + id, repeat('x', 10000) FROM generate_series(1, 500) id", first))
-	}
-	s.runSQL("SELECT pg_create_logical_replication_slot('feed_events', 'pgoutput')")
+	s.runSQL("CREATE TABLE feed_events (id int PRIMARY KEY)", fmt.Sprintf("INSERT INTO feed_events SELECT generate_series(1, %d)", rowCount))
 	ctx, cancel := context.WithTimeout(c.t.Context(), setupTimeout)
 	defer cancel()
-	connection := c.openReplication()
-	defer func() { _ = connection.Close(ctx) }()
-	consumer := feedreplica.Consumer{Replica: &feedreplica.Replica{}, Slot: "feed_events", Publication: "feed_events", Canary: "personal value", IsConfirming: true}
-	isUpdated := false
-	require.NoError(c.t, consumer.StreamUntil(ctx, connection, func() bool {
-		if !isUpdated && consumer.TransactionCount > 0 {
-			s.runSQL("UPDATE feed_events SET id = id + 1000000 WHERE id % 10 = 0")
-			isUpdated = true
-		}
-		return s.runSQL("SELECT copy_pending FROM pg_replication_slots") == "f"
-	}))
-	if count := len(consumer.Replica.ListRows("feed_events", "id")); count != rowCount {
-		return fmt.Sprintf("the consumer has %d rows too many", count-rowCount)
+	receivedCount := 0
+	for slice := 1; slice <= 2; slice++ {
+		name := fmt.Sprint("feed_events_", slice)
+		s.runSQL(fmt.Sprintf("CREATE PUBLICATION %s FOR TABLE feed_events WITH (publish = 'insert', copy_data, slice = '%d/2')", name, slice))
+		s.runSQL("SELECT pg_create_logical_replication_slot('" + name + "', 'pgoutput')")
+	}
+	for slice := 1; slice <= 2; slice++ {
+		name, connection := fmt.Sprint("feed_events_", slice), c.openReplication()
+		consumer := feedreplica.Consumer{Replica: &feedreplica.Replica{}, Slot: name, Publication: name, Canary: "personal value", IsConfirming: true}
+		require.NoError(c.t, consumer.StreamUntil(ctx, connection, func() bool {
+			return s.runSQL("SELECT copy_pending FROM pg_replication_slots WHERE slot_name = '"+name+"'") == "f"
+		}))
+		_ = connection.Close(ctx)
+		receivedCount += len(consumer.Replica.ListRows("feed_events", "id"))
+		s.runSQL("UPDATE feed_events SET id = id + 1000000")
+	}
+	if receivedCount != rowCount {
+		return fmt.Sprintf("the consumers have %d rows instead of %d", receivedCount, rowCount)
 	}
 	return ""
 }

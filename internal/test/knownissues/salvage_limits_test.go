@@ -3,7 +3,6 @@ package knownissues
 import (
 	"os/exec"
 	"path/filepath"
-	"strings"
 
 	"github.com/stretchr/testify/require"
 )
@@ -29,18 +28,6 @@ func salvageRowWithTwoLargePersonalValues(c *cluster) string {
 		if command.Dir = outputDirectory; command.Run() != nil {
 			return script + " stops with an error"
 		}
-	}
-	return ""
-}
-
-func salvageOrphanOfTableWithTwoLinks(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE riders (id int PRIMARY KEY); CREATE TABLE trips (rider_id int, id int, PRIMARY KEY (rider_id, id))", "INSERT INTO trips VALUES (1, 1)")
-	s.runSQL("ALTER TABLE trips ADD FOREIGN KEY (rider_id) REFERENCES riders NOT VALID")
-	s.runSQL("CREATE TABLE stops (rider_id int REFERENCES riders, trip_id int, address personal.text, PRIMARY KEY (rider_id, trip_id), FOREIGN KEY (rider_id, trip_id) REFERENCES trips)")
-	c.applyToNodes(c.Kill, "eu")
-	if report, _ := c.salvageRegion(); strings.Contains(report, "see rows.csv") {
-		return "the row is an orphan"
 	}
 	return ""
 }
