@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
@@ -82,10 +83,7 @@ type ReadSet struct {
 
 // Encode returns the encoding of s.
 func (s *ReadSet) Encode() []byte {
-	w := make(codec.Writer, 0, 50+24*len(s.Reads.Keys))
-	w.PutUint(uint64(s.Era))
-	w.PutFixed64(s.GlobalDigest)
-	s.Frontier.Encode(&w)
+	w := s.encodeHeader(24 * len(s.Reads.Keys))
 	s.Reads.Encode(&w)
 	if s.UnreadGlobalBits != 0 && clusterversion.GetActive() >= 6 {
 		w.PutUint(uint64(^s.UnreadGlobalBits))
@@ -93,14 +91,36 @@ func (s *ReadSet) Encode() []byte {
 	return w
 }
 
+// encodeHeader returns the encoding of s up to Reads, with the capacity for readsBytes more.
+func (s *ReadSet) encodeHeader(readsBytes int) codec.Writer {
+	w := make(codec.Writer, 0, 50+readsBytes)
+	w.PutUint(uint64(s.Era))
+	w.PutFixed64(s.GlobalDigest)
+	s.Frontier.Encode(&w)
+	return w
+}
+
+// SplitReadSet decodes a ReadSet without its Reads and UnreadGlobalBits, and returns their encoding.
+func SplitReadSet(data []byte) (header ReadSet, reads []byte, _ error) {
+	r := codec.NewReader(data)
+	header = ReadSet{Era: Era(r.GetUint()), GlobalDigest: r.GetFixed64(), Frontier: DecodeSeal(&r)}
+	return header, r.GetRemaining(), r.Err()
+}
+
+// JoinReadSet is the inverse of SplitReadSet.
+func JoinReadSet(header *ReadSet, reads []byte) []byte {
+	return append(header.encodeHeader(len(reads)), reads...)
+}
+
 // DecodeReadSet decodes a ReadSet, which aliases data and is valid until the next call on d.
 func (d *RecordDecoder) DecodeReadSet(data []byte) (ReadSet, error) {
-	r := codec.NewReader(data)
-	s := ReadSet{Era: Era(r.GetUint()), GlobalDigest: r.GetFixed64(), Frontier: DecodeSeal(&r), Reads: d.decodeFootprint(&r)}
+	s, reads, err := SplitReadSet(data)
+	r := codec.NewReader(reads)
+	s.Reads = d.decodeFootprint(&r)
 	if len(r.GetRemaining()) > 0 {
 		s.UnreadGlobalBits = ^GlobalBits(r.GetUint())
 	}
-	return s, r.Finish()
+	return s, cmp.Or(err, r.Finish())
 }
 
 // Resolution accompanies a submitted record. The leader logs Record instead of that one if ReadSet still holds.
@@ -111,6 +131,9 @@ type Resolution struct {
 	// Inputs is the rows with which the leader may repair a single-home record, or the checksums that it must confirm for a
 	// cross-border one. It may be empty.
 	Inputs []byte
+	// BoundEra, unless it is 0, is the era whose catalog has classified the arguments of a single-home record. No read index has
+	// confirmed it, so only a batch with that schema may take the record.
+	BoundEra Era
 }
 
 // GetByteCount returns the size of r.

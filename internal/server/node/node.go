@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/cadence"
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/message"
@@ -24,6 +25,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/release"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
+	"github.com/domicile-db/domicile/internal/exec/confirmation"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
@@ -56,8 +58,6 @@ import (
 
 const (
 	defaultCheckpointIntervalMS = 10_000
-	// requestBatchInterval is how long clients' requests gather under load. They share wake-ups and a read index.
-	requestBatchInterval = 2 * time.Millisecond
 )
 
 // node holds the parts of a running virtual node.
@@ -86,6 +86,7 @@ type node struct {
 	cipher *filecipher.Cipher
 
 	store                      *storage.ReplaceableStore
+	cadence                    cadence.Controller
 	poller                     *netbatch.Poller
 	transport                  *transport.Transport
 	router                     *relay.Router
@@ -104,9 +105,10 @@ type node struct {
 	statuses                   *status.Collector
 	statistics                 *statementstats.Region
 	// changeClient reads the change logs of the region, of which changes is this node's.
-	changes      *changelog.Store
-	changeClient *changelog.Client
-	feeds        *changefeed.Service
+	changes       *changelog.Store
+	changeClient  *changelog.Client
+	feeds         *changefeed.Service
+	confirmations *confirmation.Gate
 	// forwarded serves the statements of other gateways.
 	forwarded        *forwarding.Server
 	statementWorkers forwarding.Workers
@@ -204,6 +206,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	group.Go(func() error { return n.logs.Run(ctx) })
 	group.Go(func() error { return n.repairs.Run(ctx) })
 	group.Go(func() error { return n.controlAdmission(ctx) })
+	group.Go(func() error { return n.controlCadence(ctx) })
 	group.Go(func() error { return n.runExecutor(ctx, checkpointInterval) })
 	group.Go(func() error {
 		n.gateway.RunBackgroundWork(ctx)
@@ -283,6 +286,8 @@ func (n *node) deliver(m message.Message) {
 		n.logMalformedMessage(m, n.gateway.Reservations.Receive(m))
 	case m.Kind == message.SubmitWithCopies:
 		n.logMalformedMessage(m, n.receiveCopies(m))
+	case m.Kind == message.UnconfirmedSubmit:
+		n.logMalformedMessage(m, n.confirmations.Receive(m))
 	case m.Kind == message.PurgeReport:
 		n.logMalformedMessage(m, n.purge.Receive(executor.ReadClock(), m))
 	case m.Kind == message.ErasurePrepareRequest || m.Kind == message.ErasureRecordRequest || m.Kind == message.ErasureRecordReply:
@@ -345,6 +350,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	engine := sql.NewEngine(n.topology.GetRegionNames())
 	engine.AdoptClusterVersion = n.host.adoptClusterVersion
 	n.reads = readclient.New(n.self, n.topology, n.router.Send, newRandom())
+	n.reads.Cadence = &n.cadence
 	x, err := executor.New(executor.ReadClock(), executor.Config{
 		IsClockUsable: n.clock.Load().IsUsable, Changes: n.changes, MoveAbsenceTimeout: n.getPurgeDeadline().GetMaxAbsence(),
 		Self: n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
@@ -357,6 +363,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	}
 	n.executor = executor.NewRunner(x)
 	n.runShortTurnsOnLoop()
+	n.confirmations = n.newConfirmationGate()
 	n.gateway = gateway.New(gateway.Config{
 		Self: n.self, Topology: n.topology, Engine: engine, Executor: n.executor.Handle, Runtime: gateway.SystemRuntime{}, Reads: n.reads, Memory: n.host.memory.newSessionPool(),
 		Send: n.router.Send, Stopped: stopped, Attempts: metrics.attempts, DeferredSteps: metrics.deferredSteps, Logger: n.logger,
@@ -371,7 +378,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.logs, err = logserver.NewRunner(logserver.Config{
 		Self: n.self, Topology: n.topology, FS: n.logProgress.wrapFS(slowdisk.NewFS(n.own.Name)), Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote, Repairer: n.repairs,
 		Send: n.queueLogMessage, Flush: n.transport.Flush, CompressesBatches: !n.cluster.DisableCompression,
-		IsBusy: n.gateway.Admission.IsBusy, GetKnownOwners: n.executor.GetKnownOwners,
+		Cadence: &n.cadence, IsBusy: n.gateway.Admission.IsBusy, GetKnownOwners: n.executor.GetKnownOwners,
 		ConfirmReads:     n.reads.NewForeignReadConfirmer(executor.ReadClock, n.executor.GetKnownOwners),
 		GetGlobalChanges: func(era txn.Era) *txn.GlobalChanges { return n.executor.GetGlobalSnapshot(era).GetChanges() },
 		FindSchemaEra:    func(era txn.Era) txn.Era { return recovery.FindSchemaEra(n.executor.GetGlobalSnapshot(era)) },

@@ -145,6 +145,7 @@ func (n *node) start() {
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(s.random.Uint64(), 0)) }
 	n.router = relay.NewRouter(n.id, s.topology, n.sendDirectly)
 	n.reads = readclient.New(n.id, s.topology, n.send, newRandom())
+	n.reads.Cadence = n.startCadence()
 	n.startTransfers(newRandom())
 	n.openChangeLog()
 	x, err := executor.New(now, executor.Config{
@@ -157,6 +158,7 @@ func (n *node) start() {
 		TransferPageKeyCount: transferPageKeyCount, CacheBytes: n.getCacheBytes(),
 		WorkLimits: n.getWorkLimits(), EstimateStepCount: n.estimateStepCount, Defect: shardDefects[s.options.Defect],
 		UnsavedBytes: s.options.UnsavedBytes, LargeInputBytes: s.options.LargeInputBytes, PendingBytes: s.options.PendingBytes,
+		PendingCount: s.options.getPendingCount(),
 	})
 	n.check(err)
 	n.logs, err = logserver.New(now, logserver.Config{
@@ -167,6 +169,7 @@ func (n *node) start() {
 			UnsafeTrustDisk: s.options.Defect == VoteWithEmptyDisk, MarkFS: n.memoryFiles, MarkPath: markPath, ExclusionDelay: s.getExclusionDelay(),
 			Cipher: n.newCipher(),
 		},
+		Cadence:        n.reads.Cadence,
 		GetKnownOwners: x.NewHandle(nil).GetKnownOwners,
 		FindSchemaEra:  func(era txn.Era) txn.Era { return recovery.FindSchemaEra(x.GetGlobalSnapshot(era)) },
 		GetEraLead:     func() time.Duration { return sequencer.ComputeEraLead(x.GetMaxRoundTrip()) },
@@ -220,7 +223,7 @@ func (n *node) receive(m message.Message) {
 	if m.Kind == message.InputsRequest {
 		n.simulation.observer.observeInputsRequest(m)
 	}
-	if m.Kind == message.Submit && n.simulation.options.Defect == SkipStatusOwner {
+	if m.Kind.IsSubmit() && n.simulation.options.Defect == SkipStatusOwner {
 		m = n.removeStatusBucket(m)
 	}
 	switch defect := n.simulation.options.Defect; {
@@ -241,6 +244,8 @@ func (n *node) receive(m message.Message) {
 		n.check(n.host.gateway.RowLocks.Receive(m))
 	case m.Kind == message.Reservation:
 		n.check(n.host.gateway.Reservations.Receive(m))
+	case m.Kind == message.UnconfirmedSubmit:
+		n.check(n.host.confirmations.Receive(m))
 	case m.Kind == message.StatementRequest:
 		n.check(n.host.forwarded.Receive(m))
 	case m.Kind.IsForReadClient():
@@ -291,6 +296,7 @@ func (n *node) driveLogs(now txn.Time) {
 func (n *node) tickExecutor(now txn.Time) {
 	n.check(n.executor.Tick(now))
 	n.startWork()
+	n.checkPendingBound()
 	n.reads.Tick(now)
 	n.transfers.endpoint.Tick(now, n.executor.GetSnapshotRole())
 	n.schedule(executor.TickInterval, n.tickExecutor)
