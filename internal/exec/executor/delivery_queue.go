@@ -65,7 +65,7 @@ func (s *logSubscriber) mayAppend(now txn.Time, f *follower) bool {
 	}
 	batch := &f.queue.deliveries[0].Batch
 	deliversCopy := f.stream.Home == s.location.Region && s.backlog.transfers.GetAwaitedHomes() != 0
-	return !s.awaitsOwners(batch) && (deliversCopy || !s.shards.IsPendingFull(now, f.stream, batch.Seal.Time))
+	return !s.awaitsOwners(batch) && (deliversCopy || !s.shards.IsPendingFull(now, f.stream, batch.Seal.Time)) && !s.yieldsToOwnHome(now, f)
 }
 
 // appendQueued gives the shards the queued batches that they can take now, in the order of their seals.
@@ -78,6 +78,7 @@ func (s *logSubscriber) appendQueued(now txn.Time) error {
 		delivery := f.queue.deliveries[0]
 		f.queue.deliveries[0], f.queue.deliveries = feed.Delivery{}, f.queue.deliveries[1:]
 		f.queue.byteCount -= measureDelivery(&delivery)
+		s.chargeForeignBatch(now, f, &delivery.Batch)
 		if err := s.appendDelivery(now, f, &delivery); err != nil {
 			return err
 		}
