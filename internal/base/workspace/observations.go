@@ -49,6 +49,8 @@ type Observations struct {
 	byteCount int
 	// isDiscarded is set once no Speculation can follow.
 	isDiscarded bool
+	// store is empty outside Speculate.
+	store speculativeStore
 }
 
 type observedKey struct {
@@ -61,6 +63,17 @@ type observedKey struct {
 func (o *Observations) Discard() {
 	_ = o.Memory.Grow(-memoryFactor * o.byteCount)
 	*o = Observations{isDiscarded: true}
+}
+
+// Reset empties o, and keeps its short lists for reuse. The Checksums of its Speculation become invalid.
+func (o *Observations) Reset() {
+	const maxRetainedCount = 32
+	clear(o.keys)
+	clear(o.checksums)
+	keys, checksums, store := o.keys[:0], o.checksums[:0], o.store
+	if *o = (Observations{}); cap(keys) <= maxRetainedCount && cap(checksums) <= maxRetainedCount && cap(store.uses) <= maxRetainedCount {
+		o.keys, o.checksums, o.store = keys, checksums, store
+	}
 }
 
 // reserveRow reports whether o can retain one more row of byteCount bytes.
@@ -135,7 +148,8 @@ func (o *Observations) ListUnobservedKeys(footprint *txn.Footprint) (keys []txn.
 
 // buildInputs returns the inputs of footprint, and which of its keys have one. It fails unless all its spans were scanned.
 func (o *Observations) buildInputs(footprint *txn.Footprint) (inputs Inputs, uses []keyUse, isComplete bool) {
-	inputs.Keys, uses = make([]KeyInput, len(footprint.Keys)), make([]keyUse, len(footprint.Keys))
+	keyCount := len(footprint.Keys)
+	inputs.Keys, uses = slices.Grow(o.store.inputs.Keys, keyCount)[:keyCount], slices.Grow(o.store.uses, keyCount)[:keyCount]
 	for _, observed := range o.keys {
 		if index, isDeclared := footprint.FindKey(observed.key); isDeclared && (observed.input.High == nil || footprint.Keys[index].Mode == txn.Add) {
 			inputs.Keys[index], uses[index] = observed.input, keyUse{isObserved: true, version: observed.version}
@@ -147,7 +161,7 @@ func (o *Observations) buildInputs(footprint *txn.Footprint) (inputs Inputs, use
 	scanned := o.scanned.BuildFootprint()
 	for _, access := range footprint.Spans {
 		if index, isScanned := scanned.FindSpan(access.Start); !isScanned || bytes.Compare(scanned.Spans[index].End, access.End) < 0 {
-			return inputs, nil, false
+			return inputs, uses, false
 		}
 	}
 	slices.SortFunc(o.spanRows, func(a, b Write) int { return bytes.Compare(a.Key, b.Key) })

@@ -67,10 +67,12 @@ func (o *Observations) Speculate(record *txn.Record, era txn.Era, global Source,
 		return nil
 	}
 	inputs, uses, isComplete := o.buildInputs(&record.Footprint)
+	store := &o.store
+	store.inputs, store.uses = inputs, uses
+	defer store.clearExecution()
 	if !isComplete || record.InputLimit.IsExceededBy(inputs.Measure(&record.Footprint)) {
 		return nil
 	}
-	store := &speculativeStore{inputs: inputs, uses: uses}
 	store.Reset(record, &store.inputs, global)
 	results, isCommit, err := evaluate(store)
 	// A write set has only declared keys.
@@ -89,6 +91,14 @@ func (o *Observations) Speculate(record *txn.Record, era txn.Era, global Source,
 		Results: results, frontiers: o.frontiers,
 		Writes: store.buildWriteSet(store.buildAssignment), Inputs: store.encodeInputs(), Checksums: o.checksums,
 	}
+}
+
+// clearExecution drops the references of s to rows, and keeps the capacity of its lists.
+func (s *speculativeStore) clearExecution() {
+	s.Release()
+	clear(s.inputs.Keys)
+	clear(s.uses)
+	s.inputs, s.uses = Inputs{Keys: s.inputs.Keys[:0]}, s.uses[:0]
 }
 
 // buildAssignment describes the write of value to the declared key with index.

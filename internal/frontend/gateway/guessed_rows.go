@@ -29,8 +29,12 @@ type guessedRows struct {
 	pendingKey txn.Key
 	// observations is nil if the attempt cannot be resolved. An assumed absence is no observation.
 	observations *workspace.Observations
-	bounds       guessBounds
-	values       valuesearch.Frontier
+	// memory holds observations. It is nil if no other attempt may reuse it.
+	memory *dryRunMemory
+	// pages is that of the last dry run on these rows.
+	pages  *pageCache
+	bounds guessBounds
+	values valuesearch.Frontier
 }
 
 // maxGuessedBytes bounds guessedRows.rows.

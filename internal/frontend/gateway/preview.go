@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/memory"
@@ -45,13 +46,32 @@ type preview struct {
 }
 
 type missingRead struct {
-	owner   txn.NodeID
-	request shard.ReadRequest
+	owner       txn.NodeID
+	request     shard.ReadRequest
+	maxRowBytes int
 }
 
-// runPreview returns at most maxCount reads that are likely to follow trigger, and the cost of finding them.
-func (src *source) runPreview(trigger pageKey, maxCount, maxCost int) (reads []missingRead, cost int) {
-	p := &preview{original: src, trigger: trigger, maxMissingCount: maxCount, maxCost: maxCost}
+var previews = sync.Pool{New: func() any { return &preview{} }}
+
+// acquirePreview returns a preview of original without missing reads.
+func acquirePreview(original *source, trigger pageKey) *preview {
+	p := previews.Get().(*preview)
+	p.original, p.trigger = original, trigger
+	return p
+}
+
+func (p *preview) release() {
+	if cap(p.missing) <= maxRetainedReadCount {
+		clear(p.missing)
+		*p = preview{missing: p.missing[:0]}
+		previews.Put(p)
+	}
+}
+
+// runPreview finds at most maxCount reads that are likely to follow p.trigger.
+func (p *preview) runPreview(maxCount, maxCost int) {
+	src := p.original
+	p.maxMissingCount, p.maxCost = maxCount, maxCost
 	p.source = source{session: src.session, era: src.era, preview: p}
 	if src.snapshot != nil {
 		p.snapshot = *src.snapshot
@@ -64,7 +84,6 @@ func (src *source) runPreview(trigger pageKey, maxCount, maxCost int) (reads []m
 	if src.snapshot != nil {
 		src.snapshot.barrier, src.snapshot.hasBarrier = p.snapshot.barrier, p.snapshot.hasBarrier
 	}
-	return p.missing, p.cost
 }
 
 func (p *preview) runCalls(running *runningCalls) {
@@ -141,6 +160,28 @@ func (p *preview) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	return p.Resolver.Get(key, flags)
 }
 
+// Put implements kv.Store.
+func (p *preview) Put(key txn.Key, value row.Row) error {
+	if p.hasReachedTrigger && p.original.guesses.isObserving() && len(p.missing) < maxEarlyKeyCount {
+		p.addWrittenKey(key)
+	}
+	return p.Resolver.Put(key, value)
+}
+
+// addWrittenKey lists the read that a write set needs for key, unless that is local or already known.
+func (p *preview) addWrittenKey(key txn.Key) {
+	src := p.original
+	if _, isGuessed := src.guesses.rows.Get(key.ViewString()); isGuessed || key.GetHome() != src.session.gateway.region {
+		return
+	}
+	read := src.session.writer.newUnobservedRead(key)
+	pageKey := getPageKey(read.Owner, &read.Request)
+	if _, isListed := p.missingKeys.Get(pageKey); !isListed && pageKey != p.trigger && read.Owner != src.session.gateway.Self && src.pages.find(read.Owner, &read.Request) == nil {
+		p.missing = append(p.missing, missingRead{read.Owner, read.Request, read.MaxRowBytes})
+		p.missingKeys.Put(pageKey, struct{}{})
+	}
+}
+
 // Scan implements kv.Store.
 func (p *preview) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
 	err := p.addCost(1)
@@ -200,7 +241,7 @@ func (p *preview) findRemotePage(owner txn.NodeID, request *shard.ReadRequest) (
 	case key == p.trigger:
 		p.hasReachedTrigger = true
 	case p.hasReachedTrigger && !isListed:
-		p.missing = append(p.missing, missingRead{owner, *request})
+		p.missing = append(p.missing, missingRead{owner: owner, request: *request})
 		p.missingKeys.Put(key, struct{}{})
 		if !p.memory.TryGrowOptional(pageOverheadBytes) {
 			p.maxCost = 0

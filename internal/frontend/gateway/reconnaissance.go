@@ -63,7 +63,7 @@ func (w *writeCoordinator) reconnoiterUntilConsistent(t *transaction, isRetry bo
 func (w *writeCoordinator) reconnoiter(t *transaction, isRetry bool) (guess, error) {
 	rows := &guessedRows{mayAssumeAbsence: !isRetry && !t.readsInsertedKeys}
 	if w.gateway.mayResolve(t) && t.blindPolicy == nil {
-		rows.observations = &workspace.Observations{Memory: &w.callMemory}
+		rows.startObserving(&w.callMemory)
 	}
 	if t.skipsUntakenBranches {
 		return w.runConfirmedDryRun(t, sql.Reconnaissance, rows)
@@ -93,7 +93,9 @@ func (w *writeCoordinator) dryRun(t *transaction, mode sql.RunMode, src *source)
 	src.session, src.era, src.isDryRun, w.source = w.session, era, true, src
 	startedAt := g.Now()
 	result := guess{era: era, recorder: workspace.NewRecorder(src, g.region, t.referenceOwner), rows: rows, hasAllBranches: mode == sql.ReconnaissanceAllBranches}
-	w.restartExecution(&result.recorder.Resolver)
+	if w.restartExecution(&result.recorder.Resolver); rows != nil {
+		rows.pages, src.recorder = &src.pages, result.recorder
+	}
 	if t.blindPolicy != nil && !t.isGlobal {
 		result.recorder.AllowBlindErasures(t.blindPolicy)
 		defer func() {

@@ -98,26 +98,38 @@ func (w *writeCoordinator) attachSpeculation(t *transaction, request *executor.S
 	return w.checkDeadline()
 }
 
+// newUnobservedRead returns the read of a key that a dry run has written without reading it.
+func (w *writeCoordinator) newUnobservedRead(key txn.Key) readclient.SpeculativeRead {
+	read := readclient.SpeculativeRead{MaxRowBytes: maxUnobservedRowBytes}
+	read.Request = shard.ReadRequest{Span: txn.Span{Start: key}, Position: w.getGuessPosition(key.GetHome()), Mode: shard.ReadGuessing}
+	read.Owner = w.gateway.getOwner(&read.Request)
+	return read
+}
+
 // readUnobservedKeys reads, in one round trip, keys that the dry run took to be absent or wrote without reading. The
 // second kind is optional, but one read here spares one in every zone. It retries nothing, since a replay needs none of them.
 func (w *writeCoordinator) readUnobservedKeys(keys []txn.Key, rows *guessedRows) (areServed bool, err error) {
 	g := w.gateway
-	var remoteReads []readclient.SpeculativeRead
+	remoteReads := rows.allocateReads(len(keys))
 	for _, key := range keys {
-		request := shard.ReadRequest{Span: txn.Span{Start: key}, Position: w.getGuessPosition(key.GetHome()), Mode: shard.ReadGuessing}
-		owner := g.getOwner(&request)
-		read := readclient.SpeculativeRead{Owner: owner, Request: request, MaxRowBytes: maxUnobservedRowBytes}
-		if read.Owner != g.Self {
-			remoteReads = append(remoteReads, read)
+		read := w.newUnobservedRead(key)
+		if cached := rows.pages.find(read.Owner, &read.Request); cached != nil {
+			rows.observePoint(key, cached)
 			continue
 		}
-		page, err := w.reader.sendRead(g.Self, &read.Request)
+		// The element keeps the request of a local read off the heap.
+		if remoteReads = append(remoteReads, read); read.Owner != g.Self {
+			continue
+		}
+		lastIndex := len(remoteReads) - 1
+		page, err := w.reader.sendRead(g.Self, &remoteReads[lastIndex].Request)
+		remoteReads = remoteReads[:lastIndex]
 		if err != nil || page.Status != shard.ReadServed {
 			return false, err
 		}
 		rows.observePoint(key, &page)
 	}
-	if err := w.reader.sendSpeculativeReads(remoteReads); err != nil {
+	if err := w.reader.sendAllocatedReads(rows, remoteReads); err != nil {
 		return false, err
 	}
 	areServed = true

@@ -110,7 +110,7 @@ func (w *writeCoordinator) runAttempt(t *transaction, history *attemptHistory) (
 	if err != nil {
 		return nil, cmp.Or(w.finishEraConfirmation(), err)
 	}
-	outcome, err := w.submit(attempt.request, attempt.homes)
+	outcome, err := w.submit(&attempt)
 	if w.isEraProvisional && err == nil && outcome.Status != shard.StatusNotSequenced {
 		w.adoptSequencedEra(outcome.Position)
 	}
@@ -187,11 +187,12 @@ func (w *writeCoordinator) classifyOutcome(t *transaction, history *attemptHisto
 }
 
 // submit sends one attempt and waits for its outcome.
-func (w *writeCoordinator) submit(request *executor.Submission, homes txn.HomeSet) (shard.Outcome, error) {
-	g := w.gateway
+func (w *writeCoordinator) submit(attempt *writeAttempt) (shard.Outcome, error) {
+	g, request, homes := w.gateway, attempt.request, attempt.homes
 	request.Done = w.outcomes.put
 	footprint := request.Record.Footprint // the executor owns request until its outcome
 	g.Submitter.Submit(request)
+	attempt.guess.rows.releaseMemory()
 	if !w.awaitOutcome(homes, &footprint) {
 		// The executor decides between an outcome that has just arrived and none, and keeps the evidence.
 		g.Submitter.AbandonSubmission(request)

@@ -15,7 +15,20 @@ import (
 	"github.com/domicile-db/domicile/internal/tools/workload"
 )
 
-// sumGatewayAllocations returns the totals of the memory profile for the gateways' transactions, without the simulation's own parts.
+// isAllocationOfGateway excludes the simulation's own parts, and the objects that refill a pool, since each reading of the
+// profile empties the pools.
+func isAllocationOfGateway(stack []uintptr) (isOfGateway bool) {
+	frames := runtime.CallersFrames(stack)
+	for frame, hasMore := frames.Next(); hasMore && !strings.Contains(frame.Function, "/test/sim."); frame, hasMore = frames.Next() {
+		if strings.HasPrefix(frame.Function, "sync.(*Pool)") {
+			return false
+		}
+		isOfGateway = isOfGateway || strings.Contains(frame.Function, "/frontend/gateway.")
+	}
+	return isOfGateway
+}
+
+// sumGatewayAllocations returns the totals of the memory profile for the gateways' transactions.
 func sumGatewayAllocations() (objectCount, byteCount int64) {
 	runtime.GC()
 	runtime.GC() // the profile lags by up to two cycles
@@ -23,12 +36,8 @@ func sumGatewayAllocations() (objectCount, byteCount int64) {
 	records := make([]runtime.MemProfileRecord, 2*recordCount)
 	recordCount, _ = runtime.MemProfile(records, true)
 	for _, record := range records[:recordCount] {
-		frames := runtime.CallersFrames(record.Stack())
-		for frame, hasMore := frames.Next(); hasMore && !strings.Contains(frame.Function, "/test/sim."); frame, hasMore = frames.Next() {
-			if strings.Contains(frame.Function, "/frontend/gateway.") {
-				objectCount, byteCount = objectCount+record.AllocObjects, byteCount+record.AllocBytes
-				break
-			}
+		if isAllocationOfGateway(record.Stack()) {
+			objectCount, byteCount = objectCount+record.AllocObjects, byteCount+record.AllocBytes
 		}
 	}
 	return objectCount, byteCount
@@ -53,7 +62,20 @@ var referenceStatements = []struct {
 	{"read_trip", "SELECT state, fare_cents FROM trips WHERE home = 'eu' AND rider_id = $1 AND id = $2", requestCost{18, 4_000, 0}},
 	{"complete_trip", "SELECT complete_trip('eu', $1, $2)", requestCost{190, 37_000, 3}},
 	{"transfer", "SELECT transfer('eu', $1::bigint + 300, 'eu', 300 + ($1::bigint + 1) % 8, $2)", requestCost{110, 19_000, 1}},
+	{"insert", "INSERT INTO ratings VALUES ('eu', $1::bigint + 1000 * $2::bigint, $1, $1::bigint + 500)", requestCost{110, 19_000, 1}},
+	{"rate_rider", "SELECT rate_rider($1::bigint + 1000 * $2::bigint + 100, $1)", requestCost{110, 19_000, 1}},
 }
+
+// ratingsSQL adds inserts whose index entries follow from their arguments.
+const ratingsSQL = `
+CREATE TABLE ratings (home region, id bigint, rider_id bigint, topic_id bigint, PRIMARY KEY (home, id), FOREIGN KEY (home, rider_id) REFERENCES riders (home, id));
+CREATE INDEX ON ratings (home, topic_id);
+CREATE FUNCTION rate_rider(p_id bigint, p_rider_id bigint) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+	PERFORM 1 FROM accounts WHERE home = 'eu' AND id = p_rider_id + 300;
+	INSERT INTO ratings VALUES ('eu', p_id, p_rider_id, p_rider_id + 600);
+	RETURN true;
+END $$`
 
 const referenceRiderCount = 8
 
@@ -67,7 +89,7 @@ type referenceRun struct {
 func startReferenceRun(t testing.TB) *referenceRun {
 	r := &referenceRun{ledgerRun: startHealthyRegion(t, 4)}
 	r.client = r.nodes[3]
-	r.executeRequest(0, sqlRequest{calls: r.buildSchemaCalls(workload.RidesSQL), createsSchema: true})
+	r.executeRequest(0, sqlRequest{calls: r.buildSchemaCalls(workload.RidesSQL + ratingsSQL), createsSchema: true})
 	r.awaitExecution()
 	for _, text := range []string{
 		"INSERT INTO global.fare_rules VALUES ('basic', 100, 10)",
