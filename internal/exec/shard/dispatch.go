@@ -22,6 +22,8 @@ type homeLink struct {
 	hasNewEvidence bool
 	// hasConcludedUncertified is set if uncertified may hold a concluded transaction.
 	hasConcludedUncertified bool
+	// accepted measures the cross-border records of the home's log that lie above released, and so have no part yet.
+	accepted pendingSize
 	// sentCount and sentBytes measure the records that the home has been sent.
 	sentCount, sentBytes int
 
