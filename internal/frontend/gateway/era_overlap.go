@@ -7,6 +7,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
 // A dry run and the confirmation of its rows stay within the region, so they may run in an era that is not confirmed yet. The confirmation must
@@ -24,11 +25,32 @@ const (
 	overlapDryRun
 )
 
+func needsConfirmedEra(prepared *sql.Prepared) bool {
+	return prepared.WritesGlobal || prepared.Erases || prepared.TakesAdvisoryLock || prepared.CallsSessionFunction()
+}
+
+// tryAdoptEraOfPipeline is tryAdoptProvisionalEra for calls that all have plans for the current era.
+func (s *session) tryAdoptEraOfPipeline(calls []Call) bool {
+	era := s.gateway.findEra(s.getCurrentEraNumber())
+	if era == nil {
+		return false
+	}
+	var write *sql.Prepared
+	for _, call := range calls {
+		prepared := call.Statement.Prepared
+		if prepared == nil || call.Statement.Parsed.Kind == parser.DDL || !prepared.IsCurrent(era.catalog) || needsConfirmedEra(prepared) {
+			return false
+		} else if prepared.WritesHomed {
+			write = prepared
+		}
+	}
+	return write != nil && s.tryAdoptProvisionalEra(write, era.number)
+}
+
 // tryAdoptProvisionalEra postpones the confirmation of era, if the dry run of prepared has no side effect.
 func (s *session) tryAdoptProvisionalEra(prepared *sql.Prepared, era txn.Era) bool {
 	g := s.gateway
-	if s.isEraConfirmed || !s.isClient || s.settings.IsReadOnly ||
-		!prepared.WritesHomed || prepared.WritesGlobal || prepared.Erases || prepared.CallsSessionFunction() {
+	if s.isEraConfirmed || !s.isClient || s.settings.IsReadOnly || !prepared.WritesHomed || needsConfirmedEra(prepared) {
 		return false
 	}
 	s.arrivalMark, s.provisionalEra, s.isEraProvisional = cmp.Or(s.arrivalMark, g.Reads.TakeMark()), era, true

@@ -55,12 +55,14 @@ func (g *Gateway) loadDeliveredEra(number txn.Era) (*eraState, error) {
 }
 
 // loadCurrentEra returns the era in which this session's next transaction is expected to run.
-func (s *session) loadCurrentEra() (*eraState, error) {
+func (s *session) loadCurrentEra() (*eraState, error) { return s.loadEra(s.getCurrentEraNumber()) }
+
+func (s *session) getCurrentEraNumber() txn.Era {
 	number := max(s.gateway.Executor.GetHomeEra(), s.minimumEra)
 	if s.settings.ReadMode != ReadStale {
 		number = max(number, s.token.Era)
 	}
-	return s.loadEra(number)
+	return number
 }
 
 // prepareCurrent compiles statement for the current era. It confirms that era for a statement whose arguments may be

@@ -211,6 +211,11 @@ func (p *preview) MarkPreview() {}
 func (p *preview) readPage(owner txn.NodeID, request *shard.ReadRequest) (page shard.ReadResult, err error) {
 	s := p.source.session
 	switch {
+	case owner == s.gateway.Self && s.gateway.Executor.IsReadingDisk():
+		// A row that needs the disk counts as absent, and is loaded for the original execution.
+		if page, _ = s.gateway.Executor.TryReadOrPark(request, func() {}); page.Status == shard.ReadBehind {
+			return shard.ReadResult{}, nil
+		}
 	case owner == s.gateway.Self:
 		page, _ = s.gateway.Executor.TryRead(request)
 	case isFirstPage(request):

@@ -89,11 +89,12 @@ func (group *readGroup) dispatchReads() {
 	}
 	isReadable := (group.indexHomes == 0 || group.index != nil) && g.Executor.GetRefusedHomes() == 0 && g.checkReachable(home) == nil
 	chooser := snapshotChooser{gateway: g, index: group.index, frontier: g.getFrontier(home), homeEra: g.Executor.GetHomeEra()}
-	now, needsFlush, localCount := g.ReadClock(), false, 0
+	// The workers of this node's forwarding.Server can wait for the disk, unlike the event loop.
+	now, needsFlush, localCount, forwardsAll := g.ReadClock(), false, 0, g.Executor.IsReadingDisk()
 	for _, d := range group.reads {
 		if !isReadable || !chooser.chooseSnapshot(d) {
 			d.setResult(readclient.StatementResult{Status: readclient.StatementBlocked})
-		} else if owner := g.getZoneMap(d.request.Snapshot.Position.Era).GetOwner(d.location.Bucket); owner != g.Self {
+		} else if owner := g.getZoneMap(d.request.Snapshot.Position.Era).GetOwner(d.location.Bucket); owner != g.Self || forwardsAll {
 			needsFlush = g.Reads.QueueStatement(now, owner, &d.request, d.onResult) || needsFlush
 		} else {
 			group.reads[localCount] = d

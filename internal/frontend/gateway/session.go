@@ -216,6 +216,8 @@ func (s *session) executeWhole(calls []Call) ([]*sql.Result, error) {
 	writes, isGlobal, policy := false, false, confirmForWrites
 	if len(calls) == 1 {
 		policy = overlapDryRun
+	} else if s.tryAdoptEraOfPipeline(calls) {
+		return s.writeWhole(calls, false)
 	}
 	for i, call := range calls {
 		if call.Statement.Parsed.Kind == parser.DDL {
@@ -238,6 +240,11 @@ func (s *session) executeWhole(calls []Call) ([]*sql.Result, error) {
 	} else if err := s.admitWrite(); err != nil {
 		return nil, err
 	}
+	return s.writeWhole(calls, isGlobal)
+}
+
+// writeWhole is executeWhole for calls that may write.
+func (s *session) writeWhole(calls []Call, isGlobal bool) ([]*sql.Result, error) {
 	t := s.newTransaction()
 	t.calls, t.bound, t.isGlobal = calls, make([]*sql.Call, len(calls)), isGlobal
 	wasKeyUsed := s.hasUsedIdempotencyKey

@@ -56,14 +56,14 @@ var referenceStatements = []struct {
 	name, text string
 	maxCost    requestCost
 }{
-	{"request_trip", "SELECT request_trip('eu', $1, $2, 'eu', $1::bigint + 100, $1::bigint + 200, 'basic', 5, 1.5, 2.5, 'address')", requestCost{160, 30_000, 2}},
-	{"start_trip", "SELECT start_trip('eu', $1, $2)", requestCost{75, 16_000, 1}},
-	{"location", "UPDATE drivers SET lat = 3.5, lng = 4.5 WHERE home = 'eu' AND id = $1::bigint + 100 AND $2::bigint > 0", requestCost{95, 13_000, 1}},
-	{"read_trip", "SELECT state, fare_cents FROM trips WHERE home = 'eu' AND rider_id = $1 AND id = $2", requestCost{18, 4_000, 0}},
-	{"complete_trip", "SELECT complete_trip('eu', $1, $2)", requestCost{190, 37_000, 3}},
-	{"transfer", "SELECT transfer('eu', $1::bigint + 300, 'eu', 300 + ($1::bigint + 1) % 8, $2)", requestCost{110, 19_000, 1}},
-	{"insert", "INSERT INTO ratings VALUES ('eu', $1::bigint + 1000 * $2::bigint, $1, $1::bigint + 500)", requestCost{110, 19_000, 1}},
-	{"rate_rider", "SELECT rate_rider($1::bigint + 1000 * $2::bigint + 100, $1)", requestCost{110, 19_000, 1}},
+	{"request_trip", "SELECT request_trip('eu', $1, $2, 'eu', $1::bigint + 100, $1::bigint + 200, 'basic', 5, 1.5, 2.5, 'address')", requestCost{140, 18_500, 1.75}},
+	{"start_trip", "SELECT start_trip('eu', $1, $2)", requestCost{58, 11_500, 1}},
+	{"location", "UPDATE drivers SET lat = 3.5, lng = 4.5 WHERE home = 'eu' AND id = $1::bigint + 100 AND $2::bigint > 0", requestCost{84, 10_000, 1}},
+	{"read_trip", "SELECT state, fare_cents FROM trips WHERE home = 'eu' AND rider_id = $1 AND id = $2", requestCost{16, 3_500, 0}},
+	{"complete_trip", "SELECT complete_trip('eu', $1, $2)", requestCost{156, 22_500, 2.5}},
+	{"transfer", "SELECT transfer('eu', $1::bigint + 300, 'eu', 300 + ($1::bigint + 1) % 8, $2)", requestCost{88, 12_500, 1}},
+	{"insert", "INSERT INTO ratings VALUES ('eu', $1::bigint + 1000 * $2::bigint, $1, $1::bigint + 500)", requestCost{59, 10_500, 1}},
+	{"rate_rider", "SELECT rate_rider($1::bigint + 1000 * $2::bigint + 100, $1)", requestCost{77, 12_500, 1}},
 }
 
 // ratingsSQL adds inserts whose index entries follow from their arguments.

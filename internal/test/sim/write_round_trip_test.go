@@ -99,3 +99,28 @@ func TestLeaderDropsTheRecordOfAGatewayWithAnOutdatedSchema(t *testing.T) {
 	require.NoError(t, transfer.err)
 	require.Equal(t, "7", transfer.responses[0].fields[1])
 }
+
+func TestPreparedPipelineNeedsNoReadIndex(t *testing.T) {
+	s, client := startShardedRegion(t)
+	requestCount := 0
+	s.network.blocksLoopback = true
+	s.network.isBlocked = func(m message.Message) bool {
+		if m.From == client.id && m.Kind == message.ReadIndexRequest {
+			requestCount++
+		}
+		return false
+	}
+	countIndexRequests := func(text string) int {
+		for range 2 { // the first run prepares the statements
+			requestCount = 0
+			write := &sqlTransaction{sqlRequest: sqlRequest{calls: s.buildCalls(text), mode: gateway.ReadFresh, timeout: statementTimeout}}
+			client.startSQLTransaction(write)
+			s.runUntil(func() bool { return write.isFinished })
+			require.NoError(t, write.err)
+		}
+		return requestCount
+	}
+	const update = "UPDATE accounts SET balance = 7 WHERE home = 'eu' AND id = 1"
+	require.Zero(t, countIndexRequests("SELECT balance FROM accounts WHERE home = 'eu' AND id = 2;"+update))
+	require.Positive(t, countIndexRequests("SELECT pg_sleep(0);"+update))
+}
