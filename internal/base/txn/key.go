@@ -27,10 +27,11 @@ const KeyPrefixLength = 5
 
 // Element tags. An integer's tag is tagZero plus its byte count, or tagZero-1 minus it if negative.
 const (
-	tagZero  = 0x20
-	tagBytes = 0x40
-	tagNull  = 0xF0
-	tagLimit = 0xFF // above every element
+	tagFirstNull = 0x01
+	tagZero      = 0x20
+	tagBytes     = 0x40
+	tagNull      = 0xF0
+	tagLimit     = 0xFF // above every element
 )
 
 // NewKey returns the prefix of all keys of relation in home, with capacity for a few elements.
@@ -56,7 +57,7 @@ func (k Key) AppendInt(v int64) Key {
 // DecodeIntElement returns the first element of elements, and false if that is not a whole integer.
 func DecodeIntElement(elements []byte) (v int64, isInt bool) {
 	length := MeasureElement(elements)
-	if length == 0 || elements[0] > tagZero+8 {
+	if length == 0 || elements[0] > tagZero+8 || elements[0] == tagFirstNull {
 		return 0, false
 	}
 	if elements[0] < tagZero {
@@ -82,6 +83,9 @@ func (k Key) AppendString(v string) Key {
 // AppendNull appends a NULL element, which sorts after all others.
 func (k Key) AppendNull() Key { return append(k, tagNull) }
 
+// AppendFirstNull appends a NULL element that sorts before all others.
+func (k Key) AppendFirstNull() Key { return append(k, tagFirstNull) }
+
 // MeasureElement returns the length of the first element of elements, or 0 if it has no whole one.
 func MeasureElement(elements []byte) int {
 	if len(elements) == 0 {
@@ -89,7 +93,7 @@ func MeasureElement(elements []byte) int {
 	}
 	length := 0
 	switch tag := int(elements[0]); {
-	case tag == tagNull:
+	case tag == tagNull || tag == tagFirstNull:
 		length = 1
 	case tag == tagBytes:
 		if end := bytes.Index(elements, []byte{0, 1}); end >= 0 {

@@ -11,7 +11,7 @@ type IndexKey struct {
 	// Expression is SQL over the table's shared columns, or "" for a column. Type is its type.
 	Expression string     `json:",omitempty"`
 	Type       value.Type `json:",omitzero"`
-	// The options affect no result, since every index can be scanned in both directions and compares text bytewise.
+	// IsDescending and IsNullsFirst apply if the index IsOrdered. OperatorClass affects nothing, since text compares bytewise.
 	IsDescending, IsNullsFirst bool   `json:",omitempty"`
 	OperatorClass              string `json:",omitempty"`
 }
@@ -38,4 +38,14 @@ func (x *Index) ListKeyOrdinals(t *Table) []int {
 }
 
 // ListUsedColumns returns the ordinals that the entries of x depend on, besides the primary key.
-func (x *Index) ListUsedColumns() []int { return slices.Concat(x.Columns, x.ReadColumns) }
+func (x *Index) ListUsedColumns() []int {
+	return slices.Concat(x.Columns, x.ReadColumns, x.IncludedColumns)
+}
+
+// HasUniqueEntries reports whether no two entries of x have equal values, other than NULL, in all key columns.
+func (x *Index) HasUniqueEntries() bool { return x.IsUnique && (x.Predicate == "" || x.IsSparse) }
+
+// HasAllRowsWithValues reports whether x has an entry for each row that has no NULL at ordinals.
+func (x *Index) HasAllRowsWithValues(ordinals []int) bool {
+	return !x.IsSparse || x.ExcludesOnlyNulls && !slices.ContainsFunc(x.ReadColumns, func(read int) bool { return !slices.Contains(ordinals, read) })
+}

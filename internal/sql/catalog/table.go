@@ -163,8 +163,16 @@ type Index struct {
 	BucketField int
 	// Keys is nil if the key is Columns without any option. Otherwise its elements without an Expression are parallel to Columns.
 	Keys []IndexKey `json:",omitempty"`
-	// Predicate is the WHERE clause, or "". A row that fails it still has an entry, which need not be unique and has NULL for each expression.
+	// Predicate is the WHERE clause, or "". Unless IsSparse is set, a row that fails it still has an entry, which need not be unique
+	// and has NULL for each expression.
 	Predicate string `json:",omitempty"`
+	// IsSparse means that only the rows that satisfy Predicate have entries, and IsOrdered that the options of Keys decide the
+	// order of the entries. An index from before cluster version 6 has neither.
+	IsSparse, IsOrdered bool `json:",omitempty"`
+	// ExcludesOnlyNulls means that Predicate is true for each row that has no NULL in ReadColumns.
+	ExcludesOnlyNulls bool `json:",omitempty"`
+	// IncludedColumns lists the ordinals of INCLUDE, whose values the entries hold outside their keys.
+	IncludedColumns []int `json:",omitempty"`
 	// TimeZone is that of the literals in Keys and Predicate, or "" for UTC. ReadColumns lists the ordinals that they read.
 	TimeZone    string `json:",omitempty"`
 	ReadColumns []int  `json:",omitempty"`

@@ -9,8 +9,10 @@ import (
 
 // Terms of accessPath.score.
 const (
-	homeScore     = 1
-	sortedScore   = 2
+	homeScore   = 1
+	sortedScore = 2
+	// sparseScore prefers an index that omits rows to one with the same key that has all.
+	sparseScore   = 3
 	rangeScore    = 4
 	equalityScore = 20
 	// listPenalty prefers one value to a list of values.
@@ -19,10 +21,16 @@ const (
 	uniqueScore = 1000
 )
 
-// ordering is an ORDER BY on plain columns.
+// ordering is an ORDER BY. From cluster version 6 it has no keys if the query only limits its rows.
 type ordering struct {
+	// columns has nil where exprs has no plain column.
 	columns []*column
+	exprs   []*expr
 	keys    []sortKey
+	// ignoresNulls and needsOneRow describe min and max. EXISTS needs one row too.
+	ignoresNulls, needsOneRow bool
+	// demand is that of the query.
+	demand *rowDemand
 	// isLimited means that a LIMIT can stop a sorted scan early.
 	isLimited bool
 	// isOnlyTable means that there is no join, so rows with equal primary keys are one row.
@@ -43,6 +51,13 @@ type constraint struct {
 	isRounded bool
 	// isArray means that operands[0] is an array of the values.
 	isArray bool
+	// The other fields are set only by a conditionAnalyzer. isNullTest means IS NULL, with a NULL operand. isLossy means that the
+	// conjunct rejects some rows that the constraint allows.
+	isNullTest, isLossy bool
+	// index is set if ordinal stands for one of its expressions.
+	index *catalog.Index
+	// guards must be true for the conjunct to imply the constraint.
+	guards []*expr
 }
 
 func (k *constraint) isSingleValue() bool {
@@ -66,6 +81,9 @@ type accessPath struct {
 	score     int
 	// conjuncts is all that the rows must satisfy, the constraints included.
 	conjuncts []*expr
+	// candidates replaces the index and the constraints if the path needs an adaptiveScan. order is then what they were matched with.
+	candidates []*candidate
+	order      *ordering
 }
 
 // extractConstraint returns conjunct as a constraint on r whose operands read nothing in unavailable, or nil.
@@ -114,6 +132,9 @@ func extractConstraint(conjunct *expr, r *relation, unavailable []*relation) *co
 // chooseAccessPath returns the best way to read the table of item. Ties go to the primary key, and
 // then to the oldest index.
 func (p *joinPlanner) chooseAccessPath(item *fromItem, conjuncts []*expr) *accessPath {
+	if p.scope.ClusterVersion >= 6 {
+		return p.planAccess(item, conjuncts)
+	}
 	var constraints []*constraint
 	for _, conjunct := range conjuncts {
 		if k := extractConstraint(conjunct, item.relation, p.pending); k != nil {
@@ -130,7 +151,7 @@ func (p *joinPlanner) chooseAccessPath(item *fromItem, conjuncts []*expr) *acces
 		if !isUsable {
 			continue
 		}
-		if path := newAccessPath(item, index, applicable, p.order); path.score > best.score && (path.isUnique || !index.IsPersonal) {
+		if path := newAccessPath(item, index, applicable, p.order); path.score > best.score && path.isUsable() && (!index.IsPersonal || !slices.ContainsFunc(path.prefix, isPersonalList)) {
 			best = path
 		}
 	}
@@ -149,6 +170,8 @@ func findConstraint(constraints []*constraint, ordinal int, comparisons ...strin
 	return found
 }
 
+func isPersonalList(k *constraint) bool { return k.conjunct.isPersonal() && !k.isSingleValue() }
+
 func newAccessPath(item *fromItem, index *catalog.Index, constraints []*constraint, order *ordering) *accessPath {
 	path := &accessPath{item: item, index: index}
 	if path.home = findConstraint(constraints, item.table.Definition.GetHomeColumn(), "="); path.home != nil {
@@ -157,7 +180,7 @@ func newAccessPath(item *fromItem, index *catalog.Index, constraints []*constrai
 	keyColumns := item.table.GetKeyColumns(index)
 	for _, ordinal := range keyColumns {
 		k := findConstraint(constraints, ordinal, "=")
-		if k == nil || k.conjunct.isPersonal() && !k.isSingleValue() {
+		if k == nil {
 			path.lower, path.upper = findConstraint(constraints, ordinal, ">", ">="), findConstraint(constraints, ordinal, "<", "<=")
 			break
 		}
@@ -171,12 +194,15 @@ func newAccessPath(item *fromItem, index *catalog.Index, constraints []*constrai
 			path.score += rangeScore
 		}
 	}
-	if path.isUnique = len(path.prefix) == len(keyColumns) && (index == nil || index.IsUnique && index.Predicate == ""); path.isUnique {
+	path.isUnique = len(path.prefix) == len(keyColumns) && (index == nil || index.HasUniqueEntries()) &&
+		!slices.ContainsFunc(path.prefix, func(k *constraint) bool { return k.isNullTest })
+	if path.isUnique {
 		// A longer unique key is no better than a shorter one.
 		path.score += uniqueScore - equalityScore*len(keyColumns)
 	}
-	if order != nil {
-		if path.matchOrder(order); path.isSorted && order.isLimited {
+	// Each element of a list visits all homes.
+	if order != nil && (!path.visitsAllHomes() || !path.hasList()) {
+		if path.isSorted, path.isReverse = path.findDirection(order, path.isFixed); path.isSorted && order.isLimited {
 			path.score += sortedScore
 		}
 	}
@@ -191,8 +217,43 @@ func (path *accessPath) listEqualities() []*constraint {
 	return slices.Concat([]*constraint{path.home}, path.prefix)
 }
 
+// listConstraints returns all constraints of the key range.
+func (path *accessPath) listConstraints() []*constraint {
+	return slices.DeleteFunc(append(slices.Clone(path.listEqualities()), path.lower, path.upper), func(k *constraint) bool { return k == nil })
+}
+
+// listBranches returns the branches of all candidates, or path itself if it has none.
+func (path *accessPath) listBranches() (branches []branch) {
+	if path.candidates == nil {
+		return []branch{{accessPath: path}}
+	}
+	for _, listed := range path.candidates {
+		branches = append(branches, listed.branches...)
+	}
+	return branches
+}
+
 func (path *accessPath) visitsAllHomes() bool {
+	if path.candidates != nil {
+		return slices.ContainsFunc(path.listBranches(), func(b branch) bool { return b.visitsAllHomes() && len(b.homeTests) == 0 })
+	}
 	return path.home == nil && path.item.table.Definition.GetHomeColumn() >= 0
+}
+
+func (path *accessPath) isPersonal() bool { return path.index != nil && path.index.IsPersonal }
+
+// isUsable is false for a range of a personal index, which has no order.
+func (path *accessPath) isUsable() bool { return path.isUnique || !path.isPersonal() }
+
+// restrictsKeys reports whether the path reads less than whole homes.
+func (path *accessPath) restrictsKeys() bool {
+	return len(path.prefix) > 0 || path.lower != nil || path.upper != nil
+}
+
+// countLists counts the lists in the prefix.
+func (path *accessPath) countLists() int {
+	lists, _ := partition(path.prefix, func(k *constraint) bool { return !k.isSingleValue() })
+	return len(lists)
 }
 
 // isPoint reports whether the path reads at most one key.
@@ -204,50 +265,64 @@ func (path *accessPath) hasList() bool {
 	return slices.ContainsFunc(path.listEqualities(), func(k *constraint) bool { return !k.isSingleValue() })
 }
 
-// matchOrder sets isSorted and isReverse if the path produces its rows in order.
-func (path *accessPath) matchOrder(order *ordering) {
-	definition := path.item.table.Definition
-	if path.visitsAllHomes() && path.hasList() {
-		return // each element of the list visits all homes
-	}
-	isFixed := func(ordinal int) bool {
-		return slices.ContainsFunc(path.listEqualities(), func(k *constraint) bool { return k.ordinal == ordinal && k.isSingleValue() })
-	}
-	if path.index != nil && path.index.IsUnique && path.index.Predicate != "" {
-		return // the entry of a row that satisfies the predicate is not ordered by its primary key
+// isFixed reports whether all rows of the path have one value at ordinal.
+func (path *accessPath) isFixed(ordinal int) bool {
+	return slices.ContainsFunc(path.listEqualities(), func(k *constraint) bool { return k.ordinal == ordinal && k.isSingleValue() })
+}
+
+// isFixedInEachSpan is isFixed for the rows of one home and one combination of the lists.
+func (path *accessPath) isFixedInEachSpan(ordinal int) bool {
+	return ordinal == path.item.table.Definition.GetHomeColumn() || slices.ContainsFunc(path.prefix, func(k *constraint) bool { return k.ordinal == ordinal })
+}
+
+// findDirection reports whether rows that agree in the columns that isFixed accepts are in order in the index of path.
+func (path *accessPath) findDirection(order *ordering, isFixed func(ordinal int) bool) (isSorted, isReverse bool) {
+	scanned, definition := path.item.table, path.item.table.Definition
+	if path.index != nil && path.index.IsUnique && !path.index.HasUniqueEntries() {
+		return false, false // the entry of a row that satisfies the predicate is not ordered by its primary key
 	}
 	var remaining []int
-	for _, ordinal := range slices.Concat([]int{definition.GetHomeColumn()}, path.item.table.GetKeyColumns(path.index), definition.GetKeyColumns()) {
+	for _, ordinal := range slices.Concat([]int{definition.GetHomeColumn()}, scanned.GetKeyColumns(path.index), definition.GetKeyColumns()) {
 		if ordinal >= 0 && !isFixed(ordinal) && !slices.Contains(remaining, ordinal) {
 			remaining = append(remaining, ordinal)
 		}
 	}
-	isFirst, isReverse := true, false
+	isFirst := true
 	for i, sorted := range order.columns {
 		if len(remaining) == 0 && order.isOnlyTable {
 			break
 		}
-		if sorted.relation != path.item.relation {
-			return
+		if sorted == nil || sorted.relation != path.item.relation {
+			return false, false
 		}
 		key, ordinal := order.keys[i], sorted.getOrdinal()
 		if isFixed(ordinal) {
 			continue
 		}
-		if len(remaining) == 0 || remaining[0] != ordinal || !isFirst && key.isDescending != isReverse ||
-			key.isNullsFirst != key.isDescending && !definition.Columns[ordinal].IsNotNull {
-			return
+		if len(remaining) == 0 || remaining[0] != ordinal {
+			return false, false
 		}
-		remaining, isFirst, isReverse = remaining[1:], false, key.isDescending
+		stored := scanned.GetElementOrder(path.index, ordinal)
+		if isFirst {
+			isReverse = key.isDescending != stored.IsDescending
+		}
+		if isReverse {
+			stored = stored.Reverse()
+		}
+		mayBeNull := !order.ignoresNulls && (ordinal >= len(definition.Columns) || !definition.Columns[ordinal].IsNotNull)
+		if key.isDescending != stored.IsDescending || key.isNullsFirst != stored.IsNullsFirst && mayBeNull {
+			return false, false
+		}
+		remaining, isFirst = remaining[1:], false
 	}
-	path.isSorted, path.isReverse = true, isReverse
+	return true, isReverse
 }
 
 // listResidualConjuncts returns the conjuncts that the key range does not imply.
 func (path *accessPath) listResidualConjuncts() []*expr {
-	used := append(slices.Clone(path.listEqualities()), path.lower, path.upper)
+	used := path.listConstraints()
 	_, residual := partition(path.conjuncts, func(conjunct *expr) bool {
-		return slices.ContainsFunc(used, func(k *constraint) bool { return k != nil && k.conjunct == conjunct && !k.isRounded })
+		return slices.ContainsFunc(used, func(k *constraint) bool { return k.conjunct == conjunct && !k.isRounded })
 	})
 	return residual
 }

@@ -205,7 +205,7 @@ func (b *compiler) newQueryItem(q *query) *fromItem {
 	b.recordCopies(q, r)
 	b.deferFailures(q, r)
 	restrict := func(conjuncts []*expr) (rest []*expr) {
-		q, rest = b.specializeQuery(q, r, conjuncts)
+		q, rest = b.specializeQuery(q, r, exprs, conjuncts)
 		return rest
 	}
 	pushCondition := func(conjunct *expr) bool { return q.addCondition(q.translateCondition(conjunct, r, exprs)) }

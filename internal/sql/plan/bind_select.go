@@ -61,6 +61,10 @@ type query struct {
 	isJoined bool
 	// isStatement marks the outermost query of a SELECT.
 	isStatement bool
+	// isExistenceTest marks the query of an EXISTS that has no order and no aggregate.
+	isExistenceTest bool
+	// demand is set while the query is built.
+	demand rowDemand
 }
 
 // sortKey is an element of ORDER BY.

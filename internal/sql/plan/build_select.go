@@ -22,6 +22,9 @@ func (b *compiler) buildQuery(q *query) *operator {
 		b.isInChunkedQuery = true
 		defer func() { b.isInChunkedQuery = false }()
 	}
+	if b.scope.ClusterVersion >= 6 {
+		q.moveHavingToWhere()
+	}
 	input, isSorted := b.buildQueryInput(q)
 	input = buildSkipFilter(q, input)
 	if q.isGrouped {
@@ -136,6 +139,24 @@ func (q *query) describeOrder() *ordering {
 	return order
 }
 
+// describeDemand is describeOrder from cluster version 6. It also describes sort keys that are expressions, and a limit without an order.
+func (q *query) describeDemand() *ordering {
+	order := &ordering{keys: q.order, isLimited: q.limit != nil || q.isExistenceTest, needsOneRow: q.isExistenceTest, demand: &q.demand}
+	if q.isGrouped || len(q.targetSets) > 0 || len(q.windows) > 0 || len(q.order) == 0 && !order.isLimited {
+		return nil
+	}
+	for _, key := range q.order {
+		target := q.targets[key.target].expr
+		if !target.isRepeatable() {
+			return nil
+		}
+		if order.exprs, order.columns = append(order.exprs, target), append(order.columns, nil); target.op == opColumn {
+			order.columns[len(order.columns)-1] = target.column
+		}
+	}
+	return order
+}
+
 // rowWindow is a LIMIT and an OFFSET. The limit operator evaluates them before it runs its input.
 type rowWindow struct {
 	limit, offset eval.Expr
@@ -145,10 +166,11 @@ type rowWindow struct {
 
 func (b *compiler) generateWindow(q *query) *rowWindow {
 	null := newConstant(value.Null, int8Type)
-	return &rowWindow{
-		limit: b.generate(cmp.Or(q.limit, null)), offset: b.generate(cmp.Or(q.offset, null)),
-		endRegister: b.newTemporary(int8Type).register,
+	window := &rowWindow{limit: b.generate(cmp.Or(q.limit, null)), offset: b.generate(cmp.Or(q.offset, null)), endRegister: q.demand.endRegister}
+	if !q.demand.isAllocated {
+		window.endRegister = b.newTemporary(int8Type).register
 	}
+	return window
 }
 
 // evaluate returns the numbers of the first row in the window and of the first row after it.
@@ -228,6 +250,7 @@ func (b *compiler) buildSort(q *query, input *operator, registers []int, window 
 		}
 	}
 	input = buildProjection(input, resolution)
+	demand := q.demand
 	return newOperator("Sort", func(c *eval.Context, next consumer) error {
 		rows := &rowBuffer{registers: registers}
 		defer rows.release(c)
@@ -235,7 +258,13 @@ func (b *compiler) buildSort(q *query, input *operator, registers []int, window 
 		if window != nil {
 			retainedCount = int(min(c.Row[window.endRegister].GetInt(), math.MaxInt32))
 		}
+		demand.startRun(c)
 		err := input.run(c, func(c *eval.Context) error {
+			if demand.isSorted(c) {
+				return next(c)
+			} else if window != nil {
+				demand.countReceivedRow(c)
+			}
 			if rows.rowCount >= 2*retainedCount+minTruncatedRowCount {
 				if err := rows.sort(c, keys, retainedCount); err != nil {
 					return err

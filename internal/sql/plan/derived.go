@@ -66,12 +66,15 @@ func (q *query) keepTargets(isNeeded func(index int) bool) *query {
 }
 
 // specializeQuery returns q for its only reader r, whose rows must satisfy conjuncts, and the conjuncts that
-// the result does not apply.
-func (b *compiler) specializeQuery(q *query, r *relation, conjuncts []*expr) (*query, []*expr) {
+// the result does not apply. exprs computes r from the outputs of q.
+func (b *compiler) specializeQuery(q *query, r *relation, exprs, conjuncts []*expr) (*query, []*expr) {
 	if b.scope.IsVersion1 {
 		return q, conjuncts
 	}
 	q = q.keepTargets(func(i int) bool { return r.columns[i].isUsed || q.targets[i].expr.mustEvaluate() })
+	if b.scope.ClusterVersion >= 6 {
+		return q, q.pushConditions(conjuncts, r, exprs)
+	}
 	if q.hasRowWindow() || len(q.windows)+len(q.distinctTargets) > 0 {
 		return q, conjuncts
 	}
@@ -100,7 +103,7 @@ func (b *compiler) simplifyExists(q *query) *query {
 	if b.scope.IsVersion1 || q.offset != nil || len(q.aggregates)+len(q.having)+len(q.windows)+len(q.targetSets) > 0 {
 		return q
 	}
-	q.order, q.distinctTargets = nil, nil
+	q.order, q.distinctTargets, q.isExistenceTest = nil, nil, true
 	if len(q.groupKeys) > 0 {
 		q.isGrouped, q.groupKeys = false, nil
 	}

@@ -144,19 +144,21 @@ func (b *compiler) explainScan(path *accessPath) {
 	if x == nil {
 		return
 	}
-	b.explainHomes(definition, cmp.Or(path.home, &constraint{}).operands)
 	for ordinal, read := range path.item.relation.columns {
 		if read.isNamed {
 			x.explainPersonalColumns(definition, []int{ordinal})
 		}
 	}
-	for _, k := range append(slices.Clone(path.listEqualities()), path.lower, path.upper) {
-		if k != nil && (k.subquery != nil || slices.ContainsFunc(k.operands, dependsOnRows)) {
-			x.dependencies = append(x.dependencies, "the rows that give keys of "+definition.Name)
+	for _, planned := range path.listBranches() {
+		explainBranchHomes(b, planned)
+		for _, k := range planned.listConstraints() {
+			if k.subquery != nil || slices.ContainsFunc(k.operands, dependsOnRows) {
+				x.dependencies = append(x.dependencies, "the rows that give keys of "+definition.Name)
+			}
 		}
-	}
-	if path.index != nil {
-		x.dependencies = append(x.dependencies, "the entries of "+path.index.Name)
+		if planned.index != nil {
+			x.dependencies = append(x.dependencies, "the entries of "+planned.index.Name)
+		}
 	}
 }
 

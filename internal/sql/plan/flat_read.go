@@ -64,7 +64,7 @@ func buildFlatRead(q *query, scans []generatedScan) *FlatRead {
 		flat.limit = builder.convertOperand(q.limit)
 	}
 	for index, generated := range scans {
-		if !generated.scan.isPoint && (index < len(scans)-1 || len(q.order) > 0 && !generated.path.isSorted) {
+		if generated.path.candidates != nil || !generated.scan.isPoint && (index < len(scans)-1 || len(q.order) > 0 && !generated.path.isSorted) {
 			return nil
 		}
 		flat.steps = append(flat.steps, builder.convertScan(generated.path, generated.scan))

@@ -30,6 +30,8 @@ type cache struct {
 	cursor *cursor
 	// partitions is parallel to the numbers of keys, for a hashLookup.
 	partitions []*lookupTable
+	// runCount counts the runs of an adaptiveScan or the tests of a hashedList.
+	runCount int
 }
 
 func getState(c *eval.Context) *statementState { return c.Statement.(*statementState) }

@@ -253,6 +253,9 @@ func (b *compiler) generateFilter(conjuncts []*expr) filter {
 		conjuncts = splitInlinedCalls(conjuncts)
 		b.recordStableReads(conjuncts)
 	}
+	if b.scope.ClusterVersion >= 6 {
+		conjuncts = hashLists(b, conjuncts)
+	}
 	var simple, nested, personal, volatile []*expr
 	defersVolatile := hasPersonal(conjuncts) && !b.scope.IsBeforeVersion3
 	followsSideEffects, minCallCost := false, math.Inf(1)

@@ -53,9 +53,12 @@ func (e *expr) readsOutside(r *relation) bool {
 // listPartitionKeys returns the operands of path that may differ between its runs. It returns false if their
 // values do not determine the rows.
 func (path *accessPath) listPartitionKeys() (keys []*expr, isDetermined bool) {
-	for _, k := range append(slices.Clone(path.listEqualities()), path.lower, path.upper) {
+	if path.candidates != nil {
+		return path.candidates[0].listOuterColumns()
+	}
+	for _, k := range path.listConstraints() {
 		switch {
-		case k == nil || k.subquery != nil:
+		case k.subquery != nil:
 		case !k.conjunct.isRepeatable():
 			return nil, false
 		case k.conjunct.readsOutside(path.item.relation):
@@ -65,30 +68,111 @@ func (path *accessPath) listPartitionKeys() (keys []*expr, isDetermined bool) {
 	return keys, true
 }
 
-// buildHashLookup produces the rows of path, through a hashLookup if that applies. buildSource returns the
-// rows of path that satisfy only the given conjuncts.
-func (b *compiler) buildHashLookup(path *accessPath, buildSource func(conjuncts []*expr) *operator) *operator {
+// listOuterColumns is listPartitionKeys for a candidate without guards.
+func (c *candidate) listOuterColumns() (keys []*expr, isDetermined bool) {
+	for _, b := range c.branches {
+		inputs := slices.Clone(b.homeTests)
+		for _, k := range b.listConstraints() {
+			if k.subquery == nil {
+				inputs = append(inputs, k.conjunct)
+			}
+		}
+		for _, input := range inputs {
+			if !input.isRepeatable() {
+				return nil, false
+			}
+			for read := range input.iterateColumns() {
+				if read.relation != b.item.relation && (b.source == nil || read.relation != b.source.query.outputs) &&
+					!slices.ContainsFunc(keys, func(key *expr) bool { return key.column == read }) {
+					if keys = append(keys, read.newRead()); !hasIdenticalEquals(read.Type.Kind) {
+						return nil, false
+					}
+				}
+			}
+		}
+	}
+	return keys, true
+}
+
+// listHashKeys returns the sides of the equalities between path's item and outer rows that its keys do not apply.
+func (path *accessPath) listHashKeys() (equalities, innerKeys, outerKeys []*expr) {
 	r := path.item.relation
-	local, correlated := partition(path.listResidualConjuncts(), func(conjunct *expr) bool { return conjunct.isRepeatable() && !conjunct.readsOutside(r) })
-	var innerKeys, outerKeys []*expr
-	for _, conjunct := range correlated {
+	for _, conjunct := range path.listResidualConjuncts() {
 		var outer []*relation
 		for read := range conjunct.iterateColumns() {
 			if read.relation != r {
 				outer = append(outer, read.relation)
 			}
 		}
-		if outerKey, innerKey, isKey := splitJoinKey(conjunct, outer, []*relation{r}); isKey && conjunct.isRepeatable() {
-			innerKeys, outerKeys = append(innerKeys, innerKey), append(outerKeys, outerKey)
+		isKeyed := path.candidates != nil && path.candidates[0].keyedConjuncts[conjunct]
+		if outerKey, innerKey, isKey := splitJoinKey(conjunct, outer, []*relation{r}); isKey && conjunct.isRepeatable() && !isKeyed {
+			equalities, innerKeys, outerKeys = append(equalities, conjunct), append(innerKeys, innerKey), append(outerKeys, outerKey)
 		}
 	}
-	partitionKeys, isDetermined := path.listPartitionKeys()
-	if len(innerKeys) == 0 || !isDetermined || path.isUnique || !path.item.isRepeatable || b.scope.IsVersion1 {
+	return equalities, innerKeys, outerKeys
+}
+
+// canHash reports whether a hashLookup applies to path, which has at most one candidate.
+func (path *accessPath) canHash() bool {
+	equalities, _, _ := path.listHashKeys()
+	_, isDetermined := path.listPartitionKeys()
+	return len(equalities) > 0 && isDetermined && path.item.isRepeatable && !path.isUnique && (path.candidates == nil || !path.candidates[0].isUnique())
+}
+
+// buildTableAccess produces the rows of path. A hashLookup needs the same rows in each run, so it takes the best candidate without
+// guards. The path keeps all its candidates only for the runs in which one of them can look up what would be hashed.
+func (b *compiler) buildTableAccess(path *accessPath) *operator {
+	build := func(path *accessPath) *operator {
+		return b.buildHashLookup(path, func(conjuncts []*expr) *operator {
+			path.conjuncts = conjuncts
+			return b.generateScan(path).buildOperator()
+		})
+	}
+	if len(path.candidates) <= 1 {
+		return build(path)
+	}
+	hashed := new(*path)
+	hashed.candidates = []*candidate{path.findUnguarded()}
+	if !hashed.canHash() {
+		return b.generateScan(path).buildOperator()
+	}
+	equalities, _, _ := hashed.listHashKeys()
+	var guards []filter
+	for _, other := range path.candidates {
+		if slices.ContainsFunc(equalities, func(equality *expr) bool { return other.keyedConjuncts[equality] }) {
+			if guards = append(guards, b.generateAll(other.guards)); len(other.guards) == 0 {
+				return b.generateScan(path).buildOperator()
+			}
+		}
+	}
+	if guards == nil {
+		return build(hashed)
+	}
+	indexed, fallback := b.generateScan(path).buildOperator(), build(hashed)
+	return newOperator("Choice by Arguments", func(c *eval.Context, next consumer) error {
+		for _, guard := range guards {
+			if isEligible, err := guard.isSatisfied(c); err != nil {
+				return err
+			} else if isEligible {
+				return indexed.run(c, next)
+			}
+		}
+		return fallback.run(c, next)
+	}, indexed, fallback)
+}
+
+// buildHashLookup produces the rows of path, through a hashLookup if that applies. buildSource returns the
+// rows of path that satisfy only the given conjuncts.
+func (b *compiler) buildHashLookup(path *accessPath, buildSource func(conjuncts []*expr) *operator) *operator {
+	if !path.canHash() || b.scope.IsVersion1 {
 		return buildSource(path.conjuncts)
 	}
+	_, innerKeys, outerKeys := path.listHashKeys()
+	partitionKeys, _ := path.listPartitionKeys()
 	// A condition that may fail stays behind the conditions that guard it.
-	local = slices.DeleteFunc(local, func(conjunct *expr) bool { return !conjunct.isSimpleTest() })
-	conditions := slices.DeleteFunc(path.listResidualConjuncts(), func(conjunct *expr) bool { return slices.Contains(local, conjunct) })
+	local, conditions := partition(path.listResidualConjuncts(), func(conjunct *expr) bool {
+		return conjunct.isRepeatable() && !conjunct.readsOutside(path.item.relation) && conjunct.isSimpleTest()
+	})
 	h := &hashLookup{
 		source: buildSource(local), partitionKeys: b.generateAll(partitionKeys), registers: listUsedRegisters(listRelations(path.item)...),
 		innerKeys: b.generateAll(innerKeys), outerKeys: b.generateAll(outerKeys), conditions: b.generateFilter(conditions),

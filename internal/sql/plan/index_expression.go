@@ -132,26 +132,9 @@ type computedArbiter struct {
 	literalTests []*expr
 }
 
-// matchStored reports whether e equals stored, apart from expressions over parameters where that has constants. It adds their comparisons to a.
+// matchStored is matchStoredExpression, and adds the tests of a match to a.
 func (a *computedArbiter) matchStored(b *compiler, e, stored *expr) bool {
-	var tests []*expr
-	var substitute func(e, stored *expr) *expr
-	substitute = func(e, stored *expr) *expr {
-		if stored.op == opConstant && e.typ.Kind == stored.typ.Kind && !e.isPersonal() && !e.isVolatile &&
-			!e.contains(func(node *expr) bool { return node.op != opParameter && node.op != opFunction && node.op != opConstant }) {
-			isSame := func(_ *builtin.Environment, v value.Value) (value.Value, error) {
-				return value.NewBool(v == stored.constant), nil
-			}
-			tests = append(tests, b.newCall("literal test", &builtin.Function{Result: boolType, Unary: isSame}, e))
-			return stored
-		}
-		args := slices.Clone(e.args)
-		for i := range min(len(args), len(stored.args)) {
-			args[i] = substitute(args[i], stored.args[i])
-		}
-		return e.withArguments(args...)
-	}
-	isMatch := areEqual(substitute(e, stored), stored)
+	tests, isMatch := matchStoredExpression(b, e, stored)
 	if isMatch {
 		a.literalTests = append(a.literalTests, tests...)
 	}

@@ -39,6 +39,9 @@ func (b *compiler) buildFrom(items []*fromItem, conjuncts []*expr, order *orderi
 	if order != nil {
 		order.isOnlyTable = p.isSingleItem
 	}
+	if b.scope.ClusterVersion >= 6 {
+		conjuncts = p.rewriteSemiJoins(items, conjuncts)
+	}
 	return p.buildInnerJoins(items, conjuncts), p.isSorted
 }
 
@@ -115,9 +118,13 @@ func (p *joinPlanner) buildInnerJoins(items []*fromItem, conjuncts []*expr) *ope
 // item, through a personal index or as the keys of a join, and the others.
 func (p *joinPlanner) selectPersonalKeys(item *fromItem, applicable, postponed []*expr, joined []*relation) (keys, rest []*expr) {
 	candidates, _ := p.selectApplicable(item, postponed)
+	if p.scope.ClusterVersion >= 6 && p.isSingleItem && item.restrict != nil && !slices.ContainsFunc(postponed, (*expr).mustEvaluate) {
+		return postponed, nil // a view may have a personal index, and its filter still tests them last
+	}
 	if p.scoreItem(item, slices.Concat(applicable, candidates)) > p.scoreItem(item, applicable) {
 		return partition(postponed, func(conjunct *expr) bool {
-			return conjunct.isCall("=") && !conjunct.isVolatile && slices.Contains(candidates, conjunct)
+			isKey := conjunct.isCall("=") || p.scope.ClusterVersion >= 6 && (conjunct.isCall(inListName) || conjunct.isCall(inArrayName) || conjunct.op == opOr)
+			return isKey && !conjunct.isVolatile && slices.Contains(candidates, conjunct)
 		})
 	}
 	own := listRelations(item)
@@ -174,10 +181,7 @@ func (p *joinPlanner) buildItem(item *fromItem, conjuncts []*expr) *operator {
 	if item.table != nil {
 		path := p.chooseAccessPath(item, conjuncts)
 		p.isSorted = p.isSorted || path.isSorted
-		source = p.buildHashLookup(path, func(conjuncts []*expr) *operator {
-			path.conjuncts = conjuncts
-			return p.generateScan(path).buildOperator()
-		})
+		source = p.buildTableAccess(path)
 	} else {
 		source = p.buildHashLookup(&accessPath{item: item, conjuncts: conjuncts}, func(conjuncts []*expr) *operator {
 			if item.restrict != nil {
@@ -217,11 +221,18 @@ func (p *joinPlanner) buildJoin(kind joinKind, left *operator, leftRelations []*
 	})
 	isLookup := kind != fullJoin && p.scoreItem(item, conditions) >= p.scoreItem(item, local)+rangeScore
 	// A hash join would read item again in each run of a correlated query, whereas a hashLookup keeps its table.
-	isLookup = isLookup || p.isCorrelated && kind != fullJoin && p.canHashLookup(item, conditions, leftRelations)
+	// It would also read every home, although the rows of left name only some.
+	isLookup = isLookup || kind != fullJoin && (p.isCorrelated || p.takesHomeFromLeft(item, conditions, local)) && p.canHashLookup(item, conditions, leftRelations)
 	if isLookup || item.readsAny(leftRelations) {
 		return buildNestedLoop(kind, left, p.buildItem(item, conditions), listUsedRegisters(own...))
 	}
 	return p.buildHashJoin(kind, left, p.buildItem(item, local), leftRelations, own, joining)
+}
+
+// takesHomeFromLeft reports whether only the joining conditions restrict the homes of item, and no earlier scan visits all homes.
+func (p *joinPlanner) takesHomeFromLeft(item *fromItem, conditions, local []*expr) bool {
+	return p.scope.ClusterVersion >= 6 && item.table != nil && p.chooseAccessPath(item, local).visitsAllHomes() && !p.chooseAccessPath(item, conditions).visitsAllHomes() &&
+		!slices.ContainsFunc(p.locality.scans, func(earlier generatedScan) bool { return earlier.path.visitsAllHomes() })
 }
 
 // canHashLookup reports whether a hashLookup can find the rows of item that join a row of left.

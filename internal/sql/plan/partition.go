@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -72,6 +74,14 @@ func (l *localityBuilder) findOperand(k *constraint) *Operand {
 	}
 }
 
+// staysInPartition reports whether every branch of path has the home and the first equality of first, and needs no other partition.
+func (path *accessPath) staysInPartition(first *accessPath) bool {
+	return !slices.ContainsFunc(path.listBranches(), func(b branch) bool {
+		return len(b.prefix) == 0 || b.prefix[0] != first.prefix[0] || b.prefix[0].isNullTest || b.home != first.home || b.index != nil && b.index.HasExpressions() ||
+			!b.item.table.NewReader(b.index, b.item.relation.listUsedOrdinals()).StaysInPartition()
+	})
+}
+
 func (l *localityBuilder) addScan(path *accessPath, scan *tableScan) {
 	l.scans = append(l.scans, generatedScan{path, scan})
 	scanned := path.item.table
@@ -80,10 +90,12 @@ func (l *localityBuilder) addScan(path *accessPath, scan *tableScan) {
 		l.ReadsGlobal = true
 		return
 	}
-	if len(path.prefix) == 0 || path.index != nil && path.index.HasExpressions() || !scan.reader.StaysInPartition() {
+	first := path.listBranches()[0].accessPath
+	if !path.staysInPartition(first) {
 		l.isUnknown = true
 		return
 	}
+	path = first
 	homeName, partitionValue := l.findOperand(path.home), l.findOperand(path.prefix[0])
 	if partitionValue == nil || homeName == nil && homeOrdinal >= 0 {
 		l.isUnknown = true

@@ -35,6 +35,9 @@ type tableScan struct {
 	isChunked bool
 	// pruner may be nil.
 	pruner *listPruner
+	// adaptive replaces the reader, the equalities and the bounds for a path with candidates. inputs describes those for EXPLAIN.
+	adaptive *adaptiveScan
+	inputs   []*operator
 }
 
 // keyValues is the values that one key column may have.
@@ -117,26 +120,35 @@ func (b *compiler) generateScan(path *accessPath) *tableScan {
 		s.flags |= kv.Reverse
 	}
 	for _, k := range path.listEqualities() {
-		values := keyValues{isArray: k.isArray}
-		for _, operand := range k.operands {
-			values.operands = append(values.operands, b.generateKeyOperand(k, operand))
-		}
-		if k.subquery != nil {
-			values.source = b.buildSource(k.subquery)
-		}
-		s.equalities = append(s.equalities, values)
+		s.equalities = append(s.equalities, b.generateKeyValues(k))
+	}
+	if path.candidates != nil {
+		described := path.describeCandidates()
+		s.adaptive, s.label, s.inputs = generateAdaptiveScan(b, path), described.label, described.inputs
 	}
 	b.locality.addScan(path, s)
 	return s
+}
+
+func (b *compiler) generateKeyValues(k *constraint) keyValues {
+	values := keyValues{isArray: k.isArray}
+	for _, operand := range k.operands {
+		values.operands = append(values.operands, b.generateKeyOperand(k, operand))
+	}
+	if k.subquery != nil {
+		values.source = b.buildSource(k.subquery)
+	}
+	return values
 }
 
 // describe returns the line of EXPLAIN. It names columns and never values, which may be personal.
 func (path *accessPath) describe() string {
 	definition := path.item.table.Definition
 	var conditions []string
-	for _, k := range append(slices.Clone(path.listEqualities()), path.lower, path.upper) {
+	for _, k := range path.listConstraints() {
 		switch {
-		case k == nil:
+		case k.isNullTest:
+			conditions = append(conditions, path.getKeyName(k)+" IS NULL")
 		case k.isSingleValue():
 			conditions = append(conditions, path.getKeyName(k)+" "+k.comparison+" ?")
 		default:
@@ -173,8 +185,12 @@ func (s *tableScan) buildOperator() *operator {
 			return true, nil
 		})
 	}
+	input := newOperator(s.label, s.scanRows, s.inputs...)
+	if s.adaptive != nil {
+		input.run = s.scanSpans
+	}
 	if !s.usesSnapshot {
-		return newOperator(s.label, s.scanRows)
+		return input
 	}
 	// The consumer may write, which a kv.Store forbids during a scan.
 	relations := []*relation{s.relation}
@@ -182,7 +198,7 @@ func (s *tableScan) buildOperator() *operator {
 		relations = append(relations, s.stored)
 	}
 	var buffer *operator
-	if input, registers := newOperator(s.label, s.scanRows), listUsedRegisters(relations...); s.isChunked {
+	if registers := listUsedRegisters(relations...); s.isChunked {
 		buffer = buildChunkedBuffer(input, registers, nil)
 	} else {
 		buffer = buildBuffer(input, registers)
@@ -347,21 +363,30 @@ func (k *keyBound) evaluate(c *eval.Context) (table.Bound, error) {
 
 // evaluate appends the distinct values to list, in key order or its reverse.
 func (k *keyValues) evaluate(c *eval.Context, list []value.Value, isReverse bool) ([]value.Value, error) {
+	list, err := k.listValues(c, list)
+	return sortKeyValues(list, isReverse), err
+}
+
+// listValues is evaluate in any order, and with duplicates.
+func (k *keyValues) listValues(c *eval.Context, list []value.Value) ([]value.Value, error) {
 	if k.source != nil {
-		var err error
-		if list, err = k.collectRows(c); err != nil {
-			return nil, err
-		}
-	} else {
-		list = slices.Grow(list, len(k.operands))[:len(k.operands)]
-		if err := evaluateAll(c, k.operands, list); err != nil {
-			return nil, err
-		}
-		if k.isArray {
-			list = list[0].ListElements()
-		}
+		return k.collectRows(c)
 	}
-	return sortKeyValues(list, isReverse), nil
+	list = slices.Grow(list, len(k.operands))[:len(k.operands)]
+	switch err := evaluateAll(c, k.operands, list); {
+	case err != nil:
+		return nil, err
+	case !k.isArray:
+		return list, nil
+	case !list[0].IsReference():
+		return list[0].ListElements(), nil
+	}
+	var elements []value.Value
+	err := producePersonalElements(c, list, func(row ...value.Value) error {
+		elements = append(elements, row[0])
+		return nil
+	})
+	return elements, err
 }
 
 // sortKeyValues sorts list in key order or its reverse, and removes duplicates.

@@ -45,7 +45,13 @@ func (b *compiler) bindSetOperation(statement *pg_query.SelectStmt) *fromItem {
 	pushCondition := func(conjunct *expr) bool {
 		return op != pg_query.SetOperation_SETOP_EXCEPT && pushIntoOperands(conjunct, r, left, right, pairs, op == pg_query.SetOperation_SETOP_UNION && keepsDuplicates)
 	}
-	return &fromItem{relation: r, inputs: inputs, pushCondition: pushCondition, hasSideEffects: left.hasSideEffects || right.hasSideEffects, build: func() *operator {
+	restrict := func(conjuncts []*expr) []*expr {
+		if b.scope.ClusterVersion >= 6 && !left.mustEvaluate && !right.mustEvaluate {
+			pushIntoSetOperation(conjuncts, r, []*query{left, right}, pairs, op != pg_query.SetOperation_SETOP_UNION || !keepsDuplicates)
+		}
+		return conjuncts
+	}
+	return &fromItem{relation: r, inputs: inputs, restrict: restrict, pushCondition: pushCondition, hasSideEffects: left.hasSideEffects || right.hasSideEffects, build: func() *operator {
 		leftInput := buildProjection(b.buildQuery(left), b.generateProjection(r, selectColumn(pairs, 0)))
 		rightInput := buildProjection(b.buildQuery(right), b.generateProjection(r, selectColumn(pairs, 1)))
 		if op == pg_query.SetOperation_SETOP_UNION {

@@ -34,6 +34,8 @@ type subquery struct {
 	result *expr
 	// keepsRow means that the outputs of query are read after it has ended.
 	keepsRow bool
+	// isShared means that several scans apply the subquery, so none may change it.
+	isShared bool
 	source   *operator
 	// cacheIndex holds the value or the hash set of a subquery that is not correlated.
 	cacheIndex int
@@ -167,6 +169,9 @@ func (b *compiler) generateSubquery(e *expr) eval.Expr {
 		evaluate = generateMembership(source, b.generate(left), b.generate(right), s.cacheIndex)
 	default:
 		evaluate = generateQuantified(source, b.generate(s.result), s.kind == anySubquery)
+		if !isCorrelated && b.scope.ClusterVersion >= 6 {
+			evaluate = hashRowSubquery(b, s, evaluate)
+		}
 	}
 	if !isCorrelated && s.kind <= scalarSubquery {
 		return generateCachedValue(evaluate, s.cacheIndex)

@@ -95,7 +95,7 @@ func (b *compiler) newCommonTableItem(common *commonTable) *fromItem {
 	}
 	restrict := func(conjuncts []*expr) []*expr {
 		if isMerged && common.referenceCount == 1 {
-			common.query, conjuncts = b.specializeQuery(common.query, r, conjuncts)
+			common.query, conjuncts = b.specializeQuery(common.query, r, exprs, conjuncts)
 		}
 		return conjuncts
 	}

@@ -233,7 +233,7 @@ func (c *Completion) validateRow(ctx *eval.Context, values []value.Value) error 
 func (x *index) backfillRow(ctx *eval.Context, current *image) error {
 	if !x.IsPersonal {
 		e, err := x.buildEntry(ctx, current.Key.GetHome(), current.values)
-		if err != nil {
+		if err != nil || e.key == nil {
 			return err
 		}
 		if !ctx.IsVersion1 {

@@ -35,7 +35,6 @@ func (x *index) addExpressions() {
 	}
 	x.expressions = append(x.expressions, rowExpression{text: x.Predicate, timeZone: x.TimeZone, result: value.NewType(value.Bool)})
 	x.entrySet |= newColumnSet(x.ReadColumns...)
-	x.table.constrainedSet |= newColumnSet(x.ReadColumns...)
 }
 
 // extendRow returns a typed row with the values of the expressions of x at their keyOrdinals, and whether it satisfies the predicate.
@@ -85,7 +84,7 @@ func (w *Writer) FindComputedConflict(values []value.Value, indexes []*catalog.I
 			continue
 		}
 		found, err := x.keyReader.followEntry(w.ctx, proposed.key, existing, flags|kv.ForWrite, w.table.newRow())
-		if err != nil || !found.Exists() || x.Predicate == "" || w.ctx.ClusterVersion < 5 {
+		if err != nil || !found.Exists() || x.HasUniqueEntries() || w.ctx.ClusterVersion < 5 {
 			return found, err
 		}
 		// If x has all columns of the primary key, a row outside its predicate has the same entry.

@@ -19,6 +19,7 @@ type FlatReader struct {
 	// homeOrdinal is nullField unless the home column is requested.
 	homeOrdinal int
 	fields      []flatField
+	orders      elementOrders
 	// paddedTable is nil unless old rows lack fields that have a default.
 	paddedTable *Table
 }
@@ -37,7 +38,7 @@ func (r *Reader) Flatten() (FlatReader, bool) {
 			return FlatReader{}, false
 		}
 	}
-	flat := FlatReader{relation: r.getRelation(), subject: definition.Subject, home: definition.Home, hasHomeColumn: r.table.homeColumn >= 0, homeOrdinal: nullField}
+	flat := FlatReader{relation: r.getRelation(), subject: definition.Subject, home: definition.Home, hasHomeColumn: r.table.homeColumn >= 0, homeOrdinal: nullField, orders: r.orders}
 	if d.needsHome {
 		flat.homeOrdinal = r.table.homeColumn
 	}
@@ -64,15 +65,12 @@ func (r *FlatReader) BuildSpan(ctx *eval.Context, keys *Range) (txn.Span, bool) 
 	if !exists || slices.ContainsFunc(keys.Prefix, value.Value.IsNull) {
 		return txn.Span{}, false
 	}
-	prefix := txn.NewKey(home, r.relation)
-	for _, element := range keys.Prefix {
-		prefix = element.AppendKey(prefix)
-	}
+	prefix := r.orders.appendElements(txn.NewKey(home, r.relation), keys.Prefix)
 	// The end of a prefix extends it, so both share one copy.
 	end := txn.Key(ctx.Arena.CopyBytes(prefix.AppendPrefixEnd()))
 	span := txn.Span{Start: end[:len(prefix):len(prefix)], End: end}
 	if keys.Lower.IsSet || keys.Upper.IsSet {
-		span = keys.buildSpan(span.Start)
+		span = keys.buildSpan(span.Start, r.orders)
 		return span, !span.IsEmpty()
 	}
 	return span, true

@@ -39,7 +39,7 @@ func newForeignKey(definition *catalog.ForeignKey, child, parent *Table) *foreig
 	f.parentSearch = newKeySearch(parent.NewReader(parent.Definition.FindIndex(f.ParentIndex), nil), f.ParentColumns)
 	f.childSearch = newKeySearch(child.NewReader(nil, f.Columns), f.Columns)
 	for _, candidate := range child.Definition.Indexes {
-		if candidate.IsBuilding || candidate.IsPersonal || candidate.HasExpressions() {
+		if candidate.IsBuilding || candidate.IsPersonal || candidate.HasExpressions() || !candidate.HasAllRowsWithValues(f.Columns) {
 			continue
 		}
 		if search := newKeySearch(child.NewReader(candidate, f.Columns), f.Columns); len(search.prefixPositions) > len(f.childSearch.prefixPositions) {

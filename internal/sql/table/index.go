@@ -23,7 +23,11 @@ type index struct {
 	expressions []rowExpression
 	// entryColumns is keyColumns and then the rest of the table's key columns.
 	entryColumns []int
-	entrySet     columnSet
+	// orders is parallel to entryColumns.
+	orders elementOrders
+	// storedColumns is the fields of an entry: entryColumns, and then the other IncludedColumns.
+	storedColumns []int
+	entrySet      columnSet
 	// keyReader finds a row and requests no column.
 	keyReader *Reader
 }
@@ -41,14 +45,20 @@ func newIndex(t *Table, definition *catalog.Index) *index {
 			x.entryColumns = append(x.entryColumns, ordinal)
 		}
 	}
-	x.entrySet = newColumnSet(x.entryColumns...)
+	x.storedColumns = slices.Clone(x.entryColumns)
+	for _, ordinal := range definition.IncludedColumns {
+		if ordinal != t.homeColumn && !slices.Contains(x.storedColumns, ordinal) {
+			x.storedColumns = append(x.storedColumns, ordinal)
+		}
+	}
+	x.orders, x.entrySet = x.listElementOrders(), newColumnSet(x.storedColumns...)
 	if definition.IsComputed() {
 		x.addExpressions()
 	}
 	return x
 }
 
-// entry is the index entry of one row. The zero entry belongs to no row.
+// entry is the index entry of one row. The zero entry belongs to no row, or to one that a sparse index omits.
 type entry struct {
 	key txn.Key
 	row row.Row
@@ -64,15 +74,19 @@ func (x *index) buildEntry(ctx *eval.Context, home txn.Home, values []value.Valu
 		return entry{}, nil
 	}
 	values, isSelected, err := x.extendRow(ctx, values)
-	if err != nil {
+	if err != nil || !isSelected && x.IsSparse {
 		return entry{}, err
 	}
-	e := entry{row: encodeColumns(values, x.entryColumns), isExclusive: x.IsUnique && isSelected && !hasNull(values, x.keyColumns), values: values}
+	e := entry{row: encodeColumns(values, x.storedColumns), isExclusive: x.IsUnique && isSelected && !hasNull(values, x.keyColumns), values: values}
 	columns := x.entryColumns
 	if e.isExclusive {
 		columns = x.keyColumns
 	}
-	e.key = buildColumnsKey(ctx, home, x.ID, values, columns)
+	key := txn.NewKey(home, x.ID)
+	for position, ordinal := range columns {
+		key = x.orders.get(position).appendElement(key, values[ordinal])
+	}
+	e.key = ctx.Arena.CopyBytes(key)
 	return e, nil
 }
 
@@ -84,9 +98,12 @@ func (x *index) replaceEntry(ctx *eval.Context, home txn.Home, oldValues, newVal
 	if oldErr != nil || newErr != nil {
 		return ConvertStagedError(ctx, x.table.Definition, x.IsBuilding, cmp.Or(oldErr, newErr))
 	}
-	if oldValues != nil {
+	if oldEntry.key != nil {
 		if bytes.Equal(oldEntry.row, newEntry.row) && oldEntry.isExclusive == newEntry.isExclusive {
 			return nil
+		}
+		if len(x.IncludedColumns) > 0 && !x.IsBuilding && bytes.Equal(oldEntry.key, newEntry.key) {
+			return putRow(ctx, newEntry.key, newEntry.row)
 		}
 		if err := x.removeEntry(ctx, oldEntry); err != nil {
 			return err
@@ -100,7 +117,7 @@ func (x *index) replaceEntry(ctx *eval.Context, home txn.Home, oldValues, newVal
 			ctx.RowChanges.CheckKey(newEntry.key)
 		}
 	}
-	if newValues == nil {
+	if newEntry.key == nil {
 		return nil
 	}
 	return ConvertStagedError(ctx, x.table.Definition, x.IsBuilding, x.addEntry(ctx, newEntry))

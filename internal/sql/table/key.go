@@ -22,6 +22,8 @@ type Range struct {
 	HasHome bool
 	// Prefix holds the values of the leading key columns.
 	Prefix []value.Value
+	// NullMask has bit i set if Prefix[i], a NULL, matches the rows that have NULL there. Only Reader.BuildSpan accepts it.
+	NullMask uint32
 	// Lower and Upper limit the key column after Prefix.
 	Lower, Upper Bound
 }
@@ -34,7 +36,7 @@ type Bound struct {
 }
 
 // buildSpan returns the keys of r, given those of its Prefix.
-func (r *Range) buildSpan(prefix txn.Key) txn.Span {
+func (r *Range) buildSpan(prefix txn.Key, orders elementOrders) txn.Span {
 	if !r.Lower.IsSet && !r.Upper.IsSet {
 		return txn.NewPrefixSpan(prefix)
 	}
@@ -42,15 +44,21 @@ func (r *Range) buildSpan(prefix txn.Key) txn.Span {
 		return txn.Span{}
 	}
 	prefix = slices.Clip(prefix)
-	// NULL sorts last, and satisfies no bound.
-	span := txn.Span{Start: prefix, End: prefix.AppendNull()}
-	if r.Lower.IsSet {
-		if span.Start = r.Lower.Value.AppendKey(prefix); !r.Lower.IsInclusive {
+	// NULL satisfies no bound.
+	span, order, first, last := txn.Span{Start: prefix, End: prefix.AppendNull()}, orders.get(len(r.Prefix)), &r.Lower, &r.Upper
+	if order.IsNullsFirst {
+		span.Start = prefix.AppendFirstNull().GetPrefixEnd()
+	}
+	if order.IsDescending {
+		first, last = last, first
+	}
+	if first.IsSet {
+		if span.Start = order.appendElement(prefix, first.Value); !first.IsInclusive {
 			span.Start = span.Start.GetPrefixEnd()
 		}
 	}
-	if r.Upper.IsSet {
-		if span.End = r.Upper.Value.AppendKey(prefix); r.Upper.IsInclusive {
+	if last.IsSet {
+		if span.End = order.appendElement(prefix, last.Value); last.IsInclusive {
 			span.End = span.End.GetPrefixEnd()
 		}
 	}
@@ -58,22 +66,18 @@ func (r *Range) buildSpan(prefix txn.Key) txn.Span {
 }
 
 // buildPrefix returns the key of relation with the given elements, or nil if one of them is NULL.
-func buildPrefix(ctx *eval.Context, home txn.Home, relation txn.RelationID, elements []value.Value) txn.Key {
-	key := txn.NewKey(home, relation)
-	for _, element := range elements {
-		if element.IsNull() {
-			return nil
-		}
-		key = element.AppendKey(key)
+func buildPrefix(ctx *eval.Context, home txn.Home, relation txn.RelationID, orders elementOrders, elements []value.Value) txn.Key {
+	if slices.ContainsFunc(elements, value.Value.IsNull) {
+		return nil
 	}
-	return ctx.Arena.CopyBytes(key)
+	return ctx.Arena.CopyBytes(orders.appendElements(txn.NewKey(home, relation), elements))
 }
 
 // BuildKey returns the key of the row with the given home name and values of GetKeyColumns(nil), or
 // nil if no row can match them. A table without a home column ignores home.
 func (t *Table) BuildKey(ctx *eval.Context, home value.Value, elements []value.Value) txn.Key {
 	if owner, exists := t.findHome(ctx, home); exists {
-		return buildPrefix(ctx, owner, t.Definition.ID, elements)
+		return buildPrefix(ctx, owner, t.Definition.ID, nil, elements)
 	}
 	return nil
 }

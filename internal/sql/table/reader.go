@@ -22,6 +22,7 @@ type Reader struct {
 	// index is nil for the primary key.
 	index      *index
 	keyColumns []int
+	orders     elementOrders
 	isUnique   bool
 	rowDecoder decoder
 	// entryDecoder decodes the primary key from an index entry, and the requested columns if isCovering.
@@ -40,11 +41,11 @@ func (t *Table) NewReader(index *catalog.Index, columns []int) *Reader {
 		return r
 	}
 	r.index = t.findIndex(index.ID)
-	r.keyColumns, r.isUnique = r.index.keyColumns, index.IsUnique && index.Predicate == ""
+	r.keyColumns, r.orders, r.isUnique = r.index.keyColumns, r.index.orders, index.HasUniqueEntries()
 	r.isCovering = !slices.ContainsFunc(columns, func(ordinal int) bool {
-		return ordinal != t.homeColumn && !slices.Contains(r.index.entryColumns, ordinal)
+		return ordinal != t.homeColumn && !slices.Contains(r.index.storedColumns, ordinal)
 	})
-	r.entryDecoder = t.newDecoder(r.index.entryColumns, slices.Concat(columns, t.keyColumns))
+	r.entryDecoder = t.newDecoder(r.index.storedColumns, slices.Concat(columns, t.keyColumns))
 	return r
 }
 
@@ -90,10 +91,15 @@ func (r *Reader) getInHome(ctx *eval.Context, home txn.Home, elements []value.Va
 		}
 		return r.fetchIndexedRow(ctx, key, flags, values)
 	}
-	key := buildPrefix(ctx, home, r.getRelation(), elements)
+	key := buildPrefix(ctx, home, r.getRelation(), r.orders, elements)
 	if key == nil {
 		return Stored{}, nil
 	}
+	return r.getByKey(ctx, key, flags, values)
+}
+
+// getByKey reads the row that has key, or whose entry in a shared unique index has it.
+func (r *Reader) getByKey(ctx *eval.Context, key txn.Key, flags kv.Flags, values []value.Value) (Stored, error) {
 	if r.index == nil {
 		return r.fetchRow(ctx, key, flags, values)
 	}
@@ -142,11 +148,15 @@ func (r *Reader) scanHome(ctx *eval.Context, home txn.Home, keys *Range, flags k
 	if r.index != nil && r.index.IsPersonal {
 		return false, sqlerr.New(sqlerr.InternalError, `personal index "%s" cannot be scanned`, r.index.Name)
 	}
-	prefix := buildPrefix(ctx, home, r.getRelation(), keys.Prefix)
+	prefix := buildPrefix(ctx, home, r.getRelation(), r.orders, keys.Prefix)
 	if prefix == nil {
 		return true, nil
 	}
-	span := keys.buildSpan(prefix)
+	return r.scanKeys(ctx, keys.buildSpan(prefix, r.orders), flags, values, visit)
+}
+
+// scanKeys returns false if visit stopped the scan.
+func (r *Reader) scanKeys(ctx *eval.Context, span txn.Span, flags kv.Flags, values []value.Value, visit Visit) (bool, error) {
 	if span.IsEmpty() {
 		return true, nil
 	}

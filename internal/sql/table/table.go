@@ -11,7 +11,7 @@
 //	index   key (indexed columns, primary key)  the indexed columns, then the rest of the primary key
 //	unique  key (indexed columns)               the same; as for index if an indexed column is NULL
 //
-// personalindex.go describes unique indexes on personal columns.
+// An entry's row ends with the columns of INCLUDE. key_order.go describes DESC, and personalindex.go describes unique indexes on personal columns.
 package table
 
 import (
@@ -133,7 +133,7 @@ func newTable(definition *catalog.Table) *Table {
 		x := newIndex(t, indexDefinition)
 		t.indexes = append(t.indexes, x)
 		x.keyReader = t.NewReader(indexDefinition, nil)
-		t.constrainedSet |= newColumnSet(indexDefinition.Columns...)
+		t.constrainedSet |= newColumnSet(indexDefinition.ListUsedColumns()...)
 		if indexDefinition.IsPersonal {
 			t.fieldColumns[indexDefinition.BucketField] = bucketField
 		}
