@@ -17,6 +17,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [The throughput of a log, and its fixed cost](log-throughput.md)
 - [Rejoining a log with an empty or old disk](log-rejoin.md)
 - [Bounding the logs while a node is down](log-retention.md)
+- [Long cuts and slow links at the peak](long-cuts-at-peak.md)
 - [Running on the median of the zones' clocks](median-clock.md)
 - [Logging write sets when nothing conflicts](resolver.md)
 - [Repairs and verdicts](repair-and-verdicts.md)
@@ -51,6 +52,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Large inputs and memory bounds](memory-bounds.md)
 - [Scans over deleted keys](queue-deletions.md)
 - [Admission control](admission-control.md)
+- [Overload: refusing by the time in the queue](overload.md)
 - [The pace of catching up](catch-up-pace.md)
 
 ## Reads and sessions
