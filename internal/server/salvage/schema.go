@@ -170,6 +170,9 @@ func (e *exporter) isSubjectLinkTarget(t *catalog.Table, index *catalog.Index) b
 
 func addIndex(s *script, t *catalog.Table, index *catalog.Index) {
 	name, definition := quoteIdentifier(index.Name), formatIndexKeys(t, index)
+	if len(index.IncludedColumns) > 0 {
+		definition += " INCLUDE " + formatColumnList(t, index.IncludedColumns)
+	}
 	if index.Predicate != "" {
 		definition += " WHERE " + index.Predicate
 	}

@@ -181,6 +181,7 @@ func (b *tableBuilder) shiftOrdinals(deleted int) {
 	for i, index := range t.Indexes {
 		shifted := *index
 		shifted.Columns, shifted.ReadColumns, t.Indexes[i] = shift(index.Columns), shift(index.ReadColumns), &shifted
+		shifted.IncludedColumns = shift(index.IncludedColumns)
 	}
 	for i := range t.ForeignKeys {
 		t.ForeignKeys[i].Columns = shift(t.ForeignKeys[i].Columns)

@@ -248,7 +248,7 @@ func (b *tableBuilder) queueConstraint(definition *pg_query.Constraint, columns 
 		clause{kind == pg_query.ConstrType_CONSTR_EXCLUSION, "an exclusion constraint"},
 		clause{kind != pg_query.ConstrType_CONSTR_FOREIGN && (definition.Deferrable || definition.Initdeferred), deferrableConstraintFeature},
 		clause{definition.NullsNotDistinct, "NULLS NOT DISTINCT"},
-		clause{len(definition.Including) > 0, "INCLUDE"},
+		clause{len(definition.Including) > 0 && (b.ctx.ClusterVersion < 6 || kind != pg_query.ConstrType_CONSTR_UNIQUE), "INCLUDE"},
 		clause{definition.Indexname != "" || definition.Indexspace != "", "USING INDEX"},
 	)
 }
@@ -353,11 +353,15 @@ func (b *tableBuilder) addUniqueConstraints() error {
 		}
 		isRedundant := slices.Equal(ordinals, t.PrimaryKey) ||
 			slices.ContainsFunc(t.Indexes, func(index *catalog.Index) bool { return slices.Equal(ordinals, index.Columns) })
-		if isRedundant && unique.Conname == "" && b.Catalog.GetTable(t.ID) == nil {
+		if isRedundant && unique.Conname == "" && len(unique.Including) == 0 && b.Catalog.GetTable(t.ID) == nil {
 			continue
 		}
 		index := &catalog.Index{Columns: ordinals, IsUnique: true, IsConstraint: true, IsBuilding: true}
-		if index.Name, err = b.chooseIndexName(unique.Conname, unique.columns, "key"); err != nil {
+		includedNames := getStrings(unique.Including)
+		if err := resolveIncludedColumns(t, index, includedNames); err != nil {
+			return err
+		}
+		if index.Name, err = b.chooseIndexName(unique.Conname, slices.Concat(unique.columns, includedNames), "key"); err != nil {
 			return err
 		}
 		if err := b.addIndex(t, index); err != nil {

@@ -64,11 +64,18 @@ func (c *class) formatIndex(s *snapshot, isPretty bool) string {
 		}
 		elements[position] = strings.TrimSuffix(element+" "+key.OperatorClass, " ") + sortOptionKeywords[encodeSortOptions(key)]
 	}
-	text := command + builtin.QuoteIdentifier(c.name) + " ON " + table + " USING btree (" + strings.Join(elements, ", ") + ")"
+	text := command + builtin.QuoteIdentifier(c.name) + " ON " + table + " USING btree (" + strings.Join(elements, ", ") + ")" + c.formatIncludeClause()
 	if c.predicate != "" {
 		text += " WHERE " + parenthesize(c.predicate)
 	}
 	return text
+}
+
+func (c *class) formatIncludeClause() string {
+	if len(c.includedNumbers) == 0 {
+		return ""
+	}
+	return " INCLUDE " + c.owner.formatColumnList(c.includedNumbers)
 }
 
 // addsRequiredParentheses reports whether the defaults and index keys of s can be pasted into DDL. No replay reads a dump's snapshot.
@@ -97,8 +104,8 @@ func encodeSortOptions(key catalog.IndexKey) (options int) {
 }
 
 func (c *class) formatIndexKey(position int) string {
-	if expression := c.keys[position].Expression; expression != "" {
-		return parenthesize(expression)
+	if position < len(c.keys) && c.keys[position].Expression != "" {
+		return parenthesize(c.keys[position].Expression)
 	}
 	return builtin.QuoteIdentifier(c.columns[position].Name)
 }
@@ -119,6 +126,8 @@ func parenthesize(text string) string {
 func (k *constraint) formatDefinition(s *snapshot, isPretty bool) string {
 	text := constraintKeywords[k.kind] + " "
 	switch {
+	case k.kind == uniqueKind:
+		text += k.owner.formatColumnList(k.keyNumbers) + k.index.formatIncludeClause()
 	case k.kind != checkKind:
 		text += k.owner.formatColumnList(k.keyNumbers)
 	case s.dump != nil:

@@ -57,10 +57,12 @@ type class struct {
 	sequence *catalog.Sequence
 	// The remaining fields describe an index. keyNumbers holds attribute numbers of owner, or 0 for an expression.
 	// keys is parallel to it.
-	keys                []catalog.IndexKey
-	predicate           string
-	owner               *class
-	keyNumbers          []int
+	keys       []catalog.IndexKey
+	predicate  string
+	owner      *class
+	keyNumbers []int
+	// includedNumbers holds those of INCLUDE, whose columns follow those of the keys.
+	includedNumbers     []int
 	isUnique, isPrimary bool
 	// isInline is set for the index of an inline constraint.
 	isInline bool
@@ -93,17 +95,20 @@ type snapshot struct {
 	// dump is nil outside a dump.
 	dump *dump
 	// version selects the rows that a program of that version sees.
-	version      builtin.ProgramVersion
-	classes      []*class
-	constraints  []*constraint
-	routines     []*routine
-	triggers     []*trigger
-	roleOIDs     map[string]uint32
-	schemaOIDs   map[string]uint32
-	descriptions []description
+	version       builtin.ProgramVersion
+	classes       []*class
+	classesByName map[string][]*class
+	constraints   []*constraint
+	routines      []*routine
+	triggers      []*trigger
+	roleOIDs      map[string]uint32
+	schemaOIDs    map[string]uint32
+	descriptions  []description
 	// objects maps an OID to a *class, a *constraint, a *routine, a *trigger or a *catalog.Role.
 	objects map[uint32]any
 	rows    map[*Relation]func() [][]value.Value
+	// rowIndexes maps a rowIndexKey to the function that returns its rowIndex.
+	rowIndexes *sync.Map
 }
 
 // snapshots is keyed by the address of the catalog, which its entry keeps from being reused.
@@ -132,6 +137,7 @@ func loadSnapshot(c *eval.Context) (*snapshot, error) {
 func newSnapshot(context *eval.Context) *snapshot {
 	c, version := context.Catalog, context.ProgramVersion
 	s := &snapshot{catalog: c, version: version, roleOIDs: map[string]uint32{}, objects: map[uint32]any{}, rows: map[*Relation]func() [][]value.Value{}}
+	s.rowIndexes, s.classesByName = &sync.Map{}, map[string][]*class{}
 	if context.IsDump {
 		s.dump = newDump(context)
 	}
@@ -200,6 +206,7 @@ func (s *snapshot) allocateOID(identity ...any) uint32 {
 
 func (s *snapshot) addClass(added *class) *class {
 	s.classes, s.objects[added.oid] = append(s.classes, added), added
+	s.classesByName[added.name] = append(s.classesByName[added.name], added)
 	return added
 }
 
@@ -287,6 +294,10 @@ func (c *class) setKeys(definition *catalog.Index) {
 		}
 		c.columns, c.keyNumbers = append(c.columns, column), append(c.keyNumbers, number)
 	}
+	c.includedNumbers = listAttributeNumbers(table, definition.IncludedColumns)
+	for _, ordinal := range definition.IncludedColumns {
+		c.columns = append(c.columns, catalog.Column{Name: table.Columns[ordinal].Name, Type: table.Columns[ordinal].Type})
+	}
 }
 
 func (s *snapshot) addForeignKeys(table *catalog.Table) {
@@ -323,8 +334,8 @@ func isVisible(schema string) bool { return schema == CatalogSchema || schema ==
 
 // findClass returns the named class, or nil. schema is "" for an unqualified name.
 func (s *snapshot) findClass(schema, name string) *class {
-	for _, candidate := range s.classes {
-		if candidate.name == name && (candidate.schema == schema || schema == "" && isVisible(candidate.schema)) {
+	for _, candidate := range s.classesByName[name] {
+		if candidate.schema == schema || schema == "" && isVisible(candidate.schema) {
 			return candidate
 		}
 	}

@@ -199,8 +199,8 @@ func listIndexRows(s *snapshot) (rows []fields) {
 		}
 		keyCount := len(index.keyNumbers)
 		rows = append(rows, fields{
-			"indexrelid": index.oid, "indrelid": index.owner.oid, "indnatts": keyCount, "indnkeyatts": keyCount, "indisunique": index.isUnique,
-			"indisprimary": index.isPrimary, "indkey": index.keyNumbers, "indcollation": collations, "indclass": operatorClasses,
+			"indexrelid": index.oid, "indrelid": index.owner.oid, "indnatts": len(index.columns), "indnkeyatts": keyCount, "indisunique": index.isUnique,
+			"indisprimary": index.isPrimary, "indkey": slices.Concat(index.keyNumbers, index.includedNumbers), "indcollation": collations, "indclass": operatorClasses,
 			"indoption": options, "indexprs": selectIf(expressions != nil, strings.Join(expressions, ", ")), "indpred": predicate,
 		})
 	}

@@ -19,7 +19,7 @@ func TestExplain(t *testing.T) {
 		"SELECT s FROM a WHERE id IN (1, 2.5)":                                  "Index Lookup using a_pkey on a (id IN (...)) in every home",
 		"SELECT s FROM a WHERE home = 'eu' AND n = 1 AND NOT ok":                "Index Scan using a_by_n on a (home = ? AND n = ? AND ok = ?)",
 		"SELECT s FROM a WHERE home = 'eu' AND id BETWEEN 1 AND 3":              "Index Scan using a_pkey on a (home = ? AND id >= ? AND id <= ?)",
-		"SELECT s FROM b WHERE home = 'eu' AND (a_id, id) > (1, 2)":             "Index Scan using b_pkey on b (home = ? AND a_id >= ?)",
+		"SELECT s FROM b WHERE home = 'eu' AND (a_id, id) > (1, 2)":             "Union of Scans on b / Index Scan using b_pkey on b (home = ? AND a_id > ?) / Index Scan using b_pkey on b (home = ? AND a_id = ? AND id > ?)",
 		"SELECT id FROM k WHERE s = 's1'":                                       "Index Lookup using k_s_key on k (s = ?)",
 		"SELECT id FROM k WHERE id = random()::int":                             "Index Scan using k_pkey on k",
 		"SELECT s FROM b WHERE home = 'eu' AND a_id = 1 ORDER BY id DESC":       "Index Scan Backward using b_pkey on b (home = ? AND a_id = ?)",

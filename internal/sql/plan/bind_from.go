@@ -48,6 +48,9 @@ type fromItem struct {
 	commonTable *commonTable
 	// restrict, if set, is called before build with conditions on the rows. It returns those that build does not apply.
 	restrict func(conjuncts []*expr) []*expr
+	// lookupOrdinals lists the columns by which a relation of package pgcatalog can find rows. build applies lookup, unless it is nil.
+	lookupOrdinals []int
+	lookup         *constraint
 	// hasSideEffects marks a subquery or a set operation with query.hasSideEffects.
 	hasSideEffects bool
 	// pushCondition is set for those. It offers a condition on the rows to the inputs, and reports whether build now applies it.

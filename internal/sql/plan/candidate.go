@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // maxVariantCount bounds the ways in which the guarded constraints of a statement are tried on one index.
@@ -98,7 +100,7 @@ func (p *candidatePlanner) listCandidates() (candidates []*candidate) {
 			}
 		}
 	}
-	if union := uniteBranches(bestBranches); union != nil && union.removeConstantGuards() {
+	if union := p.uniteBranches(bestBranches); union != nil && union.removeConstantGuards() {
 		candidates = append(candidates, union)
 	}
 	slices.SortStableFunc(candidates, func(x, y *candidate) int { return cmp.Compare(y.score, x.score) })
@@ -206,7 +208,7 @@ func (p *candidatePlanner) newCandidate(index *catalog.Index, v variant, order *
 	if slices.ContainsFunc(branches, func(b branch) bool { return !b.isUsable() }) {
 		return nil
 	}
-	found := newUnion(branches, proof.guards, proof.premises)
+	found := p.newUnion(branches, proof.guards, proof.premises)
 	if order != nil && len(order.keys) > 0 {
 		found.matchOrder(plain, order)
 	}
@@ -216,13 +218,26 @@ func (p *candidatePlanner) newCandidate(index *catalog.Index, v variant, order *
 	return found
 }
 
-func newUnion(branches []branch, guards, premises []*expr) *candidate {
+// newReadOnlyGuard returns the guard of a candidate that looks up several personal values. The record of a sequenced transaction would
+// have the hash bucket of each, of which a scan publishes none.
+func newReadOnlyGuard() *expr {
+	return newNode(expr{op: opFunction, typ: boolType, name: "is read-only", generated: func(c *eval.Context) (value.Value, error) {
+		return value.NewBool(c.Mode == eval.ReadOnly), nil
+	}})
+}
+
+func (p *candidatePlanner) newUnion(branches []branch, guards, premises []*expr) *candidate {
 	union := &candidate{branches: branches, guards: slices.Clone(guards), premises: premises, score: branches[0].score, keyedConjuncts: map[*expr]bool{}}
+	hasPersonalList := false
 	for _, b := range branches {
 		union.score = min(union.score, b.score)
 		for _, k := range b.listConstraints() {
+			hasPersonalList = hasPersonalList || isPersonalList(k) || k.conjunct.isPersonal() && !slices.Contains(p.common.constraints, k)
 			union.keyedConjuncts[k.conjunct], union.guards = true, append(union.guards, k.guards...)
 		}
+	}
+	if hasPersonalList {
+		union.guards = append(union.guards, newReadOnlyGuard())
 	}
 	if !union.isSingleBranch() && union.score >= equalityScore {
 		union.score -= listPenalty
@@ -231,7 +246,7 @@ func newUnion(branches []branch, guards, premises []*expr) *candidate {
 }
 
 // uniteBranches returns the union of parts, each of which has one branch, or nil unless they restrict the keys of several indexes.
-func uniteBranches(parts []*candidate) *candidate {
+func (p *candidatePlanner) uniteBranches(parts []*candidate) *candidate {
 	if slices.ContainsFunc(parts, func(part *candidate) bool { return part == nil || !part.branches[0].restrictsKeys() }) ||
 		!slices.ContainsFunc(parts, func(part *candidate) bool { return part.branches[0].index != parts[0].branches[0].index }) {
 		return nil
@@ -244,7 +259,7 @@ func uniteBranches(parts []*candidate) *candidate {
 			indexes, guards, premises = append(indexes, part.branches[0].index), append(guards, part.guards...), append(premises, part.premises...)
 		}
 	}
-	return newUnion(branches, guards, premises)
+	return p.newUnion(branches, guards, premises)
 }
 
 // removeConstantGuards returns false if a guard is never true.

@@ -51,11 +51,12 @@ func CheckConversion(c *catalog.Catalog, t *catalog.Table, text, timeZone string
 	return err
 }
 
-const invalidObjectDefinition sqlerr.Code = "42P17"
+// InvalidObjectDefinition is the SQLSTATE of an index definition that PostgreSQL rejects too.
+const InvalidObjectDefinition sqlerr.Code = "42P17"
 
 // NewMutableIndexError returns the error for an index whose entries would not be a function of their rows.
 func NewMutableIndexError() *sqlerr.Error {
-	return sqlerr.New(invalidObjectDefinition, "functions in an index expression or predicate must be marked IMMUTABLE")
+	return sqlerr.New(InvalidObjectDefinition, "functions in an index expression or predicate must be marked IMMUTABLE")
 }
 
 func isMutableCall(e *expr) bool {

@@ -162,6 +162,8 @@ func (p *joinPlanner) scoreItem(item *fromItem, conjuncts []*expr) int {
 	switch {
 	case item.table != nil:
 		return p.chooseAccessPath(item, conjuncts).score
+	case item.findLookup(conjuncts, p.pending) != nil:
+		return derivedScore + equalityScore
 	case item.relation != nil:
 		return derivedScore
 	case item.kind == leftJoin:
@@ -182,6 +184,8 @@ func (p *joinPlanner) buildItem(item *fromItem, conjuncts []*expr) *operator {
 		path := p.chooseAccessPath(item, conjuncts)
 		p.isSorted = p.isSorted || path.isSorted
 		source = p.buildTableAccess(path)
+	} else if item.lookup = item.findLookup(conjuncts, p.pending); item.lookup != nil {
+		source = p.buildFilter(item.build(), conjuncts)
 	} else {
 		source = p.buildHashLookup(&accessPath{item: item, conjuncts: conjuncts}, func(conjuncts []*expr) *operator {
 			if item.restrict != nil {

@@ -34,7 +34,11 @@ func (b *compiler) findSystemRelation(name *pg_query.RangeVar) *fromItem {
 	r := b.newRelation(name.Relname, columns)
 	r.hasTableOID = len(columns) > len(system.Columns)
 	r.schema, b.systemRelations = system.Schema, append(b.systemRelations, name)
-	item := &fromItem{relation: r, build: func() *operator {
+	item := &fromItem{relation: r}
+	if b.scope.ClusterVersion >= 6 {
+		item.lookupOrdinals = system.ListLookupOrdinals()
+	}
+	item.build = func() *operator {
 		base, ordinals := r.base, r.listUsedOrdinals()
 		var usedColumns []string
 		for _, ordinal := range ordinals {
@@ -42,8 +46,12 @@ func (b *compiler) findSystemRelation(name *pg_query.RangeVar) *fromItem {
 				usedColumns = append(usedColumns, columns[ordinal].Name)
 			}
 		}
-		return newOperator("Catalog Scan on "+name.Relname, func(c *eval.Context, next consumer) error {
-			rows, err := system.ListRows(c, usedColumns)
+		label, listRows := "Catalog Scan on "+name.Relname, func(c *eval.Context) ([][]value.Value, error) { return system.ListRows(c, usedColumns) }
+		if k := item.lookup; k != nil {
+			label, listRows = label+" ("+columns[k.ordinal].Name+" = ?)", newCatalogLookup(system, k.ordinal, b.generateKeyValues(k), listRows)
+		}
+		return newOperator(label, func(c *eval.Context, next consumer) error {
+			rows, err := listRows(c)
 			for i := 0; err == nil && i < len(rows); i++ {
 				for _, ordinal := range ordinals {
 					if c.Row[base+ordinal] = tableOID; ordinal < len(rows[i]) {
@@ -54,13 +62,39 @@ func (b *compiler) findSystemRelation(name *pg_query.RangeVar) *fromItem {
 			}
 			return err
 		})
-	}}
+	}
 	if scan := item.build; system.IsFromGateways() {
 		// A join or a correlated query asks the gateways only once.
 		b.summary.Merge(Effects{CallsSessionFunction: true})
 		item.build = func() *operator { return buildCache(scan(), listUsedRegisters(r), b.newCacheIndex()) }
 	}
 	return item
+}
+
+// findLookup returns a constraint of conjuncts by which item, a relation of package pgcatalog, finds its rows, or nil.
+func (item *fromItem) findLookup(conjuncts []*expr, pending []*relation) *constraint {
+	for _, ordinal := range item.lookupOrdinals {
+		for _, conjunct := range conjuncts {
+			if k := extractConstraint(conjunct, item.relation, pending); k != nil && k.ordinal == ordinal && k.comparison == "=" && !conjunct.mustEvaluate() {
+				return k
+			}
+		}
+	}
+	return nil
+}
+
+// newCatalogLookup returns the function that lists the rows of system with one of keys at ordinal. If a key fails, it lists all
+// rows, and their filter returns the error if one reaches that key.
+func newCatalogLookup(system *pgcatalog.Relation, ordinal int, keys keyValues, listAll func(*eval.Context) ([][]value.Value, error)) func(*eval.Context) ([][]value.Value, error) {
+	return func(c *eval.Context) ([][]value.Value, error) {
+		values, err := keys.evaluate(c, nil, false)
+		if eval.FindRecoverableError(err) != nil {
+			return listAll(c)
+		} else if err != nil {
+			return nil, err
+		}
+		return system.FindRows(c, ordinal, values)
+	}
 }
 
 // resolveCatalogCall is resolveCall for the functions that describe the catalog. It returns nil for

@@ -34,6 +34,8 @@ var suites = map[string]func(*comparison){
 	"rewrites":        compareRewrites,
 	"migrations":      compareMigrations,
 	"schema changes":  compareSchemaChanges,
+	"key conditions":  compareKeyConditions,
+	"indexes":         newScriptSuite("version6/indexes.sql"),
 	"types":           newScriptSuite("types.sql"),
 	"json":            newScriptSuite("json.sql"),
 	"reports":         newScriptSuite("reports.sql"),

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-//go:embed testdata/*.sql
+//go:embed testdata/*.sql testdata/version6/*.sql
 var scripts embed.FS
 
 // newScriptSuite returns the suite that passes a file of testdata to compareLines.
