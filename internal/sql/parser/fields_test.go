@@ -46,7 +46,7 @@ var unreadFields = map[string]string{
 	"selects only among PostgreSQL's locks": `
 		DropStmt.Concurrent IndexStmt.Concurrent LockStmt.Nowait`,
 	"read from the statement's tokens": `
-		AlterEnumStmt.OldVal DeclareCursorStmt.Query IndexStmt.WhereClause PrepareStmt.Query ViewStmt.Query`,
+		AlterEnumStmt.OldVal DeclareCursorStmt.Query PrepareStmt.Query ViewStmt.Query`,
 	"tunes only PostgreSQL's storage": `
 		DefElem.Defnamespace VacuumStmt.Options`,
 }

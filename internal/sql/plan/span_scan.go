@@ -172,7 +172,7 @@ func (b *spanBuilder) addBranch(c *eval.Context, branch *spanBranch) error {
 	reader := b.scan.groups[b.groupIndex].reader
 	return visitCombinations(func(index int) ([]value.Value, error) { return lists[index], nil }, keys.Prefix, 0, func() error {
 		for _, home := range homes {
-			if span, mayHaveRows := reader.BuildSpan(c, home, &keys); mayHaveRows {
+			if span, mayHaveRows := reader.BuildSpan(home, &keys); mayHaveRows {
 				b.spans[b.groupIndex], b.spanCount = append(b.spans[b.groupIndex], span), b.spanCount+1
 				if err := b.reserve(c, spanOverheadBytes+len(span.Keys.Start)+len(span.Keys.End)); err != nil {
 					return err

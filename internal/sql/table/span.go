@@ -32,7 +32,7 @@ func (t *Table) ListHomes(ctx *eval.Context, names []value.Value) (homes []txn.H
 }
 
 // BuildSpan returns the Span of keys in home, and false if no row can be in it. It ignores keys.Home.
-func (r *Reader) BuildSpan(ctx *eval.Context, home txn.Home, keys *Range) (Span, bool) {
+func (r *Reader) BuildSpan(home txn.Home, keys *Range) (Span, bool) {
 	for position, element := range keys.Prefix {
 		if element.IsNull() && keys.NullMask&(1<<position) == 0 {
 			return Span{}, false
