@@ -78,6 +78,7 @@ The entries describe their own time, and many end with the exact rules and corne
 
 - [Canonical text: copy tokens, do not deparse](canonical-text.md)
 - [The query executor: closures over registers, planned by rules](query-executor.md)
+- [Key spans, and choosing an index without statistics](key-spans-and-index-choice.md)
 - [PL/pgSQL: own statement parser, whole-body compilation, linear probing](plpgsql-compiler.md)
 - [Built-in functions that give the same bits on every replica](deterministic-builtins.md)
 - [Matching PostgreSQL's order of evaluation](evaluation-order.md)
