@@ -89,6 +89,9 @@ func TestStatementTouchesOnlyTheKeysThatItsConditionsAllow(t *testing.T) {
 		{"SELECT * FROM totals WHERE (home, rider) IN (SELECT 'eu', 7) AND count > 1", "SELECT 1", "eu", 4},
 		{"SELECT * FROM ranks WHERE home = 'eu' AND rider = 7 AND rank = 2", "SELECT 1", "eu", 4},
 		{"SELECT * FROM doubled WHERE (home, id) IN (('eu', 1), ('eu', 2))", "SELECT 4", "eu", 4},
+		{"SELECT * FROM totals JOIN (VALUES ('eu', 7), ('eu', 8)) v (home, rider) USING (home, rider)", "SELECT 2", "eu", 8},
+		{"SELECT FROM orders o LEFT JOIN doubled d USING (home, id) WHERE (o.home, o.id) IN (('eu', 1), ('eu', 2))", "SELECT 4", "eu", 6},
+		{"SELECT (SELECT count FROM totals t WHERE t.home = o.home AND t.rider = o.rider) FROM orders o WHERE home = 'eu' AND id < 3", "SELECT 2", "eu", 10},
 		{"SELECT count(*) FROM orders GROUP BY home, rider HAVING home = 'eu' AND rider = 7", "SELECT 1", "eu", 4},
 	})
 }

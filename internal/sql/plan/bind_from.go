@@ -42,6 +42,8 @@ type fromItem struct {
 	outer []*column
 	// inputs lists the queries of a subquery, a common table or a set operation that may refer to a recursive query.
 	inputs []*query
+	// derivedInputs lists those into which restrict moves conditions.
+	derivedInputs []derivedInput
 	// query is set for a subquery.
 	query *query
 	// commonTable is set for a reference to one.
@@ -212,7 +214,7 @@ func (b *compiler) newQueryItem(q *query) *fromItem {
 		return rest
 	}
 	pushCondition := func(conjunct *expr) bool { return q.addCondition(q.translateCondition(conjunct, r, exprs)) }
-	return &fromItem{relation: r, outer: q.outer, inputs: []*query{q}, query: q, restrict: restrict, pushCondition: pushCondition, hasSideEffects: q.hasSideEffects, build: func() *operator {
+	return &fromItem{relation: r, outer: q.outer, inputs: []*query{q}, derivedInputs: []derivedInput{{q, exprs}}, query: q, restrict: restrict, pushCondition: pushCondition, hasSideEffects: q.hasSideEffects, build: func() *operator {
 		return buildProjection(b.buildQuery(q), b.generateProjection(r, exprs))
 	}}
 }

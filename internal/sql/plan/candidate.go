@@ -322,6 +322,11 @@ func (c *candidate) dominates(other *candidate, order *ordering) bool {
 		len(other.premises) > 0 && len(c.premises) > 0 && c.branches[0].index != other.branches[0].index {
 		return false
 	}
+	// IS NULL is often true for most rows, which a scan of the primary key reads faster.
+	if first := c.branches[0]; first.index != nil && other.branches[0].index == nil && (order == nil || !order.isLimited) && first.lower == nil && first.upper == nil &&
+		len(first.prefix) == 1 && first.prefix[0].isNullTest {
+		return false
+	}
 	// The rows of one partition are few and on one node, so a sorted scan of whole homes is no rival.
 	isInPartition := c.branches[0].index == nil && len(c.branches[0].prefix) > 0 && !other.branches[0].restrictsKeys()
 	return order == nil || !order.isLimited || c.sortedness >= other.sortedness || isInPartition

@@ -150,6 +150,10 @@ func (p *joinPlanner) chooseItem(items []*fromItem, conjuncts []*expr, joined []
 		if slices.ContainsFunc(applicable, func(conjunct *expr) bool { return conjunct.readsAny(joined) && conjunct.readsAny(own) }) {
 			score += connectedScore
 		}
+		// A view follows the list of values that can give it keys.
+		if last := (&joinPlanner{compiler: p.compiler, pending: own}); len(joined) == 0 && len(items) > 1 && last.canLookUpInputs(item, conjuncts) {
+			score--
+		}
 		if score > bestScore {
 			best, bestScore = i, score
 		}
@@ -179,20 +183,23 @@ func (p *joinPlanner) buildItem(item *fromItem, conjuncts []*expr) *operator {
 	if item.relation == nil {
 		return p.buildJoinItem(item, conjuncts)
 	}
+	buildDerived := func(conjuncts []*expr) *operator {
+		if item.restrict != nil {
+			conjuncts = item.restrict(conjuncts)
+		}
+		return p.buildFilter(item.build(), conjuncts)
+	}
 	var source *operator
 	if item.table != nil {
 		path := p.chooseAccessPath(item, conjuncts)
 		p.isSorted = p.isSorted || path.isSorted
 		source = p.buildTableAccess(path)
 	} else if item.lookup = item.findLookup(conjuncts, p.pending); item.lookup != nil {
-		source = p.buildFilter(item.build(), conjuncts)
+		source = buildDerived(conjuncts)
+	} else if p.canLookUpInputs(item, conjuncts) {
+		source = buildDerived(conjuncts)
 	} else {
-		source = p.buildHashLookup(&accessPath{item: item, conjuncts: conjuncts}, func(conjuncts []*expr) *operator {
-			if item.restrict != nil {
-				conjuncts = item.restrict(conjuncts)
-			}
-			return p.buildFilter(item.build(), conjuncts)
-		})
+		source = p.buildHashLookup(&accessPath{item: item, conjuncts: conjuncts}, buildDerived)
 	}
 	p.pending, p.order = subtractRelations(p.pending, listRelations(item)), nil
 	return source
@@ -227,6 +234,7 @@ func (p *joinPlanner) buildJoin(kind joinKind, left *operator, leftRelations []*
 	// A hash join would read item again in each run of a correlated query, whereas a hashLookup keeps its table.
 	// It would also read every home, although the rows of left name only some.
 	isLookup = isLookup || kind != fullJoin && (p.isCorrelated || p.takesHomeFromLeft(item, conditions, local)) && p.canHashLookup(item, conditions, leftRelations)
+	isLookup = isLookup || kind != fullJoin && p.hasOnlyRestrictedScans() && p.canLookUpInputs(item, conditions)
 	if isLookup || item.readsAny(leftRelations) {
 		return buildNestedLoop(kind, left, p.buildItem(item, conditions), listUsedRegisters(own...))
 	}

@@ -43,12 +43,14 @@ func (q *query) pushConditions(conjuncts []*expr, r *relation, exprs []*expr) (r
 	return rest
 }
 
-// pushIntoSetOperation adds conjuncts, conditions on r, to each of operands that can apply them. Column i of r is one of pairs[i].
-// If the operation compares rows, a condition must not tell equal ones apart. The caller still applies all conjuncts.
-func pushIntoSetOperation(conjuncts []*expr, r *relation, operands []*query, pairs [][]*expr, comparesRows bool) {
+// pushIntoSetOperation adds conjuncts, conditions on r, to each of operands that can apply them.
+// If the operation compares rows, a condition must neither tell equal ones apart nor fail on one that it discards. The caller still
+// applies all conjuncts.
+func pushIntoSetOperation(conjuncts []*expr, r *relation, operands []derivedInput, comparesRows bool) {
 	for _, conjunct := range conjuncts {
 		if !isMovable(conjunct) || hasPersonalNode(conjunct) || conjunct.contains(func(node *expr) bool {
-			return node.op == opRoutine || comparesRows && node.op == opColumn && node.column.relation == r && !hasIdenticalEquals(node.typ.Kind)
+			isComputed := node.op == opFunction && !node.isComparison() && !node.isCall(inArrayName) && node.readsAny([]*relation{r})
+			return node.op == opRoutine || comparesRows && (isComputed || node.op == opColumn && node.column.relation == r && !hasIdenticalEquals(node.typ.Kind))
 		}) {
 			continue
 		}
@@ -58,8 +60,8 @@ func pushIntoSetOperation(conjuncts []*expr, r *relation, operands []*query, pai
 			}
 			return false
 		})
-		for side, operand := range operands {
-			operand.addCondition(operand.translateToInput(conjunct, r, selectColumn(pairs, side)))
+		for _, operand := range operands {
+			operand.query.addCondition(operand.query.translateToInput(conjunct, r, operand.exprs))
 		}
 	}
 }
@@ -75,4 +77,50 @@ func (q *query) moveHavingToWhere() {
 			q.having = append(q.having, conjunct)
 		}
 	}
+}
+
+// derivedInput is a query whose rows are those of a FROM item. exprs computes the item's columns from its outputs.
+type derivedInput struct {
+	query *query
+	exprs []*expr
+}
+
+// scoreInputs is scoreItem for the tables below item, a subquery, a set operation or a common table, once conjuncts have moved there.
+// It is 0 unless running item again costs only the scans of those tables.
+func (p *joinPlanner) scoreInputs(item *fromItem, conjuncts []*expr) (score int) {
+	if item.commonTable != nil && item.commonTable.referenceCount > 1 {
+		return 0
+	}
+	for i, input := range item.derivedInputs {
+		q := *input.query
+		if q.mustEvaluate || len(q.from) != 1 || q.from[0].relation == nil || len(q.commonTables)+len(q.lockedKeys) > 0 {
+			return 0
+		}
+		for _, conjunct := range conjuncts {
+			if conjunct.isRepeatable() && conjunct.isSimpleTest() {
+				q.addCondition(q.translateToInput(conjunct, item.relation, input.exprs))
+			}
+		}
+		inner := &joinPlanner{compiler: p.compiler, pending: slices.Concat(p.pending, listRelations(q.from...))}
+		inputScore := inner.scoreInputs(q.from[0], q.where)
+		if q.from[0].table != nil {
+			inputScore = inner.chooseAccessPath(q.from[0], q.where).score
+		}
+		if i == 0 || inputScore < score {
+			score = inputScore
+		}
+	}
+	return score
+}
+
+// canLookUpInputs reports whether the columns of other relations in conjuncts give keys to the tables below item.
+func (p *joinPlanner) canLookUpInputs(item *fromItem, conjuncts []*expr) bool {
+	joining, local := partition(conjuncts, func(conjunct *expr) bool { return conjunct.readsOutside(item.relation) })
+	return p.scope.ClusterVersion >= 6 && len(item.derivedInputs) > 0 && len(joining) > 0 &&
+		p.scoreInputs(item, conjuncts) >= p.scoreInputs(item, local)+equalityScore-listPenalty
+}
+
+// hasOnlyRestrictedScans reports whether a key restricts each scan of the statement so far, so that they likely have few rows.
+func (p *joinPlanner) hasOnlyRestrictedScans() bool {
+	return !slices.ContainsFunc(p.locality.scans, func(earlier generatedScan) bool { return earlier.path.score < rangeScore })
 }

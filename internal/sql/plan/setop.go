@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -45,13 +46,19 @@ func (b *compiler) bindSetOperation(statement *pg_query.SelectStmt) *fromItem {
 	pushCondition := func(conjunct *expr) bool {
 		return op != pg_query.SetOperation_SETOP_EXCEPT && pushIntoOperands(conjunct, r, left, right, pairs, op == pg_query.SetOperation_SETOP_UNION && keepsDuplicates)
 	}
+	operands := []derivedInput{{left, selectColumn(pairs, 0)}, {right, selectColumn(pairs, 1)}}
+	comparesRows := op != pg_query.SetOperation_SETOP_UNION || !keepsDuplicates
 	restrict := func(conjuncts []*expr) []*expr {
 		if b.scope.ClusterVersion >= 6 && !left.mustEvaluate && !right.mustEvaluate {
-			pushIntoSetOperation(conjuncts, r, []*query{left, right}, pairs, op != pg_query.SetOperation_SETOP_UNION || !keepsDuplicates)
+			pushIntoSetOperation(conjuncts, r, operands, comparesRows)
 		}
 		return conjuncts
 	}
-	return &fromItem{relation: r, inputs: inputs, restrict: restrict, pushCondition: pushCondition, hasSideEffects: left.hasSideEffects || right.hasSideEffects, build: func() *operator {
+	scored := operands
+	if comparesRows && slices.ContainsFunc(columns, func(compared Column) bool { return !hasIdenticalEquals(compared.Type.Kind) }) {
+		scored = nil // a condition may stay above the operation
+	}
+	return &fromItem{relation: r, inputs: inputs, derivedInputs: scored, restrict: restrict, pushCondition: pushCondition, hasSideEffects: left.hasSideEffects || right.hasSideEffects, build: func() *operator {
 		leftInput := buildProjection(b.buildQuery(left), b.generateProjection(r, selectColumn(pairs, 0)))
 		rightInput := buildProjection(b.buildQuery(right), b.generateProjection(r, selectColumn(pairs, 1)))
 		if op == pg_query.SetOperation_SETOP_UNION {

@@ -90,8 +90,10 @@ func (b *compiler) newCommonTableItem(common *commonTable) *fromItem {
 	common.nameColumns(r)
 	b.recordCopies(common.query, r)
 	isMerged := !common.isMaterialized && !common.query.mustEvaluate
+	var derivedInputs []derivedInput
 	if isMerged {
 		b.deferFailures(common.query, r)
+		derivedInputs = []derivedInput{{common.query, exprs}}
 	}
 	restrict := func(conjuncts []*expr) []*expr {
 		if isMerged && common.referenceCount == 1 {
@@ -99,7 +101,7 @@ func (b *compiler) newCommonTableItem(common *commonTable) *fromItem {
 		}
 		return conjuncts
 	}
-	return &fromItem{relation: r, commonTable: common, inputs: []*query{common.query}, restrict: restrict, build: func() *operator {
+	return &fromItem{relation: r, commonTable: common, inputs: []*query{common.query}, derivedInputs: derivedInputs, restrict: restrict, build: func() *operator {
 		source := b.buildCommonTable(common)
 		scan := newOperator("CTE Scan on "+common.name, func(c *eval.Context, next consumer) error { return source.run(c, next) })
 		return buildProjection(scan, b.generateProjection(r, exprs))

@@ -137,6 +137,9 @@ func (b *builder) generateParcelQuery() string {
 		"SELECT home, depot, id, state FROM (SELECT "+allColumns+" FROM parcels "+selectOne(b, "UNION ALL", "UNION", "EXCEPT", "INTERSECT")+" SELECT "+allColumns+" FROM parcels WHERE id < 9) p"+byKey,
 		"SELECT p.home, p.depot, p.id, k.number FROM (SELECT position, home, id FROM parcel_keys) k (number, h, i) "+selectOne(b, "", "LEFT ")+
 			"JOIN parcels p ON p.home = k.h AND p."+selectOne(b, "depot", "weight", "note", "id")+" = k.i AND %s ORDER BY 1, 2, 3, 4",
+		"SELECT p.home, p.depot, p.id, t.total FROM parcels p "+selectOne(b, "", "LEFT ")+"JOIN (SELECT home, depot, total FROM parcel_totals "+selectOne(b, "", "UNION SELECT home, depot, id FROM parcels WHERE id < 2")+
+			") t (h, d, total) ON h = p.home AND d = p.weight"+byKey,
+		"SELECT home, depot, id, (SELECT max(total) FROM parcel_totals t WHERE t.home = p.home AND t.depot = p.weight) FROM parcels p"+byKey,
 		"SELECT weight FROM parcels p JOIN (VALUES (1), (1), (3)) v (d) ON v.d = p.depot WHERE %s ORDER BY weight DESC LIMIT 7")
 }
 
