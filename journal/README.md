@@ -23,6 +23,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Repairs and verdicts](repair-and-verdicts.md)
 - [Write sets across eras, and copied references](write-sets-across-eras.md)
 - [Confirming the rows behind a write set](read-confirmation.md)
+- [The exchanges of a local write](write-exchanges.md)
 - [Deferring the writers of a hot row](deferred-writers.md)
 - [The margin of a cross-border position](late-fragments.md)
 - [Replacing a slow leader](slow-leader.md)
@@ -42,6 +43,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [The tails of two new applications](application-tails.md)
 - [Deciding a bounded add from two rows](bounded-add-decision.md)
 - [Quarantine](quarantine.md)
+- [The roots of a quarantine, and the bound on pending work](pending-bound.md)
 - [An engine for each home](home-engines.md)
 - [Keeping one home's heavy transaction from stalling the others](home-isolation.md)
 - [Inputs and outcomes from another zone](input-failover.md)
@@ -54,7 +56,9 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Scans over deleted keys](queue-deletions.md)
 - [Admission control](admission-control.md)
 - [Overload: refusing by the time in the queue](overload.md)
+- [Batching intervals that follow the CPU headroom](cadence.md)
 - [The pace of catching up](catch-up-pace.md)
+- [The own home first, and periodic work under a backlog](own-home-first.md)
 
 ## Reads and sessions
 

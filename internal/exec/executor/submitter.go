@@ -11,6 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/confirmation"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/log/logserver"
@@ -50,12 +51,16 @@ type Submission struct {
 	Copies []txn.ValueCopy
 	// Speculation, if set, lets the leaders log the write set of the record. It excludes IsHomeSequenced and Copies outside this region's home.
 	Speculation *workspace.Speculation
+	// IsUnconfirmed means that no second replica has confirmed the Checksums of Speculation yet. It has the requirements of BoundEra.
+	IsUnconfirmed bool
 	// Token is the session token, which the position will exceed. Its era must be known to this node.
 	Token txn.Position
 	// MaxExpiry, unless it is 0, makes a record that needs a later Expiry end with shard.StatusNotSequenced.
 	MaxExpiry txn.Time
 	// IsHomeSequenced lets the record's one home assign the position even if it is another region.
 	IsHomeSequenced bool
+	// BoundEra is txn.Resolution.BoundEra. It requires cluster version 6, and this region as the record's only home.
+	BoundEra txn.Era
 	// LateCount is the number of earlier attempts that ended with shard.StatusNotSequenced.
 	LateCount int
 	// Done is called exactly once, on any goroutine. It must not block or call back.
@@ -78,6 +83,8 @@ type submission struct {
 	resolution txn.Resolution
 	results    []byte
 	isRepaired bool
+	// checksums is nil unless the leader's node must confirm resolution.
+	checksums []byte
 	// homeResolutions replaces resolution in a cross-border record.
 	homeResolutions map[txn.Home]txn.Resolution
 	// missing is the homes whose logs have not shown the record yet.
@@ -134,6 +141,7 @@ func (u *submitter) submit(now txn.Time, request *Submission) txn.ID {
 	if u.completeHeader(now, request) && (request.MaxExpiry == 0 || record.Expiry <= request.MaxExpiry) {
 		s.header, s.encoded, s.missing = record.Header, record.Encode(), record.Homes
 		s.attachResolution(request)
+		s.resolution.BoundEra = request.BoundEra
 		if transmission, isTracked := u.track(now, s); isTracked {
 			u.transmit(&transmission)
 			return id
@@ -231,7 +239,11 @@ func (u *submitter) transmit(t *transmission) {
 			section = t.section
 		}
 		if target := t.status.findStream(home, t.header.ID); target.leader != 0 {
-			u.send(attachCopies(logserver.NewResolvableSubmit(target.leader, target.stream, t.encoded, section, t.getResolution(home)), home, t.copies))
+			submit := logserver.NewResolvableSubmit(target.leader, target.stream, t.encoded, section, t.getResolution(home))
+			if t.checksums != nil {
+				submit = confirmation.WrapSubmit(submit, t.checksums)
+			}
+			u.send(attachCopies(submit, home, t.copies))
 		}
 	}
 }
@@ -262,7 +274,7 @@ func (u *submitter) observeBatch(now txn.Time, stream txn.Stream, batch *txn.Bat
 	}
 	u.unaccepted = slices.DeleteFunc(u.unaccepted, func(s *submission) bool {
 		if s.missing == 0 || s.done == nil {
-			s.encoded, s.section, s.resolution, s.homeResolutions = nil, nil, txn.Resolution{}, nil
+			s.encoded, s.section, s.resolution, s.homeResolutions, s.checksums = nil, nil, txn.Resolution{}, nil, nil
 			u.awaiting = append(u.awaiting, s)
 			return true
 		}
@@ -271,7 +283,8 @@ func (u *submitter) observeBatch(now txn.Time, stream txn.Stream, batch *txn.Bat
 		}
 		// The global log's seals lie in the future, so they prove nothing about an expiry.
 		isAbsent := stream.Home != txn.Global && batch.Seal.Time > s.header.Expiry
-		if isAbsent || s.header.IsCrossBorder() && batch.Seal.Covers(s.header.Position) {
+		hasOutdatedSchema := s.resolution.BoundEra != 0 && s.resolution.BoundEra < batch.SchemaEra
+		if isAbsent || hasOutdatedSchema || s.header.IsCrossBorder() && batch.Seal.Covers(s.header.Position) {
 			u.completeLocked(shard.Outcome{ID: s.header.ID, Status: shard.StatusNotSequenced})
 			return true
 		}

@@ -48,6 +48,7 @@ func (e *Engine) Tick(now, oldestSnapshot txn.Time) {
 }
 
 func (e *homeEngine) tick(tick homeTick) {
+	e.countLate()
 	e.resumePostponed()
 	if e.mayCollectVersions() {
 		e.collectVersions(tick)
@@ -98,7 +99,7 @@ func (e *homeEngine) collectVersions(tick homeTick) {
 		var large []*transaction
 		retention := &versionlog.Retention{
 			Pins:                 e.findCollectedPins(&large),
-			ListReaders:          e.listReaders,
+			ListReaders:          (&readerIndex{home: e}).listReaders,
 			OnDropBetweenReaders: func() { rows.foldedTime = max(rows.foldedTime, rows.collectedTime) },
 			OnSegmentCleaned:     rows.latch.admitReaders,
 			IsDiscarded:          func(key txn.Key) bool { return rows.openRelation(key).isDiscarded },

@@ -86,6 +86,8 @@ type Options struct {
 	HasUnequalRegions bool
 	// AddedSetCount is the number of replica sets that each region adds. If it is not 0, buckets move throughout the load.
 	AddedSetCount int
+	// VariesCadence gives each node a CPU utilization that changes at random, and with it the batching intervals.
+	VariesCadence bool
 	// RestartsResolvers makes each resolver discard its history regularly, as at a change of leader.
 	RestartsResolvers bool
 	// ReplaysLocalRecords leaves only the write sets of cross-border records.
@@ -127,7 +129,7 @@ type Options struct {
 	// HasUniformDelays omits the rare long delays of disks and tasks, which would otherwise determine the p99.
 	HasUniformDelays bool
 	// These are the fields of shard.Limits.
-	UnsavedBytes, LargeInputBytes, PendingBytes int
+	UnsavedBytes, LargeInputBytes, PendingBytes, PendingCount int
 	// InputLimit is that of every record.
 	InputLimit txn.InputLimit
 	// ChangeLogDirectory, if set, holds a change log for each node.
@@ -138,7 +140,7 @@ type Options struct {
 func DeriveOptions(seed uint64) Options {
 	options := Options{
 		Seed: seed, RegionCount: 2 + int(seed%2), NodesPerZone: 1 + int(seed/2%3), PartitionCount: 1 + int(seed/6%2),
-		LoadDuration: 8 * time.Second, LogRetention: time.Duration(1+seed%7) * 500 * time.Millisecond,
+		LoadDuration: 8 * time.Second, LogRetention: time.Duration(1+seed%7) * 500 * time.Millisecond, VariesCadence: seed%7 >= 4,
 	}
 	if seed%5 == 2 {
 		// Long enough for nodes to restart on truncated logs.
@@ -176,6 +178,8 @@ type Summary struct {
 	ChangeCount, CompleteChangeLogCount int
 	// FullDiskCount is the number of times that a node stopped because a log write failed.
 	FullDiskCount int
+	// MaxBlockedCount is the most transactions that roots blocked on a node, and MaxUnblockedCount the most that were pending beyond those.
+	MaxBlockedCount, MaxUnblockedCount int
 	// UnansweredCount is the number of records whose node is still waiting for their outcome.
 	UnansweredCount int
 	// MaxHomedLatency is the longest time from submitting a record that is not global to its outcome.
@@ -236,6 +240,7 @@ type simulation struct {
 	isRestoringLogs bool
 	// isolatedProcesses is a cut that tells the incarnations of one node apart.
 	isolatedProcesses map[*node]bool
+	pendingAllowance  pendingAllowance
 	// finalSeal lies above every record, and every node has executed through it.
 	finalSeal txn.Seal
 }
@@ -291,6 +296,8 @@ func Run(options Options) (Summary, error) {
 	case LaggingNodes:
 		s.schedule(time.Second, s.runSQLClient)
 		s.schedule(2*time.Second, s.injectLaggingNodes)
+	case Backlog:
+		s.schedule(2*time.Second, func() { s.runWhen(s.isRecovered, s.injectBacklog) })
 	case Moves:
 		s.schedule(2*time.Second, s.injectMove)
 	case SlowRegion:
