@@ -49,6 +49,8 @@ type Reader interface {
 	Scan(span txn.Span, reverse, withPersonal bool, visit func(KeyVersion) bool) error
 	// OpenSnapshot returns the rows of the newest checkpoint. The caller must close it.
 	OpenSnapshot() (RowSnapshot, error)
+	// EstimateBytes returns about what the rows in span and their personal values take in the files.
+	EstimateBytes(span txn.Span) (int, error)
 	// IsReadingDisk reports whether recent reads have waited for the disk. A caller that must not block then reads on another goroutine.
 	IsReadingDisk() bool
 }

@@ -35,6 +35,8 @@ const (
 	// ReadErasureTrace waits like ReadWaiting, and returns no rows. ReadResult.Position is zero only if no erasure from the era of Position
 	// on has reached the key. It exists from cluster version 5.
 	ReadErasureTrace
+	// ReadSize waits for nothing, and returns storage.Reader.EstimateBytes in ReadResult.ValueBytes. It exists from cluster version 6.
+	ReadSize
 )
 
 // ReadRequest asks for this node's rows in a span at a snapshot position.
@@ -200,6 +202,9 @@ func (r *ReadRequest) IsAhead(frontier txn.Seal) bool {
 func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ ReadResult, isFinal, isDone bool) {
 	if e.isUnreadable {
 		return ReadResult{Status: ReadFailed}, true, true
+	}
+	if request.Mode == ReadSize {
+		return ReadResult{ValueBytes: stored.getEstimatedBytes()}, true, stored != nil
 	}
 	if result, isAnswered := e.checkImportedRead(request); isAnswered {
 		return result, result.Status == ReadTooOld, true

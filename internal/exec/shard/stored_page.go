@@ -27,6 +27,8 @@ type storedPage struct {
 	durableEpoch uint64
 	// omitsPersonal means that the row of a point read is loaded without its personal values.
 	omitsPersonal bool
+	// estimatedBytes replaces rows in mode ReadSize.
+	estimatedBytes int
 	// merged is the memory in which a short result is collected, so that it is allocated once and at its final length.
 	merged [16]storage.KeyVersion
 }
@@ -39,9 +41,21 @@ func (p *storedPage) takeMergedRows(rows []storage.KeyVersion) []storage.KeyVers
 	return append([]storage.KeyVersion(nil), rows...)
 }
 
+// getEstimatedBytes returns 0 if p is nil.
+func (p *storedPage) getEstimatedBytes() int {
+	if p == nil {
+		return 0
+	}
+	return p.estimatedBytes
+}
+
 var storedPages = sync.Pool{New: func() any { return &storedPage{} }}
 
-func (p *storedPage) load(reader storage.Reader, request *ReadRequest) error {
+func (p *storedPage) load(reader storage.Reader, request *ReadRequest) (err error) {
+	if request.Mode == ReadSize {
+		p.estimatedBytes, err = reader.EstimateBytes(request.Span)
+		return err
+	}
 	if key := request.Span.Start; request.Span.End == nil {
 		getVersion := storage.Reader.Get
 		if p.omitsPersonal {

@@ -61,7 +61,7 @@ func NewCall(call *eval.GatewayCall) Call {
 		logged.Kind = DrawQuery
 	case "current_setting", eval.TimeZoneFunction:
 		logged.Kind = SettingQuery
-	case "pg_sleep", pgcatalog.StatisticsFunction, pgcatalog.ProcessIDFunction, pgcatalog.ListSlotsFunction, eval.MeasurementFunction:
+	case "pg_sleep", pgcatalog.SizeFunction, pgcatalog.StatisticsFunction, pgcatalog.ProcessIDFunction, pgcatalog.ListSlotsFunction, eval.MeasurementFunction:
 		logged.Kind = Unrepeated
 	}
 	if isIrreversible(call) {

@@ -172,6 +172,8 @@ func (f *functionRunner) dispatchFunction(call *eval.GatewayCall, logged *functi
 		return value.NewVoid(), nil
 	case eval.MeasurementFunction:
 		return call.Measurement, nil
+	case pgcatalog.SizeFunction:
+		return f.measureRelations(call.Arguments)
 	case sql.BackupFunction:
 		return f.runBackupCommand(call.Arguments[0])
 	}

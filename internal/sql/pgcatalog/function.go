@@ -137,12 +137,14 @@ func indexFunctions() map[string][]*Function {
 	define("col_description", text, findDescription, "oid int4")
 	define("pg_get_viewdef", text, describeObject(func(_ *call, relation *class) any { return formatView(relation.view) }), "oid", "oid bool")
 	define("pg_get_triggerdef", text, describeObject(describeTrigger), "oid", "oid bool")
-	// Domicile has no comments on shared objects, rules or extended statistics, and keeps no sizes.
+	// Domicile has no comments on shared objects, rules or extended statistics.
 	define("shobj_description", text, returnField(nil), "oid", "oid name")
 	define("pg_get_ruledef", text, returnField(nil), "oid", "oid bool")
 	define("pg_get_function_sqlbody pg_get_statisticsobjdef_columns pg_get_partkeydef pg_tablespace_location", text, returnField(nil), "oid")
-	define("pg_table_size pg_relation_size pg_indexes_size pg_total_relation_size", value.Int8, returnField(nil), "regclass")
-	define("pg_database_size", value.Int8, returnField(nil), "name", "oid")
+	define("pg_table_size pg_relation_size", value.Int8, measureRelation(true, false), "regclass")
+	define("pg_indexes_size", value.Int8, measureRelation(false, true), "regclass")
+	define(SizeFunction, value.Int8, measureRelation(true, true), "regclass")
+	define("pg_database_size", value.Int8, measureDatabase, "name", "oid")
 	define("has_database_privilege has_schema_privilege", value.Bool, hasContainerPrivilege, "text text", "oid text")
 	return functions
 }

@@ -95,7 +95,12 @@ func (b *compiler) resolveCatalogCall(call *functionCall) (*expr, *Routine) {
 	for _, typ := range function.Parameters {
 		routine.Parameters = append(routine.Parameters, Column{call.name, typ})
 	}
-	return b.newCatalogCall(call.name, call.args, routine), nil
+	bound := b.newCatalogCall(call.name, call.args, routine)
+	if pgcatalog.IsSizeFunction(call.name, int(b.scope.ClusterVersion)) {
+		b.summary.Merge(Effects{CallsSessionFunction: true})
+		bound = b.newVolatileCall(call.name, routine, call.args)
+	}
+	return bound, nil
 }
 
 // A PostgreSQL subscription calls these before it copies a table.

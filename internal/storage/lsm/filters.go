@@ -1,7 +1,6 @@
 package lsm
 
 import (
-	"cmp"
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,8 +11,6 @@ import (
 
 const (
 	filterBitsPerKey = 10
-	// minEntryBytes is the assumed size of an entry in a table whose statistics Pebble has not loaded yet.
-	minEntryBytes = 16
 	// The filters in use take at most 1/filterShareDivisor of the block cache, and none takes more of one shard.
 	filterShareDivisor = 3
 	// minTableBytes and maxTableBytes bound the size at which a compaction starts another table.
@@ -49,7 +46,7 @@ func countFilteredLevels(levels [][]pebble.SSTableInfo, cacheBytes int64) int {
 	remainingBytes, maxFilterBytes := cacheBytes/filterShareDivisor, computeShardBytes(cacheBytes)/filterShareDivisor
 	for level, tables := range levels {
 		for i := range tables {
-			filterBytes := int64(cmp.Or(tables[i].TableStats.NumEntries, tables[i].Size/minEntryBytes)) * filterBitsPerKey / 8
+			filterBytes := int64(estimateEntryCount(&tables[i])) * filterBitsPerKey / 8
 			if remainingBytes -= filterBytes; remainingBytes >= 0 && filterBytes <= maxFilterBytes {
 				continue
 			}

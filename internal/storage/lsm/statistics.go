@@ -1,6 +1,8 @@
 package lsm
 
 import (
+	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -50,3 +52,23 @@ func (s *Store) GetStatistics() Statistics {
 
 // GetDiskUsage returns Statistics.DiskBytes.
 func (s *Store) GetDiskUsage() uint64 { return s.GetStatistics().DiskBytes }
+
+// EstimateSpan returns the bytes and the number of the entries from start up to end, the superseded ones included.
+func (s *Store) EstimateSpan(start, end []byte) (byteCount, entryCount int, err error) {
+	if err := s.beginOperation(); err != nil {
+		return 0, 0, err
+	}
+	defer s.endOperation()
+	levels, err := s.database.SSTables(pebble.WithKeyRangeFilter(start, end), pebble.WithApproximateSpanBytes())
+	for _, table := range slices.Concat(levels...) {
+		byteCount += int(table.ApproximateSpanBytes)
+		entryCount += int(estimateEntryCount(&table) * table.ApproximateSpanBytes / max(table.Size, 1))
+	}
+	return byteCount, entryCount, err
+}
+
+func estimateEntryCount(table *pebble.SSTableInfo) uint64 {
+	// This is the assumed size of an entry in a table whose statistics Pebble has not loaded yet.
+	const minEntryBytes = 16
+	return cmp.Or(table.TableStats.NumEntries, table.Size/minEntryBytes)
+}

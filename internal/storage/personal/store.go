@@ -251,6 +251,16 @@ func (s *Store) Get(key txn.Key, locator Locator) (values Values, err error) {
 	return values, err
 }
 
+// GetSlotBytes returns the size of the slot at locator, or 0 if its file does not exist. It may run concurrently with any method.
+func (s *Store) GetSlotBytes(locator Locator) int {
+	s.filesMutex.RLock()
+	defer s.filesMutex.RUnlock()
+	if f := s.files[locator.file]; f != nil {
+		return f.getStoredSlotBytes()
+	}
+	return 0
+}
+
 // GetFinishCount returns the number of calls of Update.Finish that have started.
 func (s *Store) GetFinishCount() uint64 { return s.finishCount.Load() }
 

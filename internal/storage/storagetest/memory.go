@@ -71,6 +71,15 @@ func (m *Memory) GetShared(key txn.Key) (storage.Version, error) {
 	return version, err
 }
 
+// EstimateBytes implements storage.Reader.
+func (m *Memory) EstimateBytes(span txn.Span) (byteCount int, err error) {
+	err = m.Scan(span, false, true, func(stored storage.KeyVersion) bool {
+		byteCount += len(stored.Key) + len(stored.Row) + len(stored.Personal)
+		return true
+	})
+	return byteCount, err
+}
+
 // IsReadingDisk implements storage.Reader.
 func (*Memory) IsReadingDisk() bool { return false }
 
