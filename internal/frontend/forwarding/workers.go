@@ -9,8 +9,8 @@ import (
 const (
 	// maxQueuedJobCount bounds the jobs that wait for a worker. Further ones are dropped.
 	maxQueuedJobCount = 1 << 12
-	// The spare workers keep the processors busy while some wait for the disk.
-	workersPerProcessor = 2
+	// The spare workers keep the processors and the disk's queue busy while some wait for the disk.
+	spareWorkerCount = 32
 )
 
 // Workers is a queue of jobs for long-lived goroutines, whose stacks have grown to what a statement needs.
@@ -30,7 +30,7 @@ func (w Workers) Schedule(job func()) {
 // Run runs the jobs until ctx ends.
 func (w Workers) Run(ctx context.Context) {
 	var goroutines sync.WaitGroup
-	for range workersPerProcessor * runtime.GOMAXPROCS(0) {
+	for range runtime.GOMAXPROCS(0) + spareWorkerCount {
 		goroutines.Go(func() {
 			for {
 				select {

@@ -25,6 +25,12 @@ func (g *Gateway) listOwners(request *shard.ReadRequest) []txn.NodeID {
 	return maps.GetZoneMap(g.Self, request.Position.Era).ListSpanOwners(request.Span)
 }
 
+// isReadInline reports whether a session reads the rows of owner itself. While this node reads from the disk, its rows are requested
+// like those of another node, so that the reads overlap and none blocks the event loop.
+func (g *Gateway) isReadInline(owner txn.NodeID) bool {
+	return owner == g.Self && !g.Executor.IsReadingDisk()
+}
+
 // getOwner is listOwners for a request within one bucket.
 func (g *Gateway) getOwner(request *shard.ReadRequest) txn.NodeID { return g.listOwners(request)[0] }
 

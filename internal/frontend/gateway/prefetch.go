@@ -98,7 +98,7 @@ func (src *source) prefetchFirstPages(cursors []scanCursor) error {
 
 // IsPrefetching implements kv.Prefetcher.
 func (src *source) IsPrefetching() bool {
-	return src.session.gateway.isZoneSharded()
+	return src.session.gateway.isZoneSharded() || src.session.gateway.Executor.IsReadingDisk()
 }
 
 // AnnounceLookups implements kv.Prefetcher.
@@ -120,7 +120,7 @@ func (src *source) prefetchRows(lookups kv.Lookups, entries []shard.KeyVersion) 
 		if err != nil {
 			return err
 		}
-		if owner := g.getOwner(&request); owner != g.Self {
+		if owner := g.getOwner(&request); !g.isReadInline(owner) {
 			reads = append(reads, readclient.SpeculativeRead{Owner: owner, Request: request, MaxRowBytes: maxRowBytes})
 		}
 	}

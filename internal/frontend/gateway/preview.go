@@ -170,7 +170,7 @@ func (p *preview) MarkPreview() {}
 func (p *preview) readPage(owner txn.NodeID, request *shard.ReadRequest) (page shard.ReadResult, err error) {
 	s := p.source.session
 	switch {
-	case owner == s.gateway.Self:
+	case s.gateway.isReadInline(owner):
 		page, _ = s.gateway.Executor.TryRead(request)
 	case isFirstPage(request):
 		return p.findRemotePage(owner, request), nil

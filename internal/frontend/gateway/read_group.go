@@ -93,7 +93,7 @@ func (group *readGroup) dispatchReads() {
 	for _, d := range group.reads {
 		if !isReadable || !chooser.chooseSnapshot(d) {
 			d.setResult(readclient.StatementResult{Status: readclient.StatementBlocked})
-		} else if owner := g.getZoneMap(d.request.Snapshot.Position.Era).GetOwner(d.location.Bucket); owner != g.Self {
+		} else if owner := g.getZoneMap(d.request.Snapshot.Position.Era).GetOwner(d.location.Bucket); !g.isReadInline(owner) {
 			needsFlush = g.Reads.QueueStatement(now, owner, &d.request, d.onResult) || needsFlush
 		} else {
 			group.reads[localCount] = d

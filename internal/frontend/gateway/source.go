@@ -288,7 +288,7 @@ func (src *source) readPage(owner txn.NodeID, request *shard.ReadRequest) (shard
 	switch {
 	case src.preview != nil:
 		return src.preview.readPage(owner, request)
-	case owner != src.session.gateway.Self && src.running.transaction != nil && isFirstPage(request):
+	case !src.session.gateway.isReadInline(owner) && src.running.transaction != nil && isFirstPage(request):
 		return src.readRemotePage(owner, request)
 	default:
 		return src.awaitPage(owner, request)

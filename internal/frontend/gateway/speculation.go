@@ -107,7 +107,7 @@ func (w *writeCoordinator) readUnobservedKeys(keys []txn.Key, rows *guessedRows)
 		request := shard.ReadRequest{Span: txn.Span{Start: key}, Position: w.getGuessPosition(key.GetHome()), Mode: shard.ReadGuessing}
 		owner := g.getOwner(&request)
 		read := readclient.SpeculativeRead{Owner: owner, Request: request, MaxRowBytes: maxUnobservedRowBytes}
-		if read.Owner != g.Self {
+		if !g.isReadInline(read.Owner) {
 			remoteReads = append(remoteReads, read)
 			continue
 		}
