@@ -52,7 +52,7 @@ func TestPsqlDescribesSchemaAsInPostgres(t *testing.T) {
 	run(postgresURL, "CREATE SCHEMA global;"+script)
 	run(cluster.GetNode("eu-a").SQLURL, describedSchema...)
 
-	// Domicile keeps no sizes, and has one owner.
+	// Domicile has other sizes, and one owner.
 	sizes, owners := regexp.MustCompile(`\d+ (bytes|kB)`), strings.NewReplacer("postgres", "domicile", "pg_database_owner", "domicile")
 	url := cluster.GetNode("eu-b").SQLURL
 	for command, expectedText := range map[string]string{
@@ -63,7 +63,7 @@ func TestPsqlDescribesSchemaAsInPostgres(t *testing.T) {
 	} {
 		actual := run(url, command)
 		assert.Contains(t, actual, expectedText, command)
-		assert.Equal(t, sizes.ReplaceAllString(owners.Replace(run(postgresURL, command)), ""), actual, command)
+		assert.Equal(t, sizes.ReplaceAllString(owners.Replace(run(postgresURL, command)), "SIZE"), sizes.ReplaceAllString(actual, "SIZE"), command)
 	}
 	assert.Contains(t, run(url, `\l`), "domicile|domicile|UTF8|C|C")
 	assert.Contains(t, run(url, `\sf keep_count`), "CREATE OR REPLACE PROCEDURE keep_count(a personal.text")

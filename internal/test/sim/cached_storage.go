@@ -18,12 +18,15 @@ const rangeCacheBytes, rowPaddingBytes = 24 << 10, 400
 // cachedStorage reads a node's storage through a range cache, as storage.Store does. It lasts until the node crashes.
 type cachedStorage struct {
 	*storagetest.Memory
-	cache *rangecache.Cache
+	cache         *rangecache.Cache
+	isReadingDisk bool
 }
 
-func newCachedStorage(memory *storagetest.Memory) cachedStorage {
-	return cachedStorage{memory, rangecache.New(encodedRows{memory}, rangeCacheBytes)}
+func newCachedStorage(memory *storagetest.Memory, isReadingDisk bool) cachedStorage {
+	return cachedStorage{memory, rangecache.New(encodedRows{memory}, rangeCacheBytes), isReadingDisk}
 }
+
+func (c cachedStorage) IsReadingDisk() bool { return c.isReadingDisk }
 
 func (c cachedStorage) Get(key txn.Key) (storage.Version, error) {
 	value, err := c.cache.Get(key)

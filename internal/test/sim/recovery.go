@@ -55,7 +55,8 @@ func (c checkpointStore) Reset() error {
 }
 
 func (n *node) startTransfers(random *rand.Rand) {
-	cached := newCachedStorage(&n.storage)
+	// The gateways of the nodes with the smallest caches request their own rows by messages.
+	cached := newCachedStorage(&n.storage, n.getCacheBytes() <= 1<<10)
 	n.transfers = transferState{storage: cached, endpoint: snapshot.NewEndpoint(snapshot.Config{
 		Self: n.id, Topology: n.simulation.topology, Store: checkpointStore{cached, n}, Send: n.send,
 		Random: random, Logger: slog.New(slog.DiscardHandler), ChunkBytes: chunkBytes,
