@@ -1,15 +1,16 @@
 package workspace
 
 import (
+	"bytes"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/codec"
-	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// txn.Verdict.Writes is a sequence of effects. Each is the index of a key in the record's footprint, and then its row or
-// its deltas, according to the key's mode. So the Writes of several homes can be concatenated.
+// undoVersion is the first cluster version whose verdicts and adds describe the versions that they supersede.
+const undoVersion clusterversion.Version = 6
 
 // homeFrontiers holds the lowest frontier of the reads in each home. It allocates nothing for one home.
 type homeFrontiers struct {
@@ -61,11 +62,16 @@ func (s *Speculation) BuildHomeResolutions(record *txn.Record) map[txn.Home]txn.
 // buildHomeResolution returns the zero value unless footprint, which may be wider than that of s, declares each written key in its mode.
 func (s *Speculation) buildHomeResolution(footprint *txn.Footprint, home txn.Home) txn.Resolution {
 	var writes codec.Writer
-	assignments := codec.NewReader(s.Writes.Assignments)
+	assignments, coldAdds := codec.NewReader(s.Writes.Assignments), s.coldAdds
 	for _, access := range s.Writes.Keys {
-		var assigned row.Row
+		var assignment txn.Assignment
 		if access.Mode == txn.Write {
-			assigned = txn.DecodeAssignment(&assignments).Row
+			assignment = txn.DecodeAssignment(&assignments)
+		}
+		deltas := appendDeltas(nil, access.Bounds)
+		// The record declares an add, which may be installed above pending ones.
+		if len(coldAdds) > 0 && bytes.Equal(coldAdds[0].key, access.Key) {
+			access.Mode, deltas, coldAdds = txn.Add, coldAdds[0].deltas, coldAdds[1:]
 		}
 		if access.Key.GetHome() != home {
 			continue
@@ -74,14 +80,10 @@ func (s *Speculation) buildHomeResolution(footprint *txn.Footprint, home txn.Hom
 		if !isDeclared || footprint.Keys[index].Mode != access.Mode {
 			return txn.Resolution{}
 		}
-		if writes.PutUint(uint64(index)); access.Mode == txn.Write {
-			writes.PutBytes(assigned)
-			continue
+		if clusterversion.GetActive() < undoVersion {
+			assignment = txn.Assignment{Row: assignment.Row}
 		}
-		codec.PutList(&writes, access.Bounds, func(bound txn.AddBound, w *codec.Writer) {
-			w.PutUint(uint64(bound.Field))
-			w.PutInt(bound.Min + bound.Max)
-		})
+		appendVerdictWrite(&writes, index, len(footprint.Keys), assignment, deltas)
 	}
 	readSet := s.ReadSet
 	readSet.Frontier, readSet.Reads = s.frontiers.getFrontier(home), txn.Footprint{
@@ -89,24 +91,4 @@ func (s *Speculation) buildHomeResolution(footprint *txn.Footprint, home txn.Hom
 		Spans: slices.DeleteFunc(slices.Clone(s.ReadSet.Reads.Spans), func(access txn.SpanAccess) bool { return access.Start.GetHome() != home }),
 	}
 	return txn.Resolution{Record: writes, ReadSet: readSet.Encode()}
-}
-
-// LoadVerdicts replaces the execution of a cross-border record: it makes writes, the Writes of all its verdicts, the effects.
-func (r *Replay) LoadVerdicts(writes []byte) error {
-	reader, keys := codec.NewReader(writes), r.declared.record.Footprint.Keys
-	for len(reader.GetRemaining()) > 0 {
-		switch index := reader.GetUint(); {
-		case index >= uint64(len(keys)) || keys[index].Mode == txn.Read:
-			reader.Fail()
-		case keys[index].Mode == txn.Write:
-			r.declared.effects[index] = Effect{IsWritten: true, Row: reader.GetBytes()}
-		default:
-			start := len(r.deltas)
-			for range reader.GetCount() {
-				r.deltas = append(r.deltas, row.Delta{Field: int(reader.GetUint()), Amount: reader.GetInt()})
-			}
-			r.declared.effects[index].Deltas = slices.Clip(r.deltas[start:])
-		}
-	}
-	return reader.Finish()
 }
