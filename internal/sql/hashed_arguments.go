@@ -46,7 +46,7 @@ func (e *Engine) findHashedForm(c *catalog.Catalog, s *compiledStatement) *hashe
 		var err error
 		if s.hashedForm, err = e.buildHashedForm(c, s); err != nil {
 			s.hashedForm = &hashedForm{statement: s, err: sqlerr.New(sqlerr.InsufficientPrivilege, "the statement would show other regions the input of a hash").
-				WithDetail("Cause: %s.", sqlerr.Convert(err).Message).WithHint("Compute the hash in an earlier transaction, or in the application.")}
+				WithDetail("Cause: %s.", sqlerr.Convert(err).Message).WithHint("Cast the input to a personal type and wrap the hash in domicile.disclose(), or compute it in the application.")}
 		}
 	})
 	return s.hashedForm
@@ -63,7 +63,7 @@ func (e *Engine) buildHashedForm(c *catalog.Catalog, s *compiledStatement) (*has
 		return nil, err
 	}
 	form, numbers, columnNames := &hashedForm{}, map[string]int32{}, map[*pg_query.ResTarget]string{}
-	isReplaced := map[proto.Message]bool{}
+	isReplaced, isUnhashed := map[proto.Message]bool{}, listUnhashedParameters(tree)
 	for _, node := range listHashCalls(tree, columnNames) {
 		if isReplaced[node] {
 			continue
@@ -71,6 +71,8 @@ func (e *Engine) buildHashedForm(c *catalog.Catalog, s *compiledStatement) (*has
 		hash, err := e.compileHash(c, s, types, node)
 		if err != nil {
 			return nil, err
+		} else if hash == nil && s.hashesOnlyArguments(node.GetFuncCall(), isUnhashed) {
+			return nil, sqlerr.NewUnsupported("hashing an argument with a key from a table")
 		} else if hash == nil {
 			continue
 		}
@@ -125,6 +127,44 @@ func listHashCalls(tree *pg_query.ParseResult, columnNames map[*pg_query.ResTarg
 	// Walk has no fixed order, and the text must be the same at every gateway.
 	slices.SortFunc(calls, func(a, b *pg_query.Node) int { return int(a.GetFuncCall().Location - b.GetFuncCall().Location) })
 	return calls
+}
+
+// listUnhashedParameters returns the numbers of the parameters that tree uses outside the calls of hashFunctions.
+func listUnhashedParameters(tree *pg_query.ParseResult) map[int32]bool {
+	numbers := map[int32]bool{}
+	parser.Walk(tree, func(message proto.Message) bool {
+		if reference, isParameter := message.(*pg_query.ParamRef); isParameter {
+			numbers[reference.Number] = true
+		}
+		call, isCall := message.(*pg_query.FuncCall)
+		return !isCall || !slices.Contains(hashFunctions, getFunctionName(call))
+	})
+	return numbers
+}
+
+// hashesOnlyArguments reports whether call has a key or the like, and data that consists of shared parameters which only hashes use.
+func (s *compiledStatement) hashesOnlyArguments(call *pg_query.FuncCall, isUnhashed map[int32]bool) bool {
+	if len(call.Args) < 2 {
+		return false
+	}
+	data := call.Args[0]
+	if strings.HasPrefix(getFunctionName(call), "uuid_") {
+		data = call.Args[1]
+	}
+	hasHiddenParameter, hasOtherInput := false, false
+	parser.Walk(data, func(message proto.Message) bool {
+		switch node := message.(type) {
+		case *pg_query.ColumnRef, *pg_query.SubLink:
+			hasOtherInput = true
+		case *pg_query.FuncCall:
+			hasOtherInput = hasOtherInput || !isScalarCall(node) || slices.Contains([]string{"random", "gen_random_uuid", "uuid_generate_v4", "nextval"}, getFunctionName(node))
+			return !slices.Contains(hashFunctions, getFunctionName(node)) // an inner hash hides its inputs
+		case *pg_query.ParamRef:
+			hasHiddenParameter = hasHiddenParameter || !isUnhashed[node.Number] && !s.parameterTypes[node.Number-1].IsPersonal
+		}
+		return true
+	})
+	return hasHiddenParameter && !hasOtherInput
 }
 
 func getFunctionName(call *pg_query.FuncCall) string {
