@@ -5,5 +5,5 @@
 - **Cause:** pgx prepares both statements before it executes the first, so the failed Parse was checked against the old key.
 - **Fix:** A Parse is not checked if it follows that of a statement which may end the key's scope, with no execution between them.
 - **Test:** `TestFailedParseIsNoDuplicateAfterAPreparedChangeOfTheKey`.
-- **Limit:** If the driver has cached that very `SET`, it sends only the write's Parse. The server then receives the same messages as for a resend with the old key, and answers 23505.
+- **Limit:** If the driver has cached that very `SET`, it sends only the write's Parse. The server then receives the same messages as for a resend with the old key, and answers 23505. Since [F2200](bug-f2200-pooler-passes-idempotency-key.md), that needs a write with the text of the old key's first one.
 - **Cost:** A resend whose batch sets the claimed key again gets the error of its name, as it does if no key was set before the batch. The `migrators` tester showed that.
