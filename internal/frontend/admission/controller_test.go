@@ -104,3 +104,19 @@ func TestStandingLagRefusesOnlyWrites(t *testing.T) {
 		require.EqualValues(t, 1, c.GetRefusedCount())
 	}
 }
+
+func TestLongScanKeepsAThirdOfItsSpeedDuringOverload(t *testing.T) {
+	measureScan := func(pageCount int, isOverloaded bool) time.Duration {
+		var pace ScanPace
+		start := time.Unix(1, 0)
+		now := start
+		for range pageCount {
+			now = now.Add(time.Millisecond)
+			now = now.Add(pace.AddPage(now, isOverloaded))
+		}
+		return now.Sub(start)
+	}
+	require.Equal(t, 801*time.Millisecond, measureScan(801, false))
+	require.Equal(t, 2401*time.Millisecond, measureScan(801, true))
+	require.Equal(t, pagesPerPause*time.Millisecond, measureScan(pagesPerPause, true))
+}

@@ -30,3 +30,11 @@ func (s *session) admitWrite() error {
 	}
 	return s.gateway.Admission.CheckWrite()
 }
+
+// yieldToRequests follows a page of a client's scan, a backup or an index build. The scans of a purge never yield.
+func (c *requestContext) yieldToRequests(pace *admission.ScanPace) error {
+	if pause := pace.AddPage(c.gateway.Now(), c.gateway.Admission.IsOverloaded()); pause > 0 {
+		return c.sleep(pause)
+	}
+	return nil
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/admission"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -73,9 +74,13 @@ func (g *Gateway) isRestoring() bool {
 // ScanSpans calls visit with each page that spans, which are in one home, have at seal.
 func (g *Gateway) ScanSpans(ctx context.Context, spans []txn.Span, seal txn.Seal, visit func([]shard.KeyVersion)) (err error) {
 	defer g.HoldSnapshot(seal.Time)()
-	s := g.startInternalSession()
+	s, pace := g.startInternalSession(), admission.ScanPace{}
+	visitAndYield := func(rows []shard.KeyVersion) {
+		visit(rows)
+		_ = s.yieldToRequests(&pace) // The next read fails too.
+	}
 	for i := 0; i < len(spans) && err == nil; i++ {
-		err = s.reader.scanAtFloor(ctx, spans[i], &snapshot{floor: seal.GetLastPosition(), isFixed: true}, visit)
+		err = s.reader.scanAtFloor(ctx, spans[i], &snapshot{floor: seal.GetLastPosition(), isFixed: true}, visitAndYield)
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/admission"
 	"github.com/domicile-db/domicile/internal/frontend/functionlog"
 	"github.com/domicile-db/domicile/internal/frontend/schemachange"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -59,11 +60,15 @@ func (g schemaGateway) ReadExpiryClock() txn.Time {
 func (g schemaGateway) GuessRow(key txn.Key) (row.Row, error) { return g.guessRow(key) }
 
 func (g schemaGateway) ScanOwnRows(ctx context.Context, span txn.Span, visit func(key txn.Key, stored row.Row, valueBytes int) error) error {
+	s, pace := newSession(g.Gateway, &Settings{}), admission.ScanPace{}
 	return g.scanOwnPages(ctx, shard.ReadRequest{Span: span, WithPersonal: true}, func(rows []shard.KeyVersion) (err error) {
 		for i := 0; i < len(rows) && err == nil; i++ {
 			err = visit(rows[i].Key, rows[i].Row, len(rows[i].Personal))
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		return s.yieldToRequests(&pace)
 	})
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -12,6 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/admission"
 	"github.com/domicile-db/domicile/internal/frontend/erasureguard"
 )
 
@@ -175,6 +177,7 @@ type scanCursor struct {
 	isExhausted bool
 	// prefetchedCount is the leading rows whose lookups have been prefetched.
 	prefetchedCount int
+	pace            admission.ScanPace
 }
 
 func (cursor *scanCursor) acceptPage(page *shard.ReadResult, guesses *guessedRows) {
@@ -275,7 +278,10 @@ func (src *source) fillCursor(cursor *scanCursor) error {
 			return err
 		}
 		if cursor.acceptPage(&page, src.guesses); !cursor.isExhausted {
-			if err := src.session.checkDeadline(); err != nil {
+			if src.session.isClient && src.preview == nil {
+				err = src.session.yieldToRequests(&cursor.pace)
+			}
+			if err = cmp.Or(err, src.session.checkDeadline()); err != nil {
 				return err
 			}
 		}
