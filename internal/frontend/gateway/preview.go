@@ -176,7 +176,7 @@ func (p *preview) addWrittenKey(key txn.Key) {
 	}
 	read := src.session.writer.newUnobservedRead(key)
 	pageKey := getPageKey(read.Owner, &read.Request)
-	if _, isListed := p.missingKeys.Get(pageKey); !isListed && pageKey != p.trigger && read.Owner != src.session.gateway.Self && src.pages.find(read.Owner, &read.Request) == nil {
+	if _, isListed := p.missingKeys.Get(pageKey); !isListed && pageKey != p.trigger && !src.session.gateway.isReadInline(read.Owner) && src.pages.find(read.Owner, &read.Request) == nil {
 		p.missing = append(p.missing, missingRead{read.Owner, read.Request, read.MaxRowBytes})
 		p.missingKeys.Put(pageKey, struct{}{})
 	}
@@ -211,12 +211,7 @@ func (p *preview) MarkPreview() {}
 func (p *preview) readPage(owner txn.NodeID, request *shard.ReadRequest) (page shard.ReadResult, err error) {
 	s := p.source.session
 	switch {
-	case owner == s.gateway.Self && s.gateway.Executor.IsReadingDisk():
-		// A row that needs the disk counts as absent, and is loaded for the original execution.
-		if page, _ = s.gateway.Executor.TryReadOrPark(request, func() {}); page.Status == shard.ReadBehind {
-			return shard.ReadResult{}, nil
-		}
-	case owner == s.gateway.Self:
+	case s.gateway.isReadInline(owner):
 		page, _ = s.gateway.Executor.TryRead(request)
 	case isFirstPage(request):
 		return p.findRemotePage(owner, request), nil

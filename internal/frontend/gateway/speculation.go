@@ -118,7 +118,7 @@ func (w *writeCoordinator) readUnobservedKeys(keys []txn.Key, rows *guessedRows)
 			continue
 		}
 		// The element keeps the request of a local read off the heap.
-		if remoteReads = append(remoteReads, read); read.Owner != g.Self {
+		if remoteReads = append(remoteReads, read); !g.isReadInline(read.Owner) {
 			continue
 		}
 		lastIndex := len(remoteReads) - 1
