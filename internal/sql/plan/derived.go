@@ -72,7 +72,8 @@ func (b *compiler) specializeQuery(q *query, r *relation, exprs, conjuncts []*ex
 		return q, conjuncts
 	}
 	q = q.keepTargets(func(i int) bool { return r.columns[i].isUsed || q.targets[i].expr.mustEvaluate() })
-	if b.scope.ClusterVersion >= 6 {
+	// The conditions that reach a volatile target decide how often it runs, so they stay those of PostgreSQL.
+	if b.scope.ClusterVersion >= 6 && !q.mustEvaluate {
 		return q, q.pushConditions(conjuncts, r, exprs)
 	}
 	if q.hasRowWindow() || len(q.windows)+len(q.distinctTargets) > 0 {
