@@ -42,12 +42,17 @@ type fromItem struct {
 	outer []*column
 	// inputs lists the queries of a subquery, a common table or a set operation that may refer to a recursive query.
 	inputs []*query
+	// derivedInputs lists those into which restrict moves conditions.
+	derivedInputs []derivedInput
 	// query is set for a subquery.
 	query *query
 	// commonTable is set for a reference to one.
 	commonTable *commonTable
 	// restrict, if set, is called before build with conditions on the rows. It returns those that build does not apply.
 	restrict func(conjuncts []*expr) []*expr
+	// lookupOrdinals lists the columns by which a relation of package pgcatalog can find rows. build applies lookup, unless it is nil.
+	lookupOrdinals []int
+	lookup         *constraint
 	// hasSideEffects marks a subquery or a set operation with query.hasSideEffects.
 	hasSideEffects bool
 	// pushCondition is set for those. It offers a condition on the rows to the inputs, and reports whether build now applies it.
@@ -205,11 +210,11 @@ func (b *compiler) newQueryItem(q *query) *fromItem {
 	b.recordCopies(q, r)
 	b.deferFailures(q, r)
 	restrict := func(conjuncts []*expr) (rest []*expr) {
-		q, rest = b.specializeQuery(q, r, conjuncts)
+		q, rest = b.specializeQuery(q, r, exprs, conjuncts)
 		return rest
 	}
 	pushCondition := func(conjunct *expr) bool { return q.addCondition(q.translateCondition(conjunct, r, exprs)) }
-	return &fromItem{relation: r, outer: q.outer, inputs: []*query{q}, query: q, restrict: restrict, pushCondition: pushCondition, hasSideEffects: q.hasSideEffects, build: func() *operator {
+	return &fromItem{relation: r, outer: q.outer, inputs: []*query{q}, derivedInputs: []derivedInput{{q, exprs}}, query: q, restrict: restrict, pushCondition: pushCondition, hasSideEffects: q.hasSideEffects, build: func() *operator {
 		return buildProjection(b.buildQuery(q), b.generateProjection(r, exprs))
 	}}
 }

@@ -51,11 +51,12 @@ func CheckConversion(c *catalog.Catalog, t *catalog.Table, text, timeZone string
 	return err
 }
 
-const invalidObjectDefinition sqlerr.Code = "42P17"
+// InvalidObjectDefinition is the SQLSTATE of an index definition that PostgreSQL rejects too.
+const InvalidObjectDefinition sqlerr.Code = "42P17"
 
 // NewMutableIndexError returns the error for an index whose entries would not be a function of their rows.
 func NewMutableIndexError() *sqlerr.Error {
-	return sqlerr.New(invalidObjectDefinition, "functions in an index expression or predicate must be marked IMMUTABLE")
+	return sqlerr.New(InvalidObjectDefinition, "functions in an index expression or predicate must be marked IMMUTABLE")
 }
 
 func isMutableCall(e *expr) bool {
@@ -132,26 +133,9 @@ type computedArbiter struct {
 	literalTests []*expr
 }
 
-// matchStored reports whether e equals stored, apart from expressions over parameters where that has constants. It adds their comparisons to a.
+// matchStored is matchStoredExpression, and adds the tests of a match to a.
 func (a *computedArbiter) matchStored(b *compiler, e, stored *expr) bool {
-	var tests []*expr
-	var substitute func(e, stored *expr) *expr
-	substitute = func(e, stored *expr) *expr {
-		if stored.op == opConstant && e.typ.Kind == stored.typ.Kind && !e.isPersonal() && !e.isVolatile &&
-			!e.contains(func(node *expr) bool { return node.op != opParameter && node.op != opFunction && node.op != opConstant }) {
-			isSame := func(_ *builtin.Environment, v value.Value) (value.Value, error) {
-				return value.NewBool(v == stored.constant), nil
-			}
-			tests = append(tests, b.newCall("literal test", &builtin.Function{Result: boolType, Unary: isSame}, e))
-			return stored
-		}
-		args := slices.Clone(e.args)
-		for i := range min(len(args), len(stored.args)) {
-			args[i] = substitute(args[i], stored.args[i])
-		}
-		return e.withArguments(args...)
-	}
-	isMatch := areEqual(substitute(e, stored), stored)
+	tests, isMatch := matchStoredExpression(b, e, stored)
 	if isMatch {
 		a.literalTests = append(a.literalTests, tests...)
 	}
