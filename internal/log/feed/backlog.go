@@ -47,12 +47,12 @@ type TimedSource interface {
 
 // measureSpan returns the time in which the log appended the batches from startSequence up to endSequence, without its pauses.
 func (s *subscription) measureSpan(startSequence, endSequence uint64) time.Duration {
-	batchCount := time.Duration(endSequence - startSequence)
+	batchCount := endSequence - startSequence
 	source, isTimed := s.source.(TimedSource)
 	if !isTimed || batchCount == 0 {
-		return batchCount * txn.BusyAppendInterval
+		return time.Duration(batchCount) * txn.BusyAppendInterval
 	}
-	return min(source.FindSealTime(endSequence-1).Sub(source.FindSealTime(startSequence-1)), batchCount*txn.LoadedAppendInterval)
+	return min(source.FindSealTime(endSequence-1).Sub(source.FindSealTime(startSequence-1)), time.Duration(batchCount)*txn.LoadedAppendInterval)
 }
 
 // isBehind reports whether the batches from sequence on are many, and cover more than duration.
