@@ -15,7 +15,7 @@ const (
 	// These bound the multiple. At the lower bound, a backlog takes two thirds as long to replay as it took to build up.
 	minReplaySpeedup, maxReplaySpeedup = 2.5, 256.0
 	// The multiple changes by one of these factors after each speedupTickCount ticks. It falls if their mean delay exceeds maxTickDelay.
-	speedupIncrease, speedupDecrease = 1.1, 0.7
+	speedupIncrease, speedupDecrease = 1.03, 0.7
 	speedupTickCount                 = 10
 	maxTickDelay                     = 1500 * time.Microsecond
 	// maxRecordSpan bounds the time of the log that one record stands for, so that a log with few records is replayed faster.
