@@ -127,7 +127,7 @@ var salvageSchema = []string{
 	CREATE SEQUENCE countdown AS int INCREMENT -2 START 1000 MINVALUE -100000 MAXVALUE 1000;
 	CREATE TABLE "Odd 'name'/x" (id int GENERATED ALWAYS AS IDENTITY (START 5) PRIMARY KEY, "select" text, amount numeric(8,2), tags text[], ratio real, code char(3),
 		duration interval, rank int DEFAULT nextval('countdown'), dropped int);
-	CREATE INDEX by_amount ON "Odd 'name'/x" (amount, code);
+	CREATE INDEX by_amount ON "Odd 'name'/x" (amount, code DESC) INCLUDE (tags);
 	CREATE TABLE global.rates (name text PRIMARY KEY, percent int);
 	CREATE FUNCTION is_odd(n int) RETURNS boolean LANGUAGE sql AS 'SELECT true';
 	CREATE FUNCTION is_even(n int) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN RETURN n = 0 OR is_odd(n - 1); END $$;

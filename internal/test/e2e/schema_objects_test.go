@@ -22,12 +22,15 @@ func TestSchemaObjectsKeepTheirInvariantsUnderConcurrentWritesAndARestore(t *tes
 		CREATE TABLE shop.orders (id int PRIMARY KEY, state state, total int UNIQUE, code text,
 			buyer int REFERENCES shop.customers DEFERRABLE INITIALLY DEFERRED, payer int REFERENCES shop.customers ON DELETE SET NULL ON UPDATE CASCADE);
 		CREATE UNIQUE INDEX ON shop.orders (lower(code)) WHERE state = 'open';
+		CREATE INDEX ON shop.orders (payer DESC, buyer) INCLUDE (total) WHERE state = 'open';
 		CREATE VIEW violations AS
 			SELECT buyer FROM (SELECT buyer FROM shop.orders UNION SELECT payer FROM shop.orders EXCEPT TABLE shop.customers) missing WHERE buyer IS NOT NULL
 			UNION ALL SELECT min(id) FROM shop.orders WHERE state = 'open' GROUP BY upper(code) HAVING count(*) > 1`)
 	requireInvariants := func() {
 		c.writer.requireRows("", "TABLE violations")
 		c.writer.requireRows("", "SELECT id FROM shop.orders o WHERE total::numeric IS DISTINCT FROM id OR NOT EXISTS (SELECT FROM shop.orders WHERE total = o.total)")
+		const indexed, scanned = "(SELECT id, total FROM shop.orders WHERE state = 'open' AND payer >= 0)", "(SELECT id, total FROM shop.orders WHERE state::text = 'open' AND payer + 0 >= 0)"
+		c.writer.requireRows("", indexed+" EXCEPT ALL "+scanned+" UNION ALL ("+scanned+" EXCEPT ALL "+indexed+")")
 	}
 	transactions := []string{
 		"INSERT INTO shop.orders VALUES (#a, 'open', '#a', 'É#b', #b); INSERT INTO shop.customers VALUES (#b) ON CONFLICT DO NOTHING",

@@ -50,7 +50,7 @@ CREATE VIEW new_year AS SELECT timestamptz '2024-01-01' AS start;
 SET TIME ZONE 'Asia/Tokyo';
 CREATE TABLE events (id int, at timestamptz DEFAULT '2024-01-01', day date DEFAULT '2024-01-01', epoch bigint DEFAULT extract(epoch FROM timestamptz '2024-01-01'), is_late bool);
 CREATE TABLE fixes (epoch bigint CHECK (to_timestamp(epoch) >= '2024-01-01'));
-CREATE UNIQUE INDEX ON events (id) WHERE at > '2024-01-01 05:00';
+CREATE UNIQUE INDEX ON events (id DESC) INCLUDE (at) WHERE at > '2024-01-01 05:00';
 CREATE FUNCTION mark_late() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.is_late = true; RETURN NEW; END$$;
 CREATE TRIGGER mark_late BEFORE INSERT ON events FOR EACH ROW WHEN (NEW.at > '2024-01-01 05:00') EXECUTE FUNCTION mark_late();
 CREATE VIEW season AS SELECT timestamptz '2024/01/01' AS start, '20240101'::timestamptz AS compact, '{2024-01-01}'::timestamptz[] AS list, timestamp '2024-01-01' AS local, '2024-01-01' AS label;
