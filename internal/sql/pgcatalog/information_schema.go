@@ -158,7 +158,7 @@ func listKeyColumnRows(s *snapshot) (rows []fields) {
 // listConstraintColumnRows lists the referenced columns for a foreign key.
 func listConstraintColumnRows(s *snapshot) (rows []fields) {
 	for _, k := range s.constraints {
-		table, numbers := k.owner, k.keyNumbers
+		table, numbers := k.owner, k.listKeyNumbers()
 		if k.foreignKey != nil {
 			table, numbers = k.index.owner, k.index.keyNumbers
 		}

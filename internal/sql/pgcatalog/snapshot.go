@@ -275,7 +275,6 @@ func (s *snapshot) addTable(table *catalog.Table) {
 		if !check.IsValidating {
 			s.addConstraint(&constraint{
 				name: check.Name, kind: checkKind, owner: owner, expression: check.Expression, isNotValid: check.IsNotValid, comment: check.Comment,
-				keyNumbers: listAttributeNumbers(table, listReadOrdinals(table, check.Expression)),
 			})
 		}
 	}
@@ -315,6 +314,14 @@ func (s *snapshot) addForeignKeys(table *catalog.Table) {
 			index: index, foreignKey: &table.ForeignKeys[i], isNotValid: key.IsNotValid, comment: key.Comment,
 		})
 	}
+}
+
+// listKeyNumbers returns keyNumbers, or the columns that a check reads. Finding those parses its expression, so no snapshot does it in advance.
+func (k *constraint) listKeyNumbers() []int {
+	if k.kind != checkKind {
+		return k.keyNumbers
+	}
+	return listAttributeNumbers(k.owner.table, listReadOrdinals(k.owner.table, k.expression))
 }
 
 // listReadOrdinals returns the columns that a stored expression reads, in order.

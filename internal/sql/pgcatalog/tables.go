@@ -211,7 +211,7 @@ func listConstraintRows(s *snapshot) (rows []fields) {
 	for _, k := range s.constraints {
 		row := fields{
 			"oid": k.oid, "conname": k.name, "connamespace": s.schemaOIDs[k.owner.schema], "contype": k.kind, "convalidated": !k.isNotValid,
-			"conrelid": k.owner.oid, "connoinherit": k.kind != checkKind, "conkey": k.keyNumbers, "conbin": selectIf(k.kind == checkKind, "("+k.expression+")"),
+			"conrelid": k.owner.oid, "connoinherit": k.kind != checkKind, "conkey": k.listKeyNumbers(), "conbin": selectIf(k.kind == checkKind, "("+k.expression+")"),
 			"confupdtype": " ", "confdeltype": " ", "confmatchtype": " ",
 		}
 		if k.index != nil {
