@@ -170,6 +170,9 @@ func (e *exporter) isSubjectLinkTarget(t *catalog.Table, index *catalog.Index) b
 
 func addIndex(s *script, t *catalog.Table, index *catalog.Index) {
 	name, definition := quoteIdentifier(index.Name), formatIndexKeys(t, index)
+	if len(index.IncludedColumns) > 0 {
+		definition += " INCLUDE " + formatColumnList(t, index.IncludedColumns)
+	}
 	if index.Predicate != "" {
 		definition += " WHERE " + index.Predicate
 	}
@@ -241,7 +244,7 @@ func (e *exporter) formatPostData() (_ string, err error) {
 	}
 	// The other keys of a table are ambiguous until its data subject is declared.
 	addKeys := func(isSelected func(*catalog.Table, *catalog.ForeignKey) bool) {
-		for _, t := range e.catalog.ListTables() {
+		for _, t := range e.listTablesParentsFirst() {
 			for _, key := range t.ForeignKeys {
 				if isSelected(t, &key) && !e.precedesRows(t, &key) {
 					addConstraint(t, key.Name, e.formatForeignKey(t, key), "", key.Validity)
@@ -250,7 +253,7 @@ func (e *exporter) formatPostData() (_ string, err error) {
 		}
 	}
 	namesSubject := func(t *catalog.Table, key *catalog.ForeignKey) bool {
-		return key.IsOwnerLink || key.IsSubjectLink && key.Parent != t.ID
+		return key.IsOwnerLink || isLinkToParent(t, key)
 	}
 	addKeys(namesSubject)
 	addKeys(func(t *catalog.Table, key *catalog.ForeignKey) bool {
