@@ -22,8 +22,26 @@ Go has no priorities. The mirror's [pace](catch-up-pace.md) sees only the node t
 | Appending the own home's batches first | A turn appends all that it may, so the order changes nothing |
 | **Spacing a backlog's batches by their seal times** | Chosen. It limits all work that follows from them, and keeps the foreign logs level with each other |
 
-A foreign log that is 3 s behind proceeds at a multiple of its own rate until it is within 0.5 s. The multiple rises by a tenth in each 100 ms, and falls by 30% if the executor's ticks were 1.5 ms late on average.
-Its floor of 2.5 replays a cut of 60 s in 40 s. A node that is starting has no clients, and is not paced. The constants are reasoned, not tuned.
+A foreign log that is 3 s behind proceeds at a multiple of its own rate until it is within 0.5 s. The multiple rises by 3% in each 100 ms, and falls by 30% if the executor's ticks were 1.5 ms late on average.
+Its floor is 4. A node that is starting has no clients, and is not paced. Neither is a log with whose home the region commits in the current view, so a cluster of two regions has only the mirror's pace.
+
+### Measurements
+
+Six regions of three nodes ran the reference workload at 10,000 a second, on an otherwise idle 32-core machine. Each node of jp had two cores, and jp was cut for 25 s. The figures are jp's local write p99 in ms, before the cut and
+from the heal on, in alternating runs.
+
+| Build | Until the lag is under 2 s | Until 3 s after that | Current after |
+|---|---|---|---|
+| No pace | 35 and 199; 21 and 63; 21 and 51 | | 5 to 6 s |
+| Floor 2.5, rising by 10% | 25 and 33; 23 and 37; 21 and 29 | | 7 s |
+| The same, on a noisier host | | 34 and 114; 28 and 131; 26 and 262 | 9 to 13 s |
+| Floor 2.5, rising by 3%, on that host | | 19 and 68; 42 and 45; 47 and 110 | 11 to 13 s |
+
+The first comparison looked like a success, because it ended too early. **In the second in which the lag fell below 2 s, p99 was 0.3 to 1.6 s** in five of the last six runs. With three nodes on one core it reached 6 s, while one node still lagged by 19 s.
+The explanation, from the code, is the readmission: cross-border transactions resume once one node is within 2 s, they wait for the paced logs, and local ones wait behind them. So the pace now ends with the readmission.
+
+On 126 machines at 120,000 a second, jp's p99 was 120 to 430 ms before a cut of 60 s, and 150 to 300 ms after it. But it replayed at only 2.2 times the live rate with 45% of its cores idle, which is about the floor of 2.5. The floor is now above
+the mirror's, which also keeps the busy nodes of a region level.
 
 ## Periodic work
 
@@ -34,5 +52,8 @@ Its floor of 2.5 replays a cut of 60 s in 40 s. A node that is starting has no c
 | A checkpoint's pinned versions | Found, sorted and encoded under the executor's lock, with all homes paused | By each home before its next change, or by the checkpoint's goroutine |
 | `readInterval` in the middle of a chain | Up to the whole chain | From the sums at the last such read: under 8 versions a read at lengths of 1,000 and 16,000 |
 | Cleaning the versions of hot rows | A scan for each row | One scan |
+
+`TakeSnapshot` held the lock for 12 ms with 5,000 pending transactions and 256 ms with 80,000, and now does for 3 and 70 ms, on a busy machine. **It still lists each pending record,** as the search for copies in doubt does once a second.
+Only the bound on pending work limits those.
 
 A shorter notice that lowered its frontiers needed no new format. But one transaction in doubt behind the listed ones would then have kept every later input in the peers' outboxes, for as long as the cut lasts.

@@ -12,8 +12,8 @@ import (
 const (
 	// A log is paced from when its next batch is older than startPacingAge, until one is newer than stopPacingAge.
 	startPacingAge, stopPacingAge = 3 * time.Second, 500 * time.Millisecond
-	// These bound the multiple. At the lower bound, a backlog takes two thirds as long to replay as it took to build up.
-	minReplaySpeedup, maxReplaySpeedup = 2.5, 256.0
+	// These bound the multiple. At the lower bound, which exceeds that of a mirror, the busy nodes of a region stay level with each other.
+	minReplaySpeedup, maxReplaySpeedup = 4.0, 256.0
 	// The multiple changes by one of these factors after each speedupTickCount ticks. It falls if their mean delay exceeds maxTickDelay.
 	speedupIncrease, speedupDecrease = 1.03, 0.7
 	speedupTickCount                 = 10
@@ -80,7 +80,16 @@ func (s *logSubscriber) yieldsToOwnHome(now txn.Time, f *follower) bool {
 
 // chargeForeignBatch precedes the append of batch. A node that is starting has no clients, and replays at full speed.
 func (s *logSubscriber) chargeForeignBatch(now txn.Time, f *follower, batch *txn.Batch) {
-	if f.stream.Home != s.location.Region && s.IsCaughtUp() {
+	if f.stream.Home != s.location.Region && s.IsCaughtUp() && !s.commitsWith(f.stream.Home) {
 		s.pace.chargeBatch(now, f.stream, f.seal, batch)
+	} else {
+		delete(s.pace.pausedUntil, f.stream)
 	}
+}
+
+// commitsWith reports whether the view lets new transactions of the region's own home wait for the log of home. A pause of that
+// log would then delay the local transactions behind them.
+func (s *logSubscriber) commitsWith(home txn.Home) bool {
+	members := s.GetNewestView().Members
+	return members.Contains(s.location.Region) && (members.Contains(home) || home == s.config.Topology.GetWorld())
 }

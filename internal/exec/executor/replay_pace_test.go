@@ -40,7 +40,7 @@ func TestBacklogIsReplayedAsFastAsTheNodeAllows(t *testing.T) {
 	const busyDelay = 2 * maxTickDelay
 	l := newPacedLog(time.Hour, 100)
 	require.InEpsilon(t, minReplaySpeedup, l.measureSpeedup(5*time.Second, busyDelay), 0.02)
-	l.measureSpeedup(16*time.Second, 0)
+	l.measureSpeedup(15*time.Second, 0)
 	require.InEpsilon(t, maxReplaySpeedup, l.measureSpeedup(time.Second, 0), 0.02)
 	l.measureSpeedup(1500*time.Millisecond, busyDelay)
 	require.InEpsilon(t, minReplaySpeedup, l.measureSpeedup(time.Second, busyDelay), 0.02)
@@ -50,7 +50,7 @@ func TestBacklogIsReplayedAsFastAsTheNodeAllows(t *testing.T) {
 
 func TestPacingEndsWithTheBacklog(t *testing.T) {
 	l := newPacedLog(time.Minute, 100)
-	l.measureSpeedup(41*time.Second, time.Second)
+	l.measureSpeedup(21*time.Second, time.Second)
 	require.Equal(t, l.now, l.seal.Time)
 	require.Empty(t, l.pace.pausedUntil)
 

@@ -100,7 +100,7 @@ func listReplicas(topology *placement.Topology, self txn.NodeID) []*replica {
 // selectLeaderZone returns the same zone for a region's log and mirrors, so that their appends share messages and syncs. A region with
 // large zones spreads the mirrors' leaders instead, since a leader decompresses and replicates, which is three times a follower's work.
 func selectLeaderZone(topology *placement.Topology, region txn.Home, stream txn.Stream) int {
-	const minSpreadZoneSize = 6
+	const minSpreadZoneSize = 4
 	zone := int(region) + int(stream.Partition)
 	if !topology.IsCrossRegion(stream.Home) && topology.GetInitialZoneSize(region) >= minSpreadZoneSize {
 		zone = int(stream.Home) + int(stream.Partition)
@@ -130,7 +130,7 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 	}
 	group := raftlog.GroupConfig{
 		Timing: regionalTiming, ID: r.id, Voters: r.voters, FormerVoters: r.formerVoters, PreferredLeader: r.preferredLeader,
-		Rand: config.Rand, Send: config.Send,
+		Rand: config.Rand, Send: config.Send, IsCatchingUp: func() bool { return r.mirror != nil && r.mirror.IsCatchingUp() },
 	}
 	if r.isCrossRegion {
 		location := config.Topology.GetLocation(config.Self)

@@ -73,6 +73,7 @@ type leaderState struct {
 	committedTime, reportedTime txn.Time
 	committedSequence           uint64
 	certifier                   certifier
+	catchUp                     catchUpProgress
 }
 
 // Mirror is one replica's mirror of a stream.
@@ -212,6 +213,9 @@ func (m *Mirror) Tick(now txn.Time) error {
 		leader.subscriber.Tick(now)
 	}
 	leader.certifier.tick(now)
+	if leader.committedSequence > 0 {
+		leader.catchUp.observeLag(now, now.Sub(leader.committedTime))
+	}
 	if now.HasReachedMultiple(leader.reportedAt, progressInterval) || leader.committedTime.Sub(leader.reportedTime) >= maxUnreportedDuration {
 		leader.reportedAt, leader.reportedTime = now, leader.committedTime
 		for _, sequencer := range m.sequencers {

@@ -42,6 +42,8 @@ type StateMachine interface {
 
 // GroupConfig configures a Group.
 type GroupConfig struct {
+	// IsCatchingUp, unless nil, reports whether the leader is storing a backlog. That would make any leader slow, so it does not hand over.
+	IsCatchingUp func() bool
 	Timing
 	ID     GroupID
 	Voters []txn.NodeID

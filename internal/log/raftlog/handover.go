@@ -105,7 +105,7 @@ func (g *Group) tickHandover(now txn.Time) {
 	if successor == 0 || state.slowRounds < slowRoundCount {
 		successor, reason = g.findTailSuccessor(), "the leader often stalls"
 	}
-	if successor != 0 && now.HasElapsed(state.handedOverAt, handoverInterval) {
+	if successor != 0 && now.HasElapsed(state.handedOverAt, handoverInterval) && (g.config.IsCatchingUp == nil || !g.config.IsCatchingUp()) {
 		state.slowRounds, state.handedOverAt = 0, now
 		g.handOver(successor, reason)
 	}

@@ -111,3 +111,16 @@ func TestOnlyALeaderWithoutGapsIsReplacedEarly(t *testing.T) {
 		require.Equal(t, expectsElection, changeCount == 1, "gap %v", gap)
 	}
 }
+
+func TestLeaderThatIsCatchingUpDoesNotHandOver(t *testing.T) {
+	c := newTestCluster(t)
+	c.electPreferredLeader()
+	isCatchingUp := true
+	c.replicas[0].group.config.IsCatchingUp = func() bool { return isCatchingUp }
+	isStalled := func(index int, elapsed time.Duration) bool {
+		return index == 0 && elapsed%stallPeriod < 80*time.Millisecond
+	}
+	require.Zero(t, c.advanceWithStalls(5*time.Second, isStalled))
+	isCatchingUp = false
+	require.Equal(t, 1, c.advanceWithStalls(time.Second, isStalled))
+}
