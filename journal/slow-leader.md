@@ -137,7 +137,7 @@ clear that memory, so a group of healthy machines reacts as fast as before.
 In a unit test, each of three replicas stalls 60% of the time for 1 to 4 s, about every 25 s. Six seeds of eight minutes had 22, 22, 22, 23, 21 and 20 handovers before, and have 2, 1, 0, 1, 2 and 1 now.
 The cost is that a leader that turns slow for good in such a group stays for up to 15 s instead of 2. The bursts are a guess at the hosts' behavior.
 
-The next run on 126 machines had 73 handovers in eight minutes, of which 20 were for stalls. 26 were of jp's mirrors in the minute after a heal, for a slow quorum round trip of 70 to 200 ms: one node replicated the backlogs of five logs,
+The next run on 126 machines had 73 handovers in eight minutes, of which 19 were for stalls. 34 were of jp's mirrors in the minute after a heal, for a slow quorum round trip of 70 to 200 ms: one node replicated the backlogs of five logs,
 and handed all of them to the next, which became as slow. So a mirror that is gaining on a backlog of over 10 s keeps its leader, and the mirrors' leaders are spread from four nodes a zone instead of six. Those two changes have not run on separate machines.
 
 ## The rules as built

@@ -12,10 +12,10 @@ import (
 func TestOnlyAMirrorThatGainsOnALargeBacklogIsCatchingUp(t *testing.T) {
 	var progress catchUpProgress
 	now := txn.Time(1e15)
-	observe := func(lagsInSeconds ...time.Duration) bool {
+	observe := func(lagsInSeconds ...int) bool {
 		for _, lag := range lagsInSeconds {
 			now = now.Add(2 * time.Second)
-			progress.observeLag(now, lag*time.Second)
+			progress.observeLag(now, time.Duration(lag)*time.Second)
 		}
 		return progress.isRecent()
 	}
