@@ -199,8 +199,8 @@ func listIndexRows(s *snapshot) (rows []fields) {
 		}
 		keyCount := len(index.keyNumbers)
 		rows = append(rows, fields{
-			"indexrelid": index.oid, "indrelid": index.owner.oid, "indnatts": keyCount, "indnkeyatts": keyCount, "indisunique": index.isUnique,
-			"indisprimary": index.isPrimary, "indkey": index.keyNumbers, "indcollation": collations, "indclass": operatorClasses,
+			"indexrelid": index.oid, "indrelid": index.owner.oid, "indnatts": len(index.columns), "indnkeyatts": keyCount, "indisunique": index.isUnique,
+			"indisprimary": index.isPrimary, "indkey": slices.Concat(index.keyNumbers, index.includedNumbers), "indcollation": collations, "indclass": operatorClasses,
 			"indoption": options, "indexprs": selectIf(expressions != nil, strings.Join(expressions, ", ")), "indpred": predicate,
 		})
 	}
@@ -211,7 +211,7 @@ func listConstraintRows(s *snapshot) (rows []fields) {
 	for _, k := range s.constraints {
 		row := fields{
 			"oid": k.oid, "conname": k.name, "connamespace": s.schemaOIDs[k.owner.schema], "contype": k.kind, "convalidated": !k.isNotValid,
-			"conrelid": k.owner.oid, "connoinherit": k.kind != checkKind, "conkey": k.keyNumbers, "conbin": selectIf(k.kind == checkKind, "("+k.expression+")"),
+			"conrelid": k.owner.oid, "connoinherit": k.kind != checkKind, "conkey": k.listKeyNumbers(), "conbin": selectIf(k.kind == checkKind, "("+k.expression+")"),
 			"confupdtype": " ", "confdeltype": " ", "confmatchtype": " ",
 		}
 		if k.index != nil {
