@@ -14,13 +14,13 @@ import (
 )
 
 const (
-	// All drivers together have these sessions for each gateway of a home, and at least loadSessionsPerRegion. The transactions of
-	// riders are small, so their sessions mostly wait.
-	riderSessionsPerGateway, tripSessionsPerGateway, loadSessionsPerRegion = 48, 8, 24
+	// All drivers together have these sessions for each gateway, divided among the homes as the riders are. The transactions of riders are
+	// small, so their sessions mostly wait. A home gets at least loadSessionsPerRegion.
+	riderSessionsPerGateway, tripSessionsPerGateway, loadSessionsPerRegion = 72, 16, 24
 	// Concurrent inserts into a personal unique index conflict when they share one of its 65,536 buckets. The chance is at most the rows
 	// of a transaction times the rows in flight, divided by that count. riderConflictBudget bounds that product.
 	riderConflictBudget                    = 24 << 10
-	minRidersPerInsert, maxRidersPerInsert = 4, 25
+	minRidersPerInsert, maxRidersPerInsert = 3, 25
 	// A region never applies backpressure to another, so a driver bounds its rows that some region may not have applied.
 	minUnappliedRowCount, unappliedRowsPerDriver = 700_000, 100_000
 	// rowsPerRider is the rider, its account and its trips.
@@ -59,7 +59,7 @@ func loadHomes(ctx context.Context, target *Target, data dataset, token string) 
 	for _, home := range data {
 		group.Go(func() error {
 			defer remainingHomeCount.Add(-1)
-			return l.loadHome(groupContext, home)
+			return l.loadHome(groupContext, home, float64(home.riderCount)/float64(data.countRiders()))
 		})
 	}
 	group.Go(func() error {
@@ -106,8 +106,9 @@ func (l *homeLoader) releaseCredits(ctx context.Context, riderCount int64, isDon
 	return nil
 }
 
-func (l *homeLoader) loadHome(ctx context.Context, home homeDataset) (err error) {
-	target, groups := l.target, home.listRiderGroups()
+// loadHome inserts the rows of home, which has riderShare of all riders.
+func (l *homeLoader) loadHome(ctx context.Context, home homeDataset, riderShare float64) (err error) {
+	start, target, groups := time.Now(), l.target, home.listRiderGroups()
 	groups = groups[len(groups)*target.DriverIndex/target.DriverCount : len(groups)*(target.DriverIndex+1)/target.DriverCount]
 	var routes *regionRoutes
 	if !target.IsPostgres {
@@ -115,34 +116,31 @@ func (l *homeLoader) loadHome(ctx context.Context, home homeDataset) (err error)
 			return err
 		}
 	}
-	pool := &loadPool{target: target, regionIndex: home.index, routes: routes, token: l.token}
+	pool := &loadPool{target: target, regionIndex: home.index, routes: routes, token: l.token, insert: l.insertWithCredits}
 	defer pool.close()
-	// The division into transactions must not depend on the gateways, which may differ when a load resumes.
-	ridersPerInsert, gatewayCount := max(minRidersPerInsert, maxRidersPerInsert/target.DriverCount), len(target.Regions[home.index].GatewayURLs)
-	sessionCount := min(riderSessionsPerGateway*gatewayCount, riderConflictBudget/(ridersPerInsert*ridersPerInsert))
-	err = pool.visitGroups(ctx, groups, sessionCount, func(ctx context.Context, s *session, ids []int64) error {
-		return l.insertWithCredits(ctx, s, home.listRiderInsertions(ids, ridersPerInsert)...)
-	})
-	sessionCount = max(loadSessionsPerRegion, tripSessionsPerGateway*gatewayCount)
-	for tripIndex := 0; tripIndex < loadedTripsPerRider && err == nil; tripIndex++ {
-		err = pool.visitGroups(ctx, groups, sessionCount, func(ctx context.Context, s *session, ids []int64) error {
-			return l.insertWithCredits(ctx, s, home.buildTripInsertion(ids, tripIndex))
-		})
+	gatewayCount := 0
+	for _, region := range target.Regions {
+		gatewayCount += len(region.GatewayURLs)
 	}
-	return err
+	countSessions := func(perGateway int) int {
+		return max(loadSessionsPerRegion, int(riderShare*float64(perGateway*gatewayCount)))
+	}
+	// The division into transactions must not depend on the gateways, which may differ when a load resumes.
+	ridersPerInsert := max(minRidersPerInsert, maxRidersPerInsert/target.DriverCount)
+	sessionCount := min(countSessions(riderSessionsPerGateway), riderConflictBudget/(ridersPerInsert*ridersPerInsert))
+	if err := pool.runInsertions(ctx, sessionCount, home.iterateRiderInsertions(groups, ridersPerInsert)); err != nil {
+		return err
+	}
+	target.printProgress("load: the riders of %s in %.0f s", home.name, time.Since(start).Seconds())
+	return pool.runInsertions(ctx, countSessions(tripSessionsPerGateway), home.iterateTripInsertions(groups))
 }
 
-func (l *homeLoader) insertWithCredits(ctx context.Context, s *session, insertions ...insertion) error {
-	for _, next := range insertions {
-		if err := l.credits.Acquire(ctx, int64(len(next.rows))); err != nil {
-			return err
-		}
-		if err := runInsertions(ctx, s, []insertion{next}); err != nil {
-			return err
-		}
-		l.insertedCount.Add(int64(len(next.rows)))
+func (l *homeLoader) insertWithCredits(ctx context.Context, s *session, next insertion) error {
+	if err := l.credits.Acquire(ctx, int64(len(next.rows))); err != nil {
+		return err
 	}
-	return nil
+	defer l.insertedCount.Add(int64(len(next.rows)))
+	return runInsertions(ctx, s, []insertion{next})
 }
 
 func runInsertions(ctx context.Context, s *session, insertions []insertion) error {

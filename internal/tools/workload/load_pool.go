@@ -1,19 +1,21 @@
 package workload
 
 import (
+	"cmp"
 	"context"
-	"sync/atomic"
+	"iter"
 
 	"golang.org/x/sync/errgroup"
 )
 
-// loadPool runs the transactions of a group of riders at an owner of its first rider, so that their reads are local.
+// loadPool runs each insertion at an owner of its first row, so that the reads of a group of riders are local.
 type loadPool struct {
 	target      *Target
 	regionIndex int
 	// routes is nil if the owners are unknown.
 	routes *regionRoutes
 	token  string
+	insert func(context.Context, *session, insertion) error
 	// sessions holds those of each worker, by gateway index.
 	sessions []map[int]*session
 }
@@ -26,10 +28,10 @@ func (p *loadPool) close() {
 	}
 }
 
-func (p *loadPool) selectSession(worker int, riderID int64) *session {
+func (p *loadPool) selectSession(worker int, partitionValue int64) *session {
 	gatewayIndex := worker
 	if p.routes != nil {
-		owners := p.routes.ownerSets[p.routes.findOwnerSet(riderID)]
+		owners := p.routes.ownerSets[p.routes.findOwnerSet(partitionValue)]
 		gatewayIndex = owners[(worker+p.target.DriverIndex)%len(owners)]
 	}
 	if p.sessions[worker][gatewayIndex] == nil {
@@ -38,23 +40,33 @@ func (p *loadPool) selectSession(worker int, riderID int64) *session {
 	return p.sessions[worker][gatewayIndex]
 }
 
-// visitGroups calls visit for each of groups, on this driver's share of sessionCount workers.
-func (p *loadPool) visitGroups(ctx context.Context, groups [][]int64, sessionCount int, visit func(context.Context, *session, []int64) error) error {
-	var nextIndex atomic.Int64
+// runInsertions uses this driver's share of sessionCount workers. The second field of a row is its partition value.
+func (p *loadPool) runInsertions(ctx context.Context, sessionCount int, insertions iter.Seq[insertion]) error {
 	workers, ctx := errgroup.WithContext(ctx)
-	workerCount := min(1+(sessionCount-1)/p.target.DriverCount, len(groups))
-	for len(p.sessions) < workerCount {
-		p.sessions = append(p.sessions, map[int]*session{})
-	}
+	workerCount := 1 + (sessionCount-1)/p.target.DriverCount
+	idleWorkers := make(chan int, workerCount)
 	for worker := range workerCount {
-		workers.Go(func() error {
-			for index := nextIndex.Add(1) - 1; index < int64(len(groups)); index = nextIndex.Add(1) - 1 {
-				if err := visit(ctx, p.selectSession(worker, groups[index][0]), groups[index]); err != nil {
-					return err
+		if idleWorkers <- worker; worker == len(p.sessions) {
+			p.sessions = append(p.sessions, map[int]*session{})
+		}
+	}
+	for next := range insertions {
+		if len(next.rows) == 0 {
+			continue
+		}
+		select {
+		case worker := <-idleWorkers:
+			s := p.selectSession(worker, next.rows[0][1].(int64))
+			workers.Go(func() error {
+				err := p.insert(ctx, s, next)
+				if err == nil {
+					idleWorkers <- worker
 				}
-			}
-			return nil
-		})
+				return err
+			})
+		case <-ctx.Done():
+			return cmp.Or(workers.Wait(), context.Cause(ctx))
+		}
 	}
 	return workers.Wait()
 }

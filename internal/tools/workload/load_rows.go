@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -91,6 +92,30 @@ func (h homeDataset) listRiderInsertions(ids []int64, ridersPerInsert int) []ins
 		insertions = append(insertions, insertion{ridersTable, rows})
 	}
 	return insertions
+}
+
+// iterateRiderInsertions yields the result of listRiderInsertions for each of groups.
+func (h homeDataset) iterateRiderInsertions(groups [][]int64, ridersPerInsert int) iter.Seq[insertion] {
+	return func(yield func(insertion) bool) {
+		for _, ids := range groups {
+			for _, next := range h.listRiderInsertions(ids, ridersPerInsert) {
+				if !yield(next) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// iterateTripInsertions yields the trips of groups in the order of time.
+func (h homeDataset) iterateTripInsertions(groups [][]int64) iter.Seq[insertion] {
+	return func(yield func(insertion) bool) {
+		for index := range loadedTripsPerRider * len(groups) {
+			if !yield(h.buildTripInsertion(groups[index%len(groups)], index/len(groups))) {
+				return
+			}
+		}
+	}
 }
 
 // buildTripInsertion returns the trip with tripIndex of each of riderIDs.
