@@ -116,6 +116,7 @@ The entries describe their own time, and many end with the exact rules and corne
 
 - [Row and catalog storage](row-and-catalog-storage.md)
 - [Checkpoint storage](checkpoint-storage.md)
+- [Stores far larger than memory](large-stores.md)
 - [The range cache](range-cache.md)
 - [Five wrong assumptions about Raft and Pebble](library-assumptions.md)
 - [A restart after a failed fsync](failed-fsync.md)

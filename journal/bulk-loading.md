@@ -64,6 +64,35 @@ These designs follow from the profiles. None is built or measured.
 | `domicile import` | Split the file at chunk boundaries by quote parity, parse the parts in parallel, and visit them in order |
 | `COPY` | Let the install queue take records of a few thousand keys, and look up their personal values in order instead of hashing them. This holds the latch longer, so it needs a measurement of reads |
 
+## Many loaders
+
+On 126 machines, 126 drivers loaded 22,000 riders a second. One region of six nodes showed why, with 600 sessions that each inserted five riders at a time, 160,000 in all:
+
+| Build | Resolved, of 33,483 commits | Replayed | Stale guesses | Server CPU, s |
+|---|---|---|---|---|
+| Before | 6,518 | 26,965 | 4,459 | 85 |
+| Void records alone | 6,377 | 27,106 | 4,599 | 80 |
+| No counters in personal indexes alone | 32,680 | 803 | 4,260 | 79 |
+| Both | 33,406 | 77 | 4,306 | 67 |
+
+These are single runs on a busy machine, and the last two also have the earlier preview and other commits. A replay costs more with each region, and this cluster had one.
+
+- **No counters in personal indexes.** The first inserts race to create the index's secret, so their retries have other buckets. In a nearly empty index that passed for a counter, and the gateways declared a tail over the whole index from then on.
+  One replayed insert then made every concurrent scan of a bucket see a pending write. My first guess was the placeholders of true conflicts, and the second row shows that it was wrong.
+- **Void records.** If a repair meets a personal computation on other inputs, the replay must end as a stale guess. The leader logs the record with a footprint of one read, so one node of each zone finds that, and no row becomes pending or unknown.
+  Any footprint is a valid guess, so this needed no new format.
+- **The leader's marks grow.** By calculation, 8 MiB of marks make three in four records of 600 rows replayed once 150,000 rows are in flight. The table now doubles, up to 64 MiB, when a large read set meets a dropped mark. Only a test has shown this.
+- **A write with personal values previews at its second remote read,** since the first is the secret. That was not timed by itself.
+- **The loader** puts the riders of one bucket in one `COPY` at their owner, so a record reaches one node of each zone and its reads are local. It loads each rider's first trip, then each second one, and so on.
+  That makes each trip cost a read of its rider and of its absent key: with one driver and 100,000 riders, in groups of about 70, the servers took 275 s of CPU time instead of 210.
+
+With all of these the 126 machines loaded 2,400,000 riders in 60 s, or 40,000 a second. The aim of 200,000 was missed, and that run has no profile.
+Afterwards the loader got a queue of single transactions and more sessions, which has not run at that size.
+
+I infer that the personal unique index is the limit. Two inserts conflict if they share one of 65,536 buckets, so with a conflict in a fifth of the attempts and three rows in each, a home has 8,000 rows in flight. At 150 ms that is 43,000 riders a second in India,
+which has 30% of them, before any trip. A leader that compared the hashes of recent inserts could commit both, but the bucket's version would then have to commute. A server that divided a large record among the
+owners of its keys would spare other clients the grouping by bucket. Neither is built.
+
 ## The rules as built
 
 These are the details at `25b616ad`, which the manual summarizes.
