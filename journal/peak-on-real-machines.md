@@ -118,3 +118,31 @@ The quarantine now ends with its roots, pending work has a bound, and a local wr
 Open are the catch-up of a 60 s backlog at 120,000 a second under load, the cost of a cut to the other regions, the highest rate, and the rate of loading. The layout is that of the collapse: 126 machines.
 
 Prediction from 32 cores: the region is current 30 to 60 s after the heal. A transaction costs about 2,000 µs at 120,000. India's leader limits the rate near 200,000.
+
+**Answer**, on `75b8cf08`, with TLS, 2,400,000 riders and single runs. **All ten invariants held** after the three runs, which the check over six machines showed in 75 s. The cluster cost 190 core-hours.
+
+| Offered a second | Completed | Server µs | Local p50 / p99, ms | Replayed | Median machine idle |
+|---|---|---|---|---|---|
+| 120,000 for 30 s | 119,834 | 2,496 | 73 / 3,871 | 8.3% | 44% |
+| 120,000 for 150 s, with jp cut off for 60 | 116,701 | 2,409 | 74 / 6,963 | 8.3% | 47% |
+| 200,000 for 20 s | 75,132 | 5,460 | 5,083 / 15,122 | 27% | 32% |
+
+- **The collapse is gone.** jp served its own rows throughout, at a p99 of 130 to 300 ms after the heal, with under 10,000 pending transactions on a node. The cut did not raise the others' p99.
+- The prediction of the catch-up was wrong. It ran at 2.2 times the live rate, after 15 s without progress, so 14 nodes were 10 s behind after 70 s. One stayed 46 s behind.
+- **A regression hid everything else:** whole regions had a p99 of 4 to 10 s at times, and India replayed 15% of its commits. I first blamed a hot row that the leader did not know, and read the code of repairs for nothing.
+  The clients' timelines could not tell a slow stage from slow single transactions, because their pools queue.
+
+### Where a local write waits
+
+So a build with timers in each stage ran India alone, on 30 machines beside 9 of Australia, for 19 core-hours.
+
+| India's records a second | In the leader's confirmation gate, mean ms | In its sequencer's queue | From submission to commit | Local commits replayed |
+|---|---|---|---|---|
+| 38,000 | 21 | 9 | 49 | 1.6% |
+| 62,000 offered | 516 | 34 | 562 | 20% |
+
+The gate, which had just taken over the confirmation of rows from the gateways, was one serial stage with a limit of 55,000 records a second, on a machine with two idle cores. No counter showed it.
+Its delay made reads stale, and the replays followed from that. Moving an exchange to the leader had won on one machine, where no home exceeds 30,000 a second.
+
+While the gate kept up, the local replays were: 0.65% without a write set, although no read had met a pending write; 0.5% that had read the changed fare; and 0.45% whose repair missed the budget of 2 ms, which one batch in ten did.
+A quarter of the cross-border records were replayed, nearly all for a stale `cities` row.
