@@ -66,18 +66,23 @@ func (z *replayingZone) buildRecord(homes txn.HomeSet) []byte {
 	return record.Encode()
 }
 
+func (z *replayingZone) queueBatch(home txn.Home, batch txn.Batch) {
+	for _, x := range z.nodes {
+		x.followers.find(txn.Stream{Home: home}).queue.pushAll([]feed.Delivery{{Batch: batch}})
+	}
+}
+
 // runTick delivers a batch of each home that is not silent, with the records in that of home.
 func (z *replayingZone) runTick(home txn.Home, records ...[]byte) {
 	z.now = z.now.Add(TickInterval)
 	for other := range (z.nodes[0].config.Topology.GetHomes() &^ z.silent).All() {
 		z.sequences[other]++
 		batch := txn.Batch{Sequence: z.sequences[other], Seal: txn.Seal{Time: z.now}}
+		batch.Certificates = []txn.Certificate{{Witness: leadingHome, Seal: batch.Seal}}
 		for index := 0; other == home && index < len(records); index++ {
 			batch.Entries = append(batch.Entries, txn.Entry{Index: uint32(index), Record: records[index]})
 		}
-		for _, x := range z.nodes {
-			x.followers.find(txn.Stream{Home: other}).queue.pushAll([]feed.Delivery{{Batch: batch}})
-		}
+		z.queueBatch(other, batch)
 	}
 	for _, x := range z.nodes {
 		require.NoError(z, x.Tick(z.now))
@@ -175,4 +180,23 @@ func TestNodeRequestsTheSegmentsOfALostMessage(t *testing.T) {
 	require.True(t, slices.EqualFunc(expected, z.nodes[0].GetQuarantine().Parts, func(a, b *shard.Quarantine) bool {
 		return a.ID == b.ID && slices.Equal(a.Positions, b.Positions)
 	}))
+}
+
+// At 400,000 transactions a second, 24,000 are cross-border. Here all of them are in the own home, on both nodes.
+func TestBoundDelaysNoBatchWhileDecisionsTakeTheirUsualTime(t *testing.T) {
+	const tickRecordCount, delayTickCount = 240, 45
+	z := newReplayingZone(t)
+	z.silent = txn.NewHomeSet(trailingHome)
+	z.runLoad(delayTickCount*TickInterval, ownHome, 0)
+	for tick := range 150 {
+		var records [][]byte
+		for range tickRecordCount {
+			records = append(records, z.buildRecord(txn.NewHomeSet(ownHome, trailingHome)))
+		}
+		z.queueBatch(trailingHome, txn.Batch{Sequence: uint64(tick + 2), Seal: txn.Seal{Time: z.now.Add(-(delayTickCount - 1) * TickInterval)}})
+		z.runTick(ownHome, records...)
+		require.Equal(t, z.now, z.nodes[0].followers.find(txn.Stream{Home: ownHome}).seal.Time)
+	}
+	require.InDelta(t, tickRecordCount*delayTickCount, z.getPendingCount(), 2*tickRecordCount)
+	require.Zero(t, z.nodes[0].GetStatistics().BlockedCount)
 }
