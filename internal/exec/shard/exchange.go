@@ -97,6 +97,8 @@ type peerState struct {
 	notice               checkpointNotice
 	// silentSweepCount counts the outbox sweeps since its last notice.
 	silentSweepCount int
+	// sharedTimes holds, by home, the highest position time of the inputs that it has sent.
+	sharedTimes [txn.Global]txn.Time
 }
 
 // exchanger is the part of an Engine that talks to the other nodes of its zone, and to their replicas.
@@ -413,7 +415,7 @@ func (e *exchanger) Step(m message.Message) error {
 		}
 		return decodeItems(m, func(public *codec.Reader, values personal.Values) {
 			inputs := decodeSharedInputs(public, reader)
-			if inputs.values, inputs.dependencies = values, dependencies; public.Err() == nil && e.receiveInputs(inputs) {
+			if inputs.values, inputs.dependencies = values, dependencies; public.Err() == nil && e.receivePeerInputs(m.From, inputs) {
 				e.getPeer(reader).isBypassed = m.From != reader
 			}
 		})
