@@ -45,7 +45,7 @@ type homeEngine struct {
 	spanWriters spanWriters
 	// partlyInstalled is the transactions that have applied only some of their writes. The latch guards it.
 	partlyInstalled []*transaction
-	parkedReads     []parkedRead
+	parkedReads     parkedReads
 	digest          digestHistory
 	eraHorizon      eraHorizon
 	// oldestEra is a lower bound of the eras in which a transaction of the home may still execute.

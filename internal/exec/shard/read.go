@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -11,13 +10,8 @@ import (
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
-const (
-	// maxParkedTime is how long a read waits before it is answered with the reason. The gateway then
-	// checks its deadline and asks again, so abandoned reads do not accumulate.
-	maxParkedTime = 200 * time.Millisecond
-	// maxPageBytes ends a page early.
-	maxPageBytes = 1 << 20
-)
+// maxPageBytes ends a page early.
+const maxPageBytes = 1 << 20
 
 // ReadMode says what a read does about a pending version.
 type ReadMode uint8
@@ -92,17 +86,6 @@ type ReadResult struct {
 	blocker *transaction
 }
 
-// parkedRead is a read whose answer is not final.
-type parkedRead struct {
-	request ReadRequest
-	// deadline is 0 until the first turn after TryReadOrPark.
-	deadline txn.Time
-	// blocker is the transaction that it waits for, or nil if it waits for the frontier.
-	blocker *transaction
-	// wake tells the reader to ask again.
-	wake func()
-}
-
 // TryReadOrPark is TryRead. If the answer is not final, a later turn calls wake exactly once: when TryRead
 // may have a final answer, or after maxParkedTime. So the reading is done on the reader's goroutine.
 func (e *Engine) TryReadOrPark(request *ReadRequest, wake func()) (ReadResult, bool) {
@@ -120,7 +103,7 @@ func (e *homeEngine) tryReadOrPark(request *ReadRequest, wake func()) (ReadResul
 		result, isFinal, isDone = e.buildResult(request, stored)
 		if isDone && !isFinal && wake != nil {
 			// Under the latch, so that the turn which ends the wait finds the read.
-			e.parkRead(parkedRead{request: *request, blocker: result.blocker, wake: wake})
+			e.parkRead(parkedRead{request: *request, blocker: result.blocker, blockerPosition: result.Position, wake: wake})
 		}
 		return isDone
 	})
@@ -134,38 +117,6 @@ func (e *homeEngine) tryReadOrPark(request *ReadRequest, wake func()) (ReadResul
 // is not, TryReadOrPark would park it. Any goroutine may call it at any time.
 func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 	return e.TryReadOrPark(request, nil)
-}
-
-func (e *homeEngine) parkRead(read parkedRead) {
-	e.parkedMutex.Lock()
-	defer e.parkedMutex.Unlock()
-	e.newlyParkedReads = append(e.newlyParkedReads, read)
-}
-
-// collectParkedReads moves newlyParkedReads to parkedReads.
-func (e *homeEngine) collectParkedReads() {
-	e.parkedMutex.Lock()
-	defer e.parkedMutex.Unlock()
-	e.parkedReads = append(e.parkedReads, e.newlyParkedReads...)
-	clear(e.newlyParkedReads)
-	e.newlyParkedReads = e.newlyParkedReads[:0]
-}
-
-func (e *homeEngine) retryParkedReads(now txn.Time) {
-	e.collectParkedReads()
-	remaining := e.parkedReads[:0]
-	for _, read := range e.parkedReads {
-		if read.deadline == 0 {
-			read.deadline = now.Add(maxParkedTime)
-		}
-		if now < read.deadline && (e.isBehind(&read.request) || read.blocker != nil && !read.blocker.isFinished()) {
-			remaining = append(remaining, read)
-		} else {
-			read.wake()
-		}
-	}
-	clear(e.parkedReads[len(remaining):])
-	e.parkedReads = remaining
 }
 
 // SetReadable sets whether reads are answered. If not, all get ReadFailed, those that wait included.
@@ -183,10 +134,10 @@ func (e *homeEngine) setReadable(isReadable bool) {
 		return
 	}
 	e.collectParkedReads()
-	for i := range e.parkedReads {
-		e.parkedReads[i].wake()
+	for i := range e.parkedReads.reads {
+		e.parkedReads.reads[i].wake()
 	}
-	e.parkedReads = nil
+	e.parkedReads = parkedReads{}
 }
 
 func (e *homeEngine) isBehind(request *ReadRequest) bool {

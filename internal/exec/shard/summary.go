@@ -60,7 +60,7 @@ func (e *homeEngine) buildSummary() homeSummary {
 		installingCount: e.installingCount, pendingMemory: e.pendingMemory,
 		insertedBytes: statistics.CacheBytes + e.cleanedBytes, historyBytes: log.GetHistoryBytes(), oldestEra: e.oldestEra, horizonEra: e.eraHorizon.era,
 		fetchCount: len(e.fetches), hasLargeTransactions: e.mayHaveLongTurns(),
-		needsTick: len(e.postponed) > 0 || e.requestCount > 0,
+		needsTick: len(e.postponed) > 0 || len(e.parkedReads.reads) > maxRetriedCount || e.requestCount > 0,
 	}
 }
 

@@ -31,7 +31,7 @@ type tracker struct {
 	// distributedEras is indexed by home.
 	distributedEras []eraCounts
 
-	// finished holds those that can be reused once no parked read refers to them.
+	// finished holds those that can be reused at the end of the Run or turn.
 	finished, free []*transaction
 }
 
