@@ -100,7 +100,7 @@ func (x *quarantineExchange) listPeerSegments(now txn.Time) (segments, adopted [
 			continue
 		}
 		segments = append(segments, selected.segments...)
-		if !selected.lacksRoots || x.hasSilentHome || slices.ContainsFunc(x.sent, (*shard.Quarantine).HasRoot) {
+		if !selected.lacksRoots || x.silent != 0 || slices.ContainsFunc(x.sent, (*shard.Quarantine).HasRoot) {
 			adopted = append(adopted, selected.segments...)
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
-// An undecided transaction is a root once the log of a home whose evidence it lacks is this far beyond its position: silentOverdueAge while
-// some home is silent, and otherwise overdueAge, which no region that is merely slow reaches, because gateways send it no records once it is 1 s away.
+// An undecided transaction is a root once the log of a home whose evidence it lacks is this far beyond its position: silentOverdueAge if
+// that home or every witness of it is silent, and otherwise overdueAge, which no region that is merely slow reaches, because gateways send it no records once it is 1 s away.
 const (
 	silentOverdueAge = 500 * time.Millisecond
 	overdueAge       = shard.MaxCertificateDelay
@@ -28,13 +28,12 @@ type streamSilence struct {
 type rootDetector struct {
 	*nodeContext
 	measuredAt txn.Time
-	overdueAge time.Duration
 	// logTimes holds, by home, the seal of its log plus its silence.
 	logTimes [txn.Global]txn.Time
 	// backlogged is the homes that are delivering a backlog.
 	backlogged txn.HomeSet
-	// hasSilentHome is set if the silence of a home has reached readmissionSilence.
-	hasSilentHome bool
+	// silent is the homes whose silence has reached readmissionSilence.
+	silent txn.HomeSet
 	// The logs return from a cut one after the other. So the transactions of other regions that arrive from resumedFrom on are
 	// no roots until overdueAge after resumedAt.
 	resumedFrom, resumedAt txn.Time
@@ -42,12 +41,14 @@ type rootDetector struct {
 
 // measureLogs updates d. isDelayedHere reports whether this node is the reason that a follower appends no batch.
 func (d *rootDetector) measureLogs(now txn.Time, isDelayedHere func(*follower) bool) {
-	d.backlogged, d.hasSilentHome = 0, false
+	d.backlogged, d.silent = 0, 0
 	for home := range d.config.Topology.GetHomes().All() {
 		lowest := d.followers.byHome[home][0]
 		for _, f := range d.followers.byHome[home] {
 			d.measureSilence(now, f, isDelayedHere(f))
-			d.hasSilentHome = d.hasSilentHome || f.silence.duration >= readmissionSilence
+			if f.silence.duration >= readmissionSilence {
+				d.silent = d.silent.With(home)
+			}
 			if f.seal.Less(lowest.seal) {
 				lowest = f
 			}
@@ -59,9 +60,7 @@ func (d *rootDetector) measureLogs(now txn.Time, isDelayedHere func(*follower) b
 			d.backlogged = d.backlogged.With(home)
 		}
 	}
-	if d.measuredAt, d.overdueAge = now, overdueAge; d.hasSilentHome {
-		d.overdueAge = silentOverdueAge
-	}
+	d.measuredAt = now
 }
 
 func (d *rootDetector) measureSilence(now txn.Time, f *follower, isDelayedHere bool) {
@@ -84,6 +83,14 @@ func (d *rootDetector) measureSilence(now txn.Time, f *follower, isDelayedHere b
 	}
 }
 
+// getOverdueAge returns the age for the evidence of home. The cut of one region does not shorten it for the transactions of the others.
+func (d *rootDetector) getOverdueAge(home txn.Home) time.Duration {
+	if d.silent.Contains(home) || d.config.Topology.GetRegions().Without(home)&^d.silent == 0 {
+		return silentOverdueAge
+	}
+	return overdueAge
+}
+
 // isRoot is shard.QuarantineRequest.IsRoot.
 func (d *rootDetector) isRoot(t shard.Undecided) bool {
 	isOwn := t.Accepted.Contains(d.location.Region)
@@ -96,7 +103,7 @@ func (d *rootDetector) isRoot(t shard.Undecided) bool {
 			// The rows of this region do not wait for a log that reaches it slowly.
 			logTime = max(logTime, d.logTimes[d.location.Region])
 		}
-		if logTime.Sub(t.Time) > d.overdueAge {
+		if logTime.Sub(t.Time) > d.getOverdueAge(home) {
 			return true
 		}
 	}

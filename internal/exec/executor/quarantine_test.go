@@ -104,3 +104,15 @@ func TestLogThatReturnsFromACutFirstMakesNoRoots(t *testing.T) {
 	}
 	require.Equal(t, 101, n.countQuarantined(time.Second), "the other log has stayed silent")
 }
+
+func TestSilenceOfOneHomeMakesNoRootsOfTheOthers(t *testing.T) {
+	n := newReturningNode(t)
+	n.appendBatch(trailingHome, 0, n.now, 0)
+	n.appendBatch(ownHome, leadingHome, n.now, 1)
+	for age := 200 * time.Millisecond; age < overdueAge; age += 200 * time.Millisecond {
+		n.appendBatch(leadingHome, 0, n.now.Add(-age), 0)
+		require.Zero(t, n.countQuarantined(200*time.Millisecond))
+	}
+	n.appendBatch(leadingHome, 0, n.now.Add(-overdueAge), 0)
+	require.Equal(t, 1, n.countQuarantined(250*time.Millisecond))
+}

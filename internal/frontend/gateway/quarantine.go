@@ -181,7 +181,7 @@ func (g *Gateway) newQuarantineError(home txn.Home) error {
 // transaction whose outcome a cut has hidden.
 func (r *snapshotReader) sendReadOutsideQuarantine(owner txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error) {
 	g := r.gateway
-	if g.Executor.GetQuarantine() == nil || request.Mode != shard.ReadWaiting {
+	if quarantine := g.Executor.GetQuarantine(); quarantine == nil || request.Mode != shard.ReadWaiting || !g.isHiddenByCut(quarantine) {
 		return r.sendRead(owner, request)
 	}
 	request.Mode = shard.ReadWithoutWaiting
