@@ -23,6 +23,8 @@ const (
 	maxDrainTime = 250 * time.Microsecond
 	// maxPollInterval is the time after which a busy worker polls between two tasks.
 	maxPollInterval = 100 * time.Microsecond
+	// maxYieldInterval is the time after which a busy worker lets the runnable goroutines run between two tasks.
+	maxYieldInterval = time.Millisecond
 	// averageWeight is the number of samples over which Loop.runTime and Loop.waitTime are averaged.
 	averageWeight = 32
 	// maxIdleWorkerCount bounds the workers that are kept for the sake of their grown stacks.
@@ -52,6 +54,8 @@ type worker struct {
 	// progressAt is when it last took a task, polled or was woken. isStarting is set from then until it runs.
 	progressAt time.Duration
 	isStarting bool
+	// yieldedAt is when it last left its processor to other goroutines.
+	yieldedAt time.Duration
 	wakeup     chan struct{}
 }
 
@@ -205,7 +209,7 @@ func (l *Loop) runPassesLocked(w *worker) {
 
 func (l *Loop) activateLocked(w *worker, now time.Duration) {
 	if w.isStarting {
-		w.isStarting, l.addedAt = false, now
+		w.isStarting, w.yieldedAt, l.addedAt = false, now, now
 	} else if !slices.Contains(l.active, w) {
 		l.active, l.addedAt = append(l.active, w), now
 	}
@@ -231,6 +235,9 @@ func (l *Loop) pollLocked(w *worker, mayWait bool, startedAt time.Duration) time
 		fetchedAt := readClock()
 		l.mutex.Lock()
 		if l.activateLocked(w, fetchedAt); mayWait {
+			if fetchedAt-startedAt > maxPollInterval {
+				w.yieldedAt = fetchedAt
+			}
 			l.waitTime += (min(fetchedAt-startedAt, watchdogTimeout) - l.waitTime) / averageWeight
 		}
 		l.mutex.Unlock()
@@ -245,18 +252,20 @@ func (l *Loop) pollLocked(w *worker, mayWait bool, startedAt time.Duration) time
 
 // runTaskLocked runs the first ready task. It releases the mutex meanwhile, and returns the time of its end.
 func (l *Loop) runTaskLocked(w *worker, now time.Duration) time.Duration {
-	t, mustYield := l.ready.pop(now, l.runTime)
+	t := l.ready.pop(now, l.runTime)
 	isBackground, taskCount := t.priority == Background, l.runningCount+l.ready.countForeground()
 	l.runningCount++
 	l.activateLocked(w, now)
 	l.addWorkerIfNeededLocked(now)
 	hasStartingWorker := l.hasStartingWorkerLocked()
 	l.mutex.Unlock()
-	if hasStartingWorker || mustYield {
+	if hasStartingWorker || now-w.yieldedAt > maxYieldInterval {
 		// The runtime reserves a woken goroutine for the thread that woke it, and any other sleeps for the timer
 		// slack before it steals it. A goroutine that yields is taken at once.
+		// The periodic yield lets the goroutines of the logs and the executor precede the tasks.
 		runtime.Gosched()
 		now = readClock()
+		w.yieldedAt = now
 	}
 	t.wait = QueueWait{Duration: now - t.readyAt, OtherTaskCount: taskCount}
 	t.Run()

@@ -77,22 +77,21 @@ func (r *readyTasks) findOldestReadyTime(now time.Duration) time.Duration {
 	return now
 }
 
-// pop returns the next task, which must exist. runTime is that of an average task. mustYield is set if the task starts work
-// from a backlog, which the runnable goroutines, such as those of the logs and the executor, precede.
-func (r *readyTasks) pop(now, runTime time.Duration) (t *Task, mustYield bool) {
+// pop returns the next task, which must exist. runTime is that of an average task.
+func (r *readyTasks) pop(now, runTime time.Duration) *Task {
 	switch {
 	case r.urgent.length > 0:
-		return r.urgent.pop(), false
+		return r.urgent.pop()
 	case r.countBackground() > 0 && (now >= r.backgroundDueAt || r.countForeground() == 0):
 		r.freeBackgroundCount, r.backgroundDueAt = r.freeBackgroundCount-1, now+backgroundPauseFactor*maxBackgroundRunTime
-		return heap.Pop(&r.background).(*Task), len(r.background) > 0
+		return heap.Pop(&r.background).(*Task)
 	case r.requests.length > 0 && (r.normal.length == 0 || now-max(r.batchedAt, r.requests.first.readyAt) > maxRequestBatchInterval):
 		for range min(r.requests.length, max(minRequestBatchSize, int(requestBatchTime/max(runTime, 1)))) {
 			r.normal.push(r.requests.pop())
 		}
-		r.batchedAt, mustYield = now, r.requests.length > 0
+		r.batchedAt = now
 	}
-	return r.normal.pop(), mustYield
+	return r.normal.pop()
 }
 
 // finishBackground follows the run of a Background task.

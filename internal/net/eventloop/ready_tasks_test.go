@@ -18,7 +18,7 @@ func countRuns(taskCounts map[Priority]int) map[Priority]int {
 		}
 	}
 	for now := modelRunTime; now <= time.Second; now += modelRunTime {
-		t, _ := r.pop(now-modelRunTime, modelRunTime)
+		t := r.pop(now-modelRunTime, modelRunTime)
 		if runCounts[t.priority]++; t.priority == Background {
 			r.finishBackground(now, modelRunTime)
 		}
@@ -42,7 +42,7 @@ func TestCallbackFollowsAWholeBatchOfRequests(t *testing.T) {
 		r.push(&Task{priority: NewRequest})
 	}
 	callback, requestCount := &Task{}, 0
-	for task, _ := r.pop(0, modelRunTime); task != callback; task, _ = r.pop(0, modelRunTime) {
+	for task := r.pop(0, modelRunTime); task != callback; task = r.pop(0, modelRunTime) {
 		if requestCount++; requestCount == 1 {
 			r.push(callback)
 		}
@@ -56,7 +56,7 @@ func TestBackgroundTasksAreBoundedAndRunInTheOrderOfTheirStart(t *testing.T) {
 		r.push(&Task{priority: Background, startedAt: startedAt})
 	}
 	for expected := range time.Duration(3) {
-		task, _ := r.pop(0, modelRunTime)
+		task := r.pop(0, modelRunTime)
 		require.Equal(t, expected+1, task.startedAt)
 		require.True(t, r.isEmpty())
 		r.finishBackground(0, 0)
