@@ -18,6 +18,8 @@ type Intervals struct {
 	Seal time.Duration
 	// ClientPoll spaces the reads of clients' sockets, and IndexRound the overlapping rounds for read indexes.
 	ClientPoll, IndexRound time.Duration
+	// PeerPoll spaces the reads of peers' sockets, and so the passes that flush the replies.
+	PeerPoll time.Duration
 }
 
 // levels is in ascending order of minUtilization, from which each applies.
@@ -52,7 +54,15 @@ func (c *Controller) getLevel() int {
 }
 
 // GetIntervals returns the current intervals.
-func (c *Controller) GetIntervals() Intervals { return levels[c.getLevel()].Intervals }
+func (c *Controller) GetIntervals() Intervals {
+	if forced := Forced.Load(); forced != nil {
+		return *forced
+	}
+	return levels[c.getLevel()].Intervals
+}
+
+// Forced is for an experiment.
+var Forced atomic.Pointer[Intervals]
 
 // Observe takes the share of the node's CPU time that was in use since the previous call. The intervals rise at once to the level for
 // the mean of two samples, and fall by one level at a time.

@@ -30,11 +30,11 @@ type Poller struct {
 	// Meter measures DispatchEvents.
 	Meter  stagetime.Meter
 	config Config
-	// Go's poller watches immediateSet, through file. That set holds the sockets whose input is not
-	// delayed, timer, and delayedSet, which is enabled only while timer is stopped.
-	immediateSet, delayedSet, timer int
-	file                            *os.File
-	raw                             syscall.RawConn
+	// Go's poller watches immediateSet, through file. That set holds the sockets whose input is not delayed, and the other two.
+	immediateSet   int
+	clients, peers delayedSet
+	file           *os.File
+	raw            syscall.RawConn
 
 	mutex    sync.RWMutex
 	sockets  map[int32]*Socket // by descriptor
@@ -58,14 +58,13 @@ func NewPoller(config Config) (*Poller, error) {
 		config.GetIntervals = func() cadence.Intervals { return cadence.Intervals{} }
 	}
 	p := &Poller{config: config, sockets: map[int32]*Socket{}}
-	var errs [3]error
-	p.immediateSet, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	p.delayedSet, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	p.timer, errs[2] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	err := errors.Join(errors.Join(errs[:]...), unix.SetNonblock(p.immediateSet, true),
-		controlSet(p.immediateSet, unix.EPOLL_CTL_ADD, p.timer, unix.EPOLLIN|unix.EPOLLET), p.watchDelayedSet(unix.EPOLL_CTL_ADD))
+	var err error
+	p.immediateSet, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	err = errors.Join(err, unix.SetNonblock(p.immediateSet, true),
+		p.clients.open(p.immediateSet, func() time.Duration { return config.GetIntervals().ClientPoll }),
+		p.peers.open(p.immediateSet, func() time.Duration { return config.GetIntervals().PeerPoll }))
 	if err != nil {
-		_, _, _ = unix.Close(p.immediateSet), unix.Close(p.delayedSet), unix.Close(p.timer)
+		_, _, _ = unix.Close(p.immediateSet), p.clients.close(), p.peers.close()
 		return nil, fmt.Errorf("netbatch: %w", err)
 	}
 	p.file = os.NewFile(uintptr(p.immediateSet), "epoll")
@@ -82,16 +81,12 @@ func NewPoller(config Config) (*Poller, error) {
 	return p, nil
 }
 
-func (p *Poller) watchDelayedSet(operation int) error {
-	return controlSet(p.immediateSet, operation, p.delayedSet, unix.EPOLLIN|unix.EPOLLONESHOT)
-}
-
 // AdoptClient closes connection, which no other goroutine may be using, and returns its replacement.
 func (p *Poller) AdoptClient(connection net.Conn) (*Socket, error) {
 	return p.adoptSocket(connection, false)
 }
 
-// AdoptPeer is AdoptClient for a connection with another node. Its input is never delayed, and its task is urgent.
+// AdoptPeer is AdoptClient for a connection with another node. Its task is urgent.
 func (p *Poller) AdoptPeer(connection net.Conn) (*Socket, error) {
 	return p.adoptSocket(connection, true)
 }
@@ -142,7 +137,7 @@ func (p *Poller) Close() error {
 }
 
 func (p *Poller) closeDescriptors() error {
-	return errors.Join(p.file.Close(), unix.Close(p.delayedSet), unix.Close(p.timer))
+	return errors.Join(p.file.Close(), p.clients.close(), p.peers.close())
 }
 
 // FetchEvents implements eventloop.Source.
@@ -161,13 +156,10 @@ func (p *Poller) DispatchEvents() {
 	events := p.fetched
 	for i, event := range events {
 		switch int(event.Fd) {
-		case p.delayedSet:
-			p.startInterval()
-			p.collectDelayedInput()
-		case p.timer:
-			if p.collectDelayedInput() > 0 || p.watchDelayedSet(unix.EPOLL_CTL_MOD) != nil {
-				p.startInterval()
-			}
+		case p.clients.descriptor, p.clients.timer:
+			p.collectDelayedInput(&p.clients)
+		case p.peers.descriptor, p.peers.timer:
+			p.collectDelayedInput(&p.peers)
 		default:
 			p.collectInput(events[i : i+1])
 		}
@@ -183,21 +175,18 @@ func (p *Poller) DispatchEvents() {
 	p.woken = p.woken[:0]
 }
 
-func (p *Poller) startInterval() {
-	setTimer(p.timer, &unix.ItimerSpec{Value: unix.NsecToTimespec(max(p.config.GetIntervals().ClientPoll.Nanoseconds(), 1))})
-}
-
-func (p *Poller) collectDelayedInput() (eventCount int) {
+func (p *Poller) collectDelayedInput(set *delayedSet) {
 	// A socket has one event at a time, so this bound is reached only under continuous input.
 	const maxCallCount = 256
+	eventCount := 0
 	for range maxCallCount {
-		events := takeEvents(p.delayedSet, p.delayedEvents[:])
+		events := takeEvents(set.descriptor, p.delayedEvents[:])
 		p.collectInput(events)
 		if eventCount += len(events); len(events) < maxEventCount {
 			break
 		}
 	}
-	return eventCount
+	set.scheduleNextPoll(eventCount)
 }
 
 func (p *Poller) collectInput(events []unix.EpollEvent) {

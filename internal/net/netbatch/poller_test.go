@@ -148,9 +148,9 @@ func TestOnlySocketsWithLongWaitsAreDelayed(t *testing.T) {
 		waits       []time.Duration
 		expectedSet int
 	}{
-		{"pooled connection", []time.Duration{long}, p.delayedSet},
+		{"pooled connection", []time.Duration{long}, p.clients.descriptor},
 		{"interactive transactions", []time.Duration{long, short, short}, p.immediateSet},
-		{"occasional burst", []time.Duration{short, long, long, long, long}, p.delayedSet},
+		{"occasional burst", []time.Duration{short, long, long, long, long}, p.clients.descriptor},
 		{"closed loop", []time.Duration{short}, p.immediateSet},
 	} {
 		for i := range 100 {

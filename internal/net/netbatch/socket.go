@@ -217,6 +217,7 @@ func (s *Socket) handleEvent(events uint32, buffer []byte) bool {
 		return false
 	}
 	if s.isPeer {
+		s.updatePeerSetLocked()
 		s.reader.wake()
 		return false
 	}
@@ -256,10 +257,23 @@ func (s *Socket) recordWaitLocked(duration time.Duration) {
 func (s *Socket) setUrgencyLocked(urgency int) {
 	set := s.set
 	if s.urgency = urgency; urgency == 0 {
-		set = s.poller.delayedSet
+		set = s.poller.clients.descriptor
 	} else if urgency >= immediateUrgency {
 		set = s.poller.immediateSet
 	}
+	s.moveToSetLocked(set)
+}
+
+// updatePeerSetLocked delays a peer's input only while cadence.Intervals.PeerPoll is set.
+func (s *Socket) updatePeerSetLocked() {
+	if s.poller.config.GetIntervals().PeerPoll > 0 {
+		s.moveToSetLocked(s.poller.peers.descriptor)
+	} else {
+		s.moveToSetLocked(s.poller.immediateSet)
+	}
+}
+
+func (s *Socket) moveToSetLocked(set int) {
 	// Adding a descriptor reports its current state, so no event is lost.
 	if set != s.set && s.descriptor >= 0 && controlSet(set, unix.EPOLL_CTL_ADD, s.descriptor, socketEvents) == nil {
 		_ = controlSet(s.set, unix.EPOLL_CTL_DEL, s.descriptor, 0)

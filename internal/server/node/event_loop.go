@@ -2,6 +2,9 @@ package node
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/cadence"
 	"github.com/domicile-db/domicile/internal/base/clock"
@@ -24,6 +27,12 @@ func (n *node) controlCadence(ctx context.Context) error {
 			utilization = 1
 		}
 		n.cadence.Observe(utilization)
+		if text, err := os.ReadFile(os.Getenv("CADENCE_FILE")); err == nil {
+			var a, b, c, d time.Duration
+			if _, err := fmt.Sscan(string(text), &a, &b, &c, &d); err == nil {
+				cadence.Forced.Store(&cadence.Intervals{Seal: a * 1000, ClientPoll: b * 1000, IndexRound: c * 1000, PeerPoll: d * 1000})
+			}
+		}
 	}
 	return nil
 }
