@@ -40,6 +40,7 @@ const hysteresis = 0.08
 type Controller struct {
 	// headroom is the number of levels above the current one.
 	headroom atomic.Int32
+	isSaturated atomic.Bool
 	// previousUtilization is that of the last sample.
 	previousUtilization float64
 }
@@ -54,10 +55,14 @@ func (c *Controller) getLevel() int {
 // GetIntervals returns the current intervals.
 func (c *Controller) GetIntervals() Intervals { return levels[c.getLevel()].Intervals }
 
+// IsSaturated reports whether the node has had no idle CPU time to speak of.
+func (c *Controller) IsSaturated() bool { return c.isSaturated.Load() }
+
 // Observe takes the share of the node's CPU time that was in use since the previous call. The intervals rise at once to the level for
 // the mean of two samples, and fall by one level at a time.
 func (c *Controller) Observe(utilization float64) {
 	utilization, c.previousUtilization = (utilization+c.previousUtilization)/2, utilization
+	c.isSaturated.Store(utilization >= 0.95)
 	level := c.getLevel()
 	if utilization < levels[level].minUtilization-hysteresis {
 		level--

@@ -38,7 +38,8 @@ type Sample struct {
 	// Elapsed is the time since the previous sample.
 	Elapsed time.Duration
 	// QueueDelay is how long work waits for a processor.
-	QueueDelay time.Duration
+	QueueDelay, SchedulingDelay time.Duration
+	IsSaturated bool
 	// ExecutionLag is how far the executor is behind its own home's log. IsPaused is set while it takes no batches of that log.
 	ExecutionLag time.Duration
 	IsPaused     bool
@@ -49,6 +50,7 @@ type Sample struct {
 type Controller struct {
 	queue, lag queueDetector
 	busyWindow window
+	other atomic.Int64
 	hasDelay   bool
 
 	isQueueStanding, isLagging, isOverloaded, isBusy atomic.Bool
@@ -61,7 +63,13 @@ func (c *Controller) Observe(sample Sample) {
 	if sample.IsPaused {
 		sample.ExecutionLag = pausedLag
 	}
-	c.queue.observe(sample.Elapsed, sample.QueueDelay)
+	var other time.Duration
+	if sample.IsSaturated {
+		other = sample.SchedulingDelay + sample.ExecutionLag
+	}
+	c.other.Store(int64(max(other-30*time.Millisecond, 0)))
+	c.queue.observe(sample.Elapsed, max(sample.QueueDelay+other, sample.SchedulingDelay))
+	sample.QueueDelay = max(sample.QueueDelay, sample.SchedulingDelay)
 	c.lag.observe(sample.Elapsed, sample.ExecutionLag)
 	if elapsed, meanDelay := c.busyWindow.addSample(sample.Elapsed, sample.QueueDelay); elapsed > 0 {
 		c.hasDelay = meanDelay > busyDelay
@@ -91,7 +99,7 @@ func (c *Controller) IsBusy() bool { return c.isBusy.Load() }
 
 // IsExpired reports whether a new transaction whose first request has had wait must be refused.
 func (c *Controller) IsExpired(wait eventloop.QueueWait) bool {
-	return wait.Duration > MaxQueueDelay && wait.OtherTaskCount >= MinConcurrency && c.isQueueStanding.Load()
+	return wait.Duration+time.Duration(c.other.Load()) > MaxQueueDelay && wait.OtherTaskCount >= MinConcurrency && c.isQueueStanding.Load()
 }
 
 // BeginCall and EndCall enclose a client's call of the gateway, for MinConcurrency.

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"runtime"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 // controlAdmission samples this node's queues for its admission.Controller, until ctx ends.
 func (n *node) controlAdmission(ctx context.Context) error {
 	controller := &n.gateway.Admission
+	var a, b, c, k time.Duration
 	for sampledAt := time.Now(); ctx.Err() == nil; {
 		tick, delay := clock.ScheduleTick(admission.SampleInterval)
 		<-tick
@@ -23,8 +26,16 @@ func (n *node) controlAdmission(ctx context.Context) error {
 		}
 		sample := n.gateway.MeasureExecutionLag()
 		sample.Elapsed, sampledAt = time.Since(sampledAt), time.Now()
-		sample.QueueDelay = max(sample.Elapsed-delay, n.poller.Loop.MeasureQueueDelay())
+		sample.QueueDelay, sample.SchedulingDelay = n.poller.Loop.MeasureQueueDelay(), sample.Elapsed-delay
+		sample.IsSaturated = n.cadence.IsSaturated()
 		controller.Observe(sample)
+		a, b, c, k = a+sample.Elapsed-delay, b+n.poller.Loop.MeasureQueueDelay(), c+sample.ExecutionLag, k+1
+		if k == 40 {
+			f, _ := os.OpenFile("/tmp/overload/trace.txt", os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
+			fmt.Fprintln(f, time.Now().Format("04:05"), n.own.Name, "sched", (a / k).Milliseconds(), "queue", (b / k).Milliseconds(), "lag", (c / k).Milliseconds(), controller.IsOverloaded(), controller.GetRefusedCount(), runtime.NumGoroutine(), n.sqlServer.GetSessionCount())
+			f.Close()
+			a, b, c, k = 0, 0, 0, 0
+		}
 		n.reads.SetOverloaded(controller.IsBusy())
 	}
 	return nil
