@@ -56,7 +56,7 @@ type worker struct {
 	isStarting bool
 	// yieldedAt is when it last left its processor to other goroutines.
 	yieldedAt time.Duration
-	wakeup     chan struct{}
+	wakeup    chan struct{}
 }
 
 // Loop is the ready tasks and the workers that run them. Its methods are goroutine-safe.
