@@ -30,7 +30,7 @@ const (
 	// Reverse scans in descending key order.
 	Reverse
 	// Untracked leaves the read out of the footprint. It is for reads that only a gateway makes,
-	// inside a personal computation.
+	// inside a personal computation or to choose an index.
 	Untracked
 	// ExpectAbsent says that the transaction fails if the row exists, or only writes another row to its key.
 	// Reconnaissance may then guess that it does not exist, without reading it. It applies to Get only.

@@ -60,7 +60,7 @@ func (g *guessedRows) find(request *shard.ReadRequest, flags kv.Flags) (shard.Ke
 	return shard.KeyVersion{}, isAssumed
 }
 
-// scanFromGuessedRow runs scan, which is ascending, and returns kv.ErrStaleGuess unless it meets the row that a point read
+// scanFromGuessedRow runs scan. If that is ascending, it returns kv.ErrStaleGuess unless it meets the row that a point read
 // has guessed at span.Start. Replay checks that row in place of an untracked scan, and the caller cannot compare the two
 // if its transaction has overwritten the row.
 func (g *guessedRows) scanFromGuessedRow(scan workspace.ScanFunc, span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
@@ -72,7 +72,7 @@ func (g *guessedRows) scanFromGuessedRow(scan workspace.ScanFunc, span txn.Span,
 		}
 		return visit(key, value)
 	})
-	if err == nil && isGuessed && !bytes.Equal(scanned, guessed.Row) {
+	if err == nil && isGuessed && flags&kv.Reverse == 0 && !bytes.Equal(scanned, guessed.Row) {
 		return kv.ErrStaleGuess
 	}
 	return err

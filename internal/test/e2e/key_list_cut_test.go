@@ -37,3 +37,20 @@ func TestKeyListsOfOneHomeWorkWhileAnotherIsCutOff(t *testing.T) {
 		WHERE ("riders"."home", "riders"."id") IN (('eu', 3), ('eu', 4))`)
 	eu.requireRows("82", "SELECT sum FROM city_points WHERE home = 'eu' AND city = 'Berlin'")
 }
+
+// A backward probe of the primary key ends before it reaches the first key of its span, which the transaction has read.
+func TestBackwardProbeFollowsAReadOfItsLowerBound(t *testing.T) {
+	t.Parallel()
+	eu := connect(t, devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}}), "eu-a")
+	eu.query("CREATE TABLE jobs (id int PRIMARY KEY, queue int, attempts int); CREATE INDEX ON jobs (queue, attempts)")
+	eu.query("INSERT INTO jobs SELECT g, 1, 0 FROM generate_series(1, 100) g")
+	eu.query(`DO $$ BEGIN
+		PERFORM attempts FROM jobs WHERE id = 5;
+		UPDATE jobs SET attempts = 1 WHERE id = (SELECT id FROM jobs WHERE id >= 5 AND queue = 1 ORDER BY id DESC LIMIT 1);
+	END $$`)
+	eu.requireRows("100", "SELECT id FROM jobs WHERE attempts = 1")
+	// This probe looks up rows that the footprint lacks.
+	eu.query("ALTER TABLE jobs ADD COLUMN note int")
+	eu.query("UPDATE jobs SET note = 1 WHERE id = (SELECT id FROM jobs WHERE queue = 1 AND id BETWEEN 50 AND 90 AND note IS NULL ORDER BY attempts, id LIMIT 1)")
+	eu.requireRows("50", "SELECT id FROM jobs WHERE note = 1")
+}
