@@ -40,6 +40,9 @@ from the heal on, in alternating runs.
 The first comparison looked like a success, because it ended too early. **In the second in which the lag fell below 2 s, p99 was 0.3 to 1.6 s** in five of the last six runs. With three nodes on one core it reached 6 s, while one node still lagged by 19 s.
 The explanation, from the code, is the readmission: cross-border transactions resume once one node is within 2 s, they wait for the paced logs, and local ones wait behind them. So the pace now ends with the readmission.
 
+With that and a floor of 4, three regions ran 4,000 transfers a second with a cut of 60 s, on four cores of a busy machine, and jp's three nodes shared one. jp was current after 20 to 23 s, and no second had a p99 above 310 ms.
+Its p99 was 85, 153 and 173 ms through 3 s after that. Before the cut it was 107, 126 and 123 ms, which is too noisy to confirm that it at most doubles: during the cut it was 34 to 64.
+
 On 126 machines at 120,000 a second, jp's p99 was 120 to 430 ms before a cut of 60 s, and 150 to 300 ms after it. But it replayed at only 2.2 times the live rate with 45% of its cores idle, which is about the floor of 2.5. The floor is now above
 the mirror's, which also keeps the busy nodes of a region level.
 
