@@ -32,3 +32,48 @@ A write in the first 300 ms after its region has lost its quorum now ends with 4
 
 The node asks the owners of its own zone, unless one of them has served the page or is slow. So a write crosses zones four times from every zone. The reads go through the read client, with its hedges and failover.
 A record without a confirmation loses its write set, and is replayed. After each round the node pauses for 75 µs a message, which bounds its cost without a measurement of its load.
+
+## Written keys join the next fetch
+
+A write set needs a read of each key that was written without one, such as an index entry, and those took a round trip after the dry run. Now the keys that have been written so far, and those that a preview writes,
+travel with the next fetch. The figures are from `TestCostOfRequestsAtTheirGateway`, with four nodes a zone, and include the pools for an attempt's observations, reads and preview.
+
+| | Round trips for rows, before; after | kB allocated, before; after |
+|---|---|---|
+| `request_trip` | 1.9; 1.6 | 25.3; 15.9 |
+| `complete_trip` | 2.9; 2.4 | 30.4; 19.4 |
+| `start_trip` | 0.9; 0.9 | 11.7; 9.7 |
+| An `INSERT` with a foreign key and an index | 1.9; 1.0 | 11.6; 8.9 |
+
+The aim of one round trip is missed for the two routines, since a trip names its driver, and the driver's row its index entry. Remembering a statement's keys cannot shorten that chain. It could only replace the preview, which is 4% of a write's
+time at its gateway. The rest of that profile is flat too: allocation takes 15%, encoding the record 11%, and the second run that a bounded add needs 9%.
+
+## Measurements
+
+The reference workload ran on one region with zones 1 ms apart, on an otherwise idle 32-core machine. One cluster ran all variants in the order of the rows, through switches that the history keeps
+(`scripts/exchange-experiment` there). The cells have three runs. The first run of 18 nodes was slower in every variant.
+
+| 9 nodes at 500 a second | Write p50, ms | Read p50, ms |
+|---|---|---|
+| Neither check at the leader | 6.7, 6.2, 6.1 | 2.5, 2.3, 2.3 |
+| The era at the leader | 6.4, 6.2, 6.0 | 2.5, 2.4, 2.3 |
+| And the rows | 5.7, 5.5, 5.4 | 2.4, 2.4, 2.4 |
+| And the bound for reads beside their index | 5.6, 5.8, 5.4 | 2.2, 2.2, 2.1 |
+
+| 18 nodes at 15,000 a second | Write p50, ms | Read p50, ms | Server µs | Peer writes for a commit |
+|---|---|---|---|---|
+| Neither check at the leader | 29.7, 23.2, 21.8 | 10.5, 7.5, 7.0 | 1,202, 1,129, 1,127 | 10.9, 12.1, 12.5 |
+| The era at the leader | 26.5, 22.7, 22.2 | 8.9, 7.3, 7.2 | 1,132, 1,125, 1,123 | 11.5, 12.4, 12.5 |
+| And the rows | 23.0, 20.4, 21.1 | 7.1, 6.1, 6.3 | 1,088, 1,093, 1,097 | 10.3, 10.9, 10.9 |
+| And the bound for reads beside their index | 22.3, 19.3, 20.9 | 5.8, 4.9, 5.3 | 1,078, 1,068, 1,103 | 10.1, 10.6, 10.5 |
+| Instead, no reads of index entries | 21.3, 18.9, 20.8 | 6.6, 5.6, 6.4 | 1,064, 1,069, 1,071 | 10.2, 10.8, 10.4 |
+
+The era's check gains nothing by itself, since its read index overlapped the confirmation of the rows. Without it, that index would now be on the critical path.
+
+## Not built
+
+| Idea | Why not |
+|---|---|
+| A read travels beside its index round | The bound above sends it at the gateway's frontier and never repeats it, so it returns stale rows. A safe form needs every slice to list the buckets that its batch writes, and the cross-border records by their positions. At 120,000 records a second, 7 ms of writes touch about 40% of the 4,096 buckets, so it would be off at the peak, and cost CPU time there. Its gain elsewhere is at most 0.25 ms at light load and 1.3 ms under load |
+| No reads of index entries | It saves a round trip and 2% in one region. But each of 18 zones would then read the superseded entry, from disk on large data |
+| A follower commits once it and the leader have synced | [The model](../models/early_commit/model_test.go) loses an acknowledged entry. The leader syncs, returns with an old disk, and learns from both followers that they lack the entry. Then its delayed messages make one follower commit, while it elects the other. The model holds if a follower durably ignores a term's announcements after a rejoin query, but it lacks the rejoin with one reply. The gain is half a round trip in two zones of three |
