@@ -33,6 +33,9 @@ A write in the first 300 ms after its region has lost its quorum now ends with 4
 The node asks the owners of its own zone, unless one of them has served the page or is slow. So a write crosses zones four times from every zone. The reads go through the read client, with its hedges and failover.
 A record without a confirmation loses its write set, and is replayed. After each round the node pauses for 75 µs a message, which bounds its cost without a measurement of its load.
 
+A record of three pages costs that node 3.3 µs without its sockets, or 40% of a core at 120,000 a second. The first version spent all of that on the event loop, which also reads every record.
+Rounds of 48 records or more now run on a goroutine, which leaves the loop the replies, about 1 µs a record.
+
 ## Written keys join the next fetch
 
 A write set needs a read of each key that was written without one, such as an index entry, and those took a round trip after the dry run. Now the keys that have been written so far, and those that a preview writes,

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -23,6 +24,8 @@ const (
 	pausePerMessage, maxPause = 75 * time.Microsecond, txn.BusyAppendInterval
 	// maxHeldBytes is the volume of held records from which further ones pass without their write sets.
 	maxHeldBytes = 64 << 20
+	// A round of minLongRoundCount records takes about 150 µs, several times the wake-up of a goroutine.
+	minLongRoundCount = 48
 )
 
 // Reader has the methods of readclient.Client that a Gate uses.
@@ -48,11 +51,13 @@ type Gate struct {
 
 	mutex sync.Mutex
 	// waiting is the records of the next round, and answered those for the log server.
-	waiting, answered []*heldRecord
-	heldBytes         int
+	waiting      []message.Message
+	answered     []*heldRecord
+	hasLongTurns atomic.Bool
 
 	// These belong to RunTurn.
 	roundAt, nextRoundAt txn.Time
+	heldBytes            int
 }
 
 type heldRecord struct {
@@ -90,22 +95,82 @@ func unwrapSubmit(m message.Message) (submit message.Message, checksums []byte, 
 	return m, checksums, r.Err()
 }
 
-// Receive takes a message of kind UnconfirmedSubmit. An error means that it was malformed.
-func (g *Gate) Receive(m message.Message) error {
-	held, err := g.decodeRecord(m)
-	if err != nil {
-		return err
+// Receive takes a message of kind UnconfirmedSubmit, and leaves all work on it to a turn.
+func (g *Gate) Receive(m message.Message) {
+	g.mutex.Lock()
+	isFirst := len(g.waiting) == 0
+	g.waiting = append(g.waiting, m)
+	g.mutex.Unlock()
+	if isFirst {
+		g.config.ScheduleTurn(0)
+	}
+}
+
+// HasLongTurns reports whether the last round had so many records that the turns should not delay an event loop.
+func (g *Gate) HasLongTurns() bool { return g.hasLongTurns.Load() }
+
+// RunTurn starts a round if one is due, and passes the answered records to deliver, as messages for the log server. An error
+// means that it has dropped a malformed message.
+func (g *Gate) RunTurn(now txn.Time, deliver func(message.Message)) (err error) {
+	// The clock may have stepped back.
+	if now >= g.nextRoundAt || now < g.roundAt {
+		err = g.startRound(now)
 	}
 	g.mutex.Lock()
-	if g.heldBytes < maxHeldBytes {
-		g.waiting = append(g.waiting, held)
-	} else {
-		g.answered = append(g.answered, held)
-	}
-	g.heldBytes += held.measureBytes()
+	answered, hasWaitingRecord := g.answered, len(g.waiting) > 0
+	g.answered = nil
 	g.mutex.Unlock()
-	g.config.ScheduleTurn(0)
-	return nil
+	for _, held := range answered {
+		g.heldBytes -= held.measureBytes()
+		deliver(held.buildSubmit())
+	}
+	if hasWaitingRecord {
+		g.config.ScheduleTurn(max(g.nextRoundAt.Sub(now), 0))
+	}
+	return err
+}
+
+func (g *Gate) startRound(now txn.Time) (lastError error) {
+	g.mutex.Lock()
+	messages := g.waiting
+	g.waiting = nil
+	g.mutex.Unlock()
+	if len(messages) == 0 {
+		return nil
+	}
+	g.hasLongTurns.Store(len(messages) >= minLongRoundCount)
+	// The pages of one server share a message.
+	servers := make([]txn.NodeID, 0, 32)
+	for _, m := range messages {
+		held, err := g.decodeRecord(m)
+		if err != nil {
+			lastError = fmt.Errorf("record of node %d: %w", m.From, err)
+			continue
+		}
+		if g.heldBytes += held.measureBytes(); g.heldBytes > maxHeldBytes {
+			g.finishRecord(held, readclient.Confirmation{})
+			continue
+		}
+		for i := range held.pages {
+			if index, isListed := slices.BinarySearch(servers, held.pages[i].Server); !isListed {
+				servers = slices.Insert(servers, index, held.pages[i].Server)
+			}
+		}
+		g.config.Reads.QueueConfirmation(now, held.pages, held.readSet.Era, held.readSet.GlobalDigest, func(answer readclient.Confirmation) { g.finishRecord(held, answer) })
+	}
+	g.roundAt, g.nextRoundAt = now, now.Add(min(time.Duration(len(servers))*pausePerMessage, maxPause))
+	g.config.Reads.Flush()
+	return lastError
+}
+
+func (g *Gate) finishRecord(held *heldRecord, answer readclient.Confirmation) {
+	g.mutex.Lock()
+	isFirst := len(g.answered) == 0
+	held.answer, g.answered = answer, append(g.answered, held)
+	g.mutex.Unlock()
+	if isFirst {
+		g.config.ScheduleTurn(0)
+	}
 }
 
 func (g *Gate) decodeRecord(m message.Message) (_ *heldRecord, err error) {
@@ -134,54 +199,6 @@ func (g *Gate) decodeRecord(m message.Message) (_ *heldRecord, err error) {
 }
 
 func (r *heldRecord) measureBytes() int { return len(r.submit.Public) + len(r.submit.Personal) }
-
-// RunTurn starts a round if one is due, and passes the answered records to deliver, as messages for the log server.
-func (g *Gate) RunTurn(now txn.Time, deliver func(message.Message)) {
-	// The clock may have stepped back.
-	if now >= g.nextRoundAt || now < g.roundAt {
-		g.startRound(now)
-	}
-	g.mutex.Lock()
-	answered, hasWaitingRecord := g.answered, len(g.waiting) > 0
-	g.answered = nil
-	for _, held := range answered {
-		g.heldBytes -= held.measureBytes()
-	}
-	g.mutex.Unlock()
-	for _, held := range answered {
-		deliver(held.buildSubmit())
-	}
-	if hasWaitingRecord {
-		g.config.ScheduleTurn(max(g.nextRoundAt.Sub(now), 0))
-	}
-}
-
-func (g *Gate) startRound(now txn.Time) {
-	g.mutex.Lock()
-	records := g.waiting
-	g.waiting = nil
-	g.mutex.Unlock()
-	if len(records) == 0 {
-		return
-	}
-	// The pages of one server share a message.
-	servers := make([]txn.NodeID, 0, 32)
-	for _, held := range records {
-		for i := range held.pages {
-			if index, isListed := slices.BinarySearch(servers, held.pages[i].Server); !isListed {
-				servers = slices.Insert(servers, index, held.pages[i].Server)
-			}
-		}
-		g.config.Reads.QueueConfirmation(now, held.pages, held.readSet.Era, held.readSet.GlobalDigest, func(answer readclient.Confirmation) {
-			g.mutex.Lock()
-			held.answer, g.answered = answer, append(g.answered, held)
-			g.mutex.Unlock()
-			g.config.ScheduleTurn(0)
-		})
-	}
-	g.roundAt, g.nextRoundAt = now, now.Add(min(time.Duration(len(servers))*pausePerMessage, maxPause))
-	g.config.Reads.Flush()
-}
 
 // buildSubmit leaves an unconfirmed record only its program, which every zone then replays on its own rows.
 func (r *heldRecord) buildSubmit() message.Message {

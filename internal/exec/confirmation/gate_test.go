@@ -60,7 +60,7 @@ func buildMessage(personal []byte, servers ...txn.NodeID) message.Message {
 
 // runTurn returns the resolutions of the records that a turn delivers.
 func (g *testGate) runTurn(now txn.Time) (resolutions []txn.Resolution) {
-	g.RunTurn(now, func(m message.Message) {
+	err := g.RunTurn(now, func(m message.Message) {
 		_, record, resolution, err := logserver.DecodeSubmit(m)
 		require.NoError(g.t, err)
 		require.Equal(g.t, "program", string(record))
@@ -68,6 +68,7 @@ func (g *testGate) runTurn(now txn.Time) (resolutions []txn.Resolution) {
 		require.NotEmpty(g.t, m.Personal)
 		resolutions = append(resolutions, resolution)
 	})
+	require.NoError(g.t, err)
 	return resolutions
 }
 
@@ -79,7 +80,7 @@ func TestWriteSetPassesOnlyAsFarAsItIsConfirmed(t *testing.T) {
 		{Frontier: higher}:                    {BoundEra: 2},
 	} {
 		g := newTestGate(t)
-		require.NoError(t, g.Receive(buildMessage([]byte("alice"), 3)))
+		g.Receive(buildMessage([]byte("alice"), 3))
 		require.Empty(t, g.runTurn(1))
 		require.Empty(t, g.runTurn(1_000_000_000), "no timeout confirms a record")
 		g.receivers[0](answer)
@@ -91,20 +92,22 @@ func TestWriteSetPassesOnlyAsFarAsItIsConfirmed(t *testing.T) {
 func TestRecordsShareRoundsThatArePacedByTheirMessages(t *testing.T) {
 	g, now := newTestGate(t), txn.Time(1000)
 	for range 100 {
-		require.NoError(t, g.Receive(buildMessage([]byte("alice"), 3, 4, 3)))
+		g.Receive(buildMessage([]byte("alice"), 3, 4, 3))
 		g.runTurn(now)
 	}
 	require.Equal(t, 1, g.roundCount)
+	require.False(t, g.HasLongTurns())
 	require.Equal(t, 2*pausePerMessage, g.turnDelay)
 	g.runTurn(now.Add(g.turnDelay))
 	require.Equal(t, 2, g.roundCount)
 	require.Len(t, g.receivers, 100)
+	require.True(t, g.HasLongTurns())
 }
 
 func TestRecordBeyondTheBoundLosesItsWriteSet(t *testing.T) {
 	g := newTestGate(t)
-	require.NoError(t, g.Receive(buildMessage(make([]byte, maxHeldBytes), 3)))
-	require.NoError(t, g.Receive(buildMessage([]byte("alice"), 3)))
+	g.Receive(buildMessage(make([]byte, maxHeldBytes-1000), 3))
+	g.Receive(buildMessage(make([]byte, 1000), 3))
 	require.Equal(t, []txn.Resolution{{BoundEra: 2}}, g.runTurn(1))
 	require.Len(t, g.receivers, 1)
 }
@@ -114,6 +117,7 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 	truncated.Public = truncated.Public[:5]
 	const foreignNode, unknownNode = 7, 1000
 	for _, m := range []message.Message{truncated, buildMessage(nil), buildMessage(nil, foreignNode), buildMessage(nil, unknownNode)} {
-		require.Error(t, g.Receive(m))
+		g.Receive(m)
+		require.Error(t, g.RunTurn(1, func(message.Message) { require.Fail(t, "a malformed message was delivered") }))
 	}
 }

@@ -25,7 +25,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/release"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/changelog"
-	"github.com/domicile-db/domicile/internal/exec/confirmation"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
@@ -108,7 +107,7 @@ type node struct {
 	changes       *changelog.Store
 	changeClient  *changelog.Client
 	feeds         *changefeed.Service
-	confirmations *confirmation.Gate
+	confirmations *confirmationRunner
 	// forwarded serves the statements of other gateways.
 	forwarded        *forwarding.Server
 	statementWorkers forwarding.Workers
@@ -205,6 +204,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	checkpointInterval = min(checkpointInterval, n.getPurgeDeadline().GetMaxCheckpointInterval())
 	group.Go(func() error { return n.logs.Run(ctx) })
 	group.Go(func() error { return n.repairs.Run(ctx) })
+	group.Go(func() error { return n.confirmations.runLongTurns(ctx) })
 	group.Go(func() error { return n.controlAdmission(ctx) })
 	group.Go(func() error { return n.controlCadence(ctx) })
 	group.Go(func() error { return n.runExecutor(ctx, checkpointInterval) })
@@ -287,7 +287,7 @@ func (n *node) deliver(m message.Message) {
 	case m.Kind == message.SubmitWithCopies:
 		n.logMalformedMessage(m, n.receiveCopies(m))
 	case m.Kind == message.UnconfirmedSubmit:
-		n.logMalformedMessage(m, n.confirmations.Receive(m))
+		n.confirmations.Receive(m)
 	case m.Kind == message.PurgeReport:
 		n.logMalformedMessage(m, n.purge.Receive(executor.ReadClock(), m))
 	case m.Kind == message.ErasurePrepareRequest || m.Kind == message.ErasureRecordRequest || m.Kind == message.ErasureRecordReply:
@@ -363,7 +363,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	}
 	n.executor = executor.NewRunner(x)
 	n.runShortTurnsOnLoop()
-	n.confirmations = n.newConfirmationGate()
+	n.confirmations = newConfirmationRunner(n)
 	n.gateway = gateway.New(gateway.Config{
 		Self: n.self, Topology: n.topology, Engine: engine, Executor: n.executor.Handle, Runtime: gateway.SystemRuntime{}, Reads: n.reads, Memory: n.host.memory.newSessionPool(),
 		Send: n.router.Send, Stopped: stopped, Attempts: metrics.attempts, DeferredSteps: metrics.deferredSteps, Logger: n.logger,

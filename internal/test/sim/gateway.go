@@ -75,7 +75,7 @@ func (h *gatewayHost) scheduleConfirmationTurn(delay time.Duration) {
 		return
 	}
 	h.turnAt = turnAt
-	n.schedule(turnAt.Sub(s.now), func(now txn.Time) { h.confirmations.RunTurn(now, n.receive) })
+	n.schedule(turnAt.Sub(s.now), func(now txn.Time) { n.check(h.confirmations.RunTurn(now, n.receive)) })
 }
 
 // stopSessions ends every session, since a suspended coroutine would never be freed.

@@ -245,7 +245,7 @@ func (n *node) receive(m message.Message) {
 	case m.Kind == message.Reservation:
 		n.check(n.host.gateway.Reservations.Receive(m))
 	case m.Kind == message.UnconfirmedSubmit:
-		n.check(n.host.confirmations.Receive(m))
+		n.host.confirmations.Receive(m)
 	case m.Kind == message.StatementRequest:
 		n.check(n.host.forwarded.Receive(m))
 	case m.Kind.IsForReadClient():
