@@ -33,8 +33,17 @@ A write in the first 300 ms after its region has lost its quorum now ends with 4
 The node asks the owners of its own zone, unless one of them has served the page or is slow. So a write crosses zones four times from every zone. The reads go through the read client, with its hedges and failover.
 A record without a confirmation loses its write set, and is replayed. After each round the node pauses for 75 µs a message, which bounds its cost without a measurement of its load.
 
-A record of three pages costs that node 3.3 µs without its sockets, or 40% of a core at 120,000 a second. The first version spent all of that on the event loop, which also reads every record.
-Rounds of 48 records or more now run on a goroutine, which leaves the loop the replies, about 1 µs a record.
+### One gate was too few
+
+I had estimated 2 µs a record on the leader's node. A microbenchmark gave 3.3, and on separate machines it was 7, all on the event loop that also serves that node's clients and the read indexes.
+With India's 30 machines, a record spent 21 ms in the gate at 38,000 a second. At 62,000 it spent 516 ms, its reads went stale, and gateways resent records that the gate then confirmed again. That made the run on 126 machines worse than before the change.
+
+| Change | Effect |
+|---|---|
+| From 5,000 records a second in the region, each group of five gateways uses the gate of another node, in the leader's zone unless that is its own | A gate has at most a sixth of the records with ten nodes a zone. The leader gets plain records from six sockets instead of 29. It costs a hop inside a zone |
+| Rounds of 48 records or more run on a goroutine | The loop keeps only the replies, about a third of the work |
+| A record that is resent after 500 ms goes to the leader without its write set | A duplicate costs a lookup of its ID |
+| A gateway probes a gate whose record has waited for 40 ms, and leaves one that is slow or has lost a record | A dead gate delays its writes by less than 200 ms in the simulation |
 
 ## Written keys join the next fetch
 

@@ -1,5 +1,6 @@
-// Package confirmation confirms, on the node of a log's leader, the rows behind the write sets that the region's gateways submit.
-// One round of messages to the owners serves the records of all gateways (journal/write-exchanges.md).
+// Package confirmation confirms the rows behind local write sets on their way from the gateways to the leader of the log. Every
+// node has a Gate, and a gateway's Selector chooses one. A round of messages to the owners serves the records of many gateways
+// (journal/write-exchanges.md).
 package confirmation
 
 import (
@@ -12,6 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/stagetime"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
@@ -22,6 +24,8 @@ const (
 	// The next round waits pausePerMessage for each message of the previous one, up to maxPause. That bounds what the
 	// messages cost this node at any rate of records, and a round of one record delays hardly any other.
 	pausePerMessage, maxPause = 75 * time.Microsecond, txn.BusyAppendInterval
+	// relayPausePerMessage applies on a node that does not lead, since several of those share the owners.
+	relayPausePerMessage = 200 * time.Microsecond
 	// maxHeldBytes is the volume of held records from which further ones pass without their write sets.
 	maxHeldBytes = 64 << 20
 	// A round of minLongRoundCount records takes about 150 µs, several times the wake-up of a goroutine.
@@ -54,6 +58,9 @@ type Gate struct {
 	waiting      []message.Message
 	answered     []*heldRecord
 	hasLongTurns atomic.Bool
+	// waitingSince is the arrival of the first of waiting. It is only for waits.
+	waitingSince stagetime.Instant
+	waits        stagetime.Waits
 
 	// These belong to RunTurn.
 	roundAt, nextRoundAt txn.Time
@@ -67,28 +74,31 @@ type heldRecord struct {
 	record     []byte
 	resolution txn.Resolution
 	// readSet and reads are from txn.SplitReadSet.
-	readSet txn.ReadSet
-	reads   []byte
-	pages   []workspace.PageChecksum
-	answer  readclient.Confirmation
+	readSet      txn.ReadSet
+	reads        []byte
+	pages        []workspace.PageChecksum
+	waitingSince stagetime.Instant
+	answer       readclient.Confirmation
 }
 
 // NewGate returns a Gate without records.
 func NewGate(config Config) *Gate { return &Gate{config: config} }
 
-// WrapSubmit turns submit, a message with a write set, into an UnconfirmedSubmit. checksums is from workspace.EncodeChecksums.
-func WrapSubmit(submit message.Message, checksums []byte) message.Message {
-	w := make(codec.Writer, 0, 8+len(checksums)+len(submit.Public))
+// WrapSubmit turns submit, a message with a write set, into an UnconfirmedSubmit for the Gate of node. checksums is from
+// workspace.EncodeChecksums.
+func WrapSubmit(submit message.Message, node txn.NodeID, checksums []byte) message.Message {
+	w := make(codec.Writer, 0, 12+len(checksums)+len(submit.Public))
+	w.PutUint(uint64(submit.To))
 	w.PutBytes(checksums)
 	w.PutByte(byte(submit.Kind))
-	submit.Kind, submit.Public = message.UnconfirmedSubmit, append(w, submit.Public...)
+	submit.To, submit.Kind, submit.Public = node, message.UnconfirmedSubmit, append(w, submit.Public...)
 	return submit
 }
 
-// unwrapSubmit returns the arguments of WrapSubmit.
+// unwrapSubmit returns submit and checksums of WrapSubmit.
 func unwrapSubmit(m message.Message) (submit message.Message, checksums []byte, _ error) {
 	r := codec.NewReader(m.Public)
-	checksums, m.Kind = r.GetBytes(), message.Kind(r.GetByte())
+	m.To, checksums, m.Kind = txn.NodeID(r.GetUint()), r.GetBytes(), message.Kind(r.GetByte())
 	if m.Public = r.GetRemaining(); !m.Kind.IsSubmit() {
 		r.Fail()
 	}
@@ -99,6 +109,9 @@ func unwrapSubmit(m message.Message) (submit message.Message, checksums []byte, 
 func (g *Gate) Receive(m message.Message) {
 	g.mutex.Lock()
 	isFirst := len(g.waiting) == 0
+	if isFirst {
+		g.waitingSince = stagetime.ReadClock()
+	}
 	g.waiting = append(g.waiting, m)
 	g.mutex.Unlock()
 	if isFirst {
@@ -109,8 +122,11 @@ func (g *Gate) Receive(m message.Message) {
 // HasLongTurns reports whether the last round had so many records that the turns should not delay an event loop.
 func (g *Gate) HasLongTurns() bool { return g.hasLongTurns.Load() }
 
-// RunTurn starts a round if one is due, and passes the answered records to deliver, as messages for the log server. An error
-// means that it has dropped a malformed message.
+// GetReading returns the records that have passed, and their times since the arrival of the first record of their rounds.
+func (g *Gate) GetReading() stagetime.Reading { return g.waits.GetReading("confirmation") }
+
+// RunTurn starts a round if one is due, and passes the answered records to deliver, as messages for the log server of their leader.
+// An error means that it has dropped a malformed message.
 func (g *Gate) RunTurn(now txn.Time, deliver func(message.Message)) (err error) {
 	// The clock may have stepped back.
 	if now >= g.nextRoundAt || now < g.roundAt {
@@ -122,6 +138,7 @@ func (g *Gate) RunTurn(now txn.Time, deliver func(message.Message)) (err error) 
 	g.mutex.Unlock()
 	for _, held := range answered {
 		g.heldBytes -= held.measureBytes()
+		g.waits.RecordSince(held.waitingSince)
 		deliver(held.buildSubmit())
 	}
 	if hasWaitingRecord {
@@ -132,7 +149,7 @@ func (g *Gate) RunTurn(now txn.Time, deliver func(message.Message)) (err error) 
 
 func (g *Gate) startRound(now txn.Time) (lastError error) {
 	g.mutex.Lock()
-	messages := g.waiting
+	messages, waitingSince := g.waiting, g.waitingSince
 	g.waiting = nil
 	g.mutex.Unlock()
 	if len(messages) == 0 {
@@ -140,16 +157,20 @@ func (g *Gate) startRound(now txn.Time) (lastError error) {
 	}
 	g.hasLongTurns.Store(len(messages) >= minLongRoundCount)
 	// The pages of one server share a message.
-	servers := make([]txn.NodeID, 0, 32)
+	servers, pause := make([]txn.NodeID, 0, 32), pausePerMessage
 	for _, m := range messages {
 		held, err := g.decodeRecord(m)
 		if err != nil {
 			lastError = fmt.Errorf("record of node %d: %w", m.From, err)
 			continue
 		}
+		held.waitingSince = waitingSince
 		if g.heldBytes += held.measureBytes(); g.heldBytes > maxHeldBytes {
 			g.finishRecord(held, readclient.Confirmation{})
 			continue
+		}
+		if held.submit.To != g.config.Self {
+			pause = relayPausePerMessage
 		}
 		for i := range held.pages {
 			if index, isListed := slices.BinarySearch(servers, held.pages[i].Server); !isListed {
@@ -158,7 +179,7 @@ func (g *Gate) startRound(now txn.Time) (lastError error) {
 		}
 		g.config.Reads.QueueConfirmation(now, held.pages, held.readSet.Era, held.readSet.GlobalDigest, func(answer readclient.Confirmation) { g.finishRecord(held, answer) })
 	}
-	g.roundAt, g.nextRoundAt = now, now.Add(min(time.Duration(len(servers))*pausePerMessage, maxPause))
+	g.roundAt, g.nextRoundAt = now, now.Add(min(time.Duration(len(servers))*pause, maxPause))
 	g.config.Reads.Flush()
 	return lastError
 }
@@ -188,14 +209,16 @@ func (g *Gate) decodeRecord(m message.Message) (_ *heldRecord, err error) {
 	if held.pages, err = workspace.DecodeChecksums(checksums); err != nil {
 		return nil, err
 	}
-	topology := g.config.Topology
-	isForeign := func(page workspace.PageChecksum) bool {
-		return !topology.HasNode(page.Server) || topology.GetLocation(page.Server).Region != topology.GetLocation(g.config.Self).Region
-	}
-	if len(held.pages) == 0 || slices.ContainsFunc(held.pages, isForeign) {
-		return nil, fmt.Errorf("write set with %d pages, expected at least one and only those of this region's nodes", len(held.pages))
+	hasForeignServer := slices.ContainsFunc(held.pages, func(page workspace.PageChecksum) bool { return !g.isInRegion(page.Server) })
+	if len(held.pages) == 0 || hasForeignServer || !g.isInRegion(held.submit.To) || !g.isInRegion(m.From) {
+		return nil, fmt.Errorf("write set with %d pages for node %d, expected at least one page and only nodes of this region", len(held.pages), held.submit.To)
 	}
 	return held, nil
+}
+
+func (g *Gate) isInRegion(node txn.NodeID) bool {
+	topology := g.config.Topology
+	return topology.HasNode(node) && topology.GetLocation(node).Region == topology.GetLocation(g.config.Self).Region
 }
 
 func (r *heldRecord) measureBytes() int { return len(r.submit.Public) + len(r.submit.Personal) }

@@ -55,7 +55,7 @@ func buildMessage(personal []byte, servers ...txn.NodeID) message.Message {
 	}
 	m := logserver.NewResolvableSubmit(testLeader, txn.Stream{}, []byte("program"), personal, buildResolution(testFrontier))
 	m.From = testGateway
-	return WrapSubmit(m, workspace.EncodeChecksums(pages))
+	return WrapSubmit(m, testLeader, workspace.EncodeChecksums(pages))
 }
 
 // runTurn returns the resolutions of the records that a turn delivers.

@@ -1,6 +1,8 @@
 package executor
 
 import (
+	"slices"
+
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -22,8 +24,44 @@ func (s *submission) attachResolution(request *Submission) {
 	}
 	resolved := record.BuildResolved(&speculation.Writes, shard.SelectExecutingBucket(&record.Footprint))
 	s.resolution = txn.Resolution{Record: resolved.Encode(), ReadSet: speculation.ReadSet.Encode(), Inputs: speculation.Inputs}
-	if request.IsUnconfirmed {
-		s.checksums = workspace.EncodeChecksums(speculation.Checksums)
+	if request.Gates != nil {
+		s.gates, s.checksums = request.Gates, workspace.EncodeChecksums(speculation.Checksums)
+	}
+}
+
+// isRelayed reports whether s is on its way through the gate of another node than its leader.
+func (s *submission) isRelayed() bool {
+	return s.checksums != nil && s.gateNode != s.sentTo && s.done != nil
+}
+
+// withdrawUnconfirmedWriteSet precedes a resend after resubmitInterval. That is usually a duplicate, which the leader drops
+// cheaply, and which would lengthen the queue of a gate.
+func (s *submission) withdrawUnconfirmedWriteSet(now txn.Time) {
+	if s.isRelayed() {
+		s.gates.ReportLoss(now, s.sentAt)
+	}
+	if s.checksums != nil {
+		s.checksums, s.resolution = nil, txn.Resolution{BoundEra: s.resolution.BoundEra}
+	}
+}
+
+// bypassAvoidedGate resends the records of the gate with the oldest one, if that is down or slow.
+func (u *submitter) bypassAvoidedGate(now txn.Time) {
+	var oldest submission
+	u.mutex.Lock()
+	if index := slices.IndexFunc(u.unaccepted, (*submission).isRelayed); index >= 0 {
+		oldest = *u.unaccepted[index]
+	}
+	u.mutex.Unlock()
+	if oldest.gates == nil || !oldest.gates.CheckGate(now, oldest.gateNode, oldest.sentAt) {
+		return
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for _, s := range u.unaccepted {
+		if s.isRelayed() && s.gateNode == oldest.gateNode {
+			u.resendLocked(now, s)
+		}
 	}
 }
 

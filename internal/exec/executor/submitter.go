@@ -51,8 +51,8 @@ type Submission struct {
 	Copies []txn.ValueCopy
 	// Speculation, if set, lets the leaders log the write set of the record. It excludes IsHomeSequenced and Copies outside this region's home.
 	Speculation *workspace.Speculation
-	// IsUnconfirmed means that no second replica has confirmed the Checksums of Speculation yet. It has the requirements of BoundEra.
-	IsUnconfirmed bool
+	// Gates is set if no second replica has confirmed the Checksums of Speculation yet. It has the requirements of BoundEra.
+	Gates *confirmation.Selector
 	// Token is the session token, which the position will exceed. Its era must be known to this node.
 	Token txn.Position
 	// MaxExpiry, unless it is 0, makes a record that needs a later Expiry end with shard.StatusNotSequenced.
@@ -83,8 +83,10 @@ type submission struct {
 	resolution txn.Resolution
 	results    []byte
 	isRepaired bool
-	// checksums is nil unless the leader's node must confirm resolution.
+	// checksums is nil unless a gate must confirm resolution. gates has then chosen that of gateNode.
 	checksums []byte
+	gates     *confirmation.Selector
+	gateNode  txn.NodeID
 	// homeResolutions replaces resolution in a cross-border record.
 	homeResolutions map[txn.Home]txn.Resolution
 	// missing is the homes whose logs have not shown the record yet.
@@ -229,6 +231,9 @@ func (u *submitter) startTransmissionLocked(now txn.Time, s *submission) transmi
 	for home := range s.missing.All() {
 		s.sentTo = status.findStream(home, s.header.ID).leader
 	}
+	if s.gateNode = s.sentTo; s.checksums != nil && s.sentTo != 0 {
+		s.gateNode = s.gates.SelectNode(now, s.sentTo)
+	}
 	return transmission{*s, status}
 }
 
@@ -241,7 +246,7 @@ func (u *submitter) transmit(t *transmission) {
 		if target := t.status.findStream(home, t.header.ID); target.leader != 0 {
 			submit := logserver.NewResolvableSubmit(target.leader, target.stream, t.encoded, section, t.getResolution(home))
 			if t.checksums != nil {
-				submit = confirmation.WrapSubmit(submit, t.checksums)
+				submit = confirmation.WrapSubmit(submit, t.gateNode, t.checksums)
 			}
 			u.send(attachCopies(submit, home, t.copies))
 		}
@@ -328,6 +333,7 @@ func (u *submitter) completeSelected(status shard.Status, isSelected func(*submi
 }
 
 func (u *submitter) tickSubmissions(now txn.Time) {
+	u.bypassAvoidedGate(now)
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if !u.expiryTimer.fire(now, resubmitInterval/5) {
@@ -345,6 +351,7 @@ func (u *submitter) tickSubmissions(now txn.Time) {
 		// A fragment that is sent again would be late.
 		interval := resubmitInterval + transferTimePerMiB*time.Duration(len(s.encoded)+s.resolution.GetByteCount())>>20
 		if s.missing != 0 && !s.header.IsCrossBorder() && now <= s.header.Expiry && now.Sub(s.sentAt) >= interval {
+			s.withdrawUnconfirmedWriteSet(now)
 			u.resendLocked(now, s)
 		}
 	}

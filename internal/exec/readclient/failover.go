@@ -100,6 +100,13 @@ func (s *replicaSet) selectOutlier(now txn.Time) {
 	}
 }
 
+// IsAvoided reports whether node, which is in this region, is known to be down or slow.
+func (c *Client) IsAvoided(node txn.NodeID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.peers[node].isAvoided()
+}
+
 // ListOutliers returns the other nodes that are down or slow while both of their replicas answer.
 func (c *Client) ListOutliers() (nodes []txn.NodeID) {
 	c.mutex.Lock()

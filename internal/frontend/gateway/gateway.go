@@ -17,6 +17,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/stagetime"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/confirmation"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
@@ -65,6 +66,8 @@ type Config struct {
 	// RecordErasures stores the pending erasures in span that have position in the backups of their home. It must
 	// be set before the Gateway is used.
 	RecordErasures func(ctx context.Context, span txn.Span, position txn.Position) error
+	// RelayRate is confirmation.Selector.RelayRate.
+	RelayRate int
 	// Stopped is closed when the executor stops.
 	Stopped <-chan struct{}
 	// Attempts counts submitted records. Its labels are "path" and "outcome".
@@ -92,6 +95,7 @@ type Gateway struct {
 	movementHints     *cache.Cache[*movementHint]
 	hasMovementHints  atomic.Bool
 	readGroups        readGroups
+	gates             confirmation.Selector
 	executions        *forwarding.ExecutionPool
 	DirectReadCounts  DirectReadCounts
 	Reservations      reservation.Table
@@ -121,6 +125,7 @@ func New(config Config) *Gateway {
 	g.RowLocks = rowlock.Service{Self: g.Self, Send: g.Send, GetLeader: g.Executor.GetHomeLeader,
 		ListRegionNodes: func() []txn.NodeID { return g.Topology.ListRegionNodes(g.region) },
 		ReadClock:       g.ReadClock, Now: g.Now, RunAfter: g.Reservations.RunAfter}
+	g.gates = confirmation.Selector{Self: g.Self, Topology: g.Topology, Prober: g.Reads, RelayRate: g.RelayRate}
 	g.unusedReservations = make(chan *unusedReservation, maxUnusedReservationCount)
 	g.movementHints = cache.New[*movementHint](movementHintCapacity)
 	g.attemptCounters = resolveAttemptCounters(config.Attempts)

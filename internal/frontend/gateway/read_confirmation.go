@@ -13,7 +13,7 @@ import (
 // One round trip confirms pages up to maxConfirmationCost. A page costs pageCost, and one more for each key.
 const maxConfirmationCost, pageCost = 1 << 14, 7
 
-// maxDelegatedCost bounds the pages that a record leaves to the node of its leader, which serves the whole region.
+// maxDelegatedCost bounds the pages that a record leaves to a confirmation.Gate, which serves many gateways.
 const maxDelegatedCost = 1 << 9
 
 // offerWriteSet gives speculation to request, a record of homes, if its rows are confirmed before a log can take its write set.
@@ -25,7 +25,7 @@ func (w *writeCoordinator) offerWriteSet(request *executor.Submission, speculati
 	}
 	if clusterversion.GetActive() >= 6 && homes == txn.NewHomeSet(w.gateway.region) && countAffordablePages(pages, maxDelegatedCost) == len(pages) &&
 		!slices.ContainsFunc(pages, w.gateway.isForeignPage) {
-		request.Speculation, request.IsUnconfirmed = speculation, true
+		request.Speculation, request.Gates = speculation, &w.gateway.gates
 		return nil
 	}
 	isConfirmed, err := w.confirmReads(speculation)

@@ -69,9 +69,17 @@ func (r *confirmationRunner) runLongTurns(ctx context.Context) error {
 	}
 }
 
+func (r *confirmationRunner) deliverRecord(m message.Message) {
+	if m.To == r.node.self {
+		r.node.logs.Queue(m)
+	} else {
+		r.node.queueLogMessage(m)
+	}
+}
+
 func (r *confirmationRunner) runTurnAndUnlock() {
 	n := r.node
-	err := r.RunTurn(executor.ReadClock(), func(m message.Message) { n.logs.Queue(m) })
+	err := r.RunTurn(executor.ReadClock(), r.deliverRecord)
 	r.mutex.Unlock()
 	n.logMalformedMessage(message.Message{Kind: message.UnconfirmedSubmit}, err)
 	n.transport.Flush()

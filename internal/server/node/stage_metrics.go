@@ -48,6 +48,7 @@ func (c stageCollector) Collect(metrics chan<- prometheus.Metric) {
 			continue
 		}
 		virtualNode, stages := strconv.Itoa(int(n.self)), slices.Concat(n.logs.ListStages(), n.executor.ListStages(), n.transport.ListStages())
+		stages = append(stages, n.confirmations.GetReading())
 		if n == c.primary {
 			stages = append(stages, c.poller.Meter.GetReading("client_poller", ""))
 			for _, r := range n.gateway.ListWaits() {

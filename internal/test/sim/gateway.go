@@ -53,7 +53,7 @@ func (n *node) startGateway(now txn.Time, random *rand.Rand) {
 	h := &gatewayHost{Source: random, node: n, stopped: make(chan struct{}), sessionsByTask: map[*eventloop.Task]*sqlSession{}}
 	h.gateway = gateway.New(gateway.Config{
 		Runtime: h, Self: n.id, Topology: s.topology, Engine: s.engine, Executor: n.executor.NewHandle(h.ReadClock), Submitter: h, Reads: n.reads,
-		Send: n.send, Stopped: h.stopped, IdempotencyKeyLifetime: gateway.DefaultIdempotencyKeyLifetime, Logger: slog.New(slog.DiscardHandler),
+		RelayRate: s.options.RelayRate, Send: n.send, Stopped: h.stopped, IdempotencyKeyLifetime: gateway.DefaultIdempotencyKeyLifetime, Logger: slog.New(slog.DiscardHandler),
 		Attempts: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "attempts_total"}, []string{"path", "outcome"}),
 		// The simulation has neither backups nor a purge of files.
 		PrepareErasures: func(context.Context, erasureguard.TentativeErasures) error { return nil },
@@ -75,7 +75,7 @@ func (h *gatewayHost) scheduleConfirmationTurn(delay time.Duration) {
 		return
 	}
 	h.turnAt = turnAt
-	n.schedule(turnAt.Sub(s.now), func(now txn.Time) { n.check(h.confirmations.RunTurn(now, n.receive)) })
+	n.schedule(turnAt.Sub(s.now), func(now txn.Time) { n.check(h.confirmations.RunTurn(now, n.send)) })
 }
 
 // stopSessions ends every session, since a suspended coroutine would never be freed.

@@ -88,6 +88,8 @@ type Options struct {
 	AddedSetCount int
 	// VariesCadence gives each node a CPU utilization that changes at random, and with it the batching intervals.
 	VariesCadence bool
+	// RelayRate is confirmation.Selector.RelayRate.
+	RelayRate int
 	// RestartsResolvers makes each resolver discard its history regularly, as at a change of leader.
 	RestartsResolvers bool
 	// ReplaysLocalRecords leaves only the write sets of cross-border records.
@@ -141,6 +143,7 @@ func DeriveOptions(seed uint64) Options {
 	options := Options{
 		Seed: seed, RegionCount: 2 + int(seed%2), NodesPerZone: 1 + int(seed/2%3), PartitionCount: 1 + int(seed/6%2),
 		LoadDuration: 8 * time.Second, LogRetention: time.Duration(1+seed%7) * 500 * time.Millisecond, VariesCadence: seed%7 >= 4,
+		RelayRate: []int{1, 1, 150, 1, 0}[seed%5],
 	}
 	if seed%5 == 2 {
 		// Long enough for nodes to restart on truncated logs.

@@ -87,7 +87,7 @@ type referenceRun struct {
 }
 
 func startReferenceRun(t testing.TB) *referenceRun {
-	r := &referenceRun{ledgerRun: startHealthyRegion(t, 4)}
+	r := &referenceRun{ledgerRun: startHealthyRegion(t, Options{NodesPerZone: 4})}
 	r.client = r.nodes[3]
 	r.executeRequest(0, sqlRequest{calls: r.buildSchemaCalls(workload.RidesSQL + ratingsSQL), createsSchema: true})
 	r.awaitExecution()

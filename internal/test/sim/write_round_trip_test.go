@@ -14,8 +14,9 @@ import (
 )
 
 // startHealthyRegion returns a region without tables.
-func startHealthyRegion(t testing.TB, nodesPerZone int) *ledgerRun {
-	s, err := newSimulation(Options{Seed: 1, RegionCount: 1, NodesPerZone: nodesPerZone, PartitionCount: 1, HasDefaultLimits: true})
+func startHealthyRegion(t testing.TB, options Options) *ledgerRun {
+	options.Seed, options.RegionCount, options.PartitionCount, options.HasDefaultLimits = 1, 1, 1, true
+	s, err := newSimulation(options)
 	require.NoError(t, err)
 	t.Cleanup(s.stopSessions)
 	r := &ledgerRun{simulation: s, t: t}
@@ -27,7 +28,11 @@ func startHealthyRegion(t testing.TB, nodesPerZone int) *ledgerRun {
 
 // startShardedRegion returns a healthy region with 20 accounts, and a node that runs no replica of its home's log.
 func startShardedRegion(t *testing.T) (*ledgerRun, *node) {
-	r := startHealthyRegion(t, 2)
+	return startRegionWithAccounts(t, Options{NodesPerZone: 2})
+}
+
+func startRegionWithAccounts(t *testing.T, options Options) (*ledgerRun, *node) {
+	r := startHealthyRegion(t, options)
 	r.executeRequest(0, sqlRequest{calls: r.buildCalls(schema), createsSchema: true})
 	r.awaitExecution()
 	r.executeRequest(0, sqlRequest{calls: r.buildCalls("INSERT INTO accounts SELECT 100, NULL, 'eu', id FROM generate_series(0, 19) id")})
@@ -123,4 +128,34 @@ func TestPreparedPipelineNeedsNoReadIndex(t *testing.T) {
 	const update = "UPDATE accounts SET balance = 7 WHERE home = 'eu' AND id = 1"
 	require.Zero(t, countIndexRequests("SELECT balance FROM accounts WHERE home = 'eu' AND id = 2;"+update))
 	require.Positive(t, countIndexRequests("SELECT pg_sleep(0);"+update))
+}
+
+func TestBusyGatewayUsesTheGateOfAnotherNodeWhileThatAnswers(t *testing.T) {
+	s, client := startRegionWithAccounts(t, Options{NodesPerZone: 3, RelayRate: 1, HasUniformDelays: true})
+	var gateNode, silentNode txn.NodeID
+	s.network.isBlocked = func(m message.Message) bool {
+		if m.Kind == message.UnconfirmedSubmit && m.From == client.id {
+			gateNode = m.To
+		}
+		return m.To == silentNode || m.From == silentNode
+	}
+	runTransfers := func() (maxLatency time.Duration) {
+		for id := range int64(10) {
+			transfer := s.startTransfer(client, id, id+10)
+			s.runUntil(func() bool { return transfer.isFinished })
+			require.NoError(t, transfer.err)
+			maxLatency = max(maxLatency, transfer.finishedAt.Sub(transfer.startedAt))
+			s.runFor(20 * time.Millisecond)
+		}
+		return maxLatency
+	}
+	runTransfers()
+	leader, _ := client.host.gateway.Executor.GetHomeLeader()
+	require.NotEqual(t, leader, gateNode)
+	require.EqualValues(t, 10, client.host.gateway.CommitCounts.Resolved.Load())
+
+	silentNode = gateNode
+	require.Less(t, runTransfers(), 200*time.Millisecond, "no write waits for the periodic resend")
+	require.NotContains(t, []txn.NodeID{leader, silentNode}, gateNode)
+	require.EqualValues(t, 20, client.host.gateway.CommitCounts.Resolved.Load())
 }
