@@ -56,6 +56,7 @@ bad index often all match.
 
 The first version looked up `phone IN (a, b)` in writes too. `TestProgramIsIndependentOfPersonalNumber` failed, rightly: each lookup puts 16 bits of a keyed
 hash in the record, also of a value that no row has, and the scan had published none. So only a statement that is never sequenced uses the index for a list.
+A single `phone = $1` on a view now reaches the index, and publishes what it does on the table.
 
 ## Stored forms
 
@@ -67,3 +68,30 @@ Flags in the definition select the forms, so older indexes stay as they are. A f
 
 The first query after DDL built the rows of a relation for all tables. Eleven relations now build them for one table, found by name or OID. The snapshot that
 assigns OIDs is still built for the whole catalog, once for each version.
+With 2,000 tables that first query takes 11 to 17 ms, mostly for that snapshot, and later ones 0.05 ms. Parsing every `CHECK` for the snapshot had added 60 ms.
+
+## Results
+
+Three nodes and the client shared two cores of a busy machine. `2bd654c9` and this build ran alternately three times, on 20,000 to 100,000 rows. Each figure is the
+range of the three medians of seven executions. Each row exercises one mechanism.
+
+| Statement | Mechanism | Before, ms | After, ms |
+|---|---|---|---|
+| 20 keys in a row list | Spans | 110–155 | 1.6–10 |
+| `DELETE` of 100 rows with `(home, id) IN (subquery)` | Spans from a subquery | 1,975–2,875 | 5–10 |
+| A key filter on a window; a group; a union | Pushdown | 133–160; 47–54; 62–79 | 2.1–6.6; 1.7–2.1; 1.9–2.1 |
+| Two indexes, one on a column with two values | Probing | 61–121 | 1.6–4.2 |
+| `ORDER BY priority DESC, created LIMIT 10` | Descending elements | 34–50 | 1.5–2.2 |
+| 3,000 constants without an index, as `IN`; as `= ANY` | Hashing | 835–1,011; 1,416–1,604 | 20–27; 10–14 |
+| Server CPU for the first of 100 pending rows in 200,000, one run each | Sparse index and guard | 48 | 0.12 |
+
+A composite index takes 0.08 ms for the last row, so guards and the full filter cost about half as much again.
+
+## What went wrong
+
+- Moving `NOT IN (subquery)` into a subquery with a volatile target changed how often that ran. Such subqueries keep PostgreSQL's rules.
+- The gateway compared an untracked scan with the row that it had guessed at the start of the span. A backward probe ends before that row, so the write restarted forever.
+
+## Not done
+
+A bounded add beside `updated_at = now()` needs a delta that assigns. Deltas are in write sets, verdicts with their inverses, checkpoints, digests and the change log, in over 30 files.
