@@ -1,16 +1,19 @@
-// Package confirmation confirms, on the node of a log's leader, the rows behind the write sets that the region's gateways submit.
-// One round of messages to the owners serves the records of all gateways (journal/write-exchanges.md).
+// Package confirmation confirms the rows behind local write sets on their way from the gateways to the leader of the log. Every
+// node has a Gate, and a gateway's Selector chooses one. A round of messages to the owners serves the records of many gateways
+// (journal/write-exchanges.md).
 package confirmation
 
 import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/stagetime"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
@@ -21,8 +24,12 @@ const (
 	// The next round waits pausePerMessage for each message of the previous one, up to maxPause. That bounds what the
 	// messages cost this node at any rate of records, and a round of one record delays hardly any other.
 	pausePerMessage, maxPause = 75 * time.Microsecond, txn.BusyAppendInterval
+	// relayPausePerMessage applies on a node that does not lead, since several of those share the owners.
+	relayPausePerMessage = 200 * time.Microsecond
 	// maxHeldBytes is the volume of held records from which further ones pass without their write sets.
 	maxHeldBytes = 64 << 20
+	// A round of minLongRoundCount records takes about 150 µs, several times the wake-up of a goroutine.
+	minLongRoundCount = 48
 )
 
 // Reader has the methods of readclient.Client that a Gate uses.
@@ -48,11 +55,16 @@ type Gate struct {
 
 	mutex sync.Mutex
 	// waiting is the records of the next round, and answered those for the log server.
-	waiting, answered []*heldRecord
-	heldBytes         int
+	waiting      []message.Message
+	answered     []*heldRecord
+	hasLongTurns atomic.Bool
+	// waitingSince is the arrival of the first of waiting. It is only for waits.
+	waitingSince stagetime.Instant
+	waits        stagetime.Waits
 
 	// These belong to RunTurn.
 	roundAt, nextRoundAt txn.Time
+	heldBytes            int
 }
 
 type heldRecord struct {
@@ -62,50 +74,124 @@ type heldRecord struct {
 	record     []byte
 	resolution txn.Resolution
 	// readSet and reads are from txn.SplitReadSet.
-	readSet txn.ReadSet
-	reads   []byte
-	pages   []workspace.PageChecksum
-	answer  readclient.Confirmation
+	readSet      txn.ReadSet
+	reads        []byte
+	pages        []workspace.PageChecksum
+	waitingSince stagetime.Instant
+	answer       readclient.Confirmation
 }
 
 // NewGate returns a Gate without records.
 func NewGate(config Config) *Gate { return &Gate{config: config} }
 
-// WrapSubmit turns submit, a message with a write set, into an UnconfirmedSubmit. checksums is from workspace.EncodeChecksums.
-func WrapSubmit(submit message.Message, checksums []byte) message.Message {
-	w := make(codec.Writer, 0, 8+len(checksums)+len(submit.Public))
+// WrapSubmit turns submit, a message with a write set, into an UnconfirmedSubmit for the Gate of node. checksums is from
+// workspace.EncodeChecksums.
+func WrapSubmit(submit message.Message, node txn.NodeID, checksums []byte) message.Message {
+	w := make(codec.Writer, 0, 12+len(checksums)+len(submit.Public))
+	w.PutUint(uint64(submit.To))
 	w.PutBytes(checksums)
 	w.PutByte(byte(submit.Kind))
-	submit.Kind, submit.Public = message.UnconfirmedSubmit, append(w, submit.Public...)
+	submit.To, submit.Kind, submit.Public = node, message.UnconfirmedSubmit, append(w, submit.Public...)
 	return submit
 }
 
-// unwrapSubmit returns the arguments of WrapSubmit.
+// unwrapSubmit returns submit and checksums of WrapSubmit.
 func unwrapSubmit(m message.Message) (submit message.Message, checksums []byte, _ error) {
 	r := codec.NewReader(m.Public)
-	checksums, m.Kind = r.GetBytes(), message.Kind(r.GetByte())
+	m.To, checksums, m.Kind = txn.NodeID(r.GetUint()), r.GetBytes(), message.Kind(r.GetByte())
 	if m.Public = r.GetRemaining(); !m.Kind.IsSubmit() {
 		r.Fail()
 	}
 	return m, checksums, r.Err()
 }
 
-// Receive takes a message of kind UnconfirmedSubmit. An error means that it was malformed.
-func (g *Gate) Receive(m message.Message) error {
-	held, err := g.decodeRecord(m)
-	if err != nil {
-		return err
+// Receive takes a message of kind UnconfirmedSubmit, and leaves all work on it to a turn.
+func (g *Gate) Receive(m message.Message) {
+	g.mutex.Lock()
+	isFirst := len(g.waiting) == 0
+	if isFirst {
+		g.waitingSince = stagetime.ReadClock()
+	}
+	g.waiting = append(g.waiting, m)
+	g.mutex.Unlock()
+	if isFirst {
+		g.config.ScheduleTurn(0)
+	}
+}
+
+// HasLongTurns reports whether the last round had so many records that the turns should not delay an event loop.
+func (g *Gate) HasLongTurns() bool { return g.hasLongTurns.Load() }
+
+// GetReading returns the records that have passed, and their times since the arrival of the first record of their rounds.
+func (g *Gate) GetReading() stagetime.Reading { return g.waits.GetReading("confirmation") }
+
+// RunTurn starts a round if one is due, and passes the answered records to deliver, as messages for the log server of their leader.
+// An error means that it has dropped a malformed message.
+func (g *Gate) RunTurn(now txn.Time, deliver func(message.Message)) (err error) {
+	// The clock may have stepped back.
+	if now >= g.nextRoundAt || now < g.roundAt {
+		err = g.startRound(now)
 	}
 	g.mutex.Lock()
-	if g.heldBytes < maxHeldBytes {
-		g.waiting = append(g.waiting, held)
-	} else {
-		g.answered = append(g.answered, held)
-	}
-	g.heldBytes += held.measureBytes()
+	answered, hasWaitingRecord := g.answered, len(g.waiting) > 0
+	g.answered = nil
 	g.mutex.Unlock()
-	g.config.ScheduleTurn(0)
-	return nil
+	for _, held := range answered {
+		g.heldBytes -= held.measureBytes()
+		g.waits.RecordSince(held.waitingSince)
+		deliver(held.buildSubmit())
+	}
+	if hasWaitingRecord {
+		g.config.ScheduleTurn(max(g.nextRoundAt.Sub(now), 0))
+	}
+	return err
+}
+
+func (g *Gate) startRound(now txn.Time) (lastError error) {
+	g.mutex.Lock()
+	messages, waitingSince := g.waiting, g.waitingSince
+	g.waiting = nil
+	g.mutex.Unlock()
+	if len(messages) == 0 {
+		return nil
+	}
+	g.hasLongTurns.Store(len(messages) >= minLongRoundCount)
+	// The pages of one server share a message.
+	servers, pause := make([]txn.NodeID, 0, 32), pausePerMessage
+	for _, m := range messages {
+		held, err := g.decodeRecord(m)
+		if err != nil {
+			lastError = fmt.Errorf("record of node %d: %w", m.From, err)
+			continue
+		}
+		held.waitingSince = waitingSince
+		if g.heldBytes += held.measureBytes(); g.heldBytes > maxHeldBytes {
+			g.finishRecord(held, readclient.Confirmation{})
+			continue
+		}
+		if held.submit.To != g.config.Self {
+			pause = relayPausePerMessage
+		}
+		for i := range held.pages {
+			if index, isListed := slices.BinarySearch(servers, held.pages[i].Server); !isListed {
+				servers = slices.Insert(servers, index, held.pages[i].Server)
+			}
+		}
+		g.config.Reads.QueueConfirmation(now, held.pages, held.readSet.Era, held.readSet.GlobalDigest, func(answer readclient.Confirmation) { g.finishRecord(held, answer) })
+	}
+	g.roundAt, g.nextRoundAt = now, now.Add(min(time.Duration(len(servers))*pause, maxPause))
+	g.config.Reads.Flush()
+	return lastError
+}
+
+func (g *Gate) finishRecord(held *heldRecord, answer readclient.Confirmation) {
+	g.mutex.Lock()
+	isFirst := len(g.answered) == 0
+	held.answer, g.answered = answer, append(g.answered, held)
+	g.mutex.Unlock()
+	if isFirst {
+		g.config.ScheduleTurn(0)
+	}
 }
 
 func (g *Gate) decodeRecord(m message.Message) (_ *heldRecord, err error) {
@@ -123,65 +209,19 @@ func (g *Gate) decodeRecord(m message.Message) (_ *heldRecord, err error) {
 	if held.pages, err = workspace.DecodeChecksums(checksums); err != nil {
 		return nil, err
 	}
-	topology := g.config.Topology
-	isForeign := func(page workspace.PageChecksum) bool {
-		return !topology.HasNode(page.Server) || topology.GetLocation(page.Server).Region != topology.GetLocation(g.config.Self).Region
-	}
-	if len(held.pages) == 0 || slices.ContainsFunc(held.pages, isForeign) {
-		return nil, fmt.Errorf("write set with %d pages, expected at least one and only those of this region's nodes", len(held.pages))
+	hasForeignServer := slices.ContainsFunc(held.pages, func(page workspace.PageChecksum) bool { return !g.isInRegion(page.Server) })
+	if len(held.pages) == 0 || hasForeignServer || !g.isInRegion(held.submit.To) || !g.isInRegion(m.From) {
+		return nil, fmt.Errorf("write set with %d pages for node %d, expected at least one page and only nodes of this region", len(held.pages), held.submit.To)
 	}
 	return held, nil
 }
 
+func (g *Gate) isInRegion(node txn.NodeID) bool {
+	topology := g.config.Topology
+	return topology.HasNode(node) && topology.GetLocation(node).Region == topology.GetLocation(g.config.Self).Region
+}
+
 func (r *heldRecord) measureBytes() int { return len(r.submit.Public) + len(r.submit.Personal) }
-
-// RunTurn starts a round if one is due, and passes the answered records to deliver, as messages for the log server.
-func (g *Gate) RunTurn(now txn.Time, deliver func(message.Message)) {
-	// The clock may have stepped back.
-	if now >= g.nextRoundAt || now < g.roundAt {
-		g.startRound(now)
-	}
-	g.mutex.Lock()
-	answered, hasWaitingRecord := g.answered, len(g.waiting) > 0
-	g.answered = nil
-	for _, held := range answered {
-		g.heldBytes -= held.measureBytes()
-	}
-	g.mutex.Unlock()
-	for _, held := range answered {
-		deliver(held.buildSubmit())
-	}
-	if hasWaitingRecord {
-		g.config.ScheduleTurn(max(g.nextRoundAt.Sub(now), 0))
-	}
-}
-
-func (g *Gate) startRound(now txn.Time) {
-	g.mutex.Lock()
-	records := g.waiting
-	g.waiting = nil
-	g.mutex.Unlock()
-	if len(records) == 0 {
-		return
-	}
-	// The pages of one server share a message.
-	servers := make([]txn.NodeID, 0, 32)
-	for _, held := range records {
-		for i := range held.pages {
-			if index, isListed := slices.BinarySearch(servers, held.pages[i].Server); !isListed {
-				servers = slices.Insert(servers, index, held.pages[i].Server)
-			}
-		}
-		g.config.Reads.QueueConfirmation(now, held.pages, held.readSet.Era, held.readSet.GlobalDigest, func(answer readclient.Confirmation) {
-			g.mutex.Lock()
-			held.answer, g.answered = answer, append(g.answered, held)
-			g.mutex.Unlock()
-			g.config.ScheduleTurn(0)
-		})
-	}
-	g.roundAt, g.nextRoundAt = now, now.Add(min(time.Duration(len(servers))*pausePerMessage, maxPause))
-	g.config.Reads.Flush()
-}
 
 // buildSubmit leaves an unconfirmed record only its program, which every zone then replays on its own rows.
 func (r *heldRecord) buildSubmit() message.Message {
