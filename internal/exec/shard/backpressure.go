@@ -122,18 +122,18 @@ func (e *Engine) countAppended(home txn.Home, recordCount int) {
 
 // hasFullArrivals reports whether the home of stream has more than maxCount records above its frontier, or too many bytes, and
 // needs no batch of stream to advance it. They wait for the home itself, for another partition or for an era. Those of
-// homeLink.accepted count only toward maxTotalCount.
+// homeLink.unreleasedCount count only toward maxTotalCount.
 func (e *Engine) hasFullArrivals(stream txn.Stream, maxCount, maxTotalCount int) bool {
 	link := &e.links[stream.Home]
 	held := e.deferred.sizes[stream.Home]
-	held.count, held.byteCount = held.count+link.countAboveFrontier(), held.byteCount+link.accepted.byteCount+link.summary.heldBytes
+	held.count, held.byteCount = held.count+link.accepted.count+link.countAboveFrontier(), held.byteCount+link.accepted.byteCount+link.summary.heldBytes
 	for _, d := range e.decodings {
 		if d.home == stream.Home {
 			held.add(e.estimatePendingBytes(len(d.encoded)+len(d.section), 0))
 		}
 	}
 	// A cross-border record precedes its position by the delay between its homes, so a busy log always has many above its seal.
-	isFull := held.count > maxCount || held.count+link.accepted.count > maxTotalCount ||
+	isFull := held.count-link.unreleasedCount > maxCount || held.count > maxTotalCount ||
 		link.sentBytes-link.summary.admittedBytes > maxUndecodedBytes || held.byteCount > e.PendingBytes
 	return isFull && e.GetFrontier(stream.Home).Less(link.seals[stream.Partition])
 }

@@ -144,3 +144,23 @@ func TestHomePassesItsBoundOnlyForACertificate(t *testing.T) {
 	require.Len(t, h.outcomes, int(h.serial), "the certificate of a later view replaces none")
 	require.False(t, h.isPendingFull(eu))
 }
+
+func TestCrossBorderRecordsCountFromTheirAppend(t *testing.T) {
+	const pendingCount = 4
+	h := newHarness(t)
+	h.engine.PendingCount = pendingCount
+	appendUntilFull := func(lead time.Duration) (count int) {
+		for ; !h.engine.IsPendingFull(h.now.Add(time.Minute), txn.Stream{Home: br}, h.now); count++ {
+			h.now += 10
+			record := h.newRecord(step{Key: account, Delta: 1})
+			record.Homes, record.View = txn.NewHomeSet(eu, br), txn.InitialView
+			record.Position = txn.NewCrossBorderPosition(txn.Seal{Time: h.now.Add(lead) - 5}, record.ID)
+			require.NoError(t, h.engine.Append(txn.Stream{Home: br}, &txn.Batch{Seal: txn.Seal{Time: h.now}, Entries: []txn.Entry{{Record: record.Encode()}}}, nil))
+		}
+		require.NoError(t, h.engine.Run(h.now))
+		return count
+	}
+	require.Equal(t, 2*pendingCount+1, appendUntilFull(time.Second))
+	require.Equal(t, 2*pendingCount+1, appendUntilFull(0), "records above the seal leave room for a backlog")
+	require.Zero(t, appendUntilFull(0))
+}

@@ -68,6 +68,7 @@ func (e *Engine) releaseCovered(home txn.Home) {
 		}
 		e.sendArrivals(home, parts)
 	}
+	link.unreleasedCount = link.accepted.count
 	hasConcluded := link.hasConcludedUncertified
 	if !hasConcluded && !link.hasNewEvidence {
 		return

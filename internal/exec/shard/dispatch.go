@@ -24,6 +24,8 @@ type homeLink struct {
 	hasConcludedUncertified bool
 	// accepted measures the cross-border records of the home's log that lie above released, and so have no part yet.
 	accepted pendingSize
+	// unreleasedCount is accepted.count after the last Run.
+	unreleasedCount int
 	// sentCount and sentBytes measure the records that the home has been sent.
 	sentCount, sentBytes int
 
