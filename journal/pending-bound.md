@@ -40,7 +40,8 @@ Certificates are also read from the queued batches. A returning region is no wit
 | One count for all ages | At 400,000 a second, up to 10,800 cross-border records await their decision in a healthy zone. A bound above that leaves a saturated node with as many late ones |
 | **A small count of transactions older than 1 s, and a large one of all** | Chosen |
 
-`models/backpressure` searches two nodes and two homes with a bound of one, and a third region that may never return. All 1,000 sequences of three transactions, with 3.3 million states, neither deadlock nor exceed the bound, and each of seven changed rules is caught.
+`models/backpressure` searches two nodes and two homes with a bound of one, and a third region that may never return. All 10,000 sequences of four transactions, with 92 million states, neither deadlock nor exceed the bound (`-transactions 4`).
+The test searches sequences of three, which catch each of seven changed rules.
 The model omits partitions, eras and restarts. A third of the simulation's seeds have a bound of 2 to 4, and every seed checks it in each tick. That found that records of an unknown era did not count.
 
 ## Measurements
@@ -49,3 +50,21 @@ The model omits partitions, eras and restarts. A third of the simulation's seeds
 |---|---|---|---|---|
 | `2bd654c9` | Not in 150 s, at 151 a second and node | 91,534 | 91,828 | 35% |
 | Roots and the bound | 25 s | 4,301 | 1,482 | 100% |
+
+## On 126 machines
+
+At 120,000 transactions a second, `75b8cf08` had `jp` cut off for 60 s. The invariants held, and `jp` served its own rows throughout: its local p99 was 120 to 430 ms before the cut, and 130 to 300 after the heal.
+No node of it had over 10,000 pending transactions. The other regions' local p99 was 200 to 910 ms before the cut, and 220 to 580 during it. The run showed three faults:
+
+- **One node stayed 46 s behind, at exactly the live rate.** Over 100,000 transactions behind its zone, a node drops their early inputs, and requested them only in the second round of 100 ms. So the bound became a window with a round trip of 200 ms.
+  It now asks at the commit, if a replica has sent inputs that are 500 ms newer. On one machine, with a bound of 128, a node that had been down for 25 s replayed 15,000 transactions a second instead of 2,800, against 2,500 live.
+- **Healthy regions quarantined each other** during the cut, up to 183 transactions in a zone, because any silent home shortened the overdue age of all transactions. Now it shortens only that of its own evidence.
+- The replay stopped for seconds whenever the leader of all mirrors handed over, and otherwise ran at 2.2 times the live rate, near the floor of [its pace](own-home-first.md).
+
+At 200,000 a second the cluster was overloaded, and about 65,000 reads of one region were parked. Each turn of a home examined all of its parked reads, which took 9% of the log consumer. Above 256, it now examines the older ones every 20 ms.
+
+## What the other regions lose in a cut
+
+An earlier run had raised their local p99 from 0.2 to 2.4 s, and the quarantine's waiters were the suspect. On one machine, with the same ten riders for each transaction a second, rows in doubt refused 0.04% of their local writes
+at 1,200 a second in four regions, and 0.4% at 5,000 in three. That lasted until the fence closed, 2.8 s after the cut, and the replayed share did not rise. So waiters explain the slowest writes, but not a p99 that stayed high for 20 s.
+The rise did not recur in the run above, and its cause is unknown.
