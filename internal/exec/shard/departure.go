@@ -21,7 +21,7 @@ func (e *exchanger) AvoidPeer(node txn.NodeID) {
 	for t := range e.sampleAwaiting() {
 		if slices.Contains(t.exchange.readers, node) && t.exchange.isMissingInputs(node) {
 			for _, replica := range peer.replicas {
-				e.getPeer(replica).requests.addPosition(t.position, t.record.Homes)
+				e.openBatches(replica).requests.addPosition(t.position, t.record.Homes)
 			}
 		}
 	}

@@ -31,7 +31,7 @@ func (h *harness) readBalance(key txn.Key) int64 {
 
 // validateBehindUndecided commits a record that assigns 7 to account, declares an add to otherAccount, and adds 5 to foreignAccount.
 // A lower writer of account stays undecided until the returned function is called.
-func (h *harness) validateBehindUndecided() (validated *txn.Record, decideLower func()) {
+func (h *harness) validateBehindUndecided(isDecidedOnArrival bool) (validated *txn.Record, decideLower func()) {
 	for _, key := range []txn.Key{account, otherAccount, foreignAccount} {
 		record := h.buildResolved(step{Key: key, Row: buildBalance(100)})
 		record.Homes = txn.NewHomeSet(key.GetHome())
@@ -51,9 +51,14 @@ func (h *harness) validateBehindUndecided() (validated *txn.Record, decideLower 
 	validated.Position = txn.NewCrossBorderPosition(txn.Seal{Time: h.now + 25}, validated.ID)
 	h.seal(eu, validated, nil)
 	h.seal(br, validated, nil)
+	if isDecidedOnArrival {
+		h.sealVerdicts(br, buildAddVerdict(validated, 2, 5))
+	}
 	h.sealVerdicts(eu, buildVerdict(validated, buildBalance(7), 0))
 	h.submitResolved(step{Key: otherAccount, Delta: 3}, nil)
-	h.sealVerdicts(br, buildAddVerdict(validated, 2, 5))
+	if !isDecidedOnArrival {
+		h.sealVerdicts(br, buildAddVerdict(validated, 2, 5))
+	}
 	return validated, func() { h.seal(world, nil, nil) }
 }
 
@@ -66,7 +71,7 @@ func (h *harness) listStoredPending() []shard.StoredRecord {
 func TestDetachedPartsFinishIndependentlyAndOnceAcrossARestart(t *testing.T) {
 	defer clusterversion.OverrideActive(6)()
 	h := newHarness(t)
-	validated, decideLower := h.validateBehindUndecided()
+	validated, decideLower := h.validateBehindUndecided(false)
 	require.Equal(t, shard.StatusCommitted, h.outcomes[validated.ID.Serial])
 	require.EqualValues(t, 105, h.readBalance(foreignAccount))
 	require.Equal(t, shard.ReadBlocked, h.read(account, validated.Position.Time).Status)
@@ -80,11 +85,25 @@ func TestDetachedPartsFinishIndependentlyAndOnceAcrossARestart(t *testing.T) {
 	require.Zero(t, h.engine.GetStatistics().PendingCount)
 }
 
+func TestPartThatArrivesDetachedHoldsOnlyItsWrittenKeys(t *testing.T) {
+	defer clusterversion.OverrideActive(6)()
+	h := newHarness(t)
+	_, decideLower := h.validateBehindUndecided(true)
+	require.EqualValues(t, 103, h.readBalance(otherAccount))
+	for range 2 {
+		h.checkpoint()
+		h.start()
+		h.submitResolved(step{Key: otherAccount, Delta: 3}, nil)
+	}
+	decideLower()
+	require.Equal(t, []int64{7, 109, 105}, []int64{h.readBalance(account), h.readBalance(otherAccount), h.readBalance(foreignAccount)})
+}
+
 func TestCheckpointOfVersion5HasNoDetachedPart(t *testing.T) {
 	restore := clusterversion.OverrideActive(5)
 	defer restore()
 	h := newHarness(t)
-	validated, decideLower := h.validateBehindUndecided()
+	validated, decideLower := h.validateBehindUndecided(false)
 	h.checkpoint()
 	require.Equal(t, validated.Homes, h.listStoredPending()[1].Unfinished)
 	clusterversion.OverrideActive(6)

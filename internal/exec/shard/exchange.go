@@ -86,7 +86,9 @@ func (b *itemBatch) addPosition(position txn.Position, homes txn.HomeSet) {
 type peerState struct {
 	node                                 txn.NodeID
 	inputs, outcomes, requests, discards itemBatch
-	retries                              outcomeRetries
+	// isUnflushed is set while exchanger.unflushedPeers has the peer.
+	isUnflushed bool
+	retries     outcomeRetries
 	// replicas is the nodes in other zones that store the same buckets.
 	replicas []txn.NodeID
 	// isBypassed is set for a node of this zone while its replicas deliver its inputs before it does.
@@ -109,10 +111,12 @@ type exchanger struct {
 
 	// peerStates is indexed by zone, then by index in the zone. A zone with another number of nodes
 	// divides the buckets differently, and is empty.
-	peerStates  [placement.ZonesPerRegion][]peerState
-	earlyInputs map[txn.Position][]sharedInputs
-	earlyBytes  int
-	requestedAt txn.Time
+	peerStates [placement.ZonesPerRegion][]peerState
+	// unflushedPeers is those whose batches may have items, so that a Run does not visit the whole region.
+	unflushedPeers []*peerState
+	earlyInputs    map[txn.Position][]sharedInputs
+	earlyBytes     int
+	requestedAt    txn.Time
 	// hasLostInputs is set once a transaction needs inputs that no reachable replica has.
 	hasLostInputs bool
 	// The owner passes each batch to Dependencies, and stores the inherited ones in checkpoints.
@@ -317,7 +321,7 @@ func (e *exchanger) sendInputs(to txn.NodeID, inputs *sharedInputs) {
 		e.offerInputs(to, inputs)
 		return
 	}
-	pending := &e.getPeer(to).inputs
+	pending := &e.openBatches(to).inputs
 	if pending.public == nil {
 		pending.public = make(codec.Writer, 0, pending.previousLength+len(inputs.payload)+64)
 	}
@@ -493,8 +497,19 @@ func (e *exchanger) claimEarlyInputs(t *transaction) {
 	}
 }
 
+// openBatches is getPeer for a caller that adds an item to one of the peer's batches.
+func (e *exchanger) openBatches(node txn.NodeID) *peerState {
+	peer := e.getPeer(node)
+	if !peer.isUnflushed {
+		peer.isUnflushed, e.unflushedPeers = true, append(e.unflushedPeers, peer)
+	}
+	return peer
+}
+
 func (e *exchanger) flushMessages() {
-	for peer := range e.iteratePeers {
+	defer clearBuffer(&e.unflushedPeers)
+	for _, peer := range e.unflushedPeers {
+		peer.isUnflushed = false
 		e.flushBatch(peer.node, message.Inputs, &peer.inputs)
 		e.flushOutcomes(peer)
 		e.flushBatch(peer.node, message.InputsRequest, &peer.requests)

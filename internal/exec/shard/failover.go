@@ -92,9 +92,9 @@ func (e *exchanger) ListAwaitedReaders() (readers []txn.NodeID) {
 }
 
 func (e *exchanger) addInputsRequests(t *transaction, reader *peerState) {
-	reader.requests.addPosition(t.position, t.record.Homes)
+	e.openBatches(reader.node).requests.addPosition(t.position, t.record.Homes)
 	for _, replica := range reader.replicas {
-		e.getPeer(replica).requests.addPosition(t.position, t.record.Homes)
+		e.openBatches(replica).requests.addPosition(t.position, t.record.Homes)
 	}
 }
 
@@ -126,7 +126,7 @@ func (e *exchanger) answerInputsRequest(from txn.NodeID, position txn.Position, 
 		return
 	}
 	if e.transactions[position] == nil && e.isInstalledIn(homes, position) && !e.isImportingAny(homes) {
-		e.getPeer(from).discards.addPosition(position, homes)
+		e.openBatches(from).discards.addPosition(position, homes)
 	}
 }
 

@@ -29,6 +29,8 @@ type homeEngine struct {
 	rows *versionStore
 	homeSettings
 	nextTick homeTick
+	// commands is the homeInput.commands of the current turn.
+	commands []func(*homeEngine) error
 	// frontier is the seal through which every record of the home is installed.
 	frontier txn.Seal
 	// arrivals is the records that have not been decoded yet. admittedCount and admittedBytes measure all earlier ones.

@@ -82,14 +82,15 @@ func clearBuffer[T any](buffer *[]T) {
 func (e *homeEngine) receiveInput() error {
 	box := &e.mailbox
 	box.mutex.Lock()
-	commands := box.input.commands
+	moveElements(&e.commands, &box.input.commands)
 	e.nextTick = cmp.Or(box.input.tick, e.nextTick)
 	moveElements(&e.arrivals, &box.input.arrivals)
 	moveElements(&e.commandParts, &box.input.parts)
-	e.homeSettings, box.input.tick, box.input.commands, box.hasInput = box.input.homeSettings, homeTick{}, nil, false
+	e.homeSettings, box.input.tick, box.hasInput = box.input.homeSettings, homeTick{}, false
 	box.mutex.Unlock()
 	e.prefetchCommandParts()
-	for _, command := range commands {
+	defer clearBuffer(&e.commands)
+	for _, command := range e.commands {
 		if err := command(e); err != nil {
 			return err
 		}

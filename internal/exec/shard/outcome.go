@@ -104,7 +104,7 @@ func (e *exchanger) reportOutcome(outcome Outcome) {
 		e.OnOutcome(outcome)
 		return
 	}
-	peer := e.getPeer(outcome.ID.Origin)
+	peer := e.openBatches(outcome.ID.Origin)
 	pending := &peer.outcomes
 	outcome.ID.Encode(&pending.public)
 	outcome.Position.Encode(&pending.public)

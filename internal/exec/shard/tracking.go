@@ -60,7 +60,10 @@ func (e *scheduler) reuse(t *transaction) {
 	}
 	clear(t.keyInputs)
 	clear(t.values[:cap(t.values)])
-	t.transactionState = transactionState{keys: t.keys[:0], localInputs: localInputs{values: t.values[:0]}}
+	clear(t.parts)
+	t.transactionState = transactionState{
+		keys: t.keys[:0], localInputs: localInputs{values: t.values[:0]}, distributedState: distributedState{parts: t.parts[:0]},
+	}
 	t.record.Footprint, t.record.Program = txn.Footprint{}, nil
 	t.intervalRows = t.intervalRows[:0]
 	putFree(&e.free, t)

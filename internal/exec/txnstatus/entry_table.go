@@ -12,6 +12,9 @@ import (
 // pageSerialCount is the number of consecutive serials that share a page.
 const pageSerialCount = 256
 
+// maxSpareCount bounds entryTable.spares.
+const maxSpareCount = 64
+
 type entry struct {
 	id          txn.ID
 	expiry      txn.Time
@@ -49,8 +52,8 @@ func (p page) findSerial(serial uint64) (index int, isFound bool) {
 type entryTable struct {
 	pages *btree.BTreeG[page]
 	count int
-	// spare is the memory of the last page that was removed, or nil.
-	spare *[]entry
+	// spares is the memory of removed pages. Each origin opens and removes pages at its own pace.
+	spares []*[]entry
 }
 
 func newEntryTable() entryTable {
@@ -70,7 +73,11 @@ func (t *entryTable) put(e entry) {
 	p, hasPage := t.pages.Get(getPageOf(e.id))
 	if !hasPage {
 		p = getPageOf(e.id)
-		p.entries, t.spare = cmp.Or(t.spare, new([]entry)), nil
+		if last := len(t.spares) - 1; last >= 0 {
+			p.entries, t.spares = t.spares[last], t.spares[:last]
+		} else {
+			p.entries = new([]entry)
+		}
 		t.pages.Set(p)
 	}
 	if index, isFound := p.findSerial(e.id.Serial); isFound {
@@ -116,8 +123,9 @@ func (t *entryTable) filterPages(first page, filter func(page) (proceed bool)) {
 		return proceed
 	})
 	for _, p := range emptied {
-		t.pages.Delete(p)
-		t.spare = p.entries
+		if t.pages.Delete(p); len(t.spares) < maxSpareCount {
+			t.spares = append(t.spares, p.entries)
+		}
 	}
 }
 
