@@ -58,6 +58,7 @@ func newZoneBenchCommand() *cobra.Command {
 	var options stagebench.Options
 	command := &cobra.Command{Use: "zone", Short: "Measure one zone that applies generated logs of all six homes, on this machine"}
 	command.Flags().Float64Var(&options.Rate, "rate", 400_000, "transactions a second of all homes")
+	command.Flags().BoolVar(&options.HasAllZones, "all-zones", false, "run all three zones of the region, which then exchange outcomes and reports")
 	return bindStageBenchmark(command, &options, func(ctx context.Context) (textReport, error) { return stagebench.RunZone(ctx, options) })
 }
 

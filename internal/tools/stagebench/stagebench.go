@@ -34,6 +34,8 @@ type Options struct {
 	Duration     time.Duration
 	RiderCount   int64
 	NodesPerZone int
+	// HasAllZones makes RunZone run the three zones of the region, which then exchange outcomes and reports, instead of the first.
+	HasAllZones bool
 	// MemoryMiB is the memory that each node aims to use.
 	MemoryMiB int64
 	// InputDirectory, if set, keeps the generated input for later runs.
@@ -62,6 +64,13 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("a node's memory of %d MiB must be at least %d MiB", o.MemoryMiB, config.MinMemoryMiB)
 	}
 	return nil
+}
+
+func (o *Options) countZones() int {
+	if o.HasAllZones {
+		return placement.ZonesPerRegion
+	}
+	return 1
 }
 
 func (o *Options) printProgress(format string, arguments ...any) {

@@ -69,6 +69,15 @@ func TestLargeZoneFinishes(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestAllZonesAreComparedWithSerialExecution(t *testing.T) {
+	t.Parallel()
+	options := newTestOptions(t)
+	options.HasAllZones, options.NodesPerZone, options.RiderCount = true, 2, minRiderCount
+	report, err := RunZone(t.Context(), options)
+	require.NoError(t, err)
+	require.Len(t, report.Paced.Nodes, 6)
+}
+
 func TestLogReachesAllMirrors(t *testing.T) {
 	t.Parallel()
 	report, err := RunLog(t.Context(), newTestOptions(t), 100*time.Millisecond)

@@ -44,7 +44,7 @@ type ZoneReport struct {
 // ZonePhase describes one phase, from its first batch until all its transactions have executed.
 type ZonePhase struct {
 	TransactionsPerSecond float64 `json:"transactions_per_second"`
-	// CPUMicrosecondsPerCopy is the CPU time of all nodes for one transaction.
+	// CPUMicrosecondsPerCopy is the CPU time of a zone's nodes for one transaction.
 	CPUMicrosecondsPerCopy float64 `json:"cpu_us_per_copy"`
 	// StoredCPUMicrosecondsPerCopy also counts the checkpoint of the rows that were still unsaved at the end.
 	StoredCPUMicrosecondsPerCopy float64 `json:"cpu_us_per_stored_copy"`
@@ -60,7 +60,11 @@ func RunZone(ctx context.Context, options Options) (_ *ZoneReport, err error) {
 		return nil, err
 	}
 	topology := placement.NewUniformTopology(regionNames, 1, options.NodesPerZone)
-	c, err := newCluster(&options, topology, topology.ListZoneNodes(measuredRegion, 0))
+	var nodes []txn.NodeID
+	for zone := range options.countZones() {
+		nodes = append(nodes, topology.ListZoneNodes(measuredRegion, zone)...)
+	}
+	c, err := newCluster(&options, topology, nodes)
 	defer func() { err = errors.Join(err, c.close()) }()
 	if err != nil {
 		return nil, err
@@ -101,11 +105,13 @@ func RunZone(ctx context.Context, options Options) (_ *ZoneReport, err error) {
 		return nil, err
 	}
 	options.printProgress("comparing the stored rows with serial execution")
-	rows, err := c.summarizeRows()
-	if err == nil && !slices.Equal(rows, input.Rows) {
-		return nil, fmt.Errorf("the zone stores the rows %+v by home, but serial execution gives %+v", rows, input.Rows)
+	zones, err := c.summarizeRows()
+	for zone, rows := range zones {
+		if err == nil && !slices.Equal(rows, input.Rows) {
+			return nil, fmt.Errorf("zone %d stores the rows %+v by home, but serial execution gives %+v", zone, rows, input.Rows)
+		}
 	}
-	for _, summary := range rows {
+	for _, summary := range input.Rows {
 		report.RowCount += summary.Count
 	}
 	return report, err
@@ -181,7 +187,8 @@ func (c *cluster) measurePhase(measured *phase, w window, duration time.Duration
 	_, checkpointErr := c.pollNodes()
 	c.settings.WritesCheckpoint = false
 	stored, err := c.pollUsage()
-	count := float64(measured.countTransactions())
+	transactionCount := float64(measured.countTransactions())
+	count := transactionCount * float64(c.options.countZones())
 	measureCopy := func(last []nodeStatus) float64 {
 		var cpuTime time.Duration
 		for i := range last {
@@ -189,7 +196,7 @@ func (c *cluster) measurePhase(measured *phase, w window, duration time.Duration
 		}
 		return float64(cpuTime.Microseconds()) / count
 	}
-	result := ZonePhase{TransactionsPerSecond: count / duration.Seconds(), CPUMicrosecondsPerCopy: measureCopy(w.last), StoredCPUMicrosecondsPerCopy: measureCopy(stored), Usage: c.measureUsage(w)}
+	result := ZonePhase{TransactionsPerSecond: transactionCount / duration.Seconds(), CPUMicrosecondsPerCopy: measureCopy(w.last), StoredCPUMicrosecondsPerCopy: measureCopy(stored), Usage: c.measureUsage(w)}
 	for i := range stored {
 		result.CompactionMicrosecondsPerCopy += float64((stored[i].Zone.CompactionTime - w.first[i].Zone.CompactionTime).Microseconds()) / count
 		result.RowReadsPerCopy += float64(stored[i].Zone.RowReadCount-w.first[i].Zone.RowReadCount) / count
@@ -202,15 +209,18 @@ func (p *ZonePhase) formatCost() string {
 		p.TransactionsPerSecond, p.CPUMicrosecondsPerCopy, p.StoredCPUMicrosecondsPerCopy, p.CompactionMicrosecondsPerCopy, p.RowReadsPerCopy)
 }
 
-// summarizeRows lets all nodes write a checkpoint, and describes their storage by home.
-func (c *cluster) summarizeRows() ([]rowSummary, error) {
+// summarizeRows lets all nodes write a checkpoint, and describes their storage by zone and home.
+func (c *cluster) summarizeRows() ([][]rowSummary, error) {
 	c.settings.IsFinished = true
 	statuses, err := c.pollNodes()
 	c.settings.IsFinished = false
-	rows := make([]rowSummary, len(regionNames))
+	var rows [][]rowSummary
+	for range c.options.countZones() {
+		rows = append(rows, make([]rowSummary, len(regionNames)))
+	}
 	for i, status := range statuses {
 		for home, summary := range status.Zone.Rows {
-			rows[home].add(summary)
+			rows[c.topology.GetLocation(c.nodes[i].id).Zone][home].add(summary)
 		}
 		if counters := status.Zone.Counters; counters.MissingValueCount+counters.FailedCount+counters.AbortedCount > 0 {
 			err = errors.Join(err, fmt.Errorf("node %s has missing personal values, or failed or aborted transactions: %+v", c.nodes[i].name, counters))

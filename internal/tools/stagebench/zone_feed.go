@@ -79,7 +79,7 @@ func getArrivalDelay(home txn.Home) time.Duration {
 func openZoneFeed(p *nodeProcess) (_ *zoneFeed, err error) {
 	f := &zoneFeed{nodeProcess: p, requests: make(chan message.Message, maxQueuedRequestCount)}
 	for _, stream := range p.topology.ListStreams() {
-		home, replica := stream.Home, p.topology.ListReplicas(measuredRegion, stream)[0]
+		home, replica := stream.Home, p.topology.ListReplicas(measuredRegion, stream)[p.topology.GetLocation(p.Self).Zone]
 		if f.logs[home], err = openLog(formatLogPath(p.InputDirectory, home), getArrivalDelay(home), replica); err != nil {
 			return nil, err
 		}

@@ -42,7 +42,7 @@ func (s *countingStore) Get(key txn.Key) (storage.Version, error) {
 	return s.ReplaceableStore.Get(key)
 }
 
-// zoneNode is an executor with its storage. It stands in for the region's other two zones where the executor needs them.
+// zoneNode is an executor with its storage. It stands in for the region's other two zones where the executor needs them, unless they run.
 type zoneNode struct {
 	*nodeProcess
 	feed     *zoneFeed
@@ -111,8 +111,11 @@ func (n *zoneNode) deliver(m message.Message) {
 		}
 	case message.CheckpointNotice:
 		// The outbox keeps inputs until the writer's replicas have checkpointed too.
+		sender := m.From
 		for _, m.From = range append(n.topology.ListBucketReplicas(m.From), m.From) {
-			n.executor.Deliver(m)
+			if m.From == sender || n.Addresses[m.From-1] == "" {
+				n.executor.Deliver(m)
+			}
 		}
 	default:
 		n.executor.Deliver(m)
