@@ -82,6 +82,7 @@ The entries describe their own time, and many end with the exact rules and corne
 
 - [Canonical text: copy tokens, do not deparse](canonical-text.md)
 - [The query executor: closures over registers, planned by rules](query-executor.md)
+- [Key spans, and choosing an index without statistics](key-spans-and-index-choice.md)
 - [PL/pgSQL: own statement parser, whole-body compilation, linear probing](plpgsql-compiler.md)
 - [Built-in functions that give the same bits on every replica](deterministic-builtins.md)
 - [Matching PostgreSQL's order of evaluation](evaluation-order.md)
@@ -115,6 +116,7 @@ The entries describe their own time, and many end with the exact rules and corne
 
 - [Row and catalog storage](row-and-catalog-storage.md)
 - [Checkpoint storage](checkpoint-storage.md)
+- [Stores far larger than memory](large-stores.md)
 - [The range cache](range-cache.md)
 - [Five wrong assumptions about Raft and Pebble](library-assumptions.md)
 - [A restart after a failed fsync](failed-fsync.md)
