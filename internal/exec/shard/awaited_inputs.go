@@ -54,7 +54,7 @@ func (e *exchanger) requestPassedInputs(t *transaction) {
 			source = e.getPeer(replicas[0])
 		}
 		if source.hasPassed(t) {
-			source.requests.addPosition(t.position, t.record.Homes)
+			e.openBatches(source.node).requests.addPosition(t.position, t.record.Homes)
 		}
 	}
 }
