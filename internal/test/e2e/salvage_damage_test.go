@@ -116,7 +116,8 @@ func TestSalvageStatesWhatAnOutdatedCheckpointLacks(t *testing.T) {
 	for id := 1; id <= 8; id++ {
 		runStatement(fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", id))
 	}
-	runStatement("UPDATE riders SET state = 'marker-lost', balance = 20 WHERE home = 'eu' AND id <= 100; INSERT INTO riders SELECT 'eu', -id, NULL, 'new', 0 FROM generate_series(1, 8) id")
+	// These rows become too large for a write set to assign the sum of an add, however long the wait below takes.
+	runStatement("UPDATE riders SET state = 'marker-lost' || repeat('x', 256), balance = 20 WHERE home = 'eu' AND id <= 100; INSERT INTO riders SELECT 'eu', -id, NULL, 'new', 0 FROM generate_series(1, 8) id")
 	waitUntilLogsHaveDropped(t, listDataDirectories(cluster, "eu-c-1"), "marker-lost")
 	var current []string
 	for id := 1; id <= 8; id++ {
