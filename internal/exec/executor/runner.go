@@ -135,7 +135,7 @@ func (r *Runner) processMessages(ctx context.Context) (err error) {
 	// This waits for a short turn. A later one finds a failure, or that ctx has ended.
 	defer r.setTurnContext(ctx)
 	tick, delay := clock.ScheduleTick(TickInterval)
-	tickDueAt := time.Now().Add(delay)
+	tickDueAt, offload := time.Now().Add(delay), offloadController{}
 	for err == nil {
 		select {
 		case <-ctx.Done():
@@ -149,6 +149,7 @@ func (r *Runner) processMessages(ctx context.Context) (err error) {
 				r.failure = x.Tick(now)
 				r.maxRoundTrip.Store(int64(x.GetMaxRoundTrip()))
 				x.shards.SetStorageSlow(r.IsReadingDisk())
+				x.shards.SetOffloadLevel(offload.updateLevel(time.Now(), r.meters.consumer.GetReading("", "").BusyTime))
 			})
 		case <-r.runWakeup:
 			err = r.runTurn(ctx, func(*Executor, txn.Time) {})

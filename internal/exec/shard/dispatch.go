@@ -90,7 +90,7 @@ func (e *Engine) dispatchTurns(now txn.Time, mayStartHomes bool) (hasRunTurns bo
 func (e *Engine) tryDelegateTurn(home txn.Home, now txn.Time, mayStartHome bool) bool {
 	link, box := &e.links[home], &e.homes[home].mailbox
 	settings := homeSettings{now: now, released: link.released, otherUnsaved: e.measureUnsavedOf(e.localHomes.Without(home))}
-	isLong := mayStartHome && (link.turnKeyCount > e.InlineTurnKeyCount || link.summary.hasLargeTransactions)
+	isLong := mayStartHome && (link.turnKeyCount > e.InlineTurnKeyCount>>e.offloadLevel || link.summary.hasLargeTransactions)
 	link.needsTurn, link.turnKeyCount = false, 0
 
 	box.mutex.Lock()

@@ -33,6 +33,7 @@ func (e *Engine) trackDistributed(t *transaction) {
 	e.transactions[t.position] = t
 	e.addRootCandidate(t)
 	e.track(t)
+	e.newestTrackedTime = max(e.newestTrackedTime, t.position.Time)
 	e.claimEarlyInputs(t)
 	for home := range (t.record.Homes &^ t.released).All() {
 		e.links[home].held.push(t)

@@ -23,8 +23,10 @@ type evaluationGroups struct {
 	// isGrouping is set if the scheduler may use groups, and inlineCount is the evaluations of this Run without one.
 	isGrouping  bool
 	inlineCount int
-	openGroup   *[]groupedEvaluation
-	freeGroups  []*[]groupedEvaluation
+	// offloadLevel is the argument of Engine.SetOffloadLevel.
+	offloadLevel int
+	openGroup    *[]groupedEvaluation
+	freeGroups   []*[]groupedEvaluation
 }
 
 // maxFreeGroupCount bounds evaluationGroups.freeGroups.
@@ -32,7 +34,7 @@ const maxFreeGroupCount = 16
 
 // tryGroupEvaluation reports whether it has suspended t, which needs no slot, until a Job has evaluated it.
 func (e *scheduler) tryGroupEvaluation(t *transaction, global workspace.Source, isResponder bool) bool {
-	if !e.isGrouping || e.inlineCount < e.InlineEvaluationCount {
+	if !e.isGrouping || e.offloadLevel == 0 && e.inlineCount < e.InlineEvaluationCount {
 		e.inlineCount++
 		return false
 	}

@@ -104,6 +104,15 @@ func TestRunLeavesMostDistributedProgramsToJobs(t *testing.T) {
 	require.EqualValues(t, transactionCount-writer.InlineEvaluationCount, writer.GetStatistics().GroupedEvaluationCount)
 }
 
+func TestOffloadingLeavesAllProgramsToJobs(t *testing.T) {
+	z := newZone(t, 2, shard.Limits{})
+	writer := z.engines[0]
+	writer.InlineTurnKeyCount, writer.StartHome = 1<<20, func(txn.Home) { t.Error("every turn is short") }
+	writer.SetOffloadLevel(1)
+	z.requireRowCount(3, z.submit(txn.NoInputLimit, z.buildRemoteScan(3)))
+	require.EqualValues(t, 1, writer.GetStatistics().GroupedEvaluationCount)
+}
+
 func TestWriteSetInstallsNoKeyOfAnotherHome(t *testing.T) {
 	h := newHarness(t)
 	h.submitResolved(step{Key: txn.NewKey(br, 1).AppendInt(1), Row: buildBalance(1)}, nil)

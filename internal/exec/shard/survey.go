@@ -40,6 +40,8 @@ func (l *scanLimiter) tryStartScan(now txn.Time, e *scheduler) bool {
 type surveyState struct {
 	// ranAt is the time of the last Run.
 	ranAt txn.Time
+	// newestTrackedTime is the highest position time of any distributed transaction so far.
+	newestTrackedTime txn.Time
 
 	surveyLimiter, blockedLimiter scanLimiter
 	// lowestUnblocked holds, by home, the lowest transaction that is neither blocked nor concluded, or noPosition.

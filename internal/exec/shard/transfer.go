@@ -104,6 +104,14 @@ func (e *Engine) ListPendingLinks() []txn.HomeSet {
 // ListBlockedTimes returns, by home, the time of the oldest record in its log that names another home whose
 // log this node has only up to more than maxLag before it, or txn.NoDeadline. lagging is those other homes.
 func (e *Engine) ListBlockedTimes(maxLag time.Duration) (times []txn.Time, lagging txn.HomeSet) {
+	isLagging := false
+	for home := range e.localHomes.All() {
+		isLagging = isLagging || e.newestTrackedTime.Sub(e.evidence.GetFrontier(home).Time) > maxLag
+	}
+	if !isLagging {
+		e.blockedTimes = nil
+		return slices.Repeat([]txn.Time{txn.NoDeadline}, len(e.homes)), 0
+	}
 	if !e.blockedLimiter.tryStartScan(e.ranAt, &e.scheduler) && e.blockedTimes != nil {
 		return e.blockedTimes, e.laggingHomes
 	}

@@ -33,6 +33,13 @@ func (l WorkLimits) applyDefaults() WorkLimits {
 	}
 }
 
+// MaxOffloadLevel leaves Run only the turns with almost no work.
+const MaxOffloadLevel = 6
+
+// SetOffloadLevel makes Run leave more work to other goroutines. Above level 0 it evaluates no program, and each level
+// halves WorkLimits.InlineTurnKeyCount.
+func (e *Engine) SetOffloadLevel(level int) { e.offloadLevel = level }
+
 // Job is a long step of one transaction.
 type Job struct {
 	node *nodeState
