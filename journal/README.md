@@ -21,6 +21,7 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Running on the median of the zones' clocks](median-clock.md)
 - [Logging write sets when nothing conflicts](resolver.md)
 - [Repairs and verdicts](repair-and-verdicts.md)
+- [Validated records without the coordinator](detached-parts.md)
 - [Write sets across eras, and copied references](write-sets-across-eras.md)
 - [Confirming the rows behind a write set](read-confirmation.md)
 - [The exchanges of a local write](write-exchanges.md)
