@@ -146,3 +146,7 @@ Its delay made reads stale, and the replays followed from that. Moving an exchan
 
 While the gate kept up, the local replays were: 0.65% without a write set, although no read had met a pending write; 0.5% that had read the changed fare; and 0.45% whose repair missed the budget of 2 ms, which one batch in ten did.
 A quarter of the cross-border records were replayed, nearly all for a stale `cities` row.
+
+### What limits India once the gates are spread?
+
+The same layout, with 12 machines for Australia and three times the riders, shows whether the gates now scale, and what comes next.

@@ -10,19 +10,24 @@ import (
 )
 
 const (
-	// BatchBudget is how long a leader waits for the repairs of one batch. It delays every record of that batch.
-	BatchBudget = 2 * time.Millisecond
-	workerCount = 4
+	minBatchBudget = 2 * time.Millisecond
+	workerCount    = 4
 	// requestsPerWorker makes a worker's share of a round take longer than its wake-up.
 	requestsPerWorker = 8
 )
 
+// ComputeBatchBudget returns how long a leader that seals at sealInterval waits for the repairs of one batch, which delays every
+// record of that batch. A busy node has larger batches and starts its workers later, and each missed repair is a replay in every zone.
+func ComputeBatchBudget(sealInterval time.Duration) time.Duration {
+	return max(minBatchBudget, sealInterval)
+}
+
 // Pool is a sequencer.Repairer that runs programs on its own goroutines, so that neither a compilation nor a slow
 // program delays a batch beyond the budget.
 type Pool struct {
-	config Config
-	budget time.Duration
-	rounds chan *round
+	config    Config
+	getBudget func() time.Duration
+	rounds    chan *round
 	// timer and isBudgetExhausted belong to the leader's goroutine.
 	timer             *time.Timer
 	isBudgetExhausted bool
@@ -36,9 +41,9 @@ type round struct {
 	finished                 chan struct{}
 }
 
-// NewPool returns a Pool that repairs nothing before Run. budget is usually BatchBudget.
-func NewPool(config Config, budget time.Duration) *Pool {
-	return &Pool{config: config, budget: budget, rounds: make(chan *round, workerCount), timer: time.NewTimer(budget)}
+// NewPool returns a Pool that repairs nothing before Run. getBudget usually calls ComputeBatchBudget.
+func NewPool(config Config, getBudget func() time.Duration) *Pool {
+	return &Pool{config: config, getBudget: getBudget, rounds: make(chan *round, workerCount), timer: time.NewTimer(minBatchBudget)}
 }
 
 // Run returns when ctx has ended.
@@ -72,7 +77,7 @@ func (r *round) runRequests(config *Config) {
 
 // ResetBudget implements sequencer.Repairer.
 func (p *Pool) ResetBudget() {
-	p.timer.Reset(p.budget)
+	p.timer.Reset(p.getBudget())
 	p.isBudgetExhausted = false
 }
 

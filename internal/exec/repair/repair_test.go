@@ -57,7 +57,8 @@ const voidMarker = -1
 func sealPrograms(t *testing.T, evaluate globallog.Evaluator, budget time.Duration, programs ...string) (entries []loggedEntry) {
 	topology := placement.NewUniformTopology([]string{"eu"}, 1, 1)
 	history := globallog.NewHistory(topology)
-	pool := repair.NewPool(repair.Config{GetGlobalSnapshot: history.GetSnapshot, Evaluate: evaluate, EstimateStepCount: func([]byte) int { return 0 }}, budget)
+	pool := repair.NewPool(repair.Config{GetGlobalSnapshot: history.GetSnapshot, Evaluate: evaluate, EstimateStepCount: func([]byte) int { return 0 }},
+		func() time.Duration { return budget })
 	go pool.Run(t.Context()) //nolint:errcheck // it returns only nil
 	const now = txn.Time(1_700_000_000_000_000)
 	s, log := sequencer.New(sequencer.Config{Self: 1, Topology: topology, Repairer: pool}), &testLog{}

@@ -374,7 +374,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.forwarded = n.gateway.NewForwardingServer(n.transport.Send, n.statementWorkers.Schedule)
 	n.repairs = repair.NewPool(repair.Config{
 		GetGlobalSnapshot: n.executor.GetGlobalSnapshot, Evaluate: newSQLEvaluator(engine), EstimateStepCount: sql.EstimateStepCount,
-	}, repair.BatchBudget)
+	}, func() time.Duration { return repair.ComputeBatchBudget(n.cadence.GetIntervals().Seal) })
 	n.logs, err = logserver.NewRunner(logserver.Config{
 		Self: n.self, Topology: n.topology, FS: n.logProgress.wrapFS(slowdisk.NewFS(n.own.Name)), Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote, Repairer: n.repairs,
 		Send: n.queueLogMessage, Flush: n.transport.Flush, CompressesBatches: !n.cluster.DisableCompression,

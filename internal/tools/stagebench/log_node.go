@@ -35,7 +35,7 @@ func newRepairPool(p *nodeProcess) (*repair.Pool, error) {
 		_, appendError := d.history.Append(&batch, d.evaluateProgram, 0)
 		err = errors.Join(err, decodeError, appendError, d.enterEra(txn.NoDeadline))
 	}
-	return repair.NewPool(d.buildRepairConfig(), repair.BatchBudget), err
+	return repair.NewPool(d.buildRepairConfig(), func() time.Duration { return repair.ComputeBatchBudget(txn.LoadedAppendInterval) }), err
 }
 
 // startLogNode starts a log server if the topology places logs on the node, and a logClient in place of its executor and gateway.
