@@ -150,3 +150,22 @@ A quarter of the cross-border records were replayed, nearly all for a stale `cit
 ### What limits India once the gates are spread?
 
 The same layout, with 12 machines for Australia and three times the riders, shows whether the gates now scale, and what comes next.
+On `81a465df`, for 28 core-hours, with single runs of 15 s:
+
+| India's records a second | Local p50 / p99, ms | Replayed | In a gate, mean ms | `log_validation` busy |
+|---|---|---|---|---|
+| 40,000 | 35 / 65 on the median machine | | 7 to 16 | |
+| 66,000 | 71 / 271 | 5.9% | 10 to 47 | 57% |
+| 93,000 offered, 79,000 served | 744 / 3,885 | 31% | 920 on the leader, to which the gateways fell back | 73% |
+
+At 66,000 the hot row did matter: 650 repairs a second missed their budget, the busiest city became unknown, and 2,300 of its readers a second were replayed.
+Whether a longer budget helps needs this rate in one home, so one more such cluster switches between both budgets every 8 s.
+That leader was a slower machine, and the cluster cost 25 core-hours. Each cell is one period at 64,000 records a second.
+
+| Budget | Local write sets that were replayed, % | From submission to commit, mean ms |
+|---|---|---|
+| 2 ms | 5.1; 9.7; 12.5; 8.6 | 92; 145; 162; 134 |
+| The seal interval, 10 ms | 4.6; 2.3; 4.8; 7.1; 6.5 | 159; 113; 161; 189; 148 |
+
+The longer budget nearly halves the replays, which every zone pays for, and costs this home about 15% in latency. It stays. With either, the leader's validation was saturated: it sealed 47 to 93 batches a second instead of 100.
+Repairs must overlap the next batch before one home can pass about 70,000 records a second.

@@ -9,7 +9,7 @@ A replay cost about ten times a write set, in each of 18 zones.
 
 | Question | Choice | Rejected, on paper |
 |---|---|---|
-| When a repair runs | At the end of its own batch, on workers, for at most 2 ms. Records that write each other's stale rows go in successive rounds, so a hot row's updates are repaired in turn | In the next batch: 10 ms more for a twentieth of the writes, which is the p99. On the pass itself: a compilation would stop Raft. At the gateway: two more messages, and two write sets under one ID |
+| When a repair runs | At the end of its own batch, on workers, for at most 2 ms, and later [one seal interval](peak-on-real-machines.md#what-limits-india-once-the-gates-are-spread). Records that write each other's stale rows go in successive rounds, so a hot row's updates are repaired in turn | In the next batch: 10 ms more for a twentieth of the writes, which is the p99. On the pass itself: a compilation would stop Raft. At the gateway: two more messages, and two write sets under one ID |
 | Its other inputs | Each submission carries the rows that it read, up to 4 KiB | Reading them at the leader, which owns few of them |
 | The newer rows | A ring of 1 MiB with a direct-mapped index, compared by full key | A map of slices, which would keep messages and their personal sections in memory |
 | The second validation | The repair's own read set, from the gateway's frontier. Each stale row must still be the one that it used | Checking only the writes since the repair began. The model shows a wrong guard, since the slack of an add dates from the gateway's read |
