@@ -47,6 +47,8 @@ type Sample struct {
 // Controller has no clock of its own. The zero value refuses nothing. Its methods are goroutine-safe, except that only one
 // goroutine may call Observe and Reset.
 type Controller struct {
+	Log LogQueue
+
 	queue, lag queueDetector
 	busyWindow window
 	hasDelay   bool
@@ -63,6 +65,7 @@ func (c *Controller) Observe(sample Sample) {
 	}
 	c.queue.observe(sample.Elapsed, sample.QueueDelay)
 	c.lag.observe(sample.Elapsed, sample.ExecutionLag)
+	c.Log.observe(sample.Elapsed)
 	if elapsed, meanDelay := c.busyWindow.addSample(sample.Elapsed, sample.QueueDelay); elapsed > 0 {
 		c.hasDelay = meanDelay > busyDelay
 	}
@@ -80,7 +83,7 @@ func (c *Controller) IsOverloaded() bool { return c.isOverloaded.Load() }
 
 // GetGuaranteedConcurrency returns the number of concurrent requests that cause no refusal now.
 func (c *Controller) GetGuaranteedConcurrency() int {
-	if c.IsOverloaded() {
+	if c.IsOverloaded() || c.Log.isStanding() {
 		return MinConcurrency
 	}
 	return NoLimit
@@ -103,9 +106,9 @@ func (c *Controller) EndCall() { c.callCount.Add(-1) }
 // HasManyCalls reports whether more than MinConcurrency calls are in progress.
 func (c *Controller) HasManyCalls() bool { return c.callCount.Load() > MinConcurrency }
 
-// CheckWrite returns 53000 if a new transaction that may write must be refused, because the executor lags.
+// CheckWrite returns 53000 if a new transaction that may write must be refused, because the executor lags or the log has a queue.
 func (c *Controller) CheckWrite() error {
-	if !c.isLagging.Load() || !c.HasManyCalls() {
+	if (!c.isLagging.Load() || !c.HasManyCalls()) && !c.Log.isFull() {
 		return nil
 	}
 	c.RecordRefusal()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/frontend/admission"
 )
 
@@ -14,7 +15,10 @@ func (g *Gateway) MeasureExecutionLag() admission.Sample {
 	health, lag := g.getHomeHealth(g.region), time.Duration(0)
 	if g.Admission.HasManyCalls() {
 		// Writes need no read index, so there may be no newer one for the next sample.
-		g.Reads.RequestIndex(g.ReadClock(), txn.NewHomeSet(g.region), func(readclient.ReadIndex) {})
+		requestedAt := g.ReadClock()
+		g.Reads.RequestIndex(requestedAt, txn.NewHomeSet(g.region), func(readclient.ReadIndex) {
+			g.Admission.Log.SetRoundTrip(g.ReadClock().Sub(requestedAt))
+		})
 	}
 	// The lag of a silent home is that of an election or a lost quorum, and no sign of load.
 	if health.Silence < maxSilence {
@@ -29,6 +33,27 @@ func (s *session) admitWrite() error {
 		return nil
 	}
 	return s.gateway.Admission.CheckWrite()
+}
+
+// sealWatch measures a record's wait for its position. It is zero unless the record is for the own home alone.
+type sealWatch struct {
+	submission  admission.Submission
+	submittedAt txn.Time
+}
+
+func (g *Gateway) startSealWatch(homes txn.HomeSet) sealWatch {
+	if homes != txn.NewHomeSet(g.region) {
+		return sealWatch{}
+	}
+	return sealWatch{g.Admission.Log.BeginSubmission(), g.ReadClock()}
+}
+
+func (g *Gateway) finishSealWatch(watch sealWatch, outcome *shard.Outcome) {
+	if watch != (sealWatch{}) {
+		// The leader's clock may be ahead of this node's.
+		sealedAt := min(outcome.Position.Time, g.ReadClock())
+		g.Admission.Log.EndSubmission(watch.submission, outcome.Status == shard.StatusCommitted, sealedAt.Sub(watch.submittedAt))
+	}
 }
 
 // yieldToRequests follows a page of a client's scan, a backup or an index build. The scans of a purge never yield.

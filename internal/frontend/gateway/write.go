@@ -191,6 +191,7 @@ func (w *writeCoordinator) submit(attempt *writeAttempt) (shard.Outcome, error) 
 	g, request, homes := w.gateway, attempt.request, attempt.homes
 	request.Done = w.outcomes.put
 	footprint := request.Record.Footprint // the executor owns request until its outcome
+	watch := g.startSealWatch(homes)
 	g.Submitter.Submit(request)
 	attempt.guess.rows.releaseMemory()
 	if !w.awaitOutcome(homes, &footprint) {
@@ -201,6 +202,7 @@ func (w *writeCoordinator) submit(attempt *writeAttempt) (shard.Outcome, error) 
 	if err != nil {
 		outcome.Status = executor.StatusUnknown
 	}
+	g.finishSealWatch(watch, &outcome)
 	g.attemptCounters[g.getPath(homes)][min(outcome.Status, shard.StatusNotSequenced)].Inc()
 	if outcome.Status == executor.StatusUnknown {
 		ticket := executor.NewTicket(&request.Record, g.region)

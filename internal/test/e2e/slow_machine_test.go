@@ -16,6 +16,19 @@ import (
 
 // Every commit waits for a slow disk in another zone, while the gateway's own node is idle.
 func TestWaitingForSlowPeersIsNoOverload(t *testing.T) {
+	requireNoRefusal(t, func(cluster *devtest.Cluster) {
+		for _, zone := range []string{"eu-b", "eu-c"} {
+			require.NoError(t, cluster.DelaySyncs(t.Context(), zone, 150*time.Millisecond))
+		}
+	})
+}
+
+func TestWaitingForSlowLinksIsNoOverload(t *testing.T) {
+	requireNoRefusal(t, func(cluster *devtest.Cluster) { require.NoError(t, cluster.Delay(t.Context(), "eu-a", 120*time.Millisecond)) })
+}
+
+// requireNoRefusal runs many writers at eu-a after addFault.
+func requireNoRefusal(t *testing.T, addFault func(*devtest.Cluster)) {
 	const clientCount, writeCount = 2 * admission.MinConcurrency, 12
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
 	observer := connect(t, cluster, "eu-a")
@@ -24,9 +37,7 @@ func TestWaitingForSlowPeersIsNoOverload(t *testing.T) {
 	for range clientCount {
 		connections = append(connections, connect(t, cluster, "eu-a"))
 	}
-	for _, zone := range []string{"eu-b", "eu-c"} {
-		require.NoError(t, cluster.DelaySyncs(t.Context(), zone, 150*time.Millisecond))
-	}
+	addFault(cluster)
 	var clients sync.WaitGroup
 	for clientIndex, c := range connections {
 		clients.Go(func() {
