@@ -9,6 +9,9 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/admission"
 )
 
+// timedOutRoundTrip stands for the duration of a round for a read index that has not ended in time.
+const timedOutRoundTrip = 800 * time.Millisecond
+
 // MeasureExecutionLag returns a Sample with the fields that concern the executor. The age of the frontier would also include
 // the log's commit latency, which no refusal at this node shortens.
 func (g *Gateway) MeasureExecutionLag() admission.Sample {
@@ -16,8 +19,12 @@ func (g *Gateway) MeasureExecutionLag() admission.Sample {
 	if g.Admission.HasManyCalls() {
 		// Writes need no read index, so there may be no newer one for the next sample.
 		requestedAt := g.ReadClock()
-		g.Reads.RequestIndex(requestedAt, txn.NewHomeSet(g.region), func(readclient.ReadIndex) {
-			g.Admission.Log.SetRoundTrip(g.ReadClock().Sub(requestedAt))
+		g.Reads.RequestIndex(requestedAt, txn.NewHomeSet(g.region), func(index readclient.ReadIndex) {
+			roundTrip := g.ReadClock().Sub(requestedAt)
+			if index == nil {
+				roundTrip = timedOutRoundTrip
+			}
+			g.Admission.Log.SetRoundTrip(roundTrip)
 		})
 	}
 	// The lag of a silent home is that of an election or a lost quorum, and no sign of load.
