@@ -86,7 +86,9 @@ func (b *itemBatch) addPosition(position txn.Position, homes txn.HomeSet) {
 type peerState struct {
 	node                                 txn.NodeID
 	inputs, outcomes, requests, discards itemBatch
-	retries                              outcomeRetries
+	// isUnflushed is set while exchanger.unflushedPeers has the peer.
+	isUnflushed bool
+	retries     outcomeRetries
 	// replicas is the nodes in other zones that store the same buckets.
 	replicas []txn.NodeID
 	// isBypassed is set for a node of this zone while its replicas deliver its inputs before it does.
@@ -97,6 +99,8 @@ type peerState struct {
 	notice               checkpointNotice
 	// silentSweepCount counts the outbox sweeps since its last notice.
 	silentSweepCount int
+	// sharedTimes holds, by home, the highest position time of the inputs that it has sent.
+	sharedTimes [txn.Global]txn.Time
 }
 
 // exchanger is the part of an Engine that talks to the other nodes of its zone, and to their replicas.
@@ -109,10 +113,12 @@ type exchanger struct {
 
 	// peerStates is indexed by zone, then by index in the zone. A zone with another number of nodes
 	// divides the buckets differently, and is empty.
-	peerStates  [placement.ZonesPerRegion][]peerState
-	earlyInputs map[txn.Position][]sharedInputs
-	earlyBytes  int
-	requestedAt txn.Time
+	peerStates [placement.ZonesPerRegion][]peerState
+	// unflushedPeers is those whose batches may have items, so that a Run does not visit the whole region.
+	unflushedPeers []*peerState
+	earlyInputs    map[txn.Position][]sharedInputs
+	earlyBytes     int
+	requestedAt    txn.Time
 	// hasLostInputs is set once a transaction needs inputs that no reachable replica has.
 	hasLostInputs bool
 	// The owner passes each batch to Dependencies, and stores the inherited ones in checkpoints.
@@ -317,7 +323,7 @@ func (e *exchanger) sendInputs(to txn.NodeID, inputs *sharedInputs) {
 		e.offerInputs(to, inputs)
 		return
 	}
-	pending := &e.getPeer(to).inputs
+	pending := &e.openBatches(to).inputs
 	if pending.public == nil {
 		pending.public = make(codec.Writer, 0, pending.previousLength+len(inputs.payload)+64)
 	}
@@ -413,7 +419,7 @@ func (e *exchanger) Step(m message.Message) error {
 		}
 		return decodeItems(m, func(public *codec.Reader, values personal.Values) {
 			inputs := decodeSharedInputs(public, reader)
-			if inputs.values, inputs.dependencies = values, dependencies; public.Err() == nil && e.receiveInputs(inputs) {
+			if inputs.values, inputs.dependencies = values, dependencies; public.Err() == nil && e.receivePeerInputs(m.From, inputs) {
 				e.getPeer(reader).isBypassed = m.From != reader
 			}
 		})
@@ -493,8 +499,19 @@ func (e *exchanger) claimEarlyInputs(t *transaction) {
 	}
 }
 
+// openBatches is getPeer for a caller that adds an item to one of the peer's batches.
+func (e *exchanger) openBatches(node txn.NodeID) *peerState {
+	peer := e.getPeer(node)
+	if !peer.isUnflushed {
+		peer.isUnflushed, e.unflushedPeers = true, append(e.unflushedPeers, peer)
+	}
+	return peer
+}
+
 func (e *exchanger) flushMessages() {
-	for peer := range e.iteratePeers {
+	defer clearBuffer(&e.unflushedPeers)
+	for _, peer := range e.unflushedPeers {
+		peer.isUnflushed = false
 		e.flushBatch(peer.node, message.Inputs, &peer.inputs)
 		e.flushOutcomes(peer)
 		e.flushBatch(peer.node, message.InputsRequest, &peer.requests)

@@ -29,6 +29,8 @@ type homeEngine struct {
 	rows *versionStore
 	homeSettings
 	nextTick homeTick
+	// commands is the homeInput.commands of the current turn.
+	commands []func(*homeEngine) error
 	// frontier is the seal through which every record of the home is installed.
 	frontier txn.Seal
 	// arrivals is the records that have not been decoded yet. admittedCount and admittedBytes measure all earlier ones.
@@ -45,7 +47,7 @@ type homeEngine struct {
 	spanWriters spanWriters
 	// partlyInstalled is the transactions that have applied only some of their writes. The latch guards it.
 	partlyInstalled []*transaction
-	parkedReads     []parkedRead
+	parkedReads     parkedReads
 	digest          digestHistory
 	eraHorizon      eraHorizon
 	// oldestEra is a lower bound of the eras in which a transaction of the home may still execute.
