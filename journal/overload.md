@@ -14,7 +14,7 @@ length is a time that each request knows. Nothing is counted while a request wai
 | Rule | Why |
 |---|---|
 | New requests join the admitted work in batches of 2 ms | With strict priorities, the callback that flushes a pass would run after each request |
-| A worker yields before a batch from a backlog | The logs and the executor are goroutines. Their time then counts in the request's wait |
+| A busy worker yields every millisecond | The logs and the executor are goroutines. With a yield only before a batch from a backlog, a commit on saturated nodes took 120 ms instead of 75 |
 | A queue stands after 1 s above 50 ms, plus four times the longest stall | A node at 75% needs three times a stall for its backlog. The old rule refused after 1 s whatever had caused the delay |
 | A standing queue refuses waits above 20 ms, unless fewer than 64 tasks are behind | The node never idles because of a refusal, and a lone slow client is never refused |
 | `BEGIN` and `SET` are never refused | A client that has sent the next statements already would run them outside its block |
