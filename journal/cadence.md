@@ -31,3 +31,10 @@ One controller takes the bold rows from a utilization of 0, 30%, 45% and 70%. At
 - 1.25 ms is the shortest, because a log retains 4 million batches and a region may be away for an hour.
 - The nearest mirror got each batch at once, which raised the messages between regions 2.6-fold in a first patch. It now gets one message in 5 ms at most.
 - The rule by rate is gone. The one by batch size stays for the 10 ms level alone: without it, a lone client of a busy machine would commit half as often, and save nothing.
+
+Against fixed intervals, the controller changed nothing near saturation: 479 against 477 µs in one region, and 1,090 against 1,147 in three.
+
+## What failed
+
+Commit `1c1ab48b` also polls peers' sockets at intervals, which spaces the flushes of the replies. At 0.25 and 0.5 ms it saved no CPU time and added 1 to 2.5 ms to a write, probably because the timer's wake-ups replace those of the messages.
+At 1 ms, with longer client intervals, it saved 14% for 5.5 ms. That might pay above 85% utilization, but it also slowed writes at 500 a second by 4 ms, and its effect on the capacity was not measured.

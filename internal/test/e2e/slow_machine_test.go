@@ -24,7 +24,9 @@ func TestWaitingForSlowPeersIsNoOverload(t *testing.T) {
 }
 
 func TestWaitingForSlowLinksIsNoOverload(t *testing.T) {
-	requireNoRefusal(t, func(cluster *devtest.Cluster) { require.NoError(t, cluster.Delay(t.Context(), "eu-a", 120*time.Millisecond)) })
+	requireNoRefusal(t, func(cluster *devtest.Cluster) {
+		require.NoError(t, cluster.Delay(t.Context(), "eu-a", 120*time.Millisecond))
+	})
 }
 
 // requireNoRefusal runs many writers at eu-a after addFault.
