@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/cadence"
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -42,6 +43,8 @@ type Config struct {
 	AdoptClusterVersion func(clusterversion.Version)
 	// BeforeFlush, unless nil, precedes the writes that follow the sessions' tasks. What it sends shares those writes.
 	BeforeFlush func()
+	// GetIntervals, unless nil, returns the interval of the writes for sessions.
+	GetIntervals func() cadence.Intervals
 	// NewTLSConfig, if set, makes every connection use TLS. Its result must accept only the certificate
 	// of the process host in the region of virtualNode, as a client and as a server.
 	NewTLSConfig func(host, virtualNode txn.NodeID) *tls.Config
@@ -77,6 +80,7 @@ type Transport struct {
 	cancel        context.CancelFunc
 	goroutines    sync.WaitGroup
 	unflushed     unflushedPeers
+	paced         pacedPeers
 	// These callbacks run Config.AfterDelivery, Flush behind the peers' tasks, and Flush behind the sessions' tasks.
 	afterDelivery, urgentFlush, normalFlush *eventloop.Task
 
@@ -103,6 +107,7 @@ func New(config Config) (*Transport, error) {
 	t.normalFlush = eventloop.NewCallback(loop, eventloop.Normal, func() { t.flushAfter(config.BeforeFlush) })
 	t.afterDelivery = eventloop.NewCallback(loop, eventloop.Urgent, func() { t.flushAfter(config.AfterDelivery) })
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
+	t.startPacing()
 	return t, nil
 }
 
@@ -134,7 +139,7 @@ func (t *Transport) getPeer(node txn.NodeID) *peer {
 func (t *Transport) Send(m message.Message) {
 	p := t.routeMessage(m)
 	switch {
-	case p == nil:
+	case p == nil, t.tryPace(p, &m):
 	case isSentAlone(m.Kind) && !t.config.Poller.Loop.IsRunning():
 		p.flushQueue()
 	case m.Kind == message.ReadIndexRequest || m.Kind == message.DelegatedIndexRequest:
