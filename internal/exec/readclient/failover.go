@@ -38,6 +38,8 @@ type replicaSet struct {
 	outlier  *peer
 	rounds   []*probeRound
 	probedAt txn.Time
+	// backoffExponent counts the rounds, up to maxBackoffExponent, since one has found a late member or the set was quiet.
+	backoffExponent int
 }
 
 // newPeers returns the nodes that region can ever have, by ID.

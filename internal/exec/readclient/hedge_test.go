@@ -106,6 +106,15 @@ func TestEquallyFastReplicasGetNoHedgeAndHaveNoOutlier(t *testing.T) {
 	require.Empty(t, r.ListOutliers())
 }
 
+func TestProbesOfEquallyBusyReplicasBackOff(t *testing.T) {
+	const duration = 10 * time.Second
+	r := newTestRegion(func(txn.NodeID) time.Duration { return 30 * time.Millisecond })
+	r.runReads(t, time.Millisecond, time.Second)
+	initialCount := r.GetProbeCount()
+	r.runReads(t, time.Millisecond, duration)
+	require.InDelta(t, int(placement.ZonesPerRegion*duration/(probeInterval<<maxBackoffExponent)), r.GetProbeCount()-initialCount, placement.ZonesPerRegion)
+}
+
 func TestHedgeRepeatsTheRequestInTheRegionUnlessOverloaded(t *testing.T) {
 	r := newTestRegion(nil)
 	r.delayOwner(100)

@@ -18,6 +18,8 @@ const (
 	slowProbeInterval = 30 * time.Millisecond
 	// probeInterval applies to failed members, and to a suspect that answers other requests.
 	probeInterval = 100 * time.Millisecond
+	// maxBackoffExponent bounds how often the rounds that find no late member double probeInterval for such a suspect.
+	maxBackoffExponent = 2
 	// Each late probe doubles the time for which a member remains slow, by a step within these bounds, up to maxSlowDuration.
 	// So a single stall is soon forgotten, and a slow member stays slow while it is late in 6% of the rounds.
 	minLatePenalty, maxLatePenalty = 100 * time.Millisecond, 500 * time.Millisecond
@@ -55,7 +57,7 @@ func (c *Client) SuspectNode(now txn.Time, node txn.NodeID, awaitedSince txn.Tim
 func (c *Client) suspectNodeLocked(now txn.Time, node txn.NodeID, awaitedSince txn.Time) {
 	p, interval := c.peers[node], slowProbeInterval
 	if p.answeredBatchTime >= awaitedSince || c.isOverloadedLocked() {
-		interval = probeInterval
+		interval = probeInterval << p.set.backoffExponent
 	}
 	if c.suspicionCount < maxSuspicionsPerTick && p.set.canCompareMembers() && now.HasElapsed(p.set.probedAt, interval) {
 		c.suspicionCount++
@@ -80,7 +82,9 @@ func (c *Client) watchSetLocked(set *replicaSet) {
 
 func (c *Client) startProbeRoundLocked(now txn.Time, set *replicaSet) {
 	round, probe := &probeRound{sentAt: now}, newProbe(c.location.Region)
+	set.backoffExponent = min(set.backoffExponent+1, maxBackoffExponent)
 	if now.HasElapsed(set.probedAt, probeSampleLifetime) {
+		set.backoffExponent = 0
 		for _, member := range set.members {
 			member.probeLatencies = latency.NewWindow(probeSampleCount)
 		}
@@ -119,6 +123,7 @@ func (s *replicaSet) judgeRound(now txn.Time, round *probeRound) (isOver bool) {
 		if reference := s.findReference(round, member); reference > 0 && latency.IsOutlier(elapsed, reference) {
 			penalty := min(max(member.slowUntil.Sub(now), minLatePenalty), maxLatePenalty)
 			round.isLate[i], member.slowUntil = true, max(member.slowUntil, now).Add(penalty)
+			s.backoffExponent = 0
 		}
 	}
 	return isOver || now.HasElapsed(round.sentAt, readTimeout)
