@@ -67,6 +67,9 @@ type directRead struct {
 	// onResult is setResult, bound once.
 	onResult func(readclient.StatementResult)
 
+	earlyCount    atomic.Int32
+	onEarlyResult func(readclient.StatementResult)
+
 	statement *Statement
 	// hasCompiled means that BeginRead has set statement.Prepared.
 	hasCompiled bool
@@ -93,6 +96,10 @@ type directReader struct {
 func newDirectReader(client clientSession) *directReader {
 	s := &directReader{clientSession: client}
 	s.direct.task, s.direct.onResult = s.task, s.direct.setResult
+	s.direct.onEarlyResult = func(result readclient.StatementResult) {
+		s.direct.result = result
+		s.direct.finishEarlyPart()
+	}
 	return s
 }
 

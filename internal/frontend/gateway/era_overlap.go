@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 
-	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -32,7 +31,7 @@ func (s *session) tryAdoptProvisionalEra(prepared *sql.Prepared, era txn.Era) bo
 		return false
 	}
 	s.arrivalMark, s.provisionalEra, s.isEraProvisional = cmp.Or(s.arrivalMark, g.Reads.TakeMark()), era, true
-	if clusterversion.GetActive() < 6 {
+	if isSwitchedOn(switchEraByIndex) {
 		s.startEraConfirmation()
 	}
 	return true
@@ -47,7 +46,7 @@ func (s *session) startEraConfirmation() {
 
 // assignEraConfirmation leaves a provisional era to the leader that gets the record of attempt, or else to a read index.
 func (s *session) assignEraConfirmation(attempt *writeAttempt) {
-	if s.isEraProvisional && clusterversion.GetActive() >= 6 && attempt.homes == txn.NewHomeSet(s.gateway.region) {
+	if s.isEraProvisional && !isSwitchedOn(switchEraByIndex) && attempt.homes == txn.NewHomeSet(s.gateway.region) {
 		attempt.request.BoundEra = s.provisionalEra
 	} else {
 		s.startEraConfirmation()

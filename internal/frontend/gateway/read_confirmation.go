@@ -3,7 +3,6 @@ package gateway
 import (
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -23,7 +22,7 @@ func (w *writeCoordinator) offerWriteSet(request *executor.Submission, speculati
 	if len(pages) == 0 || slices.ContainsFunc(pages, func(page workspace.PageChecksum) bool { return page.Through.Era > speculation.ReadSet.Era }) {
 		return nil
 	}
-	if clusterversion.GetActive() >= 6 && homes == txn.NewHomeSet(w.gateway.region) && countAffordablePages(pages, maxDelegatedCost) == len(pages) &&
+	if !isSwitchedOn(switchConfirmAtGateway) && homes == txn.NewHomeSet(w.gateway.region) && countAffordablePages(pages, maxDelegatedCost) == len(pages) &&
 		!slices.ContainsFunc(pages, w.gateway.isForeignPage) {
 		request.Speculation, request.IsUnconfirmed = speculation, true
 		return nil

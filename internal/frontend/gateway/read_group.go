@@ -24,9 +24,9 @@ type readGroup struct {
 	startedAt  stagetime.Instant
 	reads      []*directRead
 	// dispatcher runs dispatchReads. onIndex and onFrontier are setIndex and releaseLocalReads, bound once.
-	dispatcher *eventloop.Task
-	onIndex    func(readclient.ReadIndex)
-	onFrontier func()
+	dispatcher, earlySender *eventloop.Task
+	onIndex                 func(readclient.ReadIndex)
+	onFrontier              func()
 }
 
 // readGroups holds the groups that reads can still join, and those that can be reused.
@@ -51,6 +51,9 @@ func (g *Gateway) joinReadGroup(d *directRead, arrivalMark uint64) {
 		if group.home == home && group.indexHomes == indexHomes && group.mark == mark {
 			group.reads = append(group.reads, d)
 			groups.mutex.Unlock()
+			if isSwitchedOn(switchEarlyReads) {
+				group.earlySender.Wake()
+			}
 			return
 		}
 	}
@@ -59,11 +62,15 @@ func (g *Gateway) joinReadGroup(d *directRead, arrivalMark uint64) {
 		group, groups.free = groups.free[last], groups.free[:last]
 	} else {
 		group = &readGroup{gateway: g}
+		group.earlySender = d.task.NewCallback(group.sendEarlyReads)
 		group.dispatcher, group.onIndex, group.onFrontier = d.task.NewCallback(group.dispatchReads), group.setIndex, group.releaseLocalReads
 	}
 	group.home, group.indexHomes, group.mark, group.reads = home, indexHomes, mark, append(group.reads, d)
 	group.startedAt, groups.open = stagetime.ReadClock(), append(groups.open, group)
 	groups.mutex.Unlock()
+	if isSwitchedOn(switchEarlyReads) {
+		group.earlySender.Wake()
+	}
 	// Execute would repeat the wait for an unreachable home before it reports that.
 	if indexHomes == 0 || g.checkReachable(g.region) != nil {
 		group.setIndex(nil)
@@ -91,7 +98,14 @@ func (group *readGroup) dispatchReads() {
 	chooser := snapshotChooser{gateway: g, index: group.index, frontier: g.getFrontier(home), homeEra: g.Executor.GetHomeEra()}
 	now, needsFlush, localCount := g.ReadClock(), false, 0
 	for _, d := range group.reads {
-		if !isReadable || !chooser.chooseSnapshot(d) {
+		if d.earlyCount.Load() != 0 {
+			if isSwitchedOn(switchEarlyReadsAwaitFeed) && isReadable && chooser.chooseSnapshot(d) {
+				group.reads[localCount] = d
+				localCount++
+			} else {
+				d.finishEarlyPart()
+			}
+		} else if !isReadable || !chooser.chooseSnapshot(d) {
 			d.setResult(readclient.StatementResult{Status: readclient.StatementBlocked})
 		} else if owner := g.getZoneMap(d.request.Snapshot.Position.Era).GetOwner(d.location.Bucket); owner != g.Self {
 			needsFlush = g.Reads.QueueStatement(now, owner, &d.request, d.onResult) || needsFlush
@@ -116,7 +130,7 @@ func (group *readGroup) awaitFrontier() {
 	group.reads = slices.DeleteFunc(group.reads, func(d *directRead) bool {
 		required := forwarding.GetRequiredPosition(&d.request.Snapshot)
 		if frontier.Covers(required) {
-			d.returnToSession(directReadLocal)
+			d.releaseLocally()
 			return true
 		}
 		lowest = txn.MinPosition(cmp.Or(lowest, required), required)
@@ -132,7 +146,7 @@ func (group *readGroup) awaitFrontier() {
 // releaseLocalReads ends group.
 func (group *readGroup) releaseLocalReads() {
 	for _, d := range group.reads {
-		d.returnToSession(directReadLocal)
+		d.releaseLocally()
 	}
 	clear(group.reads)
 	group.reads, group.index = group.reads[:0], nil

@@ -74,6 +74,9 @@ func (w *writeCoordinator) attachSpeculation(t *transaction, request *executor.S
 		return nil
 	}
 	unobserved, err := w.observeEmptySpans(observations.ListUnobservedKeys(&record.Footprint), latest.rows)
+	if isSwitchedOn(switchSkipIndexEntries) && latest.rows.bounds.assumedAbsenceCount == 0 {
+		unobserved = nil
+	}
 	if err != nil {
 		return err
 	}
