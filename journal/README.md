@@ -56,7 +56,9 @@ The entries describe their own time, and many end with the exact rules and corne
 - [Scans over deleted keys](queue-deletions.md)
 - [Admission control](admission-control.md)
 - [Overload: refusing by the time in the queue](overload.md)
+- [Batching intervals that follow the CPU headroom](cadence.md)
 - [The pace of catching up](catch-up-pace.md)
+- [The own home first, and periodic work under a backlog](own-home-first.md)
 
 ## Reads and sessions
 
@@ -80,6 +82,7 @@ The entries describe their own time, and many end with the exact rules and corne
 
 - [Canonical text: copy tokens, do not deparse](canonical-text.md)
 - [The query executor: closures over registers, planned by rules](query-executor.md)
+- [Key spans, and choosing an index without statistics](key-spans-and-index-choice.md)
 - [PL/pgSQL: own statement parser, whole-body compilation, linear probing](plpgsql-compiler.md)
 - [Built-in functions that give the same bits on every replica](deterministic-builtins.md)
 - [Matching PostgreSQL's order of evaluation](evaluation-order.md)

@@ -125,7 +125,7 @@ func (e *Engine) countAppended(home txn.Home, recordCount int) {
 func (e *Engine) hasFullArrivals(stream txn.Stream, maxCount int) bool {
 	link := &e.links[stream.Home]
 	held := e.deferred.sizes[stream.Home]
-	held.count, held.byteCount = held.count+link.countAboveFrontier(), held.byteCount+link.summary.heldBytes
+	held.count, held.byteCount = held.count+link.accepted.count+link.countAboveFrontier(), held.byteCount+link.accepted.byteCount+link.summary.heldBytes
 	for _, d := range e.decodings {
 		if d.home == stream.Home {
 			held.add(e.estimatePendingBytes(len(d.encoded)+len(d.section), 0))

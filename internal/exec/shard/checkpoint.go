@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
-	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
@@ -18,8 +17,10 @@ import (
 // Snapshot is the state of an Engine between two calls of its methods. It does not wait for pending
 // transactions: it holds them, with the versions that they may still read.
 type Snapshot struct {
-	changes         []versionlog.Changes // by home
+	changes []versionlog.Changes // by home
+	// public precedes the pinned keys, and private follows them.
 	public, private codec.Writer
+	pins            []*pinnedKeys // by home
 	pending         []pendingRecord
 	copies          []purge.Copy
 	encodeOutbox    func(*codec.Writer)
@@ -33,12 +34,16 @@ type pendingRecord struct {
 	encoded             []byte
 	accepted, installed txn.HomeSet
 	verdicts            Verdicts
+	isDetached          bool
 }
 
 func (r pendingRecord) encode(w *codec.Writer) {
 	r.position.Encode(w)
 	w.PutBytes(r.encoded)
 	encodeAccepted(w, r.accepted, r.verdicts)
+	if r.isDetached {
+		r.installed = r.installed.With(detachedFlag)
+	}
 	w.PutUint(uint64(r.installed))
 }
 
@@ -54,7 +59,7 @@ func (s *Snapshot) addArrival(home txn.Home, next *arrival) {
 	s.addPending(pendingRecord{position: next.position, encoded: next.encoded, accepted: txn.NewHomeSet(home)}, next.section)
 }
 
-// TakeSnapshot starts a checkpoint of all homes, which it pauses for a time proportional to the pending transactions. The
+// TakeSnapshot starts a checkpoint of all homes, which it pauses to list the pending transactions. The
 // caller stores it and calls FinishCheckpoint before it takes another.
 //
 // It returns nil if a transaction has installed part of its writes, or a home has failed. No other transaction then starts
@@ -94,10 +99,11 @@ func (e *Engine) captureState() *Snapshot {
 		codec.PutList(w, home.digest.Windows, DigestWindow.Encode)
 	}
 	e.encodeJoinedList(w, (*homeEngine).encodeTombstones)
-	e.encodeJoinedList(w, func(home *homeEngine, w *codec.Writer) int { return home.encodePinnedKeys(w, &snapshot.private) })
+	snapshot.pending = make([]pendingRecord, 0, e.GetStatistics().PendingCount)
 	e.capturePending(snapshot)
 	e.unsavedInputBytes = 0
-	e.drainMailboxes()
+	e.publishHomes()
+	e.owePins(snapshot)
 	return snapshot
 }
 
@@ -142,7 +148,7 @@ func (e *Engine) capturePending(snapshot *Snapshot) {
 				installed = installed.With(p.home)
 			}
 		}
-		snapshot.addPending(pendingRecord{t.position, t.encoded, t.accepted, installed, t.verdicts}, t.section)
+		snapshot.addPending(pendingRecord{position: t.position, encoded: t.encoded, accepted: t.accepted, installed: installed, verdicts: t.verdicts}, t.section)
 	}
 	for _, record := range e.deferred.records {
 		snapshot.addPending(record.pendingRecord, record.section)
@@ -156,14 +162,16 @@ func (e *Engine) capturePending(snapshot *Snapshot) {
 	snapshot.notice.purgePoint = snapshot.notice.purgePoint.ExcludeCopies(snapshot.copies)
 }
 
-// capturePending leaves out the parts of distributed transactions.
+// capturePending leaves out the parts that are not detached.
 func (e *homeEngine) capturePending(snapshot *Snapshot) {
 	for t := range e.iteratePending {
 		record := pendingRecord{position: t.position, encoded: t.encoded, accepted: e.localHomes}
 		if t.isInstalled() {
 			record.installed = e.localHomes
 		}
-		if t.part == nil {
+		if t.isDetached() {
+			e.captureDetached(snapshot, record, detachment{t.verdicts, t.section})
+		} else if t.part == nil {
 			snapshot.addPending(record, t.section)
 		}
 	}
@@ -172,8 +180,10 @@ func (e *homeEngine) capturePending(snapshot *Snapshot) {
 	}
 	for _, batch := range e.arrivals {
 		for i := range batch.records {
-			if batch.records[i].part == nil {
-				snapshot.addArrival(e.home, &batch.records[i])
+			if next := &batch.records[i]; next.isDetached() {
+				e.captureDetached(snapshot, pendingRecord{position: next.position, encoded: next.encoded, accepted: e.localHomes}, next.part.detachment)
+			} else if next.part == nil {
+				snapshot.addArrival(e.home, next)
 			}
 		}
 	}
@@ -192,55 +202,20 @@ func (e *homeEngine) encodeTombstones(w *codec.Writer) (count int) {
 	return len(relations)
 }
 
-// encodePinnedKeys stores the versions that the installed transactions may still read.
-func (e *homeEngine) encodePinnedKeys(public, private *codec.Writer) (count int) {
-	pins := e.findPins(func(*transaction) bool { return true }, nil)
-	if len(pins) == 0 {
-		return 0
-	}
-	copiers := e.findValueCopiers(pins)
-	for _, key := range slices.Sorted(maps.Keys(pins)) {
-		e.encodeVersions(txn.Key(key), pins[key], copiers, public, private)
-	}
-	return len(pins)
-}
-
-// encodeVersions stores the versions of key from the one at pin, without the placeholders, which Restore
-// installs again.
-func (e *homeEngine) encodeVersions(key txn.Key, pin txn.Position, copiers valueCopiers, public, private *codec.Writer) {
-	public.PutBytes(key)
-	entries := e.rows.log.ListVersions(key, pin)
-	public.PutCount(len(entries))
-	for i, entry := range entries {
-		version := entry.GetVersion()
-		if i+1 < len(entries) && !copiers.mayCopy(key, version.Position, entries[i+1].GetVersion().Position) {
-			version.Personal = nil
-		}
-		version.Position.Encode(public)
-		public.PutBytes(version.Row)
-		private.PutBytes(version.Personal)
-	}
-	var adds []pendingVersion
-	if c := e.rows.chains[string(key)]; c != nil {
-		adds = slices.DeleteFunc(slices.Clone(c.versions), func(v pendingVersion) bool { return v.writer != nil })
-	}
-	codec.PutList(public, adds, func(v pendingVersion, w *codec.Writer) {
-		v.position.Encode(w)
-		codec.PutList(w, v.deltas, row.Delta.Encode)
-	})
-}
-
 // ListRows returns the newest resolved version of each key that changed since the previous Snapshot. It
 // does not touch the Engine, so it may run on another goroutine.
 func (s *Snapshot) ListRows() []storage.KeyVersion { return versionlog.ListRows(s.changes...) }
 
-// Encode appends the state other than the rows. It does not touch the Engine, so it may run on another
-// goroutine. It returns the part of the state that holds personal values.
+// Encode appends the state other than the rows. It may run on any goroutine, outside
+// Engine.PauseHomes. It returns the part of the state that holds personal values.
 func (s *Snapshot) Encode(w *codec.Writer) (personalState []byte) {
 	*w = append(*w, s.public...)
+	var private codec.Writer
+	s.encodePins(w, &private)
+	s.notice.complete()
 	codec.PutList(w, s.pending, pendingRecord.encode)
 	s.encodeOutbox(w)
-	return s.private
+	return append(private, s.private...)
 }
 
 // FinishCheckpoint records that snapshot is durable.
@@ -254,6 +229,7 @@ func (e *Engine) FinishCheckpoint(snapshot *Snapshot) {
 			return nil
 		})
 	}
+	snapshot.notice.complete()
 	e.getPeer(e.Self).notice = snapshot.notice
 }
 
@@ -295,10 +271,9 @@ func (e *Engine) Restore(r *codec.Reader, personalState []byte) error {
 	}
 	restored := Snapshot{notice: e.buildNotice()}
 	e.capturePending(&restored)
+	restored.notice.complete()
 	e.getPeer(e.Self).notice = restored.notice
-	for t := range e.iteratePending {
-		e.decide(t)
-	}
+	e.needsDecisions = true
 	return nil
 }
 
@@ -342,12 +317,19 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 	}
 	next := arrival{position: position, encoded: t.encoded, section: private.GetBytes()}
 	accepted, verdicts := decodeAccepted(r)
-	installed := txn.HomeSet(r.GetUint())
+	installed, isDetached := decodeInstalled(r)
 	if accepted == 0 || accepted&^t.record.Homes != 0 || installed&^accepted != 0 {
 		return fmt.Errorf("pending record at %v in shard checkpoint is accepted or installed outside its homes: %w", position, codec.ErrCorrupt)
 	}
 	if t.position = position; e.Defect != ForgetVerdicts {
 		t.verdicts = verdicts
+	}
+	if isDetached {
+		defer e.reuse(t)
+		if e.Defect == RepeatFinishedParts {
+			accepted = t.record.Homes
+		}
+		return e.restoreDetached(&next, accepted, installed, verdicts)
 	}
 	if position.Era > e.Eras.GetNewestEra() {
 		return e.deferRecord(pendingRecord{position: position, encoded: t.encoded, accepted: accepted, verdicts: t.verdicts}, next.section)
@@ -360,8 +342,11 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 		e.trackDistributed(t)
 	}
 	for home := range accepted.All() {
-		if selected == routeDistributed {
-			t.addPart(home, &next)
+		if selected == routeDistributed && !e.accept(t, home, &next) {
+			if !installed.Contains(home) {
+				continue
+			}
+			next.part = t.addPart(home)
 		}
 		hasPart := false
 		if selected != routeNone {
@@ -385,6 +370,10 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 func (e *homeEngine) restoreArrival(next *arrival) (hasPart bool, _ error) {
 	t, err := e.admit(next)
 	if t != nil && next.isInstalled {
+		// A logged input may be the write of a lower transaction that has not been restored yet.
+		for i := range t.keys {
+			t.keys[i].hasLoggedInput = false
+		}
 		err = e.install(t)
 		e.scheduleIfCommitted(t)
 	}

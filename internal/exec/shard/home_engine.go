@@ -66,6 +66,8 @@ type homeEngine struct {
 	valueBuffer   personal.Values
 	writeReporter writeReporter
 	recording     recordingState
+	// owedPins is the part of the last Snapshot that the home has yet to encode, or nil.
+	owedPins *pinnedKeys
 
 	// output is what the current turn will put in the mailbox.
 	output homeOutput
@@ -106,7 +108,7 @@ func (e *Engine) RunHome(home txn.Home) Turn { return e.homes[home].takeTurn(tru
 func (e *homeEngine) takeTurn(isStarted bool) Turn {
 	e.barrier.RLock()
 	defer e.barrier.RUnlock()
-	e.mutex.Lock()
+	e.lock()
 	defer e.mutex.Unlock()
 	e.runUnlessStopped(e.run)
 	return e.publishOutput(isStarted)
@@ -255,9 +257,9 @@ func (e *homeEngine) release(t *transaction) error {
 
 // scheduleIfCommitted schedules t if it is installed and does not await the commit rule.
 func (e *homeEngine) scheduleIfCommitted(t *transaction) {
-	if t.phase == phaseInstalled && (!t.record.IsCrossBorder() || t.part.isCommitted) {
+	if t.phase == phaseInstalled && (!t.record.IsCrossBorder() || t.part.state == partCommitted) {
 		t.setPhase(phaseCommitted)
-		t.isValidated = t.part != nil && t.part.isValidated
+		t.isValidated = t.isValidated || t.part != nil && t.part.isValidated
 		e.schedule(t)
 	}
 }
@@ -268,6 +270,9 @@ func (e *homeEngine) gatherAndExecute(t *transaction) error {
 	}
 	if t.isSweep() {
 		e.advanceSweep(t)
+		return nil
+	}
+	if t.hasUnfetchedReads && !t.isValidated && e.tryFetchReads(t) {
 		return nil
 	}
 	blocker, err := e.gatherKeys(t)

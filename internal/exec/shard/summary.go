@@ -13,6 +13,8 @@ type Counters struct {
 	JobCount, SliceCount uint64
 	// DirectInstallCount counts the resolved records that needed no transaction.
 	DirectInstallCount uint64
+	// DetachedCount counts the validated records whose parts have finished without the Engine.
+	DetachedCount uint64
 	// GroupedEvaluationCount counts the short programs that shared a Job.
 	GroupedEvaluationCount uint64
 	// ScannedCount adds up the lengths of all scans of pending transactions.
@@ -89,12 +91,9 @@ func (e *Engine) GetStatistics() Statistics {
 
 // FindOldestEra returns an era below which no transaction will execute.
 func (e *Engine) FindOldestEra() txn.Era {
-	oldest := e.links[0].summary.oldestEra
+	oldest := e.findOldestEraOf(0)
 	for home := range e.links {
-		oldest = min(oldest, e.links[home].summary.oldestEra)
-	}
-	for t := range e.iteratePending {
-		oldest = min(oldest, t.position.Era)
+		oldest = min(oldest, e.findOldestEraOf(home))
 	}
 	return oldest
 }

@@ -107,7 +107,7 @@ func (group *readGroup) dispatchReads() {
 			}
 		} else if !isReadable || !chooser.chooseSnapshot(d) {
 			d.setResult(readclient.StatementResult{Status: readclient.StatementBlocked})
-		} else if owner := g.getZoneMap(d.request.Snapshot.Position.Era).GetOwner(d.location.Bucket); owner != g.Self {
+		} else if owner := g.getZoneMap(d.request.Snapshot.Position.Era).GetOwner(d.location.Bucket); !g.isReadInline(owner) {
 			needsFlush = g.Reads.QueueStatement(now, owner, &d.request, d.onResult) || needsFlush
 		} else {
 			group.reads[localCount] = d

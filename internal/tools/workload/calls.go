@@ -2,6 +2,7 @@ package workload
 
 import (
 	"iter"
+	"slices"
 	"time"
 )
 
@@ -38,14 +39,19 @@ func ListSchemaCalls() []Call {
 	return []Call{{SQL: RidesSQL}, {SQL: sql, Arguments: arguments}}
 }
 
+// NewFareChangeCall returns the global write with index, of which MixFull has one a second.
+func NewFareChangeCall(index int) Call {
+	return Call{SQL: fareRuleStatement.sql, Arguments: []any{products[index%len(products)], int64(minBaseCents + index%(maxBaseCents-minBaseCents))}}
+}
+
 // IterateLoadCalls yields the inserts of one region's part of riderCount riders, which may run in any order. They omit the
 // finished trips, which no transaction touches.
 func IterateLoadCalls(region int, riderCount int64) iter.Seq[Call] {
 	return func(yield func(Call) bool) {
 		home := newDataset(newOfflineTarget(), riderCount, 1)[region]
 		insertions := home.listSharedInsertions()
-		for block := range home.countBlocks() {
-			for _, next := range append(insertions, home.listBlockInsertions(block, 0, maxRidersPerInsert)...) {
+		for ids := range slices.Chunk(listIDs(1, home.riderCount), rowsPerInsert) {
+			for _, next := range append(insertions, home.listRiderInsertions(ids, maxRidersPerInsert)...) {
 				if len(next.rows) == 0 {
 					continue
 				}
