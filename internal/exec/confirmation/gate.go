@@ -4,6 +4,7 @@ package confirmation
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -52,7 +53,9 @@ type Gate struct {
 	heldBytes         int
 
 	// These belong to RunTurn.
-	roundAt, nextRoundAt txn.Time
+	roundAt, nextRoundAt         txn.Time
+	queueTime, answerTime, count time.Duration
+	printedAt                    time.Time
 }
 
 type heldRecord struct {
@@ -62,10 +65,11 @@ type heldRecord struct {
 	record     []byte
 	resolution txn.Resolution
 	// readSet and reads are from txn.SplitReadSet.
-	readSet txn.ReadSet
-	reads   []byte
-	pages   []workspace.PageChecksum
-	answer  readclient.Confirmation
+	readSet            txn.ReadSet
+	reads              []byte
+	pages              []workspace.PageChecksum
+	receivedAt, sentAt time.Time
+	answer             readclient.Confirmation
 }
 
 // NewGate returns a Gate without records.
@@ -109,7 +113,7 @@ func (g *Gate) Receive(m message.Message) error {
 }
 
 func (g *Gate) decodeRecord(m message.Message) (_ *heldRecord, err error) {
-	held := &heldRecord{}
+	held := &heldRecord{receivedAt: time.Now()}
 	var checksums []byte
 	if held.submit, checksums, err = unwrapSubmit(m); err != nil {
 		return nil, err
@@ -150,6 +154,11 @@ func (g *Gate) RunTurn(now txn.Time, deliver func(message.Message)) {
 	g.mutex.Unlock()
 	for _, held := range answered {
 		deliver(held.buildSubmit())
+		g.queueTime, g.answerTime, g.count = g.queueTime+held.sentAt.Sub(held.receivedAt), g.answerTime+time.Since(held.sentAt), g.count+1
+		if time.Since(g.printedAt) > 2*time.Second {
+			fmt.Fprintf(os.Stderr, "GATE %d %v %v\n", g.count, g.queueTime/g.count, g.answerTime/g.count)
+			g.queueTime, g.answerTime, g.count, g.printedAt = 0, 0, 0, time.Now()
+		}
 	}
 	if hasWaitingRecord {
 		g.config.ScheduleTurn(max(g.nextRoundAt.Sub(now), 0))
@@ -172,6 +181,7 @@ func (g *Gate) startRound(now txn.Time) {
 				servers = slices.Insert(servers, index, held.pages[i].Server)
 			}
 		}
+		held.sentAt = time.Now()
 		g.config.Reads.QueueConfirmation(now, held.pages, held.readSet.Era, held.readSet.GlobalDigest, func(answer readclient.Confirmation) {
 			g.mutex.Lock()
 			held.answer, g.answered = answer, append(g.answered, held)

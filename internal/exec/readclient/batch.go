@@ -104,6 +104,10 @@ func (c *Client) takeReadLocked(id uint64, sender txn.NodeID, isError bool) (_ p
 func (c *Client) Flush() {
 	c.mutex.Lock()
 	defer c.unlockAndSend()
+	if index := slices.IndexFunc(c.batches, func(batch *readBatch) bool { return batch.kind == message.StatementRequest }); index >= 0 {
+		c.statementsSentAt = c.batches[index].queuedAt
+		c.sendDeferredBatchesLocked(c.statementsSentAt)
+	}
 	c.sentBatchCount.Add(uint64(len(c.batches)))
 	c.flushSelectedLocked(func(*readBatch) bool { return true })
 }

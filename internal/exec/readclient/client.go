@@ -52,8 +52,10 @@ type Client struct {
 	readsSentAt []txn.Time
 	lastReadID  uint64
 	// batches waits for Flush.
-	batches []*readBatch
-	hedger  hedger
+	batches          []*readBatch
+	deferredBatches  []*readBatch
+	statementsSentAt txn.Time
+	hedger           hedger
 
 	// peers is indexed by node ID, and is nil outside the region.
 	peers []*peer
@@ -151,6 +153,9 @@ func (c *Client) Step(now txn.Time, m message.Message) error {
 func (c *Client) checkDeadlinesLocked(now txn.Time) {
 	if now.HasElapsed(c.checkedAt, time.Millisecond) {
 		c.checkedAt = now
+		if len(c.deferredBatches) > 0 && now.HasElapsed(c.deferredBatches[0].queuedAt, c.getMaxDeferral()) {
+			c.sendDeferredBatchesLocked(now)
+		}
 		c.judgeProbesLocked(now)
 		c.resendOverdueBatchesLocked(now)
 	}

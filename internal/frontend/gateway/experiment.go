@@ -21,6 +21,7 @@ const (
 	switchEarlyReads
 	switchEarlyReadsAwaitFeed
 	switchSkipIndexEntries
+	switchDeferFetches
 )
 
 func isSwitchedOn(mask int64) bool { return experimentSwitches.Load()&mask != 0 }

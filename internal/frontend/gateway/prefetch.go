@@ -47,6 +47,8 @@ func (r *snapshotReader) sendSpeculativeReads(reads []readclient.SpeculativeRead
 		queueRead := r.gateway.Reads.QueueRead
 		if read.IsDirect {
 			queueRead = r.gateway.Reads.QueueDirectRead
+		} else if read.Request.Mode == shard.ReadGuessing && isSwitchedOn(switchDeferFetches) {
+			queueRead = r.gateway.Reads.QueueDeferrableRead
 		}
 		needsFlush = queueRead(now, read.Owner, &read.Request, func(page shard.ReadResult) {
 			if read.MaxRowBytes > 0 && len(page.Rows) > 0 && len(page.Rows[0].Row)+len(page.Rows[0].Personal) > read.MaxRowBytes {

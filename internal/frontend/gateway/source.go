@@ -371,7 +371,11 @@ func (r *snapshotReader) sendRead(owner txn.NodeID, request *shard.ReadRequest) 
 		if err := r.checkDeadline(); err != nil {
 			return page, err
 		}
-		if g.Reads.QueueRead(g.ReadClock(), owner, request, r.readResults.put) {
+		queueRead := g.Reads.QueueRead
+		if request.Mode == shard.ReadGuessing && isSwitchedOn(switchDeferFetches) {
+			queueRead = g.Reads.QueueDeferrableRead
+		}
+		if queueRead(g.ReadClock(), owner, request, r.readResults.put) {
 			r.scheduleReadFlush()
 		}
 		return r.readResults.receive()
