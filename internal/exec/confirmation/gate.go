@@ -58,6 +58,8 @@ type Gate struct {
 
 	// These belong to RunTurn.
 	roundAt, nextRoundAt txn.Time
+	answerTime, count    time.Duration
+	printedAt            time.Time
 	heldBytes            int
 }
 
@@ -68,11 +70,11 @@ type heldRecord struct {
 	record     []byte
 	resolution txn.Resolution
 	// readSet and reads are from txn.SplitReadSet.
-	readSet            txn.ReadSet
-	reads              []byte
-	pages              []workspace.PageChecksum
-	receivedAt, sentAt time.Time
-	answer             readclient.Confirmation
+	readSet txn.ReadSet
+	reads   []byte
+	pages   []workspace.PageChecksum
+	sentAt  time.Time
+	answer  readclient.Confirmation
 }
 
 // NewGate returns a Gate without records.
@@ -125,6 +127,11 @@ func (g *Gate) RunTurn(now txn.Time, deliver func(message.Message)) (err error) 
 	for _, held := range answered {
 		g.heldBytes -= held.measureBytes()
 		deliver(held.buildSubmit())
+		g.answerTime, g.count = g.answerTime+time.Since(held.sentAt), g.count+1
+		if time.Since(g.printedAt) > 2*time.Second {
+			fmt.Fprintf(os.Stderr, "GATE %d %v\n", g.count, g.answerTime/g.count)
+			g.answerTime, g.count, g.printedAt = 0, 0, time.Now()
+		}
 	}
 	if hasWaitingRecord {
 		g.config.ScheduleTurn(max(g.nextRoundAt.Sub(now), 0))
@@ -149,6 +156,7 @@ func (g *Gate) startRound(now txn.Time) (lastError error) {
 			lastError = fmt.Errorf("record of node %d: %w", m.From, err)
 			continue
 		}
+		held.sentAt = time.Now()
 		if g.heldBytes += held.measureBytes(); g.heldBytes > maxHeldBytes {
 			g.finishRecord(held, readclient.Confirmation{})
 			continue
@@ -176,7 +184,7 @@ func (g *Gate) finishRecord(held *heldRecord, answer readclient.Confirmation) {
 }
 
 func (g *Gate) decodeRecord(m message.Message) (_ *heldRecord, err error) {
-	held := &heldRecord{receivedAt: time.Now()}
+	held := &heldRecord{}
 	var checksums []byte
 	if held.submit, checksums, err = unwrapSubmit(m); err != nil {
 		return nil, err
