@@ -1,6 +1,9 @@
 package transport
 
 import (
+	"os"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -50,7 +53,7 @@ func (t *Transport) tryPace(p *peer, m *message.Message) bool {
 	if t.config.GetIntervals == nil || p.isWideArea || !isPaced(m) {
 		return false
 	}
-	interval := t.config.GetIntervals().PeerFlush
+	interval := time.Duration(experimentMicroseconds.Load()) * time.Microsecond
 	if interval == 0 {
 		return false
 	}
@@ -72,4 +75,19 @@ func (t *Transport) flushPacedPeers() {
 	t.paced.flushedAt.Store(int64(stagetime.ReadClock()))
 	t.paced.isScheduled.Store(false)
 	t.paced.flushPeers()
+}
+
+// experimentMicroseconds is the number in the file DOMICILE_EXPERIMENT_FILE. It is only for measurements.
+var experimentMicroseconds atomic.Int64
+
+func init() {
+	if path := os.Getenv("DOMICILE_EXPERIMENT_FILE"); path != "" {
+		go func() {
+			for range time.Tick(500 * time.Millisecond) {
+				text, _ := os.ReadFile(path)
+				number, _ := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+				experimentMicroseconds.Store(number)
+			}
+		}()
+	}
 }
