@@ -18,8 +18,6 @@ type Intervals struct {
 	Seal time.Duration
 	// ClientPoll spaces the reads of clients' sockets, and IndexRound the overlapping rounds for read indexes.
 	ClientPoll, IndexRound time.Duration
-	// PeerFlush, unless it is 0, spaces the writes of sessions' requests and replies to the other nodes of the region.
-	PeerFlush time.Duration
 }
 
 // levels is in ascending order of minUtilization, from which each applies.
@@ -30,8 +28,8 @@ var levels = [...]struct {
 	// The shortest Seal keeps an hour of batches within a log's bound on their number.
 	{0, Intervals{Seal: txn.BusyAppendInterval / 4, ClientPoll: time.Millisecond, IndexRound: 750 * time.Microsecond}},
 	{0.3, Intervals{Seal: txn.BusyAppendInterval / 2, ClientPoll: time.Millisecond, IndexRound: 750 * time.Microsecond}},
-	{0.45, Intervals{Seal: txn.BusyAppendInterval, ClientPoll: 2 * time.Millisecond, IndexRound: 1500 * time.Microsecond, PeerFlush: time.Millisecond}},
-	{0.7, Intervals{Seal: txn.LoadedAppendInterval, ClientPoll: 2 * time.Millisecond, IndexRound: 1500 * time.Microsecond, PeerFlush: 2 * time.Millisecond}},
+	{0.45, Intervals{Seal: txn.BusyAppendInterval, ClientPoll: 2 * time.Millisecond, IndexRound: 1500 * time.Microsecond}},
+	{0.7, Intervals{Seal: txn.LoadedAppendInterval, ClientPoll: 2 * time.Millisecond, IndexRound: 1500 * time.Microsecond}},
 }
 
 // A level ends hysteresis below its minUtilization. The shorter intervals of the next one raise the utilization.

@@ -61,11 +61,9 @@ func (t *Transport) Queue(m message.Message) {
 }
 
 // Flush sends the messages of earlier calls of Queue, with one write for each peer. It never blocks.
-func (t *Transport) Flush() { t.unflushed.flushPeers() }
-
-func (u *unflushedPeers) flushPeers() {
+func (t *Transport) Flush() {
 	const typicalPeerCount = 32 // a constant capacity keeps the buffer off the heap
-	for _, p := range u.takePeers(make([]*peer, 0, typicalPeerCount)) {
+	for _, p := range t.unflushed.takePeers(make([]*peer, 0, typicalPeerCount)) {
 		p.flushQueue()
 	}
 }

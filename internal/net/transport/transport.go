@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/base/cadence"
 	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -43,8 +42,6 @@ type Config struct {
 	AdoptClusterVersion func(clusterversion.Version)
 	// BeforeFlush, unless nil, precedes the writes that follow the sessions' tasks. What it sends shares those writes.
 	BeforeFlush func()
-	// GetIntervals, unless nil, returns the interval of the writes for sessions.
-	GetIntervals func() cadence.Intervals
 	// NewTLSConfig, if set, makes every connection use TLS. Its result must accept only the certificate
 	// of the process host in the region of virtualNode, as a client and as a server.
 	NewTLSConfig func(host, virtualNode txn.NodeID) *tls.Config
@@ -80,7 +77,6 @@ type Transport struct {
 	cancel        context.CancelFunc
 	goroutines    sync.WaitGroup
 	unflushed     unflushedPeers
-	paced         pacedPeers
 	// These callbacks run Config.AfterDelivery, Flush behind the peers' tasks, and Flush behind the sessions' tasks.
 	afterDelivery, urgentFlush, normalFlush *eventloop.Task
 
@@ -107,7 +103,6 @@ func New(config Config) (*Transport, error) {
 	t.normalFlush = eventloop.NewCallback(loop, eventloop.Normal, func() { t.flushAfter(config.BeforeFlush) })
 	t.afterDelivery = eventloop.NewCallback(loop, eventloop.Urgent, func() { t.flushAfter(config.AfterDelivery) })
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
-	t.startPacing()
 	return t, nil
 }
 
@@ -139,7 +134,7 @@ func (t *Transport) getPeer(node txn.NodeID) *peer {
 func (t *Transport) Send(m message.Message) {
 	p := t.routeMessage(m)
 	switch {
-	case p == nil, t.tryPace(p, &m):
+	case p == nil:
 	case isSentAlone(m.Kind) && !t.config.Poller.Loop.IsRunning():
 		p.flushQueue()
 	case m.Kind == message.ReadIndexRequest || m.Kind == message.DelegatedIndexRequest:

@@ -267,7 +267,7 @@ func (n *node) startTransport() (*transport.Transport, error) {
 	return transport.New(transport.Config{
 		Self: n.self, Topology: n.topology, Directory: n.host.directory, Poller: n.poller, Deliver: n.deliver, AfterDelivery: n.processDeliveries, Logger: n.logger,
 		Endpoint: transport.Endpoint{Host: n.assignment.Host, Incarnation: n.assignment.Incarnation}, NewTLSConfig: n.host.getPeerTLS(),
-		AdoptClusterVersion: n.host.adoptClusterVersion, BeforeFlush: n.flushReads, GetIntervals: n.cadence.GetIntervals,
+		AdoptClusterVersion: n.host.adoptClusterVersion, BeforeFlush: n.flushReads,
 	})
 }
 
