@@ -82,10 +82,15 @@ The reference workload ran on one region with zones 1 ms apart, on an otherwise 
 
 The era's check gains nothing by itself, since its read index overlapped the confirmation of the rows. Without it, that index would now be on the critical path.
 
+In a later run of 18 nodes, the controller had chosen seals of 10 ms. Of a write's 23.7 ms, 17.4 passed between its submission and its outcome, and the gate's mean was 3.7.
+
+Busy machines also made the read client probe without a result, 0.36 times for a commit on 126 machines. Now each round that finds no late member doubles the interval for a suspect that still answers, up to 400 ms.
+
 ## Not built
 
 | Idea | Why not |
 |---|---|
 | A read travels beside its index round | The bound above sends it at the gateway's frontier and never repeats it, so it returns stale rows. A safe form needs every slice to list the buckets that its batch writes, and the cross-border records by their positions. At 120,000 records a second, 7 ms of writes touch about 40% of the 4,096 buckets, so it would be off at the peak, and cost CPU time there. Its gain elsewhere is at most 0.25 ms at light load and 1.3 ms under load |
 | No reads of index entries | It saves a round trip and 2% in one region. But each of 18 zones would then read the superseded entry, from disk on large data |
+| Sessions' messages inside a region share one write in each interval | With 2 ms, a commit on 18 nodes at 15,000 a second took 5.8 peer writes instead of 10.9, but 1,069 µs instead of 1,065, and its p50 rose by 1 ms. With 1 ms on 9 saturated nodes, it took 1.0 instead of 2.0, and 644 to 706 µs instead of 661 to 691. Two of the three runs lacked CPU time at their host. Writes over a real network may cost more than these over loopback |
 | A follower commits once it and the leader have synced | [The model](../models/early_commit/model_test.go) loses an acknowledged entry. The leader syncs, returns with an old disk, and learns from both followers that they lack the entry. Then its delayed messages make one follower commit, while it elects the other. The model holds if a follower durably ignores a term's announcements after a rejoin query, but it lacks the rejoin with one reply. The gain is half a round trip in two zones of three |
