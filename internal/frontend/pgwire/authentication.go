@@ -76,7 +76,7 @@ func (c *connection) logIn(user string) error {
 	roles := catalog.NewEmpty()
 	if credentials != nil || user != catalog.AdminRole {
 		var err error
-		if c.task.RunBlocking(func() { roles, err = c.server.LoadCatalog() }); err != nil {
+		if roles, err = c.loadRoles(); err != nil {
 			return err
 		}
 	}
@@ -95,6 +95,12 @@ func (c *connection) logIn(user string) error {
 	}
 	c.settings.loadDefaults(login, role == nil || role.IsSuperuser)
 	return nil
+}
+
+// loadRoles parks the task while it awaits a read index, because a login that blocks delays the other logins.
+func (c *connection) loadRoles() (roles *catalog.Catalog, err error) {
+	c.task.RunBlocking(func() { roles, err = c.server.LoadCatalog() })
+	return roles, err
 }
 
 // findVerifier returns "" if role is nil or has no password.

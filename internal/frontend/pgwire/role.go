@@ -20,7 +20,7 @@ func (c *connection) resolveRoleChange(role string) (string, error) {
 	if role == noRole {
 		return role, nil
 	}
-	roles, err := c.server.LoadCatalog()
+	roles, err := c.loadRoles()
 	if err != nil {
 		return "", err
 	}
