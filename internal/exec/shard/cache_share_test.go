@@ -30,3 +30,13 @@ func TestCacheFollowsTheHomesThatInsert(t *testing.T) {
 		}
 	}
 }
+
+func TestOwnHomeReservesOnlyWhatItHasInserted(t *testing.T) {
+	const cacheBytes = 1 << 20
+	e := NewEngine(Config{Self: 1, Topology: placement.NewUniformTopology([]string{"eu", "br"}, 1, 1), Limits: Limits{CacheBytes: cacheBytes}})
+	for range 400 {
+		e.links[e.region+1].summary.insertedBytes += cacheBytes / 100
+		e.divideCache()
+	}
+	require.Greater(t, e.links[e.region+1].capacityBytes, cacheBytes*9/10)
+}

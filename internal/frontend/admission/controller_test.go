@@ -120,3 +120,51 @@ func TestLongScanKeepsAThirdOfItsSpeedDuringOverload(t *testing.T) {
 	require.Equal(t, 2401*time.Millisecond, measureScan(801, true))
 	require.Equal(t, pagesPerPause*time.Millisecond, measureScan(pagesPerPause, true))
 }
+
+// observeFor gives c the same sample for duration, and reports whether c was overloaded after any of them.
+func observeFor(c *Controller, duration time.Duration, sample Sample) (wasOverloaded bool) {
+	sample.Elapsed = SampleInterval
+	for range duration / SampleInterval {
+		c.Observe(sample)
+		wasOverloaded = wasOverloaded || c.IsOverloaded()
+	}
+	return wasOverloaded
+}
+
+func TestBurstsAndALongStallAreNoOverload(t *testing.T) {
+	var c Controller
+	for range 10 {
+		require.False(t, observeFor(&c, 600*time.Millisecond, Sample{QueueDelay: time.Second, ExecutionLag: time.Second}))
+		c.Observe(Sample{Elapsed: time.Minute, QueueDelay: time.Minute, ExecutionLag: time.Minute})
+		require.False(t, c.IsOverloaded())
+		require.False(t, observeFor(&c, 200*time.Millisecond, Sample{}))
+	}
+}
+
+func TestSlowOrPausedNodeRecovers(t *testing.T) {
+	for _, sample := range []Sample{{QueueDelay: time.Second}, {ExecutionLag: time.Second}, {IsPaused: true}} {
+		var c Controller
+		require.True(t, observeFor(&c, time.Minute, sample), "%+v", sample)
+		observeFor(&c, 2*time.Second, Sample{})
+		require.Equal(t, NoLimit, c.GetGuaranteedConcurrency(), "%+v", sample)
+	}
+}
+
+func TestNodeIsBusyLongBeforeItIsOverloaded(t *testing.T) {
+	var c Controller
+	require.False(t, observeFor(&c, windowDuration, Sample{QueueDelay: 2 * busyDelay}))
+	require.True(t, c.IsBusy())
+	require.False(t, observeFor(&c, windowDuration, Sample{QueueDelay: time.Millisecond, ExecutionLag: congestedDelay / 2}))
+	require.False(t, c.IsBusy(), "the lag of a dormant log")
+	require.False(t, observeFor(&c, windowDuration, Sample{QueueDelay: time.Millisecond, ExecutionLag: 2 * congestedDelay}))
+	require.True(t, c.IsBusy())
+}
+
+func TestAdmittedCallAllocatesNothing(t *testing.T) {
+	var c Controller
+	require.Zero(t, testing.AllocsPerRun(100, func() {
+		c.BeginCall()
+		_, _ = c.IsExpired(eventloop.QueueWait{}), c.CheckWrite()
+		c.EndCall()
+	}))
+}

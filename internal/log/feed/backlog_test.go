@@ -84,6 +84,8 @@ func TestOnlyAMajorityOfLaggingExecutorsSlowsTheMirror(t *testing.T) {
 			publisher.Receive(n.now, request)
 		}
 		require.Equal(t, c.expected, publisher.HasLaggingMajority(), "%+v", c)
+		publisher.Receive(n.now, Request{IsSliced: true, subscriber: 1, session: 2, nextSequence: batchCount})
+		require.False(t, publisher.HasLaggingMajority(), "one executor has caught up in %+v", c)
 	}
 }
 

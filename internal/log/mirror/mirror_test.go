@@ -181,8 +181,7 @@ func TestFetchingPausesWhileAppendsDoNotCommit(t *testing.T) {
 	l := newTestLink(t, txn.Stream{})
 	l.isStalled = true
 	l.sealBatches(220, 512<<10, 10*time.Millisecond)
-	const windowBytes = 64 << 20
-	require.Less(t, l.mirror.leader.pendingBytes, maxPendingBytes+windowBytes+1<<20)
+	require.Less(t, l.mirror.leader.pendingBytes, 81<<20, "16 MiB until the pause, a window of 64 MiB and one batch")
 	l.isStalled = false
 	l.advance(time.Second)
 	require.Equal(t, l.homeTail, l.committed)

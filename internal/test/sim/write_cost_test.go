@@ -164,6 +164,7 @@ func TestCostOfRequestsAtTheirGateway(t *testing.T) {
 	for index, cost := range startReferenceRun(t).measureTrips() {
 		statement := referenceStatements[index]
 		t.Logf("%s: %+v", statement.name, cost)
+		require.Positive(t, cost.objectCount, statement.name)
 		assert.LessOrEqual(t, cost.objectCount, statement.maxCost.objectCount, statement.name)
 		assert.LessOrEqual(t, cost.byteCount, statement.maxCost.byteCount, statement.name)
 		assert.LessOrEqual(t, cost.rowWaitCount, statement.maxCost.rowWaitCount, statement.name)

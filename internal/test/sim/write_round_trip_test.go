@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
@@ -103,6 +104,31 @@ func TestLeaderDropsTheRecordOfAGatewayWithAnOutdatedSchema(t *testing.T) {
 	require.True(t, transfer.isFinished, "the gateway must retry before the record expires")
 	require.NoError(t, transfer.err)
 	require.Equal(t, "7", transfer.responses[0].fields[1])
+}
+
+// The active cluster version is that of the process, so this test is not parallel.
+func TestLaggingGatewayAwaitsItsReadIndexAtClusterVersion5(t *testing.T) {
+	t.Cleanup(clusterversion.OverrideActive(5))
+	s, client := startShardedRegion(t)
+	var submittedKinds []message.Kind
+	isLagging := true
+	s.network.blocksLoopback = true
+	s.network.isBlocked = func(m message.Message) bool {
+		if m.From == client.id && (m.Kind.IsSubmit() || m.Kind == message.UnconfirmedSubmit) {
+			submittedKinds = append(submittedKinds, m.Kind)
+		}
+		return isLagging && m.To == client.id && m.Kind == message.SliceBatches
+	}
+	s.executeRequest(0, sqlRequest{calls: s.buildCalls("CREATE OR REPLACE FUNCTION get_fee() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN 2; END $$")})
+	transfer := s.startTransfer(client, 1, 2)
+	s.runFor(50 * time.Millisecond)
+	require.Empty(t, submittedKinds)
+
+	isLagging = false
+	s.runUntil(func() bool { return transfer.isFinished })
+	require.NoError(t, transfer.err)
+	require.Equal(t, "7", transfer.responses[0].fields[1])
+	require.Equal(t, []message.Kind{message.Submit}, submittedKinds)
 }
 
 func TestPreparedPipelineNeedsNoReadIndex(t *testing.T) {
