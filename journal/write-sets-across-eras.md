@@ -30,3 +30,14 @@ An owner loads the values of every row that a write set replaces. So a write set
 A salvage finds some stored values only under their key, so it also tries the other written keys of such a record.
 
 A cross-border `complete_trip` at the driver's gateway still needs a replay for the rider's token, and so does a cross-border record with a stale `cities` row.
+
+## Measurements
+
+Both changes together against their parent, on an otherwise idle 32-core machine: six regions of three nodes at 15,000 a second, with 100,000 riders, in three alternating runs of 10 s.
+
+| | Replayed, % | Server µs for a transaction |
+|---|---|---|
+| Before | 5.37; 5.00; 4.95 | 1,210; 1,145; 1,132 |
+| After | 1.32; 1.32; 1.32 | 1,130; 1,113; 1,114 |
+
+Latencies did not change. With one node a zone a replay exchanges no inputs, so larger zones gain more.
