@@ -16,6 +16,8 @@ const (
 	DefaultRelayRate = 5000
 	// rateWindow is the time over which a gateway counts its records.
 	rateWindow = 100 * time.Millisecond
+	// relayLifetime is how long a gateway keeps relaying after such a window. An overloaded one alternates between stalls and bursts.
+	relayLifetime = 10 * time.Second
 	// maxGroupSize bounds the gateways that share a gate.
 	maxGroupSize = 5
 	// rotationLifetime is how long a gateway keeps away from a gate that has lost a record.
@@ -39,10 +41,9 @@ type Selector struct {
 	RelayRate int
 
 	mutex sync.Mutex
-	// recordCount counts the records since windowStart. isRelaying follows from the previous window.
-	windowStart txn.Time
-	recordCount int
-	isRelaying  bool
+	// recordCount counts the records since windowStart. busyAt is when a window last had this gateway's share of RelayRate.
+	windowStart, busyAt txn.Time
+	recordCount         int
 	// rotation is the number of gates to skip, since rotatedAt.
 	rotation  int
 	rotatedAt txn.Time
@@ -79,13 +80,15 @@ func (s *Selector) countRecord(now txn.Time, gatewayCount int) (isRelaying bool,
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if now.HasElapsed(s.windowStart, rateWindow) {
-		rate := float64(s.recordCount*gatewayCount) / max(now.Sub(s.windowStart), rateWindow).Seconds()
-		s.windowStart, s.recordCount, s.isRelaying = now, 0, rate >= float64(cmp.Or(s.RelayRate, DefaultRelayRate))
+		s.windowStart, s.recordCount = now, 0
 	}
-	if s.recordCount++; now.HasElapsed(s.rotatedAt, rotationLifetime) {
+	if s.recordCount++; float64(s.recordCount*gatewayCount) >= float64(cmp.Or(s.RelayRate, DefaultRelayRate))*rateWindow.Seconds() {
+		s.busyAt = now
+	}
+	if now.HasElapsed(s.rotatedAt, rotationLifetime) {
 		s.rotation = 0
 	}
-	return s.isRelaying, s.rotation
+	return s.busyAt != 0 && !now.HasElapsed(s.busyAt, relayLifetime), s.rotation
 }
 
 // CheckGate takes the oldest record that no batch has shown, which was sent through node at sentAt. It reports whether that node is

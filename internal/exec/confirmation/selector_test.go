@@ -45,6 +45,20 @@ func TestBusyGatewaysShareFewGatesOutsideTheirZones(t *testing.T) {
 	}
 }
 
+func TestBurstAfterAStallAvoidsTheGateOfTheLeader(t *testing.T) {
+	s := &Selector{Self: 11, Topology: placement.NewUniformTopology([]string{"eu"}, 1, 10), Prober: avoidedNodes{}}
+	gate, now := selectAtRate(s, 1e9, 1000), txn.Time(3e9)
+	require.Equal(t, gate, s.SelectNode(now, testLeader))
+	require.Equal(t, gate, s.SelectNode(now.Add(time.Second), testLeader))
+
+	now = now.Add(relayLifetime)
+	require.Equal(t, testLeader, s.SelectNode(now, testLeader))
+	for range DefaultRelayRate / 10 / 30 {
+		s.SelectNode(now, testLeader)
+	}
+	require.Equal(t, gate, s.SelectNode(now, testLeader), "expected a switch within the window")
+}
+
 func TestGatewayLeavesAGateThatIsSlowOrLosesRecords(t *testing.T) {
 	s := &Selector{Self: 11, Topology: placement.NewUniformTopology([]string{"eu"}, 1, 10), Prober: avoidedNodes{}}
 	first, now := selectAtRate(s, 1e9, 1000), txn.Time(1e9).Add(time.Second)
