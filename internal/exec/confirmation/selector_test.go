@@ -47,7 +47,7 @@ func TestBusyGatewaysShareFewGatesOutsideTheirZones(t *testing.T) {
 
 func TestBurstAfterAStallAvoidsTheGateOfTheLeader(t *testing.T) {
 	s := &Selector{Self: 11, Topology: placement.NewUniformTopology([]string{"eu"}, 1, 10), Prober: avoidedNodes{}}
-	gate, now := selectAtRate(s, 1e9, 1000), txn.Time(3e9)
+	gate, now := selectAtRate(s, 1e9, 1000), txn.Time(1e9).Add(2*time.Second)
 	require.Equal(t, gate, s.SelectNode(now, testLeader))
 	require.Equal(t, gate, s.SelectNode(now.Add(time.Second), testLeader))
 
