@@ -42,7 +42,7 @@ In a rehearsal on `bbbaac24`, the checkers rejected every planted anomaly: 18 in
 | F1920 | It failed in both runs, because it checks at the moment when `dev add` returns. The addition and the copy no longer hang. Three runs of a copy that waits for the nodes hold, 7 s later |
 | F011, F053 (incomplete) | Their erasure gets 55000. Copies that answer it with `erase_reused_key` hold. So does such a copy of F053's second script, which otherwise accepts the refusal without a check |
 | F095 (incomplete) | `member add` waits for the heal. A copy that awaits both commands after the heal holds |
-| Seed 910412 of `TestSlowMachinesMatchSerialExecution` | F2121, which is open: a resend with a timeout of 19 ms got its correct 23505 after 118 ms. `confirmDuplicate` reads the claim through a nested session that has begun no call, and so has no deadline. The seed repeats. It was not tried on real processes |
+| Seed 910412 of `TestSlowMachinesMatchSerialExecution` | F2121: a resend with a timeout of 19 ms got its correct 23505 after 118 ms. `confirmDuplicate` reads the claim through a nested session that has begun no call, and so has no deadline. The seed repeats. It was not tried on real processes |
 
 The rehearsal ran 280 of the scripts. Three more were incomplete there, and all three hold in the final run. A write of F845's timed out on the overloaded machine, and F856's was started outside the repository.
 In both runs of F127's, each cut preceded the commit. The rehearsal also found [F2120](bugs/bug-f2120-simulation-checks-duplicate-at-position-zero.md). Its fix still requires one snapshot between the session's tokens, and freshness,

@@ -83,7 +83,7 @@ func (s *session) confirmDuplicate(claim sql.IdempotencyClaim, failure error) er
 	if !sql.ConfirmsEarlierCommit(failure) {
 		return failure
 	}
-	g, reader := s.gateway, s.newNestedSession(internalTimeout)
+	g, reader := s.gateway, s.startNestedCall(internalTimeout)
 	claims, err := reader.reader.readSystemRows(txn.NewPrefixSpan(claim.BuildKey(g.region)), s.token)
 	if len(claims) == 0 {
 		return cmp.Or(err, failure)

@@ -39,8 +39,7 @@ func (s *session) awaitClaimPublication(claim shard.KeyVersion) error {
 		publishedAt, isPublished = schemaSession{s}.FindStageEnd(era.catalog.Stage.ID, era.number)
 		return isPublished
 	}
-	waiter := s.newNestedSession(internalTimeout)
-	waiter.startCall()
+	waiter := s.startNestedCall(internalTimeout)
 	if waiter.poll(hasEnded, func(time.Duration) error { return s.checkDeadline() }) != nil || waiter.awaitOwnFrontier(publishedAt) != nil {
 		return g.schemaChanges.NewUnpublishedError(claim.Position)
 	}

@@ -113,8 +113,7 @@ func appendQueuedResets(queued []sql.CounterReset, rows []shard.KeyVersion) ([]s
 // confirmResets publishes the resets that region has queued by position, if an unpublished one satisfies isRequired. It returns
 // a position after the publication of those, or 40003 if that has failed. Any other error is that of a read.
 func (s *session) confirmResets(region txn.Home, position txn.Position, isRequired func(sql.CounterReset) bool) (txn.Position, error) {
-	publisher := s.newNestedSession(internalTimeout)
-	publisher.startCall()
+	publisher := s.startNestedCall(internalTimeout)
 	rows, _, err := publisher.reader.readExecutedRows(sql.NewCounterBacklogSpan(region), position)
 	if err != nil {
 		return position, err

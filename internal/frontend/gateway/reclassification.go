@@ -109,7 +109,7 @@ func (s *session) confirmClaimClassification(claim sql.IdempotencyClaim, failure
 	if err != nil || g.listOutdatedRegions(era, era.catalog.ListInputs(true)) == 0 {
 		return cmp.Or(err, failure)
 	}
-	claims, err := s.newNestedSession(internalTimeout).reader.readSystemRows(txn.NewPrefixSpan(claim.BuildKey(g.region)), s.token)
+	claims, err := s.startNestedCall(internalTimeout).reader.readSystemRows(txn.NewPrefixSpan(claim.BuildKey(g.region)), s.token)
 	if err != nil {
 		return err
 	}

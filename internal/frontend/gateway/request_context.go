@@ -19,6 +19,8 @@ type requestContext struct {
 	isCanceled atomic.Bool
 	// declinedReadTime is the duration of a DirectRead that the next call repeats. It counts against that call's timeout.
 	declinedReadTime time.Duration
+	// callerDeadline limits the deadline of each call of a nested session, unless it is zero.
+	callerDeadline time.Time
 	// leasedLocks is effectBuffer.locks, or nil. The expiry of their lease ends the call.
 	leasedLocks *advisorylock.Locks
 	// checkInterrupt is pollInterrupt, bound once.
@@ -56,6 +58,9 @@ func (c *requestContext) startCall() {
 	c.isCanceled.Store(false)
 	if c.settings.StatementTimeout > 0 {
 		c.deadline = c.gateway.Now().Add(c.settings.StatementTimeout - c.declinedReadTime)
+	}
+	if !c.callerDeadline.IsZero() && c.callerDeadline.Before(c.deadline) {
+		c.deadline = c.callerDeadline
 	}
 	c.declinedReadTime = 0
 }

@@ -79,6 +79,14 @@ func (s *session) newNestedSession(timeout time.Duration) *session {
 	return newSession(s.gateway, &Settings{StatementTimeout: s.limitTimeout(timeout), Task: s.task})
 }
 
+// startNestedCall returns a nested session with a call in progress. Its later calls, such as the pages of a scan, end by s.deadline too.
+func (s *session) startNestedCall(timeout time.Duration) *session {
+	nested := s.newNestedSession(timeout)
+	nested.callerDeadline = s.deadline
+	nested.startCall()
+	return nested
+}
+
 // Cancel implements Session.
 func (s *session) Cancel() {
 	s.isCanceled.Store(true)

@@ -59,8 +59,7 @@ func (s *session) fetchTransactionStatus(id string) (string, error) {
 // acknowledgeCommit returns the status of a transaction that has committed at position. That is 'pending' until its own
 // gateway could have acknowledged it.
 func (s *session) acknowledgeCommit(ticket *txnstatus.Ticket, position txn.Position) (string, error) {
-	waiter := s.newNestedSession(statusRoundTimeout)
-	waiter.startCall()
+	waiter := s.startNestedCall(statusRoundTimeout)
 	position, isEffective := waiter.findEffectivePosition(ticket, position)
 	// isClassificationPending needs the era of position, which this node has only after awaitOwnFrontier.
 	if !isEffective || waiter.awaitOwnFrontier(position) != nil || s.gateway.isClassificationPending(ticket, position) {
@@ -85,8 +84,7 @@ func (s *session) acknowledgeCommit(ticket *txnstatus.Ticket, position txn.Posit
 // confirmPending returns the status of a commit whose effects this node does not know to be complete. It returns 55R01 if the node
 // is cut off from its region, whose other gateways may have answered 'committed'.
 func (s *session) confirmPending() (string, error) {
-	nested := s.newNestedSession(internalTimeout)
-	nested.startCall()
+	nested := s.startNestedCall(internalTimeout)
 	_, err := nested.reader.fetchReadIndex(txn.NewHomeSet(s.gateway.region))
 	return "pending", err
 }

@@ -76,7 +76,6 @@ var testCases = []testCase{
 	{"F496", sleepAfterSetvalAndUnlock, nil, deterministic, `^55P03`},
 	{"F317", resendBlockThatReadsDroppedColumn, nil, deterministic, `^42703`},
 	{"F931", prepareResendOfDroppedTable, nil, deterministic, `^42P01`},
-	newPackageCase("F2121"),
 	{"F1033", requestStatusOfSpare, oneRegion, deterministic, `^the spare answers 503$`},
 	{"F160", callReplacedFunctionInCut, threeRegions, race, `^55R01`},
 	{"F162", prepareStaleReadAfterDDLInCut, threeRegions, race, `^55R01`},
