@@ -59,7 +59,8 @@ func (c *Client) queueConfirmation(now txn.Time, pages []workspace.PageChecksum,
 		if server := c.peers[page.Server]; server == nil {
 			read.node = c.selectReplicaLocked(maps.GetZoneMap(c.self, era).GetOwner(page.Span.Start.GetBucket()))
 		} else if second := c.selectConfirmerLocked(server); second != nil {
-			read.node, request.Barrier.Time = second.node, max(request.Barrier.Time.Add(-maxConfirmationLag), 0)
+			// The server may have reached a later era than the reader.
+			read.node, request.Barrier = second.node, txn.Seal{Era: min(request.Barrier.Era, era), Time: max(request.Barrier.Time.Add(-maxConfirmationLag), 0)}
 		} else {
 			receive(shard.ReadResult{Status: shard.ReadFailed})
 			continue

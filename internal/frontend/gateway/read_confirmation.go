@@ -18,13 +18,16 @@ const maxDelegatedCost = 1 << 9
 
 // offerWriteSet gives speculation to request, a record of homes, if its rows are confirmed before a log can take its write set.
 func (w *writeCoordinator) offerWriteSet(request *executor.Submission, speculation *workspace.Speculation, homes txn.HomeSet) error {
-	pages := speculation.Checksums
-	// A leader accepts no read of a later era, and only the answer for a page confirms home Global.
-	if len(pages) == 0 || slices.ContainsFunc(pages, func(page workspace.PageChecksum) bool { return page.Through.Era > speculation.ReadSet.Era }) {
+	pages, era := speculation.Checksums, speculation.ReadSet.Era
+	isLocal := clusterversion.GetActive() >= 6 && homes == txn.NewHomeSet(w.gateway.region) && !slices.ContainsFunc(pages, w.gateway.isForeignPage)
+	// Only the answer for a page confirms home Global, in the era of its barrier. That barrier may be as low as Since for a local record.
+	isOfLaterEra := func(page workspace.PageChecksum) bool {
+		return page.Since.Era > era || page.Through.Era > era && !isLocal
+	}
+	if len(pages) == 0 || slices.ContainsFunc(pages, isOfLaterEra) {
 		return nil
 	}
-	if clusterversion.GetActive() >= 6 && homes == txn.NewHomeSet(w.gateway.region) && countAffordablePages(pages, maxDelegatedCost) == len(pages) &&
-		!slices.ContainsFunc(pages, w.gateway.isForeignPage) {
+	if isLocal && countAffordablePages(pages, maxDelegatedCost) == len(pages) {
 		request.Speculation, request.Gates = speculation, &w.gateway.gates
 		return nil
 	}

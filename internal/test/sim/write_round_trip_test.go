@@ -106,6 +106,33 @@ func TestLeaderDropsTheRecordOfAGatewayWithAnOutdatedSchema(t *testing.T) {
 	require.Equal(t, "7", transfer.responses[0].fields[1])
 }
 
+func TestWriteSetOfALaggingGatewayIsLoggedUnlessARowIsOfALaterEra(t *testing.T) {
+	for _, isRowOfLaterEra := range []bool{false, true} {
+		s, client := startShardedRegion(t)
+		for _, text := range []string{"CREATE TABLE global.notes (id bigint PRIMARY KEY, amount bigint)", "INSERT INTO global.notes VALUES (1, 0)"} {
+			s.executeRequest(0, sqlRequest{calls: s.buildCalls(text), createsSchema: true})
+			s.awaitExecution()
+		}
+		remoteIDs, isLagging := s.listRemoteAccounts(client), true
+		s.network.blocksLoopback = true
+		s.network.isBlocked = func(m message.Message) bool { return isLagging && m.To == client.id && m.Kind == message.SliceBatches }
+		s.executeRequest(0, sqlRequest{calls: s.buildCalls("UPDATE global.notes SET amount = 1"), createsSchema: true})
+		if isRowOfLaterEra {
+			s.executeRequest(0, sqlRequest{calls: s.buildCalls("UPDATE accounts SET balance = 50 WHERE home = 'eu' AND id = $1", remoteIDs[0]), createsSchema: true})
+		}
+		s.runFor(20 * time.Millisecond)
+		transfer := s.startTransfer(client, remoteIDs[0], remoteIDs[1])
+		s.runFor(20 * time.Millisecond)
+		isLagging = false
+		s.runUntil(func() bool { return transfer.isFinished })
+		require.NoError(t, transfer.err)
+		require.Equal(t, !isRowOfLaterEra, client.host.gateway.CommitCounts.Resolved.Load() == 1)
+		for _, n := range s.nodes {
+			require.Zero(t, n.host.gateway.Reads.GetMismatchCount())
+		}
+	}
+}
+
 // The active cluster version is that of the process, so this test is not parallel.
 func TestLaggingGatewayAwaitsItsReadIndexAtClusterVersion5(t *testing.T) {
 	t.Cleanup(clusterversion.OverrideActive(5))
