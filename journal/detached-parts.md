@@ -21,6 +21,7 @@ with an exact read instead of a slack. In a verdict it stays an add, with the ro
 
 **Handing off.** On separate machines, at 120,000 a second, the consumer was still 37% busy. Of its CPU time, 29% were the short turns of homes and 23% programs, which it runs itself to save a wake-up.
 It now hands off more of those for as long as it is over 40% busy (`executor/offload.go`).
+A machine without an idle core looks busy too, and there each handoff adds a wait of several milliseconds to every exchange of inputs. So the level falls while the homes wait over 3 ms for a core. On separate machines they waited 0.3 ms, or 1.2 in an overload.
 
 ## Figures
 
@@ -55,5 +56,8 @@ assign its owners and add placeholders, on memory that is cold at each step. The
 - A verdict's `Undo` heals a damaged row that is not in memory, so the test of two diverged regions saw a difference in one home only. Its rows are now too long for one.
 
 ## What stands in the way
+
+With ten nodes on four cores that other programs also saturated, catching up fell from 142,000 a second to 9,000, and to 2,000 in a busier run that also handed off. The consumers waited 9 to 17 ms for each turn.
+The likely cause is that the bound on pending work then allows few records for each exchange of inputs. That was not verified.
 
 The profile of a copy is flat: nothing but sockets exceeds a tenth. A third of the cross-border records are still replayed, mostly for a stale `cities.surge_percent`, by each writing node of all 18 zones. Only logged outcomes remove that.

@@ -11,11 +11,12 @@ import (
 
 func TestOffloadLevelFollowsTheUtilizationOfTheConsumer(t *testing.T) {
 	var controller offloadController
-	now, busyTime := time.Unix(1, 0), time.Duration(0)
+	now, load, handoffWait := time.Unix(1, 0), offloadLoad{}, time.Millisecond
 	runFor := func(duration time.Duration, busyPercent int) (level int) {
 		for end := now.Add(duration); now.Before(end); {
-			now, busyTime = now.Add(time.Millisecond), busyTime+time.Duration(busyPercent)*time.Millisecond/100
-			level = controller.updateLevel(now, busyTime)
+			now = now.Add(time.Millisecond)
+			load = offloadLoad{load.busyTime + time.Duration(busyPercent)*time.Millisecond/100, load.waitTime + handoffWait, load.waitCount + 1}
+			level = controller.updateLevel(now, load)
 		}
 		return level
 	}
@@ -23,4 +24,7 @@ func TestOffloadLevelFollowsTheUtilizationOfTheConsumer(t *testing.T) {
 	require.Equal(t, shard.MaxOffloadLevel, runFor(time.Second, 60))
 	require.Equal(t, shard.MaxOffloadLevel, runFor(time.Second, 30))
 	require.Zero(t, runFor(time.Second, 10))
+	require.Equal(t, shard.MaxOffloadLevel, runFor(time.Second, 60))
+	handoffWait = 5 * time.Millisecond
+	require.Zero(t, runFor(time.Second, 60))
 }

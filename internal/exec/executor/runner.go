@@ -149,7 +149,7 @@ func (r *Runner) processMessages(ctx context.Context) (err error) {
 				r.failure = x.Tick(now)
 				r.maxRoundTrip.Store(int64(x.GetMaxRoundTrip()))
 				x.shards.SetStorageSlow(r.IsReadingDisk())
-				x.shards.SetOffloadLevel(offload.updateLevel(time.Now(), r.meters.consumer.GetReading("", "").BusyTime))
+				x.shards.SetOffloadLevel(offload.updateLevel(time.Now(), r.meters.measureOffloadLoad(r.topology.GetHomes())))
 			})
 		case <-r.runWakeup:
 			err = r.runTurn(ctx, func(*Executor, txn.Time) {})
