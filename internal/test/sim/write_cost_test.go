@@ -2,6 +2,7 @@ package sim
 
 import (
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -131,6 +132,9 @@ func (r *referenceRun) runTrips(finishStatement func(index int)) {
 
 // measureTrips returns the mean cost of each of referenceStatements.
 func (r *referenceRun) measureTrips() (costs []requestCost) {
+	// A collection, or a move to another P, would replace pooled objects at a random time, and their buffers would grow again.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
 	runtime.MemProfileRate = 1
 	earlier := r.readTotals()
