@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -35,12 +36,22 @@ type homeLoader struct {
 	credits           *semaphore.Weighted
 	maxUnappliedCount int64
 	insertedCount     atomic.Int64
+	// maxSessionCount bounds the sessions of all drivers for one home.
+	maxSessionCount int
 }
 
 func loadHomes(ctx context.Context, target *Target, data dataset, token string) error {
 	target.printProgress("load: inserting %d riders and %d trips", data.countRiders(), data.countRiders()*loadedTripsPerRider)
 	l := &homeLoader{target: target, token: token, maxUnappliedCount: max(int64(minUnappliedRowCount/target.DriverCount), unappliedRowsPerDriver)}
 	l.credits = semaphore.NewWeighted(l.maxUnappliedCount)
+	if l.maxSessionCount = math.MaxInt; target.IsPostgres {
+		limit, err := readPostgresConnectionLimit(ctx, target)
+		if err != nil {
+			return err
+		}
+		// All homes share one server, and releaseCredits needs a session for each too.
+		l.maxSessionCount = max(1, limit/len(data)-1) * target.DriverCount
+	}
 	shared, sharedContext := errgroup.WithContext(ctx)
 	for _, home := range data {
 		// Every driver inserts these, because waitForReplay needs the cities.
@@ -123,7 +134,7 @@ func (l *homeLoader) loadHome(ctx context.Context, home homeDataset, riderShare 
 		gatewayCount += len(region.GatewayURLs)
 	}
 	countSessions := func(perGateway int) int {
-		return max(loadSessionsPerRegion, int(riderShare*float64(perGateway*gatewayCount)))
+		return min(max(loadSessionsPerRegion, int(riderShare*float64(perGateway*gatewayCount))), l.maxSessionCount)
 	}
 	// The division into transactions must not depend on the gateways, which may differ when a load resumes.
 	ridersPerInsert := max(minRidersPerInsert, maxRidersPerInsert/target.DriverCount)
