@@ -144,7 +144,9 @@ func listUnhashedParameters(tree *pg_query.ParseResult) map[int32]bool {
 
 // hashesOnlyArguments reports whether call has a key or the like, and data that consists of shared parameters which only hashes use.
 func (s *compiledStatement) hashesOnlyArguments(call *pg_query.FuncCall, isUnhashed map[int32]bool) bool {
-	if len(call.Args) < 2 {
+	// A user's routine may have the name of a hash function.
+	isUserRoutine := slices.ContainsFunc(s.dependencies.routines, func(routine *catalog.Routine) bool { return routine.Name == getFunctionName(call) })
+	if len(call.Args) < 2 || isUserRoutine {
 		return false
 	}
 	data := call.Args[0]
