@@ -44,6 +44,10 @@ With India's 30 machines, a record spent 21 ms in the gate at 38,000 a second. A
 | Rounds of 48 records or more run on a goroutine | The loop keeps only the replies, about a third of the work |
 | A record that is resent after 500 ms goes to the leader without its write set | A duplicate costs a lookup of its ID |
 | A gateway probes a gate whose record has waited for 40 ms, and leaves one that is slow or has lost a record | A dead gate delays its writes by less than 200 ms in the simulation |
+| A gateway keeps relaying for 10 s after a busy window of 100 ms | Before, one stalled window sent the next burst to the leader's gate, which got 19,900 records a second at 93,000 offered |
+
+With the first four changes, India held 66,000 records a second, with a p50 of 71 ms. In that run, 1.2% of the commits had no write set without any pending write. The simulation showed a cause:
+after each global write, a gateway gave up the write set if an owner was already in the next era. Now only a row that was written in that era ends it, and the second replica's barrier stays in the gateway's era.
 
 ## Written keys join the next fetch
 
