@@ -125,3 +125,19 @@ func TestMirrorPausesWhileItsDiskIsFullOfUnreplayedBatches(t *testing.T) {
 	c.advance(5 * time.Second)
 	require.Less(t, measureLag(), time.Second)
 }
+
+// F2281: the disks have room for more than minUnreplayedDuration of the logs, but for less than Retention.MaxAge.
+func TestOneStoppedExecutorPausesNoMirrorOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, 1)
+	c.advance(2 * time.Second)
+	c.nodes[8].isCheckpointFrozen = true
+	c.advance(minUnreplayedDuration + 15*time.Second)
+	for _, node := range c.nodes[6:] {
+		node.fs.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1, AvailBytes: uint64(node.server.store.GetStatus().PublicBytes)})
+	}
+	for range 20 {
+		c.advance(500 * time.Millisecond)
+		require.Less(t, c.now.Sub(c.getReplicaStatus(7, txn.Stream{}).Seal.Time), time.Second)
+	}
+}

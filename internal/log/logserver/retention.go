@@ -80,7 +80,7 @@ func (t *checkpointTracker) findUnneededSequence(now txn.Time, byteCount, excess
 		return isExpired || age < 0
 	})
 	// A node that has lost its checkpoint since the sample lowers recoverable again.
-	t.unneededSequence = t.limitToZoneCheckpoints(max(lowest, min(t.expiredSequence, recoverable)), byteCount)
+	t.unneededSequence = t.limitToZoneCheckpoints(max(lowest, min(t.expiredSequence, recoverable)), byteCount, excessSequence)
 	return t.unneededSequence
 }
 
@@ -94,9 +94,9 @@ func listRetainedExecutors(topology *placement.Topology, self txn.NodeID) []txn.
 	return topology.ListInitialZoneNodes(location.Region, location.Zone)
 }
 
-// limitToZoneCheckpoints lowers sequence to the checkpoints of zoneExecutors, within the bounds of a spool. A spool is
+// limitToZoneCheckpoints lowers sequence to the checkpoints of zoneExecutors, within the bounds of a spool and of the disk. A spool is
 // useless once the zone's other logs have dropped the batches that its absent node needs.
-func (t *checkpointTracker) limitToZoneCheckpoints(sequence, byteCount uint64) uint64 {
+func (t *checkpointTracker) limitToZoneCheckpoints(sequence, byteCount, excessSequence uint64) uint64 {
 	zoneSequence := sequence
 	for _, executor := range t.zoneExecutors {
 		zoneSequence = min(zoneSequence, t.sequences[executor])
@@ -104,7 +104,7 @@ func (t *checkpointTracker) limitToZoneCheckpoints(sequence, byteCount uint64) u
 	if zoneSequence == sequence {
 		t.zoneByteCount = t.samples[0].byteCount
 	}
-	if sequence-zoneSequence > maxSpooledBatchCount || byteCount-t.zoneByteCount > cmp.Or(t.limits.MaxBytes, defaultSpoolBytes) {
+	if zoneSequence < excessSequence || sequence-zoneSequence > maxSpooledBatchCount || byteCount-t.zoneByteCount > cmp.Or(t.limits.MaxBytes, defaultSpoolBytes) {
 		return sequence
 	}
 	return zoneSequence
@@ -143,9 +143,10 @@ func (t *checkpointTracker) findRecoverableSequence(executor txn.NodeID) uint64 
 const minUnreplayedDuration = time.Minute
 
 // exceedsDisk reports whether the executors are far behind, and need batches through excessSequence, for which the disk has no room.
-// The global log is small, and settles the transactions in doubt.
+// An executor that can take a snapshot instead does not count. The global log is small, and settles the transactions in doubt.
 func (r *replica) exceedsDisk(excessSequence uint64) bool {
-	neededSequence := max(r.checkpoints.unneededSequence+1, r.log.GetSourceState().FirstSequence)
+	_, recoverable := r.checkpoints.findCheckpointedSequences()
+	neededSequence := max(recoverable+1, r.log.GetSourceState().FirstSequence)
 	return r.stream != txn.GlobalStream && neededSequence <= excessSequence &&
 		r.log.GetTail().Seal.Time.Sub(r.log.FindSealTime(neededSequence)) > minUnreplayedDuration
 }

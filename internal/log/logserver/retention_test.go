@@ -64,14 +64,15 @@ func TestRetentionStopsTruncatingWhenASecondZoneLosesItsCheckpoint(t *testing.T)
 func TestMirrorKeepsTheBatchesOfItsZoneWithinTheBoundsOfASpool(t *testing.T) {
 	topology := placement.NewUniformTopology([]string{"eu"}, 1, 2)
 	for name, test := range map[string]struct {
-		self                                 txn.NodeID
-		maxBytes, batchesPerSecond, expected uint64
+		self                                                 txn.NodeID
+		maxBytes, batchesPerSecond, excessSequence, expected uint64
 	}{
-		"within the bounds": {2, 0, 1, 0},
-		"past the bytes":    {2, 50_000, 1, 70},
-		"past the count":    {2, 0, 20_000, 1_400_000},
-		"another zone":      {4, 0, 1, 70},
-		"the home log":      {1, 0, 1, 70},
+		"within the bounds": {2, 0, 1, 0, 0},
+		"past the bytes":    {2, 50_000, 1, 0, 70},
+		"past the count":    {2, 0, 20_000, 0, 1_400_000},
+		"past the disk":     {2, 0, 1, 5, 70},
+		"another zone":      {4, 0, 1, 0, 70},
+		"the home log":      {1, 0, 1, 0, 70},
 	} {
 		tracker := newCheckpointTracker(topology, 0, Retention{MaxAge: 30 * time.Second, MaxBytes: test.maxBytes})
 		tracker.zoneExecutors = listRetainedExecutors(topology, test.self)
@@ -79,7 +80,7 @@ func TestMirrorKeepsTheBatchesOfItsZoneWithinTheBoundsOfASpool(t *testing.T) {
 			for executor := txn.NodeID(2); executor <= 6; executor++ {
 				tracker.sequences[executor] = second * test.batchesPerSecond
 			}
-			tracker.findUnneededSequence(startTime.Add(time.Duration(second)*time.Second), 1000*second, 0)
+			tracker.findUnneededSequence(startTime.Add(time.Duration(second)*time.Second), 1000*second, test.excessSequence)
 		}
 		require.Equal(t, test.expected, tracker.unneededSequence, name)
 	}
