@@ -35,7 +35,7 @@ const (
 
 func TestWorkWithinACallIsChargedFromVersion5(t *testing.T) {
 	earlier, later := newTestDatabaseAt(t, 4), newTestDatabase(t)
-	// These are the counts of release a83b7af.
+	// These are the counts of release v0.4.
 	earlierCounts := []int{13384, 16477, 22556, 1103, 1011, 1103, 1178, 1151, 1432, 1256}
 	for index, operation := range superlinearOperations {
 		script := formatLoop(operation.declarations, operation.query, 1)

@@ -31,10 +31,10 @@ var rewritesScripts = flag.Bool("rewrite", false, "replace the expected output i
 func TestScripts(t *testing.T) { runScripts(t, "testdata/*.txt", clusterversion.Max) }
 
 // TestVersion4Scripts starts each database at cluster version 4. Until \finalize, the outcomes of logged transactions are
-// those of release a83b7af, and must never change.
+// those of release v0.4, and must never change.
 func TestVersion4Scripts(t *testing.T) { runScripts(t, "testdata/version4/*.txt", 4) }
 
-// TestVersion5Scripts is TestVersion4Scripts for cluster version 5, that of release 2bd654c9.
+// TestVersion5Scripts is TestVersion4Scripts for cluster version 5, that of release v0.5.
 func TestVersion5Scripts(t *testing.T) { runScripts(t, "testdata/version5/*.txt", 5) }
 
 func runScripts(t *testing.T, pattern string, version clusterversion.Version) {

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// convertToVersion2 returns program with the version byte of release bd2cc5f.
+// convertToVersion2 returns program with the version byte of release v0.2.
 func convertToVersion2(program []byte) []byte { return append([]byte{2}, program[1:]...) }
 
 // replayAsVersion2 replays text, which has no personal value, as a program of version 2 and returns its outcome.

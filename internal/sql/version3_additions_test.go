@@ -9,7 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
-// The expected outcomes were recorded with release 74db538.
+// The expected outcomes were recorded with release v0.3.
 func TestVersion3LacksStatisticsAndTemplates(t *testing.T) {
 	d := newTestDatabaseAt(t, 4)
 	setVersion := func(program []byte) []byte { return append([]byte{3}, program[1:]...) }

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The expected outcomes were recorded with release 74db538, whose programs had version 3, and must never change.
+// The expected outcomes were recorded with release v0.3, whose programs had version 3, and must never change.
 func TestVersion3KeepsItsResults(t *testing.T) {
 	content, err := os.ReadFile("testdata/version3/results.txt")
 	require.NoError(t, err)

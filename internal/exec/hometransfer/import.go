@@ -124,7 +124,7 @@ func (e *Endpoint) applyCommand(now txn.Time, command []byte) error {
 		err = e.applyCommit(&r)
 	}
 	if r.Err() != nil {
-		// The purge of release bd2cc5f truncated commands in the log after other replicas had applied them.
+		// The purge of release v0.2 truncated commands in the log after other replicas had applied them.
 		return errors.Join(r.Err(), ErrMissedRound)
 	}
 	return err

@@ -16,7 +16,7 @@ import (
 const (
 	// discardedFlag is set in the stamp's checkpoint number after DiscardFiles.
 	discardedFlag = 1 << 62
-	// discardedWithoutNumber is what release 74db538 wrote instead. It includes discardedFlag.
+	// discardedWithoutNumber is what release v0.3 wrote instead. It includes discardedFlag.
 	discardedWithoutNumber = math.MaxInt64
 )
 

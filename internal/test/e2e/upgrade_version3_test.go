@@ -20,7 +20,7 @@ const migrationCount = 8
 
 const stateQuery, acknowledgedState = "SELECT count(*), sum(balance), (SELECT count(*) FROM pg_roles WHERE rolname = 'role_0') FROM accounts", "8|80|0"
 
-// killAfterMigrations returns a cluster of 74db538 whose log has, after the last checkpoint, setup, a migration with rows for
+// killAfterMigrations returns a cluster of v0.3 whose log has, after the last checkpoint, setup, a migration with rows for
 // each remainder of the number of roles, and DROP ROLE.
 func killAfterMigrations(t *testing.T, setup ...string) *devtest.Cluster {
 	settings := devcluster.Settings{Regions: []string{"eu"}, CheckpointInterval: time.Hour}
@@ -63,7 +63,7 @@ func TestUpgradeFromVersion3KeepsRowsChecksAndCalls(t *testing.T) {
 	requireEqualDigests(t, cluster)
 }
 
-// a83b7af aborts some of those transactions when it replays them. Two nodes store that outcome, and the third replays them again.
+// v0.4 aborts some of those transactions when it replays them. Two nodes store that outcome, and the third replays them again.
 func TestReplayAgreesWithReplicasOfVersion4(t *testing.T) {
 	t.Parallel()
 	cluster := killAfterMigrations(t)

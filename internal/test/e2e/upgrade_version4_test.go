@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// The statements of this file have other results, errors or step counts at cluster version 5 than at 4. The archive of a83b7af
+// The statements of this file have other results, errors or step counts at cluster version 5 than at 4. The archive of v0.4
 // holds them, so a change needs a new archive.
 
 // version4Schema runs at a gateway of eu.

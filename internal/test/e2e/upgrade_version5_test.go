@@ -1,6 +1,6 @@
 package e2e
 
-// The statements of this file have other plans, footprints or stored rows at cluster version 6 than at 5. The archive of 2bd654c9
+// The statements of this file have other plans, footprints or stored rows at cluster version 6 than at 5. The archive of v0.5
 // holds them, so a change needs a new archive.
 
 // version5Schema runs at a gateway of eu.

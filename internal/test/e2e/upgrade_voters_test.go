@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// releasedVotersArchive holds the data directories of a killed cluster of commit e670546, in which only
+	// releasedVotersArchive holds the data directories of a killed cluster of release v0.1, in which only
 	// formerVoterZones had voters of the cross-region logs.
 	releasedVotersArchive = "testdata/e670546-five-regions.tar.xz"
 	releasedWriteCount    = 3

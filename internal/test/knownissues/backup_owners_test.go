@@ -9,7 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
-// version2Region has only settings that bd2cc5f knows.
+// version2Region has only settings that v0.2 knows.
 var version2Region = &devcluster.Settings{Regions: []string{"eu"}, PurgeDeadline: purgeDeadline}
 
 func eraseKeyThatVersion2Reused(c *cluster) string {

@@ -9,7 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
-// restartAtVersion4 replaces the cluster by an empty one that release a83b7af has created, and that this build runs without a finalization.
+// restartAtVersion4 replaces the cluster by an empty one that release v0.4 has created, and that this build runs without a finalization.
 func (c *cluster) restartAtVersion4() {
 	c.applyToNodes(c.Wipe, "eu")
 	require.NoError(c.t, c.Down())
