@@ -17,14 +17,24 @@ type Memory struct {
 	State, PersonalState []byte
 }
 
-// WriteCheckpoint stores checkpoint. It panics if IsInserted is set for a row with personal values, whose slot a Store would never zero.
-func (m *Memory) WriteCheckpoint(checkpoint storage.Checkpoint) {
+// CheckInsertions returns an error if checkpoint sets IsInserted for a stored row with personal values, whose slot a Store would never zero.
+func (m *Memory) CheckInsertions(checkpoint storage.Checkpoint) error {
 	for index, written := range checkpoint.Rows {
 		if index < len(checkpoint.IsInserted) && checkpoint.IsInserted[index] {
 			if stored, _ := m.rows.Get(string(written.Key)); len(stored.Personal) > 0 {
-				panic(fmt.Sprintf("storagetest: IsInserted is set for the stored row %x", []byte(written.Key)))
+				return fmt.Errorf("storagetest: IsInserted is set for the stored row %x", []byte(written.Key))
 			}
 		}
+	}
+	return nil
+}
+
+// WriteCheckpoint stores checkpoint. It panics if CheckInsertions fails.
+func (m *Memory) WriteCheckpoint(checkpoint storage.Checkpoint) {
+	if err := m.CheckInsertions(checkpoint); err != nil {
+		panic(err)
+	}
+	for _, written := range checkpoint.Rows {
 		if written.Row == nil {
 			m.rows.Delete(string(written.Key))
 		} else {

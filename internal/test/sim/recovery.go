@@ -43,6 +43,9 @@ func (c checkpointStore) WriteCheckpoint(checkpoint storage.Checkpoint) error {
 	if isChunk && c.node.simulation.options.Defect == DropSnapshotRows {
 		checkpoint.Rows = nil
 	}
+	if err := c.CheckInsertions(checkpoint); err != nil {
+		return err
+	}
 	c.Memory.WriteCheckpoint(checkpoint)
 	c.updateCache(checkpoint.Rows)
 	return nil

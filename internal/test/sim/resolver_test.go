@@ -67,7 +67,7 @@ func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 		"AssumeAbsence":           {sim.AssumeAbsence, "does not commit|diverged"},
 		"ResolveFailedRun":        {sim.ResolveFailedRun, "does not commit"},
 		"SkipStatusOwner":         {sim.SkipStatusOwner, "status of record"},
-		"DropOverwrittenVersions": {sim.DropOverwrittenVersions, "write set|diverged"},
+		"DropOverwrittenVersions": {sim.DropOverwrittenVersions, "IsInserted is set for the stored row"},
 		"ResolveCopiedReference":  {sim.ResolveCopiedReference, "has the values"},
 		"SkipAbsentDeletions":     {sim.SkipAbsentDeletions, "installed writes with digest"},
 		"SkipSecondValidation":    {sim.SkipSecondValidation, wrongWriteSet},
