@@ -11,7 +11,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
-	"github.com/domicile-db/domicile/internal/log/logserver"
 )
 
 // startHealthyRegion returns a region without tables.
@@ -78,32 +77,38 @@ func TestLocalWriteSendsOneRowRequestAndItsRecord(t *testing.T) {
 }
 
 func TestLeaderDropsTheRecordOfAGatewayWithAnOutdatedSchema(t *testing.T) {
-	s, client := startShardedRegion(t)
-	var outdatedHeader []byte
-	isLagging, hasLoggedOutdatedRecord := true, false
-	s.network.blocksLoopback = true
-	s.network.isBlocked = func(m message.Message) bool {
-		if m.Kind == message.ProvisionalSubmit && m.From == client.id && outdatedHeader == nil {
-			const idBytes = 10
-			_, record, _, err := logserver.DecodeSubmit(m)
-			require.NoError(t, err)
-			outdatedHeader = record[:idBytes]
-		} else if m.Kind == message.Raft && outdatedHeader != nil {
-			hasLoggedOutdatedRecord = hasLoggedOutdatedRecord || bytes.Contains(m.Public, outdatedHeader)
+	for _, expectedKind := range []message.Kind{message.UnconfirmedSubmit, message.ProvisionalSubmit} {
+		s, client := startShardedRegion(t)
+		var outdatedHeader []byte
+		var transfer *sqlTransaction
+		remoteIDs, isLagging, hasLoggedOutdatedRecord := s.listRemoteAccounts(client), true, false
+		s.network.blocksLoopback = true
+		s.network.isBlocked = func(m message.Message) bool {
+			if m.Kind == expectedKind && m.From == client.id && outdatedHeader == nil {
+				const idBytes = 10
+				outdatedHeader = transfer.records[0].Encode()[:idBytes]
+				require.True(t, bytes.Contains(m.Public, outdatedHeader))
+			} else if m.Kind == message.Raft && outdatedHeader != nil {
+				hasLoggedOutdatedRecord = hasLoggedOutdatedRecord || bytes.Contains(m.Public, outdatedHeader)
+			}
+			return isLagging && m.To == client.id && m.Kind == message.SliceBatches
 		}
-		return isLagging && m.To == client.id && m.Kind == message.SliceBatches
-	}
-	s.executeRequest(0, sqlRequest{calls: s.buildCalls("CREATE OR REPLACE FUNCTION get_fee() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN 2; END $$")})
-	transfer := s.startTransfer(client, 1, 2)
-	s.runFor(50 * time.Millisecond)
-	require.NotNil(t, outdatedHeader)
+		s.executeRequest(0, sqlRequest{calls: s.buildCalls("CREATE OR REPLACE FUNCTION get_fee() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN 2; END $$")})
+		if expectedKind == message.ProvisionalSubmit {
+			// A record that has read a row of a later era has no write set, and so passes no gate.
+			s.executeRequest(0, sqlRequest{calls: s.buildCalls("UPDATE accounts SET balance = 50 WHERE home = 'eu' AND id = $1", remoteIDs[0]), createsSchema: true})
+		}
+		transfer = s.startTransfer(client, remoteIDs[0], remoteIDs[1])
+		s.runFor(50 * time.Millisecond)
+		require.NotNil(t, outdatedHeader, expectedKind)
 
-	isLagging = false
-	s.runFor(time.Second)
-	require.False(t, hasLoggedOutdatedRecord)
-	require.True(t, transfer.isFinished, "the gateway must retry before the record expires")
-	require.NoError(t, transfer.err)
-	require.Equal(t, "7", transfer.responses[0].fields[1])
+		isLagging = false
+		s.runFor(time.Second)
+		require.False(t, hasLoggedOutdatedRecord, expectedKind)
+		require.True(t, transfer.isFinished, "the gateway must retry before the record expires")
+		require.NoError(t, transfer.err)
+		require.Equal(t, "7", transfer.responses[0].fields[1])
+	}
 }
 
 func TestWriteSetOfALaggingGatewayIsLoggedUnlessARowIsOfALaterEra(t *testing.T) {
