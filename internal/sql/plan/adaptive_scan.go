@@ -239,13 +239,7 @@ func (s *tableScan) scanSpans(c *eval.Context, next consumer) error {
 				return err
 			}
 		}
-		c.Store = store // the consumer may call a VOLATILE routine
-		if s.saveStored(c, stored); s.defersResidual {
-			err = next(c)
-		} else {
-			err = s.filterRow(c, next)
-		}
-		s.selectStore(c)
+		err = s.emitRow(c, store, stored, next)
 		if err == nil && l.getSortedness() == sortedInEachSpan && demand.getReceivedCount(c)-spanStartCount >= demand.getNeededCount(c) {
 			return errSpanComplete
 		}

@@ -300,13 +300,7 @@ func (s *tableScan) scanRows(c *eval.Context, next consumer) (err error) {
 	store := s.selectStore(c)
 	defer func() { c.Store = store }()
 	visit := func(stored table.Stored) (bool, error) {
-		c.Store = store // the consumer may call a VOLATILE routine
-		if s.saveStored(c, stored); s.defersResidual {
-			consumerErr = next(c)
-		} else {
-			consumerErr = s.filterRow(c, next)
-		}
-		s.selectStore(c)
+		consumerErr = s.emitRow(c, store, stored, next)
 		return consumerErr == nil, nil
 	}
 	firstPrunedIndex, pruningBytes := s.findFirstPrunedIndex(lists)
@@ -327,6 +321,18 @@ func (s *tableScan) scanRows(c *eval.Context, next consumer) (err error) {
 		}
 		return consumerErr
 	})
+}
+
+// emitRow passes stored to next, during which c has consumerStore, since next may call a VOLATILE routine.
+func (s *tableScan) emitRow(c *eval.Context, consumerStore kv.Store, stored table.Stored, next consumer) (err error) {
+	c.Store = consumerStore
+	if s.saveStored(c, stored); s.defersResidual {
+		err = next(c)
+	} else {
+		err = s.filterRow(c, next)
+	}
+	s.selectStore(c)
+	return err
 }
 
 func (s *tableScan) filterRow(c *eval.Context, next consumer) error {
