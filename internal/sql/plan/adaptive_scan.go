@@ -67,9 +67,11 @@ func generateAdaptiveScan(b *compiler, path *accessPath) *adaptiveScan {
 
 // hasObservableOperands reports whether computing the spans of c may have an effect, even if c is then not taken.
 func (c *candidate) hasObservableOperands() bool {
-	return slices.ContainsFunc(c.branches, func(b branch) bool {
-		return b.source != nil && b.source.query.mustEvaluate || slices.ContainsFunc(b.listConstraints(), func(k *constraint) bool { return k.conjunct.mustEvaluate() })
-	})
+	return slices.ContainsFunc(c.branches, branch.hasObservableOperands)
+}
+
+func (b branch) hasObservableOperands() bool {
+	return b.source != nil && b.source.query.mustEvaluate || slices.ContainsFunc(b.listConstraints(), func(k *constraint) bool { return k.conjunct.mustEvaluate() })
 }
 
 // isSatisfied is accepts for guards, of which one that fails is not true.

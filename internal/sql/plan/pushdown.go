@@ -1,6 +1,10 @@
 package plan
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
 
 // From cluster version 6, a condition on a subquery in FROM moves to the tables below its groups, windows, DISTINCT and set
 // operations, where it can restrict their homes and keys.
@@ -11,6 +15,20 @@ func isMovable(conjunct *expr) bool {
 }
 
 func hasPersonalNode(e *expr) bool { return e.contains((*expr).isPersonal) }
+
+// mayFailOnRowsOf reports whether conjunct may fail on some rows of r, which earlier conditions may therefore reject.
+func mayFailOnRowsOf(conjunct *expr, r *relation) bool {
+	return conjunct.contains(func(node *expr) bool {
+		isTotal := node.isComparison() || node.isCall(inArrayName) || node.isCall("~~") || node.isCall(castName) && node.typ.Kind == value.Text
+		return (node.op == opRoutine || node.op == opFunction && !isTotal) && node.readsAny([]*relation{r})
+	})
+}
+
+// moveCondition adds conjunct, a condition on r, to q and reports whether it has. followsUnmoved means that an earlier condition
+// stays above q. Like HAVING, that one may guard conjunct.
+func (q *query) moveCondition(conjunct *expr, r *relation, exprs []*expr, followsUnmoved bool) bool {
+	return (!followsUnmoved && len(q.having) == 0 || !mayFailOnRowsOf(conjunct, r)) && q.addCondition(q.translateToInput(conjunct, r, exprs))
+}
 
 // translateToInput returns conjunct, a condition on r, as one on the input of q. It returns nil if that would read a computed target,
 // whose error must wait for a reader, or change the other rows of q. exprs computes r from the outputs of q.
@@ -28,7 +46,8 @@ func (q *query) translateToInput(conjunct *expr, r *relation, exprs []*expr) *ex
 func (q *query) pushConditions(conjuncts []*expr, r *relation, exprs []*expr) (rest []*expr) {
 	personal, shared := partition(conjuncts, hasPersonalNode)
 	for _, conjunct := range shared {
-		if !isMovable(conjunct) || !q.addCondition(q.translateToInput(conjunct, r, exprs)) {
+		// A plain subquery takes every condition, as before cluster version 6, since that may be the key of an expression index.
+		if !isMovable(conjunct) || !q.moveCondition(conjunct, r, exprs, len(rest) > 0 && !q.isMergeable()) {
 			rest = append(rest, conjunct)
 		}
 	}
@@ -47,7 +66,8 @@ func (q *query) pushConditions(conjuncts []*expr, r *relation, exprs []*expr) (r
 // If the operation compares rows, a condition must neither tell equal ones apart nor fail on one that it discards. The caller still
 // applies all conjuncts.
 func pushIntoSetOperation(conjuncts []*expr, r *relation, operands []derivedInput, comparesRows bool) {
-	for _, conjunct := range conjuncts {
+	movedCounts := make([]int, len(operands))
+	for position, conjunct := range conjuncts {
 		if !isMovable(conjunct) || hasPersonalNode(conjunct) || conjunct.contains(func(node *expr) bool {
 			isComputed := node.op == opFunction && !node.isComparison() && !node.isCall(inArrayName) && node.readsAny([]*relation{r})
 			return node.op == opRoutine || comparesRows && (isComputed || node.op == opColumn && node.column.relation == r && !hasIdenticalEquals(node.typ.Kind))
@@ -60,8 +80,10 @@ func pushIntoSetOperation(conjuncts []*expr, r *relation, operands []derivedInpu
 			}
 			return false
 		})
-		for _, operand := range operands {
-			operand.query.addCondition(operand.query.translateToInput(conjunct, r, operand.exprs))
+		for i, operand := range operands {
+			if operand.query.moveCondition(conjunct, r, operand.exprs, movedCounts[i] < position) {
+				movedCounts[i]++
+			}
 		}
 	}
 }

@@ -51,6 +51,8 @@ type spanBranch struct {
 	isPersonal   bool
 	// ignoresErrors means that an operand which fails restricts nothing. The filter returns the error if a row reaches the operand.
 	ignoresErrors bool
+	// fallback replaces the branch if it ignores an error of source. It has only the tests of the home that do not read source.
+	fallback *spanBranch
 }
 
 // spanList is the spans of one run of a spanScan.
@@ -93,8 +95,8 @@ func (l *spanList) computeSpans(c *eval.Context, scanned *table.Table, homeRegis
 			var err error
 			if branch := &group.branches[j]; branch.source == nil {
 				err = builder.addBranch(c, branch)
-			} else {
-				err = branch.source.run(c, func(c *eval.Context) error { return builder.addBranch(c, branch) })
+			} else if err = branch.source.run(c, func(c *eval.Context) error { return builder.addBranch(c, branch) }); branch.isIgnored(err) {
+				l.isTruncated, err = true, builder.addBranch(c, branch.fallback)
 			}
 			if err != nil {
 				return err
@@ -243,11 +245,9 @@ func generateSpanBranch(b *compiler, planned branch) spanBranch {
 	generated := spanBranch{
 		homeTests: b.generateAll(planned.homeTests), lower: b.generateBound(planned.lower), upper: b.generateBound(planned.upper), isPersonal: planned.isPersonal(),
 	}
-	generated.ignoresErrors = !generated.isPersonal && !slices.ContainsFunc(planned.listConstraints(), func(k *constraint) bool {
-		return k.subquery != nil || slices.ContainsFunc(k.operands, isNotRepeatable)
-	})
 	if planned.source != nil {
-		generated.source = b.buildSource(planned.source)
+		_, ownTests := partition(planned.homeTests, func(test *expr) bool { return test.readsAny([]*relation{planned.source.query.outputs}) })
+		generated.source, generated.fallback = b.buildSource(planned.source), &spanBranch{homeTests: b.generateAll(ownTests)}
 	}
 	if planned.home != nil {
 		generated.home = new(b.generateKeyValues(planned.home))
@@ -257,5 +257,11 @@ func generateSpanBranch(b *compiler, planned branch) spanBranch {
 			generated.nullMask |= 1 << position
 		}
 	}
+	// The filter evaluates a failed operand again, which must have no effect. Continuing after a failed personal computation
+	// would be a branch on its input.
+	runsCode := planned.source != nil || slices.ContainsFunc(planned.listConstraints(), func(k *constraint) bool {
+		return k.subquery != nil || slices.ContainsFunc(k.operands, isNotRepeatable)
+	})
+	generated.ignoresErrors = !generated.isPersonal && !planned.hasObservableOperands() && (!runsCode || !b.summary.UsesPersonal)
 	return generated
 }

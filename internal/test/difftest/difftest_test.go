@@ -36,6 +36,7 @@ var suites = map[string]func(*comparison){
 	"schema changes":  compareSchemaChanges,
 	"key conditions":  compareKeyConditions,
 	"indexes":         newScriptSuite("version6/indexes.sql"),
+	"guards":          newScriptSuite("version6/guarded_conditions.sql"),
 	"types":           newScriptSuite("types.sql"),
 	"json":            newScriptSuite("json.sql"),
 	"reports":         newScriptSuite("reports.sql"),
