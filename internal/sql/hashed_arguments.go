@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,10 +35,14 @@ type hashedForm struct {
 	err error
 }
 
-// argumentHash is a SELECT of one hash, whose parameters are those of its statement at inputIndexes.
+// argumentHash is a SELECT of one hash or of a condition around it, whose parameters are those of its statement at inputIndexes.
 type argumentHash struct {
 	query        *compiledStatement
 	inputIndexes []int
+	// location is that of the first parameter in the text.
+	location int32
+	// uses has the hashBranches.guards of each occurrence in the statement.
+	uses [][][]hashGuard
 }
 
 // findHashedForm returns nil if s hashes no argument.
@@ -64,7 +69,13 @@ func (e *Engine) buildHashedForm(c *catalog.Catalog, s *compiledStatement) (*has
 	}
 	form, numbers, columnNames := &hashedForm{}, map[string]int32{}, map[*pg_query.ResTarget]string{}
 	isReplaced, isUnhashed := map[proto.Message]bool{}, listUnhashedParameters(tree)
-	for _, node := range listHashCalls(tree, columnNames) {
+	calls := listHashCalls(tree, columnNames)
+	branches := analyzeHashBranches(tree, calls, func(node *pg_query.Node) *argumentHash {
+		query, _ := e.compileHash(c, s, types, node) // the statement keeps a condition that does not compile by itself
+		return query
+	})
+	hashes := map[*pg_query.Node]*argumentHash{}
+	for _, node := range calls {
 		if isReplaced[node] {
 			continue
 		}
@@ -73,9 +84,17 @@ func (e *Engine) buildHashedForm(c *catalog.Catalog, s *compiledStatement) (*has
 			return nil, err
 		} else if hash == nil && s.hashesOnlyArguments(node.GetFuncCall(), isUnhashed) {
 			return nil, sqlerr.NewUnsupported("hashing an argument with a key from a table")
-		} else if hash == nil {
-			continue
+		} else if hash != nil && hash.inputIndexes != nil {
+			hashes[node] = hash
+			markDescendants(node, isReplaced)
 		}
+	}
+	if len(hashes) == 0 {
+		return nil, nil
+	}
+	maps.Copy(hashes, branches.conditions)
+	for _, node := range listOutermostNodes(tree, hashes) {
+		hash := hashes[node]
 		// Equal calls share a parameter, since GROUP BY and DISTINCT compare expressions.
 		identity := string(hash.query.descriptor)
 		for _, index := range hash.inputIndexes {
@@ -85,14 +104,9 @@ func (e *Engine) buildHashedForm(c *catalog.Catalog, s *compiledStatement) (*has
 			form.hashes, types = append(form.hashes, *hash), append(types, hash.query.columns[0].Type)
 			numbers[identity] = int32(len(types))
 		}
-		parser.Walk(node, func(message proto.Message) bool {
-			isReplaced[message] = true
-			return true
-		})
+		shared := &form.hashes[int(numbers[identity])-1-len(s.parameterTypes)]
+		shared.uses = append(shared.uses, branches.guards[node])
 		node.Node = pg_query.MakeParamRefNode(numbers[identity], 0).Node
-	}
-	if form.hashes == nil {
-		return nil, nil
 	}
 	for target, name := range columnNames {
 		if plan.DeriveColumnName(target.Val) != name {
@@ -112,6 +126,27 @@ func (e *Engine) buildHashedForm(c *catalog.Catalog, s *compiledStatement) (*has
 	return form, nil
 }
 
+func markDescendants(node *pg_query.Node, isMarked map[proto.Message]bool) {
+	parser.Walk(node, func(message proto.Message) bool {
+		isMarked[message] = true
+		return true
+	})
+}
+
+// listOutermostNodes returns the keys of hashes that are in no other, in the order of their first parameters in the text of tree.
+func listOutermostNodes(tree *pg_query.ParseResult, hashes map[*pg_query.Node]*argumentHash) (nodes []*pg_query.Node) {
+	parser.Walk(tree, func(message proto.Message) bool {
+		node, _ := message.(*pg_query.Node)
+		if hashes[node] != nil {
+			nodes = append(nodes, node)
+		}
+		return hashes[node] == nil
+	})
+	// Walk has no fixed order, and the text must be the same at every gateway.
+	slices.SortFunc(nodes, func(a, b *pg_query.Node) int { return int(hashes[a].location - hashes[b].location) })
+	return nodes
+}
+
 // listHashCalls returns the calls of hashFunctions in tree, each before those in its arguments. It adds the result columns
 // without an alias to columnNames.
 func listHashCalls(tree *pg_query.ParseResult, columnNames map[*pg_query.ResTarget]string) (calls []*pg_query.Node) {
@@ -124,7 +159,6 @@ func listHashCalls(tree *pg_query.ParseResult, columnNames map[*pg_query.ResTarg
 		}
 		return true
 	})
-	// Walk has no fixed order, and the text must be the same at every gateway.
 	slices.SortFunc(calls, func(a, b *pg_query.Node) int { return int(a.GetFuncCall().Location - b.GetFuncCall().Location) })
 	return calls
 }
@@ -184,7 +218,7 @@ func mayReadCatalog(name string) bool {
 	return function != nil || err != nil || strings.HasPrefix(name, "pg_") || strings.HasPrefix(name, "reg") && typ.Kind != value.Unknown && typ.Kind != value.Region
 }
 
-// compileHash returns nil unless call, a node of s, reads shared parameters and nothing else. declaredTypes are those of s.
+// compileHash returns nil unless call, a node of s, reads nothing but shared parameters. declaredTypes are those of s.
 func (e *Engine) compileHash(c *catalog.Catalog, s *compiledStatement, declaredTypes []value.Type, call *pg_query.Node) (*argumentHash, error) {
 	call = proto.CloneOf(call)
 	hash, isComputable := &argumentHash{}, true
@@ -210,8 +244,10 @@ func (e *Engine) compileHash(c *catalog.Catalog, s *compiledStatement, declaredT
 		types, argumentTypes = append(types, s.findResolvedType(declaredTypes, index)), append(argumentTypes, s.parameterTypes[index])
 		isComputable = isComputable && !s.parameterTypes[index].IsPersonal
 	}
-	if !isComputable || references == nil {
+	if !isComputable {
 		return nil, nil
+	} else if references != nil {
+		hash.location = references[0].Location
 	}
 	query, err := pg_query.Parse("SELECT NULL")
 	if err != nil {
@@ -266,7 +302,7 @@ func (t *Transaction) replaceHashInputs(call *Call, f *hashedForm, arguments []v
 	replaced := slices.Clone(arguments)
 	for _, hash := range f.hashes {
 		result, err := t.computeHash(call, hash, arguments)
-		if err != nil {
+		if err != nil && (eval.FindRecoverableError(err) == nil || !t.isHashSkipped(call, hash, arguments)) {
 			return nil, err
 		}
 		replaced = append(replaced, result)
