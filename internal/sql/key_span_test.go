@@ -239,3 +239,21 @@ func TestCatalogQueriesDoNotGrowWithTheNumberOfTables(t *testing.T) {
 	}
 	assert.Equal(t, countSteps(2), countSteps(30))
 }
+
+func TestLookupInAViewReadsARepeatedKeyAtMostTwice(t *testing.T) {
+	d := newOrdersDatabase(t, clusterversion.Max)
+	d.mustExecute(`CREATE TABLE sales (home region, id int, shop int, amount int, PRIMARY KEY (home, id));
+		CREATE INDEX ON sales (home, shop) INCLUDE (amount);
+		INSERT INTO sales SELECT 'eu', g, g % 3, g FROM generate_series(1, 300) g;
+		CREATE VIEW shop_totals AS SELECT home, shop, sum(amount) AS total FROM sales GROUP BY home, shop;
+		CREATE VIEW shop_amounts AS SELECT DISTINCT home, shop, amount FROM sales;
+		CREATE VIEW round_sales AS SELECT * FROM sales WHERE amount % 100 = 0`)
+	const maxRowCount = 3 * 300
+	d.checkReads([]readCase{
+		{"SELECT FROM sales s LEFT JOIN shop_totals USING (home, shop) WHERE s.home = 'eu' AND id > 0", "SELECT 300", "eu", maxRowCount},
+		{"SELECT FROM sales s LEFT JOIN shop_amounts USING (home, shop, amount) WHERE s.home = 'eu' AND id > 0", "SELECT 300", "eu", maxRowCount},
+		{"SELECT FROM sales s LEFT JOIN round_sales USING (home, shop) WHERE s.home = 'eu' AND s.id > 0", "SELECT 300", "eu", maxRowCount},
+		{"SELECT (SELECT total FROM shop_totals t WHERE t.home = s.home AND t.shop = s.shop) FROM sales s WHERE home = 'eu'", "SELECT 300", "eu", maxRowCount},
+		{"SELECT FROM sales s WHERE home = 'eu' AND EXISTS (SELECT FROM shop_totals t WHERE t.home = s.home AND t.shop = s.shop AND total > s.amount)", "SELECT 300", "eu", maxRowCount},
+	})
+}

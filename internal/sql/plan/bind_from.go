@@ -44,6 +44,8 @@ type fromItem struct {
 	inputs []*query
 	// derivedInputs lists those into which restrict moves conditions.
 	derivedInputs []derivedInput
+	// comparesRows marks a set operation other than UNION ALL.
+	comparesRows bool
 	// query is set for a subquery.
 	query *query
 	// commonTable is set for a reference to one.

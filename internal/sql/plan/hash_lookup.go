@@ -189,8 +189,8 @@ func (e *expr) isSimpleTest() bool {
 	})
 }
 
-// findTable returns the table of the current partition, or nil if the run should not use one.
-func (h *hashLookup) findTable(c *eval.Context) (*lookupTable, error) {
+// findPartition returns the table of the current partition, or nil if there is no memory for a new one.
+func (h *hashLookup) findPartition(c *eval.Context) (*lookupTable, error) {
 	cached := getCache(c, h.cacheIndex)
 	key, _, err := cached.keys.encodeKey(c, h.partitionKeys)
 	if _, exists := cached.keys.indexes[string(key)]; err != nil || !exists && c.MemoryBytes > maxLookupMemoryBytes {
@@ -201,24 +201,27 @@ func (h *hashLookup) findTable(c *eval.Context) (*lookupTable, error) {
 		cached.partitions = append(cached.partitions, &lookupTable{hashTable: hashTable{rows: rowBuffer{registers: h.registers}}})
 		err = cached.keys.reserve(c, 3*entryOverheadBytes)
 	}
-	t := cached.partitions[index]
-	t.runCount++
-	if t.runCount <= unhashedRunCount {
-		return nil, err
-	}
-	return t, err
+	return cached.partitions[index], err
 }
 
-func (h *hashLookup) run(c *eval.Context, next consumer) error {
-	filterRow := func(c *eval.Context) error {
+func (h *hashLookup) newRowFilter(next consumer) consumer {
+	return func(c *eval.Context) error {
 		if isAccepted, err := h.conditions.accepts(c); !isAccepted {
 			return err
 		}
 		return next(c)
 	}
-	t, err := h.findTable(c)
+}
+
+func (h *hashLookup) run(c *eval.Context, next consumer) error {
+	filterRow := h.newRowFilter(next)
+	t, err := h.findPartition(c)
 	if err != nil {
 		return err
+	} else if t != nil {
+		if t.runCount++; t.runCount <= unhashedRunCount {
+			t = nil
+		}
 	}
 	// searchedCount is the number of leading rows of source whose matches have been produced.
 	searchedCount := 0
@@ -240,7 +243,7 @@ func (h *hashLookup) run(c *eval.Context, next consumer) error {
 		if t.isFrozen {
 			break
 		}
-		if err := h.growTable(c, t); err != nil {
+		if err := h.growTable(c, t, max(t.rows.rowCount*hashGrowthFactor, minHashedRowCount)); err != nil {
 			return err
 		}
 	}
@@ -258,8 +261,8 @@ func (h *hashLookup) runSource(c *eval.Context, skippedCount int, next consumer)
 	})
 }
 
-func (h *hashLookup) growTable(c *eval.Context, t *lookupTable) error {
-	rowLimit := max(t.rows.rowCount*hashGrowthFactor, minHashedRowCount)
+// growTable adds rows of source to t until that has rowLimit of them.
+func (h *hashLookup) growTable(c *eval.Context, t *lookupTable, rowLimit int) error {
 	err := h.runSource(c, t.rows.rowCount, func(c *eval.Context) error {
 		t.isFrozen = c.MemoryBytes > maxLookupMemoryBytes
 		if t.isFrozen || t.rows.rowCount == rowLimit {

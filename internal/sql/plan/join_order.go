@@ -197,7 +197,7 @@ func (p *joinPlanner) buildItem(item *fromItem, conjuncts []*expr) *operator {
 	} else if item.lookup = item.findLookup(conjuncts, p.pending); item.lookup != nil {
 		source = buildDerived(conjuncts)
 	} else if p.canLookUpInputs(item, conjuncts) {
-		source = buildDerived(conjuncts)
+		source = p.buildDerivedLookup(item, conjuncts, buildDerived)
 	} else {
 		source = p.buildHashLookup(&accessPath{item: item, conjuncts: conjuncts}, buildDerived)
 	}

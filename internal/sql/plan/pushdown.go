@@ -135,13 +135,6 @@ func (p *joinPlanner) scoreInputs(item *fromItem, conjuncts []*expr) (score int)
 	return score
 }
 
-// canLookUpInputs reports whether the columns of other relations in conjuncts give keys to the tables below item.
-func (p *joinPlanner) canLookUpInputs(item *fromItem, conjuncts []*expr) bool {
-	joining, local := partition(conjuncts, func(conjunct *expr) bool { return conjunct.readsOutside(item.relation) })
-	return p.scope.ClusterVersion >= 6 && len(item.derivedInputs) > 0 && len(joining) > 0 &&
-		p.scoreInputs(item, conjuncts) >= p.scoreInputs(item, local)+equalityScore-listPenalty
-}
-
 // hasOnlyRestrictedScans reports whether a key restricts each scan of the statement so far, so that they likely have few rows.
 func (p *joinPlanner) hasOnlyRestrictedScans() bool {
 	return !slices.ContainsFunc(p.locality.scans, func(earlier generatedScan) bool { return earlier.path.score < rangeScore })

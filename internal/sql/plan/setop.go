@@ -58,7 +58,7 @@ func (b *compiler) bindSetOperation(statement *pg_query.SelectStmt) *fromItem {
 	if comparesRows && slices.ContainsFunc(columns, func(compared Column) bool { return !hasIdenticalEquals(compared.Type.Kind) }) {
 		scored = nil // a condition may stay above the operation
 	}
-	return &fromItem{relation: r, inputs: inputs, derivedInputs: scored, restrict: restrict, pushCondition: pushCondition, hasSideEffects: left.hasSideEffects || right.hasSideEffects, build: func() *operator {
+	return &fromItem{relation: r, inputs: inputs, derivedInputs: scored, comparesRows: comparesRows, restrict: restrict, pushCondition: pushCondition, hasSideEffects: left.hasSideEffects || right.hasSideEffects, build: func() *operator {
 		leftInput := buildProjection(b.buildQuery(left), b.generateProjection(r, selectColumn(pairs, 0)))
 		rightInput := buildProjection(b.buildQuery(right), b.generateProjection(r, selectColumn(pairs, 1)))
 		if op == pg_query.SetOperation_SETOP_UNION {
