@@ -82,7 +82,7 @@ func TestStatementTouchesOnlyTheKeysThatItsConditionsAllow(t *testing.T) {
 		{update + "(home, id) IN (SELECT home, id FROM orders WHERE home = 'eu' AND rider = 7 LIMIT 3)", "UPDATE 3", "eu", 9},
 		{update + "home = 'eu' AND (home, id) IN (SELECT home, id FROM orders WHERE rider = 7)", "UPDATE 4", "eu", 12},
 		{update + "EXISTS (SELECT FROM (VALUES ('eu', 1)) v (h, i) WHERE h = home AND id = i)", "UPDATE 1", "eu", 2},
-		{update + "EXISTS (SELECT FROM orders p WHERE p.home = 'eu' AND p.rider = 7 AND p.home = o.home AND p.id = o.id)", "UPDATE 4", "eu", 12},
+		{update + "EXISTS (SELECT FROM orders p WHERE p.home = 'eu' AND p.rider = 7 AND p.home = o.home AND p.id = o.id)", "UPDATE 4", "eu", 16},
 		{"SELECT FROM (VALUES ('eu', 1999)) v (h, c) JOIN orders ON home = h AND created = c", "SELECT 1", "eu", 1000},
 		{"SELECT FROM orders WHERE (home, id) > ('us', 997) ORDER BY home, id LIMIT 2", "SELECT 2", "us", 2},
 		{"SELECT * FROM totals WHERE home = 'eu' AND rider = 7", "SELECT 1", "eu", 4},
@@ -255,5 +255,17 @@ func TestLookupInAViewReadsARepeatedKeyAtMostTwice(t *testing.T) {
 		{"SELECT FROM sales s LEFT JOIN round_sales USING (home, shop) WHERE s.home = 'eu' AND s.id > 0", "SELECT 300", "eu", maxRowCount},
 		{"SELECT (SELECT total FROM shop_totals t WHERE t.home = s.home AND t.shop = s.shop) FROM sales s WHERE home = 'eu'", "SELECT 300", "eu", maxRowCount},
 		{"SELECT FROM sales s WHERE home = 'eu' AND EXISTS (SELECT FROM shop_totals t WHERE t.home = s.home AND t.shop = s.shop AND total > s.amount)", "SELECT 300", "eu", maxRowCount},
+	})
+}
+
+func TestExistsDoesNotReadALargeRangeForASmallTable(t *testing.T) {
+	d := newTestDatabaseAt(t, clusterversion.Max)
+	d.mustExecute(`CREATE TABLE events (home region, id int, PRIMARY KEY (home, id));
+		CREATE TABLE marks (home region, id int, note int, PRIMARY KEY (home, id));
+		INSERT INTO events SELECT 'eu', g FROM generate_series(1, 9000) g;
+		INSERT INTO marks VALUES ('eu', 1, 0), ('eu', 8999, 0), ('eu', 9001, 0), ('us', 1, 0)`)
+	// The first 8,193 events show that the range is too large, and lack the second mark.
+	d.checkReads([]readCase{
+		{"UPDATE marks m SET note = 1 WHERE home = 'eu' AND EXISTS (SELECT FROM events e WHERE e.home = m.home AND e.id = m.id AND e.id > 0)", "UPDATE 2", "eu", 8210},
 	})
 }

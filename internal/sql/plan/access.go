@@ -118,7 +118,7 @@ func extractConstraint(conjunct *expr, r *relation, unavailable []*relation) *co
 			return k
 		}
 		return tryOperands(conjunct.args[1], commutedComparisons[conjunct.name], conjunct.args[0])
-	case conjunct.op == opSubquery && len(conjunct.args) == 1 && len(conjunct.subquery.query.outer) == 0:
+	case conjunct.op == opSubquery && len(conjunct.args) == 1 && len(conjunct.subquery.query.outer) == 0 && !conjunct.subquery.isKeyHint:
 		if left, right, isEquality := conjunct.subquery.splitEquality(); isEquality && left.op == opColumn {
 			if k := tryOperands(conjunct.args[0], "=", right); k != nil {
 				k.subquery = conjunct.subquery

@@ -29,6 +29,11 @@ type branch struct {
 	source    *subquery
 }
 
+// isUsable is also false for a hint in a personal index, which has no range to replace too many keys.
+func (b branch) isUsable() bool {
+	return b.accessPath.isUsable() && (!b.isPersonal() || b.source == nil || !b.source.isKeyHint)
+}
+
 // candidate is one way to find a superset of the rows of a table: the union of some branches.
 type candidate struct {
 	branches []branch
@@ -198,7 +203,7 @@ func (p *candidatePlanner) newCandidate(index *catalog.Index, v variant, order *
 		branches[i] = branch{path, slices.Concat(p.common.homeTests, term.homeTests), term.source}
 		usesTerm := len(term.homeTests) > 0 || slices.ContainsFunc(path.listConstraints(), func(k *constraint) bool { return slices.Contains(own, k) })
 		isRestricted = isRestricted && usesTerm && path.score >= plain.score
-		if usesTerm && path.isUsable() && (bestBranches[i] == nil || path.score > bestBranches[i].score) {
+		if usesTerm && branches[i].isUsable() && (bestBranches[i] == nil || path.score > bestBranches[i].score) {
 			bestBranches[i] = &candidate{branches: branches[i : i+1], guards: proof.guards, score: path.score, premises: proof.premises}
 		}
 	}

@@ -1,6 +1,13 @@
 package plan
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// maxHintRowCount bounds the rows of a subquery with isKeyHint. A range of its table may be much larger than the outer table.
+const maxHintRowCount = maxProbeRowCount
 
 // rewriteSemiJoins returns conjuncts, the WHERE clause over items, in a form in which their subqueries give the keys of a table, and
 // read no more homes than that table does.
@@ -8,9 +15,11 @@ func (p *joinPlanner) rewriteSemiJoins(items []*fromItem, conjuncts []*expr) []*
 	rewritten := slices.Clone(conjuncts)
 	for i, conjunct := range conjuncts {
 		switch {
-		case conjunct.op != opSubquery || conjunct.subquery.query.mustEvaluate || conjunct.subquery.isShared:
+		case conjunct.op != opSubquery || conjunct.subquery.query.mustEvaluate || conjunct.subquery.isShared || conjunct.subquery.isKeyHint:
 		case conjunct.subquery.kind == existsSubquery:
-			if converted := p.convertExists(items, conjunct.subquery.query, conjuncts); converted != nil {
+			if converted := p.convertExists(items, conjunct.subquery.query, conjuncts); converted != nil && converted.subquery.isKeyHint {
+				rewritten = append(rewritten, converted)
+			} else if converted != nil {
 				rewritten[i] = converted
 			}
 		default:
@@ -62,7 +71,7 @@ func isBounded(items ...*fromItem) bool {
 }
 
 // convertExists returns EXISTS (q) as `(x, y) IN (subquery)`, if the rows of that subquery find those of a table among items
-// faster than its other conditions do. Otherwise it returns nil.
+// faster than its other conditions do. Otherwise it returns nil. A result with isKeyHint does not replace the EXISTS.
 func (p *joinPlanner) convertExists(items []*fromItem, q *query, conjuncts []*expr) *expr {
 	if len(q.outer) == 0 || len(q.from) == 0 || !q.isExistenceTest || !q.isMergeable() || slices.ContainsFunc(q.from, func(item *fromItem) bool { return !item.isRepeatable }) {
 		return nil
@@ -92,7 +101,14 @@ func (p *joinPlanner) convertExists(items []*fromItem, q *query, conjuncts []*ex
 		return nil
 	}
 	converted.columnCount, converted.outputs = len(columns), p.newRelation("", columns)
-	s := &subquery{kind: anySubquery, query: &converted}
+	s := &subquery{kind: anySubquery, query: &converted, isKeyHint: !isBounded(q.from...)}
+	if s.isKeyHint {
+		// Both forms are built, which a nested conversion does not allow.
+		if slices.ContainsFunc(local, hasExistsNode) {
+			return nil
+		}
+		converted.limit = newConstant(value.NewInt(maxHintRowCount+1), int8Type)
+	}
 	var left []*expr
 	for _, key := range tested {
 		s.left = append(s.left, p.newTemporary(key.typ, key))
@@ -107,6 +123,10 @@ func (p *joinPlanner) convertExists(items []*fromItem, q *query, conjuncts []*ex
 		return membership
 	}
 	return nil
+}
+
+func hasExistsNode(e *expr) bool {
+	return e.contains(func(node *expr) bool { return node.op == opSubquery && node.subquery.kind == existsSubquery })
 }
 
 // prefersInnerTable reports whether a key restricts the only table of q, while path scans all homes, or whole homes for a write.

@@ -51,8 +51,10 @@ type spanBranch struct {
 	isPersonal   bool
 	// ignoresErrors means that an operand which fails restricts nothing. The filter returns the error if a row reaches the operand.
 	ignoresErrors bool
-	// fallback replaces the branch if it ignores an error of source. It has only the tests of the home that do not read source.
-	fallback *spanBranch
+	// fallback replaces the branch if source has over maxSourceRowCount rows, or an error that is ignored. It has only the tests of
+	// the home that do not read source.
+	fallback          *spanBranch
+	maxSourceRowCount int
 }
 
 // spanList is the spans of one run of a spanScan.
@@ -95,8 +97,8 @@ func (l *spanList) computeSpans(c *eval.Context, scanned *table.Table, homeRegis
 			var err error
 			if branch := &group.branches[j]; branch.source == nil {
 				err = builder.addBranch(c, branch)
-			} else if err = branch.source.run(c, func(c *eval.Context) error { return builder.addBranch(c, branch) }); branch.isIgnored(err) {
-				l.isTruncated, err = true, builder.addBranch(c, branch.fallback)
+			} else {
+				err = builder.addSourceRows(c, branch)
 			}
 			if err != nil {
 				return err
@@ -105,6 +107,22 @@ func (l *spanList) computeSpans(c *eval.Context, scanned *table.Table, homeRegis
 		l.spans[i] = group.reader.MergeSpans(c, l.spans[i], l.scan.addFlags(0))
 	}
 	return nil
+}
+
+// addSourceRows adds branch for each row of its source.
+func (b *spanBuilder) addSourceRows(c *eval.Context, branch *spanBranch) error {
+	rowCount, firstIndex := 0, len(b.spans[b.groupIndex])
+	err := branch.source.run(c, func(c *eval.Context) error {
+		if rowCount++; rowCount > branch.maxSourceRowCount && !branch.isPersonal {
+			return errEnoughRows
+		}
+		return b.addBranch(c, branch)
+	})
+	if !errors.Is(err, errEnoughRows) && !branch.isIgnored(err) {
+		return err
+	}
+	b.spans[b.groupIndex], b.isTruncated = b.spans[b.groupIndex][:firstIndex], true
+	return b.addBranch(c, branch.fallback)
 }
 
 func (b *spanBranch) isIgnored(err error) bool {
@@ -248,6 +266,9 @@ func generateSpanBranch(b *compiler, planned branch) spanBranch {
 	if planned.source != nil {
 		_, ownTests := partition(planned.homeTests, func(test *expr) bool { return test.readsAny([]*relation{planned.source.query.outputs}) })
 		generated.source, generated.fallback = b.buildSource(planned.source), &spanBranch{homeTests: b.generateAll(ownTests)}
+		if generated.maxSourceRowCount = maxListedSpanCount; planned.source.isKeyHint {
+			generated.maxSourceRowCount = maxHintRowCount
+		}
 	}
 	if planned.home != nil {
 		generated.home = new(b.generateKeyValues(planned.home))

@@ -36,6 +36,8 @@ type subquery struct {
 	keepsRow bool
 	// isShared means that several scans apply the subquery, so none may change it.
 	isShared bool
+	// isKeyHint marks a copy of an EXISTS that only gives the keys of a scan, unless it has over maxHintRowCount rows. It rejects no row.
+	isKeyHint bool
 	source   *operator
 	// cacheIndex holds the value or the hash set of a subquery that is not correlated.
 	cacheIndex int
@@ -156,6 +158,9 @@ func (s *subquery) splitEquality() (left, right *expr, isEquality bool) {
 
 func (b *compiler) generateSubquery(e *expr) eval.Expr {
 	s := e.subquery
+	if s.isKeyHint {
+		return b.generate(newConstant(value.NewBool(true), boolType))
+	}
 	source, isCorrelated := b.buildSource(s), len(s.query.outer) > 0
 	var evaluate eval.Expr
 	switch left, right, isEquality := s.splitEquality(); {
