@@ -38,7 +38,7 @@ type subquery struct {
 	isShared bool
 	// isKeyHint marks a copy of an EXISTS that only gives the keys of a scan, unless it has over maxHintRowCount rows. It rejects no row.
 	isKeyHint bool
-	source   *operator
+	source    *operator
 	// cacheIndex holds the value or the hash set of a subquery that is not correlated.
 	cacheIndex int
 }
