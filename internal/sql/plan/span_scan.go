@@ -51,6 +51,10 @@ type spanBranch struct {
 	isPersonal   bool
 	// ignoresErrors means that an operand which fails restricts nothing. The filter returns the error if a row reaches the operand.
 	ignoresErrors bool
+	// fallback replaces the branch if source has over maxSourceRowCount rows, or an error that is ignored. It has only the tests of
+	// the home that do not read source.
+	fallback          *spanBranch
+	maxSourceRowCount int
 }
 
 // spanList is the spans of one run of a spanScan.
@@ -94,7 +98,7 @@ func (l *spanList) computeSpans(c *eval.Context, scanned *table.Table, homeRegis
 			if branch := &group.branches[j]; branch.source == nil {
 				err = builder.addBranch(c, branch)
 			} else {
-				err = branch.source.run(c, func(c *eval.Context) error { return builder.addBranch(c, branch) })
+				err = builder.addSourceRows(c, branch)
 			}
 			if err != nil {
 				return err
@@ -103,6 +107,22 @@ func (l *spanList) computeSpans(c *eval.Context, scanned *table.Table, homeRegis
 		l.spans[i] = group.reader.MergeSpans(c, l.spans[i], l.scan.addFlags(0))
 	}
 	return nil
+}
+
+// addSourceRows adds branch for each row of its source.
+func (b *spanBuilder) addSourceRows(c *eval.Context, branch *spanBranch) error {
+	rowCount, firstIndex := 0, len(b.spans[b.groupIndex])
+	err := branch.source.run(c, func(c *eval.Context) error {
+		if rowCount++; rowCount > branch.maxSourceRowCount && !branch.isPersonal {
+			return errEnoughRows
+		}
+		return b.addBranch(c, branch)
+	})
+	if !errors.Is(err, errEnoughRows) && !branch.isIgnored(err) {
+		return err
+	}
+	b.spans[b.groupIndex], b.isTruncated = b.spans[b.groupIndex][:firstIndex], true
+	return b.addBranch(c, branch.fallback)
 }
 
 func (b *spanBranch) isIgnored(err error) bool {
@@ -243,11 +263,12 @@ func generateSpanBranch(b *compiler, planned branch) spanBranch {
 	generated := spanBranch{
 		homeTests: b.generateAll(planned.homeTests), lower: b.generateBound(planned.lower), upper: b.generateBound(planned.upper), isPersonal: planned.isPersonal(),
 	}
-	generated.ignoresErrors = !generated.isPersonal && !slices.ContainsFunc(planned.listConstraints(), func(k *constraint) bool {
-		return k.subquery != nil || slices.ContainsFunc(k.operands, isNotRepeatable)
-	})
 	if planned.source != nil {
-		generated.source = b.buildSource(planned.source)
+		_, ownTests := partition(planned.homeTests, func(test *expr) bool { return test.readsAny([]*relation{planned.source.query.outputs}) })
+		generated.source, generated.fallback = b.buildSource(planned.source), &spanBranch{homeTests: b.generateAll(ownTests)}
+		if generated.maxSourceRowCount = maxListedSpanCount; planned.source.isKeyHint {
+			generated.maxSourceRowCount = maxHintRowCount
+		}
 	}
 	if planned.home != nil {
 		generated.home = new(b.generateKeyValues(planned.home))
@@ -257,5 +278,11 @@ func generateSpanBranch(b *compiler, planned branch) spanBranch {
 			generated.nullMask |= 1 << position
 		}
 	}
+	// The filter evaluates a failed operand again, which must have no effect. Continuing after a failed personal computation
+	// would be a branch on its input.
+	runsCode := planned.source != nil || slices.ContainsFunc(planned.listConstraints(), func(k *constraint) bool {
+		return k.subquery != nil || slices.ContainsFunc(k.operands, isNotRepeatable)
+	})
+	generated.ignoresErrors = !generated.isPersonal && !planned.hasObservableOperands() && (!runsCode || !b.summary.UsesPersonal)
 	return generated
 }
