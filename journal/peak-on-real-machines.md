@@ -169,3 +169,8 @@ That leader was a slower machine, and the cluster cost 25 core-hours. Each cell 
 
 The longer budget nearly halves the replays, which every zone pays for, and costs this home about 15% in latency. It stays. With either, the leader's validation was saturated: it sealed 47 to 93 batches a second instead of 100.
 Repairs must overlap the next batch before one home can pass about 70,000 records a second.
+
+## Which rate do 126 machines hold with spread gates?
+
+Since the first run the gates are spread, the catch-up is paced at four times the live rate, mirror leaders stay during it, and writes are refused by their delay in the log. This run has the 8,000,000 riders that a counted run needs.
+It repeats the cut, adds a region that is 800 ms slower, and then raises the rate. Prediction: 200,000 hold at about 1,900 µs, India's validation ends that near 230,000, and jp is current after 30 s.
