@@ -69,7 +69,7 @@ func startTestProcesses(t *testing.T) ([]*testProcess, *membership.Client) {
 			SetIDs: func(_, id transport.ClusterID) { p.connectionID.Store(id) },
 		}
 		require.NoError(t, filesync.WriteChecksummedFile(filepath.Join(p.config.DataDirectory, fileNames[0]), []byte(`{"format":1,"id":"0102030405060708090a0b0c0d0e0f10"}`)))
-		processes, peers = append(processes, p), append(peers, Peer{Member: p.config.Self})
+		processes, peers = append(processes, p), append(peers, Peer{Member: p.config.Self, IsInitial: true})
 		cluster.Nodes = append(cluster.Nodes, config.Node{Name: p.config.Self.Name, HTTPAddress: httpListener.Addr().String()})
 	}
 	for i, p := range processes {
