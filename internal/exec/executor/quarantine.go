@@ -107,12 +107,13 @@ func (x *quarantineExchange) listPeerSegments(now txn.Time) (segments, adopted [
 	return segments, adopted
 }
 
-// publishQuarantine sends own to the other nodes of the zone.
+// publishQuarantine sends own to the other nodes of the zone, and to those that take this node's inputs. A release without cluster
+// version 6 drops the message of another zone, and needs none, since it has no fixed bound on pending work.
 func (x *quarantineExchange) publishQuarantine(own []*shard.Quarantine) {
-	recipients := x.config.Topology.ListZoneNodes(x.location.Region, x.location.Zone)
+	recipients := slices.Concat(x.config.Topology.ListZoneNodes(x.location.Region, x.location.Zone), x.shards.ListInputSubscribers())
 	var w codec.Writer
 	if clusterversion.GetActive() >= 6 {
-		recipients, w = slices.Concat(recipients, x.shards.ListInputSubscribers()), encodeSegments(own, x.sent)
+		w = encodeSegments(own, x.sent)
 	} else if len(own) > 0 {
 		own[0].EncodeRows(&w)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/clusterversion"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -22,9 +23,11 @@ type returningNode struct {
 	serial uint64
 }
 
-func newReturningNode(t *testing.T) *returningNode {
+func newReturningNode(t *testing.T) *returningNode { return newReturningNodeInZone(t, 1) }
+
+func newReturningNodeInZone(t *testing.T, zoneSize int) *returningNode {
 	config := newTestConfig(func(message.Message) {})
-	config.Topology = placement.NewUniformTopology([]string{"eu", "jp", "us"}, 1, 1)
+	config.Topology = placement.NewUniformTopology([]string{"eu", "jp", "us"}, 1, zoneSize)
 	x, err := New(testStartTime, config)
 	require.NoError(t, err)
 	return &returningNode{Executor: x, t: t, now: testStartTime.Add(time.Minute)}
@@ -115,4 +118,24 @@ func TestSilenceOfOneHomeMakesNoRootsOfTheOthers(t *testing.T) {
 	}
 	n.appendBatch(leadingHome, 0, n.now.Add(-overdueAge), 0)
 	require.Equal(t, 1, n.countQuarantined(250*time.Millisecond))
+}
+
+// F2282: without the quarantine of a stopped peer's replica, the transactions that wait there count toward the subscriber's bound.
+func TestSubscriberOfInputsGetsTheQuarantineAtEachClusterVersion(t *testing.T) {
+	const zonePeer, subscriber txn.NodeID = 2, 4
+	for _, version := range []clusterversion.Version{5, 6} {
+		t.Cleanup(clusterversion.OverrideActive(version))
+		n := newReturningNodeInZone(t, 2)
+		var recipients []txn.NodeID
+		n.quarantines.config.Send = func(m message.Message) {
+			if m.Kind == message.Quarantine {
+				recipients = append(recipients, m.To)
+			}
+		}
+		n.appendBatch(ownHome, trailingHome, n.now.Add(-2*overdueAge), 1)
+		require.NoError(t, n.Run(n.now))
+		require.NoError(t, n.shards.Step(message.Message{From: subscriber, Kind: message.InputsSubscription}))
+		require.Equal(t, 1, n.countQuarantined(time.Second))
+		require.Equal(t, []txn.NodeID{zonePeer, subscriber}, recipients, "cluster version %d", version)
+	}
 }
