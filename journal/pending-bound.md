@@ -51,6 +51,19 @@ The model omits partitions, eras and restarts. A third of the simulation's seeds
 | `2bd654c9` | Not in 150 s, at 151 a second and node | 91,534 | 91,828 | 35% |
 | Roots and the bound | 25 s | 4,301 | 1,482 | 100% |
 
+Those are single runs. `633c036b` needs 5,000 transfers a second to nearly saturate `jp`. It ran five times with the cut and five without, while other work overloaded the machine:
+
+| | Drained after the load | Peak pending | Local writes committed |
+|---|---|---|---|
+| With the cut | 25 to 50 s | 2,853 to 4,041 | 100% |
+| Without | 5 to 10 s | 513, 1,266, 2,107, 5,753 and 5,785 | 89% once, otherwise 100% |
+
+So two runs missed the aim of 5,000. In both, `jp` fell 10 s behind without a cut. That is within the bounds, which allow 12,288 late transactions in its three homes. A smaller bound for the own home would pause it behind fewer waiters of one long transaction.
+At 6,000 a second, one run had 7,337, mostly younger than 1 s, and drained after 70 s. Another was already behind before it began.
+
+`bench zone` with ten nodes on six shared cores shows no cost of the bound, but is too noisy to exclude a small one. In five runs each it caught up at 84,000 to 327,000 a second (median 239,000), and at 55,000 to 271,000 (median 187,000) with a bound 32 times as large.
+That was not measured at 400,000 a second on an idle machine. The bound is a window, so a slow exchange of inputs limits a catch-up to 1,024 waiting transactions of a home for each round trip.
+
 ## On 126 machines
 
 At 120,000 transactions a second, `75b8cf08` had `jp` cut off for 60 s. The invariants held, and `jp` served its own rows throughout: its local p99 was 120 to 430 ms before the cut, and 130 to 300 after the heal.
