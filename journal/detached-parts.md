@@ -39,6 +39,16 @@ A machine without an idle core looks busy too, and there each handoff adds a wai
 The two changes were not timed separately. The saved reads explain most of the gain, and detaching a tenth of the consumer's time. That is far less than 130 µs for each validated record suggested: both sides still decode it,
 assign its owners and add placeholders, on memory that is cold at each step. The target of 15 µs is missed, and these runs are too short for compaction.
 
+Handing off, by itself and before the limit of 3 ms, on the same input:
+
+| | Without | With |
+|---|---|---|
+| µs for a copy | 17.2 (17.0 to 18.2) | 18.2 (17.5 to 18.6) |
+| Consumer busy, % | 30 (30 to 33) | 28 (26 to 28) |
+| Catching up, millions a second | 1.28 (1.12 to 1.34) | 1.36 (1.25 to 1.37) |
+
+Only the middle row lies outside the other's range. The consumer hardly reaches 40% here, and in a backlog it stays 90% busy with its remaining work. So the gain that the profile of separate machines promises is not shown by this benchmark.
+
 ## Rejected
 
 | Option | Why not |
@@ -50,6 +60,7 @@ assign its owners and add placeholders, on memory that is cold at each step. The
 ## What went wrong
 
 - The stage benchmarks ran at cluster version 4, in one era, with all rows in memory, and hung above six nodes. They now run at the newest version, with a fare change each second, and restart after the load. `--all-zones` adds the other zones.
+- One generation of the input for 400,000 a second ended without a result, and its error was not kept. Three others succeeded.
 - An `Undo` must not fill the cache while a lower span writer is pending, or while a checkpoint is being restored: it may describe a write that this node has yet to make.
 - The simulation catches five planted defects: `ForgetDetachedParts`, `RepeatFinishedParts`, `DetachWithoutSection`, `DetachWithoutOutcome` and `UndoUnderSpanWriter`.
   It missed a sixth in 24 seeds, a restored part without the placeholders of its unwritten keys. `TestDetachedPartsFinishIndependentlyAndOnceAcrossARestart` covers that.
