@@ -10,7 +10,7 @@ import (
 )
 
 // undoVersion is the first cluster version whose verdicts and adds describe the versions that they supersede.
-const undoVersion clusterversion.Version = 6
+const undoVersion clusterversion.Version = 7
 
 // homeFrontiers holds the lowest frontier of the reads in each home. It allocates nothing for one home.
 type homeFrontiers struct {

@@ -14,7 +14,7 @@ import (
 // writes. If the decision reaches a home together with the record, it needs no placeholder either.
 
 // detachedPartVersion is the first cluster version whose checkpoints can hold a record that has finished in only some of its homes.
-const detachedPartVersion clusterversion.Version = 6
+const detachedPartVersion clusterversion.Version = 7
 
 // detachment is what a part takes over from its distributed transaction.
 type detachment struct {
