@@ -64,7 +64,8 @@ Only the middle row lies outside the other's range. The consumer hardly reaches 
 - An `Undo` must not fill the cache while a lower span writer is pending, or while a checkpoint is being restored: it may describe a write that this node has yet to make.
 - The simulation catches five planted defects: `ForgetDetachedParts`, `RepeatFinishedParts`, `DetachWithoutSection`, `DetachWithoutOutcome` and `UndoUnderSpanWriter`.
   It missed a sixth in 24 seeds, a restored part without the placeholders of its unwritten keys. `TestDetachedPartsFinishIndependentlyAndOnceAcrossARestart` covers that.
-- A verdict's `Undo` heals a damaged row that is not in memory, so the test of two diverged regions saw a difference in one home only. Its rows are now too long for one.
+- At first, an undecided part also took the row below its placeholder from the verdict, and a replay could then read it. After a recovery that loses the commit which wrote that row, nodes would differ by
+  what they had in memory. Only a part that arrives validated uses `Undo` now. The figures above precede that change, which costs some reads of storage.
 
 ## What stands in the way
 

@@ -77,7 +77,8 @@ func (e *homeEngine) planVerdict(t *transaction, isRestored bool) (hasPart bool,
 	for write := (workspace.VerdictWrite{}); reader.ReadWrite(&write); {
 		if state := &t.keys[write.KeyIndex]; state.owner == e.Self {
 			state.hasLoggedWrite, hasPart = true, true
-			state.assignmentOffset, state.hasLoggedInput = uint32(write.AssignmentOffset), e.describesSuperseded(&write.Assignment)
+			// A replay must not depend on a verdict: after a recovery, it may describe the write of a lost commit.
+			state.assignmentOffset, state.hasLoggedInput = uint32(write.AssignmentOffset), t.isDetached() && e.describesSuperseded(&write.Assignment)
 		}
 	}
 	if err := reader.Finish(); err != nil || !t.isDetached() || isRestored {

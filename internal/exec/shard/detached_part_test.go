@@ -114,21 +114,26 @@ func TestCheckpointOfVersion5HasNoDetachedPart(t *testing.T) {
 }
 
 // The Undo differs from the stored row, which shows where the superseded version came from.
-func TestPlaceholderTakesItsSupersededVersionFromTheVerdict(t *testing.T) {
+func TestOnlyAValidatedPartTakesItsSupersededVersionFromTheVerdict(t *testing.T) {
 	defer clusterversion.OverrideActive(6)()
-	h := newHarness(t)
-	h.submitResolved(step{Key: account, Row: buildBalance(100)}, nil)
-	writtenAt := h.now
-	h.checkpoint()
-	h.start()
+	for isValidated, expected := range map[bool]int64{true: 99, false: 100} {
+		h := newHarness(t)
+		h.submitResolved(step{Key: account, Row: buildBalance(100)}, nil)
+		writtenAt := h.now
+		h.checkpoint()
+		h.start()
 
-	h.seal(eu, nil, nil)
-	snapshotTime, record := h.now, h.acceptInBothHomes(step{Key: account, Row: buildBalance(1)})
-	var writes codec.Writer
-	writes.PutUint(uint64(len(record.Footprint.Keys)))
-	txn.Assignment{Row: buildBalance(2), Undo: txn.NewUndo(txn.Position{Time: writtenAt}, buildBalance(99), buildBalance(2))}.Encode(&writes)
-	h.sealVerdicts(eu, txn.Verdict{Position: record.Position, Writes: writes})
-	h.sealVerdicts(br, buildVerdict(record, nil))
-	h.requireBalance(2)
-	require.Equal(t, buildBalance(99), h.read(account, snapshotTime).Rows[0].Row)
+		h.seal(eu, nil, nil)
+		snapshotTime, record := h.now, h.acceptInBothHomes(step{Key: account, Row: buildBalance(2)})
+		var writes codec.Writer
+		writes.PutUint(uint64(len(record.Footprint.Keys)))
+		txn.Assignment{Row: buildBalance(2), Undo: txn.NewUndo(txn.Position{Time: writtenAt}, buildBalance(99), buildBalance(2))}.Encode(&writes)
+		if isValidated {
+			h.sealVerdicts(br, buildVerdict(record, nil))
+		}
+		h.sealVerdicts(eu, txn.Verdict{Position: record.Position, Writes: writes})
+		h.sealVerdicts(br)
+		h.requireBalance(2)
+		require.Equal(t, buildBalance(expected), h.read(account, snapshotTime).Rows[0].Row)
+	}
 }

@@ -60,8 +60,7 @@ func checkDivergedRegions(t *testing.T, writingGateway string) {
 		return nodes
 	}
 	eu := connect(t, cluster, "eu-a")
-	// The padding is too long for a txn.Undo, with which a verdict would replace one of the changed rows by the original.
-	eu.query(`CREATE TABLE notes (home region, id int, body text, padding text DEFAULT repeat('p', 64), PRIMARY KEY (home, id))`)
+	eu.query(`CREATE TABLE notes (home region, id int, body text, PRIMARY KEY (home, id))`)
 	eu.query(`INSERT INTO notes VALUES ('eu', 1, 'original'), ('us', 1, 'original'), ('world', 1, 'intact')`)
 	us := connect(t, cluster, "us-a")
 	us.continueSession(eu)
@@ -75,7 +74,7 @@ func checkDivergedRegions(t *testing.T, writingGateway string) {
 	require.Equal(t, 6, replacedCount)
 	restartAllNodes(t, cluster)
 	connect(t, cluster, "us-a").requireRows("modified;modified", `SELECT body FROM notes WHERE home <> 'world'`)
-	connect(t, cluster, writingGateway).query(`UPDATE notes SET body = body || '!', padding = NULL WHERE home IN ('eu', 'us') AND id = 1`)
+	connect(t, cluster, writingGateway).query(`UPDATE notes SET body = body || '!' WHERE home IN ('eu', 'us') AND id = 1`)
 
 	requireRefusals := func(region, foreignHome string) {
 		for _, node := range listNodes(region) {
