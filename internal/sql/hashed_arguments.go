@@ -180,15 +180,12 @@ func listUnhashedParameters(tree *pg_query.ParseResult) map[int32]bool {
 func (s *compiledStatement) hashesOnlyArguments(call *pg_query.FuncCall, isUnhashed map[int32]bool) bool {
 	// A user's routine may have the name of a hash function.
 	isUserRoutine := slices.ContainsFunc(s.dependencies.routines, func(routine *catalog.Routine) bool { return routine.Name == getFunctionName(call) })
-	if len(call.Args) < 2 || isUserRoutine {
+	// The namespace of a UUID is no key: such a call derives an identifier from a row, usually with a constant name.
+	if len(call.Args) < 2 || isUserRoutine || strings.HasPrefix(getFunctionName(call), "uuid_") {
 		return false
 	}
-	data := call.Args[0]
-	if strings.HasPrefix(getFunctionName(call), "uuid_") {
-		data = call.Args[1]
-	}
 	hasHiddenParameter, hasOtherInput := false, false
-	parser.Walk(data, func(message proto.Message) bool {
+	parser.Walk(call.Args[0], func(message proto.Message) bool {
 		switch node := message.(type) {
 		case *pg_query.ColumnRef, *pg_query.SubLink:
 			hasOtherInput = true
