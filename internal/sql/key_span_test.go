@@ -269,3 +269,43 @@ func TestExistsDoesNotReadALargeRangeForASmallTable(t *testing.T) {
 		{"UPDATE marks m SET note = 1 WHERE home = 'eu' AND EXISTS (SELECT FROM events e WHERE e.home = m.home AND e.id = m.id AND e.id > 0)", "UPDATE 2", "eu", 8210},
 	})
 }
+
+func TestUnreachedAlternativeReadsNoHome(t *testing.T) {
+	d := newOrdersDatabase(t, clusterversion.Max)
+	d.mustExecute("CREATE FUNCTION get_last_id() RETURNS bigint STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT max(id) FROM orders WHERE home = 'us'); END $$")
+	const query = "SELECT FROM orders WHERE home = 'eu' AND "
+	d.checkReads([]readCase{
+		{query + "(id > 0 OR id IN (SELECT id FROM orders WHERE home = 'us'))", "SELECT 1000", "eu", 1000},
+		{query + "(1 = 1 OR (home, id) IN (SELECT 'eu', id FROM orders WHERE home = 'us'))", "SELECT 1000", "eu", 1000},
+		{query + "(id > 0 OR id = (SELECT max(id) FROM orders WHERE home = 'us'))", "SELECT 1000", "eu", 1000},
+		{query + "(id > 0 OR id = get_last_id())", "SELECT 1000", "eu", 1000},
+	})
+}
+
+func TestUnreachedAlternativeRaisesNoErrorBesidePersonalValues(t *testing.T) {
+	d := newTestDatabase(t)
+	d.mustExecute("CREATE TABLE riders (home region, id int, score personal.int8, PRIMARY KEY (home, id))")
+	d.mustExecute("INSERT INTO riders VALUES ('eu', 0, 7)")
+	assert.Equal(t, "UPDATE 1", d.mustExecute("UPDATE riders SET score = score + 1 WHERE home = 'eu' AND (id < 9 OR id IN (SELECT 1 / id FROM riders WHERE home = 'eu'))"))
+}
+
+func TestHashableJoinDoesNotRepeatAnUnselectiveDisjunction(t *testing.T) {
+	d := newOrdersDatabase(t, clusterversion.Max, "(home, state)", "(home, rider)")
+	const condition = "b.home = 'eu' AND b.created = a.created AND (b.state = a.state OR b.rider = a.rider)"
+	d.checkReads([]readCase{
+		{"SELECT FROM orders a JOIN orders b ON " + condition + " WHERE a.home = 'eu' AND a.id <= 100", "SELECT 100", "eu", 1100},
+		{"SELECT (SELECT count(*) FROM orders b WHERE " + condition + ") FROM orders a WHERE a.home = 'eu' AND a.id <= 100", "SELECT 100", "eu", 10_000},
+	})
+}
+
+func TestExistsDoesNotLookUpEachValueOfALongSeries(t *testing.T) {
+	d := newOrdersDatabase(t, clusterversion.Max)
+	const query = "SELECT FROM orders WHERE home = 'eu' AND EXISTS (SELECT FROM "
+	d.checkReads([]readCase{{query + "generate_series(1, 3) g WHERE g = id)", "SELECT 3", "eu", 3}})
+	for _, source := range []string{"generate_series(1, 700000) g", "(SELECT generate_series(1, 700000) g) series"} {
+		run := d.startTransaction(query+source+" WHERE g = id)", ReadOnly)
+		require.NoError(t, run.err, source)
+		assert.Equal(t, "SELECT 1000", run.results[0].Tag, source)
+		assert.Less(t, run.attempt.budget.StepCount, 100_000, source)
+	}
+}

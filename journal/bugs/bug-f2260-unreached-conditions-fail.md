@@ -6,5 +6,5 @@
   It now ignores those too, and widens the span, so that the filter raises the error if a row reaches that operand. A statement that computes with personal values still fails, since continuing would be a branch on them.
 - **F2261:** `WHERE is_number AND b::int > 0` on a union or a grouped view failed, because only the cast moved to the table. A condition that may fail now stays above a `HAVING`, and behind an earlier condition that stays.
   A plain subquery still takes it, as in earlier versions, because it may be the key of an expression index.
-- **Left as it is:** An `EXISTS` that becomes a list of keys applies its own conditions to all rows of its table, as PostgreSQL's semi-join does. A subquery in an alternative that no row reaches still reads its homes.
+- **Left as it is:** An `EXISTS` that becomes a list of keys applies its own conditions to all rows of its table, as PostgreSQL's semi-join does. [F2271](bug-f2271-unreached-subquery-reads-its-homes.md) removed subqueries and routines from the keys of an `OR`.
 - **Test:** `difftest/testdata/version6/guarded_conditions.sql`.

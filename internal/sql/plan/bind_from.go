@@ -65,6 +65,8 @@ type fromItem struct {
 	runsSideEffects bool
 	// isRepeatable means that each run of build's operator in one statement produces the same rows.
 	isRepeatable bool
+	// isSeries marks generate_series, whose row count does not depend on the size of the statement.
+	isSeries bool
 
 	kind        joinKind
 	left, right *fromItem

@@ -366,7 +366,7 @@ func (b *compiler) newSeriesItem(call *functionCall, outer []*column) *fromItem 
 	add := getBinary(abortOnError(builtin.ResolveOperator("+", typ, stepType)))
 	r := b.newRelation(call.name, []Column{{call.name, typ}})
 	r.columns[0].origins = args
-	return &fromItem{relation: r, outer: outer, build: func() *operator {
+	return &fromItem{relation: r, outer: outer, isSeries: true, build: func() *operator {
 		arguments := b.generateAll(args)
 		return &operator{label: "Function Scan on " + call.name, run: func(c *eval.Context, next consumer) error {
 			var bounds [3]value.Value

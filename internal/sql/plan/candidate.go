@@ -61,6 +61,10 @@ func (p *joinPlanner) planAccess(item *fromItem, conjuncts []*expr) *accessPath 
 	planner := candidatePlanner{conditionAnalyzer: newConditionAnalyzer(p, item), conjuncts: conjuncts, order: p.order}
 	planner.common, planner.alternatives = planner.analyzeConditions(conjuncts)
 	candidates := planner.removeDominated(planner.listCandidates())
+	if uncorrelated := candidates[0].removeCorrelatedDisjunctions(item, conjuncts); len(uncorrelated) < len(conjuncts) {
+		planner.common, planner.alternatives = planner.analyzeConditions(uncorrelated)
+		candidates = planner.removeDominated(planner.listCandidates())
+	}
 	path := &accessPath{item: item, candidates: candidates, score: candidates[0].score, order: p.order}
 	path.isSorted = !slices.ContainsFunc(candidates, func(other *candidate) bool { return other.sortedness != fullySorted })
 	if len(candidates) == 1 && candidates[0].isPlain() {
@@ -71,6 +75,22 @@ func (p *joinPlanner) planAccess(item *fromItem, conjuncts []*expr) *accessPath 
 	}
 	path.conjuncts = conjuncts
 	return path
+}
+
+// removeCorrelatedDisjunctions returns conjuncts without each OR that reads an outer row, if c is a union that ignores a hashable
+// equality with that row. A hash table reads item once, whereas c may read most of it for each outer row.
+func (c *candidate) removeCorrelatedDisjunctions(item *fromItem, conjuncts []*expr) []*expr {
+	if len(c.branches) == 1 || c.isUnique() || !item.isRepeatable {
+		return conjuncts
+	}
+	disjunctions, others := partition(conjuncts, func(conjunct *expr) bool { return conjunct.op == opOr && conjunct.readsOutside(item.relation) })
+	unkeyed, _ := partition(others, func(conjunct *expr) bool { return !c.keyedConjuncts[conjunct] && conjunct.isRepeatable() })
+	if len(disjunctions) == 0 || !slices.ContainsFunc(unkeyed, func(conjunct *expr) bool {
+		return hasSelectiveKey([]*expr{conjunct}, conjunct.listOuterRelations(item.relation), listRelations(item))
+	}) {
+		return conjuncts
+	}
+	return others
 }
 
 // findUnguarded returns the best candidate of path that applies to all arguments.

@@ -50,6 +50,16 @@ func (e *expr) readsOutside(r *relation) bool {
 	return e.contains(func(node *expr) bool { return node.op == opColumn && node.column.relation != r })
 }
 
+// listOuterRelations returns the relation of each column of e that is not in r.
+func (e *expr) listOuterRelations(r *relation) (outer []*relation) {
+	for read := range e.iterateColumns() {
+		if read.relation != r {
+			outer = append(outer, read.relation)
+		}
+	}
+	return outer
+}
+
 // listPartitionKeys returns the operands of path that may differ between its runs. It returns false if their
 // values do not determine the rows.
 func (path *accessPath) listPartitionKeys() (keys []*expr, isDetermined bool) {
@@ -98,14 +108,8 @@ func (c *candidate) listOuterColumns() (keys []*expr, isDetermined bool) {
 func (path *accessPath) listHashKeys() (equalities, innerKeys, outerKeys []*expr) {
 	r := path.item.relation
 	for _, conjunct := range path.listResidualConjuncts() {
-		var outer []*relation
-		for read := range conjunct.iterateColumns() {
-			if read.relation != r {
-				outer = append(outer, read.relation)
-			}
-		}
 		isKeyed := path.candidates != nil && path.candidates[0].keyedConjuncts[conjunct]
-		if outerKey, innerKey, isKey := splitJoinKey(conjunct, outer, []*relation{r}); isKey && conjunct.isRepeatable() && !isKeyed {
+		if outerKey, innerKey, isKey := splitJoinKey(conjunct, conjunct.listOuterRelations(r), []*relation{r}); isKey && conjunct.isRepeatable() && !isKeyed {
 			equalities, innerKeys, outerKeys = append(equalities, conjunct), append(innerKeys, innerKey), append(outerKeys, outerKey)
 		}
 	}

@@ -259,7 +259,9 @@ func (a *conditionAnalyzer) expandDisjunction(conjunct *expr, siblings []*expr) 
 		return nil
 	}
 	for position, branch := range conjunct.args {
-		common, nested := a.expandConjunction(splitConjuncts(nil, branch), maxNestedProductCount)
+		// A scan computes the keys of every alternative, including one that the filter never reaches.
+		_, eager := partition(splitConjuncts(nil, branch), mayReadTables)
+		common, nested := a.expandConjunction(eager, maxNestedProductCount)
 		if position > 0 {
 			common.constraints = append(common.constraints, a.listBoundaryConstraints(conjunct.args[0], siblings)...)
 		}
@@ -276,6 +278,11 @@ func (a *conditionAnalyzer) expandDisjunction(conjunct *expr, siblings []*expr) 
 		}
 	}
 	return alternatives
+}
+
+// mayReadTables reports whether e has a subquery or calls a routine, either of which may need another home.
+func mayReadTables(e *expr) bool {
+	return e.contains(func(node *expr) bool { return node.op == opSubquery || node.op == opRoutine })
 }
 
 // listBoundaryConstraints returns `x = v` if strict is `x > v` and one of siblings is `x >= v`, or the same with <. In

@@ -70,6 +70,18 @@ func isBounded(items ...*fromItem) bool {
 	})
 }
 
+// hasSeries reports whether generate_series produces rows of items, which may then far outnumber those of the outer table.
+func hasSeries(items ...*fromItem) bool {
+	return slices.ContainsFunc(items, func(item *fromItem) bool {
+		if item.relation == nil {
+			return hasSeries(item.left, item.right)
+		}
+		return item.isSeries || slices.ContainsFunc(item.inputs, func(input *query) bool {
+			return input.limit == nil && hasSeries(slices.Concat(input.from, input.targetSets)...)
+		})
+	})
+}
+
 // convertExists returns EXISTS (q) as `(x, y) IN (subquery)`, if the rows of that subquery find those of a table among items
 // faster than its other conditions do. Otherwise it returns nil. A result with isKeyHint does not replace the EXISTS.
 func (p *joinPlanner) convertExists(items []*fromItem, q *query, conjuncts []*expr) *expr {
@@ -101,7 +113,7 @@ func (p *joinPlanner) convertExists(items []*fromItem, q *query, conjuncts []*ex
 		return nil
 	}
 	converted.columnCount, converted.outputs = len(columns), p.newRelation("", columns)
-	s := &subquery{kind: anySubquery, query: &converted, isKeyHint: !isBounded(q.from...)}
+	s := &subquery{kind: anySubquery, query: &converted, isKeyHint: !isBounded(q.from...) || hasSeries(q.from...)}
 	if s.isKeyHint {
 		// Both forms are built, which a nested conversion does not allow.
 		if slices.ContainsFunc(local, hasExistsNode) {

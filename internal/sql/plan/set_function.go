@@ -78,7 +78,7 @@ func (b *compiler) addOrdinality(item *fromItem) *fromItem {
 	for i, source := range item.relation.columns {
 		r.columns[i].origins = []*expr{source.newRead()}
 	}
-	return &fromItem{relation: r, outer: item.outer, build: func() *operator {
+	return &fromItem{relation: r, outer: item.outer, isSeries: item.isSeries, build: func() *operator {
 		input := item.build()
 		return newOperator("", func(c *eval.Context, next consumer) error {
 			var rowCount int64

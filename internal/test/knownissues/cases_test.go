@@ -7,6 +7,7 @@ var testCases = []testCase{
 	{"F427", recoverAfterManyLostDraws, oneRegion, deterministic, `^the sequence repeats a value$`},
 	{"F1605", salvageRegionThatMissedSetval, threeRegions, deterministic, `^the sequence would draw`},
 	{"F1993", updateKeysBetweenTheCopiesOfSlices, oneRegion, deterministic, `^the consumers have \d+ rows instead of`},
+	{"F2275", reuseKeyWithRepeatedPersonalValue, nil, deterministic, `^23505`},
 	{"F938", copyRowThatVersion3Validated, oneRegion, deterministic, `^23514`},
 
 	// Residency and erasure.
@@ -60,6 +61,7 @@ var testCases = []testCase{
 	{"F1803", growValuesUnderBulkUpdate, oneGiBRegion, deterministic, `^the update commits, and its repetition gets 54000`},
 	{"F1722", readLedgerAfterDeletionOfAllBackups, oneRegion, deterministic, `^a new process keeps every erasure in memory$`},
 	newPackageCase("F085"),
+	newPackageCase("F2274"),
 	{"F084", replayLargeInsert, lowMemoryRegion, race, `^the replica used \d+ MiB`},
 
 	// False errors and misleading reports.

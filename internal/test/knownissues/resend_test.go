@@ -23,3 +23,19 @@ func prepareResendOfDroppedTable(c *cluster) string {
 	}
 	return describeError(err)
 }
+
+func reuseKeyWithRepeatedPersonalValue(c *cluster) string {
+	const insert = "SET domicile.idempotency_key = 'add-member'; INSERT INTO keyed_members (name, initial, id) " +
+		"VALUES ('Rosalind Franklin', domicile.disclose(left('Rosalind Franklin', 1)), "
+	s := c.openSession("eu")
+	s.runSQL("CREATE TABLE keyed_members (id int PRIMARY KEY, name personal.text, initial text)")
+	s.runSQL(insert + "1)")
+	err := retryOperation(func() error {
+		_, err := s.trySQL(insert + "2)")
+		return err
+	})
+	if getServerError(err).Code == "22023" {
+		return ""
+	}
+	return describeError(err)
+}

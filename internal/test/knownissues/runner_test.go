@@ -49,7 +49,9 @@ func newPackageCase(id string) testCase { return testCase{id: id} }
 func listPackageCaseIDs(t *testing.T) (ids []string) {
 	paths, err := filepath.Glob(filepath.Join(repositoryRoot, "internal", "*", "*", "known_issue_test.go"))
 	require.NoError(t, err)
-	for _, path := range paths {
+	parentPaths, err := filepath.Glob(filepath.Join(repositoryRoot, "internal", "*", "known_issue_test.go"))
+	require.NoError(t, err)
+	for _, path := range append(paths, parentPaths...) {
 		source, err := os.ReadFile(path)
 		require.NoError(t, err)
 		for _, call := range regexp.MustCompile(`RequireViolation\(t, "(F\d+)"`).FindAllSubmatch(source, -1) {
