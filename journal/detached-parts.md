@@ -65,7 +65,7 @@ Only the middle row lies outside the other's range. The consumer hardly reaches 
 - The simulation catches five planted defects: `ForgetDetachedParts`, `RepeatFinishedParts`, `DetachWithoutSection`, `DetachWithoutOutcome` and `UndoUnderSpanWriter`.
   It missed a sixth in 24 seeds, a restored part without the placeholders of its unwritten keys. `TestDetachedPartsFinishIndependentlyAndOnceAcrossARestart` covers that.
 - At first, an undecided part also took the row below its placeholder from the verdict, and a replay could then read it. After a recovery that loses the commit which wrote that row, nodes would differ by
-  what they had in memory. Only a part that arrives validated uses `Undo` now. The figures above precede that change, which costs some reads of storage.
+  what they had in memory. So would the sum of a validated add (F2241). Only the assignments of a part that arrives validated use `Undo` now, and the row below a cold add in a verdict is unused. The figures above precede that change, which costs some reads of storage.
 
 ## What stands in the way
 

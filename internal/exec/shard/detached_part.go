@@ -77,8 +77,9 @@ func (e *homeEngine) planVerdict(t *transaction, isRestored bool) (hasPart bool,
 	for write := (workspace.VerdictWrite{}); reader.ReadWrite(&write); {
 		if state := &t.keys[write.KeyIndex]; state.owner == e.Self {
 			state.hasLoggedWrite, hasPart = true, true
-			// A replay must not depend on a verdict: after a recovery, it may describe the write of a lost commit.
-			state.assignmentOffset, state.hasLoggedInput = uint32(write.AssignmentOffset), t.isDetached() && e.describesSuperseded(&write.Assignment)
+			// Neither a replay nor a sum may depend on an Undo: after a recovery, it may describe the write of a lost commit.
+			isAssigned := t.isDetached() && t.record.Footprint.Keys[write.KeyIndex].Mode == txn.Write
+			state.assignmentOffset, state.hasLoggedInput = uint32(write.AssignmentOffset), isAssigned && e.describesSuperseded(&write.Assignment)
 		}
 	}
 	if err := reader.Finish(); err != nil || !t.isDetached() || isRestored {
