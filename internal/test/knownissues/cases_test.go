@@ -57,6 +57,7 @@ var testCases = []testCase{
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
+	{"F2240", cutOffSourceBeforeCopyOfHomes, shortRetentionRegions, race, `^55R01`},
 	{"F1803", growValuesUnderBulkUpdate, oneGiBRegion, deterministic, `^the update commits, and its repetition gets 54000`},
 	{"F1722", readLedgerAfterDeletionOfAllBackups, oneRegion, deterministic, `^a new process keeps every erasure in memory$`},
 	newPackageCase("F085"),
