@@ -224,10 +224,12 @@ func (r release) checkDataDirectories(t *testing.T) {
 	testBuild{t, cluster, devtest.BuildExecutable(t), clusterversion.Max}.finalizeUpgrade()
 	eu := checkState()
 	if r.isSinceVersion4 {
+		// A later read may raise the token to the start of an era, which has no time.
+		commitTime := eu.readCommitTime()
 		feed, consumer := &feedCluster{Cluster: cluster, client: eu, zone: "eu-c"}, newFeedConsumer(&feedreplica.Replica{}, "released", "events")
 		require.NoError(t, feed.consumeThrough(consumer, feed.fetchCurrentLSN()))
 		feed.requireEqualRows(consumer.Replica, "events", "run", "label", "result")
-		backupCluster{purgeCluster{Cluster: cluster, t: t, writer: eu}}.waitUntilRestorable(eu.readCommitTime())
+		backupCluster{purgeCluster{Cluster: cluster, t: t, writer: eu}}.waitUntilRestorable(commitTime)
 	}
 
 	eu.requireRows(r.updatedRanks, `UPDATE ranks SET v = next_v() RETURNING v`)
