@@ -164,10 +164,18 @@ func (x *statusExchange) awaitsSwitch(now txn.Time, batch *txn.Batch) bool {
 	}) && x.history.HasMapStep(batch, x.location.Region)
 }
 
-// mayServeBucketPages is false for a node that is catching up, unless awaitsSwitch prevents that until the pages are copied.
+// mayServeBucketPages is false for a node that is catching up, unless it cannot do so until the pages are copied: because of
+// awaitsSwitch, or because transactions that await moved rows on a peer fill its bound on pending transactions.
 func (x *Executor) mayServeBucketPages(now txn.Time) bool {
+	if x.IsCaughtUp() {
+		return true
+	}
+	if x.isAwaitingSnapshot() || !x.recovery.isCheckpointVerified() {
+		return false
+	}
 	queue := x.followers.globalReplay.queue
-	return x.IsCaughtUp() || !x.isAwaitingSnapshot() && x.recovery.isCheckpointVerified() && len(queue) > 0 && x.status.awaitsSwitch(now, &queue[0].Batch)
+	return len(queue) > 0 && x.status.awaitsSwitch(now, &queue[0].Batch) ||
+		x.getMapState().Phase == placement.Switched && x.shards.IsDelayingAnyLog()
 }
 
 // applyBucketMaps follows each new era, once that is published.

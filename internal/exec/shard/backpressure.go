@@ -12,7 +12,7 @@ import (
 //
 // No pause is permanent. The zone's lowest transaction that is not blocked lies at or below every transaction that pauses a home, so
 // each node already has the records that it needs of that home. It may lack a certificate, which is the only reason to pass the bound.
-// models/backpressure checks that.
+// models/backpressure checks that. It may also await moved rows, which a paused node therefore serves even before it has caught up.
 
 const (
 	// lateAge is the age of a position from which no client expects its transaction within the usual latency. It exceeds the time
@@ -111,6 +111,16 @@ func (e *Engine) IsPendingFull(now txn.Time, stream txn.Stream, sealTime txn.Tim
 	isFull := e.hasFullArrivals(stream, maxCount-count, TotalPendingFactor*e.PendingCount-count) || link.isOverBound && !e.needsCertificate(home)
 	e.homes[home].delaysLog.Store(isFull)
 	return isFull
+}
+
+// IsDelayingAnyLog reports whether the last result of IsPendingFull was true for some home.
+func (e *Engine) IsDelayingAnyLog() bool {
+	for home := range e.localHomes.All() {
+		if e.homes[home].delaysLog.Load() {
+			return true
+		}
+	}
+	return false
 }
 
 // countAppended follows a batch of home with recordCount records.
