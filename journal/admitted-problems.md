@@ -65,7 +65,7 @@ IDs such as B1 or KS2 number the promises in the testers' list, which was drawn 
 | J57 | A bucket abroad | no promise |  | Read. W25 and PT12: a bucket's location and replication cannot be checked with the five promised permissions. |
 | J58 | Exhausting sequences or keys | no promise |  | Read: no promise ID limits a logged-in role's use of shared resources. The contract fixes one key space ('If one with that key committed through this region'), and a83b7af's manual gives every role nextval, so requiring a grant would break its programs. |
 | J59 | Password guessing | no promise |  | Read: no promise ID has a rate limit or an audit log (stock PostgreSQL has neither by default); without security_dir a node refuses any address but loopback. |
-| J60 | Overload | bug | [F780](bugs/bug-f780-catch-up-collapses.md) (open) | Read. Throughput falls with the consumer's backlog (two causes now removed). The 10 s are a wait in the clients' pools beyond the budget of refusals, which docs/capacity.md states; not run at that scale. |
+| J60 | Overload | bug | [F780](bugs/bug-f780-catch-up-collapses.md) (fixed, apart from the throughput under overload) | Read. Throughput falls with the consumer's backlog (two causes now removed). The 10 s are a wait in the clients' pools beyond the budget of refusals, which docs/capacity.md states; not run at that scale. |
 | J61 | A hot ledger account | no promise (not run) |  | Read. No promise ID gives a throughput, and the runs kept their invariants. journal/tails.md "Six regions on an idle machine" has later runs at 10,000 a second without a timeout. The cause of the slow run was not examined. |
 | J62 | Growth of the ledger | bug | [F1722](bugs/bug-f1722-ledger-grows-without-bound.md) | Run (the case). Open. |
 | J63 | Snapshot of a busy source | no promise |  | Read, not run. The limit is the bound that V1 asks for. It needs about 150,000 distinct changed rows a second on one node, behind the cursor; the transfer restarts by itself and ends once the rate falls, and durability rests on the log's majority. |

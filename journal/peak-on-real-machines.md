@@ -174,3 +174,54 @@ Repairs must overlap the next batch before one home can pass about 70,000 record
 
 Since the first run the gates are spread, the catch-up is paced at four times the live rate, mirror leaders stay during it, and writes are refused by their delay in the log. This run has the 8,000,000 riders that a counted run needs.
 It repeats the cut, adds a region that is 800 ms slower, and then raises the rate. Prediction: 200,000 hold at about 1,900 µs, India's validation ends that near 230,000, and jp is current after 30 s.
+
+**Answer**, on `d20fae68`, with TLS and single runs in this order. **All ten invariants held** after the six runs. The cluster cost about 500 core-hours. I wasted 100 of them: I queued the load beside the start, it gave up after 3 s, and I noticed six minutes later.
+
+| Offered a second | Completed | Reads | Server µs | Local p50 / p99, ms | The same on the median machine | Read p50 / p99, ms | Replayed |
+|---|---|---|---|---|---|---|---|
+| 120,000 for 30 s | 117,723 | 893,000 | 2,377 | 57 / 308 | 57 / 162 | 23 / 466 | 2.9% |
+| 120,000 for 150 s, with jp cut off for 60 | 116,792 | 891,000 | 2,209 | 56 / 380 | 49 / 158 | 23 / 306 | 3.1% |
+| 200,000 for 60 s | 177,641 | 1,390,000 | 1,926 | 85 / 905 | 61 / 239 | 34 / 2,769 | 5.0% |
+| 180,000 for 60 s | 139,887 | 1,245,000 | 2,517 | 92 / 7,590 | 96 / 1,997 | 38 / 10,052 | 13% |
+| 120,000 for 45 s, with br 800 ms slower for 35 | 114,370 | 896,000 | 2,364 | 67 / 903 | 58 / 181 | 29 / 5,157 | 4.3% |
+| 280,000 for 25 s | 107,538 | 1,167,000 | 4,119 | 487 / 10,699 | 543 / 5,988 | 1,424 / 10,297 | 21% |
+
+**These are not clean runs.** The hosts withheld 8 to 13% of all cores, and up to 5.3 of one machine's 8. One driver missed the start of every run, seven that of the run at 200,000, and two that at 180,000. Whether slow logins or starved machines caused that is open.
+So 189,000 were really offered at 200,000. Those drivers sent nothing and wrote no history, so the check used a throwaway build of the same commit that accepts a missing history.
+
+- **jp was current 60 s after the heal**, where I had predicted 30. The others had jp's backlog after 35 s. Its local p99 was 63 to 136 ms before the cut, 64 to 128 during it, and 64 to 447 while it caught up. No node of it had over 10,100 pending transactions.
+  The other regions' local p99 was 283 to 430 ms before the cut, and 301 to 678 during it.
+- The slow region's lag peaked at 3.8 s, where it had been 9. The aim is 1.5.
+- **200,000 did not hold.** The cost was as predicted, but India refused 8,600 writes a second, with its leader's validation 78% busy. The lower rate that followed did worse: starved nodes fell 10 to 35 s behind, their stale reads were replayed, and the replays delayed them further.
+- **Overload still lowers the throughput**, unlike on one machine. Admission measures the delay in the log, and not that of a zone's slowest node.
+- The load took 151 s on half of the machines, 167 on 90% and 177 on the last. That is 45,000 riders a second, twice the earlier rate.
+
+Where the machines' time went, with the first 90% by local p99 against the last 10%:
+
+| Rate | Machines | Node, % | Driver | Withheld | Idle | Other | Why they were last |
+|---|---|---|---|---|---|---|---|
+| 120,000 | First 90% | 28 | 4 | 12 | 42 | 14 | |
+| | Last 10% | 29 | 5 | 25 | 31 | 10 | Starved by their hosts, or in a zone with such a node |
+| 200,000 | First 90% | 34 | 6 | 9 | 36 | 14 | |
+| | Last 10% | 35 | 8 | 8 | 36 | 14 | All in India: its leader, and one log consumer at 94% |
+| 280,000 | First 90% | 46 | 7 | 8 | 27 | 12 | |
+| | Last 10% | 48 | 8 | 6 | 25 | 13 | Eleven of twelve in the EU, which had a starved node |
+
+At 200,000 a local commit waited 49 ms on half of the machines, 184 on 90% and 343 on the last. The log consumer was 35%, 50% and 94% busy, and a third of all cores were idle. So serial stages and the slowest node of a zone limit the rate, and not the sum of the cores.
+Next are repairs that overlap the next batch, logged outcomes in place of replays, and moving buckets and leaders off a starved node.
+
+## What did those changes cost on one machine?
+
+`2bd654c9` and `50577d6d` ran in turn on 32 cores, three times each. The host disturbed the first pair, so the cells list the other two. Both builds served the same rates.
+
+| Workload | Server µs before | After | Latency, ms |
+|---|---|---|---|
+| 500 a second | 5,190; 5,236 | 7,901; 7,025 | Write p50 9.2 before; 6.0 and 5.8 after |
+| One region, 9 nodes, 25,000 a second | 727; 780 | 763; 749 | p50 32 and 34 before; 37 and 31 after |
+| `ledger`, 5,000 a second | 1,650; 1,691 | 2,074; 1,937 | p99 187 before; 183 after |
+| `tpcc` | 5,708; 5,671 | 6,364; 5,893 | |
+| `hot-account` | 497; 484 | 596; 576 | p50 12.4 before; 9.7 after |
+| `transfers` | 1,055; 1,008 | 1,103; 1,113 | |
+| `fulfillment` | 6,396; 6,061 | 7,065; 7,152 | |
+
+So a transaction costs the same near capacity, and 4 to 50% more where cores are spare. The likely cause is the shorter seal interval that spare cores now allow, which buys the lower latency. No run isolated it.

@@ -81,3 +81,8 @@ At 200,000 a second the cluster was overloaded, and about 65,000 reads of one re
 An earlier run had raised their local p99 from 0.2 to 2.4 s, and the quarantine's waiters were the suspect. On one machine, with the same ten riders for each transaction a second, rows in doubt refused 0.04% of their local writes
 at 1,200 a second in four regions, and 0.4% at 5,000 in three. That lasted until the fence closed, 2.8 s after the cut, and the replayed share did not rise. So waiters explain the slowest writes, but not a p99 that stayed high for 20 s.
 The rise did not recur in the run above, and its cause is unknown.
+
+## A move between paused nodes
+
+The simulator found a deadlock with a bound of two. Two owners in a bucket move had restarted, and each awaited rows from the other. The waiting transactions filled the bound, so neither reached the end of its log, and a node that has not caught up served no moved rows.
+After the switch, a node whose log the bound pauses now serves them. `models/backpressure` has no moves, so its proof that no pause is permanent had missed this.

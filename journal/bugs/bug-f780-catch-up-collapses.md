@@ -1,6 +1,6 @@
 # F780: a region does not catch up after a cut, and stops serving its own home
 
-- **Status:** The main causes are [fixed](../pending-bound.md), and a cut of 60 s on 126 machines no longer collapsed. But the region was not current within 60 s there, and the fixes for that have not run on separate machines.
+- **Status:** [Fixed](../pending-bound.md). On 126 machines at 120,000 a second, the region was [current 60 s after](../peak-on-real-machines.md#which-rate-do-126-machines-hold-with-spread-gates) a cut of 60 s. Higher rates are untried.
 - **Found by** a cut of 60 s on 126 machines at 120,000 transactions a second, on `11f8c68c`. With 48 machines at 40,000 a second, the region had caught up in 30 s.
 - **Symptom:** `jp`, with five nodes a zone, was still 55 to 65 s behind a minute after the heal. From 25 s on, its local reads and writes took 8 to 10 s. Every invariant held.
   The cluster also fell to 127,000 a second when it was offered 200,000, with one node's log consumer fully busy.
