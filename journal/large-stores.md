@@ -46,6 +46,9 @@ The simulation's storage panics at a wrong mark. A row that has stayed in the ve
 | Was read, and has new values | 5,493; 5,295; 4,664 | 11,129; 14,851; 14,186 |
 | Was not read | 6,263; 7,477; 8,653 | 19,257; 19,869; 20,217 |
 
+On an idle 32-core machine, the medians of three runs of `2bd654c9` and `a7463475` were 12,100 and 350,000, 10,000 and 47,300, and 11,400 and 45,800.
+`BenchmarkStore/SmallCache/Get` showed no gain there: 14.0 to 20.1 µs of CPU time before, and 14.1 to 16.9 after.
+
 Zeroing a slot needs its page, so the second case is bound by the disk's random reads and writes. Those pages are prefetched, because a buffered write waits for its page under the file's lock.
 On a cluster with 2,000 updates a second, a cold checkpoint took 13 µs a row instead of 211, fixed costs included.
 
