@@ -16,15 +16,22 @@ func (c *cluster) tryAcrossWrites(statement string, writes ...string) error {
 	return <-result
 }
 
+// If the gateway repeats the dry run after the other writes, the update correctly gets 54000. So the case has several attempts.
 func growValuesUnderBulkUpdate(c *cluster) string {
 	const update, load = "UPDATE albums SET visits = 1", "UPDATE albums SET picture = repeat('x', 1000000) || id WHERE "
+	const maxAttemptCount = 5
 	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE albums (id int PRIMARY KEY, visits int, picture personal.text)")
-	s.runSQL("INSERT INTO albums SELECT g, 0 FROM generate_series(1, 80) g")
-	if c.tryAcrossWrites(update, load+"id <= 40", load+"id > 40") != nil {
-		return ""
+	for range maxAttemptCount {
+		s.runSQL("CREATE TABLE albums (id int PRIMARY KEY, visits int, picture personal.text)")
+		s.runSQL("INSERT INTO albums SELECT g, 0 FROM generate_series(1, 80) g")
+		err := c.tryAcrossWrites(update, load+"id <= 40", load+"id > 40")
+		if err == nil {
+			return "the update commits, and its repetition gets " + s.probeSQL(update, "54000")
+		}
+		c.t.Logf("the update failed: %v", err)
+		s.runSQL("DROP TABLE albums")
 	}
-	return "the update commits, and its repetition gets " + s.probeSQL(update, "54000")
+	return ""
 }
 
 func writeGlobalTableThroughLongCut(c *cluster) (violation string) {
